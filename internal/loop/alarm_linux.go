@@ -1,0 +1,57 @@
+package loop
+
+import (
+	"os"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// alarm is a timerfd. Go's own timers are rounded up to a millisecond on an idle process, and wake the
+// scheduler's monitor thread as well as the one that does the work.
+type alarm struct {
+	file   *os.File
+	fd     uintptr
+	closed atomic.Bool
+}
+
+func newAlarm() (*alarm, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	return &alarm{file: os.NewFile(uintptr(fd), "timerfd"), fd: uintptr(fd)}, nil
+}
+
+// set replaces the alarm's time; the zero time turns it off. It must not be called after close.
+func (a *alarm) set(at time.Time) {
+	var spec unix.ItimerSpec
+	if !at.IsZero() {
+		spec.Value = unix.NsecToTimespec(int64(max(time.Until(at), 1)))
+	}
+	// The call fails only on a bad descriptor or a bad time, and neither can be passed here.
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+}
+
+// serve calls ring at the start and each time the alarm goes off, until it is closed. The descriptor is
+// never read: the poller is edge-triggered, and setting the alarm clears it.
+func (a *alarm) serve(ring func()) error {
+	raw, err := a.file.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool {
+			ring()
+			return false
+		})
+	}
+	if a.closed.Load() {
+		return nil
+	}
+	return err
+}
+
+func (a *alarm) close() error {
+	a.closed.Store(true)
+	return a.file.Close()
+}

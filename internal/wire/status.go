@@ -1,0 +1,33 @@
+package wire
+
+import "perch.example/perch/addr"
+
+// RouterStatus is what a router tells the replicas and the other routers.
+type RouterStatus struct {
+	// Applied is the revision of its table.
+	Applied addr.Revision
+	// Ready is false until it has caught up after a start, while it sends no hints.
+	Ready bool
+}
+
+// Type implements Message.
+func (*RouterStatus) Type() Type { return TypeRouterStatus }
+
+func (m *RouterStatus) code(c *coder) {
+	u64(c, &m.Applied)
+	flag(c, &m.Ready)
+}
+
+// StoreStatus is what a replica that has caught up tells the routers.
+type StoreStatus struct {
+	Applied addr.Revision
+	Leader  bool
+}
+
+// Type implements Message.
+func (*StoreStatus) Type() Type { return TypeStoreStatus }
+
+func (m *StoreStatus) code(c *coder) {
+	u64(c, &m.Applied)
+	flag(c, &m.Leader)
+}
