@@ -1,0 +1,114 @@
+package feednet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/feed"
+)
+
+// MaxSnapshotBytes is the largest snapshot accepted: about 150 million tasks.
+const MaxSnapshotBytes = 1<<31 - 1
+
+var (
+	// ErrBehind means that the server no longer keeps the next change, so the
+	// follower needs a snapshot.
+	ErrBehind = errors.New("too far behind the feed")
+	// ErrStalled means that a snapshot stopped arriving.
+	ErrStalled = errors.New("snapshot stalled")
+)
+
+// A Client reads one server's feed.
+type Client struct {
+	rpc perchv1.FeedServiceClient
+}
+
+// NewClient returns a client of the server at baseURL.
+func NewClient(httpClient connect.HTTPClient, baseURL string) *Client {
+	return &Client{rpc: perchv1.NewFeedServiceClient(httpClient, baseURL, connect.WithReadMaxBytes(maxMessageBytes))}
+}
+
+// Follow passes each batch after the given revision, heartbeats included, to
+// handle, which must not keep the changes. It always ends in an error: ctx's,
+// handle's, ErrBehind or the connection's. The caller watches for silence.
+func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(feed.Batch) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.rpc.Follow(ctx, connect.NewRequest(&perchv1.FollowRequest{After: uint64(after)}))
+	if err != nil {
+		return fmt.Errorf("feednet: follow: %w", err)
+	}
+	defer abandon(cancel, stream)
+	var batch feed.Batch
+	for stream.Receive() {
+		message := stream.Msg()
+		batch.Head, batch.CatchingUp = addr.Revision(message.GetHead()), message.GetCatchingUp()
+		if batch.Changes, err = feed.DecodeChanges(batch.Changes[:0], message.GetChanges()); err != nil {
+			return err
+		}
+		if err := handle(batch); err != nil {
+			return err
+		}
+	}
+	switch err = stream.Err(); {
+	case err == nil:
+		err = io.ErrUnexpectedEOF
+	case connect.CodeOf(err) == connect.CodeOutOfRange:
+		err = ErrBehind
+	}
+	return fmt.Errorf("feednet: follow: %w", err)
+}
+
+// Snapshot fetches the server's whole state. It fails with ErrStalled if
+// nothing arrives for as long as patience.
+func (c *Client) Snapshot(ctx context.Context, patience time.Duration) (*feed.State, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(patience, func() { cancel(ErrStalled) })
+	defer watchdog.Stop()
+
+	snapshot, err := c.download(ctx, func() { watchdog.Reset(patience) })
+	if err != nil {
+		if cause := context.Cause(ctx); cause != nil {
+			err = cause
+		}
+		return nil, fmt.Errorf("feednet: snapshot: %w", err)
+	}
+	return feed.DecodeSnapshot(snapshot)
+}
+
+func (c *Client) download(ctx context.Context, progress func()) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := c.rpc.Snapshot(ctx, connect.NewRequest(&perchv1.SnapshotRequest{}))
+	if err != nil {
+		return nil, err
+	}
+	defer abandon(cancel, stream)
+	var snapshot []byte
+	for stream.Receive() {
+		progress()
+		size, part := stream.Msg().GetSize(), stream.Msg().GetPart()
+		if size > MaxSnapshotBytes || uint64(len(snapshot)+len(part)) > size {
+			return nil, fmt.Errorf("stated size of %d bytes is wrong or over the limit of %d", size, MaxSnapshotBytes)
+		}
+		if snapshot == nil {
+			snapshot = make([]byte, 0, size)
+		}
+		snapshot = append(snapshot, part...)
+	}
+	return snapshot, stream.Err()
+}
+
+// abandon cancels before it closes, so that closing never waits on a silent server.
+func abandon(cancel context.CancelFunc, stream io.Closer) {
+	cancel()
+	_ = stream.Close() // Only ever reports the cancellation.
+}

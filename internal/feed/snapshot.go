@@ -1,0 +1,103 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/table"
+)
+
+// A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
+// of all that in four big-endian bytes:
+//
+//	body     = revision table hosts routers moves
+//	hosts    = count locator...          (ascending; routers alike)
+//	moves    = count (id task target)... (ascending by task)
+const (
+	snapshotMagic  = "perchfeed"
+	snapshotFormat = 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// AppendSnapshot appends the state's encoding to b: about 11 bytes a task,
+// with its own format version and checksum.
+func (s *State) AppendSnapshot(b []byte) []byte {
+	start := len(b)
+	b = slices.Grow(b, (s.table.Len()+len(s.hosts))*table.TypicalEntryBytes)
+	b = append(append(b, snapshotMagic...), snapshotFormat)
+	b = binary.AppendUvarint(b, uint64(s.revision))
+	b = s.table.Append(b)
+	b = s.hosts.append(b)
+	b = s.routers.append(b)
+	b = binary.AppendUvarint(b, uint64(len(s.moves)))
+	for _, m := range s.moves {
+		b = binary.AppendUvarint(b, uint64(m.ID))
+		b = binary.AppendUvarint(b, uint64(m.Task))
+		b = binary.AppendUvarint(b, uint64(m.Target))
+	}
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+}
+
+// DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
+// appended. Damage is reported as packed.ErrCorrupt.
+func DecodeSnapshot(b []byte) (*State, error) {
+	const header = len(snapshotMagic) + 1
+	end := len(b) - crc32.Size
+	switch {
+	case end < header || !bytes.HasPrefix(b, []byte(snapshotMagic)):
+		return nil, fmt.Errorf("feed: not a snapshot: %w", packed.ErrCorrupt)
+	case crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
+		return nil, fmt.Errorf("feed: snapshot fails its checksum: %w", packed.ErrCorrupt)
+	case b[header-1] != snapshotFormat:
+		return nil, fmt.Errorf("feed: snapshot has format %d, and this build reads %d", b[header-1], snapshotFormat)
+	}
+	r := packed.NewReader(b[header:end])
+	s := &State{revision: addr.Revision(r.UpTo(math.MaxInt64))}
+	s.table = table.Decode(r, s.revision)
+	s.hosts = decodeLocators(r)
+	s.routers = decodeLocators(r)
+	s.moves = decodeMoves(r, s.revision)
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("feed: snapshot: %w", err)
+	}
+	return s, nil
+}
+
+func (s *locatorSet) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(*s)))
+	for _, l := range *s {
+		b = binary.AppendUvarint(b, uint64(l))
+	}
+	return b
+}
+
+func decodeLocators(r *packed.Reader) locatorSet {
+	s := make(locatorSet, r.Count(1))
+	for i := range s {
+		s[i] = addr.Locator(r.Uint())
+		if i > 0 && s[i] <= s[i-1] {
+			r.Failf("locators out of order")
+			return nil
+		}
+	}
+	return s
+}
+
+func decodeMoves(r *packed.Reader, newest addr.Revision) []Move {
+	moves := make([]Move, r.Count(3))
+	for i := range moves {
+		moves[i] = Move{ID: addr.Revision(r.UpTo(uint64(newest))), Task: addr.ID(r.Uint()), Target: addr.Locator(r.Uint())}
+		if i > 0 && moves[i].Task <= moves[i-1].Task {
+			r.Failf("moves out of order")
+			return nil
+		}
+	}
+	return moves
+}
