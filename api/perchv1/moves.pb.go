@@ -192,7 +192,9 @@ type DrainRequest struct {
 	// Spread the starts of the moves over this long. Zero is as fast as possible.
 	OverMs uint64 `protobuf:"varint,6,opt,name=over_ms,json=overMs,proto3" json:"over_ms,omitempty"`
 	// The most moves open at once. Zero means the store's default.
-	Parallel      uint32 `protobuf:"varint,7,opt,name=parallel,proto3" json:"parallel,omitempty"`
+	Parallel uint32 `protobuf:"varint,7,opt,name=parallel,proto3" json:"parallel,omitempty"`
+	// When resuming, the last sequence number seen. It is no part of the request's identity.
+	AfterSequence uint64 `protobuf:"varint,8,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *DrainRequest) GetParallel() uint32 {
 	return 0
 }
 
+func (x *DrainRequest) GetAfterSequence() uint64 {
+	if x != nil {
+		return x.AfterSequence
+	}
+	return 0
+}
+
 type DrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*DrainEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -321,7 +330,7 @@ func (x *DrainResponse) GetEvents() []*DrainEvent {
 }
 
 // Each stream opens with `plan` and ends with `done`; a refused drain has only
-// `done`. A resumed stream may repeat events.
+// `done`.
 type DrainEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Event:
@@ -332,7 +341,9 @@ type DrainEvent struct {
 	//	*DrainEvent_HostEmptied
 	//	*DrainEvent_HostSafe
 	//	*DrainEvent_Done
-	Event         isDrainEvent_Event `protobuf_oneof:"event"`
+	Event isDrainEvent_Event `protobuf_oneof:"event"`
+	// Counts the drain's events from 1. Zero for `plan` and `done`.
+	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +437,13 @@ func (x *DrainEvent) GetDone() *DrainDone {
 		}
 	}
 	return nil
+}
+
+func (x *DrainEvent) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type isDrainEvent_Event interface {
@@ -528,6 +546,7 @@ type MoveStarted struct {
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
 	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	MoveId        uint64                 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +600,13 @@ func (x *MoveStarted) GetTo() string {
 		return x.To
 	}
 	return ""
+}
+
+func (x *MoveStarted) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
 }
 
 // A move that was refused or aborted is tried again, with a new MoveStarted.
@@ -853,7 +879,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\"\n" +
 	"\x04task\x18\x03 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"\xcb\x01\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"\xf2\x01\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -862,9 +888,10 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\atargets\x18\x04 \x03(\tR\atargets\x12#\n" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x17\n" +
 	"\aover_ms\x18\x06 \x01(\x04R\x06overMs\x12\x1a\n" +
-	"\bparallel\x18\a \x01(\rR\bparallel\"=\n" +
+	"\bparallel\x18\a \x01(\rR\bparallel\x12%\n" +
+	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\"=\n" +
 	"\rDrainResponse\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xcc\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xe8\x02\n" +
 	"\n" +
 	"DrainEvent\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x13.perch.v1.DrainPlanH\x00R\x04plan\x12:\n" +
@@ -873,15 +900,17 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"move_ended\x18\x03 \x01(\v2\x13.perch.v1.MoveEndedH\x00R\tmoveEnded\x12:\n" +
 	"\fhost_emptied\x18\x04 \x01(\v2\x15.perch.v1.HostEmptiedH\x00R\vhostEmptied\x121\n" +
 	"\thost_safe\x18\x05 \x01(\v2\x12.perch.v1.HostSafeH\x00R\bhostSafe\x12)\n" +
-	"\x04done\x18\x06 \x01(\v2\x13.perch.v1.DrainDoneH\x00R\x04doneB\a\n" +
+	"\x04done\x18\x06 \x01(\v2\x13.perch.v1.DrainDoneH\x00R\x04done\x12\x1a\n" +
+	"\bsequence\x18\a \x01(\x04R\bsequenceB\a\n" +
 	"\x05event\"G\n" +
 	"\tDrainPlan\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x14\n" +
-	"\x05tasks\x18\x02 \x01(\rR\x05tasks\"K\n" +
+	"\x05tasks\x18\x02 \x01(\rR\x05tasks\"d\n" +
 	"\vMoveStarted\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\"\xd6\x01\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
+	"\amove_id\x18\x04 \x01(\x04R\x06moveId\"\xd6\x01\n" +
 	"\tMoveEnded\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +

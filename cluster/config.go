@@ -1,0 +1,115 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"perch.example/perch/addr"
+)
+
+// formatVersion is the version of both YAML files. People edit them, so they
+// carry no checksum.
+const formatVersion = 1
+
+type configDocument struct {
+	Version  int         `yaml:"version"`
+	Replicas []yaml.Node `yaml:"replicas"`
+}
+
+type keysDocument struct {
+	Version int         `yaml:"version"`
+	Keys    []*keyEntry `yaml:"keys"`
+}
+
+type keyEntry struct {
+	ID     uint8  `yaml:"id"`
+	Secret string `yaml:"secret"`
+}
+
+func formatConfig(replicas []addr.Locator) []byte {
+	text := fmt.Appendf(nil, "version: %d\nreplicas:\n", formatVersion)
+	for _, replica := range replicas {
+		text = fmt.Appendf(text, "  - %v\n", replica)
+	}
+	return text
+}
+
+func formatKeys(keys []Key) []byte {
+	text := fmt.Appendf(nil, "# Nodes send with the first key and accept them all.\nversion: %d\nkeys:\n", formatVersion)
+	for _, key := range keys {
+		text = fmt.Appendf(text, "  - {id: %d, secret: \"%x\"}\n", key.ID, key.Secret)
+	}
+	return text
+}
+
+func parseConfig(text []byte) ([]addr.Locator, error) {
+	var doc configDocument
+	if err := decode(text, &doc, &doc.Version); err != nil {
+		return nil, err
+	}
+	replicas := make([]addr.Locator, len(doc.Replicas))
+	for i, node := range doc.Replicas {
+		var err error
+		if replicas[i], err = addr.ParseLocator(node.Value); err != nil {
+			return nil, fmt.Errorf("line %d: %w", node.Line, err)
+		}
+	}
+	return replicas, checkReplicas(replicas)
+}
+
+func parseKeys(text []byte) ([]Key, error) {
+	var doc keysDocument
+	if err := decode(text, &doc, &doc.Version); err != nil {
+		return nil, err
+	}
+	if len(doc.Keys) == 0 {
+		return nil, errors.New("no keys are listed")
+	}
+	var keys []Key
+	for _, entry := range doc.Keys {
+		if entry == nil || entry.ID == 0 {
+			return nil, errors.New("each key needs an id from 1 to 255")
+		}
+		secret, err := hex.DecodeString(entry.Secret)
+		if err != nil || len(secret) != KeySize {
+			return nil, fmt.Errorf("key %d: the secret must be %d hexadecimal digits", entry.ID, 2*KeySize)
+		}
+		if slices.ContainsFunc(keys, func(k Key) bool { return k.ID == entry.ID }) {
+			return nil, fmt.Errorf("key %d is listed twice", entry.ID)
+		}
+		keys = append(keys, Key{ID: entry.ID, Secret: [KeySize]byte(secret)})
+	}
+	return keys, nil
+}
+
+// decode reads exactly one document with no unknown keys into doc, which holds version.
+func decode(text []byte, doc any, version *int) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	err := decoder.Decode(doc)
+	var mismatch *yaml.TypeError
+	switch {
+	case errors.Is(err, io.EOF):
+		return errors.New("the file is empty")
+	case *version > formatVersion: // before the rest, as a later version may have new keys
+		return fmt.Errorf("version %d is newer than this release, which reads version %d", *version, formatVersion)
+	case errors.As(err, &mismatch):
+		return errors.New(strings.Join(mismatch.Errors, "; "))
+	case err != nil:
+		return err
+	case *version != formatVersion:
+		return fmt.Errorf(`the file must have "version: %d"`, formatVersion)
+	}
+	var rest any
+	if err := decoder.Decode(&rest); rest != nil || (err != nil && !errors.Is(err, io.EOF)) {
+		return errors.New("the file holds more than one document")
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package cluster
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+const (
+	configFile = "cluster.yaml"
+	keysFile   = "keys.yaml"
+	caFile     = "ca.crt"
+	caKeyFile  = "ca.key"
+)
+
+func roleFile(role Role) string { return string(role) + ".pem" }
+
+// Load reads a cluster directory. Keys and role certificates that are absent
+// are an error only when something needs them.
+func Load(dir string) (*Cluster, error) {
+	c := &Cluster{certs: make(map[Role]tls.Certificate)}
+	err := parseFile(dir, configFile, func(text []byte) (err error) {
+		c.Replicas, err = parseConfig(text)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := parseFile(dir, caFile, c.parseCA); err != nil {
+		return nil, err
+	}
+	err = parseFile(dir, keysFile, func(text []byte) (err error) {
+		c.Keys, err = parseKeys(text)
+		return err
+	})
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, role := range Roles() {
+		err := parseFile(dir, roleFile(role), func(text []byte) error { return c.parseRole(role, text) })
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+func parseFile(dir, name string, parse func([]byte) error) error {
+	path := filepath.Join(dir, name)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := parse(text); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func (c *Cluster) parseCA(text []byte) (err error) {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return errors.New("not a PEM certificate")
+	}
+	c.ca, err = x509.ParseCertificate(block.Bytes)
+	return err
+}
+
+func (c *Cluster) parseRole(role Role, text []byte) error {
+	cert, err := tls.X509KeyPair(text, text)
+	if err != nil {
+		return err
+	}
+	if name := cert.Leaf.Subject.CommonName; name != string(role) {
+		return fmt.Errorf("the certificate is for the role %q", name)
+	}
+	if err := cert.Leaf.CheckSignatureFrom(c.ca); err != nil {
+		return fmt.Errorf("the certificate was not issued by %s, so it belongs to another cluster", caFile)
+	}
+	c.certs[role] = cert
+	return nil
+}
+
+// Write saves the cluster in dir, which it creates if needed. It never replaces
+// a file, since keys that are in use cannot be made again.
+func (c *Cluster) Write(dir string) error {
+	files, err := c.files()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	for _, f := range files {
+		if _, err := os.Lstat(filepath.Join(dir, f.name)); err == nil {
+			return fmt.Errorf("%s: %w", filepath.Join(dir, f.name), fs.ErrExist)
+		}
+	}
+	for _, f := range files {
+		if err := f.create(dir); err != nil {
+			return err
+		}
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+type file struct {
+	name string
+	mode fs.FileMode
+	text []byte
+}
+
+func (c *Cluster) files() ([]file, error) {
+	const public, secret = 0o644, 0o600
+	files := []file{{caFile, public, encodeCertificate(c.ca)}}
+	if c.caKey != nil {
+		key, err := encodeKey(c.caKey)
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, file{caKeyFile, secret, key})
+	}
+	if len(c.Keys) > 0 {
+		files = append(files, file{keysFile, secret, formatKeys(c.Keys)})
+	}
+	for _, role := range Roles() {
+		if cert, ok := c.certs[role]; ok {
+			key, err := encodeKey(cert.PrivateKey)
+			if err != nil {
+				return nil, err
+			}
+			files = append(files, file{roleFile(role), secret, append(encodeCertificate(cert.Leaf), key...)})
+		}
+	}
+	// The configuration goes last, so that a directory that was cut short does not load.
+	return append(files, file{configFile, public, formatConfig(c.Replicas)}), nil
+}
+
+func (f file) create(dir string) error {
+	out, err := os.OpenFile(filepath.Join(dir, f.name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, f.mode)
+	if err != nil {
+		return err
+	}
+	_, err = out.Write(f.text)
+	return errors.Join(err, out.Sync(), out.Close())
+}
+
+func encodeCertificate(cert *x509.Certificate) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})
+}
+
+func encodeKey(key any) ([]byte, error) {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), nil
+}

@@ -1,0 +1,209 @@
+// Package rpc carries the control connections: HTTP/2 over mutual TLS on a
+// transport.Network. It owns their limits and timeouts, and which role may call
+// which procedure.
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/transport"
+)
+
+// MaxRequestBytes is the largest request message that HandlerOptions admits.
+const MaxRequestBytes = 32 << 20
+
+const (
+	maxStreams       = 8192 // calls open at once on one connection
+	maxHeaderBytes   = 16 << 10
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = 5 * time.Minute
+	writeTimeout     = 30 * time.Second // for a peer that stops reading
+	// A connection whose peer died silently is closed after pingAfter + pingTimeout.
+	pingAfter   = 5 * time.Second
+	pingTimeout = 5 * time.Second
+)
+
+func http2Config() *http.HTTP2Config {
+	return &http.HTTP2Config{
+		MaxConcurrentStreams: maxStreams,
+		SendPingTimeout:      pingAfter,
+		PingTimeout:          pingTimeout,
+		WriteByteTimeout:     writeTimeout,
+	}
+}
+
+// HandlerOptions returns the options for every connect handler.
+func HandlerOptions() connect.HandlerOption {
+	return connect.WithHandlerOptions(
+		connect.WithReadMaxBytes(MaxRequestBytes),
+		connect.WithCompression("gzip", nil, nil), // costs more latency than it saves
+		connect.WithCodec(strictJSON{"json"}),
+		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
+	)
+}
+
+// ServerConfig configures Serve.
+type ServerConfig struct {
+	Cluster *cluster.Cluster
+	Role    cluster.Role      // Replica or Router
+	Network transport.Network // nil means transport.OS
+	Listen  addr.Locator
+	// Handler sees only the calls that the peer's role allows; see rolesFor.
+	Handler http.Handler
+	Logger  *slog.Logger // nil discards
+}
+
+// Stats counts a server's work. Bytes are as on the wire, with TLS.
+type Stats struct {
+	Connections uint64 // accepted so far
+	Requests    uint64
+	Denied      uint64 // requests that the peer's role does not allow
+	BytesIn     uint64
+	BytesOut    uint64
+}
+
+// A Server serves control connections until it is closed.
+type Server struct {
+	http    *http.Server
+	handler http.Handler
+	cancel  context.CancelFunc
+	done    chan struct{}
+
+	connections, requests, denied, bytesIn, bytesOut atomic.Uint64
+
+	mu   sync.Mutex
+	open map[*meteredConn]struct{} // nil once closed
+}
+
+// Serve listens and serves in the background. It speaks HTTP/2, and HTTP/1.1
+// for simple JSON clients.
+func Serve(cfg ServerConfig) (*Server, error) {
+	tlsConfig, err := cfg.Cluster.ServerTLS(cfg.Role)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := transport.Or(cfg.Network).Listen(cfg.Listen)
+	if err != nil {
+		return nil, err
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Server{handler: cfg.Handler, cancel: cancel, done: make(chan struct{}), open: make(map[*meteredConn]struct{})}
+	s.http = &http.Server{
+		Handler:           http.HandlerFunc(s.serveHTTP),
+		HTTP2:             http2Config(),
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		// Mostly handshakes that a client gave up on.
+		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
+	}
+	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	go func() {
+		defer close(s.done)
+		err := s.http.Serve(tls.NewListener(meteredListener{listener, s}, tlsConfig))
+		if !errors.Is(err, http.ErrServerClosed) {
+			cfg.Logger.Error("stopped accepting control connections", "error", err)
+		}
+	}()
+	return s, nil
+}
+
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	s.requests.Add(1)
+	if !allow(w, r, rolesFor(r.URL.Path)) {
+		s.denied.Add(1)
+		return
+	}
+	s.handler.ServeHTTP(w, r)
+}
+
+// Stats returns the counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		Connections: s.connections.Load(),
+		Requests:    s.requests.Load(),
+		Denied:      s.denied.Load(),
+		BytesIn:     s.bytesIn.Load(),
+		BytesOut:    s.bytesOut.Load(),
+	}
+}
+
+// Close closes the listener and every connection, and cancels the contexts of
+// running handlers. It does not wait for those handlers.
+func (s *Server) Close() error {
+	s.mu.Lock()
+	open := s.open
+	s.open = nil
+	s.mu.Unlock()
+	// Closing below TLS first keeps its farewell from blocking on a dead peer.
+	for conn := range open {
+		_ = conn.Conn.Close()
+	}
+	s.cancel()
+	err := s.http.Close()
+	<-s.done
+	return err
+}
+
+type meteredListener struct {
+	net.Listener
+	server *Server
+}
+
+func (l meteredListener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	s := l.server
+	s.connections.Add(1)
+	conn := &meteredConn{raw, s}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		_ = raw.Close()
+	} else {
+		s.open[conn] = struct{}{}
+	}
+	return conn, nil
+}
+
+type meteredConn struct {
+	net.Conn
+	server *Server
+}
+
+func (c *meteredConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.server.bytesIn.Add(uint64(n))
+	return n, err
+}
+
+func (c *meteredConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	c.server.bytesOut.Add(uint64(n))
+	return n, err
+}
+
+func (c *meteredConn) Close() error {
+	c.server.mu.Lock()
+	delete(c.server.open, c)
+	c.server.mu.Unlock()
+	return c.Conn.Close()
+}
