@@ -9,24 +9,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// alarm is a timerfd. Go's own timers are rounded up to a millisecond on an idle process, and wake the
+// Alarm is a timerfd. Go's own timers are rounded up to a millisecond on an idle process, and wake the
 // scheduler's monitor thread as well as the one that does the work.
-type alarm struct {
+type Alarm struct {
 	file   *os.File
 	fd     uintptr
 	closed atomic.Bool
 }
 
-func newAlarm() (*alarm, error) {
+// NewAlarm returns an alarm that is off.
+func NewAlarm() (*Alarm, error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	return &alarm{file: os.NewFile(uintptr(fd), "timerfd"), fd: uintptr(fd)}, nil
+	return &Alarm{file: os.NewFile(uintptr(fd), "timerfd"), fd: uintptr(fd)}, nil
 }
 
-// set replaces the alarm's time; the zero time turns it off. It must not be called after close.
-func (a *alarm) set(at time.Time) {
+// Set replaces the alarm's time; the zero time turns it off. It must not be called after Close.
+func (a *Alarm) Set(at time.Time) {
 	var spec unix.ItimerSpec
 	if !at.IsZero() {
 		spec.Value = unix.NsecToTimespec(int64(max(time.Until(at), 1)))
@@ -35,9 +36,9 @@ func (a *alarm) set(at time.Time) {
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, a.fd, 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
 }
 
-// serve calls ring at the start and each time the alarm goes off, until it is closed. The descriptor is
+// Serve calls ring at the start and each time the alarm goes off, until it is closed. The descriptor is
 // never read: the poller is edge-triggered, and setting the alarm clears it.
-func (a *alarm) serve(ring func()) error {
+func (a *Alarm) Serve(ring func()) error {
 	raw, err := a.file.SyscallConn()
 	if err == nil {
 		err = raw.Read(func(uintptr) bool {
@@ -51,7 +52,8 @@ func (a *alarm) serve(ring func()) error {
 	return err
 }
 
-func (a *alarm) close() error {
+// Close ends Serve.
+func (a *Alarm) Close() error {
 	a.closed.Store(true)
 	return a.file.Close()
 }

@@ -31,7 +31,7 @@ type Stats struct {
 // directly, under one lock, so no packet waits for a second goroutine to wake.
 type Loop struct {
 	conn    transport.PacketConn
-	alarm   *alarm
+	alarm   *Alarm
 	running sync.WaitGroup
 	done    chan struct{}
 
@@ -52,13 +52,13 @@ func Listen(network transport.Network, self addr.Locator, keys []wire.Key) (*Loo
 	if err != nil {
 		return nil, err
 	}
-	alarm, err := newAlarm()
+	alarm, err := NewAlarm()
 	if err != nil {
 		return nil, fmt.Errorf("create a timer: %w", err)
 	}
 	conn, err := transport.Or(network).ListenPacket(self)
 	if err != nil {
-		return nil, errors.Join(err, alarm.close())
+		return nil, errors.Join(err, alarm.Close())
 	}
 	return &Loop{conn: conn, alarm: alarm, codec: codec, done: make(chan struct{})}, nil
 }
@@ -67,7 +67,7 @@ func Listen(network transport.Network, self addr.Locator, keys []wire.Key) (*Loo
 func (l *Loop) Start(node wire.Node) {
 	l.Do(func(time.Time) { l.node = node })
 	l.running.Go(func() { l.stop(l.conn.Serve(l.receive)) })
-	l.running.Go(func() { l.stop(l.alarm.serve(l.ring)) })
+	l.running.Go(func() { l.stop(l.alarm.Serve(l.ring)) })
 }
 
 // Do runs f as if it were one of the node's own methods, and reports whether the loop was still open.
@@ -132,7 +132,7 @@ func (l *Loop) stop(cause error) {
 	l.closed = true
 	l.mu.Unlock()
 	if first {
-		l.err = errors.Join(cause, l.conn.Close(), l.alarm.close())
+		l.err = errors.Join(cause, l.conn.Close(), l.alarm.Close())
 		close(l.done)
 	}
 }
@@ -172,7 +172,7 @@ func (l *Loop) settle(now time.Time) {
 	// Setting the alarm again is cheaper than the wake-up that an outdated one would cause.
 	if next := l.node.Deadline(); !next.Equal(l.armed) {
 		l.armed = next
-		l.alarm.set(next)
+		l.alarm.Set(next)
 	}
 }
 
