@@ -7,12 +7,13 @@ import (
 	"log/slog"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
 	"perch.example/perch/transport"
 )
 
 // Config describes one host.
 type Config struct {
-	Cluster      any // *cluster.Cluster
+	Cluster      *cluster.Cluster
 	Name, Rack   string
 	Listen       addr.Locator
 	Network      transport.Network // nil is the operating system's
