@@ -56,12 +56,12 @@ const (
 
 	Opened    // Task dialled the stream of Slot whose generation is Value
 	Reset     // that stream ended before Task closed it
-	Sent      // Task gave message Seq of Slot to its stream
-	Delivered // Task received message Seq of Slot
+	Sent      // Task gave message Seq of Slot to its stream; its host's entry for the peer had version Value, or 0
+	Delivered // Task received message Seq of Slot; Value is as in Sent
 	Echoed    // Task received the echo of message Seq of Slot
 	Garbled   // Task received bytes that are not a message meant for it
 
-	Resumed   // Task runs here from now on
+	Resumed   // Task runs here from now on; its state has been carried between hosts Value times
 	Suspended // Task is frozen
 	Stopped   // Task is gone from here
 	Frozen    // the scenario's freeze holds Task for Value nanoseconds from At
@@ -69,6 +69,9 @@ const (
 
 	Mapped // the host installed or used version Value for Task
 	Saved  // the replica synced the commit of the move whose id is Value
+
+	Restored      // the state of Task arrived whole; the copy does not run until Resumed
+	Retransmitted // a stream of Task sent a packet again to the task whose identifier is Value
 )
 
 // Record is one entry of a journal.

@@ -55,6 +55,8 @@ type Drain struct {
 	Rack  int
 	Asked Time
 	Done  Time // its last host was safe to switch off, or with "when: committed" its last move committed
+
+	Safe map[int]Time // when each host was reported safe to switch off
 }
 
 // FaultKind is what a Fault did.

@@ -1,0 +1,145 @@
+package load
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"perch.example/perch/harness/history"
+	"perch.example/perch/host"
+)
+
+// task is one copy of a task. Most have no stream, so it is small, and its state exists only in a checkpoint.
+type task struct {
+	host        *Host
+	env         *host.Env
+	senders     []*sender
+	arrivals    uint32 // how often its state has been restored, which orders its copies
+	checkpoints uint32
+	sends       atomic.Bool // len(senders) > 0, for other goroutines
+}
+
+// A stream's Label names its slot. On a dialled stream the low half is the generation. On an accepted one it is the
+// message whose echo found no room, and these bits say what is still to do.
+const (
+	owesEcho  = 1 << 63
+	owesClose = 1 << 62
+)
+
+func label(slot, low uint32) uint64 { return uint64(slot)<<32 | uint64(low) }
+
+func unlabel(s *host.Stream) (slot, low uint32) {
+	return uint32(s.Label &^ (owesEcho | owesClose) >> 32), uint32(s.Label)
+}
+
+func (t *task) record(r history.Record) {
+	r.Task = t.env.ID()
+	t.host.journal.Append(r)
+}
+
+func (t *task) Resume() {
+	t.record(history.Record{Kind: history.Resumed, Value: uint64(t.arrivals)})
+	t.host.enter(t)
+	t.play()
+	for s := range t.env.Streams() {
+		if s.Label&owesEcho != 0 {
+			t.Writable(s)
+		}
+	}
+}
+
+func (t *task) play() {
+	for _, s := range t.senders {
+		s.play()
+	}
+}
+
+func (t *task) Accept(*host.Stream) {}
+
+func (t *task) Message(s *host.Stream, b []byte) {
+	from, to := s.Peer(), t.env.ID()
+	if s.Dialed() {
+		from, to = to, from
+	}
+	m, ok := t.host.script.decode(b, from, to)
+	if slot, _ := unlabel(s); !ok || s.Dialed() && slot != m.slot {
+		t.record(history.Record{Kind: history.Garbled})
+		return
+	}
+	if s.Dialed() {
+		t.senderOf(s).echoed(m.seq)
+		return
+	}
+	if m.seq != 0 {
+		t.record(history.Record{Kind: history.Delivered, Slot: m.slot, Seq: m.seq, Value: t.host.version(from)})
+	}
+	if err := s.Send(b); errors.Is(err, host.ErrFull) {
+		s.Label = label(m.slot, m.seq) | owesEcho
+		s.Pause()
+	}
+}
+
+func (t *task) Writable(s *host.Stream) {
+	if s.Dialed() {
+		t.senderOf(s).play()
+		return
+	}
+	if s.Label&owesEcho == 0 {
+		return
+	}
+	slot, seq := unlabel(s)
+	if err := t.send(s, message{slot, seq, s.Peer(), t.env.ID()}); errors.Is(err, host.ErrFull) {
+		return
+	}
+	closing := s.Label&owesClose != 0
+	s.Label = 0
+	s.Unpause()
+	if closing {
+		s.Close()
+	}
+}
+
+func (t *task) send(s *host.Stream, m message) error {
+	t.host.buffer = t.host.script.encode(t.host.buffer, m)
+	return s.Send(t.host.buffer)
+}
+
+func (t *task) Closed(s *host.Stream, err error) {
+	switch {
+	case s.Dialed():
+		t.senderOf(s).closed(s, err)
+	case err == nil && s.Label&owesEcho != 0:
+		s.Label |= owesClose
+	default:
+		s.Close()
+	}
+}
+
+// Retransmitted lets the judge say which streams lost packets.
+func (t *task) Retransmitted(s *host.Stream) {
+	t.record(history.Record{Kind: history.Retransmitted, Value: uint64(s.Peer())})
+}
+
+func (t *task) Suspend() { t.record(history.Record{Kind: history.Suspended}) }
+
+func (t *task) Stop(error) {
+	t.record(history.Record{Kind: history.Stopped})
+	t.host.leave(t)
+	for _, s := range t.senders {
+		s.count(false)
+	}
+}
+
+// senderOf returns the sender that dialled s. Data does not travel with a stream, so it is found again after a move.
+func (t *task) senderOf(s *host.Stream) *sender {
+	if found, ok := s.Data.(*sender); ok {
+		return found
+	}
+	slot, _ := unlabel(s)
+	for _, candidate := range t.senders {
+		if candidate.slot.Index == int(slot) {
+			s.Data = candidate
+			return candidate
+		}
+	}
+	panic("load: a dialled stream belongs to none of its task's senders")
+}
