@@ -1,17 +1,149 @@
-// Package agent is the logic of one host.
+// Package agent is the logic of one host: it forwards its tasks' packets, corrects other hosts' caches,
+// obeys the store's orders, and hands tasks to other hosts. It is pure: a wire.Node with no socket,
+// clock or goroutine.
+//
+// An agent keeps nothing on disk. One that starts has no tasks, so it registers as a new incarnation, and
+// the store gives it a floor above every version that an earlier one can have used.
 package agent
 
 import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/cache"
+	"perch.example/perch/internal/hint"
 	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/wire"
 )
 
-type task struct{ agent *Agent }
+// Config describes one incarnation of a host.
+type Config struct {
+	Self addr.Locator
+	// Incarnation, Floor, Routers and Replicas come from the host's registration.
+	Incarnation       uint64
+	Floor             addr.Revision
+	Routers, Replicas []addr.Locator
+	// CacheEntries bounds the cache. Zero means cache.DefaultLimit.
+	CacheEntries int
+
+	Sender  wire.Sender
+	Runtime Runtime
+	Rand    *rand.Rand
+	Logger  *slog.Logger // optional
+
+	// Observe, if set, is told of each mapping that the cache installs.
+	Observe func(addr.Mapping)
+	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
+	Fenced func()
+}
 
 // Agent is one host.
-type Agent struct{ timers timer.Heap }
+type Agent struct {
+	cfg     Config
+	timers  timer.Heap
+	cache   *cache.Cache
+	hints   hint.Batcher
+	stats   Stats
+	stopped bool
 
-func (*Agent) originate(time.Time, *task, addr.ID, []byte) {}
-func (*Agent) fail(time.Time, *task, error)                {}
+	tasks map[addr.ID]*task
+	moves []*move // the open ones, by id
+
+	routers  []addr.Locator // best first
+	silence  silence
+	lookups  lookups
+	reporter reporter
+
+	passedOn time.Time // when a packet last came for a task that is not here
+
+	// Messages are built here, so that sending allocates nothing.
+	data    wire.Data
+	handoff wire.Handoff
+}
+
+// New returns an agent with no tasks and an empty cache.
+func New(now time.Time, cfg Config) *Agent {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	a := &Agent{
+		cfg:   cfg,
+		cache: cache.New(cfg.CacheEntries, cfg.Floor),
+		tasks: map[addr.ID]*task{},
+		// A host that has never passed a packet on counts as long quiet.
+		passedOn: now.Add(-time.Hour),
+	}
+	a.silence.watches = map[addr.Locator]*watch{}
+	a.reporter.retry.Fire = a.repeatReport
+	a.setRouters(cfg.Routers)
+	return a
+}
+
+// Receive implements wire.Node.
+func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
+	if a.stopped {
+		return
+	}
+	a.heard(now, from)
+	switch m := m.(type) {
+	case *wire.Data:
+		a.receiveData(now, m)
+	case *wire.Hints:
+		a.receiveHints(now, m)
+	case *wire.Handoff:
+		a.receiveHandoff(now, from, m)
+	case *wire.Orders:
+		a.receiveOrders(now, from, m)
+	case *wire.Ping:
+		if !m.Reply {
+			a.cfg.Sender.Send(from, pong)
+		}
+	default:
+		a.drop(DropUnexpected)
+	}
+}
+
+// Tick implements wire.Node.
+func (a *Agent) Tick(now time.Time) {
+	if a.stopped {
+		return
+	}
+	a.timers.Run(now)
+	a.flushLookups(now)
+	a.hints.Flush(a.cfg.Sender)
+	a.flushReport(now)
+}
+
+// Deadline implements wire.Node.
+func (a *Agent) Deadline() time.Time {
+	if a.stopped {
+		return time.Time{}
+	}
+	return a.timers.Deadline()
+}
+
+// Lookup returns the cached mapping of an identifier.
+func (a *Agent) Lookup(id addr.ID) (addr.Mapping, bool) {
+	if e := a.cache.Peek(id); e != nil {
+		return e.Mapping(), true
+	}
+	return addr.Mapping{}, false
+}
+
+// Shutdown stops every task. The agent does nothing afterwards.
+func (a *Agent) Shutdown(now time.Time) { a.stopAll(now, StopShutdown) }
+
+func (a *Agent) stopAll(now time.Time, why StopReason) {
+	a.stopped = true
+	for _, id := range slices.Sorted(maps.Keys(a.tasks)) {
+		a.remove(now, a.tasks[id], why)
+	}
+}
+
+// jittered returns between a half and the whole of d.
+func (a *Agent) jittered(d time.Duration) time.Duration {
+	return d/2 + time.Duration(a.cfg.Rand.Int64N(int64(d/2)+1))
+}

@@ -1,0 +1,162 @@
+package agent
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// route is the newest place that this host knows for a task.
+type route struct {
+	addr.Mapping // Version is the stamp, which for a move that has not committed is the move's id
+	committed    bool
+	doubted      bool
+}
+
+// route finds where to send a task's packets. The locator is zero if that is unknown.
+func (a *Agent) route(id addr.ID) route {
+	var r route
+	if e := a.cache.Use(id); e != nil {
+		r = route{Mapping: e.Mapping(), committed: true, doubted: e.Doubted}
+	}
+	switch t := a.tasks[id]; {
+	case t == nil || t.state == arriving:
+	case t.state != released:
+		r = route{Mapping: t.mapping}
+		r.Locator = a.cfg.Self
+	case t.move.id > r.Version:
+		r = route{Mapping: t.mapping}
+		r.Locator, r.Version = t.move.peer, t.move.id
+	}
+	return r
+}
+
+// originate sends a packet from one of this host's tasks. One for a neighbour crosses the socket like
+// any other, so that no guest is ever called from inside another.
+func (a *Agent) originate(now time.Time, t *task, to addr.ID, payload []byte) {
+	if t.state != running && t.state != freezing {
+		a.drop(DropNotRunning)
+		return
+	}
+	if len(payload) > wire.MaxPayload {
+		a.drop(DropOversize)
+		return
+	}
+	a.stats.DataPackets++
+	a.data = wire.Data{Origin: a.cfg.Self, Src: t.mapping, Dst: to, Payload: payload}
+	if a.forward(now, &a.data, a.route(to)) {
+		a.stats.ViaRouter++
+	}
+}
+
+// forward sends a packet along a route, or to a router if the route is missing or suspect. It reports
+// whether a router was used.
+func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
+	direct := r.Locator != 0
+	if !direct || r.doubted || !a.answering(now, r.Locator) {
+		router, live := a.router(now)
+		if routed = router != 0; routed {
+			a.send(now, router, m)
+		} else if !direct {
+			a.drop(DropNoRouter)
+		}
+		if direct {
+			a.askAround(now, m.Dst)
+		}
+		// A suspect route is still the best one if no router answers, or routers cannot know it yet.
+		direct = direct && (!live || !r.committed)
+	}
+	if direct {
+		m.Stamp, m.Epoch = r.Version, r.Epoch
+		a.send(now, r.Locator, m)
+	}
+	return routed
+}
+
+func (a *Agent) receiveData(now time.Time, m *wire.Data) {
+	t := a.tasks[m.Dst]
+	if t != nil && t.port.epoch < m.Epoch {
+		a.remove(now, t, StopFenced)
+		t = nil
+	}
+	switch {
+	case t == nil || t.state == released:
+		a.passOn(now, m)
+	case !a.learnSource(now, m):
+		a.drop(DropFenced)
+	case t.state == running:
+		t.guest.Deliver(now, m.Src.ID, m.Src.Epoch, m.Payload)
+	case t.state != gone:
+		a.hold(t, m)
+		// The target gets its copies as they come. Sent all at once on release, those of a long freeze
+		// would overflow its socket.
+		if mv := t.move; mv != nil && mv.copying() {
+			m.Flags |= wire.FlagMissed
+			m.Stamp, m.Epoch = mv.id, t.port.epoch
+			a.cfg.Sender.Send(mv.peer, m)
+		}
+	}
+}
+
+// learnSource takes the sender's mapping from a packet, and reports whether the sender is the task's
+// current copy as far as this host knows. The host of an older copy is told, and fences it.
+func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
+	switch e := a.cache.Use(m.Src.ID); {
+	case e == nil || e.Version < m.Src.Version:
+		a.learnCommitted(now, m.Src)
+	case e.Epoch > m.Src.Epoch:
+		a.notify(now, m.Origin, wire.Stale, e.Mapping())
+		return false
+	}
+	return true
+}
+
+// passOn handles a packet for a task that is not here. It goes to another host only under a strictly
+// higher stamp, so it cannot loop.
+func (a *Agent) passOn(now time.Time, m *wire.Data) {
+	a.passedOn = now
+	a.stats.PassedOn++
+	m.Flags |= wire.FlagMissed
+	switch r := a.route(m.Dst); {
+	case r.Version <= m.Stamp || r.Locator == a.cfg.Self:
+		a.notify(now, m.Origin, wire.Doubt, addr.Mapping{ID: m.Dst, Version: m.Stamp})
+		a.forward(now, m, route{})
+	case r.committed:
+		a.notify(now, m.Origin, wire.Stale, r.Mapping)
+		fallthrough
+	default:
+		a.forward(now, m, r)
+	}
+}
+
+// notify sends a hint. A host knows only that a mapping held at its own version, so that is the AsOf.
+func (a *Agent) notify(now time.Time, to addr.Locator, kind wire.HintKind, m addr.Mapping) {
+	a.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: m.Version})
+}
+
+func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
+	for _, h := range m.Hints {
+		if m.Kind != wire.Doubt {
+			a.learn(now, h)
+		} else if e := a.cache.Peek(h.ID); e != nil && e.Version == h.Version {
+			e.Doubted = true
+			a.askAround(now, h.ID)
+		}
+	}
+	if m.Kind == wire.Answer {
+		a.answered(now, m.Hints)
+	}
+}
+
+func (a *Agent) learnCommitted(now time.Time, m addr.Mapping) {
+	a.learn(now, wire.Hint{Mapping: m, AsOf: m.Version})
+}
+
+// learn is the only way into the cache.
+func (a *Agent) learn(now time.Time, h wire.Hint) {
+	a.fence(now, h.ID, h.Epoch, StopFenced)
+	if a.cache.Learn(h) && a.cfg.Observe != nil {
+		a.cfg.Observe(h.Mapping)
+	}
+}

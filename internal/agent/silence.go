@@ -1,0 +1,153 @@
+package agent
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/wire"
+)
+
+// A node that was sent something is pinged if it stays quiet, and counts as silent when two pings have
+// gone unanswered too. Nothing is probed while nothing is being sent to it.
+const (
+	firstPing = 50 * time.Millisecond // longer than a stream's delayed acknowledgement
+	nextPing  = 25 * time.Millisecond
+	pings     = 2
+
+	// trustFor is how long a node that has spoken is not watched. Without it, each last acknowledgement
+	// of an exchange would cost a ping.
+	trustFor = 100 * time.Millisecond
+
+	// retrySilent is the least time between pings to a silent node.
+	retrySilent = 100 * time.Millisecond
+
+	maxWatches = 4096
+)
+
+var ping, pong = &wire.Ping{}, &wire.Ping{Reply: true}
+
+// silence finds the hosts and routers that have stopped answering. A dead one sends no hints.
+type silence struct {
+	recent  [64]sighting // by hash; a collision costs at most a ping
+	watches map[addr.Locator]*watch
+	silent  int
+	free    []*watch
+}
+
+type sighting struct {
+	node addr.Locator
+	at   time.Time
+}
+
+type watch struct {
+	node   addr.Locator
+	timer  timer.Timer
+	pings  int
+	silent bool
+	pinged time.Time
+}
+
+func (s *silence) sighting(node addr.Locator) *sighting {
+	return &s.recent[addr.Mix(0, uint64(node))%uint64(len(s.recent))]
+}
+
+// send sends a message that shows its receiver to be dead if nothing comes back.
+func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
+	a.cfg.Sender.Send(to, m)
+	s := &a.silence
+	if last := s.sighting(to); to == a.cfg.Self || last.node == to && now.Sub(last.at) < trustFor {
+		return
+	}
+	if s.watches[to] != nil || len(s.watches)-s.silent >= maxWatches {
+		return
+	}
+	if len(s.free) == 0 {
+		w := new(watch)
+		w.timer.Fire = func(now time.Time) { a.probe(now, w) }
+		s.free = append(s.free, w)
+	}
+	w := s.free[len(s.free)-1]
+	s.free = s.free[:len(s.free)-1]
+	w.node, w.pings, w.silent = to, 0, false
+	s.watches[to] = w
+	a.timers.Set(&w.timer, now.Add(firstPing))
+}
+
+func (a *Agent) heard(now time.Time, from addr.Locator) {
+	s := &a.silence
+	*s.sighting(from) = sighting{from, now}
+	if w := s.watches[from]; w != nil {
+		if w.silent {
+			s.silent--
+		}
+		a.timers.Stop(&w.timer)
+		delete(s.watches, from)
+		s.free = append(s.free, w)
+	}
+}
+
+func (a *Agent) probe(now time.Time, w *watch) {
+	if w.pings < pings {
+		w.pings++
+		w.pinged = now
+		a.cfg.Sender.Send(w.node, ping)
+		a.timers.Set(&w.timer, now.Add(nextPing))
+		return
+	}
+	s := &a.silence
+	if s.silent == maxWatches {
+		maps.DeleteFunc(s.watches, func(_ addr.Locator, w *watch) bool { return w.silent })
+		s.silent = 0
+	}
+	w.silent = true
+	s.silent++
+	a.stats.Silences++
+	for e := range a.cache.All() {
+		if e.Locator == w.node {
+			a.ask(e.ID)
+		}
+	}
+}
+
+// answering reports whether a node is worth sending to. If it is not, it is pinged again now and then.
+func (a *Agent) answering(now time.Time, node addr.Locator) bool {
+	if a.silence.silent == 0 {
+		return true
+	}
+	w := a.silence.watches[node]
+	if w == nil || !w.silent {
+		return true
+	}
+	if now.Sub(w.pinged) >= retrySilent {
+		w.pinged = now
+		a.cfg.Sender.Send(node, ping)
+	}
+	return false
+}
+
+func (a *Agent) setRouters(routers []addr.Locator) {
+	a.routers = slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
+		return cmp.Compare(addr.Affinity(a.cfg.Self, y), addr.Affinity(a.cfg.Self, x))
+	})
+}
+
+// router returns this host's best router that answers. If none does, it returns any, or zero.
+func (a *Agent) router(now time.Time) (router addr.Locator, live bool) { return a.routerFrom(now, 0) }
+
+// routerFrom is router, starting some way down the ranking.
+func (a *Agent) routerFrom(now time.Time, skip int) (router addr.Locator, live bool) {
+	if len(a.routers) == 0 {
+		return 0, false
+	}
+	for i := range a.routers {
+		if r := a.routers[(skip+i)%len(a.routers)]; a.answering(now, r) {
+			return r, true
+		}
+	}
+	// A router that cannot catch up still forwards, though it answers nothing.
+	return a.routers[a.cfg.Rand.IntN(len(a.routers))], false
+}

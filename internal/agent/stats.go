@@ -1,0 +1,48 @@
+package agent
+
+// Drop is a reason for discarding a message.
+type Drop uint8
+
+// The reasons.
+const (
+	DropNoRouter   Drop = iota // a miss, with no router to send it to
+	DropHoldFull               // for a moving task, beyond the bounds on held packets
+	DropFenced                 // from a copy of a task that has been replaced
+	DropNotRunning             // from a task that is frozen or stopped
+	DropOversize               // a payload over wire.MaxPayload
+	DropUnexpected             // a message that is not for hosts, or for another incarnation
+	dropEnd
+)
+
+func (d Drop) String() string {
+	return [dropEnd]string{"no_router", "hold_full", "fenced_source", "not_running", "oversize", "unexpected"}[d]
+}
+
+// Stats counts what an agent holds and has done.
+type Stats struct {
+	Tasks, OpenMoves, CacheEntries int
+	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
+	HeldBytes, HeldBytesPeak int
+	// IncomingBytes is the state of the tasks that are being copied here.
+	IncomingBytes int
+
+	// DataPackets were sent by this host's tasks, and ViaRouter of them went to a router.
+	DataPackets, ViaRouter uint64
+	// PassedOn counts packets that came for a task that is not here.
+	PassedOn       uint64
+	CacheEvictions uint64
+	HintsSent      uint64
+	// Silences counts the times that a host or router stopped answering.
+	Silences uint64
+	Drops    [dropEnd]uint64 // by Drop
+}
+
+// Stats returns the counters so far.
+func (a *Agent) Stats() Stats {
+	s := a.stats
+	s.Tasks, s.OpenMoves, s.CacheEntries = len(a.tasks), len(a.moves), a.cache.Len()
+	s.CacheEvictions, s.HintsSent = a.cache.Evictions(), a.hints.Stats.Sent
+	return s
+}
+
+func (a *Agent) drop(why Drop) { a.stats.Drops[why]++ }
