@@ -72,6 +72,15 @@ func NewClient(cfg ClientConfig) (*Client, error) {
 // URL returns the server's base URL.
 func (c *Client) URL() string { return "https://" + c.server.String() }
 
+// Connect opens the connection if there is none. It lets a caller give the
+// connection and the request separate deadlines.
+func (c *Client) Connect(ctx context.Context) error {
+	if _, err := c.connect(ctx); err != nil {
+		return &DialError{c.server, err}
+	}
+	return nil
+}
+
 // Do sends a request once. It never retries.
 func (c *Client) Do(req *http.Request) (*http.Response, error) {
 	conn, err := c.connect(req.Context())

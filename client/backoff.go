@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+)
+
+// A backoff spaces retries, from a tenth of a pace up to five paces.
+type backoff struct{ step, limit time.Duration }
+
+func newBackoff(pace time.Duration) backoff { return backoff{pace / 10, 5 * pace} }
+
+// next draws each wait from a wide range, so that clients that failed together
+// do not return together.
+func (b *backoff) next() time.Duration {
+	wait := b.step/4 + rand.N(b.step)
+	b.step = min(2*b.step, b.limit)
+	return wait
+}
+
+// sleep waits for d, and reports whether ctx is still live.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		timer := time.NewTimer(d)
+		defer timer.Stop()
+		select {
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// both returns a context that ends with either a or b.
+func both(a, b context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(a)
+	stop := context.AfterFunc(b, cancel)
+	return ctx, func() { stop(); cancel() }
+}

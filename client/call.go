@@ -1,0 +1,219 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/rpc"
+)
+
+// NewRequestID returns a request id that no other request has.
+func NewRequestID() string { return rand.Text() }
+
+// A call is one request, through all its attempts.
+type call struct {
+	client    *Client
+	requestID string // empty for a read
+	// inDoubt is set once an attempt may have reached the log. From then on, only
+	// an answer that the log decided can end the call as anything but unknown.
+	inDoubt bool
+	sent    bool
+	// stuckSince is when the call began to fail; zero while a leader works on it.
+	stuckSince time.Time
+	retry      backoff
+}
+
+// An attempt sends the request once, to the replica believed to lead.
+type attempt func(context.Context, *replica) error
+
+func (c *Client) newRead() *call { return &call{client: c} }
+
+// newWrite starts a write. An id from the caller may have been sent before, by
+// a call that this client knows nothing of.
+func (c *Client) newWrite(requestID string) *call {
+	if requestID == "" {
+		return &call{client: c, requestID: NewRequestID()}
+	}
+	return &call{client: c, requestID: requestID, inDoubt: true}
+}
+
+type method[Request, Response any] func(perchv1.StoreServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
+
+func (m method[Request, Response]) call(ctx context.Context, r *replica, request *Request) (*Response, error) {
+	response, err := m(r.StoreServiceClient, ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	return response.Msg, nil
+}
+
+// unary runs a call of one method. The response of a write is returned even if
+// its result is an error.
+func unary[Request, Response any](ctx context.Context, k *call, m method[Request, Response], request *Request) (*Response, error) {
+	var response *Response
+	err := k.run(ctx, func(ctx context.Context, r *replica) (err error) {
+		if response, err = m.call(ctx, r, request); err != nil {
+			return err
+		}
+		if write, ok := any(response).(interface{ GetResult() *perchv1.Result }); ok {
+			return resultError(write.GetResult())
+		}
+		return nil
+	})
+	return response, err
+}
+
+// run makes attempts until one settles the call, or patience or ctx runs out.
+func (k *call) run(ctx context.Context, send attempt) error {
+	leaders := k.client.leaders
+	ctx, cancel := both(ctx, k.client.closed)
+	defer cancel()
+	watcher := newWatcher(leaders)
+	defer watcher.stop()
+	k.stuckSince, k.retry = time.Now(), newBackoff(leaders.pace)
+	for {
+		v := leaders.current()
+		err := k.try(ctx, v, send)
+		if err == nil {
+			return nil
+		}
+		failure, settled := k.judge(err)
+		if settled {
+			return k.fail(failure)
+		}
+		if k.stuckSince.IsZero() {
+			k.stuckSince = time.Now()
+		}
+		if failure.Reason != Overloaded {
+			watcher.start()
+		}
+		left := k.client.patience - time.Since(k.stuckSince)
+		if left > 0 {
+			pause, done := both(ctx, v.ctx)
+			sleep(pause, min(k.retry.next(), left))
+			done()
+		}
+		switch {
+		case k.client.closed.Err() != nil:
+			return k.fail(failure.interrupted(net.ErrClosed))
+		case ctx.Err() != nil:
+			return k.fail(failure.interrupted(ctx.Err()))
+		case time.Since(k.stuckSince) >= k.client.patience:
+			return k.fail(failure)
+		}
+	}
+}
+
+// An unsentError is the failure of an attempt that sent nothing.
+type unsentError struct{ error }
+
+func (e unsentError) Unwrap() error { return e.error }
+
+func (k *call) try(ctx context.Context, v *view, send attempt) error {
+	if err := ctx.Err(); err != nil {
+		return unsentError{err}
+	}
+	if v.leader == nil {
+		return unsentError{k.client.leaders.whyNoLeader()}
+	}
+	ctx, cancel := both(ctx, v.ctx)
+	defer cancel()
+	dial, cancelDial := context.WithTimeout(ctx, k.client.patience-time.Since(k.stuckSince))
+	err := v.leader.conn.Connect(dial)
+	cancelDial()
+	if err != nil {
+		return unsentError{err}
+	}
+	sent := time.Now()
+	err = send(ctx, v.leader)
+	// Waiting for a slow move uses up no patience. An attempt outlasts the limit
+	// on silence only if its leader was alive.
+	if !k.sent || time.Since(sent) > 2*silencePaces*k.client.leaders.pace {
+		k.progress()
+	}
+	k.sent = true
+	if err != nil && v.ctx.Err() != nil && isTransportError(err) {
+		return context.Cause(v.ctx)
+	}
+	return err
+}
+
+// progress notes that a leader has been working on the call.
+func (k *call) progress() {
+	k.stuckSince, k.retry = time.Time{}, newBackoff(k.client.leaders.pace)
+}
+
+// isTransportError reports whether err is anything but the store's own answer.
+func isTransportError(err error) bool {
+	_, answered := errors.AsType[*Error](err)
+	return !answered && !connect.IsWireError(err)
+}
+
+// judge says what a failed attempt means, and whether another could do better.
+func (k *call) judge(err error) (failure *Error, settled bool) {
+	if result, ok := errors.AsType[*Error](err); ok {
+		switch {
+		case result.Outcome == Unknown:
+			k.inDoubt = true
+			return result, false
+		case result.Reason == NoMajority || result.Reason == Overloaded:
+			return result, false
+		}
+		k.inDoubt = false // the log has decided, for every attempt with this id
+		return result, true
+	}
+	failure = &Error{Outcome: Refused, Reason: NoMajority, Err: err}
+	if hint := rpc.AsNotLeader(err); hint != nil {
+		k.client.leaders.observe(hint.Leader, hint.Term)
+		return failure, false
+	}
+	_, unsent := errors.AsType[unsentError](err)
+	if _, undialed := errors.AsType[*rpc.DialError](err); unsent || undialed {
+		return failure, false
+	}
+	if rejection := rejected(err); rejection != nil {
+		return rejection, true
+	}
+	k.inDoubt = true
+	return failure, false
+}
+
+// fail completes the error that ends the call.
+func (k *call) fail(e *Error) error {
+	e.RequestID = k.requestID
+	if k.inDoubt && k.requestID != "" && e.Reason != Invalid && e.Reason != Denied {
+		e.Outcome = Unknown
+	}
+	return e
+}
+
+// A watcher has the tracker poll for as long as one call is slow or failing.
+type watcher struct {
+	leaders *tracker
+	timer   *time.Timer
+	release chan func()
+}
+
+func newWatcher(leaders *tracker) *watcher {
+	w := &watcher{leaders: leaders, release: make(chan func(), 1)}
+	w.timer = time.AfterFunc(leaders.pace, func() { w.release <- leaders.watch() })
+	return w
+}
+
+func (w *watcher) start() {
+	if w.timer.Stop() {
+		w.release <- w.leaders.watch()
+	}
+}
+
+func (w *watcher) stop() {
+	if !w.timer.Stop() {
+		(<-w.release)()
+	}
+}

@@ -1,0 +1,80 @@
+// Package client calls the store from Go. It finds the leader, follows it when
+// it changes, and retries each write under one request id, so that the write
+// takes effect at most once.
+//
+// A write that returns nil has committed. Otherwise [OutcomeOf] tells one that
+// will never happen from one that still may.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"perch.example/perch/cluster"
+	"perch.example/perch/transport"
+)
+
+// Forever is the Patience that retries until the call's context ends.
+const Forever = time.Duration(math.MaxInt64)
+
+const (
+	defaultPatience = 3 * time.Second
+	// A scheduler has few clients, and every move waits on their failover.
+	schedulerPace = 100 * time.Millisecond
+	// Hosts start in herds. If they took a busy leader for a dead one and called
+	// every replica, they would multiply the load that made it slow.
+	hostPace = time.Second
+)
+
+// Config configures a Client.
+type Config struct {
+	Cluster *cluster.Cluster
+	// Role is the certificate to present. The default is cluster.Scheduler.
+	Role cluster.Role
+	// Network opens connections. The default is the operating system's.
+	Network transport.Network
+	// Patience is how long a call keeps retrying while it reaches no leader with
+	// a majority. It does not limit a call that a leader is working on. The
+	// default is 3 s, which outlasts an election.
+	Patience time.Duration
+}
+
+// A Client is safe for concurrent use. It connects on first use, and sends
+// nothing but HTTP/2 pings between calls.
+type Client struct {
+	patience time.Duration
+	leaders  *tracker
+	closed   context.Context
+	close    context.CancelFunc
+}
+
+// New returns a client, without connecting yet.
+func New(cfg Config) (*Client, error) {
+	if cfg.Cluster == nil || len(cfg.Cluster.Replicas) == 0 {
+		return nil, errors.New("client: Config.Cluster names no replicas")
+	}
+	if cfg.Patience < 0 {
+		return nil, errors.New("client: Config.Patience is negative")
+	}
+	cfg.Role = cmp.Or(cfg.Role, cluster.Scheduler)
+	pace := schedulerPace
+	if cfg.Role == cluster.Host {
+		pace = hostPace
+	}
+	leaders, err := newTracker(cfg, pace)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{patience: cmp.Or(cfg.Patience, defaultPatience), leaders: leaders}
+	c.closed, c.close = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close ends every call and drops the connections.
+func (c *Client) Close() {
+	c.close()
+	c.leaders.close()
+}

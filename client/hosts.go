@@ -1,0 +1,135 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+)
+
+// A HostState says whether a host takes tasks.
+type HostState string
+
+// The states of a host.
+const (
+	HostActive   HostState = "active"
+	HostCordoned HostState = "cordoned" // keeps its tasks and takes no new ones
+	HostOff      HostState = "off"      // stated to be switched off
+)
+
+// A Host is the store's record of a host.
+type Host struct {
+	Name, Rack  string
+	Locator     addr.Locator
+	Incarnation uint64
+	State       HostState
+	Tasks       int
+	Kinds       []string
+}
+
+func hostFrom(h *perchv1.Host) Host {
+	return Host{h.Name, h.Rack, locatorFrom(h.Locator), h.Incarnation, nameOf[HostState](h.State, "HOST_STATE_"), int(h.Tasks), h.Kinds}
+}
+
+// A HostFilter selects hosts. Empty fields match everything.
+type HostFilter struct {
+	Rack, Name string
+	State      HostState
+}
+
+// ListHosts yields hosts, and stops after an error.
+func (c *Client) ListHosts(ctx context.Context, f HostFilter) iter.Seq2[Host, error] {
+	return paged(ctx, func(ctx context.Context, token string) ([]Host, string, error) {
+		state, err := enumOf[perchv1.HostState](f.State, "HOST_STATE_", perchv1.HostState_value)
+		if err != nil {
+			return nil, "", err
+		}
+		answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListHosts, &perchv1.ListHostsRequest{
+			Rack: f.Rack, Name: f.Name, State: state, PageSize: recordsPerPage, PageToken: token,
+		})
+		return each(answer.GetHosts(), hostFrom), answer.GetNextPageToken(), err
+	})
+}
+
+// A CordonRequest names a rack, some hosts, or both.
+type CordonRequest struct {
+	RequestID string // see MoveRequest
+	Rack      string
+	Hosts     []string
+}
+
+// Cordon stops hosts from taking new tasks.
+func (c *Client) Cordon(ctx context.Context, r CordonRequest) error {
+	k := c.newWrite(r.RequestID)
+	_, err := unary(ctx, k, perchv1.StoreServiceClient.Cordon, &perchv1.CordonRequest{RequestId: k.requestID, Rack: r.Rack, Hosts: r.Hosts})
+	return err
+}
+
+// Uncordon lets hosts take tasks again.
+func (c *Client) Uncordon(ctx context.Context, r CordonRequest) error {
+	k := c.newWrite(r.RequestID)
+	_, err := unary(ctx, k, perchv1.StoreServiceClient.Uncordon, &perchv1.UncordonRequest{RequestId: k.requestID, Rack: r.Rack, Hosts: r.Hosts})
+	return err
+}
+
+// A SwitchOffRequest states that a host is switched off.
+type SwitchOffRequest struct {
+	RequestID           string // see MoveRequest
+	Host                string
+	ExpectedIncarnation uint64 // zero matches any
+}
+
+// SwitchOff declares a host's tasks lost, and returns how many there were. The
+// host is fenced if it turns up again.
+func (c *Client) SwitchOff(ctx context.Context, r SwitchOffRequest) (lost int, err error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.SwitchOff, &perchv1.SwitchOffRequest{
+		RequestId: k.requestID, Host: r.Host, ExpectedIncarnation: r.ExpectedIncarnation,
+	})
+	return int(answer.GetLostTasks()), err
+}
+
+// A RegisterHostRequest starts a new incarnation of a host.
+type RegisterHostRequest struct {
+	RequestID  string // see MoveRequest
+	Name, Rack string
+	Locator    addr.Locator
+	Kinds      []string
+}
+
+// A Registration is what a host needs in order to start.
+type Registration struct {
+	Incarnation uint64
+	// Floor is at or above every version that the host can have seen before.
+	Floor             addr.Revision
+	Routers, Replicas []addr.Locator
+}
+
+// RegisterHost registers a host, and so loses the tasks of its last
+// incarnation. Package host calls it.
+func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Registration, error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
+		RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds,
+	})
+	if err != nil {
+		return Registration{}, err
+	}
+	return Registration{answer.Incarnation, addr.Revision(answer.Floor), each(answer.Routers, locatorFrom), each(answer.Replicas, locatorFrom)}, nil
+}
+
+// RegisterRouter adds a router if it is new, and returns all of them. A router
+// calls it when it starts.
+func (c *Client) RegisterRouter(ctx context.Context, router addr.Locator) ([]addr.Locator, error) {
+	k := c.newWrite("")
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterRouter, &perchv1.RegisterRouterRequest{RequestId: k.requestID, Locator: router.String()})
+	return each(answer.GetRouters(), locatorFrom), err
+}
+
+// RemoveRouter takes a router out of the cluster.
+func (c *Client) RemoveRouter(ctx context.Context, router addr.Locator) error {
+	k := c.newWrite("")
+	_, err := unary(ctx, k, perchv1.StoreServiceClient.RemoveRouter, &perchv1.RemoveRouterRequest{RequestId: k.requestID, Locator: router.String()})
+	return err
+}

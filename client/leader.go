@@ -1,0 +1,239 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/rpc"
+)
+
+// The tracker's times, as multiples of its pace. A call is slow after one pace.
+const (
+	pollPaces    = 4  // a replica holds each poll for this long
+	silencePaces = 12 // a leader that nobody names for this long is given up
+)
+
+var (
+	errNoLeader = errors.New("no replica knows of a leader")
+	errDeposed  = errors.New("the leader changed")
+	errSilent   = errors.New("the leader went silent")
+)
+
+var getLeader = method[perchv1.GetLeaderRequest, perchv1.GetLeaderResponse](perchv1.StoreServiceClient.GetLeader)
+
+// A replica is the connection to one replica.
+type replica struct {
+	perchv1.StoreServiceClient
+	locator addr.Locator
+	conn    *rpc.Client
+}
+
+// A view is the client's belief about who leads. Attempts run under its
+// context, so ending the view frees those that wait on a dead leader.
+type view struct {
+	leader *replica // nil until some replica has named one
+	term   uint64
+	ctx    context.Context
+	end    context.CancelCauseFunc
+}
+
+// A tracker keeps the view current. A machine that loses power sends no FIN or
+// RST, so while any call is slow the tracker holds a poll open on each replica,
+// which answers the moment that it knows of a new leader.
+type tracker struct {
+	cfg  Config
+	pace time.Duration
+
+	mu       sync.Mutex
+	replicas map[addr.Locator]*replica // nil once closed
+	view     *view
+	named    time.Time // when a replica last named the view's leader
+	trouble  error     // why the last poll named no leader
+	watchers int
+	stop     context.CancelFunc // ends the polls; set while there are watchers
+	polls    sync.WaitGroup
+}
+
+func newTracker(cfg Config, pace time.Duration) (*tracker, error) {
+	t := &tracker{cfg: cfg, pace: pace, replicas: make(map[addr.Locator]*replica)}
+	t.view = newView(nil, 0)
+	_, err := t.replica(cfg.Cluster.Replicas[0]) // fails now if the role has no certificate
+	return t, err
+}
+
+func newView(leader *replica, term uint64) *view {
+	v := &view{leader: leader, term: term}
+	v.ctx, v.end = context.WithCancelCause(context.Background())
+	return v
+}
+
+func (t *tracker) current() *view {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.view
+}
+
+func (t *tracker) replica(at addr.Locator) (*replica, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.replicas == nil {
+		return nil, net.ErrClosed
+	}
+	if r, ok := t.replicas[at]; ok {
+		return r, nil
+	}
+	conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: t.cfg.Cluster, As: t.cfg.Role, To: cluster.Replica, Network: t.cfg.Network, Server: at})
+	if err != nil {
+		return nil, err
+	}
+	r := &replica{perchv1.NewStoreServiceClient(conn, conn.URL(), rpc.ClientOptions()), at, conn}
+	t.replicas[at] = r
+	return r, nil
+}
+
+// observe takes a replica's word on who leads in a term.
+func (t *tracker) observe(leader string, term uint64) {
+	at, err := addr.ParseLocator(leader)
+	if err != nil {
+		t.report(errNoLeader)
+		return
+	}
+	r, err := t.replica(at)
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.view.leader == nil || term > t.view.term {
+		t.replace(r, term, errDeposed)
+	} else if r == t.view.leader {
+		t.named = time.Now()
+	}
+}
+
+// replace starts a new view. The caller holds mu.
+func (t *tracker) replace(leader *replica, term uint64, why error) {
+	old := t.view
+	t.view, t.named = newView(leader, term), time.Now()
+	old.end(why)
+	if old.leader != nil {
+		old.leader.conn.Reset() // it may be dead, and would swallow the next request
+	}
+}
+
+func (t *tracker) report(trouble error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	// A replica's own answer explains more than another's silence.
+	if t.trouble == nil || errors.Is(trouble, errNoLeader) {
+		t.trouble = trouble
+	}
+}
+
+// whyNoLeader explains a view without a leader.
+func (t *tracker) whyNoLeader() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.trouble == nil {
+		return errors.New("no replica has answered")
+	}
+	return t.trouble
+}
+
+// watch keeps the polls running until release is called.
+func (t *tracker) watch() (release func()) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.replicas == nil {
+		return func() {}
+	}
+	if t.watchers++; t.watchers == 1 {
+		var ctx context.Context
+		ctx, t.stop = context.WithCancel(context.Background())
+		t.named, t.trouble = time.Now(), nil
+		t.polls.Go(func() { t.superviseLeader(ctx) })
+		// In a random order and staggered, so that most new clients ask one replica.
+		for turn, i := range rand.Perm(len(t.cfg.Cluster.Replicas)) {
+			t.polls.Go(func() { t.poll(ctx, t.cfg.Cluster.Replicas[i], time.Duration(turn)*t.pace/4) })
+		}
+	}
+	return func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.watchers--; t.watchers == 0 {
+			t.stop()
+		}
+	}
+}
+
+func (t *tracker) poll(ctx context.Context, at addr.Locator, delay time.Duration) {
+	r, err := t.replica(at)
+	if err != nil {
+		return
+	}
+	retry := newBackoff(t.pace)
+	for sleep(ctx, delay) {
+		began := time.Now()
+		before := t.current()
+		answer, err := t.ask(ctx, r, before)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case err != nil:
+			t.report(err)
+			delay = retry.next()
+		default:
+			t.observe(answer.Leader, answer.Term)
+			retry = newBackoff(t.pace)
+			delay = t.pace/4 - time.Since(began) // never spin on a replica that answers at once
+		}
+	}
+}
+
+func (t *tracker) ask(ctx context.Context, r *replica, v *view) (*perchv1.GetLeaderResponse, error) {
+	if err := r.conn.Connect(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, silencePaces*t.pace)
+	defer cancel()
+	wait := pollPaces * t.pace
+	answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: v.term, WaitMs: uint32(wait.Milliseconds())})
+	// The leader's connection carries calls, and may be slow only because of them.
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) && r != t.current().leader {
+		r.conn.Reset()
+	}
+	return answer, err
+}
+
+// superviseLeader gives up a leader that has no successor to depose it, as when
+// it died together with the majority.
+func (t *tracker) superviseLeader(ctx context.Context) {
+	for sleep(ctx, t.pace) {
+		t.mu.Lock()
+		if t.view.leader != nil && time.Since(t.named) > silencePaces*t.pace {
+			t.replace(nil, 0, errSilent)
+		}
+		t.mu.Unlock()
+	}
+}
+
+func (t *tracker) close() {
+	t.mu.Lock()
+	replicas := t.replicas
+	t.replicas = nil
+	if t.stop != nil {
+		t.stop()
+	}
+	t.mu.Unlock()
+	for _, r := range replicas {
+		r.conn.Close()
+	}
+	t.polls.Wait()
+}

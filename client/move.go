@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+)
+
+// A MoveRequest asks for a task to move.
+type MoveRequest struct {
+	// RequestID is generated if it is empty. Set it to repeat a call that ended
+	// Unknown, or to be able to after a crash. The client cannot tell whether a
+	// caller's id was sent before, so with one, a call that finds no majority is
+	// Unknown instead of Refused.
+	RequestID       string
+	ID              addr.ID
+	ExpectedVersion addr.Revision // zero matches any
+	To              string        // a host's name; empty lets the store choose
+	ExcludeRacks    []string      // racks that the store must not choose from
+}
+
+// Moved describes a move that has ended.
+type Moved struct {
+	MoveID   addr.Revision // the revision at which it began; zero if it never did
+	Task     Task          // as the move left it
+	From, To string
+}
+
+// Move moves a task, and returns when the move has ended. It fills in Moved for
+// an aborted or lost move too.
+func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
+		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To, ExcludeRacks: r.ExcludeRacks,
+	})
+	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/rpc"
+)
+
+// A ReplicaRole is the part that a replica plays in the store.
+type ReplicaRole string
+
+// The roles of a replica.
+const (
+	Leader    ReplicaRole = "leader"
+	Follower  ReplicaRole = "follower"
+	Candidate ReplicaRole = "candidate"
+	Learner   ReplicaRole = "learner"  // catching up, without a vote
+	Unproven  ReplicaRole = "unproven" // cannot trust its disk yet; neither votes nor answers
+	Failed    ReplicaRole = "failed"   // stopped serving
+)
+
+// ReplicaStatus is a replica's account of itself.
+type ReplicaStatus struct {
+	Locator      addr.Locator
+	Role         ReplicaRole
+	Leader       addr.Locator // zero if it knows of none
+	Term         uint64
+	Revision     addr.Revision
+	Digest       string // of the table at Revision
+	WaitingFor   string // what keeps it from serving, for people
+	AppliedIndex uint64
+}
+
+// RouterStatus is what a leader knows of a router.
+type RouterStatus struct {
+	Locator   addr.Locator
+	Reachable bool
+	Revision  addr.Revision
+	Lag       uint64 // in revisions
+}
+
+// Status is what one replica knows.
+type Status struct {
+	Replica   ReplicaStatus
+	Replicas  []addr.Locator
+	Routers   []RouterStatus // only a leader knows how far they are
+	Moves     []OpenMove     // the oldest of OpenMoves, at most 100
+	OpenMoves int
+
+	Tasks, LostTasks               int
+	Hosts, CordonedHosts, OffHosts int
+}
+
+// Leader returns the replica that leads, by its own word.
+func (c *Client) Leader(ctx context.Context) (leader addr.Locator, err error) {
+	err = c.newRead().run(ctx, func(ctx context.Context, r *replica) error {
+		answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{})
+		if err != nil {
+			return err
+		}
+		if named := locatorFrom(answer.Leader); named != r.locator {
+			return rpc.NotLeader(named, answer.Term)
+		}
+		leader = r.locator
+		return nil
+	})
+	return leader, err
+}
+
+// Status asks one replica what it knows, once, and waits no longer than the
+// client's patience. It needs no majority.
+func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, error) {
+	s, err := direct(ctx, c, replica, perchv1.StoreServiceClient.Status, &perchv1.StatusRequest{})
+	if err != nil {
+		return Status{}, err
+	}
+	return Status{
+		Replica:  replicaStatusFrom(s.Replica),
+		Replicas: each(s.Replicas, locatorFrom),
+		Routers: each(s.Routers, func(r *perchv1.RouterStatus) RouterStatus {
+			return RouterStatus{locatorFrom(r.Locator), r.Reachable, addr.Revision(r.Revision), r.Lag}
+		}),
+		Moves:     each(s.Moves, openMoveFrom),
+		OpenMoves: int(s.OpenMoves),
+		Tasks:     int(s.Tasks), LostTasks: int(s.LostTasks),
+		Hosts: int(s.Hosts), CordonedHosts: int(s.CordonedHosts), OffHosts: int(s.OffHosts),
+	}, nil
+}
+
+// Vouch states that a replica's disk is as good as any that is left, so that a
+// store that waits for proof starts again. If that is untrue, committed moves
+// are lost. It needs the admin role, and is tried once.
+func (c *Client) Vouch(ctx context.Context, replica addr.Locator) (ReplicaStatus, error) {
+	answer, err := direct(ctx, c, replica, perchv1.StoreServiceClient.Vouch, &perchv1.VouchRequest{})
+	return replicaStatusFrom(answer.GetReplica()), err
+}
+
+// direct calls one replica, leader or not.
+func direct[Request, Response any](ctx context.Context, c *Client, at addr.Locator, m method[Request, Response], request *Request) (*Response, error) {
+	r, err := c.leaders.replica(at)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	defer cancel()
+	response, err := m.call(ctx, r, request)
+	if err == nil {
+		return response, nil
+	}
+	if rejection := rejected(err); rejection != nil {
+		return nil, rejection
+	}
+	if dial, ok := errors.AsType[*rpc.DialError](err); ok {
+		return nil, dial
+	}
+	if ctx.Err() != nil && r != c.leaders.current().leader {
+		r.conn.Reset() // the replica may have died silently
+	}
+	return nil, err
+}
+
+func replicaStatusFrom(r *perchv1.ReplicaStatus) ReplicaStatus {
+	return ReplicaStatus{
+		Locator:      locatorFrom(r.GetLocator()),
+		Role:         nameOf[ReplicaRole](r.GetRole(), "REPLICA_ROLE_"),
+		Leader:       locatorFrom(r.GetLeader()),
+		Term:         r.GetTerm(),
+		Revision:     addr.Revision(r.GetRevision()),
+		Digest:       r.GetDigest(),
+		WaitingFor:   r.GetWaitingFor(),
+		AppliedIndex: r.GetAppliedIndex(),
+	}
+}

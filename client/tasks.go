@@ -1,0 +1,222 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+)
+
+// A TaskState says whether a task runs.
+type TaskState string
+
+// The states of a task.
+const (
+	TaskRunning TaskState = "running"
+	TaskMoving  TaskState = "moving"
+	TaskLost    TaskState = "lost"
+	TaskDeleted TaskState = "deleted"
+)
+
+// A Task is the store's record of a task.
+type Task struct {
+	addr.Mapping
+	State TaskState
+	Host  string // empty for a lost or deleted task
+	Kind  string
+	Move  *OpenMove // nil unless the task is moving
+}
+
+// An OpenMove is a move that has begun and not ended.
+type OpenMove struct {
+	MoveID   addr.Revision
+	ID       addr.ID
+	From, To string
+	Age      time.Duration
+}
+
+func taskFrom(t *perchv1.Task) Task {
+	task := Task{
+		Mapping: addr.Mapping{ID: idFrom(t.GetAddress()), Locator: locatorFrom(t.GetLocator()), Version: addr.Revision(t.GetVersion()), Epoch: t.GetEpoch()},
+		State:   nameOf[TaskState](t.GetState(), "TASK_STATE_"),
+		Host:    t.GetHost(),
+		Kind:    t.GetKind(),
+	}
+	if t.GetMove() != nil {
+		task.Move = new(openMoveFrom(t.Move))
+	}
+	return task
+}
+
+func openMoveFrom(m *perchv1.OpenMove) OpenMove {
+	return OpenMove{addr.Revision(m.Id), idFrom(m.Address), m.From, m.To, time.Duration(m.AgeMs) * time.Millisecond}
+}
+
+// A TaskGroup describes tasks that are alike.
+type TaskGroup struct {
+	Kind  string
+	Args  []byte // for the kind's constructor
+	Count int    // zero means one
+	Host  string // empty spreads the tasks over the active hosts that run the kind
+	Rack  string // limits the spread
+}
+
+// A CreateRequest creates every task of every group, or none.
+type CreateRequest struct {
+	RequestID string // see MoveRequest
+	Groups    []TaskGroup
+}
+
+// Created describes new tasks. Their identifiers and versions are consecutive,
+// in the order of the groups.
+type Created struct {
+	First        addr.ID
+	FirstVersion addr.Revision
+	Count        int
+
+	groups     []TaskGroup
+	placements []*perchv1.Placement
+}
+
+// Tasks yields each task as it was created.
+func (c Created) Tasks() iter.Seq[Task] {
+	return func(yield func(Task) bool) {
+		task := Task{Mapping: addr.Mapping{ID: c.First, Version: c.FirstVersion, Epoch: 1}, State: TaskRunning}
+		groups, left := c.groups, 0
+		for _, run := range c.placements {
+			task.Host, task.Locator = run.Host, locatorFrom(run.Locator)
+			for range run.Count {
+				if left == 0 && len(groups) > 0 {
+					task.Kind, left, groups = groups[0].Kind, max(groups[0].Count, 1), groups[1:]
+				}
+				if !yield(task) {
+					return
+				}
+				left--
+				task.ID++
+				task.Version++
+			}
+		}
+	}
+}
+
+// CreateTasks creates tasks.
+func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, error) {
+	k := c.newWrite(r.RequestID)
+	request := &perchv1.CreateTasksRequest{RequestId: k.requestID}
+	for _, g := range r.Groups {
+		count, err := count32("the count", g.Count)
+		if err != nil {
+			return Created{}, err
+		}
+		request.Groups = append(request.Groups, &perchv1.TaskGroup{Kind: g.Kind, Args: g.Args, Count: count, Host: g.Host, Rack: g.Rack})
+	}
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.CreateTasks, request)
+	if err != nil {
+		return Created{}, err
+	}
+	return Created{addr.ID(answer.FirstId), addr.Revision(answer.FirstVersion), int(answer.Count), slices.Clone(r.Groups), answer.Placements}, nil
+}
+
+// GetTask reads a task. It is refused with NotFound if the identifier was never issued.
+func (c *Client) GetTask(ctx context.Context, id addr.ID) (Task, error) {
+	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.GetTask, &perchv1.GetTaskRequest{Address: id.String()})
+	return taskFrom(answer.GetTask()), err
+}
+
+// A TaskFilter selects tasks. The zero filter matches all that are not deleted.
+type TaskFilter struct {
+	Host, Rack, Kind string
+	State            TaskState
+}
+
+// Page sizes: large enough to hide the round trip, small enough not to hold up the leader.
+const (
+	recordsPerPage  = 5_000
+	mappingsPerPage = 50_000
+)
+
+func (c *Client) listTasks(ctx context.Context, f TaskFilter, request *perchv1.ListTasksRequest) (answer *perchv1.ListTasksResponse, err error) {
+	request.Host, request.Rack, request.Kind = f.Host, f.Rack, f.Kind
+	if request.State, err = enumOf[perchv1.TaskState](f.State, "TASK_STATE_", perchv1.TaskState_value); err != nil {
+		return nil, err
+	}
+	return unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListTasks, request)
+}
+
+// ListTasks yields tasks in identifier order, and stops after an error. Each
+// page is read at its own revision.
+func (c *Client) ListTasks(ctx context.Context, f TaskFilter) iter.Seq2[Task, error] {
+	return paged(ctx, func(ctx context.Context, token string) ([]Task, string, error) {
+		answer, err := c.listTasks(ctx, f, &perchv1.ListTasksRequest{PageSize: recordsPerPage, PageToken: token})
+		return each(answer.GetTasks(), taskFrom), answer.GetNextPageToken(), err
+	})
+}
+
+// ListMappings is ListTasks for whole tables: it leaves out all but the mappings.
+func (c *Client) ListMappings(ctx context.Context, f TaskFilter) iter.Seq2[addr.Mapping, error] {
+	return paged(ctx, func(ctx context.Context, token string) ([]addr.Mapping, string, error) {
+		answer, err := c.listTasks(ctx, f, &perchv1.ListTasksRequest{PageSize: mappingsPerPage, PageToken: token, Compact: true})
+		if err != nil {
+			return nil, "", err
+		}
+		m := answer.Mappings
+		n := len(m.GetIds())
+		if len(m.GetLocators()) != n || len(m.GetVersions()) != n || len(m.GetEpochs()) != n {
+			return nil, "", errors.New("client: the store sent columns of different lengths")
+		}
+		mappings := make([]addr.Mapping, n)
+		for i := range mappings {
+			mappings[i] = addr.Mapping{ID: addr.ID(m.Ids[i]), Locator: addr.Locator(m.Locators[i]), Version: addr.Revision(m.Versions[i]), Epoch: m.Epochs[i]}
+		}
+		return mappings, answer.NextPageToken, nil
+	})
+}
+
+// A TaskRef names a task at a version.
+type TaskRef struct {
+	ID      addr.ID
+	Version addr.Revision // zero matches any
+}
+
+// A DeleteRequest deletes every task in either list, or none.
+type DeleteRequest struct {
+	RequestID string // see MoveRequest
+	IDs       []addr.ID
+	Tasks     []TaskRef
+}
+
+// DeleteTasks deletes tasks, and returns how many.
+func (c *Client) DeleteTasks(ctx context.Context, r DeleteRequest) (int, error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.DeleteTasks, &perchv1.DeleteTasksRequest{
+		RequestId: k.requestID,
+		Ids:       each(r.IDs, func(id addr.ID) uint64 { return uint64(id) }),
+		Tasks: each(r.Tasks, func(t TaskRef) *perchv1.TaskRef {
+			return &perchv1.TaskRef{Address: t.ID.String(), ExpectedVersion: uint64(t.Version)}
+		}),
+	})
+	return int(answer.GetCount()), err
+}
+
+// A RestartRequest starts a lost task afresh under its old address.
+type RestartRequest struct {
+	RequestID       string // see MoveRequest
+	ID              addr.ID
+	ExpectedVersion addr.Revision // zero matches any
+	Host            string        // empty lets the store choose
+	Args            []byte        // for the kind's constructor; the first ones are not kept
+}
+
+// RestartTask restarts a lost task.
+func (c *Client) RestartTask(ctx context.Context, r RestartRequest) (Task, error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RestartTask, &perchv1.RestartTaskRequest{
+		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args,
+	})
+	return taskFrom(answer.GetTask()), err
+}
