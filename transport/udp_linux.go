@@ -35,9 +35,13 @@ func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newUDPConn(conn)
+}
+
+func newUDPConn(conn *net.UDPConn) (PacketConn, error) {
 	raw, err := conn.SyscallConn()
 	if err = errors.Join(err, conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
-		return nil, errors.Join(fmt.Errorf("set up socket %v: %w", l, err), conn.Close())
+		return nil, errors.Join(fmt.Errorf("set up socket %v: %w", conn.LocalAddr(), err), conn.Close())
 	}
 	return &udpConn{conn: conn, raw: raw}, nil
 }

@@ -48,17 +48,22 @@ type Loop struct {
 
 // Listen binds the node's socket. Datagrams queue in it until Start. A nil network means the machine's.
 func Listen(network transport.Network, self addr.Locator, keys []wire.Key) (*Loop, error) {
-	codec, err := wire.NewCodec(self, keys, rand.Reader)
+	conn, err := transport.Or(network).ListenPacket(self)
 	if err != nil {
 		return nil, err
 	}
+	return newLoop(conn, self, keys)
+}
+
+// newLoop takes over conn, even if it fails.
+func newLoop(conn transport.PacketConn, self addr.Locator, keys []wire.Key) (*Loop, error) {
+	codec, err := wire.NewCodec(self, keys, rand.Reader)
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
 	alarm, err := NewAlarm()
 	if err != nil {
-		return nil, fmt.Errorf("create a timer: %w", err)
-	}
-	conn, err := transport.Or(network).ListenPacket(self)
-	if err != nil {
-		return nil, errors.Join(err, alarm.Close())
+		return nil, errors.Join(fmt.Errorf("create a timer: %w", err), conn.Close())
 	}
 	return &Loop{conn: conn, alarm: alarm, codec: codec, done: make(chan struct{})}, nil
 }
@@ -82,6 +87,13 @@ func (l *Loop) Do(f func(now time.Time)) bool {
 	f(now)
 	l.settle(now)
 	return true
+}
+
+// Read runs f under the node's lock, even after Close. It is for looking at the node, and f must not send.
+func (l *Loop) Read(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
 }
 
 // Send implements wire.Sender. Only the node, or a function passed to Do, may call it.

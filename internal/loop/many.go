@@ -1,0 +1,52 @@
+package loop
+
+import (
+	"errors"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/transport"
+)
+
+// ListenMany is Listen for n loops that share one address. It returns a single loop if the network is
+// no transport.Spreader.
+func ListenMany(network transport.Network, self addr.Locator, keys []wire.Key, n int) ([]*Loop, error) {
+	spreader, ok := transport.Or(network).(transport.Spreader)
+	if !ok {
+		l, err := Listen(network, self, keys)
+		if err != nil {
+			return nil, err
+		}
+		return []*Loop{l}, nil
+	}
+	conns, err := spreader.ListenPackets(self, n)
+	var loops []*Loop
+	for _, conn := range conns {
+		if l, failed := newLoop(conn, self, keys); failed != nil {
+			err = failed
+		} else {
+			loops = append(loops, l)
+		}
+	}
+	if err != nil {
+		for _, l := range loops {
+			err = errors.Join(err, l.Close())
+		}
+		return nil, err
+	}
+	return loops, nil
+}
+
+// Add takes in another loop's counters.
+func (s *Stats) Add(t Stats) {
+	s.PacketsIn += t.PacketsIn
+	s.PacketsOut += t.PacketsOut
+	s.BytesIn += t.BytesIn
+	s.BytesOut += t.BytesOut
+	s.ControlBytesIn += t.ControlBytesIn
+	s.ControlBytesOut += t.ControlBytesOut
+	s.Malformed += t.Malformed
+	s.WrongVersion += t.WrongVersion
+	s.Unauthenticated += t.Unauthenticated
+	s.SendFailed += t.SendFailed
+}
