@@ -1,6 +1,14 @@
 package feed
 
-import "perch.example/perch/addr"
+import (
+	"errors"
+
+	"perch.example/perch/addr"
+)
+
+// ErrBehind means that a source no longer keeps the next change, so its
+// follower needs a snapshot.
+var ErrBehind = errors.New("too far behind the feed")
 
 // A Source is a copy of the feed that others can follow: a replica's or a
 // router's. It holds committed changes only. Its methods are safe for

@@ -2,10 +2,8 @@ package feednet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -16,14 +14,6 @@ import (
 
 // MaxSnapshotBytes is the largest snapshot accepted: about 150 million tasks.
 const MaxSnapshotBytes = 1<<31 - 1
-
-var (
-	// ErrBehind means that the server no longer keeps the next change, so the
-	// follower needs a snapshot.
-	ErrBehind = errors.New("too far behind the feed")
-	// ErrStalled means that a snapshot stopped arriving.
-	ErrStalled = errors.New("snapshot stalled")
-)
 
 // A Client reads one server's feed.
 type Client struct {
@@ -37,7 +27,7 @@ func NewClient(httpClient connect.HTTPClient, baseURL string) *Client {
 
 // Follow passes each batch after the given revision, heartbeats included, to
 // handle, which must not keep the changes. It always ends in an error: ctx's,
-// handle's, ErrBehind or the connection's. The caller watches for silence.
+// handle's, feed.ErrBehind or the connection's. The caller watches for silence.
 func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(feed.Batch) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -61,24 +51,16 @@ func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(fe
 	case err == nil:
 		err = io.ErrUnexpectedEOF
 	case connect.CodeOf(err) == connect.CodeOutOfRange:
-		err = ErrBehind
+		err = feed.ErrBehind
 	}
 	return fmt.Errorf("feednet: follow: %w", err)
 }
 
-// Snapshot fetches the server's whole state. It fails with ErrStalled if
-// nothing arrives for as long as patience.
-func (c *Client) Snapshot(ctx context.Context, patience time.Duration) (*feed.State, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(patience, func() { cancel(ErrStalled) })
-	defer watchdog.Stop()
-
-	snapshot, err := c.download(ctx, func() { watchdog.Reset(patience) })
+// Snapshot fetches the server's whole state. It calls progress as each part
+// arrives, so that the caller can watch for silence.
+func (c *Client) Snapshot(ctx context.Context, progress func()) (*feed.State, error) {
+	snapshot, err := c.download(ctx, progress)
 	if err != nil {
-		if cause := context.Cause(ctx); cause != nil {
-			err = cause
-		}
 		return nil, fmt.Errorf("feednet: snapshot: %w", err)
 	}
 	return feed.DecodeSnapshot(snapshot)

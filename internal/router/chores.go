@@ -1,0 +1,84 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+)
+
+const (
+	registerEvery = time.Second
+	// The table is saved this often, plus saveRest times as long as the last save took, which keeps
+	// saving under 1% of a core and of the disk at any size.
+	saveEvery = 2 * time.Second
+	saveRest  = 100
+)
+
+// register has the store list the router. It waits for the router to catch up, so that hosts never hear
+// of one that cannot serve, and it acts once, so that an operator's removal stands until the next start.
+func (r *Router) register(ctx context.Context) {
+	if !r.caughtUp.wait(ctx) {
+		return
+	}
+	for warned := false; ; warned = true {
+		var listed bool
+		r.loops[0].Read(func() { listed = r.core.Listed() })
+		if listed {
+			return
+		}
+		err := r.registerOnce(ctx)
+		if err == nil || ctx.Err() != nil {
+			return
+		}
+		if !warned {
+			r.logger.Warn("cannot register yet, so hosts will not learn of this router", "error", err)
+		}
+		r.do(func(time.Time, *Core) { r.excused = true })
+		if !sleep(ctx, registerEvery/2+rand.N(registerEvery)) {
+			return
+		}
+	}
+}
+
+func (r *Router) registerOnce(ctx context.Context) error {
+	store, err := client.New(client.Config{Cluster: r.cfg.Cluster, Role: cluster.Router, Network: r.cfg.Network})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	_, err = store.RegisterRouter(ctx, r.cfg.Listen)
+	return err
+}
+
+// keepSaved writes the table to disk now and then, and once more when the router stops.
+func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
+	for rest, running := saveEvery, true; running; {
+		running = sleep(ctx, rest)
+		start, state := time.Now(), r.core.Snapshot()
+		if state.Revision() == saved {
+			rest = saveEvery
+			continue
+		}
+		if err := saveTable(r.dir, r.tag, state); err != nil {
+			r.logger.Warn("the saved table is growing old", "revision", saved, "error", err)
+			r.do(func(time.Time, *Core) { r.saveFailures++ })
+		} else {
+			saved = state.Revision()
+		}
+		rest = saveEvery + saveRest*time.Since(start)
+	}
+}
+
+// sleep reports false if the context ended first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,202 @@
+// Package router owns the fallback routers, which hold every mapping, forward the packets that hosts
+// cannot place, and correct the hosts' caches.
+//
+// Core is the protocol logic, with no clock, socket or goroutine of its own. Router is the runtime that
+// gives it those, and a disk.
+package router
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/wire"
+)
+
+// beatEvery paces status messages and every decision about peers.
+const beatEvery = 25 * time.Millisecond
+
+// CoreConfig configures NewCore.
+type CoreConfig struct {
+	Self     addr.Locator
+	Replicas []addr.Locator
+	Sender   wire.Sender
+	Feed     Feed
+	// State is the router's own saved snapshot, however old, or nil. The core takes it over.
+	State *feed.State
+	// LogSize is how many changes are kept for other routers. Zero means feed.DefaultLogSize.
+	LogSize int
+	Rand    *rand.Rand
+	Logger  *slog.Logger // nil discards
+}
+
+// Core is one router's logic. It is a wire.Node and a feed.Source. Calls may not overlap, except that
+// the methods of feed.Source and of other lanes may be called at any time.
+type Core struct {
+	*view
+	self   addr.Locator
+	sender wire.Sender
+	feed   Feed
+	rand   *rand.Rand
+	logger *slog.Logger
+
+	lane      *Lane
+	held      holdQueue
+	peers     peerSet
+	freshness freshness
+	calls     calls
+	relays    []addr.Locator // routers that can take packets while this one is not serving
+
+	nextBeat time.Time
+	told     wire.RouterStatus // the last status sent
+	ping     wire.Ping         // scratch
+}
+
+// NewCore returns a core that starts to catch up at its first Tick.
+func NewCore(now time.Time, cfg CoreConfig) *Core {
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	c := &Core{
+		view: newView(cfg.State, cfg.LogSize),
+		self: cfg.Self, sender: cfg.Sender, feed: cfg.Feed, rand: cfg.Rand, logger: cfg.Logger,
+		peers:     newPeerSet(cfg.Self, cfg.Replicas),
+		freshness: newFreshness(now),
+		nextBeat:  now,
+	}
+	c.lane = c.NewLane(cfg.Sender)
+	c.peers.list(now, c.state.Routers())
+	return c
+}
+
+// Receive implements wire.Node.
+func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
+	if c.lane.Handle(now, from, m) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Data:
+		c.freshness.learn(max(m.Stamp, m.Src.Version))
+		c.admit(now, m)
+	case *wire.Lookup:
+		c.freshness.learn(m.Floor)
+		c.lane.answer(from, m)
+	case *wire.Ping:
+		if !m.Reply && c.mode == Serving {
+			c.ping.Reply = true
+			c.sender.Send(from, &c.ping)
+		}
+	case *wire.StoreStatus:
+		if p := c.peers.find(from); p != nil && p.replica {
+			p.leader = m.Leader
+			c.hear(now, p, m.Applied, true)
+		}
+	case *wire.RouterStatus:
+		if p := c.peers.meet(from); p != nil && !p.replica {
+			c.hear(now, p, m.Applied, m.Ready)
+		}
+	default:
+		c.lane.counters.Dropped.Unexpected++
+	}
+}
+
+// hear records a peer's word on its own revision, from a status or from its feed.
+func (c *Core) hear(now time.Time, p *peer, applied addr.Revision, current bool) {
+	returned := !p.inReach(now)
+	p.heard, p.applied, p.current = now, applied, current
+	c.freshness.hear(now, p, c.peers.hasRouters())
+	if returned {
+		c.steer(now)
+	}
+	if c.mode != Serving {
+		c.review(now)
+	}
+}
+
+// Tick implements wire.Node.
+func (c *Core) Tick(now time.Time) {
+	due := !now.Before(c.nextBeat)
+	if due {
+		c.beat(now)
+	}
+	c.expire(now)
+	// The store answers a move's caller only once the routers have it, so news does not wait for a beat.
+	if status := (wire.RouterStatus{Applied: c.state.Revision(), Ready: c.mode == Serving}); due || status != c.told {
+		c.told = status
+		for _, p := range c.peers.all {
+			c.sender.Send(p.locator, &c.told)
+		}
+	}
+	c.lane.Flush()
+}
+
+// Deadline implements wire.Node.
+func (c *Core) Deadline() time.Time {
+	if at := c.held.deadline(); !at.IsZero() && at.Before(c.nextBeat) {
+		return at
+	}
+	return c.nextBeat
+}
+
+func (c *Core) beat(now time.Time) {
+	// Time that this process spent off the CPU is not a source's silence.
+	if late := now.Sub(c.nextBeat); late > beatEvery {
+		c.calls.excuse(late)
+	}
+	c.nextBeat = now.Add(beatEvery)
+	c.freshness.beat(now, c.peers.hasRouters())
+	c.peers.list(now, c.state.Routers())
+	c.watch(now)
+	c.steer(now)
+	c.review(now)
+}
+
+// review sets the mode, and gives the held packets another chance if that or the relays changed.
+func (c *Core) review(now time.Time) {
+	applied, hadRelays := c.state.Revision(), len(c.relays) > 0
+	mode := c.freshness.mode(now, applied, c.peers.anyAhead(now, applied))
+	c.relays = c.relays[:0]
+	if mode != Serving {
+		c.relays = c.peers.relays(c.relays, now, applied)
+	}
+	changed := mode != c.mode
+	if changed {
+		c.logger.Info("router is "+mode.String(), "revision", applied, "lag", c.freshness.lag(applied))
+		c.setMode(mode)
+	}
+	if changed || !hadRelays && len(c.relays) > 0 {
+		c.retry(now)
+	}
+}
+
+// apply is the one way by which a committed change enters the router.
+func (c *Core) apply(change feed.Change) error {
+	return c.advance(change)
+}
+
+// restore is the one way by which the router skips changes.
+func (c *Core) restore(state *feed.State) {
+	c.replace(state)
+	c.lane.counters.Snapshots++
+}
+
+// applied follows each run of calls to apply, and each restore.
+func (c *Core) applied(now time.Time) {
+	c.freshness.learn(c.state.Revision())
+	c.review(now)
+	c.retry(now)
+}
+
+// Revision returns the revision of the router's table.
+func (c *Core) Revision() addr.Revision { return c.state.Revision() }
+
+// Mode returns how far the router trusts its table.
+func (c *Core) Mode() Mode { return c.mode }
+
+// Listed reports whether the store has registered this router, as of the router's revision.
+func (c *Core) Listed() bool {
+	return slices.Contains(c.state.Routers(), c.self)
+}

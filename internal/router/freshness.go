@@ -1,0 +1,108 @@
+package router
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// Mode says how far a router trusts its table. Only a serving router sends hints or answers lookups
+// and pings. Hosts take the silence of any other as the sign to leave it.
+type Mode uint8
+
+const (
+	// CatchingUp is a router that has just started, or is behind someone in reach. It passes packets to
+	// a serving router, or holds them briefly.
+	CatchingUp Mode = iota
+	// Serving is a router that knows of nothing it should have by now.
+	Serving
+	// Stranded is a router that cannot vouch for its table, and can reach no better one. It forwards by
+	// what it has, for as long as it takes.
+	Stranded
+)
+
+func (m Mode) String() string {
+	return [...]string{CatchingUp: "catching up", Serving: "serving", Stranded: "stranded"}[m]
+}
+
+const (
+	// lagBeats is how long a revision may be known of and not yet applied. A status or a packet often
+	// outruns the feed by a little.
+	lagBeats = 2
+	// staleBeats is the same for a peer, whose report may itself be a beat old.
+	staleBeats = 4
+	// surveyFor is how long a router listens for a better table before it trusts one not the leader's.
+	surveyFor = 100 * time.Millisecond
+	// aloneAfter is the silence of every peer at once that makes a router suspect itself.
+	aloneAfter = 250 * time.Millisecond
+)
+
+// freshness decides the mode from evidence of the store's revision. Every revision that reaches a router
+// in an authentic message has been committed, so the evidence never expires.
+type freshness struct {
+	known   addr.Revision                 // the highest seen
+	history [staleBeats + 1]addr.Revision // known at the latest beats, newest first
+	contact time.Time                     // when a peer was last heard
+
+	// A survey runs after a start and after being alone. It ends once the goal has been applied.
+	surveying bool
+	began     time.Time
+	vouched   time.Time // when a peer that has itself caught up was first heard
+	hasGoal   bool
+	goal      addr.Revision
+}
+
+func newFreshness(now time.Time) freshness {
+	return freshness{contact: now, surveying: true, began: now}
+}
+
+func (f *freshness) learn(r addr.Revision) { f.known = max(f.known, r) }
+
+func (f *freshness) lag(applied addr.Revision) addr.Revision { return max(f.known, applied) - applied }
+
+// stale reports whether a peer at this revision has fallen behind.
+func (f *freshness) stale(applied addr.Revision) bool { return applied < f.history[staleBeats] }
+
+func (f *freshness) hear(now time.Time, p *peer, others bool) {
+	f.checkAlone(now, others)
+	f.contact = now
+	f.learn(p.applied)
+	if !f.surveying || !p.current {
+		return
+	}
+	if f.vouched.IsZero() {
+		f.vouched = now
+	}
+	if !f.hasGoal && (p.leader || now.Sub(f.vouched) >= surveyFor) {
+		f.goal, f.hasGoal = f.known, true
+	}
+}
+
+func (f *freshness) beat(now time.Time, others bool) {
+	copy(f.history[1:], f.history[:])
+	f.history[0] = f.known
+	f.checkAlone(now, others)
+}
+
+// checkAlone starts a new survey if nobody is heard, since nobody could then tell the router that it
+// lags. A cluster's only router carries on, as its hosts have no other to leave it for.
+func (f *freshness) checkAlone(now time.Time, others bool) {
+	if others && now.Sub(f.contact) >= aloneAfter {
+		f.surveying, f.vouched, f.hasGoal = true, time.Time{}, false
+	}
+}
+
+// mode is told whether some peer in reach has a higher revision.
+func (f *freshness) mode(now time.Time, applied addr.Revision, anyAhead bool) Mode {
+	if f.hasGoal && applied >= f.goal {
+		f.surveying = false
+	}
+	switch {
+	case !f.surveying && applied >= f.history[lagBeats]:
+		return Serving
+	case anyAhead || now.Sub(f.began) < surveyFor:
+		return CatchingUp
+	default:
+		return Stranded
+	}
+}

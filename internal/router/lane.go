@@ -1,0 +1,190 @@
+package router
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/hint"
+	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// A lane that is handed busyBatches batches of fullBatch messages in a row is not keeping up with its
+	// socket. It then sends only busyHints redirects a batch: never none, as redirects are what ends the
+	// load, and what tells hosts that the router is alive.
+	fullBatch   = 32
+	busyBatches = 16
+	busyHints   = 2
+
+	// hintSlots covers the hints that a lane can send in one hint.Interval, a few times over.
+	hintSlots = 4096
+)
+
+// A Lane does the part of a router's work that only reads the table, which is nearly all of it. Lanes
+// run in parallel with each other and with the core, but calls to one lane may not overlap.
+type Lane struct {
+	view     *view
+	sender   wire.Sender
+	hints    hint.Batcher
+	answers  wire.Hints // scratch
+	counters Counters
+
+	messages, hinted int // in this batch
+	full             int // batches in a row
+}
+
+// NewLane returns a lane for one more socket. The core has its own.
+func (c *Core) NewLane(sender wire.Sender) *Lane {
+	return &Lane{view: c.view, sender: sender, hints: hint.Batcher{Slots: hintSlots}}
+}
+
+// Handle deals with a message, or reports false if Core.Receive must be given it instead.
+func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
+	l.messages++
+	switch m := m.(type) {
+	case *wire.Data:
+		r := l.view.route(m)
+		if r.mode != Serving || r.verdict.waits() || m.Src.Version > r.asOf {
+			return false
+		}
+		l.finish(now, m, &r)
+		return true
+	case *wire.Lookup:
+		l.view.mu.RLock()
+		ahead := m.Floor > l.view.state.Revision()
+		l.view.mu.RUnlock()
+		if !ahead {
+			l.answer(from, m)
+		}
+		return !ahead
+	default:
+		return false
+	}
+}
+
+// Flush ends a batch of messages.
+func (l *Lane) Flush() {
+	if l.messages >= fullBatch {
+		l.full++
+	} else if l.messages > 0 {
+		l.full = 0
+	}
+	l.messages, l.hinted = 0, 0
+	l.hints.Flush(l.sender)
+}
+
+// Counters returns what the lane has done.
+func (l *Lane) Counters() Counters {
+	counters := l.counters
+	counters.Hints = l.hints.Stats.Sent
+	counters.HintsShed += l.hints.Stats.Shed
+	return counters
+}
+
+// finish forwards or drops a packet that will wait no longer, and corrects its sender.
+func (l *Lane) finish(now time.Time, m *wire.Data, r *route) {
+	about := r.dst
+	switch dropped := &l.counters.Dropped; r.verdict {
+	case deliver, overtaken:
+		m.Flags |= wire.FlagRouted
+		m.Stamp, m.Epoch = r.dst.Version, r.dst.Epoch
+		l.sender.Send(r.dst.Locator, m)
+		l.counters.Forwarded++
+	case fenced:
+		dropped.Fenced++
+		about = r.src
+	case nowhere:
+		dropped.Nowhere++
+	case unissued:
+		dropped.Unissued++
+	case missed:
+		dropped.Missed++
+	}
+	if r.verdict != overtaken {
+		l.redirect(now, m.Origin, about, r)
+	}
+}
+
+func (l *Lane) redirect(now time.Time, to addr.Locator, m addr.Mapping, r *route) {
+	switch {
+	case r.mode != Serving || to == 0:
+	case l.full >= busyBatches && l.hinted >= busyHints:
+		l.counters.HintsShed++
+	default:
+		l.hints.Add(now, to, wire.Redirect, wire.Hint{Mapping: m, AsOf: r.asOf})
+		l.hinted++
+	}
+}
+
+func (l *Lane) answer(to addr.Locator, m *wire.Lookup) {
+	l.answers.Kind, l.answers.Hints = wire.Answer, l.view.lookup(l.answers.Hints[:0], m.IDs)
+	if len(l.answers.Hints) == 0 {
+		l.counters.Dropped.Lookups++
+		return
+	}
+	l.sender.Send(to, &l.answers)
+	l.counters.Lookups++
+}
+
+// lookup appends a hint for each identifier, or none at all unless the router is serving.
+func (v *view) lookup(dst []wire.Hint, ids []addr.ID) []wire.Hint {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	if v.mode != Serving {
+		return dst
+	}
+	for _, id := range ids {
+		m, _ := v.state.Table().Get(id)
+		dst = append(dst, wire.Hint{Mapping: m, AsOf: v.state.Revision()})
+	}
+	return dst
+}
+
+// A verdict is what the table says of a packet.
+type verdict uint8
+
+const (
+	deliver verdict = iota
+	fenced          // its sender is an old copy of a task that was lost or deleted
+	nowhere         // its task is lost or deleted
+
+	// A change that is on its way may overturn these.
+	unissued  // its identifier is past the end of the table
+	missed    // it has missed its task, and the table has no newer place
+	overtaken // its stamp is ahead of the table, whose place is still better than none
+)
+
+func (v verdict) waits() bool { return v >= unissued }
+
+// A route is one consistent reading of the view for one packet.
+type route struct {
+	src, dst addr.Mapping
+	asOf     addr.Revision
+	mode     Mode
+	verdict  verdict
+}
+
+func (v *view) route(m *wire.Data) (r route) {
+	var status table.Status
+	v.mu.RLock()
+	r.src, _ = v.state.Table().Get(m.Src.ID)
+	r.dst, status = v.state.Table().Get(m.Dst)
+	r.asOf, r.mode = v.state.Revision(), v.mode
+	v.mu.RUnlock()
+
+	ahead := m.Stamp > r.asOf
+	switch {
+	case m.Src.Epoch < r.src.Epoch:
+		r.verdict = fenced
+	case status == table.Unissued:
+		r.verdict = unissued
+	case status == table.Deleted || r.dst.Locator == 0 && !ahead:
+		r.verdict = nowhere
+	case r.dst.Locator == 0 || m.Flags&wire.FlagMissed != 0 && r.dst.Version <= m.Stamp:
+		r.verdict = missed
+	case ahead:
+		r.verdict = overtaken
+	}
+	return r
+}

@@ -1,0 +1,63 @@
+package router
+
+import (
+	"cmp"
+	"sync"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+)
+
+// A view is what the core shares with its lanes and its followers. Only the core writes to it, so the
+// core reads it without the lock.
+type view struct {
+	mu    sync.RWMutex
+	state *feed.State
+	log   *feed.Log
+	mode  Mode
+}
+
+func newView(state *feed.State, logSize int) *view {
+	if state == nil {
+		state = feed.NewState()
+	}
+	return &view{state: state, log: feed.NewLog(cmp.Or(logSize, feed.DefaultLogSize), state.Revision())}
+}
+
+// Changes implements feed.Source.
+func (v *view) Changes(dst []feed.Change, after addr.Revision, limit int) ([]feed.Change, addr.Revision, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	changes, ok := v.log.Read(dst, after, limit)
+	return changes, v.state.Revision(), ok
+}
+
+// Snapshot implements feed.Source.
+func (v *view) Snapshot() *feed.State {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.state.Clone()
+}
+
+func (v *view) advance(change feed.Change) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if err := v.state.Apply(change); err != nil {
+		return err
+	}
+	v.log.Append(change)
+	return nil
+}
+
+func (v *view) replace(state *feed.State) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.state = state
+	v.log.Reset(state.Revision())
+}
+
+func (v *view) setMode(mode Mode) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.mode = mode
+}
