@@ -80,10 +80,11 @@ func (a *Agent) closeMove(now time.Time, mv *move, m addr.Mapping) {
 	if t == nil || t.state == gone {
 		return
 	}
-	t.move = nil
+	t.move, t.mapping = nil, m
+	if t.state == released && m.Locator == a.cfg.Self { // the target's copy failed, and this one is gone
+		a.reportFailure(m)
+	}
 	if t.state == released || m.Locator != a.cfg.Self {
 		a.remove(now, t, StopFenced)
-	} else {
-		t.mapping = m
 	}
 }

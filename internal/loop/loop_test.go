@@ -1,0 +1,104 @@
+package loop
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/transport"
+)
+
+var keys = []wire.Key{{ID: 1}}
+
+// recorder reports each message's sender, and zero when its deadline passes.
+type recorder struct {
+	events   chan addr.Locator
+	deadline time.Time
+}
+
+func (r *recorder) Receive(_ time.Time, from addr.Locator, _ wire.Message) { r.events <- from }
+func (r *recorder) Deadline() time.Time                                    { return r.deadline }
+
+func (r *recorder) Tick(now time.Time) {
+	if !r.deadline.IsZero() && !now.Before(r.deadline) {
+		r.deadline = time.Time{}
+		r.events <- 0
+	}
+}
+
+func (r *recorder) expect(t *testing.T, want addr.Locator) {
+	t.Helper()
+	select {
+	case got := <-r.events:
+		if got != want {
+			t.Fatalf("event from %v, want %v", got, want)
+		}
+	case <-time.After(30 * time.Second):
+		t.Fatalf("no event from %v", want)
+	}
+}
+
+func start(t *testing.T) (*Loop, addr.Locator, *recorder) {
+	t.Helper()
+	for {
+		ip := netip.AddrFrom4([4]byte{127, 200, byte(rand.N(256)), 1})
+		self, _ := addr.LocatorFrom(netip.AddrPortFrom(ip, 10000+rand.N[uint16](10000)))
+		l, err := Listen(nil, self, keys)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		} else if err != nil {
+			t.Fatal(err)
+		}
+		r := &recorder{events: make(chan addr.Locator, 1000)}
+		l.Start(r)
+		t.Cleanup(func() {
+			if err := l.Close(); err != nil || l.Do(func(time.Time) {}) {
+				t.Errorf("Close: %v, or the loop still runs", err)
+			}
+		})
+		return l, self, r
+	}
+}
+
+func TestBurstsOfEverySizeArrive(t *testing.T) {
+	a, from, _ := start(t)
+	_, to, r := start(t)
+	for burst := range 100 {
+		a.Do(func(time.Time) {
+			for range burst {
+				a.Send(to, &wire.Ping{})
+			}
+		})
+		for range burst {
+			r.expect(t, from)
+		}
+	}
+}
+
+func TestNoDeadlineIsMissed(t *testing.T) {
+	l, _, r := start(t)
+	for i := range 500 {
+		l.Do(func(now time.Time) { r.deadline = now.Add(time.Duration(i) * time.Microsecond) })
+		r.expect(t, 0)
+	}
+}
+
+func TestBadDatagramsAreCountedAndDropped(t *testing.T) {
+	a, from, _ := start(t)
+	b, to, r := start(t)
+	forged := make([]byte, 60)
+	forged[0] = wire.Version
+	a.conn.Send([]transport.Datagram{
+		{To: to}, {To: to, Data: make([]byte, 9000)}, {To: to, Data: make([]byte, 60)}, {To: to, Data: forged},
+	})
+	a.Do(func(time.Time) { a.Send(to, &wire.Ping{}) })
+	r.expect(t, from)
+	if s := b.Stats(); s.Malformed != 2 || s.WrongVersion != 1 || s.Unauthenticated != 1 {
+		t.Errorf("stats are %+v", s)
+	}
+}
