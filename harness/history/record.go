@@ -62,15 +62,15 @@ const (
 	Garbled   // Task received bytes that are not a message meant for it
 
 	Resumed   // Task runs here from now on; its state has been carried between hosts Value times
-	Suspended // Task is frozen
-	Stopped   // Task is gone from here
+	Suspended // Task is frozen; Value is as in Resumed
+	Stopped   // Task is gone from here; Value is as in Resumed
 	Frozen    // the scenario's freeze holds Task for Value nanoseconds from At
 	BadState  // the state of Task arrived with the wrong hash
 
 	Mapped // the host installed or used version Value for Task
 	Saved  // the replica synced the commit of the move whose id is Value
 
-	Restored      // the state of Task arrived whole; the copy does not run until Resumed
+	Restored      // the state of Task arrived whole; Value is as in Resumed
 	Retransmitted // a stream of Task sent a packet again to the task whose identifier is Value
 )
 

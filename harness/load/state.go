@@ -94,6 +94,6 @@ func (h *Host) restore(env *host.Env, b []byte) (host.Task, error) {
 	for _, s := range saved.senders {
 		t.addSender(h.script.plan.Slot(int(s.Slot)), s.Place)
 	}
-	t.record(history.Record{Kind: history.Restored})
+	t.mark(history.Restored)
 	return t, nil
 }

@@ -36,8 +36,13 @@ func (t *task) record(r history.Record) {
 	t.host.journal.Append(r)
 }
 
+// mark records a step in the life of this copy.
+func (t *task) mark(kind history.Kind) {
+	t.record(history.Record{Kind: kind, Value: uint64(t.arrivals)})
+}
+
 func (t *task) Resume() {
-	t.record(history.Record{Kind: history.Resumed, Value: uint64(t.arrivals)})
+	t.mark(history.Resumed)
 	t.host.enter(t)
 	t.play()
 	for s := range t.env.Streams() {
@@ -119,10 +124,10 @@ func (t *task) Retransmitted(s *host.Stream) {
 	t.record(history.Record{Kind: history.Retransmitted, Value: uint64(s.Peer())})
 }
 
-func (t *task) Suspend() { t.record(history.Record{Kind: history.Suspended}) }
+func (t *task) Suspend() { t.mark(history.Suspended) }
 
 func (t *task) Stop(error) {
-	t.record(history.Record{Kind: history.Stopped})
+	t.mark(history.Stopped)
 	t.host.leave(t)
 	for _, s := range t.senders {
 		s.count(false)

@@ -1,0 +1,141 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
+)
+
+// move is a history.Move with the times of its steps. A step that did not happen is 0.
+type move struct {
+	*history.Move
+	span // from its start to its end, or to the run's if it had no answer
+
+	frozen, restored, resumed history.Time
+	committed                 history.Time // when a majority had saved it, or failing that the answer
+}
+
+// save is the first time that a replica synced a move's commit.
+type save struct {
+	replica int
+	at      history.Time
+}
+
+func (e *evidence) readSaves() {
+	e.saves = map[addr.Revision][]save{}
+	for _, j := range e.run.Journals {
+		for i := 0; j.Node.Role == scenario.Replica && i < len(j.Records); i++ {
+			r := j.Records[i]
+			id := addr.Revision(r.Value)
+			if r.Kind == history.Saved && !slices.ContainsFunc(e.saves[id], func(s save) bool { return s.replica == j.Node.Index }) {
+				e.saves[id] = append(e.saves[id], save{j.Node.Index, r.At})
+			}
+		}
+	}
+	for _, saves := range e.saves {
+		slices.SortFunc(saves, func(a, b save) int { return cmp.Compare(a.at, b.at) })
+	}
+}
+
+func (e *evidence) readMoves() {
+	for i := range e.run.Moves {
+		if given := &e.run.Moves[i]; given.Asked != 0 {
+			e.moves = append(e.moves, &move{Move: given, span: span{given.Asked, cmp.Or(given.Answered, e.run.End)}})
+		}
+	}
+	slices.SortStableFunc(e.moves, func(a, b *move) int { return cmp.Compare(a.Asked, b.Asked) })
+	for _, m := range e.moves {
+		if m.Outcome == history.Committed {
+			m.committed = m.to
+			if saves := e.saves[m.ID]; len(saves) >= e.network.majority() {
+				m.committed = min(m.committed, saves[e.network.majority()-1].at)
+			}
+		}
+		t := e.task(m.Task)
+		if m.Outcome != history.Refused {
+			m.findFreeze(t)
+		}
+		t.moves = append(t.moves, m)
+	}
+}
+
+// findFreeze takes the last freeze on the source before the answer that no earlier move has taken. It may precede the
+// move's start: in a drain the coordinator hears of a move's turn no sooner than the source does.
+func (m *move) findFreeze(t *task) {
+	var after history.Time
+	for _, earlier := range t.moves {
+		after = max(after, earlier.frozen)
+	}
+	for i, run := range t.runs {
+		if !run.suspended || run.copy.host != m.From || run.to <= after || run.to > m.to {
+			continue
+		}
+		m.frozen, m.restored, m.resumed = run.to, 0, 0
+		if i+1 < len(t.runs) {
+			next := t.runs[i+1]
+			if m.resumed = next.from; next.copy != run.copy {
+				m.restored = next.copy.restored
+			}
+		}
+	}
+}
+
+// outdated returns when a cache entry of this version for the task stopped being current. Version 0 is no entry.
+func (t *task) outdated(version uint64) history.Time {
+	if version == 0 {
+		return 0
+	}
+	for _, m := range t.moves {
+		if m.committed != 0 && uint64(m.Mapping.Version) > version {
+			return m.committed
+		}
+	}
+	return forever
+}
+
+// commitGap returns the longest time for which a move was waiting and none was answered as committed, from a fault
+// until the commit of a move asked for after it. It is false if no move was waiting.
+func (e *evidence) commitGap(fault history.Time) (longest time.Duration, ok bool) {
+	waiting := slices.DeleteFunc(slices.Clone(e.moves), func(m *move) bool { return m.to <= fault })
+	byEnd := slices.SortedStableFunc(slices.Values(waiting), func(a, b *move) int { return cmp.Compare(a.to, b.to) })
+	last := fault
+	for i, m := range byEnd {
+		if m.Outcome != history.Committed && i < len(byEnd)-1 {
+			continue
+		}
+		for len(waiting) > 1 && waiting[0].to < last {
+			waiting = waiting[1:]
+		}
+		longest, last = max(longest, m.to.Sub(max(last, waiting[0].Asked))), m.to+1
+		if m.Asked > fault {
+			break
+		}
+	}
+	return longest, len(byEnd) > 0
+}
+
+// safeAfter returns, for each drained host that was reported safe, the time since its last commit.
+func (e *evidence) safeAfter() (waits []time.Duration) {
+	off := map[int][]*move{}
+	for _, m := range e.moves {
+		if m.committed != 0 {
+			off[m.From] = append(off[m.From], m)
+		}
+	}
+	for _, d := range e.run.Drains {
+		for host, safe := range d.Safe {
+			last := d.Asked
+			for _, m := range off[host] {
+				if m.committed <= safe {
+					last = max(last, m.committed)
+				}
+			}
+			waits = append(waits, safe.Sub(last))
+		}
+	}
+	return waits
+}

@@ -1,0 +1,155 @@
+package judge
+
+import (
+	"slices"
+
+	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
+)
+
+// fault is a history.Fault with its nodes as sets.
+type fault struct {
+	span
+	kind          history.FaultKind
+	nodes, others map[scenario.Node]bool // others is nil for everything else
+}
+
+// separates reports whether a cut stands between two nodes. A one-way cut does, since every exchange needs both ways.
+func (f *fault) separates(a, b scenario.Node) bool {
+	if f.nodes[b] {
+		a, b = b, a
+	}
+	if f.others == nil {
+		return f.nodes[a] && !f.nodes[b]
+	}
+	return a != b && (f.nodes[a] && f.others[b] || f.nodes[b] && f.others[a])
+}
+
+// network says what the faults of a run took away, and when.
+type network struct {
+	fleet      scenario.Fleet
+	faults     []*fault               // all but the kills and pauses of hosts, which can be thousands
+	kills      map[int][]history.Time // of each host, in order
+	isolated   map[int]spans          // when each host was paused, or cut off from everything
+	partial    []*fault               // the cuts that name their other side
+	routerless map[int]spans          // filled on demand
+	noMajority spans
+}
+
+func hostNode(index int) scenario.Node { return scenario.Node{Role: scenario.Host, Index: index} }
+
+func nodeSet(nodes []scenario.Node) map[scenario.Node]bool {
+	if nodes == nil {
+		return nil
+	}
+	set := make(map[scenario.Node]bool, len(nodes))
+	for _, node := range nodes {
+		set[node] = true
+	}
+	return set
+}
+
+func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
+	n := &network{fleet: s.Fleet, kills: map[int][]history.Time{}, isolated: map[int]spans{}, routerless: map[int]spans{}}
+	for _, given := range faults {
+		f := &fault{span{given.Start, orForever(given.Healed)}, given.Kind, nodeSet(given.Nodes), nodeSet(given.From)}
+		var hosts []int
+		for _, node := range given.Nodes {
+			if node.Role == scenario.Host {
+				hosts = append(hosts, node.Index)
+			}
+		}
+		if f.kind == history.Cut || len(hosts) < len(given.Nodes) {
+			n.faults = append(n.faults, f)
+		}
+		switch {
+		case f.kind == history.Kill:
+			for _, host := range hosts {
+				n.kills[host] = append(n.kills[host], f.from)
+				slices.Sort(n.kills[host])
+			}
+		case f.kind == history.Cut && f.others != nil:
+			n.partial = append(n.partial, f)
+		case f.kind == history.Pause || len(hosts) < s.Fleet.Hosts+s.Spares(): // else no host is on the other side
+			for _, host := range hosts {
+				n.isolated[host] = union(append(n.isolated[host], f.span))
+			}
+		}
+	}
+	n.noMajority = n.when(func(active []*fault) bool { return !n.hasMajority(active) })
+	return n
+}
+
+// when returns the times at which the faults then in force satisfy holds.
+func (n *network) when(holds func(active []*fault) bool) spans {
+	var edges []history.Time
+	for _, f := range n.faults {
+		edges = append(edges, f.from, f.to)
+	}
+	slices.Sort(edges)
+	var found []span
+	var active []*fault
+	for i := 1; i < len(edges); i++ {
+		active = active[:0]
+		for _, f := range n.faults {
+			if f.contains(edges[i-1]) {
+				active = append(active, f)
+			}
+		}
+		if holds(active) {
+			found = append(found, span{edges[i-1], edges[i]})
+		}
+	}
+	return union(found)
+}
+
+// reached counts the nodes of a role that are running and can talk with the given node, itself included.
+func reached(active []*fault, from scenario.Node, role scenario.Role, of int) (count int) {
+	for index := range of {
+		to := scenario.Node{Role: role, Index: index}
+		blocks := func(f *fault) bool {
+			if f.kind == history.Cut {
+				return f.separates(from, to)
+			}
+			return f.nodes[to] || f.nodes[from]
+		}
+		if !slices.ContainsFunc(active, blocks) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *network) majority() int { return n.fleet.StoreReplicas/2 + 1 }
+
+func (n *network) hasMajority(active []*fault) bool {
+	for index := range n.fleet.StoreReplicas {
+		leader := scenario.Node{Role: scenario.Replica, Index: index}
+		if reached(active, leader, scenario.Replica, n.fleet.StoreReplicas) >= n.majority() {
+			return true
+		}
+	}
+	return false
+}
+
+// withoutRouter returns when a host could reach no router.
+func (n *network) withoutRouter(host int) spans {
+	set, known := n.routerless[host]
+	if !known {
+		set = n.when(func(active []*fault) bool {
+			return reached(active, hostNode(host), scenario.Router, n.fleet.Routers) == 0
+		})
+		n.routerless[host] = set
+	}
+	return set
+}
+
+// killed returns the first time in s at which a host was killed, or 0.
+func (n *network) killed(host int, s span) history.Time {
+	for _, at := range n.kills[host] {
+		if s.contains(at) {
+			return at
+		}
+	}
+	return 0
+}
