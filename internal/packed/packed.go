@@ -54,6 +54,25 @@ func (r *Reader) Count(itemBytes int) int {
 	return int(r.UpTo(uint64(len(r.rest) / itemBytes)))
 }
 
+// Bytes reads n bytes, which it does not copy.
+func (r *Reader) Bytes(n int) []byte {
+	if n > len(r.rest) {
+		r.Failf("%d bytes are missing", n-len(r.rest))
+		return nil
+	}
+	b := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return b
+}
+
+// Byte reads one byte.
+func (r *Reader) Byte() byte {
+	if b := r.Bytes(1); len(b) == 1 {
+		return b[0]
+	}
+	return 0
+}
+
 // Len returns the number of unread bytes.
 func (r *Reader) Len() int { return len(r.rest) }
 
