@@ -1,0 +1,151 @@
+package stream
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// Data rides with an opening, so the acceptor must tell a new opening from a replay by memory alone. It
+// keeps a floor for each dialer. A task that has forgotten any floor, or was restarted, asks instead: it
+// answers an opening with a challenge, which only a dialer that is still opening that stream takes up.
+const (
+	// forgetAt peers without a stream are forgotten together.
+	forgetAt = 4096
+	// sweepEvery new peers, the task looks for that many.
+	sweepEvery = 1024
+	maxPeers   = 2 * MaxStreams
+
+	// A dialer that never heard of its stream's acceptance would take up a challenge, and open the stream
+	// twice. So it is remembered for holdUnsure, and takes up none after half of that.
+	holdUnsure = time.Hour
+)
+
+// peer is what a task knows of another.
+type peer struct {
+	floor     uint64 // none of its streams below this is new; those above are in Endpoint.seen
+	holdUntil time.Duration
+	epoch     uint32 // the highest heard, or zero
+	streams   uint32
+}
+
+func peerKey(id addr.ID) key { return key{peer: id} }
+
+// oldestOpening returns the lowest number among the streams to a peer that are still opening.
+func (e *Endpoint) oldestOpening(id addr.ID) uint64 {
+	return e.opening[e.opening.seek(peerKey(id))].key.number()
+}
+
+// addPeer returns the record of a peer, which it makes if need be, or nil if there is no room.
+func (e *Endpoint) addPeer(id addr.ID) *peer {
+	if r := e.peers.find(peerKey(id)); r != nil {
+		return r
+	}
+	if e.unswept++; e.unswept >= sweepEvery {
+		e.unswept = 0
+		e.sweep()
+	}
+	if len(e.peers) >= maxPeers {
+		return nil
+	}
+	return e.peers.insert(peerKey(id), peer{holdUntil: e.clock})
+}
+
+func (e *Endpoint) sweep() {
+	idle := func(r entry[peer]) bool { return r.value.streams == 0 && r.value.holdUntil <= e.clock }
+	n := 0
+	for _, r := range e.peers {
+		if idle(r) {
+			n++
+		}
+	}
+	if n < forgetAt && (n == 0 || len(e.peers) < maxPeers) {
+		return
+	}
+	e.cookie++
+	e.peers = slices.DeleteFunc(e.peers, idle)
+	e.seen = slices.DeleteFunc(e.seen, func(s entry[struct{}]) bool { return e.peers.find(peerKey(s.key.peer)) == nil })
+}
+
+// admitEpoch reports whether a packet from this epoch of a peer is current. A higher epoch than was
+// known ends the streams of the one before.
+func (e *Endpoint) admitEpoch(id addr.ID, epoch uint32) bool {
+	r := e.peers.find(peerKey(id))
+	if r == nil || epoch == r.epoch {
+		return true
+	}
+	if epoch < r.epoch {
+		return false
+	}
+	r.epoch, r.floor = epoch, 0
+	e.seen.cut(e.seen.span(id))
+	from, to := e.streams.span(id)
+	for _, old := range slices.Clone(e.streams[from:to]) {
+		if s := old.value; s.peerEpoch != 0 && !s.is(dead) {
+			s.end(ErrRestarted)
+		}
+	}
+	return e.running
+}
+
+// accept makes the stream that p opens, or answers p and returns nil.
+func (e *Endpoint) accept(k key, epoch uint32, p *packet) *Stream {
+	if r := e.peers.find(peerKey(k.peer)); r != nil && (p.number < r.floor || e.seen.find(k) != nil) {
+		e.host.Stats.Stale++
+		e.signal(k, epoch, kindGone)
+		return nil
+	}
+	if p.cookie != e.cookie {
+		e.host.Stats.Challenged++
+		e.send(k, epoch, &packet{kind: kindChallenge, cookie: e.cookie})
+		return nil
+	}
+	var r *peer
+	if len(e.streams) < MaxStreams && (len(e.seen) < maxPeers || p.oldest == p.number) {
+		r = e.addPeer(k.peer)
+	}
+	if r == nil {
+		e.host.Stats.Refused++
+		e.signal(k, epoch, kindReset)
+		return nil
+	}
+	r.epoch = epoch
+	e.remember(r, k, p.oldest)
+	s := e.add(r, k)
+	s.peerEpoch = epoch
+	e.host.Stats.Accepted++
+	return s
+}
+
+// remember records that stream k has been opened, and that none below oldest ever will be.
+func (e *Endpoint) remember(r *peer, k key, oldest uint64) {
+	if r.floor = max(r.floor, oldest); r.floor == k.number() {
+		r.floor++
+	} else {
+		e.seen.insert(k, struct{}{})
+	}
+	from, end := e.seen.span(k.peer)
+	to := from
+	for ; to < end && e.seen[to].key.number() <= r.floor; to++ {
+		r.floor = max(r.floor, e.seen[to].key.number()+1)
+	}
+	e.seen.cut(from, to)
+}
+
+// onChallenge sends the opening again. Nothing was lost, so this is no retransmission.
+func (s *Stream) onChallenge(p *packet) {
+	f := s.flight
+	if !s.opening() || p.cookie <= f.cookie {
+		return
+	}
+	if s.ep.clock-s.quietSince > holdUnsure/2 {
+		s.abort(ErrTimeout)
+		return
+	}
+	for i := range f.sent {
+		f.out.at(i).marks &= final
+	}
+	f.cookie, f.recovery, s.cwnd, s.threshold = p.cookie, recovery{}, initialWindow, window
+	f.sent, f.inPipe, f.lost, f.retries, f.silence = 0, 0, 0, 0, 0
+}
