@@ -18,12 +18,20 @@ type Kind struct {
 	// must not act: it may only call env.ID, env.Epoch, env.Stream,
 	// env.Streams and env.NewTimer, and read or label streams. It may keep state.
 	Restore func(env *Env, state []byte) (Task, error)
+
+	// Inline promises that Restore and the tasks' Checkpoint are quick and never
+	// block. They then run on the loop, which shortens every freeze.
+	Inline bool
 }
 
 // A Task is a program with a permanent address. It is driven by callbacks, so
 // that a checkpoint always falls between two of them. All but Checkpoint run
 // on the agent's loop, one at a time, and must not block. A callback that
 // panics fails its own task and no other.
+//
+// A task may also have the methods Established(s), called when the peer first
+// answers a stream that the task dialed, and Retransmitted(s), called for each
+// packet of s that is sent again.
 type Task interface {
 	// Resume says that the task now runs here: it is new, has arrived from
 	// another host, or was thawed after a move that did not happen.
@@ -35,7 +43,7 @@ type Task interface {
 	// Message delivers the next message of s. msg is valid only during the call.
 	Message(s *stream.Stream, msg []byte)
 
-	// Writable says that s has room again after Send returned ErrFull.
+	// Writable says that s was full and has room again.
 	Writable(s *stream.Stream)
 
 	// Closed says that the peer will send no more on s. err is nil if the peer
