@@ -1,70 +1,304 @@
-// Package host embeds a Perch host agent in a program.
+// Package host embeds a Perch host agent in a program. The agent runs the tasks that the store places on
+// it, and carries their streams to wherever their peers are.
+//
+// A program can take part in two ways. It can supply a [Kind] of task, which is driven by callbacks and can
+// move between hosts. Or it can use [Agent.Dial] and [Agent.Listen], which block as package net does and
+// stay on this host.
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/guest"
+	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
 
+// EchoKind names the built-in kind whose tasks send every message back.
+const EchoKind = "echo"
+
+// closePatience bounds how long Close spends telling the store what it no longer needs.
+const closePatience = 2 * time.Second
+
+// ErrReplaced is the error of an agent whose host has registered again, or was stated to be switched off.
+var ErrReplaced = errors.New("the store has given this host's incarnation up; its tasks were stopped")
+
 // Config describes one host.
 type Config struct {
-	Cluster      *cluster.Cluster
-	Name, Rack   string
-	Listen       addr.Locator
-	Network      transport.Network // nil is the operating system's
-	RuntimeDir   string
-	CacheEntries int             // 0 is the default
-	Kinds        map[string]Kind // "echo" is built in
-	Observer     Observer        // optional
-	Logger       *slog.Logger
+	// Cluster needs the datagram keys and the host certificate. Dial, Listen and Transient need the
+	// scheduler's too.
+	Cluster *cluster.Cluster
+	// Name is the host's name in the store, by default its locator. To start under a name that is in use
+	// replaces that host, and loses its tasks.
+	Name, Rack string
+	Listen     addr.Locator
+	Network    transport.Network // nil is the operating system's
+	// CacheEntries bounds the cache of mappings. Zero is the default.
+	CacheEntries int
+	// Kinds are the tasks that the host can run, beside EchoKind.
+	Kinds map[string]Kind
+	// Transient is for a short-lived program that only dials and listens. The host does not offer EchoKind,
+	// and Close states that it is switched off.
+	Transient bool
+	Observer  Observer     // optional
+	Logger    *slog.Logger // optional
 }
 
-// An Observer watches the cache. It is called on the agent's loop.
+// An Observer watches the cache. It is called on the agent's loop, and must not block or call the agent.
 type Observer interface {
 	Installed(m addr.Mapping)
 }
 
-// Stats counts what an agent has done.
-type Stats struct {
-	Tasks, CacheEntries                      int
-	PacketsIn, PacketsOut, BytesIn, BytesOut uint64
-	DataPackets, ViaRouter                   uint64 // sent by this host's tasks
-	ControlBytesIn, ControlBytesOut          uint64
-	Drops                                    map[string]uint64
-	Streams                                  StreamStats
+// An Agent is a running host. Its methods are safe for concurrent use, but must not be called from a
+// task's callback unless they say so.
+type Agent struct {
+	cfg         Config
+	incarnation uint64
+	loop        *loop.Loop
+
+	// These belong to the loop, and to afterLoop once it has stopped.
+	core      *agent.Agent
+	runtime   *guest.Runtime
+	listeners map[string]*Listener // by the argument of their task
+	afterLoop sync.Mutex
+
+	dialing chan struct{} // a lock on dialer that can be waited for with a context
+	dialer  *Listener
+
+	closing sync.Once
+	fenced  chan struct{}
 }
 
-// An Agent is a running host.
-type Agent struct{}
+// Start registers a host with the store, and runs it until Close. It keeps trying the store until ctx
+// ends; ctx has no effect afterwards. The running agent holds no connection to the store.
+func Start(ctx context.Context, cfg Config) (*Agent, error) {
+	cfg.Name = cmp.Or(cfg.Name, cfg.Listen.String())
+	a := &Agent{cfg: cfg, dialing: make(chan struct{}, 1), fenced: make(chan struct{})}
+	if err := a.start(ctx); err != nil {
+		return nil, fmt.Errorf("start host %q: %w", cfg.Name, err)
+	}
+	return a, nil
+}
 
-var errPending = errors.New("host: the agent core has not landed")
+func (a *Agent) start(ctx context.Context) error {
+	cfg := a.cfg
+	kinds, err := a.check()
+	if err != nil {
+		return err
+	}
+	keys, err := cfg.Cluster.DatagramKeys()
+	if err != nil {
+		return err
+	}
+	// The socket comes first, so that a second agent on one address fails before it can replace the first.
+	if a.loop, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
+		return err
+	}
+	var reg client.Registration
+	err = a.callStore(cluster.Host, client.Forever, func(c *client.Client) (err error) {
+		reg, err = c.RegisterHost(ctx, client.RegisterHostRequest{
+			Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen, Kinds: slices.Sorted(maps.Keys(kinds)),
+		})
+		return err
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("register: %w", err), a.loop.Close())
+	}
 
-// Start registers a host with the store and runs it until Close.
-func Start(ctx context.Context, cfg Config) (*Agent, error) { return nil, errPending }
+	a.incarnation = reg.Incarnation
+	a.runtime = guest.NewRuntime(guest.Config{
+		Kinds: kinds, Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
+	})
+	core := agent.Config{
+		Self: cfg.Listen, Incarnation: reg.Incarnation, Floor: reg.Floor, Routers: reg.Routers, Replicas: reg.Replicas,
+		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
+		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Fenced: a.fence,
+	}
+	if cfg.Observer != nil {
+		core.Observe = cfg.Observer.Installed
+	}
+	a.core = agent.New(time.Now(), core)
+	a.loop.Start(a.core)
+	return nil
+}
 
-func (a *Agent) Locator() addr.Locator                            { return 0 }
-func (a *Agent) Resolve(ctx context.Context, ids []addr.ID) error { return errPending }
-func (a *Agent) Lookup(id addr.ID) (addr.Mapping, bool)           { return addr.Mapping{}, false }
-func (a *Agent) Stats() Stats                                     { return Stats{} }
-func (a *Agent) Done() <-chan struct{}                            { return nil }
-func (a *Agent) Err() error                                       { return nil }
-func (a *Agent) Close() error                                     { return nil }
+// check vets the configuration, and returns every kind that the host runs.
+func (a *Agent) check() (map[string]Kind, error) {
+	switch {
+	case a.cfg.Cluster == nil:
+		return nil, errors.New("no cluster is configured")
+	case a.cfg.Listen == 0:
+		return nil, errors.New("no address to listen on is configured")
+	case a.cfg.CacheEntries < 0:
+		return nil, fmt.Errorf("a cache cannot have %d entries", a.cfg.CacheEntries)
+	}
+	kinds := map[string]Kind{programKind: {New: a.newProgram, Inline: true}}
+	if !a.cfg.Transient {
+		kinds[EchoKind] = guest.Echo()
+	}
+	for name, kind := range a.cfg.Kinds {
+		switch {
+		case name == "" || len(name) > wire.MaxKind:
+			return nil, fmt.Errorf("the name of kind %q must have 1 to %d bytes", name, wire.MaxKind)
+		case name == programKind || name == EchoKind:
+			return nil, fmt.Errorf("kind %q is built in", name)
+		case kind.New == nil || kind.Restore == nil:
+			return nil, fmt.Errorf("kind %q needs both New and Restore", name)
+		}
+		kinds[name] = kind
+	}
+	return kinds, nil
+}
 
-// Dial opens a stream to peer for an ordinary, blocking program.
-func (a *Agent) Dial(ctx context.Context, peer addr.ID) (*Conn, error) { return nil, errPending }
+// callStore lends f a connection to the store.
+func (a *Agent) callStore(role cluster.Role, patience time.Duration, f func(*client.Client) error) error {
+	c, err := client.New(client.Config{Cluster: a.cfg.Cluster, Role: role, Network: a.cfg.Network, Patience: patience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return f(c)
+}
 
-// A Conn is a stream with blocking calls.
-type Conn struct{}
+func (a *Agent) offload(work func(), done func(time.Time)) {
+	go func() {
+		work()
+		a.enter(done)
+	}()
+}
 
-func (c *Conn) Send(ctx context.Context, msg []byte) error  { return errPending }
-func (c *Conn) Receive(ctx context.Context) ([]byte, error) { return nil, errPending } // io.EOF at the end
-func (c *Conn) CloseSend() error                            { return errPending }
-func (c *Conn) Close() error                                { return errPending }
+// enter runs f on the loop, or after the agent's shutdown if the loop has stopped.
+func (a *Agent) enter(f func(time.Time)) {
+	if !a.loop.Do(f) {
+		a.afterLoop.Lock()
+		defer a.afterLoop.Unlock()
+		now := time.Now()
+		a.shutDown(now)
+		f(now)
+	}
+}
 
-// Do runs f on the agent's loop, which does nothing else meanwhile.
-func (a *Agent) Do(f func()) error { return errPending }
+func (a *Agent) shutDown(now time.Time) {
+	a.core.Shutdown(now)
+	a.runtime.Close()
+}
+
+func (a *Agent) fence() {
+	close(a.fenced)
+	go func() { _ = a.loop.Close() }() // the loop is calling; Err has the cause
+}
+
+// Name returns the host's name in the store.
+func (a *Agent) Name() string { return a.cfg.Name }
+
+// Locator returns the host's address.
+func (a *Agent) Locator() addr.Locator { return a.cfg.Listen }
+
+// Resolve fills the cache ahead of use, and returns once a router has answered for every identifier.
+// Streams do not need it: a miss goes by way of a router.
+func (a *Agent) Resolve(ctx context.Context, ids []addr.ID) error {
+	ids, done := slices.Clone(ids), make(chan struct{})
+	a.loop.Do(func(now time.Time) { a.core.Resolve(now, ids, func() { close(done) }) })
+	return a.wait(ctx, done)
+}
+
+func (a *Agent) wait(ctx context.Context, event <-chan struct{}) error {
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-a.Done():
+		return cmp.Or(a.Err(), ErrClosed)
+	}
+}
+
+// Lookup returns the cached mapping of an identifier.
+func (a *Agent) Lookup(id addr.ID) (m addr.Mapping, ok bool) {
+	a.loop.Do(func(time.Time) { m, ok = a.core.Lookup(id) })
+	return m, ok
+}
+
+// Cached is Lookup for a task's callback or a function given to Do, and for nowhere else.
+func (a *Agent) Cached(id addr.ID) (addr.Mapping, bool) { return a.core.Lookup(id) }
+
+// Do runs f on the agent's loop, which does nothing else meanwhile. To act as a task, use Env.Do.
+func (a *Agent) Do(f func()) error {
+	if !a.loop.Do(func(time.Time) { f() }) {
+		return ErrClosed
+	}
+	return nil
+}
+
+// Done is closed once the agent has stopped: by Close, because its socket failed, or with ErrReplaced.
+// Close must still be called.
+func (a *Agent) Done() <-chan struct{} { return a.loop.Done() }
+
+// Err says why the agent stopped by itself. It is nil while it runs, and after a plain Close.
+func (a *Agent) Err() error {
+	select {
+	case <-a.fenced:
+		return ErrReplaced
+	case <-a.Done():
+		return a.loop.Close()
+	default:
+		return nil
+	}
+}
+
+// Close stops the agent and its tasks, which are lost unless the host was drained first. Only the streams
+// of Dial and Listen tell their peers. It does not wait for a Checkpoint or Restore that is under way, nor
+// for the store unless Dial, Listen or Transient left something there. It returns what went wrong in
+// closing; Err says what went wrong before.
+func (a *Agent) Close() (err error) {
+	a.closing.Do(func() {
+		var programs []addr.ID
+		for _, l := range a.openListeners() {
+			l.resetAll()
+			programs = append(programs, l.ID())
+		}
+		a.enter(a.shutDown)
+		failed := a.Err() != nil
+		if err = a.loop.Close(); failed {
+			err = nil
+		}
+		if len(programs) > 0 || a.cfg.Transient {
+			err = errors.Join(err, a.withdraw(programs))
+		}
+	})
+	return err
+}
+
+// withdraw removes from the store what existed only for this process.
+func (a *Agent) withdraw(programs []addr.ID) error {
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	return a.callStore(cluster.Scheduler, closePatience, func(c *client.Client) error {
+		if len(programs) > 0 {
+			if _, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: programs}); err != nil {
+				return fmt.Errorf("delete this program's tasks: %w", err)
+			}
+		}
+		if a.cfg.Transient && a.Err() == nil {
+			if _, err := c.SwitchOff(ctx, client.SwitchOffRequest{Host: a.cfg.Name, ExpectedIncarnation: a.incarnation}); err != nil {
+				return fmt.Errorf("switch host %q off: %w", a.cfg.Name, err)
+			}
+		}
+		return nil
+	})
+}

@@ -11,6 +11,9 @@ import (
 //	Restore(env *Env, state []byte) (Task, error) // off the loop; may block
 //
 // Neither may act: a task starts to dial, send and set timers in Resume.
+//
+// Its field Inline promises that Restore and Checkpoint are quick and never
+// block. They then run on the loop, which shortens every freeze.
 type Kind = guest.Kind
 
 // A Task is a program with a permanent address, driven by callbacks:
@@ -18,14 +21,17 @@ type Kind = guest.Kind
 //	Resume()                       // runs here now: new, arrived or thawed
 //	Accept(s *Stream)              // a peer opened s
 //	Message(s *Stream, msg []byte) // msg is valid only during the call
-//	Writable(s *Stream)            // room again, after Send returned ErrFull
+//	Writable(s *Stream)            // s was full, and has room again
 //	Closed(s *Stream, err error)   // nil: the peer closed s, so Close it too
 //	Suspend()                      // frozen for a move
 //	Checkpoint() ([]byte, error)   // off the loop, after Suspend; may block
 //	Stop(reason error)             // the last call on this copy
 //
 // Callbacks run one at a time and, but for Checkpoint, must not block. One
-// that panics fails its own task and no other.
+// that panics fails its own task and no other. Two more are optional:
+//
+//	Established(s *Stream)   // the peer has answered a Dial
+//	Retransmitted(s *Stream) // a packet was sent again
 type Task = guest.Task
 
 // Base gives a Task that embeds it a default for everything but Message.
@@ -64,6 +70,7 @@ type Timer = guest.Timer
 //	Dialed() bool          // this end opened it
 //	Established() bool     // the peer has answered
 //	Send(msg []byte) error // copies msg; after ErrFull, wait for Writable
+//	Full() bool            // Send would return ErrFull
 //	Buffered() int         // bytes that the peer has not acknowledged
 //	Pause(), Unpause()     // hold back Message calls, and in time the sender
 //	Close()                // send no more; what was sent still arrives
@@ -88,6 +95,7 @@ var (
 	ErrTooLarge       = stream.ErrTooLarge
 	ErrStreamClosed   = stream.ErrClosed
 	ErrTooManyStreams = stream.ErrTooMany
+	ErrNotRunning     = stream.ErrNotRunning
 )
 
 // Errors given to Task.Closed.
@@ -95,6 +103,7 @@ var (
 	ErrReset         = stream.ErrReset
 	ErrPeerRestarted = stream.ErrRestarted
 	ErrTimeout       = stream.ErrTimeout
+	ErrProtocol      = stream.ErrProtocol
 )
 
 // Reasons given to Task.Stop.

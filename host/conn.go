@@ -1,0 +1,168 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"perch.example/perch/addr"
+)
+
+// A Conn stops reading its stream once inboxBytes wait for Receive. Each message counts for
+// messageOverhead more, so that empty ones are bounded too.
+const (
+	inboxBytes      = 1 << 20
+	messageOverhead = 32
+)
+
+// A Conn is a stream with blocking calls. It is safe for concurrent use.
+type Conn struct {
+	listener *Listener
+	stream   *Stream // used on the loop only
+
+	mu          sync.Mutex    // guards the rest; never held while entering the loop
+	changed     chan struct{} // closed at the next change; nil while nobody waits
+	inbox       [][]byte
+	waiting     int // bytes in inbox
+	paused      bool
+	full        bool
+	established bool
+	eof         bool
+	closed      bool
+	err         error
+}
+
+func (l *Listener) newConn(s *Stream) *Conn {
+	c := &Conn{listener: l, stream: s}
+	s.Data = c
+	return c
+}
+
+// Local returns this end's address.
+func (c *Conn) Local() addr.ID { return c.listener.ID() }
+
+// Peer returns the other end's address.
+func (c *Conn) Peer() addr.ID { return c.stream.Peer() }
+
+// Send queues a message of at most MaxMessage bytes, and waits only while the stream is full. After an
+// error the message has not been queued.
+func (c *Conn) Send(ctx context.Context, msg []byte) error {
+	for {
+		err := c.await(ctx, func() (bool, error) { return !c.full && c.err == nil, c.err })
+		if err != nil {
+			return err
+		}
+		stopped := c.listener.do(func() {
+			if err = c.stream.Send(msg); c.stream.Full() {
+				c.update(func() { c.full = true })
+			}
+		})
+		if !errors.Is(err, ErrFull) {
+			return cmp.Or(stopped, err)
+		}
+	}
+}
+
+// Receive returns the next message, which is the caller's to keep. It returns io.EOF once the peer has
+// closed the stream and every message has been received.
+func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
+	var resume bool
+	err = c.await(ctx, func() (bool, error) {
+		switch {
+		case len(c.inbox) > 0:
+			msg, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
+			c.waiting -= len(msg) + messageOverhead
+			if resume = c.paused && c.waiting <= inboxBytes/2; resume {
+				c.paused = false
+			}
+			return true, nil
+		case c.eof && !c.closed:
+			return false, io.EOF
+		default:
+			return false, c.err
+		}
+	})
+	if resume {
+		_ = c.listener.do(c.stream.Unpause) // a stopped task has failed c
+	}
+	return msg, err
+}
+
+// CloseSend tells the peer that no more will be sent. Receive goes on working.
+func (c *Conn) CloseSend() error {
+	return c.listener.do(func() {
+		c.stream.Close()
+		c.update(func() { c.full = false })
+	})
+}
+
+// Close is CloseSend, and drops what has not been received. What was sent still arrives while the agent
+// runs, unless the peer sends more, which resets the stream. To know that the peer has had everything,
+// call CloseSend and receive until io.EOF.
+func (c *Conn) Close() error {
+	c.update(func() { c.closed, c.inbox, c.err = true, nil, ErrStreamClosed })
+	_ = c.listener.do(func() { // the stream ends with its task too
+		c.stream.Close()
+		c.stream.Unpause()
+	})
+	return nil
+}
+
+// await calls check, under the lock, after each change until it is done or fails.
+func (c *Conn) await(ctx context.Context, check func() (done bool, err error)) error {
+	for {
+		c.mu.Lock()
+		done, err := check()
+		if !done && err == nil && c.changed == nil {
+			c.changed = make(chan struct{})
+		}
+		changed := c.changed
+		c.mu.Unlock()
+		if done {
+			return nil
+		}
+		if err == nil {
+			err = c.listener.agent.wait(ctx, changed)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Conn) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	if c.changed != nil {
+		close(c.changed)
+		c.changed = nil
+	}
+}
+
+func (c *Conn) arrived(msg []byte) {
+	c.update(func() {
+		if c.closed {
+			c.stream.Reset()
+			return
+		}
+		c.inbox = append(c.inbox, bytes.Clone(msg))
+		if c.waiting += len(msg) + messageOverhead; c.waiting >= inboxBytes {
+			c.paused = true
+			c.stream.Pause()
+		}
+	})
+}
+
+func (c *Conn) peerClosed(err error) {
+	if err != nil {
+		c.fail(err)
+		return
+	}
+	c.update(func() { c.eof = true })
+}
+
+func (c *Conn) fail(err error) { c.update(func() { c.err = cmp.Or(c.err, err) }) }

@@ -1,0 +1,52 @@
+package host
+
+import (
+	"time"
+
+	"perch.example/perch/internal/agent"
+)
+
+// Stats counts what an agent holds and has done.
+type Stats struct {
+	Tasks, OpenMoves, CacheEntries int
+	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
+	HeldBytes, HeldBytesPeak int
+
+	PacketsIn, PacketsOut, BytesIn, BytesOut uint64
+	// Control is every datagram that carries no task's packet.
+	ControlBytesIn, ControlBytesOut uint64
+	// DataPackets were sent by this host's tasks, and ViaRouter of them went to a router.
+	DataPackets, ViaRouter uint64
+	// PassedOn counts packets that came for a task that is not here.
+	PassedOn                  uint64
+	CacheEvictions, HintsSent uint64
+	// Silences counts the times that a host or router stopped answering.
+	Silences uint64
+	// Drops counts discarded datagrams by reason.
+	Drops   map[string]uint64
+	Streams StreamStats
+}
+
+// Stats returns the counters so far. It works after Close too.
+func (a *Agent) Stats() Stats {
+	var core agent.Stats
+	var streams StreamStats
+	a.enter(func(time.Time) { core, streams = a.core.Stats(), a.runtime.Stats() })
+	socket := a.loop.Stats()
+	drops := map[string]uint64{
+		"malformed": socket.Malformed, "wrong_version": socket.WrongVersion,
+		"unauthenticated": socket.Unauthenticated, "send_failed": socket.SendFailed,
+	}
+	for why, n := range core.Drops {
+		drops[agent.Drop(why).String()] = n
+	}
+	return Stats{
+		Tasks: core.Tasks, OpenMoves: core.OpenMoves, CacheEntries: core.CacheEntries,
+		HeldBytes: core.HeldBytes, HeldBytesPeak: core.HeldBytesPeak,
+		PacketsIn: socket.PacketsIn, PacketsOut: socket.PacketsOut, BytesIn: socket.BytesIn, BytesOut: socket.BytesOut,
+		ControlBytesIn: socket.ControlBytesIn, ControlBytesOut: socket.ControlBytesOut,
+		DataPackets: core.DataPackets, ViaRouter: core.ViaRouter, PassedOn: core.PassedOn,
+		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent, Silences: core.Silences,
+		Drops: drops, Streams: streams,
+	}
+}
