@@ -4,10 +4,12 @@ package main
 import (
 	"os"
 
+	"perch.example/perch/harness/bench"
 	"perch.example/perch/internal/cli"
 )
 
 func main() {
 	// The harness's commands are added here, so that no product package imports it.
-	os.Exit(cli.Main())
+	bench.RunChild()
+	os.Exit(cli.Main(bench.Command(), bench.DemoCommand()))
 }

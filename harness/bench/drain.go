@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"fmt"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/harness/bench/layout"
+	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
+)
+
+// drainer follows one drain. The client reports its events one at a time.
+type drainer struct {
+	*player
+	record  history.Drain
+	open    map[addr.ID]int // moves without an answer, by their index in the ledger
+	started map[addr.ID]bool
+	seen    map[addr.Revision]bool // the ids of moves, since a drain that is asked for again may repeat events
+	struck  map[int]bool
+	moved   int
+}
+
+func (p *player) drain() {
+	first, end := p.plan.Fleet.RackHosts(p.Drain.Rack)
+	p.say("drain rack %d (%s)", p.Drain.Rack, count(end-first, "host"))
+	d := &drainer{
+		player: p, record: history.Drain{Rack: p.Drain.Rack, Asked: history.Now(), Safe: map[int]history.Time{}},
+		open: map[addr.ID]int{}, started: map[addr.ID]bool{}, seen: map[addr.Revision]bool{}, struck: map[int]bool{},
+	}
+	request := client.DrainRequest{Rack: layout.RackName(p.Drain.Rack), ExcludeRacks: p.closedRacks(), Over: p.Drain.Over}
+	for {
+		err := untilKnown(p.calls, "", func(id string) error {
+			request.RequestID = id
+			_, err := p.store.Drain(p.calls, request, d.report)
+			return err
+		})
+		if err == nil {
+			break
+		}
+		if p.calls.Err() != nil || !sleep(p.running, longestRetry) {
+			p.say("rack %d is not drained: %v", p.Drain.Rack, err)
+			break
+		}
+	}
+	// Whatever the store said, a task that is still in the rack and was never tried is unfinished.
+	firstTask, endTask := p.plan.Fleet.RackTasks(p.Drain.Rack)
+	for task := firstTask; task < endTask; task++ {
+		if host, _ := p.ledger.locate(layout.ID(task)); host >= first && host < end && !d.started[layout.ID(task)] {
+			p.unasked(layout.ID(task), 0)
+		}
+	}
+	p.ledger.drained(d.record)
+}
+
+func (d *drainer) report(event client.DrainEvent) {
+	now := history.Now()
+	switch e := event.(type) {
+	case client.MoveStarted:
+		d.begin(e.ID, e.MoveID, e.From, e.To, now)
+	case client.MoveEnded:
+		if !d.begin(e.ID, e.MoveID, e.From, e.To, now) {
+			return
+		}
+		d.ledger.answered(d.open[e.ID], now, answer{history.Outcome(e.Outcome), e.MoveID, e.Mapping, e.From, e.To})
+		delete(d.open, e.ID)
+		if e.Outcome == client.Committed {
+			d.moved++
+		}
+	case client.HostEmptied:
+		if d.Drain.When == scenario.WhenCommitted {
+			d.done(layout.HostIndex(e.Host), now)
+		}
+	case client.HostSafe:
+		host := layout.HostIndex(e.Host)
+		if d.record.Safe[host] == 0 {
+			d.record.Safe[host] = now
+		}
+		d.done(host, now)
+	}
+}
+
+// begin opens a move unless the task has one. It reports false for a repeat of one that has been answered.
+func (d *drainer) begin(id addr.ID, move addr.Revision, from, to string, now history.Time) bool {
+	if index, isOpen := d.open[id]; isOpen && (move == 0 || d.ledger.move(index).ID == 0 || d.ledger.move(index).ID == move) {
+		return true
+	}
+	if move != 0 && d.seen[move] {
+		return false
+	}
+	d.started[id], d.seen[move] = true, true
+	d.open[id] = d.ledger.open(history.Move{
+		Task: id, Event: d.index, From: layout.HostIndex(from), To: layout.HostIndex(to), Asked: now, ID: move,
+	})
+	return true
+}
+
+// done strikes a host, and ends the drain's time with the last one.
+func (d *drainer) done(host int, now history.Time) {
+	first, end := d.plan.Fleet.RackHosts(d.Drain.Rack)
+	if host < first || host >= end || d.struck[host] {
+		return
+	}
+	d.struck[host] = true
+	d.strike(host, d.Drain.Then)
+	if len(d.struck) < end-first {
+		return
+	}
+	d.record.Done = now
+	text := fmt.Sprintf("rack %d drained: %s moved in %v", d.Drain.Rack, count(d.moved, "task"),
+		now.Sub(d.record.Asked).Round(time.Millisecond))
+	switch d.Drain.Then {
+	case scenario.ThenKill:
+		text += ", and its hosts are killed"
+	case scenario.ThenReuse:
+		text += ", and its hosts are killed and reused"
+	}
+	d.say("%s", text)
+}

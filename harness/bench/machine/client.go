@@ -1,0 +1,109 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/rpc"
+	"time"
+
+	"perch.example/perch/harness/bench/layout"
+	"perch.example/perch/harness/history"
+)
+
+// A Client is a coordinator's connection to one machine. Closing it ends the machine's share of the run.
+type Client struct {
+	// Name is the worker's address, or empty for this machine.
+	Name  string
+	Ports layout.Ports
+
+	rpc   *rpc.Client
+	ended <-chan error // nil for a worker
+}
+
+// Local returns a machine in this process. Unless keep is empty, its logs and disks stay there.
+func Local(keep string) *Client {
+	ours, theirs := net.Pipe()
+	ended := make(chan error, 1)
+	go func() { ended <- serve(theirs, &Machine{keep: keep}) }()
+	return &Client{rpc: rpc.NewClient(ours), ended: ended}
+}
+
+// serve runs m until conn ends, and returns once nothing of the run is left.
+func serve(conn net.Conn, m *Machine) error {
+	m.ctx, m.stop = context.WithCancelCause(context.Background())
+	server := rpc.NewServer()
+	if err := server.Register(m); err != nil {
+		return errors.Join(err, conn.Close())
+	}
+	// ServeConn waits for the calls in progress, and those wait for processes that only close will end.
+	connected, hangUp := context.WithCancel(context.Background())
+	go func() {
+		defer hangUp()
+		server.ServeConn(watchedConn{conn, hangUp})
+	}()
+	<-connected.Done()
+	err := m.close()
+	_ = conn.Close() // the other end has gone
+	return err
+}
+
+type watchedConn struct {
+	net.Conn
+	hangUp func()
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if err != nil {
+		c.hangUp()
+	}
+	return n, err
+}
+
+// Call calls a method of Machine. A nil reply is discarded. If ctx ends first, reply must not be read.
+func (c *Client) Call(ctx context.Context, method string, args, reply any) error {
+	if reply == nil {
+		reply = new(None)
+	}
+	select {
+	case call := <-c.rpc.Go("Machine."+method, args, reply, nil).Done:
+		if call.Error != nil && c.Name != "" {
+			return fmt.Errorf("worker %s: %w", c.Name, call.Error)
+		}
+		return call.Error
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Offset returns how far the machine's clock is ahead of this one's, give or take margin. It trusts the
+// quickest of many round trips, and assumes nothing about how that divides between the two directions.
+func (c *Client) Offset(ctx context.Context) (offset history.Time, margin time.Duration, err error) {
+	if c.Name == "" {
+		return 0, 0, nil
+	}
+	margin = math.MaxInt64
+	for range 64 {
+		var g Greeting
+		sent := history.Now()
+		if err := c.Call(ctx, "Hello", None{}, &g); err != nil {
+			return 0, 0, err
+		}
+		if half := history.Now().Sub(sent) / 2; half < margin {
+			offset, margin = g.Now-sent.Add(half), half
+		}
+	}
+	return offset, margin, nil
+}
+
+// Close hangs up. For this machine it returns once no process or temporary file is left.
+func (c *Client) Close() error {
+	_ = c.rpc.Close() // an error means that the connection had ended
+	if c.ended == nil {
+		return nil
+	}
+	return <-c.ended
+}

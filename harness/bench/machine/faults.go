@@ -1,0 +1,105 @@
+package machine
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"perch.example/perch/harness/bench/node"
+	"perch.example/perch/harness/scenario"
+)
+
+// lastCall is how long a host, already silenced, has to give its counters before it is killed.
+const lastCall = 20 * time.Millisecond
+
+// Change alters the fault board.
+func (m *Machine) Change(c Change, _ *None) error {
+	return m.with(nil, func(r *run) error { return r.board.Apply(c) })
+}
+
+// Kill ends nodes that every board already shows as dead, and returns once their addresses are free.
+func (m *Machine) Kill(nodes []scenario.Node, _ *None) error {
+	return m.strike(nodes, "Discard", func(r *run, p *process) {
+		p.doomed.Store(true)
+		if p.name.Role == scenario.Host {
+			p.sample(lastCall)
+		}
+		p.measure()
+		_ = p.reap() // "signal: killed"
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.processes, p.name)
+		r.ended = append(r.ended, p)
+	})
+}
+
+// Pause stops nodes.
+func (m *Machine) Pause(nodes []scenario.Node, _ *None) error {
+	return m.strike(nodes, "Halt", func(_ *run, p *process) {
+		p.paused.Store(true)
+		p.signal(syscall.SIGSTOP)
+	})
+}
+
+// Continue undoes Pause.
+func (m *Machine) Continue(nodes []scenario.Node, _ *None) error {
+	return m.strike(nodes, "Continue", func(_ *run, p *process) {
+		p.signal(syscall.SIGCONT)
+		p.paused.Store(false)
+	})
+}
+
+// strike acts on the whole process of a node that has one to itself, and calls a method for the others.
+func (m *Machine) strike(nodes []scenario.Node, method string, alone func(*run, *process)) error {
+	return m.with(nodes, func(r *run) error {
+		return inParallel(nodes, func(n scenario.Node) error {
+			p, err := r.processOf(n)
+			if err != nil {
+				return err
+			}
+			if r.Layout.Sharing(n) > 1 {
+				return r.call(p, method, n, nil)
+			}
+			alone(r, p)
+			return nil
+		})
+	})
+}
+
+// Damage replaces or removes the directories of killed nodes.
+func (m *Machine) Damage(d Damage, _ *None) error {
+	return m.with(d.Nodes, func(r *run) error {
+		r.damaging.Lock()
+		defer r.damaging.Unlock()
+		return inParallel(d.Nodes, func(n scenario.Node) error { return r.dirs.reset(n, d.Disk, d.Reboot) })
+	})
+}
+
+// Restart starts killed nodes that every board already shows as up again.
+func (m *Machine) Restart(nodes []scenario.Node, _ *None) error {
+	return m.with(nodes, func(r *run) error {
+		return inParallel(nodes, func(n scenario.Node) error {
+			find := r.spawn
+			if r.Layout.Sharing(n) > 1 {
+				find = r.processOf
+			}
+			p, err := find(n)
+			if err != nil {
+				return err
+			}
+			r.mu.Lock()
+			clock := r.clock
+			r.mu.Unlock()
+			return r.call(p, "Start", node.Launch{Nodes: []scenario.Node{n}, Clock: clock}, nil)
+		})
+	})
+}
+
+func (r *run) processOf(n scenario.Node) (*process, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.processes[r.Layout.Process(n)]; p != nil {
+		return p, nil
+	}
+	return nil, fmt.Errorf("%v is not running", n)
+}

@@ -1,0 +1,100 @@
+// Package node is one process of a run: a replica, a router, or some hosts. It runs the product's own
+// runtimes behind the fault network, and does nothing else unless its parent calls.
+package node
+
+import (
+	"path/filepath"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/harness/bench/layout"
+	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
+)
+
+// A program becomes a node process if Env is set. It inherits two descriptors.
+const (
+	Env = "PERCH_BENCH_NODE"
+
+	controlFD = 3 // a socket on which the parent calls Process's methods
+	boardFD   = 4 // the fault board
+)
+
+// None is an empty argument or reply.
+type None struct{}
+
+// Config is what every process of a run on one machine is told first.
+type Config struct {
+	Scenario *scenario.Scenario
+	Layout   layout.Layout
+	Dirs     Dirs
+}
+
+// Dirs says where a run keeps its files on one machine.
+type Dirs struct {
+	Disk   string // on a real disk
+	Memory string // outlives a process, and costs no disk write
+}
+
+// Cluster returns the directory of the run's keys.
+func (d Dirs) Cluster() string { return filepath.Join(d.Disk, "cluster") }
+
+// Data returns a node's disk.
+func (d Dirs) Data(n scenario.Node) string { return filepath.Join(d.Disk, "data", layout.Name(n)) }
+
+// Runtime returns the directory that a node loses at a reboot.
+func (d Dirs) Runtime(n scenario.Node) string { return filepath.Join(d.Memory, "run", layout.Name(n)) }
+
+// Journals returns the directory of all nodes' journals.
+func (d Dirs) Journals() string { return filepath.Join(d.Memory, "journals") }
+
+// Profiles returns the directory of all processes' CPU profiles.
+func (d Dirs) Profiles() string { return filepath.Join(d.Disk, "profiles") }
+
+// Launch names nodes to start.
+type Launch struct {
+	Nodes []scenario.Node
+	// Clock is when the traffic started. Zero means that the cluster is new.
+	Clock history.Time
+}
+
+// Warmup says that the plan's tasks exist.
+type Warmup struct {
+	Revision addr.Revision // of the last creation
+}
+
+// Counters are what the nodes of a process have done since the clock started.
+type Counters struct {
+	Requests      uint64 // replicas
+	BytesOut      uint64 // replicas and routers
+	Packets       uint64 // that routers received
+	ViaRouter     uint64 // that routers forwarded, or hosts sent to them
+	DataPackets   uint64 // hosts, as are the rest
+	ControlBytes  uint64
+	Retransmitted uint64
+}
+
+// Plus returns c+d.
+func (c Counters) Plus(d Counters) Counters { return c.combine(d, 1) }
+
+// Minus returns c-d.
+func (c Counters) Minus(d Counters) Counters { return c.combine(d, ^uint64(0)) }
+
+func (c Counters) combine(d Counters, sign uint64) Counters {
+	return Counters{
+		c.Requests + sign*d.Requests,
+		c.BytesOut + sign*d.BytesOut,
+		c.Packets + sign*d.Packets,
+		c.ViaRouter + sign*d.ViaRouter,
+		c.DataPackets + sign*d.DataPackets,
+		c.ControlBytes + sign*d.ControlBytes,
+		c.Retransmitted + sign*d.Retransmitted,
+	}
+}
+
+// Sample is a process's state at one moment.
+type Sample struct {
+	Counters     Counters
+	Pending      int // messages that wait for an echo
+	CacheEntries int
+	Goroutines   int
+}
