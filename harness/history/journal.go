@@ -137,8 +137,8 @@ func (w *Writer) Observe(m addr.Mapping) {
 	}
 }
 
-// Close ends the journal. Close it first when discarding a host that shares its process, so that the host records
-// nothing after its death.
+// Close ends the journal. To discard a host that shares its process, silence its network, then close its journal, and
+// only then the host: so it does nothing unrecorded, and records nothing after its death.
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -68,6 +68,16 @@ func (e *evidence) appendOrphaned(to []span, m *move) []span {
 	return to
 }
 
+// inherit passes on the lack of an entry: behind a message that has no route, m has none either, whenever it leaves.
+func (x *excuses) inherit(m, before *message) {
+	behind := span{m.due, orForever(before.echoed)}
+	for _, r := range x.routerless {
+		if !r.within(behind).empty() {
+			m.outdated[r.end] = min(m.outdated[r.end], before.outdated[r.end])
+		}
+	}
+}
+
 // of returns the times at which message m is excused.
 func (x *excuses) of(m *message) spans {
 	if len(x.routerless) == 0 {

@@ -39,9 +39,23 @@ type evidence struct {
 // Judge measures and checks a run. An error means that the history is too incomplete to judge; a broken promise is
 // not an error, but a Report that is not OK.
 func Judge(plan *scenario.Plan, run *history.Run) (*Report, error) {
+	e, err := gather(plan, run)
+	if err != nil {
+		return nil, fmt.Errorf("the run cannot be judged: %w", err)
+	}
+	r := e.measure()
+	for _, check := range checkers {
+		check(e, &r.Verdict)
+	}
+	r.OK = r.Violations == Violations{}
+	return r, nil
+}
+
+// gather arranges the evidence. Each step builds on those before it.
+func gather(plan *scenario.Plan, run *history.Run) (*evidence, error) {
 	e := &evidence{plan: plan, run: run, tasks: map[addr.ID]*task{}}
 	if err := e.admit(); err != nil {
-		return nil, fmt.Errorf("the run cannot be judged: %w", err)
+		return nil, err
 	}
 	e.network = newNetwork(plan.Scenario, run.Faults)
 	e.readSaves()
@@ -51,13 +65,7 @@ func Judge(plan *scenario.Plan, run *history.Run) (*Report, error) {
 	e.schedule()
 	e.readTraffic()
 	e.timeMessages()
-
-	r := e.measure()
-	for _, check := range checkers {
-		check(e, &r.Verdict)
-	}
-	r.OK = r.Violations == Violations{}
-	return r, nil
+	return e, nil
 }
 
 // admit refuses a history with a gap that would let a check pass unmade.

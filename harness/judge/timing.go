@@ -21,10 +21,8 @@ func (e *evidence) timeMessages() {
 		s.excused = s.died != 0
 		for i := range s.messages {
 			m := &s.messages[i]
-			if i > 0 && orForever(s.messages[i-1].echoed) > m.due {
-				// Behind a message that has no route, this one has none either, whenever it leaves.
-				m.outdated[sender] = min(m.outdated[sender], s.messages[i-1].outdated[sender])
-				m.outdated[receiver] = min(m.outdated[receiver], s.messages[i-1].outdated[receiver])
+			if i > 0 {
+				s.excuses.inherit(m, &s.messages[i-1])
 			}
 			m.delay = e.wait(m, m.due)
 		}

@@ -1,0 +1,211 @@
+package judge
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/harness/history"
+)
+
+// Each case bends one thing in a history that is otherwise sound: the receiver moves from host 1 to host 2 at 5 s.
+func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
+	sender, receiver := hostNode(0), hostNode(1)
+	const erased = history.Kind(0)
+	cases := []struct {
+		name    string
+		checker func(*evidence, *Verdict)
+		bend    func(w *world)
+		want    Violations
+	}{
+		{"nothing", checkStreamsSurvive, func(*world) {}, Violations{}},
+		{"no echo", checkStreamsSurvive, func(w *world) {
+			w.record(sender, history.Echoed, 7).Kind = erased
+		}, Violations{Lost: 1, Stalled: 1}},
+		{"a message that was never even sent", checkStreamsSurvive, func(w *world) {
+			w.record(sender, history.Sent, 7).Kind = erased
+			w.record(receiver, history.Delivered, 7).Kind = erased
+			w.record(sender, history.Echoed, 7).Kind = erased
+		}, Violations{Lost: 1, Stalled: 1}},
+		{"an echo of what was never delivered", checkStreamsSurvive, func(w *world) {
+			w.record(receiver, history.Delivered, 7).Kind = erased
+		}, Violations{Lost: 1}},
+		{"delivered again on the new host", checkStreamsSurvive, func(w *world) {
+			w.add(2, 6*sec, *w.record(receiver, history.Delivered, 7))
+		}, Violations{Duplicated: 1}},
+		{"echoed twice in one instant", checkStreamsSurvive, func(w *world) {
+			w.records[sender] = append(w.records[sender], *w.record(sender, history.Echoed, 7))
+		}, Violations{Duplicated: 1}},
+		{"deliveries swapped, within the clocks' error", checkStreamsSurvive, func(w *world) {
+			w.run.ClockError = sec
+			a, b := w.record(receiver, history.Delivered, 7), w.record(receiver, history.Delivered, 8)
+			a.Seq, b.Seq = b.Seq, a.Seq
+		}, Violations{Reordered: 1}},
+		{"an old message delivered on the new host", checkStreamsSurvive, func(w *world) {
+			r := w.record(receiver, history.Delivered, 7)
+			w.add(2, 6*sec, *r)
+			r.Kind = erased
+		}, Violations{Reordered: 1}},
+		{"a reset", checkStreamsSurvive, func(w *world) { w.mark(0, 19*sec, history.Reset, 0, 0) }, Violations{Reset: 1}},
+		{"a reset at shutdown", checkStreamsSurvive, func(w *world) { w.mark(0, 26*sec, history.Reset, 0, 0) }, Violations{}},
+
+		{"foreign bytes", checkRightAddressee, func(w *world) { w.mark(1, 6*sec, history.Garbled, 3, 0) }, Violations{Misdelivered: 1}},
+		{"a copy to another task", checkRightAddressee, func(w *world) {
+			w.add(3, 6*sec, history.Record{Kind: history.Delivered, Task: id(3), Seq: 7})
+		}, Violations{Misdelivered: 1}},
+		{"messages outside the plan", checkRightAddressee, func(w *world) {
+			w.add(0, 6*sec, history.Record{Kind: history.Echoed, Task: id(0), Slot: 9, Seq: 7})
+			w.add(0, 6*sec, history.Record{Kind: history.Echoed, Task: id(0), Seq: 1 << 30})
+		}, Violations{Misdelivered: 2}},
+
+		{"an older version after a restart", checkVersionsRise, func(w *world) {
+			w.mark(3, 6*sec, history.Mapped, 1, 13)
+			w.add(3, 7*sec, history.Record{Kind: history.Booted})
+			w.mark(3, 8*sec, history.Mapped, 1, 2)
+		}, Violations{VersionRegressed: 1}},
+		{"an older version on another host", checkVersionsRise, func(w *world) {
+			w.mark(0, 6*sec, history.Mapped, 1, 13)
+			w.mark(3, 8*sec, history.Mapped, 1, 2)
+		}, Violations{}},
+
+		{"one replica saved it twice", checkCommitsDurable, func(w *world) {
+			a, b := replicas(0)[0], replicas(1)[0]
+			w.records[a], w.records[b] = slices.Concat(w.records[a], w.records[b]), nil
+		}, Violations{CommitWithoutMajority: 1}},
+		{"saved after the answer", checkCommitsDurable, func(w *world) {
+			w.record(replicas(1)[0], history.Saved, 0).At = at(6 * sec)
+			w.run.Logs = []history.ReplicaLog{{Replica: 1, Snapshot: 100}}
+		}, Violations{CommitWithoutMajority: 1}},
+		{"one log and one snapshot", checkCommitsDurable, func(w *world) {
+			w.records[replicas(0)[0]], w.records[replicas(1)[0]] = nil, nil
+			w.run.Logs = []history.ReplicaLog{{Replica: 0, Commits: []addr.Revision{12}}, {Replica: 2, Snapshot: 13}}
+		}, Violations{}},
+		{"one log read twice and an old snapshot", checkCommitsDurable, func(w *world) {
+			w.records[replicas(0)[0]], w.records[replicas(1)[0]] = nil, nil
+			log := history.ReplicaLog{Commits: []addr.Revision{12}}
+			w.run.Logs = []history.ReplicaLog{log, log, {Replica: 2, Snapshot: 12}}
+		}, Violations{CommitWithoutMajority: 1}},
+		{"the table went back", checkCommitsDurable, func(w *world) { w.run.Table[0].Version-- }, Violations{CommitLost: 1}},
+		{"the table has another place", checkCommitsDurable, func(w *world) { w.run.Table[0].Locator++ }, Violations{CommitLost: 1}},
+		{"the table lacks the task", checkCommitsDurable, func(w *world) { w.run.Table = w.run.Table[:0] }, Violations{CommitLost: 1}},
+		{"a version issued twice", checkCommitsDurable, func(w *world) {
+			w.move(3, 0, 8*sec, 0).Mapping.Version = 13
+		}, Violations{CommitLost: 1}},
+
+		{"a task frozen with no majority", checkNoMoveWithoutMajority, func(w *world) {
+			w.fault(history.Pause, replicas(0, 1), nil, 4*sec, 5*sec+5*ms)
+		}, Violations{MovedWithoutMajority: 1}},
+		{"a move with a minority cut off", checkNoMoveWithoutMajority, func(w *world) {
+			w.fault(history.Cut, replicas(2), nil, 4*sec, 6*sec)
+		}, Violations{}},
+		{"a move with one replica cut off and one dead", checkNoMoveWithoutMajority, func(w *world) {
+			w.fault(history.Cut, replicas(2), nil, 4*sec, 6*sec)
+			w.fault(history.Kill, replicas(0), nil, 3*sec, 0)
+		}, Violations{MovedWithoutMajority: 1}},
+
+		{"the source ran on", checkOneCopy, func(w *world) {
+			w.record(receiver, history.Suspended, 0).At = at(5*sec + 4*ms)
+		}, Violations{TwoCopies: 1}},
+		{"the source thawed after the target had run and frozen", checkOneCopy, func(w *world) {
+			w.record(receiver, history.Stopped, 0).Kind = erased
+			w.mark(2, 6*sec, history.Suspended, 1, 1)
+			w.mark(1, 7*sec, history.Resumed, 1, 0)
+		}, Violations{TwoCopies: 1}},
+		{"one state went on in two places, in turn", checkOneCopy, func(w *world) {
+			w.mark(2, 6*sec, history.Stopped, 1, 1)
+			w.mark(3, 7*sec, history.Resumed, 1, 1)
+		}, Violations{TwoCopies: 1}},
+		{"a thaw, then a move there and back", checkOneCopy, func(w *world) {
+			w.mark(3, 1*sec, history.Suspended, 3, 0)
+			w.mark(0, 2*sec, history.Restored, 3, 1)
+			w.mark(3, 3*sec, history.Resumed, 3, 0)
+			w.mark(0, 3*sec, history.Stopped, 3, 1)
+			w.move(3, 0, 7*sec, 0)
+			w.move(3, 3, 8*sec, 0)
+		}, Violations{}},
+
+		{"damaged state", checkStateIntact, func(w *world) { w.mark(2, 6*sec, history.BadState, 3, 0) }, Violations{BadState: 1}},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, "", "")
+			w.move(1, 2, 5*sec, 0)
+			w.traffic(current, prompt)
+			c.bend(w)
+			w.expect(c.want)
+
+			e, err := gather(w.plan, w.history())
+			if err != nil {
+				t.Fatal(err)
+			}
+			var alone Verdict
+			if c.checker(e, &alone); alone.Violations != c.want {
+				t.Errorf("the checker alone found %+v", alone.Violations)
+			}
+		})
+	}
+}
+
+func TestLateResume(t *testing.T) {
+	w := newWorld(t, "", "")
+	w.move(1, 2, 5*sec, 0)
+	w.traffic(current, held(5*sec, 7500*ms))
+	w.expect(Violations{LateResume: 1, Stalled: len(w.due(5*sec, 5501*ms))})
+}
+
+func TestUnfinished(t *testing.T) {
+	const (
+		drain = `events: [{at: 5s, drain: {rack: 3}}]`
+		hop   = `events: [{at: 5s, hop: {tasks: "rack:3", count: 1, hops: 2}}]`
+	)
+	aborted := func(w *world) { w.ask(3, 2, 5*sec, 6*sec, history.Aborted) }
+	for name, c := range map[string]struct {
+		events string
+		play   func(w *world)
+		want   int
+	}{
+		"a drain that asked for nothing": {drain, func(*world) {}, 1},
+		"a drain that was aborted":       {drain, aborted, 1},
+		"a drain that asked again":       {drain, func(w *world) { aborted(w); w.move(3, 2, 7*sec, 0) }, 0},
+		"a task that died":               {drain, func(w *world) { aborted(w); w.fault(history.Kill, hosts(3), nil, 7*sec, 0) }, 0},
+		"a task that was deleted":        {drain, func(w *world) { w.run.Deleted = []addr.ID{id(3)} }, 0},
+		"no majority near the end":       {drain, func(w *world) { w.fault(history.Kill, replicas(0, 1), nil, 4*sec, 16*sec) }, 0},
+		"a majority for the last 5 s":    {drain, func(w *world) { w.fault(history.Kill, replicas(0, 1), nil, 4*sec, 15*sec) }, 1},
+		"a hop that asked for nothing":   {hop, func(*world) {}, 2},
+		"one hop of two":                 {hop, func(w *world) { w.move(3, 2, 5*sec, 0) }, 1},
+		"both hops":                      {hop, func(w *world) { w.move(3, 2, 5*sec, 0); w.move(3, 1, 6*sec, 0).Hop = 1 }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "", c.events)
+			c.play(w)
+			w.traffic(current, prompt)
+			w.expect(Violations{Unfinished: c.want})
+		})
+	}
+}
+
+func TestAnIncompleteHistoryIsNotJudged(t *testing.T) {
+	for want, bend := range map[string]func(w *world){
+		"host 3 left no journal": func(w *world) { delete(w.records, hostNode(3)) },
+		"never started":          func(w *world) { w.run.Start = 0 },
+		"ended before":           func(w *world) { w.run.End = at(19 * sec) },
+		"names 3 tasks":          func(w *world) { w.run.Tasks = w.run.Tasks[1:] },
+	} {
+		w := newWorld(t, "", "")
+		bend(w)
+		if _, err := Judge(w.plan, w.history()); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("error = %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAnUnreadTableIsReported(t *testing.T) {
+	w := newWorld(t, "", "")
+	w.move(1, 2, 5*sec, 0)
+	w.traffic(current, prompt)
+	w.run.Table = nil
+	if r := w.expect(Violations{}); len(r.Unchecked) != 1 {
+		t.Errorf("unchecked = %q", r.Unchecked)
+	}
+}
