@@ -36,7 +36,7 @@ const (
 )
 
 func (r *Record) checksum() uint32 {
-	return uint32(scenario.Hash(uint64(r.At), uint64(r.Task)<<8^uint64(r.Kind), r.Value, uint64(r.Slot)<<32|uint64(r.Seq)))
+	return uint32(scenario.Hash(uint64(r.At), uint64(r.Task), uint64(r.Kind), r.Value, uint64(r.Slot)<<32|uint64(r.Seq)))
 }
 
 // Writer appends to one node's journal through a shared mapping, so a record costs no system call or allocation and

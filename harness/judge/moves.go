@@ -12,7 +12,7 @@ import (
 
 // move is a history.Move with the times of its steps. A step that did not happen is 0.
 type move struct {
-	*history.Move
+	history.Move
 	span // from its start to its end, or to the run's if it had no answer
 
 	frozen, restored, resumed history.Time
@@ -43,7 +43,7 @@ func (e *evidence) readSaves() {
 
 func (e *evidence) readMoves() {
 	for i := range e.run.Moves {
-		if given := &e.run.Moves[i]; given.Asked != 0 {
+		if given := e.run.Moves[i]; given.Asked != 0 {
 			e.moves = append(e.moves, &move{Move: given, span: span{given.Asked, cmp.Or(given.Answered, e.run.End)}})
 		}
 	}
@@ -63,8 +63,8 @@ func (e *evidence) readMoves() {
 	}
 }
 
-// findFreeze takes the last freeze on the source before the answer that no earlier move has taken. It may precede the
-// move's start: in a drain the coordinator hears of a move's turn no sooner than the source does.
+// findFreeze takes the last freeze on the source before the answer that no earlier move has taken. In a drain the
+// coordinator may hear of a move's turn after the source has acted on it, and the start is then moved back to the freeze.
 func (m *move) findFreeze(t *task) {
 	var after history.Time
 	for _, earlier := range t.moves {
@@ -75,6 +75,8 @@ func (m *move) findFreeze(t *task) {
 			continue
 		}
 		m.frozen, m.restored, m.resumed = run.to, 0, 0
+		m.Asked = min(m.Asked, m.frozen)
+		m.from = m.Asked
 		if i+1 < len(t.runs) {
 			next := t.runs[i+1]
 			if m.resumed = next.from; next.copy != run.copy {

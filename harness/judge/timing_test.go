@@ -184,3 +184,13 @@ traffic:
 	}
 	b.ReportMetric(float64(records), "records")
 }
+
+func TestAStallCannotHideBeforeLateNewsOfAMove(t *testing.T) {
+	w := newWorld(t, "", "")
+	m := w.move(1, 2, 5*sec, 0)
+	m.Asked, m.Answered = at(6*sec), at(6*sec+ms)
+	w.traffic(current, held(5*sec, w.due(5*sec, 6*sec)[0]+200*ms))
+	if r := w.expect(Violations{}); r.Stall.Max != 201 {
+		t.Errorf("stall = %+v, want 201 ms", r.Stall)
+	}
+}

@@ -41,7 +41,11 @@ func newSection(name string, line int, node *yaml.Node, err *error, keys ...stri
 	return s
 }
 
-const maxMergeDepth = 4
+// Limits on "<<" keys, which could otherwise make a small file cost exponential time.
+const (
+	maxMergeDepth = 4
+	maxMerges     = 8
+)
 
 func (s section) collect(node *yaml.Node, keys []string, depth int) {
 	if node = resolve(node); node.Kind != yaml.MappingNode || depth > maxMergeDepth {
@@ -64,8 +68,15 @@ func (s section) collect(node *yaml.Node, keys []string, depth int) {
 		}
 		seen[key.Value] = true
 	}
-	if merge != nil {
-		s.collect(merge, keys, depth+1)
+	if merge == nil {
+		return
+	}
+	sources := []*yaml.Node{merge}
+	if merge.Kind == yaml.SequenceNode && len(merge.Content) <= maxMerges {
+		sources = merge.Content
+	}
+	for _, source := range sources {
+		s.collect(source, keys, depth+1)
 	}
 }
 
@@ -152,11 +163,11 @@ func word(text string) (string, error) {
 }
 
 func boolean(text string) (bool, error) {
-	var b bool
-	if text == "" || yaml.Unmarshal([]byte(text), &b) != nil {
+	var b *bool
+	if yaml.Unmarshal([]byte(text), &b) != nil || b == nil {
 		return false, errors.New("want true or false")
 	}
-	return b, nil
+	return *b, nil
 }
 
 func oneOf[K ~string](words ...K) parser[K] {

@@ -1,17 +1,12 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"slices"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 )
 
 // Limits on a scenario's values.
@@ -51,23 +46,13 @@ func Load(path string) (*Scenario, error) {
 	return s, nil
 }
 
-// Parse checks the text of a scenario file. An unknown key or an impossible value is an *Error.
+// Parse checks the text of a scenario file. Any mistake in it is an *Error.
 func Parse(data []byte) (*Scenario, error) {
-	var doc, extra yaml.Node
-	dec := yaml.NewDecoder(bytes.NewReader(data))
-	if err := dec.Decode(&doc); errors.Is(err, io.EOF) {
-		return nil, &Error{1, "the file holds no scenario"}
-	} else if err != nil {
+	root, err := document(data)
+	if err != nil {
 		return nil, err
 	}
-	if err := dec.Decode(&extra); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	} else if err == nil && extra.Content[0].ShortTag() != "!!null" {
-		return nil, &Error{extra.Line, "a file holds one scenario, and a second starts here"}
-	}
-
-	var err error
-	top := newSection("the scenario", 1, doc.Content[0], &err,
+	top := newSection("the scenario", 1, root, &err,
 		"name", "seed", "duration", "fleet", "traffic", "moves", "network", "events").require("duration", "fleet")
 	s := &Scenario{
 		Name:     get(top, "name", "unnamed", word),

@@ -1,0 +1,62 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+	"sort"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// document returns the root of the one YAML document in data.
+func document(data []byte) (*yaml.Node, error) {
+	roots, err := decode(data)
+	switch {
+	case err != nil:
+		return nil, syntaxError(data, err)
+	case len(roots) == 0:
+		return nil, &Error{1, "the file holds no scenario"}
+	case len(roots) > 1:
+		return nil, &Error{roots[1].Line, "a file holds one scenario, and a second starts here"}
+	}
+	return roots[0].Content[0], nil
+}
+
+// decode returns the documents that are not empty.
+func decode(data []byte) (docs []*yaml.Node, err error) {
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		doc := new(yaml.Node)
+		if err := decoder.Decode(doc); errors.Is(err, io.EOF) {
+			return docs, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if doc.Content[0].ShortTag() != "!!null" {
+			docs = append(docs, doc)
+		}
+	}
+}
+
+var libraryPrefix = regexp.MustCompile(`^yaml: (line \d+: )?`)
+
+// syntaxError finds the line of err as the shortest start of the file that fails in the same way. The library names
+// no line for some mistakes, and for others the line before, or the start of the enclosing block.
+func syntaxError(data []byte, err error) *Error {
+	var ends []int
+	end := 0
+	for line := range bytes.Lines(data) {
+		end += len(line)
+		ends = append(ends, end)
+	}
+	line := sort.Search(len(ends)-1, func(i int) bool {
+		end := ends[i]
+		if data[end] == 0 { // the other half of a newline in UTF-16
+			end++
+		}
+		_, shorter := decode(data[:end])
+		return shorter != nil && shorter.Error() == err.Error()
+	})
+	return &Error{line + 1, "not valid YAML: " + libraryPrefix.ReplaceAllString(err.Error(), "")}
+}
