@@ -29,7 +29,7 @@ type Host struct {
 	mu    sync.Mutex
 	tasks map[addr.ID]*task // the copies that have run here and not stopped
 
-	ungreeted   atomic.Int64 // streams from Open that have not yet echoed
+	opening     atomic.Int64 // streams from Open that have not yet been answered
 	outstanding atomic.Int64 // senders with a message still to send or to get back
 	buffer      []byte       // the message being built; used only on the agent's loop
 }
@@ -39,9 +39,14 @@ func (s *Script) NewHost(journal *history.Writer) *Host {
 	return &Host{script: s, journal: journal, tasks: map[addr.ID]*task{}}
 }
 
+// inlineState is the most state that is quick enough to save and check on the agent's loop.
+const inlineState = 64 << 10
+
 // Kind returns the kind to register as KindName.
 func (h *Host) Kind() host.Kind {
+	moves := h.script.plan.Moves
 	return host.Kind{
+		Inline:  moves.Freeze.Max == 0 && moves.State.Max <= inlineState,
 		New:     func(env *host.Env, _ []byte) (host.Task, error) { return &task{host: h, env: env}, nil },
 		Restore: h.restore,
 	}
@@ -63,8 +68,8 @@ func (h *Host) version(id addr.ID) uint64 {
 	return 0
 }
 
-// Open gives the tasks that start on the plan's host of this index their streams, and returns once a greeting has
-// been echoed on each.
+// Open gives the tasks that start on the plan's host of this index their streams, and returns once each
+// has been answered.
 func (h *Host) Open(ctx context.Context, index int) error {
 	for _, slot := range h.script.slotsByHost()[index] {
 		id := h.script.id(slot.Sender)
@@ -72,12 +77,12 @@ func (h *Host) Open(ctx context.Context, index int) error {
 		if err := poll(ctx, func() bool { t = h.task(id); return t != nil }); err != nil {
 			return fmt.Errorf("task %v is not running on host %d: %w", id, index, err)
 		}
-		if err := t.env.Do(func() { t.addSender(slot, place{}).greet() }); err != nil {
+		if err := t.env.Do(func() { t.addSender(slot, place{}).open() }); err != nil {
 			return fmt.Errorf("open a stream from task %v: %w", id, err)
 		}
 	}
-	if err := poll(ctx, func() bool { return h.ungreeted.Load() == 0 }); err != nil {
-		return fmt.Errorf("%d streams of host %d did not open: %w", h.ungreeted.Load(), index, err)
+	if err := poll(ctx, func() bool { return h.opening.Load() == 0 }); err != nil {
+		return fmt.Errorf("%d streams of host %d did not open: %w", h.opening.Load(), index, err)
 	}
 	return nil
 }

@@ -9,8 +9,7 @@ import (
 )
 
 // A message is its slot and sequence number, then bytes that follow from those and from both tasks' identifiers. Any
-// receiver can so check all of it with no state, and can rebuild it. Sequence number 0 is the greeting that opens a
-// stream before the clock starts.
+// receiver can so check all of it with no state.
 type message struct {
 	slot, seq uint32
 	from, to  addr.ID // of the original; an echo is the same bytes
@@ -24,9 +23,6 @@ func (m message) key() uint64 {
 }
 
 func (s *Script) size(m message) int {
-	if m.seq == 0 {
-		return headerSize
-	}
 	return max(s.plan.Size(s.plan.Slot(int(m.slot)), m.seq), headerSize)
 }
 

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"errors"
 	"time"
 
 	"perch.example/perch/harness/history"
@@ -45,13 +44,10 @@ func (s *sender) record(kind history.Kind, seq uint32, value uint64) {
 	s.task.record(history.Record{Kind: kind, Slot: uint32(s.slot.Index), Seq: seq, Value: value})
 }
 
-// greet opens the first generation before the clock starts.
-func (s *sender) greet() {
-	s.task.host.ungreeted.Add(1)
+// open dials the first generation, before the clock starts.
+func (s *sender) open() {
+	s.task.host.opening.Add(1)
 	s.dial(0)
-	if stream := s.stream(); stream != nil {
-		_ = s.task.send(stream, s.message(stream, 0)) // a failure shows as a greeting that is never echoed
-	}
 	s.count(s.more)
 }
 
@@ -64,7 +60,7 @@ func (s *sender) dial(generation uint32) {
 		s.record(history.Reset, 0, uint64(generation))
 		return
 	}
-	stream.Label, stream.Data = label(uint32(s.slot.Index), generation), s
+	stream.Label, stream.Data = label(s.slot.Index, generation), s
 	s.Stream, s.Open = stream.ID(), true
 }
 
@@ -81,10 +77,6 @@ func (s *sender) close() {
 		stream.Close()
 	}
 	s.Open = false
-}
-
-func (s *sender) message(stream *host.Stream, seq uint32) message {
-	return message{uint32(s.slot.Index), seq, s.task.env.ID(), stream.Peer()}
 }
 
 // play sends every message that is due, and sets the timer for whatever comes next.
@@ -127,20 +119,18 @@ func (s *sender) send() bool {
 	if stream == nil {
 		return true
 	}
-	at, version := history.Now(), s.task.host.version(stream.Peer())
-	err := s.task.send(stream, s.message(stream, s.next.Seq))
-	if err == nil {
-		s.Unechoed++
-		s.task.record(history.Record{At: at, Kind: history.Sent, Slot: uint32(s.slot.Index), Seq: s.next.Seq, Value: version})
+	if stream.Full() {
+		return false
 	}
-	return !errors.Is(err, host.ErrFull)
+	h := s.task.host
+	s.record(history.Sent, s.next.Seq, h.version(stream.Peer()))
+	s.Unechoed++
+	h.buffer = h.script.encode(h.buffer, message{uint32(s.slot.Index), s.next.Seq, s.task.env.ID(), stream.Peer()})
+	_ = stream.Send(h.buffer) // a failure shows as a loss
+	return true
 }
 
 func (s *sender) echoed(seq uint32) {
-	if seq == 0 {
-		s.task.host.ungreeted.Add(-1)
-		return
-	}
 	s.record(history.Echoed, seq, 0)
 	s.Unechoed = max(s.Unechoed, 1) - 1
 	s.count(s.more || s.Unechoed > 0)

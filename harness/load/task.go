@@ -1,7 +1,6 @@
 package load
 
 import (
-	"errors"
 	"sync/atomic"
 
 	"perch.example/perch/harness/history"
@@ -18,18 +17,10 @@ type task struct {
 	sends       atomic.Bool // len(senders) > 0, for other goroutines
 }
 
-// A stream's Label names its slot. On a dialled stream the low half is the generation. On an accepted one it is the
-// message whose echo found no room, and these bits say what is still to do.
-const (
-	owesEcho  = 1 << 63
-	owesClose = 1 << 62
-)
+// label names the slot and generation of a dialled stream, wherever the task moves.
+func label(slot int, generation uint32) uint64 { return uint64(slot)<<32 | uint64(generation) }
 
-func label(slot, low uint32) uint64 { return uint64(slot)<<32 | uint64(low) }
-
-func unlabel(s *host.Stream) (slot, low uint32) {
-	return uint32(s.Label &^ (owesEcho | owesClose) >> 32), uint32(s.Label)
-}
+func unlabel(s *host.Stream) (slot, generation uint32) { return uint32(s.Label >> 32), uint32(s.Label) }
 
 func (t *task) record(r history.Record) {
 	r.Task = t.env.ID()
@@ -45,11 +36,6 @@ func (t *task) Resume() {
 	t.mark(history.Resumed)
 	t.host.enter(t)
 	t.play()
-	for s := range t.env.Streams() {
-		if s.Label&owesEcho != 0 {
-			t.Writable(s)
-		}
-	}
 }
 
 func (t *task) play() {
@@ -59,6 +45,12 @@ func (t *task) play() {
 }
 
 func (t *task) Accept(*host.Stream) {}
+
+func (t *task) Established(s *host.Stream) {
+	if _, generation := unlabel(s); generation == 0 {
+		t.host.opening.Add(-1)
+	}
+}
 
 func (t *task) Message(s *host.Stream, b []byte) {
 	from, to := s.Peer(), t.env.ID()
@@ -74,11 +66,8 @@ func (t *task) Message(s *host.Stream, b []byte) {
 		t.senderOf(s).echoed(m.seq)
 		return
 	}
-	if m.seq != 0 {
-		t.record(history.Record{Kind: history.Delivered, Slot: m.slot, Seq: m.seq, Value: t.host.version(from)})
-	}
-	if err := s.Send(b); errors.Is(err, host.ErrFull) {
-		s.Label = label(m.slot, m.seq) | owesEcho
+	t.record(history.Record{Kind: history.Delivered, Slot: m.slot, Seq: m.seq, Value: t.host.version(from)})
+	if s.Send(b) == nil && s.Full() { // an echo that fails shows as a loss
 		s.Pause()
 	}
 }
@@ -86,35 +75,15 @@ func (t *task) Message(s *host.Stream, b []byte) {
 func (t *task) Writable(s *host.Stream) {
 	if s.Dialed() {
 		t.senderOf(s).play()
-		return
+	} else {
+		s.Unpause()
 	}
-	if s.Label&owesEcho == 0 {
-		return
-	}
-	slot, seq := unlabel(s)
-	if err := t.send(s, message{slot, seq, s.Peer(), t.env.ID()}); errors.Is(err, host.ErrFull) {
-		return
-	}
-	closing := s.Label&owesClose != 0
-	s.Label = 0
-	s.Unpause()
-	if closing {
-		s.Close()
-	}
-}
-
-func (t *task) send(s *host.Stream, m message) error {
-	t.host.buffer = t.host.script.encode(t.host.buffer, m)
-	return s.Send(t.host.buffer)
 }
 
 func (t *task) Closed(s *host.Stream, err error) {
-	switch {
-	case s.Dialed():
+	if s.Dialed() {
 		t.senderOf(s).closed(s, err)
-	case err == nil && s.Label&owesEcho != 0:
-		s.Label |= owesClose
-	default:
+	} else {
 		s.Close()
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"regexp"
 	"sort"
+	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -52,6 +54,9 @@ func syntaxError(data []byte, err error) *Error {
 	}
 	line := sort.Search(len(ends)-1, func(i int) bool {
 		end := ends[i]
+		if strings.Contains(err.Error(), "UTF-8") { // the library reads past the line to find such a mistake
+			return !utf8.Valid(data[:end])
+		}
 		if data[end] == 0 { // the other half of a newline in UTF-16
 			end++
 		}
