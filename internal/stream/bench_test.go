@@ -33,8 +33,8 @@ func hotTask(t fataler, peers int) *Endpoint {
 	for s := range e.Streams() {
 		s.Label, s.acked, s.limit, s.received = uint64(s.id), 1000, 1000+window, 1000
 	}
-	if len(e.streams) != peers || e.segments != 0 {
-		t.Fatalf("%d streams and %d segments", len(e.streams), e.segments)
+	if e.streams.len != peers || e.segments != 0 {
+		t.Fatalf("%d streams and %d segments", e.streams.len, e.segments)
 	}
 	return e
 }

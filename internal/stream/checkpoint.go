@@ -57,40 +57,36 @@ func readDeadline(r *packed.Reader) time.Duration {
 
 // SizeHint returns about how many bytes AppendCheckpoint adds.
 func (e *Endpoint) SizeHint() int {
-	return 32 + idleBytes*max(len(e.streams), len(e.peers)) + min(e.segments, 64)*segmentSize
+	return 32 + idleBytes*max(e.streams.len, e.peers.len) + min(e.segments, 64)*segmentSize
 }
 
 // AppendCheckpoint appends the state of a halted endpoint to b. It only reads, and leaves the Host alone,
 // so it may run off the loop.
 func (e *Endpoint) AppendCheckpoint(b []byte) []byte {
-	b = appendUints(b, uint64(e.lastID), uint64(e.cookie), uint64(e.unswept), uint64(len(e.peers)), uint64(len(e.streams)))
+	b = appendUints(b, uint64(e.lastID), uint64(e.cookie), uint64(e.unswept), uint64(e.peers.len), uint64(e.streams.len))
 	var last addr.ID
-	streams, seen := e.streams, e.seen
-	for i := range e.peers {
-		id, r := e.peers[i].key.peer, &e.peers[i].value
-		above := 0
-		for above < len(seen) && seen[above].key.peer == id {
-			above++
-		}
+	streams, seen := e.streams.from(key{}), e.seen.from(key{})
+	for peers := e.peers.from(key{}); peers.more(); {
+		p := peers.pop()
+		id, r := p.key.peer, &p.value
 		count := uint64(r.streams) << 1
-		if above > 0 || r.holdUntil > e.clock {
+		if seen.at(id) || r.holdUntil > e.clock {
 			count |= 1
 		}
 		b = appendUints(b, uint64(id-last), uint64(r.epoch), r.floor, count)
 		if count&1 != 0 {
-			b = appendUints(b, micros(r.holdUntil-e.clock), uint64(above))
-			number := r.floor
-			for _, s := range seen[:above] {
-				b = binary.AppendUvarint(b, s.key.number()-number)
-				number = s.key.number()
+			b = binary.AppendUvarint(b, micros(r.holdUntil-e.clock))
+			for number := r.floor; seen.at(id); {
+				next := seen.pop().key.number()
+				b, number = binary.AppendUvarint(b, next-number), next
 			}
+			b = append(b, 0)
 		}
-		var tag uint64
-		for _, s := range streams[:r.streams] {
-			b = s.value.appendTo(binary.AppendUvarint(b, s.key.tag-tag))
-			tag = s.key.tag
+		for tag := uint64(0); streams.at(id); {
+			s := streams.pop()
+			b, tag = s.value.appendTo(binary.AppendUvarint(b, s.key.tag-tag)), s.key.tag
 		}
-		last, streams, seen = id, streams[r.streams:], seen[above:]
+		last = id
 	}
 	return b
 }
@@ -150,40 +146,44 @@ func Restore(host *Host, link Link, epoch uint32, checkpoint []byte) (*Endpoint,
 	e := New(host, link, epoch)
 	r := packed.NewReader(checkpoint)
 	e.lastID, e.cookie, e.unswept = ID(r.UpTo(maxNumber/2)), uint32(r.UpTo(maxUint32)), int(r.UpTo(sweepEvery))
-	e.peers = make(index[peer], r.Count(4))
-	slab := make([]Stream, r.Count(6))
-	e.streams = make(index[*Stream], 0, len(slab))
+	peers := make([]entry[peer], r.Count(4))
+	slab := make([]Stream, r.Count(6)) // one allocation for all, which lives as long as any of them
+	streams := make([]entry[*Stream], 0, len(slab))
 	var id addr.ID
-	for i := 0; i < len(e.peers) && r.Err() == nil; i++ {
+	for i := 0; i < len(peers) && r.Err() == nil; i++ {
 		id += addr.ID(readStep(r, ^uint64(id)))
-		p := &e.peers[i].value
-		e.peers[i].key, p.epoch, p.floor = peerKey(id), uint32(r.UpTo(maxUint32)), r.UpTo(maxNumber+1)
-		count := r.UpTo(uint64(len(slab)-len(e.streams))<<1 | 1)
+		p := &peers[i].value
+		peers[i].key, p.epoch, p.floor = peerKey(id), uint32(r.UpTo(maxUint32)), r.UpTo(maxNumber+1)
+		count := r.UpTo(uint64(len(slab)-len(streams))<<1 | 1)
 		if count&1 != 0 {
 			p.holdUntil = readMicros(r)
-			number := min(p.floor, maxNumber)
-			for range r.Count(1) {
-				number += readStep(r, maxNumber-number)
-				e.seen = append(e.seen, entry[struct{}]{key: makeKey(id, number, false)})
-			}
+			e.restoreSeen(r, id, min(p.floor, maxNumber))
 		}
 		p.streams = uint32(count >> 1)
 		k := key{peer: id}
-		for range p.streams {
+		for j := uint32(0); j < p.streams && r.Err() == nil; j++ {
 			k.tag += readStep(r, maxNumber<<1|1-k.tag)
-			s := &slab[len(e.streams)]
+			s := &slab[len(streams)]
 			s.ep, s.key, s.peerEpoch = e, k, p.epoch
 			s.restore(r)
-			e.streams = append(e.streams, entry[*Stream]{s, k})
+			streams = append(streams, entry[*Stream]{s, k})
 		}
 	}
-	if len(e.streams) != len(slab) {
-		r.Failf("%d streams in place of %d", len(e.streams), len(slab))
+	if len(streams) != len(slab) {
+		r.Failf("%d streams in place of %d", len(streams), len(slab))
 	}
+	e.peers, e.streams = indexOf(peers), indexOf(streams)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("restore streams: %w", err)
 	}
 	return e, nil
+}
+
+func (e *Endpoint) restoreSeen(r *packed.Reader, id addr.ID, number uint64) {
+	for step := r.UpTo(maxNumber - number); step > 0; step = r.UpTo(maxNumber - number) {
+		number += step
+		e.seen.insert(makeKey(id, number, false), struct{}{})
+	}
 }
 
 // readStep reads the distance between two keys in order.
@@ -216,7 +216,7 @@ func (s *Stream) restore(r *packed.Reader) {
 		s.restoreFlight(r)
 	}
 	if s.opening() {
-		e.opening = append(e.opening, entry[struct{}]{key: s.key})
+		e.opening.insert(s.key, struct{}{})
 	}
 	if s.id == 0 || s.id > e.lastID || s.key.number() == 0 || s.peerEpoch == 0 && !s.opening() {
 		r.Failf("stream %d is inconsistent", s.id)

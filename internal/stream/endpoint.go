@@ -120,7 +120,7 @@ func (e *Endpoint) Dial(to addr.ID) (*Stream, error) {
 		return nil, ErrNotRunning
 	case to == 0:
 		return nil, ErrNoPeer
-	case len(e.streams) >= MaxStreams:
+	case e.streams.len >= MaxStreams:
 		return nil, ErrTooMany
 	}
 	r := e.addPeer(to)
@@ -138,9 +138,9 @@ func (e *Endpoint) Dial(to addr.ID) (*Stream, error) {
 // Stream returns the stream with this ID, or nil if it has ended.
 func (e *Endpoint) Stream(id ID) *Stream {
 	if e.byID == nil {
-		e.byID = make(map[ID]*Stream, len(e.streams))
-		for _, s := range e.streams {
-			e.byID[s.value.id] = s.value
+		e.byID = make(map[ID]*Stream, e.streams.len)
+		for s := range e.Streams() {
+			e.byID[s.id] = s
 		}
 	}
 	return e.byID[id]
@@ -151,13 +151,13 @@ func (e *Endpoint) Stream(id ID) *Stream {
 func (e *Endpoint) Streams() iter.Seq[*Stream] {
 	return func(yield func(*Stream) bool) {
 		newest := e.lastID
-		for i := 0; i < len(e.streams); i++ {
-			s := e.streams[i].value
+		for c := e.streams.from(key{}); c.more(); {
+			s, lastID, count := c.pop().value, e.lastID, e.streams.len
 			if s.id <= newest && !yield(s) {
 				return
 			}
-			if i >= len(e.streams) || e.streams[i].value != s {
-				i = e.streams.seek(key{s.key.peer, s.key.tag + 1}) - 1
+			if e.lastID != lastID || e.streams.len != count {
+				c = e.streams.from(s.key.next())
 			}
 		}
 	}
@@ -230,10 +230,8 @@ func (e *Endpoint) remove(s *Stream) {
 	if !s.Dialed() && !s.is(established) {
 		r.holdUntil = e.clock + holdUnsure
 	}
-	if r.streams--; r.streams == 0 && r.floor == 0 && r.epoch <= 1 {
-		if from, to := e.seen.span(s.Peer()); from == to {
-			e.peers.remove(peerKey(s.Peer())) // it says no more than its absence does
-		}
+	if r.streams--; r.streams == 0 && r.floor == 0 && r.epoch <= 1 && e.seen.ceiling(peerKey(s.Peer())) == nil {
+		e.peers.remove(peerKey(s.Peer())) // it says no more than its absence does
 	}
 }
 

@@ -1,7 +1,6 @@
 package stream
 
 import (
-	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -34,7 +33,7 @@ func peerKey(id addr.ID) key { return key{peer: id} }
 
 // oldestOpening returns the lowest number among the streams to a peer that are still opening.
 func (e *Endpoint) oldestOpening(id addr.ID) uint64 {
-	return e.opening[e.opening.seek(peerKey(id))].key.number()
+	return e.opening.ceiling(peerKey(id)).key.number()
 }
 
 // addPeer returns the record of a peer, which it makes if need be, or nil if there is no room.
@@ -46,7 +45,7 @@ func (e *Endpoint) addPeer(id addr.ID) *peer {
 		e.unswept = 0
 		e.sweep()
 	}
-	if len(e.peers) >= maxPeers {
+	if e.peers.len >= maxPeers {
 		return nil
 	}
 	return e.peers.insert(peerKey(id), peer{holdUntil: e.clock})
@@ -55,17 +54,17 @@ func (e *Endpoint) addPeer(id addr.ID) *peer {
 func (e *Endpoint) sweep() {
 	idle := func(r entry[peer]) bool { return r.value.streams == 0 && r.value.holdUntil <= e.clock }
 	n := 0
-	for _, r := range e.peers {
-		if idle(r) {
+	for c := e.peers.from(key{}); c.more(); {
+		if idle(*c.pop()) {
 			n++
 		}
 	}
-	if n < forgetAt && (n == 0 || len(e.peers) < maxPeers) {
+	if n < forgetAt && (n == 0 || e.peers.len < maxPeers) {
 		return
 	}
 	e.cookie++
-	e.peers = slices.DeleteFunc(e.peers, idle)
-	e.seen = slices.DeleteFunc(e.seen, func(s entry[struct{}]) bool { return e.peers.find(peerKey(s.key.peer)) == nil })
+	e.peers.filter(idle)
+	e.seen.filter(func(s entry[struct{}]) bool { return e.peers.find(peerKey(s.key.peer)) == nil })
 }
 
 // admitEpoch reports whether a packet from this epoch of a peer is current. A higher epoch than was
@@ -79,12 +78,15 @@ func (e *Endpoint) admitEpoch(id addr.ID, epoch uint32) bool {
 		return false
 	}
 	r.epoch, r.floor = epoch, 0
-	e.seen.cut(e.seen.span(id))
-	from, to := e.streams.span(id)
-	for _, old := range slices.Clone(e.streams[from:to]) {
-		if s := old.value; s.peerEpoch != 0 && !s.is(dead) {
+	for old := e.seen.ceiling(peerKey(id)); old != nil; old = e.seen.ceiling(peerKey(id)) {
+		e.seen.remove(old.key)
+	}
+	for old := e.streams.ceiling(peerKey(id)); old != nil; {
+		s := old.value
+		if s.peerEpoch != 0 {
 			s.end(ErrRestarted)
 		}
+		old = e.streams.ceiling(s.key.next())
 	}
 	return e.running
 }
@@ -102,7 +104,7 @@ func (e *Endpoint) accept(k key, epoch uint32, p *packet) *Stream {
 		return nil
 	}
 	var r *peer
-	if len(e.streams) < MaxStreams && (len(e.seen) < maxPeers || p.oldest == p.number) {
+	if e.streams.len < MaxStreams && (e.seen.len < maxPeers || p.oldest == p.number) {
 		r = e.addPeer(k.peer)
 	}
 	if r == nil {
@@ -125,12 +127,14 @@ func (e *Endpoint) remember(r *peer, k key, oldest uint64) {
 	} else {
 		e.seen.insert(k, struct{}{})
 	}
-	from, end := e.seen.span(k.peer)
-	to := from
-	for ; to < end && e.seen[to].key.number() <= r.floor; to++ {
-		r.floor = max(r.floor, e.seen[to].key.number()+1)
+	for {
+		low := e.seen.ceiling(peerKey(k.peer))
+		if low == nil || low.key.number() > r.floor {
+			return
+		}
+		r.floor = max(r.floor, low.key.number()+1)
+		e.seen.remove(low.key)
 	}
-	e.seen.cut(from, to)
 }
 
 // onChallenge sends the opening again. Nothing was lost, so this is no retransmission.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,8 +85,8 @@ func (m *model) settle() {
 	m.net.replay()
 	m.check(true)
 	for _, x := range m.net.nodes {
-		if x.wantIdle(); len(x.ep.streams)+len(x.ep.opening) > 0 {
-			m.net.t.Fatalf("task %d still has %d streams", x.id, len(x.ep.streams))
+		if x.wantIdle(); x.ep.streams.len+x.ep.opening.len > 0 {
+			m.net.t.Fatalf("task %d still has %d streams", x.id, x.ep.streams.len)
 		}
 	}
 }
@@ -130,8 +131,8 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		anyNode := func(t *rapid.T) *node { return m.net.nodes[rapid.IntRange(0, 2).Draw(t, "task")] }
 		onStream := func(f func(t *rapid.T, x *node, s *Stream)) func(*rapid.T) {
 			return func(t *rapid.T) {
-				if x := anyNode(t); x.ep.running && len(x.ep.streams) > 0 {
-					s := x.ep.streams[rapid.IntRange(0, len(x.ep.streams)-1).Draw(t, "stream")].value
+				if x := anyNode(t); x.ep.running && x.ep.streams.len > 0 {
+					s := slices.Collect(x.ep.Streams())[rapid.IntRange(0, x.ep.streams.len-1).Draw(t, "stream")]
 					x.do(func() { f(t, x, s) })
 				}
 			}
@@ -200,7 +201,7 @@ func TestCheckpointAtEveryPoint(t *testing.T) {
 				}
 				s.Close()
 			})
-			for len(a.ep.streams)+len(b.ep.streams) > 0 {
+			for a.ep.streams.len+b.ep.streams.len > 0 {
 				if m.net.elapsed > time.Minute {
 					t.Fatal("the stream is stuck")
 				}
@@ -216,22 +217,36 @@ func TestCheckpointAtEveryPoint(t *testing.T) {
 }
 
 func TestIndexAgreesWithMap(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var x index[int]
-		want := map[key]int{}
-		for i := range rapid.IntRange(0, 200).Draw(t, "steps") {
-			k := key{addr.ID(rapid.IntRange(1, 4).Draw(t, "peer")), rapid.Uint64Range(0, 9).Draw(t, "tag")}
-			if got := x.find(k); got == nil && want[k] == 0 {
-				want[k] = *x.insert(k, i+1)
-			} else if got != nil && *got == want[k] {
-				x.remove(k)
-				delete(want, k)
-			} else {
-				t.Fatalf("find(%v) = %v, want %d", k, got, want[k])
+	rng := rand.New(rand.NewPCG(1, 0))
+	var x index[int]
+	want := map[key]int{}
+	for step := 1; step <= 60_000; step++ {
+		k := key{addr.ID(1 + rng.IntN(40)), rng.Uint64N(50)}
+		growing := step/15_000%2 == 0
+		switch got := x.find(k); {
+		case got == nil && want[k] != 0 || got != nil && *got != want[k]:
+			t.Fatalf("find(%v) = %v, want %d", k, got, want[k])
+		case got == nil && growing:
+			want[k] = *x.insert(k, step)
+		case !growing || step%3 == 0:
+			x.remove(k)
+			delete(want, k)
+		}
+		if step%7000 == 0 {
+			x.filter(func(entry[int]) bool { return false })
+		}
+		if step%100 == 0 {
+			n, last := 0, key{}
+			for c := x.from(key{}); c.more(); n++ {
+				e := c.pop()
+				if !last.less(e.key) || e.value != want[e.key] {
+					t.Fatalf("%v follows %v", e, last)
+				}
+				last = e.key
+			}
+			if n != len(want) || x.len != n {
+				t.Fatalf("%d entries, counted as %d, want %d", n, x.len, len(want))
 			}
 		}
-		if len(x) != len(want) {
-			t.Fatalf("%d entries, want %d", len(x), len(want))
-		}
-	})
+	}
 }

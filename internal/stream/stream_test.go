@@ -63,7 +63,7 @@ func TestLostLastAcknowledgementIsNoError(t *testing.T) {
 	b.with(eb, (*Stream).Close)
 	n.run(time.Second)
 	a.want(ea, "after the peer's close")
-	if !ea.eof || !eb.eof || ea.err != nil || eb.err != nil || len(a.ep.streams)+len(b.ep.streams) > 0 {
+	if !ea.eof || !eb.eof || ea.err != nil || eb.err != nil || a.ep.streams.len+b.ep.streams.len > 0 {
 		t.Errorf("ends are %+v and %+v", ea, eb)
 	}
 }
@@ -91,8 +91,8 @@ func TestOpeningsMayArriveInAnyOrder(t *testing.T) {
 	n.run(30 * ms)
 	b.move()
 	n.replay()
-	if len(b.order) != 50 || len(b.ep.seen) != 0 {
-		t.Errorf("%d of 50 streams accepted; %d remembered beyond the floor", len(b.order), len(b.ep.seen))
+	if len(b.order) != 50 || b.ep.seen.len != 0 {
+		t.Errorf("%d of 50 streams accepted; %d remembered beyond the floor", len(b.order), b.ep.seen.len)
 	}
 }
 
@@ -116,8 +116,8 @@ func TestReplayAfterThePeerIsForgotten(t *testing.T) {
 	a.with(ea, (*Stream).Reset)
 	n.run(time.Second)
 	visit(b, 3*forgetAt)
-	if b.ep.peers.find(peerKey(a.id)) != nil || len(b.ep.peers) > forgetAt+sweepEvery {
-		t.Fatalf("%d peers are remembered", len(b.ep.peers))
+	if b.ep.peers.find(peerKey(a.id)) != nil || b.ep.peers.len > forgetAt+sweepEvery {
+		t.Fatalf("%d peers are remembered", b.ep.peers.len)
 	}
 	b.move()
 	before := len(b.order)
@@ -208,8 +208,8 @@ func TestStreamLimit(t *testing.T) {
 		t.Errorf("Dial: %v", err)
 	}
 	open := packet{kind: kindOpen, flags: flagDialer | flagData, number: 1, oldest: 1}
-	if x.Receive(1, 1, open.appendTo(nil)); x.host.Stats.Refused != 1 || len(x.streams) != MaxStreams {
-		t.Errorf("%d refused, %d streams", x.host.Stats.Refused, len(x.streams))
+	if x.Receive(1, 1, open.appendTo(nil)); x.host.Stats.Refused != 1 || x.streams.len != MaxStreams {
+		t.Errorf("%d refused, %d streams", x.host.Stats.Refused, x.streams.len)
 	}
 }
 
