@@ -15,8 +15,10 @@ package cluster
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,4 +92,11 @@ func checkReplicas(replicas []addr.Locator) error {
 		}
 	}
 	return nil
+}
+
+// ID returns a short name that differs between clusters, even if their replicas
+// have the same addresses.
+func (c *Cluster) ID() string {
+	sum := sha256.Sum256(c.ca.Raw)
+	return hex.EncodeToString(sum[:6])
 }

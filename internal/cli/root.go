@@ -3,8 +3,8 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -12,36 +12,90 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// An app is one run of the command line.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	clusterDir string
+	json       bool
+	started    bool // the arguments were accepted
+}
+
 // Main runs the command line with some extra commands, and returns the exit code.
 //
 // A command's context ends on SIGINT or SIGTERM. If its error has a method
 // ExitCode() int, that chooses the code; an error with no text prints nothing.
-// Bad usage exits 2, and any other error 1.
 func Main(extra ...*cobra.Command) int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
+	return a.run(ctx, os.Args[1:], extra...)
+}
+
+func (a *app) run(ctx context.Context, args []string, extra ...*cobra.Command) int {
+	root := a.rootCommand(extra)
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitOK
+	}
+	if !a.started {
+		err = usageError{err}
+	}
+	return a.reportError(cmd, err)
+}
+
+func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
-		Use:           "perch",
-		Short:         "Permanent addresses for tasks that move between machines",
+		Use:   "perch",
+		Short: "Permanent addresses for tasks that move between machines",
+		Long: "Perch gives each task one permanent address, and keeps its streams open while it moves.\n\n" +
+			"Exit codes: 0 done, 1 failed or needs attention, 2 bad usage, 3 refused,\n" +
+			"4 unknown (repeat with --request-id), 5 move aborted, 6 task lost.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(extra...)
-	started := false
-	root.PersistentPreRun = func(*cobra.Command, []string) { started = true }
-	err := root.ExecuteContext(ctx)
-	if err == nil {
-		return 0
+	root.SetIn(a.stdin)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.clusterDir, "cluster", "", "the cluster's `directory` (default $PERCH_CLUSTER, or else the local cluster)")
+	flags.BoolVar(&a.json, "json", false, "print JSON, one object a line")
+	for _, cmd := range extra {
+		cmd.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+			if flags.Changed("cluster") || flags.Changed("json") {
+				return fmt.Errorf("%s takes neither --cluster nor --json", cmd.Name())
+			}
+			return nil
+		}
 	}
-	if err.Error() != "" {
-		fmt.Fprintln(os.Stderr, "perch:", err)
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			root.AddCommand(cmd)
+		}
 	}
-	var coded interface{ ExitCode() int }
-	switch {
-	case errors.As(err, &coded):
-		return coded.ExitCode()
-	case !started:
-		return 2
+	group("On this machine:", append(extra, a.upCommand(), a.downCommand())...)
+	group("Operate a cluster:", a.statusCommand(), a.taskCommand(), a.moveCommand(), a.drainCommand(), a.watchCommand(),
+		a.streamCommand(), a.cordonCommand(), a.uncordonCommand())
+	group("Run and manage nodes:", a.keygenCommand(), a.storeCommand(), a.routerCommand(), a.hostCommand())
+	root.AddCommand(a.versionCommand())
+	a.markStart(root)
+	return root
+}
+
+// markStart makes every command note when it begins to run. Cobra has no other
+// way to tell its own complaints about usage from a command's failure.
+func (a *app) markStart(cmd *cobra.Command) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			a.started = true
+			return run(cmd, args)
+		}
 	}
-	return 1
+	for _, child := range cmd.Commands() {
+		a.markStart(child)
+	}
 }

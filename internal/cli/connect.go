@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/local"
+)
+
+func (a *app) namedCluster() string { return cmp.Or(a.clusterDir, os.Getenv("PERCH_CLUSTER")) }
+
+// loadCluster reads the cluster that the flag or the environment names, or else
+// the local one.
+func (a *app) loadCluster() (*cluster.Cluster, error) {
+	dir := a.namedCluster()
+	if dir == "" {
+		home, err := local.DefaultHome()
+		if err == nil {
+			_, err = home.Owner()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: start one with `perch up`, or name a cluster with --cluster", err)
+		}
+		dir = home.ClusterDir()
+	}
+	return cluster.Load(dir)
+}
+
+// A session is a command's connection to the store.
+type session struct {
+	*client.Client
+	cluster *cluster.Cluster
+}
+
+// operatorRoles are the roles that commands present, the first that the directory has.
+var operatorRoles = []cluster.Role{cluster.Admin, cluster.Scheduler, cluster.Reader}
+
+// withStore makes cmd a command that calls the store.
+func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
+	patience := cmd.Flags().Duration("patience", 3*time.Second, "how long to retry while no leader with a majority is in reach")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *patience <= 0 {
+			return usagef("--patience must be more than zero")
+		}
+		c, err := a.loadCluster()
+		if err != nil {
+			return err
+		}
+		for _, role := range operatorRoles {
+			if !c.Has(role) {
+				continue
+			}
+			api, err := client.New(client.Config{Cluster: c, Role: role, Patience: *patience})
+			if err != nil {
+				return err
+			}
+			defer api.Close()
+			return run(cmd.Context(), session{api, c}, args)
+		}
+		return errors.New("the cluster directory has none of admin.pem, scheduler.pem and reader.pem")
+	}
+	return cmd
+}
+
+func requestIDFlag(cmd *cobra.Command, id *string) {
+	cmd.Flags().StringVar(id, "request-id", "", "repeat the request with this `id`; it takes effect only once")
+}
+
+func expectVersionFlag(cmd *cobra.Command, version *addr.Revision) {
+	cmd.Flags().Uint64Var((*uint64)(version), "expect-version", 0, "refuse unless the task's mapping has this `version`")
+}
+
+// locatorFlag adds a flag that holds a node's address.
+func locatorFlag(cmd *cobra.Command, locator *addr.Locator, name, usage string) {
+	cmd.Flags().Func(name, usage, func(text string) (err error) {
+		*locator, err = addr.ParseLocator(text)
+		return err
+	})
+}
+
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err) // no such flag
+		}
+	}
+}
+
+// addresses checks the number of a command's arguments, and that the first n (or
+// all, if n is negative) are task addresses, which it stores in ids.
+func addresses(number cobra.PositionalArgs, n int, ids *[]addr.ID) cobra.PositionalArgs {
+	return cobra.MatchAll(number, func(_ *cobra.Command, args []string) error {
+		if n >= 0 {
+			args = args[:n]
+		}
+		for _, arg := range args {
+			id, err := addr.ParseID(arg)
+			if err != nil {
+				return err
+			}
+			*ids = append(*ids, id)
+		}
+		return nil
+	})
+}
+
+const allArguments = -1
+
+// outcomeJSON opens the JSON of a write that committed.
+type outcomeJSON struct {
+	Outcome client.Outcome `json:"outcome"`
+}
+
+var committed = outcomeJSON{client.Committed}

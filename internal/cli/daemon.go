@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+)
+
+// A daemon is a running replica, router or host.
+type daemon interface {
+	Done() <-chan struct{}
+	Err() error
+	Close() error
+}
+
+// A node holds what every daemon starts from.
+type node struct {
+	cluster *cluster.Cluster
+	listen  addr.Locator
+	logger  *slog.Logger
+}
+
+// asDaemon makes cmd a command that runs a node until it is interrupted or fails.
+func (a *app) asDaemon(cmd *cobra.Command, start func(context.Context, node) (daemon, error)) *cobra.Command {
+	var (
+		n     node
+		level slog.Level
+	)
+	locatorFlag(cmd, &n.listen, "listen", "the `IP:PORT` to listen on, which is also how other nodes reach this one")
+	require(cmd, "listen")
+	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if n.cluster, err = a.loadCluster(); err != nil {
+			return err
+		}
+		n.logger = a.newLogger(level)
+		ctx := cmd.Context()
+		n.logger.Info("starting", "role", cmd.Name(), "listen", n.listen, "cluster", n.cluster.ID(), "version", readVersion().Version)
+		d, err := start(ctx, n)
+		if err != nil {
+			if ctx.Err() != nil {
+				return nil // stopped while waiting for the store
+			}
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			n.logger.Info("stopping")
+			return d.Close()
+		case <-d.Done():
+			return cmp.Or(d.Err(), d.Close())
+		}
+	}
+	return cmd
+}
+
+func (a *app) newLogger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(plainJSON{a.stderr}, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}
+
+func runtimeDirFlag(cmd *cobra.Command, dir *string) {
+	cmd.Flags().StringVar(dir, "runtime-dir", "", "a `directory` that outlives the process but not the boot (default: under /dev/shm)")
+}
+
+// runtimeDir returns the chosen directory, or else one in memory that belongs to
+// this user, cluster and node. Unlike /run and $XDG_RUNTIME_DIR, /dev/shm is
+// writable without root and the same however the node was started.
+func runtimeDir(chosen string, c *cluster.Cluster, at addr.Locator) (string, error) {
+	if chosen != "" {
+		return chosen, nil
+	}
+	base := fmt.Sprintf("/dev/shm/perch-%d", os.Getuid())
+	if err := ownDirectory(base); err != nil {
+		return "", fmt.Errorf("%w; choose another with --runtime-dir", err)
+	}
+	return filepath.Join(base, c.ID()+"-"+at.String()), nil
+}
+
+// ownDirectory makes a private directory in a shared one, where another user may
+// have taken the name first.
+func ownDirectory(dir string) error {
+	if err := os.Mkdir(dir, 0o700); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Getuid() {
+		return fmt.Errorf("%s is not a directory private to this user", dir)
+	}
+	return nil
+}

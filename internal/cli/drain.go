@@ -1,0 +1,153 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+func (a *app) drainCommand() *cobra.Command {
+	var request client.DrainRequest
+	cmd := &cobra.Command{
+		Use:   "drain {--rack RACK | HOST...}",
+		Short: "Move every task off a rack or some hosts",
+		Long: "Cordon the hosts, move their tasks away, and say when each is safe to switch off.\n" +
+			"The hosts stay cordoned until `perch uncordon`.",
+		Example: "  perch drain --rack rack-0\n  perch drain host-0 host-1 --to host-4,host-5 --over 30s",
+	}
+	hostsArguments(cmd, &request.Rack, &request.Hosts)
+	flags := cmd.Flags()
+	flags.StringSliceVar(&request.Targets, "to", nil, "the `hosts` to move to (default: any active host)")
+	excludeRacksFlag(cmd, &request.ExcludeRacks)
+	flags.DurationVar(&request.Over, "over", 0, "spread the moves over this long (default: as fast as possible)")
+	flags.IntVar(&request.Parallel, "parallel", 0, "the most moves open at once (default: the store chooses)")
+	requestIDFlag(cmd, &request.RequestID)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		if request.Over < 0 || request.Parallel < 0 {
+			return usagef("--over and --parallel cannot be negative")
+		}
+		began := time.Now()
+		view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr)}
+		drained, err := s.Drain(ctx, request, view.show)
+		view.eraseBar()
+		if err != nil {
+			return err
+		}
+		err = a.result(struct {
+			Event string `json:"event"`
+			outcomeJSON
+			Moved int `json:"moved"`
+			Lost  int `json:"lost"`
+		}{"done", committed, drained.Moved, drained.Lost},
+			"Drained in %v: %s moved, %d lost.", since(began), count(drained.Moved, "task"), drained.Lost)
+		if err = errors.Join(view.err, err); err == nil && drained.Lost > 0 {
+			return exitStatus(exitLost)
+		}
+		return err
+	})
+}
+
+// A drainView shows a drain as it goes.
+type drainView struct {
+	app *app
+	bar bool  // draw a progress bar on stderr
+	err error // of the first write that failed; the drain goes on
+
+	tasks, ended, hosts, safe int
+	drawn                     time.Time // zero while no bar is on the screen
+}
+
+type drainEventJSON struct {
+	Event   string         `json:"event"`
+	Hosts   []hostRow      `json:"hosts,omitempty"`
+	Tasks   *int           `json:"tasks,omitempty"`
+	Host    string         `json:"host,omitempty"`
+	Address addr.ID        `json:"address,omitzero"`
+	MoveID  addr.Revision  `json:"move_id,omitzero"`
+	From    string         `json:"from,omitempty"`
+	To      string         `json:"to,omitempty"`
+	Version addr.Revision  `json:"version,omitzero"`
+	Outcome client.Outcome `json:"outcome,omitempty"`
+	Reason  client.Reason  `json:"reason,omitempty"`
+	Detail  string         `json:"detail,omitempty"`
+}
+
+func (v *drainView) show(event client.DrainEvent) {
+	record, line := v.describe(event)
+	var err error
+	switch {
+	case v.app.json:
+		err = v.app.printJSON(record)
+	case line != "":
+		v.eraseBar()
+		err = v.app.say("%s", line)
+	}
+	v.err = cmp.Or(v.err, err)
+	v.drawBar()
+}
+
+// describe counts an event, and returns it for scripts and, if it is news, for people.
+func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, line string) {
+	switch e := event.(type) {
+	case client.DrainPlan:
+		v.tasks, v.hosts = e.Tasks, len(e.Hosts)
+		record = drainEventJSON{Event: "plan", Tasks: &e.Tasks}
+		for _, h := range e.Hosts {
+			record.Hosts = append(record.Hosts, newHostRow(h))
+		}
+		line = fmt.Sprintf("Draining %s from %s.", count(v.tasks, "task"), count(v.hosts, "host"))
+	case client.MoveStarted:
+		record = drainEventJSON{Event: "move_started", Address: e.ID, MoveID: e.MoveID, From: e.From, To: e.To}
+	case client.MoveEnded:
+		record = drainEventJSON{
+			Event: "move_ended", Address: e.ID, MoveID: e.MoveID, From: e.From, To: e.To,
+			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail,
+		}
+		if e.Outcome == client.Committed || e.Outcome == client.Lost {
+			v.ended++
+		}
+		if e.Outcome != client.Committed {
+			line = fmt.Sprintf("%v on %s: %v", e.ID, e.From, &client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail})
+		}
+	case client.HostEmptied:
+		record = drainEventJSON{Event: "host_emptied", Host: e.Host}
+	case client.HostSafe:
+		v.safe++
+		record, line = drainEventJSON{Event: "host_safe", Host: e.Host}, e.Host+" is safe to switch off."
+	}
+	return record, line
+}
+
+const (
+	barWidth    = 30
+	barInterval = 50 * time.Millisecond
+	eraseLine   = "\r\x1b[K"
+)
+
+func (v *drainView) drawBar() {
+	if !v.bar || (time.Since(v.drawn) < barInterval && v.ended < v.tasks) {
+		return
+	}
+	// A drain that was resumed also replays the moves that ended before its plan.
+	ended, filled := min(v.ended, v.tasks), barWidth
+	if v.tasks > 0 {
+		filled = barWidth * ended / v.tasks
+	}
+	fmt.Fprintf(v.app.stderr, "%s[%-*s] %d/%d tasks, %d/%d hosts safe", eraseLine, barWidth, strings.Repeat("#", filled), ended, v.tasks, v.safe, v.hosts)
+	v.drawn = time.Now()
+}
+
+func (v *drainView) eraseBar() {
+	if !v.drawn.IsZero() {
+		fmt.Fprint(v.app.stderr, eraseLine)
+		v.drawn = time.Time{}
+	}
+}

@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+func (a *app) moveCommand() *cobra.Command {
+	var (
+		request client.MoveRequest
+		ids     []addr.ID
+	)
+	cmd := &cobra.Command{
+		Use:     "move ADDRESS",
+		Short:   "Move a task to another host, with its streams open",
+		Example: "  perch move fd70:6572:6368::1 --to host-3",
+		Args:    addresses(cobra.ExactArgs(1), 1, &ids),
+	}
+	cmd.Flags().StringVar(&request.To, "to", "", "the target `host` (default: the store chooses)")
+	excludeRacksFlag(cmd, &request.ExcludeRacks)
+	expectVersionFlag(cmd, &request.ExpectedVersion)
+	requestIDFlag(cmd, &request.RequestID)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		request.ID = ids[0]
+		began := time.Now()
+		moved, err := s.Move(ctx, request)
+		if err != nil {
+			return err
+		}
+		return a.result(struct {
+			outcomeJSON
+			MoveID addr.Revision `json:"move_id"`
+			From   string        `json:"from"`
+			To     string        `json:"to"`
+			Task   taskRow       `json:"task"`
+		}{committed, moved.MoveID, moved.From, moved.To, newTaskRow(moved.Task)},
+			"Moved %v from %s to %s in %v (version %d).", request.ID, moved.From, moved.To, since(began), moved.Task.Version)
+	})
+}
+
+func excludeRacksFlag(cmd *cobra.Command, racks *[]string) {
+	cmd.Flags().StringSliceVar(racks, "exclude-rack", nil, "`racks` that the store must not choose from")
+}
+
+func since(t time.Time) time.Duration { return time.Since(t).Round(time.Millisecond) }

@@ -1,0 +1,147 @@
+package cli
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/host"
+	"perch.example/perch/internal/router"
+	"perch.example/perch/internal/store"
+)
+
+func storeFlags(cmd *cobra.Command, cfg *store.Config) {
+	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "the `directory` of the replica's log and snapshots")
+	require(cmd, "data-dir")
+	runtimeDirFlag(cmd, &cfg.RuntimeDir)
+}
+
+func (a *app) storeCommand() *cobra.Command {
+	var cfg store.Config
+	cmd := &cobra.Command{
+		Use:   "store",
+		Short: "Run a replica of the mapping store",
+		Long: "Run a replica of the mapping store. One whose directory is empty or old catches up\n" +
+			"from the others; only `perch store init` creates a cluster.",
+	}
+	storeFlags(cmd, &cfg)
+	cmd.AddCommand(a.storeInitCommand(), a.storeVouchCommand())
+	return a.asDaemon(cmd, func(ctx context.Context, n node) (_ daemon, err error) {
+		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
+			return nil, err
+		}
+		return store.Start(ctx, cfg)
+	})
+}
+
+func (a *app) storeInitCommand() *cobra.Command {
+	var cfg store.Config
+	cmd := &cobra.Command{
+		Use:   "init",
+		Short: "Prepare one replica of a new cluster",
+		Long: "Prepare one replica's directory for a new cluster. Run it once for each replica.\n" +
+			"Never run it to replace a lost disk: start `perch store` on an empty directory instead.",
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) (err error) {
+			if cfg.Cluster, err = a.loadCluster(); err != nil {
+				return err
+			}
+			if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, cfg.Cluster, cfg.Listen); err != nil {
+				return err
+			}
+			if err := store.Init(cfg); err != nil {
+				return err
+			}
+			return a.result(struct {
+				Replica addr.Locator `json:"replica"`
+				DataDir string       `json:"data_dir"`
+			}{cfg.Listen, cfg.DataDir}, "Prepared replica %v in %s.", cfg.Listen, cfg.DataDir)
+		},
+	}
+	locatorFlag(cmd, &cfg.Listen, "listen", "the replica's `IP:PORT`, as in cluster.yaml")
+	require(cmd, "listen")
+	storeFlags(cmd, &cfg)
+	return cmd
+}
+
+// locatorArgument checks that a command's one argument is a node's address.
+func locatorArgument(locator *addr.Locator) cobra.PositionalArgs {
+	return cobra.MatchAll(cobra.ExactArgs(1), func(_ *cobra.Command, args []string) (err error) {
+		*locator, err = addr.ParseLocator(args[0])
+		return err
+	})
+}
+
+func (a *app) storeVouchCommand() *cobra.Command {
+	var replica addr.Locator
+	cmd := &cobra.Command{
+		Use:   "vouch IP:PORT",
+		Short: "Vouch for a replica's disk, so that a waiting store starts again",
+		Long: "State that a replica's disk is as good as any that is left. Use it only when\n" +
+			"`perch status` says that the store waits, and what it waits for cannot come back.\n" +
+			"Moves that only the missing disks held are lost.",
+		Args: locatorArgument(&replica),
+	}
+	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that committed moves may be lost")
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		if !*accepted {
+			return usagef("vouching can lose committed moves; confirm it with --accept-data-loss")
+		}
+		r, err := s.Vouch(ctx, replica)
+		if err != nil {
+			return err
+		}
+		return a.result(replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor},
+			"Vouched for %v. Follow the store's return with `perch status`.", replica)
+	})
+}
+
+func (a *app) routerCommand() *cobra.Command {
+	var cfg router.Config
+	cmd := &cobra.Command{Use: "router", Short: "Run a router", Long: "Run a router. It adds itself to the cluster."}
+	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
+	cmd.AddCommand(a.routerRemoveCommand())
+	return a.asDaemon(cmd, func(ctx context.Context, n node) (daemon, error) {
+		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		return router.Start(ctx, cfg)
+	})
+}
+
+func (a *app) routerRemoveCommand() *cobra.Command {
+	var at addr.Locator
+	cmd := &cobra.Command{Use: "remove IP:PORT", Short: "Take a router out of the cluster", Args: locatorArgument(&at)}
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		if err := s.RemoveRouter(ctx, at); err != nil {
+			return err
+		}
+		return a.result(committed, "Removed router %v.", at)
+	})
+}
+
+func (a *app) hostCommand() *cobra.Command {
+	var cfg host.Config
+	cmd := &cobra.Command{
+		Use:   "host",
+		Short: "Run a host agent, list hosts, or state that one is off",
+		Long: "Run a host agent with the built-in echo tasks. It starts empty, so the tasks of an\n" +
+			"earlier host of the same name become lost. To run your own tasks, embed package host.",
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the machine's)")
+	flags.StringVar(&cfg.Rack, "rack", "", "the host's rack")
+	require(cmd, "rack")
+	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
+	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand())
+	return a.asDaemon(cmd, func(ctx context.Context, n node) (_ daemon, err error) {
+		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		if cfg.Name == "" {
+			if cfg.Name, err = os.Hostname(); err != nil {
+				return nil, err
+			}
+		}
+		return host.Start(ctx, cfg)
+	})
+}

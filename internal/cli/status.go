@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+// Beyond these, status asks for attention. They leave room for a drain in progress.
+const (
+	worryingLag  = 10_000 // revisions
+	worryingMove = 30 * time.Second
+)
+
+const unreachable client.ReplicaRole = "unreachable"
+
+type replicaRow struct {
+	Locator  addr.Locator       `json:"locator"`
+	Role     client.ReplicaRole `json:"role"`
+	Term     uint64             `json:"term"`
+	Revision addr.Revision      `json:"revision"`
+	Digest   string             `json:"digest,omitempty"`
+	Note     string             `json:"note,omitempty"`
+}
+
+func (r replicaRow) cells() []any {
+	if r.Role == unreachable {
+		return []any{r.Locator, r.Role, "", "", ""}
+	}
+	return []any{r.Locator, r.Role, r.Term, r.Revision, r.Digest}
+}
+
+type routerRow struct {
+	Locator   addr.Locator  `json:"locator"`
+	Reachable bool          `json:"reachable"`
+	Revision  addr.Revision `json:"revision"`
+	Lag       uint64        `json:"lag"`
+}
+
+func (r routerRow) cells() []any {
+	if !r.Reachable {
+		return []any{r.Locator, unreachable, "", ""}
+	}
+	return []any{r.Locator, "up", r.Revision, r.Lag}
+}
+
+type moveRow struct {
+	MoveID  addr.Revision `json:"move_id"`
+	Address addr.ID       `json:"address"`
+	From    string        `json:"from"`
+	To      string        `json:"to"`
+	AgeMs   int64         `json:"age_ms"`
+}
+
+func (r moveRow) age() time.Duration { return time.Duration(r.AgeMs) * time.Millisecond }
+func (r moveRow) cells() []any       { return []any{r.MoveID, r.Address, r.From, r.To, r.age()} }
+
+// A health is the whole cluster's state, pieced together from each replica's.
+type health struct {
+	OK            bool         `json:"ok"`
+	Problems      []string     `json:"problems"`
+	Leader        addr.Locator `json:"leader,omitzero"`
+	Replicas      []replicaRow `json:"replicas"`
+	Routers       []routerRow  `json:"routers"`
+	Moves         []moveRow    `json:"moves"`
+	OpenMoves     int          `json:"open_moves"`
+	Tasks         int          `json:"tasks"`
+	LostTasks     int          `json:"lost_tasks"`
+	Hosts         int          `json:"hosts"`
+	CordonedHosts int          `json:"cordoned_hosts"`
+	OffHosts      int          `json:"off_hosts"`
+}
+
+func (a *app) statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the replicas, routers and open moves",
+		Long:  "Show the replicas, routers and open moves, and exit 1 if something needs attention.\nIt asks each replica, so it works without a majority.",
+		Args:  cobra.NoArgs,
+	}
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		statuses := make([]client.Status, len(s.cluster.Replicas))
+		var asking sync.WaitGroup
+		for i, at := range s.cluster.Replicas {
+			asking.Go(func() {
+				var err error
+				if statuses[i], err = s.Status(ctx, at); err != nil {
+					statuses[i].Replica = client.ReplicaStatus{Locator: at, Role: unreachable, WaitingFor: err.Error()}
+				}
+			})
+		}
+		asking.Wait()
+		h := assess(statuses)
+		if err := a.printHealth(h); err != nil || h.OK {
+			return err
+		}
+		return exitStatus(exitFailed)
+	})
+}
+
+func assess(statuses []client.Status) health {
+	// The leader of the latest term knows best, and else whoever has applied most.
+	best := slices.MaxFunc(statuses, func(a, b client.Status) int {
+		return cmp.Or(cmp.Compare(termLed(a.Replica), termLed(b.Replica)), cmp.Compare(a.Replica.Revision, b.Replica.Revision))
+	})
+	h := health{
+		Problems: []string{}, Routers: []routerRow{}, Moves: []moveRow{},
+		OpenMoves: best.OpenMoves, Tasks: best.Tasks, LostTasks: best.LostTasks,
+		Hosts: best.Hosts, CordonedHosts: best.CordonedHosts, OffHosts: best.OffHosts,
+	}
+	if best.Replica.Role == client.Leader {
+		h.Leader = best.Replica.Locator
+	} else {
+		h.problem("no replica in reach leads, so moves are refused; existing mappings keep forwarding")
+	}
+	for _, s := range statuses {
+		h.addReplica(s.Replica, best.Replica)
+	}
+	if h.Leader != 0 {
+		h.addRouters(best.Routers)
+	}
+	for _, m := range best.Moves {
+		h.Moves = append(h.Moves, moveRow{m.MoveID, m.ID, m.From, m.To, m.Age.Milliseconds()})
+	}
+	if len(h.Moves) > 0 && h.Moves[0].age() > worryingMove {
+		m := h.Moves[0]
+		h.problem("the move of %v from %s to %s has been open for %v; if either host is switched off, say so with `perch host off`",
+			m.Address, m.From, m.To, m.age().Round(time.Second))
+	}
+	if h.LostTasks > 0 {
+		h.problem("%s lost; see `perch task list --state lost`, then restart or delete them", count(h.LostTasks, "task"))
+	}
+	h.OK = len(h.Problems) == 0
+	return h
+}
+
+func termLed(r client.ReplicaStatus) uint64 {
+	if r.Role != client.Leader {
+		return 0
+	}
+	return r.Term
+}
+
+func (h *health) problem(format string, args ...any) {
+	h.Problems = append(h.Problems, fmt.Sprintf(format, args...))
+}
+
+func (h *health) addReplica(r, best client.ReplicaStatus) {
+	h.Replicas = append(h.Replicas, replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor})
+	switch {
+	case r.WaitingFor != "":
+		h.problem("replica %v is %s: %s", r.Locator, r.Role, r.WaitingFor)
+	case r.Role != client.Leader && r.Role != client.Follower:
+		h.problem("replica %v has the role %s", r.Locator, r.Role)
+	case h.Leader != 0 && r.Leader != h.Leader:
+		h.problem("replica %v does not follow the leader", r.Locator)
+	case r.Revision == best.Revision && r.AppliedIndex == best.AppliedIndex && r.Digest != best.Digest:
+		h.problem("replicas %v and %v differ at revision %d", r.Locator, best.Locator, r.Revision)
+	case r.Revision+worryingLag < best.Revision:
+		h.problem("replica %v is %d revisions behind", r.Locator, best.Revision-r.Revision)
+	}
+}
+
+func (h *health) addRouters(routers []client.RouterStatus) {
+	if len(routers) == 0 {
+		h.problem("there is no router, so hosts cannot find tasks")
+	}
+	for _, r := range routers {
+		h.Routers = append(h.Routers, routerRow(r))
+		if !r.Reachable {
+			h.problem("router %v is unreachable from the leader", r.Locator)
+		} else if r.Lag > worryingLag {
+			h.problem("router %v is %d revisions behind", r.Locator, r.Lag)
+		}
+	}
+}
+
+func (a *app) printHealth(h health) error {
+	if a.json {
+		return a.printJSON(h)
+	}
+	errs := []error{printSlice(a, []string{"REPLICA", "ROLE", "TERM", "REVISION", "DIGEST"}, h.Replicas...), a.say("")}
+	if len(h.Routers) > 0 {
+		errs = append(errs, printSlice(a, []string{"ROUTER", "STATE", "REVISION", "LAG"}, h.Routers...), a.say(""))
+	}
+	if len(h.Moves) > 0 {
+		const shown = 10
+		errs = append(errs, printSlice(a, []string{"MOVE", "ADDRESS", "FROM", "TO", "AGE"}, h.Moves[:min(shown, len(h.Moves))]...), a.say(""))
+	}
+	if slices.ContainsFunc(h.Replicas, func(r replicaRow) bool { return r.Role != unreachable }) {
+		errs = append(errs, a.say("%s (%d cordoned, %d off), %s (%d lost), %s.",
+			count(h.Hosts, "host"), h.CordonedHosts, h.OffHosts, count(h.Tasks, "task"), h.LostTasks, count(h.OpenMoves, "open move")))
+	}
+	if h.OK {
+		errs = append(errs, a.say("Healthy."))
+	}
+	for _, problem := range h.Problems {
+		errs = append(errs, a.say("Attention: %s", problem))
+	}
+	return cmp.Or(errs...)
+}

@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+var taskHeader = []string{"ADDRESS", "KIND", "STATE", "HOST", "LOCATOR", "VERSION", "EPOCH"}
+
+type taskRow struct {
+	Address  addr.ID          `json:"address"`
+	Kind     string           `json:"kind"`
+	State    client.TaskState `json:"state"`
+	Host     string           `json:"host,omitempty"`
+	Locator  addr.Locator     `json:"locator,omitzero"`
+	Version  addr.Revision    `json:"version"`
+	Epoch    uint32           `json:"epoch"`
+	MovingTo string           `json:"moving_to,omitempty"`
+}
+
+func newTaskRow(t client.Task) taskRow {
+	r := taskRow{Address: t.ID, Kind: t.Kind, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
+	if t.Move != nil {
+		r.MovingTo = t.Move.To
+	}
+	return r
+}
+
+func (r taskRow) cells() []any {
+	if r.MovingTo != "" {
+		r.Host += " -> " + r.MovingTo
+	}
+	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch}
+}
+
+func (a *app) taskCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "task",
+		Short: "Create, show, list, delete and restart tasks",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
+	return cmd
+}
+
+func (a *app) taskCreateCommand() *cobra.Command {
+	var (
+		request client.CreateRequest
+		group   client.TaskGroup
+		args    string
+		quiet   bool
+	)
+	cmd := &cobra.Command{
+		Use:     "create",
+		Short:   "Create tasks, and print their addresses",
+		Example: "  perch task create --count 100 --rack rack-0\n  task=$(perch task create --quiet)",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&group.Kind, "kind", "echo", "the kind of task")
+	flags.StringVar(&args, "args", "", "text for the kind's constructor")
+	flags.IntVarP(&group.Count, "count", "n", 1, "how many tasks")
+	flags.StringVar(&group.Host, "host", "", "the host to run on (default: spread over the active hosts)")
+	flags.StringVar(&group.Rack, "rack", "", "spread over this rack only")
+	quietFlag(cmd, &quiet)
+	requestIDFlag(cmd, &request.RequestID)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		if group.Count < 1 {
+			return usagef("--count must be at least 1")
+		}
+		group.Args = []byte(args)
+		request.Groups = []client.TaskGroup{group}
+		created, err := s.CreateTasks(ctx, request)
+		if err != nil {
+			return err
+		}
+		return a.printTasks(listOf(created.Tasks()), quiet)
+	})
+}
+
+func quietFlag(cmd *cobra.Command, quiet *bool) {
+	cmd.Flags().BoolVarP(quiet, "quiet", "q", false, "print only the addresses")
+}
+
+func (a *app) printTasks(tasks iter.Seq2[client.Task, error], quiet bool) error {
+	if !quiet || a.json {
+		return printRows(a, taskHeader, tasks, newTaskRow)
+	}
+	for task, err := range tasks {
+		if err == nil {
+			_, err = fmt.Fprintln(a.stdout, task.ID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *app) taskGetCommand() *cobra.Command {
+	var ids []addr.ID
+	cmd := &cobra.Command{Use: "get ADDRESS...", Short: "Show where tasks are", Args: addresses(cobra.MinimumNArgs(1), allArguments, &ids)}
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		return a.printTasks(func(yield func(client.Task, error) bool) {
+			for _, id := range ids {
+				if !yield(s.GetTask(ctx, id)) {
+					return
+				}
+			}
+		}, false)
+	})
+}
+
+func (a *app) taskListCommand() *cobra.Command {
+	var (
+		filter client.TaskFilter
+		quiet  bool
+	)
+	cmd := &cobra.Command{Use: "list", Short: "List tasks", Args: cobra.NoArgs}
+	flags := cmd.Flags()
+	flags.StringVar(&filter.Host, "host", "", "only tasks on this host")
+	flags.StringVar(&filter.Rack, "rack", "", "only tasks in this rack")
+	flags.StringVar(&filter.Kind, "kind", "", "only tasks of this kind")
+	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost, client.TaskDeleted)
+	quietFlag(cmd, &quiet)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		return a.printTasks(s.ListTasks(ctx, filter), quiet)
+	})
+}
+
+func stateFlag[State ~string](cmd *cobra.Command, state *State, choices ...State) {
+	cmd.Flags().Func("state", fmt.Sprintf("only those in this `state`, one of %v", choices), func(text string) error {
+		if *state = State(text); !slices.Contains(choices, *state) {
+			return fmt.Errorf("want one of %v", choices)
+		}
+		return nil
+	})
+}
+
+func (a *app) taskDeleteCommand() *cobra.Command {
+	var (
+		request client.DeleteRequest
+		version addr.Revision
+	)
+	cmd := &cobra.Command{Use: "delete ADDRESS...", Short: "Delete tasks, all or none", Args: addresses(cobra.MinimumNArgs(1), allArguments, &request.IDs)}
+	expectVersionFlag(cmd, &version)
+	requestIDFlag(cmd, &request.RequestID)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		if version != 0 {
+			if len(request.IDs) > 1 {
+				return usagef("--expect-version takes one address, since no two tasks share a version")
+			}
+			request.Tasks, request.IDs = []client.TaskRef{{ID: request.IDs[0], Version: version}}, nil
+		}
+		n, err := s.DeleteTasks(ctx, request)
+		if err != nil {
+			return err
+		}
+		return a.result(struct {
+			outcomeJSON
+			Deleted int `json:"deleted"`
+		}{committed, n}, "Deleted %s.", count(n, "task"))
+	})
+}
+
+func (a *app) taskRestartCommand() *cobra.Command {
+	var (
+		request client.RestartRequest
+		ids     []addr.ID
+		args    string
+	)
+	cmd := &cobra.Command{Use: "restart ADDRESS", Short: "Start a lost task afresh under its old address", Args: addresses(cobra.ExactArgs(1), 1, &ids)}
+	cmd.Flags().StringVar(&request.Host, "host", "", "the host to run on (default: the store chooses)")
+	cmd.Flags().StringVar(&args, "args", "", "text for the kind's constructor")
+	expectVersionFlag(cmd, &request.ExpectedVersion)
+	requestIDFlag(cmd, &request.RequestID)
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		request.ID, request.Args = ids[0], []byte(args)
+		task, err := s.RestartTask(ctx, request)
+		if err != nil {
+			return err
+		}
+		return printSlice(a, taskHeader, newTaskRow(task))
+	})
+}

@@ -1,0 +1,226 @@
+// Package local runs a throwaway cluster on this machine's loopback network, with
+// each node a process of the perch binary, and lets other commands find it.
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/store"
+)
+
+// A cluster takes one /24 of 127.0.0.0/8: replicas from .1, routers from .11 and
+// hosts from .101.
+const (
+	port        = 7400
+	firstRouter = 11
+	firstHost   = 101
+	maxRouters  = 16
+	maxHosts    = 128
+
+	startTimeout = time.Minute
+)
+
+// Shape is the size of a local cluster.
+type Shape struct{ Replicas, Routers, Racks, HostsPerRack int }
+
+// Check reports a shape that cannot be run.
+func (s Shape) Check() error {
+	switch {
+	case s.Replicas < 1 || s.Replicas > cluster.MaxReplicas:
+		return fmt.Errorf("a cluster has 1 to %d replicas, not %d", cluster.MaxReplicas, s.Replicas)
+	case s.Routers < 1 || s.Routers > maxRouters:
+		return fmt.Errorf("a local cluster has 1 to %d routers, not %d", maxRouters, s.Routers)
+	case s.Racks < 1 || s.HostsPerRack < 1 || s.Racks > maxHosts/s.HostsPerRack:
+		return fmt.Errorf("a local cluster has 1 to %d hosts, not %d racks of %d", maxHosts, s.Racks, s.HostsPerRack)
+	}
+	return nil
+}
+
+// Config configures Start.
+type Config struct {
+	Shape
+	Home   Home
+	Binary string // the perch binary
+	// Exited, if set, is told when a node of the running cluster ends by itself.
+	// The rest carry on, so that people can kill nodes and watch.
+	Exited func(error)
+}
+
+// A Cluster is a running local cluster. Its nodes die with this process.
+type Cluster struct {
+	Keys                     *cluster.Cluster
+	Replicas, Routers, Hosts []*Node
+
+	cfg  Config
+	lock *os.File
+}
+
+// Start makes a new cluster, and returns once it can move tasks.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	lock, err := cfg.Home.claim()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{cfg: cfg, lock: lock}
+	if err := c.start(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// Nodes returns the replicas, routers and hosts.
+func (c *Cluster) Nodes() []*Node { return slices.Concat(c.Replicas, c.Routers, c.Hosts) }
+
+// Close stops the nodes, and removes all but their logs.
+func (c *Cluster) Close() error {
+	for _, tier := range [][]*Node{c.Hosts, c.Routers, c.Replicas} {
+		var stopping sync.WaitGroup
+		for _, n := range tier {
+			stopping.Go(n.Stop)
+		}
+		stopping.Wait()
+	}
+	return errors.Join(c.cfg.Home.clear(), c.lock.Close())
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the cluster was not ready in %v; see %s", startTimeout, c.cfg.Home.LogDir()))
+	defer cancel()
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if err := c.create(); err != nil {
+		return err
+	}
+	for _, n := range c.Nodes() {
+		n.exited = func(err error) {
+			if ctx.Err() == nil {
+				fail(err)
+			} else if c.cfg.Exited != nil {
+				c.cfg.Exited(err)
+			}
+		}
+	}
+	api, err := client.New(client.Config{Cluster: c.Keys, Role: cluster.Reader})
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	// Each tier waits for the last, so that no node begins by backing off.
+	for _, tier := range []struct {
+		nodes []*Node
+		ready func(client.Status) bool
+	}{
+		{c.Replicas, func(client.Status) bool { return true }},
+		{c.Routers, c.routersReady},
+		{c.Hosts, func(s client.Status) bool { return s.Hosts == len(c.Hosts) && c.routersReady(s) }},
+	} {
+		for _, n := range tier.nodes {
+			if err := n.Start(); err != nil {
+				return err
+			}
+		}
+		err := poll(ctx, func() (bool, error) {
+			status, ok := c.leaderStatus(ctx, api)
+			return ok && tier.ready(status), nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// leaderStatus returns the leader's status, if every other replica follows.
+func (c *Cluster) leaderStatus(ctx context.Context, api *client.Client) (leader client.Status, ok bool) {
+	for _, n := range c.Replicas {
+		status, err := api.Status(ctx, n.Locator)
+		switch {
+		case err == nil && status.Replica.Role == client.Leader:
+			leader, ok = status, true
+		case err != nil || status.Replica.Role != client.Follower || status.Replica.Leader == 0:
+			return client.Status{}, false
+		}
+	}
+	return leader, ok
+}
+
+func (c *Cluster) routersReady(s client.Status) bool {
+	behind := func(r client.RouterStatus) bool { return !r.Reachable || r.Lag > 0 }
+	return len(s.Routers) == len(c.Routers) && !slices.ContainsFunc(s.Routers, behind)
+}
+
+// create lays out the nodes, and makes the keys and the replicas' disks.
+func (c *Cluster) create() error {
+	at, err := freeSubnet()
+	if err != nil {
+		return err
+	}
+	home := c.cfg.Home
+	replicas := make([]addr.Locator, c.cfg.Replicas)
+	for i := range replicas {
+		replicas[i] = at(1 + i)
+	}
+	if c.Keys, err = cluster.Generate(replicas); err != nil {
+		return err
+	}
+	if err := c.Keys.Write(home.ClusterDir()); err != nil {
+		return err
+	}
+	for i, locator := range replicas {
+		name := fmt.Sprint("replica-", i)
+		data, runtime := home.path("nodes", name, "data"), home.path("nodes", name, "run")
+		if err := store.Init(store.Config{Cluster: c.Keys, Listen: locator, DataDir: data, RuntimeDir: runtime}); err != nil {
+			return fmt.Errorf("create %s: %w", name, err)
+		}
+		c.Replicas = append(c.Replicas, c.node(name, cluster.Replica, locator, "store", "--data-dir", data, "--runtime-dir", runtime))
+	}
+	for i := range c.cfg.Routers {
+		name := fmt.Sprint("router-", i)
+		c.Routers = append(c.Routers, c.node(name, cluster.Router, at(firstRouter+i), "router", "--data-dir", home.path("nodes", name, "data")))
+	}
+	for i := range c.cfg.Racks * c.cfg.HostsPerRack {
+		name, rack := fmt.Sprint("host-", i), fmt.Sprint("rack-", i/c.cfg.HostsPerRack)
+		n := c.node(name, cluster.Host, at(firstHost+i), "host", "--name", name, "--rack", rack)
+		n.Rack = rack
+		c.Hosts = append(c.Hosts, n)
+	}
+	return nil
+}
+
+func (c *Cluster) node(name string, role cluster.Role, at addr.Locator, args ...string) *Node {
+	command := slices.Concat([]string{c.cfg.Binary}, args, []string{"--listen", at.String(), "--cluster", c.cfg.Home.ClusterDir()})
+	return &Node{Name: name, Role: role, Locator: at, Command: command, Log: c.cfg.Home.path("logs", name+".log")}
+}
+
+// freeSubnet picks a loopback /24 whose first address is unused, so that local
+// clusters do not collide, and returns its locators by their last byte.
+func freeSubnet() (func(int) addr.Locator, error) {
+	var err error
+	for range 16 {
+		second, third := byte(1+rand.N(254)), byte(rand.N(256))
+		at := func(last int) addr.Locator {
+			locator, _ := addr.LocatorFrom(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, second, third, byte(last)}), port))
+			return locator
+		}
+		var probe net.Listener
+		if probe, err = net.Listen("tcp4", at(1).String()); err == nil {
+			return at, probe.Close()
+		}
+	}
+	return nil, fmt.Errorf("find a free loopback address: %w", err)
+}
