@@ -21,9 +21,6 @@ import (
 	"perch.example/perch/transport"
 )
 
-// MaxRequestBytes is the largest request message that HandlerOptions admits.
-const MaxRequestBytes = 32 << 20
-
 const (
 	maxStreams       = 8192 // calls open at once on one connection
 	maxHeaderBytes   = 16 << 10
@@ -70,6 +67,7 @@ type Stats struct {
 	Connections uint64 // accepted so far
 	Requests    uint64
 	Denied      uint64 // requests that the peer's role does not allow
+	TurnedAway  uint64 // requests and connections that were too large, too slow or too many
 	BytesIn     uint64
 	BytesOut    uint64
 }
@@ -78,6 +76,7 @@ type Stats struct {
 type Server struct {
 	http    *http.Server
 	handler http.Handler
+	gate    gate
 	cancel  context.CancelFunc
 	done    chan struct{}
 
@@ -89,7 +88,9 @@ type Server struct {
 
 // Serve listens and serves in the background. It speaks HTTP/2, and HTTP/1.1
 // for simple JSON clients.
-func Serve(cfg ServerConfig) (*Server, error) {
+func Serve(cfg ServerConfig) (*Server, error) { return serve(cfg, defaultLimits) }
+
+func serve(cfg ServerConfig, limits limits) (*Server, error) {
 	tlsConfig, err := cfg.Cluster.ServerTLS(cfg.Role)
 	if err != nil {
 		return nil, err
@@ -103,6 +104,7 @@ func Serve(cfg ServerConfig) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{handler: cfg.Handler, cancel: cancel, done: make(chan struct{}), open: make(map[*meteredConn]struct{})}
+	s.gate.limits = limits
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		HTTP2:             http2Config(),
@@ -130,6 +132,10 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		s.denied.Add(1)
 		return
 	}
+	if _, public := access[r.URL.Path]; public {
+		s.gate.serve(w, r, s.handler)
+		return
+	}
 	s.handler.ServeHTTP(w, r)
 }
 
@@ -139,6 +145,7 @@ func (s *Server) Stats() Stats {
 		Connections: s.connections.Load(),
 		Requests:    s.requests.Load(),
 		Denied:      s.denied.Load(),
+		TurnedAway:  s.gate.turnedAway.Load(),
 		BytesIn:     s.bytesIn.Load(),
 		BytesOut:    s.bytesOut.Load(),
 	}
@@ -176,7 +183,8 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	conn := &meteredConn{raw, s}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil {
+	if s.open == nil || len(s.open) >= s.gate.connections {
+		s.gate.turnedAway.Add(1)
 		_ = raw.Close()
 	} else {
 		s.open[conn] = struct{}{}
