@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -64,10 +65,13 @@ func parseConfig(text []byte) ([]addr.Locator, error) {
 	return replicas, checkReplicas(replicas)
 }
 
+// secretLike matches what the YAML parser may quote of a secret near a typing mistake.
+var secretLike = regexp.MustCompile(`[[:xdigit:]]{7,}`)
+
 func parseKeys(text []byte) ([]Key, error) {
 	var doc keysDocument
 	if err := decode(text, &doc, &doc.Version); err != nil {
-		return nil, err
+		return nil, errors.New(secretLike.ReplaceAllString(err.Error(), "..."))
 	}
 	if len(doc.Keys) == 0 {
 		return nil, errors.New("no keys are listed")

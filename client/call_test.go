@@ -1,0 +1,265 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/cluster"
+)
+
+// patient is the patience of calls that should succeed; impatient, of those that should give up.
+const patient, impatient = time.Minute, time.Second
+
+func want(t *testing.T, err error, outcome Outcome, reason Reason) {
+	t.Helper()
+	if OutcomeOf(err) != outcome || ReasonOf(err) != reason {
+		t.Fatalf("got %v, want %s (%s)", err, outcome, reason)
+	}
+}
+
+// acquainted returns a client that is connected to the leader.
+func (f *fakeStore) acquainted(patience time.Duration) *Client {
+	c := f.client("", patient)
+	must(c.Leader(f.tb.Context()))
+	c.patience = patience
+	return c
+}
+
+func TestOutcomes(t *testing.T) {
+	noMajority, mismatch := refusal(perchv1.Reason_REASON_NO_MAJORITY), refusal(perchv1.Reason_REASON_VERSION_MISMATCH)
+	overloaded := refusal(perchv1.Reason_REASON_OVERLOADED)
+	rpcError := func(code connect.Code) error { return connect.NewError(code, errors.New("scripted")) }
+	for name, test := range map[string]struct {
+		requestID string
+		answers   []any // the last one repeats
+		outcome   Outcome
+		reason    Reason
+	}{
+		"committed":                      {"", []any{committed}, Committed, ""},
+		"aborted":                        {"", []any{&perchv1.Result{Outcome: perchv1.Outcome_OUTCOME_ABORTED}}, Aborted, ""},
+		"refused for good":               {"", []any{mismatch, committed}, Refused, VersionMismatch},
+		"overloaded for a while":         {"", []any{overloaded, overloaded, committed}, Committed, ""},
+		"no majority":                    {"", []any{noMajority}, Refused, NoMajority},
+		"unknown, then committed":        {"", []any{unknown, committed}, Committed, ""},
+		"unknown, then no majority":      {"", []any{unknown, noMajority}, Unknown, NoMajority},
+		"unknown, then overloaded":       {"", []any{unknown, overloaded}, Unknown, Overloaded},
+		"unknown, then refused for good": {"", []any{unknown, mismatch}, Refused, VersionMismatch},
+		"failure, then no majority":      {"", []any{rpcError(connect.CodeInternal), noMajority}, Unknown, NoMajority},
+		"caller's id, no majority":       {"mine", []any{noMajority}, Unknown, NoMajority},
+		"caller's id, refused for good":  {"mine", []any{mismatch}, Refused, VersionMismatch},
+		"malformed":                      {"mine", []any{rpcError(connect.CodeInvalidArgument), committed}, Refused, Invalid},
+		"outcome from a later release":   {"", []any{&perchv1.Result{Outcome: 99}}, Unknown, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeStore(t)
+			f.move = func(_ context.Context, attempt int) (*perchv1.Result, error) {
+				answer := test.answers[min(attempt, len(test.answers)-1)]
+				if err, ok := answer.(error); ok {
+					return nil, err
+				}
+				return answer.(*perchv1.Result), nil
+			}
+			_, err := f.acquainted(impatient).Move(t.Context(), MoveRequest{ID: 1, RequestID: test.requestID})
+			want(t, err, test.outcome, test.reason)
+			ids := slices.Compact(f.attempts())
+			if len(ids) != 1 || ids[0] == "" {
+				t.Fatalf("the attempts had the ids %q", ids)
+			}
+			if e, ok := errors.AsType[*Error](err); ok && e.RequestID != ids[0] {
+				t.Errorf("the error names the id %q, but %q was sent", e.RequestID, ids[0])
+			}
+		})
+	}
+}
+
+func TestSilentLeaderIsLeftForItsSuccessor(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.move = func(_ context.Context, attempt int) (*perchv1.Result, error) {
+		if attempt == 0 {
+			f.silent[1].Store(true) // a follower dies with it
+			f.failOver(2)
+		}
+		return committed, nil
+	}
+	c := f.client("", patient)
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Committed, "")
+	if ids := f.attempts(); len(ids) != 2 || ids[0] != ids[1] {
+		t.Fatalf("the attempts had the ids %q", ids)
+	}
+}
+
+// The move that was sent may have been saved. The next one is never sent.
+func TestTrapRefuseOnlyBeforeSending(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.move = func(context.Context, int) (*perchv1.Result, error) {
+		f.failOver(nobody)
+		return committed, nil
+	}
+	c := f.acquainted(impatient)
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Unknown, NoMajority)
+	_, err = c.Move(t.Context(), MoveRequest{ID: 2})
+	want(t, err, Refused, NoMajority)
+
+	f.move = nil
+	f.elect(3)
+	c.patience = patient
+	_, err = c.Move(t.Context(), MoveRequest{ID: 3})
+	want(t, err, Committed, "")
+}
+
+func TestRedirectLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.move = func(context.Context, int) (*perchv1.Result, error) {
+		return refusal(perchv1.Reason_REASON_NO_MAJORITY), nil
+	}
+	c := f.acquainted(impatient)
+	f.elect(4)
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Refused, NoMajority)
+	if len(f.attempts()) == 0 {
+		t.Fatal("the new leader was not called")
+	}
+}
+
+func TestStoreThatIsDownRefuses(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	for _, s := range f.servers {
+		s.Close()
+	}
+	_, err := f.client("", impatient).Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Refused, NoMajority)
+	if _, ok := errors.AsType[*net.OpError](err); !ok {
+		t.Errorf("the error hides its cause: %v", err)
+	}
+}
+
+func TestSlowMoveOutlastsPatience(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.move = func(_ context.Context, attempt int) (*perchv1.Result, error) {
+		if attempt == 0 {
+			time.Sleep(2 * impatient)
+			return unknown, nil
+		}
+		return committed, nil
+	}
+	_, err := f.acquainted(impatient).Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Committed, "")
+}
+
+func TestInterruptions(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := f.client("", Forever)
+	ctx, cancel := context.WithCancel(t.Context())
+	f.move = func(call context.Context, attempt int) (*perchv1.Result, error) {
+		[]func(){cancel, c.Close}[attempt]()
+		<-call.Done()
+		return nil, call.Err()
+	}
+	for _, step := range []struct {
+		ctx     context.Context
+		outcome Outcome
+		cause   error
+	}{
+		{ctx, Unknown, context.Canceled},
+		{ctx, Refused, context.Canceled},
+		{t.Context(), Unknown, net.ErrClosed},
+		{t.Context(), Refused, net.ErrClosed},
+	} {
+		_, err := c.Move(step.ctx, MoveRequest{ID: 1})
+		want(t, err, step.outcome, Interrupted)
+		if !errors.Is(err, step.cause) {
+			t.Errorf("%v is not %v", err, step.cause)
+		}
+	}
+}
+
+func TestWrongRoleIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := newFakeStore(t).client(cluster.Reader, patient).Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Refused, Denied)
+}
+
+func TestClientPollsOnlyDuringCalls(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := f.client("", patient)
+	time.Sleep(2 * schedulerPace)
+	if got := f.total().Connections; got != 0 {
+		t.Fatalf("%d connections before the first call", got)
+	}
+	must(c.Move(t.Context(), MoveRequest{ID: 1}))
+	c.leaders.polls.Wait() // hangs if the polls outlive the call
+}
+
+func TestBackoffIsSpreadAndBounded(t *testing.T) {
+	seen := make(map[time.Duration]bool)
+	b := newBackoff(hostPace)
+	for range 1000 {
+		wait := b.next()
+		if wait <= 0 || wait > 7*hostPace {
+			t.Fatalf("a wait of %v", wait)
+		}
+		seen[wait/(hostPace/10)] = true
+	}
+	if len(seen) < 40 {
+		t.Fatalf("the waits fall in only %d tenths of a second", len(seen))
+	}
+}
+
+// BenchmarkSilentFailover times a move that is sent to a leader that has just
+// died silently, along with one follower. The successor is elected at once.
+func BenchmarkSilentFailover(b *testing.B) {
+	var worst time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		f := newFakeStore(b)
+		c := f.acquainted(patient)
+		f.silent[1].Store(true)
+		f.failOver(2)
+		b.StartTimer()
+		began := time.Now()
+		must(c.Move(b.Context(), MoveRequest{ID: 1}))
+		worst = max(worst, time.Since(began))
+	}
+	b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
+}
+
+// BenchmarkHerd counts the connections that hosts make when they start at once.
+func BenchmarkHerd(b *testing.B) {
+	const hosts = 2000
+	for _, pace := range []time.Duration{schedulerPace, hostPace} {
+		b.Run(pace.String(), func(b *testing.B) {
+			f := newFakeStore(b)
+			for b.Loop() {
+				var herd sync.WaitGroup
+				for range hosts {
+					herd.Go(func() {
+						c := f.client("", Forever)
+						defer c.Close()
+						c.leaders.pace = pace
+						must(c.Move(b.Context(), MoveRequest{ID: 1}))
+					})
+				}
+				herd.Wait()
+			}
+			b.ReportMetric(float64(f.total().Connections)/float64(b.N*hosts), "connections/host")
+		})
+	}
+}
