@@ -98,4 +98,9 @@ var (
 	ErrBusy = fmt.Errorf("%w: too many commands are waiting", ErrRefused)
 	// ErrUnknown means that the command was proposed and may yet commit.
 	ErrUnknown = errors.New("outcome unknown: leadership was lost after proposing")
+
+	// ErrDiverged is wrapped by Core.Err when the replica's state is not what it should be.
+	ErrDiverged = errors.New("this replica's state has diverged")
+	// ErrClosed is Core.Err after Close.
+	ErrClosed = errors.New("the replica is closed")
 )

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft draws its election timeouts from a source that cannot be seeded. So only a
+// leader's node is ever ticked, and the Core decides when the others campaign.
+const (
+	// leaderLease is how long a follower that hears nothing refuses to vote. An
+	// election takes a majority that has waited this long.
+	leaderLease = 10 * beat
+	// A follower campaigns after electionTimeout and a random part of electionJitter.
+	electionTimeout = leaderLease + beat
+	electionJitter  = 80 * time.Millisecond
+	// electionRetry is doubled for each vote in a row that chose nobody.
+	electionRetry = 50 * time.Millisecond
+	maxDoublings  = 5
+	// A leader steps down when a majority has been silent for a whole period of quorumBeats.
+	quorumBeats = 12
+	// diskPatience is how long a leader waits for one write before it hands over.
+	diskPatience = 2 * time.Second
+)
+
+type election struct {
+	heard, due time.Duration
+	failures   int
+}
+
+func (c *Core) postponeCampaign(wait time.Duration) {
+	c.election.due = c.clock + wait + time.Duration(c.cfg.Rand.Int64N(int64(electionJitter)))
+}
+
+func (c *Core) heardLeader(term uint64) {
+	if term >= c.saved.Term {
+		c.election.heard, c.election.failures = c.clock, 0
+		c.postponeCampaign(electionTimeout)
+	}
+}
+
+func (c *Core) untilCampaign() time.Duration {
+	if c.node == nil || c.role == raft.StateLeader {
+		return beat
+	}
+	return max(c.election.due-c.clock, 0)
+}
+
+func (c *Core) campaign() {
+	if c.node == nil || c.role == raft.StateLeader {
+		return
+	}
+	if c.lead != raft.None && c.clock-c.election.heard >= leaderLease {
+		_ = c.node.ForgetLeader() // never fails
+	}
+	if c.clock < c.election.due {
+		return
+	}
+	if c.disk.busy || !c.roster.Seated(c.saved.ID) {
+		c.postponeCampaign(beat)
+		return
+	}
+	if c.role == raft.StateCandidate {
+		c.election.failures = min(c.election.failures+1, maxDoublings)
+	}
+	c.postponeCampaign(electionRetry << c.election.failures)
+	_ = c.node.Campaign() // never fails
+}
+
+func (c *Core) heartbeat() {
+	// Messages since the last Tick may have deposed the leader that c.role shows.
+	if c.node == nil || c.node.BasicStatus().RaftState != raft.StateLeader {
+		return
+	}
+	c.node.Tick()
+	if c.disk.busy && c.clock-c.disk.since >= diskPatience {
+		c.handOver()
+	}
+}
+
+// handOver passes the lead to a follower whose disk has kept up better. A leader
+// applies only what it has saved, so one whose disk hangs would stall the store.
+func (c *Core) handOver() {
+	var best, match uint64
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == c.saved.ID {
+			p.Match++ // wins ties
+		}
+		if m, _ := c.roster.Find(id); m.Voter && c.alive(m) && p.Match > match {
+			best, match = id, p.Match
+		}
+	})
+	if best != raft.None && best != c.saved.ID {
+		c.node.TransferLeader(best)
+	}
+}
+
+func (c *Core) steppedDown(noMajority bool) {
+	if noMajority {
+		c.abandonRequests(ErrNoMajority)
+	} else {
+		c.abandonRequests(ErrNotLeader)
+	}
+	c.election.heard, c.election.failures = c.clock, 0
+	c.postponeCampaign(electionTimeout)
+}

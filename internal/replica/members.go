@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/replica/roster"
+)
+
+// memberChange is the leader's work on the roster.
+type memberChange struct {
+	proposing bool // a change is in the log and not yet applied
+	// An operator's order, if done is set. Either address may be 0.
+	joining, leaving addr.Locator
+	begun            bool
+	done             func(now time.Time, result any, err error)
+}
+
+// Members returns the addresses of the replicas that vote.
+func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
+
+// AddReplica gives a seat to a replica, which must be running, and calls done once
+// it has caught up and votes. Only the leader can. As with Propose, an error is
+// ErrUnknown or wraps ErrRefused.
+func (c *Core) AddReplica(now time.Time, joining addr.Locator, done func(now time.Time, err error)) {
+	c.order(now, joining, 0, done)
+}
+
+// RemoveReplica takes a replica's seat away, unless those that are left and running
+// would make no majority. It also cancels the addition of one that has not caught up.
+func (c *Core) RemoveReplica(now time.Time, leaving addr.Locator, done func(now time.Time, err error)) {
+	c.order(now, 0, leaving, done)
+}
+
+// ReplaceReplica is AddReplica and RemoveReplica in one change of voters. The one
+// that leaves keeps its seat until the other has caught up.
+func (c *Core) ReplaceReplica(now time.Time, leaving, joining addr.Locator, done func(now time.Time, err error)) {
+	c.order(now, joining, leaving, done)
+}
+
+func (c *Core) order(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
+	c.Read(now, func(now time.Time, err error) {
+		if err == nil {
+			err = c.checkOrder(joining, leaving)
+		}
+		if err != nil {
+			done(now, err)
+			return
+		}
+		c.endOrder(ErrUnknown) // the addition that this cancels
+		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving,
+			done: func(now time.Time, _ any, err error) { done(now, err) }}
+	})
+}
+
+func (c *Core) checkOrder(joining, leaving addr.Locator) error {
+	refuse := func(format string, args ...any) error {
+		return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
+	}
+	seats := c.roster.Seats()
+	newcomer, adding := c.roster.First(func(m roster.Member) bool { return !slices.Contains(seats, m.Address) })
+	switch {
+	case adding && joining == 0 && leaving == newcomer.Address && !c.change.proposing:
+		return nil
+	case adding:
+		return refuse("%v is still being added; wait for it, or remove it", newcomer.Address)
+	case c.change.done != nil || c.change.proposing || c.roster.Joint():
+		return refuse("another change of members is under way")
+	case joining == 0 && leaving == 0:
+		return refuse("no replica was named")
+	case slices.Contains(seats, joining):
+		return refuse("%v is a member already", joining)
+	case leaving != 0 && !slices.Contains(seats, leaving):
+		return refuse("%v is not a member", leaving)
+	case leaving == 0 && len(seats) >= cluster.MaxReplicas:
+		return refuse("a store has at most %d replicas", cluster.MaxReplicas)
+	}
+	next := c.roster
+	if joining != 0 {
+		r := c.fresh(joining)
+		if r == nil || r.phase == failed || r.era > c.base.Era {
+			return refuse("no replica that could join is running at %v", joining)
+		}
+		next = next.With(roster.Member{ID: r.id, Address: joining, Voter: true})
+	}
+	if !c.keepsMajority(next.Swap(0, leaving)) {
+		return refuse("the replicas that would be left and are running make no majority")
+	}
+	return nil
+}
+
+func (c *Core) keepsMajority(joint roster.Roster) bool { return joint.Settled().Majority(c.alive) }
+
+// manageMembers proposes the next change of the roster, if one is called for.
+func (c *Core) manageMembers() {
+	if !c.established() || !c.serving || c.change.proposing {
+		return
+	}
+	if next := c.nextRoster(); next != nil {
+		c.change.proposing = c.node.ProposeConfChange(c.roster.ChangeTo(next)) == nil
+	}
+}
+
+func (c *Core) nextRoster() roster.Roster {
+	if c.roster.Joint() {
+		return c.roster.Settled()
+	}
+	if next := c.followOrder(); next != nil {
+		return next
+	}
+	seats := c.roster.Seats()
+	for _, m := range c.roster {
+		r := c.joinable(m.Address)
+		switch {
+		case m.Voter:
+			// The old id keeps its seat, and so its part in the size of a majority.
+			if _, has := c.learnerAt(m.Address); r != nil && r.id != m.ID && !has {
+				return c.roster.With(roster.Member{ID: r.id, Address: m.Address, Replaces: m.Address})
+			}
+		case m.Replaces != 0 && !slices.Contains(seats, m.Replaces), m.Address == c.cfg.Self, r != nil && r.id != m.ID:
+			return c.roster.Without(m.ID)
+		case r != nil && c.mayVote(m, r):
+			return c.roster.Swap(m.ID, m.Replaces)
+		}
+	}
+	return nil
+}
+
+// joinable returns the report of a replica that can follow this leader, or nil.
+func (c *Core) joinable(address addr.Locator) *report {
+	if r := c.fresh(address); r != nil && r.phase == running && r.era == c.base.Era {
+		return r
+	}
+	return nil
+}
+
+func (c *Core) learnerAt(address addr.Locator) (roster.Member, bool) {
+	return c.roster.First(func(m roster.Member) bool { return m.Address == address && !m.Seated() })
+}
+
+// mayVote reports whether a learner has caught up, to the right state.
+func (c *Core) mayVote(m roster.Member, r *report) bool {
+	return r.applied >= c.rosterIndex && c.peer(m.Address).verdict == same && c.keepsMajority(c.roster.Swap(m.ID, m.Replaces))
+}
+
+// followOrder returns the next step of the operator's order that the rules for
+// learners do not take by themselves.
+func (c *Core) followOrder() roster.Roster {
+	o := &c.change
+	if o.done == nil {
+		return nil
+	}
+	seats := c.roster.Seats()
+	learner, learning := c.learnerAt(cmp.Or(o.joining, o.leaving))
+	var next roster.Roster
+	switch r := c.joinable(o.joining); {
+	case o.joining == 0 && learning:
+		next = c.roster.Without(learner.ID)
+	case o.joining == 0 && !slices.Contains(seats, o.leaving), slices.Contains(seats, o.joining):
+		c.endOrder(nil)
+	case o.joining == 0 && c.keepsMajority(c.roster.Swap(0, o.leaving)):
+		next = c.roster.Swap(0, o.leaving)
+	case o.joining == 0:
+		c.abandonChange(ErrNoMajority)
+	case learning:
+	case r != nil:
+		next = c.roster.With(roster.Member{ID: r.id, Address: o.joining, Replaces: o.leaving})
+	case c.fresh(o.joining) == nil:
+		c.abandonChange(fmt.Errorf("%w: %v has stopped answering", ErrRefused, o.joining))
+	}
+	o.begun = o.begun || next != nil
+	return next
+}
+
+func (c *Core) rosterApplied(next roster.Roster) {
+	c.roster, c.rosterIndex, c.change.proposing = next, c.applied, false
+	c.gossip.heard, c.gossip.told = true, headline{}
+	if c.saved.Suspect && c.node != nil && next.Seated(c.saved.ID) {
+		c.saved.Suspect, c.disk.dirty = false, true
+	}
+	// A leader that has removed itself will not be asked for the next step.
+	if o := c.change; o.leaving == c.cfg.Self && !slices.Contains(next.Seats(), o.leaving) {
+		c.endOrder(nil)
+	}
+}
+
+func (c *Core) abandonChange(refusal error) {
+	if c.change.begun {
+		refusal = ErrUnknown
+	}
+	c.endOrder(refusal)
+	c.change = memberChange{}
+}
+
+func (c *Core) endOrder(err error) {
+	c.end(request{done: c.change.done}, err)
+	c.change = memberChange{proposing: c.change.proposing}
+}
