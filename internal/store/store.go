@@ -1,13 +1,32 @@
-// Package store runs one replica of the mapping store.
+// Package store is one replica of the mapping store: everything between the replicated log and the
+// API. Package state is what the log replicates, and package driver is what a replica does about it.
+// Core joins the three and is pure. Store runs a Core on sockets and serves the API and the feed.
 package store
 
 import (
 	"context"
+	crand "crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/feed/feednet"
+	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/store/state"
 	"perch.example/perch/transport"
 )
 
@@ -20,6 +39,9 @@ type Config struct {
 	// DataDir is durable. RuntimeDir must outlive the process but not the boot.
 	DataDir, RuntimeDir string
 	Logger              *slog.Logger // nil discards
+
+	// WrapFS, if set, stands between the replica and DataDir.
+	WrapFS func(vfs.FS) vfs.FS
 	// Saved, if set, is told of each move whose commit this replica has synced to its log, before
 	// the replica acknowledges it.
 	Saved func(move addr.Revision)
@@ -28,27 +50,228 @@ type Config struct {
 // Stats counts a replica's work.
 type Stats struct {
 	// Requests counts API and feed calls.
-	Requests          uint64
+	Requests uint64
+	// BytesIn and BytesOut cover datagrams and all connections, the replicated log's included.
 	BytesIn, BytesOut uint64
+
+	Revision  addr.Revision
+	Leading   bool
+	Counts    state.Counts
+	Driver    driver.Stats
+	Datagrams loop.Stats
+	// InboxFull counts datagrams dropped because the replica's thread was busy.
+	InboxFull uint64
+	Feed      feednet.Stats
+	RPC       rpc.Stats
 }
 
 // Store is a running replica.
-type Store struct{}
+type Store struct {
+	cfg     Config
+	core    *Core // only on the log's thread, apart from its feed.Source methods
+	replica *replica.Replica
+	udp     *loop.Loop
+	inbox   *inbox
+	feed    *feednet.Server
+	server  *rpc.Server
 
-// Init prepares one replica's directories for a new cluster.
-func Init(Config) error { return errors.ErrUnsupported }
+	view     atomic.Pointer[view]
+	advanced atomic.Pointer[signal] // fires when the revision has risen
+	revision uint64                 // as of the last signal
+	streams  chan struct{}          // a semaphore
+	requests atomic.Uint64
 
-// Start runs a replica. It returns once the replica listens.
-func Start(context.Context, Config) (*Store, error) { return nil, errors.ErrUnsupported }
+	mu    sync.Mutex
+	stats Stats // the part that only the log's thread can see, as of its last batch
 
-// Close stops the replica.
-func (*Store) Close() error { return nil }
+	stop    chan struct{}
+	once    sync.Once
+	stopped chan struct{} // closed once the log's thread has ended
+	done    chan struct{}
+	err     error
+}
 
-// Done is closed once the replica has stopped.
-func (*Store) Done() <-chan struct{} { return nil }
+// A signal is closed and replaced.
+type signal chan struct{}
 
-// Err says why it stopped.
-func (*Store) Err() error { return nil }
+// A view is the replica's state, for other goroutines.
+type view struct {
+	replica.State
+	changed signal
+}
 
-// Stats returns the counters so far.
-func (*Store) Stats() Stats { return Stats{} }
+func (cfg *Config) check() error {
+	switch {
+	case cfg.Cluster == nil:
+		return errors.New("store: no cluster is configured")
+	case !slices.Contains(cfg.Cluster.Replicas, cfg.Listen):
+		return fmt.Errorf("store: %v is not one of the cluster's replicas, %v", cfg.Listen, cfg.Cluster.Replicas)
+	case cfg.DataDir == "":
+		return errors.New("store: no data directory is configured")
+	}
+	return os.MkdirAll(cfg.DataDir, 0o700)
+}
+
+// Init prepares one replica's data directory for a new cluster, and must be run for each. It
+// returns replica.ErrExists if the directory holds data. Nothing else ever creates a cluster: a
+// replica that starts with an empty directory takes itself to have lost its disk.
+func Init(cfg Config) error {
+	if err := cfg.check(); err != nil {
+		return err
+	}
+	return replica.Init(replica.InitConfig{Members: cfg.Cluster.Replicas, Data: vfs.Dir(cfg.DataDir)})
+}
+
+// Start runs a replica. It returns once the replica listens, without waiting for the others.
+func Start(ctx context.Context, cfg Config) (*Store, error) {
+	if err := errors.Join(ctx.Err(), cfg.check()); err != nil {
+		return nil, err
+	}
+	if cfg.RuntimeDir == "" {
+		return nil, errors.New("store: no runtime directory is configured")
+	}
+	if err := os.MkdirAll(cfg.RuntimeDir, 0o700); err != nil {
+		return nil, err
+	}
+	keys, err := cfg.Cluster.DatagramKeys()
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{cfg: cfg, inbox: newInbox(), streams: make(chan struct{}, MaxStreams), stop: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{})}
+	s.view.Store(&view{changed: make(signal)})
+	s.advanced.Store(new(make(signal)))
+	if s.udp, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
+		return nil, err
+	}
+	if err := s.openLog(); err != nil {
+		return nil, errors.Join(err, s.udp.Close())
+	}
+	if err := s.serve(); err != nil {
+		return nil, errors.Join(err, s.replica.Close(), s.udp.Close())
+	}
+	s.udp.Start(s.inbox)
+	s.replica.Run()
+	go s.run()
+	return s, nil
+}
+
+func (s *Store) openLog() (err error) {
+	var data vfs.FS = vfs.Dir(s.cfg.DataDir)
+	if s.cfg.WrapFS != nil {
+		data = s.cfg.WrapFS(data)
+	}
+	if s.cfg.Saved != nil {
+		data = replica.Observe(data, func(entries []replica.Entry) {
+			for _, e := range entries {
+				for _, move := range state.Commits(e.Command) {
+					s.cfg.Saved(move)
+				}
+			}
+		})
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // documented never to fail
+	var logConfig replica.CoreConfig
+	s.core, logConfig = newCore(time.Now(), CoreConfig{Sender: s.udp, CoreConfig: replica.CoreConfig{
+		Self: s.cfg.Listen, Peers: s.cfg.Cluster.Replicas, Data: data, Runtime: vfs.Dir(s.cfg.RuntimeDir),
+		OnChange: s.changed, Rand: rand.New(rand.NewChaCha8(seed)), Logger: s.cfg.Logger,
+	}})
+	s.feed = feednet.NewServer(s.core, feednet.Limits{})
+	s.feed.SetCatchingUp(true)
+	s.replica, err = replica.Start(replica.Config{CoreConfig: logConfig, Cluster: s.cfg.Cluster, Network: s.cfg.Network, Tick: s.tick})
+	if err == nil {
+		s.core.Replica = s.replica.Core()
+	}
+	return err
+}
+
+func (s *Store) serve() (err error) {
+	mux := http.NewServeMux()
+	mux.Handle(s.replica.Handler())
+	mux.Handle(s.feed.Handler(rpc.HandlerOptions()))
+	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())
+	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+		s.requests.Add(1)
+		api.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
+	})
+	s.server, err = rpc.Serve(rpc.ServerConfig{
+		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, Listen: s.cfg.Listen, Handler: mux, Logger: s.cfg.Logger,
+	})
+	return err
+}
+
+// run wakes the log's thread for datagrams until the replica stops. A log that has failed, from its
+// disk or its digest, does not stop it: it serves nothing, but stays to say why.
+func (s *Store) run() {
+	for running := true; running; {
+		select {
+		case <-s.inbox.wake:
+			running = s.replica.Do(func(time.Time, *replica.Core) {})
+		case <-s.stop:
+			running = false
+		case <-s.udp.Done():
+			running = false
+		}
+	}
+	s.feed.Close()
+	err := s.replica.Close()
+	close(s.stopped)
+	s.err = errors.Join(err, s.replica.Err(), s.server.Close(), s.udp.Close())
+	close(s.done)
+}
+
+// tick runs on the log's thread after each batch.
+func (s *Store) tick(now time.Time) time.Time {
+	c := s.core
+	if revision := c.Machine.Revision(); revision != s.revision {
+		s.revision = revision
+		s.feed.Notify()
+		close(*s.advanced.Swap(new(make(signal))))
+	}
+	s.udp.Do(func(time.Time) {
+		s.inbox.drain(now, c.Driver)
+		c.Driver.Tick(now)
+	})
+	s.mu.Lock()
+	s.stats.Revision, s.stats.Counts, s.stats.Driver = c.Machine.Feed().Revision(), c.Machine.Counts(), c.Stats()
+	s.mu.Unlock()
+	return c.Driver.Deadline()
+}
+
+func (s *Store) changed(_ time.Time, state replica.State) {
+	s.feed.SetCatchingUp(!state.Serving)
+	s.feed.Notify()
+	close(s.view.Swap(&view{state, make(signal)}).changed)
+}
+
+// Close stops the replica, and returns what Err then does.
+func (s *Store) Close() error {
+	s.once.Do(func() { close(s.stop) })
+	<-s.done
+	return s.err
+}
+
+// Done is closed once the replica has stopped, by Close or by itself.
+func (s *Store) Done() <-chan struct{} { return s.done }
+
+// Err returns why the replica stopped by itself, or nil.
+func (s *Store) Err() error {
+	select {
+	case <-s.done:
+		return s.err
+	default:
+		return nil
+	}
+}
+
+// Stats returns the counters so far, without waiting for the replica's thread.
+func (s *Store) Stats() Stats {
+	s.mu.Lock()
+	st := s.stats
+	s.mu.Unlock()
+	st.Leading, st.InboxFull = s.view.Load().Leading, s.inbox.dropped.Load()
+	st.Datagrams, st.Feed, st.RPC = s.udp.Stats(), s.feed.Stats(), s.server.Stats()
+	st.Requests = s.requests.Load() + st.Feed.Requests
+	st.BytesIn, st.BytesOut = st.Datagrams.BytesIn+st.RPC.BytesIn, st.Datagrams.BytesOut+st.RPC.BytesOut+s.replica.Stats().BytesOut
+	return st
+}

@@ -1,0 +1,92 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/replica"
+)
+
+const listedMoves = 100
+
+var roles = map[string]perchv1.ReplicaRole{
+	replica.RoleLeader.String():    perchv1.ReplicaRole_REPLICA_ROLE_LEADER,
+	replica.RoleFollower.String():  perchv1.ReplicaRole_REPLICA_ROLE_FOLLOWER,
+	replica.RoleCandidate.String(): perchv1.ReplicaRole_REPLICA_ROLE_CANDIDATE,
+	replica.RoleLearner.String():   perchv1.ReplicaRole_REPLICA_ROLE_LEARNER,
+	replica.RoleUnproven.String():  perchv1.ReplicaRole_REPLICA_ROLE_UNPROVEN,
+	replica.RoleFailed.String():    perchv1.ReplicaRole_REPLICA_ROLE_FAILED,
+}
+
+func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.GetLeaderRequest]) (*connect.Response[perchv1.GetLeaderResponse], error) {
+	req := call.Msg
+	wait := time.NewTimer(min(time.Duration(req.WaitMs)*time.Millisecond, maxWait))
+	defer wait.Stop()
+	for {
+		v := s.view.Load()
+		res := &perchv1.GetLeaderResponse{Term: v.Term}
+		// A new leader names itself only once it will take calls.
+		if v.Leader != s.cfg.Listen || v.Leading {
+			res.Leader = locatorText(v.Leader)
+		}
+		if res.Leader != "" && v.Term > req.AfterTerm {
+			return connect.NewResponse(res), nil
+		}
+		select {
+		case <-v.changed:
+		case <-wait.C:
+			return connect.NewResponse(res), nil
+		case <-s.stopped:
+			return nil, errStopped
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
+	res := &perchv1.StatusResponse{Replicas: locatorTexts(s.cfg.Cluster.Replicas)}
+	return respond(res, s.inspect(ctx, func(now time.Time) error {
+		res.Replica = s.replicaStatus()
+		state, m := s.core.Replica.State(), s.core.Machine
+		if !state.Serving {
+			return nil
+		}
+		n := m.Counts()
+		res.Tasks, res.LostTasks, res.OpenMoves = uint64(n.Tasks), uint64(n.LostTasks), uint32(n.Moves)
+		res.Hosts, res.CordonedHosts, res.OffHosts = uint32(n.Hosts), uint32(n.CordonedHosts), uint32(n.OffHosts)
+		for _, mv := range m.Moves()[:min(n.Moves, listedMoves)] {
+			res.Moves = append(res.Moves, s.openMove(now, mv))
+		}
+		for _, r := range s.core.Routers(now) {
+			res.Routers = append(res.Routers, &perchv1.RouterStatus{
+				Locator: r.Locator.String(), Reachable: r.Reachable, Revision: uint64(r.Applied),
+				Lag: m.Revision() - min(uint64(r.Applied), m.Revision()),
+			})
+		}
+		return nil
+	}))
+}
+
+func (s service) Vouch(ctx context.Context, _ *connect.Request[perchv1.VouchRequest]) (*connect.Response[perchv1.VouchResponse], error) {
+	res := new(perchv1.VouchResponse)
+	return respond(res, s.inspect(ctx, func(now time.Time) error {
+		if err := s.core.Replica.Vouch(now); err != nil {
+			return connect.NewError(connect.CodeFailedPrecondition, err)
+		}
+		res.Replica = s.replicaStatus()
+		return nil
+	}))
+}
+
+func (s service) replicaStatus() *perchv1.ReplicaStatus {
+	st := s.core.Replica.Status()
+	return &perchv1.ReplicaStatus{
+		Locator: s.cfg.Listen.String(), Role: roles[st.Role], Leader: locatorText(st.Leader), Term: st.Term,
+		Revision: st.Revision, Digest: fmt.Sprintf("%016x", st.Digest), WaitingFor: st.Waiting, AppliedIndex: st.Applied,
+	}
+}

@@ -1,0 +1,146 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/table"
+)
+
+// listedCreations is the most new tasks that a response spells out.
+const listedCreations = 100
+
+func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.CreateTasksRequest]) (*connect.Response[perchv1.CreateTasksResponse], error) {
+	req := call.Msg
+	op := &state.Create{Groups: make([]state.Group, len(req.Groups))}
+	for i, g := range req.Groups {
+		op.Groups[i] = state.Group{Kind: g.Kind, Args: string(g.Args), Count: max(g.Count, 1), Host: g.Host, Rack: g.Rack}
+	}
+	var created state.Outcome
+	var names []string
+	r, err := s.write(ctx, req.RequestId, op, func(m *state.Machine, o state.Outcome) {
+		created, names = o, make([]string, len(o.Placements))
+		for i, p := range o.Placements {
+			names[i] = hostName(m, p.Host)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	res := &perchv1.CreateTasksResponse{Result: r, FirstId: uint64(created.Task.ID), FirstVersion: uint64(created.Task.Version), Count: created.Count}
+	next, groups := created.Task, op.Groups
+	for i, p := range created.Placements {
+		res.Placements = append(res.Placements, &perchv1.Placement{Host: names[i], Locator: p.Locator.String(), Count: p.Count})
+		if created.Count > listedCreations {
+			continue
+		}
+		for next.Locator = p.Locator; p.Count > 0; p.Count-- {
+			res.Tasks = append(res.Tasks, taskRow{Mapping: next, state: state.TaskRunning, host: names[i], kind: groups[0].Kind}.message())
+			next.ID, next.Version = next.ID+1, next.Version+1
+			if groups[0].Count--; groups[0].Count == 0 {
+				groups = groups[1:]
+			}
+		}
+	}
+	return connect.NewResponse(res), nil
+}
+
+func (s service) DeleteTasks(ctx context.Context, call *connect.Request[perchv1.DeleteTasksRequest]) (*connect.Response[perchv1.DeleteTasksResponse], error) {
+	req := call.Msg
+	op := &state.Delete{Tasks: make([]state.Ref, 0, len(req.Tasks)+len(req.Ids))}
+	for _, t := range req.Tasks {
+		ref, err := parseRef(t.Address, t.ExpectedVersion)
+		if err != nil {
+			return nil, err
+		}
+		op.Tasks = append(op.Tasks, ref)
+	}
+	for _, id := range req.Ids {
+		op.Tasks = append(op.Tasks, state.Ref{ID: addr.ID(id)})
+	}
+	res := new(perchv1.DeleteTasksResponse)
+	var err error
+	res.Result, err = s.write(ctx, req.RequestId, op, func(_ *state.Machine, o state.Outcome) { res.Count = o.Count })
+	return respond(res, err)
+}
+
+func (s service) RestartTask(ctx context.Context, call *connect.Request[perchv1.RestartTaskRequest]) (*connect.Response[perchv1.RestartTaskResponse], error) {
+	req := call.Msg
+	ref, err := parseRef(req.Address, req.ExpectedVersion)
+	if err != nil {
+		return nil, err
+	}
+	res := new(perchv1.RestartTaskResponse)
+	res.Result, err = s.write(ctx, req.RequestId, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args)},
+		func(m *state.Machine, o state.Outcome) { res.Task = outcomeRow(m, o).message() })
+	return respond(res, err)
+}
+
+func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetTaskRequest]) (*connect.Response[perchv1.GetTaskResponse], error) {
+	req := call.Msg
+	ref, err := parseRef(req.Address, 0)
+	if err != nil {
+		return nil, err
+	}
+	res := new(perchv1.GetTaskResponse)
+	return respond(res, s.read(ctx, func(now time.Time, m *state.Machine) error {
+		switch t, status := m.Feed().Table().Get(ref.ID); status {
+		case table.Unissued:
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", ref.ID))
+		case table.Deleted:
+			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
+		case table.Present:
+			res.Task = s.row(now, t).message()
+		}
+		res.Revision = m.Revision()
+		return nil
+	}))
+}
+
+func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.ListTasksRequest]) (*connect.Response[perchv1.ListTasksResponse], error) {
+	req := call.Msg
+	most := MaxPage
+	if req.Compact {
+		most = MaxCompactPage
+	}
+	first, limit, err := parsePage(req.PageToken, req.PageSize, most)
+	if err != nil {
+		return nil, err
+	}
+	taskState := slices.Index(taskStates[:], req.State)
+	if taskState < 0 {
+		return nil, invalid(fmt.Errorf("there is no task state %d", req.State))
+	}
+	filter := state.Filter{Host: req.Host, Rack: req.Rack, Kind: req.Kind, State: state.TaskState(taskState)}
+	res := new(perchv1.ListTasksResponse)
+	var rows []taskRow
+	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+		room := min(limit, m.Counts().Tasks)
+		var each func(addr.Mapping)
+		if req.Compact {
+			c := &perchv1.Mappings{Ids: make([]uint64, 0, room), Locators: make([]uint64, 0, room), Versions: make([]uint64, 0, room), Epochs: make([]uint32, 0, room)}
+			res.Mappings, each = c, func(t addr.Mapping) {
+				c.Ids, c.Locators = append(c.Ids, uint64(t.ID)), append(c.Locators, uint64(t.Locator))
+				c.Versions, c.Epochs = append(c.Versions, uint64(t.Version)), append(c.Epochs, t.Epoch)
+			}
+		} else {
+			rows, each = make([]taskRow, 0, room), func(t addr.Mapping) { rows = append(rows, s.row(now, t)) }
+		}
+		res.NextPageToken, res.Revision = pageToken(uint64(m.List(filter, addr.ID(first), limit, each))), m.Revision()
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range rows {
+		res.Tasks = append(res.Tasks, r.message())
+	}
+	return connect.NewResponse(res), nil
+}

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/store/state"
+)
+
+var outcomes = map[state.Status]perchv1.Outcome{
+	state.Committed: perchv1.Outcome_OUTCOME_COMMITTED,
+	state.Aborted:   perchv1.Outcome_OUTCOME_ABORTED,
+	state.Lost:      perchv1.Outcome_OUTCOME_LOST,
+	state.Refused:   perchv1.Outcome_OUTCOME_REFUSED,
+	state.Unknown:   perchv1.Outcome_OUTCOME_UNKNOWN,
+}
+
+var reasons = map[state.Reason]perchv1.Reason{
+	state.NoMajority:      perchv1.Reason_REASON_NO_MAJORITY,
+	state.Overloaded:      perchv1.Reason_REASON_OVERLOADED,
+	state.NotFound:        perchv1.Reason_REASON_NOT_FOUND,
+	state.VersionMismatch: perchv1.Reason_REASON_VERSION_MISMATCH,
+	state.Moving:          perchv1.Reason_REASON_MOVING,
+	state.NoTarget:        perchv1.Reason_REASON_NO_TARGET,
+	state.WrongState:      perchv1.Reason_REASON_WRONG_STATE,
+	state.Conflict:        perchv1.Reason_REASON_CONFLICT,
+}
+
+var taskStates = [...]perchv1.TaskState{
+	state.TaskRunning: perchv1.TaskState_TASK_STATE_RUNNING,
+	state.TaskMoving:  perchv1.TaskState_TASK_STATE_MOVING,
+	state.TaskLost:    perchv1.TaskState_TASK_STATE_LOST,
+	state.TaskDeleted: perchv1.TaskState_TASK_STATE_DELETED,
+}
+
+func result(o state.Outcome) *perchv1.Result {
+	return &perchv1.Result{Outcome: outcomes[o.Status], Reason: reasons[o.Reason], Detail: o.Detail, Revision: uint64(o.Revision)}
+}
+
+func locatorText(l addr.Locator) string {
+	if l == 0 {
+		return ""
+	}
+	return l.String()
+}
+
+func locatorTexts(all []addr.Locator) []string {
+	texts := make([]string, len(all))
+	for i, l := range all {
+		texts[i] = l.String()
+	}
+	return texts
+}
+
+func hostName(m *state.Machine, id state.HostID) string {
+	if h := m.Host(id); h != nil {
+		return h.Name
+	}
+	return ""
+}
+
+func hostState(h *state.Host) perchv1.HostState {
+	switch {
+	case h.Off:
+		return perchv1.HostState_HOST_STATE_OFF
+	case h.Cordoned:
+		return perchv1.HostState_HOST_STATE_CORDONED
+	}
+	return perchv1.HostState_HOST_STATE_ACTIVE
+}
+
+func hostMessage(h *state.Host) *perchv1.Host {
+	return &perchv1.Host{
+		Name: h.Name, Rack: h.Rack, Locator: h.Locator.String(), Incarnation: h.Incarnation,
+		State: hostState(h), Tasks: uint32(h.Tasks()), Kinds: h.Kinds,
+	}
+}
+
+// A taskRow is a task as it was read. Formatting it is left until off the log's thread.
+type taskRow struct {
+	addr.Mapping
+	state      state.TaskState
+	host, kind string
+	move       *perchv1.OpenMove
+}
+
+func (s service) row(now time.Time, t addr.Mapping) taskRow {
+	m := s.core.Machine
+	taskState, h, mv := m.Describe(t)
+	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID)}
+	if h != nil {
+		r.host = h.Name
+	}
+	if mv != nil {
+		r.move = s.openMove(now, mv)
+	}
+	return r
+}
+
+// outcomeRow returns the task as a move or a restart left it.
+func outcomeRow(m *state.Machine, o state.Outcome) taskRow {
+	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind}
+	switch o.Status {
+	case state.Committed:
+		r.host = hostName(m, o.To)
+	case state.Aborted:
+		r.host = hostName(m, o.From)
+	default:
+		r.state = state.TaskLost
+	}
+	return r
+}
+
+func (r taskRow) message() *perchv1.Task {
+	return &perchv1.Task{
+		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
+		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move,
+	}
+}
+
+func (s service) openMove(now time.Time, mv *state.Move) *perchv1.OpenMove {
+	m := s.core.Machine
+	return &perchv1.OpenMove{
+		Id: uint64(mv.ID), Address: mv.Task.ID.String(), From: hostName(m, mv.From), To: hostName(m, mv.To),
+		AgeMs: uint64(s.core.Age(now, mv).Milliseconds()),
+	}
+}
+
+func parseRef(address string, version uint64) (state.Ref, error) {
+	id, err := addr.ParseID(address)
+	if err != nil {
+		return state.Ref{}, invalid(err)
+	}
+	return state.Ref{ID: id, Version: addr.Revision(version)}, nil
+}
+
+func parseLocator(text string) (addr.Locator, error) {
+	l, err := addr.ParseLocator(text)
+	if err != nil {
+		return 0, invalid(err)
+	}
+	return l, nil
+}
+
+// The sizes of a page. A larger request is cut down to the limit.
+const (
+	defaultPage    = 1000
+	MaxPage        = 10_000
+	MaxCompactPage = 100_000
+)
+
+// parsePage returns where a page starts and how many items it may have.
+func parsePage(token string, size uint32, most int) (first uint64, limit int, err error) {
+	if limit = min(int(size), most); limit == 0 {
+		limit = defaultPage
+	}
+	if token != "" {
+		if first, err = strconv.ParseUint(token, 36, 64); err != nil {
+			return 0, 0, invalid(fmt.Errorf("%.40q is not a page token", token))
+		}
+	}
+	return first, limit, nil
+}
+
+func pageToken(next uint64) string {
+	if next == 0 {
+		return ""
+	}
+	return strconv.FormatUint(next, 36)
+}

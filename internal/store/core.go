@@ -1,0 +1,150 @@
+package store
+
+import (
+	"io"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// CoreConfig configures a Core.
+type CoreConfig struct {
+	// CoreConfig is the log's. Its Machine is supplied by the Core, and its Rand is required.
+	replica.CoreConfig
+	Sender wire.Sender
+	// FeedLogSize is how many changes followers may fall behind; 0 means feed.DefaultLogSize.
+	FeedLogSize int
+}
+
+// Core is a whole replica with no clock, socket or goroutine of its own: the log, the state machine
+// and the driver. It is a wire.Node for datagrams, and a feed.Source. Messages between replicas go
+// to Replica.Receive. Requests go to Submit and Follow, and a read is Replica.Read and then a look
+// at Machine. Tick must follow each batch of all these.
+type Core struct {
+	*driver.Driver
+	Replica *replica.Core
+	Machine *state.Machine
+
+	// mu lets the feed.Source methods run on other goroutines. The Core's own thread takes it only
+	// to write.
+	mu      sync.Mutex
+	serving bool
+
+	next time.Time // the log's deadline
+}
+
+// NewCore opens a replica whose data directory replica.Init has prepared, or that has lost its disk.
+func NewCore(now time.Time, cfg CoreConfig, env replica.Env) (*Core, error) {
+	c, logConfig := newCore(now, cfg)
+	var err error
+	if c.Replica, err = replica.NewCore(now, logConfig, env); err != nil {
+		return nil, err
+	}
+	c.next = now
+	return c, nil
+}
+
+// newCore returns a Core that still needs its Replica, and the configuration to make that with.
+func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
+	c := &Core{Machine: state.New(cfg.FeedLogSize)}
+	c.Driver = driver.New(now, driver.Config{
+		Machine: c.Machine, Log: coreLog{c}, Sender: cfg.Sender, Logger: cfg.Logger,
+		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())),
+	})
+	logConfig := cfg.CoreConfig
+	logConfig.Machine = lockedMachine{c.Machine, &c.mu}
+	logConfig.OnChange = func(now time.Time, s replica.State) {
+		c.mu.Lock()
+		c.serving = s.Serving
+		c.mu.Unlock()
+		if cfg.OnChange != nil {
+			cfg.OnChange(now, s)
+		}
+		c.SetState(now, s)
+	}
+	return c, logConfig
+}
+
+// Tick implements wire.Node.
+func (c *Core) Tick(now time.Time) {
+	for again := true; again; again = c.Pending() {
+		c.Driver.Tick(now)
+		c.next = c.Replica.Tick(now)
+	}
+}
+
+// Deadline implements wire.Node.
+func (c *Core) Deadline() time.Time {
+	if t := c.Driver.Deadline(); !t.IsZero() && (c.next.IsZero() || t.Before(c.next)) {
+		return t
+	}
+	return c.next
+}
+
+// Changes implements feed.Source. A replica that does not serve shows nothing, since it may hold
+// commands that never commit.
+func (c *Core) Changes(dst []feed.Change, after addr.Revision, limit int) ([]feed.Change, addr.Revision, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.serving {
+		return dst, 0, true
+	}
+	dst, ok := c.Machine.Log().Read(dst, after, limit)
+	return dst, c.Machine.Feed().Revision(), ok
+}
+
+// Snapshot implements feed.Source.
+func (c *Core) Snapshot() *feed.State {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.serving {
+		return feed.NewState()
+	}
+	return c.Machine.Feed().Clone()
+}
+
+// coreLog lets the driver be built before the log, which needs the driver for its callbacks.
+type coreLog struct{ c *Core }
+
+func (l coreLog) Propose(now time.Time, command []byte, done func(time.Time, any, error)) {
+	l.c.Replica.Propose(now, command, done)
+}
+
+func (l coreLog) Witness(revision uint64) { l.c.Replica.Witness(revision) }
+
+// lockedMachine holds the Core's lock around whatever writes to the feed.
+type lockedMachine struct {
+	*state.Machine
+	mu *sync.Mutex
+}
+
+func (m lockedMachine) Apply(index uint64, command []byte) any {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Machine.Apply(index, command)
+}
+
+func (m lockedMachine) Snapshot() func(io.Writer) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Machine.Snapshot()
+}
+
+func (m lockedMachine) Restore(r io.Reader) (func(), error) {
+	install, err := m.Machine.Restore(r)
+	if err != nil {
+		return nil, err
+	}
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		install()
+	}, nil
+}

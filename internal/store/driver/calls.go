@@ -1,0 +1,137 @@
+package driver
+
+import (
+	"container/list"
+	"errors"
+	"slices"
+	"time"
+
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/state"
+)
+
+// maxCalls bounds the callers that wait at once.
+const maxCalls = 1 << 17
+
+// A call is a caller that waits for an outcome.
+type call struct {
+	cmd   state.Command
+	done  func(now time.Time, o state.Outcome, err error)
+	place *list.Element // in pending; nil once answered or cancelled
+	// applied says that the log is done with the request.
+	applied bool
+}
+
+// Submit carries out a request, whose command must have a key, and calls done once unless the call
+// is cancelled first. It may do so before it returns.
+//
+// The only error is replica.ErrNotLeader, when nothing was proposed. A move is answered when it has
+// closed, and a drain as soon as it is Open; see Follow. Cancelling undoes nothing.
+func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Time, o state.Outcome, err error)) (cancel func()) {
+	l := d.leader
+	if l == nil {
+		done(now, state.Outcome{}, replica.ErrNotLeader)
+		return func() {}
+	}
+	c := &call{cmd: cmd, done: done}
+	c.place = l.pending.PushBack(c)
+	switch o, known := d.m.Recall(cmd); {
+	case l.pending.Len() > maxCalls:
+		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
+	case known:
+		l.answer(now, c, o)
+	case l.queuedBytes > maxQueuedBytes:
+		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
+	default:
+		l.enqueue(proposal{cmd: cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
+	}
+	return func() { l.forget(c) }
+}
+
+func (l *leader) applied(now time.Time, c *call, o state.Outcome, err error) {
+	switch {
+	case err == nil:
+		if o.Status == state.Open {
+			o, _ = l.m.Recall(c.cmd) // it may have closed since
+		}
+		l.answer(now, c, o)
+	case errors.Is(err, replica.ErrNotLeader):
+		l.finish(now, c, state.Outcome{}, replica.ErrNotLeader)
+	case errors.Is(err, replica.ErrNoMajority):
+		l.finish(now, c, state.Refusal(state.NoMajority, "the leader cannot reach a majority of replicas"), nil)
+	case errors.Is(err, replica.ErrRefused):
+		l.finish(now, c, state.Refusal(state.Overloaded, "%v", err), nil)
+	default:
+		l.finish(now, c, unknown, nil)
+	}
+}
+
+var unknown = state.Outcome{Status: state.Unknown, Detail: "the leader changed; ask again with the same request id"}
+
+// answer gives a caller its outcome once the hosts and routers that act on it have it.
+func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
+	key := c.cmd.Key()
+	c.applied = true
+	switch {
+	case c.place == nil:
+	case l.ended && o.Status != state.Refused:
+		l.finish(now, c, unknown, nil)
+	case l.m.Drain(key) != nil:
+		l.finish(now, c, o, nil)
+	case o.Status == state.Open:
+		l.calls[key] = append(l.calls[key], c)
+	case o.Status == state.Lost || o.Status == state.Committed && (o.Task.ID != 0 || o.Count > 0):
+		hosts := []state.HostID{o.To}
+		for _, p := range o.Placements {
+			hosts = append(hosts, p.Host)
+		}
+		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finish(now, c, o, nil) })
+	default:
+		l.finish(now, c, o, nil)
+	}
+}
+
+func (l *leader) finish(now time.Time, c *call, o state.Outcome, err error) {
+	if c.place != nil {
+		l.forget(c)
+		c.done(now, o, err)
+	}
+}
+
+func (l *leader) forget(c *call) {
+	if c.place == nil {
+		return
+	}
+	l.pending.Remove(c.place)
+	c.place = nil
+	key := c.cmd.Key()
+	if rest := slices.DeleteFunc(l.calls[key], func(other *call) bool { return other == c }); len(rest) > 0 {
+		l.calls[key] = rest
+	} else {
+		delete(l.calls, key)
+	}
+}
+
+// abandon answers everyone who waits on a leader that no longer leads. Those whose requests are
+// with the log are left to it, since only it knows whether it had proposed them.
+func (l *leader) abandon(now time.Time) {
+	for _, p := range l.queue {
+		if p.call != nil {
+			l.finish(now, p.call, state.Outcome{}, replica.ErrNotLeader)
+		}
+	}
+	var waiting []*call
+	for e := l.pending.Front(); e != nil; e = e.Next() {
+		if c := e.Value.(*call); c.applied {
+			waiting = append(waiting, c)
+		}
+	}
+	for _, c := range waiting {
+		l.finish(now, c, unknown, nil)
+	}
+	for _, drain := range l.m.Drains() {
+		if r := l.drains[drain]; r != nil {
+			r.abandon(now)
+		}
+	}
+}

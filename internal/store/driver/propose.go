@@ -1,0 +1,97 @@
+package driver
+
+import (
+	"fmt"
+	"time"
+
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/timer"
+)
+
+const (
+	// maxInFlight batches may be with the log at once. Commands that arrive meanwhile share the next
+	// one, so the cost of an entry is spread over more of them as the load rises.
+	maxInFlight    = 8
+	batchBytes     = 1 << 20
+	maxQueuedBytes = 64 << 20
+	// lazyDelay is how long bookkeeping waits for a batch that is going anyway.
+	lazyDelay = 100 * time.Millisecond
+)
+
+// proposer gathers commands into log entries.
+type proposer struct {
+	queue       []proposal
+	queuedBytes int
+	urgent      bool // the queue should not wait
+	inFlight    int
+	stamped     time.Time // up to which time has been added to the machine's clock
+	lazy        timer.Timer
+}
+
+type proposal struct {
+	cmd  state.Command
+	call *call // nil for the leader's own
+	done func(now time.Time, o state.Outcome, err error)
+}
+
+func (l *leader) enqueue(p proposal) {
+	l.queue = append(l.queue, p)
+	l.queuedBytes += p.cmd.Size()
+	l.urgent = true
+}
+
+// propose queues one of the leader's own commands. Callers keep their number bounded, by having one
+// at most for each host, move or task. Once leadership has ended, done is not called.
+func (l *leader) propose(op state.Op, done func(now time.Time, o state.Outcome, err error)) {
+	cmd, err := state.NewCommand(state.Key{}, op)
+	if err != nil {
+		panic(fmt.Sprintf("driver: made a malformed %T: %v", op, err))
+	}
+	l.enqueue(proposal{cmd: cmd, done: func(now time.Time, o state.Outcome, err error) {
+		if !l.ended {
+			done(now, o, err)
+		}
+	}})
+}
+
+// proposeLazily is propose for a command that nobody waits on.
+func (l *leader) proposeLazily(now time.Time, op state.Op, done func(now time.Time, o state.Outcome, err error)) {
+	urgent := l.urgent
+	l.propose(op, done)
+	l.urgent = urgent
+	l.lazy.Fire = func(time.Time) { l.urgent = len(l.queue) > 0 }
+	l.timers.Advance(&l.lazy, now.Add(lazyDelay))
+}
+
+func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight }
+
+func (l *leader) flush(now time.Time) {
+	for l.flushable() {
+		entry, n := state.NewBatch(now.Sub(l.stamped)), 0
+		l.stamped = now
+		for ; n < len(l.queue) && len(entry) < batchBytes; n++ {
+			entry = l.queue[n].cmd.AppendTo(entry)
+			l.queuedBytes -= l.queue[n].cmd.Size()
+		}
+		batch := l.queue[:n]
+		if l.queue = l.queue[n:]; len(l.queue) == 0 {
+			l.queue, l.urgent = nil, false
+			l.timers.Stop(&l.lazy)
+		}
+		l.inFlight++
+		l.log.Propose(now, entry, func(now time.Time, result any, err error) {
+			l.inFlight--
+			outcomes, ok := result.([]state.Outcome)
+			if err == nil && !ok {
+				panic(fmt.Sprintf("driver: the machine rejected the leader's own entry: %v", result))
+			}
+			for i, p := range batch {
+				var o state.Outcome
+				if err == nil {
+					o = outcomes[i]
+				}
+				p.done(now, o, err)
+			}
+		})
+	}
+}

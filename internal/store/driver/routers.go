@@ -1,0 +1,100 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	beatInterval = 25 * time.Millisecond
+	// A router is out of reach when it has been silent for routerSilence, or has made no progress
+	// for that long while behind.
+	routerSilence = 100 * time.Millisecond
+	routerMemory  = time.Second // for one that is not registered
+)
+
+type router struct {
+	locator addr.Locator
+	wire.RouterStatus
+	heard time.Time
+	moved time.Time // when it last advanced, or had nothing to apply
+}
+
+func (r *router) inReach(now time.Time) bool {
+	return r.Ready && now.Sub(r.heard) < routerSilence && now.Sub(r.moved) < 2*routerSilence
+}
+
+func (d *Driver) router(l addr.Locator) *router {
+	if i := slices.IndexFunc(d.routers, func(r *router) bool { return r.locator == l }); i >= 0 {
+		return d.routers[i]
+	}
+	return nil
+}
+
+func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStatus) {
+	d.log.Witness(uint64(s.Applied))
+	r := d.router(from)
+	if r == nil {
+		if len(d.routers) >= 2*state.MaxRouters {
+			return
+		}
+		r = &router{locator: from}
+		d.routers = append(d.routers, r)
+	}
+	if s.Applied > r.Applied || s.Applied >= d.m.Feed().Revision() {
+		r.moved = now
+	}
+	r.RouterStatus, r.heard = *s, now
+}
+
+// tellRouters sends the replica's revision to the registered routers and to those about to be.
+func (d *Driver) tellRouters(now time.Time) {
+	registered := d.m.Feed().Routers()
+	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Leader: d.state.Leading}
+	for _, l := range registered {
+		d.sender.Send(l, &status)
+	}
+	d.routers = slices.DeleteFunc(d.routers, func(r *router) bool {
+		return now.Sub(r.heard) > routerMemory && !slices.Contains(registered, r.locator)
+	})
+	for _, r := range d.routers {
+		if !slices.Contains(registered, r.locator) {
+			d.sender.Send(r.locator, &status)
+		}
+	}
+}
+
+// routersHave returns the highest revision that every router in reach has applied.
+func (d *Driver) routersHave(now time.Time) addr.Revision {
+	have := d.m.Feed().Revision()
+	for _, r := range d.routers {
+		if r.inReach(now) {
+			have = min(have, r.Applied)
+		}
+	}
+	return have
+}
+
+// RouterInfo is what a replica knows of a registered router.
+type RouterInfo struct {
+	Locator   addr.Locator
+	Reachable bool
+	Applied   addr.Revision
+}
+
+// Routers returns the registered routers.
+func (d *Driver) Routers(now time.Time) []RouterInfo {
+	var all []RouterInfo
+	for _, l := range d.m.Feed().Routers() {
+		info := RouterInfo{Locator: l}
+		if r := d.router(l); r != nil {
+			info.Reachable, info.Applied = now.Sub(r.heard) < routerMemory, r.Applied
+		}
+		all = append(all, info)
+	}
+	return all
+}

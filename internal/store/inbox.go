@@ -1,0 +1,85 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+const inboxSize = 1 << 14
+
+// An inbox is the UDP loop's node. It keeps copies of datagrams for the log's thread, so that the
+// socket is still read while that thread applies a large command. The loop's lock guards it.
+type inbox struct {
+	letters []letter
+	wake    chan struct{}
+	dropped atomic.Uint64
+}
+
+// A letter is a Report or else a RouterStatus. Its slices are reused.
+type letter struct {
+	from     addr.Locator
+	isReport bool
+	report   wire.Report
+	status   wire.RouterStatus
+}
+
+func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1)} }
+
+// Receive implements wire.Node.
+func (in *inbox) Receive(_ time.Time, from addr.Locator, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.Report:
+		if l := in.add(from, true); l != nil {
+			moves, failed := append(l.report.Moves[:0], m.Moves...), append(l.report.Failed[:0], m.Failed...)
+			l.report = *m
+			l.report.Moves, l.report.Failed = moves, failed
+		}
+	case *wire.RouterStatus:
+		if l := in.add(from, false); l != nil {
+			l.status = *m
+		}
+	}
+}
+
+func (in *inbox) add(from addr.Locator, isReport bool) *letter {
+	n := len(in.letters)
+	switch {
+	case n == inboxSize:
+		in.dropped.Add(1)
+		return nil
+	case n < cap(in.letters):
+		in.letters = in.letters[:n+1]
+	default:
+		in.letters = append(in.letters, letter{})
+	}
+	l := &in.letters[n]
+	l.from, l.isReport = from, isReport
+	return l
+}
+
+// Tick implements wire.Node.
+func (in *inbox) Tick(time.Time) {
+	if len(in.letters) > 0 {
+		select {
+		case in.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Deadline implements wire.Node.
+func (*inbox) Deadline() time.Time { return time.Time{} }
+
+func (in *inbox) drain(now time.Time, node wire.Node) {
+	for i := range in.letters {
+		if l := &in.letters[i]; l.isReport {
+			node.Receive(now, l.from, &l.report)
+		} else {
+			node.Receive(now, l.from, &l.status)
+		}
+	}
+	in.letters = in.letters[:0]
+}

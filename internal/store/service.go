@@ -1,0 +1,175 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/store/state"
+)
+
+// The API's own limits. Package state has those on what a request may ask for.
+const (
+	MaxRequestID = 128
+	// MaxStreams is the most watches and drain streams that a replica serves at once.
+	MaxStreams = 2048
+
+	// maxWait is how long a write may wait, for a move that stays open, before it is unknown.
+	maxWait = time.Minute
+	// sendTimeout ends a stream whose reader has stopped.
+	sendTimeout = 10 * time.Second
+)
+
+// service implements the API. It only translates: every decision is the Core's.
+type service struct{ *Store }
+
+var errStopped = connect.NewError(connect.CodeUnavailable, errors.New("the replica is stopping"))
+
+func invalid(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }
+
+// await runs start on the log's thread, and waits until it calls done there. When await returns,
+// neither start nor its callbacks will run again, provided that cancel stops them.
+func (s service) await(ctx context.Context, start func(now time.Time, done func(error)) (cancel func())) error {
+	result := make(chan error, 2)
+	var cancel func()
+	if !s.replica.Do(func(now time.Time, _ *replica.Core) { cancel = start(now, func(err error) { result <- err }) }) {
+		return errStopped
+	}
+	for cancelled := ctx.Done(); ; cancelled = nil {
+		select {
+		case err := <-result:
+			return s.translate(err)
+		case <-s.stopped:
+			return errStopped
+		case <-cancelled:
+			s.replica.Do(func(time.Time, *replica.Core) {
+				cancel()
+				result <- ctx.Err()
+			})
+		}
+	}
+}
+
+func (s service) translate(err error) error {
+	switch {
+	case errors.Is(err, replica.ErrNotLeader), errors.Is(err, replica.ErrUnknown): // a read can simply be asked again
+		return s.notLeader()
+	case errors.Is(err, replica.ErrRefused):
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
+}
+
+func (s service) notLeader() error {
+	v := s.view.Load()
+	return rpc.NotLeader(v.Leader, v.Term)
+}
+
+// inspect runs look on the log's thread.
+func (s service) inspect(ctx context.Context, look func(now time.Time) error) error {
+	return s.await(ctx, func(now time.Time, done func(error)) func() {
+		done(look(now))
+		return func() {}
+	})
+}
+
+// read runs look on the log's thread, once the machine holds all that had committed at the call.
+func (s service) read(ctx context.Context, look func(now time.Time, m *state.Machine) error) error {
+	return s.await(ctx, func(now time.Time, done func(error)) func() {
+		cancelled := false
+		s.core.Replica.Read(now, func(now time.Time, err error) {
+			if cancelled {
+				return
+			}
+			if err == nil {
+				err = look(now, s.core.Machine)
+			}
+			done(err)
+		})
+		return func() { cancelled = true }
+	})
+}
+
+func command(requestID string, op state.Op) (state.Command, error) {
+	if len(requestID) > MaxRequestID {
+		return state.Command{}, invalid(fmt.Errorf("the request id takes %d bytes, and the limit is %d", len(requestID), MaxRequestID))
+	}
+	if requestID == "" {
+		requestID = rand.Text()
+	}
+	cmd, err := state.NewCommand(state.KeyOf(requestID), op)
+	if err != nil {
+		return cmd, invalid(err)
+	}
+	return cmd, nil
+}
+
+// write carries out a request. If it took effect, then is called on the log's thread with the
+// outcome; it may be nil.
+func (s service) write(ctx context.Context, requestID string, op state.Op, then func(*state.Machine, state.Outcome)) (*perchv1.Result, error) {
+	cmd, err := command(requestID, op)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.submit(ctx, cmd, then)
+	return result(o), err
+}
+
+func (s service) submit(ctx context.Context, cmd state.Command, then func(*state.Machine, state.Outcome)) (state.Outcome, error) {
+	if !s.view.Load().Leading {
+		return state.Outcome{}, s.notLeader()
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxWait)
+	defer cancel()
+	var outcome state.Outcome
+	err := s.await(ctx, func(now time.Time, done func(error)) func() {
+		return s.core.Submit(now, cmd, func(_ time.Time, o state.Outcome, err error) {
+			if outcome = o; err == nil && then != nil && o.Status != state.Refused && o.Status != state.Unknown {
+				then(s.core.Machine, o)
+			}
+			done(err)
+		})
+	})
+	if errors.Is(err, context.DeadlineExceeded) {
+		return state.Outcome{Status: state.Unknown, Detail: "it has not ended yet; ask again with the same request id"}, nil
+	} else if err != nil {
+		return state.Outcome{}, err
+	}
+	return outcome, nil
+}
+
+func respond[T any](response *T, err error) (*connect.Response[T], error) {
+	if err != nil {
+		return nil, err
+	}
+	return connect.NewResponse(response), nil
+}
+
+// admit takes one of the MaxStreams places, which the caller must give back.
+func (s service) admit() (leave func(), err error) {
+	select {
+	case s.streams <- struct{}{}:
+		return func() { <-s.streams }, nil
+	default:
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("already serving %d watches and drains", MaxStreams))
+	}
+}
+
+// controllerKey finds a call's *http.ResponseController, since connect has no write deadlines.
+type controllerKey struct{}
+
+func send[T any](ctx context.Context, stream *connect.ServerStream[T], message *T) error {
+	if c, ok := ctx.Value(controllerKey{}).(*http.ResponseController); ok {
+		_ = c.SetWriteDeadline(time.Now().Add(sendTimeout))
+		defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
+	}
+	return stream.Send(message)
+}

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"fmt"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"perch.example/perch/internal/wire"
+)
+
+// The limits on one request. A request over one is malformed.
+const (
+	// MaxBulk is the most tasks created or deleted, or hosts named, at once. It keeps one command
+	// from holding up the replica's thread for more than some tens of milliseconds.
+	MaxBulk         = 100_000
+	MaxName         = 253
+	MaxKinds        = 32
+	MaxRacks        = 1024
+	MaxCommandBytes = 8 << 20
+	MaxOver         = 24 * time.Hour
+)
+
+// The limits on the state. A request that would pass one is refused as Overloaded. Replicas must
+// agree on them, so changing one changes the stored format.
+const (
+	// Retention is how long at least an outcome is remembered under its request id.
+	Retention = 10 * time.Minute
+	// MaxOutcomeBytes bounds the memory of remembered outcomes.
+	MaxOutcomeBytes = 1 << 30
+	MaxHosts        = 1 << 20
+	MaxRouters      = 128
+	MaxOpenMoves    = 1 << 16
+	// MaxHostMoves counts the open moves from and to one host.
+	MaxHostMoves = 512
+	// MaxBacklog is how many unconfirmed orders a host may have and still be given work.
+	MaxBacklog = 1 << 18
+	MaxDrains  = 1024
+	// MaxEvents is how many of its latest events a drain keeps.
+	MaxEvents = 1 << 20
+
+	// maxElapsed keeps a leader whose clock jumps from expiring every outcome at once.
+	maxElapsed = 30 * time.Second
+)
+
+func checkText(what, s string, limit int) error {
+	if s == "" || len(s) > limit {
+		return fmt.Errorf("%s must be 1 to %d bytes, not %d", what, limit, len(s))
+	}
+	for _, r := range s {
+		if r == utf8.RuneError || !unicode.IsPrint(r) {
+			return fmt.Errorf("%s must be printable text, not %q", what, s)
+		}
+	}
+	return nil
+}
+
+func checkOptional(what, s string) error {
+	if s == "" {
+		return nil
+	}
+	return checkText(what, s, MaxName)
+}
+
+func checkTexts(what string, all []string, most, limit int) error {
+	if len(all) > most {
+		return fmt.Errorf("%s is given %d times, and the limit is %d", what, len(all), most)
+	}
+	for _, s := range all {
+		if err := checkText(what, s, limit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkArgs(args string) error {
+	if len(args) > wire.MaxArgs {
+		return fmt.Errorf("the arguments take %d bytes, and the limit is %d", len(args), wire.MaxArgs)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package state
+
+import (
+	"container/heap"
+	"slices"
+)
+
+// A pool is a heap of the active hosts that run one kind, in one rack or in any, with the best
+// place for a task on top. That order is total, so a choice never depends on the heap's shape,
+// which differs between a replica that restored a snapshot and one that did not.
+type pool []*seat
+
+type poolKey struct{ kind, rack string }
+
+type seat struct {
+	host  *Host
+	pool  *pool
+	place int
+}
+
+func better(a, b *Host) bool {
+	if a.Suspect != b.Suspect {
+		return b.Suspect
+	}
+	if a.load() != b.load() {
+		return a.load() < b.load()
+	}
+	return a.ID < b.ID
+}
+
+func (p pool) Len() int           { return len(p) }
+func (p pool) Less(i, j int) bool { return better(p[i].host, p[j].host) }
+
+func (p pool) Swap(i, j int) {
+	p[i], p[j] = p[j], p[i]
+	p[i].place, p[j].place = i, j
+}
+
+func (p *pool) Push(x any) {
+	s := x.(*seat)
+	s.place = len(*p)
+	*p = append(*p, s)
+}
+
+func (p *pool) Pop() any {
+	s := (*p)[len(*p)-1]
+	*p = (*p)[:len(*p)-1]
+	return s
+}
+
+// poolKeys lists the pools that h belongs in while it is active.
+func (h *Host) poolKeys() []poolKey {
+	keys := make([]poolKey, 0, 2*len(h.Kinds))
+	for _, kind := range h.Kinds {
+		if keys = append(keys, poolKey{kind, ""}); h.Rack != "" {
+			keys = append(keys, poolKey{kind, h.Rack})
+		}
+	}
+	return keys
+}
+
+func (m *Machine) seat(h *Host) {
+	if !h.active() {
+		return
+	}
+	for _, key := range h.poolKeys() {
+		p := m.pools[key]
+		if p == nil {
+			p = new(pool)
+			m.pools[key] = p
+		}
+		s := &seat{host: h, pool: p}
+		heap.Push(p, s)
+		h.seats = append(h.seats, s)
+	}
+}
+
+func (m *Machine) unseat(h *Host) {
+	keys := h.poolKeys()
+	for i, s := range h.seats {
+		if heap.Remove(s.pool, s.place); len(*s.pool) == 0 {
+			delete(m.pools, keys[i])
+		}
+	}
+	h.seats = nil
+}
+
+// reseat must follow each change to the host's load, before any other host's changes.
+func (h *Host) reseat() {
+	for _, s := range h.seats {
+		heap.Fix(s.pool, s.place)
+	}
+}
+
+// search returns the better of best and the best host at or below place i that ok accepts. It goes
+// below only the hosts that ok rejects.
+func (p pool) search(i int, best *Host, ok func(*Host) bool) *Host {
+	switch {
+	case i >= len(p) || best != nil && !better(p[i].host, best):
+		return best
+	case ok(p[i].host):
+		return p[i].host
+	}
+	return p.search(2*i+2, p.search(2*i+1, best, ok), ok)
+}
+
+// A wish limits where a task may go.
+type wish struct {
+	kind, rack   string
+	only         []HostID // sorted; empty means any
+	excludeRacks []string
+	except       func(*Host) bool // may be nil
+}
+
+// scanTargets is the most named targets that are quicker to scan than to find in the pool.
+const scanTargets = 512
+
+func (h *Host) runs(kind string) bool { return slices.Contains(h.Kinds, kind) }
+
+// choose returns the least loaded host that meets the wish, or nil.
+func (m *Machine) choose(w wish) *Host {
+	p := m.pools[poolKey{w.kind, w.rack}]
+	if p == nil {
+		return nil
+	}
+	ok := func(h *Host) bool {
+		_, named := slices.BinarySearch(w.only, h.ID)
+		return (named || len(w.only) == 0) && !slices.Contains(w.excludeRacks, h.Rack) && (w.except == nil || !w.except(h))
+	}
+	if len(w.only) == 0 || len(w.only) > scanTargets {
+		return p.search(0, nil, ok)
+	}
+	var best *Host
+	for _, id := range w.only {
+		if h := m.Host(id); (best == nil || better(h, best)) && h.active() && h.runs(w.kind) && ok(h) {
+			best = h
+		}
+	}
+	return best
+}
+
+// spread shares n new tasks among the hosts of the pool so as to level their loads, in time that
+// depends on how many hosts get some and not on n.
+func (p *pool) spread(n int) []Placement {
+	if n == 1 {
+		return []Placement{(*p)[0].host.placement(1)}
+	}
+	var lowest []*seat
+	total := n // the load of the lowest, once they have the new tasks
+	for len(*p) > 0 {
+		h := (*p)[0].host
+		if len(lowest) > 0 && (h.load()*len(lowest) >= total || h.Suspect != lowest[0].host.Suspect) || len(lowest) == n {
+			break
+		}
+		total += h.load()
+		lowest = append(lowest, heap.Pop(p).(*seat))
+	}
+	var shares []Placement
+	for i, s := range lowest {
+		level := total / len(lowest)
+		if i < total%len(lowest) {
+			level++
+		}
+		if share := level - s.host.load(); share > 0 {
+			shares = append(shares, s.host.placement(share))
+		}
+		heap.Push(p, s)
+	}
+	return shares
+}
+
+func (h *Host) placement(n int) Placement { return Placement{h.ID, h.Locator, uint32(n)} }
+
+// place returns the named host, or with no name the best one for the wish. If that host cannot
+// take the task, it returns nil and a refusal.
+func (m *Machine) place(name string, w wish) (*Host, Outcome) {
+	h := m.byName[name]
+	switch {
+	case w.rack != "" && m.racks[w.rack] == nil:
+		return nil, noRack(w.rack)
+	case name == "":
+		if h = m.choose(w); h == nil {
+			return nil, Refusal(NoTarget, "no host that qualifies is active and runs tasks of kind %q", w.kind)
+		}
+	case h == nil:
+		return nil, noHost(name)
+	case h.Off:
+		return nil, Refusal(NoTarget, "host %q is switched off", name)
+	case h.Cordoned:
+		return nil, Refusal(NoTarget, "host %q is cordoned", name)
+	case !h.runs(w.kind):
+		return nil, Refusal(NoTarget, "host %q does not run tasks of kind %q", name, w.kind)
+	case w.rack != "" && h.Rack != w.rack:
+		return nil, Refusal(NoTarget, "host %q is not in rack %q", name, w.rack)
+	}
+	if h.backlogged() {
+		return nil, busy(h)
+	}
+	return h, Outcome{}
+}
+
+func busy(h *Host) Outcome {
+	return Refusal(Overloaded, "host %q has %d open moves and %d unconfirmed orders", h.Name, len(h.moves), h.LastOrder()-h.Acked)
+}

@@ -1,0 +1,98 @@
+package state
+
+import (
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// A Filter selects tasks that are not deleted. Empty fields match them all.
+type Filter struct {
+	Host, Rack, Kind string
+	State            TaskState
+}
+
+// TaskState says what a task is doing.
+type TaskState uint8
+
+// The states of a task.
+const (
+	TaskRunning TaskState = iota + 1
+	TaskMoving
+	TaskLost
+	TaskDeleted
+)
+
+// maxScan bounds the tasks that one call of List looks at.
+const maxScan = 1 << 17
+
+// Describe returns the state of a task that is not deleted, its host unless it is lost, and its
+// open move if it has one.
+func (m *Machine) Describe(t addr.Mapping) (TaskState, *Host, *Move) {
+	if t.Locator == 0 {
+		return TaskLost, nil, nil
+	}
+	if mv := m.MoveOf(t.ID); mv != nil {
+		return TaskMoving, m.Host(mv.From), mv
+	}
+	return TaskRunning, m.byLocator[t.Locator], nil
+}
+
+// List gives each up to limit matching tasks in order, from identifier first on. It returns where to
+// go on from, or 0 at the end. It may stop short of both, so as to take a bounded time.
+func (m *Machine) List(f Filter, first addr.ID, limit int, each func(addr.Mapping)) (next addr.ID) {
+	tasks := m.feed.Table().From(first)
+	if ids, ok := m.candidates(f); ok {
+		i, _ := slices.BinarySearch(ids, first)
+		tasks = func(yield func(addr.Mapping) bool) {
+			for _, id := range ids[i:] {
+				if t, _ := m.feed.Table().Get(id); !yield(t) {
+					return
+				}
+			}
+		}
+	}
+	all, budget := f == Filter{}, max(maxScan, limit)
+	for t := range tasks {
+		if limit == 0 || budget == 0 {
+			return t.ID
+		}
+		if budget--; all || m.matches(f, t) {
+			each(t)
+			limit--
+		}
+	}
+	return 0
+}
+
+// candidates returns a sorted superset of the matches, if an index has a small one.
+func (m *Machine) candidates(f Filter) (ids []addr.ID, ok bool) {
+	switch {
+	case f.State == TaskMoving:
+		for _, mv := range m.feed.Moves() {
+			ids = append(ids, mv.Task)
+		}
+	case f.State == TaskDeleted, f.State == TaskLost && m.counts.LostTasks == 0:
+	case f.Host != "":
+		if h := m.byName[f.Host]; h != nil {
+			ids = m.TasksOn(h)
+		}
+	case f.Rack != "":
+		for _, h := range m.racks[f.Rack] {
+			if len(ids)+h.count > maxScan {
+				return nil, false
+			}
+			ids = append(ids, m.TasksOn(h)...)
+		}
+		slices.Sort(ids)
+	default:
+		return nil, false
+	}
+	return ids, true
+}
+
+func (m *Machine) matches(f Filter, t addr.Mapping) bool {
+	s, h, _ := m.Describe(t)
+	return (f.State == 0 || f.State == s) && (f.Kind == "" || f.Kind == m.Kind(t.ID)) &&
+		(f.Host == "" || h != nil && h.Name == f.Host) && (f.Rack == "" || h != nil && h.Rack == f.Rack)
+}

@@ -1,0 +1,120 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/packed"
+)
+
+// A snapshot is the magic, a format byte, the body that image.code lays out, and the CRC-32C of
+// all that in four big-endian bytes.
+const (
+	snapshotMagic  = "perchstore"
+	snapshotFormat = 1
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// An image is the stored part of a machine, frozen.
+type image struct {
+	feed    *feed.State
+	clock   time.Duration
+	hosts   []Host
+	kinds   kindIndex
+	moves   []Move
+	drains  []Drain
+	records paged[record]
+}
+
+func (im *image) code(c *codec) {
+	im.codeFeed(c)
+	number(c, &im.clock)
+	list(c, &im.hosts, func(c *codec, h *Host) {
+		codeHost(c, h)
+		list(c, &h.orders, codeOrder)
+	})
+	list(c, &im.kinds.runs, codeKindRun)
+	number(c, &im.kinds.pruned)
+	list(c, &im.moves, codeMove)
+	list(c, &im.drains, codeDrain)
+	for i := range length(c, im.records.len()) {
+		if c.in != nil {
+			im.records.push(record{})
+		}
+		codeRecord(c, im.records.at(im.records.first+i))
+	}
+}
+
+// codeFeed embeds the feed's own snapshot, after its length in eight bytes.
+func (im *image) codeFeed(c *codec) {
+	if c.in == nil {
+		start := len(c.out) + 8
+		c.out = im.feed.AppendSnapshot(binary.BigEndian.AppendUint64(c.out, 0))
+		binary.BigEndian.PutUint64(c.out[start-8:], uint64(len(c.out)-start))
+		return
+	}
+	var size [8]byte
+	copy(size[:], c.in.Bytes(len(size)))
+	var err error
+	if im.feed, err = feed.DecodeSnapshot(c.in.Bytes(int(min(binary.BigEndian.Uint64(size[:]), uint64(c.in.Len()))))); err != nil {
+		c.in.Failf("%v", err)
+	}
+}
+
+// Snapshot implements replica.StateMachine. It copies the hosts and the open moves, and shares the
+// tasks, orders, events and outcomes.
+func (m *Machine) Snapshot() func(io.Writer) error {
+	im := &image{feed: m.feed.Clone(), clock: m.clock, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
+	for i, h := range m.hosts {
+		im.hosts[i] = *h
+	}
+	for _, mv := range m.Moves() {
+		im.moves = append(im.moves, *mv)
+	}
+	for i, d := range m.Drains() {
+		im.drains = append(im.drains, *d)
+		im.drains[i].Stages = slices.Clone(d.Stages)
+	}
+	return func(w io.Writer) error {
+		c := codec{out: append([]byte(snapshotMagic), snapshotFormat)}
+		im.code(&c)
+		_, err := w.Write(binary.BigEndian.AppendUint32(c.out, crc32.Checksum(c.out, castagnoli)))
+		return err
+	}
+}
+
+// Restore implements replica.StateMachine. Damage is reported as packed.ErrCorrupt.
+func (m *Machine) Restore(r io.Reader) (install func(), err error) {
+	b, err := io.ReadAll(r)
+	if err != nil {
+		return nil, fmt.Errorf("state: read snapshot: %w", err)
+	}
+	const header = len(snapshotMagic) + 1
+	end := len(b) - crc32.Size
+	switch {
+	case end < header || !bytes.HasPrefix(b, []byte(snapshotMagic)):
+		return nil, fmt.Errorf("state: not a snapshot: %w", packed.ErrCorrupt)
+	case crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
+		return nil, fmt.Errorf("state: snapshot fails its checksum: %w", packed.ErrCorrupt)
+	case b[header-1] != snapshotFormat:
+		return nil, fmt.Errorf("state: snapshot has format %d, and this build reads %d", b[header-1], snapshotFormat)
+	}
+	var im image
+	c := reader(b[header:end])
+	im.code(c)
+	if err := c.in.Finish(); err != nil {
+		return nil, fmt.Errorf("state: snapshot: %w", err)
+	}
+	restored, err := im.rebuild(m.logSize)
+	if err != nil {
+		return nil, fmt.Errorf("state: snapshot: %w: %w", packed.ErrCorrupt, err)
+	}
+	return func() { *m = *restored }, nil
+}

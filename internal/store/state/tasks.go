@@ -1,0 +1,240 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/wire"
+)
+
+// A Group is some new tasks that are alike.
+type Group struct {
+	Kind, Args string
+	Count      uint32
+	Host, Rack string // optional
+}
+
+// Create creates every task of every group, or none.
+type Create struct{ Groups []Group }
+
+func (*Create) opcode() opcode { return opCreate }
+
+func (op *Create) code(c *codec) {
+	list(c, &op.Groups, func(c *codec, g *Group) {
+		text(c, &g.Kind)
+		text(c, &g.Args)
+		number(c, &g.Count)
+		text(c, &g.Host)
+		text(c, &g.Rack)
+	})
+}
+
+func (op *Create) check() error {
+	total := 0
+	for _, g := range op.Groups {
+		total += int(g.Count)
+		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)),
+			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack)); err != nil {
+			return err
+		}
+	}
+	return checkBulk(total)
+}
+
+func checkBulk(n int) error {
+	if n < 1 || n > MaxBulk {
+		return fmt.Errorf("one request takes 1 to %d tasks, not %d", MaxBulk, n)
+	}
+	return nil
+}
+
+func (op *Create) apply(m *Machine, _ request) Outcome {
+	for _, g := range op.Groups {
+		if h, refusal := m.place(g.Host, wish{kind: g.Kind, rack: g.Rack}); h == nil {
+			return refusal
+		}
+	}
+	o := Outcome{Status: Committed}
+	for _, g := range op.Groups {
+		var shares []Placement
+		if g.Host != "" {
+			shares = []Placement{m.byName[g.Host].placement(int(g.Count))}
+		} else {
+			shares = m.pools[poolKey{g.Kind, g.Rack}].spread(int(g.Count))
+		}
+		for _, share := range shares {
+			o.Task = cmp.Or(o.Task, m.create(m.Host(share.Host), g, share.Count))
+		}
+		o.Count += g.Count
+		o.Placements = append(o.Placements, shares...)
+	}
+	m.pruneKinds()
+	return o
+}
+
+// create puts n new tasks on h, and returns the first.
+func (m *Machine) create(h *Host, g Group, n uint32) addr.Mapping {
+	first := m.change(feed.TaskCreated, m.feed.Table().Last()+1, h.Locator, 1)
+	for i := addr.ID(1); i < addr.ID(n); i++ {
+		m.change(feed.TaskCreated, first.ID+i, h.Locator, 1)
+	}
+	m.setKind(first.ID, g.Kind)
+	m.arrive(h, first.ID, int(n))
+	m.order(h, order{op: wire.OpStart, count: n, task: first, kind: g.Kind, args: g.Args})
+	return first
+}
+
+// A Ref names a task at a version. Version zero matches any.
+type Ref struct {
+	ID      addr.ID
+	Version addr.Revision
+}
+
+func codeRef(c *codec, r *Ref) {
+	number(c, &r.ID)
+	number(c, &r.Version)
+}
+
+// still returns a task that exists, is at the expected version and has no open move. For any other
+// it returns a refusal.
+func (m *Machine) still(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
+	t, status := m.feed.Table().Get(r.ID)
+	switch mv, moving := m.feed.Move(r.ID); {
+	case status == table.Unissued:
+		refusal = Refusal(NotFound, "there is no task %v", r.ID)
+	case status == table.Deleted:
+		refusal = Refusal(NotFound, "task %v was deleted", r.ID)
+	case r.Version != 0 && r.Version != t.Version:
+		refusal = Refusal(VersionMismatch, "task %v is at version %d, not %d", r.ID, t.Version, r.Version)
+	case moving:
+		refusal = Refusal(Moving, "task %v has move %d open", r.ID, mv.ID)
+	default:
+		ok = true
+	}
+	return t, refusal, ok
+}
+
+// Delete deletes every task that it names, or none.
+type Delete struct{ Tasks []Ref }
+
+func (*Delete) opcode() opcode   { return opDelete }
+func (op *Delete) code(c *codec) { list(c, &op.Tasks, codeRef) }
+func (op *Delete) check() error  { return checkBulk(len(op.Tasks)) }
+
+func (op *Delete) apply(m *Machine, _ request) Outcome {
+	ids := make([]addr.ID, len(op.Tasks))
+	for i, r := range op.Tasks {
+		if _, refusal, ok := m.still(r); !ok {
+			return refusal
+		}
+		ids[i] = r.ID
+	}
+	slices.Sort(ids)
+	ids = slices.Compact(ids)
+	for _, id := range ids {
+		t, _ := m.feed.Table().Get(id)
+		deleted := m.change(feed.TaskDeleted, id, 0, t.Epoch+1)
+		if t.Locator == 0 {
+			m.counts.LostTasks--
+			continue
+		}
+		h := m.byLocator[t.Locator]
+		m.stop(h, deleted)
+		m.noteEmpty(h)
+	}
+	return Outcome{Status: Committed, Count: uint32(len(ids))}
+}
+
+// stop tells a host that a task which was on it is now mapped nowhere.
+func (m *Machine) stop(h *Host, t addr.Mapping) {
+	m.depart(h)
+	m.order(h, order{op: wire.OpStop, task: t})
+}
+
+// lose maps a task nowhere, under a new epoch, which fences any copy that is left.
+func (m *Machine) lose(t addr.Mapping) addr.Mapping {
+	m.counts.LostTasks++
+	return m.change(feed.TaskLost, t.ID, 0, t.Epoch+1)
+}
+
+// Restart starts a lost task afresh.
+type Restart struct {
+	Task       Ref
+	Host, Args string // optional
+}
+
+func (*Restart) opcode() opcode { return opRestart }
+
+func (op *Restart) code(c *codec) {
+	codeRef(c, &op.Task)
+	text(c, &op.Host)
+	text(c, &op.Args)
+}
+
+func (op *Restart) check() error {
+	return cmp.Or(checkOptional("a host name", op.Host), checkArgs(op.Args))
+}
+
+func (op *Restart) apply(m *Machine, _ request) Outcome {
+	t, refusal, ok := m.still(op.Task)
+	if !ok {
+		return refusal
+	}
+	if t.Locator != 0 {
+		return Refusal(WrongState, "task %v is not lost: it is on host %q", t.ID, m.byLocator[t.Locator].Name)
+	}
+	kind := m.Kind(t.ID)
+	h, refusal := m.place(op.Host, wish{kind: kind})
+	if h == nil {
+		return refusal
+	}
+	t = m.change(feed.TaskRestarted, t.ID, h.Locator, t.Epoch)
+	m.counts.LostTasks--
+	m.arrive(h, t.ID, 1)
+	m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})
+	return Outcome{Status: Committed, Task: t, Kind: kind, To: h.ID}
+}
+
+// Failed is a host's word that a task of its own ended by itself or could not start.
+type Failed struct {
+	Host        HostID
+	Incarnation uint64
+	Task        addr.ID
+	Epoch       uint32
+}
+
+func (*Failed) opcode() opcode { return opFailed }
+
+func (op *Failed) code(c *codec) {
+	number(c, &op.Host)
+	number(c, &op.Incarnation)
+	number(c, &op.Task)
+	number(c, &op.Epoch)
+}
+
+func (*Failed) check() error { return nil }
+
+// Applies reports whether the command would change anything. It would not while the task has an
+// open move; the host keeps reporting the failure until the move has closed.
+func (op *Failed) Applies(m *Machine) bool {
+	h := m.current(op.Host, op.Incarnation)
+	t, _, ok := m.still(Ref{ID: op.Task})
+	return ok && h != nil && t.Locator == h.Locator && t.Epoch == op.Epoch
+}
+
+func (op *Failed) apply(m *Machine, _ request) Outcome {
+	if !op.Applies(m) {
+		return outdated
+	}
+	h := m.Host(op.Host)
+	t, _ := m.feed.Table().Get(op.Task)
+	t = m.lose(t)
+	m.stop(h, t)
+	m.lostOn(h, t)
+	m.noteEmpty(h)
+	return Outcome{Status: Committed}
+}
