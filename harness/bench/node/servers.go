@@ -33,7 +33,7 @@ func (p *Process) startReplica(n scenario.Node, fresh bool) error {
 		},
 	}
 	if slices.ContainsFunc(p.plan.Events, rebootsReplicas) {
-		_ = vfs.Volatile
+		config.WrapFS = vfs.Volatile
 	}
 	if fresh {
 		if err := store.Init(config); err != nil {
