@@ -56,14 +56,16 @@ func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(fe
 	return fmt.Errorf("feednet: follow: %w", err)
 }
 
-// Snapshot fetches the server's whole state. It calls progress as each part
-// arrives, so that the caller can watch for silence.
+// Snapshot fetches the server's whole state. It calls progress at least every
+// Heartbeat while all is well, so that the caller can watch for silence.
 func (c *Client) Snapshot(ctx context.Context, progress func()) (*feed.State, error) {
 	snapshot, err := c.download(ctx, progress)
 	if err != nil {
 		return nil, fmt.Errorf("feednet: snapshot: %w", err)
 	}
-	return feed.DecodeSnapshot(snapshot)
+	var state *feed.State
+	during(func() { state, err = feed.DecodeSnapshot(snapshot) }, progress)
+	return state, err
 }
 
 func (c *Client) download(ctx context.Context, progress func()) ([]byte, error) {
@@ -81,7 +83,7 @@ func (c *Client) download(ctx context.Context, progress func()) ([]byte, error) 
 		if size > MaxSnapshotBytes || uint64(len(snapshot)+len(part)) > size {
 			return nil, fmt.Errorf("stated size of %d bytes is wrong or over the limit of %d", size, MaxSnapshotBytes)
 		}
-		if snapshot == nil {
+		if cap(snapshot) == 0 {
 			snapshot = make([]byte, 0, size)
 		}
 		snapshot = append(snapshot, part...)

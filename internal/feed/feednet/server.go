@@ -133,6 +133,8 @@ func send[T any](ctx context.Context, s *Server, stream *connect.ServerStream[T]
 		if err := controller.SetWriteDeadline(deadline); err != nil {
 			return fmt.Errorf("feednet: set write deadline: %w", err)
 		}
+		// HTTP/2 resets the stream at the deadline even if nothing is being written.
+		defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
 	}
 	if err := stream.Send(message); err != nil {
 		if !time.Now().Before(deadline) {
@@ -196,7 +198,10 @@ func (s service) Snapshot(ctx context.Context, _ *connect.Request[perchv1.Snapsh
 	}
 	defer func() { <-s.snapshots }()
 
-	snapshot := s.source.Snapshot().AppendSnapshot(nil)
+	var snapshot []byte
+	during(func() { snapshot = s.source.Snapshot().AppendSnapshot(nil) }, func() {
+		_ = send(ctx, s.Server, stream, &perchv1.SnapshotResponse{}, 0) // a failure recurs below
+	})
 	for part := range slices.Chunk(snapshot, snapshotPartBytes) {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -207,4 +212,22 @@ func (s service) Snapshot(ctx context.Context, _ *connect.Request[perchv1.Snapsh
 	}
 	s.sent.Add(1)
 	return nil
+}
+
+// during calls beat at once and then every Heartbeat until work is done, so that packing or
+// unpacking a table of any size does not look like a hang.
+func during(work, beat func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		beat()
+		select {
+		case <-done:
+			return
+		case <-time.After(Heartbeat):
+		}
+	}
 }
