@@ -83,9 +83,9 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.admit(now, m)
 	case *wire.Lookup:
 		c.freshness.learn(m.Floor)
-		c.lane.answer(from, m)
+		c.lane.answer(now, from, m)
 	case *wire.Ping:
-		if !m.Reply && c.mode == Serving {
+		if !m.Reply && c.modeAt(now) == Serving {
 			c.ping.Reply = true
 			c.sender.Send(from, &c.ping)
 		}
@@ -106,6 +106,9 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 // hear records a peer's word on its own revision, from a status or from its feed.
 func (c *Core) hear(now time.Time, p *peer, applied addr.Revision, current bool) {
 	returned := !p.inReach(now)
+	if p.failures > 0 && now.Sub(p.heard) >= outage {
+		c.forgive(p)
+	}
 	p.heard, p.applied, p.current = now, applied, current
 	c.freshness.hear(now, p, c.peers.hasRouters())
 	if returned {
@@ -145,11 +148,13 @@ func (c *Core) beat(now time.Time) {
 	// Time that this process spent off the CPU is not a source's silence.
 	if late := now.Sub(c.nextBeat); late > beatEvery {
 		c.calls.excuse(late)
+	} else {
+		c.watchPeers(now)
 	}
 	c.nextBeat = now.Add(beatEvery)
 	c.freshness.beat(now, c.peers.hasRouters())
 	c.peers.list(now, c.state.Routers())
-	c.watch(now)
+	c.watchCalls(now)
 	c.steer(now)
 	c.review(now)
 }
@@ -162,11 +167,11 @@ func (c *Core) review(now time.Time) {
 	if mode != Serving {
 		c.relays = c.peers.relays(c.relays, now, applied)
 	}
-	changed := mode != c.mode
-	if changed {
+	changed := mode != c.modeAt(now)
+	if mode != c.mode {
 		c.logger.Info("router is "+mode.String(), "revision", applied, "lag", c.freshness.lag(applied))
-		c.setMode(mode)
 	}
+	c.setMode(mode, now.Add(aloneAfter))
 	if changed || !hadRelays && len(c.relays) > 0 {
 		c.retry(now)
 	}

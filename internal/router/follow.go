@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -22,57 +23,7 @@ type Feed interface {
 	End(call Call)
 }
 
-const (
-	// The time allowed for a first answer, and for each part of a snapshot. Both double with each failure
-	// of the same peer, so that a slow network or a huge table delays a router but never locks it out.
-	connectPatience  = 250 * time.Millisecond
-	snapshotPatience = time.Second
-	// retryAfter is a peer's rest after a failure. It doubles too, and is jittered.
-	retryAfter   = 100 * time.Millisecond
-	maxDoublings = 4
-)
-
 var errSilent = errors.New("the source fell silent")
-
-// A purpose is one of the calls that a router has open at once. It follows two sources and takes each
-// change from whichever brings it first, so the loss of either costs no time.
-type purpose int
-
-const (
-	primary  purpose = iota // the leader if possible, which has each change first
-	standby                 // a router if possible, which helps when the store is out of reach
-	snapshot                // open only while the router is too far behind to follow
-	purposes
-)
-
-type call struct {
-	id       Call // zero if none is open
-	peer     *peer
-	answered bool
-	deadline time.Time
-}
-
-type calls struct {
-	open [purposes]call
-	last Call
-}
-
-func (cs *calls) find(id Call) *call {
-	for i := range cs.open {
-		if id != 0 && cs.open[i].id == id {
-			return &cs.open[i]
-		}
-	}
-	return nil
-}
-
-func (cs *calls) excuse(d time.Duration) {
-	for i := range cs.open {
-		cs.open[i].deadline = cs.open[i].deadline.Add(d)
-	}
-}
-
-func doubled(d time.Duration, p *peer) time.Duration { return d << min(p.failures, maxDoublings) }
 
 // Batch takes one message of a Follow call. It does not keep the changes.
 func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
@@ -81,7 +32,7 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 		return
 	}
 	p, before := call.peer, c.state.Revision()
-	call.answered, call.deadline = true, now.Add(silentAfter)
+	c.calls.answer(now, call, silentAfter)
 	err := c.applyNew(batch.Changes)
 	if err == nil {
 		p.failures = 0
@@ -111,10 +62,11 @@ func (c *Core) applyNew(changes []feed.Change) error {
 	return nil
 }
 
-// Progress says that part of a snapshot has arrived.
+// Progress says that a snapshot is still on its way.
 func (c *Core) Progress(now time.Time, id Call) {
 	if call := c.calls.find(id); call != nil {
-		call.deadline = now.Add(doubled(snapshotPatience, call.peer))
+		call.peer.heard = now
+		c.calls.answer(now, call, call.peer.doubled(patience, maxPatience))
 	}
 }
 
@@ -146,17 +98,31 @@ func (c *Core) Failed(now time.Time, id Call, err error) {
 	if call == nil {
 		return
 	}
-	p := call.peer
+	p, behind := call.peer, errors.Is(err, feed.ErrBehind)
+	if behind {
+		c.calls.answer(now, call, 0)
+	}
 	c.end(call)
-	if errors.Is(err, feed.ErrBehind) && !c.following(now) {
+	if behind && !c.following(now) {
 		c.fetch(now, p)
 		return
 	}
 	c.logger.Debug("lost a source", "source", p.locator, "error", err)
 	c.lane.counters.SourcesLost++
-	rest := doubled(retryAfter, p)
+	rest := p.doubled(minRest, maxRest)
 	p.retryAt = now.Add(rest/2 + time.Duration(c.rand.Int64N(int64(rest))))
 	p.failures++
+}
+
+// forgive clears the record of a peer that is back from an outage, and has a call that began during it
+// made again, since TCP would take a second or more to retry.
+func (c *Core) forgive(p *peer) {
+	p.failures, p.retryAt = 0, time.Time{}
+	for i := range c.calls.open[:snapshot] {
+		if call := &c.calls.open[i]; call.peer == p && !call.answered {
+			c.end(call)
+		}
+	}
 }
 
 // following reports whether a source that is itself up to date is sending changes.
@@ -176,15 +142,23 @@ func (c *Core) end(open *call) {
 	}
 }
 
-func (c *Core) begin(now time.Time, why purpose, p *peer, patience time.Duration) Call {
+func (c *Core) begin(now time.Time, why purpose, p *peer) Call {
 	c.end(&c.calls.open[why])
-	c.calls.last++
-	c.calls.open[why] = call{id: c.calls.last, peer: p, deadline: now.Add(doubled(patience, p))}
-	return c.calls.last
+	return c.calls.begin(now, why, p)
 }
 
-// watch ends the calls that have gone silent. A dead machine sends no FIN.
-func (c *Core) watch(now time.Time) {
+// watchPeers ends the calls to peers whose statuses have stopped, without waiting out the patience that a
+// slow one would be given.
+func (c *Core) watchPeers(now time.Time) {
+	for _, call := range c.calls.open {
+		if call.heard && !call.peer.inReach(now) {
+			c.Failed(now, call.id, errSilent)
+		}
+	}
+}
+
+// watchCalls ends the calls that have gone silent. A dead machine sends no FIN.
+func (c *Core) watchCalls(now time.Time) {
 	for _, call := range c.calls.open {
 		if call.id != 0 && !now.Before(call.deadline) {
 			c.Failed(now, call.id, errSilent)
@@ -194,6 +168,10 @@ func (c *Core) watch(now time.Time) {
 
 // steer points each Follow call at the best source for it.
 func (c *Core) steer(now time.Time) {
+	if c.calls.behind != nil {
+		c.fetch(now, c.calls.behind)
+		return
+	}
 	if c.calls.open[snapshot].id != 0 {
 		return
 	}
@@ -206,7 +184,7 @@ func (c *Core) steer(now time.Time) {
 			c.calls.open[primary], c.calls.open[standby] = c.calls.open[standby], c.calls.open[primary]
 			continue
 		}
-		c.feed.Follow(c.begin(now, why, p, connectPatience), p.locator, c.state.Revision())
+		c.feed.Follow(c.begin(now, why, p), p.locator, c.state.Revision())
 	}
 }
 
@@ -216,8 +194,11 @@ func (c *Core) fetch(now time.Time, fallback *peer) {
 		return
 	}
 	p := c.choose(now, snapshot)
-	if p == nil {
-		p = fallback
+	// Sending a snapshot would slow the leader's commits, so wait to have heard from the others.
+	if (p == nil || p.leader) && now.Sub(c.freshness.woke) < 2*beatEvery {
+		c.calls.behind = fallback
+		return
 	}
-	c.feed.Snapshot(c.begin(now, snapshot, p, snapshotPatience), p.locator)
+	p, c.calls.behind = cmp.Or(p, fallback), nil
+	c.feed.Snapshot(c.begin(now, snapshot, p), p.locator)
 }

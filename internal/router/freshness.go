@@ -43,17 +43,21 @@ type freshness struct {
 	known   addr.Revision                 // the highest seen
 	history [staleBeats + 1]addr.Revision // known at the latest beats, newest first
 	contact time.Time                     // when a peer was last heard
+	ran     time.Time                     // when the router last looked at the clock
+	woke    time.Time                     // when it started, or came back from a pause
+	paused  bool                          // it came back, so what it hears may have been queued for long
+	survey  *survey                       // nil once it has caught up
+}
 
-	// A survey runs after a start and after being alone. It ends once the goal has been applied.
-	surveying bool
-	began     time.Time
-	vouched   time.Time // when a peer that has itself caught up was first heard
-	hasGoal   bool
-	goal      addr.Revision
+// A survey finds out how far a router must catch up, after it has started or been out of touch.
+type survey struct {
+	ends    time.Time // zero until it has heard a peer that has itself caught up
+	hasGoal bool
+	goal    addr.Revision
 }
 
 func newFreshness(now time.Time) freshness {
-	return freshness{contact: now, surveying: true, began: now}
+	return freshness{contact: now, ran: now, woke: now, survey: new(survey)}
 }
 
 func (f *freshness) learn(r addr.Revision) { f.known = max(f.known, r) }
@@ -67,14 +71,12 @@ func (f *freshness) hear(now time.Time, p *peer, others bool) {
 	f.checkAlone(now, others)
 	f.contact = now
 	f.learn(p.applied)
-	if !f.surveying || !p.current {
-		return
-	}
-	if f.vouched.IsZero() {
-		f.vouched = now
-	}
-	if !f.hasGoal && (p.leader || now.Sub(f.vouched) >= surveyFor) {
-		f.goal, f.hasGoal = f.known, true
+	switch s := f.survey; {
+	case s == nil || !p.current:
+	case p.leader && !f.paused:
+		s.ends = now
+	case s.ends.IsZero():
+		s.ends = now.Add(surveyFor)
 	}
 }
 
@@ -88,19 +90,31 @@ func (f *freshness) beat(now time.Time, others bool) {
 // lags. A cluster's only router carries on, as its hosts have no other to leave it for.
 func (f *freshness) checkAlone(now time.Time, others bool) {
 	if others && now.Sub(f.contact) >= aloneAfter {
-		f.surveying, f.vouched, f.hasGoal = true, time.Time{}, false
+		f.survey = new(survey)
+		if now.Sub(f.ran) >= aloneAfter/2 {
+			f.woke, f.paused = now, true
+		}
 	}
+	f.ran = now
 }
 
 // mode is told whether some peer in reach has a higher revision.
 func (f *freshness) mode(now time.Time, applied addr.Revision, anyAhead bool) Mode {
-	if f.hasGoal && applied >= f.goal {
-		f.surveying = false
+	if s := f.survey; s != nil && !s.ends.IsZero() {
+		if now.Before(s.ends) {
+			return CatchingUp
+		}
+		if !s.hasGoal {
+			s.goal, s.hasGoal = f.known, true
+		}
+		if applied >= s.goal {
+			f.survey, f.paused = nil, false
+		}
 	}
 	switch {
-	case !f.surveying && applied >= f.history[lagBeats]:
+	case f.survey == nil && applied >= f.history[lagBeats]:
 		return Serving
-	case anyAhead || now.Sub(f.began) < surveyFor:
+	case anyAhead || now.Sub(f.woke) < surveyFor:
 		return CatchingUp
 	default:
 		return Stranded

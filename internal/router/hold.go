@@ -79,11 +79,11 @@ func (q *holdQueue) deadline() time.Time {
 
 // admit takes a packet that a lane could not finish.
 func (c *Core) admit(now time.Time, m *wire.Data) {
-	r := c.route(m)
+	r := c.route(now, m)
 	if c.place(now, m, &r) {
 		return
 	}
-	if !c.held.push(m, now.Add(holdFor), r.verdict == unissued && c.mode == Serving) {
+	if !c.held.push(m, now.Add(holdFor), r.verdict == unissued && r.mode == Serving) {
 		c.lane.counters.HoldFull++
 		c.lane.finish(now, m, &r)
 		return
@@ -104,7 +104,7 @@ func (c *Core) place(now time.Time, m *wire.Data, r *route) bool {
 		m.Flags |= wire.FlagRouted
 		c.sender.Send(c.relays[uint64(m.Dst)%uint64(len(c.relays))], m)
 		c.lane.counters.Relayed++
-	case c.mode == Stranded && r.verdict == overtaken, c.mode != CatchingUp && !r.verdict.waits():
+	case r.mode == Stranded && r.verdict == overtaken, r.mode != CatchingUp && !r.verdict.waits():
 		c.lane.finish(now, m, r)
 	default:
 		return false
@@ -117,7 +117,7 @@ func (c *Core) retry(now time.Time) {
 	var prev *heldPacket
 	for p := c.held.head; p != nil; {
 		next := p.next
-		if r := c.route(&p.data); c.place(now, &p.data, &r) {
+		if r := c.route(now, &p.data); c.place(now, &p.data, &r) {
 			c.held.remove(prev)
 		} else {
 			prev = p
@@ -129,7 +129,7 @@ func (c *Core) retry(now time.Time) {
 // expire does the best it can for the packets whose time is up.
 func (c *Core) expire(now time.Time) {
 	for p := c.held.head; p != nil && !now.Before(p.until); p = c.held.head {
-		r := c.route(&p.data)
+		r := c.route(now, &p.data)
 		c.lane.finish(now, &p.data, &r)
 		c.held.remove(nil)
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 const (
-	// A lane that is handed busyBatches batches of fullBatch messages in a row is not keeping up with its
+	// A lane that is handed busyBatches batches of fullBatch packets in a row is not keeping up with its
 	// socket. It then sends only busyHints redirects a batch: never none, as redirects are what ends the
 	// load, and what tells hosts that the router is alive.
-	fullBatch   = 32
+	fullBatch   = 24 // of the 32 that a socket reads at once
 	busyBatches = 16
 	busyHints   = 2
 
@@ -30,8 +30,8 @@ type Lane struct {
 	answers  wire.Hints // scratch
 	counters Counters
 
-	messages, hinted int // in this batch
-	full             int // batches in a row
+	packets, hinted int // in this batch
+	full            int // batches in a row
 }
 
 // NewLane returns a lane for one more socket. The core has its own.
@@ -41,10 +41,10 @@ func (c *Core) NewLane(sender wire.Sender) *Lane {
 
 // Handle deals with a message, or reports false if Core.Receive must be given it instead.
 func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
-	l.messages++
 	switch m := m.(type) {
 	case *wire.Data:
-		r := l.view.route(m)
+		l.packets++
+		r := l.view.route(now, m)
 		if r.mode != Serving || r.verdict.waits() || m.Src.Version > r.asOf {
 			return false
 		}
@@ -55,7 +55,7 @@ func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
 		ahead := m.Floor > l.view.state.Revision()
 		l.view.mu.RUnlock()
 		if !ahead {
-			l.answer(from, m)
+			l.answer(now, from, m)
 		}
 		return !ahead
 	default:
@@ -65,12 +65,12 @@ func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
 
 // Flush ends a batch of messages.
 func (l *Lane) Flush() {
-	if l.messages >= fullBatch {
+	if l.packets >= fullBatch {
 		l.full++
-	} else if l.messages > 0 {
+	} else if l.packets > 0 {
 		l.full = 0
 	}
-	l.messages, l.hinted = 0, 0
+	l.packets, l.hinted = 0, 0
 	l.hints.Flush(l.sender)
 }
 
@@ -117,8 +117,8 @@ func (l *Lane) redirect(now time.Time, to addr.Locator, m addr.Mapping, r *route
 	}
 }
 
-func (l *Lane) answer(to addr.Locator, m *wire.Lookup) {
-	l.answers.Kind, l.answers.Hints = wire.Answer, l.view.lookup(l.answers.Hints[:0], m.IDs)
+func (l *Lane) answer(now time.Time, to addr.Locator, m *wire.Lookup) {
+	l.answers.Kind, l.answers.Hints = wire.Answer, l.view.lookup(now, l.answers.Hints[:0], m.IDs)
 	if len(l.answers.Hints) == 0 {
 		l.counters.Dropped.Lookups++
 		return
@@ -128,10 +128,10 @@ func (l *Lane) answer(to addr.Locator, m *wire.Lookup) {
 }
 
 // lookup appends a hint for each identifier, or none at all unless the router is serving.
-func (v *view) lookup(dst []wire.Hint, ids []addr.ID) []wire.Hint {
+func (v *view) lookup(now time.Time, dst []wire.Hint, ids []addr.ID) []wire.Hint {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	if v.mode != Serving {
+	if v.modeAt(now) != Serving {
 		return dst
 	}
 	for _, id := range ids {
@@ -165,12 +165,12 @@ type route struct {
 	verdict  verdict
 }
 
-func (v *view) route(m *wire.Data) (r route) {
+func (v *view) route(now time.Time, m *wire.Data) (r route) {
 	var status table.Status
 	v.mu.RLock()
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
-	r.asOf, r.mode = v.state.Revision(), v.mode
+	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
 	v.mu.RUnlock()
 
 	ahead := m.Stamp > r.asOf

@@ -10,6 +10,8 @@ import (
 const (
 	// silentAfter is three missed heartbeats or statuses. The next beat notices, within 115 ms in all.
 	silentAfter = 90 * time.Millisecond
+	// outage is a silence too long to be put down to a slow or lossy network.
+	outage = 500 * time.Millisecond
 	// forgetAfter is how long a router that the store does not list is remembered after its last word.
 	forgetAfter = 5 * time.Second
 	// maxPeers bounds the routers that are met without being listed.
@@ -34,6 +36,11 @@ type peer struct {
 
 func (p *peer) inReach(now time.Time) bool {
 	return !p.heard.IsZero() && now.Sub(p.heard) < silentAfter
+}
+
+// doubled returns d, doubled for each failure in a row, up to a limit.
+func (p *peer) doubled(d, limit time.Duration) time.Duration {
+	return min(d<<min(p.failures, 16), limit)
 }
 
 // A peerSet holds the replicas, the routers that the store lists, and those that have made themselves

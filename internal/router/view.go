@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/feed"
@@ -15,6 +16,7 @@ type view struct {
 	state *feed.State
 	log   *feed.Log
 	mode  Mode
+	until time.Time // when mode lapses, unless the core has run again
 }
 
 func newView(state *feed.State, logSize int) *view {
@@ -56,8 +58,17 @@ func (v *view) replace(state *feed.State) {
 	v.log.Reset(state.Revision())
 }
 
-func (v *view) setMode(mode Mode) {
+func (v *view) setMode(mode Mode, until time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.mode = mode
+	v.mode, v.until = mode, until
+}
+
+// modeAt keeps a router that was paused from answering the packets that waited in its socket, before any
+// timer has told it how long it was away.
+func (v *view) modeAt(now time.Time) Mode {
+	if now.After(v.until) {
+		return CatchingUp
+	}
+	return v.mode
 }
