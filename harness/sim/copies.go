@@ -1,0 +1,160 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/guest"
+)
+
+// ledger is the record of what tasks have done, which no node can see.
+type ledger struct {
+	lives map[addr.ID][]*life
+	flows []*flow // by number-1
+	// habitOf gives each new life of a task its habit.
+	habitOf func(addr.ID) habit
+	hushed  bool // tasks send nothing new
+	message []byte
+}
+
+func newLedger() ledger {
+	return ledger{lives: map[addr.ID][]*life{}, habitOf: func(addr.ID) habit { return habit{} }}
+}
+
+// A life is one epoch of a task, through all its moves.
+type life struct {
+	habit
+	w     *world
+	id    addr.ID
+	epoch uint32
+
+	owner     *task // the copy that last ran, until it stops
+	frozen    bool
+	resumedAt time.Duration
+	latest    uint64 // the owner's steps
+	died      bool   // its owner stopped, and not by moving
+
+	// The process that last released it, which must forward to the new host until the commit.
+	source     *hostNode
+	sourceLife int
+
+	open  []*flow            // those that it may still send on
+	heard map[addr.ID]uint32 // the highest epoch of each peer that it has had a message from
+}
+
+func (l *life) String() string { return fmt.Sprintf("task %d/%d", uint64(l.id), l.epoch) }
+
+// findLife returns a life that has begun, or nil.
+func (w *world) findLife(id addr.ID, epoch uint32) *life {
+	for _, l := range w.lives[id] {
+		if l.epoch == epoch {
+			return l
+		}
+	}
+	return nil
+}
+
+func (w *world) lifeOf(id addr.ID, epoch uint32) *life {
+	l := w.findLife(id, epoch)
+	if l == nil {
+		l = &life{habit: w.habitOf(id), w: w, id: id, epoch: epoch, heard: map[addr.ID]uint32{}}
+		w.lives[id] = append(w.lives[id], l)
+	}
+	return l
+}
+
+// currentLife returns the life that the store has for a task, or nil.
+func (w *world) currentLife(id addr.ID) *life { return w.findLife(id, w.mapping(id).Epoch) }
+
+// over reports whether the life has ended, or has been given up by the store.
+func (l *life) over() bool { return l.died || l.w.mapping(l.id).Epoch > l.epoch }
+
+// host returns where the task is running, or nil.
+func (l *life) host() *hostNode {
+	if l == nil || l.owner == nil || l.frozen {
+		return nil
+	}
+	return l.owner.host
+}
+
+func (w *world) resumed(t *task) {
+	w.note(t.host.node, "runs %v", t.life)
+	if t.owner != nil && t.owner != t {
+		w.fail(OneCopy, "%v runs on %v while %v still has it", t.life, t.host, t.owner.host)
+	}
+	for _, other := range w.lives[t.id] {
+		older := other
+		if t.epoch < other.epoch {
+			older = t.life
+		}
+		if t.owner = t; other != t.life && other.owner != nil && !older.owner.host.libelled {
+			w.fail(OneCopy, "%v runs on %v and %v on %v, and nobody said that either was off", t.life, t.host, other, other.owner.host)
+		}
+	}
+	t.frozen, t.resumedAt = false, w.now
+}
+
+// step is called by each callback of a running task.
+func (t *task) step() {
+	if t.owner != t || t.frozen || t.steps != t.latest {
+		t.w.fail(OneCopy, "a copy of %v acts on %v at step %d, but the task is frozen, elsewhere or at step %d", t.life, t.host, t.steps, t.latest)
+	}
+	t.steps++
+	t.latest = t.steps
+}
+
+func (w *world) stopped(t *task, reason error) {
+	w.note(t.host.node, "stops %v: %v", t.life, reason)
+	switch {
+	case t.owner != t:
+	case errors.Is(reason, guest.ErrMoved):
+		t.owner, t.source, t.sourceLife = nil, t.host, t.host.life
+	case !t.over() && !errors.Is(reason, errFlaky) && !t.host.libelled:
+		w.fail(OneCopy, "%v stops %v, which the store has not given up: %v", t.host, t.life, reason)
+	}
+	t.vanish()
+}
+
+func (t *task) vanish() {
+	t.host.copies = slices.DeleteFunc(t.host.copies, func(other *task) bool { return other == t })
+	if t.owner == t {
+		t.owner, t.died = nil, true
+	}
+}
+
+// checkChange compares what the store has just committed with where the tasks really are.
+func (w *world) checkChange(c feed.Change) {
+	switch c.Kind {
+	case feed.HostOff, feed.HostRegistered:
+		if h := w.hostAt(c.Locator); h.agent != nil && uint64(c.Revision) > h.incarnation {
+			h.disowned = true
+		}
+	case feed.TaskMoved:
+		if l := w.findLife(c.ID, c.Epoch); !l.died && (l.owner == nil || l.owner.host.locator != c.Locator) {
+			w.fail(OneCopy, "a move of %v commits to %v, which has not run it", l, w.hostAt(c.Locator))
+		}
+	case feed.TaskLost:
+		if l := w.findLife(c.ID, c.Epoch-1); l != nil && l.owner != nil && !l.owner.host.libelled {
+			w.fail(OneCopy, "the store gives up %v, which %v still has", l, l.owner.host)
+		}
+	default:
+	}
+}
+
+// endedBy reports whether a change ends the incarnation that the host had before it.
+func (h *hostNode) endedBy(c feed.Change) bool {
+	return c.Locator == h.locator && (c.Kind == feed.HostOff || c.Kind == feed.HostRegistered)
+}
+
+// anyTask draws an identifier that has been issued, and seldom a deleted one.
+func (w *world) anyTask() addr.ID {
+	for {
+		if id := addr.ID(1 + w.rand.IntN(max(1, len(w.versions)-1))); !w.deleted(id) || w.chance(0.1) {
+			return id
+		}
+	}
+}

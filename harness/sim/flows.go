@@ -1,0 +1,192 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/stream"
+)
+
+const (
+	// resumeWithin is the promise.
+	resumeWithin = 2 * time.Second
+	// auditEvery is how often waiting streams are looked at, besides at each fault.
+	auditEvery = 50 * ms
+
+	// A message is its flow's number, its own, the epoch of the task that echoed it, and padding.
+	epochAt    = 8
+	headerSize = 12
+)
+
+// A flow is the record of one stream.
+type flow struct {
+	number int
+	from   *life
+	to     addr.ID
+	stream stream.ID // at the dialer
+
+	sent []time.Duration
+	// An opening that was never answered may reach a later life of the peer, or a copy that is not yet
+	// fenced, so each has its own count.
+	delivered []receipt
+	echoed    int
+	echoedBy  uint32 // an epoch
+	broken    bool
+
+	// since is when it last delivered or had an excuse.
+	since time.Duration
+}
+
+type receipt struct {
+	by    *life
+	count int
+}
+
+func (f *flow) String() string {
+	return fmt.Sprintf("stream %d from %v to task %d", f.number, f.from, uint64(f.to))
+}
+
+func (w *world) newFlow(from *life, to addr.ID) *flow {
+	f := &flow{number: len(w.flows) + 1, from: from, to: to}
+	w.flows, from.open = append(w.flows, f), append(from.open, f)
+	return f
+}
+
+func (f *flow) retire() {
+	f.from.open = slices.DeleteFunc(f.from.open, func(other *flow) bool { return other == f })
+}
+
+func (w *world) compose(f *flow, n int, echoedBy uint32) []byte {
+	b := binary.BigEndian.AppendUint32(w.message[:0], uint32(f.number))
+	b = binary.BigEndian.AppendUint32(b, uint32(n))
+	b = binary.BigEndian.AppendUint32(b, echoedBy)
+	salt := addr.Mix(uint64(f.number), uint64(n))
+	w.message = pad(b, int(salt%uint64(f.from.message+1)), salt)
+	return w.message
+}
+
+// received checks a message, and leaves a copy of it in w.message.
+func (w *world) received(t *task, s *stream.Stream, message []byte) bool {
+	if len(message) < headerSize || int(binary.BigEndian.Uint32(message)-1) >= len(w.flows) {
+		w.fail(Streams, "%v gets a message that nobody sent", t.life)
+		return false
+	}
+	f := w.flows[binary.BigEndian.Uint32(message)-1]
+	n, echoedBy := int(binary.BigEndian.Uint32(message[4:])), binary.BigEndian.Uint32(message[epochAt:])
+	if w.trace != nil {
+		w.note(t.host.node, "%v gets message %d of %v", t.life, n, f)
+	}
+	next, self, peer, peerEpoch := &f.echoed, f.from.id, f.to, echoedBy
+	if !s.Dialed() {
+		next, self, peer, peerEpoch = f.countAt(t.life), f.to, f.from.id, f.from.epoch
+	}
+	if s.Label == 0 {
+		s.Label = uint64(f.number)
+	}
+	switch {
+	case t.id != self || s.Peer() != peer || s.Label != uint64(f.number) || s.Dialed() && t.life != f.from:
+		w.fail(RightTask, "%v gets a message of %v", t.life, f)
+	case n != *next || n >= len(f.sent) || !bytes.Equal(message, w.compose(f, n, echoedBy)):
+		w.fail(Streams, "%v gets message %d of %v, damaged or in place of message %d", t.life, n, f, *next)
+	case s.Dialed() && f.echoedBy != 0 && f.echoedBy != echoedBy:
+		w.fail(Streams, "%v is spliced from epoch %d onto epoch %d", f, f.echoedBy, echoedBy)
+	case peerEpoch < t.heard[peer]:
+		w.fail(OneCopy, "%v hears from epoch %d of task %d after epoch %d", t.life, peerEpoch, uint64(peer), t.heard[peer])
+	}
+	if s.Dialed() {
+		f.echoedBy = echoedBy
+		w.stats.Echoes++
+	}
+	*next++
+	t.heard[peer] = peerEpoch
+	w.checkWait(f)
+	f.since = w.now
+	return w.failure == nil
+}
+
+func (f *flow) countAt(l *life) *int {
+	i := slices.IndexFunc(f.delivered, func(r receipt) bool { return r.by == l })
+	if i < 0 {
+		i, f.delivered = len(f.delivered), append(f.delivered, receipt{by: l})
+	}
+	return &f.delivered[i].count
+}
+
+func (w *world) closed(t *task, s *stream.Stream, err error) {
+	if s.Label == 0 { // its first message never arrived
+		return
+	}
+	f := w.flows[s.Label-1]
+	w.note(t.host.node, "%v sees %v end: %v", t.life, f, err)
+	switch {
+	case err != nil:
+		// A dialer can be bound to a life of its peer that has not had a whole message yet.
+		if !f.orphaned() && w.mapping(f.to).Epoch == 1 {
+			w.fail(Streams, "%v breaks at %v though both tasks live: %v", f, t.life, err)
+		}
+		if s.Dialed() {
+			f.broken = true
+			f.retire()
+		}
+	case s.Dialed() && f.echoed != len(f.sent), !s.Dialed() && *f.countAt(t.life) != len(f.sent):
+		w.fail(Streams, "%v closes at %v before all its %d messages have arrived", f, t.life, len(f.sent))
+	}
+}
+
+// orphaned reports whether one of the stream's tasks has died, which excuses it from everything.
+func (f *flow) orphaned() bool {
+	return f.from.over() || slices.ContainsFunc(f.delivered, func(r receipt) bool { return r.by.over() })
+}
+
+// waiting reports whether the stream has a message out that must still be echoed.
+func (f *flow) waiting() bool {
+	if f.echoed == len(f.sent) || f.broken || f.orphaned() {
+		return false
+	}
+	return f.from.w.mapping(f.to).Locator != 0
+}
+
+// auditFlows must run before each change to what excuses a stream.
+func (w *world) auditFlows() {
+	for _, f := range w.flows {
+		if f.echoed < len(f.sent) {
+			w.checkWait(f)
+		}
+	}
+}
+
+func (w *world) checkWait(f *flow) {
+	peer := w.currentLife(f.to)
+	if !f.waiting() || w.weather.rough() || !w.reachable(f.from, peer) || !w.reachable(peer, f.from) {
+		f.since = w.now
+		return
+	}
+	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt)
+	w.stats.LongestWait = max(w.stats.LongestWait, wait)
+	if wait > resumeWithin {
+		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, wait, f.from.host(), peer.host())
+	}
+}
+
+// reachable reports whether the promise covers packets from one task to another just now.
+func (w *world) reachable(from, to *life) bool {
+	sender, receiver := from.host(), to.host()
+	if sender == nil || receiver == nil || sender.impaired() || receiver.impaired() {
+		return false
+	}
+	m := w.mapping(to.id)
+	mapped := w.hostAt(m.Locator)
+	if mapped != receiver && (mapped != to.source || mapped.life != to.sourceLife || mapped.impaired()) {
+		return false // until the move commits, only its source knows where the task is
+	}
+	if cached, _ := sender.agent.Lookup(to.id); cached == m {
+		return true
+	}
+	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
+		return r.working() && r.core.Revision() >= m.Version && w.linked(sender.node, r.node) && w.linked(r.node, mapped.node)
+	})
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/router"
+	"perch.example/perch/internal/store/state"
+)
+
+// recoverWithin is how long a healed cluster may take to finish what was open. The longest waits are a drain's
+// back-off, of 10 s, and the calls to a host that was declared off. Streams get only resumeWithin.
+const recoverWithin = 20 * time.Second
+
+// heal ends every fault and demands that the cluster come to rest, take new work, and come to rest again.
+func (w *world) heal() {
+	w.note(nil, "HEALING")
+	w.healed = true
+	for _, undo := range w.undo {
+		undo()
+	}
+	if w.weather.rough() {
+		w.setWeather(weather{delay: w.weather.delay})
+	}
+	for i, h := range w.hosts {
+		if i == len(w.hosts)-1 || w.chance(0.5) {
+			h.start()
+		} else if !h.up {
+			w.switchOff(h, forever)
+		}
+	}
+	w.settle()
+
+	last := w.hosts[len(w.hosts)-1]
+	for _, id := range w.lostTasks() {
+		w.restartTask(id, nil, forever)
+	}
+	if l := w.currentLife(w.anyTask()); l.host() != nil && l.host() != last {
+		l.flaky, l.restore = 0, 0
+		if c := w.await(w.move(l.id, last, forever)); c.Status != state.Committed && c.Reason != state.Moving {
+			w.fail(Progress, "in a healed cluster, %v is %s: %s", c, statusNames[c.Status], c.Detail)
+		}
+	}
+	w.run(100 * ms)
+	w.finish()
+}
+
+// finish lets the tasks fall silent, and makes the checks that need a cluster at rest.
+func (w *world) finish() {
+	w.hushed = true
+	w.settle()
+	w.checkAnswers(w.leader().core.Machine)
+	w.run(0)
+}
+
+func (w *world) settle() {
+	for deadline := w.now + recoverWithin; ; w.run(20 * ms) {
+		what := w.unrest()
+		if what == "" {
+			return
+		}
+		if w.now > deadline {
+			w.fail(Progress, "%v after the last fault, %s", recoverWithin, what)
+		}
+	}
+}
+
+// unrest names something that has yet to finish, or returns "".
+func (w *world) unrest() string {
+	for _, look := range []func() string{w.storeUnrest, w.hostUnrest, w.taskUnrest, w.routerUnrest} {
+		if what := look(); what != "" {
+			return what
+		}
+	}
+	return ""
+}
+
+func (w *world) storeUnrest() string {
+	leader := w.leader()
+	for _, s := range w.stores {
+		if !s.up {
+			continue
+		}
+		if leader == nil || !s.core.Replica.State().Serving || s.spoiled || s.core.Machine.Digest() != leader.core.Machine.Digest() {
+			return fmt.Sprintf("%v is not in step with a leader: %+v", s, s.core.Replica.Status())
+		}
+	}
+	if leader == nil {
+		return "there is no leader"
+	}
+	if revision := leader.core.Machine.Feed().Revision(); revision < w.truth.Revision() {
+		w.fail(CommitsSurvive, "the store has come to rest at revision %d, after committing %d", revision, w.truth.Revision())
+	}
+	if moves := w.truth.Moves(); len(moves) > 0 {
+		return fmt.Sprintf("move %d of task %d is open", moves[0].ID, uint64(moves[0].Task))
+	}
+	if calls := w.unanswered(); len(calls) > 0 {
+		return fmt.Sprintf("%v has no answer", calls[0])
+	}
+	if leader.core.Machine.Counts().Drains > 0 || slices.ContainsFunc(w.drains, func(d *drain) bool { return d.end == nil && !d.abandoned() }) {
+		return "a drain is open"
+	}
+	for _, h := range leader.core.Machine.Hosts() {
+		if h.LastOrder() > h.Acked {
+			return fmt.Sprintf("the store still keeps orders for %s", h.Name)
+		}
+	}
+	return ""
+}
+
+func (w *world) hostUnrest() string {
+	for _, h := range w.hosts {
+		switch {
+		case h.restarting || h.up && h.agent == nil:
+			return fmt.Sprintf("%v has not registered", h)
+		case !h.up:
+			continue
+		case h.disowned:
+			return fmt.Sprintf("%v was given up and has not been fenced", h)
+		}
+		s, mapped := h.agent.Stats(), w.tasksOn(h, w.truth.Revision())
+		if s.Tasks != len(mapped) || len(h.copies) != len(mapped) || s.OpenMoves+s.HeldBytes+s.IncomingBytes != 0 {
+			return fmt.Sprintf("%v should have tasks %d and nothing else, and has %v: %+v", h, mapped, h.copies, s)
+		}
+	}
+	return ""
+}
+
+func (w *world) taskUnrest() string {
+	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+		if m := w.mapping(id); m.Locator != 0 && w.currentLife(id).host() != w.hostAt(m.Locator) {
+			return fmt.Sprintf("%s is not running there", w.mappingText(m))
+		}
+	}
+	for _, f := range w.flows {
+		if w.hushed && f.waiting() {
+			return fmt.Sprintf("%v has %d messages unechoed", f, len(f.sent)-f.echoed)
+		}
+	}
+	return ""
+}
+
+func (w *world) routerUnrest() string {
+	for _, r := range w.routers {
+		if r.up && (r.core.Mode() != router.Serving || r.core.Revision() != w.truth.Revision()) {
+			return fmt.Sprintf("%v has not caught up: %+v", r, r.core.Stats())
+		}
+	}
+	return ""
+}

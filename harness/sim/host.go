@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/cache"
+	"perch.example/perch/internal/guest"
+	"perch.example/perch/internal/store/state"
+)
+
+// A hostNode runs a host agent and its tasks, as package host does.
+type hostNode struct {
+	*node
+	rack string
+
+	agent       *agent.Agent // nil until the process has registered
+	incarnation uint64
+	copies      []*task
+	restarting  bool
+	// libelled is set when the scheduler says that this process is switched off, and disowned once the store
+	// has given it up.
+	libelled, disowned bool
+
+	// highest is the highest version of each task that the host has used, in any of its lives.
+	highest map[addr.ID]addr.Revision
+	// busyFor is how long the work that is being taken off the loop will last.
+	busyFor time.Duration
+}
+
+func newHostNode(n *node, rack string) *hostNode {
+	h := &hostNode{node: n, rack: rack, highest: map[addr.ID]addr.Revision{}}
+	n.settled = h.checkBounds
+	return h
+}
+
+func (w *world) hostAt(l addr.Locator) *hostNode {
+	if i := slices.IndexFunc(w.hosts, func(h *hostNode) bool { return h.locator == l }); i >= 0 {
+		return w.hosts[i]
+	}
+	return nil
+}
+
+func (h *hostNode) start() {
+	if h.up {
+		return
+	}
+	h.w.note(h.node, "STARTED")
+	h.up, h.restarting = true, false
+	op := &state.RegisterHost{Name: h.name, Rack: h.rack, Locator: h.locator, Kinds: []string{kindName}}
+	h.w.ask(h.node, op, forever).then(h.registered)
+}
+
+func (h *hostNode) registered(c *call) {
+	w := h.w
+	if c.Status != state.Committed {
+		w.fail(Progress, "%v cannot register: %s", h, c.Detail)
+		return
+	}
+	h.incarnation = uint64(c.Revision)
+	h.disowned = slices.ContainsFunc(w.changes[h.incarnation:], h.endedBy)
+	h.agent = agent.New(h.now(), agent.Config{
+		Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
+		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
+		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
+		Runtime: guest.NewRuntime(guest.Config{
+			Kinds:   map[string]guest.Kind{kindName: {New: h.newTask, Restore: h.restoreTask}},
+			Offload: h.offload, Enter: h.do, Logger: h.logger(),
+		}),
+		Fenced: func() {
+			w.stats.Fenced++
+			h.after(0, func(time.Time) { h.restart(w.spread(ms, time.Second)) })
+		},
+	})
+	h.logic = h.agent
+}
+
+func (h *hostNode) offload(work func(), done func(time.Time)) {
+	h.busyFor = 0
+	work()
+	h.after(h.busyFor, done)
+}
+
+// crash kills the agent and its tasks. A host keeps nothing on disk, so this is a reboot too.
+func (h *hostNode) crash() {
+	if !h.up {
+		return
+	}
+	h.w.note(h.node, "CRASHED")
+	h.w.auditFlows()
+	h.halt()
+	for _, t := range slices.Clone(h.copies) {
+		t.vanish()
+	}
+	h.agent, h.incarnation, h.libelled, h.disowned = nil, 0, false, false
+}
+
+func (h *hostNode) restart(after time.Duration) {
+	h.crash()
+	h.restarting = true
+	h.w.after(after, h.start)
+}
+
+// installed checks each mapping that the cache takes.
+func (h *hostNode) installed(m addr.Mapping) {
+	if h.w.trace != nil {
+		h.w.note(h.node, "installs %s", h.w.mappingText(m))
+	}
+	h.w.checkHint(h.node, m, m.Version)
+	if before := h.highest[m.ID]; m.Version < before {
+		h.w.fail(VersionsRise, "%v installs %s after version %d", h, h.w.mappingText(m), before)
+	}
+	h.highest[m.ID] = m.Version
+}
+
+func (h *hostNode) checkBounds() {
+	s, limit := h.agent.Stats(), h.w.cacheEntries
+	if limit == 0 {
+		limit = cache.DefaultLimit
+	}
+	if s.CacheEntries > limit || uint(s.HeldBytes) > agent.MaxHeldPerHost || uint(s.IncomingBytes) > agent.MaxIncoming {
+		h.w.fail(Bounded, "%v is past its limits: %+v", h, s)
+	}
+}
+
+// impaired reports whether the host's streams are excused from timing.
+func (h *hostNode) impaired() bool {
+	if h.agent == nil || h.paused || h.disowned {
+		return true
+	}
+	return slices.ContainsFunc(h.w.hosts, func(other *hostNode) bool { return !h.w.linked(h.node, other.node) })
+}

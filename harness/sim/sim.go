@@ -1,0 +1,111 @@
+// Package sim runs a whole Perch cluster in one goroutine, from one seed. The replicas, routers, host agents
+// and streams are the product's own code, exchanging sealed datagrams. The clocks, disks, network and TCP
+// connections around them are simulated, and fail.
+//
+// A run checks every Rule at every step of a storm of random requests and faults. It then ends the faults and
+// demands that all open work finish. The same seed always gives the same run.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"time"
+
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/store/state"
+)
+
+// A Rule is something that must hold in every run. docs/guarantees.md gives the exact conditions.
+type Rule string
+
+// The rules.
+const (
+	Streams        Rule = "streams deliver in order, exactly once"
+	Resumes        Rule = "streams resume within 2 s"
+	RightTask      Rule = "traffic reaches only its own task"
+	VersionsRise   Rule = "a host's versions never go back"
+	Majority       Rule = "a commit is on a majority of disks"
+	CommitsSurvive Rule = "what was committed stays"
+	RefusalsHold   Rule = "what was refused never happens"
+	OneCopy        Rule = "a task runs in one place, from its latest state"
+	TrueHints      Rule = "hints say only what was committed"
+	NoLoops        Rule = "packets do not loop"
+	Bounded        Rule = "memory is bounded"
+	Progress       Rule = "a healed cluster finishes its work"
+	NoPanic        Rule = "nothing panics"
+)
+
+// A Violation is the first rule that a run broke.
+type Violation struct {
+	Rule   Rule
+	At     time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("at %.6f s, broke %q: %s", v.At.Seconds(), v.Rule, v.Detail)
+}
+
+// Stats counts what happened, which shows that runs reach the cases they are meant to.
+type Stats struct {
+	Simulated time.Duration
+	Events    int
+	Changes   [feed.RouterRemoved + 1]int // committed, by feed.Kind
+	Outcomes  [state.Open + 1]int         // of calls, by state.Status
+	Echoes    int                         // messages that made the round trip
+	Fenced    int                         // hosts that were wrongly said to be off, and stopped
+	BadDisks  int                         // returns of a replica with an empty or old disk
+	Rejected  int                         // datagrams that did not open
+	// LongestWait is the longest that a stream went without delivering and without an excuse.
+	LongestWait time.Duration
+}
+
+// Add takes in another run's counts.
+func (s *Stats) Add(t Stats) {
+	s.Simulated += t.Simulated
+	s.Events += t.Events
+	for i, n := range t.Changes {
+		s.Changes[i] += n
+	}
+	for i, n := range t.Outcomes {
+		s.Outcomes[i] += n
+	}
+	s.Echoes += t.Echoes
+	s.Fenced += t.Fenced
+	s.BadDisks += t.BadDisks
+	s.Rejected += t.Rejected
+	s.LongestWait = max(s.LongestWait, t.LongestWait)
+}
+
+// A Result is how one seed ended.
+type Result struct {
+	Seed      uint64
+	Violation *Violation // nil if every rule held
+	// Fingerprint is a hash of every datagram that was delivered, and when.
+	Fingerprint uint64
+	Stats       Stats
+}
+
+// Replay returns the command that repeats the run, with a trace.
+func (r Result) Replay() string {
+	return fmt.Sprintf("go run ./harness/sim/simulate -seed %d -trace", r.Seed)
+}
+
+// Run plays one seed. It writes a trace if trace is not nil.
+func Run(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	w.play(w.explore)
+	w.stats.Simulated = w.now
+	return Result{Seed: seed, Violation: w.failure, Fingerprint: w.fingerprint, Stats: w.stats}
+}
+
+// play runs a script until it returns or a rule is broken.
+func (w *world) play(script func()) {
+	defer func() {
+		if p := recover(); p != nil && p != (halted{}) {
+			w.fail(NoPanic, "%v\n%s", p, debug.Stack())
+		}
+	}()
+	script()
+}

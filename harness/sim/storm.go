@@ -1,0 +1,76 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+)
+
+// explore is the run of one seed: a random cluster, a storm of random requests and faults, and the healing.
+func (w *world) explore() {
+	w.build(shape{
+		replicas: pick(w, 1, 3, 3, 3, 3, 3, 5, 5), routers: pick(w, 1, 2, 2, 3), hosts: 3 + w.rand.IntN(4),
+		cacheEntries: pick(w, 0, 0, 1, 2, 4),
+		feedLog:      pick(w, 0, 2, 8), snapshotBytes: pick[int64](w, 0, 256, 1024),
+		diskTime: pick(w, ms/10, 2*ms, 20*ms),
+	})
+	w.habitOf, w.badDisks = w.randomHabits(), w.chance(0.6)
+	w.boot()
+	w.every(500*ms, func() { pick(w, w.stores...).backUp() })
+	w.await(w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 2 + w.rand.Uint32N(5)}}}, forever))
+	w.setWeather(w.fairWeather())
+	w.storm(w.spread(2*time.Second, 6*time.Second))
+	w.heal()
+}
+
+func (w *world) randomHabits() func(addr.ID) habit {
+	flaky, slow := pick(w, 0, 0, 0, 0.2), pick(w, 0, 0.1, 0.5)
+	return func(addr.ID) habit {
+		h := habit{
+			pace: pick(w, 0, 30*ms, 200*ms, time.Second), streams: 1 + w.rand.IntN(3), closes: pick(w, 0, 0, 0.2),
+			message: pick(w, 0, 0, 100, 4000), state: pick(w, 0, 0, 3000, 20_000), flaky: flaky,
+		}
+		if w.chance(slow) {
+			h.freeze, h.restore = w.spread(ms, time.Second), pick(w, 0, w.spread(ms, time.Second))
+		}
+		return h
+	}
+}
+
+var requests = []func(*world){
+	(*world).randomHops, (*world).randomDrain, (*world).randomCreate, (*world).randomDelete,
+	(*world).randomRestart, (*world).randomRepeat,
+}
+
+func (w *world) storm(length time.Duration) {
+	w.keepDoing(pick(w, 40*ms, 200*ms, time.Second), append(someOf(w, requests, 0.6), (*world).randomMove, (*world).randomHops))
+	var faults []func(*world)
+	for _, family := range someOf(w, [][]func(*world){storeFaults, routerFaults, hostFaults, networkFaults}, 0.6) {
+		faults = append(faults, someOf(w, family, 0.6)...)
+	}
+	w.keepDoing(pick(w, 100*ms, 300*ms, time.Second), faults)
+	w.ambush(pick(w, 0, 0, 0.01, 0.05))
+	w.run(length)
+}
+
+// keepDoing does one of some things now and then, until the world heals.
+func (w *world) keepDoing(meanGap time.Duration, things []func(*world)) {
+	w.after(w.upTo(2*meanGap), func() {
+		if !w.healed && len(things) > 0 {
+			pick(w, things...)(w)
+			w.keepDoing(meanGap, things)
+		}
+	})
+}
+
+// await runs until a call has ended, in a world that is well enough for it to.
+func (w *world) await(c *call) *call {
+	w.demand(recoverWithin, "an answer to "+c.String(), c.ended)
+	return c
+}
+
+func (w *world) unanswered() []*call {
+	return slices.DeleteFunc(slices.Clone(w.calls), func(c *call) bool { return c.ended() || c.abandoned() })
+}
