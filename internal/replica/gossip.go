@@ -124,7 +124,7 @@ func (c *Core) sendReports(onBeat bool) {
 	now := headline{c.saved.ID, c.saved.Term, c.recovery.plan.era, c.recovery.founder, c.saved.Promise,
 		c.phase, c.ownRole(), c.serving, c.established()}
 	due := onBeat && (!c.serving || c.clock-g.sent >= reportEvery)
-	if !due && now == g.told || c.closed.Load() {
+	if !due && now == g.told || c.closed.Load() || c.recovery.agreeing && c.phase != failed {
 		return
 	}
 	g.told, g.sent = now, c.clock
