@@ -20,7 +20,7 @@ type Run struct {
 	Drains   []Drain
 	Faults   []Fault
 	Logs     []ReplicaLog
-	Table    []addr.Mapping // the store's mapping of each task in Moves, after End; nil if it could not be read
+	Table    []addr.Mapping // the store's mapping of each task in Moves, after End, with Version 0 if none; nil if unreadable
 	Journals []Journal
 	Usage    Usage
 }

@@ -44,7 +44,8 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 				m.ID, m.Task, e.clock(m.Answered), n, e.plan.Fleet.StoreReplicas)
 		}
 
-		final, listed := table[m.Task]
+		final := table[m.Task]
+		listed := final.Version != 0
 		undone := func(later *move) bool {
 			return later.committed != 0 && later.Asked > m.Answered && later.Mapping.Version <= m.Mapping.Version
 		}

@@ -89,6 +89,9 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 		{"the table went back", checkCommitsDurable, func(w *world) { w.run.Table[0].Version-- }, Violations{CommitLost: 1}},
 		{"the table has another place", checkCommitsDurable, func(w *world) { w.run.Table[0].Locator++ }, Violations{CommitLost: 1}},
 		{"the table lacks the task", checkCommitsDurable, func(w *world) { w.run.Table = w.run.Table[:0] }, Violations{CommitLost: 1}},
+		{"the table lacks a deleted task", checkCommitsDurable, func(w *world) {
+			w.run.Table[0], w.run.Deleted = addr.Mapping{ID: id(1)}, []addr.ID{id(1)}
+		}, Violations{}},
 		{"a version issued twice", checkCommitsDurable, func(w *world) {
 			w.move(3, 0, 8*sec, 0).Mapping.Version = 13
 		}, Violations{CommitLost: 1}},

@@ -63,5 +63,14 @@ func syntaxError(data []byte, err error) *Error {
 		_, shorter := decode(data[:end])
 		return shorter != nil && shorter.Error() == err.Error()
 	})
-	return &Error{line + 1, "not valid YAML: " + libraryPrefix.ReplaceAllString(err.Error(), "")}
+	message := "not valid YAML: " + libraryPrefix.ReplaceAllString(err.Error(), "")
+	switch start := data[:ends[line]]; {
+	case bytes.Contains(start, []byte("\u00a0")):
+		message += "; the file has a no-break space, where YAML needs a plain one"
+	case bytes.Contains(start, []byte("\n\t")):
+		message += "; indent with spaces, not tabs"
+	case bytes.HasPrefix(start, []byte("```")):
+		message += "; remove the Markdown fence"
+	}
+	return &Error{line + 1, message}
 }

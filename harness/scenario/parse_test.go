@@ -138,7 +138,9 @@ func TestErrorsNameTheLine(t *testing.T) {
 		{everyKey, "\n- a list\n", 2, "must be a mapping"},
 
 		// Mistakes in the YAML itself.
-		{"  zipf", "\tzipf", 7, "tab"},
+		{"  zipf", "\tzipf", 7, "spaces, not tabs"},
+		{"name: example", "name:\u00a0example", 2, "no-break space"},
+		{"name: example", "```yaml", 1, "Markdown"},
 		{"name: example", "name: a: b", 1, "not allowed"},
 		{"rate: 20", "rate: *fast", 13, "fast"},
 		{"name: busy", "name: caf\xe9", 9, "UTF-8"},
