@@ -87,7 +87,9 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if a.stopped {
 		return
 	}
-	a.heard(now, from)
+	if showsReach(m) {
+		a.heard(now, from)
+	}
 	switch m := m.(type) {
 	case *wire.Data:
 		a.receiveData(now, m)

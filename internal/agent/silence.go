@@ -77,6 +77,13 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	a.timers.Set(&w.timer, now.Add(firstPing))
 }
 
+// showsReach reports whether a message is a sign that its sender hears this host. A router that does not
+// still forwards other hosts' packets here.
+func showsReach(m wire.Message) bool {
+	data, ok := m.(*wire.Data)
+	return !ok || data.Flags&wire.FlagRouted == 0
+}
+
 func (a *Agent) heard(now time.Time, from addr.Locator) {
 	s := &a.silence
 	*s.sighting(from) = sighting{from, now}
