@@ -196,6 +196,11 @@ func (e *Endpoint) Receive(from addr.ID, fromEpoch uint32, payload []byte) {
 	if !current || s == nil {
 		stats.Stale++
 		if p.kind != kindReset && p.kind != kindGone && p.epoch <= e.epoch {
+			if !current {
+				// Numbers start again with each epoch, so this one may name a live stream by now. The
+				// answer's own epoch ends the old ones.
+				k = makeKey(from, maxNumber, false)
+			}
 			e.signal(k, fromEpoch, kindGone)
 		}
 		return
