@@ -154,6 +154,9 @@ func (r *drainer) start(now time.Time) {
 		}
 		s := r.turns[0]
 		r.turns, s.hasTurn = r.turns[1:], false
+		if len(s.todo) == 0 { // it became safe while it waited for its turn
+			continue
+		}
 		task := s.todo[0]
 		s.todo = s.todo[1:]
 		// A task that another move has is brought back here if that move is aborted.
