@@ -27,10 +27,9 @@ func (w *world) heal() {
 	for i, h := range w.hosts {
 		if i == len(w.hosts)-1 || w.chance(0.5) {
 			h.start()
-		} else if !h.up {
-			w.switchOff(h, forever)
 		}
 	}
+	w.every(200*ms, w.buryDead)
 	w.settle()
 
 	last := w.hosts[len(w.hosts)-1]
@@ -45,6 +44,15 @@ func (w *world) heal() {
 	}
 	w.run(100 * ms)
 	w.finish()
+}
+
+// buryDead tells the store of the hosts that are not coming back.
+func (w *world) buryDead() {
+	for _, h := range w.hosts {
+		if !h.up && !h.restarting && slices.Contains(w.truth.Hosts(), h.locator) && w.leader() != nil {
+			w.switchOff(h, forever)
+		}
+	}
 }
 
 // finish lets the tasks fall silent, and makes the checks that need a cluster at rest.
@@ -115,6 +123,8 @@ func (w *world) hostUnrest() string {
 		switch {
 		case h.restarting || h.up && h.agent == nil:
 			return fmt.Sprintf("%v has not registered", h)
+		case !h.up && slices.Contains(w.truth.Hosts(), h.locator):
+			return fmt.Sprintf("%v is dead, and the store has not been told", h)
 		case !h.up:
 			continue
 		case h.disowned:
