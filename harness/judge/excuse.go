@@ -68,7 +68,8 @@ func (e *evidence) appendOrphaned(to []span, m *move) []span {
 	return to
 }
 
-// inherit passes on the lack of an entry: behind a message that has no route, m has none either, whenever it leaves.
+// inherit passes on the lack of an entry: a stream keeps its order, so m waits behind a message or an echo that has no
+// route, whatever the hosts know by the time that m leaves.
 func (x *excuses) inherit(m, before *message) {
 	behind := span{m.due, orForever(before.echoed)}
 	for _, r := range x.routerless {
@@ -91,9 +92,6 @@ func (x *excuses) of(m *message) spans {
 		}
 		if left != 0 && r.arrived > left { // the entry that it left with stayed on the old host
 			from = 0
-		}
-		if r.end == receiver {
-			from = max(from, orForever(m.delivered))
 		}
 		all = append(all, r.within(span{from, forever}))
 	}

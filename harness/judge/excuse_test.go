@@ -179,3 +179,17 @@ func TestADeathExcusesNothingBeforeIt(t *testing.T) {
 	w.record(hostNode(1), history.Delivered, 7).Kind = 0
 	w.expect(Violations{Lost: 1, Stalled: len(w.due(5*sec, 6*sec))})
 }
+
+// The receiver's host cannot answer, so the stream's window closes and later messages are delivered only after the heal.
+func TestMessagesBehindAnEchoWithNoRouteAreExcused(t *testing.T) {
+	for entry, excused := range map[uint64]bool{0: true, current: false} {
+		w := newWorld(t, "", "")
+		w.fault(history.Kill, routers(0, 1), nil, 4*sec, 10*sec)
+		w.traffic(current, held(5*sec, 10*sec))
+		first := w.record(hostNode(1), history.Delivered, uint32(len(w.due(0, 5*sec))+1))
+		first.At, first.Value = at(w.due(5*sec, 6*sec)[0]+ms), entry
+		if r := w.judge(); r.OK != excused {
+			t.Errorf("with an entry of version %d: %+v", entry, r.Violations)
+		}
+	}
+}

@@ -12,7 +12,7 @@ import (
 type message struct {
 	stream                       *stream
 	due, sent, delivered, echoed history.Time
-	outdated                     [2]history.Time // from when each end's host had no current entry for the other end
+	outdated                     [2]history.Time // from when each end needed a current entry for the other, and had none
 	delay                        time.Duration   // or unmeasured
 }
 
@@ -96,7 +96,7 @@ func (e *evidence) readTraffic() {
 	})
 	e.each(history.Delivered, func(_ int, r *history.Record) {
 		if m := e.find(r, receiver); m != nil && first(&m.delivered, r) {
-			m.outdated[receiver] = m.stream.ends[sender].outdated(r.Value)
+			m.outdated[receiver] = max(m.stream.ends[sender].outdated(r.Value), r.At)
 		}
 	})
 	e.each(history.Echoed, func(_ int, r *history.Record) {
