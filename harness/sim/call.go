@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const (
 	// leaderSilence is how long a caller waits on a replica that does not lead or cannot be reached.
 	leaderSilence = 250 * ms
 )
+
+var errNoConnection = errors.New("no connection")
 
 // A call is one request to the store, retried under one request id as package client does.
 type call struct {
@@ -79,12 +82,15 @@ func (c *call) try() {
 			})
 		})
 	})
+	connected := !out.closed
 	var watch func(time.Time)
 	watch = func(time.Time) {
 		switch {
 		case c.attempt != attempt:
 		case s.leads() && w.linked(c.from, s.node) && !out.closed && s.life == out.toLife && w.now < c.giveUpAt:
 			c.from.after(leaderSilence, watch)
+		case !connected:
+			c.answered(state.Outcome{}, errNoConnection, 0)
 		default:
 			c.answered(state.Outcome{Status: state.Unknown}, nil, 0)
 		}
@@ -92,10 +98,10 @@ func (c *call) try() {
 	c.from.after(leaderSilence, watch)
 }
 
-func (c *call) answered(o state.Outcome, notLeader error, hint addr.Locator) {
+func (c *call) answered(o state.Outcome, unsent error, hint addr.Locator) {
 	w := c.from.w
 	c.attempt++
-	if notLeader != nil {
+	if unsent != nil {
 		o = state.Refusal(state.NoMajority, "no leader")
 	}
 	if decided(o) {

@@ -205,11 +205,12 @@ func (w *world) ambush(chance float64) {
 		step wire.Step
 	}
 	passed := map[moment]bool{}
-	w.taps = append(w.taps, func(p *packet, m wire.Message) {
+	w.filters = append(w.filters, func(p *packet, m wire.Message) bool {
 		if m, ok := m.(*wire.Handoff); ok && !passed[moment{m.Move, m.Step}] {
 			passed[moment{m.Move, m.Step}] = true
 			strike(w.hostAt(p.from.locator), w.hostAt(p.to.locator))
 		}
+		return true
 	})
 	w.watchers = append(w.watchers, func(c feed.Change) {
 		if c.Kind == feed.MoveBegun || c.Kind == feed.TaskMoved {

@@ -28,6 +28,7 @@ type flow struct {
 	from   *life
 	to     addr.ID
 	stream stream.ID // at the dialer
+	sweep  bool      // its messages take every size in turn
 
 	sent []time.Duration
 	// An opening that was never answered may reach a later life of the peer, or a copy that is not yet
@@ -65,7 +66,11 @@ func (w *world) compose(f *flow, n int, echoedBy uint32) []byte {
 	b = binary.BigEndian.AppendUint32(b, uint32(n))
 	b = binary.BigEndian.AppendUint32(b, echoedBy)
 	salt := addr.Mix(uint64(f.number), uint64(n))
-	w.message = pad(b, int(salt%uint64(f.from.message+1)), salt)
+	padding := int(salt % uint64(f.from.message+1))
+	if f.sweep {
+		padding = n % f.from.message
+	}
+	w.message = pad(b, padding, salt)
 	return w.message
 }
 

@@ -59,8 +59,7 @@ type network struct {
 	nodes   []*node
 	byPlace map[addr.Locator]*node
 	cuts    [maxNodes][maxNodes]uint8 // how many partitions lie between a sender and a receiver
-	filter  filter
-	taps    []func(*packet, wire.Message) // see each datagram that is sent
+	filters []filter
 
 	// The task's packet that a node is handling. Sending that same message on is forwarding it.
 	carrying *wire.Data
@@ -142,12 +141,11 @@ func (p *packet) clone() *packet {
 }
 
 func (w *world) transmit(p *packet, m wire.Message) {
-	for _, tap := range w.taps {
-		tap(p, m)
-	}
-	if w.filter != nil && !w.filter(p, m) {
-		w.trace.packet(p, "withheld")
-		return
+	for _, pass := range w.filters {
+		if !pass(p, m) {
+			w.trace.packet(p, "withheld")
+			return
+		}
 	}
 	c := &w.weather
 	if p.from == p.to {

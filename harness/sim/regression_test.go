@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// Each of these is a bug that a random seed found. They are scripts, because a seed takes another course
+// whenever the product changes.
+
+func TestEraIsFoundedOnDisksOfAnySpeed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		directOnce(t, seed, shape{replicas: 5, routers: 1, hosts: 4, diskTime: ms / 10 << (seed % 10)}, func(stage) {})
+	}
+}
+
+func TestReplicasRestartBetweenFoundingAndFetching(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		era := s.leader().core.Replica.Status().Era
+		for _, r := range s.stores {
+			r.crash(true, goodDisk)
+			r.start()
+		}
+		s.demand(5*time.Second, "a new era", func() bool {
+			for _, r := range s.stores {
+				if r.core.Replica.Status().Era > era {
+					return true
+				}
+			}
+			return false
+		})
+		mend := s.part(nodesOf(s.stores...), nodesOf(s.stores...))
+		s.run(20 * ms)
+		for _, r := range s.stores {
+			r.crash(false, goodDisk)
+			r.start()
+		}
+		mend()
+		s.moves(x, s.b)
+	})
+}
+
+func TestPacketForAnOldEpochSparesANewStream(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, peer := s.start(s.a), s.start(s.c)
+		old := s.record(from(s.c), is[*wire.Data])
+		s.connect(x, peer)
+		old.stop()
+
+		s.reimage(s.a)
+		s.commits(s.restartTask(x.id, s.a, forever))
+		f := s.connect(s.running(x.id), peer) // which has the same number as the old one
+		old.replay()
+		s.echoes(f)
+	})
+}
+
+func TestHostLeavesARouterThatSpeaksButDoesNotHear(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		misses := s.record(from(s.a), is[*wire.Data])
+		s.connect(x, y)
+		favourite := misses.packets[0].to
+
+		// The router keeps forwarding a packet to the host, and hears nothing back.
+		s.cut(nodesOf(s.a), []*node{favourite})
+		s.every(10*ms, func() {
+			if !s.hushed {
+				s.b.Send(favourite.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(y.id), Dst: x.id})
+			}
+		})
+		s.connect(x, s.start(s.c))
+	})
+}
+
+func TestDrainOfAHostThatEmptiesWhileWaitingItsTurn(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.startMany(s.a, 2)
+		s.startMany(s.b, 2)
+		d := s.drain([]*hostNode{s.a, s.b}, 4*time.Second, func(state.Event, *hostNode) {})
+		s.untilCommitted(feed.TaskMoved)
+		s.reimage(s.a)
+		s.demand(10*time.Second, "the drain", func() bool { return d.end != nil })
+	})
+}
