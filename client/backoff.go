@@ -6,10 +6,12 @@ import (
 	"time"
 )
 
-// A backoff spaces retries, from a tenth of a pace up to five paces.
+const longestStep = 4 * time.Second
+
+// A backoff spaces retries, from a tenth of a pace up to five paces or longestStep.
 type backoff struct{ step, limit time.Duration }
 
-func newBackoff(pace time.Duration) backoff { return backoff{pace / 10, 5 * pace} }
+func newBackoff(pace time.Duration) backoff { return backoff{pace / 10, min(5*pace, longestStep)} }
 
 // next draws each wait from a wide range, so that clients that failed together
 // do not return together.

@@ -24,6 +24,8 @@ type call struct {
 	// an answer that the log decided can end the call as anything but unknown.
 	inDoubt bool
 	sent    bool
+	// harmless marks a write that may take effect twice.
+	harmless bool
 	// stuckSince is when the call began to fail; zero while a leader works on it.
 	stuckSince time.Time
 	retry      backoff
@@ -93,7 +95,7 @@ func (k *call) run(ctx context.Context, send attempt) error {
 		if failure.Reason != Overloaded {
 			watcher.start()
 		}
-		left := k.client.patience - time.Since(k.stuckSince)
+		left := k.patience() - time.Since(k.stuckSince)
 		if left > 0 {
 			pause, done := both(ctx, v.ctx)
 			sleep(pause, min(k.retry.next(), left))
@@ -104,10 +106,21 @@ func (k *call) run(ctx context.Context, send attempt) error {
 			return k.fail(failure.interrupted(net.ErrClosed))
 		case ctx.Err() != nil:
 			return k.fail(failure.interrupted(ctx.Err()))
-		case time.Since(k.stuckSince) >= k.client.patience:
+		case time.Since(k.stuckSince) >= k.patience():
 			return k.fail(failure)
 		}
 	}
+}
+
+// longestDoubt is half the time for which the store remembers an outcome. A retry
+// that came later than that could take effect a second time.
+const longestDoubt = 5 * time.Minute
+
+func (k *call) patience() time.Duration {
+	if k.inDoubt && k.requestID != "" && !k.harmless {
+		return min(k.client.patience, longestDoubt)
+	}
+	return k.client.patience
 }
 
 // An unsentError is the failure of an attempt that sent nothing.
@@ -124,7 +137,7 @@ func (k *call) try(ctx context.Context, v *view, send attempt) error {
 	}
 	ctx, cancel := both(ctx, v.ctx)
 	defer cancel()
-	dial, cancelDial := context.WithTimeout(ctx, k.client.patience-time.Since(k.stuckSince))
+	dial, cancelDial := context.WithTimeout(ctx, k.patience()-time.Since(k.stuckSince))
 	err := v.leader.conn.Connect(dial)
 	cancelDial()
 	if err != nil {

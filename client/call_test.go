@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/store/state"
 )
 
 // patient is the patience of calls that should succeed; impatient, of those that should give up.
@@ -208,17 +209,28 @@ func TestClientPollsOnlyDuringCalls(t *testing.T) {
 	c.leaders.polls.Wait() // hangs if the polls outlive the call
 }
 
+func TestDoubtEndsBeforeTheStoreForgets(t *testing.T) {
+	k := (&Client{patience: Forever}).newWrite("")
+	if k.patience() != Forever {
+		t.Error("a write that was never sent gives up")
+	}
+	_, _ = k.judge(resultError(unknown))
+	if k.patience() > state.Retention/2 {
+		t.Errorf("a write in doubt is retried for %v, and remembered for %v", k.patience(), state.Retention)
+	}
+}
+
 func TestBackoffIsSpreadAndBounded(t *testing.T) {
 	seen := make(map[time.Duration]bool)
 	b := newBackoff(hostPace)
 	for range 1000 {
 		wait := b.next()
-		if wait <= 0 || wait > 7*hostPace {
+		if wait <= 0 || wait > 5*time.Second {
 			t.Fatalf("a wait of %v", wait)
 		}
-		seen[wait/(hostPace/10)] = true
+		seen[wait/(time.Second/10)] = true
 	}
-	if len(seen) < 40 {
+	if len(seen) < 30 {
 		t.Fatalf("the waits fall in only %d tenths of a second", len(seen))
 	}
 }
@@ -241,25 +253,24 @@ func BenchmarkSilentFailover(b *testing.B) {
 	b.ReportMetric(float64(worst.Milliseconds()), "worst-ms")
 }
 
-// BenchmarkHerd counts the connections that hosts make when they start at once.
+// BenchmarkHerd counts the connections that clients make when they start at once.
 func BenchmarkHerd(b *testing.B) {
-	const hosts = 2000
-	for _, pace := range []time.Duration{schedulerPace, hostPace} {
-		b.Run(pace.String(), func(b *testing.B) {
+	const clients = 2000
+	for _, role := range []cluster.Role{cluster.Scheduler, cluster.Host} {
+		b.Run(string(role), func(b *testing.B) {
 			f := newFakeStore(b)
 			for b.Loop() {
 				var herd sync.WaitGroup
-				for range hosts {
+				for range clients {
 					herd.Go(func() {
-						c := f.client("", Forever)
+						c := f.client(role, Forever)
 						defer c.Close()
-						c.leaders.pace = pace
-						must(c.Move(b.Context(), MoveRequest{ID: 1}))
+						must(c.Leader(b.Context()))
 					})
 				}
 				herd.Wait()
 			}
-			b.ReportMetric(float64(f.total().Connections)/float64(b.N*hosts), "connections/host")
+			b.ReportMetric(float64(f.total().Connections)/float64(b.N*clients), "connections/client")
 		})
 	}
 }

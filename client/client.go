@@ -17,7 +17,9 @@ import (
 	"perch.example/perch/transport"
 )
 
-// Forever is the Patience that retries until the call's context ends.
+// Forever is the Patience that retries until the call's context ends. A write
+// whose outcome is in doubt still ends as Unknown after five minutes, before the
+// store forgets its request id.
 const Forever = time.Duration(math.MaxInt64)
 
 const (
@@ -26,7 +28,7 @@ const (
 	schedulerPace = 100 * time.Millisecond
 	// Hosts start in herds. If they took a busy leader for a dead one and called
 	// every replica, they would multiply the load that made it slow.
-	hostPace = time.Second
+	hostPace = 2 * time.Second
 )
 
 // Config configures a Client.
@@ -60,11 +62,7 @@ func New(cfg Config) (*Client, error) {
 		return nil, errors.New("client: Config.Patience is negative")
 	}
 	cfg.Role = cmp.Or(cfg.Role, cluster.Scheduler)
-	pace := schedulerPace
-	if cfg.Role == cluster.Host {
-		pace = hostPace
-	}
-	leaders, err := newTracker(cfg, pace)
+	leaders, err := newTracker(cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -36,7 +36,7 @@ const (
 	Conflict        Reason = "conflict"         // the locator or request id belongs to another
 	Invalid         Reason = "invalid"          // the request is malformed or over a limit
 	Denied          Reason = "denied"           // the client's role may not make this call
-	Compacted       Reason = "compacted"        // the store no longer holds a watch's revision
+	OutOfRange      Reason = "out_of_range"     // the store does not hold a watch's revision
 	Interrupted     Reason = "interrupted"      // the context ended or the client was closed
 )
 
@@ -124,7 +124,7 @@ var rejections = map[connect.Code]Reason{
 	connect.CodeUnimplemented:      Invalid,
 	connect.CodePermissionDenied:   Denied,
 	connect.CodeNotFound:           NotFound,
-	connect.CodeOutOfRange:         Compacted,
+	connect.CodeOutOfRange:         OutOfRange,
 	connect.CodeFailedPrecondition: WrongState,
 }
 

@@ -110,6 +110,7 @@ type Registration struct {
 // incarnation. Package host calls it.
 func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Registration, error) {
 	k := c.newWrite(r.RequestID)
+	k.harmless = true // the incarnation that it would replace never started
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
 		RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds,
 	})
@@ -123,6 +124,7 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 // calls it when it starts.
 func (c *Client) RegisterRouter(ctx context.Context, router addr.Locator) ([]addr.Locator, error) {
 	k := c.newWrite("")
+	k.harmless = true
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterRouter, &perchv1.RegisterRouterRequest{RequestId: k.requestID, Locator: router.String()})
 	return each(answer.GetRouters(), locatorFrom), err
 }

@@ -50,10 +50,14 @@ type view struct {
 type tracker struct {
 	cfg  Config
 	pace time.Duration
+	// Polls start in a random order and staggered, so that most clients ask one replica.
+	order   []int
+	stagger time.Duration
 
 	mu       sync.Mutex
 	replicas map[addr.Locator]*replica // nil once closed
 	view     *view
+	led      *view     // the latest view that had a leader
 	named    time.Time // when a replica last named the view's leader
 	trouble  error     // why the last poll named no leader
 	watchers int
@@ -61,8 +65,12 @@ type tracker struct {
 	polls    sync.WaitGroup
 }
 
-func newTracker(cfg Config, pace time.Duration) (*tracker, error) {
-	t := &tracker{cfg: cfg, pace: pace, replicas: make(map[addr.Locator]*replica)}
+func newTracker(cfg Config) (*tracker, error) {
+	t := &tracker{cfg: cfg, pace: schedulerPace, stagger: schedulerPace / 4, replicas: make(map[addr.Locator]*replica)}
+	if cfg.Role == cluster.Host {
+		t.pace, t.stagger = hostPace, hostPace
+	}
+	t.order = rand.Perm(len(cfg.Cluster.Replicas))
 	t.view = newView(nil, 0)
 	_, err := t.replica(cfg.Cluster.Replicas[0]) // fails now if the role has no certificate
 	return t, err
@@ -113,6 +121,10 @@ func (t *tracker) observe(leader string, term uint64) {
 	defer t.mu.Unlock()
 	if t.view.leader == nil || term > t.view.term {
 		t.replace(r, term, errDeposed)
+		if t.led != nil && term > t.led.term {
+			t.led.leader.conn.Reset() // it may be dead, and would swallow a later request
+		}
+		t.led = t.view
 	} else if r == t.view.leader {
 		t.named = time.Now()
 	}
@@ -120,12 +132,8 @@ func (t *tracker) observe(leader string, term uint64) {
 
 // replace starts a new view. The caller holds mu.
 func (t *tracker) replace(leader *replica, term uint64, why error) {
-	old := t.view
+	t.view.end(why)
 	t.view, t.named = newView(leader, term), time.Now()
-	old.end(why)
-	if old.leader != nil {
-		old.leader.conn.Reset() // it may be dead, and would swallow the next request
-	}
 }
 
 func (t *tracker) report(trouble error) {
@@ -159,10 +167,7 @@ func (t *tracker) watch() (release func()) {
 		ctx, t.stop = context.WithCancel(context.Background())
 		t.named, t.trouble = time.Now(), nil
 		t.polls.Go(func() { t.superviseLeader(ctx) })
-		// In a random order and staggered, so that most new clients ask one replica.
-		for turn, i := range rand.Perm(len(t.cfg.Cluster.Replicas)) {
-			t.polls.Go(func() { t.poll(ctx, t.cfg.Cluster.Replicas[i], time.Duration(turn)*t.pace/4) })
-		}
+		t.polls.Go(func() { t.startPolls(ctx) })
 	}
 	return func() {
 		t.mu.Lock()
@@ -173,21 +178,33 @@ func (t *tracker) watch() (release func()) {
 	}
 }
 
-func (t *tracker) poll(ctx context.Context, at addr.Locator, delay time.Duration) {
-	r, err := t.replica(at)
-	if err != nil {
-		return
+// startPolls adds one replica after another: in its turn, or as soon as the last one fails.
+func (t *tracker) startPolls(ctx context.Context) {
+	for _, i := range t.order {
+		r, err := t.replica(t.cfg.Cluster.Replicas[i])
+		if err != nil || ctx.Err() != nil {
+			return
+		}
+		turn, failed := context.WithCancel(ctx)
+		t.polls.Go(func() { t.poll(ctx, r, failed) })
+		sleep(turn, t.stagger)
 	}
-	retry := newBackoff(t.pace)
-	for sleep(ctx, delay) {
+}
+
+// poll sets no deadline, and drops no connection: a replica that is slow under a
+// herd would only get more handshakes. Pings close the connection to a dead one.
+func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
+	defer failed()
+	retry, wait := newBackoff(t.pace), uint32((pollPaces * t.pace).Milliseconds())
+	for delay := time.Duration(0); sleep(ctx, delay); {
 		began := time.Now()
-		before := t.current()
-		answer, err := t.ask(ctx, r, before)
+		answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: t.current().term, WaitMs: wait})
 		switch {
 		case ctx.Err() != nil:
 			return
 		case err != nil:
 			t.report(err)
+			failed()
 			delay = retry.next()
 		default:
 			t.observe(answer.Leader, answer.Term)
@@ -197,27 +214,14 @@ func (t *tracker) poll(ctx context.Context, at addr.Locator, delay time.Duration
 	}
 }
 
-func (t *tracker) ask(ctx context.Context, r *replica, v *view) (*perchv1.GetLeaderResponse, error) {
-	if err := r.conn.Connect(ctx); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, silencePaces*t.pace)
-	defer cancel()
-	wait := pollPaces * t.pace
-	answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: v.term, WaitMs: uint32(wait.Milliseconds())})
-	// The leader's connection carries calls, and may be slow only because of them.
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) && r != t.current().leader {
-		r.conn.Reset()
-	}
-	return answer, err
-}
-
 // superviseLeader gives up a leader that has no successor to depose it, as when
 // it died together with the majority.
 func (t *tracker) superviseLeader(ctx context.Context) {
 	for sleep(ctx, t.pace) {
 		t.mu.Lock()
-		if t.view.leader != nil && time.Since(t.named) > silencePaces*t.pace {
+		if t.view.leader == nil || !t.view.leader.conn.Connected() {
+			t.named = time.Now() // no request waits on it, and a dial has its own deadline
+		} else if time.Since(t.named) > silencePaces*t.pace {
 			t.replace(nil, 0, errSilent)
 		}
 		t.mu.Unlock()

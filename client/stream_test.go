@@ -103,7 +103,7 @@ func TestWatchResumesWhereItWas(t *testing.T) {
 	var revisions []addr.Revision
 	for event, err := range f.client("", patient).Watch(t.Context(), WatchRequest{}) {
 		if err != nil {
-			want(t, err, Refused, Compacted)
+			want(t, err, Refused, OutOfRange)
 		} else if revisions = append(revisions, event.Revision); len(revisions) == 1 {
 			f.failOver(1)
 		}

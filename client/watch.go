@@ -46,7 +46,7 @@ type WatchRequest struct {
 }
 
 // Watch yields changes in revision order, none missing or repeated, even if the
-// leader changes. It ends with an error: Compacted if the store no longer holds
+// leader changes. It ends with an error: OutOfRange if the store no longer holds
 // the next change, or else when ctx or the client's patience runs out.
 func (c *Client) Watch(ctx context.Context, r WatchRequest) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {

@@ -195,7 +195,7 @@ func (a *app) printHealth(h health) error {
 		const shown = 10
 		errs = append(errs, printSlice(a, []string{"MOVE", "ADDRESS", "FROM", "TO", "AGE"}, h.Moves[:min(shown, len(h.Moves))]...), a.say(""))
 	}
-	if slices.ContainsFunc(h.Replicas, func(r replicaRow) bool { return r.Role != unreachable }) {
+	if h.Leader != 0 || h.Hosts > 0 { // else nobody may have been able to count
 		errs = append(errs, a.say("%s (%d cordoned, %d off), %s (%d lost), %s.",
 			count(h.Hosts, "host"), h.CordonedHosts, h.OffHosts, count(h.Tasks, "task"), h.LostTasks, count(h.OpenMoves, "open move")))
 	}

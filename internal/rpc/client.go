@@ -81,6 +81,9 @@ func (c *Client) Connect(ctx context.Context) error {
 	return nil
 }
 
+// Connected reports whether the connection is open.
+func (c *Client) Connected() bool { return c.usable() != nil }
+
 // Do sends a request once. It never retries.
 func (c *Client) Do(req *http.Request) (*http.Response, error) {
 	conn, err := c.connect(req.Context())

@@ -32,7 +32,7 @@ type limits struct {
 	write        time.Duration // for each message of a response
 }
 
-var defaultLimits = limits{connections: 65_536, calls: 65_536, requestBytes: 256 << 20, read: 10 * time.Second, write: writeTimeout}
+var defaultLimits = limits{connections: 65_536, calls: 65_536, requestBytes: 256 << 20, read: 10 * time.Second, write: 10 * time.Second}
 
 func busy() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New("the server holds too many requests; try again"))
