@@ -40,6 +40,11 @@ func (r *Reader) Int() int64 {
 
 // UpTo reads an unsigned varint that may not exceed limit.
 func (r *Reader) UpTo(limit uint64) uint64 {
+	if len(r.rest) > 0 && r.rest[0] < 0x80 && uint64(r.rest[0]) <= limit { // most numbers take one byte
+		v := r.rest[0]
+		r.rest = r.rest[1:]
+		return uint64(v)
+	}
 	v := r.Uint()
 	if v > limit {
 		r.Failf("%d is over the limit of %d", v, limit)
