@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -126,13 +127,26 @@ func (l *Listener) ID() addr.ID { return l.env.ID() }
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 	select {
 	case c := <-l.accepted:
-		return c, nil
+		if !l.isStopped() {
+			return c, nil
+		}
 	case <-l.stopped:
-		return nil, l.reason
 	case <-l.agent.Done():
-		return nil, ErrClosed
+		if !l.isStopped() {
+			return nil, cmp.Or(l.agent.Err(), ErrClosed)
+		}
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
+	}
+	return nil, l.reason
+}
+
+func (l *Listener) isStopped() bool {
+	select {
+	case <-l.stopped:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -162,7 +176,11 @@ func (l *Listener) Close() error {
 	if !l.resetAll() {
 		return nil
 	}
-	return l.agent.deleteTask(l.ID())
+	if err := l.agent.deleteTask(l.ID()); err != nil {
+		return fmt.Errorf("delete %v: %w", l.ID(), err) // Agent.Close tries again
+	}
+	l.agent.enter(func(time.Time) { delete(l.agent.listeners, l.token) })
+	return nil
 }
 
 func (l *Listener) do(f func()) (err error) {
