@@ -87,7 +87,7 @@ func (c *call) try() {
 	watch = func(time.Time) {
 		switch {
 		case c.attempt != attempt:
-		case s.leads() && w.linked(c.from, s.node) && !out.closed && s.life == out.toLife && w.now < c.giveUpAt:
+		case s.leads() && w.linked(c.from, s.node) && !out.closed && s.life == out.toLife:
 			c.from.after(leaderSilence, watch)
 		case !connected:
 			c.answered(state.Outcome{}, errNoConnection, 0)
