@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/wire"
@@ -40,35 +42,73 @@ func sinks(b *testing.B, n int) []addr.Locator {
 
 // BenchmarkRelay floods a router and a bare relay with 200-byte payloads for scattered tasks on 1,000
 // hosts, and reports what each passes on. The bare relay is recvmmsg and sendmmsg on the same sockets,
-// with no cipher, table or hints. Each shard needs a core, and the flood two more for each shard.
+// with no cipher, table or hints. Each shard needs a core, and the flood about as many.
 func BenchmarkRelay(b *testing.B) {
 	hosts := sinks(b, 1000)
 	store := fleet(b, hosts)
 	for _, shards := range []int{1, 2, 4, 8} {
-		if 3*shards > runtime.GOMAXPROCS(0) {
+		if 2*shards+1 > runtime.GOMAXPROCS(0) {
 			continue
 		}
 		b.Run(fmt.Sprintf("shards=%d/relay=bare", shards), func(b *testing.B) {
-			at := loopback()
-			flood(b, store, hosts, at, shards, bareRelay(b, at, shards, hosts))
+			at, meter := loopback(), &cpuMeter{Network: transport.OS}
+			flood(b, store, at, shards, meter, bareRelay(b, must(meter.ListenPackets(at, shards)), hosts))
 		})
 		b.Run(fmt.Sprintf("shards=%d/relay=router", shards), func(b *testing.B) {
-			r := ready(b, store.start(b, Config{Shards: shards}))
-			before := r.Stats()
-			flood(b, store, hosts, r.cfg.Listen, shards, func() uint64 { return r.Stats().Forwarded })
-			after := r.Stats()
-			b.ReportMetric(float64(after.Hints-before.Hints)/float64(after.Forwarded-before.Forwarded), "hints/packet")
-			if after.Held+after.HoldFull > 0 {
-				b.Errorf("the flood kept the router from serving: %+v", after)
+			meter := &cpuMeter{Network: transport.OS}
+			r := ready(b, store.start(b, Config{Shards: shards, Network: meter}))
+			flood(b, store, r.cfg.Listen, shards, meter, func() uint64 { return r.Stats().Forwarded })
+			s := r.Stats()
+			b.ReportMetric(float64(s.Hints)/float64(s.Forwarded), "hints/packet")
+			if s.Held+s.HoldFull > 0 {
+				b.Errorf("the flood kept the router from serving: %+v", s)
 			}
 			store.commit(feed.Change{Kind: feed.RouterRemoved, Locator: r.cfg.Listen})
 		})
 	}
 }
 
-func bareRelay(b *testing.B, at addr.Locator, shards int, hosts []addr.Locator) (relayed func() uint64) {
+// A cpuMeter gives each socket's reader a thread of its own, and adds up their CPU time, the kernel's
+// included. That tells a relay's cost from the flood's, and holds up on a busy machine.
+type cpuMeter struct {
+	transport.Network
+	threads sync.Map
+}
+
+type meteredConn struct {
+	transport.PacketConn
+	meter *cpuMeter
+}
+
+func (m *cpuMeter) ListenPackets(l addr.Locator, sockets int) ([]transport.PacketConn, error) {
+	conns, err := m.Network.(transport.Spreader).ListenPackets(l, sockets)
+	for i, conn := range conns {
+		conns[i] = meteredConn{conn, m}
+	}
+	return conns, err
+}
+
+func (c meteredConn) Serve(handle func([][]byte)) error {
+	runtime.LockOSThread()
+	c.meter.threads.Store(unix.Gettid(), nil)
+	return c.PacketConn.Serve(handle)
+}
+
+func (m *cpuMeter) used() (total time.Duration) {
+	for tid := range m.threads.Range {
+		var t unix.Timespec
+		clock := int32(^tid.(int)<<3 | 6) // as pthread_getcpuclockid makes it
+		if err := unix.ClockGettime(clock, &t); err != nil {
+			panic(err)
+		}
+		total += time.Duration(t.Nano())
+	}
+	return total
+}
+
+func bareRelay(b *testing.B, conns []transport.PacketConn, hosts []addr.Locator) (relayed func() uint64) {
 	var count atomic.Uint64
-	for _, conn := range must(transport.OS.(transport.Spreader).ListenPackets(at, shards)) {
+	for _, conn := range conns {
 		b.Cleanup(func() { conn.Close() })
 		go func() {
 			var out []transport.Datagram
@@ -84,42 +124,48 @@ func bareRelay(b *testing.B, at addr.Locator, shards int, hosts []addr.Locator) 
 	return count.Load
 }
 
-// flood keeps a relay's sockets full until it has passed on b.N packets.
-func flood(b *testing.B, store *liveStore, hosts []addr.Locator, to addr.Locator, shards int, relayed func() uint64) {
+// flood keeps a relay's sockets full for the length of the benchmark.
+func flood(b *testing.B, store *liveStore, to addr.Locator, shards int, meter *cpuMeter, relayed func() uint64) {
+	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), store.cluster.Keys, rand.Reader))
+	task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
+	packets := make([]transport.Datagram, 1<<18)
+	for i := range packets {
+		src, _ := state.Table().Get(task())
+		m := wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)}
+		packets[i] = transport.Datagram{To: to, Data: codec.Seal(make([]byte, 0, 320), to, &m)}
+	}
+	runtime.GC()
+
 	ctx, stop := context.WithCancel(b.Context())
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer stop()
-	for range 2 * shards {
-		codec := must(wire.NewCodec(hosts[0], store.cluster.Keys, rand.Reader))
-		packets := make([]transport.Datagram, 1<<17)
-		for i := range packets {
-			task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
-			src, _ := store.state.Table().Get(task())
-			m := wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)}
-			packets[i] = transport.Datagram{To: to, Data: codec.Seal(nil, to, &m)}
-		}
+	for range shards + 1 {
 		var conns [64]transport.PacketConn // enough that the kernel spreads them evenly
 		for i := range conns {
 			conns[i] = must(transport.OS.ListenPacket(loopback()))
 			b.Cleanup(func() { conns[i].Close() })
 		}
 		senders.Go(func() {
-			for i := 0; ctx.Err() == nil; i++ {
+			for i := mathrand.IntN(len(packets)); ctx.Err() == nil; i++ {
 				conns[i%len(conns)].Send(packets[i*32%len(packets):][:32])
 			}
 		})
 	}
-	runtime.GC()
-	time.Sleep(200 * time.Millisecond)
-	b.ReportAllocs()
-	b.ResetTimer()
-	start, count := relayed(), uint64(0)
-	for ; count < uint64(b.N); count = relayed() - start {
+	time.Sleep(300 * time.Millisecond)
+
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	start, cpu := relayed(), meter.used()
+	for b.Loop() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	b.StopTimer()
-	b.ReportMetric(float64(count)/b.Elapsed().Seconds(), "packets/s")
+	count := float64(relayed() - start)
+	b.ReportMetric(count/(meter.used()-cpu).Seconds(), "packets/cpu-s")
+	b.ReportMetric(count/b.Elapsed().Seconds(), "packets/s")
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/packet") // the feed's heartbeats too
+	b.ReportMetric(0, "ns/op")
 }
 
 // BenchmarkStart times routers from Start until all of them serve 2 million mappings.

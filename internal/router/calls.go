@@ -31,6 +31,7 @@ type call struct {
 	began, deadline time.Time
 	heard           bool // the peer was in reach at the start, so its silence means something
 	patient         bool // it has been allowed extra time for its first answer
+	excused         bool // its deadline passed while the router was off the CPU
 	answered        bool
 }
 
@@ -68,16 +69,17 @@ func (cs *calls) begin(now time.Time, why purpose, p *peer) Call {
 // answer notes a sign of life, and how soon the next is due.
 func (cs *calls) answer(now time.Time, c *call, next time.Duration) {
 	// An answer past the deadline has waited for a paused router, and says nothing of the network.
-	if !c.answered && now.Before(c.deadline) {
+	if !c.answered && !c.excused && now.Before(c.deadline) {
 		cs.connect = now.Sub(c.began)
 	}
 	c.answered, c.deadline = true, now.Add(next)
 }
 
-// excuse leaves a span out of every call's time.
-func (cs *calls) excuse(d time.Duration) {
+// excuse gives every call until the given time, after the router itself has been off the CPU.
+func (cs *calls) excuse(until time.Time) {
 	for i := range cs.open {
-		c := &cs.open[i]
-		c.began, c.deadline = c.began.Add(d), c.deadline.Add(d)
+		if c := &cs.open[i]; c.deadline.Before(until) {
+			c.deadline, c.excused = until, true
+		}
 	}
 }

@@ -146,8 +146,8 @@ func (c *Core) Deadline() time.Time {
 
 func (c *Core) beat(now time.Time) {
 	// Time that this process spent off the CPU is not a source's silence.
-	if late := now.Sub(c.nextBeat); late > beatEvery {
-		c.calls.excuse(late)
+	if now.Sub(c.nextBeat) > beatEvery {
+		c.calls.excuse(now.Add(beatEvery))
 	} else {
 		c.watchPeers(now)
 	}

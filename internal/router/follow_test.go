@@ -315,6 +315,19 @@ func TestPausedRouterCatchesUpBeforeItAnswers(t *testing.T) {
 	})
 }
 
+func TestPauseDoesNotStretchTheCallsMadeAfterIt(t *testing.T) {
+	seeds(t, func(w *world) {
+		w.stop(r0)
+		w.outrun()
+		w.run(5 * time.Second)
+		w.stopped[r0] = false
+		c := w.routers[r0]
+		w.until(100*ms, "asks for a snapshot", func() bool { return c.calls.open[snapshot].id != 0 })
+		w.reset(c.calls.open[snapshot].peer.locator)
+		w.until(2*patience, "asks again", w.current(r0))
+	})
+}
+
 func TestChangeThatDoesNotFitIsRepairedByASnapshot(t *testing.T) {
 	w := newWorld(t, 1, r0)
 	damaged := feed.NewState()
