@@ -23,6 +23,14 @@ type Conn struct {
 	listener *Listener
 	stream   *Stream // used on the loop only
 
+	// outgoing carries a message to the loop without allocating.
+	outgoing struct {
+		sync.Mutex
+		send func()
+		msg  []byte
+		err  error
+	}
+
 	mu          sync.Mutex    // guards the rest; never held while entering the loop
 	changed     chan struct{} // closed at the next change; nil while nobody waits
 	inbox       [][]byte
@@ -37,7 +45,7 @@ type Conn struct {
 
 func (l *Listener) newConn(s *Stream) *Conn {
 	c := &Conn{listener: l, stream: s}
-	s.Data = c
+	s.Data, c.outgoing.send = c, c.sendOnLoop
 	return c
 }
 
@@ -55,14 +63,25 @@ func (c *Conn) Send(ctx context.Context, msg []byte) error {
 		if err != nil {
 			return err
 		}
-		stopped := c.listener.do(func() {
-			if err = c.stream.Send(msg); c.stream.Full() {
-				c.update(func() { c.full = true })
-			}
-		})
-		if !errors.Is(err, ErrFull) {
-			return cmp.Or(stopped, err)
+		if err = c.trySend(msg); !errors.Is(err, ErrFull) {
+			return err
 		}
+	}
+}
+
+func (c *Conn) trySend(msg []byte) error {
+	out := &c.outgoing
+	out.Lock()
+	defer out.Unlock()
+	out.msg = msg
+	stopped := c.listener.env.Do(out.send)
+	out.msg = nil
+	return cmp.Or(stopped, out.err)
+}
+
+func (c *Conn) sendOnLoop() {
+	if c.outgoing.err = c.stream.Send(c.outgoing.msg); c.stream.Full() {
+		c.update(func() { c.full = true })
 	}
 }
 

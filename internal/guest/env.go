@@ -3,6 +3,7 @@ package guest
 import (
 	"errors"
 	"iter"
+	"sync"
 	"time"
 
 	"perch.example/perch/addr"
@@ -64,20 +65,40 @@ func (e *Env) Streams() iter.Seq[*stream.Stream] {
 
 // Do runs f as a callback of the task, and waits for it. It deadlocks if called from a callback.
 func (e *Env) Do(f func()) error {
-	g, err := (*guest)(e), ErrStopped
-	g.runtime.cfg.Enter(func(now time.Time) {
-		switch g.phase {
-		case running:
-			g.begin(now)
-			g.call(f)
-			g.finish()
-			err = g.reason
-		case frozen:
-			err = ErrFrozen
-		case failed, stopped:
-		}
-	})
+	v := visits.Get().(*visit)
+	v.guest, v.f, v.err = (*guest)(e), f, ErrStopped
+	e.runtime.cfg.Enter(v.enter)
+	err := v.err
+	*v = visit{enter: v.enter}
+	visits.Put(v)
 	return err
+}
+
+// visit is one call of Do. They are reused, since a blocking program makes one for each message.
+type visit struct {
+	guest *guest
+	f     func()
+	err   error
+	enter func(time.Time) // run, bound once
+}
+
+var visits = sync.Pool{New: func() any {
+	v := new(visit)
+	v.enter = v.run
+	return v
+}}
+
+func (v *visit) run(now time.Time) {
+	switch g := v.guest; g.phase {
+	case running:
+		g.begin(now)
+		g.call(v.f)
+		g.finish()
+		v.err = g.reason
+	case frozen:
+		v.err = ErrFrozen
+	case failed, stopped:
+	}
 }
 
 // Fail ends the task. It gets no further callback but Stop, and the store marks it lost.

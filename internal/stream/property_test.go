@@ -216,6 +216,39 @@ func TestCheckpointAtEveryPoint(t *testing.T) {
 	}
 }
 
+// Stream numbers start again with each epoch, while packets of the epochs before keep arriving.
+func TestEarlierEpochsCannotTouchNewStreams(t *testing.T) {
+	for seed := range uint64(50) {
+		m := newModel(t, 2, seed)
+		m.disturb(0.05, 0.05, 10*ms)
+		n := m.net
+		for range 4 {
+			x := n.nodes[m.rng.IntN(2)]
+			x.restart(x.ep.epoch + 1)
+			old := slices.Clone(n.log)
+			dialed := map[*node]*end{}
+			for i, x := range n.nodes {
+				x.echo()
+				dialed[x] = x.dial(n.nodes[1-i].id, "first")
+			}
+			for _, d := range old {
+				n.inject(d, time.Duration(m.rng.Int64N(int64(time.Second))))
+			}
+			n.run(10 * time.Second)
+			for _, x := range n.nodes {
+				if e := dialed[x]; e.err != nil {
+					t.Fatalf("seed %d: a stream of the current epochs ended with %v", seed, e.err)
+				}
+				x.send(dialed[x], "second")
+			}
+			n.run(10 * time.Second)
+			for _, x := range n.nodes {
+				x.want(dialed[x], "first", "second")
+			}
+		}
+	}
+}
+
 func TestIndexAgreesWithMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 0))
 	var x index[int]
