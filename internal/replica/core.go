@@ -118,9 +118,10 @@ func (c *Core) load(found wal.Found) error {
 		return err
 	}
 	c.saved, c.log.entries = found.State, found.Entries
-	if !found.Proven {
-		// The old id may have voted or acknowledged what this disk does not show.
-		c.saved.ID = c.freshID()
+	// An unproven id may have voted or acknowledged what this disk does not show. A
+	// reserved one may run only in the era that it last agreed to.
+	if !found.Proven || c.saved.Reserved {
+		c.saved.ID, c.saved.Reserved = c.freshID(), false
 		c.saved.Suspect = c.saved.Suspect || found.Behind || found.Damage != nil || found.Snapshot == 0
 	}
 	last, _ := c.log.last()
@@ -210,7 +211,7 @@ func (c *Core) hasWork() bool {
 func (c *Core) State() State { return c.state }
 
 func (c *Core) announce() {
-	c.serving = c.serving || c.caughtUp()
+	c.serving = c.roster.Seated(c.saved.ID) && (c.serving || c.caughtUp())
 	s := State{Serving: c.serving, Leading: c.serving && c.established(), Leader: c.addressOf(c.lead), Term: c.saved.Term}
 	if s == c.state {
 		return
@@ -231,7 +232,7 @@ func (c *Core) established() bool {
 
 // caughtUp reports whether the replica may begin to serve.
 func (c *Core) caughtUp() bool {
-	if c.lead == raft.None || c.appliedTerm != c.saved.Term || !c.roster.Seated(c.saved.ID) {
+	if c.lead == raft.None || c.appliedTerm != c.saved.Term {
 		return false
 	}
 	if c.role != raft.StateLeader {

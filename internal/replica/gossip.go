@@ -31,10 +31,11 @@ type peer struct {
 }
 
 type gossip struct {
-	peers []*peer // in order of address
-	heard bool    // a report has arrived since the last Tick
-	sent  time.Duration
-	told  headline
+	peers  []*peer // in order of address
+	heard  bool    // a report has arrived since the last Tick
+	sent   time.Duration
+	serial uint64
+	told   headline
 }
 
 // headline is the part of a report whose change is told at once.
@@ -77,7 +78,7 @@ func (c *Core) alive(m roster.Member) bool {
 
 func (c *Core) receiveReport(from addr.Locator, r *report) {
 	p := c.peer(from)
-	if p == nil {
+	if p == nil || p.report != nil && p.report.run == r.run && p.report.serial > r.serial {
 		return
 	}
 	if p.report == nil || p.report.run != r.run || p.report.era != r.era {
@@ -129,7 +130,8 @@ func (c *Core) sendReports(onBeat bool) {
 	}
 	g.told, g.sent = now, c.clock
 	r := c.ownReport()
-	r.waiting = c.waiting()
+	g.serial++
+	r.serial, r.waiting = g.serial, c.waiting()
 	c.refreshPeers(r.lastRoster)
 	message := encodeMessage(r)
 	for _, p := range g.peers {

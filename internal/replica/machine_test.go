@@ -14,10 +14,11 @@ type ledger struct {
 	// ballast pads snapshots. skew, if set, makes Apply go wrong for that number.
 	ballast int
 	skew    uint64
-	applied func(position int, value uint64)
 }
 
 func command(value uint64) []byte { return binary.LittleEndian.AppendUint64(nil, value) }
+
+func valueOf(command []byte) uint64 { return binary.LittleEndian.Uint64(command) }
 
 func (l *ledger) add(value uint64) {
 	l.values = append(l.values, value)
@@ -25,14 +26,11 @@ func (l *ledger) add(value uint64) {
 }
 
 func (l *ledger) Apply(_ uint64, command []byte) any {
-	value := binary.LittleEndian.Uint64(command)
+	value := valueOf(command)
 	if value == l.skew {
 		value = ^value
 	}
 	l.add(value)
-	if l.applied != nil {
-		l.applied(len(l.values)-1, value)
-	}
 	return len(l.values) - 1
 }
 

@@ -95,10 +95,11 @@ func readRaft(in *packed.Reader) *raftMessage {
 
 // A report is what each replica keeps telling the others about itself.
 type report struct {
-	run, id uint64
-	phase   phase
-	role    Role
-	term    uint64
+	run, serial uint64 // the serial rises within a run
+	id          uint64
+	phase       phase
+	role        Role
+	term        uint64
 
 	// Where the log ends. lastIndex is 0 without a log, and firstIndex after Init.
 	era, lastTerm, lastIndex uint64
@@ -116,7 +117,7 @@ type report struct {
 }
 
 func (r *report) append(b []byte) []byte {
-	b = packed.AppendUints(append(b, kindReport), r.run, r.id, uint64(r.phase), uint64(r.role), r.term,
+	b = packed.AppendUints(append(b, kindReport), r.run, r.serial, r.id, uint64(r.phase), uint64(r.role), r.term,
 		r.era, r.lastTerm, r.lastIndex, r.applied, r.digest, r.revision,
 		r.promise, r.founder, r.witness, r.plan.era, r.plan.term)
 	b = r.plan.members.Append(r.roster.Append(r.lastRoster.Append(b)))
@@ -125,7 +126,7 @@ func (r *report) append(b []byte) []byte {
 }
 
 func readReport(in *packed.Reader) *report {
-	r := &report{run: in.Uint(), id: in.Uint(), phase: phase(in.UpTo(uint64(failed))), role: Role(in.UpTo(uint64(RoleFailed))), term: in.Uint(),
+	r := &report{run: in.Uint(), serial: in.Uint(), id: in.Uint(), phase: phase(in.UpTo(uint64(failed))), role: Role(in.UpTo(uint64(RoleFailed))), term: in.Uint(),
 		era: in.Uint(), lastTerm: in.Uint(), lastIndex: in.Uint(), applied: in.Uint(), digest: in.Uint(), revision: in.Uint(),
 		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}}
 	r.lastRoster, r.roster, r.plan.members = roster.Read(in), roster.Read(in), roster.Read(in)

@@ -102,7 +102,7 @@ func (c *Core) recover() {
 	case source != nil && r.founder != 0:
 		c.startFetch(source.address)
 	case v.leader != nil && v.leader.era >= c.base.Era:
-		c.takeFreshID(c.startRaft)
+		c.takeFreshID(running)
 	default:
 		c.makePlan(v)
 		c.agree(v)
@@ -111,13 +111,14 @@ func (c *Core) recover() {
 }
 
 func (c *Core) recoverRunning(v *survey) {
-	if v.leader != nil {
-		if v.leader.era > c.base.Era {
-			if c.serving { // it was absent when an operator vouched
-				c.takeFreshID(c.startRaft)
-				return
-			}
-			c.startFetch(v.leader.address)
+	if leader := v.leader; leader != nil {
+		switch {
+		case leader.era > c.base.Era && c.roster.Seated(c.saved.ID): // it was absent when an operator vouched
+			c.takeFreshID(running)
+		case leader.era > c.base.Era:
+			c.startFetch(leader.address)
+		case leader.era == c.base.Era && leader.applied > c.applied && !leader.roster.Seated(c.saved.ID):
+			c.serving = false // it was removed, and nobody sends it the entry that says so
 		}
 		return
 	}
@@ -126,7 +127,7 @@ func (c *Core) recoverRunning(v *survey) {
 	stuck := c.lasted(&r.leaderless, ready && v.idsLost() && !v.copying())
 	if hopeless > stopAfter || hopeless > 0 && !c.roster.Seated(c.saved.ID) || stuck > stuckAfter {
 		c.logger.Info("stopping to start a new era: the proven replicas make no majority")
-		c.takeFreshID(func() { c.phase = stopped })
+		c.takeFreshID(stopped)
 	}
 }
 
@@ -143,20 +144,24 @@ func (c *Core) lasted(since *time.Duration, holds bool) time.Duration {
 }
 
 // takeFreshID gives up the member id for good. The log is kept.
-func (c *Core) takeFreshID(then func()) {
+func (c *Core) takeFreshID(next phase) {
 	c.stopRaft()
 	c.abandonFetch()
 	r := &c.recovery
 	r.plan, r.founder, r.hopeless, r.leaderless = plan{}, 0, 0, 0
-	c.saved.ID, c.disk.dirty = c.freshID(), true
+	c.saved.ID, c.saved.Reserved, c.disk.dirty = c.freshID(), next == stopped, true
 	c.phase, c.serving = changing, false
-	c.whenSaved(then)
+	c.whenSaved(func() {
+		if c.phase = next; next == running {
+			c.startRaft()
+		}
+	})
 }
 
 // makePlan keeps a plan published for as long as this replica should found an era.
 func (c *Core) makePlan(v *survey) {
 	p := &c.recovery.plan
-	if v.best != v.self || v.obstacle() != "" || slices.ContainsFunc(v.party, func(s *sighting) bool { return s.phase != stopped }) {
+	if v.best != v.self || v.obstacle() != "" {
 		*p = plan{}
 		return
 	}
@@ -169,7 +174,11 @@ func (c *Core) makePlan(v *survey) {
 		_, listed := p.members.Find(s.id)
 		current = current && listed && (s.promise < p.era || s.promise == p.era && s.founder == c.saved.ID)
 	}
-	if !current {
+	switch {
+	case current: // some may be busy saving it
+	case slices.ContainsFunc(v.party, func(s *sighting) bool { return s.phase != stopped }):
+		*p = plan{}
+	default:
 		*p = next
 	}
 }
@@ -211,6 +220,9 @@ func (c *Core) found(v *survey) {
 		return
 	}
 	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
+	if c.saved.Commit == c.base.Index { // the last era may never have left this disk
+		s.Adopted = slices.Concat(c.base.Adopted, s.Adopted)
+	}
 	for _, seat := range c.roster {
 		if !seat.Voter {
 			continue

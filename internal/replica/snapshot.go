@@ -117,7 +117,6 @@ func (c *Core) adopt(s wal.Snapshot, install func()) error {
 	if s.Index > firstIndex && digest != s.Digest {
 		return fmt.Errorf("%w: %v restores to digest %016x, but was taken at %016x", ErrDiverged, s.ID, digest, s.Digest)
 	}
-	s.Adopted = nil
 	c.base, c.log = s, memLog{prevIndex: s.Index, prevTerm: s.Term}
 	c.applied, c.appliedTerm, c.roster, c.rosterIndex = s.Index, s.Term, s.Roster, s.Index
 	c.digests.reset(s.Index, digest)
@@ -144,7 +143,7 @@ func (c *Core) restartFrom(s wal.Snapshot, install func()) {
 	if c.saved.Term < s.Term {
 		c.saved.Term, c.saved.Vote = s.Term, 0
 	}
-	c.saved.Commit = s.Index
+	c.saved.Commit, c.saved.Reserved = s.Index, false
 	c.saved.Suspect = c.saved.Suspect && !s.Roster.Seated(c.saved.ID)
 	c.phase = changing
 	c.whenSaved(c.startRaft)

@@ -25,6 +25,8 @@ type State struct {
 	// Suspect says that the disk is known to have lost something, and that the
 	// replica has not caught up since.
 	Suspect bool
+	// Reserved says that ID was offered for an era that has not arrived yet.
+	Reserved bool
 }
 
 // Log is the contents of a log file.
@@ -50,15 +52,16 @@ func (w batch) append(b []byte) []byte {
 	return appendFrame(b, func(b []byte) []byte {
 		s := w.state
 		b = packed.AppendUints(b, w.serial, s.ID, s.Term, s.Vote, s.Commit, s.Promise)
-		return appendEntries(packed.AppendBools(b, s.Suspect), w.entries)
+		return appendEntries(packed.AppendBools(b, s.Suspect, s.Reserved), w.entries)
 	})
 }
 
 func parseBatch(payload []byte) (batch, error) {
 	in := packed.NewReader(payload)
 	w := batch{
-		serial:  in.Uint(),
-		state:   State{ID: in.Uint(), Term: in.Uint(), Vote: in.Uint(), Commit: in.Uint(), Promise: in.Uint(), Suspect: in.Bool()},
+		serial: in.Uint(),
+		state: State{ID: in.Uint(), Term: in.Uint(), Vote: in.Uint(), Commit: in.Uint(), Promise: in.Uint(),
+			Suspect: in.Bool(), Reserved: in.Bool()},
 		entries: readEntries(in),
 	}
 	return w, in.Finish()

@@ -129,7 +129,7 @@ func WriteSnapshot(dir vfs.FS, s Snapshot, machine func(io.Writer) error) (Snaps
 		f.Discard()
 		return Snapshot{}, fmt.Errorf("write %v: %w", s.ID, err)
 	}
-	s.Size, s.start, s.Adopted = f.size, int64(len(header)), nil
+	s.Size, s.start = f.size, int64(len(header))
 	return s, nil
 }
 
