@@ -125,7 +125,7 @@ func (c *Core) sendReports(onBeat bool) {
 	now := headline{c.saved.ID, c.saved.Term, c.recovery.plan.era, c.recovery.founder, c.saved.Promise,
 		c.phase, c.ownRole(), c.serving, c.established()}
 	due := onBeat && (!c.serving || c.clock-g.sent >= reportEvery)
-	if !due && now == g.told || c.closed.Load() || c.recovery.agreeing && c.phase != failed {
+	if !due && now == g.told || c.closed.Load() {
 		return
 	}
 	g.told, g.sent = now, c.clock

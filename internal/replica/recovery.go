@@ -45,9 +45,6 @@ type plan struct {
 type recovery struct {
 	plan    plan   // this replica's own, if it has the best log
 	founder uint64 // the maker of the plan that saved.Promise agreed to, under the present id
-	// agreeing: a promise is being saved. The replica makes no report meanwhile: one that showed it
-	// as anything but stopped and agreed would make the founder start over, and so on without end.
-	agreeing bool
 	// overrun: the state machine is past the commit index, so Raft cannot run again in this era.
 	overrun      bool
 	witness      uint64
@@ -197,16 +194,16 @@ func (c *Core) agree(v *survey) {
 	if c.saved.Term < p.term {
 		c.saved.Term, c.saved.Vote = p.term, 0
 	}
-	c.phase, c.recovery.founder, c.recovery.agreeing = changing, 0, true
-	c.whenSaved(func() { c.phase, c.recovery.founder, c.recovery.agreeing = stopped, v.best.id, false })
+	c.phase, c.recovery.founder = changing, v.best.id
+	c.whenSaved(func() { c.phase = stopped })
 }
 
 // found starts the era of this replica's plan, once all have agreed to it.
 func (c *Core) found(v *survey) {
 	r := &c.recovery
 	p := r.plan
-	if p.era == 0 || c.phase != stopped || v.self.lastIndex > firstIndex && c.clock < witnessWait ||
-		slices.ContainsFunc(v.party, func(s *sighting) bool { return s.promise != p.era || s.founder != c.saved.ID }) {
+	unsaved := func(s *sighting) bool { return s.phase != stopped || s.promise != p.era || s.founder != c.saved.ID }
+	if p.era == 0 || slices.ContainsFunc(v.party, unsaved) || v.self.lastIndex > firstIndex && c.clock < witnessWait {
 		return
 	}
 	if !r.overrun {

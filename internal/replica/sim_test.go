@@ -67,13 +67,13 @@ func simulate(t *testing.T, seed uint64) (trace uint64) {
 		c.addNode()
 	}
 	c.snapshotBytes = []int64{500, 5000, 0}[c.rng.IntN(3)]
-	c.delay = []time.Duration{1, 5, 40}[c.rng.IntN(3)] * time.Millisecond
-	c.diskTime = []time.Duration{1, 5, 50}[c.rng.IntN(3)] * time.Millisecond
+	c.delay = c.millis(1, 5, 40)
+	c.diskTime = c.millis(1, 5, 50)
 	c.loss = []float64{0, 0.01, 0.1}[c.rng.IntN(3)]
 	c.drop = func(from, to *node, _ message) bool { return c.blocked[[2]*node{from, to}] }
 	start(c.nodes...)
 	c.load()
-	gap := []time.Duration{200, 700, 2000}[c.rng.IntN(3)] * time.Millisecond
+	gap := c.millis(200, 700, 2000)
 	for range 25 {
 		c.run(c.upTo(gap))
 		c.strike()
@@ -84,12 +84,21 @@ func simulate(t *testing.T, seed uint64) (trace uint64) {
 		n.data.Fail(0, nil)
 		c.revive(n)
 	}
-	c.run(4 * time.Second)
-	c.commit()
+	c.run(4 * time.Second) // until the last pause, hung disk and late message are over
+	for _, n := range c.nodes {
+		c.revive(n) // it may have learned of a failed write only now
+	}
+	if !c.tryCommit(stuckAfter + 3*time.Second) {
+		c.fatalf("nothing commits after the heal")
+	}
 	c.settle()
 	c.await("every call to end", func() bool { return c.open == 0 })
 	passed = true
 	return c.trace
+}
+
+func (c *chaos) millis(choices ...int) time.Duration {
+	return time.Duration(choices[c.rng.IntN(len(choices))]) * time.Millisecond
 }
 
 func (c *chaos) pick() *node {

@@ -144,7 +144,9 @@ func (c *Core) restartFrom(s wal.Snapshot, install func()) {
 		c.saved.Term, c.saved.Vote = s.Term, 0
 	}
 	c.saved.Commit, c.saved.Reserved = s.Index, false
-	c.saved.Suspect = c.saved.Suspect && !s.Roster.Seated(c.saved.ID)
+	if _, added := s.Roster.Find(c.saved.ID); added {
+		c.saved.Suspect = false
+	}
 	c.phase = changing
 	c.whenSaved(c.startRaft)
 }

@@ -76,10 +76,9 @@ func (v *survey) newest() roster.Roster {
 }
 
 // inUse reports whether a member votes under its id, or will once it has its era's snapshot.
-// One that was restarted before it had that runs its old era, and would wait for a leader.
 func (v *survey) inUse(m roster.Member) bool {
 	return nil != v.first(func(s *sighting) bool {
-		return s.id == m.ID && (s.era == v.best.era || s.promise == v.best.era && s.phase != running)
+		return s.id == m.ID && (s.era == v.best.era || s.promise == v.best.era)
 	})
 }
 
