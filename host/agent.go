@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
@@ -80,14 +81,14 @@ type Agent struct {
 	dialer  *Listener
 
 	closing sync.Once
-	fenced  chan struct{}
+	fenced  atomic.Bool
 }
 
 // Start registers a host with the store, and runs it until Close. It keeps trying the store until ctx
 // ends; ctx has no effect afterwards. The running agent holds no connection to the store.
 func Start(ctx context.Context, cfg Config) (*Agent, error) {
 	cfg.Name = cmp.Or(cfg.Name, cfg.Listen.String())
-	a := &Agent{cfg: cfg, dialing: make(chan struct{}, 1), fenced: make(chan struct{})}
+	a := &Agent{cfg: cfg, dialing: make(chan struct{}, 1)}
 	if err := a.start(ctx); err != nil {
 		return nil, fmt.Errorf("start host %q: %w", cfg.Name, err)
 	}
@@ -199,7 +200,7 @@ func (a *Agent) shutDown(now time.Time) {
 }
 
 func (a *Agent) fence() {
-	close(a.fenced)
+	a.fenced.Store(true)
 	go func() { _ = a.loop.Close() }() // the loop is calling; Err has the cause
 }
 
@@ -252,9 +253,10 @@ func (a *Agent) Done() <-chan struct{} { return a.loop.Done() }
 // Err says why the agent stopped by itself. It is nil while it runs, and after a plain Close.
 func (a *Agent) Err() error {
 	select {
-	case <-a.fenced:
-		return ErrReplaced
 	case <-a.Done():
+		if a.fenced.Load() {
+			return ErrReplaced
+		}
 		return a.loop.Close()
 	default:
 		return nil

@@ -232,7 +232,11 @@ func (x *node) queue(s *Stream, messages []string) {
 func (x *node) with(e *end, f func(s *Stream)) { x.do(func() { f(x.ep.Stream(e.id)) }) }
 
 func (x *node) echo() {
-	x.onMessage = func(s *Stream, msg []byte) { x.queue(s, []string{string(msg)}) }
+	x.onMessage = func(s *Stream, msg []byte) {
+		if !s.Dialed() {
+			x.queue(s, []string{string(msg)})
+		}
+	}
 }
 
 func (x *node) track(s *Stream) *end {
