@@ -1,0 +1,241 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// checkInvariants works out every index the slow way.
+func checkInvariants(t failer, m *Machine) {
+	t.Helper()
+	on, want := make(map[*Host][]addr.ID), Counts{Hosts: len(m.hosts), Moves: len(m.feed.Moves())}
+	for task := range m.feed.Table().From(1) {
+		want.Tasks++
+		switch s, h, mv := m.Describe(task); {
+		case s == TaskLost:
+			want.LostTasks++
+		case mv != nil && mv.SourceGone:
+		case h == nil || h.Off || h.Locator != task.Locator:
+			t.Fatalf("task %+v is on no host", task)
+		default:
+			on[h] = append(on[h], task.ID)
+		}
+	}
+	for _, h := range m.hosts {
+		copied := *h // TasksOn tidies, which would hide a fault in when that happens
+		copied.tasks = slices.Clone(h.tasks)
+		if got := m.TasksOn(&copied); !slices.Equal(got, on[h]) || h.count != len(got) {
+			t.Fatalf("%s has %d tasks %v, want %v", h.Name, h.count, got, on[h])
+		}
+		if h.Off == (m.byLocator[h.Locator] == h) || !h.Off && !slices.Contains(m.feed.Hosts(), h.Locator) {
+			t.Fatalf("%s is indexed wrongly", h.Name)
+		}
+		if h.Off {
+			want.OffHosts++
+		} else if h.Cordoned {
+			want.CordonedHosts++
+		}
+		for _, d := range h.drains {
+			if empty := h.load()+h.outgoing == 0; !h.Cordoned || empty != (*d.stage(h.ID) == Empty) {
+				t.Fatalf("%s is at stage %d with load %d", h.Name, *d.stage(h.ID), h.load())
+			}
+		}
+	}
+	for _, d := range m.drains {
+		if !d.Ended {
+			want.Drains++
+		}
+	}
+	if m.Counts() != want {
+		t.Fatalf("counts %+v, want %+v", m.Counts(), want)
+	}
+	for key := range m.pools {
+		var best *Host
+		for _, h := range m.hosts {
+			if h.active() && h.runs(key.kind) && (key.rack == "" || key.rack == h.Rack) && (best == nil || better(h, best)) {
+				best = h
+			}
+		}
+		if got := m.choose(wish{kind: key.kind, rack: key.rack}); got != best {
+			t.Fatalf("pool %v chooses %+v, want %+v", key, got, best)
+		}
+	}
+}
+
+// randomEntry returns a command that is likely to make sense in m's state. intN(n) is in [0, n).
+func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
+	const hosts = 6
+	kinds := []string{"a", "b"}
+	maybe := func(s string) string { return []string{"", "", s}[intN(3)] }
+	host, rack := name(intN(hosts)), fmt.Sprint("r", intN(3))
+	task := Ref{ID: addr.ID(1 + intN(int(m.feed.Table().Last())+1))}
+	h := m.HostNamed(host)
+	if h == nil {
+		h = new(Host)
+	}
+	var drain Key
+	if all := m.Drains(); len(all) > 0 {
+		drain = all[intN(len(all))].Key()
+	}
+	key := KeyOf(fmt.Sprint(intN(2000)))
+	var op Op
+	switch n := intN(24); {
+	case n == 0 || h.ID == 0:
+		op = &RegisterHost{Name: host, Rack: rack, Locator: locator(intN(2 * hosts)), Kinds: kinds[:1+intN(2)]}
+	case n == 1:
+		op = &SwitchOff{Host: host}
+	case n == 2:
+		op = &Cordon{Selection{Rack: maybe(rack), Hosts: []string{host}}, intN(4) > 0}
+	case n == 3:
+		op = &SetRouter{Locator: locator(2*hosts - 1 + intN(2)), Remove: intN(2) == 0}
+	case n < 7:
+		op = &Create{[]Group{{Kind: kinds[intN(2)], Count: uint32(1 + intN(5)), Host: maybe(host)}, {Kind: "a", Args: "x", Count: 1, Rack: maybe(rack)}}}
+	case n == 7:
+		op = &Delete{[]Ref{task, task}}
+	case n == 8:
+		op = &Restart{Task: task, Host: maybe(host)}
+	case n < 12:
+		op = &Begin{Task: task, To: maybe(host), ExcludeRacks: []string{rack}[:intN(2)]}
+	case n == 12:
+		op = &StartDrain{Selection: Selection{Hosts: []string{host, name(intN(hosts))}}, Targets: []string{name(intN(hosts))}[:intN(2)]}
+	case n < 16:
+		key, op = Key{}, &Evict{Drain: drain, Task: task.ID}
+	case n == 16:
+		key, op = Key{}, &Safe{Drain: drain, Host: h.ID}
+	case n == 17:
+		key, op = Key{}, &Failed{Host: h.ID, Incarnation: h.Incarnation, Task: task.ID, Epoch: 1}
+	case n < 20 || len(h.moves) == 0:
+		key, op = Key{}, &Progress{Host: h.ID, Incarnation: h.Incarnation, Applied: h.Acked + uint64(intN(6)), Suspect: intN(4) == 0}
+	default:
+		key, op = Key{}, &Word{Move: h.moves[intN(len(h.moves))].ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.MoveState(1 + intN(4)), Applied: h.LastOrder()}
+	}
+	return entry(t, time.Duration(intN(20))*time.Second, key, op)
+}
+
+// A replica that keeps restoring snapshots must stay equal to one that never does, and a snapshot
+// must hold the state at its start however late it is written.
+func TestRestoredReplicasStayEqual(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		steady, restored := New(0), New(0)
+		write, want := steady.Snapshot(), snapshot(t, steady)
+		versions := make(map[addr.ID]addr.Mapping)
+		for step := range rapid.IntRange(1, 600).Draw(t, "steps") {
+			b := randomEntry(t, steady, rng.IntN)
+			if x, y := steady.Apply(0, b), restored.Apply(0, b); !reflect.DeepEqual(x, y) || steady.Digest() != restored.Digest() {
+				t.Fatalf("step %d: outcomes %+v and %+v, digests %x and %x", step, x, y, steady.Digest(), restored.Digest())
+			}
+			checkInvariants(t, steady)
+			for task := range steady.feed.Table().From(1) {
+				if old := versions[task.ID]; task != old && (task.Version <= old.Version || task.Epoch < old.Epoch) {
+					t.Fatalf("%+v followed %+v", task, old)
+				}
+				versions[task.ID] = task
+			}
+			if rng.IntN(20) == 0 {
+				var late bytes.Buffer
+				if err := write(&late); err != nil || !bytes.Equal(late.Bytes(), want) {
+					t.Fatalf("a snapshot changed while it waited (%v)", err)
+				}
+				write, want = steady.Snapshot(), snapshot(t, steady)
+				if !bytes.Equal(want, snapshot(t, restored)) {
+					t.Fatalf("equal digests, different snapshots")
+				}
+				restored = restore(t, want)
+				checkInvariants(t, restored)
+			}
+		}
+	})
+}
+
+func randomMachine(t failer, seed uint64, steps int) *Machine {
+	m, rng := New(0), rand.New(rand.NewPCG(seed, 0))
+	for range steps {
+		m.Apply(0, randomEntry(t, m, rng.IntN))
+	}
+	return m
+}
+
+func TestListAgreesWithAScan(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := randomMachine(t, rapid.Uint64().Draw(t, "seed"), 150)
+		f := Filter{
+			Host: rapid.SampledFrom([]string{"", "", "h1", "x"}).Draw(t, "host"), Rack: rapid.SampledFrom([]string{"", "r1"}).Draw(t, "rack"),
+			Kind: rapid.SampledFrom([]string{"", "b"}).Draw(t, "kind"), State: TaskState(rapid.IntRange(0, 4).Draw(t, "state")),
+		}
+		var got, want []addr.Mapping
+		for task := range m.feed.Table().From(1) {
+			if m.matches(f, task) {
+				want = append(want, task)
+			}
+		}
+		for next, limit := addr.ID(1), rapid.IntRange(1, 9).Draw(t, "limit"); next != 0; {
+			next = m.List(f, next, limit, func(task addr.Mapping) { got = append(got, task) })
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("listed %v, want %v", got, want)
+		}
+	})
+}
+
+func TestDamagedSnapshotsAreRejected(t *testing.T) {
+	good := snapshot(t, randomMachine(t, 1, 60))
+	for i := range good {
+		bad := slices.Clone(good)
+		bad[i] ^= 0x10
+		for _, b := range [][]byte{bad, good[:i]} {
+			if _, err := New(0).Restore(bytes.NewReader(b)); err == nil {
+				t.Fatalf("accepted damage at byte %d", i)
+			}
+		}
+	}
+}
+
+func FuzzApply(f *testing.F) {
+	base, rng := randomMachine(f, 2, 120), rand.New(rand.NewPCG(2, 2))
+	start := snapshot(f, base)
+	for range 80 {
+		f.Add(randomEntry(f, base, rng.IntN))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m := restore(t, start)
+		if _, bad := m.Apply(0, b).(error); bad && m.Digest() != base.Digest() {
+			t.Fatal("a rejected entry changed the state")
+		}
+		checkInvariants(t, m)
+		if restore(t, snapshot(t, m)).Digest() != m.Digest() {
+			t.Fatal("the digest does not survive a snapshot")
+		}
+	})
+}
+
+// The fuzzer's bytes get a valid checksum, so that they reach the decoder.
+func FuzzRestore(f *testing.F) {
+	for seed := range uint64(4) {
+		b := snapshot(f, randomMachine(f, seed, 25*int(seed)))
+		f.Add(b[:len(b)-crc32.Size])
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m := New(0)
+		install, err := m.Restore(bytes.NewReader(binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))))
+		if err != nil {
+			return
+		}
+		install()
+		if restore(t, snapshot(t, m)).Digest() != m.Digest() {
+			t.Fatal("the digest does not survive a snapshot")
+		}
+	})
+}
