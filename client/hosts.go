@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"iter"
 
 	"perch.example/perch/addr"
@@ -109,15 +110,24 @@ type Registration struct {
 // RegisterHost registers a host, and so loses the tasks of its last
 // incarnation. Package host calls it.
 func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Registration, error) {
-	k := c.newWrite(r.RequestID)
-	k.harmless = true // the incarnation that it would replace never started
-	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
-		RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds,
-	})
-	if err != nil {
-		return Registration{}, err
+	var previous uint64
+	// The store wants the incarnation that is being replaced, and names it in its refusal.
+	for id := r.RequestID; ; {
+		k := c.newWrite(id)
+		k.harmless = true // a second copy expects an incarnation that the first has replaced
+		answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
+			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous,
+		})
+		if err == nil {
+			return Registration{answer.Incarnation, addr.Revision(answer.Floor), each(answer.Routers, locatorFrom), each(answer.Replicas, locatorFrom)}, nil
+		}
+		if ReasonOf(err) != VersionMismatch || answer.GetIncarnation() <= previous {
+			return Registration{}, err
+		}
+		if previous = answer.Incarnation; id != "" {
+			id = fmt.Sprint(r.RequestID, "/", answer.Incarnation)
+		}
 	}
-	return Registration{answer.Incarnation, addr.Revision(answer.Floor), each(answer.Routers, locatorFrom), each(answer.Replicas, locatorFrom)}, nil
 }
 
 // RegisterRouter adds a router if it is new, and returns all of them. A router

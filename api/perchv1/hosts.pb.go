@@ -29,9 +29,12 @@ type RegisterHostRequest struct {
 	// The "ip:port" of the host's socket.
 	Locator string `protobuf:"bytes,4,opt,name=locator,proto3" json:"locator,omitempty"`
 	// The kinds of task that it can run.
-	Kinds         []string `protobuf:"bytes,5,rep,name=kinds,proto3" json:"kinds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kinds []string `protobuf:"bytes,5,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// The host's latest incarnation, or zero for a new name. Any other is refused, so
+	// that a delayed call from a process that has died cannot replace its successor.
+	PreviousIncarnation uint64 `protobuf:"varint,6,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterHostRequest) Reset() {
@@ -99,10 +102,19 @@ func (x *RegisterHostRequest) GetKinds() []string {
 	return nil
 }
 
+func (x *RegisterHostRequest) GetPreviousIncarnation() uint64 {
+	if x != nil {
+		return x.PreviousIncarnation
+	}
+	return 0
+}
+
 type RegisterHostResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Result      *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The new incarnation. After VERSION_MISMATCH it is the latest one instead: ask
+	// again with it, under a new request id.
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// No version that the host can have seen before is above this revision.
 	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Locators.
@@ -845,14 +857,15 @@ var File_perch_v1_hosts_proto protoreflect.FileDescriptor
 
 const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x8c\x01\n" +
+	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xbf\x01\n" +
 	"\x13RegisterHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
 	"\alocator\x18\x04 \x01(\tR\alocator\x12\x14\n" +
-	"\x05kinds\x18\x05 \x03(\tR\x05kinds\"\xae\x01\n" +
+	"\x05kinds\x18\x05 \x03(\tR\x05kinds\x121\n" +
+	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\"\xae\x01\n" +
 	"\x14RegisterHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +

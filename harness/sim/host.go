@@ -49,12 +49,20 @@ func (h *hostNode) start() {
 	}
 	h.w.note(h.node, "STARTED")
 	h.up, h.restarting = true, false
-	op := &state.RegisterHost{Name: h.name, Rack: h.rack, Locator: h.locator, Kinds: []string{kindName}}
+	h.register(0)
+}
+
+func (h *hostNode) register(previous uint64) {
+	op := &state.RegisterHost{Name: h.name, Rack: h.rack, Locator: h.locator, Kinds: []string{kindName}, Previous: previous}
 	h.w.ask(h.node, op, forever).then(h.registered)
 }
 
 func (h *hostNode) registered(c *call) {
 	w := h.w
+	if c.Reason == state.VersionMismatch {
+		h.register(c.Incarnation)
+		return
+	}
 	if c.Status != state.Committed {
 		w.fail(Progress, "%v cannot register: %s", h, c.Detail)
 		return

@@ -18,12 +18,15 @@ func (s service) RegisterHost(ctx context.Context, call *connect.Request[perchv1
 		return nil, err
 	}
 	res := new(perchv1.RegisterHostResponse)
-	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds}
-	res.Result, err = s.write(ctx, req.RequestId, op, func(m *state.Machine, o state.Outcome) {
-		// The registration is the request's last change.
-		res.Incarnation, res.Floor = uint64(o.Revision), uint64(o.Revision)
-		res.Routers, res.Replicas = locatorTexts(m.Feed().Routers()), locatorTexts(s.cfg.Cluster.Replicas)
+	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds, Previous: req.PreviousIncarnation}
+	cmd, err := command(req.RequestId, op)
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
+		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.cfg.Cluster.Replicas)
 	})
+	res.Result, res.Incarnation = result(o), o.Incarnation
 	return respond(res, err)
 }
 

@@ -42,7 +42,7 @@ func (s service) Drain(ctx context.Context, call *connect.Request[perchv1.DrainR
 	}
 	defer leave()
 	emit := func(events ...*perchv1.DrainEvent) error {
-		return send(ctx, stream, &perchv1.DrainResponse{Events: events})
+		return stream.Send(&perchv1.DrainResponse{Events: events})
 	}
 
 	var plan *perchv1.DrainPlan

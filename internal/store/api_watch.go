@@ -74,7 +74,7 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after += addr.Revision(len(changes))
 		events := watchEvents(changes, only)
 		if len(events) > 0 || sent.IsZero() || len(changes) > 0 && time.Since(sent) > watchProgress {
-			if err := send(ctx, stream, &perchv1.WatchResponse{Events: events, Revision: uint64(after)}); err != nil {
+			if err := stream.Send(&perchv1.WatchResponse{Events: events, Revision: uint64(after)}); err != nil {
 				return err
 			}
 			sent = time.Now()

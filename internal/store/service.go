@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,8 +23,6 @@ const (
 
 	// maxWait is how long a write may wait, for a move that stays open, before it is unknown.
 	maxWait = time.Minute
-	// sendTimeout ends a stream whose reader has stopped.
-	sendTimeout = 10 * time.Second
 )
 
 // service implements the API. It only translates: every decision is the Core's.
@@ -159,17 +156,6 @@ func (s service) admit() (leave func(), err error) {
 	case s.streams <- struct{}{}:
 		return func() { <-s.streams }, nil
 	default:
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("already serving %d watches and drains", MaxStreams))
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("already serving %d watches and drains", MaxStreams))
 	}
-}
-
-// controllerKey finds a call's *http.ResponseController, since connect has no write deadlines.
-type controllerKey struct{}
-
-func send[T any](ctx context.Context, stream *connect.ServerStream[T], message *T) error {
-	if c, ok := ctx.Value(controllerKey{}).(*http.ResponseController); ok {
-		_ = c.SetWriteDeadline(time.Now().Add(sendTimeout))
-		defer func() { _ = c.SetWriteDeadline(time.Time{}) }()
-	}
-	return stream.Send(message)
 }

@@ -192,7 +192,7 @@ func (s *Store) serve() (err error) {
 	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 		s.requests.Add(1)
-		api.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), controllerKey{}, http.NewResponseController(w))))
+		api.ServeHTTP(w, r)
 	})
 	s.server, err = rpc.Serve(rpc.ServerConfig{
 		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, Listen: s.cfg.Listen, Handler: mux, Logger: s.cfg.Logger,

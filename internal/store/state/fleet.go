@@ -18,6 +18,9 @@ type RegisterHost struct {
 	Name, Rack string
 	Locator    addr.Locator
 	Kinds      []string
+	// Previous must be the host's latest incarnation, or 0 for a new name. Otherwise a delayed request
+	// from a process that has died could replace its live successor.
+	Previous uint64
 }
 
 func (*RegisterHost) opcode() opcode { return opRegisterHost }
@@ -27,6 +30,7 @@ func (op *RegisterHost) code(c *codec) {
 	text(c, &op.Rack)
 	number(c, &op.Locator)
 	texts(c, &op.Kinds)
+	number(c, &op.Previous)
 }
 
 func (op *RegisterHost) check() error {
@@ -39,7 +43,15 @@ func (op *RegisterHost) check() error {
 
 func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	h := m.byName[op.Name]
+	var latest uint64
+	if h != nil {
+		latest = h.Incarnation
+	}
 	switch other := m.byLocator[op.Locator]; {
+	case op.Previous != latest:
+		o := otherIncarnation(op.Name, latest, op.Previous)
+		o.Incarnation = latest
+		return o
 	case other != nil && other != h:
 		return Refusal(Conflict, "%v belongs to host %q; switch that host off first", op.Locator, other.Name)
 	case slices.Contains(m.feed.Routers(), op.Locator):
@@ -66,7 +78,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 			h.Ghost = Ghost{}
 		}
 	})
-	return Outcome{Status: Committed, From: h.ID, Count: lost}
+	return Outcome{Status: Committed, Incarnation: h.Incarnation, Count: lost}
 }
 
 // gone ends a host's incarnation, and returns how many tasks are lost with it so far. A task in
@@ -114,12 +126,16 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 	case h == nil:
 		return noHost(op.Host)
 	case op.Incarnation != 0 && op.Incarnation != h.Incarnation:
-		return Refusal(VersionMismatch, "host %q is at incarnation %d, not %d", h.Name, h.Incarnation, op.Incarnation)
+		return otherIncarnation(h.Name, h.Incarnation, op.Incarnation)
 	case h.Off:
-		return Outcome{Status: Committed, From: h.ID}
+		return Outcome{Status: Committed}
 	}
 	m.change(feed.HostOff, 0, h.Locator, 0)
-	return Outcome{Status: Committed, From: h.ID, Count: m.gone(h)}
+	return Outcome{Status: Committed, Count: m.gone(h)}
+}
+
+func otherIncarnation(name string, is, expected uint64) Outcome {
+	return Refusal(VersionMismatch, "host %q is at incarnation %d, not %d", name, is, expected)
 }
 
 func noHost(name string) Outcome { return Refusal(NotFound, "there is no host %q", name) }

@@ -162,9 +162,19 @@ func TestField03TwoMachinesClaimOneIdentity(t *testing.T) {
 	}
 	// The same name at another address supersedes the first, which is then to be fenced.
 	first := Ghost{locator(other), w.host(other).Incarnation}
-	w.must(&RegisterHost{Name: name(other), Locator: locator(9)}, Committed)
+	w.must(&RegisterHost{Name: name(other), Locator: locator(9), Previous: first.Incarnation}, Committed)
 	if got := w.host(other).Ghost; got != first || slices.Contains(w.Feed().Hosts(), first.Locator) {
 		t.Fatalf("ghost %+v, want %+v", got, first)
+	}
+}
+
+func TestADelayedRegistrationCannotReplaceItsSuccessor(t *testing.T) {
+	w := newWorld(t, 1)
+	delayed := &RegisterHost{Name: name(0), Locator: locator(0), Previous: w.host(0).Incarnation}
+	w.register(0)
+	task := w.createOn(0, 1)
+	if o := w.do(delayed); o.Reason != VersionMismatch || o.Incarnation != w.host(0).Incarnation || w.task(task).Locator == 0 {
+		t.Fatalf("it ended as %+v, and the task is %+v", o, w.task(task))
 	}
 }
 

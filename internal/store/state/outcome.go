@@ -43,12 +43,13 @@ type Outcome struct {
 	Detail   string
 	Revision addr.Revision // the store's, once the request had taken effect
 
-	Task       addr.Mapping  // as the request left it; for a creation, the first task
-	Move       addr.Revision // the id of the move that the request began
-	Kind       string        // of Task
-	From, To   HostID        // the ends of the move; To is also the host of a restart or registration
-	Count      uint32        // tasks created, deleted or lost
-	Placements []Placement   // where new tasks went, in identifier order
+	Task        addr.Mapping  // as the request left it; for a creation, the first task
+	Move        addr.Revision // the id of the move that the request began
+	Kind        string        // of Task
+	From, To    HostID        // the ends of the move; To is also the host of a restart
+	Count       uint32        // tasks created, deleted or lost
+	Incarnation uint64        // the host's latest, after a registration that committed or expected another
+	Placements  []Placement   // where new tasks went, in identifier order
 }
 
 // A Placement is a run of new tasks on one host.
@@ -74,6 +75,7 @@ func codeOutcome(c *codec, o *Outcome) {
 	number(c, &o.From)
 	number(c, &o.To)
 	number(c, &o.Count)
+	number(c, &o.Incarnation)
 	list(c, &o.Placements, func(c *codec, p *Placement) {
 		number(c, &p.Host)
 		number(c, &p.Locator)

@@ -93,7 +93,7 @@ func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	var op Op
 	switch n := intN(24); {
 	case n == 0 || h.ID == 0:
-		op = &RegisterHost{Name: host, Rack: rack, Locator: locator(intN(2 * hosts)), Kinds: kinds[:1+intN(2)]}
+		op = &RegisterHost{Name: host, Rack: rack, Locator: locator(intN(2 * hosts)), Kinds: kinds[:1+intN(2)], Previous: h.Incarnation}
 	case n == 1:
 		op = &SwitchOff{Host: host}
 	case n == 2:

@@ -75,20 +75,35 @@ func (m *Machine) candidates(f Filter) (ids []addr.ID, ok bool) {
 	case f.State == TaskDeleted, f.State == TaskLost && m.counts.LostTasks == 0:
 	case f.Host != "":
 		if h := m.byName[f.Host]; h != nil {
-			ids = m.TasksOn(h)
+			ids = m.listedOn(h)
 		}
 	case f.Rack != "":
 		for _, h := range m.racks[f.Rack] {
 			if len(ids)+h.count > maxScan {
 				return nil, false
 			}
-			ids = append(ids, m.TasksOn(h)...)
+			ids = append(ids, m.listedOn(h)...)
 		}
 		slices.Sort(ids)
 	default:
 		return nil, false
 	}
 	return ids, true
+}
+
+// listedOn is TasksOn, with the tasks that an earlier incarnation left in mid-move.
+func (m *Machine) listedOn(h *Host) []addr.ID {
+	if h.outgoing == len(h.moves)-h.incoming {
+		return m.TasksOn(h)
+	}
+	ids := slices.Clone(m.TasksOn(h))
+	for _, open := range m.feed.Moves() {
+		if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
+			ids = append(ids, open.Task)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (m *Machine) matches(f Filter, t addr.Mapping) bool {

@@ -69,7 +69,11 @@ func (w *world) must(op Op, want Status) Outcome {
 
 func (w *world) register(i int) {
 	w.t.Helper()
-	w.must(&RegisterHost{Name: name(i), Rack: fmt.Sprint("r", i/2), Locator: locator(i), Kinds: []string{kind}}, Committed)
+	var previous uint64
+	if h := w.host(i); h != nil {
+		previous = h.Incarnation
+	}
+	w.must(&RegisterHost{Previous: previous, Name: name(i), Rack: fmt.Sprint("r", i/2), Locator: locator(i), Kinds: []string{kind}}, Committed)
 }
 
 func (w *world) createOn(host, n int) addr.ID {
