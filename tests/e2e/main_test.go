@@ -1,0 +1,215 @@
+// Package e2e tests the perch binary as its users meet it.
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/tests/internal/binary"
+)
+
+func TestMain(m *testing.M) { os.Exit(binary.Main(m)) }
+
+const (
+	exitFailed  = 1
+	exitUsage   = 2
+	exitRefused = 3
+	exitUnknown = 4
+	exitAborted = 5
+
+	// hung is how long anything may take before a test gives up on it.
+	hung = 2 * time.Minute
+)
+
+// A shell runs perch commands with a home of their own.
+type shell struct {
+	*testing.T
+	env []string
+}
+
+func newShell(t *testing.T) *shell {
+	t.Parallel()
+	return &shell{t, []string{"PERCH_HOME=" + t.TempDir()}}
+}
+
+func (s *shell) command(args ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(context.Background(), hung)
+	s.Cleanup(cancel)
+	cmd := exec.CommandContext(ctx, binary.Path, args...)
+	cmd.Env, cmd.SysProcAttr = s.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+type result struct {
+	stdout, stderr string
+	code           int
+}
+
+func (s *shell) try(input string, args ...string) result {
+	var stdout, stderr bytes.Buffer
+	cmd := s.command(args...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(input), &stdout, &stderr
+	_ = cmd.Run()
+	return result{stdout.String(), stderr.String(), cmd.ProcessState.ExitCode()}
+}
+
+func (s *shell) exits(code int, args ...string) result {
+	s.Helper()
+	r := s.try("", args...)
+	if r.code != code {
+		s.Fatalf("perch %q exited %d, want %d\n%s%s", args, r.code, code, r.stdout, r.stderr)
+	}
+	return r
+}
+
+func (s *shell) run(args ...string) string {
+	s.Helper()
+	return strings.TrimSpace(s.exits(0, args...).stdout)
+}
+
+func (s *shell) contains(text string, parts ...string) {
+	s.Helper()
+	for _, part := range parts {
+		if !strings.Contains(text, part) {
+			s.Fatalf("%q is not in:\n%s", part, text)
+		}
+	}
+}
+
+func (s *shell) eventually(what string, check func() bool) {
+	s.Helper()
+	for deadline := time.Now().Add(hung); !check(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (s *shell) awaitHealth() {
+	s.Helper()
+	s.eventually("status is healthy", func() bool { return s.try("", "status").code == 0 })
+}
+
+// A record has the fields of every object that --json prints.
+type record struct {
+	Address, Host, Name, State, Event, Outcome, Reason, Leader, To string
+	RequestID                                                      string `json:"request_id"`
+	Version                                                        uint64
+	Epoch, Moved                                                   int
+}
+
+func (s *shell) records(code int, args ...string) (records []record) {
+	s.Helper()
+	for line := range strings.Lines(s.exits(code, append(args, "--json")...).stdout) {
+		var r record
+		if err := json.Unmarshal([]byte(line), &r); err != nil {
+			s.Fatalf("%v in %q", err, line)
+		}
+		records = append(records, r)
+	}
+	return records
+}
+
+// A process is a command in the background. It ends with the test.
+type process struct {
+	*exec.Cmd
+	shell  *shell
+	stdin  io.WriteCloser
+	stdout *bufio.Reader
+	stderr bytes.Buffer // for after wait
+}
+
+func (s *shell) start(args ...string) *process {
+	p := &process{Cmd: s.command(args...), shell: s}
+	p.stdin, p.stdout, p.Stderr = must(p.StdinPipe()), bufio.NewReader(must(p.StdoutPipe())), &p.stderr
+	if err := p.Start(); err != nil {
+		s.Fatal(err)
+	}
+	s.Cleanup(func() { p.stop(syscall.SIGTERM) })
+	return p
+}
+
+func (p *process) line() string {
+	p.shell.Helper()
+	line, err := p.stdout.ReadString('\n')
+	if err != nil {
+		p.shell.Fatalf("%v exited %d: %s", p.Args, p.wait(), &p.stderr)
+	}
+	return strings.TrimSuffix(line, "\n")
+}
+
+func (p *process) wait() int {
+	_ = p.Wait()
+	return p.ProcessState.ExitCode()
+}
+
+func (p *process) stop(signal os.Signal) int {
+	_ = p.Process.Signal(signal)
+	return p.wait()
+}
+
+type node struct {
+	Name, Role, Locator string
+	PID                 int
+	Command             []string
+}
+
+// A site is a shell with a local cluster: hosts 0 and 1 in rack-0, 2 and 3 in rack-1.
+type site struct {
+	*shell `json:"-"`
+	up     *process
+
+	Cluster string
+	Nodes   []node
+}
+
+func up(t *testing.T) *site {
+	s := &site{shell: newShell(t)}
+	s.up = s.start("up", "--json", "--hosts-per-rack", "2")
+	if line := s.up.line(); json.Unmarshal([]byte(line), s) != nil || len(s.Nodes) == 0 {
+		t.Fatalf("perch up printed %s", line)
+	}
+	return s
+}
+
+func (s *site) node(nameOrLocator string) node {
+	return s.Nodes[slices.IndexFunc(s.Nodes, func(n node) bool { return n.Name == nameOrLocator || n.Locator == nameOrLocator })]
+}
+
+func (s *site) leader() node {
+	s.awaitHealth()
+	return s.node(s.records(0, "status")[0].Leader)
+}
+
+func (s *site) signal(n node, signal syscall.Signal) {
+	if err := syscall.Kill(n.PID, signal); err != nil {
+		s.Fatal(err)
+	}
+	if signal == syscall.SIGKILL {
+		s.eventually(n.Name+" is gone", func() bool { return !n.alive() })
+	}
+}
+
+// alive reports whether the node's process runs. A zombie has no command line.
+func (n node) alive() bool {
+	line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", n.PID))
+	return bytes.Contains(line, []byte(n.Locator))
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}

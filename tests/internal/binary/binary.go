@@ -1,0 +1,32 @@
+// Package binary builds perch for the tests that run it.
+package binary
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	// Imported so that a change to the product invalidates cached test results.
+	_ "perch.example/perch/internal/cli"
+)
+
+// Path is the perch binary, once Main has built it.
+var Path string
+
+// Main builds the binary, runs the tests, and returns their exit code.
+func Main(m *testing.M) int {
+	dir, err := os.MkdirTemp("", "perch-binary")
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	Path = filepath.Join(dir, "perch")
+	if out, err := exec.Command("go", "build", "-buildvcs=false", "-o", Path, "perch.example/perch/cmd/perch").CombinedOutput(); err != nil {
+		fmt.Fprintf(os.Stderr, "build perch: %v\n%s", err, out)
+		return 1
+	}
+	return m.Run()
+}
