@@ -103,6 +103,7 @@ func (a *app) routerCommand() *cobra.Command {
 	var cfg router.Config
 	cmd := &cobra.Command{Use: "router", Short: "Run a router", Long: "Run a router. It adds itself to the cluster."}
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
+	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.AddCommand(a.routerRemoveCommand())
 	return a.asDaemon(cmd, func(ctx context.Context, n node) (daemon, error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger

@@ -63,7 +63,7 @@ func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
 			rest = saveEvery
 			continue
 		}
-		if err := saveTable(r.dir, r.tag, state); err != nil {
+		if err := saveTable(r.dir, r.cfg.Cluster.ID(), state); err != nil {
 			r.logger.Warn("the saved table is growing old", "revision", saved, "error", err)
 			r.do(func(time.Time, *Core) { r.saveFailures++ })
 		} else {

@@ -62,7 +62,6 @@ type Stats struct {
 type Router struct {
 	cfg    Config
 	logger *slog.Logger
-	tag    clusterTag
 	dir    vfs.FS // nil if no copy is kept
 	lock   io.Closer
 
@@ -123,9 +122,6 @@ func (r *Router) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if r.tag, err = tagOf(cfg.Cluster); err != nil {
-		return err
-	}
 	state, err := r.load()
 	if err != nil {
 		return err
@@ -164,7 +160,7 @@ func (r *Router) load() (state *feed.State, err error) {
 	if r.lock, err = r.dir.Lock(); err != nil {
 		return nil, err
 	}
-	if state, err = loadTable(r.dir, r.tag); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if state, err = loadTable(r.dir, r.cfg.Cluster.ID()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		r.logger.Warn("ignoring the saved table", "dir", r.cfg.DataDir, "error", err)
 	}
 	return state, nil

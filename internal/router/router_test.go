@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -26,14 +25,12 @@ import (
 	"perch.example/perch/internal/loop"
 	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/testnet"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
 
-// loopback draws an address from so many that test runs do not collide.
-func loopback() addr.Locator {
-	return addr.Locator(127<<24|(64+rand.Uint32N(128))<<16|rand.Uint32N(1<<16))<<16 | addr.Locator(20000+rand.IntN(10000))
-}
+func loopback() addr.Locator { return testnet.Locators(1)[0] }
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -313,7 +310,7 @@ func TestStartRefusals(t *testing.T) {
 
 func TestFailedSaveLeavesAWholeTable(t *testing.T) {
 	w := newWorld(t, 1)
-	tag, before := clusterTag{1}, w.truth.Clone()
+	tag, before := "cluster", w.truth.Clone()
 	w.move(1, hostB)
 	for step, done := 0, false; !done; step++ {
 		disk := new(vfs.Mem)

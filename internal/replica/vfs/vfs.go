@@ -110,7 +110,7 @@ func (d Dir) Lock() (io.Closer, error) {
 	}
 	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		_ = f.Close()
-		return nil, fmt.Errorf("%s is in use by another replica: %w", string(d), err)
+		return nil, fmt.Errorf("%s is in use by another process: %w", string(d), err)
 	}
 	return f, nil
 }

@@ -21,13 +21,6 @@ import (
 
 const fleetTasks = 2_000_000
 
-// fleet returns a store of 2 million tasks, spread over the given hosts.
-func fleet(b *testing.B, hosts []addr.Locator) *liveStore {
-	store := newLiveStore(b, feed.DefaultLogSize)
-	store.create(fleetTasks, hosts...)
-	return store
-}
-
 // sinks returns the addresses of sockets that nobody reads. They take packets as a host's would, and
 // cost no CPU beyond the sender's.
 func sinks(b *testing.B, n int) []addr.Locator {
@@ -45,7 +38,8 @@ func sinks(b *testing.B, n int) []addr.Locator {
 // with no cipher, table or hints. Each shard needs a core, and the flood about as many.
 func BenchmarkRelay(b *testing.B) {
 	hosts := sinks(b, 1000)
-	store := fleet(b, hosts)
+	store := newLiveStore(b, feed.DefaultLogSize)
+	store.create(fleetTasks, hosts...)
 	for _, shards := range []int{1, 2, 4, 8} {
 		if 2*shards+1 > runtime.GOMAXPROCS(0) {
 			continue
@@ -166,54 +160,4 @@ func flood(b *testing.B, store *liveStore, to addr.Locator, shards int, meter *c
 	runtime.ReadMemStats(&after)
 	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/packet") // the feed's heartbeats too
 	b.ReportMetric(0, "ns/op")
-}
-
-// BenchmarkStart times routers from Start until all of them serve 2 million mappings.
-func BenchmarkStart(b *testing.B) {
-	hosts := make([]addr.Locator, 40_000)
-	for i := range hosts {
-		hosts[i] = loopback() // never sent to
-	}
-	store := fleet(b, hosts)
-	for _, c := range []struct {
-		routers int
-		disk    string
-	}{{1, "empty"}, {1, "intact"}, {16, "empty"}, {16, "intact"}} {
-		b.Run(fmt.Sprintf("routers=%d/disk=%s", c.routers, c.disk), func(b *testing.B) {
-			configs := make([]Config, c.routers)
-			for i := range configs {
-				if configs[i] = (Config{Cluster: store.cluster, Listen: loopback()}); c.disk == "intact" {
-					configs[i].DataDir = b.TempDir()
-				}
-			}
-			startAll(b, configs)()
-			for b.Loop() {
-				closeAll := startAll(b, configs)
-				b.StopTimer()
-				closeAll()
-				b.StartTimer()
-			}
-			for _, cfg := range configs {
-				store.commit(feed.Change{Kind: feed.RouterRemoved, Locator: cfg.Listen})
-			}
-		})
-	}
-}
-
-func startAll(b *testing.B, configs []Config) (closeAll func()) {
-	routers := make([]*Router, len(configs))
-	var starting sync.WaitGroup
-	for i, cfg := range configs {
-		starting.Go(func() { routers[i] = must(Start(b.Context(), cfg)) })
-	}
-	starting.Wait()
-	for _, r := range routers {
-		ready(b, r)
-	}
-	return func() {
-		for _, r := range routers {
-			r.Close()
-		}
-		runtime.GC()
-	}
 }
