@@ -166,7 +166,7 @@ func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 
 type SnapshotResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The length of all parts together.
+	// An estimate of the length of all parts together, which end in a checksum.
 	Size          uint64 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Part          []byte `protobuf:"bytes,2,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"math"
 	"slices"
 
@@ -24,16 +25,46 @@ const (
 	snapshotFormat = 1
 )
 
+// SnapshotPart is the most that WriteSnapshot writes at once.
+const SnapshotPart = 256 << 10
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // AppendSnapshot appends the state's encoding to b: about 11 bytes a task,
 // with its own format version and checksum.
 func (s *State) AppendSnapshot(b []byte) []byte {
-	start := len(b)
-	b = slices.Grow(b, (s.table.Len()+len(s.hosts))*table.TypicalEntryBytes)
-	b = append(append(b, snapshotMagic...), snapshotFormat)
+	buffer := bytes.NewBuffer(slices.Grow(b, s.SnapshotSize()))
+	_ = s.WriteSnapshot(buffer) // a Buffer takes every write
+	return buffer.Bytes()
+}
+
+// SnapshotSize estimates the length of the encoding, generously.
+func (s *State) SnapshotSize() int {
+	return (s.table.Len() + len(s.hosts)) * table.TypicalEntryBytes
+}
+
+// WriteSnapshot writes what AppendSnapshot appends, without ever holding all
+// of it. No write is longer than SnapshotPart.
+func (s *State) WriteSnapshot(w io.Writer) (err error) {
+	var sum uint32
+	write := func(b []byte) {
+		for part := range slices.Chunk(b, SnapshotPart) {
+			if err == nil {
+				_, err = w.Write(part)
+			}
+		}
+	}
+	drain := func(b []byte) []byte {
+		if len(b) < SnapshotPart/2 {
+			return b
+		}
+		sum = crc32.Update(sum, castagnoli, b)
+		write(b)
+		return b[:0]
+	}
+	b := append([]byte(snapshotMagic), snapshotFormat)
 	b = binary.AppendUvarint(b, uint64(s.revision))
-	b = s.table.Append(b)
+	b = s.table.AppendParts(b, drain)
 	b = s.hosts.append(b)
 	b = s.routers.append(b)
 	b = binary.AppendUvarint(b, uint64(len(s.moves)))
@@ -42,7 +73,8 @@ func (s *State) AppendSnapshot(b []byte) []byte {
 		b = binary.AppendUvarint(b, uint64(m.Task))
 		b = binary.AppendUvarint(b, uint64(m.Target))
 	}
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, castagnoli, b)))
+	return err
 }
 
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/replica/vfs"
@@ -32,8 +33,9 @@ func loadTable(dir vfs.FS, clusterID string) (*feed.State, error) {
 func saveTable(dir vfs.FS, clusterID string, state *feed.State) error {
 	f, err := dir.Create(partialFile)
 	if err == nil {
-		_, err = f.WriteAt(state.AppendSnapshot([]byte(clusterID)), 0)
-		err = errors.Join(err, f.Sync(), f.Close())
+		w := io.NewOffsetWriter(f, 0)
+		_, err = io.WriteString(w, clusterID)
+		err = errors.Join(err, state.WriteSnapshot(w), f.Sync(), f.Close())
 	}
 	if err == nil {
 		err = dir.Rename(partialFile, tableFile)

@@ -25,6 +25,12 @@ const (
 
 // Append appends the table's encoding to b.
 func (t *Table) Append(b []byte) []byte {
+	return t.AppendParts(b, func(b []byte) []byte { return b })
+}
+
+// AppendParts is Append, but hands the buffer to drain after each chunk, and
+// carries on with the one that drain returns.
+func (t *Table) AppendParts(b []byte, drain func([]byte) []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(t.last))
 	var version addr.Revision
 	for i := range t.chunks {
@@ -44,6 +50,7 @@ func (t *Table) Append(b []byte) []byte {
 			b = binary.AppendUvarint(b, uint64(e.epoch))
 			next, version = e.slot+1, e.version
 		}
+		b = drain(b)
 	}
 	return b
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -56,8 +57,8 @@ func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(fe
 	return fmt.Errorf("feednet: follow: %w", err)
 }
 
-// Snapshot fetches the server's whole state. It calls progress at least every
-// Heartbeat while all is well, so that the caller can watch for silence.
+// Snapshot fetches the server's whole state. It calls progress as each part
+// arrives and while it unpacks them, so that the caller can watch for silence.
 func (c *Client) Snapshot(ctx context.Context, progress func()) (*feed.State, error) {
 	snapshot, err := c.download(ctx, progress)
 	if err != nil {
@@ -80,10 +81,10 @@ func (c *Client) download(ctx context.Context, progress func()) ([]byte, error) 
 	for stream.Receive() {
 		progress()
 		size, part := stream.Msg().GetSize(), stream.Msg().GetPart()
-		if size > MaxSnapshotBytes || uint64(len(snapshot)+len(part)) > size {
-			return nil, fmt.Errorf("stated size of %d bytes is wrong or over the limit of %d", size, MaxSnapshotBytes)
+		if size > MaxSnapshotBytes || len(part) > MaxSnapshotBytes-len(snapshot) {
+			return nil, fmt.Errorf("it is over the limit of %d bytes", MaxSnapshotBytes)
 		}
-		if cap(snapshot) == 0 {
+		if snapshot == nil {
 			snapshot = make([]byte, 0, size)
 		}
 		snapshot = append(snapshot, part...)
@@ -95,4 +96,22 @@ func (c *Client) download(ctx context.Context, progress func()) ([]byte, error) 
 func abandon(cancel context.CancelFunc, stream io.Closer) {
 	cancel()
 	_ = stream.Close() // Only ever reports the cancellation.
+}
+
+// during calls beat at once and then every Heartbeat until work is done, so that
+// unpacking a table of any size does not look like a hang.
+func during(work, beat func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		work()
+	}()
+	for {
+		beat()
+		select {
+		case <-done:
+			return
+		case <-time.After(Heartbeat):
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,7 +23,6 @@ const (
 	Heartbeat = 30 * time.Millisecond
 
 	changesPerMessage = 8192
-	snapshotPartBytes = 256 << 10
 	maxMessageBytes   = 1 << 20
 	maxRequestBytes   = 1 << 10
 )
@@ -33,7 +31,7 @@ const (
 // A follower has no queue: it reads the source's log at its own pace.
 type Limits struct {
 	Followers   int           // open Follow streams; default 256
-	Snapshots   int           // snapshots being sent, each held in memory; default 4
+	Snapshots   int           // snapshots being sent; default 4
 	SendTimeout time.Duration // for a follower to accept one message; default 5 s
 }
 
@@ -198,36 +196,24 @@ func (s service) Snapshot(ctx context.Context, _ *connect.Request[perchv1.Snapsh
 	}
 	defer func() { <-s.snapshots }()
 
-	var snapshot []byte
-	during(func() { snapshot = s.source.Snapshot().AppendSnapshot(nil) }, func() {
-		_ = send(ctx, s.Server, stream, &perchv1.SnapshotResponse{}, 0) // a failure recurs below
-	})
-	for part := range slices.Chunk(snapshot, snapshotPartBytes) {
+	state := s.source.Snapshot()
+	err := state.WriteSnapshot(writerFunc(func(part []byte) error {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if err := send(ctx, s.Server, stream, &perchv1.SnapshotResponse{Size: uint64(len(snapshot)), Part: part}, len(part)); err != nil {
-			return err
-		}
+		return send(ctx, s.Server, stream, &perchv1.SnapshotResponse{Size: uint64(state.SnapshotSize()), Part: part}, len(part))
+	}))
+	if err == nil {
+		s.sent.Add(1)
 	}
-	s.sent.Add(1)
-	return nil
+	return err
 }
 
-// during calls beat at once and then every Heartbeat until work is done, so that packing or
-// unpacking a table of any size does not look like a hang.
-func during(work, beat func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		work()
-	}()
-	for {
-		beat()
-		select {
-		case <-done:
-			return
-		case <-time.After(Heartbeat):
-		}
+type writerFunc func([]byte) error
+
+func (f writerFunc) Write(b []byte) (int, error) {
+	if err := f(b); err != nil {
+		return 0, err
 	}
+	return len(b), nil
 }
