@@ -87,7 +87,9 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if a.stopped {
 		return
 	}
-	if showsReach(m) {
+	if reply, ok := m.(*wire.Ping); ok && reply.Stranded {
+		a.silence.stranded = sighting{from, now} // it still counts as silent, so it stays a last resort
+	} else if showsReach(m) {
 		a.heard(now, from)
 	}
 	switch m := m.(type) {

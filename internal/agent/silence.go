@@ -25,6 +25,9 @@ const (
 	// retrySilent is the least time between pings to a silent node.
 	retrySilent = 100 * time.Millisecond
 
+	// trustStranded spans the longest gap between a stream's retransmissions, each of which renews it.
+	trustStranded = 2 * time.Second
+
 	maxWatches = 4096
 )
 
@@ -36,6 +39,8 @@ type silence struct {
 	watches map[addr.Locator]*watch
 	silent  int
 	free    []*watch
+
+	stranded sighting // the router that last said that it forwards without answering
 }
 
 type sighting struct {
@@ -155,6 +160,9 @@ func (a *Agent) routerFrom(now time.Time, skip int) (router addr.Locator, live b
 			return r, true
 		}
 	}
-	// A router that cannot catch up still forwards, though it answers nothing.
+	// A router that cannot catch up still forwards. Any other may be dead.
+	if last := a.silence.stranded; last.node != 0 && now.Sub(last.at) < trustStranded {
+		return last.node, false
+	}
 	return a.routers[a.cfg.Rand.IntN(len(a.routers))], false
 }

@@ -85,8 +85,8 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
-		if !m.Reply && c.modeAt(now) == Serving {
-			c.ping.Reply = true
+		if mode := c.modeAt(now); !m.Reply && mode != CatchingUp {
+			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
 			c.sender.Send(from, &c.ping)
 		}
 	case *wire.StoreStatus:

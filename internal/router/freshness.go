@@ -6,8 +6,8 @@ import (
 	"perch.example/perch/addr"
 )
 
-// Mode says how far a router trusts its table. Only a serving router sends hints or answers lookups
-// and pings. Hosts take the silence of any other as the sign to leave it.
+// Mode says how far a router trusts its table. Only a serving router sends hints or answers lookups.
+// Hosts leave any other, and fall back on a stranded one only if none serves.
 type Mode uint8
 
 const (

@@ -350,7 +350,9 @@ func (w *world) send(to addr.Locator, d time.Duration, messages ...wire.Message)
 			}
 			o.hints = append(o.hints, m.Hints...)
 		case *wire.Ping:
-			o.pongs++
+			if !m.Stranded {
+				o.pongs++
+			}
 		}
 	}
 	w.hosts = nil

@@ -105,12 +105,24 @@ func (m *Lookup) code(c *coder) {
 }
 
 // Ping asks a host or a router that has been silent whether it is alive. The answer has Reply set.
-// A router that sends no hints does not answer.
 type Ping struct {
 	Reply bool
+	// Stranded marks the reply of a router that forwards but sends no hints. One that is catching up does
+	// not answer.
+	Stranded bool
 }
 
 // Type implements Message.
 func (*Ping) Type() Type { return TypePing }
 
-func (m *Ping) code(c *coder) { flag(c, &m.Reply) }
+func (m *Ping) code(c *coder) {
+	var kind uint8
+	if m.Stranded {
+		kind = 2
+	} else if m.Reply {
+		kind = 1
+	}
+	if u8(c, &kind); c.reading {
+		m.Reply, m.Stranded, c.bad = kind > 0, kind == 2, c.bad || kind > 2
+	}
+}

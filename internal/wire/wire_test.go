@@ -33,7 +33,7 @@ var layouts = []struct {
 	},
 	{&Hints{Kind: Stale, Hints: []Hint{{someMapping, 9}}}, "03" + "0001" + someMappingHex + "0000000000000009"},
 	{&Lookup{Floor: 1, IDs: []addr.ID{2}}, "0000000000000001" + "0001" + "0000000000000002"},
-	{&Ping{Reply: true}, "01"},
+	{&Ping{Reply: true, Stranded: true}, "02"},
 	{
 		&Handoff{Move: 1, Step: StepChunk, Offset: 2, Total: 3, Chunk: []byte{4}},
 		"0000000000000001" + "03" + "00000002" + "00000003" + "000104",
