@@ -183,6 +183,14 @@ var networkFaults = []func(*world){
 		w.setWeather(w.roughWeather())
 		w.lasting(func() { w.setWeather(w.fairWeather()) })
 	},
+	func(w *world) {
+		c := w.fairWeather()
+		if c.lostStep = pick(w, 0, wire.StepChunk, wire.StepRestored, wire.StepRelease, wire.StepRelease); c.lostStep == 0 {
+			c.lostType = pick(w, wire.TypeHints, wire.TypeOrders, wire.TypeReport, wire.TypePing, wire.TypeStoreStatus)
+		}
+		w.setWeather(c)
+		w.lasting(func() { w.setWeather(w.fairWeather()) })
+	},
 	func(w *world) { w.isolate(some(w, w.nodes, 1+w.rand.IntN(len(w.nodes)/2))...) },
 	func(w *world) { w.partition(some(w, w.nodes, 3), some(w, w.nodes, 3)) },
 	func(w *world) { pick(w, w.nodes...).jump(w.spread(10*ms, time.Hour)) },

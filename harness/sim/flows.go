@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/stream"
 )
 
@@ -191,7 +192,16 @@ func (w *world) reachable(from, to *life) bool {
 	if cached, _ := sender.agent.Lookup(to.id); cached == m {
 		return true
 	}
-	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
-		return r.working() && r.core.Revision() >= m.Version && w.linked(sender.node, r.node) && w.linked(r.node, mapped.node)
-	})
+	usable := false
+	for _, r := range w.routers {
+		switch {
+		case !r.working() || w.blocked(sender.node, r.node):
+		case !w.blocked(r.node, mapped.node):
+			usable = usable || r.core.Revision() >= m.Version && !w.blocked(r.node, sender.node)
+		case w.cacheEntries > 0 || r.core.Mode() != router.Serving:
+			// Only a redirect, kept until the retransmission, gets round a router that is cut off from the task.
+			return false
+		}
+	}
+	return usable
 }

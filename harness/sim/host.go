@@ -75,7 +75,7 @@ func (h *hostNode) registered(c *call) {
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
 		Runtime: guest.NewRuntime(guest.Config{
 			Kinds:   map[string]guest.Kind{kindName: {New: h.newTask, Restore: h.restoreTask}},
-			Offload: h.offload, Enter: h.do, Logger: h.logger(),
+			Offload: h.offload, Enter: func(f func(time.Time)) { f(h.now()) }, Logger: h.logger(),
 		}),
 		Fenced: func() {
 			w.stats.Fenced++

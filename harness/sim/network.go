@@ -23,14 +23,28 @@ type weather struct {
 	replay float64
 	// hintDelay is the most that a hint or bulletin is delayed on top.
 	hintDelay time.Duration
+	// Every datagram of this type, and every handoff of this step, is lost. That holds an exchange open at
+	// one point for long enough that other faults meet it there.
+	lostType wire.Type
+	lostStep wire.Step
 }
 
 // rough reports whether loss and delay alone could keep a stream waiting for two seconds.
-func (c weather) rough() bool { return c.loss > 0 || c.straggle > 0 || c.jitter > 10*ms }
+func (c weather) rough() bool {
+	return c.loss > 0 || c.straggle > 0 || c.jitter > 10*ms || c.lostType != 0
+}
+
+func (c *weather) singlesOut(m wire.Message) bool {
+	if h, ok := m.(*wire.Handoff); ok && h.Step == c.lostStep {
+		return true
+	}
+	return m != nil && m.Type() == c.lostType
+}
 
 func (c weather) String() string {
-	return fmt.Sprintf("delay %v+%v, loss %.2g, duplicates %.2g, stragglers %.2g, replays %.2g, hints delayed up to %v",
-		c.delay, c.jitter, c.loss, c.duplicate, c.straggle, c.replay, c.hintDelay)
+	return fmt.Sprintf("delay %v+%v, loss %.2g, duplicates %.2g, stragglers %.2g, replays %.2g, hints delayed up to %v, "+
+		"all lost of type %d and step %q",
+		c.delay, c.jitter, c.loss, c.duplicate, c.straggle, c.replay, c.hintDelay, c.lostType, stepNames[c.lostStep])
 }
 
 // A packet is a sealed datagram, or a message of the replicated log.
@@ -155,7 +169,7 @@ func (w *world) transmit(p *packet, m wire.Message) {
 	if w.chance(c.replay) {
 		w.deliverIn(w.spread(ms, 3*time.Second), p.clone())
 	}
-	if w.blocked(p.from, p.to) || w.chance(c.loss) {
+	if w.blocked(p.from, p.to) || w.chance(c.loss) || c.singlesOut(m) {
 		w.trace.packet(p, "lost")
 		w.spare = append(w.spare, p)
 		return
@@ -229,4 +243,8 @@ func (w *world) checkTrail(m *wire.Data, last *hop) {
 			w.fail(NoLoops, "a packet for task %d came to %v twice with stamp %d", uint64(m.Dst), h.node, h.stamp)
 		}
 	}
+}
+
+func isBulletin(p *packet, m wire.Message) bool {
+	return !p.log && wire.IsHint(p.data) && m.Type() != wire.TypeHints
 }

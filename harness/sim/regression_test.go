@@ -89,3 +89,33 @@ func TestDrainOfAHostThatEmptiesWhileWaitingItsTurn(t *testing.T) {
 		s.demand(10*time.Second, "the drain", func() bool { return d.end != nil })
 	})
 }
+
+func TestMissesTakeTheStrandedRouterNotTheDeadOne(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, peers := s.start(s.a), s.startMany(s.b, 20)
+		s.run(2 * saveEvery)
+		mend := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		s.routers[0].crash(goodDisk)
+		s.run(time.Second)
+		s.connect(x, peers[0])
+		s.run(200 * ms)
+
+		lost := s.record(to(s.routers[0]), is[*wire.Data])
+		for _, peer := range peers[1:] {
+			s.connect(x, peer)
+		}
+		s.expect(len(lost.packets) == 0, "%d packets went to the dead router", len(lost.packets))
+		mend()
+	})
+}
+
+func TestDeadProcessCannotRegisterOverItsSuccessor(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.reimage(s.a)
+		// This is what the process before asked for, and died before it arrived.
+		late := *s.calls[len(s.calls)-1].op.(*state.RegisterHost)
+		x := s.start(s.a)
+		s.ends(s.ask(s.scheduler, &late, forever), state.Refused)
+		s.moves(x, s.b)
+	})
+}

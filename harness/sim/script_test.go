@@ -154,8 +154,6 @@ func is[M wire.Message](_ *packet, m wire.Message) bool {
 // isHint picks whatever exists only to correct caches.
 func isHint(p *packet, _ wire.Message) bool { return !p.log && wire.IsHint(p.data) }
 
-func isBulletin(p *packet, m wire.Message) bool { return isHint(p, m) && !is[*wire.Hints](p, m) }
-
 func step(step wire.Step) match {
 	return func(_ *packet, m wire.Message) bool {
 		h, ok := m.(*wire.Handoff)

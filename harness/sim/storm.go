@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
 )
 
 // explore is the run of one seed: a random cluster, a storm of random requests and faults, and the healing.
@@ -17,6 +18,10 @@ func (w *world) explore() {
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
 	})
 	w.habitOf, w.badDisks = w.randomHabits(), w.chance(0.6)
+	if w.chance(0.4) {
+		w.note(nil, "ALL BULLETINS ARE LOST")
+		w.filters = append(w.filters, func(p *packet, m wire.Message) bool { return !isBulletin(p, m) })
+	}
 	w.boot()
 	w.every(500*ms, func() { pick(w, w.stores...).backUp() })
 	w.await(w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 2 + w.rand.Uint32N(5)}}}, forever))

@@ -121,7 +121,9 @@ func (t *task) Closed(s *stream.Stream, err error) {
 }
 
 // call runs f as one of the task's callbacks, unless it is frozen or stopped by then.
-func (t *task) call(f func(*task)) { _ = t.env.Do(func() { f(t) }) }
+func (t *task) call(f func(*task)) {
+	t.host.do(func(time.Time) { _ = t.env.Do(func() { f(t) }) })
+}
 
 func (t *task) rest() {
 	if t.pace > 0 {
