@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"runtime"
@@ -21,14 +22,27 @@ import (
 
 const fleetTasks = 2_000_000
 
-// sinks returns the addresses of sockets that nobody reads. They take packets as a host's would, and
-// cost no CPU beyond the sender's.
+// rawSocket returns a socket that Go's poller does not know of, so that the benchmark's own sockets do not
+// contend with the relay's for it.
+func rawSocket(b *testing.B, at addr.Locator, level, option, value int) int {
+	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
+	b.Cleanup(func() { unix.Close(fd) })
+	if err := errors.Join(unix.SetsockoptInt(fd, level, option, value), unix.Bind(fd, sockaddr(at))); err != nil {
+		b.Fatal(err)
+	}
+	return fd
+}
+
+func sockaddr(l addr.Locator) unix.Sockaddr {
+	return &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}
+}
+
+// sinks returns the addresses of sockets that nobody reads, and that hold next to nothing.
 func sinks(b *testing.B, n int) []addr.Locator {
 	all := make([]addr.Locator, n)
 	for i := range all {
 		all[i] = loopback()
-		conn := must(transport.OS.ListenPacket(all[i]))
-		b.Cleanup(func() { conn.Close() })
+		rawSocket(b, all[i], unix.SOL_SOCKET, unix.SO_RCVBUF, 1)
 	}
 	return all
 }
@@ -41,7 +55,7 @@ func BenchmarkRelay(b *testing.B) {
 	store := newLiveStore(b, feed.DefaultLogSize)
 	store.create(fleetTasks, hosts...)
 	for _, shards := range []int{1, 2, 4, 8} {
-		if 2*shards+1 > runtime.GOMAXPROCS(0) {
+		if 2*shards > runtime.GOMAXPROCS(0) {
 			continue
 		}
 		b.Run(fmt.Sprintf("shards=%d/relay=bare", shards), func(b *testing.B) {
@@ -122,27 +136,32 @@ func bareRelay(b *testing.B, conns []transport.PacketConn, hosts []addr.Locator)
 func flood(b *testing.B, store *liveStore, to addr.Locator, shards int, meter *cpuMeter, relayed func() uint64) {
 	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), store.cluster.Keys, rand.Reader))
 	task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
-	packets := make([]transport.Datagram, 1<<18)
-	for i := range packets {
+	const packets, burst = 1 << 18, 32
+	var sealed []byte
+	for range packets {
 		src, _ := state.Table().Get(task())
-		m := wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)}
-		packets[i] = transport.Datagram{To: to, Data: codec.Seal(make([]byte, 0, 320), to, &m)}
+		sealed = codec.Seal(sealed, to, &wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)})
 	}
+	size := len(sealed) / packets
 	runtime.GC()
 
 	ctx, stop := context.WithCancel(b.Context())
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer stop()
-	for range shards + 1 {
-		var conns [64]transport.PacketConn // enough that the kernel spreads them evenly
-		for i := range conns {
-			conns[i] = must(transport.OS.ListenPacket(loopback()))
-			b.Cleanup(func() { conns[i].Close() })
+	for range shards {
+		// The kernel cuts each burst into datagrams, which lets one sender outrun one shard.
+		var sockets [64]int // enough that they are spread evenly over the shards
+		for i := range sockets {
+			sockets[i] = rawSocket(b, loopback(), unix.SOL_UDP, unix.UDP_SEGMENT, size)
 		}
 		senders.Go(func() {
-			for i := mathrand.IntN(len(packets)); ctx.Err() == nil; i++ {
-				conns[i%len(conns)].Send(packets[i*32%len(packets):][:32])
+			target := sockaddr(to)
+			for i := mathrand.IntN(packets); ctx.Err() == nil; i++ {
+				if err := unix.Sendto(sockets[i%len(sockets)], sealed[i*burst%packets*size:][:burst*size], 0, target); err != nil {
+					b.Error(err)
+					return
+				}
 			}
 		})
 	}
