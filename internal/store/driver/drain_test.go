@@ -1,0 +1,208 @@
+package driver
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/state"
+)
+
+// A watchedDrain follows a drain as a client does, from one leader to the next.
+type watchedDrain struct {
+	*rig
+	key      state.Key
+	seen     []timedEvent
+	last     Page
+	mostOpen int
+}
+
+type timedEvent struct {
+	state.Event
+	at time.Duration // since the drain began
+}
+
+func (r *rig) drain(op state.StartDrain) *watchedDrain {
+	r.t.Helper()
+	op.Rack = "r0"
+	a := r.ask(&op)
+	r.await(a, state.Open)
+	d := &watchedDrain{rig: r, key: a.cmd.Key()}
+	d.follow(r.now)
+	return d
+}
+
+func (d *watchedDrain) follow(began time.Time) {
+	d.Follow(d.now, d.key, uint64(len(d.seen)), func(now time.Time, p Page, err error) {
+		if err != nil && !errors.Is(err, replica.ErrNotLeader) || err == nil && p.First != uint64(len(d.seen))+1 {
+			d.t.Fatalf("after %d events came number %d (%v)", len(d.seen), p.First, err)
+		}
+		for _, e := range p.Events {
+			d.seen = append(d.seen, timedEvent{e, now.Sub(began)})
+		}
+		d.last, d.mostOpen = p, max(d.mostOpen, d.m.Counts().Moves)
+		if p.End == nil {
+			d.after(0, func() { d.follow(began) })
+		}
+	})
+}
+
+func (d *watchedDrain) finish(moved int) time.Duration {
+	d.t.Helper()
+	took := d.until(2*time.Minute, func() bool { return d.last.End != nil })
+	if d.last.End.Status != state.Committed || int(d.last.Moved) != moved || len(d.leader.drains) != 0 {
+		d.t.Fatalf("ended as %+v with %d moved, want %d", d.last.End, d.last.Moved, moved)
+	}
+	hosts := d.m.Rack("r0")
+	if len(d.of(state.HostEmptied)) != len(hosts) || len(d.of(state.HostSafe)) != len(hosts) {
+		d.t.Fatalf("%d hosts emptied and %d safe", len(d.of(state.HostEmptied)), len(d.of(state.HostSafe)))
+	}
+	for _, h := range hosts {
+		if h.Tasks() != 0 {
+			d.t.Fatalf("%s still has %d tasks", h.Name, h.Tasks())
+		}
+	}
+	return took
+}
+
+func (d *watchedDrain) of(t state.EventType) (events []timedEvent) {
+	for _, e := range d.seen {
+		if e.Type == t {
+			events = append(events, e)
+		}
+	}
+	return events
+}
+
+func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
+	for over, span := range map[time.Duration]time.Duration{0: 1200 * ms, 6 * time.Second: 6 * time.Second} {
+		r := newRig(t, 360, 60)
+		r.create(360*50, "")
+		d := r.drain(state.StartDrain{Over: over})
+		if took := d.finish(3000); took > span+quietTime+50*ms {
+			t.Errorf("over %v took %v", over, took)
+		}
+		for i, e := range d.of(state.MoveStarted) {
+			if due := span * time.Duration(i) / 3000; (e.at - due).Abs() > 5*ms {
+				t.Fatalf("over %v: move %d started at %v", over, i, e.at)
+			}
+		}
+		for _, h := range r.m.Hosts()[60:] {
+			if h.Tasks() != 60 {
+				t.Fatalf("%s has %d tasks", h.Name, h.Tasks())
+			}
+		}
+	}
+}
+
+func TestLongFreezesOverlapWithinTheLimits(t *testing.T) {
+	for _, c := range []struct{ each, parallel, open, rounds int }{{50, 0, 200, 1}, {100, 0, 4 * movesPerHost, 2}, {5, 7, 7, 3}} {
+		r := newRig(t, 20, 4)
+		r.create(20*c.each, "")
+		r.freeze = 5 * time.Second
+		d := r.drain(state.StartDrain{Parallel: uint32(c.parallel)})
+		if took := d.finish(4 * c.each); int(took/r.freeze) != c.rounds || d.mostOpen != c.open {
+			t.Errorf("%+v: took %v with %d open", c, took, d.mostOpen)
+		}
+	}
+}
+
+func TestADrainRetriesAwayFromADeadTarget(t *testing.T) {
+	r := newRig(t, 6, 2)
+	r.create(60, "")
+	r.hosts[2].down = true
+	d := r.drain(state.StartDrain{Targets: []string{"h2", "h3"}})
+	if took := d.finish(20); took > time.Second || r.Stats().Aborted != 10 || r.m.HostNamed("h3").Tasks() != 30 {
+		t.Fatalf("took %v with %+v", took, r.Stats())
+	}
+}
+
+func TestADrainWaitsForATargetAndSaysWhy(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.create(10, "h0")
+	d := r.drain(state.StartDrain{Over: time.Second})
+	others := state.Selection{Rack: "r1"}
+	r.do(&state.Cordon{Selection: others})
+	r.run(5 * time.Second)
+	if last := d.seen[len(d.seen)-1]; last.Reason != state.NoTarget || len(d.seen) > 100 {
+		t.Fatalf("%d events, the last %+v", len(d.seen), last)
+	}
+	r.do(&state.Cordon{Selection: others, Undo: true})
+	d.finish(10)
+}
+
+func TestADrainTakesTasksThatWereOnTheirWayIn(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = 100 * ms
+	r.move(r.create(1, "h1"), "h0")
+	r.run(10 * ms)
+	r.drain(state.StartDrain{}).finish(1)
+}
+
+func TestADrainCountsTheTasksOfAHostThatGoes(t *testing.T) {
+	r := newRig(t, 4, 2)
+	r.create(400, "")
+	r.hosts[0].down = true
+	d := r.drain(state.StartDrain{})
+	r.run(time.Second)
+	r.do(&state.SwitchOff{Host: "h0"})
+	if d.finish(100); d.last.Lost != 100 {
+		t.Fatalf("%d were lost", d.last.Lost)
+	}
+}
+
+func TestADrainSurvivesLossAndChangesOfLeader(t *testing.T) {
+	r := newRig(t, 40, 10)
+	r.create(2000, "")
+	r.loss, r.freeze = 0.05, 10*ms
+	d := r.drain(state.StartDrain{})
+	for range 12 {
+		r.run(37 * ms)
+		r.elect()
+	}
+	d.finish(500)
+	if started, ended := len(d.of(state.MoveStarted)), len(d.of(state.MoveEnded)); started != 500 || ended != 500 {
+		t.Fatalf("%d started and %d ended", started, ended)
+	}
+	// A caller that comes late is told all of it.
+	late := &watchedDrain{rig: r, key: d.key}
+	late.follow(r.now)
+	if late.finish(500); len(late.seen) != len(d.seen) {
+		t.Fatalf("%d events, want %d", len(late.seen), len(d.seen))
+	}
+}
+
+func TestWhenAHostIsSafe(t *testing.T) {
+	for what, c := range map[string]struct {
+		forwardsFor, safeAfter time.Duration
+		dies                   bool
+	}{
+		"quiet":          {0, quietTime, false},
+		"forwarding":     {400 * ms, 400*ms + quietTime, false},
+		"never quiet":    {time.Hour, linger, false},
+		"does not reply": {0, linger, true},
+	} {
+		r := newRig(t, 2, 1)
+		r.create(1, "h0")
+		r.hosts[0].forwarded = r.now.Add(c.forwardsFor)
+		d := r.drain(state.StartDrain{})
+		r.run(20 * ms)
+		r.hosts[0].down = c.dies
+		d.finish(1)
+		if wait := d.of(state.HostSafe)[0].at - d.of(state.MoveEnded)[0].at; wait < c.safeAfter-5*ms || wait > c.safeAfter+quietPoll+5*ms {
+			t.Errorf("%s: safe %v after the last commit", what, wait)
+		}
+	}
+}
+
+// The simulation found a panic here: the host still had a turn, and nothing left to do with it.
+func TestAHostThatBecomesSafeWhileItWaitsForItsTurn(t *testing.T) {
+	r := newRig(t, 3, 2)
+	first := r.create(2, "h0")
+	r.create(2, "h1")
+	d := r.drain(state.StartDrain{Over: 8 * time.Second})
+	r.run(100 * ms)
+	r.do(&state.Delete{Tasks: []state.Ref{{ID: first + 1}}})
+	d.finish(3)
+}

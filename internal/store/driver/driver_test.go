@@ -1,0 +1,234 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+func TestOrdersArriveUnderLossAndThenHostsCostNothing(t *testing.T) {
+	r := newRig(t, 50, 10)
+	r.loss = 0.2
+	r.create(20_000, "")
+	r.run(100 * ms)
+	r.elect()
+	r.until(time.Minute, func() bool { return len(r.leader.links) == 0 })
+	for _, h := range r.hosts {
+		stored := r.m.HostNamed(h.name)
+		tasks := r.m.TasksOn(stored)
+		if len(h.got) != 400 || stored.Acked != 400 || stored.Suspect {
+			t.Fatalf("%s got %d orders, and the state has %+v", h.name, len(h.got), stored.Acked)
+		}
+		for i, o := range h.got {
+			if o.Task.ID != tasks[i] {
+				t.Fatalf("order %d of %s is %+v", i, h.name, o)
+			}
+		}
+	}
+	datagrams, digest := r.datagrams, r.m.Digest()
+	r.run(time.Minute)
+	if r.datagrams != datagrams || r.m.Digest() != digest {
+		t.Fatalf("an idle fleet was sent %d datagrams, or the log grew", r.datagrams-datagrams)
+	}
+}
+
+func TestOrdersToAFleetArePaced(t *testing.T) {
+	const hosts = 10 * paceDatagrams
+	r := newRig(t, hosts, 60)
+	a := r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: hosts}}})
+	if took := r.await(a, state.Committed); took < 9*paceInterval || r.datagrams != hosts {
+		t.Fatalf("%d datagrams took %v", r.datagrams, took)
+	}
+}
+
+func TestAnAnswerWaitsForRoutersInReach(t *testing.T) {
+	for what, c := range map[string]struct {
+		router         fakeRouter
+		least, longest time.Duration
+	}{
+		"slow":   {fakeRouter{lag: 60 * ms}, 60 * ms, 80 * ms},
+		"silent": {fakeRouter{silent: true, stuck: true}, 90 * ms, 120 * ms},
+		"stuck":  {fakeRouter{stuck: true}, 190 * ms, 220 * ms},
+	} {
+		t.Run(what, func(t *testing.T) {
+			r := newRig(t, 2, 1)
+			task, router := r.create(1, "h0"), r.addRouter()
+			router.lag, router.silent, router.stuck = c.router.lag, c.router.silent, c.router.stuck
+			if took := r.await(r.move(task, "h1"), state.Committed); took < c.least || took > c.longest {
+				t.Fatalf("answered after %v", took)
+			}
+			if took := r.await(r.move(task, "h0"), state.Committed); router.stuck && took > 10*ms {
+				t.Fatalf("a router that is out of reach held the next move for %v", took)
+			}
+		})
+	}
+}
+
+func TestAnAnswerWaitsForTheTargetButNotForEver(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(1, "h0")
+	r.await(r.move(task, "h1"), state.Committed)
+	if got := r.hosts[1].got; got[len(got)-1].Op != wire.OpCommit {
+		t.Fatalf("answered before the target had the commit: %+v", got)
+	}
+	a := r.move(task, "h0")
+	r.until(time.Second, func() bool { return r.Stats().Committed == 2 })
+	r.hosts[0].down = true
+	if took := r.await(a, state.Committed); took < hostSilence || took > hostPatience {
+		t.Fatalf("with the target dead, answered after %v", took)
+	}
+}
+
+func TestADeadTargetAbortsAndIsAvoided(t *testing.T) {
+	r := newRig(t, 3, 1)
+	task := r.create(1, "h0")
+	r.create(5, "h2")
+	r.hosts[1].down = true
+	first := r.move(task, "")
+	r.await(first, state.Aborted)
+	r.run(time.Minute)
+	second := r.move(task, "")
+	if r.await(second, state.Committed); first.To != 2 || second.To != 3 {
+		t.Fatalf("went to hosts %d and %d", first.To, second.To)
+	}
+	r.hosts[1].down = false
+	r.until(2*time.Second, func() bool { return !r.m.HostNamed("h1").Suspect })
+}
+
+func TestASilentSourceLeavesTheMoveOpenUntilItIsGone(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(1, "h0")
+	r.hosts[0].down = true
+	a := r.move(task, "h1")
+	if r.run(time.Hour); a.given || r.m.Counts().Moves != 1 {
+		t.Fatalf("silence ended the move as %+v", a.Outcome)
+	}
+	if age := r.Age(r.now, r.m.MoveOf(task)); age < 59*time.Minute || age > time.Hour {
+		t.Errorf("its age is %v", age)
+	}
+	r.do(&state.SwitchOff{Host: "h0"})
+	r.await(a, state.Lost)
+}
+
+// The leader changes at every instant of a move in turn, and the caller asks again.
+func TestANewLeaderFinishesAMove(t *testing.T) {
+	for at := time.Duration(0); at < 6*ms; at += latency / 2 {
+		r := newRig(t, 2, 1)
+		r.freeze = ms
+		task := r.create(1, "h0")
+		a := r.move(task, "h1")
+		r.run(at)
+		r.elect()
+		r.until(time.Second, func() bool { return a.given })
+		if a.Status == state.Refused {
+			t.Fatalf("at %v: %+v", at, a.Outcome)
+		}
+		r.await(r.again(a.cmd), state.Committed)
+		if got, _ := r.m.Feed().Table().Get(task); got.Locator != r.hosts[1].locator || r.m.Revision() != 5 {
+			t.Fatalf("at %v: the task is %+v at revision %d", at, got, r.m.Revision())
+		}
+	}
+}
+
+func TestACommitIsRetriedUntilItIsSaved(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = 50 * ms
+	a := r.move(r.create(1, "h0"), "h1")
+	r.run(10 * ms)
+	r.logErr = replica.ErrNoMajority
+	r.run(5 * time.Second)
+	r.logErr = nil
+	if took := r.await(a, state.Committed); took > 2*moveRetry {
+		t.Fatalf("committed %v after the majority returned", took)
+	}
+}
+
+func TestACallerThatLeavesDoesNotStopItsMove(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.freeze = 50 * ms
+	a := r.move(r.create(1, "h0"), "h1")
+	r.run(10 * ms)
+	a.cancel()
+	if len(r.leader.calls)+r.leader.pending.Len() != 0 {
+		t.Fatal("the call is still held")
+	}
+	if r.run(time.Second); a.given || r.Stats().Committed != 1 {
+		t.Fatalf("answered %v, with %+v", a.given, r.Stats())
+	}
+}
+
+func TestTrapRefuseOnlyBeforeProposing(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(1, "h0")
+
+	r.logErr = replica.ErrNoMajority
+	refused := r.move(task, "h1")
+	if r.await(refused, state.Refused); refused.Reason != state.NoMajority || r.m.Counts().Moves != 0 {
+		t.Fatalf("%+v, with %+v", refused.Outcome, r.m.Counts())
+	}
+
+	// Proposed, and then the leader steps down: the entry commits after the heal.
+	r.logErr, r.logCommit = replica.ErrUnknown, true
+	proposed := r.move(task, "h1")
+	r.Tick(r.now)
+	queued := r.move(task, "h1")
+	r.SetState(r.now, replica.State{Serving: true, Term: r.term})
+	r.await(proposed, state.Unknown)
+	if !errors.Is(queued.err, replica.ErrNotLeader) || !errors.Is(r.move(task, "h1").err, replica.ErrNotLeader) {
+		t.Fatalf("a request that was never proposed ended as %+v (%v)", queued.Outcome, queued.err)
+	}
+	r.logErr = nil
+	r.elect()
+	r.await(r.again(proposed.cmd), state.Committed)
+}
+
+func TestAFailedTaskIsLost(t *testing.T) {
+	r := newRig(t, 1, 1)
+	h := r.hosts[0]
+	task, _ := r.m.Feed().Table().Get(r.create(1, "h0"))
+	h.failed = []addr.Mapping{task}
+	h.report()
+	r.until(time.Second, func() bool { return h.failed == nil })
+	r.do(&state.Restart{Task: state.Ref{ID: task.ID}})
+
+	h.failed = []addr.Mapping{task} // a delayed report, of the earlier epoch
+	h.report()
+	if r.run(time.Second); r.m.Counts().LostTasks != 0 {
+		t.Fatal("the old copy's failure lost the new one")
+	}
+}
+
+func TestField03AHostThatWasOnlyCutOffIsFenced(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		t.Run(fmt.Sprint("new leader ", newLeader), func(t *testing.T) {
+			r := newRig(t, 2, 1)
+			task, cut := r.create(1, "h0"), r.hosts[0]
+			cut.down = true
+			r.do(&state.SwitchOff{Host: "h0"})
+			r.do(&state.Restart{Task: state.Ref{ID: task}})
+			if r.run(5 * time.Second); newLeader {
+				r.elect()
+			}
+			cut.down = false
+			r.until(2*time.Second, func() bool { return cut.fenced })
+		})
+	}
+}
+
+func TestOnlyAnIncarnationThatIsGoneIsFenced(t *testing.T) {
+	r := newRig(t, 2, 1)
+	old, newer := r.hosts[0], r.hosts[1]
+	r.do(&state.RegisterHost{Name: old.name, Locator: old.locator, Previous: old.incarnation})
+	newer.incarnation = 1000 // registered with a leader that this one has yet to hear of
+	old.report()
+	newer.report()
+	if r.run(time.Second); !old.fenced || newer.fenced {
+		t.Fatalf("fenced: old %v, newer %v", old.fenced, newer.fenced)
+	}
+}

@@ -1,0 +1,260 @@
+package driver
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	ms       = time.Millisecond
+	kind     = "k"
+	giveUp   = 500 * ms // how long a source waits for its target
+	latency  = 100 * time.Microsecond
+	syncTime = ms
+)
+
+// A rig runs a driver in virtual time, over a log of one and hosts that only play their part in the
+// exchange of orders and reports. The simulation in the harness has the real ones.
+type rig struct {
+	*Driver
+	t      *testing.T
+	now    time.Time
+	events timer.Heap
+	rng    *rand.Rand
+	term   uint64
+	hosts  []*fakeHost
+	at     map[addr.Locator]*fakeHost
+
+	loss      float64
+	freeze    time.Duration
+	logErr    error // fails proposals
+	logCommit bool  // and yet commits them
+	requests  int
+	datagrams int // to hosts
+}
+
+type fakeHost struct {
+	*rig
+	name        string
+	locator     addr.Locator
+	incarnation uint64
+	applied     uint64
+	got         []wire.Order
+	words       []wire.MoveReport
+	failed      []addr.Mapping
+	forwarded   time.Time
+	down        bool
+	fenced      bool
+}
+
+func newRig(t *testing.T, hosts, perRack int) *rig {
+	r := &rig{t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 2)), at: make(map[addr.Locator]*fakeHost)}
+	r.Driver = New(r.now, Config{Machine: state.New(0), Log: r, Sender: r, Rand: r.rng})
+	r.elect()
+	for i := range hosts {
+		h := &fakeHost{rig: r, name: fmt.Sprint("h", i), locator: addr.Locator(1000 + i)}
+		r.hosts, r.at[h.locator] = append(r.hosts, h), h
+		h.incarnation = r.do(&state.RegisterHost{Name: h.name, Rack: fmt.Sprint("r", i/perRack), Locator: h.locator, Kinds: []string{kind}}).Incarnation
+	}
+	return r
+}
+
+// elect starts a term, with a driver that knows only the state.
+func (r *rig) elect() {
+	r.term++
+	r.SetState(r.now, replica.State{Serving: true, Term: r.term})
+	r.SetState(r.now, replica.State{Serving: true, Leading: true, Term: r.term})
+}
+
+func (r *rig) after(d time.Duration, f func()) {
+	r.events.Set(&timer.Timer{Fire: func(time.Time) { f() }}, r.now.Add(d))
+}
+
+func (r *rig) Witness(uint64) {}
+
+func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error)) {
+	err, commit := r.logErr, r.logErr == nil || r.logCommit
+	r.after(syncTime, func() {
+		var result any
+		if commit {
+			result = r.m.Apply(0, entry)
+		}
+		done(r.now, result, err)
+	})
+}
+
+func (r *rig) Send(to addr.Locator, m wire.Message) {
+	orders, ok := m.(*wire.Orders)
+	if !ok {
+		return
+	}
+	r.datagrams++
+	copied := *orders
+	copied.Orders = slices.Clone(orders.Orders)
+	if h := r.at[to]; r.rng.Float64() >= r.loss {
+		r.after(latency, func() { h.receive(copied) })
+	}
+}
+
+// until runs the rig until ok holds, and returns how long that took.
+func (r *rig) until(limit time.Duration, ok func() bool) time.Duration {
+	r.t.Helper()
+	start := r.now
+	for spins := 0; ; spins++ {
+		if r.Tick(r.now); ok() {
+			return r.now.Sub(start)
+		}
+		next := r.Deadline()
+		if t := r.events.Deadline(); !t.IsZero() && t.Before(next) {
+			next = t
+		}
+		if next.After(r.now) {
+			r.now, spins = next, 0
+		}
+		if r.now.Sub(start) > limit || spins > 1000 {
+			r.t.Fatalf("still waiting after %v and %d ticks at one instant", r.now.Sub(start), spins)
+		}
+		r.events.Run(r.now)
+	}
+}
+
+func (r *rig) run(d time.Duration) {
+	done := false
+	r.after(d, func() { done = true })
+	r.until(d, func() bool { return done })
+}
+
+type answer struct {
+	state.Outcome
+	cmd    state.Command
+	err    error
+	given  bool
+	cancel func()
+}
+
+func (r *rig) ask(op state.Op) *answer {
+	r.requests++
+	cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint(r.requests)), op)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return r.again(cmd)
+}
+
+func (r *rig) again(cmd state.Command) *answer {
+	a := &answer{cmd: cmd}
+	a.cancel = r.Submit(r.now, cmd, func(_ time.Time, o state.Outcome, err error) {
+		if a.given {
+			r.t.Error("a call was answered twice")
+		}
+		a.Outcome, a.err, a.given = o, err, true
+	})
+	return a
+}
+
+func (r *rig) await(a *answer, want state.Status) time.Duration {
+	r.t.Helper()
+	took := r.until(10*time.Second, func() bool { return a.given })
+	if a.Status != want || a.err != nil {
+		r.t.Fatalf("ended as %+v (%v), want status %d", a.Outcome, a.err, want)
+	}
+	return took
+}
+
+func (r *rig) do(op state.Op) state.Outcome {
+	r.t.Helper()
+	a := r.ask(op)
+	r.await(a, state.Committed)
+	return a.Outcome
+}
+
+func (r *rig) create(n int, host string) addr.ID {
+	return r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: uint32(n), Host: host}}}).Task.ID
+}
+
+func (r *rig) move(task addr.ID, to string) *answer {
+	return r.ask(&state.Begin{Task: state.Ref{ID: task}, To: to})
+}
+
+func (h *fakeHost) receive(m wire.Orders) {
+	if h.down || m.Incarnation < h.incarnation {
+		return
+	}
+	if h.fenced = h.fenced || m.Incarnation > h.incarnation; h.fenced {
+		return
+	}
+	for i, o := range m.Orders {
+		if m.First+uint64(i) == h.applied+1 {
+			h.applied++
+			h.got = append(h.got, o)
+			h.obey(o)
+		}
+	}
+	h.report()
+}
+
+func (h *fakeHost) obey(o wire.Order) {
+	switch peer := h.at[o.Peer]; o.Op {
+	case wire.OpMoveOut:
+		if peer.down {
+			h.after(giveUp, func() { h.say(o.Move, wire.Kept) })
+		} else {
+			h.after(h.freeze+latency, func() { peer.say(o.Move, wire.Running) })
+		}
+	case wire.OpCommit, wire.OpAbort:
+		h.words = slices.DeleteFunc(h.words, func(w wire.MoveReport) bool { return w.Move == o.Move })
+	case wire.OpPeerGone:
+		if !slices.ContainsFunc(h.words, func(w wire.MoveReport) bool { return w.Move == o.Move }) {
+			h.say(o.Move, wire.Refused)
+		}
+	case wire.OpStop:
+		h.failed = nil
+	case wire.OpStart, wire.OpMoveIn:
+	}
+}
+
+// say speaks once, so that only the driver's probes make up for a loss.
+func (h *fakeHost) say(move addr.Revision, s wire.MoveState) {
+	h.words = append(h.words, wire.MoveReport{Move: move, State: s})
+	h.report()
+}
+
+func (h *fakeHost) report() {
+	m := &wire.Report{Incarnation: h.incarnation, Applied: h.applied, Quiet: max(h.now.Sub(h.forwarded), 0), Moves: slices.Clone(h.words), Failed: h.failed}
+	if !h.down && h.rng.Float64() >= h.loss {
+		h.after(latency, func() { h.Receive(h.now, h.locator, m) })
+	}
+}
+
+// A fakeRouter reports every 5 ms.
+type fakeRouter struct {
+	silent, stuck bool
+	lag           time.Duration
+	applied       addr.Revision
+}
+
+func (r *rig) addRouter() *fakeRouter {
+	f := new(fakeRouter)
+	var beat func()
+	beat = func() {
+		if revision := r.m.Feed().Revision(); !f.stuck {
+			r.after(f.lag, func() { f.applied = max(f.applied, revision) })
+		}
+		if !f.silent {
+			r.Receive(r.now, 1, &wire.RouterStatus{Applied: f.applied, Ready: true})
+		}
+		r.after(5*ms, beat)
+	}
+	beat()
+	r.run(20 * ms)
+	return f
+}
