@@ -11,9 +11,10 @@ import (
 
 const (
 	beatInterval = 25 * time.Millisecond
-	// A router is out of reach when it has been silent for routerSilence, or has made no progress
-	// for that long while behind.
+	// A router is out of reach when it has been silent for routerSilence, or has been behind
+	// without progress for routerStall.
 	routerSilence = 100 * time.Millisecond
+	routerStall   = 200 * time.Millisecond
 	routerMemory  = time.Second // for one that is not registered
 )
 
@@ -25,7 +26,7 @@ type router struct {
 }
 
 func (r *router) inReach(now time.Time) bool {
-	return r.Ready && now.Sub(r.heard) < routerSilence && now.Sub(r.moved) < 2*routerSilence
+	return r.Ready && now.Sub(r.heard) < routerSilence && now.Sub(r.moved) < routerStall
 }
 
 func (d *Driver) router(l addr.Locator) *router {

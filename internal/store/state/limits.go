@@ -33,7 +33,8 @@ const (
 	MaxOpenMoves    = 1 << 16
 	// MaxHostMoves counts the open moves from and to one host.
 	MaxHostMoves = 512
-	// MaxBacklog is how many unconfirmed orders a host may have and still be given work.
+	// MaxBacklog is how many unconfirmed orders a host may have and still be given work. The orders
+	// of one bulk creation count as one.
 	MaxBacklog = 1 << 18
 	MaxDrains  = 1024
 	// MaxEvents is how many of its latest events a drain keeps.
