@@ -9,6 +9,9 @@ import (
 	"perch.example/perch/internal/replica/wal"
 )
 
+// diskTimeout is how long one write may take. What waits for it grows meanwhile.
+const diskTimeout = time.Minute
+
 // diskQueue gathers what the next write will hold. One write runs at a time, so
 // all that arrives meanwhile shares one fsync.
 type diskQueue struct {
@@ -32,6 +35,9 @@ func (d *diskQueue) ready() bool {
 
 func (c *Core) flushDisk() {
 	d := &c.disk
+	if d.busy && c.clock-d.since >= diskTimeout {
+		c.fail(fmt.Errorf("write the log: the disk has not answered for %v", diskTimeout))
+	}
 	if c.phase == failed || !d.ready() {
 		return
 	}

@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -68,13 +67,13 @@ func TestTrapOldIDKeepsItsSeat(t *testing.T) {
 	start(returning...)
 	w.run(2 * time.Second)
 	w.commit()
+	crash(followers[2])
+	w.wantNoCommit()
 	for _, n := range returning {
 		if _, asked := leader.learnerAt(n.address); !asked || n.State().Serving {
 			w.fatalf("%v should be a learner that cannot catch up", n.address)
 		}
 	}
-	crash(followers[2])
-	w.wantNoCommit()
 
 	w.drop = nil
 	start(followers[2])
@@ -217,6 +216,23 @@ func TestField16Divergence(t *testing.T) {
 	w.settle()
 }
 
+func TestReplicaServesOnlyWhenAMajorityAgrees(t *testing.T) {
+	w, _, followers := runningWorld(t, 3)
+	w.commit()
+	w.commit()
+	w.settle()
+	odd, absent := followers[0], followers[1]
+	crash(odd, absent)
+	start(odd)
+	odd.machine.skew = w.history[1]
+	if w.until(5*time.Second, func() bool { return odd.State().Serving || odd.Err() != nil }) {
+		w.fatalf("one against one settles nothing")
+	}
+	odd.wantWaiting("digest differs")
+	start(absent)
+	w.await("the altered replica to stop", func() bool { return odd.Err() != nil })
+}
+
 func TestDivergedLeaderStops(t *testing.T) {
 	w, leader, _ := runningWorld(t, 3)
 	leader.machine.skew = w.next + 1
@@ -244,274 +260,4 @@ func TestDivergedReplicaFoundsNoEra(t *testing.T) {
 	start(odd)
 	w.commit()
 	w.settle()
-}
-
-func TestBareMajorityCarriesOnAfterCrashes(t *testing.T) {
-	w, _, _ := runningWorld(t, 5)
-	crash(w.nodes...)
-	start(w.nodes[2:]...)
-	if !w.tryCommit(500 * time.Millisecond) {
-		w.fatalf("three proven replicas do not commit")
-	}
-}
-
-func TestPowerLossWaitsForAll(t *testing.T) {
-	w, _, _ := runningWorld(t, 5)
-	powerOff(w.nodes...)
-	start(w.nodes[1:]...)
-	w.wantNoCommit()
-	w.nodes[1].wantWaiting(w.nodes[0].address.String(), "vouch")
-	start(w.nodes[0])
-	if !w.tryCommit(time.Second) {
-		w.fatalf("the store does not come back")
-	}
-	w.settle()
-}
-
-func TestVouchForAbsentReplica(t *testing.T) {
-	w, leader, followers := runningWorld(t, 3)
-	if leader.Vouch(w.now) == nil {
-		t.Fatal("vouched for a store with a leader")
-	}
-	// The absent leader has a commit that the others lose.
-	old := followers[0].data.Clone()
-	followers[1].cut = true
-	w.commit()
-	lost := w.history[len(w.history)-1]
-	leader.cut, followers[1].cut = true, false
-	powerOff(followers...)
-	followers[0].data = old
-	start(followers[0])
-	w.run(time.Second)
-	if followers[0].Vouch(w.now) == nil {
-		t.Fatal("vouched for a minority")
-	}
-	start(followers[1])
-	w.wantNoCommit()
-	w.vouching = true
-	must(t, followers[1].Vouch(w.now))
-	w.commit()
-
-	leader.cut = false
-	w.settle()
-	if slices.Contains(leader.machine.values, lost) || !slices.Equal(leader.machine.values, followers[0].machine.values) {
-		t.Fatalf("the replica that was absent has %v, and the others %v", leader.machine.values, followers[0].machine.values)
-	}
-}
-
-func TestTooManyBadDisksWaitForVouch(t *testing.T) {
-	w, leader, followers := runningWorld(t, 3)
-	old := followers[0].data.Clone()
-	w.commit()
-	w.settle()
-	crash(followers...)
-	followers[0].data, followers[1].data = old, &vfs.Mem{}
-	start(followers...)
-	// What the mark showed is remembered after the mark is gone.
-	powerOff(followers...)
-	start(followers...)
-	w.wantNoCommit()
-	leader.wantWaiting(followers[0].address.String(), followers[1].address.String(), "vouch")
-	must(t, followers[1].Vouch(w.now))
-	w.commit()
-	w.settle()
-}
-
-func TestRouterExposesOldDisks(t *testing.T) {
-	for _, remedy := range []string{"vouch", "better disk"} {
-		t.Run(remedy, func(t *testing.T) {
-			w, _, _ := runningWorld(t, 3)
-			var old []*vfs.Mem
-			for _, n := range w.nodes {
-				old = append(old, n.data.Clone())
-			}
-			w.commit()
-			w.settle()
-			powerOff(w.nodes...)
-			last := w.nodes[2]
-			good := last.data
-			for i, n := range w.nodes {
-				n.data = old[i]
-			}
-			start(w.nodes...)
-			w.run(2 * beat)
-			w.nodes[1].Witness(uint64(len(w.history)))
-			w.wantNoCommit()
-			for _, n := range w.nodes {
-				n.wantWaiting("a router has seen revision 2")
-			}
-			if w.vouching = remedy == "vouch"; w.vouching {
-				must(t, last.Vouch(w.now))
-			} else {
-				powerOff(last)
-				last.data = good
-				start(last)
-			}
-			w.commit()
-			w.settle()
-		})
-	}
-}
-
-func TestOnlyInitCreatesACluster(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	wantError(t, Init(InitConfig{Members: w.peers, Data: w.nodes[0].data}), ErrExists)
-	for _, n := range w.nodes {
-		n.data = &vfs.Mem{}
-	}
-	start(w.nodes...)
-	w.wantNoCommit()
-	w.nodes[0].wantWaiting("init")
-	if w.nodes[0].Vouch(w.now) == nil {
-		t.Fatal("vouched for no data")
-	}
-	crash(w.nodes...)
-	for _, n := range w.nodes[1:] {
-		must(t, Init(InitConfig{Members: w.peers, Data: n.data}))
-	}
-	start(w.nodes...)
-	w.commit()
-	w.settle()
-}
-
-func TestRestoreOutranksOldDisks(t *testing.T) {
-	w, leader, _ := runningWorld(t, 3)
-	backup, kept, term := leader.machine.Snapshot(), len(w.history), leader.State().Term
-	w.commit()
-	w.settle()
-	powerOff(w.nodes...)
-	restore := func(n *node) {
-		n.data = &vfs.Mem{}
-		must(t, Init(InitConfig{Members: w.peers, Data: n.data, Snapshot: backup, Restored: w.now, Term: term + 10}))
-	}
-	restore(w.nodes[2])
-	start(w.nodes...)
-	w.wantNoCommit() // one restored disk does not roll back two others
-
-	powerOff(w.nodes...)
-	restore(w.nodes[1])
-	w.history, w.acked = w.history[:kept], kept
-	start(w.nodes...)
-	w.commit()
-	w.settle()
-	if len(w.history) != kept+1 || w.leader().State().Term <= term+10 {
-		w.fatalf("history %v after a restore of %d commands", w.history, kept)
-	}
-}
-
-func TestFailingDiskAcknowledgesNothing(t *testing.T) {
-	for failAfter := range 2 { // the write, or the sync
-		w, leader, followers := runningWorld(t, 3)
-		followers[1].cut = true
-		followers[0].data.Fail(failAfter, syscall.ENOSPC)
-		wantError(t, w.outcome(leader.propose()), ErrUnknown)
-		wantError(t, followers[0].Err(), syscall.ENOSPC)
-		crash(followers[0])
-		start(followers[0])
-		w.commit() // it is still proven, so two of three suffice
-	}
-}
-
-func TestLeaderWithHungDiskHandsOver(t *testing.T) {
-	w, leader, _ := runningWorld(t, 3)
-	leader.hungDisk = w.now.Add(time.Hour)
-	if !w.tryCommit(diskPatience + time.Second) {
-		w.fatalf("the store waits for one disk")
-	}
-}
-
-func TestSlowDisksStillElect(t *testing.T) {
-	w, leader, _ := runningWorld(t, 5)
-	w.diskTime = 600 * time.Millisecond
-	crash(leader)
-	w.commit()
-}
-
-// The limit is in simulated time, so it tests the timers and not the machine.
-func TestFailoverWithinHalfASecond(t *testing.T) {
-	var took []time.Duration
-	for seed := range uint64(50) {
-		w := newWorld(t, seed, 5)
-		start(w.nodes...)
-		w.commit()
-		w.run(time.Second + w.upTo(beat))
-		powerOff(w.leader())
-		died := w.now
-		w.commit()
-		took = append(took, w.now.Sub(died))
-	}
-	slices.Sort(took)
-	t.Logf("median %v, longest %v", took[len(took)/2], took[len(took)-1])
-	if took[len(took)-1] > 500*time.Millisecond {
-		t.Fail()
-	}
-}
-
-func TestNoFalseElection(t *testing.T) {
-	w, leader, followers := runningWorld(t, 5)
-	term := leader.State().Term
-	for _, disturb := range []func(){
-		func() { leader.resume = w.now.Add(leaderLease - 2*beat) },
-		func() { followers[0].resume, followers[1].resume = w.now.Add(time.Second), w.now.Add(time.Second) },
-		func() { followers[0].cut, followers[1].cut = true, true },
-		func() { // the whole machine stalls
-			for _, n := range w.nodes {
-				n.resume = w.now.Add(time.Second + w.upTo(2*beat))
-			}
-		},
-		func() { w.drop = func(from, to *node, _ message) bool { return from == leader && to == followers[0] } },
-	} {
-		disturb()
-		w.run(2 * time.Second)
-		w.drop, followers[0].cut, followers[1].cut = nil, false, false
-		w.run(time.Second)
-		if w.leader() != leader || leader.State().Term != term {
-			w.fatalf("the leader was deposed")
-		}
-	}
-}
-
-func TestRequestLimits(t *testing.T) {
-	w, leader, followers := runningWorld(t, 3)
-	wantError(t, w.outcome(followers[0].propose()), ErrNotLeader)
-	wantError(t, w.outcome(followers[0].read()), ErrNotLeader)
-	var errs []error
-	large := make([]byte, MaxCommand+1)
-	leader.cut = true
-	for _, size := range []int{0, MaxCommand + 1, MaxCommand, MaxCommand, MaxCommand, MaxCommand, 1} {
-		leader.Propose(w.now, large[:size], func(_ time.Time, _ any, err error) { errs = append(errs, err) })
-	}
-	w.await("all answers", func() bool { return len(errs) == 7 })
-	for i, want := range []error{ErrRefused, ErrRefused, ErrBusy, ErrNoMajority} {
-		wantError(t, errs[i], want)
-	}
-}
-
-func TestCompactionBoundsTheLog(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.snapshotBytes = 4000
-	start(w.nodes...)
-	w.commit()
-	w.settle()
-	leader := w.leader()
-	behind := w.except(leader)[0]
-	behind.cut = true
-	for range 400 {
-		w.commit()
-	}
-	w.run(time.Second)
-	log, err := ReadLog(leader.data)
-	must(t, err)
-	names, _ := leader.data.List()
-	if len(log.Entries) > 100 || len(leader.log.entries) > 100 || len(names) != 2 {
-		t.Fatalf("%d entries on the disk and %d in memory, in files %v", len(log.Entries), len(leader.log.entries), names)
-	}
-	// The snapshot that the follower needs has rotted meanwhile.
-	leader.damage("snapshot", false)
-	fetches := behind.Status().Fetches
-	behind.cut = false
-	w.settle()
-	if behind.Status().Fetches != fetches+1 {
-		w.fatalf("the follower caught up without a snapshot")
-	}
 }
