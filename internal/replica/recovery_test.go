@@ -197,3 +197,23 @@ func TestRestoreOutranksOldDisks(t *testing.T) {
 		w.fatalf("history %v after a restore of %d commands", w.history, kept)
 	}
 }
+
+// A checker that reads the disks must find a majority for a command that only the
+// founder had, and that the era committed.
+func TestAdoptedCommandsAreOnRecord(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	w.drop = func(_, _ *node, m message) bool { return isRaft(m, pb.MsgApp) }
+	c := leader.propose()
+	w.run(beat)
+	powerOff(w.nodes...)
+	w.drop = nil
+	start(w.nodes...)
+	w.settle()
+	for _, n := range followers {
+		log, err := ReadLog(n.data)
+		must(t, err)
+		if !slices.Contains(w.history, c.value) || !n.saved[c.value] || !slices.ContainsFunc(log.Entries, func(e Entry) bool { return valueOf(e.Command) == c.value }) {
+			w.fatalf("%v has no record of %d", n.address, c.value)
+		}
+	}
+}
