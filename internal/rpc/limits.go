@@ -14,7 +14,7 @@ import (
 )
 
 // MaxRequestBytes is the largest request message.
-const MaxRequestBytes = 32 << 20
+const MaxRequestBytes = 8 << 20
 
 const (
 	// envelopeBytes precede a message in gRPC and in streaming calls.
@@ -32,7 +32,7 @@ type limits struct {
 	write        time.Duration // for each message of a response
 }
 
-var defaultLimits = limits{connections: 65_536, calls: 65_536, requestBytes: 256 << 20, read: 10 * time.Second, write: 10 * time.Second}
+var defaultLimits = limits{connections: 65_536, calls: 65_536, requestBytes: 128 << 20, read: 10 * time.Second, write: 10 * time.Second}
 
 func busy() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New("the server holds too many requests; try again"))

@@ -234,7 +234,7 @@ func TestEndlessRequestIsCutOff(t *testing.T) {
 		if code, body := post(endless{}); code != 0 && code != http.StatusTooManyRequests {
 			f.Errorf("got %d %s", code, body)
 		}
-		if stats := f.server.Stats(); stats.TurnedAway != 1 || stats.BytesIn > MaxRequestBytes*5/4 {
+		if stats := f.server.Stats(); stats.TurnedAway != 1 || stats.BytesIn > 2*MaxRequestBytes {
 			f.Errorf("%+v", stats)
 		}
 	})

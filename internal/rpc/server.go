@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
@@ -46,8 +48,9 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil), // costs more latency than it saves
-		connect.WithCodec(strictJSON{"json"}),
-		connect.WithCodec(strictJSON{"json; charset=utf-8"}),
+		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalBinary}),
+		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON}),
+		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON}),
 	)
 }
 

@@ -133,8 +133,8 @@ func TestOversizedRequestsChangeNothing(t *testing.T) {
 	leader, scheduler := s.leader(), s.httpAs("scheduler", true)
 	list := func(item string, n int) string { return "[" + strings.Repeat(item+",", n-1) + item + "]" }
 	for name, test := range map[string]struct{ method, body, code string }{
-		"message":    {"CreateTasks", `{"groups": [{"kind": "echo"}]}` + strings.Repeat(" ", 32<<20), "429 "},
-		"command":    {"CreateTasks", `{"groups": ` + list(`{"kind": "echo", "args": "`+strings.Repeat("A", 400)+`"}`, 30_000) + `}`, "400 "},
+		"message":    {"CreateTasks", `{"groups": [{"kind": "echo"}]}` + strings.Repeat(" ", 8<<20), "429 "},
+		"entries":    {"CreateTasks", `{"groups": ` + list("{}", 2_000_000) + `}`, "400 "},
 		"tasks":      {"CreateTasks", `{"groups": [{"kind": "echo", "count": 100001}]}`, "400 "},
 		"overflow":   {"CreateTasks", `{"groups": [{"kind": "echo", "count": 4294967295}, {"kind": "echo", "count": 2}]}`, "400 "},
 		"args":       {"CreateTasks", `{"groups": [{"kind": "echo", "args": "` + strings.Repeat("A", 4000) + `"}]}`, "400 "},
