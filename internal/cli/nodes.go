@@ -43,7 +43,7 @@ func (a *app) storeInitCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Prepare one replica of a new cluster",
 		Long: "Prepare one replica's directory for a new cluster. Run it once for each replica.\n" +
-			"Never run it to replace a lost disk: start `perch store` on an empty directory instead.",
+			"To replace a lost disk, just start `perch store` on an empty directory.",
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) (err error) {
 			if cfg.Cluster, err = a.loadCluster(); err != nil {
