@@ -200,14 +200,15 @@ func (s *Store) serve() (err error) {
 	return err
 }
 
-// run wakes the log's thread for datagrams until the replica stops. A log that has failed, from its
-// disk or its digest, does not stop it: it serves nothing, but stays to say why.
+// run wakes the log's thread for datagrams, and stops everything once any part has stopped.
 func (s *Store) run() {
 	for running := true; running; {
 		select {
 		case <-s.inbox.wake:
 			running = s.replica.Do(func(time.Time, *replica.Core) {})
 		case <-s.stop:
+			running = false
+		case <-s.replica.Done():
 			running = false
 		case <-s.udp.Done():
 			running = false
