@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/replica/roster"
@@ -66,6 +67,7 @@ type Core struct {
 	node        *raft.RawNode // nil unless running with a log
 	role        raft.StateType
 	lead        uint64
+	committed   []*pb.Entry // handed over by the node, and not yet applied
 	applied     uint64
 	appliedTerm uint64
 	roster      roster.Roster // as of applied
@@ -179,10 +181,12 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 		c.heartbeat()
 	}
 	c.campaign()
+	limit := c.cfg.Machine.Revision() + revisionsPerTick
 	for round := 0; round == 0 || round < maxRounds && c.hasWork(); round++ {
 		c.checkMajority()
 		c.handleReady()
 		c.flushDisk()
+		c.applyCommitted(limit)
 		c.announce()
 		c.answerRequests()
 	}
@@ -204,7 +208,7 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 
 // hasWork reports whether Tick has something to do at once.
 func (c *Core) hasWork() bool {
-	return c.requests.hasWork() || c.phase != failed && c.disk.ready() || c.node != nil && c.node.HasReady()
+	return c.requests.hasWork() || len(c.committed) > 0 || c.phase != failed && c.disk.ready() || c.node != nil && c.node.HasReady()
 }
 
 // State returns what OnChange was last told.

@@ -126,3 +126,22 @@ func TestCompactionBoundsTheLog(t *testing.T) {
 		w.fatalf("the follower caught up without a snapshot")
 	}
 }
+
+// One short command can create 100,000 tasks. Heartbeats must get out between such commands.
+func TestHeavyCommandsAreAppliedOnePerTick(t *testing.T) {
+	w, leader, _ := runningWorld(t, 3)
+	leader.machine.weight = 100_000
+	var last *call
+	for range 20 {
+		last = leader.propose()
+	}
+	applied := len(leader.machine.values)
+	w.await("the commands", func() bool {
+		if n := len(leader.machine.values) - applied; n > 1 {
+			t.Fatalf("one Tick applied %d", n)
+		}
+		applied = len(leader.machine.values)
+		return last.ended
+	})
+	must(t, last.err)
+}

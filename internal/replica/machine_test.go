@@ -14,6 +14,8 @@ type ledger struct {
 	// ballast pads snapshots. skew, if set, makes Apply go wrong for that number.
 	ballast int
 	skew    uint64
+	// weight is how many revisions each command makes, less one.
+	weight uint64
 }
 
 func command(value uint64) []byte { return binary.LittleEndian.AppendUint64(nil, value) }
@@ -63,4 +65,4 @@ func (l *ledger) Restore(r io.Reader) (func(), error) {
 }
 
 func (l *ledger) Digest() uint64   { return l.digest }
-func (l *ledger) Revision() uint64 { return uint64(len(l.values)) }
+func (l *ledger) Revision() uint64 { return uint64(len(l.values)) * (l.weight + 1) }

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica/roster"
 )
 
 const (
@@ -53,7 +52,7 @@ func (c *Core) startRaft() {
 // stopRaft drops the node, which to the others is like a crash.
 func (c *Core) stopRaft() {
 	c.abandonRequests(ErrNotLeader)
-	c.node, c.role, c.lead = nil, raft.StateFollower, raft.None
+	c.node, c.role, c.lead, c.committed = nil, raft.StateFollower, raft.None, nil
 }
 
 func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
@@ -96,8 +95,7 @@ func (c *Core) handleReady() {
 	if c.node == nil || !c.node.HasReady() {
 		return
 	}
-	node := c.node
-	ready := node.Ready()
+	ready := c.node.Ready()
 	wasLeader, term := c.role == raft.StateLeader, c.saved.Term
 	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
 		// A new commit index alone is not worth a sync. It goes with the next write.
@@ -114,7 +112,6 @@ func (c *Core) handleReady() {
 		c.log.append(ready.Entries)
 		c.disk.dirty, c.disk.entries = true, append(c.disk.entries, ready.Entries...)
 	}
-	var apply *pb.Message
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
@@ -123,20 +120,12 @@ func (c *Core) handleReady() {
 			// Or a candidate could win, crash, and win the same term again.
 			c.deliverWhenSaved(m)
 		case pb.MsgStorageApply:
-			apply = m
+			c.committed = append(c.committed, m.GetEntries()...)
 		default:
 			c.deliver(m)
 		}
 	}
 	c.majorityAnswered(ready.ReadStates)
-	for _, e := range apply.GetEntries() {
-		if c.apply(e); c.node != node {
-			return
-		}
-	}
-	for _, m := range apply.GetResponses() {
-		c.step(m)
-	}
 }
 
 func (c *Core) deliverWhenSaved(messages ...*pb.Message) {
@@ -189,32 +178,6 @@ func (c *Core) addressOf(id uint64) addr.Locator {
 		}
 	}
 	return 0
-}
-
-// apply executes the next entry.
-func (c *Core) apply(e *pb.Entry) {
-	command := e.GetType() == pb.EntryNormal && len(e.GetData()) > 0
-	var result any
-	if command {
-		result = c.cfg.Machine.Apply(e.GetIndex(), e.GetData())
-	}
-	c.applied, c.appliedTerm = e.GetIndex(), e.GetTerm()
-	c.snapshots.growth += entrySize(e)
-	c.digests.record(c.applied, c.cfg.Machine.Digest())
-	switch {
-	case command:
-		c.commandApplied(result)
-	case e.GetType() == pb.EntryConfChangeV2:
-		change, next, err := roster.ParseChange(e.GetData())
-		if err != nil {
-			c.fail(fmt.Errorf("entry %d: %w", e.GetIndex(), err))
-			return
-		}
-		if c.node != nil {
-			c.node.ApplyConfChange(change)
-		}
-		c.rosterApplied(next)
-	}
 }
 
 // raftLogger keeps Raft's narration at the debug level.

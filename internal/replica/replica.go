@@ -38,7 +38,8 @@ type StateMachine interface {
 	// Digest hashes the state. It is called after every Apply, so it must be kept
 	// incrementally, and Restore must work it out afresh from the data.
 	Digest() uint64
-	// Revision is the counter that Core.Witness is compared with.
+	// Revision counts changes. Core.Witness is compared with it, and it measures
+	// how much work has been done since messages last had their turn.
 	Revision() uint64
 }
 

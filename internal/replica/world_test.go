@@ -29,6 +29,7 @@ type world struct {
 	trace  uint64 // a hash of every message delivered
 
 	snapshotBytes   int64
+	weight          uint64        // of each command; see ledger
 	delay, diskTime time.Duration // the most that a message and a job take
 	loss            float64
 	// drop, if set, decides which messages are lost.
@@ -176,7 +177,7 @@ func start(nodes ...*node) {
 
 func (n *node) start() (err error) {
 	w := n.w
-	p := &process{node: n, machine: &ledger{}}
+	p := &process{node: n, machine: &ledger{weight: w.weight}}
 	cfg := CoreConfig{Self: n.address, Peers: w.peers, Machine: p.machine, Runtime: n.runtime, Boot: strconv.Itoa(n.boots),
 		SnapshotBytes: w.snapshotBytes, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
 		Data: Observe(n.data, func(entries []Entry) {
