@@ -57,6 +57,7 @@ type Agent struct {
 	routers  []addr.Locator // best first
 	silence  silence
 	lookups  lookups
+	hedges   hedges
 	reporter reporter
 
 	passedOn time.Time // when a packet last came for a task that is not here
@@ -78,6 +79,7 @@ func New(now time.Time, cfg Config) *Agent {
 	}
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
+	a.hedges.timer.Fire = a.sendHedges
 	a.setRouters(cfg.Routers)
 	return a
 }

@@ -58,6 +58,7 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
 		router, live := a.router(now)
 		if routed = router != 0; routed {
 			a.send(now, router, m)
+			a.hedge(now, router, m)
 		} else if !direct {
 			a.drop(DropNoRouter)
 		}
@@ -146,6 +147,8 @@ func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
 	}
 	if m.Kind == wire.Answer {
 		a.answered(now, m.Hints)
+	} else if m.Kind == wire.Redirect {
+		a.redirected(m.Hints)
 	}
 }
 

@@ -32,6 +32,8 @@ type Stats struct {
 	PassedOn       uint64
 	CacheEvictions uint64
 	HintsSent      uint64
+	// Hedged counts packets sent again through a second router, because the first did not answer.
+	Hedged uint64
 	// Silences counts the times that a host or router stopped answering.
 	Silences uint64
 	Drops    [dropEnd]uint64 // by Drop

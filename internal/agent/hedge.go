@@ -1,0 +1,86 @@
+package agent
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// hedgeAfter is many round trips. Waiting until the router counts as silent would cost each of its
+	// hosts a lost packet, and so a stream 200 ms.
+	hedgeAfter = 5 * time.Millisecond
+
+	// maxHedged bounds the copies, and so the load that a slow router puts on the others.
+	maxHedged = 256
+)
+
+// hedges keeps a copy of each packet that went to a router until a redirect shows that it arrived. A copy
+// that is not confirmed goes through a second router, once.
+type hedges struct {
+	copies []hedge // oldest first
+	spare  [][]byte
+	timer  timer.Timer
+}
+
+type hedge struct {
+	data wire.Data
+	via  addr.Locator
+	due  time.Time
+}
+
+func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
+	h := &a.hedges
+	// The redirect for another host's packet goes to that host, so it could never be confirmed here.
+	if len(h.copies) == maxHedged || len(a.routers) < 2 || m.Origin != a.cfg.Self {
+		return
+	}
+	var buf []byte
+	if n := len(h.spare); n > 0 {
+		buf, h.spare = h.spare[n-1], h.spare[:n-1]
+	}
+	c := hedge{data: *m, via: via, due: now.Add(hedgeAfter)}
+	c.data.Payload = append(buf, m.Payload...)
+	h.copies = append(h.copies, c)
+	a.timers.Advance(&h.timer, c.due)
+}
+
+// settleHedges discards the copies for which done reports true.
+func (a *Agent) settleHedges(done func(*hedge) bool) {
+	h := &a.hedges
+	kept := h.copies[:0]
+	for i := range h.copies {
+		if c := &h.copies[i]; done(c) {
+			h.spare = append(h.spare, c.data.Payload[:0])
+		} else {
+			kept = append(kept, *c)
+		}
+	}
+	if h.copies = kept; len(kept) == 0 {
+		a.timers.Stop(&h.timer)
+	} else {
+		a.timers.Set(&h.timer, kept[0].due)
+	}
+}
+
+func (a *Agent) redirected(hints []wire.Hint) {
+	a.settleHedges(func(c *hedge) bool {
+		return slices.ContainsFunc(hints, func(h wire.Hint) bool { return h.ID == c.data.Dst })
+	})
+}
+
+func (a *Agent) sendHedges(now time.Time) {
+	a.settleHedges(func(c *hedge) bool {
+		if c.due.After(now) {
+			return false
+		}
+		if router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1); router != 0 && router != c.via {
+			a.stats.Hedged++
+			a.send(now, router, &c.data)
+		}
+		return true
+	})
+}
