@@ -62,6 +62,10 @@ type Agent struct {
 	hedges   hedges
 	reporter reporter
 
+	bulletins      bulletins
+	twins          map[addr.ID]twin
+	twinsFullUntil time.Time
+
 	passedOn time.Time // when a packet last came for a task that is not here
 
 	// Messages are built here, so that sending allocates nothing.
@@ -76,6 +80,7 @@ func New(now time.Time, cfg Config) *Agent {
 		cfg:   cfg,
 		cache: cache.New(cfg.CacheEntries, cfg.Floor),
 		tasks: map[addr.ID]*task{},
+		twins: map[addr.ID]twin{},
 		// A host that has never passed a packet on counts as long quiet.
 		passedOn: now.Add(-time.Hour),
 	}
@@ -83,6 +88,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
 	a.hedges.timer.Fire = a.sendHedges
+	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, retry: timer.Timer{Fire: a.fillGap}}
 	a.setRouters(cfg.Routers)
 	return a
 }
@@ -107,6 +113,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.receiveData(now, m)
 	case *wire.Hints:
 		a.receiveHints(now, m)
+	case *wire.Bulletin:
+		a.receiveBulletin(now, m)
 	case *wire.Handoff:
 		a.receiveHandoff(now, from, m)
 	case *wire.Orders:

@@ -47,6 +47,8 @@ func (a *Agent) originate(now time.Time, t *task, to addr.ID, payload []byte) {
 	a.data = wire.Data{Origin: a.cfg.Self, Src: t.mapping, Dst: to, Payload: payload}
 	if a.forward(now, &a.data, a.route(to)) {
 		a.stats.ViaRouter++
+	} else {
+		a.sendTwin(now, &a.data)
 	}
 }
 
@@ -83,6 +85,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 		t = nil
 	}
 	switch {
+	case m.Flags&wire.FlagTwin != 0 && !t.wantsTwins():
 	case t == nil || t.state == released:
 		a.passOn(now, m)
 	case !a.learnSource(now, m):
@@ -110,6 +113,9 @@ func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 	case e.Epoch > m.Src.Epoch:
 		a.notify(now, m.Origin, wire.Stale, e.Mapping())
 		return false
+	}
+	if m.Origin != m.Src.Locator { // it has moved, and the commit is on its way
+		a.addTwin(now, m.Src.ID, m.Origin, m.Src.Version)
 	}
 	return true
 }
@@ -160,7 +166,14 @@ func (a *Agent) learnCommitted(now time.Time, m addr.Mapping) {
 // learn is the only way into the cache.
 func (a *Agent) learn(now time.Time, h wire.Hint) {
 	a.fence(now, h.ID, h.Epoch, StopFenced)
-	if a.cache.Learn(h) && a.cfg.Observe != nil {
+	cached := a.cache.Peek(h.ID) != nil
+	if !a.cache.Learn(h) {
+		return
+	}
+	if a.cfg.Observe != nil {
 		a.cfg.Observe(h.Mapping)
+	}
+	if a.dropTwin(h.ID, h.Version); !cached {
+		a.catchUp(now, h)
 	}
 }

@@ -34,6 +34,10 @@ type Stats struct {
 	HintsSent      uint64
 	// Hedged counts packets sent again through a second router, because the first did not answer.
 	Hedged uint64
+	// Twins counts second copies of packets, sent to the targets of open moves.
+	Twins uint64
+	// GapsAbandoned counts the times that lost news could not be had again, and the whole cache was doubted.
+	GapsAbandoned uint64
 	// Silences counts the times that a host or router stopped answering.
 	Silences uint64
 	Drops    [dropEnd]uint64 // by Drop

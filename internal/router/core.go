@@ -12,7 +12,9 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/bulletin"
 	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -45,6 +47,7 @@ type Core struct {
 
 	lane      *Lane
 	held      holdQueue
+	bulletins *bulletin.Publisher
 	peers     peerSet
 	freshness freshness
 	calls     calls
@@ -53,6 +56,7 @@ type Core struct {
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
 	ping     wire.Ping         // scratch
+	serving  []addr.Locator    // scratch
 }
 
 // NewCore returns a core that starts to catch up at its first Tick.
@@ -68,6 +72,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 		nextBeat:  now,
 	}
 	c.lane = c.NewLane(cfg.Sender)
+	c.bulletins = bulletin.NewPublisher(cfg.Self, cfg.Sender, c.state.Revision())
 	c.peers.list(now, c.state.Routers())
 	return c
 }
@@ -89,6 +94,8 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
 			c.sender.Send(from, &c.ping)
 		}
+	case *wire.Resend:
+		c.bulletins.Resend(from, m.After)
 	case *wire.StoreStatus:
 		if p := c.peers.find(from); p != nil && p.replica {
 			p.leader = m.Leader
@@ -126,22 +133,28 @@ func (c *Core) Tick(now time.Time) {
 		c.beat(now)
 	}
 	c.expire(now)
-	// The store answers a move's caller only once the routers have it, so news does not wait for a beat.
-	if status := (wire.RouterStatus{Applied: c.state.Revision(), Ready: c.mode == Serving}); due || status != c.told {
-		c.told = status
-		for _, p := range c.peers.all {
+	c.bulletins.Tick(now, c.state)
+	c.tell(due)
+	c.lane.Flush()
+}
+
+// tell sends the router's status. The leader gets each change at once, because moves wait for it.
+func (c *Core) tell(everyone bool) {
+	status := wire.RouterStatus{Applied: c.state.Revision(), Announced: c.bulletins.Announced(), Ready: c.mode == Serving}
+	if everyone = everyone || status.Ready != c.told.Ready; !everyone && status == c.told {
+		return
+	}
+	c.told = status
+	for _, p := range c.peers.all {
+		if everyone || p.leader {
 			c.sender.Send(p.locator, &c.told)
 		}
 	}
-	c.lane.Flush()
 }
 
 // Deadline implements wire.Node.
 func (c *Core) Deadline() time.Time {
-	if at := c.held.deadline(); !at.IsZero() && at.Before(c.nextBeat) {
-		return at
-	}
-	return c.nextBeat
+	return timer.Earliest(c.nextBeat, c.held.deadline(), c.bulletins.Deadline())
 }
 
 func (c *Core) beat(now time.Time) {
@@ -172,19 +185,36 @@ func (c *Core) review(now time.Time) {
 		c.logger.Info("router is "+mode.String(), "revision", applied, "lag", c.freshness.lag(applied))
 	}
 	c.setMode(mode, now.Add(aloneAfter))
+	c.shareHosts(now)
 	if changed || !hadRelays && len(c.relays) > 0 {
 		c.retry(now)
 	}
 }
 
+// shareHosts tells the publisher which of the listed routers are serving.
+func (c *Core) shareHosts(now time.Time) {
+	c.serving = c.serving[:0]
+	for _, l := range c.state.Routers() {
+		if p := c.peers.find(l); l == c.self && c.mode == Serving || p != nil && p.current && p.inReach(now) {
+			c.serving = append(c.serving, l)
+		}
+	}
+	c.bulletins.Share(now, c.serving)
+}
+
 // apply is the one way by which a committed change enters the router.
-func (c *Core) apply(change feed.Change) error {
-	return c.advance(change)
+func (c *Core) apply(now time.Time, change feed.Change) error {
+	err := c.advance(change)
+	if err == nil {
+		c.bulletins.Add(now, change)
+	}
+	return err
 }
 
 // restore is the one way by which the router skips changes.
 func (c *Core) restore(state *feed.State) {
 	c.replace(state)
+	c.bulletins.Reset(state.Revision())
 	c.lane.counters.Snapshots++
 }
 

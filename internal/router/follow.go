@@ -33,7 +33,7 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 	}
 	p, before := call.peer, c.state.Revision()
 	c.calls.answer(now, call, silentAfter)
-	err := c.applyNew(batch.Changes)
+	err := c.applyNew(now, batch.Changes)
 	if err == nil {
 		p.failures = 0
 	}
@@ -50,12 +50,12 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 	}
 }
 
-func (c *Core) applyNew(changes []feed.Change) error {
+func (c *Core) applyNew(now time.Time, changes []feed.Change) error {
 	for _, change := range changes {
 		if change.Revision <= c.state.Revision() {
 			continue
 		}
-		if err := c.apply(change); err != nil {
+		if err := c.apply(now, change); err != nil {
 			return err
 		}
 	}

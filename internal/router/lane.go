@@ -91,6 +91,10 @@ func (l *Lane) finish(now time.Time, m *wire.Data, r *route) {
 		m.Stamp, m.Epoch = r.dst.Version, r.dst.Epoch
 		l.sender.Send(r.dst.Locator, m)
 		l.counters.Forwarded++
+		if r.target != 0 {
+			m.Flags |= wire.FlagTwin
+			l.sender.Send(r.target, m)
+		}
 	case fenced:
 		dropped.Fenced++
 		about = r.src
@@ -160,6 +164,7 @@ func (v verdict) waits() bool { return v >= unissued }
 // A route is one consistent reading of the view for one packet.
 type route struct {
 	src, dst addr.Mapping
+	target   addr.Locator // of the open move, if dst has one
 	asOf     addr.Revision
 	mode     Mode
 	verdict  verdict
@@ -170,6 +175,9 @@ func (v *view) route(now time.Time, m *wire.Data) (r route) {
 	v.mu.RLock()
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
+	if move, open := v.state.Move(m.Dst); open {
+		r.target = move.Target
+	}
 	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
 	v.mu.RUnlock()
 

@@ -1,6 +1,9 @@
 package router
 
-import "perch.example/perch/addr"
+import (
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/bulletin"
+)
 
 // Counters counts a router's work since it started.
 type Counters struct {
@@ -42,13 +45,14 @@ func (c *Counters) add(lane Counters) {
 // CoreStats describes a core at one moment.
 type CoreStats struct {
 	Counters
-	Mode     Mode
-	Ready    bool          // Mode is Serving
-	Applied  addr.Revision // the revision of its table
-	Lag      addr.Revision // how many later revisions it knows of
-	Mappings int
-	Holding  int          // data packets
-	Source   addr.Locator // whom it chiefly follows, or zero
+	Bulletins bulletin.Stats
+	Mode      Mode
+	Ready     bool          // Mode is Serving
+	Applied   addr.Revision // the revision of its table
+	Lag       addr.Revision // how many later revisions it knows of
+	Mappings  int
+	Holding   int          // data packets
+	Source    addr.Locator // whom it chiefly follows, or zero
 }
 
 // Stats returns the core's state, and its counters with those of its own lane.
@@ -56,7 +60,7 @@ func (c *Core) Stats() CoreStats {
 	s := CoreStats{
 		Counters: c.lane.Counters(), Mode: c.mode, Ready: c.mode == Serving,
 		Applied: c.state.Revision(), Lag: c.freshness.lag(c.state.Revision()),
-		Mappings: c.state.Table().Len(), Holding: c.held.size,
+		Mappings: c.state.Table().Len(), Holding: c.held.size, Bulletins: c.bulletins.Stats,
 	}
 	if call := c.calls.open[primary]; call.answered {
 		s.Source = call.peer.locator

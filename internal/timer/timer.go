@@ -90,3 +90,13 @@ func (s *timers) Pop() any {
 	(*s)[last], *s, t.place = nil, (*s)[:last], 0
 	return t
 }
+
+// Earliest returns the first of some deadlines. The zero time means never.
+func Earliest(deadlines ...time.Time) (first time.Time) {
+	for _, at := range deadlines {
+		if !at.IsZero() && (first.IsZero() || at.Before(first)) {
+			first = at
+		}
+	}
+	return first
+}

@@ -65,6 +65,20 @@ func u64[T ~uint64 | ~int64](c *coder, v *T) {
 	}
 }
 
+// varint codes a number in the fewest bytes, and accepts no longer form.
+func varint[T ~uint64 | ~uint32](c *coder, v *T) {
+	if !c.reading {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || n > 1 && c.buf[n-1] == 0 || uint64(T(x)) != x {
+		c.bad = true
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
 // length codes a count as a u16. Every element takes a byte or more, which bounds what is allocated.
 func length(c *coder, n int) int {
 	if !c.reading {
@@ -90,12 +104,16 @@ func blob(c *coder, v *[]byte) {
 	}
 }
 
-// list codes elements after their count, reusing the slice when it reads.
-func list[T any](c *coder, v *[]T, each func(*coder, *T)) {
-	n := length(c, len(*v))
-	if c.reading {
+// resize codes a slice's count, and reuses the slice when it reads.
+func resize[T any](c *coder, v *[]T) {
+	if n := length(c, len(*v)); c.reading {
 		*v = append((*v)[:0], make([]T, n)...)
 	}
+}
+
+// list codes elements after their count.
+func list[T any](c *coder, v *[]T, each func(*coder, *T)) {
+	resize(c, v)
 	for i := range *v {
 		each(c, &(*v)[i])
 	}

@@ -11,6 +11,8 @@ const (
 	FlagMissed Flags = 1 << iota
 	// FlagRouted marks a packet that has crossed a router.
 	FlagRouted
+	// FlagTwin marks a second copy, sent to the target of an open move. It is never passed on.
+	FlagTwin
 )
 
 // FlagConfirm asks the receiving host to send anything back at once.

@@ -6,6 +6,8 @@ import "perch.example/perch/addr"
 type RouterStatus struct {
 	// Applied is the revision of its table.
 	Applied addr.Revision
+	// Announced is how far all its hosts have been sent the news.
+	Announced addr.Revision
 	// Ready is false until it has caught up after a start, while it sends no hints.
 	Ready bool
 }
@@ -15,6 +17,7 @@ func (*RouterStatus) Type() Type { return TypeRouterStatus }
 
 func (m *RouterStatus) code(c *coder) {
 	u64(c, &m.Applied)
+	u64(c, &m.Announced)
 	flag(c, &m.Ready)
 }
 

@@ -50,6 +50,8 @@ const (
 	TypeReport
 	TypeRouterStatus
 	TypeStoreStatus
+	TypeBulletin
+	TypeResend
 	typeEnd
 )
 
@@ -79,6 +81,10 @@ func newMessage(t Type) Message {
 		return new(RouterStatus)
 	case TypeStoreStatus:
 		return new(StoreStatus)
+	case TypeBulletin:
+		return new(Bulletin)
+	case TypeResend:
+		return new(Resend)
 	default:
 		return nil
 	}
@@ -86,7 +92,7 @@ func newMessage(t Type) Message {
 
 // IsHint reports whether a sealed datagram exists only to correct caches.
 func IsHint(datagram []byte) bool {
-	return len(datagram) > 1 && Type(datagram[1]) == TypeHints
+	return len(datagram) > 1 && (Type(datagram[1]) == TypeHints || Type(datagram[1]) == TypeBulletin)
 }
 
 // Sender sends datagrams, which may be lost, delayed, reordered or duplicated.

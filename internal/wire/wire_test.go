@@ -46,7 +46,14 @@ var layouts = []struct {
 		&Report{Incarnation: 1, Applied: 2, Quiet: 3 * time.Nanosecond, Moves: []MoveReport{{4, Running}}, Failed: []addr.Mapping{someMapping}},
 		"0000000000000001" + "0000000000000002" + "0000000000000003" + "0001" + "0000000000000004" + "03" + "0001" + someMappingHex,
 	},
-	{&RouterStatus{Applied: 1, Ready: true}, "0000000000000001" + "01"},
+	{&RouterStatus{Applied: 2, Announced: 1, Ready: true}, "0000000000000002" + "0000000000000001" + "01"},
+	{
+		&Bulletin{After: 1, Through: 300, Routers: []addr.Locator{7}, News: []News{
+			{Mapped, someMapping}, {Begun, addr.Mapping{ID: 1, Locator: 9, Version: 4}}, {Aborted, addr.Mapping{ID: 1, Version: 6}},
+		}},
+		"01" + "ac02" + "0003" + "09010204" + "060109" + "0b01" + "0001" + "0000000000000007",
+	},
+	{&Resend{After: 1}, "0000000000000001"},
 	{&StoreStatus{Applied: 1, Leader: true}, "0000000000000001" + "01"},
 }
 

@@ -1,0 +1,113 @@
+package agent
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// recentNews is how much news is kept for mappings that arrive just after it.
+	recentNews = 256
+
+	// A gap is asked about at each router in turn, and given up on if none fills it.
+	resendEvery = 100 * time.Millisecond
+	maxResends  = 10
+)
+
+// bulletins is this host's place in the routers' news.
+type bulletins struct {
+	place     addr.Revision // all the news up to here has been applied
+	head      addr.Revision // the furthest that any bulletin has reached
+	routersAt addr.Revision
+
+	recent []wire.News // a ring
+	oldest int
+
+	resends int
+	askedAt addr.Revision
+	retry   timer.Timer
+	resend  wire.Resend
+}
+
+func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
+	b := &a.bulletins
+	for _, n := range m.News {
+		if n.Version <= b.place {
+			continue
+		}
+		// Order does not matter to the cache, so news beyond a gap counts at once.
+		a.applyNews(now, n)
+		if len(b.recent) < recentNews {
+			b.recent = append(b.recent, n)
+		} else {
+			b.recent[b.oldest], b.oldest = n, (b.oldest+1)%recentNews
+		}
+	}
+	if len(m.Routers) > 0 && m.Through >= b.routersAt {
+		b.routersAt = m.Through
+		a.setRouters(m.Routers)
+	}
+	if b.head = max(b.head, m.Through); m.After <= b.place {
+		b.place = max(b.place, m.Through)
+	}
+	switch {
+	case b.place == b.head:
+		b.resends = 0
+		a.timers.Stop(&b.retry)
+	case !b.retry.Pending():
+		a.timers.Set(&b.retry, now)
+	}
+}
+
+// applyNews acts only on the tasks that this host has cached.
+func (a *Agent) applyNews(now time.Time, n wire.News) {
+	if a.cache.Peek(n.ID) == nil {
+		return
+	}
+	switch n.Kind {
+	case wire.Mapped:
+		a.learnCommitted(now, n.Mapping)
+	case wire.Begun:
+		a.addTwin(now, n.ID, n.Locator, n.Version)
+	case wire.Aborted:
+		a.dropTwin(n.ID, n.Version)
+	}
+}
+
+// catchUp gives a task that has just been cached the news that went by while it was not.
+func (a *Agent) catchUp(now time.Time, h wire.Hint) {
+	b := &a.bulletins
+	for _, part := range [2][]wire.News{b.recent[b.oldest:], b.recent[:b.oldest]} {
+		for i := range part {
+			if n := &part[i]; n.ID == h.ID && n.Version > h.Version {
+				a.applyNews(now, *n)
+			}
+		}
+	}
+}
+
+func (a *Agent) fillGap(now time.Time) {
+	b := &a.bulletins
+	if b.place != b.askedAt {
+		b.resends, b.askedAt = 0, b.place
+	}
+	if b.resends == maxResends {
+		// Any entry may be stale. Doubting them costs one routed packet for each that is really used, where
+		// looking them all up would send a herd to the routers.
+		for e := range a.cache.All() {
+			e.Doubted = true
+		}
+		b.place, b.resends = b.head, 0
+		a.stats.GapsAbandoned++
+		return
+	}
+	if router, _ := a.routerFrom(now, b.resends); router != 0 {
+		b.resend.After = b.place
+		a.cfg.Sender.Send(router, &b.resend)
+	}
+	b.resends++
+	a.timers.Set(&b.retry, now.Add(a.jittered(resendEvery)))
+}

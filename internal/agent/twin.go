@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"maps"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// twinFor ends the twins of a move whose end was never heard of.
+	twinFor  = time.Minute
+	maxTwins = 4096
+)
+
+// A twin is a second copy of each packet, sent to the target of an open move. With it, no packet depends
+// on the old host once the task runs on the new one, so that host may die the instant the move commits.
+//
+// The cache is not told: the move may yet abort. A target that does not have the task drops the twin.
+type twin struct {
+	target addr.Locator
+	move   addr.Revision // a cached version above this ends it
+	until  time.Time
+}
+
+func (a *Agent) addTwin(now time.Time, id addr.ID, target addr.Locator, move addr.Revision) {
+	if e := a.cache.Peek(id); e == nil || e.Version > move || a.twins[id].move >= move {
+		return
+	}
+	if len(a.twins) == maxTwins {
+		if now.Before(a.twinsFullUntil) {
+			return
+		}
+		a.twinsFullUntil = now.Add(time.Second)
+		maps.DeleteFunc(a.twins, func(_ addr.ID, t twin) bool { return now.After(t.until) })
+	}
+	if len(a.twins) < maxTwins {
+		a.twins[id] = twin{target, move, now.Add(twinFor)}
+	}
+}
+
+// dropTwin ends a task's twins if their move began before a revision.
+func (a *Agent) dropTwin(id addr.ID, before addr.Revision) {
+	if t, ok := a.twins[id]; ok && t.move < before {
+		delete(a.twins, id)
+	}
+}
+
+func (a *Agent) sendTwin(now time.Time, m *wire.Data) {
+	switch t, ok := a.twins[m.Dst]; {
+	case !ok:
+	case now.After(t.until):
+		delete(a.twins, m.Dst)
+	default:
+		m.Flags |= wire.FlagTwin
+		a.stats.Twins++
+		a.cfg.Sender.Send(t.target, m)
+	}
+}
+
+// wantsTwins reports whether a task could miss a packet if its twin were dropped. Until the state has been
+// confirmed it cannot: the original reaches the source ahead of the confirmation.
+func (t *task) wantsTwins() bool {
+	return t != nil && t.state != released && (t.state != arriving || t.move.in.restored)
+}
