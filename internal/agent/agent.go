@@ -51,8 +51,6 @@ type Agent struct {
 	stats   Stats
 	stopped bool
 
-	confirms confirms
-
 	tasks map[addr.ID]*task
 	moves []*move // the open ones, by id
 
@@ -84,7 +82,6 @@ func New(now time.Time, cfg Config) *Agent {
 		// A host that has never passed a packet on counts as long quiet.
 		passedOn: now.Add(-time.Hour),
 	}
-	a.confirms.Sender, a.cfg.Sender = cfg.Sender, &a.confirms
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
 	a.hedges.timer.Fire = a.sendHedges
@@ -103,13 +100,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	} else if showsReach(m) {
 		a.heard(now, from)
 	}
-	a.confirmedBy(from)
 	switch m := m.(type) {
 	case *wire.Data:
-		if m.Flags&wire.FlagConfirm != 0 {
-			m.Flags &^= wire.FlagConfirm
-			a.confirms.owe(from)
-		}
 		a.receiveData(now, m)
 	case *wire.Hints:
 		a.receiveHints(now, m)
@@ -137,7 +129,6 @@ func (a *Agent) Tick(now time.Time) {
 	a.flushLookups(now)
 	a.hints.Flush(a.cfg.Sender)
 	a.flushReport(now)
-	a.confirms.flush()
 }
 
 // Deadline implements wire.Node.

@@ -71,7 +71,6 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
 		direct = direct && (!live || !r.committed)
 	}
 	if direct {
-		a.wantConfirmation(now, r.Locator, m)
 		m.Stamp, m.Epoch = r.Version, r.Epoch
 		a.send(now, r.Locator, m)
 	}

@@ -15,9 +15,6 @@ const (
 	FlagTwin
 )
 
-// FlagConfirm asks the receiving host to send anything back at once.
-const FlagConfirm Flags = 1 << 7
-
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
 // the address.
 type Data struct {
