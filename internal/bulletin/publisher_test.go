@@ -1,0 +1,192 @@
+package bulletin
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	firstHost addr.Locator = 0xc000_0201_0000
+	tasks                  = 64
+)
+
+// A fleet runs publishers on one feed, and keeps what each host was sent.
+type fleet struct {
+	t          rapid.TB
+	now        time.Time
+	state      *feed.State
+	codec      *wire.Codec
+	publishers []*Publisher
+	news       []addr.Revision
+	hosts      map[addr.Locator]*inbox
+}
+
+type inbox struct {
+	place       addr.Revision
+	got         []addr.Revision
+	bytes, gaps int
+	routers     []addr.Locator
+}
+
+func newFleet(t rapid.TB, routers, hosts int) *fleet {
+	codec, err := wire.NewCodec(1, []wire.Key{{ID: 1}}, bytes.NewReader(make([]byte, 12)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fleet{t: t, now: time.Unix(1e9, 0), state: feed.NewState(), codec: codec, hosts: map[addr.Locator]*inbox{}}
+	for r := range addr.Locator(routers) {
+		f.publishers = append(f.publishers, NewPublisher(r+1, f, 0))
+	}
+	for r := range addr.Locator(routers) {
+		f.apply(feed.Change{Kind: feed.RouterAdded, Locator: r + 1})
+	}
+	for h := range addr.Locator(hosts) {
+		f.apply(feed.Change{Kind: feed.HostRegistered, Locator: firstHost + h})
+		f.hosts[firstHost+h] = &inbox{place: f.state.Revision()}
+	}
+	for id := range addr.ID(tasks) {
+		f.apply(feed.Change{Kind: feed.TaskCreated, ID: id + 1, Locator: firstHost, Epoch: 1})
+	}
+	f.share()
+	return f
+}
+
+func (f *fleet) share() {
+	var live []addr.Locator
+	for _, p := range f.publishers {
+		live = append(live, p.self)
+	}
+	for _, p := range f.publishers {
+		p.Share(f.now, live)
+	}
+}
+
+func (f *fleet) apply(c feed.Change) {
+	c.Revision = f.state.Revision() + 1
+	if err := f.state.Apply(c); err != nil {
+		f.t.Fatal(err)
+	}
+	for _, p := range f.publishers {
+		p.Add(f.now, c)
+	}
+}
+
+// advance begins a move of the task, or commits its open one.
+func (f *fleet) advance(id addr.ID) {
+	c := feed.Change{Kind: feed.MoveBegun, ID: id, Locator: firstHost}
+	if _, open := f.state.Move(id); open {
+		c.Kind, c.Epoch = feed.TaskMoved, 1
+	}
+	f.apply(c)
+	f.news = append(f.news, f.state.Revision())
+}
+
+func (f *fleet) run(d time.Duration) {
+	for end := f.now.Add(d); f.now.Before(end); f.now = f.now.Add(step) {
+		for _, p := range f.publishers {
+			p.Tick(f.now, f.state)
+		}
+	}
+}
+
+func (f *fleet) Send(to addr.Locator, m wire.Message) {
+	b, in := m.(*wire.Bulletin), f.hosts[to]
+	in.bytes += len(f.codec.Seal(nil, to, m)) // panics if it does not fit
+	if len(b.Routers) > 0 {
+		in.routers = slices.Clone(b.Routers)
+	}
+	if b.After > in.place {
+		in.gaps++
+		return
+	}
+	for _, n := range b.News {
+		if n.Version > in.place {
+			in.got = append(in.got, n.Version)
+		}
+	}
+	in.place = max(in.place, b.Through)
+}
+
+func TestEveryHostGetsAllTheNewsAndAnnouncedIsTrue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := newFleet(t, rapid.IntRange(1, 3).Draw(t, "routers"), rapid.IntRange(1, 100).Draw(t, "hosts"))
+		for range 10 {
+			for i := range rapid.IntRange(0, 300).Draw(t, "burst") {
+				f.advance(addr.ID(i%tasks + 1))
+			}
+			f.run(time.Duration(rapid.IntRange(1, 30).Draw(t, "ms")) * time.Millisecond)
+			announced := f.state.Revision()
+			for _, p := range f.publishers {
+				announced = min(announced, p.Announced())
+			}
+			for host, in := range f.hosts {
+				if len(in.got) < len(f.news) && f.news[len(in.got)] <= announced {
+					t.Fatalf("revision %d counts as announced, but %v is at %d", announced, host, in.place)
+				}
+			}
+		}
+		f.run(patience + minLap)
+		for host, in := range f.hosts {
+			if !slices.Equal(in.got, f.news) || in.gaps > 0 || !slices.Equal(in.routers, f.state.Routers()) {
+				t.Fatalf("%v got %d of %d news, %d gaps, and routers %v", host, len(in.got), len(f.news), in.gaps, in.routers)
+			}
+		}
+	})
+}
+
+func TestADeadRoutersHostsAreTakenOverAndCanFillTheGap(t *testing.T) {
+	f := newFleet(t, 3, 90)
+	f.run(time.Second)
+	f.publishers = f.publishers[1:]
+	f.advance(1)
+	f.run(100 * time.Millisecond)
+	f.share()
+	f.run(minLap)
+	gaps := 0
+	for host, in := range f.hosts {
+		if in.gaps > 0 {
+			gaps++
+			f.publishers[0].Resend(host, in.place)
+		}
+		if !slices.Equal(in.got, f.news) {
+			t.Errorf("%v got %v, want %v", host, in.got, f.news)
+		}
+	}
+	if gaps < 15 || gaps > 45 {
+		t.Errorf("%d of 90 hosts saw a gap when one router of three died", gaps)
+	}
+}
+
+func TestSixMovesASecondCostAHostUnderAKilobyte(t *testing.T) {
+	f := newFleet(t, 16, 16)
+	for i := range 60 {
+		f.advance(addr.ID(i + 1))
+		f.run(25 * time.Millisecond)
+		f.advance(addr.ID(i + 1))
+		f.run(141 * time.Millisecond)
+	}
+	if perSecond := f.hosts[firstHost].bytes / 10; perSecond >= 1000 {
+		t.Errorf("a host was sent %d bytes a second", perSecond)
+	}
+}
+
+func TestTheArchiveIsBoundedAndNeverHidesAGap(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	for range 2*keptNews + 1 {
+		f.advance(1)
+	}
+	p, in := f.publishers[0], f.hosts[firstHost]
+	f.run(time.Second)
+	p.Resend(firstHost, in.place)
+	if len(p.archive.news) > 2*keptNews || in.gaps == 0 || len(in.got) > 0 {
+		t.Errorf("%d news are kept; the host saw %d gaps and took %d news", len(p.archive.news), in.gaps, len(in.got))
+	}
+}
