@@ -1,0 +1,91 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+var begun = wire.News{Kind: wire.Begun, Mapping: addr.Mapping{ID: mover.ID, Locator: hostB, Version: moveID}}
+
+func (r *rig) publish(to addr.Locator, after addr.Revision, n wire.News) {
+	r.inject(router1, to, &wire.Bulletin{After: after, Through: n.Version, News: []wire.News{n}})
+}
+
+func TestAnAnnouncedMoveDoesNotNeedTheOldHost(t *testing.T) {
+	r := newRig(t)
+	r.publish(hostC, 0, begun)
+	r.say("before ")
+	r.run(time.Millisecond)
+	r.begin()
+	r.run(time.Millisecond)
+	delete(r.hosts, hostA)
+	r.say("twin ")
+	r.publish(hostC, moveID, wire.News{Kind: wire.Mapped, Mapping: moved()})
+	r.say("direct")
+	r.run(time.Millisecond)
+	r.expectMover(hostB, "before twin direct")
+	if twins := r.hosts[hostC].Stats().Twins; twins != 2 {
+		t.Errorf("%d twins were sent, want 2", twins)
+	}
+}
+
+func TestAnAbortEndsTheTwins(t *testing.T) {
+	r := newRig(t)
+	r.publish(hostC, 0, begun)
+	r.publish(hostC, moveID, wire.News{Kind: wire.Aborted, Mapping: addr.Mapping{ID: mover.ID, Version: moveID + 1}})
+	r.publish(hostC, 0, begun)
+	r.say("once")
+	if twins := r.hosts[hostC].Stats().Twins; twins != 0 {
+		t.Errorf("%d twins were sent", twins)
+	}
+}
+
+func TestAHintThatTheNewsOvertookIsCorrected(t *testing.T) {
+	r := newRig(t)
+	other := addr.Mapping{ID: 9, Locator: hostB, Version: 15, Epoch: 1}
+	r.publish(hostC, 0, wire.News{Kind: wire.Mapped, Mapping: other})
+	if _, cached := r.hosts[hostC].Lookup(other.ID); cached {
+		t.Fatal("news of a task that nobody uses was cached")
+	}
+	late := wire.Hint{Mapping: addr.Mapping{ID: other.ID, Locator: hostA, Version: 8, Epoch: 1}, AsOf: 14}
+	r.inject(router1, hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{late}})
+	if m, _ := r.hosts[hostC].Lookup(other.ID); m != other {
+		t.Errorf("the cache has %+v", m)
+	}
+}
+
+func TestAGapIsAskedForUntilItIsFilled(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostC, &wire.Bulletin{After: moveID, Through: 30})
+	r.run(2 * resendEvery)
+	r.inject(router2, hostC, &wire.Bulletin{Through: 30, News: []wire.News{begun}})
+	asks := sentOutside[*wire.Resend](r)
+	r.run(time.Minute)
+	if len(asks) < 2 || asks[0].to == asks[1].to || len(sentOutside[*wire.Resend](r)) != len(asks) {
+		t.Errorf("the host asked %+v", sentOutside[*wire.Resend](r))
+	}
+}
+
+func TestAGapThatNobodyFillsSendsPacketsThroughARouter(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostC, &wire.Bulletin{After: moveID, Through: 30})
+	r.run(time.Minute)
+	r.say("checked")
+	asks, lookups, packets := sentOutside[*wire.Resend](r), sentOutside[*wire.Lookup](r), sentOutside[*wire.Data](r)
+	if len(asks) != maxResends || len(lookups) != 0 || len(packets) != 1 {
+		t.Errorf("the host sent %d asks, %d lookups and %d packets", len(asks), len(lookups), len(packets))
+	}
+}
+
+func TestHostsLearnOfNewRouters(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostC, &wire.Bulletin{Through: 30, Routers: []addr.Locator{router2 + 1}})
+	r.inject(router1, hostC, &wire.Bulletin{Through: 29, Routers: []addr.Locator{router1}})
+	r.hosts[hostC].guests[peer.ID].port.Send(r.now, 7, nil)
+	if sent := sentOutside[*wire.Data](r); len(sent) != 1 || sent[0].to != router2+1 {
+		t.Errorf("the miss went to %+v", sent)
+	}
+}
