@@ -64,6 +64,7 @@ type source struct {
 	hasTurn  bool
 
 	emptied, giveUp time.Time
+	emptiedBy       addr.Revision
 	timer           timer.Timer
 }
 
@@ -201,7 +202,7 @@ func (r *drainer) retry(now time.Time, s *source, task addr.ID, wait time.Durati
 
 // watch follows an emptied host until it is safe to switch off.
 func (r *drainer) watch(now time.Time, s *source, wait time.Duration) {
-	s.emptied, s.giveUp = now, now.Add(wait)
+	s.emptied, s.giveUp, s.emptiedBy = now, now.Add(wait), r.m.Feed().Revision()
 	s.timer.Fire = func(now time.Time) {
 		if r.drain.Ended {
 			return
@@ -226,12 +227,13 @@ func (r *drainer) checkSafe(now time.Time, s *source) {
 	})
 }
 
-// isSafe decides whether an emptied host may be switched off: it knows of its last commit, and no
-// sender has needed it for a while since. The bound keeps a paused peer from holding up the drain.
+// isSafe decides whether an emptied host may be switched off: it knows of its last commit, every other
+// host has been told, and no sender has needed it for a while since. The bound keeps a paused peer from holding up the drain.
 func (r *drainer) isSafe(now time.Time, s *source) bool {
 	if s.host.Off || !now.Before(s.giveUp) {
 		return true
 	}
 	k := r.links[s.host.ID]
-	return k != nil && k.acked == s.host.LastOrder() && k.quiet >= quietTime && k.heard.Sub(s.emptied) >= quietTime
+	return k != nil && k.acked == s.host.LastOrder() && k.quiet >= quietTime && k.heard.Sub(s.emptied) >= quietTime &&
+		r.announced(now) >= s.emptiedBy
 }

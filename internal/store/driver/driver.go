@@ -72,6 +72,7 @@ type leader struct {
 
 	proposer
 	announcer
+	gate
 	courier
 	calls   map[state.Key][]*call // waiting for an open move
 	words   map[addr.Revision]bool
@@ -157,6 +158,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.absorb(now)
 		l.timers.Run(now)
 		l.deliver(now)
+		l.openGate(now)
 		l.release(now)
 		l.flush(now)
 	}

@@ -23,10 +23,8 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 	l.heard(now, l.link(now, h), r)
 	for _, mv := range r.Moves {
 		w := &state.Word{Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied}
-		if !l.words[w.Move] && l.mayClose(w) {
-			l.words[w.Move] = true
-			// If it does not commit, the next probe of the host brings the same word again.
-			l.propose(w, func(time.Time, state.Outcome, error) { delete(l.words, w.Move) })
+		if !l.words[w.Move] && w.Verdict(l.m) != state.Open {
+			l.closeMove(now, w)
 		}
 	}
 	for _, drain := range h.Drains() {
@@ -42,10 +40,6 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		}
 	}
 }
-
-// mayClose decides whether a host's word may commit, abort or lose its move now. A word that is
-// put off comes again, since a host is probed for as long as it has an open move.
-func (l *leader) mayClose(w *state.Word) bool { return w.Verdict(l.m) != state.Open }
 
 func (l *leader) closed(now time.Time, mv state.ClosedMove) {
 	from, to := l.m.Host(mv.From), l.m.Host(mv.To)

@@ -1,0 +1,72 @@
+package driver
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/timer"
+)
+
+const (
+	// gatePatience bounds the wait of a commit, which is safe without it.
+	gatePatience = 300 * time.Millisecond
+	// takeover is how long after a router's last word the others have visited its hosts.
+	takeover = 160 * time.Millisecond
+)
+
+// gate keeps a move open until every host has been told that it began. From then on senders reach the
+// target directly, so the source may die the instant the move commits without losing a packet. No stream
+// waits here: the task already runs on the target.
+type gate struct {
+	gated []gatedWord // by move
+	wake  timer.Timer
+}
+
+type gatedWord struct {
+	*state.Word
+	giveUp time.Time
+}
+
+// closeMove proposes a word that settles its move.
+func (l *leader) closeMove(now time.Time, w *state.Word) {
+	l.words[w.Move] = true
+	if w.Verdict(l.m) != state.Committed {
+		l.proposeWord(w)
+		return
+	}
+	i, _ := slices.BinarySearchFunc(l.gated, w.Move, func(g gatedWord, id addr.Revision) int { return cmp.Compare(g.Move, id) })
+	l.gated = slices.Insert(l.gated, i, gatedWord{w, now.Add(gatePatience)})
+}
+
+func (l *leader) proposeWord(w *state.Word) {
+	// If it does not commit, the next probe of the host brings the same word again.
+	l.propose(w, func(time.Time, state.Outcome, error) { delete(l.words, w.Move) })
+}
+
+func (l *leader) openGate(now time.Time) {
+	if len(l.gated) == 0 {
+		return
+	}
+	announced := l.announced(now)
+	for len(l.gated) > 0 && (l.gated[0].Move <= announced || !now.Before(l.gated[0].giveUp)) {
+		l.proposeWord(l.gated[0].Word)
+		l.gated = l.gated[1:]
+	}
+	if len(l.gated) > 0 {
+		l.wakeAt(&l.wake, now.Add(routerPoll))
+	}
+}
+
+// announced returns the revision up to which the routers have sent every host the news.
+func (d *Driver) announced(now time.Time) addr.Revision {
+	all := d.m.Feed().Revision()
+	for _, r := range d.routers {
+		if r.Ready && now.Sub(r.heard) < takeover {
+			all = min(all, r.Announced)
+		}
+	}
+	return all
+}
