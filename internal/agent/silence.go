@@ -83,10 +83,12 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 }
 
 // showsReach reports whether a message is a sign that its sender hears this host. A router that does not
-// still forwards other hosts' packets here.
+// still sends bulletins, and forwards other hosts' packets here.
 func showsReach(m wire.Message) bool {
-	data, ok := m.(*wire.Data)
-	return !ok || data.Flags&wire.FlagRouted == 0
+	if data, ok := m.(*wire.Data); ok {
+		return data.Flags&wire.FlagRouted == 0
+	}
+	return m.Type() != wire.TypeBulletin
 }
 
 func (a *Agent) heard(now time.Time, from addr.Locator) {

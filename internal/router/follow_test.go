@@ -47,14 +47,13 @@ func TestFollowsTheLeaderAndARouter(t *testing.T) {
 	})
 }
 
-func TestReportsAChangeWithoutWaitingForABeat(t *testing.T) {
+func TestReportsAChangeToTheLeaderWithoutWaitingForABeat(t *testing.T) {
 	seeds(t, func(w *world) {
 		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true}
 		w.run(ms)
-		for _, to := range []addr.Locator{s0, s1, s2, r1, r2} {
-			if !slices.ContainsFunc(w.flying, func(d sent) bool { return reflect.DeepEqual(d, sent{r0, to, &want}) }) {
-				t.Errorf("%d was not told", to)
-			}
+		want.Announced = w.routers[r0].bulletins.Announced()
+		if !slices.ContainsFunc(w.flying, func(d sent) bool { return reflect.DeepEqual(d, sent{r0, w.leader, &want}) }) {
+			t.Error("the leader was not told")
 		}
 	})
 }
