@@ -70,6 +70,25 @@ func TestAnAnswerWaitsForRoutersInReach(t *testing.T) {
 	}
 }
 
+func TestACommitWaitsForItsAnnouncementButNotForEver(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task, router := r.create(1, "h0"), r.addRouter()
+	router.unannounced = true
+	move := r.move(task, "h1")
+	if r.run(50 * ms); r.m.MoveOf(task) == nil {
+		t.Fatal("the move closed before hosts knew that it had begun")
+	}
+	router.unannounced = false
+	if r.run(10 * ms); r.m.MoveOf(task) != nil {
+		t.Fatal("the move stayed open after its announcement")
+	}
+	r.await(move, state.Committed)
+	router.unannounced = true
+	if took := r.await(r.move(task, "h0"), state.Committed); took < gatePatience || took > gatePatience+30*ms {
+		t.Fatalf("a move that was never announced committed after %v", took)
+	}
+}
+
 func TestAnAnswerWaitsForTheTargetButNotForEver(t *testing.T) {
 	r := newRig(t, 2, 1)
 	task := r.create(1, "h0")

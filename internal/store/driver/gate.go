@@ -10,12 +10,8 @@ import (
 	"perch.example/perch/internal/timer"
 )
 
-const (
-	// gatePatience bounds the wait of a commit, which is safe without it.
-	gatePatience = 300 * time.Millisecond
-	// takeover is how long after a router's last word the others have visited its hosts.
-	takeover = 160 * time.Millisecond
-)
+// gatePatience bounds the wait of a commit, which is safe without it.
+const gatePatience = 300 * time.Millisecond
 
 // gate keeps a move open until every host has been told that it began. From then on senders reach the
 // target directly, so the source may die the instant the move commits without losing a packet. No stream
@@ -60,11 +56,11 @@ func (l *leader) openGate(now time.Time) {
 	}
 }
 
-// announced returns the revision up to which the routers have sent every host the news.
+// announced returns the revision up to which the routers in reach have sent their hosts the news.
 func (d *Driver) announced(now time.Time) addr.Revision {
 	all := d.m.Feed().Revision()
 	for _, r := range d.routers {
-		if r.Ready && now.Sub(r.heard) < takeover {
+		if r.inReach(now) {
 			all = min(all, r.Announced)
 		}
 	}

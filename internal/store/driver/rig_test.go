@@ -240,6 +240,7 @@ type fakeRouter struct {
 	silent, stuck bool
 	lag           time.Duration
 	applied       addr.Revision
+	unannounced   bool // its hosts have been told nothing
 }
 
 func (r *rig) addRouter() *fakeRouter {
@@ -250,7 +251,11 @@ func (r *rig) addRouter() *fakeRouter {
 			r.after(f.lag, func() { f.applied = max(f.applied, revision) })
 		}
 		if !f.silent {
-			r.Receive(r.now, 1, &wire.RouterStatus{Applied: f.applied, Ready: true})
+			status := &wire.RouterStatus{Applied: f.applied, Ready: true}
+			if !f.unannounced {
+				status.Announced = r.m.Feed().Revision()
+			}
+			r.Receive(r.now, 1, status)
 		}
 		r.after(5*ms, beat)
 	}
