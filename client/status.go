@@ -46,6 +46,7 @@ type RouterStatus struct {
 type Status struct {
 	Replica   ReplicaStatus
 	Replicas  []addr.Locator
+	Diverged  []addr.Locator // replicas whose state differed from a majority's
 	Routers   []RouterStatus // only a leader knows how far they are
 	Moves     []OpenMove     // the oldest of OpenMoves, at most 100
 	OpenMoves int
@@ -80,6 +81,7 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 	return Status{
 		Replica:  replicaStatusFrom(s.Replica),
 		Replicas: each(s.Replicas, locatorFrom),
+		Diverged: each(s.Diverged, locatorFrom),
 		Routers: each(s.Routers, func(r *perchv1.RouterStatus) RouterStatus {
 			return RouterStatus{locatorFrom(r.Locator), r.Reachable, addr.Revision(r.Revision), r.Lag}
 		}),

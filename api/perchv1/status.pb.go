@@ -244,6 +244,9 @@ type StatusResponse struct {
 	Hosts         uint32      `protobuf:"varint,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
 	CordonedHosts uint32      `protobuf:"varint,9,opt,name=cordoned_hosts,json=cordonedHosts,proto3" json:"cordoned_hosts,omitempty"`
 	OffHosts      uint32      `protobuf:"varint,10,opt,name=off_hosts,json=offHosts,proto3" json:"off_hosts,omitempty"`
+	// The locators of replicas whose digest differed from a majority's. Such a
+	// replica exits, so only the others can name it.
+	Diverged      []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +349,13 @@ func (x *StatusResponse) GetOffHosts() uint32 {
 		return x.OffHosts
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetDiverged() []string {
+	if x != nil {
+		return x.Diverged
+	}
+	return nil
 }
 
 type ReplicaStatus struct {
@@ -613,7 +623,7 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x11GetLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x0f\n" +
-	"\rStatusRequest\"\xe9\x02\n" +
+	"\rStatusRequest\"\x85\x03\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -627,7 +637,8 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x05hosts\x18\b \x01(\rR\x05hosts\x12%\n" +
 	"\x0ecordoned_hosts\x18\t \x01(\rR\rcordonedHosts\x12\x1b\n" +
 	"\toff_hosts\x18\n" +
-	" \x01(\rR\boffHosts\"\xfa\x01\n" +
+	" \x01(\rR\boffHosts\x12\x1a\n" +
+	"\bdiverged\x18\v \x03(\tR\bdiverged\"\xfa\x01\n" +
 	"\rReplicaStatus\x12\x18\n" +
 	"\alocator\x18\x01 \x01(\tR\alocator\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.perch.v1.ReplicaRoleR\x04role\x12\x16\n" +

@@ -124,6 +124,9 @@ func assess(statuses []client.Status) health {
 	for _, s := range statuses {
 		h.addReplica(s.Replica, best.Replica)
 	}
+	for _, at := range best.Diverged {
+		h.problem("the state of replica %v differs from the majority's; empty its data directory and start it again", at)
+	}
 	if h.Leader != 0 {
 		h.addRouters(best.Routers)
 	}

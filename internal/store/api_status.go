@@ -51,9 +51,14 @@ func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.Ge
 func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
 	res := &perchv1.StatusResponse{Replicas: locatorTexts(s.cfg.Cluster.Replicas)}
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
-		res.Replica = s.replicaStatus()
-		state, m := s.core.Replica.State(), s.core.Machine
-		if !state.Serving {
+		st, m := s.core.Replica.Status(), s.core.Machine
+		res.Replica = replicaStatus(st)
+		for _, p := range st.Peers {
+			if p.Diverged {
+				res.Diverged = append(res.Diverged, p.Address.String())
+			}
+		}
+		if !s.core.Replica.State().Serving {
 			return nil
 		}
 		n := m.Counts()
@@ -78,15 +83,14 @@ func (s service) Vouch(ctx context.Context, _ *connect.Request[perchv1.VouchRequ
 		if err := s.core.Replica.Vouch(now); err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
-		res.Replica = s.replicaStatus()
+		res.Replica = replicaStatus(s.core.Replica.Status())
 		return nil
 	}))
 }
 
-func (s service) replicaStatus() *perchv1.ReplicaStatus {
-	st := s.core.Replica.Status()
+func replicaStatus(st replica.Status) *perchv1.ReplicaStatus {
 	return &perchv1.ReplicaStatus{
-		Locator: s.cfg.Listen.String(), Role: roles[st.Role], Leader: locatorText(st.Leader), Term: st.Term,
+		Locator: st.Self.String(), Role: roles[st.Role], Leader: locatorText(st.Leader), Term: st.Term,
 		Revision: st.Revision, Digest: fmt.Sprintf("%016x", st.Digest), WaitingFor: st.Waiting, AppliedIndex: st.Applied,
 	}
 }

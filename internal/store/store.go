@@ -200,15 +200,23 @@ func (s *Store) serve() (err error) {
 	return err
 }
 
+// lastWords is how long a replica whose log has failed stays up, serving nothing, so that the others
+// hear why and can name it once it is gone.
+const lastWords = time.Second
+
 // run wakes the log's thread for datagrams, and stops everything once any part has stopped.
 func (s *Store) run() {
+	failed := s.replica.Done()
+	var leave <-chan time.Time
 	for running := true; running; {
 		select {
 		case <-s.inbox.wake:
 			running = s.replica.Do(func(time.Time, *replica.Core) {})
-		case <-s.stop:
+		case <-failed:
+			failed, leave = nil, time.After(lastWords)
+		case <-leave:
 			running = false
-		case <-s.replica.Done():
+		case <-s.stop:
 			running = false
 		case <-s.udp.Done():
 			running = false

@@ -210,3 +210,17 @@ func TestAReplicaWithAnEmptyDiskCatchesUp(t *testing.T) {
 		return a.Tasks == 200 && a.Replica.Digest == b.Replica.Digest
 	})
 }
+
+func TestField16ADivergedReplicaStopsAndIsNamed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1)
+	leader := c.leader()
+	bad := (leader + 1) % 3
+	c.stores[bad].Corrupt()
+	c.create(1, "")
+	c.eventually(func() bool { return errors.Is(c.stores[bad].Err(), replica.ErrDiverged) })
+	c.create(1, "")
+	if got := must(c.Status(c.ctx, c.configs[leader].Listen)).Diverged; !slices.Equal(got, []addr.Locator{c.configs[bad].Listen}) {
+		t.Fatalf("the leader names %v", got)
+	}
+}

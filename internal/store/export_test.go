@@ -1,0 +1,13 @@
+package store
+
+import (
+	"time"
+
+	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/state"
+)
+
+// Corrupt changes the replica's state behind the log's back.
+func (s *Store) Corrupt() {
+	s.replica.Do(func(time.Time, *replica.Core) { s.core.Machine.Apply(0, state.NewBatch(time.Second)) })
+}
