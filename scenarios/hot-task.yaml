@@ -9,7 +9,7 @@ traffic:
   zipf: 1.0
   streams:
     - {name: fan-in, count: 9600, from: any, to: "hottest:1", rate: 1, size: 200}
-    - {name: bystanders, count: 1000, from: "rack:2", to: "rack:3", rate: 5, size: 200}
+    - {name: general, count: 1000, from: any, to: any, rate: 5, size: 200}
 moves: {freeze: 0ms, state: 4096}
 events:
   - {at: 5s, hop: {tasks: "hottest:1", count: 1, hops: 2, gap: 50ms, then: kill}}

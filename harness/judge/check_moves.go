@@ -34,7 +34,7 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 		table[m.ID] = m
 	}
 	deleted := e.deleted()
-	taken := map[addr.Revision]*move{}
+	taken := map[addr.Revision]bool{}
 	for _, m := range e.moves {
 		if m.Outcome != history.Committed {
 			continue
@@ -50,9 +50,8 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 			return later.committed != 0 && later.Asked > m.Answered && later.Mapping.Version <= m.Mapping.Version
 		}
 		how := ""
-		// A drain also reports a move off its hosts that someone else asked for, so one move may be here twice.
-		switch other := taken[m.Mapping.Version]; {
-		case other != nil && (other.ID != m.ID || other.Mapping != m.Mapping):
+		switch {
+		case taken[m.Mapping.Version]:
 			how = "another move was committed at the same version"
 		case slices.ContainsFunc(e.tasks[m.Task].moves, undone):
 			how = "a later move of the task was committed at no higher version"
@@ -63,7 +62,7 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 		case listed && (final.Version < m.Mapping.Version || final.Version == m.Mapping.Version && final.Locator != m.Mapping.Locator):
 			how = "the store ended with the task at " + final.Locator.String()
 		}
-		taken[m.Mapping.Version] = m
+		taken[m.Mapping.Version] = true
 		if how != "" && v.count(&v.Violations.CommitLost) {
 			v.explain("commit_lost: move %d put task %v at %v in version %d, but %s",
 				m.ID, m.Task, m.Mapping.Locator, m.Mapping.Version, how)

@@ -21,13 +21,17 @@ type routerless struct {
 
 // findExcuses applies the rules that docs/scenarios.md lists, and no other.
 func (e *evidence) findExcuses(s *stream) (x excuses) {
-	if len(e.run.Faults) == 0 {
+	if len(e.run.Faults) == 0 || len(s.messages) == 0 {
 		return x
+	}
+	inUse := span{s.messages[0].due, s.messages[0].due + 1}
+	for i := range s.messages {
+		inUse.to = max(inUse.to, e.answered(&s.messages[i]))
 	}
 	var always []span
 	var all []stay
 	for end, t := range s.ends {
-		stays := t.stays()
+		stays := slices.DeleteFunc(t.stays(), func(at stay) bool { return at.within(inUse).empty() })
 		all = append(all, stays...)
 		for _, at := range stays {
 			always = e.network.isolated[at.host].appendWithin(always, at.span)
@@ -42,6 +46,9 @@ func (e *evidence) findExcuses(s *stream) (x excuses) {
 	// A cut between two named sides excuses only the streams that it stands in the way of.
 	for _, cut := range e.network.partial {
 		for i, a := range all {
+			if cut.within(a.span).empty() {
+				continue
+			}
 			for _, b := range all[:i] {
 				if cut.separates(hostNode(a.host), hostNode(b.host)) {
 					always = append(always, cut.within(a.span).within(b.span))

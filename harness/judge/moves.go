@@ -48,6 +48,7 @@ func (e *evidence) readMoves() {
 		}
 	}
 	slices.SortStableFunc(e.moves, func(a, b *move) int { return cmp.Compare(a.Asked, b.Asked) })
+	e.moves = withoutRepeats(e.moves)
 	for _, m := range e.moves {
 		if m.Outcome == history.Committed {
 			m.committed = m.to
@@ -61,6 +62,24 @@ func (e *evidence) readMoves() {
 		}
 		t.moves = append(t.moves, m)
 	}
+}
+
+// withoutRepeats keeps the first report of each move. One off a draining host is reported both to its caller and by the
+// drain. Reports that disagree are both kept, for the checkers to find.
+func withoutRepeats(moves []*move) []*move {
+	type report struct {
+		task    addr.ID
+		id      addr.Revision
+		outcome history.Outcome
+		mapping addr.Mapping
+	}
+	seen := map[report]bool{}
+	return slices.DeleteFunc(moves, func(m *move) bool {
+		r := report{m.Task, m.ID, m.Outcome, m.Mapping}
+		repeat := m.ID != 0 && seen[r]
+		seen[r] = true
+		return repeat
+	})
 }
 
 // findFreeze takes the last freeze on the source before the answer that no earlier move has taken. In a drain the
