@@ -1,9 +1,9 @@
 package transport
 
 import (
-	"context"
 	"errors"
-	"net"
+	"fmt"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -18,10 +18,10 @@ type Spreader interface {
 }
 
 // ListenPackets implements Spreader with SO_REUSEPORT.
-func (n osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error) {
+func (osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error) {
 	// Sharing would let a second process of the same user take part of the traffic with no error, so
 	// first bind without it.
-	alone, err := n.ListenPacket(l)
+	alone, err := listenBusy(l, false)
 	if err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (n osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, err
 	}
 	var conns []PacketConn
 	for range sockets {
-		conn, err := listenShared(l)
+		conn, err := listenBusy(l, true)
 		if err != nil {
 			for _, conn := range conns {
 				err = errors.Join(err, conn.Close())
@@ -45,15 +45,53 @@ func (n osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, err
 	return conns, nil
 }
 
-func listenShared(l addr.Locator) (PacketConn, error) {
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		var failed error
-		err := raw.Control(func(fd uintptr) { failed = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
-		return errors.Join(err, failed)
-	}}
-	conn, err := config.ListenPacket(context.Background(), "udp4", l.String())
+// A busyConn is a socket that expects to keep a core busy, and so waits on a doorbell. For one that is
+// mostly idle, that costs a descriptor and gains nothing.
+type busyConn struct {
+	at     addr.Locator
+	socket *os.File // in blocking mode, which keeps it out of Go's poller
+	raw    syscall.RawConn
+	bell   *doorbell
+}
+
+func listenBusy(l addr.Locator, shared bool) (_ PacketConn, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("listen udp %v: %w", l, err)
+		}
+	}()
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	return newUDPConn(conn.(*net.UDPConn))
+	c := &busyConn{at: l, socket: os.NewFile(uintptr(fd), "udp")}
+	if shared {
+		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	}
+	err = errors.Join(err,
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
+		unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))
+	if err == nil {
+		c.raw, err = c.socket.SyscallConn()
+	}
+	if err == nil {
+		c.bell, err = newDoorbell(fd)
+	}
+	if err != nil {
+		return nil, errors.Join(err, c.socket.Close())
+	}
+	return c, nil
 }
+
+func (c *busyConn) Serve(handle func([][]byte)) error {
+	if err := c.bell.serve(func(fd uintptr) (bool, error) { return receive(fd, handle) }); err != nil {
+		return fmt.Errorf("read %v: %w", c.at, err)
+	}
+	return nil
+}
+
+func (c *busyConn) Send(batch []Datagram) int { return send(c.raw, batch) }
+
+// Close closes the doorbell first, which waits until Serve has stopped using the socket.
+func (c *busyConn) Close() error { return errors.Join(c.bell.close(), c.socket.Close()) }

@@ -35,13 +35,9 @@ func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newUDPConn(conn)
-}
-
-func newUDPConn(conn *net.UDPConn) (PacketConn, error) {
 	raw, err := conn.SyscallConn()
 	if err = errors.Join(err, conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)); err != nil {
-		return nil, errors.Join(fmt.Errorf("set up socket %v: %w", conn.LocalAddr(), err), conn.Close())
+		return nil, errors.Join(fmt.Errorf("set up socket %v: %w", l, err), conn.Close())
 	}
 	return &udpConn{conn: conn, raw: raw}, nil
 }
@@ -77,26 +73,31 @@ var readBatches = freeList[readBatch]{init: func(b *readBatch) {
 	}
 }}
 
+// receive hands over one batch, and reports whether the socket may hold more.
+func receive(fd uintptr, handle func([][]byte)) (more bool, err error) {
+	b := readBatches.get()
+	defer readBatches.put(b)
+	n, errno := mmsg(unix.SYS_RECVMMSG, fd, b.headers[:])
+	if errno == unix.EAGAIN {
+		return false, nil
+	}
+	if errno != 0 {
+		return false, errno
+	}
+	for i := range n {
+		b.packets[i] = b.buffers[i][:b.headers[i].len]
+	}
+	handle(b.packets[:n])
+	return n == batchSize, nil
+}
+
 func (c *udpConn) Serve(handle func([][]byte)) error {
 	var failed error
 	// Returning false waits for the socket's next edge. Returning true after a full batch re-enters
 	// Read, which notices a Close that a flood would otherwise starve.
-	read := func(fd uintptr) bool {
-		b := readBatches.get()
-		defer readBatches.put(b)
-		n, errno := mmsg(unix.SYS_RECVMMSG, fd, b.headers[:])
-		if errno == unix.EAGAIN {
-			return false
-		}
-		if errno != 0 {
-			failed = fmt.Errorf("read %v: %w", c.conn.LocalAddr(), errno)
-			return true
-		}
-		for i := range n {
-			b.packets[i] = b.buffers[i][:b.headers[i].len]
-		}
-		handle(b.packets[:n])
-		return n == batchSize
+	read := func(fd uintptr) (more bool) {
+		more, failed = receive(fd, handle)
+		return more || failed != nil
 	}
 	for failed == nil {
 		if err := c.raw.Read(read); errors.Is(err, net.ErrClosed) {
@@ -105,7 +106,7 @@ func (c *udpConn) Serve(handle func([][]byte)) error {
 			return err
 		}
 	}
-	return failed
+	return fmt.Errorf("read %v: %w", c.conn.LocalAddr(), failed)
 }
 
 type writeBatch struct {
@@ -127,11 +128,13 @@ var writeBatches = freeList[writeBatch]{init: func(b *writeBatch) {
 	}
 }}
 
-func (c *udpConn) Send(batch []Datagram) int {
+func (c *udpConn) Send(batch []Datagram) int { return send(c.raw, batch) }
+
+func send(raw syscall.RawConn, batch []Datagram) int {
 	b := writeBatches.get()
 	defer writeBatches.put(b)
 	b.left, b.dropped = batch, 0
-	if err := c.raw.Control(b.flush); err != nil {
+	if err := raw.Control(b.flush); err != nil {
 		b.left = nil
 		return len(batch)
 	}
