@@ -15,12 +15,22 @@ const (
 	maxHeldUnissued = maxHeld / 4
 )
 
+// A packetCopy outlives the socket's buffer.
+type packetCopy struct {
+	data    wire.Data
+	payload [wire.MaxPayload]byte
+}
+
+func (p *packetCopy) set(m *wire.Data) {
+	p.data = *m
+	p.data.Payload = append(p.payload[:0], m.Payload...)
+}
+
 type heldPacket struct {
-	data     wire.Data
+	packetCopy
 	until    time.Time
 	unissued bool
 	next     *heldPacket
-	payload  [wire.MaxPayload]byte
 }
 
 // A holdQueue keeps packets in order of arrival, and so of expiry. It reuses their memory.
@@ -38,8 +48,8 @@ func (q *holdQueue) push(m *wire.Data, until time.Time, unissued bool) bool {
 		p = new(heldPacket)
 	}
 	q.free = p.next
-	p.data, p.until, p.unissued, p.next = *m, until, unissued, nil
-	p.data.Payload = append(p.payload[:0], m.Payload...)
+	p.set(m)
+	p.until, p.unissued, p.next = until, unissued, nil
 	if q.tail == nil {
 		q.head = p
 	} else {

@@ -26,15 +26,15 @@ const fleetTasks = 2_000_000
 // contend with the relay's for it.
 func rawSocket(b *testing.B, at addr.Locator, level, option, value int) int {
 	fd := must(unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0))
-	b.Cleanup(func() { unix.Close(fd) })
-	if err := errors.Join(unix.SetsockoptInt(fd, level, option, value), unix.Bind(fd, sockaddr(at))); err != nil {
+	b.Cleanup(func() { _ = unix.Close(fd) })
+	if err := errors.Join(unix.SetsockoptInt(fd, level, option, value), unix.Bind(fd, new(sockaddr(at)))); err != nil {
 		b.Fatal(err)
 	}
 	return fd
 }
 
-func sockaddr(l addr.Locator) unix.Sockaddr {
-	return &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}
+func sockaddr(l addr.Locator) unix.SockaddrInet4 {
+	return unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}
 }
 
 // sinks returns the addresses of sockets that nobody reads, and that hold next to nothing.
@@ -47,33 +47,70 @@ func sinks(b *testing.B, n int) []addr.Locator {
 	return all
 }
 
-// BenchmarkRelay floods a router and a bare relay with 200-byte payloads for scattered tasks on 1,000
-// hosts, and reports what each passes on. The bare relay is recvmmsg and sendmmsg on the same sockets,
-// with no cipher, table or hints. Each shard needs a core, and the flood about as many.
+// BenchmarkRelay floods a router and a bare relay in turn with 200-byte payloads for scattered tasks on
+// 1,000 hosts, and reports what each passes on. The bare relay is recvmmsg and sendmmsg on the same kind
+// of socket, with no cipher, table or hints. Each shard needs a core, and the flood as many again.
 func BenchmarkRelay(b *testing.B) {
 	hosts := sinks(b, 1000)
 	store := newLiveStore(b, feed.DefaultLogSize)
 	store.create(fleetTasks, hosts...)
-	for _, shards := range []int{1, 2, 4, 8} {
-		if 2*shards > runtime.GOMAXPROCS(0) {
-			continue
-		}
-		b.Run(fmt.Sprintf("shards=%d/relay=bare", shards), func(b *testing.B) {
-			at, meter := loopback(), &cpuMeter{Network: transport.OS}
-			flood(b, store, at, shards, meter, bareRelay(b, must(meter.ListenPackets(at, shards)), hosts))
-		})
-		b.Run(fmt.Sprintf("shards=%d/relay=router", shards), func(b *testing.B) {
-			meter := &cpuMeter{Network: transport.OS}
-			r := ready(b, store.start(b, Config{Shards: shards, Network: meter}))
-			flood(b, store, r.cfg.Listen, shards, meter, func() uint64 { return r.Stats().Forwarded })
+	for shards := 1; shards <= min(8, runtime.GOMAXPROCS(0)/2); shards *= 2 {
+		b.Run(fmt.Sprint("shards=", shards), func(b *testing.B) {
+			bare, routed := newRelay(), newRelay()
+			bare.relayed = bareRelay(b, must(bare.meter.ListenPackets(bare.at, shards)), hosts)
+			r := ready(b, store.start(b, Config{Listen: routed.at, Shards: shards, Network: routed.meter}))
+			defer store.commit(feed.Change{Kind: feed.RouterRemoved, Locator: routed.at})
+			routed.relayed = func() uint64 { return r.Stats().Forwarded }
+
+			var target atomic.Pointer[relay]
+			target.Store(routed)
+			defer flood(b, store, shards, routed.at, &target)()
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			for b.Loop() {
+				bare.turn(&target)
+				routed.turn(&target)
+			}
+			runtime.ReadMemStats(&after)
+
 			s := r.Stats()
-			b.ReportMetric(float64(s.Hints)/float64(s.Forwarded), "hints/packet")
 			if s.Held+s.HoldFull > 0 {
 				b.Errorf("the flood kept the router from serving: %+v", s)
 			}
-			store.commit(feed.Change{Kind: feed.RouterRemoved, Locator: r.cfg.Listen})
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(bare.packets/bare.cpu.Seconds(), "bare/cpu-s")
+			b.ReportMetric(routed.packets/routed.cpu.Seconds(), "router/cpu-s")
+			b.ReportMetric(routed.packets/routed.wall.Seconds(), "router/s")
+			b.ReportMetric(100*routed.packets/routed.cpu.Seconds()/(bare.packets/bare.cpu.Seconds()), "%-of-bare")
+			b.ReportMetric(float64(s.Hints)/float64(s.Forwarded), "hints/packet")
+			b.ReportMetric(float64(after.Mallocs-before.Mallocs)/routed.packets, "allocs/packet") // the feed's heartbeats too
 		})
 	}
+}
+
+// A relay is one of the two under test, and its totals.
+type relay struct {
+	at      addr.Locator
+	meter   *cpuMeter
+	relayed func() uint64
+
+	packets   float64
+	cpu, wall time.Duration
+}
+
+func newRelay() *relay {
+	return &relay{at: loopback(), meter: &cpuMeter{Network: transport.OS}}
+}
+
+// turn is short, so that whatever else the machine is doing falls on both relays alike.
+func (r *relay) turn(target *atomic.Pointer[relay]) {
+	target.Store(r)
+	time.Sleep(40 * time.Millisecond) // for the other's backlog to drain
+	start, cpu, count := time.Now(), r.meter.used(), r.relayed()
+	time.Sleep(80 * time.Millisecond)
+	r.packets += float64(r.relayed() - count)
+	r.cpu += r.meter.used() - cpu
+	r.wall += time.Since(start)
 }
 
 // A cpuMeter gives each socket's reader a thread of its own, and adds up their CPU time, the kernel's
@@ -132,23 +169,21 @@ func bareRelay(b *testing.B, conns []transport.PacketConn, hosts []addr.Locator)
 	return count.Load
 }
 
-// flood keeps a relay's sockets full for the length of the benchmark.
-func flood(b *testing.B, store *liveStore, to addr.Locator, shards int, meter *cpuMeter, relayed func() uint64) {
+// flood keeps the target's sockets full of packets that are sealed for one router.
+func flood(b *testing.B, store *liveStore, shards int, router addr.Locator, target *atomic.Pointer[relay]) (stop func()) {
 	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), store.cluster.Keys, rand.Reader))
 	task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
 	const packets, burst = 1 << 18, 32
 	var sealed []byte
 	for range packets {
 		src, _ := state.Table().Get(task())
-		sealed = codec.Seal(sealed, to, &wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)})
+		sealed = codec.Seal(sealed, router, &wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, 200)})
 	}
 	size := len(sealed) / packets
 	runtime.GC()
 
-	ctx, stop := context.WithCancel(b.Context())
+	ctx, cancel := context.WithCancel(b.Context())
 	var senders sync.WaitGroup
-	defer senders.Wait()
-	defer stop()
 	for range shards {
 		// The kernel cuts each burst into datagrams, which lets one sender outrun one shard.
 		var sockets [64]int // enough that they are spread evenly over the shards
@@ -156,27 +191,18 @@ func flood(b *testing.B, store *liveStore, to addr.Locator, shards int, meter *c
 			sockets[i] = rawSocket(b, loopback(), unix.SOL_UDP, unix.UDP_SEGMENT, size)
 		}
 		senders.Go(func() {
-			target := sockaddr(to)
+			var to unix.SockaddrInet4
 			for i := mathrand.IntN(packets); ctx.Err() == nil; i++ {
-				if err := unix.Sendto(sockets[i%len(sockets)], sealed[i*burst%packets*size:][:burst*size], 0, target); err != nil {
+				to = sockaddr(target.Load().at)
+				if err := unix.Sendto(sockets[i%len(sockets)], sealed[i*burst%packets*size:][:burst*size], 0, &to); err != nil {
 					b.Error(err)
 					return
 				}
 			}
 		})
 	}
-	time.Sleep(300 * time.Millisecond)
-
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	start, cpu := relayed(), meter.used()
-	for b.Loop() {
-		time.Sleep(10 * time.Millisecond)
+	return func() {
+		cancel()
+		senders.Wait()
 	}
-	count := float64(relayed() - start)
-	b.ReportMetric(count/(meter.used()-cpu).Seconds(), "packets/cpu-s")
-	b.ReportMetric(count/b.Elapsed().Seconds(), "packets/s")
-	runtime.ReadMemStats(&after)
-	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/count, "allocs/packet") // the feed's heartbeats too
-	b.ReportMetric(0, "ns/op")
 }
