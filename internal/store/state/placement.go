@@ -8,9 +8,15 @@ import (
 // A pool is a heap of the active hosts that run one kind, in one rack or in any, with the best
 // place for a task on top. That order is total, so a choice never depends on the heap's shape,
 // which differs between a replica that restored a snapshot and one that did not.
-type pool []*seat
+type pool []ranked
 
 type poolKey struct{ kind, rack string }
+
+// ranked keeps a copy of the host's rank in the heap, so that comparing touches no host.
+type ranked struct {
+	rank uint64
+	*seat
+}
 
 type seat struct {
 	host  *Host
@@ -18,18 +24,19 @@ type seat struct {
 	place int
 }
 
-func better(a, b *Host) bool {
-	if a.Suspect != b.Suspect {
-		return b.Suspect
+// rank is lower for a better place: not suspect, then less loaded, then older.
+func (h *Host) rank() uint64 {
+	rank := uint64(h.load())*MaxHosts + uint64(h.ID-1)
+	if h.Suspect {
+		rank |= 1 << 63
 	}
-	if a.load() != b.load() {
-		return a.load() < b.load()
-	}
-	return a.ID < b.ID
+	return rank
 }
 
+func better(a, b *Host) bool { return a.rank() < b.rank() }
+
 func (p pool) Len() int           { return len(p) }
-func (p pool) Less(i, j int) bool { return better(p[i].host, p[j].host) }
+func (p pool) Less(i, j int) bool { return p[i].rank < p[j].rank }
 
 func (p pool) Swap(i, j int) {
 	p[i], p[j] = p[j], p[i]
@@ -39,11 +46,11 @@ func (p pool) Swap(i, j int) {
 func (p *pool) Push(x any) {
 	s := x.(*seat)
 	s.place = len(*p)
-	*p = append(*p, s)
+	*p = append(*p, ranked{s.host.rank(), s})
 }
 
 func (p *pool) Pop() any {
-	s := (*p)[len(*p)-1]
+	s := (*p)[len(*p)-1].seat
 	*p = (*p)[:len(*p)-1]
 	return s
 }
@@ -85,9 +92,10 @@ func (m *Machine) unseat(h *Host) {
 	h.seats = nil
 }
 
-// reseat must follow each change to the host's load, before any other host's changes.
+// reseat must follow each change to the host's load.
 func (h *Host) reseat() {
 	for _, s := range h.seats {
+		(*s.pool)[s.place].rank = h.rank()
 		heap.Fix(s.pool, s.place)
 	}
 }
