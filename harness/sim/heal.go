@@ -32,6 +32,14 @@ func (w *world) heal() {
 	w.every(200*ms, w.buryDead)
 	w.settle()
 
+	if w.chance(0.3) { // a bare majority and one router must do
+		for _, s := range some(w, w.stores, len(w.stores)/2) {
+			s.crash(true, goodDisk)
+		}
+		for _, r := range some(w, w.routers, len(w.routers)-1) {
+			r.crash(goodDisk)
+		}
+	}
 	last := w.hosts[len(w.hosts)-1]
 	for _, id := range w.lostTasks() {
 		w.restartTask(id, nil, forever)
