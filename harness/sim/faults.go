@@ -186,7 +186,7 @@ var networkFaults = []func(*world){
 	func(w *world) {
 		c := w.fairWeather()
 		if c.lostStep = pick(w, 0, wire.StepChunk, wire.StepRestored, wire.StepRelease, wire.StepRelease); c.lostStep == 0 {
-			c.lostType = pick(w, wire.TypeHints, wire.TypeOrders, wire.TypeReport, wire.TypePing, wire.TypeStoreStatus)
+			c.lostType = pick(w, wire.TypeHints, wire.TypeOrders, wire.TypeReport, wire.TypePing, wire.TypeStoreStatus, wire.TypeBulletin)
 		}
 		w.setWeather(c)
 		w.lasting(func() { w.setWeather(w.fairWeather()) })

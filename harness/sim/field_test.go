@@ -79,7 +79,7 @@ func TestField06NewestVersionWinsInEveryOrder(t *testing.T) {
 	tiny := small
 	tiny.cacheEntries = 1
 	direct(t, tiny, func(s stage) {
-		s.withhold(to(s.d), isBulletin)
+		s.withhold(to(s.d), is[*wire.Bulletin])
 		other := s.start(s.a)
 		for n, order := range permutations(5) {
 			id := s.truth.Table().Last() + 1
@@ -169,7 +169,7 @@ func TestField11RetriesDoNotSustainAStampede(t *testing.T) {
 		}
 		s.run(300 * ms)
 
-		s.withhold(isBulletin)
+		s.withhold(is[*wire.Bulletin])
 		requests, lookups := len(s.calls), s.record(is[*wire.Lookup])
 		moved := 0
 		d := s.drain(rack, 0, func(e state.Event, h *hostNode) {

@@ -115,12 +115,38 @@ func (w *world) checkSent(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
 		w.checkHint(from, m.Src, m.Src.Version)
+	case *wire.Bulletin:
+		w.checkBulletin(from, m)
 	case *wire.Hints:
 		for _, h := range m.Hints {
 			if m.Kind != wire.Doubt {
 				w.checkHint(from, h.Mapping, h.AsOf)
 			}
 		}
+	}
+}
+
+// checkBulletin demands all the news of its range, since a host that takes it never asks for those again.
+func (w *world) checkBulletin(n *node, m *wire.Bulletin) {
+	if m.Through > w.truth.Revision() {
+		w.fail(TrueHints, "%v sends a bulletin up to revision %d, which is not committed", n, m.Through)
+		return
+	}
+	var news []wire.News
+	for _, c := range w.changes[min(m.After, m.Through):m.Through] {
+		mapping, _ := c.Mapping()
+		switch c.Kind {
+		case feed.TaskMoved, feed.TaskLost, feed.TaskRestarted:
+			news = append(news, wire.News{Kind: wire.Mapped, Mapping: mapping})
+		case feed.MoveBegun:
+			news = append(news, wire.News{Kind: wire.Begun, Mapping: addr.Mapping{ID: c.ID, Locator: c.Locator, Version: c.Revision}})
+		case feed.MoveAborted:
+			news = append(news, wire.News{Kind: wire.Aborted, Mapping: addr.Mapping{ID: c.ID, Version: c.Revision}})
+		default:
+		}
+	}
+	if !slices.Equal(news, m.News) {
+		w.fail(TrueHints, "%v sends %v as the news from %d to %d, which was %v", n, m.News, m.After, m.Through, news)
 	}
 }
 

@@ -244,7 +244,3 @@ func (w *world) checkTrail(m *wire.Data, last *hop) {
 		}
 	}
 }
-
-func isBulletin(p *packet, m wire.Message) bool {
-	return !p.log && wire.IsHint(p.data) && m.Type() != wire.TypeHints
-}

@@ -20,7 +20,7 @@ func (w *world) explore() {
 	w.habitOf, w.badDisks = w.randomHabits(), w.chance(0.6)
 	if w.chance(0.4) {
 		w.note(nil, "ALL BULLETINS ARE LOST")
-		w.filters = append(w.filters, func(p *packet, m wire.Message) bool { return !isBulletin(p, m) })
+		w.filters = append(w.filters, func(_ *packet, m wire.Message) bool { return m == nil || m.Type() != wire.TypeBulletin })
 	}
 	w.boot()
 	w.every(500*ms, func() { pick(w, w.stores...).backUp() })

@@ -46,6 +46,7 @@ func (t *tracer) packet(p *packet, fate string) {
 var (
 	stepNames = [...]string{"", "prepare", "ready", "chunk", "received", "restored", "release", "running", "refuse"}
 	hintNames = [...]string{"", "redirect", "answer", "stale", "doubt"}
+	newsNames = [...]string{"", "mapped", "begun", "aborted"}
 	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort"}
 	wordNames = [...]string{"", "kept", "released", "running", "refused"}
 )
@@ -62,6 +63,13 @@ func (t *tracer) describe(m wire.Message) string {
 		return fmt.Sprintf("data for task %d, stamp %d, flags %b, %d bytes, from %s", uint64(m.Dst), m.Stamp, m.Flags, len(m.Payload), w.mappingText(m.Src))
 	case *wire.Hints:
 		return hintNames[m.Kind] + list(m.Hints, func(h wire.Hint) string { return fmt.Sprint(w.mappingText(h.Mapping), " as of ", h.AsOf) })
+	case *wire.Bulletin:
+		if len(m.News) == 0 {
+			return ""
+		}
+		return fmt.Sprintf("bulletin %d to %d", m.After, m.Through) + list(m.News, func(n wire.News) string {
+			return newsNames[n.Kind] + " " + w.mappingText(n.Mapping)
+		})
 	case *wire.Lookup:
 		return "look up" + list(m.IDs, func(id addr.ID) string { return fmt.Sprint(uint64(id)) })
 	case *wire.Handoff:

@@ -115,7 +115,7 @@ func refuseAfterRelease(s stage, x *life) (release *tape, mend func()) {
 
 func TestTrapRefusalIsRecorded(t *testing.T) {
 	direct(t, small, func(s stage) {
-		s.withhold(isBulletin)
+		s.withhold(is[*wire.Bulletin])
 		x := s.start(s.a)
 		release, mend := refuseAfterRelease(s, x)
 		s.commits(s.restartTask(x.id, s.c, forever))
@@ -160,7 +160,7 @@ func TestTrapAsOfIsNeverRaised(t *testing.T) {
 		x := s.start(s.a)
 		s.move(x.id, s.b, forever)
 		s.untilCommitted(feed.TaskMoved)
-		mend, bulletins := s.offStore(s.b), s.withhold(isBulletin)
+		mend, bulletins := s.offStore(s.b), s.withhold(is[*wire.Bulletin])
 		y := s.start(s.c)
 		s.resolve(s.c, x.id)
 		s.resolve(s.c, y.id) // which evicts x
@@ -173,7 +173,7 @@ func TestTrapAsOfIsNeverRaised(t *testing.T) {
 
 func TestTrapStampsStrictlyRise(t *testing.T) {
 	direct(t, small, func(s stage) {
-		s.withhold(isBulletin)
+		s.withhold(is[*wire.Bulletin])
 		x := s.start(s.a)
 		f := s.connect(s.start(s.c), x)
 		s.resolve(s.b, x.id)
