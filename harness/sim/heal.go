@@ -10,9 +10,13 @@ import (
 	"perch.example/perch/internal/store/state"
 )
 
-// recoverWithin is how long a healed cluster may take to finish what was open. The longest waits are a drain's
-// back-off, of 10 s, and the calls to a host that was declared off. Streams get only resumeWithin.
-const recoverWithin = 20 * time.Second
+const (
+	// recoverWithin is how long a healed cluster may take to finish what was open. The longest wait is a
+	// drain's back-off, of 10 s. Streams get only resumeWithin.
+	recoverWithin = 20 * time.Second
+	// fenceWithin is for a host that was declared off long ago, which the leader calls about once a minute.
+	fenceWithin = 80 * time.Second
+)
 
 // heal ends every fault and demands that the cluster come to rest, take new work, and come to rest again.
 func (w *world) heal() {
@@ -72,13 +76,16 @@ func (w *world) finish() {
 }
 
 func (w *world) settle() {
-	for deadline := w.now + recoverWithin; ; w.run(20 * ms) {
+	for began, deadline := w.now, w.now+recoverWithin; ; w.run(20 * ms) {
 		what := w.unrest()
 		if what == "" {
 			return
 		}
+		if w.now < began+fenceWithin && slices.ContainsFunc(w.hosts, func(h *hostNode) bool { return h.disowned }) {
+			deadline = max(deadline, w.now+5*time.Second)
+		}
 		if w.now > deadline {
-			w.fail(Progress, "%v after the last fault, %s", recoverWithin, what)
+			w.fail(Progress, "%v after the last fault, %s", w.now-began, what)
 		}
 	}
 }

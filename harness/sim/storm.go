@@ -12,7 +12,7 @@ import (
 // explore is the run of one seed: a random cluster, a storm of random requests and faults, and the healing.
 func (w *world) explore() {
 	w.build(shape{
-		replicas: pick(w, 1, 3, 3, 3, 3, 3, 5, 5), routers: pick(w, 1, 2, 2, 3), hosts: 3 + w.rand.IntN(4),
+		replicas: pick(w, 1, 3, 3, 3, 3, 3, 5, 5), routers: pick(w, 1, 1, 2, 2, 2, 3, 3, 5), hosts: 3 + w.rand.IntN(4),
 		cacheEntries: pick(w, 0, 0, 1, 2, 4),
 		feedLog:      pick(w, 0, 2, 8), snapshotBytes: pick[int64](w, 0, 256, 1024),
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
