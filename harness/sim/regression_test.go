@@ -119,3 +119,26 @@ func TestDeadProcessCannotRegisterOverItsSuccessor(t *testing.T) {
 		s.moves(x, s.b)
 	})
 }
+
+func TestMissFindsTheLastLiveRouter(t *testing.T) {
+	many := small
+	many.routers = 5
+	t.Parallel()
+	for alive := range many.routers {
+		directOnce(t, 1, many, func(s stage) {
+			x, y := s.start(s.a), s.start(s.b)
+			for i, r := range s.routers {
+				if i != alive {
+					r.crash(goodDisk)
+				}
+			}
+			s.run(time.Second)
+
+			// A stream that has backed off sends once a second, so it cannot spend a packet on each.
+			f := s.newFlow(x, y.id)
+			s.say(f)
+			s.runUntil(time.Second, func() bool { return *f.countAt(y) > 0 || s.a.agent.Stats().DataPackets > 2 })
+			s.expect(*f.countAt(y) > 0, "the packet and its first retransmission were lost")
+		})
+	}
+}

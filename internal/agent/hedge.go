@@ -14,12 +14,16 @@ const (
 	// hosts a lost packet, and so a stream 200 ms.
 	hedgeAfter = 5 * time.Millisecond
 
+	// verdictAfter is when a router that has not answered has been found silent.
+	verdictAfter = firstPing + pings*nextPing + 10*time.Millisecond
+
 	// maxHedged bounds the copies, and so the load that a slow router puts on the others.
 	maxHedged = 256
 )
 
 // hedges keeps a copy of each packet that went to a router until a redirect shows that it arrived. A copy
-// that is not confirmed goes through a second router, once.
+// that is not confirmed goes through a second router, and through a further one only if the last has turned
+// out to be dead. Otherwise a stream that has backed off would spend a second on every two dead routers.
 type hedges struct {
 	copies []hedge // oldest first
 	spare  [][]byte
@@ -27,9 +31,10 @@ type hedges struct {
 }
 
 type hedge struct {
-	data wire.Data
-	via  addr.Locator
-	due  time.Time
+	data  wire.Data
+	via   addr.Locator
+	due   time.Time
+	tries int
 }
 
 func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
@@ -52,18 +57,19 @@ func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
 func (a *Agent) settleHedges(done func(*hedge) bool) {
 	h := &a.hedges
 	kept := h.copies[:0]
+	var next time.Time
 	for i := range h.copies {
 		if c := &h.copies[i]; done(c) {
 			h.spare = append(h.spare, c.data.Payload[:0])
 		} else {
 			kept = append(kept, *c)
+			if next.IsZero() || c.due.Before(next) {
+				next = c.due
+			}
 		}
 	}
-	if h.copies = kept; len(kept) == 0 {
-		a.timers.Stop(&h.timer)
-	} else {
-		a.timers.Set(&h.timer, kept[0].due)
-	}
+	h.copies = kept
+	a.timers.Set(&h.timer, next)
 }
 
 func (a *Agent) redirected(hints []wire.Hint) {
@@ -77,10 +83,16 @@ func (a *Agent) sendHedges(now time.Time) {
 		if c.due.After(now) {
 			return false
 		}
-		if router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1); router != 0 && router != c.via {
-			a.stats.Hedged++
-			a.send(now, router, &c.data)
+		if c.tries > 0 && a.answering(now, c.via) {
+			return true
 		}
-		return true
+		router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1)
+		if router == 0 || router == c.via {
+			return true
+		}
+		a.stats.Hedged++
+		a.send(now, router, &c.data)
+		c.via, c.due, c.tries = router, now.Add(verdictAfter), c.tries+1
+		return c.tries >= len(a.routers)-1
 	})
 }
