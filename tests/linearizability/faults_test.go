@@ -66,6 +66,9 @@ func replicas(from, to int) func(*local.Cluster, []*local.Node) []*local.Node {
 
 var faults = []fault{
 	{"kill the leader", kill, replicas(0, 1)},
+	// Thrice, because a leader that wakes has only a moment in which to give a stale answer.
+	{"pause the leader", pause, replicas(0, 1)},
+	{"pause the leader", pause, replicas(0, 1)},
 	{"pause the leader", pause, replicas(0, 1)},
 	{"wipe the leader and a follower", wipe, replicas(0, 2)},
 	{"kill a majority", kill, replicas(0, 3)},

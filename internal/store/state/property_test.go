@@ -190,6 +190,15 @@ func TestListAgreesWithAScan(t *testing.T) {
 	})
 }
 
+func TestRecentChangesSurviveASnapshot(t *testing.T) {
+	m := randomMachine(t, 1, 60)
+	want, _ := m.Log().Read(nil, 0, recentChanges)
+	got, ok := restore(t, snapshot(t, m)).Log().Read(nil, 0, recentChanges)
+	if !ok || len(want) == 0 || !slices.Equal(got, want) {
+		t.Fatalf("%d changes of %d came back", len(got), len(want))
+	}
+}
+
 func TestDamagedSnapshotsAreRejected(t *testing.T) {
 	good := snapshot(t, randomMachine(t, 1, 60))
 	for i := range good {

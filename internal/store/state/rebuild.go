@@ -19,12 +19,26 @@ func (im *image) rebuild(logSize int) (*Machine, error) {
 	for _, l := range m.feed.Routers() {
 		m.sum += hashRouter(l)
 	}
-	for _, step := range []func(*Machine) error{im.addHosts, im.addMoves, addTasks, im.addRecords, im.addDrains} {
+	for _, step := range []func(*Machine) error{im.addRecent, im.addHosts, im.addMoves, addTasks, im.addRecords, im.addDrains} {
 		if err := step(m); err != nil {
 			return nil, err
 		}
 	}
 	return m, nil
+}
+
+func (im *image) addRecent(m *Machine) error {
+	if len(im.recent) == 0 {
+		return nil
+	}
+	if im.recent[0].Revision == 0 || im.recent[len(im.recent)-1].Revision != m.feed.Revision() {
+		return errors.New("the recent changes do not lead up to the feed's revision")
+	}
+	m.log.Reset(im.recent[0].Revision - 1)
+	for _, c := range im.recent {
+		m.log.Append(c)
+	}
+	return nil
 }
 
 func (im *image) addHosts(m *Machine) error {

@@ -17,14 +17,19 @@ import (
 // all that in four big-endian bytes.
 const (
 	snapshotMagic  = "perchstore"
-	snapshotFormat = 1
+	snapshotFormat = 2
 )
+
+// recentChanges go into each snapshot. Without them, a leader that was restored from one could not
+// resume a watch, or a router's feed, that was even one change behind it.
+const recentChanges = 1 << 14
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // An image is the stored part of a machine, frozen.
 type image struct {
 	feed    *feed.State
+	recent  []feed.Change
 	clock   time.Duration
 	hosts   []Host
 	kinds   kindIndex
@@ -35,6 +40,7 @@ type image struct {
 
 func (im *image) code(c *codec) {
 	im.codeFeed(c)
+	im.codeRecent(c)
 	number(c, &im.clock)
 	list(c, &im.hosts, func(c *codec, h *Host) {
 		codeHost(c, h)
@@ -68,10 +74,21 @@ func (im *image) codeFeed(c *codec) {
 	}
 }
 
+func (im *image) codeRecent(c *codec) {
+	encoded := string(feed.AppendChanges(nil, im.recent))
+	if text(c, &encoded); c.in != nil {
+		var err error
+		if im.recent, err = feed.DecodeChanges(nil, []byte(encoded)); err != nil {
+			c.in.Failf("%v", err)
+		}
+	}
+}
+
 // Snapshot implements replica.StateMachine. It copies the hosts and the open moves, and shares the
 // tasks, orders, events and outcomes.
 func (m *Machine) Snapshot() func(io.Writer) error {
 	im := &image{feed: m.feed.Clone(), clock: m.clock, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
+	im.recent, _ = m.log.Read(nil, m.log.Last()-min(m.log.Last()-m.log.Base(), recentChanges), recentChanges)
 	for i, h := range m.hosts {
 		im.hosts[i] = *h
 	}
