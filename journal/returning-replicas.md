@@ -19,7 +19,10 @@ Raft with the founder as the only voter and promoting the rest, which would call
 one disk holds; and a second protocol for copying entries. The founder has to apply its log in any case,
 to compare its revision with what routers have seen.
 
-That hides the uncommitted tail inside a snapshot, where a checker that reads logs would find a
+The cost is a snapshot for each replica. With 2 million tasks and five replicas on one busy machine, the
+first commit came 1.6 s and 2.0 s after all were restarted without their marks (two trials).
+
+It also hides the uncommitted tail inside a snapshot, where a checker that reads logs would find a
 committed move on too few disks. So the snapshot's header repeats those entries.
 
 **Eras.** After a vouch, a replica that was absent may hold committed entries that conflict with the
@@ -46,6 +49,7 @@ the different write that took its number. Found by reasoning; `TestMarkRejectsAF
 | Founding never ended: the founder dropped its plan whenever another replica reported that it was busy saving it. | Both simulations; 11 failures in a batch of 200 seeds. The first fix left a rarer form, 2 in a batch of 5,000. |
 | An id that was offered for an era survived a process crash, and ran in the old era. The store then waited for ever. By reasoning it could also have joined an era older than its promise. | The simulation, with two replicas; 3 in a batch of 500. A restart now gives up such an id. |
 | A newcomer that lost power during its promotion still counted as a bad disk, so the store asked for a vouch that it did not need. | The simulation; 1 in a batch of 12,000. |
+| A leader that had just been deposed passed its check for a majority to the new one, which dropped it as malformed. | A warning in a run of the whole fleet. The simulation called Tick after every message and missed it; it now batches calls as the runtime does, and fails in 2 of a batch of 200 seeds without the fix. |
 | A replica that had been removed went on serving. | `TestAddReplaceRemove`. |
 
 ## Removing each rule

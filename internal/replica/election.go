@@ -69,9 +69,13 @@ func (c *Core) campaign() {
 	_ = c.node.Campaign() // never fails
 }
 
+// stillLeads asks the node, because c.role does not show what messages have done since the last Tick.
+func (c *Core) stillLeads() bool {
+	return c.node != nil && c.node.BasicStatus().RaftState == raft.StateLeader
+}
+
 func (c *Core) heartbeat() {
-	// Messages since the last Tick may have deposed the leader that c.role shows.
-	if c.node == nil || c.node.BasicStatus().RaftState != raft.StateLeader {
+	if !c.stillLeads() {
 		return
 	}
 	c.node.Tick()

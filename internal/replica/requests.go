@@ -82,7 +82,9 @@ func (c *Core) end(r request, err error) {
 func (c *Core) checkMajority() {
 	if q := &c.requests; q.unasked {
 		q.round, q.unasked = q.round+1, false
-		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.round))
+		if c.stillLeads() { // or Raft would pass the question to the new leader
+			c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.round))
+		}
 	}
 }
 

@@ -68,6 +68,7 @@ func simulate(t *testing.T, seed uint64) (trace uint64) {
 	}
 	c.snapshotBytes = []int64{500, 5000, 0}[c.rng.IntN(3)]
 	c.weight = []uint64{0, revisionsPerTick / 2}[c.rng.IntN(2)]
+	c.batch = c.millis(0, 2, 20)
 	c.delay = c.millis(1, 5, 40)
 	c.diskTime = c.millis(1, 5, 50)
 	c.loss = []float64{0, 0.01, 0.1}[c.rng.IntN(3)]

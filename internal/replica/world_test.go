@@ -31,6 +31,7 @@ type world struct {
 	snapshotBytes   int64
 	weight          uint64        // of each command; see ledger
 	delay, diskTime time.Duration // the most that a message and a job take
+	batch           time.Duration // the most that a Tick waits for more calls
 	loss            float64
 	// drop, if set, decides which messages are lost.
 	drop func(from, to *node, m message) bool
@@ -238,8 +239,11 @@ func (p *process) do(delay time.Duration, f func()) {
 		case w.now.Before(p.resume):
 			p.do(p.resume.Sub(w.now), f)
 		default:
-			f()
-			p.tick()
+			if f(); w.batch == 0 || w.rng.IntN(2) == 0 {
+				p.tick()
+			} else {
+				p.tickAt(w.now.Add(w.upTo(w.batch)))
+			}
 		}
 	})
 }
@@ -248,6 +252,11 @@ func (p *process) tick() {
 	w := p.node.w
 	next := p.Tick(w.now)
 	p.check()
+	p.tickAt(next)
+}
+
+func (p *process) tickAt(next time.Time) {
+	w := p.node.w
 	if !p.wake.After(w.now) || next.Before(p.wake) {
 		p.wake = next
 		w.after(max(next.Sub(w.now), p.resume.Sub(w.now)), func() {
