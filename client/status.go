@@ -92,7 +92,7 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 	}, nil
 }
 
-// Vouch states that a replica's disk is as good as any that is left, so that a
+// Vouch tells a replica that the disks in its reach are the best left, so that a
 // store that waits for proof starts again. If that is untrue, committed moves
 // are lost. It needs the admin role, and is tried once.
 func (c *Client) Vouch(ctx context.Context, replica addr.Locator) (ReplicaStatus, error) {

@@ -79,8 +79,8 @@ func (a *app) storeVouchCommand() *cobra.Command {
 	var replica addr.Locator
 	cmd := &cobra.Command{
 		Use:   "vouch IP:PORT",
-		Short: "Vouch for a replica's disk, so that a waiting store starts again",
-		Long: "State that a replica's disk is as good as any that is left. Use it only when\n" +
+		Short: "Vouch for the disks that are left, so that a waiting store starts again",
+		Long: "Tell a replica that the disks in its reach are the best that are left. Use it only when\n" +
 			"`perch status` says that the store waits, and what it waits for cannot come back.\n" +
 			"Moves that only the missing disks held are lost.",
 		Args: locatorArgument(&replica),
@@ -95,7 +95,7 @@ func (a *app) storeVouchCommand() *cobra.Command {
 			return err
 		}
 		return a.result(replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor},
-			"Vouched for %v. Follow the store's return with `perch status`.", replica)
+			"Vouched for the disks that %v can reach. Follow the store's return with `perch status`.", replica)
 	})
 }
 

@@ -229,8 +229,7 @@ func TestClusterByHand(t *testing.T) {
 	disk := []string{"--listen", at[0].String(), "--data-dir", filepath.Join(dir, "data"), "--runtime-dir", filepath.Join(dir, "run")}
 	s.run(append([]string{"store", "init"}, disk...)...)
 
-	// Nodes may start in any order. Names that would control a terminal stay text.
-	const rack = "r\u202e\u009b1"
+	// Nodes may start in any order.
 	nodes := []*process{
 		s.start("host", "--listen", at[2].String(), "--name", "a", "--rack", "r1"),
 		s.start("host", "--listen", at[3].String(), "--name", "b", "--rack", "r2"),
@@ -241,6 +240,8 @@ func TestClusterByHand(t *testing.T) {
 	s.eventually("both hosts have registered", func() bool { return len(s.records(0, "host", "list")) == 2 })
 	task := s.run("task", "create", "-q", "--host", "a")
 	s.contains(s.run("move", task), "from a to b")
+
+	const rack = "r\u202e\u009b1" // would control a terminal
 	for _, args := range [][]string{{"cordon", "--rack", rack}, {"cordon", "--json", rack}, {rack}, {"task", "list", "--" + rack}} {
 		if r := s.try("", args...); r.code == 0 || strings.ContainsAny(r.stdout+r.stderr, "\u202e\u009b") {
 			t.Errorf("perch %q: %+q", args, r.stdout+r.stderr)

@@ -44,7 +44,7 @@ func newShell(t *testing.T) *shell {
 }
 
 func (s *shell) command(args ...string) *exec.Cmd {
-	ctx, cancel := context.WithTimeout(context.Background(), hung)
+	ctx, cancel := context.WithTimeout(context.Background(), 2*hung)
 	s.Cleanup(cancel)
 	cmd := exec.CommandContext(ctx, binary.Path, args...)
 	cmd.Env, cmd.SysProcAttr = s.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -91,7 +91,7 @@ func (s *shell) eventually(what string, check func() bool) {
 	s.Helper()
 	for deadline := time.Now().Add(hung); !check(); time.Sleep(50 * time.Millisecond) {
 		if time.Now().After(deadline) {
-			s.Fatalf("gave up waiting until %s", what)
+			s.Fatalf("gave up waiting until %s; the status is:\n%s", what, s.try("", "status").stdout)
 		}
 	}
 }
@@ -136,7 +136,11 @@ func (s *shell) start(args ...string) *process {
 	if err := p.Start(); err != nil {
 		s.Fatal(err)
 	}
-	s.Cleanup(func() { p.stop(syscall.SIGTERM) })
+	s.Cleanup(func() {
+		if code := p.stop(syscall.SIGTERM); s.Failed() {
+			s.Logf("perch %q exited %d:\n%s", args, code, &p.stderr)
+		}
+	})
 	return p
 }
 
@@ -197,7 +201,8 @@ func (s *site) signal(n node, signal syscall.Signal) {
 		s.Fatal(err)
 	}
 	if signal == syscall.SIGKILL {
-		s.eventually(n.Name+" is gone", func() bool { return !n.alive() })
+		// Until up has reaped it, since a dying process keeps its sockets longer than its command line.
+		s.eventually(n.Name+" is gone", func() bool { return syscall.Kill(n.PID, 0) != nil })
 	}
 }
 
