@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
 
@@ -153,6 +154,12 @@ var routerFaults = []func(*world){
 	func(w *world) {
 		for _, r := range w.someRouters() {
 			w.crashRouter(r)
+		}
+	},
+	func(w *world) { // it lists itself again when it next starts
+		if r := pick(w, w.routers...); r != w.routers[0] {
+			r.removed = true
+			w.ask(w.scheduler, &state.SetRouter{Locator: r.locator, Remove: true}, forever)
 		}
 	},
 	func(w *world) { w.pauseNode(pick(w, w.routers...).node) },

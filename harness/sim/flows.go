@@ -197,7 +197,7 @@ func (w *world) reachable(from, to *life) bool {
 		switch {
 		case !r.working() || w.blocked(sender.node, r.node):
 		case !w.blocked(r.node, mapped.node):
-			usable = usable || r.core.Revision() >= m.Version && !w.blocked(r.node, sender.node)
+			usable = usable || !r.removed && r.core.Revision() >= m.Version && !w.blocked(r.node, sender.node)
 		case w.cacheEntries > 0 || r.core.Mode() != router.Serving:
 			// Only a redirect, kept until the retransmission, gets round a router that is cut off from the task.
 			return false

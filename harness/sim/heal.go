@@ -40,8 +40,14 @@ func (w *world) heal() {
 		for _, s := range some(w, w.stores, len(w.stores)/2) {
 			s.crash(true, goodDisk)
 		}
-		for _, r := range some(w, w.routers, len(w.routers)-1) {
-			r.crash(goodDisk)
+		survivor := pick(w, w.routers...)
+		if survivor.removed {
+			survivor = w.routers[0]
+		}
+		for _, r := range w.routers {
+			if r != survivor {
+				r.crash(goodDisk)
+			}
 		}
 	}
 	last := w.hosts[len(w.hosts)-1]

@@ -67,7 +67,7 @@ func losesMajority(s stage, l *life) {
 	}
 	s.run(time.Second)
 	s.expect(l.host() != nil, "%v is frozen while the store has no majority", l)
-	s.ends(s.move(l.id, s.d, 0), state.Refused)
+	s.ends(s.move(l.id, s.d, time.Second), state.Refused)
 	s.run(outage)
 	for _, r := range down {
 		r.start()

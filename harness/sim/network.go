@@ -79,8 +79,7 @@ type network struct {
 	carrying *wire.Data
 	arrival  hop
 
-	scratch []byte
-	spare   []*packet
+	spare []*packet
 }
 
 func (w *world) blocked(from, to *node) bool { return w.cuts[from.index][to.index] > 0 }

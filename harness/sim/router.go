@@ -22,6 +22,8 @@ type routerNode struct {
 	saved      [][]byte // every table that it has saved; the last is on its disk
 	seen       addr.Revision
 	registered bool
+	// removed is set once an operator has taken it off the list. Hosts may never hear that it is back.
+	removed bool
 }
 
 func (r *routerNode) start() {

@@ -149,6 +149,10 @@ func (w *world) hostOrAny() *hostNode {
 	if w.chance(0.2) {
 		return nil
 	}
+	// A second draw spares some requests a refusal, and leaves more moves to go wrong.
+	if h := pick(w, w.hosts...); h.agent != nil {
+		return h
+	}
 	return pick(w, w.hosts...)
 }
 

@@ -48,7 +48,7 @@ func TestTrapOldIDKeepsItsSeat(t *testing.T) {
 		}
 		s.run(time.Second)
 		followers[2].crash(false, goodDisk)
-		s.ends(s.move(x.id, s.b, 0), state.Refused)
+		s.ends(s.move(x.id, s.b, outage), state.Refused)
 		followers[2].start()
 		mend()
 	})
