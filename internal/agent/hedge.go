@@ -86,13 +86,13 @@ func (a *Agent) sendHedges(now time.Time) {
 		if c.tries > 0 && a.answering(now, c.via) {
 			return true
 		}
-		router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1)
-		if router == 0 || router == c.via {
-			return true
+		// If the others are thought silent, this pings them, and one may have answered by the next try.
+		if router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1); router != 0 && router != c.via {
+			a.stats.Hedged++
+			a.send(now, router, &c.data)
+			c.via = router
 		}
-		a.stats.Hedged++
-		a.send(now, router, &c.data)
-		c.via, c.due, c.tries = router, now.Add(verdictAfter), c.tries+1
-		return c.tries >= len(a.routers)-1
+		c.due, c.tries = now.Add(verdictAfter), c.tries+1
+		return c.tries >= len(a.routers)
 	})
 }
