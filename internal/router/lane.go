@@ -43,13 +43,8 @@ func (c *Core) NewLane(sender wire.Sender) *Lane {
 func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Data:
-		l.packets++
 		r := l.view.route(now, m)
-		if r.mode != Serving || r.verdict.waits() || m.Src.Version > r.asOf {
-			return false
-		}
-		l.finish(now, m, &r)
-		return true
+		return l.take(now, m, &r)
 	case *wire.Lookup:
 		l.view.mu.RLock()
 		ahead := m.Floor > l.view.state.Revision()
@@ -61,6 +56,16 @@ func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
 	default:
 		return false
 	}
+}
+
+// take finishes a packet, unless it may have to wait or shows that the router lags.
+func (l *Lane) take(now time.Time, m *wire.Data, r *route) bool {
+	l.packets++
+	if r.mode != Serving || r.verdict.waits() || m.Src.Version > r.asOf {
+		return false
+	}
+	l.finish(now, m, r)
+	return true
 }
 
 // Flush ends a batch of messages.
@@ -170,16 +175,20 @@ type route struct {
 	verdict  verdict
 }
 
-func (v *view) route(now time.Time, m *wire.Data) (r route) {
-	var status table.Status
+func (v *view) route(now time.Time, m *wire.Data) route {
 	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.routeLocked(now, m)
+}
+
+func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
+	var status table.Status
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
 	if move, open := v.state.Move(m.Dst); open {
 		r.target = move.Target
 	}
 	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
-	v.mu.RUnlock()
 
 	ahead := m.Stamp > r.asOf
 	switch {

@@ -168,11 +168,11 @@ func (r *Router) load() (state *feed.State, err error) {
 
 func (r *Router) run(ctx context.Context) {
 	saved := r.revision
-	r.loops[0].Start(&prefetcher{Node: coreNode{r.core, r}, view: r.core.view})
+	r.loops[0].Start(&batcher{Node: coreNode{r.core, r}, lane: r.core.lane})
 	for _, l := range r.loops[1:] {
 		lane := r.core.NewLane(l)
 		r.lanes = append(r.lanes, lane)
-		l.Start(&prefetcher{Node: laneNode{lane, r}, view: r.core.view})
+		l.Start(&batcher{Node: laneNode{lane, r}, lane: lane})
 	}
 	for _, l := range r.loops {
 		r.running.Go(func() {

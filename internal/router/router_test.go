@@ -224,6 +224,31 @@ func TestStartingARouterIsAllItTakes(t *testing.T) {
 	})
 }
 
+func TestEveryShardHoldsPacketsForTheCommit(t *testing.T) {
+	store := newLiveStore(t, 16)
+	source, target := newLiveHost(t, store.cluster), newLiveHost(t, store.cluster)
+	store.create(1, source.self)
+	r := ready(t, store.start(t, Config{Shards: 4}))
+	const hosts, each = 8, 10
+	for range hosts {
+		h := newLiveHost(t, store.cluster)
+		h.Do(func(time.Time) {
+			for range each {
+				h.Send(r.cfg.Listen, &wire.Data{Flags: wire.FlagMissed, Origin: h.self, Dst: 1, Stamp: 1})
+			}
+		})
+	}
+	eventually(t, "all are held", func() bool { return r.Stats().Held == hosts*each })
+	store.commit(feed.Change{Kind: feed.TaskMoved, ID: 1, Locator: target.self, Epoch: 1})
+	eventually(t, "each arrives, unless its time ran out first", func() bool {
+		packets, _ := target.got()
+		return uint64(packets)+r.Stats().Dropped.Missed == hosts*each
+	})
+	if packets, _ := source.got(); packets != 0 {
+		t.Errorf("%d packets went back to the old host", packets)
+	}
+}
+
 func TestField09HungFeedOnRealSockets(t *testing.T) {
 	store := newLiveStore(t, 16)
 	a, b := newLiveHost(t, store.cluster), newLiveHost(t, store.cluster)
