@@ -52,6 +52,8 @@ the different write that took its number. Found by reasoning; `TestMarkRejectsAF
 | A leader that had just been deposed passed its check for a majority to the new one, which dropped it as malformed. | A warning in a run of the whole fleet. The simulation called Tick after every message and missed it; it now batches calls as the runtime does, and fails in 2 of a batch of 200 seeds without the fix. |
 | A replica that had been removed went on serving. | `TestAddReplaceRemove`. |
 
+After the last of these fixes, seeds 1 to 10,000 passed.
+
 ## Removing each rule
 
 Each rule was taken out in turn, and the package's scripted tests and 150 seeds of its simulation were run.

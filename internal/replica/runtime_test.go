@@ -3,10 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +17,7 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/testnet"
 	"perch.example/perch/transport"
 )
 
@@ -98,13 +97,8 @@ func must(t testing.TB, err error) {
 }
 
 func newRig(t testing.TB, n, ballast int) *rig {
-	ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), byte(1 + rand.IntN(250))})
-	members := make([]addr.Locator, n)
+	members := testnet.Locators(n)
 	var err error
-	for i := range members {
-		members[i], err = addr.LocatorFrom(netip.AddrPortFrom(ip, uint16(21000+i)))
-		must(t, err)
-	}
 	r := &rig{t: t, dir: t.TempDir(), nodes: make([]*rigNode, n), ballast: ballast}
 	r.cluster, err = cluster.Generate(members)
 	must(t, err)

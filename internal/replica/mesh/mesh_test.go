@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"net"
-	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +12,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/testnet"
 	"perch.example/perch/transport"
 )
 
@@ -63,10 +62,8 @@ func newPair(t *testing.T) (a, b *end) {
 			t.Fatal(err)
 		}
 	}
-	ip := netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(250)), byte(rand.IntN(256)), 1})
-	first, err := addr.LocatorFrom(netip.AddrPortFrom(ip, 21100))
-	check(err)
-	c, err := cluster.Generate([]addr.Locator{first, first + 1})
+	at := testnet.Locators(2)
+	c, err := cluster.Generate(at)
 	check(err)
 	config, err := c.ClientTLS(cluster.Replica, cluster.Replica)
 	check(err)
@@ -79,7 +76,7 @@ func newPair(t *testing.T) (a, b *end) {
 		t.Cleanup(func() { e.Close(); _ = server.Close() })
 		return e
 	}
-	return start(first), start(first + 1)
+	return start(at[0]), start(at[1])
 }
 
 // deliver sends a message until it arrives.
