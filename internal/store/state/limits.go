@@ -12,7 +12,7 @@ import (
 // The limits on one request. A request over one is malformed.
 const (
 	// MaxBulk is the most tasks created or deleted, or hosts named, at once. It keeps one command
-	// from holding up the replica's thread for more than some tens of milliseconds.
+	// from holding up the replica's thread for more than about 100 ms.
 	MaxBulk         = 100_000
 	MaxName         = 253
 	MaxKinds        = 32

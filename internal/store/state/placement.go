@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"container/heap"
 	"slices"
 )
@@ -147,32 +148,50 @@ func (m *Machine) choose(w wish) *Host {
 	return best
 }
 
-// spread shares n new tasks among the hosts of the pool so as to level their loads, in time that
-// depends on how many hosts get some and not on n.
+// best returns the n best hosts of the pool, or all of them, in order.
+func (p *pool) best(n int) []ranked {
+	if n < len(*p)/16 {
+		best := make([]ranked, n)
+		for i := range best {
+			best[i] = (*p)[0]
+			heap.Pop(p)
+		}
+		for _, r := range best {
+			heap.Push(p, r.seat)
+		}
+		return best
+	}
+	slices.SortFunc(*p, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) }) // which leaves a heap
+	for i, r := range *p {
+		r.place = i
+	}
+	return (*p)[:min(n, len(*p))]
+}
+
+// spread shares n new tasks among the hosts of the pool so as to level their loads.
 func (p *pool) spread(n int) []Placement {
 	if n == 1 {
 		return []Placement{(*p)[0].host.placement(1)}
 	}
-	var lowest []*seat
+	lowest := p.best(n)
 	total := n // the load of the lowest, once they have the new tasks
-	for len(*p) > 0 {
-		h := (*p)[0].host
-		if len(lowest) > 0 && (h.load()*len(lowest) >= total || h.Suspect != lowest[0].host.Suspect) || len(lowest) == n {
+	for i, r := range lowest {
+		if i > 0 && r.host.load()*i >= total || r.host.Suspect != lowest[0].host.Suspect {
+			lowest = lowest[:i]
 			break
 		}
-		total += h.load()
-		lowest = append(lowest, heap.Pop(p).(*seat))
+		total += r.host.load()
 	}
-	var shares []Placement
-	for i, s := range lowest {
+	// From the bottom of the heap up, where each host has the least far to sink under its new load.
+	shares := make([]Placement, 0, len(lowest))
+	for i, r := range slices.Backward(lowest) {
 		level := total / len(lowest)
 		if i < total%len(lowest) {
 			level++
 		}
-		if share := level - s.host.load(); share > 0 {
-			shares = append(shares, s.host.placement(share))
+		if share := level - r.host.load(); share > 0 {
+			shares = append(shares, r.host.placement(share))
 		}
-		heap.Push(p, s)
 	}
 	return shares
 }

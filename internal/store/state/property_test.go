@@ -248,3 +248,27 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+// However a pool is searched, spreading must leave the loads that placing one task at a time would.
+func TestSpreadingEqualsPlacingSingly(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		loads := rapid.SliceOfN(rapid.IntRange(1, 6), 1, 100).Draw(t, "loads")
+		w := newWorld(t, len(loads))
+		for i, load := range loads {
+			w.createOn(i, load)
+		}
+		n := rapid.IntRange(1, 300).Draw(t, "tasks")
+		w.must(&Create{[]Group{{Kind: kind, Count: uint32(n)}}}, Committed)
+		for range n {
+			loads[slices.Index(loads, slices.Min(loads))]++
+		}
+		got := make([]int, len(loads))
+		for i := range got {
+			got[i] = w.host(i).Tasks()
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(loads))) {
+			t.Fatalf("loads %v, want %v", got, loads)
+		}
+		checkInvariants(t, w.Machine)
+	})
+}
