@@ -151,10 +151,12 @@ func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
 			a.askAround(now, h.ID)
 		}
 	}
-	if m.Kind == wire.Answer {
+	switch m.Kind {
+	case wire.Answer:
 		a.answered(now, m.Hints)
-	} else if m.Kind == wire.Redirect {
+	case wire.Redirect:
 		a.redirected(m.Hints)
+	default:
 	}
 }
 

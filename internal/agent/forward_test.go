@@ -97,3 +97,25 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 type discard struct{}
 
 func (discard) Send(addr.Locator, wire.Message) {}
+
+func TestLateAnswersStretchTheWaitForAWhile(t *testing.T) {
+	r := newRig(t)
+	r.lose = func(_, to addr.Locator, _ wire.Message) bool { return to == hostA }
+	silentAfter := func(delay time.Duration) bool {
+		r.say("slow")
+		r.run(delay)
+		silent := !r.hosts[hostC].answering(r.now, hostA)
+		r.inject(hostA, hostC, pong)
+		r.run(2 * trustFor)
+		return silent
+	}
+	if !silentAfter(300*time.Millisecond) || silentAfter(300*time.Millisecond) {
+		t.Error("a second answer as late as the first was not waited for")
+	}
+	if !silentAfter(500 * time.Millisecond) {
+		t.Error("the wait was stretched too far")
+	}
+	if r.run(10 * time.Second); !silentAfter(110 * time.Millisecond) {
+		t.Error("the wait stayed stretched")
+	}
+}

@@ -47,7 +47,7 @@ func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
 	if n := len(h.spare); n > 0 {
 		buf, h.spare = h.spare[n-1], h.spare[:n-1]
 	}
-	c := hedge{data: *m, via: via, due: now.Add(hedgeAfter)}
+	c := hedge{data: *m, via: via, due: now.Add(hedgeAfter + a.silence.lag(now))}
 	c.data.Payload = append(buf, m.Payload...)
 	h.copies = append(h.copies, c)
 	a.timers.Advance(&h.timer, c.due)
@@ -92,7 +92,7 @@ func (a *Agent) sendHedges(now time.Time) {
 			a.send(now, router, &c.data)
 			c.via = router
 		}
-		c.due, c.tries = now.Add(verdictAfter), c.tries+1
+		c.due, c.tries = now.Add(verdictAfter+(pings+1)*a.silence.lag(now)), c.tries+1
 		return c.tries >= len(a.routers)
 	})
 }

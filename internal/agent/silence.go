@@ -28,6 +28,12 @@ const (
 	// trustStranded spans the longest gap between a stream's retransmissions, each of which renews it.
 	trustStranded = 2 * time.Second
 
+	// Late answers to pings stretch every wait by up to maxLag, which halves each lagHalfLife. In an
+	// overloaded fleet, false verdicts would otherwise multiply the packets and keep it overloaded. Even
+	// stretched, a verdict comes before a stream's second retransmission, at 600 ms.
+	maxLag      = 120 * time.Millisecond
+	lagHalfLife = time.Second
+
 	maxWatches = 4096
 )
 
@@ -39,6 +45,8 @@ type silence struct {
 	watches map[addr.Locator]*watch
 	silent  int
 	free    []*watch
+	lateBy  time.Duration // the latest of the recent answers
+	lateAt  time.Time
 
 	stranded sighting // the router that last said that it forwards without answering
 }
@@ -49,11 +57,19 @@ type sighting struct {
 }
 
 type watch struct {
-	node   addr.Locator
-	timer  timer.Timer
-	pings  int
-	silent bool
-	pinged time.Time
+	node          addr.Locator
+	timer         timer.Timer
+	pings         int
+	silent        bool
+	first, pinged time.Time // of its pings
+}
+
+// lag returns how late answers have been of late.
+func (s *silence) lag(now time.Time) time.Duration {
+	if s.lateBy == 0 {
+		return 0
+	}
+	return s.lateBy >> uint(max(now.Sub(s.lateAt), 0)/lagHalfLife)
 }
 
 func (s *silence) sighting(node addr.Locator) *sighting {
@@ -79,7 +95,7 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	s.free = s.free[:len(s.free)-1]
 	w.node, w.pings, w.silent = to, 0, false
 	s.watches[to] = w
-	a.timers.Set(&w.timer, now.Add(firstPing))
+	a.timers.Set(&w.timer, now.Add(firstPing+s.lag(now)))
 }
 
 // showsReach reports whether a message is a sign that its sender hears this host. A router that does not
@@ -98,6 +114,10 @@ func (a *Agent) heard(now time.Time, from addr.Locator) {
 		if w.silent {
 			s.silent--
 		}
+		// An answer after a second or more is a node's return, and says nothing of the load.
+		if late := now.Sub(w.first); w.pings > 0 && late < time.Second && min(late, maxLag) >= s.lag(now) {
+			s.lateBy, s.lateAt = min(late, maxLag), now
+		}
 		a.timers.Stop(&w.timer)
 		delete(s.watches, from)
 		s.free = append(s.free, w)
@@ -106,10 +126,12 @@ func (a *Agent) heard(now time.Time, from addr.Locator) {
 
 func (a *Agent) probe(now time.Time, w *watch) {
 	if w.pings < pings {
-		w.pings++
+		if w.pings++; w.pings == 1 {
+			w.first = now
+		}
 		w.pinged = now
 		a.cfg.Sender.Send(w.node, ping)
-		a.timers.Set(&w.timer, now.Add(nextPing))
+		a.timers.Set(&w.timer, now.Add(nextPing+a.silence.lag(now)))
 		return
 	}
 	s := &a.silence
