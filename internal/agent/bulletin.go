@@ -12,9 +12,10 @@ const (
 	// recentNews is how much news is kept for mappings that arrive just after it.
 	recentNews = 256
 
-	// A gap is asked about at each router in turn, and given up on if none fills it.
+	// A gap is asked about at each router in turn, each time after twice as long, and given up on if none
+	// fills it.
 	resendEvery = 100 * time.Millisecond
-	maxResends  = 10
+	maxResends  = 6
 )
 
 // bulletins is this host's place in the routers' news.
@@ -108,6 +109,6 @@ func (a *Agent) fillGap(now time.Time) {
 		b.resend.After = b.place
 		a.cfg.Sender.Send(router, &b.resend)
 	}
+	a.timers.Set(&b.retry, now.Add(a.jittered(resendEvery<<b.resends)))
 	b.resends++
-	a.timers.Set(&b.retry, now.Add(a.jittered(resendEvery)))
 }

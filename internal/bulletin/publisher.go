@@ -37,6 +37,11 @@ const (
 
 	// maxPages is the most that a host is sent at once. It fits any socket buffer.
 	maxPages = 32
+
+	// Resent pages are limited to one each resendCost, in bursts of up to resendBurst. Gaps come with
+	// overload, and answering every host in full would add to it.
+	resendCost  = 200 * time.Microsecond
+	resendBurst = time.Second
 )
 
 // Stats counts datagrams.
@@ -58,6 +63,7 @@ type Publisher struct {
 	hosts     []reader       // this router's share, sorted
 	reassign  bool
 	announced addr.Revision
+	resentTo  time.Time // how far the budget for resending has been spent
 
 	// The lap.
 	cursor      int // the next host to visit; len(hosts) between laps
@@ -232,11 +238,17 @@ func (p *Publisher) send(host addr.Locator, after addr.Revision) addr.Revision {
 	}
 }
 
-// Resend answers any host that has found a gap, if the archive reaches back to it.
-func (p *Publisher) Resend(host addr.Locator, after addr.Revision) {
-	if after >= p.archive.base {
-		before := p.Stats.Sent
-		p.send(host, after)
-		p.Stats.Resent += p.Stats.Sent - before
+// Resend answers any host that has found a gap, if the archive reaches back to it and the budget allows.
+func (p *Publisher) Resend(now time.Time, host addr.Locator, after addr.Revision) {
+	if unused := now.Add(-resendBurst); p.resentTo.Before(unused) {
+		p.resentTo = unused
 	}
+	if after < p.archive.base || p.resentTo.After(now) {
+		return
+	}
+	before := p.Stats.Sent
+	p.send(host, after)
+	pages := p.Stats.Sent - before
+	p.Stats.Resent += pages
+	p.resentTo = p.resentTo.Add(time.Duration(pages) * resendCost)
 }

@@ -13,10 +13,9 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-const (
-	firstHost addr.Locator = 0xc000_0201_0000
-	tasks                  = 64
-)
+const firstHost addr.Locator = 0xc000_0201_0000
+
+const tasks = 64
 
 // A fleet runs publishers on one feed, and keeps what each host was sent.
 type fleet struct {
@@ -154,7 +153,7 @@ func TestADeadRoutersHostsAreTakenOverAndCanFillTheGap(t *testing.T) {
 	for host, in := range f.hosts {
 		if in.gaps > 0 {
 			gaps++
-			f.publishers[0].Resend(host, in.place)
+			f.publishers[0].Resend(f.now, host, in.place)
 		}
 		if !slices.Equal(in.got, f.news) {
 			t.Errorf("%v got %v, want %v", host, in.got, f.news)
@@ -185,8 +184,19 @@ func TestTheArchiveIsBoundedAndNeverHidesAGap(t *testing.T) {
 	}
 	p, in := f.publishers[0], f.hosts[firstHost]
 	f.run(time.Second)
-	p.Resend(firstHost, in.place)
+	p.Resend(f.now, firstHost, in.place)
 	if len(p.archive.news) > 2*keptNews || in.gaps == 0 || len(in.got) > 0 {
 		t.Errorf("%d news are kept; the host saw %d gaps and took %d news", len(p.archive.news), in.gaps, len(in.got))
+	}
+}
+
+func TestResendingIsLimited(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	p := f.publishers[0]
+	for range 20_000 {
+		p.Resend(f.now, firstHost, 0)
+	}
+	if burst := uint64(resendBurst / resendCost); p.Stats.Resent < burst || p.Stats.Resent > burst+1 {
+		t.Errorf("%d pages were resent at once", p.Stats.Resent)
 	}
 }

@@ -95,7 +95,7 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 			c.sender.Send(from, &c.ping)
 		}
 	case *wire.Resend:
-		c.bulletins.Resend(from, m.After)
+		c.bulletins.Resend(now, from, m.After)
 	case *wire.StoreStatus:
 		if p := c.peers.find(from); p != nil && p.replica {
 			p.leader = m.Leader
