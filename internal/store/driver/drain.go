@@ -12,11 +12,10 @@ import (
 
 const (
 	// Starts are spread evenly, because a burst queues in sockets and CPUs and every queue is a
-	// stall. By default a drain takes defaultSpan, with between fastestPace and slowestPace from one
-	// start to the next.
-	defaultSpan = 1200 * time.Millisecond
-	slowestPace = 400 * time.Microsecond
-	fastestPace = 50 * time.Microsecond
+	// stall. All drains share one pace: 2,500 starts a second, or fewer if that would have a router
+	// tell more than 1.5 million hosts of a move each second, which takes about 30,000 datagrams.
+	fastestPace = 400 * time.Microsecond
+	pacePerHost = 667 * time.Nanosecond
 	// catchUp is how much lost time a drain makes up for at once.
 	catchUp = 10 * time.Millisecond
 
@@ -46,8 +45,8 @@ type drainer struct {
 	turns   []*source // those that may start a move, round robin
 	tries   map[addr.ID]int
 
-	pace     time.Duration
-	next     time.Time // of the next start
+	spread   time.Duration // between starts, as the caller asked
+	next     time.Time     // of the next start
 	timer    timer.Timer
 	open     int // moves off its hosts
 	evicting int
@@ -71,8 +70,7 @@ type source struct {
 // startDrain takes up a drain as it stands. Hosts that are already empty linger for at most wait.
 func (l *leader) startDrain(now time.Time, drain *state.Drain, wait time.Duration) *drainer {
 	r := &drainer{leader: l, drain: drain, sources: make([]source, len(drain.Hosts)), tries: make(map[addr.ID]int), next: now, seen: drain.Sequence()}
-	tasks := time.Duration(max(drain.Total, 1))
-	r.pace = cmp.Or(drain.Over/tasks, min(max(defaultSpan/tasks, fastestPace), slowestPace))
+	r.spread = drain.Over / time.Duration(max(drain.Total, 1))
 	r.timer.Fire = r.start
 	l.drains[drain] = r
 	for i, id := range drain.Hosts {
@@ -146,7 +144,7 @@ func (r *drainer) offerTurn(now time.Time, s *source) {
 
 // start begins the moves that are due.
 func (r *drainer) start(now time.Time) {
-	parallel := int(cmp.Or(r.drain.Parallel, DefaultParallel))
+	parallel, pace := int(cmp.Or(r.drain.Parallel, DefaultParallel)), max(r.spread, r.sharedPace())
 	r.next = latest(r.next, now.Add(-catchUp))
 	for !r.drain.Ended && len(r.turns) > 0 && r.open+r.evicting < parallel && r.evicting < maxEvicting {
 		if r.next.After(now) {
@@ -162,13 +160,25 @@ func (r *drainer) start(now time.Time) {
 		s.todo = s.todo[1:]
 		// A task that another move has is brought back here if that move is aborted.
 		if t, _ := r.m.Feed().Table().Get(task); t.Locator == s.host.Locator && r.m.MoveOf(task) == nil {
-			r.next = r.next.Add(r.pace)
+			r.next = r.next.Add(pace)
 			r.evict(s, task)
 		}
 		if s.mayStart() {
 			r.turns, s.hasTurn = append(r.turns, s), true
 		}
 	}
+}
+
+// sharedPace returns the least time between one drain's starts, given the others that have moves to start.
+func (l *leader) sharedPace() time.Duration {
+	busy, feed := 0, l.m.Feed()
+	for _, r := range l.drains {
+		if len(r.turns) > 0 {
+			busy++
+		}
+	}
+	hostsPerRouter := len(feed.Hosts()) / max(len(feed.Routers()), 1)
+	return time.Duration(busy) * max(fastestPace, time.Duration(hostsPerRouter)*pacePerHost)
 }
 
 func (r *drainer) evict(s *source, task addr.ID) {
