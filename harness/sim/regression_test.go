@@ -76,6 +76,10 @@ func TestHostLeavesARouterThatSpeaksButDoesNotHear(t *testing.T) {
 			}
 		})
 		s.connect(x, s.start(s.c))
+		s.run(100 * ms)
+		lost := s.record(from(s.a), to(favourite), is[*wire.Data])
+		s.connect(x, s.start(s.d))
+		s.expect(len(lost.packets) == 0, "the host still sends its misses to %v", favourite)
 	})
 }
 
