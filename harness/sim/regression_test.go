@@ -146,3 +146,48 @@ func TestMissFindsTheLastLiveRouter(t *testing.T) {
 		})
 	}
 }
+
+// onlyRouter plays a script once for each of three routers, with the other two dead and not yet missed.
+func onlyRouter(t *testing.T, before func(stage) *flow, during func(stage, *routerNode, *flow)) {
+	t.Parallel()
+	three := small
+	three.routers = 3
+	for alive := range three.routers {
+		directOnce(t, 1, three, func(s stage) {
+			s.withhold(is[*wire.Bulletin])
+			f := before(s)
+			s.run(time.Second)
+			for i, r := range s.routers {
+				if i != alive {
+					r.crash(goodDisk)
+				}
+			}
+			s.say(f)
+			again := s.withhold(from(f.from.host()), is[*wire.Data], func(*packet, wire.Message) bool {
+				return s.now >= f.sent[len(f.sent)-1]+190*ms
+			})
+			during(s, s.routers[alive], f)
+			s.demand(time.Second, "the one packet", func() bool { return *f.countAt(s.currentLife(f.to)) == len(f.sent) })
+			again.stop()
+		})
+	}
+}
+
+func TestRedirectConfirmsOnlyItsOwnRoutersPackets(t *testing.T) {
+	onlyRouter(t, func(s stage) *flow { return s.newFlow(s.start(s.a), s.start(s.b).id) },
+		func(s stage, alive *routerNode, f *flow) {
+			s.run(20 * ms)
+			h := wire.Hint{Mapping: s.mapping(f.to), AsOf: s.truth.Revision()}
+			alive.Send(s.a.locator, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{h}})
+		})
+}
+
+func TestReusedHostPassesAPacketOnPastDeadRouters(t *testing.T) {
+	onlyRouter(t, func(s stage) *flow {
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		s.moves(x, s.b)
+		s.reimage(s.a)
+		return f
+	}, func(stage, *routerNode, *flow) {})
+}

@@ -104,7 +104,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Data:
 		a.receiveData(now, m)
 	case *wire.Hints:
-		a.receiveHints(now, m)
+		a.receiveHints(now, from, m)
 	case *wire.Bulletin:
 		a.receiveBulletin(now, m)
 	case *wire.Handoff:

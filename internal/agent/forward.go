@@ -142,7 +142,7 @@ func (a *Agent) notify(now time.Time, to addr.Locator, kind wire.HintKind, m add
 	a.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: m.Version})
 }
 
-func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
+func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 	for _, h := range m.Hints {
 		if m.Kind != wire.Doubt {
 			a.learn(now, h)
@@ -155,7 +155,7 @@ func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
 	case wire.Answer:
 		a.answered(now, m.Hints)
 	case wire.Redirect:
-		a.redirected(m.Hints)
+		a.redirected(from, m.Hints)
 	default:
 	}
 }

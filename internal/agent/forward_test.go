@@ -46,7 +46,7 @@ func TestAMissIsHedgedOnlyWhenNoRedirectComes(t *testing.T) {
 	port := r.hosts[hostC].guests[peer.ID].port
 	port.Send(r.now, 7, []byte("answered"))
 	port.Send(r.now, 8, []byte("unanswered"))
-	r.inject(router1, hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{{Mapping: addr.Mapping{ID: 7}}}})
+	r.inject(r.hosts[hostC].routers[0], hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{{Mapping: addr.Mapping{ID: 7}}}})
 	r.run(time.Second)
 	sent := sentOutside[*wire.Data](r)
 	if len(sent) != 3 || sent[2].to == sent[1].to || string(sent[2].m.(*wire.Data).Payload) != "unanswered" {

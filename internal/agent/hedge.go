@@ -39,8 +39,7 @@ type hedge struct {
 
 func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
 	h := &a.hedges
-	// The redirect for another host's packet goes to that host, so it could never be confirmed here.
-	if len(h.copies) == maxHedged || len(a.routers) < 2 || m.Origin != a.cfg.Self {
+	if len(h.copies) == maxHedged || len(a.routers) < 2 {
 		return
 	}
 	var buf []byte
@@ -48,9 +47,16 @@ func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
 		buf, h.spare = h.spare[n-1], h.spare[:n-1]
 	}
 	c := hedge{data: *m, via: via, due: now.Add(hedgeAfter + a.silence.lag(now))}
+	if m.Origin != a.cfg.Self { // its redirect goes to that host, so only the router's silence can tell
+		c.due, c.tries = a.verdictAt(now), 1
+	}
 	c.data.Payload = append(buf, m.Payload...)
 	h.copies = append(h.copies, c)
 	a.timers.Advance(&h.timer, c.due)
+}
+
+func (a *Agent) verdictAt(now time.Time) time.Time {
+	return now.Add(verdictAfter+(pings+1)*a.silence.lag(now))
 }
 
 // settleHedges discards the copies for which done reports true.
@@ -72,9 +78,10 @@ func (a *Agent) settleHedges(done func(*hedge) bool) {
 	a.timers.Set(&h.timer, next)
 }
 
-func (a *Agent) redirected(hints []wire.Hint) {
+// redirected confirms the packets that went through one router. Others for the same task may be in a dead one.
+func (a *Agent) redirected(router addr.Locator, hints []wire.Hint) {
 	a.settleHedges(func(c *hedge) bool {
-		return slices.ContainsFunc(hints, func(h wire.Hint) bool { return h.ID == c.data.Dst })
+		return c.via == router && slices.ContainsFunc(hints, func(h wire.Hint) bool { return h.ID == c.data.Dst })
 	})
 }
 
@@ -92,7 +99,7 @@ func (a *Agent) sendHedges(now time.Time) {
 			a.send(now, router, &c.data)
 			c.via = router
 		}
-		c.due, c.tries = now.Add(verdictAfter+(pings+1)*a.silence.lag(now)), c.tries+1
+		c.due, c.tries = a.verdictAt(now), c.tries+1
 		return c.tries >= len(a.routers)
 	})
 }
