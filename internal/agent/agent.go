@@ -54,6 +54,9 @@ type Agent struct {
 	tasks map[addr.ID]*task
 	moves []*move // the open ones, by id
 
+	behind   []*task // running, with held packets left
+	behindAt time.Time
+
 	routers  []addr.Locator // best first
 	silence  silence
 	lookups  lookups
@@ -126,6 +129,7 @@ func (a *Agent) Tick(now time.Time) {
 		return
 	}
 	a.timers.Run(now)
+	a.deliverBacklog(now)
 	a.flushLookups(now)
 	a.hints.Flush(a.cfg.Sender)
 	a.flushReport(now)
@@ -135,6 +139,9 @@ func (a *Agent) Tick(now time.Time) {
 func (a *Agent) Deadline() time.Time {
 	if a.stopped {
 		return time.Time{}
+	}
+	if len(a.behind) > 0 {
+		return a.behindAt
 	}
 	return a.timers.Deadline()
 }

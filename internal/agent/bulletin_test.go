@@ -89,3 +89,17 @@ func TestHostsLearnOfNewRouters(t *testing.T) {
 		t.Errorf("the miss went to %+v", sent)
 	}
 }
+
+func TestATaskHeardFromItsTargetIsSentToOnlyThere(t *testing.T) {
+	r := newRig(t)
+	r.publish(hostC, 0, begun)
+	r.begin()
+	r.run(time.Millisecond)
+	r.inject(hostB, hostC, &wire.Data{Origin: hostB, Src: mover, Dst: peer.ID})
+	r.say("once")
+	r.run(time.Millisecond)
+	r.expectMover(hostB, "once")
+	if m, _ := r.hosts[hostC].Lookup(mover.ID); m != mover || r.hosts[hostA].Stats().PassedOn != 0 {
+		t.Errorf("the cache has %+v before the commit, or the old host was used", m)
+	}
+}

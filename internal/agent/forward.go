@@ -45,10 +45,16 @@ func (a *Agent) originate(now time.Time, t *task, to addr.ID, payload []byte) {
 	}
 	a.stats.DataPackets++
 	a.data = wire.Data{Origin: a.cfg.Self, Src: t.mapping, Dst: to, Payload: payload}
-	if a.forward(now, &a.data, a.route(to)) {
+	r, tw := a.route(to), a.twinOf(now, to)
+	if tw.arrived && r.committed {
+		r.Locator, r.committed, tw.target = tw.target, false, 0
+	}
+	if a.forward(now, &a.data, r) {
 		a.stats.ViaRouter++
-	} else {
-		a.sendTwin(now, &a.data)
+	} else if tw.target != 0 {
+		a.data.Flags |= wire.FlagTwin
+		a.stats.Twins++
+		a.cfg.Sender.Send(tw.target, &a.data)
 	}
 }
 
@@ -89,7 +95,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 		a.passOn(now, m)
 	case !a.learnSource(now, m):
 		a.drop(DropFenced)
-	case t.state == running:
+	case t.state == running && len(t.held) == 0:
 		t.guest.Deliver(now, m.Src.ID, m.Src.Epoch, m.Payload)
 	case t.state != gone:
 		a.hold(t, m)
@@ -114,7 +120,7 @@ func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 		return false
 	}
 	if m.Origin != m.Src.Locator { // it has moved, and the commit is on its way
-		a.addTwin(now, m.Src.ID, m.Origin, m.Src.Version)
+		a.sawArrival(now, m.Src, m.Origin)
 	}
 	return true
 }

@@ -123,3 +123,20 @@ func TestAnOldCopyIsFencedByThePeerItSpeaksTo(t *testing.T) {
 		t.Errorf("the old copy is %v, and the peer heard %q", old.stopped, heard)
 	}
 }
+
+func TestALongBacklogIsDeliveredInTurnsAndInOrder(t *testing.T) {
+	r, said := newRig(t), ""
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
+	r.begin()
+	r.run(time.Millisecond)
+	for i := range 10 * heldPerTick {
+		said += string(rune('a' + i%26))
+		r.say(said[i:])
+	}
+	r.run(time.Millisecond)
+	r.inject(hostA, hostB, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
+	r.expectMover(hostB, said[:heldPerTick])
+	r.inject(hostC, hostB, &wire.Data{Origin: hostC, Src: peer, Dst: mover.ID, Payload: []byte("!")})
+	r.run(time.Millisecond)
+	r.expectMover(hostB, said+"!")
+}

@@ -97,6 +97,7 @@ func (a *Agent) freeze(now time.Time, t *task) {
 	if t.state != running || mv == nil || mv.word != 0 || !mv.out.ready {
 		return
 	}
+	a.deliverHeld(now, t, len(t.held))
 	t.state, mv.out.frozen = freezing, true
 	t.guest.Freeze(now, func(now time.Time, state []byte, err error) {
 		if t.state != freezing {

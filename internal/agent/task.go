@@ -8,14 +8,6 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// The bounds on packets held for moving tasks. Beyond them packets are dropped, and streams resend.
-const (
-	MaxHeldPerTask = 16 << 20
-	MaxHeldPerHost = 64 << 20
-
-	heldOverhead = 64 // charged for each packet, so that empty ones count too
-)
-
 type taskState uint8
 
 const (
@@ -40,12 +32,6 @@ type task struct {
 	heldLen int
 }
 
-type heldPacket struct {
-	from    addr.ID
-	epoch   uint32
-	payload []byte
-}
-
 func (a *Agent) newTask(now time.Time, m addr.Mapping, kind []byte, state taskState) *task {
 	if old := a.tasks[m.ID]; old != nil {
 		a.remove(now, old, StopFenced)
@@ -67,39 +53,11 @@ func (a *Agent) start(now time.Time, o *wire.Order) {
 	a.run(now, t)
 }
 
-// run lets a task go on, and gives it the packets that came while it could not.
-func (a *Agent) run(now time.Time, t *task) {
-	t.state = running
-	t.guest.Resume(now)
-	for _, p := range a.takeHeld(t) {
-		t.guest.Deliver(now, p.from, p.epoch, p.payload)
-	}
-}
-
-func (a *Agent) hold(t *task, m *wire.Data) {
-	size := len(m.Payload) + heldOverhead
-	if t.heldLen+size > MaxHeldPerTask || a.stats.HeldBytes+size > MaxHeldPerHost {
-		a.drop(DropHoldFull)
-		return
-	}
-	t.held = append(t.held, heldPacket{m.Src.ID, m.Src.Epoch, append([]byte(nil), m.Payload...)})
-	t.heldLen += size
-	a.stats.HeldBytes += size
-	a.stats.HeldBytesPeak = max(a.stats.HeldBytesPeak, a.stats.HeldBytes)
-}
-
-func (a *Agent) takeHeld(t *task) []heldPacket {
-	held := t.held
-	a.stats.HeldBytes -= t.heldLen
-	t.held, t.heldLen = nil, 0
-	return held
-}
-
 // stopGuest ends this host's copy of a task, and leaves the task in the given state.
 func (a *Agent) stopGuest(now time.Time, t *task, state taskState, why StopReason) {
 	guest := t.guest
 	t.state, t.guest = state, nil
-	a.takeHeld(t)
+	a.takeHeld(t, len(t.held))
 	if guest != nil {
 		guest.Stop(now, why)
 	}

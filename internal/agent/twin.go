@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -19,9 +18,10 @@ const (
 //
 // The cache is not told: the move may yet abort. A target that does not have the task drops the twin.
 type twin struct {
-	target addr.Locator
-	move   addr.Revision // a cached version above this ends it
-	until  time.Time
+	target  addr.Locator
+	move    addr.Revision // a cached version above this ends it
+	until   time.Time
+	arrived bool // the task has been heard from the target
 }
 
 func (a *Agent) addTwin(now time.Time, id addr.ID, target addr.Locator, move addr.Revision) {
@@ -36,7 +36,7 @@ func (a *Agent) addTwin(now time.Time, id addr.ID, target addr.Locator, move add
 		maps.DeleteFunc(a.twins, func(_ addr.ID, t twin) bool { return now.After(t.until) })
 	}
 	if len(a.twins) < maxTwins {
-		a.twins[id] = twin{target, move, now.Add(twinFor)}
+		a.twins[id] = twin{target: target, move: move, until: now.Add(twinFor)}
 	}
 }
 
@@ -47,16 +47,24 @@ func (a *Agent) dropTwin(id addr.ID, before addr.Revision) {
 	}
 }
 
-func (a *Agent) sendTwin(now time.Time, m *wire.Data) {
-	switch t, ok := a.twins[m.Dst]; {
-	case !ok:
-	case now.After(t.until):
-		delete(a.twins, m.Dst)
-	default:
-		m.Flags |= wire.FlagTwin
-		a.stats.Twins++
-		a.cfg.Sender.Send(t.target, m)
+// sawArrival takes a task's own packet from a new host as proof that it has been released to that host. Its
+// old one would only forward there, so the original is no longer sent.
+func (a *Agent) sawArrival(now time.Time, task addr.Mapping, at addr.Locator) {
+	a.addTwin(now, task.ID, at, task.Version)
+	if e, t := a.cache.Peek(task.ID), a.twins[task.ID]; t.target == at && !t.arrived && e != nil && e.Version == task.Version {
+		t.arrived = true
+		a.twins[task.ID] = t
 	}
+}
+
+// twinOf returns the zero twin for a task with no open move.
+func (a *Agent) twinOf(now time.Time, id addr.ID) twin {
+	t, ok := a.twins[id]
+	if ok && now.After(t.until) {
+		delete(a.twins, id)
+		return twin{}
+	}
+	return t
 }
 
 // wantsTwins reports whether a task could miss a packet if its twin were dropped. Until the state has been
