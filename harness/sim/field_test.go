@@ -255,15 +255,18 @@ func TestField13LargePacketsPassASmallMTU(t *testing.T) {
 		move := s.move(x.id, s.b, forever)
 		s.untilSent(step(wire.StepRelease))
 		mend, ignorant := s.offStore(s.b), s.withhold(to(s.c), isHint)
+		// A sender that hears the task from its new host would send straight there.
+		direct, back := s.withhold(from(s.c), to(s.b)), s.withhold(from(s.b), to(s.c))
 		sweep("through the old host", from(s.a))
+		direct.stop()
+		back.stop()
 		mend()
 		ignorant.stop()
 		s.commits(move)
 
 		sweep("straight", from(s.c))
 
-		direct := s.withhold(from(s.c), to(s.b))
-		back := s.withhold(from(s.b), to(s.c))
+		direct, back = s.withhold(from(s.c), to(s.b)), s.withhold(from(s.b), to(s.c))
 		sweep("through a router", func(p *packet, _ wire.Message) bool { return s.hostAt(p.from.locator) == nil })
 		direct.stop()
 		back.stop()
