@@ -3,7 +3,8 @@
 // clock or goroutine.
 //
 // An agent keeps nothing on disk. One that starts has no tasks, so it registers as a new incarnation, and
-// the store gives it a floor above every version that an earlier one can have used.
+// the store gives it a floor above every version that an earlier one can have used. Only one whose tasks
+// outlive it has a Journal.
 package agent
 
 import (
@@ -40,6 +41,8 @@ type Config struct {
 	Observe func(addr.Mapping)
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()
+	// Journal, if set, must hold Floor already.
+	Journal Journal
 }
 
 // Agent is one host.
@@ -50,6 +53,7 @@ type Agent struct {
 	hints   hint.Batcher
 	stats   Stats
 	stopped bool
+	saved   saved
 
 	tasks map[addr.ID]*task
 	moves []*move // the open ones, by id
@@ -89,6 +93,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.reporter.retry.Fire = a.repeatReport
 	a.hedges.timer.Fire = a.sendHedges
 	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, retry: timer.Timer{Fire: a.fillGap}}
+	a.saved.floor = cfg.Floor
 	a.setRouters(cfg.Routers)
 	return a
 }
@@ -132,6 +137,9 @@ func (a *Agent) Tick(now time.Time) {
 	a.deliverBacklog(now)
 	a.flushLookups(now)
 	a.hints.Flush(a.cfg.Sender)
+	if a.saved.due || a.reporter.due {
+		a.save()
+	}
 	a.flushReport(now)
 }
 
@@ -155,7 +163,12 @@ func (a *Agent) Lookup(id addr.ID) (addr.Mapping, bool) {
 }
 
 // Shutdown stops every task. The agent does nothing afterwards.
-func (a *Agent) Shutdown(now time.Time) { a.stopAll(now, StopShutdown) }
+func (a *Agent) Shutdown(now time.Time) {
+	if a.cfg.Journal != nil {
+		a.mute() // the next process answers for the open moves
+	}
+	a.stopAll(now, StopShutdown)
+}
 
 func (a *Agent) stopAll(now time.Time, why StopReason) {
 	a.stopped = true

@@ -177,6 +177,7 @@ func (a *Agent) learn(now time.Time, h wire.Hint) {
 	if !a.cache.Learn(h) {
 		return
 	}
+	a.saveFloor(h.Version)
 	if a.cfg.Observe != nil {
 		a.cfg.Observe(h.Mapping)
 	}

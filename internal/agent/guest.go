@@ -69,6 +69,14 @@ func (p *Port) ID() addr.ID { return p.id }
 // Epoch returns the task's incarnation.
 func (p *Port) Epoch() uint32 { return p.epoch }
 
+// Peer returns the other host of the task's open move, or zero.
+func (p *Port) Peer() addr.Locator {
+	if mv := p.task.move; mv != nil {
+		return mv.peer
+	}
+	return 0
+}
+
 // Timers returns the agent's timers. The guest stops its own when it is frozen or stopped.
 func (p *Port) Timers() *timer.Heap { return &p.task.agent.timers }
 

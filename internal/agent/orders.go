@@ -42,6 +42,8 @@ func (a *Agent) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders) 
 	}
 	r := &a.reporter
 	r.leader, r.due = from, true
+	a.saved.held = true
+	defer func() { a.saved.held = false }()
 	for i := range m.Orders {
 		if m.First+uint64(i) == r.applied+1 {
 			r.applied++
@@ -128,9 +130,11 @@ func (a *Agent) flushReport(now time.Time) {
 
 // sendReport tells every replica of a failure, since a new leader has no reason to ask this host.
 func (a *Agent) sendReport(m *wire.Report) {
-	a.cfg.Sender.Send(a.reporter.leader, m)
-	if len(m.Failed) == 0 {
-		return
+	if a.reporter.leader != 0 { // which a recovered agent does not know
+		a.cfg.Sender.Send(a.reporter.leader, m)
+		if len(m.Failed) == 0 {
+			return
+		}
 	}
 	for _, replica := range a.cfg.Replicas {
 		if replica != a.reporter.leader {

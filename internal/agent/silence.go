@@ -166,6 +166,7 @@ func (a *Agent) answering(now time.Time, node addr.Locator) bool {
 }
 
 func (a *Agent) setRouters(routers []addr.Locator) {
+	a.saved.due = true
 	a.routers = slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
 		return cmp.Compare(addr.Affinity(a.cfg.Self, y), addr.Affinity(a.cfg.Self, x))
 	})

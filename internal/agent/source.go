@@ -152,6 +152,9 @@ func (a *Agent) chunksReceived(now time.Time, mv *move, offset int) {
 // release gives the task up for good. Whatever happens next, this host never runs that copy again.
 func (a *Agent) release(now time.Time, mv *move) {
 	mv.word, mv.out.state = wire.Released, nil
+	if !a.save() {
+		return
+	}
 	a.stopGuest(now, mv.task, released, StopMoved)
 	a.tell(mv, wire.Handoff{Step: wire.StepRelease})
 	a.progress(now, mv)

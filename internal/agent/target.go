@@ -58,7 +58,9 @@ func (a *Agent) fromSource(now time.Time, mv *move, m *wire.Handoff) {
 	case m.Step == wire.StepRelease && mv.in.restored:
 		mv.word = wire.Running
 		a.reportNews()
-		a.run(now, mv.task)
+		if a.save() {
+			a.run(now, mv.task)
+		}
 	}
 }
 
@@ -102,6 +104,7 @@ func (a *Agent) restore(now time.Time, mv *move) {
 			a.failed(now, t, fmt.Errorf("restore: %w", err))
 		default:
 			t.guest, mv.in.restored = guest, true
+			a.save()
 			a.answer(mv)
 		}
 	})
@@ -123,5 +126,6 @@ func (a *Agent) refuse(now time.Time, mv *move) {
 	if t := mv.task; t.state != gone {
 		a.remove(now, t, StopAbandoned)
 	}
+	a.save()
 	a.answer(mv)
 }

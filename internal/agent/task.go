@@ -66,6 +66,7 @@ func (a *Agent) stopGuest(now time.Time, t *task, state taskState, why StopReaso
 // remove forgets a task. If it has an open move, this host will now neither release nor run it.
 func (a *Agent) remove(now time.Time, t *task, why StopReason) {
 	delete(a.tasks, t.mapping.ID)
+	a.saved.due = true
 	a.stopGuest(now, t, gone, why)
 	if t.move != nil {
 		a.giveUp(now, t.move)
