@@ -54,7 +54,7 @@ type busyConn struct {
 	bell   *doorbell
 }
 
-func listenBusy(l addr.Locator, shared bool) (_ PacketConn, err error) {
+func listenBusy(l addr.Locator, shared bool) (_ *busyConn, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("listen udp %v: %w", l, err)

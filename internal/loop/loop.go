@@ -32,6 +32,7 @@ type Stats struct {
 type Loop struct {
 	conn    transport.PacketConn
 	alarm   *Alarm
+	flushAt int
 	running sync.WaitGroup
 	done    chan struct{}
 
@@ -65,7 +66,11 @@ func newLoop(conn transport.PacketConn, self addr.Locator, keys []wire.Key) (*Lo
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create a timer: %w", err), conn.Close())
 	}
-	return &Loop{conn: conn, alarm: alarm, codec: codec, done: make(chan struct{})}, nil
+	l := &Loop{conn: conn, alarm: alarm, flushAt: flushAt, codec: codec, done: make(chan struct{})}
+	if s, ok := conn.(transport.Segmenter); ok {
+		l.flushAt = s.Segments(wire.MaxDatagram)
+	}
+	return l, nil
 }
 
 // Start hands the socket to node, which was built with this loop as its wire.Sender.
@@ -107,7 +112,7 @@ func (l *Loop) Send(to addr.Locator, m wire.Message) {
 	if m.Type() != wire.TypeData {
 		l.stats.ControlBytesOut += uint64(len(data))
 	}
-	if len(l.out) == flushAt {
+	if len(l.out) == l.flushAt {
 		l.flush()
 	}
 }
