@@ -52,6 +52,8 @@ type Config struct {
 	CacheEntries int
 	// Kinds are the tasks that the host can run, beside EchoKind.
 	Kinds map[string]Kind
+	// Namespaces, if set, adds NamespaceKind.
+	Namespaces *Namespaces
 	// Transient is for a short-lived program that only dials and listens. The host does not offer EchoKind,
 	// and Close states that it is switched off.
 	Transient bool
@@ -70,6 +72,7 @@ type Agent struct {
 	cfg         Config
 	incarnation uint64
 	loop        *loop.Loop
+	namespaces  *namespaces // nil unless they are configured
 
 	// These belong to the loop, and to afterLoop once it has stopped.
 	core      *agent.Agent
@@ -81,7 +84,7 @@ type Agent struct {
 	dialer  *Listener
 
 	closing sync.Once
-	fenced  atomic.Bool
+	halted  atomic.Pointer[error] // why it stopped by itself
 }
 
 // Start registers a host with the store, and runs it until Close. It keeps trying the store until ctx
@@ -105,37 +108,58 @@ func (a *Agent) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	network := cfg.Network
+	if network == nil && cfg.Namespaces != nil {
+		network = transport.Bulk
+	}
 	// The socket comes first, so that a second agent on one address fails before it can replace the first.
-	if a.loop, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
+	if a.loop, err = loop.Listen(network, cfg.Listen, keys); err != nil {
 		return err
 	}
-	var reg client.Registration
-	err = a.callStore(cluster.Host, client.Forever, func(c *client.Client) (err error) {
-		reg, err = c.RegisterHost(ctx, client.RegisterHostRequest{
-			Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen, Kinds: slices.Sorted(maps.Keys(kinds)),
-		})
-		return err
-	})
-	if err != nil {
-		return errors.Join(fmt.Errorf("register: %w", err), a.loop.Close())
-	}
-
-	a.incarnation = reg.Incarnation
 	a.runtime = guest.NewRuntime(guest.Config{
 		Kinds: kinds, Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
 	})
+	if err := a.startCore(ctx, slices.Sorted(maps.Keys(kinds))); err != nil {
+		if a.core != nil {
+			a.enter(a.shutDown)
+		}
+		return errors.Join(err, a.loop.Close(), a.namespaces.close(false))
+	}
+	a.incarnation = a.core.Incarnation()
+	a.loop.Start(a.core)
+	return nil
+}
+
+func (a *Agent) startCore(ctx context.Context, kinds []string) error {
+	cfg := a.cfg
 	core := agent.Config{
-		Self: cfg.Listen, Incarnation: reg.Incarnation, Floor: reg.Floor, Routers: reg.Routers, Replicas: reg.Replicas,
-		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
+		Self: cfg.Listen, CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Fenced: a.fence,
+		Fenced: func() { a.halt(ErrReplaced) },
 	}
 	if cfg.Observer != nil {
 		core.Observe = cfg.Observer.Installed
 	}
+	if cfg.Namespaces != nil {
+		return a.startWithNamespaces(ctx, core, kinds)
+	}
+	if err := a.register(ctx, &core, kinds); err != nil {
+		return err
+	}
 	a.core = agent.New(time.Now(), core)
-	a.loop.Start(a.core)
 	return nil
+}
+
+// register starts a new incarnation, and fills it in.
+func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string) error {
+	return a.callStore(cluster.Host, client.Forever, func(c *client.Client) error {
+		reg, err := c.RegisterHost(ctx, client.RegisterHostRequest{Name: a.cfg.Name, Rack: a.cfg.Rack, Locator: a.cfg.Listen, Kinds: kinds})
+		if err != nil {
+			return fmt.Errorf("register: %w", err)
+		}
+		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
+		return nil
+	})
 }
 
 // check vets the configuration, and returns every kind that the host runs.
@@ -156,7 +180,7 @@ func (a *Agent) check() (map[string]Kind, error) {
 		switch {
 		case name == "" || len(name) > wire.MaxKind:
 			return nil, fmt.Errorf("the name of kind %q must have 1 to %d bytes", name, wire.MaxKind)
-		case name == programKind || name == EchoKind:
+		case name == programKind || name == EchoKind || name == NamespaceKind:
 			return nil, fmt.Errorf("kind %q is built in", name)
 		case kind.New == nil || kind.Restore == nil:
 			return nil, fmt.Errorf("kind %q needs both New and Restore", name)
@@ -199,8 +223,8 @@ func (a *Agent) shutDown(now time.Time) {
 	a.runtime.Close()
 }
 
-func (a *Agent) fence() {
-	a.fenced.Store(true)
+func (a *Agent) halt(why error) {
+	a.halted.CompareAndSwap(nil, &why)
 	go func() { _ = a.loop.Close() }() // the loop is calling; Err has the cause
 }
 
@@ -254,8 +278,8 @@ func (a *Agent) Done() <-chan struct{} { return a.loop.Done() }
 func (a *Agent) Err() error {
 	select {
 	case <-a.Done():
-		if a.fenced.Load() {
-			return ErrReplaced
+		if why := a.halted.Load(); why != nil {
+			return *why
 		}
 		return a.loop.Close()
 	default:
@@ -263,8 +287,8 @@ func (a *Agent) Err() error {
 	}
 }
 
-// Close stops the agent and its tasks, which are lost unless the host was drained first. Only the streams
-// of Dial and Listen tell their peers. It does not wait for a Checkpoint or Restore that is under way, nor
+// Close stops the agent and its tasks, which are lost unless the host was drained first or they are
+// namespaces. Only the streams of Dial and Listen tell their peers. It does not wait for a Checkpoint or Restore that is under way, nor
 // for the store unless Dial, Listen or Transient left something there. It returns what went wrong in
 // closing; Err says what went wrong before.
 func (a *Agent) Close() (err error) {
@@ -279,6 +303,7 @@ func (a *Agent) Close() (err error) {
 		if err = a.loop.Close(); failed {
 			err = nil
 		}
+		err = errors.Join(err, a.namespaces.close(errors.Is(a.Err(), ErrReplaced)))
 		if len(programs) > 0 || a.cfg.Transient {
 			err = errors.Join(err, a.withdraw(programs))
 		}

@@ -31,12 +31,16 @@ type Stats struct {
 func (a *Agent) Stats() Stats {
 	var core agent.Stats
 	var streams StreamStats
-	a.enter(func(time.Time) { core, streams = a.core.Stats(), a.runtime.Stats() })
 	socket := a.loop.Stats()
 	drops := map[string]uint64{
 		"malformed": socket.Malformed, "wrong_version": socket.WrongVersion,
 		"unauthenticated": socket.Unauthenticated, "send_failed": socket.SendFailed,
 	}
+	a.enter(func(time.Time) {
+		if core, streams = a.core.Stats(), a.runtime.Stats(); a.namespaces != nil {
+			a.namespaces.Drops(drops)
+		}
+	})
 	for why, n := range core.Drops {
 		drops[agent.Drop(why).String()] = n
 	}

@@ -128,16 +128,26 @@ func (a *app) hostCommand() *cobra.Command {
 		Use:   "host",
 		Short: "Run a host agent, list hosts, or state that one is off",
 		Long: "Run a host agent with the built-in echo tasks. It starts empty, so the tasks of an\n" +
-			"earlier host of the same name become lost. To run your own tasks, embed package host.",
+			"earlier host of the same name become lost. To run your own tasks, embed package host,\n" +
+			"or add --namespaces and use `perch run`.",
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the machine's)")
 	flags.StringVar(&cfg.Rack, "rack", "", "the host's rack")
 	require(cmd, "rack")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
+	var namespaces host.Namespaces
+	withNamespaces := flags.Bool("namespaces", false, "also run programs and containers, in network namespaces that outlive the agent (needs root)")
+	namespaceDirFlag(cmd, &namespaces.Dir)
+	flags.StringVar(&namespaces.MoveProgram, "move-program", "", "the `program` that checkpoints and restores a namespace's processes between machines")
 	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand())
 	return a.asDaemon(cmd, func(ctx context.Context, n node) (_ daemon, err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		if *withNamespaces {
+			cfg.Namespaces = &namespaces
+		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") {
+			return nil, usagef("--namespace-dir and --move-program need --namespaces")
+		}
 		if cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
 				return nil, err

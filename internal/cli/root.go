@@ -77,7 +77,7 @@ func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 			root.AddCommand(cmd)
 		}
 	}
-	group("On this machine:", append(extra, a.upCommand(), a.downCommand())...)
+	group("On this machine:", append(extra, a.upCommand(), a.downCommand(), a.runCommand())...)
 	group("Operate a cluster:", a.statusCommand(), a.taskCommand(), a.moveCommand(), a.drainCommand(), a.watchCommand(),
 		a.streamCommand(), a.cordonCommand(), a.uncordonCommand())
 	group("Run and manage nodes:", a.keygenCommand(), a.storeCommand(), a.routerCommand(), a.hostCommand())

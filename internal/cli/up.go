@@ -52,6 +52,7 @@ func (a *app) upCommand() *cobra.Command {
 	flags.IntVar(&cfg.Routers, "routers", 2, "how many routers")
 	flags.IntVar(&cfg.Racks, "racks", 2, "how many racks")
 	flags.IntVar(&cfg.HostsPerRack, "hosts-per-rack", 3, "how many hosts in each rack")
+	flags.BoolVar(&cfg.Namespaces, "namespaces", false, "let the hosts run programs in network namespaces (needs root)")
 	detach := flags.BoolP("detach", "d", false, "return once the cluster is ready, and leave it running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		// Otherwise the next command would go to that cluster instead of this one.
@@ -95,7 +96,7 @@ func (a *app) up(ctx context.Context, cfg local.Config) error {
 func (a *app) upDetached(ctx context.Context, cfg local.Config) error {
 	child := exec.Command(cfg.Binary, "up", "--json",
 		fmt.Sprint("--replicas=", cfg.Replicas), fmt.Sprint("--routers=", cfg.Routers),
-		fmt.Sprint("--racks=", cfg.Racks), fmt.Sprint("--hosts-per-rack=", cfg.HostsPerRack))
+		fmt.Sprint("--racks=", cfg.Racks), fmt.Sprint("--hosts-per-rack=", cfg.HostsPerRack), fmt.Sprint("--namespaces=", cfg.Namespaces))
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	out, err := child.StdoutPipe()
 	if err != nil {

@@ -48,6 +48,9 @@ func (h Home) path(parts ...string) string {
 // ClusterDir returns the directory of the cluster's keys.
 func (h Home) ClusterDir() string { return h.path("cluster") }
 
+// NamespaceDir returns the directory that the hosts share for network namespaces.
+func (h Home) NamespaceDir() string { return h.path("nodes", "namespaces") }
+
 // LogDir returns the directory of the nodes' logs.
 func (h Home) LogDir() string { return h.path("logs") }
 

@@ -53,6 +53,8 @@ type Config struct {
 	Shape
 	Home   Home
 	Binary string // the perch binary
+	// Namespaces makes the hosts run network namespaces, which needs root.
+	Namespaces bool
 	// Exited, if set, is told when a node of the running cluster ends by itself.
 	// The rest carry on, so that people can kill nodes and watch.
 	Exited func(error)
@@ -196,6 +198,9 @@ func (c *Cluster) create() error {
 	for i := range c.cfg.Racks * c.cfg.HostsPerRack {
 		name, rack := fmt.Sprint("host-", i), fmt.Sprint("rack-", i/c.cfg.HostsPerRack)
 		n := c.node(name, cluster.Host, at(firstHost+i), "host", "--name", name, "--rack", rack)
+		if c.cfg.Namespaces {
+			n.Command = append(n.Command, "--namespaces", "--namespace-dir", home.NamespaceDir())
+		}
 		n.Rack = rack
 		c.Hosts = append(c.Hosts, n)
 	}

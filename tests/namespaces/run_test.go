@@ -1,0 +1,142 @@
+package namespaces
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/netns"
+)
+
+func (t *task) udp(at netip.AddrPort) *net.UDPConn {
+	conn := must(inside(t, func() (*net.UDPConn, error) { return net.ListenUDP("udp6", net.UDPAddrFromAddrPort(at)) }))
+	t.site.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func receive(conn *net.UDPConn, patience time.Duration) ([]byte, netip.AddrPort, error) {
+	buf := make([]byte, 1<<16)
+	_ = conn.SetReadDeadline(time.Now().Add(patience))
+	n, from, err := conn.ReadFromUDPAddrPort(buf)
+	return buf[:max(n, 0)], from, err
+}
+
+func TestPackets(t *testing.T) {
+	need(t, "ping", "ip")
+	s := newSite(t, "", 0, 0)
+	a, b := s.run(0), s.run(1)
+	sender, receiver := a.udp(a.at(9)), b.udp(b.at(9))
+	carries := func(message []byte) {
+		t.Helper()
+		must(sender.WriteToUDPAddrPort(message, b.at(9)))
+		for { // a cold sender may send a second copy through another router
+			got, from, err := receive(receiver, hung)
+			if err != nil || from != a.at(9) {
+				t.Fatalf("a datagram of %d bytes: from %v: %v", len(message), from, err)
+			}
+			if bytes.Equal(got, message) {
+				return
+			}
+		}
+	}
+
+	a.sh("ping", "-c1", "-Mdo", fmt.Sprint("-s", netns.MTU-48), b.id.String())
+	s.exits(s.start(a.command("ping", "-c1", "-Mdo", fmt.Sprint("-s", netns.MTU-47), b.id.String())), 1)
+	a.sh("ping", "-c1", "-s20000", b.id.String())
+
+	for _, size := range []int{0, 1, netns.MTU - 48, netns.MTU - 47, 60_000} {
+		carries(bytes.Repeat([]byte{byte(size)}, size))
+	}
+	for n := range 1 << 16 { // every checksum, the one that comes to zero included
+		must(sender.WriteToUDPAddrPort(binary.BigEndian.AppendUint16(nil, uint16(n)), b.at(9)))
+		if n%64 == 63 {
+			for seen := map[uint16]bool{}; len(seen) < 64; {
+				got, _, err := receive(receiver, 10*time.Second)
+				if err != nil {
+					t.Fatalf("%d of the datagrams up to %d are missing", 64-len(seen), n)
+				}
+				if len(got) == 2 && int(binary.BigEndian.Uint16(got)) > n-64 {
+					seen[binary.BigEndian.Uint16(got)] = true
+				}
+			}
+		}
+	}
+
+	// The kernel's own errors come back.
+	closed := must(inside(a, func() (net.Conn, error) { return net.Dial("udp6", b.at(10).String()) }))
+	defer closed.Close()
+	must(closed.Write([]byte("anyone?")))
+	_ = closed.SetDeadline(time.Now().Add(hung))
+	if _, err := closed.Read(make([]byte, 1)); err == nil || isTimeout(err) {
+		t.Errorf("a closed port gave %v, want a refusal", err)
+	}
+
+	// A task that takes another's address, or raises its MTU, reaches nobody that way and keeps its own.
+	other := s.run(0)
+	a.sh("ip", "address", "add", other.id.String(), "dev", "perch0", "nodad")
+	a.sh("ip", "link", "set", "perch0", "mtu", "9000")
+	must(a.udp(other.at(9)).WriteToUDPAddrPort([]byte("as another"), b.at(9)))
+	must(sender.WriteToUDPAddrPort(make([]byte, 8000), b.at(9)))
+	must(sender.WriteToUDPAddrPort([]byte("as itself"), b.at(9)))
+	if got, from, err := receive(receiver, hung); string(got) != "as itself" || from != a.at(9) {
+		t.Errorf("got %.20q from %v: %v", got, from, err)
+	}
+}
+
+func TestRun(t *testing.T) {
+	need(t, "bash")
+	s := newSite(t, "", 0, 0, 1)
+	state := func(id addr.ID) client.TaskState { return must(s.store.GetTask(s.ctx, id)).State }
+
+	// A program's last bytes arrive, its exit code is passed on, and its task ends with it.
+	sink := s.run(1)
+	l := sink.listen(9)
+	p := s.perchRun(0, "bash", "-c", fmt.Sprintf(`echo $PERCH_ADDRESS; head -c 200000 /dev/zero >/dev/tcp/%v/9; exit 42`, sink.id))
+	conn := must(l.Accept())
+	defer conn.Close()
+	time.Sleep(200 * time.Millisecond)
+	_ = conn.SetDeadline(time.Now().Add(hung))
+	if n, err := io.Copy(io.Discard, conn); n != 200000 || err != nil {
+		t.Errorf("got %d bytes: %v", n, err)
+	}
+	s.exits(p, 42)
+	if got := state(must(addr.ParseID(strings.TrimSpace(p.stdout.String())))); got != client.TaskDeleted {
+		t.Errorf("after its program, the task is %v", got)
+	}
+
+	interrupted := s.run(0)
+	s.move(interrupted.id, 1)
+	s.check(interrupted.Process.Signal(syscall.SIGTERM))
+	s.exits(interrupted.process, 128+int(syscall.SIGTERM))
+	if got := state(interrupted.id); got != client.TaskDeleted {
+		t.Errorf("after an interrupt, the task is %v", got)
+	}
+
+	// An address has one namespace on a machine, and without a move program it stays there.
+	deleted := s.run(0)
+	deleted.echo(7)
+	f := s.flow(sink.dial(deleted.at(7)), 1)
+	s.exits(s.perchRun(0, "--address", deleted.id.String(), "true"), 1)
+	if err := s.tryMove(deleted.id, 2); client.OutcomeOf(err) != client.Aborted {
+		t.Errorf("a move to another machine gave %v, want it aborted", err)
+	}
+	f.flows()
+
+	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{deleted.id}}))
+	s.exits(deleted.process, 1)
+
+	s.exits(s.perchRun(0, "no-such-program"), 1)
+	s.exits(s.perchRun(0, "--host", s.Hosts[2].Name, "true"), 1)
+	if left := must(s.machines[0].Attachments()); len(left) != 1 {
+		t.Errorf("want only the sink attached, not %v", left)
+	}
+}
