@@ -94,7 +94,9 @@ func (a *Agent) sendHedges(now time.Time) {
 			return true
 		}
 		// If the others are thought silent, this pings them, and one may have answered by the next try.
-		if router, _ := a.routerFrom(now, slices.Index(a.routers, c.via)+1); router != 0 && router != c.via {
+		// Only the first try goes to a router on chance: to an overloaded host they all seem silent.
+		router, live := a.routerFrom(now, slices.Index(a.routers, c.via)+1)
+		if router != 0 && router != c.via && (live || c.tries == 0) {
 			a.stats.Hedged++
 			a.send(now, router, &c.data)
 			c.via = router

@@ -22,8 +22,9 @@ const (
 	// of an exchange would cost a ping.
 	trustFor = 100 * time.Millisecond
 
-	// retrySilent is the least time between pings to a silent node.
-	retrySilent = 100 * time.Millisecond
+	// The least time between pings to a silent node doubles, or a whole fleet would ping routers that are only
+	// slow until they are dead. It stays under the longest gap between a stream's retransmissions.
+	retrySilent, maxRetrySilent = 100 * time.Millisecond, 800 * time.Millisecond
 
 	// trustStranded spans the longest gap between a stream's retransmissions, each of which renews it.
 	trustStranded = 2 * time.Second
@@ -33,6 +34,10 @@ const (
 	// stretched, a verdict comes before a stream's second retransmission, at 600 ms.
 	maxLag      = 120 * time.Millisecond
 	lagHalfLife = time.Second
+
+	// sweepEvery is the least time between walks of the cache for a silent node's tasks. A walk only saves
+	// them a trip through a router, and an overloaded fleet finds nodes silent all the time.
+	sweepEvery = 10 * time.Second
 
 	maxWatches = 4096
 )
@@ -47,6 +52,7 @@ type silence struct {
 	free    []*watch
 	lateBy  time.Duration // the latest of the recent answers
 	lateAt  time.Time
+	swept   time.Time
 
 	stranded sighting // the router that last said that it forwards without answering
 }
@@ -61,7 +67,8 @@ type watch struct {
 	timer         timer.Timer
 	pings         int
 	silent        bool
-	first, pinged time.Time // of its pings
+	first, pinged time.Time     // of its pings
+	retry         time.Duration // while silent
 }
 
 // lag returns how late answers have been of late.
@@ -139,9 +146,13 @@ func (a *Agent) probe(now time.Time, w *watch) {
 		maps.DeleteFunc(s.watches, func(_ addr.Locator, w *watch) bool { return w.silent })
 		s.silent = 0
 	}
-	w.silent = true
+	w.silent, w.retry = true, retrySilent
 	s.silent++
 	a.stats.Silences++
+	if now.Sub(s.swept) < sweepEvery {
+		return
+	}
+	s.swept = now
 	for e := range a.cache.All() {
 		if e.Locator == w.node {
 			a.ask(e.ID)
@@ -158,8 +169,8 @@ func (a *Agent) answering(now time.Time, node addr.Locator) bool {
 	if w == nil || !w.silent {
 		return true
 	}
-	if now.Sub(w.pinged) >= retrySilent {
-		w.pinged = now
+	if now.Sub(w.pinged) >= w.retry {
+		w.pinged, w.retry = now, min(2*w.retry, maxRetrySilent)
 		a.cfg.Sender.Send(node, ping)
 	}
 	return false
