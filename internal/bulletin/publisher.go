@@ -53,6 +53,8 @@ type Stats struct {
 // Publisher sends one router's bulletins.
 type Publisher struct {
 	Stats Stats
+	// Lap, if it is longer than the default, is the time that a lap is spread over.
+	Lap time.Duration
 
 	self    addr.Locator
 	sender  wire.Sender
@@ -139,7 +141,7 @@ func (p *Publisher) Announced() addr.Revision {
 }
 
 func (p *Publisher) lapBy(at time.Time) {
-	if earliest := p.startedAt.Add(minLap); at.Before(earliest) {
+	if earliest := p.startedAt.Add(max(p.Lap, minLap)); at.Before(earliest) {
 		at = earliest
 	}
 	if p.due.IsZero() || at.Before(p.due) {
@@ -167,11 +169,11 @@ func (p *Publisher) Tick(now time.Time, state *feed.State) {
 	if p.cursor == len(p.hosts) {
 		p.startLap(now, state)
 	}
-	end := min(p.cursor+max(hostsPerStep, len(p.hosts)/maxSteps), len(p.hosts))
+	start, end := p.cursor, min(p.cursor+max(hostsPerStep, len(p.hosts)/maxSteps), len(p.hosts))
 	for limit := p.Stats.Sent + pagesPerStep; p.cursor < end && p.Stats.Sent < limit; p.cursor++ {
 		p.visit(now, &p.hosts[p.cursor], state)
 	}
-	p.stepAt = now.Add(step)
+	p.stepAt = now.Add(max(step, p.Lap*time.Duration(p.cursor-start)/time.Duration(max(len(p.hosts), 1))))
 	// The next host in turn is the one that has waited longest.
 	if len(p.hosts) == 0 {
 		p.announced = p.archive.head

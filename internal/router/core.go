@@ -31,8 +31,10 @@ type CoreConfig struct {
 	State *feed.State
 	// LogSize is how many changes are kept for other routers. Zero means feed.DefaultLogSize.
 	LogSize int
-	Rand    *rand.Rand
-	Logger  *slog.Logger // nil discards
+	// BulletinLap is as in Config.
+	BulletinLap time.Duration
+	Rand        *rand.Rand
+	Logger      *slog.Logger // nil discards
 }
 
 // Core is one router's logic. It is a wire.Node and a feed.Source. Calls may not overlap, except that
@@ -73,6 +75,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 	}
 	c.lane = c.NewLane(cfg.Sender)
 	c.bulletins = bulletin.NewPublisher(cfg.Self, cfg.Sender, c.state.Revision())
+	c.bulletins.Lap = cfg.BulletinLap
 	c.peers.list(now, c.state.Routers())
 	return c
 }

@@ -47,6 +47,9 @@ type Config struct {
 	// Shards is how many sockets share the address, each served by its own goroutine. Zero means one
 	// for each core, up to 8. A network that is no transport.Spreader has one.
 	Shards int
+	// BulletinLap is the least time in which the router tells all its hosts of a move, and so bounds how
+	// often each is woken. Zero is as fast as the router's own pace allows.
+	BulletinLap time.Duration
 }
 
 // Stats describes a running router.
@@ -133,7 +136,8 @@ func (r *Router) open(ctx context.Context) error {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	r.core = NewCore(time.Now(), CoreConfig{
-		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
+		BulletinLap: cfg.BulletinLap,
+		Self:        cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger,
 		Feed: &sources{
 			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
