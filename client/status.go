@@ -34,12 +34,13 @@ type ReplicaStatus struct {
 	AppliedIndex uint64
 }
 
-// RouterStatus is what a leader knows of a router.
+// RouterStatus is what a replica knows of a router.
 type RouterStatus struct {
 	Locator   addr.Locator
 	Reachable bool
 	Revision  addr.Revision
 	Lag       uint64 // in revisions
+	Serving   bool   // false while it catches up or is stranded
 }
 
 // Status is what one replica knows.
@@ -47,8 +48,8 @@ type Status struct {
 	Replica   ReplicaStatus
 	Replicas  []addr.Locator
 	Diverged  []addr.Locator // replicas whose state differed from a majority's
-	Routers   []RouterStatus // only a leader knows how far they are
-	Moves     []OpenMove     // the oldest of OpenMoves, at most 100
+	Routers   []RouterStatus
+	Moves     []OpenMove // the oldest of OpenMoves, at most 100
 	OpenMoves int
 
 	Tasks, LostTasks               int
@@ -83,7 +84,7 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 		Replicas: each(s.Replicas, locatorFrom),
 		Diverged: each(s.Diverged, locatorFrom),
 		Routers: each(s.Routers, func(r *perchv1.RouterStatus) RouterStatus {
-			return RouterStatus{locatorFrom(r.Locator), r.Reachable, addr.Revision(r.Revision), r.Lag}
+			return RouterStatus{locatorFrom(r.Locator), r.Reachable, addr.Revision(r.Revision), r.Lag, r.Serving}
 		}),
 		Moves:     each(s.Moves, openMoveFrom),
 		OpenMoves: int(s.OpenMoves),

@@ -234,7 +234,7 @@ type StatusResponse struct {
 	Replica *ReplicaStatus         `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	// The locators of all replicas.
 	Replicas []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// Only the leader knows how far routers are.
+	// The registered routers, as this replica last heard them.
 	Routers []*RouterStatus `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
 	// The oldest open moves, at most 100.
 	Moves         []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
@@ -464,11 +464,13 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 type RouterStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Locator string                 `protobuf:"bytes,1,opt,name=locator,proto3" json:"locator,omitempty"`
-	// Whether the leader has heard from it lately.
+	// Whether the replica has heard from it lately.
 	Reachable bool   `protobuf:"varint,2,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	Revision  uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// How many revisions it is behind.
-	Lag           uint64 `protobuf:"varint,4,opt,name=lag,proto3" json:"lag,omitempty"`
+	Lag uint64 `protobuf:"varint,4,opt,name=lag,proto3" json:"lag,omitempty"`
+	// False while it catches up or is stranded, when it corrects no caches.
+	Serving       bool `protobuf:"varint,5,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +531,13 @@ func (x *RouterStatus) GetLag() uint64 {
 		return x.Lag
 	}
 	return 0
+}
+
+func (x *RouterStatus) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
 }
 
 type VouchRequest struct {
@@ -648,12 +657,13 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x1f\n" +
 	"\vwaiting_for\x18\a \x01(\tR\n" +
 	"waitingFor\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"t\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x8e\x01\n" +
 	"\fRouterStatus\x12\x18\n" +
 	"\alocator\x18\x01 \x01(\tR\alocator\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x10\n" +
-	"\x03lag\x18\x04 \x01(\x04R\x03lag\"\x0e\n" +
+	"\x03lag\x18\x04 \x01(\x04R\x03lag\x12\x18\n" +
+	"\aserving\x18\x05 \x01(\bR\aserving\"\x0e\n" +
 	"\fVouchRequest\"B\n" +
 	"\rVouchResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica*\xc9\x01\n" +

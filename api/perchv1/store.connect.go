@@ -62,6 +62,9 @@ const (
 	// StoreServiceRestartTaskProcedure is the fully-qualified name of the StoreService's RestartTask
 	// RPC.
 	StoreServiceRestartTaskProcedure = "/perch.v1.StoreService/RestartTask"
+	// StoreServiceTaskHistoryProcedure is the fully-qualified name of the StoreService's TaskHistory
+	// RPC.
+	StoreServiceTaskHistoryProcedure = "/perch.v1.StoreService/TaskHistory"
 	// StoreServiceWatchProcedure is the fully-qualified name of the StoreService's Watch RPC.
 	StoreServiceWatchProcedure = "/perch.v1.StoreService/Watch"
 	// StoreServiceMoveProcedure is the fully-qualified name of the StoreService's Move RPC.
@@ -95,6 +98,8 @@ type StoreServiceClient interface {
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
+	// Lists a task's recent changes, as the replica that is called has them.
+	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error)
 	// Moves a task, and answers when the move has ended.
@@ -191,6 +196,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("RestartTask")),
 			connect.WithClientOptions(opts...),
 		),
+		taskHistory: connect.NewClient[TaskHistoryRequest, TaskHistoryResponse](
+			httpClient,
+			baseURL+StoreServiceTaskHistoryProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("TaskHistory")),
+			connect.WithClientOptions(opts...),
+		),
 		watch: connect.NewClient[WatchRequest, WatchResponse](
 			httpClient,
 			baseURL+StoreServiceWatchProcedure,
@@ -244,6 +255,7 @@ type storeServiceClient struct {
 	listTasks      *connect.Client[ListTasksRequest, ListTasksResponse]
 	deleteTasks    *connect.Client[DeleteTasksRequest, DeleteTasksResponse]
 	restartTask    *connect.Client[RestartTaskRequest, RestartTaskResponse]
+	taskHistory    *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
 	watch          *connect.Client[WatchRequest, WatchResponse]
 	move           *connect.Client[MoveRequest, MoveResponse]
 	drain          *connect.Client[DrainRequest, DrainResponse]
@@ -312,6 +324,11 @@ func (c *storeServiceClient) RestartTask(ctx context.Context, req *connect.Reque
 	return c.restartTask.CallUnary(ctx, req)
 }
 
+// TaskHistory calls perch.v1.StoreService.TaskHistory.
+func (c *storeServiceClient) TaskHistory(ctx context.Context, req *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
+	return c.taskHistory.CallUnary(ctx, req)
+}
+
 // Watch calls perch.v1.StoreService.Watch.
 func (c *storeServiceClient) Watch(ctx context.Context, req *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error) {
 	return c.watch.CallServerStream(ctx, req)
@@ -361,6 +378,8 @@ type StoreServiceHandler interface {
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
+	// Lists a task's recent changes, as the replica that is called has them.
+	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error
 	// Moves a task, and answers when the move has ended.
@@ -453,6 +472,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("RestartTask")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceTaskHistoryHandler := connect.NewUnaryHandler(
+		StoreServiceTaskHistoryProcedure,
+		svc.TaskHistory,
+		connect.WithSchema(storeServiceMethods.ByName("TaskHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceWatchHandler := connect.NewServerStreamHandler(
 		StoreServiceWatchProcedure,
 		svc.Watch,
@@ -515,6 +540,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceDeleteTasksHandler.ServeHTTP(w, r)
 		case StoreServiceRestartTaskProcedure:
 			storeServiceRestartTaskHandler.ServeHTTP(w, r)
+		case StoreServiceTaskHistoryProcedure:
+			storeServiceTaskHistoryHandler.ServeHTTP(w, r)
 		case StoreServiceWatchProcedure:
 			storeServiceWatchHandler.ServeHTTP(w, r)
 		case StoreServiceMoveProcedure:
@@ -582,6 +609,10 @@ func (UnimplementedStoreServiceHandler) DeleteTasks(context.Context, *connect.Re
 
 func (UnimplementedStoreServiceHandler) RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.RestartTask is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.TaskHistory is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error {

@@ -1195,6 +1195,184 @@ func (x *WatchEvent) GetEpoch() uint32 {
 	return 0
 }
 
+type TaskHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskHistoryRequest) Reset() {
+	*x = TaskHistoryRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskHistoryRequest) ProtoMessage() {}
+
+func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskHistoryRequest.ProtoReflect.Descriptor instead.
+func (*TaskHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *TaskHistoryRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// What one replica still holds of a task's changes.
+type TaskHistoryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first; the latest 1,000 at most.
+	Changes []*TaskChange `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// They are all of the task's changes above after_revision and up to revision.
+	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Leading       bool   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskHistoryResponse) Reset() {
+	*x = TaskHistoryResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskHistoryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskHistoryResponse) ProtoMessage() {}
+
+func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskHistoryResponse.ProtoReflect.Descriptor instead.
+func (*TaskHistoryResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TaskHistoryResponse) GetChanges() []*TaskChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *TaskHistoryResponse) GetAfterRevision() uint64 {
+	if x != nil {
+		return x.AfterRevision
+	}
+	return 0
+}
+
+func (x *TaskHistoryResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *TaskHistoryResponse) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
+type TaskChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Event *WatchEvent            `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
+	// The name of the host that is at the event's locator, or last was.
+	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// When the replica applied it, in Unix seconds. Zero if that was before it
+	// started or while it was catching up.
+	AppliedAt     int64 `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskChange) Reset() {
+	*x = TaskChange{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskChange) ProtoMessage() {}
+
+func (x *TaskChange) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
+func (*TaskChange) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TaskChange) GetEvent() *WatchEvent {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *TaskChange) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *TaskChange) GetAppliedAt() int64 {
+	if x != nil {
+		return x.AppliedAt
+	}
+	return 0
+}
+
 var File_perch_v1_tasks_proto protoreflect.FileDescriptor
 
 const file_perch_v1_tasks_proto_rawDesc = "" +
@@ -1281,7 +1459,20 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.perch.v1.EventTypeR\x04type\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x18\n" +
 	"\alocator\x18\x04 \x01(\tR\alocator\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch*\xe2\x02\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\".\n" +
+	"\x12TaskHistoryRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa2\x01\n" +
+	"\x13TaskHistoryResponse\x12.\n" +
+	"\achanges\x18\x01 \x03(\v2\x14.perch.v1.TaskChangeR\achanges\x12%\n" +
+	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x18\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\"k\n" +
+	"\n" +
+	"TaskChange\x12*\n" +
+	"\x05event\x18\x01 \x01(\v2\x14.perch.v1.WatchEventR\x05event\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1d\n" +
+	"\n" +
+	"applied_at\x18\x03 \x01(\x03R\tappliedAt*\xe2\x02\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -1310,7 +1501,7 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_perch_v1_tasks_proto_goTypes = []any{
 	(EventType)(0),              // 0: perch.v1.EventType
 	(*TaskGroup)(nil),           // 1: perch.v1.TaskGroup
@@ -1330,30 +1521,35 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*WatchRequest)(nil),        // 15: perch.v1.WatchRequest
 	(*WatchResponse)(nil),       // 16: perch.v1.WatchResponse
 	(*WatchEvent)(nil),          // 17: perch.v1.WatchEvent
-	(*Result)(nil),              // 18: perch.v1.Result
-	(*Task)(nil),                // 19: perch.v1.Task
-	(TaskState)(0),              // 20: perch.v1.TaskState
+	(*TaskHistoryRequest)(nil),  // 18: perch.v1.TaskHistoryRequest
+	(*TaskHistoryResponse)(nil), // 19: perch.v1.TaskHistoryResponse
+	(*TaskChange)(nil),          // 20: perch.v1.TaskChange
+	(*Result)(nil),              // 21: perch.v1.Result
+	(*Task)(nil),                // 22: perch.v1.Task
+	(TaskState)(0),              // 23: perch.v1.TaskState
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	18, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	21, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	19, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	19, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
-	20, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	19, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	22, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	22, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	23, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	22, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
 	9,  // 7: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
 	11, // 8: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	18, // 9: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
-	18, // 10: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	19, // 11: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	21, // 9: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	21, // 10: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	22, // 11: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
 	17, // 12: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
 	0,  // 13: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 14: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	17, // 15: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -1369,7 +1565,7 @@ func file_perch_v1_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -110,7 +110,15 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Data:
-		a.receiveData(now, m)
+		if m.Flags&wire.FlagProbe != 0 {
+			a.receiveProbe(now, from, m)
+		} else {
+			a.receiveData(now, m)
+		}
+	case *wire.Query:
+		a.account(from, m)
+	case *wire.Probe:
+		a.sendProbe(now, from, m)
 	case *wire.Hints:
 		a.receiveHints(now, from, m)
 	case *wire.Bulletin:

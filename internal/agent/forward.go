@@ -45,17 +45,23 @@ func (a *Agent) originate(now time.Time, t *task, to addr.ID, payload []byte) {
 	}
 	a.stats.DataPackets++
 	a.data = wire.Data{Origin: a.cfg.Self, Src: t.mapping, Dst: to, Payload: payload}
-	r, tw := a.route(to), a.twinOf(now, to)
+	if a.launch(now, &a.data) {
+		a.stats.ViaRouter++
+	}
+}
+
+// launch sends a packet on its first hop, and reports whether a router was used.
+func (a *Agent) launch(now time.Time, m *wire.Data) (routed bool) {
+	r, tw := a.route(m.Dst), a.twinOf(now, m.Dst)
 	if tw.arrived && r.committed {
 		r.Locator, r.committed, tw.target = tw.target, false, 0
 	}
-	if a.forward(now, &a.data, r) {
-		a.stats.ViaRouter++
-	} else if tw.target != 0 {
-		a.data.Flags |= wire.FlagTwin
+	if routed = a.forward(now, m, r); !routed && tw.target != 0 {
+		m.Flags |= wire.FlagTwin
 		a.stats.Twins++
-		a.cfg.Sender.Send(tw.target, &a.data)
+		a.cfg.Sender.Send(tw.target, m)
 	}
+	return routed
 }
 
 // forward sends a packet along a route, or to a router if the route is missing or suspect. It reports
@@ -95,6 +101,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 		a.passOn(now, m)
 	case !a.learnSource(now, m):
 		a.drop(DropFenced)
+	case m.Flags&wire.FlagProbe != 0: // it has arrived, and is not for the task
 	case t.state == running && len(t.held) == 0:
 		t.guest.Deliver(now, m.Src.ID, m.Src.Epoch, m.Payload)
 	case t.state != gone:

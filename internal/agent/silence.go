@@ -106,12 +106,13 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 }
 
 // showsReach reports whether a message is a sign that its sender hears this host. A router that does not
-// still sends bulletins, and forwards other hosts' packets here.
+// still sends bulletins, runs traces, and forwards other hosts' packets here.
 func showsReach(m wire.Message) bool {
 	if data, ok := m.(*wire.Data); ok {
 		return data.Flags&wire.FlagRouted == 0
 	}
-	return m.Type() != wire.TypeBulletin
+	t := m.Type()
+	return t != wire.TypeBulletin && t != wire.TypeQuery && t != wire.TypeProbe
 }
 
 func (a *Agent) heard(now time.Time, from addr.Locator) {

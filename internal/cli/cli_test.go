@@ -96,7 +96,7 @@ func TestStatusNamesEachProblem(t *testing.T) {
 			statuses = append(statuses, client.Status{Replica: client.ReplicaStatus{Locator: at + 1, Role: client.Follower, Leader: 1, Term: 2, Revision: 50_000, Digest: "d"}})
 		}
 		statuses[0].Replica.Role = client.Leader
-		statuses[0].Routers = []client.RouterStatus{{Locator: 9, Reachable: true, Lag: 3}}
+		statuses[0].Routers = []client.RouterStatus{{Locator: 9, Reachable: true, Serving: true, Lag: 3}}
 		statuses[0].Moves = []client.OpenMove{{ID: 1, Age: time.Second}}
 		return statuses
 	}
@@ -112,6 +112,8 @@ func TestStatusNamesEachProblem(t *testing.T) {
 		},
 		"differ":                 func(s []client.Status) { s[2].Replica.Digest = "e" },
 		"49999 revisions behind": func(s []client.Status) { s[2].Replica.Revision = 1 },
+		"from the majority's":    func(s []client.Status) { s[1].Diverged, s[2].Diverged = []addr.Locator{7}, []addr.Locator{7} },
+		"stranded":               func(s []client.Status) { s[0].Routers[0].Serving = false },
 		"no router":              func(s []client.Status) { s[0].Routers = nil },
 		"unreachable":            func(s []client.Status) { s[0].Routers[0].Reachable = false },
 		"20000 revisions behind": func(s []client.Status) { s[0].Routers[0].Lag = 20_000 },

@@ -38,7 +38,9 @@ func (a *app) loadCluster() (*cluster.Cluster, error) {
 // A session is a command's connection to the store.
 type session struct {
 	*client.Client
-	cluster *cluster.Cluster
+	cluster  *cluster.Cluster
+	role     cluster.Role
+	patience time.Duration
 }
 
 // operatorRoles are the roles that commands present, the first that the directory has.
@@ -64,7 +66,7 @@ func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s sess
 				return err
 			}
 			defer api.Close()
-			return run(cmd.Context(), session{api, c}, args)
+			return run(cmd.Context(), session{api, c, role, *patience}, args)
 		}
 		return errors.New("the cluster directory has none of admin.pem, scheduler.pem and reader.pem")
 	}

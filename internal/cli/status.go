@@ -43,13 +43,17 @@ type routerRow struct {
 	Reachable bool          `json:"reachable"`
 	Revision  addr.Revision `json:"revision"`
 	Lag       uint64        `json:"lag"`
+	Serving   bool          `json:"serving"`
 }
 
 func (r routerRow) cells() []any {
 	if !r.Reachable {
 		return []any{r.Locator, unreachable, "", ""}
 	}
-	return []any{r.Locator, "up", r.Revision, r.Lag}
+	if !r.Serving {
+		return []any{r.Locator, "not serving", r.Revision, r.Lag}
+	}
+	return []any{r.Locator, "serving", r.Revision, r.Lag}
 }
 
 type moveRow struct {
@@ -124,10 +128,15 @@ func assess(statuses []client.Status) health {
 	for _, s := range statuses {
 		h.addReplica(s.Replica, best.Replica)
 	}
-	for _, at := range best.Diverged {
+	var diverged []addr.Locator // a replica that has restarted since has forgotten, so any one's word counts
+	for _, s := range statuses {
+		diverged = append(diverged, s.Diverged...)
+	}
+	slices.Sort(diverged)
+	for _, at := range slices.Compact(diverged) {
 		h.problem("the state of replica %v differs from the majority's; empty its data directory and start it again", at)
 	}
-	if h.Leader != 0 {
+	if h.Leader != 0 || len(best.Routers) > 0 {
 		h.addRouters(best.Routers)
 	}
 	for _, m := range best.Moves {
@@ -178,10 +187,13 @@ func (h *health) addRouters(routers []client.RouterStatus) {
 	}
 	for _, r := range routers {
 		h.Routers = append(h.Routers, routerRow(r))
-		if !r.Reachable {
-			h.problem("router %v is unreachable from the leader", r.Locator)
-		} else if r.Lag > worryingLag {
+		switch {
+		case !r.Reachable:
+			h.problem("router %v is unreachable from the store; start it, or run `perch router remove %[1]v`", r.Locator)
+		case r.Lag > worryingLag:
 			h.problem("router %v is %d revisions behind", r.Locator, r.Lag)
+		case !r.Serving:
+			h.problem("router %v is catching up or stranded, and corrects no caches", r.Locator)
 		}
 	}
 }

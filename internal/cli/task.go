@@ -47,7 +47,7 @@ func (a *app) taskCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
+	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
 	return cmd
 }
 

@@ -162,7 +162,7 @@ func (c *Cluster) leaderStatus(ctx context.Context, api *client.Client) (leader 
 }
 
 func (c *Cluster) routersReady(s client.Status) bool {
-	behind := func(r client.RouterStatus) bool { return !r.Reachable || r.Lag > 0 }
+	behind := func(r client.RouterStatus) bool { return !r.Reachable || !r.Serving || r.Lag > 0 }
 	return len(s.Routers) == len(c.Routers) && !slices.ContainsFunc(s.Routers, behind)
 }
 

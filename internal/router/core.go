@@ -21,6 +21,8 @@ import (
 // beatEvery paces status messages and every decision about peers.
 const beatEvery = 25 * time.Millisecond
 
+var standings = [...]wire.Standing{CatchingUp: wire.Behind, Serving: wire.Current, Stranded: wire.Alone}
+
 // CoreConfig configures NewCore.
 type CoreConfig struct {
 	Self     addr.Locator
@@ -33,8 +35,10 @@ type CoreConfig struct {
 	LogSize int
 	// BulletinLap is as in Config.
 	BulletinLap time.Duration
-	Rand        *rand.Rand
-	Logger      *slog.Logger // nil discards
+	// Traced, if set, is given the answers to the traces that this router runs.
+	Traced func(from addr.Locator, m wire.Message)
+	Rand   *rand.Rand
+	Logger *slog.Logger // nil discards
 }
 
 // Core is one router's logic. It is a wire.Node and a feed.Source. Calls may not overlap, except that
@@ -46,6 +50,7 @@ type Core struct {
 	feed   Feed
 	rand   *rand.Rand
 	logger *slog.Logger
+	traced func(addr.Locator, wire.Message)
 
 	lane      *Lane
 	held      holdQueue
@@ -68,7 +73,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 	}
 	c := &Core{
 		view: newView(cfg.State, cfg.LogSize),
-		self: cfg.Self, sender: cfg.Sender, feed: cfg.Feed, rand: cfg.Rand, logger: cfg.Logger,
+		self: cfg.Self, sender: cfg.Sender, feed: cfg.Feed, rand: cfg.Rand, logger: cfg.Logger, traced: cfg.Traced,
 		peers:     newPeerSet(cfg.Self, cfg.Replicas),
 		freshness: newFreshness(now),
 		nextBeat:  now,
@@ -96,6 +101,12 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if mode := c.modeAt(now); !m.Reply && mode != CatchingUp {
 			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
 			c.sender.Send(from, &c.ping)
+		}
+	case *wire.Query:
+		c.sender.Send(from, c.state.Account(m, standings[c.modeAt(now)]))
+	case *wire.Account, *wire.Sighting:
+		if c.traced != nil {
+			c.traced(from, m)
 		}
 	case *wire.Resend:
 		c.bulletins.Resend(now, from, m.After)

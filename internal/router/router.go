@@ -23,6 +23,7 @@ import (
 	"perch.example/perch/internal/loop"
 	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/trace"
 	"perch.example/perch/transport"
 )
 
@@ -135,10 +136,11 @@ func (r *Router) open(ctx context.Context) error {
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
+	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: cfg.Cluster.Replicas})
 	r.core = NewCore(time.Now(), CoreConfig{
 		BulletinLap: cfg.BulletinLap,
 		Self:        cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
-		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger,
+		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
 			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
 			do: r.do, open: make(map[Call]context.CancelFunc),
@@ -149,6 +151,7 @@ func (r *Router) open(ctx context.Context) error {
 	r.source.SetCatchingUp(true)
 	mux := http.NewServeMux()
 	mux.Handle(r.source.Handler())
+	mux.Handle(tracer.Handler())
 	r.control, err = rpc.Serve(rpc.ServerConfig{
 		Cluster: cfg.Cluster, Role: cluster.Router, Network: cfg.Network, Listen: cfg.Listen, Handler: mux, Logger: r.logger,
 	})

@@ -25,6 +25,8 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceListHostsProcedure:      readers,
 	perchv1.StoreServiceGetTaskProcedure:        readers,
 	perchv1.StoreServiceListTasksProcedure:      readers,
+	perchv1.StoreServiceTaskHistoryProcedure:    readers,
+	perchv1.TraceServiceTraceProcedure:          readers,
 	perchv1.StoreServiceWatchProcedure:          readers,
 	perchv1.StoreServiceCordonProcedure:         schedulers,
 	perchv1.StoreServiceUncordonProcedure:       schedulers,

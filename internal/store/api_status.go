@@ -69,7 +69,7 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 		}
 		for _, r := range s.core.Routers(now) {
 			res.Routers = append(res.Routers, &perchv1.RouterStatus{
-				Locator: r.Locator.String(), Reachable: r.Reachable, Revision: uint64(r.Applied),
+				Locator: r.Locator.String(), Reachable: r.Reachable, Serving: r.Serving, Revision: uint64(r.Applied),
 				Lag: m.Revision() - min(uint64(r.Applied), m.Revision()),
 			})
 		}

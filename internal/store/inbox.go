@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/trace"
 	"perch.example/perch/internal/wire"
 )
 
@@ -16,14 +17,16 @@ type inbox struct {
 	letters []letter
 	wake    chan struct{}
 	dropped atomic.Uint64
+	tracer  *trace.Tracer
 }
 
-// A letter is a Report or else a RouterStatus. Its slices are reused.
+// A letter is a Report, a RouterStatus or a Query. Its slices are reused.
 type letter struct {
-	from     addr.Locator
-	isReport bool
-	report   wire.Report
-	status   wire.RouterStatus
+	from   addr.Locator
+	kind   wire.Type
+	report wire.Report
+	status wire.RouterStatus
+	query  wire.Query
 }
 
 func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1)} }
@@ -32,19 +35,25 @@ func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1)} }
 func (in *inbox) Receive(_ time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
-		if l := in.add(from, true); l != nil {
+		if l := in.add(from, m); l != nil {
 			moves, failed := append(l.report.Moves[:0], m.Moves...), append(l.report.Failed[:0], m.Failed...)
 			l.report = *m
 			l.report.Moves, l.report.Failed = moves, failed
 		}
 	case *wire.RouterStatus:
-		if l := in.add(from, false); l != nil {
+		if l := in.add(from, m); l != nil {
 			l.status = *m
 		}
+	case *wire.Query:
+		if l := in.add(from, m); l != nil {
+			l.query = *m
+		}
+	case *wire.Account, *wire.Sighting:
+		in.tracer.Receive(from, m)
 	}
 }
 
-func (in *inbox) add(from addr.Locator, isReport bool) *letter {
+func (in *inbox) add(from addr.Locator, m wire.Message) *letter {
 	n := len(in.letters)
 	switch {
 	case n == inboxSize:
@@ -56,7 +65,7 @@ func (in *inbox) add(from addr.Locator, isReport bool) *letter {
 		in.letters = append(in.letters, letter{})
 	}
 	l := &in.letters[n]
-	l.from, l.isReport = from, isReport
+	l.from, l.kind = from, m.Type()
 	return l
 }
 
@@ -75,9 +84,12 @@ func (*inbox) Deadline() time.Time { return time.Time{} }
 
 func (in *inbox) drain(now time.Time, node wire.Node) {
 	for i := range in.letters {
-		if l := &in.letters[i]; l.isReport {
+		switch l := &in.letters[i]; l.kind {
+		case wire.TypeReport:
 			node.Receive(now, l.from, &l.report)
-		} else {
+		case wire.TypeQuery:
+			node.Receive(now, l.from, &l.query)
+		default:
 			node.Receive(now, l.from, &l.status)
 		}
 	}

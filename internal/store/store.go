@@ -27,6 +27,7 @@ import (
 	"perch.example/perch/internal/rpc"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/trace"
 	"perch.example/perch/transport"
 )
 
@@ -78,6 +79,7 @@ type Store struct {
 	view     atomic.Pointer[view]
 	advanced atomic.Pointer[signal] // fires when the revision has risen
 	revision uint64                 // as of the last signal
+	timeline timeline               // only on the log's thread
 	streams  chan struct{}          // a semaphore
 	requests atomic.Uint64
 
@@ -143,6 +145,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if s.udp, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
 		return nil, err
 	}
+	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Names: service{s}.hostNames})
 	if err := s.openLog(); err != nil {
 		return nil, errors.Join(err, s.udp.Close())
 	}
@@ -188,6 +191,7 @@ func (s *Store) openLog() (err error) {
 func (s *Store) serve() (err error) {
 	mux := http.NewServeMux()
 	mux.Handle(s.replica.Handler())
+	mux.Handle(s.inbox.tracer.Handler())
 	mux.Handle(s.feed.Handler(rpc.HandlerOptions()))
 	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
@@ -233,6 +237,9 @@ func (s *Store) run() {
 func (s *Store) tick(now time.Time) time.Time {
 	c := s.core
 	if revision := c.Machine.Revision(); revision != s.revision {
+		if v := s.view.Load(); v.Serving && v.Leader != 0 {
+			s.timeline.note(now, addr.Revision(s.revision), addr.Revision(revision))
+		}
 		s.revision = revision
 		s.feed.Notify()
 		close(*s.advanced.Swap(new(make(signal))))

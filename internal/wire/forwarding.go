@@ -13,6 +13,8 @@ const (
 	FlagRouted
 	// FlagTwin marks a second copy, sent to the target of an open move. It is never passed on.
 	FlagTwin
+	// FlagProbe marks a trace's packet. It travels like any other, but no task is given it.
+	FlagProbe
 )
 
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of

@@ -52,6 +52,10 @@ const (
 	TypeStoreStatus
 	TypeBulletin
 	TypeResend
+	TypeQuery
+	TypeAccount
+	TypeProbe
+	TypeSighting
 	typeEnd
 )
 
@@ -85,6 +89,14 @@ func newMessage(t Type) Message {
 		return new(Bulletin)
 	case TypeResend:
 		return new(Resend)
+	case TypeQuery:
+		return new(Query)
+	case TypeAccount:
+		return new(Account)
+	case TypeProbe:
+		return new(Probe)
+	case TypeSighting:
+		return new(Sighting)
 	default:
 		return nil
 	}

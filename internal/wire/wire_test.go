@@ -53,6 +53,16 @@ var layouts = []struct {
 		}},
 		"01" + "ac02" + "0003" + "09010204" + "060109" + "0b01" + "0001" + "0000000000000007",
 	},
+	{&Query{Nonce: 1, Task: 2}, "0000000000000001" + "0000000000000002"},
+	{
+		&Account{Nonce: 1, Standing: Alone, Revision: 5, Known: someMapping, Deleted: true, Target: 6, Presence: TaskFrozen, Copy: someMapping, Routers: []addr.Locator{7}},
+		"0000000000000001" + "03" + "0000000000000005" + someMappingHex + "01" + "0000000000000006" + "00" + "04" + someMappingHex + "0001" + "0000000000000007",
+	},
+	{&Probe{Nonce: 1, Src: 2, Dst: 3, Large: true}, "0000000000000001" + "0000000000000002" + "0000000000000003" + "01"},
+	{
+		&Sighting{Nonce: 1, Hop: 2, Fate: Held, From: 4, To: 5, Stamp: 6},
+		"0000000000000001" + "02" + "03" + "0000000000000004" + "0000000000000005" + "0000000000000006",
+	},
 	{&Resend{After: 1}, "0000000000000001"},
 	{&StoreStatus{Applied: 1, Leader: true}, "0000000000000001" + "01"},
 }
@@ -135,10 +145,17 @@ func TestTheLargestMessagesFit(t *testing.T) {
 		&Handoff{Chunk: make([]byte, MaxChunk)},
 		&Orders{Orders: []Order{order}},
 		report,
+		&Account{Routers: make([]addr.Locator, MaxRouters)},
 	} {
 		if size := len(plain(alice, m)) - senderSize; size > MaxBody {
 			t.Errorf("%T takes %d bytes of %d", m, size, MaxBody)
 		}
+	}
+}
+
+func TestMaxDataIsTheSizeOfAFullPacket(t *testing.T) {
+	if size := len(newCodec(t, alice, oldKey).Seal(nil, bob, &Data{Payload: make([]byte, MaxPayload)})); size != MaxData {
+		t.Errorf("it takes %d bytes, not %d", size, MaxData)
 	}
 }
 

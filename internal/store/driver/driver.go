@@ -136,12 +136,26 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.RouterStatus:
 		d.hearRouter(now, from, m)
+	case *wire.Query:
+		d.sender.Send(from, d.account(m))
 	case *wire.Report:
 		if l := d.leader; l != nil {
 			l.absorb(now)
 			l.report(now, from, m)
 		}
 	}
+}
+
+func (d *Driver) account(q *wire.Query) *wire.Account {
+	switch {
+	case !d.state.Serving: // its table may hold commands that never commit
+		return &wire.Account{Nonce: q.Nonce, Standing: wire.Behind, Presence: wire.TaskAbsent}
+	case d.state.Leading:
+		return d.m.Feed().Account(q, wire.Leading)
+	case d.state.Leader == 0:
+		return d.m.Feed().Account(q, wire.Alone)
+	}
+	return d.m.Feed().Account(q, wire.Current)
 }
 
 // Tick implements wire.Node.

@@ -84,6 +84,7 @@ func (d *Driver) routersHave(now time.Time) addr.Revision {
 type RouterInfo struct {
 	Locator   addr.Locator
 	Reachable bool
+	Serving   bool // by its last word, it trusts its table and sends hints
 	Applied   addr.Revision
 }
 
@@ -93,7 +94,7 @@ func (d *Driver) Routers(now time.Time) []RouterInfo {
 	for _, l := range d.m.Feed().Routers() {
 		info := RouterInfo{Locator: l}
 		if r := d.router(l); r != nil {
-			info.Reachable, info.Applied = now.Sub(r.heard) < routerMemory, r.Applied
+			info.Reachable, info.Serving, info.Applied = now.Sub(r.heard) < routerMemory, r.Ready, r.Applied
 		}
 		all = append(all, info)
 	}

@@ -1,0 +1,41 @@
+# How a trace asks a host
+
+A trace needs the sender's cache and the task's host. Hosts have no TCP listener, and an idle one does no work.
+It must also run while the store has no majority. The options were weighed by reasoning; only the last was built.
+
+| Option | Why not |
+|---|---|
+| A debug port on each host | 40,000 listeners, each with TLS and a firewall rule. It also says nothing of UDP, which is what fails. |
+| The command sends datagrams itself | Whoever traces would hold `keys.yaml`, which can forge any packet, and would need UDP to every host. |
+| An order through the log | Needs a majority. |
+| **A replica or router asks by datagram** | Chosen. It has the key and the paths already, and a reader's certificate is enough to call it. |
+
+The caller names only tasks. Every address that the node then sends to comes from the cluster's own tables.
+
+The price is that "silent" is one node's view, and a replica on the wrong side of a partition finds every host
+silent. So the command takes a second replica's report when the first has a silent host.
+
+## No majority is needed to know the truth
+
+A serving replica or a router holds only committed changes, so the highest revision in reach is simply the best.
+Nodes are asked in the order in which changes spread, so one that knows less than the last really lags.
+
+## The probe is a real packet
+
+A separate message type would have needed its own copy of the forwarding rules, and would have tested that copy.
+Instead the probe is `Data` with one flag. Routers needed no change to forward it. A host runs its usual code and
+watches from outside where the packet goes, which costs other packets two tests of a bit.
+
+A real probe draws real hints, and so repairs a stale cache. The tables and caches are therefore read first. It is
+sent both ways and in two sizes, since a stream needs replies, and a small MTU loses only large packets.
+
+## Causes before disagreements
+
+The first disagreement in order is often harmless: one router is down, while the real trouble is a dead host. So
+findings that stop packets are printed first.
+
+## History
+
+A task's moves come from the feed's ring of changes, which every replica keeps anyway. A list for each task was not
+built: at 2 million tasks even four entries each would outweigh the table. The log has no wall time, so each
+replica notes the second in which it applied each run of revisions, outside the replicated state.
