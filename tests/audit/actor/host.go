@@ -1,0 +1,87 @@
+// Package actor holds the audit's two clients, a host and a scheduler. They use only Perch's public
+// packages, take no orders from anyone, and write down what they see.
+package actor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/host"
+	"perch.example/perch/tests/audit/record"
+)
+
+type observer struct{ out *record.Writer }
+
+func (o observer) Installed(m addr.Mapping) {
+	o.out.Write(record.Event{Kind: record.Cached, Mapping: record.MappingOf(m)})
+}
+
+// Host runs a host of probes until ctx ends or the store gives it up.
+func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
+	var running atomic.Pointer[host.Agent]
+	// The observer is the agent's own word, so the cache is also read before each send.
+	seen := map[addr.ID]addr.Mapping{}
+	sample := func(id addr.ID) {
+		if a := running.Load(); a != nil {
+			if m, ok := a.Cached(id); ok && m != seen[id] {
+				seen[id] = m
+				observer{out}.Installed(m)
+			}
+		}
+	}
+	cfg.Kinds = map[string]host.Kind{probeKind: probes(out, sample)}
+	cfg.Observer, cfg.Logger = observer{out}, slog.Default()
+	agent, err := host.Start(ctx, cfg)
+	if err != nil {
+		return err
+	}
+	running.Store(agent)
+	out.Write(record.Event{Kind: record.Up, Mapping: record.Mapping{Locator: uint64(cfg.Listen)}})
+
+	// The agent is never closed: the record ends where the process does.
+	for sleep(ctx, 100*time.Millisecond) {
+		select {
+		case <-agent.Done():
+			if errors.Is(agent.Err(), host.ErrReplaced) {
+				out.Write(record.Event{Kind: record.Fenced})
+				return nil
+			}
+			out.Troublef("the agent stopped: %v", agent.Err())
+			return agent.Err()
+		default:
+			askRouter(ctx, agent, out)
+		}
+	}
+	return nil
+}
+
+// askRouter looks up a task that is not cached, so the answer shows how fresh a router is.
+func askRouter(ctx context.Context, agent *host.Agent, out *record.Writer) {
+	id, start := addr.ID(1+rand.N(probeCount)), record.Now()
+	if _, ok := agent.Lookup(id); ok {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	if agent.Resolve(ctx, []addr.ID{id}) != nil {
+		return
+	}
+	if m, ok := agent.Lookup(id); ok {
+		out.Write(record.Event{Kind: record.Resolved, Start: start, Mapping: record.MappingOf(m)})
+	}
+}
+
+// sleep reports whether it slept for all of d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,163 @@
+package actor
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/host"
+	"perch.example/perch/tests/audit/record"
+)
+
+const probeKind = "probe"
+
+// A flow is a stream that a probe dials, and dials again if it ends.
+type flow struct {
+	Peer   addr.ID
+	Every  time.Duration
+	Stream uint64 `json:",omitzero"`
+	Next   uint64 `json:",omitzero"`
+	Due    int64  `json:",omitzero"`
+}
+
+// probeState is both a probe's arguments and its checkpoint.
+type probeState struct {
+	Flows []flow
+	Step  uint64 `json:",omitzero"`
+	// Ballast makes the checkpoint span many datagrams.
+	Ballast []byte `json:",omitzero"`
+}
+
+// A probe is a task that sends numbered messages, answers those of others, and records both.
+// It judges nothing.
+type probe struct {
+	host.Base
+	probeState
+	env    *host.Env
+	out    *record.Writer
+	timer  *host.Timer
+	sample func(addr.ID)
+}
+
+func probes(out *record.Writer, sample func(addr.ID)) host.Kind {
+	build := func(env *host.Env, state []byte) (host.Task, error) {
+		p := &probe{env: env, out: out, sample: sample}
+		return p, json.Unmarshal(state, &p.probeState)
+	}
+	return host.Kind{New: build, Restore: func(env *host.Env, state []byte) (host.Task, error) {
+		out.Write(record.Event{Kind: record.Restored, Task: env.ID(), Epoch: env.Epoch()})
+		return build(env, state)
+	}}
+}
+
+func (p *probe) step(e record.Event) {
+	p.Step++
+	e.Task, e.Epoch, e.Step = p.env.ID(), p.env.Epoch(), p.Step
+	p.out.Write(e)
+}
+
+func (p *probe) Resume() {
+	p.step(record.Event{Kind: record.Resumed})
+	if p.timer == nil {
+		p.timer = p.env.NewTimer(p.tick)
+	}
+	p.tick()
+}
+
+func (p *probe) tick() {
+	now := record.Now()
+	next := now + int64(time.Minute)
+	for i := range p.Flows {
+		f := &p.Flows[i]
+		if f.Due <= now {
+			f.Due = now + int64(f.Every/2+rand.N(f.Every))
+			if s := p.streamOf(f); s != nil {
+				p.send(s, record.Message{From: p.env.ID(), To: f.Peer, Stream: f.Stream, Seq: f.Next})
+				f.Next++
+			}
+		}
+		next = min(next, f.Due)
+	}
+	p.timer.Set(p.env.Now().Add(time.Duration(next - now)))
+}
+
+func (p *probe) streamOf(f *flow) *host.Stream {
+	for s := range p.env.Streams() {
+		if s.Dialed() && s.Label == f.Stream {
+			return s
+		}
+	}
+	s, err := p.env.Dial(f.Peer)
+	if err != nil {
+		p.out.Troublef("%v cannot dial %v: %v", p.env.ID(), f.Peer, err)
+		return nil
+	}
+	f.Stream, f.Next = rand.Uint64()|1, 0
+	s.Label = f.Stream
+	return s
+}
+
+func (p *probe) send(s *host.Stream, m record.Message) {
+	p.sample(m.To)
+	p.step(record.Event{Kind: record.Sent, Message: m})
+	if err := s.Send(encode(m)); err != nil {
+		p.step(record.Event{Kind: record.Broken, Peer: s.Peer(), Message: m, What: err.Error()})
+	}
+}
+
+func (p *probe) Message(s *host.Stream, data []byte) {
+	m, whole := decode(data)
+	e := record.Event{Kind: record.Got, Peer: s.Peer(), Message: m}
+	if !whole {
+		e.What = record.Damaged
+	}
+	p.step(e)
+	if whole && !m.Reply {
+		s.Label = m.Stream
+		p.send(s, record.Message{From: p.env.ID(), To: s.Peer(), Stream: m.Stream, Reply: true, Seq: m.Seq})
+	}
+}
+
+func (p *probe) Closed(s *host.Stream, err error) {
+	what := "closed" // which no probe ever does
+	if err != nil {
+		what = err.Error()
+	}
+	p.step(record.Event{Kind: record.Broken, Peer: s.Peer(), What: what, Message: record.Message{From: p.env.ID(), To: s.Peer(), Stream: s.Label}})
+}
+
+func (p *probe) Checkpoint() ([]byte, error) {
+	p.Ballast = make([]byte, p.env.ID()%4*4096)
+	return json.Marshal(p.probeState)
+}
+
+func (p *probe) Stop(reason error) {
+	what := reason.Error()
+	if errors.Is(reason, host.ErrMoved) {
+		what = record.Moved
+	}
+	p.out.Write(record.Event{Kind: record.Stopped, Task: p.env.ID(), Epoch: p.env.Epoch(), What: what})
+}
+
+// encode pads a message with bytes that follow from its header. Some messages span several packets.
+func encode(m record.Message) []byte {
+	data, _ := binary.Append(nil, binary.BigEndian, m)
+	pad := rand.NewPCG(m.Stream, m.Seq)
+	words := pad.Uint64() % 16
+	if words == 0 {
+		words = 500
+	}
+	for range words {
+		data = binary.BigEndian.AppendUint64(data, pad.Uint64())
+	}
+	return data
+}
+
+func decode(data []byte) (m record.Message, whole bool) {
+	_, err := binary.Decode(data, binary.BigEndian, &m)
+	return m, err == nil && bytes.Equal(data, encode(m))
+}

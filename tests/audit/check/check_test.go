@@ -1,0 +1,218 @@
+package check
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/tests/audit/record"
+)
+
+type events = []record.Event
+
+func ms(n int64) int64 { return int64(time.Hour) + n*int64(time.Millisecond) }
+
+func mapping(id, locator, version uint64, epoch uint32) record.Mapping {
+	return record.Mapping{ID: id, Locator: locator, Version: version, Epoch: epoch}
+}
+
+func message(seq uint64) record.Message { return record.Message{From: 1, To: 2, Stream: 7, Seq: seq} }
+
+func faulted(what, node string, from, to int64) record.Event {
+	return record.Event{Kind: record.Faulted, What: what, Node: node, Start: ms(from), At: ms(to)}
+}
+
+func called(from, to int64, c record.Call) record.Event {
+	return record.Event{Kind: record.Called, Node: "scheduler", Start: ms(from), At: ms(to), Call: c}
+}
+
+// good is a run that keeps and tries every promise. Task 1, on host a, sends three messages to task 2:
+// at 1 s, as task 2 moves from b to c at 10 s, and at 21 s, when the store has no majority.
+func good() (es events) {
+	created, moved := mapping(2, 'b', 5, 1), mapping(2, 'c', 7, 1)
+	for _, c := range []struct {
+		at   int64
+		what client.EventType
+		record.Mapping
+	}{
+		{1, client.EventHostRegistered, mapping(0, 'a', 1, 0)},
+		{2, client.EventHostRegistered, mapping(0, 'b', 2, 0)},
+		{3, client.EventHostRegistered, mapping(0, 'c', 3, 0)},
+		{110, client.EventTaskCreated, mapping(1, 'a', 4, 1)},
+		{210, client.EventTaskCreated, created},
+		{10_001, client.EventMoveBegun, mapping(2, 'c', 6, 1)},
+		{10_010, client.EventTaskMoved, moved},
+		{33_010, client.EventTaskCreated, mapping(3, 'a', 8, 1)},
+	} {
+		change := record.Change{Type: c.what, Mapping: c.Mapping}
+		es = append(es, record.Event{Kind: record.Watched, At: ms(c.at), Change: change}, record.Event{Kind: record.Replayed, At: ms(34_000), Change: change})
+	}
+	for _, name := range "abc" {
+		es = append(es, record.Event{Kind: record.Up, Node: string(name), At: ms(0), Mapping: record.Mapping{Locator: uint64(name)}})
+	}
+	step := func(kind record.Kind, node string, task addr.ID, step uint64, at int64, m record.Message) record.Event {
+		return record.Event{Kind: kind, Node: node, Task: task, Epoch: 1, Step: step, At: ms(at), Message: m, Peer: 3 - task}
+	}
+	move := record.Call{Op: record.Move, Request: "m", Task: 2, Expect: 5, To: "c", Outcome: client.Committed, MoveID: 6, Result: moved}
+	again := move
+	again.Repeat = true
+	return append(es,
+		called(100, 110, record.Call{Op: record.Create, Request: "c1", Task: 1, Outcome: client.Committed, Result: mapping(1, 'a', 4, 1)}),
+		called(200, 210, record.Call{Op: record.Create, Request: "c2", Task: 2, Outcome: client.Committed, Result: created}),
+		called(10_000, 10_010, move),
+		called(11_000, 11_001, record.Call{Op: record.Get, Task: 2, Outcome: client.Committed, Result: moved}),
+		called(21_000, 22_000, record.Call{Op: record.Move, Request: "r", Task: 1, Outcome: client.Refused, Reason: client.NoMajority}),
+		called(31_000, 31_001, again),
+		called(33_000, 33_010, record.Call{Op: record.Create, Request: "c3", Task: 3, Outcome: client.Committed, Result: mapping(3, 'a', 8, 1)}),
+		step(record.Resumed, "a", 1, 1, 105, record.Message{}),
+		step(record.Sent, "a", 1, 2, 1_000, message(0)),
+		step(record.Sent, "a", 1, 3, 10_005, message(1)),
+		step(record.Sent, "a", 1, 4, 21_000, message(2)),
+		step(record.Resumed, "b", 2, 1, 205, record.Message{}),
+		step(record.Got, "b", 2, 2, 1_001, message(0)),
+		record.Event{Kind: record.Stopped, Node: "b", Task: 2, Epoch: 1, At: ms(10_004), What: record.Moved},
+		step(record.Resumed, "c", 2, 3, 10_006, record.Message{}),
+		step(record.Got, "c", 2, 4, 10_007, message(1)),
+		step(record.Got, "c", 2, 5, 21_001, message(2)),
+		record.Event{Kind: record.Cached, Node: "a", At: ms(1_001), Mapping: created},
+		record.Event{Kind: record.Cached, Node: "a", At: ms(10_011), Mapping: moved},
+		record.Event{Kind: record.Resolved, Node: "b", Start: ms(15_000), At: ms(15_001), Mapping: moved},
+		record.Event{Kind: record.Safe, What: "b", At: ms(10_300)},
+		faulted(record.NoMajority, "lab", 20_000, 24_000),
+		record.Event{Kind: record.Listed, At: ms(32_000), Mapping: mapping(1, 'a', 4, 1)},
+		record.Event{Kind: record.Listed, At: ms(32_000), Mapping: moved},
+		record.Event{Kind: record.Finished, Start: ms(30_000), At: ms(35_000)},
+	)
+}
+
+type edit func(events) events
+
+func add(more ...record.Event) edit { return func(es events) events { return append(es, more...) } }
+
+// change edits the nth event of a kind, from 0.
+func change(kind record.Kind, n int, f func(*record.Event)) edit {
+	return func(es events) events {
+		seen := 0
+		for i := range es {
+			if es[i].Kind == kind {
+				if seen++; seen > n {
+					f(&es[i])
+					return es
+				}
+			}
+		}
+		panic("no such event")
+	}
+}
+
+func drop(kind record.Kind, n int) edit {
+	return change(kind, n, func(e *record.Event) { e.Kind = "" })
+}
+
+func arrives(n int, at int64) edit {
+	return change(record.Got, n, func(e *record.Event) { e.At = ms(at) })
+}
+
+func judge(edits ...edit) Report {
+	es := good()
+	for _, e := range edits {
+		es = e(es)
+	}
+	return Judge(es, 0)
+}
+
+func TestGoodRunHolds(t *testing.T) {
+	if report := judge(); report.Verdict != Held {
+		t.Fatal(report)
+	}
+}
+
+func TestEachCheckCanFail(t *testing.T) {
+	const get, refusal, repeat = 3, 4, 5
+	got := func(m record.Message) edit {
+		return add(record.Event{Kind: record.Got, Node: "c", Task: 2, Epoch: 1, Step: 6, Peer: 1, At: ms(22_000), Message: m})
+	}
+	replayed := func(n int, f func(*record.Change)) edit {
+		return change(record.Replayed, n, func(e *record.Event) { f(&e.Change) })
+	}
+	tried := map[string]bool{}
+	for _, c := range []struct {
+		name, promise string
+		edits         []edit
+	}{
+		{"duplicate", "in order", []edit{got(message(2))}},
+		{"invented", "in order", []edit{got(message(3))}},
+		{"gap", "in order", []edit{drop(record.Got, 1)}},
+		{"damage", "in order", []edit{change(record.Got, 0, func(e *record.Event) { e.What = record.Damaged })}},
+		{"reset", "end only", []edit{add(record.Event{Kind: record.Broken, Task: 1, Peer: 2, At: ms(22_000), Message: message(0)})}},
+		{"slow", "resume within", []edit{arrives(1, 12_020)}},
+		{"old host is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_010, 15_000))}},
+		{"store is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Killed, "replica0", 10_010, 15_000))}},
+		{"an excuse ends", "resume within", []edit{arrives(1, 14_100), add(faulted(record.CutOff, "c", 10_000, 12_000))}},
+		{"a later fault is no excuse", "resume within", []edit{arrives(1, 14_000), add(faulted(record.CutOff, "c", 12_100, 13_000))}},
+		{"a pause is not starvation", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Paused, "b", 10_100, 12_000),
+			record.Event{Kind: record.Starved, Node: "b", Start: ms(10_090), At: ms(12_001)})}},
+		{"last message lost", "flows without", []edit{drop(record.Got, 2)}},
+		{"slow with no move", "every other fault", []edit{arrives(0, 3_100)}},
+		{"other task", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Message.To = 3 })}},
+		{"other sender", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Peer = 3 })}},
+		{"two copies", "one place", []edit{add(record.Event{Kind: record.Resumed, Node: "b", Task: 2, Epoch: 1, Step: 3, At: ms(10_500)})}},
+		{"lost for nothing", "lost only", []edit{replayed(6, func(c *record.Change) { c.Type = client.EventTaskLost })}},
+		{"safe too soon", "drained", []edit{change(record.Safe, 0, func(e *record.Event) { e.What = "a" })}},
+		{"version goes back", "never go back", []edit{add(record.Event{Kind: record.Cached, Node: "a", At: ms(11_000), Mapping: mapping(2, 'b', 5, 1)})}},
+		{"uncommitted", "only committed", []edit{change(record.Cached, 1, func(e *record.Event) { e.Mapping.Version = 6 })}},
+		{"stale router", "router", []edit{change(record.Resolved, 0, func(e *record.Event) { e.Mapping = mapping(2, 'b', 5, 1) })}},
+		{"history rewritten", "stays committed", []edit{replayed(6, func(c *record.Change) { c.Locator = 'a' })}},
+		{"table rolled back", "stays committed", []edit{change(record.Listed, 1, func(e *record.Event) { e.Mapping = mapping(2, 'b', 5, 1) })}},
+		{"task missing", "stays committed", []edit{drop(record.Listed, 0)}},
+		{"watch skips", "no gap", []edit{drop(record.Watched, 5)}},
+		{"identifier reused", "no gap", []edit{replayed(7, func(c *record.Change) { c.ID = 1 })}},
+		{"refused move happened", "refused never", []edit{drop(record.Called, repeat), change(record.Called, 2, func(e *record.Event) { e.Call.Outcome = client.Refused })}},
+		{"aborted move happened", "refused never", []edit{change(record.Called, 2, func(e *record.Event) { e.Call.Outcome = client.Aborted })}},
+		{"one move for two requests", "refused never", []edit{change(record.Called, repeat, func(e *record.Event) { e.Call.Request = "other" })}},
+		{"answer changed", "one answer", []edit{change(record.Called, repeat, func(e *record.Event) { e.Call.Outcome = client.Refused })}},
+		{"stale read", "linearizable", []edit{change(record.Called, get, func(e *record.Event) { e.Call.Result = mapping(2, 'b', 5, 1) })}},
+		{"wrong version accepted", "linearizable", []edit{change(record.Called, 2, func(e *record.Event) { e.Call.Expect = 4 })}},
+		{"commit by a minority", "moves are refused", []edit{add(faulted(record.NoMajority, "lab", 9_000, 10_500))}},
+		{"moves hang", "moves are refused", []edit{change(record.Called, refusal, func(e *record.Event) { e.Call.Outcome = client.Unknown })}},
+		{"crash", "recovers", []edit{add(record.Event{Kind: record.Trouble, What: "router0 ended by itself"})}},
+		{"unfinished", "recovers", []edit{drop(record.Finished, 0)}},
+	} {
+		report := judge(c.edits...)
+		i := slices.IndexFunc(report.Results, func(r Result) bool { return strings.Contains(r.Promise, c.promise) })
+		if report.Verdict != Broken || report.Results[i].Verdict() != Broken {
+			t.Errorf("%s: %q did not fail:%v", c.name, report.Results[i].Promise, report)
+		}
+		tried[report.Results[i].Promise] = true
+	}
+	for _, p := range promises {
+		if !tried[p.name] {
+			t.Errorf("nothing shows that %q can fail", p.name)
+		}
+	}
+}
+
+func TestVerdicts(t *testing.T) {
+	starved := func(from, to int64) edit {
+		return add(record.Event{Kind: record.Starved, Node: "a", Start: ms(from), At: ms(to)})
+	}
+	for _, c := range []struct {
+		name  string
+		want  Verdict
+		edits []edit
+	}{
+		{"the task's host was cut off", Held, []edit{arrives(1, 13_900), add(faulted(record.CutOff, "c", 10_000, 12_000))}},
+		{"late while starved", Inconclusive, []edit{arrives(1, 12_020), starved(10_100, 10_500)}},
+		{"late, and starved at another time", Broken, []edit{arrives(1, 12_020), starved(5_000, 5_900)}},
+		{"lost while starved", Broken, []edit{drop(record.Got, 2), starved(21_000, 23_000)}},
+		{"in time, but badly starved", Inconclusive, []edit{starved(5_000, 6_000)}},
+		{"a promise was not tried", Inconclusive, []edit{drop(record.Resolved, 0)}},
+	} {
+		if report := judge(c.edits...); report.Verdict != c.want {
+			t.Errorf("%s: want %v:%v", c.name, c.want, report)
+		}
+	}
+}

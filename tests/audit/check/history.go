@@ -1,0 +1,212 @@
+package check
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/tests/audit/record"
+)
+
+const never = math.MaxInt64 / 2
+
+type span struct{ start, end int64 }
+
+func (s span) overlaps(t span) bool { return s.start <= t.end && t.start <= s.end }
+
+// A life is a task from one start until it is lost.
+type life struct {
+	task  addr.ID
+	epoch uint32
+}
+
+// A stay is the time for which a life depended on a host.
+type stay struct {
+	life
+	host string
+	span
+}
+
+// A history is a record, indexed.
+type history struct {
+	skew int64
+	// of holds each kind of event in the order written.
+	of map[record.Kind][]record.Event
+	// log is the store's history: as it was read back, or as watched if the run never got that far.
+	log      []record.Change
+	revision map[uint64]record.Change
+	// known is when the scheduler first heard of each revision, which is after it committed.
+	known map[uint64]int64
+	// mappings is each task's part of the log, without the changes that leave its mapping alone.
+	mappings map[uint64][]record.Change
+	hostAt   map[uint64]string
+	steps    map[life][]record.Event
+	stays    []stay
+	lost     map[life]bool
+	starved  []span
+	// finished says that the log is complete. The load stopped at end.
+	finished bool
+	end      int64
+
+	excuses    map[addr.ID][]excuse
+	deliveries []delivery
+}
+
+func newHistory(events []record.Event, skew int64) *history {
+	h := &history{
+		skew: skew, of: map[record.Kind][]record.Event{}, revision: map[uint64]record.Change{}, known: map[uint64]int64{},
+		mappings: map[uint64][]record.Change{}, hostAt: map[uint64]string{}, steps: map[life][]record.Event{}, lost: map[life]bool{},
+		excuses: map[addr.ID][]excuse{},
+	}
+	for _, e := range events {
+		h.of[e.Kind] = append(h.of[e.Kind], e)
+		h.end = max(h.end, e.At-2*bound)
+		if e.Step > 0 {
+			h.steps[life{e.Task, e.Epoch}] = append(h.steps[life{e.Task, e.Epoch}], e)
+		}
+		version := e.Change.Version
+		if e.Call.Outcome == client.Committed {
+			version = e.Call.Result.Version
+		}
+		if version != 0 {
+			h.known[version] = min(e.At, cmp.Or(h.known[version], never))
+		}
+	}
+	for _, steps := range h.steps {
+		slices.SortStableFunc(steps, func(a, b record.Event) int { return cmp.Compare(a.Step, b.Step) })
+	}
+	for _, e := range h.of[record.Up] {
+		h.hostAt[e.Mapping.Locator] = e.Node
+	}
+	source := record.Watched
+	for _, e := range h.of[record.Finished] {
+		h.finished, h.end, source = true, e.Start, record.Replayed
+	}
+	for _, e := range h.of[source] {
+		c := e.Change
+		h.log, h.revision[c.Version] = append(h.log, c), c
+		if c.Type == client.EventTaskLost {
+			h.lost[life{addr.ID(c.ID), h.before(c.ID, c.Version).Epoch}] = true
+		}
+		if remaps(c) {
+			h.mappings[c.ID] = append(h.mappings[c.ID], c)
+		}
+	}
+	h.findStays()
+	h.findStarvation()
+	h.findExcuses()
+	h.findDeliveries()
+	return h
+}
+
+func remaps(c record.Change) bool {
+	return c.ID != 0 && c.Type != client.EventMoveBegun && c.Type != client.EventMoveAborted
+}
+
+// before returns a task's mapping just before a revision.
+func (h *history) before(task, revision uint64) (last record.Change) {
+	for _, c := range h.mappings[task] {
+		if c.Version < revision {
+			last = c
+		}
+	}
+	return last
+}
+
+// isMapping reports whether the log has a mapping. A run that was cut short may not have seen the latest.
+func (h *history) isMapping(m record.Mapping) bool {
+	c, ok := h.revision[m.Version]
+	return ok && remaps(c) && c.Mapping == m || !h.finished && m.Version > uint64(len(h.log))
+}
+
+// findStays follows each copy from its making to its end. A host that has handed a task over counts
+// until the task runs again, since the other host waits for its word.
+func (h *history) findStays() {
+	events := slices.Concat(h.of[record.Restored], h.of[record.Resumed], h.of[record.Stopped], h.of[record.Up])
+	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
+	open := map[string]map[life]int{}
+	for _, e := range events {
+		l := life{e.Task, e.Epoch}
+		if open[e.Node] == nil {
+			open[e.Node] = map[life]int{}
+		}
+		i, here := open[e.Node][l]
+		switch {
+		case e.Kind == record.Up:
+			// Up is written just after the agent starts, so a task may already be running.
+			for l, i := range open[e.Node] {
+				if h.hostDied(e.Node, span{h.stays[i].start, e.At}) {
+					h.stays[i].end = e.At
+					delete(open[e.Node], l)
+				}
+			}
+		case e.Kind != record.Stopped && !here:
+			open[e.Node][l] = len(h.stays)
+			h.stays = append(h.stays, stay{l, e.Node, span{e.At, never}})
+		case e.Kind == record.Stopped && here:
+			h.stays[i].end = e.At
+			if e.What == record.Moved {
+				h.stays[i].end = max(e.At, h.resumed(e.Task, e.Epoch, e.At-h.skew))
+			}
+			delete(open[e.Node], l)
+		}
+	}
+}
+
+// hostDied reports whether a fault that ends a host's tasks began during s.
+func (h *history) hostDied(host string, s span) bool {
+	return slices.ContainsFunc(h.of[record.Faulted], func(f record.Event) bool {
+		return f.Node == host && s.overlaps(span{f.Start - h.skew, f.Start + h.skew}) && isFatal(f)
+	})
+}
+
+func isFatal(f record.Event) bool {
+	return f.What == record.Killed || f.What == record.PoweredOff || f.What == record.StatedOff
+}
+
+// resumed returns when a task first ran, from a time on, in the given epoch or a later one.
+func (h *history) resumed(task addr.ID, epoch uint32, from int64) int64 {
+	first := int64(never)
+	for _, e := range h.of[record.Resumed] {
+		if e.Task == task && e.Epoch >= epoch && e.At >= from {
+			first = min(first, e.At)
+		}
+	}
+	return first
+}
+
+// faults returns when a fault of the whole cluster held.
+func (h *history) faults(what string) (spans []span) {
+	for _, f := range h.of[record.Faulted] {
+		if f.What == what {
+			spans = append(spans, span{f.Start, f.At})
+		}
+	}
+	return spans
+}
+
+// findStarvation keeps the delays that no pause explains.
+func (h *history) findStarvation() {
+	for _, e := range h.of[record.Starved] {
+		s := span{e.Start, e.At}
+		for _, f := range h.of[record.Faulted] {
+			if f.What == record.Paused && f.Node == e.Node && s.overlaps(span{f.Start, f.At}) {
+				s.start = max(s.start, min(f.At, s.end))
+			}
+		}
+		h.starved = append(h.starved, s)
+	}
+	slices.SortFunc(h.starved, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+}
+
+// starvedFor returns for how much of s some process of the audit could not run.
+func (h *history) starvedFor(s span) (total int64) {
+	for _, t := range h.starved {
+		if from, to := max(s.start, t.start), min(s.end, t.end); from < to {
+			total, s.start = total+to-from, to
+		}
+	}
+	return total
+}

@@ -1,0 +1,210 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/tests/audit/record"
+)
+
+// checkOrder: each life gets each stream's messages from the first on, as they were sent. A message may
+// reach two lives of a task only if its stream had never been answered.
+func checkOrder(h *history, r *Result) {
+	sent := map[record.Message]bool{}
+	for _, e := range h.of[record.Sent] {
+		sent[e.Message] = true
+	}
+	type direction struct {
+		stream uint64
+		reply  bool
+	}
+	for _, steps := range h.steps {
+		next := map[direction]uint64{}
+		for _, e := range steps {
+			if m := e.Message; e.Kind == record.Got {
+				d := direction{m.Stream, m.Reply}
+				r.expect(m.Seq == next[d] && sent[m] && e.What != record.Damaged, e,
+					"%v got %+v (sent: %v) %s, and was due number %d", e.Task, m, sent[m], e.What, next[d])
+				next[d] = m.Seq + 1
+			}
+		}
+	}
+	heard := map[uint64]int64{}
+	for _, e := range h.of[record.Got] {
+		if e.Message.Reply && e.Message.Seq == 0 {
+			heard[e.Message.Stream] = e.At
+		}
+	}
+	for _, e := range h.of[record.Got] {
+		if at, ok := heard[e.Message.Stream]; ok && !e.Message.Reply && e.Message.Seq == 0 {
+			r.expect(e.At <= at+h.skew, e, "%v got %+v again after it had been answered", e.Task, e.Message)
+		}
+	}
+}
+
+func checkAddressee(h *history, r *Result) {
+	for _, e := range h.of[record.Got] {
+		r.expect(e.Message.To == e.Task && e.Message.From == e.Peer, e, "%v got %+v on its stream with %v", e.Task, e.Message, e.Peer)
+	}
+}
+
+// checkUnbroken: a stream may end only if one of its tasks has died since the stream was opened.
+// Each life that sent is a case too.
+func checkUnbroken(h *history, r *Result) {
+	r.Cases = len(h.steps)
+	opened := map[uint64]int64{}
+	for _, e := range h.of[record.Sent] {
+		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
+	}
+	for _, e := range h.of[record.Broken] {
+		s := span{opened[e.Message.Stream], e.At}
+		r.expect(h.died(e.Task, s) || h.died(e.Peer, s), e, "the stream of %v with %v ended: %s", e.Task, e.Peer, e.What)
+	}
+}
+
+// checkOneCopy: a life's steps are numbered 1, 2, 3 across all hosts. Two copies would repeat a number,
+// and so would a copy that went back to an old checkpoint.
+func checkOneCopy(h *history, r *Result) {
+	for l, steps := range h.steps {
+		due := uint64(1)
+		for _, e := range steps {
+			r.expect(e.Step == due, e, "%v in epoch %d took step %d, and was due to take %d", l.task, l.epoch, e.Step, due)
+			due = e.Step + 1
+		}
+	}
+}
+
+// checkDrained: no task runs on a host from when it is called safe until it is uncordoned.
+func checkDrained(h *history, r *Result) {
+	for _, safe := range h.of[record.Safe] {
+		empty := span{safe.At + h.skew, never}
+		for _, e := range h.of[record.Uncordoned] {
+			if e.What == safe.What && e.At >= safe.At {
+				empty.end = min(empty.end, e.At-h.skew)
+			}
+		}
+		i := slices.IndexFunc(h.of[record.Sent], func(e record.Event) bool {
+			// The store cannot know of copies on a host that it was wrongly told is off.
+			return e.Node == safe.What && empty.start < e.At && e.At < empty.end && !h.lost[life{e.Task, e.Epoch}]
+		})
+		r.expect(i < 0, safe, "%s was called safe to switch off, and still ran a task", safe.What)
+	}
+}
+
+// A delivery is a message and its deadline.
+type delivery struct {
+	sent record.Event
+	// from is when the message's 2 s began: when it was sent, or when its last excuse ended.
+	from, got       int64
+	moved, headless bool
+}
+
+// An excuse is a time for which a task's host was killed, paused or cut off.
+type excuse struct {
+	span
+	died bool // the task was lost, and ran again at the span's end
+	// fenced is when the old copy had stopped, if its host was only stated to be off. It may open
+	// streams until then, and they must not work.
+	fenced int64
+}
+
+func (h *history) findExcuses() {
+	for _, f := range h.of[record.Faulted] {
+		for _, s := range h.stays {
+			if s.host != f.Node || !s.overlaps(span{f.Start - h.skew, f.At + h.skew}) {
+				continue
+			}
+			x := excuse{span: span{f.Start - h.skew, f.At + h.skew}, died: isFatal(f) && h.lost[s.life]}
+			if f.What == record.StatedOff {
+				x.fenced = x.end
+			}
+			if x.died {
+				x.end = h.resumed(s.task, s.epoch+1, 0)
+			}
+			h.excuses[s.task] = append(h.excuses[s.task], x)
+		}
+	}
+}
+
+func (h *history) died(task addr.ID, during span) bool {
+	return slices.ContainsFunc(h.excuses[task], func(x excuse) bool { return x.died && during.overlaps(span{x.start, max(x.end, x.fenced)}) })
+}
+
+// findDeliveries gives each message 2 s in which neither end's host is at fault and a router is in reach.
+// Faults of the store, of some routers, and of a task's earlier hosts excuse nothing.
+func (h *history) findDeliveries() {
+	got, opened := map[record.Message]int64{}, map[uint64]int64{}
+	for _, e := range h.of[record.Got] {
+		got[e.Message] = min(e.At, cmp.Or(got[e.Message], never))
+	}
+	for _, e := range h.of[record.Sent] {
+		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
+	}
+	noRouter, noMajority := h.faults(record.NoRouter), h.faults(record.NoMajority)
+	for _, e := range h.of[record.Sent] {
+		m := e.Message
+		if e.At > h.end {
+			continue
+		}
+		d := delivery{sent: e, from: e.At, got: cmp.Or(got[m], never)}
+		spans := slices.Clone(noRouter)
+		for _, x := range slices.Concat(h.excuses[m.From], h.excuses[m.To]) {
+			spans = append(spans, x.span)
+		}
+		slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+		for _, s := range spans {
+			if s.start < d.from+bound {
+				d.from = max(d.from, s.end)
+			}
+		}
+		if whole := (span{opened[m.Stream], d.from + bound}); d.got == never && (h.died(m.From, whole) || h.died(m.To, whole)) {
+			continue
+		}
+		waiting := span{e.At, min(d.got, d.from+bound)}
+		for _, c := range slices.Concat(h.mappings[uint64(m.From)], h.mappings[uint64(m.To)]) {
+			at := h.known[c.Version]
+			d.moved = d.moved || c.Type == client.EventTaskMoved && waiting.overlaps(span{at - bound/4, at + bound})
+		}
+		d.headless = slices.ContainsFunc(noMajority, waiting.overlaps)
+		h.deliveries = append(h.deliveries, d)
+	}
+}
+
+// checkResume is stricter than the promise: the 2 s run from the send, even if the commit came later.
+func checkResume(h *history, r *Result) {
+	h.checkDeadlines(r, func(d delivery) bool { return d.moved })
+}
+
+func checkForwarding(h *history, r *Result) {
+	h.checkDeadlines(r, func(d delivery) bool { return d.headless })
+}
+
+func checkFlow(h *history, r *Result) {
+	h.checkDeadlines(r, func(d delivery) bool { return !d.moved && !d.headless })
+}
+
+func (h *history) checkDeadlines(r *Result, concerns func(delivery) bool) {
+	var worst int64
+	excused := 0
+	for _, d := range h.deliveries {
+		if !concerns(d) {
+			continue
+		}
+		late, starved := d.got-d.from > bound, false
+		fate := "never arrived"
+		if d.got != never {
+			worst = max(worst, d.got-d.from)
+			fate = fmt.Sprint("took ", time.Duration(d.got-d.sent.At))
+			starved = late && h.starvedFor(span{d.from, d.got}) >= blameless
+		}
+		if !late && d.got-d.sent.At > bound {
+			excused++
+		}
+		r.expectTimely(!late, starved, d.sent, "%+v %s, of which %v are excused", d.sent.Message, fate, time.Duration(d.from-d.sent.At))
+	}
+	r.Note = fmt.Sprintf("slowest %v; %d more over 2 s are excused", time.Duration(worst).Round(time.Millisecond), excused)
+}

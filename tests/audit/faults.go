@@ -1,0 +1,319 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/tests/audit/lab"
+	"perch.example/perch/tests/audit/record"
+)
+
+const (
+	brief = 1500 * time.Millisecond
+	// long outlasts the 2 s of the promises, so that merely waiting a fault out does not keep them.
+	long = 3500 * time.Millisecond
+)
+
+// strike plays every fault once. Those of the store, the routers and the hosts go on side by side,
+// each in an order drawn from the seed.
+func (f *fleet) strike(seed uint64) {
+	f.sleep(time.Second)
+	for _, n := range f.replicas {
+		f.copyDisk(n)
+	}
+	f.eventually("the routers to save their tables", func() bool {
+		return !slices.ContainsFunc(f.routers, func(n *node) bool { files, _ := os.ReadDir(f.path(n, "data")); return len(files) == 0 })
+	})
+	for _, n := range f.routers {
+		f.copyDisk(n)
+	}
+	var tracks sync.WaitGroup
+	var routers sync.Mutex // one track at a time strikes routers
+	for i, faults := range []func(*rand.Rand, *sync.Mutex) []fault{f.storeFaults, f.routerFaults, f.hostFaults} {
+		r := rand.New(rand.NewPCG(seed, uint64(i)))
+		list := faults(r, &routers)
+		r.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+		tracks.Go(func() {
+			for _, next := range list {
+				if !f.sleep(next.after) {
+					return
+				}
+				fmt.Printf("%s  %s\n", time.Now().Format("15:04:05.000"), next.name)
+				next.play()
+			}
+		})
+	}
+	tracks.Wait()
+}
+
+type fault struct {
+	name  string
+	after time.Duration // the calm before it
+	play  func()
+}
+
+func (f *fleet) storeFaults(r *rand.Rand, routers *sync.Mutex) []fault {
+	minority := len(f.replicas) / 2
+	on := func(name string, play func(replicas []*node)) fault {
+		return fault{name, 0, func() {
+			play(f.leaderFirst(r))
+			f.recovered()
+		}}
+	}
+	// The only replicas that hold the last commits go away, but for one that returns without them.
+	// With those that never had them it would make a majority, which must not answer.
+	amnesia := func(disk string, reboot bool) func([]*node) {
+		return func(rs []*node) {
+			heal := f.cut(lab.Both, rs[minority+1:]...)
+			f.await("a move with a minority cut off", record.Now(), committedMove)
+			crash := f.kill
+			if reboot {
+				crash = f.powerOff
+			}
+			holders, forgetful := f.kill(rs[:minority]...), crash(rs[minority])
+			end := f.note(record.NoMajority)
+			f.swapDisk(rs[minority], disk)
+			forgetful()
+			heal()
+			f.sleep(long)
+			end()
+			holders()
+		}
+	}
+	outage := func(undo func()) {
+		end := f.note(record.NoMajority)
+		f.sleep(long)
+		end()
+		undo()
+	}
+	return []fault{
+		on("the leader is killed", func(rs []*node) { f.hold(brief, f.kill(rs[0])) }),
+		on("the leader is paused", func(rs []*node) { f.hold(brief, f.pause(rs[0])) }),
+		on("the leader is cut off one way", func(rs []*node) { f.hold(brief, f.cut(pick(r, lab.In, lab.Out), rs[0])) }),
+		on("a minority with the leader loses power, and returns with bad disks", func(rs []*node) {
+			undo := f.powerOff(rs[:minority]...)
+			f.await("a move without a minority", record.Now(), committedMove)
+			for _, n := range rs[:minority] {
+				f.swapDisk(n, pick(r, record.OldDisk, record.EmptyDisk))
+			}
+			undo()
+		}),
+		on("a majority is killed, and a bare majority carries on", func(rs []*node) {
+			rest := f.kill(rs[:minority]...)
+			outage(f.kill(rs[minority]))
+			f.await("a move by a bare majority", record.Now(), committedMove)
+			rest()
+		}),
+		on("the leader is cut off from a majority", func(rs []*node) { outage(f.cut(lab.Both, rs[minority:]...)) }),
+		on("the last holder of a commit returns with an old disk", amnesia(record.OldDisk, r.IntN(2) == 0)),
+		on("the last holder of a commit returns with an empty disk", amnesia(record.EmptyDisk, r.IntN(2) == 0)),
+		on("the whole store loses power, and the leader's disk is bad", func(rs []*node) {
+			undo := f.powerOff(rs...)
+			f.swapDisk(rs[0], pick(r, record.OldDisk, record.EmptyDisk))
+			outage(undo)
+		}),
+		on("every router loses power, and returns with a bad disk", func([]*node) {
+			routers.Lock()
+			defer routers.Unlock()
+			end := f.note(record.NoRouter)
+			undo := f.powerOff(f.routers...)
+			for i, n := range f.routers {
+				f.swapDisk(n, []string{record.OldDisk, record.EmptyDisk}[i%2])
+			}
+			f.hold(brief, undo)
+			end()
+		}),
+	}
+}
+
+func (f *fleet) routerFaults(r *rand.Rand, routers *sync.Mutex) []fault {
+	on := func(name string, strike func(*node) func()) fault {
+		return fault{name, 2 * time.Second, func() {
+			routers.Lock()
+			defer routers.Unlock()
+			f.hold(long, strike(pick(r, f.routers...)))
+		}}
+	}
+	reboot := func(disk string) func(*node) func() {
+		return func(n *node) func() {
+			defer f.swapDisk(n, disk)
+			return f.powerOff(n)
+		}
+	}
+	return []fault{
+		on("a router is killed", func(n *node) func() { return f.kill(n) }),
+		on("a router is paused", func(n *node) func() { return f.pause(n) }),
+		on("a router hears nothing", func(n *node) func() { return f.cut(lab.In, n) }),
+		on("a router is not heard", func(n *node) func() { return f.cut(lab.Out, n) }),
+		on("a router returns with an old disk", reboot(record.OldDisk)),
+		on("a router returns with an empty disk", reboot(record.EmptyDisk)),
+	}
+}
+
+func (f *fleet) hostFaults(r *rand.Rand, _ *sync.Mutex) []fault {
+	on := func(name string, play func(*node)) fault {
+		return fault{name, 2 * time.Second, func() { play(f.busyHost(r)) }}
+	}
+	reuse := fault{"a drained host is switched off, and later reused", 0, func() {
+		since, isSafe := record.Now(), func(e record.Event) bool { return e.Kind == record.Safe }
+		if f.await("a drain to end", since, isSafe) {
+			name := f.latest(since, isSafe).What
+			n := f.hosts[slices.IndexFunc(f.hosts, func(n *node) bool { return n.name == name })]
+			f.hold(long, f.powerOff(n))
+			f.registered(n)
+		}
+	}}
+	return []fault{
+		reuse, reuse,
+		on("a host is paused", func(n *node) { f.hold(brief, f.pause(n)) }),
+		on("a host is cut off", func(n *node) { f.hold(long, f.cut(pick(r, lab.In, lab.Out, lab.Both), n)) }),
+		on("a host is killed with its tasks, and reused at once", func(n *node) {
+			f.kill(n)()
+			f.registered(n)
+		}),
+		on("a host that is only cut off is stated to be off", f.fence),
+		on("datagrams are reordered by up to 250 ms", func(*node) {
+			f.net.Jitter(250 * time.Millisecond)
+			f.hold(long, func() { f.net.Jitter(0) })
+		}),
+	}
+}
+
+// fence lets a host's tasks be restarted elsewhere while it still runs them. It must then stop by itself.
+func (f *fleet) fence(n *node) {
+	heal, end := f.cut(lab.Both, n), f.note(record.StatedOff, n)
+	f.expectExit(n)
+	operator := *f.operator
+	f.operator.argv = append([]string{f.perch, "host", "off", n.name, "--request-id", client.NewRequestID()}, operator.argv...)
+	f.eventually("perch host off", func() bool {
+		f.start(f.operator)
+		if f.ctx.Err() != nil {
+			return false
+		}
+		<-f.operator.process.Exited
+		return f.operator.process.State.Success()
+	})
+	f.operator.argv = operator.argv
+	f.hold(brief, heal)
+	f.eventually(n.name+" to be fenced", func() bool {
+		select {
+		case <-n.process.Exited:
+			return true
+		default:
+			return false
+		}
+	})
+	end()
+	f.start(n)
+	f.registered(n)
+}
+
+// Each fault below returns what undoes it.
+
+func (f *fleet) note(what string, nodes ...*node) (end func()) {
+	start := record.Now()
+	return func() {
+		if len(nodes) == 0 {
+			f.out.Write(record.Event{Kind: record.Faulted, What: what, Start: start})
+		}
+		for _, n := range nodes {
+			f.out.Write(record.Event{Kind: record.Faulted, What: what, Start: start, Node: n.name})
+		}
+	}
+}
+
+func (f *fleet) each(what string, nodes []*node, do, undo func(*node)) func() {
+	end := f.note(what, nodes...)
+	for _, n := range nodes {
+		do(n)
+	}
+	return func() {
+		for _, n := range nodes {
+			undo(n)
+		}
+		end()
+	}
+}
+
+func (f *fleet) kill(nodes ...*node) func() {
+	return f.each(record.Killed, nodes, func(n *node) { f.expectExit(n); n.process.Kill() }, f.start)
+}
+
+// powerOff closes no connection, and loses what does not outlive a boot. It cannot lose unsynced writes.
+func (f *fleet) powerOff(nodes ...*node) func() {
+	return f.each(record.PoweredOff, nodes, func(n *node) {
+		f.net.Unplug(n.ip)
+		f.expectExit(n)
+		n.process.Kill()
+		f.must(os.RemoveAll(f.path(n, "run")))
+	}, f.start)
+}
+
+func (f *fleet) pause(nodes ...*node) func() {
+	return f.each(record.Paused, nodes, func(n *node) { n.process.Signal(syscall.SIGSTOP) }, func(n *node) { n.process.Signal(syscall.SIGCONT) })
+}
+
+func (f *fleet) cut(d lab.Direction, nodes ...*node) func() {
+	return f.each(record.CutOff, nodes, func(n *node) { f.net.Cut(n.ip, d) }, func(n *node) { f.net.Cut(n.ip, 0) })
+}
+
+func (f *fleet) hold(d time.Duration, undo func()) {
+	f.sleep(d)
+	undo()
+}
+
+// copyDisk keeps a copy of a node's data as it is at one instant.
+func (f *fleet) copyDisk(n *node) {
+	n.process.Signal(syscall.SIGSTOP)
+	defer n.process.Signal(syscall.SIGCONT)
+	f.sleep(10 * time.Millisecond)
+	f.must(os.CopyFS(f.path(n, "old"), os.DirFS(f.path(n, "data"))))
+}
+
+func (f *fleet) swapDisk(n *node, disk string) {
+	f.note(disk, n)()
+	f.must(os.RemoveAll(f.path(n, "data")))
+	if disk == record.OldDisk {
+		f.must(os.CopyFS(f.path(n, "data"), os.DirFS(f.path(n, "old"))))
+	}
+}
+
+// busyHost picks a host that runs tasks, so that a fault cannot miss.
+func (f *fleet) busyHost(r *rand.Rand) *node {
+	target := f.latest(0, committedMove).Call.To
+	if i := slices.IndexFunc(f.hosts, func(n *node) bool { return n.name == target }); i >= 0 {
+		return f.hosts[i]
+	}
+	return pick(r, f.hosts...)
+}
+
+func (f *fleet) leaderFirst(r *rand.Rand) []*node {
+	leader := f.latest(0, func(e record.Event) bool { return e.Kind == record.Leads }).What
+	rs := slices.Clone(f.replicas)
+	r.Shuffle(len(rs), func(i, j int) { rs[i], rs[j] = rs[j], rs[i] })
+	i := max(0, slices.IndexFunc(rs, func(n *node) bool { return n.locator() == leader }))
+	rs[0], rs[i] = rs[i], rs[0]
+	return rs
+}
+
+// recovered waits until every replica votes again with no operator's help, and a new move has committed.
+func (f *fleet) recovered() {
+	since := record.Now()
+	f.await("every replica to vote again", since, func(e record.Event) bool { return e.Kind == record.Whole })
+	f.await("a move after the fault", since, committedMove)
+}
+
+func (f *fleet) registered(n *node) {
+	f.await(n.name+" to register", record.Now()-int64(time.Second), func(e record.Event) bool {
+		return e.Change.Type == client.EventHostRegistered && addr.Locator(e.Change.Locator).String() == n.locator()
+	})
+}
+
+func pick[T any](r *rand.Rand, of ...T) T { return of[r.IntN(len(of))] }

@@ -1,0 +1,120 @@
+package lab
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Direction says which of an address's packets a cut loses.
+type Direction int
+
+// The directions.
+const (
+	In Direction = 1 << iota
+	Out
+	Both = In | Out
+)
+
+// At all times, one datagram in replayOneIn arrives a second time, up to maxReplay later. That is how
+// old hints come to arrive after newer ones.
+const (
+	replayOneIn = 20
+	maxReplay   = 3 * time.Second
+)
+
+// A Switch joins processes on one /24. It is safe for concurrent use.
+type Switch struct {
+	mu      sync.Mutex
+	rand    *rand.Rand
+	devices map[netip.Addr]*os.File
+	cuts    map[netip.Addr]Direction
+	jitter  time.Duration
+}
+
+// NewSwitch returns a switch with nothing on it.
+func NewSwitch(seed uint64) *Switch {
+	return &Switch{rand: rand.New(rand.NewPCG(seed, 0)), devices: map[netip.Addr]*os.File{}, cuts: map[netip.Addr]Direction{}}
+}
+
+// Cut silently loses an address's packets. Zero heals it.
+func (s *Switch) Cut(ip netip.Addr, d Direction) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cuts[ip] = d
+}
+
+// Jitter holds a quarter of all datagrams for up to d each. Zero ends it.
+func (s *Switch) Jitter(d time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.jitter = d
+}
+
+// Unplug takes an address's kernel away, so that nothing more leaves it and nothing answers for it.
+func (s *Switch) Unplug(ip netip.Addr) { s.plug(ip, nil) }
+
+func (s *Switch) plug(ip netip.Addr, device *os.File) {
+	s.mu.Lock()
+	old := s.devices[ip]
+	s.devices[ip] = device
+	s.mu.Unlock()
+	if old != nil {
+		go func() { _ = old.Close() }() // the kernel takes its time to remove a device
+	}
+	if device != nil {
+		go s.serve(ip, device)
+	}
+}
+
+func (s *Switch) serve(from netip.Addr, device *os.File) {
+	buf := make([]byte, 1<<16)
+	for {
+		n, err := device.Read(buf)
+		if err != nil {
+			return
+		}
+		if n < 20 || buf[0]>>4 != 4 {
+			continue
+		}
+		packet, to := buf[:n], netip.AddrFrom4([4]byte(buf[16:20]))
+		var delay, replay time.Duration
+		s.mu.Lock()
+		lost := s.devices[from] != device || s.cuts[from]&Out != 0 || s.cuts[to]&In != 0
+		if packet[9] == unix.IPPROTO_UDP {
+			if s.jitter > 0 && s.rand.IntN(4) == 0 {
+				delay = time.Duration(s.rand.Int64N(int64(s.jitter)))
+			}
+			if s.rand.IntN(replayOneIn) == 0 {
+				replay = time.Duration(s.rand.Int64N(int64(maxReplay)))
+			}
+		}
+		s.mu.Unlock()
+		if lost {
+			continue
+		}
+		s.deliver(from, to, packet, delay)
+		if replay > 0 {
+			s.deliver(from, to, packet, replay)
+		}
+	}
+}
+
+func (s *Switch) deliver(from, to netip.Addr, packet []byte, after time.Duration) {
+	if after > 0 {
+		packet = bytes.Clone(packet)
+		time.AfterFunc(after, func() { s.deliver(from, to, packet, 0) })
+		return
+	}
+	s.mu.Lock()
+	device, cut := s.devices[to], s.cuts[from]&Out != 0 || s.cuts[to]&In != 0
+	s.mu.Unlock()
+	if device != nil && !cut {
+		_, _ = device.Write(packet) // a network may lose a packet
+	}
+}
