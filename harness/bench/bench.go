@@ -32,6 +32,9 @@ type Options struct {
 	// SampleEvery is how often memory, goroutines and disk are recorded; 0 is never.
 	SampleEvery time.Duration
 
+	// Batch and BulletinLap, unless nil, replace what a crowded machine would choose; see node.Crowding.
+	Batch, BulletinLap *time.Duration
+
 	// Workers are the machines to run on, which hold the key in KeyFile. None is this machine.
 	Workers []string
 	KeyFile string
@@ -46,6 +49,7 @@ type Options struct {
 type Report struct {
 	*judge.Report
 	Setup    []Step        `json:"setup,omitempty"`
+	Crowding *Crowding     `json:"crowding,omitempty"`
 	Samples  []Sample      `json:"samples,omitempty"`
 	Machines []MachineInfo `json:"machines,omitempty"`
 }
@@ -109,7 +113,8 @@ func (c *coordinator) record(ctx context.Context) (run *history.Run, err error) 
 		err = errors.Join(err, c.fleet.close())
 	}()
 	go func() { c.fail(c.fleet.watch(ctx)) }()
-	if c.store, err = c.fleet.prepare(ctx, c.plan.Scenario, c.options.Profiles != ""); err != nil {
+	setup := machine.Setup{Scenario: c.plan.Scenario, Profile: c.options.Profiles != "", Crowding: c.crowding()}
+	if c.store, err = c.fleet.prepare(ctx, setup); err != nil {
 		return nil, err
 	}
 	defer c.store.Close()

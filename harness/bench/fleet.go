@@ -128,7 +128,7 @@ func ask[Reply any](ctx context.Context, f *fleet, method string, args any) ([]R
 func (f *fleet) watch(ctx context.Context) error { return f.all(ctx, "Watch", machine.None{}) }
 
 // prepare makes the cluster's keys, sets up every machine, and returns the scheduler's client.
-func (f *fleet) prepare(ctx context.Context, s *scenario.Scenario, profile bool) (*client.Client, error) {
+func (f *fleet) prepare(ctx context.Context, setup machine.Setup) (*client.Client, error) {
 	for _, n := range f.layout.All(scenario.Replica) {
 		f.replicas = append(f.replicas, f.addresses.Locator(f.layout.Number(n)))
 	}
@@ -141,12 +141,14 @@ func (f *fleet) prepare(ctx context.Context, s *scenario.Scenario, profile bool)
 		return nil, err
 	}
 	err = f.each(ctx, func(ctx context.Context, i int, m *machine.Client) error {
-		return m.Call(ctx, "Prepare", machine.Setup{Scenario: s, Layout: *f.layout, Index: i, Cluster: files, Profile: profile}, nil)
+		setup := setup
+		setup.Layout, setup.Index, setup.Cluster = *f.layout, i, files
+		return m.Call(ctx, "Prepare", setup, nil)
 	})
 	if err != nil {
 		return nil, err
 	}
-	network := faultnet.New(f.board.Board, f.addresses, faultnet.Scheduler, faultnet.Conditions{}, uint64(s.Seed))
+	network := faultnet.New(f.board.Board, f.addresses, faultnet.Scheduler, faultnet.Conditions{}, uint64(setup.Scenario.Seed))
 	return client.New(client.Config{Cluster: keys, Network: network})
 }
 

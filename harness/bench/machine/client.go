@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/rpc"
+	"runtime"
 	"time"
 
 	"perch.example/perch/harness/bench/layout"
@@ -18,6 +19,7 @@ type Client struct {
 	// Name is the worker's address, or empty for this machine.
 	Name  string
 	Ports layout.Ports
+	Cores int
 
 	rpc   *rpc.Client
 	ended <-chan error // nil for a worker
@@ -28,7 +30,7 @@ func Local(keep string) *Client {
 	ours, theirs := net.Pipe()
 	ended := make(chan error, 1)
 	go func() { ended <- serve(theirs, &Machine{keep: keep}) }()
-	return &Client{rpc: rpc.NewClient(ours), ended: ended}
+	return &Client{Cores: runtime.GOMAXPROCS(0), rpc: rpc.NewClient(ours), ended: ended}
 }
 
 // serve runs m until conn ends, and returns once nothing of the run is left.

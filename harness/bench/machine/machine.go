@@ -76,7 +76,7 @@ func (m *Machine) with(nodes []scenario.Node, f func(*run) error) error {
 
 // Hello describes the machine and reads its clock.
 func (m *Machine) Hello(_ None, g *Greeting) error {
-	*g = Greeting{Version: protocolVersion, Ports: m.ports, Now: history.Now()}
+	*g = Greeting{Version: protocolVersion, Ports: m.ports, Cores: runtime.GOMAXPROCS(0), Now: history.Now()}
 	return nil
 }
 
@@ -248,7 +248,13 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 		_ = p.reap()
 		return nil, fmt.Errorf("%v is running already, or the run has ended", first)
 	}
-	if err := r.call(p, "Configure", node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs}, nil); err != nil {
+	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Crowding: r.Crowding}
+	if first.Role != scenario.Host {
+		config.Crowding.Batch = 0
+	} else if r.Crowding.Batch > 0 {
+		p.yield()
+	}
+	if err := r.call(p, "Configure", config, nil); err != nil {
 		return nil, err
 	}
 	go func() {
@@ -259,14 +265,20 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 	return p, nil
 }
 
-// cores sizes a host process for its hosts. With more, Go's idle threads spin after every packet, and a
-// thousand such processes take the machine from each other.
+// cores sizes a process, or returns 0 to leave that to Go. Go's idle threads spin after every packet, and
+// many processes with cores to spare take the machine from each other.
 func (r *run) cores(first scenario.Node) int {
 	const hostsPerCore, most = 50, 4
-	if first.Role != scenario.Host {
-		return 0
+	crowded := r.Crowding.Batch > 0 && r.Index >= r.Layout.Dedicated
+	switch {
+	case crowded && first.Role == scenario.Replica:
+		return 2
+	case crowded:
+		return 1
+	case first.Role == scenario.Host:
+		return min(1+r.Layout.Sharing(first)/hostsPerCore, most, runtime.GOMAXPROCS(0))
 	}
-	return min(1+r.Layout.Sharing(first)/hostsPerCore, most, runtime.NumCPU())
+	return 0
 }
 
 // call explains a process that died by its log.

@@ -22,6 +22,7 @@ type None = node.None
 type Greeting struct {
 	Version int
 	Ports   layout.Ports
+	Cores   int
 	Now     history.Time
 }
 
@@ -32,6 +33,7 @@ type Setup struct {
 	Index    int               // of this machine
 	Cluster  map[string][]byte // the files of the cluster directory
 	Profile  bool
+	Crowding node.Crowding
 }
 
 // Change is one step on a fault board. Every machine of a run, and the coordinator, makes the same ones.

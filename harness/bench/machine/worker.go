@@ -154,6 +154,6 @@ func Dial(ctx context.Context, address string, key *tls.Config) (*Client, error)
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	c.Ports = g.Ports
+	c.Ports, c.Cores = g.Ports, g.Cores
 	return c, nil
 }

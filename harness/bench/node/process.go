@@ -109,12 +109,18 @@ func (p *Process) Open(_ None, _ *None) error {
 // Prime collects the warm-up's garbage, which a node that had been up for a while would not have.
 func (p *Process) Prime(_ None, _ *None) error {
 	runtime.GC()
+	if p.config.Crowding.Batch > 0 {
+		useHugePages()
+	}
 	return nil
 }
 
 // Begin sets the traffic's clock, and counts from now on. It returns the state before that.
 func (p *Process) Begin(clock history.Time, before *Sample) error {
 	p.script.SetStart(clock)
+	if batch := p.config.Crowding.Batch; batch > 0 {
+		go func() { p.failed <- fmt.Errorf("batch wake-ups: %w", moderate(batch)) }()
+	}
 	*before = p.sample()
 	p.mu.Lock()
 	p.past = p.past.Minus(before.Counters)

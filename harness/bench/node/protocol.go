@@ -4,6 +4,7 @@ package node
 
 import (
 	"path/filepath"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/bench/layout"
@@ -27,6 +28,15 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Layout   layout.Layout
 	Dirs     Dirs
+	Crowding Crowding
+}
+
+// Crowding is how a run gives up some latency to fit very many hosts on each core. The zero value gives up none.
+type Crowding struct {
+	// Batch is how often a host process looks at its sockets and timers.
+	Batch time.Duration
+	// BulletinLap is the routers' setting of that name.
+	BulletinLap time.Duration
 }
 
 // Dirs says where a run keeps its files on one machine.
