@@ -55,10 +55,9 @@ func (w *world) heal() {
 		w.restartTask(id, nil, forever)
 	}
 	if l := w.currentLife(w.anyTask()); l.host() != nil && l.host() != last {
-		l.flaky, l.restore = 0, 0
-		// A last hop of the storm may get in first.
+		// A last request of the storm may get in first.
 		c := w.await(w.move(l.id, last, forever))
-		if c.Status != state.Committed && c.Reason != state.Moving && w.mapping(l.id).Locator != last.locator {
+		if c.Status != state.Committed && c.Reason != state.Moving && w.mapping(l.id).Locator != last.locator && !w.deleted(l.id) {
 			w.fail(Progress, "in a healed cluster, %v is %s: %s", c, statusNames[c.Status], c.Detail)
 		}
 	}

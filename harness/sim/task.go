@@ -48,7 +48,7 @@ func (h *hostNode) newTask(env *guest.Env, _ []byte) (guest.Task, error) {
 
 func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error) {
 	l := h.w.lifeOf(env.ID(), env.Epoch())
-	if h.busyFor = l.restore; h.w.chance(l.flaky) {
+	if h.busyFor = l.restore; l.fails() {
 		return nil, errFlaky
 	}
 	steps := binary.BigEndian.Uint64(state)
@@ -59,6 +59,8 @@ func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error)
 	t.(*task).steps = steps
 	return t, err
 }
+
+func (l *life) fails() bool { return !l.w.healed && l.w.chance(l.flaky) }
 
 func (l *life) checkpoint(steps uint64) []byte {
 	return pad(binary.BigEndian.AppendUint64(nil, steps), l.state, uint64(l.id)+steps)
@@ -89,7 +91,7 @@ func (t *task) Suspend() {
 
 // Checkpoint implements guest.Task.
 func (t *task) Checkpoint() ([]byte, error) {
-	if t.host.busyFor = t.freeze; t.w.chance(t.flaky) {
+	if t.host.busyFor = t.freeze; t.fails() {
 		return nil, errFlaky
 	}
 	return t.checkpoint(t.steps), nil
