@@ -191,3 +191,26 @@ func TestReusedHostPassesAPacketOnPastDeadRouters(t *testing.T) {
 		return f
 	}, func(stage, *routerNode, *flow) {})
 }
+
+func TestReplayedHintsDoNotReviveADeadRouter(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, peers := s.start(s.a), s.startMany(s.b, 3)
+		redirects := s.record(to(s.a), is[*wire.Hints])
+		s.connect(x, peers[0])
+		redirects.stop()
+		old := redirects.packets[0]
+		for _, r := range s.routers {
+			if r.node == old.from {
+				r.crash(goodDisk)
+			}
+		}
+		s.run(time.Second)
+		s.connect(x, peers[1])
+		s.run(200 * ms)
+
+		redirects.replay()
+		lost := s.record(to(old.from), is[*wire.Data])
+		s.connect(x, peers[2])
+		s.expect(len(lost.packets) == 0, "the host has gone back to %v", old.from)
+	})
+}

@@ -105,7 +105,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	}
 	if reply, ok := m.(*wire.Ping); ok && reply.Stranded {
 		a.silence.stranded = sighting{from, now} // it still counts as silent, so it stays a last resort
-	} else if showsReach(m) {
+	} else if showsReach(m) && !a.mayBeOld(from, m) {
 		a.heard(now, from)
 	}
 	switch m := m.(type) {

@@ -115,6 +115,16 @@ func showsReach(m wire.Message) bool {
 	return t != wire.TypeBulletin && t != wire.TypeQuery && t != wire.TypeProbe
 }
 
+// mayBeOld reports whether a message is a hint from a node that has been pinged since. A delayed or replayed
+// one would bring a dead router back into use, and a live one will answer the ping.
+func (a *Agent) mayBeOld(from addr.Locator, m wire.Message) bool {
+	if m.Type() != wire.TypeHints {
+		return false
+	}
+	w := a.silence.watches[from]
+	return w != nil && w.pings > 0
+}
+
 func (a *Agent) heard(now time.Time, from addr.Locator) {
 	s := &a.silence
 	*s.sighting(from) = sighting{from, now}
