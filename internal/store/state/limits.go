@@ -28,9 +28,12 @@ const (
 	Retention = 10 * time.Minute
 	// MaxOutcomeBytes bounds the memory of remembered outcomes.
 	MaxOutcomeBytes = 1 << 30
-	MaxHosts        = 1 << 20
-	MaxRouters      = 128
-	MaxOpenMoves    = 1 << 16
+	// MaxChurnBytes is how much of that may be taken for a creation or deletion to be accepted. The
+	// rest is kept for moves, drains and registrations, which a flood of those two must not shut out.
+	MaxChurnBytes = MaxOutcomeBytes / 8 * 7
+	MaxHosts      = 1 << 20
+	MaxRouters    = 128
+	MaxOpenMoves  = 1 << 16
 	// MaxHostMoves counts the open moves from and to one host.
 	MaxHostMoves = 512
 	// MaxBacklog is how many unconfirmed orders a host may have and still be given work. The orders

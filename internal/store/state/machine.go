@@ -115,7 +115,7 @@ func (m *Machine) execute(c decoded) Outcome {
 	if o, known := m.recall(c.request); known {
 		return o
 	}
-	if m.recordBytes > MaxOutcomeBytes {
+	if m.recordBytes > outcomeRoom(c.op) {
 		return Refusal(Overloaded, "the store remembers too many recent requests")
 	}
 	o := c.op.apply(m, c.request)

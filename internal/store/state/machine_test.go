@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +93,27 @@ func TestARefusalIsRememberedForTheRetention(t *testing.T) {
 	w.Apply(0, NewBatch(maxElapsed))
 	if len(w.recorded) != 0 || w.recordBytes != 0 {
 		t.Fatalf("%d outcomes in %d bytes are left", len(w.recorded), w.recordBytes)
+	}
+}
+
+func TestAFloodOfCreationsLeavesRoomForMoves(t *testing.T) {
+	w := newWorld(t, 2)
+	id := w.createOn(0, 2)
+	outcomes := func(remembered int, ops ...Op) (all []Outcome) {
+		extra := remembered - w.recordBytes
+		w.recordBytes += extra
+		defer func() { w.recordBytes -= extra }()
+		for i, op := range ops {
+			all = append(all, w.as(KeyOf(fmt.Sprint(remembered, i)), op))
+		}
+		return all
+	}
+	o := outcomes(MaxChurnBytes+1, &Create{[]Group{{Kind: kind, Count: 1}}}, &Delete{Tasks: []Ref{{ID: id}}}, &Begin{Task: Ref{ID: id}})
+	if o[0].Reason != Overloaded || o[1].Reason != Overloaded || o[2].Status != Open {
+		t.Fatalf("a creation, a deletion and a move ended as %+v", o)
+	}
+	if o = outcomes(MaxOutcomeBytes+1, &Begin{Task: Ref{ID: id + 1}}); o[0].Reason != Overloaded {
+		t.Fatalf("past the limit, a move ended as %+v", o)
 	}
 }
 

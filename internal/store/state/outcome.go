@@ -135,6 +135,14 @@ func (m *Machine) recall(r request) (Outcome, bool) {
 	return o, known
 }
 
+// outcomeRoom returns how many bytes of outcomes may be remembered when op is accepted.
+func outcomeRoom(op Op) int {
+	if code := op.opcode(); code == opCreate || code == opDelete {
+		return MaxChurnBytes
+	}
+	return MaxOutcomeBytes
+}
+
 // settle ends a request that was Open.
 func (m *Machine) settle(r request, o Outcome) {
 	if r.key == (Key{}) {
