@@ -28,6 +28,7 @@ type fakeStore struct {
 	cluster *cluster.Cluster
 	servers []*rpc.Server
 	silent  [5]atomic.Bool
+	batches chan context.Context // of calls that hold an unanswered write
 
 	// The leader's answers. Set them before the first call.
 	move  func(ctx context.Context, attempt int) (*perchv1.Result, error)
@@ -42,7 +43,7 @@ type fakeStore struct {
 }
 
 func newFakeStore(tb testing.TB) *fakeStore {
-	f := &fakeStore{Network: transport.OS, tb: tb, term: 1, elected: make(chan struct{})}
+	f := &fakeStore{Network: transport.OS, tb: tb, term: 1, elected: make(chan struct{}), batches: make(chan context.Context, 1)}
 	f.cluster = must(cluster.Generate(testnet.Locators(len(f.silent))))
 	for i, at := range f.cluster.Replicas {
 		_, handler := perchv1.NewStoreServiceHandler(fakeReplica{fakeStore: f, index: i}, rpc.HandlerOptions())

@@ -101,7 +101,7 @@ func (t *tracker) replica(at addr.Locator) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{perchv1.NewStoreServiceClient(conn, conn.URL(), rpc.ClientOptions()), at, conn}
+	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(conn, conn.URL(), rpc.ClientOptions())}, at, conn}
 	t.replicas[at] = r
 	return r, nil
 }

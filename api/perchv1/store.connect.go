@@ -59,6 +59,8 @@ const (
 	// StoreServiceDeleteTasksProcedure is the fully-qualified name of the StoreService's DeleteTasks
 	// RPC.
 	StoreServiceDeleteTasksProcedure = "/perch.v1.StoreService/DeleteTasks"
+	// StoreServiceBatchProcedure is the fully-qualified name of the StoreService's Batch RPC.
+	StoreServiceBatchProcedure = "/perch.v1.StoreService/Batch"
 	// StoreServiceRestartTaskProcedure is the fully-qualified name of the StoreService's RestartTask
 	// RPC.
 	StoreServiceRestartTaskProcedure = "/perch.v1.StoreService/RestartTask"
@@ -96,6 +98,8 @@ type StoreServiceClient interface {
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
+	// Carries many independent creations and deletions, and streams their answers as they end.
+	Batch(context.Context, *connect.Request[BatchRequest]) (*connect.ServerStreamForClient[BatchResponse], error)
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
@@ -190,6 +194,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("DeleteTasks")),
 			connect.WithClientOptions(opts...),
 		),
+		batch: connect.NewClient[BatchRequest, BatchResponse](
+			httpClient,
+			baseURL+StoreServiceBatchProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Batch")),
+			connect.WithClientOptions(opts...),
+		),
 		restartTask: connect.NewClient[RestartTaskRequest, RestartTaskResponse](
 			httpClient,
 			baseURL+StoreServiceRestartTaskProcedure,
@@ -254,6 +264,7 @@ type storeServiceClient struct {
 	getTask        *connect.Client[GetTaskRequest, GetTaskResponse]
 	listTasks      *connect.Client[ListTasksRequest, ListTasksResponse]
 	deleteTasks    *connect.Client[DeleteTasksRequest, DeleteTasksResponse]
+	batch          *connect.Client[BatchRequest, BatchResponse]
 	restartTask    *connect.Client[RestartTaskRequest, RestartTaskResponse]
 	taskHistory    *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
 	watch          *connect.Client[WatchRequest, WatchResponse]
@@ -319,6 +330,11 @@ func (c *storeServiceClient) DeleteTasks(ctx context.Context, req *connect.Reque
 	return c.deleteTasks.CallUnary(ctx, req)
 }
 
+// Batch calls perch.v1.StoreService.Batch.
+func (c *storeServiceClient) Batch(ctx context.Context, req *connect.Request[BatchRequest]) (*connect.ServerStreamForClient[BatchResponse], error) {
+	return c.batch.CallServerStream(ctx, req)
+}
+
 // RestartTask calls perch.v1.StoreService.RestartTask.
 func (c *storeServiceClient) RestartTask(ctx context.Context, req *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error) {
 	return c.restartTask.CallUnary(ctx, req)
@@ -376,6 +392,8 @@ type StoreServiceHandler interface {
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
+	// Carries many independent creations and deletions, and streams their answers as they end.
+	Batch(context.Context, *connect.Request[BatchRequest], *connect.ServerStream[BatchResponse]) error
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
@@ -466,6 +484,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("DeleteTasks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceBatchHandler := connect.NewServerStreamHandler(
+		StoreServiceBatchProcedure,
+		svc.Batch,
+		connect.WithSchema(storeServiceMethods.ByName("Batch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceRestartTaskHandler := connect.NewUnaryHandler(
 		StoreServiceRestartTaskProcedure,
 		svc.RestartTask,
@@ -538,6 +562,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceListTasksHandler.ServeHTTP(w, r)
 		case StoreServiceDeleteTasksProcedure:
 			storeServiceDeleteTasksHandler.ServeHTTP(w, r)
+		case StoreServiceBatchProcedure:
+			storeServiceBatchHandler.ServeHTTP(w, r)
 		case StoreServiceRestartTaskProcedure:
 			storeServiceRestartTaskHandler.ServeHTTP(w, r)
 		case StoreServiceTaskHistoryProcedure:
@@ -605,6 +631,10 @@ func (UnimplementedStoreServiceHandler) ListTasks(context.Context, *connect.Requ
 
 func (UnimplementedStoreServiceHandler) DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.DeleteTasks is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Batch(context.Context, *connect.Request[BatchRequest], *connect.ServerStream[BatchResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Batch is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error) {

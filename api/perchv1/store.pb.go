@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xaf\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xeb\n" +
 	"\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
@@ -37,7 +37,8 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\vCreateTasks\x12\x1c.perch.v1.CreateTasksRequest\x1a\x1d.perch.v1.CreateTasksResponse\x12>\n" +
 	"\aGetTask\x12\x18.perch.v1.GetTaskRequest\x1a\x19.perch.v1.GetTaskResponse\x12D\n" +
 	"\tListTasks\x12\x1a.perch.v1.ListTasksRequest\x1a\x1b.perch.v1.ListTasksResponse\x12J\n" +
-	"\vDeleteTasks\x12\x1c.perch.v1.DeleteTasksRequest\x1a\x1d.perch.v1.DeleteTasksResponse\x12J\n" +
+	"\vDeleteTasks\x12\x1c.perch.v1.DeleteTasksRequest\x1a\x1d.perch.v1.DeleteTasksResponse\x12:\n" +
+	"\x05Batch\x12\x16.perch.v1.BatchRequest\x1a\x17.perch.v1.BatchResponse0\x01\x12J\n" +
 	"\vRestartTask\x12\x1c.perch.v1.RestartTaskRequest\x1a\x1d.perch.v1.RestartTaskResponse\x12J\n" +
 	"\vTaskHistory\x12\x1c.perch.v1.TaskHistoryRequest\x1a\x1d.perch.v1.TaskHistoryResponse\x12:\n" +
 	"\x05Watch\x12\x16.perch.v1.WatchRequest\x1a\x17.perch.v1.WatchResponse0\x01\x125\n" +
@@ -59,33 +60,35 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*GetTaskRequest)(nil),         // 8: perch.v1.GetTaskRequest
 	(*ListTasksRequest)(nil),       // 9: perch.v1.ListTasksRequest
 	(*DeleteTasksRequest)(nil),     // 10: perch.v1.DeleteTasksRequest
-	(*RestartTaskRequest)(nil),     // 11: perch.v1.RestartTaskRequest
-	(*TaskHistoryRequest)(nil),     // 12: perch.v1.TaskHistoryRequest
-	(*WatchRequest)(nil),           // 13: perch.v1.WatchRequest
-	(*MoveRequest)(nil),            // 14: perch.v1.MoveRequest
-	(*DrainRequest)(nil),           // 15: perch.v1.DrainRequest
-	(*GetLeaderRequest)(nil),       // 16: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),          // 17: perch.v1.StatusRequest
-	(*VouchRequest)(nil),           // 18: perch.v1.VouchRequest
-	(*RegisterHostResponse)(nil),   // 19: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil), // 20: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),   // 21: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),      // 22: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),         // 23: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),       // 24: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),      // 25: perch.v1.SwitchOffResponse
-	(*CreateTasksResponse)(nil),    // 26: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),        // 27: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),      // 28: perch.v1.ListTasksResponse
-	(*DeleteTasksResponse)(nil),    // 29: perch.v1.DeleteTasksResponse
-	(*RestartTaskResponse)(nil),    // 30: perch.v1.RestartTaskResponse
-	(*TaskHistoryResponse)(nil),    // 31: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),          // 32: perch.v1.WatchResponse
-	(*MoveResponse)(nil),           // 33: perch.v1.MoveResponse
-	(*DrainResponse)(nil),          // 34: perch.v1.DrainResponse
-	(*GetLeaderResponse)(nil),      // 35: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 36: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 37: perch.v1.VouchResponse
+	(*BatchRequest)(nil),           // 11: perch.v1.BatchRequest
+	(*RestartTaskRequest)(nil),     // 12: perch.v1.RestartTaskRequest
+	(*TaskHistoryRequest)(nil),     // 13: perch.v1.TaskHistoryRequest
+	(*WatchRequest)(nil),           // 14: perch.v1.WatchRequest
+	(*MoveRequest)(nil),            // 15: perch.v1.MoveRequest
+	(*DrainRequest)(nil),           // 16: perch.v1.DrainRequest
+	(*GetLeaderRequest)(nil),       // 17: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),          // 18: perch.v1.StatusRequest
+	(*VouchRequest)(nil),           // 19: perch.v1.VouchRequest
+	(*RegisterHostResponse)(nil),   // 20: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil), // 21: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),   // 22: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),      // 23: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),         // 24: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),       // 25: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),      // 26: perch.v1.SwitchOffResponse
+	(*CreateTasksResponse)(nil),    // 27: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),        // 28: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),      // 29: perch.v1.ListTasksResponse
+	(*DeleteTasksResponse)(nil),    // 30: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),          // 31: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),    // 32: perch.v1.RestartTaskResponse
+	(*TaskHistoryResponse)(nil),    // 33: perch.v1.TaskHistoryResponse
+	(*WatchResponse)(nil),          // 34: perch.v1.WatchResponse
+	(*MoveResponse)(nil),           // 35: perch.v1.MoveResponse
+	(*DrainResponse)(nil),          // 36: perch.v1.DrainResponse
+	(*GetLeaderResponse)(nil),      // 37: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),         // 38: perch.v1.StatusResponse
+	(*VouchResponse)(nil),          // 39: perch.v1.VouchResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -99,35 +102,37 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	8,  // 8: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
 	9,  // 9: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
 	10, // 10: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
-	11, // 11: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
-	12, // 12: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
-	13, // 13: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
-	14, // 14: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
-	15, // 15: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
-	16, // 16: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	17, // 17: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	18, // 18: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	19, // 19: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	20, // 20: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	21, // 21: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	22, // 22: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	23, // 23: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	24, // 24: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	25, // 25: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	26, // 26: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	27, // 27: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	28, // 28: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	29, // 29: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	30, // 30: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	31, // 31: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	32, // 32: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	33, // 33: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	34, // 34: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	35, // 35: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	36, // 36: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	37, // 37: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	19, // [19:38] is the sub-list for method output_type
-	0,  // [0:19] is the sub-list for method input_type
+	11, // 11: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
+	12, // 12: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
+	13, // 13: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
+	14, // 14: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
+	15, // 15: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
+	16, // 16: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
+	17, // 17: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	18, // 18: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	19, // 19: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	20, // 20: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	21, // 21: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	22, // 22: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	23, // 23: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	24, // 24: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	25, // 25: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	26, // 26: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	27, // 27: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	28, // 28: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	29, // 29: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	30, // 30: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	31, // 31: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	32, // 32: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	33, // 33: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	34, // 34: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	35, // 35: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	36, // 36: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	37, // 37: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	38, // 38: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	39, // 39: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	20, // [20:40] is the sub-list for method output_type
+	0,  // [0:20] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -876,6 +876,349 @@ func (x *DeleteTasksResponse) GetCount() uint32 {
 	return 0
 }
 
+// Each write is as if it had been sent by itself, at the same time as the others:
+// it has its own request id and outcome, and they take effect in no set order.
+type BatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 1,024, in at most 256 KiB.
+	Writes        []*BatchWrite `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchRequest) Reset() {
+	*x = BatchRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchRequest) ProtoMessage() {}
+
+func (x *BatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
+func (*BatchRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BatchRequest) GetWrites() []*BatchWrite {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+type BatchWrite struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Request:
+	//
+	//	*BatchWrite_Create
+	//	*BatchWrite_Delete
+	Request       isBatchWrite_Request `protobuf_oneof:"request"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchWrite) Reset() {
+	*x = BatchWrite{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchWrite) ProtoMessage() {}
+
+func (x *BatchWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchWrite.ProtoReflect.Descriptor instead.
+func (*BatchWrite) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchWrite) GetRequest() isBatchWrite_Request {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *BatchWrite) GetCreate() *CreateTasksRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchWrite_Create); ok {
+			return x.Create
+		}
+	}
+	return nil
+}
+
+func (x *BatchWrite) GetDelete() *DeleteTasksRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchWrite_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+type isBatchWrite_Request interface {
+	isBatchWrite_Request()
+}
+
+type BatchWrite_Create struct {
+	Create *CreateTasksRequest `protobuf:"bytes,1,opt,name=create,proto3,oneof"`
+}
+
+type BatchWrite_Delete struct {
+	Delete *DeleteTasksRequest `protobuf:"bytes,2,opt,name=delete,proto3,oneof"`
+}
+
+func (*BatchWrite_Create) isBatchWrite_Request() {}
+
+func (*BatchWrite_Delete) isBatchWrite_Request() {}
+
+type BatchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*BatchAnswer         `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchResponse) Reset() {
+	*x = BatchResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchResponse) ProtoMessage() {}
+
+func (x *BatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
+func (*BatchResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BatchResponse) GetAnswers() []*BatchAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// A write that the stream ends without answering has an unknown outcome.
+type BatchAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The write's place in the request, from 0.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// Types that are valid to be assigned to Response:
+	//
+	//	*BatchAnswer_Create
+	//	*BatchAnswer_Delete
+	//	*BatchAnswer_Error
+	Response      isBatchAnswer_Response `protobuf_oneof:"response"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchAnswer) Reset() {
+	*x = BatchAnswer{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchAnswer) ProtoMessage() {}
+
+func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchAnswer.ProtoReflect.Descriptor instead.
+func (*BatchAnswer) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *BatchAnswer) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *BatchAnswer) GetResponse() isBatchAnswer_Response {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetCreate() *CreateTasksResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchAnswer_Create); ok {
+			return x.Create
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetDelete() *DeleteTasksResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchAnswer_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetError() *BatchError {
+	if x != nil {
+		if x, ok := x.Response.(*BatchAnswer_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+type isBatchAnswer_Response interface {
+	isBatchAnswer_Response()
+}
+
+type BatchAnswer_Create struct {
+	Create *CreateTasksResponse `protobuf:"bytes,2,opt,name=create,proto3,oneof"`
+}
+
+type BatchAnswer_Delete struct {
+	Delete *DeleteTasksResponse `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
+}
+
+type BatchAnswer_Error struct {
+	Error *BatchError `protobuf:"bytes,4,opt,name=error,proto3,oneof"`
+}
+
+func (*BatchAnswer_Create) isBatchAnswer_Response() {}
+
+func (*BatchAnswer_Delete) isBatchAnswer_Response() {}
+
+func (*BatchAnswer_Error) isBatchAnswer_Response() {}
+
+// The RPC error that a write would have got by itself.
+type BatchError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A gRPC status code.
+	Code          uint32     `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string     `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	NotLeader     *NotLeader `protobuf:"bytes,3,opt,name=not_leader,json=notLeader,proto3" json:"not_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchError) Reset() {
+	*x = BatchError{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchError) ProtoMessage() {}
+
+func (x *BatchError) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchError.ProtoReflect.Descriptor instead.
+func (*BatchError) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BatchError) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *BatchError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *BatchError) GetNotLeader() *NotLeader {
+	if x != nil {
+		return x.NotLeader
+	}
+	return nil
+}
+
 type RestartTaskRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -892,7 +1235,7 @@ type RestartTaskRequest struct {
 
 func (x *RestartTaskRequest) Reset() {
 	*x = RestartTaskRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1247,7 @@ func (x *RestartTaskRequest) String() string {
 func (*RestartTaskRequest) ProtoMessage() {}
 
 func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1260,7 @@ func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskRequest.ProtoReflect.Descriptor instead.
 func (*RestartTaskRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RestartTaskRequest) GetRequestId() string {
@@ -965,7 +1308,7 @@ type RestartTaskResponse struct {
 
 func (x *RestartTaskResponse) Reset() {
 	*x = RestartTaskResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1320,7 @@ func (x *RestartTaskResponse) String() string {
 func (*RestartTaskResponse) ProtoMessage() {}
 
 func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1333,7 @@ func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskResponse.ProtoReflect.Descriptor instead.
 func (*RestartTaskResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestartTaskResponse) GetResult() *Result {
@@ -1020,7 +1363,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1375,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1388,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetAfterRevision() uint64 {
@@ -1074,7 +1417,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1429,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1442,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1132,7 +1475,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1487,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1500,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchEvent) GetRevision() uint64 {
@@ -1204,7 +1547,7 @@ type TaskHistoryRequest struct {
 
 func (x *TaskHistoryRequest) Reset() {
 	*x = TaskHistoryRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1559,7 @@ func (x *TaskHistoryRequest) String() string {
 func (*TaskHistoryRequest) ProtoMessage() {}
 
 func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1572,7 @@ func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryRequest.ProtoReflect.Descriptor instead.
 func (*TaskHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TaskHistoryRequest) GetAddress() string {
@@ -1254,7 +1597,7 @@ type TaskHistoryResponse struct {
 
 func (x *TaskHistoryResponse) Reset() {
 	*x = TaskHistoryResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1609,7 @@ func (x *TaskHistoryResponse) String() string {
 func (*TaskHistoryResponse) ProtoMessage() {}
 
 func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1622,7 @@ func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryResponse.ProtoReflect.Descriptor instead.
 func (*TaskHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TaskHistoryResponse) GetChanges() []*TaskChange {
@@ -1324,7 +1667,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1679,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1692,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TaskChange) GetEvent() *WatchEvent {
@@ -1435,7 +1778,29 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\"U\n" +
 	"\x13DeleteTasksResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xa0\x01\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"<\n" +
+	"\fBatchRequest\x12,\n" +
+	"\x06writes\x18\x01 \x03(\v2\x14.perch.v1.BatchWriteR\x06writes\"\x87\x01\n" +
+	"\n" +
+	"BatchWrite\x126\n" +
+	"\x06create\x18\x01 \x01(\v2\x1c.perch.v1.CreateTasksRequestH\x00R\x06create\x126\n" +
+	"\x06delete\x18\x02 \x01(\v2\x1c.perch.v1.DeleteTasksRequestH\x00R\x06deleteB\t\n" +
+	"\arequest\"@\n" +
+	"\rBatchResponse\x12/\n" +
+	"\aanswers\x18\x01 \x03(\v2\x15.perch.v1.BatchAnswerR\aanswers\"\xcf\x01\n" +
+	"\vBatchAnswer\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x127\n" +
+	"\x06create\x18\x02 \x01(\v2\x1d.perch.v1.CreateTasksResponseH\x00R\x06create\x127\n" +
+	"\x06delete\x18\x03 \x01(\v2\x1d.perch.v1.DeleteTasksResponseH\x00R\x06delete\x12,\n" +
+	"\x05error\x18\x04 \x01(\v2\x14.perch.v1.BatchErrorH\x00R\x05errorB\n" +
+	"\n" +
+	"\bresponse\"n\n" +
+	"\n" +
+	"BatchError\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
+	"\n" +
+	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xa0\x01\n" +
 	"\x12RestartTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -1501,7 +1866,7 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_perch_v1_tasks_proto_goTypes = []any{
 	(EventType)(0),              // 0: perch.v1.EventType
 	(*TaskGroup)(nil),           // 1: perch.v1.TaskGroup
@@ -1516,40 +1881,54 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*DeleteTasksRequest)(nil),  // 10: perch.v1.DeleteTasksRequest
 	(*TaskRef)(nil),             // 11: perch.v1.TaskRef
 	(*DeleteTasksResponse)(nil), // 12: perch.v1.DeleteTasksResponse
-	(*RestartTaskRequest)(nil),  // 13: perch.v1.RestartTaskRequest
-	(*RestartTaskResponse)(nil), // 14: perch.v1.RestartTaskResponse
-	(*WatchRequest)(nil),        // 15: perch.v1.WatchRequest
-	(*WatchResponse)(nil),       // 16: perch.v1.WatchResponse
-	(*WatchEvent)(nil),          // 17: perch.v1.WatchEvent
-	(*TaskHistoryRequest)(nil),  // 18: perch.v1.TaskHistoryRequest
-	(*TaskHistoryResponse)(nil), // 19: perch.v1.TaskHistoryResponse
-	(*TaskChange)(nil),          // 20: perch.v1.TaskChange
-	(*Result)(nil),              // 21: perch.v1.Result
-	(*Task)(nil),                // 22: perch.v1.Task
-	(TaskState)(0),              // 23: perch.v1.TaskState
+	(*BatchRequest)(nil),        // 13: perch.v1.BatchRequest
+	(*BatchWrite)(nil),          // 14: perch.v1.BatchWrite
+	(*BatchResponse)(nil),       // 15: perch.v1.BatchResponse
+	(*BatchAnswer)(nil),         // 16: perch.v1.BatchAnswer
+	(*BatchError)(nil),          // 17: perch.v1.BatchError
+	(*RestartTaskRequest)(nil),  // 18: perch.v1.RestartTaskRequest
+	(*RestartTaskResponse)(nil), // 19: perch.v1.RestartTaskResponse
+	(*WatchRequest)(nil),        // 20: perch.v1.WatchRequest
+	(*WatchResponse)(nil),       // 21: perch.v1.WatchResponse
+	(*WatchEvent)(nil),          // 22: perch.v1.WatchEvent
+	(*TaskHistoryRequest)(nil),  // 23: perch.v1.TaskHistoryRequest
+	(*TaskHistoryResponse)(nil), // 24: perch.v1.TaskHistoryResponse
+	(*TaskChange)(nil),          // 25: perch.v1.TaskChange
+	(*Result)(nil),              // 26: perch.v1.Result
+	(*Task)(nil),                // 27: perch.v1.Task
+	(TaskState)(0),              // 28: perch.v1.TaskState
+	(*NotLeader)(nil),           // 29: perch.v1.NotLeader
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	21, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	26, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	22, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	22, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
-	23, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	22, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	27, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	27, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	28, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	27, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
 	9,  // 7: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
 	11, // 8: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	21, // 9: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
-	21, // 10: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	22, // 11: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
-	17, // 12: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 13: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	20, // 14: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	17, // 15: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 9: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	14, // 10: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
+	2,  // 11: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
+	10, // 12: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
+	16, // 13: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
+	3,  // 14: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
+	12, // 15: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
+	17, // 16: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
+	29, // 17: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	26, // 18: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	27, // 19: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	22, // 20: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 21: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	25, // 22: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	22, // 23: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -1558,14 +1937,23 @@ func file_perch_v1_tasks_proto_init() {
 		return
 	}
 	file_perch_v1_types_proto_init()
-	file_perch_v1_tasks_proto_msgTypes[14].OneofWrappers = []any{}
+	file_perch_v1_tasks_proto_msgTypes[13].OneofWrappers = []any{
+		(*BatchWrite_Create)(nil),
+		(*BatchWrite_Delete)(nil),
+	}
+	file_perch_v1_tasks_proto_msgTypes[15].OneofWrappers = []any{
+		(*BatchAnswer_Create)(nil),
+		(*BatchAnswer_Delete)(nil),
+		(*BatchAnswer_Error)(nil),
+	}
+	file_perch_v1_tasks_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

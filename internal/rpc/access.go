@@ -33,6 +33,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceSwitchOffProcedure:      schedulers,
 	perchv1.StoreServiceCreateTasksProcedure:    schedulers,
 	perchv1.StoreServiceDeleteTasksProcedure:    schedulers,
+	perchv1.StoreServiceBatchProcedure:          schedulers,
 	perchv1.StoreServiceRestartTaskProcedure:    schedulers,
 	perchv1.StoreServiceMoveProcedure:           schedulers,
 	perchv1.StoreServiceDrainProcedure:          schedulers,

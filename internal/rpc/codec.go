@@ -7,6 +7,8 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+
+	"perch.example/perch/api/perchv1"
 )
 
 // maxEntries bounds the list entries of a request before it is decoded. The size
@@ -38,10 +40,13 @@ func (c codec) Unmarshal(data []byte, v any) error {
 	if !ok {
 		return fmt.Errorf("%T is not a protobuf message", v)
 	}
+	if _, batch := v.(*perchv1.BatchRequest); batch && len(data) > MaxBatchBytes {
+		return fmt.Errorf("the batch is larger than %d KiB", MaxBatchBytes>>10)
+	}
 	return c.unmarshal(data, message)
 }
 
-// unmarshalBinary counts top-level fields, since no request nests one list in another.
+// unmarshalBinary counts top-level fields. Only a batch nests one list in another, and it is too small to matter.
 func unmarshalBinary(data []byte, message proto.Message) error {
 	for entries, rest := 0, data; len(rest) > 0; entries++ {
 		if entries == maxEntries {

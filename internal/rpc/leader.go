@@ -17,7 +17,10 @@ func NotLeader(leader addr.Locator, term uint64) error {
 	if leader != 0 {
 		hint.Leader, cause = leader.String(), fmt.Errorf("this replica does not lead; call %v", leader)
 	}
-	err := connect.NewError(connect.CodeUnavailable, cause)
+	return withHint(connect.NewError(connect.CodeUnavailable, cause), hint)
+}
+
+func withHint(err *connect.Error, hint *perchv1.NotLeader) error {
 	if detail, detailErr := connect.NewErrorDetail(hint); detailErr == nil {
 		err.AddDetail(detail)
 	}

@@ -82,6 +82,7 @@ type Store struct {
 	timeline timeline               // only on the log's thread
 	streams  chan struct{}          // a semaphore
 	requests atomic.Uint64
+	batched  atomic.Int64 // writes that are open inside batches
 
 	mu    sync.Mutex
 	stats Stats // the part that only the log's thread can see, as of its last batch
