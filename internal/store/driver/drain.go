@@ -16,6 +16,9 @@ const (
 	// tell more than 1.5 million hosts of a move each second, which takes about 30,000 datagrams.
 	fastestPace = 400 * time.Microsecond
 	pacePerHost = 667 * time.Nanosecond
+	// groupFor lets the starts of a few milliseconds share one round of the log. A round for each start
+	// keeps cores busy on every replica.
+	groupFor = 4 * time.Millisecond
 	// catchUp is how much lost time a drain makes up for at once.
 	catchUp = 10 * time.Millisecond
 
@@ -138,7 +141,7 @@ func (r *drainer) offerTurn(now time.Time, s *source) {
 		r.turns = append(r.turns, s)
 	}
 	if len(r.turns) > 0 {
-		r.timers.Advance(&r.timer, latest(r.next, now))
+		r.timers.Advance(&r.timer, latest(r.next.Add(groupFor), now))
 	}
 }
 
@@ -148,7 +151,7 @@ func (r *drainer) start(now time.Time) {
 	r.next = latest(r.next, now.Add(-catchUp))
 	for !r.drain.Ended && len(r.turns) > 0 && r.open+r.evicting < parallel && r.evicting < maxEvicting {
 		if r.next.After(now) {
-			r.timers.Set(&r.timer, r.next)
+			r.timers.Set(&r.timer, r.next.Add(groupFor))
 			return
 		}
 		s := r.turns[0]
