@@ -141,8 +141,8 @@ func (a *Agent) Tick(now time.Time) {
 	if a.stopped {
 		return
 	}
-	a.timers.Run(now)
 	a.deliverBacklog(now)
+	a.timers.Run(now)
 	a.flushLookups(now)
 	a.hints.Flush(a.cfg.Sender)
 	if a.saved.due || a.reporter.due {

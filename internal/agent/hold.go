@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,6 +44,8 @@ func (a *Agent) run(now time.Time, t *task) {
 	t.state = running
 	t.guest.Resume(now)
 	if len(t.held) > 0 {
+		// Each sender's packets then go in together, and their replies share packets and one wake-up.
+		slices.SortStableFunc(t.held, func(x, y heldPacket) int { return cmp.Compare(x.from, y.from) })
 		a.behind = append(a.behind, t)
 	}
 }

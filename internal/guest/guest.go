@@ -130,7 +130,10 @@ func (g *guest) Deliver(now time.Time, from addr.ID, fromEpoch uint32, payload [
 	if g.phase == running {
 		g.begin(now)
 		g.endpoint().Receive(from, fromEpoch, payload)
-		g.finish()
+		// Replies wait for the end of the batch, so that those on one stream share packets.
+		if g.phase == running {
+			g.port.Timers().Advance(&g.alarms().next, now)
+		}
 	}
 }
 
@@ -138,6 +141,9 @@ func (g *guest) Deliver(now time.Time, from addr.ID, fromEpoch uint32, payload [
 func (g *guest) Freeze(now time.Time, done func(time.Time, []byte, error)) {
 	if g.phase == running {
 		g.begin(now)
+		g.finish() // the callbacks that this batch of packets has left due
+	}
+	if g.phase == running {
 		g.call(g.task.Suspend)
 		g.finish()
 	}
