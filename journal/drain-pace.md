@@ -21,3 +21,18 @@ steers placement only; it never closes a move.
 **A wrong first rule.** Uncordoning any host of a drain at first aborted the whole drain. A scheduler that
 reuses each host as soon as it is empty, while the others still have tasks, would have cancelled its own drain.
 An emptied host now just leaves.
+
+**Ten racks at once broke the promise.** Each drain first had its own pace, so ten made 25,000 moves a second. Every
+host hears of every move, and `ten-racks.yaml` (2,400 hosts) collapsed in three runs of three: p99 stalls of 11 to
+13 s, over 26,000 late resumes, and 240 CPU seconds in the routers. The wrong guess was that a drain costs in
+proportion to its moves; it costs moves × hosts. All drains now share one pace, which also falls with the number of
+hosts for each router. With that and the damping in [overload](overload.md), the same scenario had a p99 of 8.5 ms and
+no retransmission, and took 13 s instead of 5.5.
+
+**Starts go in groups.** One start every 400 µs is 2,500 rounds of the log a second, each waking five replicas and
+four routers. Letting 4 ms of starts share a round, on `rack-drain.yaml` with seeds 403 and 404:
+
+| | p99 stall of both-ends, inbound, outbound, rapid (ms) | store CPU (s) |
+|---|---|---|
+| each start alone | 3.4, 2.5, 2.8, 5.8 and 2.8, 2.9, 3.6, 3.9 | 15, 15 |
+| in groups | 2.0, 2.6, 2.1, 4.5 and 2.1, 2.1, 2.3, 2.9 | 13, 13 |
