@@ -1,14 +1,18 @@
 package host
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/cache"
+	"perch.example/perch/internal/histogram"
 )
 
 // Stats counts what an agent holds and has done.
 type Stats struct {
-	Tasks, OpenMoves, CacheEntries int
+	Tasks, OpenMoves, CacheEntries, CacheLimit int
 	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
 	HeldBytes, HeldBytesPeak int
 
@@ -22,10 +26,20 @@ type Stats struct {
 	CacheEvictions, HintsSent uint64
 	// Silences counts the times that a host or router stopped answering.
 	Silences uint64
+	// GapsAbandoned counts the times that lost bulletins could not be had again.
+	GapsAbandoned uint64
+	// FreezeTimes run from freezing a task to releasing or thawing it.
+	FreezeTimes Histogram
 	// Drops counts discarded datagrams by reason.
 	Drops   map[string]uint64
 	Streams StreamStats
 }
+
+// A Histogram counts durations in the buckets of [HistogramBounds], and one more for all that are longer.
+type Histogram = histogram.Histogram
+
+// HistogramBounds returns the buckets' upper limits.
+func HistogramBounds() []time.Duration { return slices.Clone(histogram.Bounds[:]) }
 
 // Stats returns the counters so far. It works after Close too.
 func (a *Agent) Stats() Stats {
@@ -51,6 +65,7 @@ func (a *Agent) Stats() Stats {
 		ControlBytesIn: socket.ControlBytesIn, ControlBytesOut: socket.ControlBytesOut,
 		DataPackets: core.DataPackets, ViaRouter: core.ViaRouter, PassedOn: core.PassedOn,
 		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent, Silences: core.Silences,
+		CacheLimit: cmp.Or(a.cfg.CacheEntries, cache.DefaultLimit), GapsAbandoned: core.GapsAbandoned, FreezeTimes: core.FreezeTimes,
 		Drops: drops, Streams: streams,
 	}
 }

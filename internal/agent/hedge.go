@@ -56,7 +56,7 @@ func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
 }
 
 func (a *Agent) verdictAt(now time.Time) time.Time {
-	return now.Add(verdictAfter+(pings+1)*a.silence.lag(now))
+	return now.Add(verdictAfter + (pings+1)*a.silence.lag(now))
 }
 
 // settleHedges discards the copies for which done reports true.

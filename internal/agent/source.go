@@ -38,8 +38,8 @@ type outgoing struct {
 	// In chunks. Those below repairTo were out when a retry fell due, and are resent as gaps show.
 	acked, sent, repairTo int
 
-	heard, copyStart time.Time
-	wait             time.Duration
+	heard, frozenAt, copyStart time.Time
+	wait                       time.Duration
 }
 
 // copying reports whether the task is frozen for this move, which may yet succeed.
@@ -98,7 +98,7 @@ func (a *Agent) freeze(now time.Time, t *task) {
 		return
 	}
 	a.deliverHeld(now, t, len(t.held))
-	t.state, mv.out.frozen = freezing, true
+	t.state, mv.out.frozen, mv.out.frozenAt = freezing, true, now
 	t.guest.Freeze(now, func(now time.Time, state []byte, err error) {
 		if t.state != freezing {
 			return
@@ -151,6 +151,7 @@ func (a *Agent) chunksReceived(now time.Time, mv *move, offset int) {
 
 // release gives the task up for good. Whatever happens next, this host never runs that copy again.
 func (a *Agent) release(now time.Time, mv *move) {
+	a.timeFreeze(now, mv)
 	mv.word, mv.out.state = wire.Released, nil
 	if !a.save() {
 		return
@@ -188,9 +189,17 @@ func (a *Agent) abandon(now time.Time, mv *move, why error) {
 
 // keep thaws the task without waiting for the store, which may have no majority.
 func (a *Agent) keep(now time.Time, mv *move) {
+	a.timeFreeze(now, mv)
 	mv.word, mv.out.state = wire.Kept, nil
 	a.reportNews()
 	if t := mv.task; t != nil && t.state == frozen {
 		a.run(now, t)
+	}
+}
+
+func (a *Agent) timeFreeze(now time.Time, mv *move) {
+	// An agent that took over a frozen task does not know since when.
+	if since := mv.out.frozenAt; !since.IsZero() {
+		a.stats.FreezeTimes.Observe(now.Sub(since))
 	}
 }

@@ -1,5 +1,7 @@
 package agent
 
+import "perch.example/perch/internal/histogram"
+
 // Drop is a reason for discarding a message.
 type Drop uint8
 
@@ -25,6 +27,8 @@ type Stats struct {
 	HeldBytes, HeldBytesPeak int
 	// IncomingBytes is the state of the tasks that are being copied here.
 	IncomingBytes int
+	// FreezeTimes run from freezing a task to releasing or thawing it.
+	FreezeTimes histogram.Histogram
 
 	// DataPackets were sent by this host's tasks, and ViaRouter of them went to a router.
 	DataPackets, ViaRouter uint64

@@ -83,10 +83,23 @@ func expectVersionFlag(cmd *cobra.Command, version *addr.Revision) {
 
 // locatorFlag adds a flag that holds a node's address.
 func locatorFlag(cmd *cobra.Command, locator *addr.Locator, name, usage string) {
-	cmd.Flags().Func(name, usage, func(text string) (err error) {
-		*locator, err = addr.ParseLocator(text)
-		return err
-	})
+	cmd.Flags().Var(locatorValue{locator}, name, usage)
+}
+
+type locatorValue struct{ at *addr.Locator }
+
+func (locatorValue) Type() string { return "address" }
+
+func (v locatorValue) Set(text string) (err error) {
+	*v.at, err = addr.ParseLocator(text)
+	return err
+}
+
+func (v locatorValue) String() string {
+	if *v.at == 0 {
+		return ""
+	}
+	return v.at.String()
 }
 
 func require(cmd *cobra.Command, names ...string) {

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/metrics"
 )
 
 // A daemon is a running replica, router or host.
@@ -31,39 +32,67 @@ type node struct {
 	logger  *slog.Logger
 }
 
-// asDaemon makes cmd a command that runs a node until it is interrupted or fails.
-func (a *app) asDaemon(cmd *cobra.Command, start func(context.Context, node) (daemon, error)) *cobra.Command {
+// asDaemon makes cmd a command that runs a node until it is interrupted or fails. check looks for what
+// would keep start from succeeding.
+func (a *app) asDaemon(cmd *cobra.Command, check func(node) error, start func(context.Context, node) (daemon, error)) *cobra.Command {
 	var (
-		n     node
-		level slog.Level
+		n         node
+		level     slog.Level
+		metricsAt metricsAddress
 	)
 	locatorFlag(cmd, &n.listen, "listen", "the `IP:PORT` to listen on, which is also how other nodes reach this one")
 	require(cmd, "listen")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
+	cmd.Flags().Var(&metricsAt, "metrics-listen", "serve /metrics, /livez and /readyz over plain HTTP on this `IP:PORT` (default: none)")
+	checkOnly := cmd.Flags().Bool("check", false, "check the settings, print where each came from, and exit")
+	a.configurable(cmd, func() *cobra.Command { return cmd })
 	cmd.Args = cobra.NoArgs
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if n.cluster, err = a.loadCluster(); err != nil {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *checkOnly {
+			return a.checkNode(cmd, n, check)
+		}
+		n.logger = a.newLogger(level).With("role", cmd.Name(), "node", n.listen)
+		err := a.runNode(cmd, n, metricsAt, start)
+		if _, misused := errors.AsType[usageError](err); err == nil || misused || !a.json {
 			return err
 		}
-		n.logger = a.newLogger(level)
-		ctx := cmd.Context()
-		n.logger.Info("starting", "role", cmd.Name(), "listen", n.listen, "cluster", n.cluster.ID(), "version", readVersion().Version)
-		d, err := start(ctx, n)
-		if err != nil {
-			if ctx.Err() != nil {
-				return nil // stopped while waiting for the store
-			}
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			n.logger.Info("stopping")
-			return d.Close()
-		case <-d.Done():
-			return cmp.Or(d.Err(), d.Close())
-		}
+		n.logger.Error("failed", "error", err) // the line that matters most must parse like the rest
+		return exitStatus(exitFailed)
 	}
 	return cmd
+}
+
+func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, start func(context.Context, node) (daemon, error)) (err error) {
+	if n.cluster, err = a.loadCluster(); err != nil {
+		return err
+	}
+	ctx, version := cmd.Context(), readVersion().Version
+	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
+	// First, so that a taken port fails a host before it replaces its last incarnation.
+	var monitor *metrics.Server
+	if metricsAt != "" {
+		if monitor, err = metrics.Serve(metrics.Config{Listen: string(metricsAt), Role: cmd.Name(), Version: version, Logger: n.logger}); err != nil {
+			return err
+		}
+		defer func() { _ = monitor.Close() }()
+	}
+	d, err := start(ctx, n)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil // stopped while waiting for the store
+		}
+		return err
+	}
+	if n.logger.Info("started"); monitor != nil {
+		monitor.Show(metricsOf(d))
+	}
+	select {
+	case <-ctx.Done():
+		n.logger.Info("stopping")
+		return d.Close()
+	case <-d.Done():
+		return cmp.Or(d.Err(), d.Close())
+	}
 }
 
 func (a *app) newLogger(level slog.Level) *slog.Logger {

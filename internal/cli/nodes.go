@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,6 +11,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/store/state"
 )
 
 func storeFlags(cmd *cobra.Command, cfg *store.Config) {
@@ -28,7 +30,11 @@ func (a *app) storeCommand() *cobra.Command {
 	}
 	storeFlags(cmd, &cfg)
 	cmd.AddCommand(a.storeInitCommand(), a.storeVouchCommand())
-	return a.asDaemon(cmd, func(ctx context.Context, n node) (_ daemon, err error) {
+	check := func(n node) error {
+		cfg.Cluster, cfg.Listen = n.cluster, n.listen
+		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir))
+	}
+	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (_ daemon, err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
 			return nil, err
@@ -64,6 +70,7 @@ func (a *app) storeInitCommand() *cobra.Command {
 	locatorFlag(cmd, &cfg.Listen, "listen", "the replica's `IP:PORT`, as in cluster.yaml")
 	require(cmd, "listen")
 	storeFlags(cmd, &cfg)
+	a.configurable(cmd, cmd.Parent)
 	return cmd
 }
 
@@ -105,7 +112,11 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.AddCommand(a.routerRemoveCommand())
-	return a.asDaemon(cmd, func(ctx context.Context, n node) (daemon, error) {
+	check := func(n node) error {
+		cfg.Cluster, cfg.Listen = n.cluster, n.listen
+		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir))
+	}
+	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		return router.Start(ctx, cfg)
 	})
@@ -141,17 +152,28 @@ func (a *app) hostCommand() *cobra.Command {
 	namespaceDirFlag(cmd, &namespaces.Dir)
 	flags.StringVar(&namespaces.MoveProgram, "move-program", "", "the `program` that checkpoints and restores a namespace's processes between machines")
 	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand())
-	return a.asDaemon(cmd, func(ctx context.Context, n node) (_ daemon, err error) {
+	check := func(n node) (err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if *withNamespaces {
 			cfg.Namespaces = &namespaces
 		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") {
-			return nil, usagef("--namespace-dir and --move-program need --namespaces")
+			return usagef("--namespace-dir and --move-program need --namespaces")
 		}
 		if cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
-				return nil, err
+				return err
 			}
+		}
+		if cfg.CacheEntries < 0 {
+			return usagef("cache-entries cannot be %d", cfg.CacheEntries)
+		}
+		// What the store would refuse to register.
+		_, err = state.NewCommand(state.Key{}, &state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen})
+		return err
+	}
+	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
+		if err := check(n); err != nil {
+			return nil, err
 		}
 		return host.Start(ctx, cfg)
 	})

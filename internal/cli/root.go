@@ -19,7 +19,8 @@ type app struct {
 
 	clusterDir string
 	json       bool
-	started    bool // the arguments were accepted
+	settings   []setting // of a node
+	started    bool      // the arguments were accepted
 }
 
 // Main runs the command line with some extra commands, and returns the exit code.

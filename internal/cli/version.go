@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"runtime"
 	"runtime/debug"
 
@@ -13,13 +14,17 @@ type version struct {
 	Platform string `json:"platform"`
 }
 
-// readVersion reports what the go command stamped into the binary: a tag, or a
+// release is set by the linker in a packaged build.
+var release string
+
+// readVersion reports the release, or else what the go command stamped into the binary: a tag, or a
 // pseudo-version that names the commit.
 func readVersion() version {
 	v := version{"(devel)", runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
 		v.Version = info.Main.Version
 	}
+	v.Version = cmp.Or(release, v.Version)
 	return v
 }
 

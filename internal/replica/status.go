@@ -40,7 +40,9 @@ type Status struct {
 	Witnessed uint64
 	// Waiting says, for people, what keeps the replica or the store from serving.
 	Waiting string
-	Peers   []PeerStatus
+	// Voter: its address has a seat.
+	Voter bool
+	Peers []PeerStatus
 	Counters
 }
 
@@ -70,7 +72,7 @@ func (c *Core) Status() Status {
 	s := Status{Self: c.cfg.Self, Leader: c.addressOf(c.lead), Phase: c.phase.String(), Role: v.self.role.String(),
 		Era: c.base.Era, Term: c.saved.Term, Commit: c.saved.Commit, Applied: c.applied,
 		Revision: c.cfg.Machine.Revision(), Digest: c.cfg.Machine.Digest(), Witnessed: v.witness,
-		Waiting: c.waiting(), Counters: c.counters}
+		Waiting: c.waiting(), Voter: slices.Contains(seats, c.cfg.Self), Counters: c.counters}
 	for _, p := range c.gossip.peers {
 		peer := PeerStatus{Address: p.address, Voter: slices.Contains(seats, p.address),
 			Reachable: c.fresh(p.address) != nil, Diverged: p.verdict == differs && c.majorityIs(same)}

@@ -90,7 +90,7 @@ type Router struct {
 // Start returns once the router's sockets are open, which needs no store. The router then catches up and
 // registers itself; see WaitReady. The context does not outlive the call.
 func Start(ctx context.Context, cfg Config) (*Router, error) {
-	if err := errors.Join(ctx.Err(), cfg.check()); err != nil {
+	if err := errors.Join(ctx.Err(), cfg.Check()); err != nil {
 		return nil, fmt.Errorf("router: %w", err)
 	}
 	r := &Router{
@@ -106,7 +106,8 @@ func Start(ctx context.Context, cfg Config) (*Router, error) {
 	return r, nil
 }
 
-func (cfg *Config) check() error {
+// Check reports what Start would refuse.
+func (cfg *Config) Check() error {
 	switch {
 	case cfg.Cluster == nil:
 		return errors.New("no cluster is given")

@@ -103,7 +103,8 @@ type view struct {
 	changed signal
 }
 
-func (cfg *Config) check() error {
+// Check reports what Start would refuse, and touches no disk.
+func (cfg *Config) Check() error {
 	switch {
 	case cfg.Cluster == nil:
 		return errors.New("store: no cluster is configured")
@@ -111,6 +112,13 @@ func (cfg *Config) check() error {
 		return fmt.Errorf("store: %v is not one of the cluster's replicas, %v", cfg.Listen, cfg.Cluster.Replicas)
 	case cfg.DataDir == "":
 		return errors.New("store: no data directory is configured")
+	}
+	return nil
+}
+
+func (cfg *Config) check() error {
+	if err := cfg.Check(); err != nil {
+		return err
 	}
 	return os.MkdirAll(cfg.DataDir, 0o700)
 }

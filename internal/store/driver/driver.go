@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/histogram"
 	"perch.example/perch/internal/replica"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/timer"
@@ -42,6 +43,8 @@ type Stats struct {
 	Fenced                   uint64 // reports from incarnations that are gone
 	// Unconfirmed counts answers that were given although a host or router had yet to confirm them.
 	Unconfirmed uint64
+	// CommitTimes run from proposing an entry to applying it, and MoveTimes from a move's begin to its commit.
+	CommitTimes, MoveTimes histogram.Histogram
 }
 
 // A Driver is a wire.Node. All its methods run on the log's thread, and Tick must follow each batch

@@ -79,8 +79,11 @@ func (l *leader) flush(now time.Time) {
 			l.timers.Stop(&l.lazy)
 		}
 		l.inFlight++
+		proposed := now
 		l.log.Propose(now, entry, func(now time.Time, result any, err error) {
-			l.inFlight--
+			if l.inFlight--; err == nil {
+				l.stats.CommitTimes.Observe(now.Sub(proposed))
+			}
 			outcomes, ok := result.([]state.Outcome)
 			if err == nil && !ok {
 				panic(fmt.Sprintf("driver: the machine rejected the leader's own entry: %v", result))

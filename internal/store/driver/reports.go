@@ -47,6 +47,7 @@ func (l *leader) closed(now time.Time, mv state.ClosedMove) {
 	switch mv.Status {
 	case state.Committed:
 		l.stats.Committed++
+		l.stats.MoveTimes.Observe(l.Age(now, mv.Move))
 		holder = to
 	case state.Aborted:
 		l.stats.Aborted++

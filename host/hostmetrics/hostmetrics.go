@@ -1,0 +1,13 @@
+// Package hostmetrics gives a program that embeds a host agent the metrics of `perch host`. It is apart
+// from package host, so that other programs need not link Prometheus.
+package hostmetrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"perch.example/perch/host"
+	"perch.example/perch/internal/metrics"
+)
+
+// Collector returns an agent's metrics, for the program's own registry. A scrape briefly takes the agent's loop.
+func Collector(a *host.Agent) prometheus.Collector { return metrics.Collector(metrics.Host(a)) }

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+)
+
+const ownAddress = "127.0.0.1:7400" // nothing here listens on it
+
+func writeCluster(t *testing.T) string {
+	at, _ := addr.ParseLocator(ownAddress)
+	c, err := cluster.Generate([]addr.Locator{at})
+	dir := t.TempDir()
+	if err != nil || c.Write(dir) != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PERCH_CLUSTER", dir)
+	return dir
+}
+
+// withFile runs a command line with a configuration file, and returns all that it printed, with single spaces.
+func withFile(t *testing.T, text, line string) (code int, output string) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	a, stdout, stderr := newApp("")
+	code = a.run(t.Context(), append(strings.Fields(line), "--config", path))
+	return code, strings.ReplaceAll(strings.Join(strings.Fields(stdout.String()+stderr.String()), " "), path, "FILE")
+}
+
+func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
+	writeCluster(t)
+	t.Setenv("PERCH_HOST_NAME", "from-env")
+	t.Setenv("PERCH_HOST_CACHE_ENTRIES", "2")
+	t.Setenv("PERCH_HOST_RAK", "typo")
+	t.Setenv("PERCH_ROUTER_LOG_LEVEL", "debug")
+	code, out := withFile(t, "\ufeff# mine\r\nlisten: "+ownAddress+"\r\nrack: 010\r\nname: x\r\ncache-entries: 1\r\n", "host --check --cache-entries 3")
+	for _, want := range []string{
+		"cache-entries 3 flag", "name from-env $PERCH_HOST_NAME", "rack 010 FILE:3", "log-level INFO default", "is valid", "$PERCH_HOST_RAK is no setting",
+	} {
+		if code != exitOK || !strings.Contains(out, want) {
+			t.Errorf("exit %d, and %q is not in: %s", code, want, out)
+		}
+	}
+}
+
+func TestABadFileIsNamedByLine(t *testing.T) {
+	writeCluster(t)
+	for text, want := range map[string]string{
+		"rack: a\nlog_level: debug":  `line 2: there is no setting "log_level"`,
+		"rack: a\nrack: b":           "line 2: rack was already set on line 1",
+		"rack:":                      "line 1: rack needs one value",
+		"rack: [a, b]":               "line 1: rack needs one value",
+		"rack=a":                     "line 1: want lines of",
+		"rack: a\n---\nname: b":      "more than one document",
+		"rack: a\n\tname: b":         "line 2",
+		"check: true":                "no setting",
+		"\nlisten: host:80":          "FILE:2: listen cannot be",
+		"json: yes":                  "want true or false",
+		"cache-entries: 65,536":      "want a whole number",
+		"metrics-listen: 7401":       "want IP:PORT",
+		"listen: " + ownAddress:      "rack is not set: give --rack, $PERCH_HOST_RACK",
+		strings.Repeat("#\n", 1<<16): "larger than 64 KiB",
+	} {
+		if code, out := withFile(t, text, "host --check"); code != exitUsage || !strings.Contains(out, want) {
+			t.Errorf("%.40q: exit %d, %s", text, code, out)
+		}
+	}
+}
+
+func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
+	dir := writeCluster(t)
+	data := filepath.Join(dir, "not", "yet")
+	good := "listen: " + ownAddress + "\nmetrics-listen: :7401\ndata-dir: " + data
+	if code, out := withFile(t, good, "store --check"); code != exitOK {
+		t.Fatal(out)
+	}
+	if _, err := os.Stat(data); err == nil {
+		t.Error("the check made the data directory")
+	}
+	if code, out := withFile(t, good, "store init --runtime-dir "+dir); code != exitOK || !strings.Contains(out, data) {
+		t.Errorf("init from the replica's file: %s", out)
+	}
+	if err := os.Remove(filepath.Join(dir, "host.pem")); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ role, text, want string }{
+		{"store", "listen: " + ownAddress + "\ndata-dir: " + filepath.Join(dir, "ca.crt"), "is not a directory"},
+		{"router", "listen: 192.0.2.1:7410", "not an address of this machine"},
+		{"router", "listen: 127.0.0.1:7410\nshards: 1000", "shards must be"},
+		{"host", "listen: 127.0.0.1:7420\nrack: r", "no host.pem"},
+		{"host", "listen: 127.0.0.1:7420\nrack: \"\\e[2J\"", "printable"},
+		{"host", "listen: 127.0.0.1:7420\nrack: r\nmove-program: x", "need --namespaces"},
+	} {
+		if code, out := withFile(t, c.text, c.role+" --check"); code == exitOK || !strings.Contains(out, c.want) || strings.Contains(out, "is valid") {
+			t.Errorf("%s with %q: exit %d, %s", c.role, c.text, code, out)
+		}
+	}
+}
+
+func TestPackagedFilesWorkWithEveryExampleSwitchedOn(t *testing.T) {
+	writeCluster(t)
+	for role, flags := range map[string]string{
+		"store": "--listen " + ownAddress + " --data-dir " + t.TempDir(), "router": "--listen 127.0.0.1:7410 --data-dir=", "host": "--listen 127.0.0.1:7420",
+	} {
+		text, err := os.ReadFile("../../packaging/etc/" + role + ".yaml")
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(text, []byte("$1"))
+		if code, out := withFile(t, string(text), role+" --check "+flags); code != exitOK {
+			t.Errorf("%s: %s", role, out)
+		}
+	}
+}
+
+func FuzzConfig(f *testing.F) {
+	f.Add([]byte("rack: &a r1 # x\nname: *a\n---\n"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		settings, _ := parseConfig(text, []string{"name", "rack"})
+		for name, s := range settings {
+			if name != "name" && name != "rack" || s.line < 1 {
+				t.Fatalf("took %+v", s)
+			}
+		}
+	})
+}

@@ -1,0 +1,79 @@
+# docs/metrics.md says what to do about each. They expect the jobs perch-store, perch-router and perch-host,
+# and keep clusters apart by a label "cluster" if there is one. None fires once for each host.
+groups:
+  - name: perch-store
+    rules:
+      - alert: PerchNoLeader
+        expr: max by (cluster) (perch_store_leader) == 0 or max by (cluster) (up{job="perch-store"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "The store has no leader, so moves are refused."}
+      - alert: PerchNoSpareReplica
+        expr: max by (cluster) (perch_store_majority_margin and perch_store_voters > 2) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The loss of one more replica loses the majority."}
+      - alert: PerchReplicaDiverged
+        expr: max by (cluster) (perch_store_diverged_replicas) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A replica's state differs from the majority's."}
+      - alert: PerchSlowCommits
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(perch_store_commit_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of commits take more than 250 ms."}
+      - alert: PerchMoveStuck
+        expr: max by (cluster) (perch_store_oldest_move_seconds and perch_store_leader == 1) > 60
+        labels: {severity: warning}
+        annotations: {summary: "A move has been open for over a minute."}
+      - alert: PerchTasksLost
+        expr: max by (cluster) (perch_store_tasks{state="lost"} and ignoring (state) perch_store_leader == 1) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Lost tasks: {{ $value }}."}
+      - alert: PerchServerNotReady
+        expr: up{job=~"perch-store|perch-router"} == 0 or max without (role) (perch_ready{role!="host"}) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down or not ready."}
+
+  - name: perch-forwarding
+    rules:
+      - alert: PerchNoRouter
+        expr: max by (cluster) (perch_ready{role="router"}) == 0 or max by (cluster) (up{job="perch-router"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No router is serving, so caches are not corrected."}
+      - alert: PerchRouterLagging
+        expr: max by (cluster, router) (perch_store_router_lag_revisions) > 1000
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Router {{ $labels.router }} is over 1,000 revisions behind."}
+      - alert: PerchHostsDown
+        expr: count by (cluster) (up{job="perch-host"} == 0 or perch_ready{role="host"} == 0)
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Hosts that are down or unregistered: {{ $value }}."}
+      - alert: PerchRouterShareHigh
+        expr: |
+          sum by (cluster) (rate(perch_host_task_packets_total{path="router"}[5m]))
+            / sum by (cluster) (rate(perch_host_task_packets_total[5m])) > 0.05
+          and sum by (cluster) (rate(perch_host_task_packets_total{path="router"}[5m])) > 10
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 5% of packets go by way of routers."}
+      - alert: PerchCachesTooSmall
+        expr: count by (cluster) (rate(perch_host_cache_evictions_total[5m]) > 100)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Hosts that evict over 100 mappings a second: {{ $value }}."}
+      - alert: PerchLongFreezes
+        expr: histogram_quantile(0.99, sum by (cluster, le) (rate(perch_host_freeze_seconds_bucket[10m]))) > 5
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Over 1% of moves freeze their task for more than 5 s."}
+      - alert: PerchDatagramsDropped
+        expr: sum by (cluster, reason) (rate(perch_drops_total{reason=~"unauthenticated|wrong_version|send_failed|inbox_full|hold_full|no_router"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Datagrams are dropped as {{ $labels.reason }}."}

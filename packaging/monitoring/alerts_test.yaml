@@ -1,0 +1,181 @@
+# For `promtool test rules`. In each case the series are healthy for 30 minutes, and then not.
+rule_files: [alerts.yaml]
+tests:
+  - name: "PerchNoLeader: replicas that are up elect nobody"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_leader{instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_store_leader{instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchNoLeader, eval_time: 29m}
+      - alertname: PerchNoLeader
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has no leader, so moves are refused."}}]
+  - name: "PerchNoLeader: every replica is down"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-store",instance="a"}', values: 1x29 0x30}
+      - {series: 'up{job="perch-store",instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchNoLeader, eval_time: 29m}
+      - alertname: PerchNoLeader
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has no leader, so moves are refused."}}]
+  - name: "PerchNoSpareReplica: a store of one never has a spare"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_majority_margin{cluster="big"}', values: 1x29 0x30}
+      - {series: 'perch_store_voters{cluster="big"}', values: 3x29 3x30}
+      - {series: 'perch_store_majority_margin{cluster="lab"}', values: 0x29 0x30}
+      - {series: 'perch_store_voters{cluster="lab"}', values: 1x29 1x30}
+    alert_rule_test:
+      - {alertname: PerchNoSpareReplica, eval_time: 29m}
+      - alertname: PerchNoSpareReplica
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical, cluster: big}, exp_annotations: {summary: "The loss of one more replica loses the majority."}}]
+  - name: "PerchReplicaDiverged: any one replica's word counts"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_diverged_replicas{instance="a"}', values: 0x29 1x30}
+      - {series: 'perch_store_diverged_replicas{instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchReplicaDiverged, eval_time: 29m}
+      - alertname: PerchReplicaDiverged
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "A replica's state differs from the majority's."}}]
+  - name: "PerchSlowCommits: one in ten is slow"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_commit_seconds_bucket{le="0.25"}', values: 0+100x29 2990+90x30}
+      - {series: 'perch_store_commit_seconds_bucket{le="0.5"}', values: 0+100x29 3000+100x30}
+      - {series: 'perch_store_commit_seconds_bucket{le="+Inf"}', values: 0+100x29 3000+100x30}
+    alert_rule_test:
+      - {alertname: PerchSlowCommits, eval_time: 29m}
+      - alertname: PerchSlowCommits
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Over 1% of commits take more than 250 ms."}}]
+  - name: "PerchMoveStuck: a follower that is cut off does not count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_oldest_move_seconds{instance="a"}', values: 3x29 90x30}
+      - {series: 'perch_store_leader{instance="a"}', values: 1x29 1x30}
+      - {series: 'perch_store_oldest_move_seconds{instance="b"}', values: 500x29 500x30}
+      - {series: 'perch_store_leader{instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchMoveStuck, eval_time: 29m}
+      - alertname: PerchMoveStuck
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A move has been open for over a minute."}}]
+  - name: "PerchTasksLost: by the leader's count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_tasks{instance="a",state="lost"}', values: 0x29 2x30}
+      - {series: 'perch_store_leader{instance="a"}', values: 1x29 1x30}
+      - {series: 'perch_store_tasks{instance="b",state="lost"}', values: 7x29 7x30}
+      - {series: 'perch_store_leader{instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchTasksLost, eval_time: 29m}
+      - alertname: PerchTasksLost
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Lost tasks: 2."}}]
+  - name: "PerchServerNotReady: it is down"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-router",instance="a"}', values: 1x29 0x30}
+      - {series: 'up{job="perch-host",instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchServerNotReady, eval_time: 29m}
+      - alertname: PerchServerNotReady
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning, job: perch-router, instance: a}, exp_annotations: {summary: "a is down or not ready."}}]
+  - name: "PerchServerNotReady: it is up but not ready"
+    interval: 1m
+    input_series:
+      - {series: 'perch_ready{role="store",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_ready{role="host",instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchServerNotReady, eval_time: 29m}
+      - alertname: PerchServerNotReady
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning, instance: a}, exp_annotations: {summary: "a is down or not ready."}}]
+  - name: "PerchNoRouter: the last one is stranded"
+    interval: 1m
+    input_series:
+      - {series: 'perch_ready{role="router",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_ready{role="router",instance="b"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchNoRouter, eval_time: 29m}
+      - alertname: PerchNoRouter
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "No router is serving, so caches are not corrected."}}]
+  - name: "PerchNoRouter: all are down"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-router",instance="a"}', values: 1x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchNoRouter, eval_time: 29m}
+      - alertname: PerchNoRouter
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "No router is serving, so caches are not corrected."}}]
+  - name: "PerchRouterLagging: one of two"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_router_lag_revisions{router="r1"}', values: 40x29 5000x30}
+      - {series: 'perch_store_router_lag_revisions{router="r2"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchRouterLagging, eval_time: 29m}
+      - alertname: PerchRouterLagging
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning, router: r1}, exp_annotations: {summary: "Router r1 is over 1,000 revisions behind."}}]
+  - name: "PerchHostsDown: one alert for all"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_ready{role="host",instance="b"}', values: 1x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 29m}
+      - alertname: PerchHostsDown
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that are down or unregistered: 2."}}]
+  - name: "PerchRouterShareHigh: a cluster that is nearly idle does not count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_host_task_packets_total{cluster="big",path="router"}', values: 0+1000x29 38000+9000x30}
+      - {series: 'perch_host_task_packets_total{cluster="big",path="direct"}', values: 0+90000x29 2700000+90000x30}
+      - {series: 'perch_host_task_packets_total{cluster="lab",path="router"}', values: 0+5x29 150+5x30}
+    alert_rule_test:
+      - {alertname: PerchRouterShareHigh, eval_time: 29m}
+      - alertname: PerchRouterShareHigh
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning, cluster: big}, exp_annotations: {summary: "Over 5% of packets go by way of routers."}}]
+  - name: "PerchCachesTooSmall: one of two"
+    interval: 1m
+    input_series:
+      - {series: 'perch_host_cache_evictions_total{instance="a"}', values: 0+60x29 61740+60000x30}
+      - {series: 'perch_host_cache_evictions_total{instance="b"}', values: 0+60x29 1800+60x30}
+    alert_rule_test:
+      - {alertname: PerchCachesTooSmall, eval_time: 29m}
+      - alertname: PerchCachesTooSmall
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that evict over 100 mappings a second: 1."}}]
+  - name: "PerchLongFreezes: one in ten is long"
+    interval: 1m
+    input_series:
+      - {series: 'perch_host_freeze_seconds_bucket{le="5"}', values: 0+100x29 2990+90x30}
+      - {series: 'perch_host_freeze_seconds_bucket{le="10"}', values: 0+100x29 3000+100x30}
+      - {series: 'perch_host_freeze_seconds_bucket{le="+Inf"}', values: 0+100x29 3000+100x30}
+    alert_rule_test:
+      - {alertname: PerchLongFreezes, eval_time: 29m}
+      - alertname: PerchLongFreezes
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Over 1% of moves freeze their task for more than 5 s."}}]
+  - name: "PerchDatagramsDropped: packets for deleted tasks do not count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_drops_total{reason="unauthenticated"}', values: 0+0x29 600+600x30}
+      - {series: 'perch_drops_total{reason="task_gone"}', values: 0+600x29 18000+600x30}
+    alert_rule_test:
+      - {alertname: PerchDatagramsDropped, eval_time: 29m}
+      - alertname: PerchDatagramsDropped
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning, reason: unauthenticated}, exp_annotations: {summary: "Datagrams are dropped as unauthenticated."}}]

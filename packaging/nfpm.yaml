@@ -1,0 +1,26 @@
+# packaging/build runs this in a directory that holds the binary, the completions and copies of the rest.
+name: perch
+arch: ${GOARCH}
+version: ${VERSION}
+section: net
+priority: optional
+maintainer: The Perch authors <perch@perch.example>
+description: |
+  permanent addresses for tasks that move between machines
+  One binary runs the mapping store, the routers and the host agent,
+  and the commands that operate a cluster.
+depends: [passwd]
+umask: 0o022
+scripts:
+  postinstall: debian/postinst
+  preremove: debian/prerm
+contents:
+  - {src: perch, dst: /usr/bin/perch}
+  - {src: etc/*.yaml, dst: /etc/perch/, type: config|noreplace}
+  - {src: systemd/*.service, dst: /lib/systemd/system/}
+  - {src: perch.bash, dst: /usr/share/bash-completion/completions/perch}
+  - {src: perch.zsh, dst: /usr/share/zsh/vendor-completions/_perch}
+  - {src: perch.fish, dst: /usr/share/fish/vendor_completions.d/perch.fish}
+  - {src: monitoring/alerts.yaml, dst: /usr/share/perch/monitoring/}
+  - {src: monitoring/dashboard.json, dst: /usr/share/perch/monitoring/}
+  - {src: docs/*.md, dst: /usr/share/doc/perch/}
