@@ -146,7 +146,8 @@ func (p *perchSystem) commitDuring(ctx context.Context, during func() error) (ti
 
 // awaitAnswer asks a router where a task is, as a host would, until it gives the task's home.
 func (p *perchSystem) awaitAnswer(ctx context.Context, router addr.Locator, id addr.ID) error {
-	socket, err := loop.Listen(nil, p.lab.net.host(p.Hosts+1), p.cluster.Keys)
+	keys, _ := p.cluster.DatagramKeys() // a generated cluster has them
+	socket, err := loop.Listen(nil, p.lab.net.host(p.Hosts+1), keys)
 	if err != nil {
 		return err
 	}

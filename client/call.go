@@ -186,6 +186,9 @@ func (k *call) judge(err error) (failure *Error, settled bool) {
 		k.client.leaders.observe(hint.Leader, hint.Term)
 		return failure, false
 	}
+	if rpc.IsMismatch(err) {
+		return rejected(err), true
+	}
 	_, unsent := errors.AsType[unsentError](err)
 	if _, undialed := errors.AsType[*rpc.DialError](err); unsent || undialed {
 		return failure, false

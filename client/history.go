@@ -33,7 +33,7 @@ func (c *Client) TaskHistory(ctx context.Context, id addr.ID) (History, error) {
 		*perchv1.TaskHistoryResponse
 		err error
 	}
-	replicas := c.leaders.cfg.Cluster.Replicas
+	replicas := c.Replicas()
 	answers := make(chan answer, len(replicas))
 	for _, at := range replicas {
 		go func() {

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,11 +51,13 @@ type tracker struct {
 	cfg  Config
 	pace time.Duration
 	// Polls start in a random order and staggered, so that most clients ask one replica.
-	order   []int
-	stagger time.Duration
+	configured []addr.Locator
+	stagger    time.Duration
 
 	mu       sync.Mutex
 	replicas map[addr.Locator]*replica // nil once closed
+	members  []addr.Locator            // as a replica last listed them, in a random order
+	listed   string
 	view     *view
 	led      *view     // the latest view that had a leader
 	named    time.Time // when a replica last named the view's leader
@@ -70,7 +72,7 @@ func newTracker(cfg Config) (*tracker, error) {
 	if cfg.Role == cluster.Host {
 		t.pace, t.stagger = hostPace, hostPace
 	}
-	t.order = rand.Perm(len(cfg.Cluster.Replicas))
+	t.configured = shuffled(slices.Clone(cfg.Cluster.Replicas))
 	t.view = newView(nil, 0)
 	_, err := t.replica(cfg.Cluster.Replicas[0]) // fails now if the role has no certificate
 	return t, err
@@ -101,7 +103,7 @@ func (t *tracker) replica(at addr.Locator) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(conn, conn.URL(), rpc.ClientOptions())}, at, conn}
+	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(listening{conn, t}, conn.URL(), rpc.ClientOptions())}, at, conn}
 	t.replicas[at] = r
 	return r, nil
 }
@@ -140,7 +142,7 @@ func (t *tracker) report(trouble error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	// A replica's own answer explains more than another's silence.
-	if t.trouble == nil || errors.Is(trouble, errNoLeader) {
+	if t.trouble == nil || errors.Is(trouble, errNoLeader) || rpc.IsMismatch(trouble) {
 		t.trouble = trouble
 	}
 }
@@ -180,8 +182,14 @@ func (t *tracker) watch() (release func()) {
 
 // startPolls adds one replica after another: in its turn, or as soon as the last one fails.
 func (t *tracker) startPolls(ctx context.Context) {
-	for _, i := range t.order {
-		r, err := t.replica(t.cfg.Cluster.Replicas[i])
+	for polled := []addr.Locator(nil); ctx.Err() == nil; {
+		at := t.unpolled(polled)
+		if at == 0 { // until an answer lists a new member
+			sleep(ctx, t.pace)
+			continue
+		}
+		polled = append(polled, at)
+		r, err := t.replica(at)
 		if err != nil || ctx.Err() != nil {
 			return
 		}

@@ -51,6 +51,7 @@ type Status struct {
 	Routers   []RouterStatus
 	Moves     []OpenMove // the oldest of OpenMoves, at most 100
 	OpenMoves int
+	Census    *Census // nil unless the store has lost part of its history
 
 	Tasks, LostTasks               int
 	Hosts, CordonedHosts, OffHosts int
@@ -87,8 +88,8 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 			return RouterStatus{locatorFrom(r.Locator), r.Reachable, addr.Revision(r.Revision), r.Lag, r.Serving}
 		}),
 		Moves:     each(s.Moves, openMoveFrom),
-		OpenMoves: int(s.OpenMoves),
-		Tasks:     int(s.Tasks), LostTasks: int(s.LostTasks),
+		OpenMoves: int(s.OpenMoves), Census: censusFrom(s.Census),
+		Tasks: int(s.Tasks), LostTasks: int(s.LostTasks),
 		Hosts: int(s.Hosts), CordonedHosts: int(s.CordonedHosts), OffHosts: int(s.OffHosts),
 	}, nil
 }

@@ -33,7 +33,7 @@ func TestWriteThenLoad(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Equal(loaded.Replicas, replicas) || !slices.Equal(loaded.Keys, c.Keys) || loaded.ID() != c.ID() {
+	if !slices.Equal(loaded.Replicas, replicas) || !slices.Equal(loaded.keyring.Load().keys, c.keyring.Load().keys) || loaded.ID() != c.ID() {
 		t.Errorf("loaded %+v, wrote %+v", loaded, c)
 	}
 	for _, role := range Roles() {
@@ -41,7 +41,7 @@ func TestWriteThenLoad(t *testing.T) {
 			t.Errorf("the role %s is missing", role)
 		}
 	}
-	if other, _ := written(t); other.ID() == c.ID() || slices.Equal(other.Keys, c.Keys) {
+	if other, _ := written(t); other.ID() == c.ID() || slices.Equal(other.keyring.Load().keys, c.keyring.Load().keys) {
 		t.Error("two clusters share an id or a key")
 	}
 }

@@ -23,7 +23,7 @@ func roleFile(role Role) string { return string(role) + ".pem" }
 // Load reads a cluster directory. Keys and role certificates that are absent
 // are an error only when something needs them.
 func Load(dir string) (*Cluster, error) {
-	c := &Cluster{certs: make(map[Role]tls.Certificate)}
+	c := new(Cluster)
 	err := parseFile(dir, configFile, func(text []byte) (err error) {
 		c.Replicas, err = parseConfig(text)
 		return err
@@ -31,11 +31,21 @@ func Load(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	loaded, err := loadCredentials(dir)
+	if err != nil {
+		return nil, err
+	}
+	c.keyring = newKeyring(dir, loaded)
+	return c, nil
+}
+
+func loadCredentials(dir string) (*credentials, error) {
+	c := &credentials{certs: make(map[Role]tls.Certificate)}
 	if err := parseFile(dir, caFile, c.parseCA); err != nil {
 		return nil, err
 	}
-	err = parseFile(dir, keysFile, func(text []byte) (err error) {
-		c.Keys, err = parseKeys(text)
+	err := parseFile(dir, keysFile, func(text []byte) (err error) {
+		c.keys, err = parseKeys(text)
 		return err
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -62,16 +72,21 @@ func parseFile(dir, name string, parse func([]byte) error) error {
 	return nil
 }
 
-func (c *Cluster) parseCA(text []byte) (err error) {
-	block, _ := pem.Decode(text)
-	if block == nil {
+func (c *credentials) parseCA(text []byte) error {
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		ca, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return err
+		}
+		c.authorities = append(c.authorities, ca)
+	}
+	if len(c.authorities) == 0 {
 		return errors.New("not a PEM certificate")
 	}
-	c.ca, err = x509.ParseCertificate(block.Bytes)
-	return err
+	return nil
 }
 
-func (c *Cluster) parseRole(role Role, text []byte) error {
+func (c *credentials) parseRole(role Role, text []byte) error {
 	cert, err := tls.X509KeyPair(text, text)
 	if err != nil {
 		return err
@@ -79,7 +94,7 @@ func (c *Cluster) parseRole(role Role, text []byte) error {
 	if name := cert.Leaf.Subject.CommonName; name != string(role) {
 		return fmt.Errorf("the certificate is for the role %q", name)
 	}
-	if err := cert.Leaf.CheckSignatureFrom(c.ca); err != nil {
+	if c.issuer(cert.Leaf) == nil {
 		return fmt.Errorf("the certificate was not issued by %s, so it belongs to another cluster", caFile)
 	}
 	c.certs[role] = cert
@@ -106,6 +121,10 @@ func (c *Cluster) Write(dir string) error {
 			return err
 		}
 	}
+	return syncDir(dir)
+}
+
+func syncDir(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -119,26 +138,37 @@ type file struct {
 	text []byte
 }
 
+// The modes of files.
+const public, secret = 0o644, 0o600
+
+func certificateFile(role Role, cert tls.Certificate) (file, error) {
+	key, err := encodeKey(cert.PrivateKey)
+	return file{roleFile(role), secret, append(encodeCertificate(cert.Leaf), key...)}, err
+}
+
 func (c *Cluster) files() ([]file, error) {
-	const public, secret = 0o644, 0o600
-	files := []file{{caFile, public, encodeCertificate(c.ca)}}
-	if c.caKey != nil {
-		key, err := encodeKey(c.caKey)
+	now := c.keyring.Load()
+	files := []file{{name: caFile, mode: public}}
+	for _, ca := range now.authorities {
+		files[0].text = append(files[0].text, encodeCertificate(ca)...)
+	}
+	if now.caKey != nil {
+		key, err := encodeKey(now.caKey)
 		if err != nil {
 			return nil, err
 		}
 		files = append(files, file{caKeyFile, secret, key})
 	}
-	if len(c.Keys) > 0 {
-		files = append(files, file{keysFile, secret, formatKeys(c.Keys)})
+	if len(now.keys) > 0 {
+		files = append(files, file{keysFile, secret, formatKeys(now.keys)})
 	}
 	for _, role := range Roles() {
-		if cert, ok := c.certs[role]; ok {
-			key, err := encodeKey(cert.PrivateKey)
+		if cert, ok := now.certs[role]; ok {
+			f, err := certificateFile(role, cert)
 			if err != nil {
 				return nil, err
 			}
-			files = append(files, file{roleFile(role), secret, append(encodeCertificate(cert.Leaf), key...)})
+			files = append(files, f)
 		}
 	}
 	// The configuration goes last, so that a directory that was cut short does not load.

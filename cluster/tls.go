@@ -48,7 +48,7 @@ func (c *Cluster) ServerTLS(as Role) (*tls.Config, error) {
 		return nil, err
 	}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
-	config.ClientCAs = c.roots()
+	config.ClientCAs = c.keyring.Load().roots()
 	config.SessionTicketsDisabled = true // most clients connect once
 	return config, nil
 }
@@ -60,7 +60,7 @@ func (c *Cluster) ClientTLS(as, to Role) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.RootCAs = c.roots()
+	config.RootCAs = c.keyring.Load().roots()
 	config.ServerName = to.ServerName()
 	return config, nil
 }
@@ -78,38 +78,36 @@ func PeerRole(state *tls.ConnectionState) Role {
 }
 
 func (c *Cluster) baseTLS(as Role) (*tls.Config, error) {
-	cert, ok := c.certs[as]
+	cert, ok := c.keyring.Load().certs[as]
 	if !ok {
 		return nil, fmt.Errorf("the cluster directory has no %s", roleFile(as))
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert}}, nil
 }
 
-func (c *Cluster) roots() *x509.CertPool {
-	pool := x509.NewCertPool()
-	pool.AddCert(c.ca)
-	return pool
-}
-
-func (c *Cluster) issueCertificates() error {
-	ca, err := issue(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Perch cluster " + rand.Text()[:8]},
+// issueAuthority makes an authority for the cluster with an ID, or for a new one.
+func issueAuthority(id string) (tls.Certificate, error) {
+	return issue(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Perch cluster " + rand.Text()[:8], SerialNumber: id},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
 		MaxPathLenZero:        true,
 	}, nil)
+}
+
+func (c *Cluster) issueCertificates() (*credentials, error) {
+	ca, err := issueAuthority("")
 	if err != nil {
-		return err
+		return nil, err
 	}
-	c.ca, c.caKey = ca.Leaf, ca.PrivateKey
-	c.certs = make(map[Role]tls.Certificate)
+	fresh := &credentials{authorities: []*x509.Certificate{ca.Leaf}, caKey: ca.PrivateKey, certs: make(map[Role]tls.Certificate)}
 	for _, role := range Roles() {
-		if c.certs[role], err = issue(c.template(role), &ca); err != nil {
-			return err
+		if fresh.certs[role], err = issue(c.template(role), &ca); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	return fresh, nil
 }
 
 func (c *Cluster) template(role Role) *x509.Certificate {

@@ -116,6 +116,7 @@ func (a *Agent) start(ctx context.Context) error {
 	if a.loop, err = loop.Listen(network, cfg.Listen, keys); err != nil {
 		return err
 	}
+	a.loop.Follow(cfg.Cluster, cluster.Host, cfg.Logger)
 	a.runtime = guest.NewRuntime(guest.Config{
 		Kinds: kinds, Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
 	})
@@ -133,7 +134,8 @@ func (a *Agent) start(ctx context.Context) error {
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
 	core := agent.Config{
-		Self: cfg.Listen, CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
+		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Kinds: kinds,
+		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced: func() { a.halt(ErrReplaced) },
 	}
@@ -192,7 +194,13 @@ func (a *Agent) check() (map[string]Kind, error) {
 
 // callStore lends f a connection to the store.
 func (a *Agent) callStore(role cluster.Role, patience time.Duration, f func(*client.Client) error) error {
-	c, err := client.New(client.Config{Cluster: a.cfg.Cluster, Role: role, Network: a.cfg.Network, Patience: patience})
+	store := a.cfg.Cluster
+	a.loop.Read(func() {
+		if a.core != nil && len(a.core.Replicas()) > 0 { // they may all have been replaced since the start
+			store = store.WithReplicas(a.core.Replicas())
+		}
+	})
+	c, err := client.New(client.Config{Cluster: store, Role: role, Network: a.cfg.Network, Patience: patience})
 	if err != nil {
 		return err
 	}

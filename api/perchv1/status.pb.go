@@ -246,7 +246,9 @@ type StatusResponse struct {
 	OffHosts      uint32      `protobuf:"varint,10,opt,name=off_hosts,json=offHosts,proto3" json:"off_hosts,omitempty"`
 	// The locators of replicas whose digest differed from a majority's. Such a
 	// replica exits, so only the others can name it.
-	Diverged      []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
+	// Set while the store has lost part of its history.
+	Census        *Census `protobuf:"bytes,20,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *StatusResponse) GetOffHosts() uint32 {
 func (x *StatusResponse) GetDiverged() []string {
 	if x != nil {
 		return x.Diverged
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetCensus() *Census {
+	if x != nil {
+		return x.Census
 	}
 	return nil
 }
@@ -624,7 +633,7 @@ var File_perch_v1_status_proto protoreflect.FileDescriptor
 
 const file_perch_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"J\n" +
+	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x16perch/v1/operate.proto\x1a\x14perch/v1/types.proto\"J\n" +
 	"\x10GetLeaderRequest\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\x04R\tafterTerm\x12\x17\n" +
@@ -632,7 +641,7 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x11GetLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"\x0f\n" +
-	"\rStatusRequest\"\x85\x03\n" +
+	"\rStatusRequest\"\xaf\x03\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -647,7 +656,8 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x0ecordoned_hosts\x18\t \x01(\rR\rcordonedHosts\x12\x1b\n" +
 	"\toff_hosts\x18\n" +
 	" \x01(\rR\boffHosts\x12\x1a\n" +
-	"\bdiverged\x18\v \x03(\tR\bdiverged\"\xfa\x01\n" +
+	"\bdiverged\x18\v \x03(\tR\bdiverged\x12(\n" +
+	"\x06census\x18\x14 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xfa\x01\n" +
 	"\rReplicaStatus\x12\x18\n" +
 	"\alocator\x18\x01 \x01(\tR\alocator\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.perch.v1.ReplicaRoleR\x04role\x12\x16\n" +
@@ -701,18 +711,20 @@ var file_perch_v1_status_proto_goTypes = []any{
 	(*VouchRequest)(nil),      // 7: perch.v1.VouchRequest
 	(*VouchResponse)(nil),     // 8: perch.v1.VouchResponse
 	(*OpenMove)(nil),          // 9: perch.v1.OpenMove
+	(*Census)(nil),            // 10: perch.v1.Census
 }
 var file_perch_v1_status_proto_depIdxs = []int32{
-	5, // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
-	6, // 1: perch.v1.StatusResponse.routers:type_name -> perch.v1.RouterStatus
-	9, // 2: perch.v1.StatusResponse.moves:type_name -> perch.v1.OpenMove
-	0, // 3: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
-	5, // 4: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5,  // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
+	6,  // 1: perch.v1.StatusResponse.routers:type_name -> perch.v1.RouterStatus
+	9,  // 2: perch.v1.StatusResponse.moves:type_name -> perch.v1.OpenMove
+	10, // 3: perch.v1.StatusResponse.census:type_name -> perch.v1.Census
+	0,  // 4: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
+	5,  // 5: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_status_proto_init() }
@@ -720,6 +732,7 @@ func file_perch_v1_status_proto_init() {
 	if File_perch_v1_status_proto != nil {
 		return
 	}
+	file_perch_v1_operate_proto_init()
 	file_perch_v1_types_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

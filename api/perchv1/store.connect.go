@@ -49,6 +49,9 @@ const (
 	StoreServiceUncordonProcedure = "/perch.v1.StoreService/Uncordon"
 	// StoreServiceSwitchOffProcedure is the fully-qualified name of the StoreService's SwitchOff RPC.
 	StoreServiceSwitchOffProcedure = "/perch.v1.StoreService/SwitchOff"
+	// StoreServiceRetireHostsProcedure is the fully-qualified name of the StoreService's RetireHosts
+	// RPC.
+	StoreServiceRetireHostsProcedure = "/perch.v1.StoreService/RetireHosts"
 	// StoreServiceCreateTasksProcedure is the fully-qualified name of the StoreService's CreateTasks
 	// RPC.
 	StoreServiceCreateTasksProcedure = "/perch.v1.StoreService/CreateTasks"
@@ -79,6 +82,13 @@ const (
 	StoreServiceStatusProcedure = "/perch.v1.StoreService/Status"
 	// StoreServiceVouchProcedure is the fully-qualified name of the StoreService's Vouch RPC.
 	StoreServiceVouchProcedure = "/perch.v1.StoreService/Vouch"
+	// StoreServiceChangeReplicasProcedure is the fully-qualified name of the StoreService's
+	// ChangeReplicas RPC.
+	StoreServiceChangeReplicasProcedure = "/perch.v1.StoreService/ChangeReplicas"
+	// StoreServiceBackupProcedure is the fully-qualified name of the StoreService's Backup RPC.
+	StoreServiceBackupProcedure = "/perch.v1.StoreService/Backup"
+	// StoreServiceReconcileProcedure is the fully-qualified name of the StoreService's Reconcile RPC.
+	StoreServiceReconcileProcedure = "/perch.v1.StoreService/Reconcile"
 )
 
 // StoreServiceClient is a client for the perch.v1.StoreService service.
@@ -93,6 +103,8 @@ type StoreServiceClient interface {
 	Uncordon(context.Context, *connect.Request[UncordonRequest]) (*connect.Response[UncordonResponse], error)
 	// States that a host is switched off. Its tasks are lost, and it is fenced if it turns up.
 	SwitchOff(context.Context, *connect.Request[SwitchOffRequest]) (*connect.Response[SwitchOffResponse], error)
+	// Takes hosts that have no tasks out of the fleet.
+	RetireHosts(context.Context, *connect.Request[RetireHostsRequest]) (*connect.Response[RetireHostsResponse], error)
 	CreateTasks(context.Context, *connect.Request[CreateTasksRequest]) (*connect.Response[CreateTasksResponse], error)
 	// Fails with NOT_FOUND for an address that was never issued.
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
@@ -115,6 +127,12 @@ type StoreServiceClient interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Adds, removes or replaces a replica, and answers once a newcomer votes.
+	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
+	// Streams a backup that holds every commit from before the call.
+	Backup(context.Context, *connect.Request[BackupRequest]) (*connect.ServerStreamForClient[BackupResponse], error)
+	// Steers the census of a store that was restored or vouched for, and says how far it is.
+	Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error)
 }
 
 // NewStoreServiceClient constructs a client for the perch.v1.StoreService service. By default, it
@@ -168,6 +186,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceSwitchOffProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("SwitchOff")),
+			connect.WithClientOptions(opts...),
+		),
+		retireHosts: connect.NewClient[RetireHostsRequest, RetireHostsResponse](
+			httpClient,
+			baseURL+StoreServiceRetireHostsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("RetireHosts")),
 			connect.WithClientOptions(opts...),
 		),
 		createTasks: connect.NewClient[CreateTasksRequest, CreateTasksResponse](
@@ -248,6 +272,24 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		changeReplicas: connect.NewClient[ChangeReplicasRequest, ChangeReplicasResponse](
+			httpClient,
+			baseURL+StoreServiceChangeReplicasProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ChangeReplicas")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[BackupRequest, BackupResponse](
+			httpClient,
+			baseURL+StoreServiceBackupProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Backup")),
+			connect.WithClientOptions(opts...),
+		),
+		reconcile: connect.NewClient[ReconcileRequest, ReconcileResponse](
+			httpClient,
+			baseURL+StoreServiceReconcileProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Reconcile")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -260,6 +302,7 @@ type storeServiceClient struct {
 	cordon         *connect.Client[CordonRequest, CordonResponse]
 	uncordon       *connect.Client[UncordonRequest, UncordonResponse]
 	switchOff      *connect.Client[SwitchOffRequest, SwitchOffResponse]
+	retireHosts    *connect.Client[RetireHostsRequest, RetireHostsResponse]
 	createTasks    *connect.Client[CreateTasksRequest, CreateTasksResponse]
 	getTask        *connect.Client[GetTaskRequest, GetTaskResponse]
 	listTasks      *connect.Client[ListTasksRequest, ListTasksResponse]
@@ -273,6 +316,9 @@ type storeServiceClient struct {
 	getLeader      *connect.Client[GetLeaderRequest, GetLeaderResponse]
 	status         *connect.Client[StatusRequest, StatusResponse]
 	vouch          *connect.Client[VouchRequest, VouchResponse]
+	changeReplicas *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
+	backup         *connect.Client[BackupRequest, BackupResponse]
+	reconcile      *connect.Client[ReconcileRequest, ReconcileResponse]
 }
 
 // RegisterHost calls perch.v1.StoreService.RegisterHost.
@@ -308,6 +354,11 @@ func (c *storeServiceClient) Uncordon(ctx context.Context, req *connect.Request[
 // SwitchOff calls perch.v1.StoreService.SwitchOff.
 func (c *storeServiceClient) SwitchOff(ctx context.Context, req *connect.Request[SwitchOffRequest]) (*connect.Response[SwitchOffResponse], error) {
 	return c.switchOff.CallUnary(ctx, req)
+}
+
+// RetireHosts calls perch.v1.StoreService.RetireHosts.
+func (c *storeServiceClient) RetireHosts(ctx context.Context, req *connect.Request[RetireHostsRequest]) (*connect.Response[RetireHostsResponse], error) {
+	return c.retireHosts.CallUnary(ctx, req)
 }
 
 // CreateTasks calls perch.v1.StoreService.CreateTasks.
@@ -375,6 +426,21 @@ func (c *storeServiceClient) Vouch(ctx context.Context, req *connect.Request[Vou
 	return c.vouch.CallUnary(ctx, req)
 }
 
+// ChangeReplicas calls perch.v1.StoreService.ChangeReplicas.
+func (c *storeServiceClient) ChangeReplicas(ctx context.Context, req *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error) {
+	return c.changeReplicas.CallUnary(ctx, req)
+}
+
+// Backup calls perch.v1.StoreService.Backup.
+func (c *storeServiceClient) Backup(ctx context.Context, req *connect.Request[BackupRequest]) (*connect.ServerStreamForClient[BackupResponse], error) {
+	return c.backup.CallServerStream(ctx, req)
+}
+
+// Reconcile calls perch.v1.StoreService.Reconcile.
+func (c *storeServiceClient) Reconcile(ctx context.Context, req *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error) {
+	return c.reconcile.CallUnary(ctx, req)
+}
+
 // StoreServiceHandler is an implementation of the perch.v1.StoreService service.
 type StoreServiceHandler interface {
 	// Starts a new incarnation of a host. The tasks of the last one are lost.
@@ -387,6 +453,8 @@ type StoreServiceHandler interface {
 	Uncordon(context.Context, *connect.Request[UncordonRequest]) (*connect.Response[UncordonResponse], error)
 	// States that a host is switched off. Its tasks are lost, and it is fenced if it turns up.
 	SwitchOff(context.Context, *connect.Request[SwitchOffRequest]) (*connect.Response[SwitchOffResponse], error)
+	// Takes hosts that have no tasks out of the fleet.
+	RetireHosts(context.Context, *connect.Request[RetireHostsRequest]) (*connect.Response[RetireHostsResponse], error)
 	CreateTasks(context.Context, *connect.Request[CreateTasksRequest]) (*connect.Response[CreateTasksResponse], error)
 	// Fails with NOT_FOUND for an address that was never issued.
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
@@ -409,6 +477,12 @@ type StoreServiceHandler interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Adds, removes or replaces a replica, and answers once a newcomer votes.
+	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
+	// Streams a backup that holds every commit from before the call.
+	Backup(context.Context, *connect.Request[BackupRequest], *connect.ServerStream[BackupResponse]) error
+	// Steers the census of a store that was restored or vouched for, and says how far it is.
+	Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -458,6 +532,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceSwitchOffProcedure,
 		svc.SwitchOff,
 		connect.WithSchema(storeServiceMethods.ByName("SwitchOff")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceRetireHostsHandler := connect.NewUnaryHandler(
+		StoreServiceRetireHostsProcedure,
+		svc.RetireHosts,
+		connect.WithSchema(storeServiceMethods.ByName("RetireHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceCreateTasksHandler := connect.NewUnaryHandler(
@@ -538,6 +618,24 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceChangeReplicasHandler := connect.NewUnaryHandler(
+		StoreServiceChangeReplicasProcedure,
+		svc.ChangeReplicas,
+		connect.WithSchema(storeServiceMethods.ByName("ChangeReplicas")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceBackupHandler := connect.NewServerStreamHandler(
+		StoreServiceBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(storeServiceMethods.ByName("Backup")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceReconcileHandler := connect.NewUnaryHandler(
+		StoreServiceReconcileProcedure,
+		svc.Reconcile,
+		connect.WithSchema(storeServiceMethods.ByName("Reconcile")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/perch.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case StoreServiceRegisterHostProcedure:
@@ -554,6 +652,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceUncordonHandler.ServeHTTP(w, r)
 		case StoreServiceSwitchOffProcedure:
 			storeServiceSwitchOffHandler.ServeHTTP(w, r)
+		case StoreServiceRetireHostsProcedure:
+			storeServiceRetireHostsHandler.ServeHTTP(w, r)
 		case StoreServiceCreateTasksProcedure:
 			storeServiceCreateTasksHandler.ServeHTTP(w, r)
 		case StoreServiceGetTaskProcedure:
@@ -580,6 +680,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceStatusHandler.ServeHTTP(w, r)
 		case StoreServiceVouchProcedure:
 			storeServiceVouchHandler.ServeHTTP(w, r)
+		case StoreServiceChangeReplicasProcedure:
+			storeServiceChangeReplicasHandler.ServeHTTP(w, r)
+		case StoreServiceBackupProcedure:
+			storeServiceBackupHandler.ServeHTTP(w, r)
+		case StoreServiceReconcileProcedure:
+			storeServiceReconcileHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -615,6 +721,10 @@ func (UnimplementedStoreServiceHandler) Uncordon(context.Context, *connect.Reque
 
 func (UnimplementedStoreServiceHandler) SwitchOff(context.Context, *connect.Request[SwitchOffRequest]) (*connect.Response[SwitchOffResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SwitchOff is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) RetireHosts(context.Context, *connect.Request[RetireHostsRequest]) (*connect.Response[RetireHostsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.RetireHosts is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) CreateTasks(context.Context, *connect.Request[CreateTasksRequest]) (*connect.Response[CreateTasksResponse], error) {
@@ -667,4 +777,16 @@ func (UnimplementedStoreServiceHandler) Status(context.Context, *connect.Request
 
 func (UnimplementedStoreServiceHandler) Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Vouch is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ChangeReplicas is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Backup(context.Context, *connect.Request[BackupRequest], *connect.ServerStream[BackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Backup is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Reconcile is not implemented"))
 }

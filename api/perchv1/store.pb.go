@@ -24,8 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xeb\n" +
-	"\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\x91\r\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -34,6 +33,7 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\x06Cordon\x12\x17.perch.v1.CordonRequest\x1a\x18.perch.v1.CordonResponse\x12A\n" +
 	"\bUncordon\x12\x19.perch.v1.UncordonRequest\x1a\x1a.perch.v1.UncordonResponse\x12D\n" +
 	"\tSwitchOff\x12\x1a.perch.v1.SwitchOffRequest\x1a\x1b.perch.v1.SwitchOffResponse\x12J\n" +
+	"\vRetireHosts\x12\x1c.perch.v1.RetireHostsRequest\x1a\x1d.perch.v1.RetireHostsResponse\x12J\n" +
 	"\vCreateTasks\x12\x1c.perch.v1.CreateTasksRequest\x1a\x1d.perch.v1.CreateTasksResponse\x12>\n" +
 	"\aGetTask\x12\x18.perch.v1.GetTaskRequest\x1a\x19.perch.v1.GetTaskResponse\x12D\n" +
 	"\tListTasks\x12\x1a.perch.v1.ListTasksRequest\x1a\x1b.perch.v1.ListTasksResponse\x12J\n" +
@@ -46,7 +46,10 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\x05Drain\x12\x16.perch.v1.DrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12D\n" +
 	"\tGetLeader\x12\x1a.perch.v1.GetLeaderRequest\x1a\x1b.perch.v1.GetLeaderResponse\x12;\n" +
 	"\x06Status\x12\x17.perch.v1.StatusRequest\x1a\x18.perch.v1.StatusResponse\x128\n" +
-	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponseB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12S\n" +
+	"\x0eChangeReplicas\x12\x1f.perch.v1.ChangeReplicasRequest\x1a .perch.v1.ChangeReplicasResponse\x12=\n" +
+	"\x06Backup\x12\x17.perch.v1.BackupRequest\x1a\x18.perch.v1.BackupResponse0\x01\x12D\n" +
+	"\tReconcile\x12\x1a.perch.v1.ReconcileRequest\x1a\x1b.perch.v1.ReconcileResponseB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var file_perch_v1_store_proto_goTypes = []any{
 	(*RegisterHostRequest)(nil),    // 0: perch.v1.RegisterHostRequest
@@ -56,39 +59,47 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*CordonRequest)(nil),          // 4: perch.v1.CordonRequest
 	(*UncordonRequest)(nil),        // 5: perch.v1.UncordonRequest
 	(*SwitchOffRequest)(nil),       // 6: perch.v1.SwitchOffRequest
-	(*CreateTasksRequest)(nil),     // 7: perch.v1.CreateTasksRequest
-	(*GetTaskRequest)(nil),         // 8: perch.v1.GetTaskRequest
-	(*ListTasksRequest)(nil),       // 9: perch.v1.ListTasksRequest
-	(*DeleteTasksRequest)(nil),     // 10: perch.v1.DeleteTasksRequest
-	(*BatchRequest)(nil),           // 11: perch.v1.BatchRequest
-	(*RestartTaskRequest)(nil),     // 12: perch.v1.RestartTaskRequest
-	(*TaskHistoryRequest)(nil),     // 13: perch.v1.TaskHistoryRequest
-	(*WatchRequest)(nil),           // 14: perch.v1.WatchRequest
-	(*MoveRequest)(nil),            // 15: perch.v1.MoveRequest
-	(*DrainRequest)(nil),           // 16: perch.v1.DrainRequest
-	(*GetLeaderRequest)(nil),       // 17: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),          // 18: perch.v1.StatusRequest
-	(*VouchRequest)(nil),           // 19: perch.v1.VouchRequest
-	(*RegisterHostResponse)(nil),   // 20: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil), // 21: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),   // 22: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),      // 23: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),         // 24: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),       // 25: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),      // 26: perch.v1.SwitchOffResponse
-	(*CreateTasksResponse)(nil),    // 27: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),        // 28: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),      // 29: perch.v1.ListTasksResponse
-	(*DeleteTasksResponse)(nil),    // 30: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),          // 31: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),    // 32: perch.v1.RestartTaskResponse
-	(*TaskHistoryResponse)(nil),    // 33: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),          // 34: perch.v1.WatchResponse
-	(*MoveResponse)(nil),           // 35: perch.v1.MoveResponse
-	(*DrainResponse)(nil),          // 36: perch.v1.DrainResponse
-	(*GetLeaderResponse)(nil),      // 37: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 38: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 39: perch.v1.VouchResponse
+	(*RetireHostsRequest)(nil),     // 7: perch.v1.RetireHostsRequest
+	(*CreateTasksRequest)(nil),     // 8: perch.v1.CreateTasksRequest
+	(*GetTaskRequest)(nil),         // 9: perch.v1.GetTaskRequest
+	(*ListTasksRequest)(nil),       // 10: perch.v1.ListTasksRequest
+	(*DeleteTasksRequest)(nil),     // 11: perch.v1.DeleteTasksRequest
+	(*BatchRequest)(nil),           // 12: perch.v1.BatchRequest
+	(*RestartTaskRequest)(nil),     // 13: perch.v1.RestartTaskRequest
+	(*TaskHistoryRequest)(nil),     // 14: perch.v1.TaskHistoryRequest
+	(*WatchRequest)(nil),           // 15: perch.v1.WatchRequest
+	(*MoveRequest)(nil),            // 16: perch.v1.MoveRequest
+	(*DrainRequest)(nil),           // 17: perch.v1.DrainRequest
+	(*GetLeaderRequest)(nil),       // 18: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),          // 19: perch.v1.StatusRequest
+	(*VouchRequest)(nil),           // 20: perch.v1.VouchRequest
+	(*ChangeReplicasRequest)(nil),  // 21: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),          // 22: perch.v1.BackupRequest
+	(*ReconcileRequest)(nil),       // 23: perch.v1.ReconcileRequest
+	(*RegisterHostResponse)(nil),   // 24: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil), // 25: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),   // 26: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),      // 27: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),         // 28: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),       // 29: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),      // 30: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),    // 31: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),    // 32: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),        // 33: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),      // 34: perch.v1.ListTasksResponse
+	(*DeleteTasksResponse)(nil),    // 35: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),          // 36: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),    // 37: perch.v1.RestartTaskResponse
+	(*TaskHistoryResponse)(nil),    // 38: perch.v1.TaskHistoryResponse
+	(*WatchResponse)(nil),          // 39: perch.v1.WatchResponse
+	(*MoveResponse)(nil),           // 40: perch.v1.MoveResponse
+	(*DrainResponse)(nil),          // 41: perch.v1.DrainResponse
+	(*GetLeaderResponse)(nil),      // 42: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),         // 43: perch.v1.StatusResponse
+	(*VouchResponse)(nil),          // 44: perch.v1.VouchResponse
+	(*ChangeReplicasResponse)(nil), // 45: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),         // 46: perch.v1.BackupResponse
+	(*ReconcileResponse)(nil),      // 47: perch.v1.ReconcileResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -98,41 +109,49 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	4,  // 4: perch.v1.StoreService.Cordon:input_type -> perch.v1.CordonRequest
 	5,  // 5: perch.v1.StoreService.Uncordon:input_type -> perch.v1.UncordonRequest
 	6,  // 6: perch.v1.StoreService.SwitchOff:input_type -> perch.v1.SwitchOffRequest
-	7,  // 7: perch.v1.StoreService.CreateTasks:input_type -> perch.v1.CreateTasksRequest
-	8,  // 8: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
-	9,  // 9: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
-	10, // 10: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
-	11, // 11: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
-	12, // 12: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
-	13, // 13: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
-	14, // 14: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
-	15, // 15: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
-	16, // 16: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
-	17, // 17: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	18, // 18: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	19, // 19: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	20, // 20: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	21, // 21: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	22, // 22: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	23, // 23: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	24, // 24: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	25, // 25: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	26, // 26: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	27, // 27: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	28, // 28: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	29, // 29: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	30, // 30: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	31, // 31: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	32, // 32: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	33, // 33: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	34, // 34: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	35, // 35: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	36, // 36: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	37, // 37: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	38, // 38: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	39, // 39: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	20, // [20:40] is the sub-list for method output_type
-	0,  // [0:20] is the sub-list for method input_type
+	7,  // 7: perch.v1.StoreService.RetireHosts:input_type -> perch.v1.RetireHostsRequest
+	8,  // 8: perch.v1.StoreService.CreateTasks:input_type -> perch.v1.CreateTasksRequest
+	9,  // 9: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
+	10, // 10: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
+	11, // 11: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
+	12, // 12: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
+	13, // 13: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
+	14, // 14: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
+	15, // 15: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
+	16, // 16: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
+	17, // 17: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
+	18, // 18: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	19, // 19: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	20, // 20: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	21, // 21: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	22, // 22: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	23, // 23: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	24, // 24: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	25, // 25: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	26, // 26: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	27, // 27: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	28, // 28: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	29, // 29: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	30, // 30: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	31, // 31: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	32, // 32: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	33, // 33: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	34, // 34: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	35, // 35: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	36, // 36: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	37, // 37: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	38, // 38: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	39, // 39: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	40, // 40: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	41, // 41: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	42, // 42: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	43, // 43: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	44, // 44: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	45, // 45: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	46, // 46: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	47, // 47: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	24, // [24:48] is the sub-list for method output_type
+	0,  // [0:24] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -145,6 +164,7 @@ func file_perch_v1_store_proto_init() {
 	}
 	file_perch_v1_hosts_proto_init()
 	file_perch_v1_moves_proto_init()
+	file_perch_v1_operate_proto_init()
 	file_perch_v1_status_proto_init()
 	file_perch_v1_tasks_proto_init()
 	type x struct{}

@@ -25,6 +25,9 @@ import (
 // Config describes one incarnation of a host.
 type Config struct {
 	Self addr.Locator
+	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
+	Name, Rack string
+	Kinds      []string
 	// Incarnation, Floor, Routers and Replicas come from the host's registration.
 	Incarnation       uint64
 	Floor             addr.Revision
@@ -66,6 +69,7 @@ type Agent struct {
 	lookups  lookups
 	hedges   hedges
 	reporter reporter
+	count    *count // nil outside a census
 
 	bulletins      bulletins
 	twins          map[addr.ID]twin
@@ -125,6 +129,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.receiveBulletin(now, m)
 	case *wire.Handoff:
 		a.receiveHandoff(now, from, m)
+	case *wire.Census:
+		a.receiveCensus(now, from, m)
 	case *wire.Orders:
 		a.receiveOrders(now, from, m)
 	case *wire.Ping:

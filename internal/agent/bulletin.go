@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -50,6 +51,9 @@ func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
 	if len(m.Routers) > 0 && m.Through >= b.routersAt {
 		b.routersAt = m.Through
 		a.setRouters(m.Routers)
+		if len(m.Replicas) > 0 && !slices.Equal(m.Replicas, a.cfg.Replicas) {
+			a.cfg.Replicas, a.saved.due = slices.Clone(m.Replicas), true
+		}
 	}
 	if b.head = max(b.head, m.Through); m.After <= b.place {
 		b.place = max(b.place, m.Through)

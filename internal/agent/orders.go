@@ -60,6 +60,10 @@ func (a *Agent) obey(now time.Time, o *wire.Order) {
 	case wire.OpStop:
 		a.fence(now, o.Task.ID, o.Task.Epoch, StopDeleted)
 		a.accept(now, o.Task)
+	case wire.OpDrop:
+		a.dropCopy(now, o.Task)
+	case wire.OpRebase:
+		a.rebase(now, o.Task.Version)
 	case wire.OpMoveOut:
 		a.moveOut(now, o)
 	case wire.OpMoveIn:

@@ -56,10 +56,11 @@ type Publisher struct {
 	// Lap, if it is longer than the default, is the time that a lap is spread over.
 	Lap time.Duration
 
-	self    addr.Locator
-	sender  wire.Sender
-	archive archive
-	message wire.Bulletin
+	self     addr.Locator
+	sender   wire.Sender
+	archive  archive
+	message  wire.Bulletin
+	replicas []addr.Locator // passed on with the routers
 
 	live      []addr.Locator // the routers that share the hosts; empty while this one is not among them
 	hosts     []reader       // this router's share, sorted
@@ -131,6 +132,14 @@ func (p *Publisher) Share(now time.Time, live []addr.Locator) {
 	p.live, p.reassign = append(p.live[:0], live...), true
 	p.lapBy(now)
 }
+
+// SetReplicas names the store's members, and keeps the slice. Hosts are told in the next lap.
+func (p *Publisher) SetReplicas(replicas []addr.Locator) {
+	p.replicas, p.routersAt = replicas, time.Time{}
+}
+
+// Replicas returns what SetReplicas was given.
+func (p *Publisher) Replicas() []addr.Locator { return p.replicas }
 
 // Announced returns a revision up to which every host of this router has been sent the news.
 func (p *Publisher) Announced() addr.Revision {
@@ -221,7 +230,7 @@ func (p *Publisher) visit(now time.Time, r *reader, state *feed.State) {
 		p.lapBy(now)
 	}
 	if routers := state.Routers(); p.listRouters {
-		p.message = wire.Bulletin{After: r.sent, Through: r.sent, Routers: routers[:min(len(routers), wire.MaxRouters)]}
+		p.message = wire.Bulletin{After: r.sent, Through: r.sent, Routers: routers[:min(len(routers), wire.MaxRouters)], Replicas: p.replicas}
 		p.sender.Send(r.host, &p.message)
 		p.Stats.Sent++
 	}

@@ -66,6 +66,7 @@ func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, star
 	if n.cluster, err = a.loadCluster(); err != nil {
 		return err
 	}
+	defer reloadOnHangup(n.cluster, n.logger)()
 	ctx, version := cmd.Context(), readVersion().Version
 	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
 	// First, so that a taken port fails a host before it replaces its last incarnation.
@@ -89,6 +90,9 @@ func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, star
 	select {
 	case <-ctx.Done():
 		n.logger.Info("stopping")
+		if replica, ok := d.(interface{ HandOver(context.Context) }); ok {
+			replica.HandOver(context.WithoutCancel(ctx))
+		}
 		return d.Close()
 	case <-d.Done():
 		return cmp.Or(d.Err(), d.Close())

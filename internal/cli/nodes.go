@@ -29,7 +29,8 @@ func (a *app) storeCommand() *cobra.Command {
 			"from the others; only `perch store init` creates a cluster.",
 	}
 	storeFlags(cmd, &cfg)
-	cmd.AddCommand(a.storeInitCommand(), a.storeVouchCommand())
+	cmd.Flags().BoolVar(&cfg.Join, "join", false, "start a new replica that is not in cluster.yaml, and wait to be added")
+	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand())
 	check := func(n node) error {
 		cfg.Cluster, cfg.Listen = n.cluster, n.listen
 		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir))
@@ -89,7 +90,7 @@ func (a *app) storeVouchCommand() *cobra.Command {
 		Short: "Vouch for the disks that are left, so that a waiting store starts again",
 		Long: "Tell a replica that the disks in its reach are the best that are left. Use it only when\n" +
 			"`perch status` says that the store waits, and what it waits for cannot come back.\n" +
-			"Moves that only the missing disks held are lost.",
+			"Commits that only the missing disks held are lost, so the store then asks every host what it runs.",
 		Args: locatorArgument(&replica),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that committed moves may be lost")
@@ -151,7 +152,7 @@ func (a *app) hostCommand() *cobra.Command {
 	withNamespaces := flags.Bool("namespaces", false, "also run programs and containers, in network namespaces that outlive the agent (needs root)")
 	namespaceDirFlag(cmd, &namespaces.Dir)
 	flags.StringVar(&namespaces.MoveProgram, "move-program", "", "the `program` that checkpoints and restores a namespace's processes between machines")
-	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand())
+	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand(), a.hostRetireCommand())
 	check := func(n node) (err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if *withNamespaces {

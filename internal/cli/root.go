@@ -81,7 +81,7 @@ func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 	group("On this machine:", append(extra, a.upCommand(), a.downCommand(), a.runCommand())...)
 	group("Operate a cluster:", a.statusCommand(), a.traceCommand(), a.taskCommand(), a.moveCommand(), a.drainCommand(), a.watchCommand(),
 		a.streamCommand(), a.cordonCommand(), a.uncordonCommand())
-	group("Run and manage nodes:", a.keygenCommand(), a.storeCommand(), a.routerCommand(), a.hostCommand())
+	group("Run and manage nodes:", a.keygenCommand(), a.keysCommand(), a.storeCommand(), a.replicaCommand(), a.backupCommand(), a.routerCommand(), a.hostCommand())
 	root.AddCommand(a.versionCommand())
 	a.markStart(root)
 	return root

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,6 +80,8 @@ type health struct {
 	Hosts         int          `json:"hosts"`
 	CordonedHosts int          `json:"cordoned_hosts"`
 	OffHosts      int          `json:"off_hosts"`
+
+	Census *client.Census `json:"census,omitempty"`
 }
 
 func (a *app) statusCommand() *cobra.Command {
@@ -91,18 +92,7 @@ func (a *app) statusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		statuses := make([]client.Status, len(s.cluster.Replicas))
-		var asking sync.WaitGroup
-		for i, at := range s.cluster.Replicas {
-			asking.Go(func() {
-				var err error
-				if statuses[i], err = s.Status(ctx, at); err != nil {
-					statuses[i].Replica = client.ReplicaStatus{Locator: at, Role: unreachable, WaitingFor: err.Error()}
-				}
-			})
-		}
-		asking.Wait()
-		h := assess(statuses)
+		h := assess(memberStatuses(ctx, s))
 		if err := a.printHealth(h); err != nil || h.OK {
 			return err
 		}
@@ -110,11 +100,15 @@ func (a *app) statusCommand() *cobra.Command {
 	})
 }
 
-func assess(statuses []client.Status) health {
-	// The leader of the latest term knows best, and else whoever has applied most.
-	best := slices.MaxFunc(statuses, func(a, b client.Status) int {
+// bestStatus picks the leader of the latest term, and else whoever has applied most.
+func bestStatus(statuses []client.Status) client.Status {
+	return slices.MaxFunc(statuses, func(a, b client.Status) int {
 		return cmp.Or(cmp.Compare(termLed(a.Replica), termLed(b.Replica)), cmp.Compare(a.Replica.Revision, b.Replica.Revision))
 	})
+}
+
+func assess(statuses []client.Status) health {
+	best := bestStatus(statuses)
 	h := health{
 		Problems: []string{}, Routers: []routerRow{}, Moves: []moveRow{},
 		OpenMoves: best.OpenMoves, Tasks: best.Tasks, LostTasks: best.LostTasks,
@@ -124,6 +118,9 @@ func assess(statuses []client.Status) health {
 		h.Leader = best.Replica.Locator
 	} else {
 		h.problem("no replica in reach leads, so moves are refused; existing mappings keep forwarding")
+	}
+	if h.Census = best.Census; h.Census != nil {
+		h.problem("%s", describeCensus(h.Census))
 	}
 	for _, s := range statuses {
 		h.addReplica(s.Replica, best.Replica)

@@ -34,6 +34,12 @@ type State struct {
 // NewState returns the state at revision 0.
 func NewState() *State { return &State{table: new(table.Table)} }
 
+// Assemble returns a state with no open move that no changes lead to. It takes over its arguments, of
+// which hosts and routers are sorted.
+func Assemble(revision addr.Revision, t *table.Table, hosts, routers []addr.Locator) *State {
+	return &State{revision: revision, table: t, hosts: hosts, routers: routers}
+}
+
 // Revision returns the revision of the last change applied.
 func (s *State) Revision() addr.Revision { return s.revision }
 

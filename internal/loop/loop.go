@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -45,6 +46,12 @@ type Loop struct {
 	stats  Stats
 	closed bool
 	err    error
+
+	// Set by Follow.
+	fingerprint          uint64
+	unfollow             func()
+	logger               *slog.Logger
+	toldVersion, toldKey time.Time
 }
 
 // Listen binds the node's socket. Datagrams queue in it until Start. A nil network means the machine's.
@@ -145,10 +152,13 @@ func (l *Loop) Close() error {
 
 func (l *Loop) stop(cause error) {
 	l.mu.Lock()
-	first := !l.closed
+	first, unfollow := !l.closed, l.unfollow
 	l.closed = true
 	l.mu.Unlock()
 	if first {
+		if unfollow != nil {
+			unfollow()
+		}
 		l.err = errors.Join(cause, l.conn.Close(), l.alarm.Close())
 		close(l.done)
 	}
@@ -162,13 +172,15 @@ func (l *Loop) receive(batch [][]byte) {
 			switch from, m, err := l.codec.Open(datagram); {
 			case err == nil:
 				if m.Type() != wire.TypeData {
-					l.stats.ControlBytesIn += uint64(len(datagram))
+					if l.stats.ControlBytesIn += uint64(len(datagram)); l.answerKeyCheck(from, m) {
+						continue
+					}
 				}
 				l.node.Receive(now, from, m)
 			case errors.Is(err, wire.ErrVersion):
-				l.stats.WrongVersion++
+				l.wrongVersion(now, datagram)
 			case errors.Is(err, wire.ErrUnauthenticated):
-				l.stats.Unauthenticated++
+				l.unauthenticated(now, datagram)
 			default:
 				l.stats.Malformed++
 			}

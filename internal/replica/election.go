@@ -80,26 +80,36 @@ func (c *Core) heartbeat() {
 	}
 	c.node.Tick()
 	if c.disk.busy && c.clock-c.disk.since >= diskPatience {
-		c.handOver()
+		c.passLead(true)
 	}
 }
 
-// handOver passes the lead to a follower whose disk has kept up better. A leader
-// applies only what it has saved, so one whose disk hangs would stall the store.
-func (c *Core) handOver() {
+// passLead passes the lead to the follower whose disk has kept up best, if need be
+// only to one that is ahead. A leader applies only what it has saved, so one whose
+// disk hangs would stall the store.
+func (c *Core) passLead(onlyAhead bool) bool {
 	var best, match uint64
 	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == c.saved.ID {
+			if !onlyAhead {
+				return
+			}
 			p.Match++ // wins ties
 		}
 		if m, _ := c.roster.Find(id); m.Voter && c.alive(m) && p.Match > match {
 			best, match = id, p.Match
 		}
 	})
-	if best != raft.None && best != c.saved.ID {
-		c.node.TransferLeader(best)
+	if best == raft.None || best == c.saved.ID {
+		return false
 	}
+	c.node.TransferLeader(best)
+	return true
 }
+
+// HandOver begins to pass the lead to the follower that is furthest on, and reports
+// whether there is one. It is for a leader that is about to stop.
+func (c *Core) HandOver() bool { return c.role == raft.StateLeader && c.passLead(false) }
 
 func (c *Core) steppedDown(noMajority bool) {
 	if noMajority {

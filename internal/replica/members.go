@@ -17,6 +17,7 @@ type memberChange struct {
 	// An operator's order, if done is set. Either address may be 0.
 	joining, leaving addr.Locator
 	begun            bool
+	asked            time.Duration // on the Core's clock
 	done             func(now time.Time, result any, err error)
 }
 
@@ -51,8 +52,8 @@ func (c *Core) order(now time.Time, joining, leaving addr.Locator, done func(tim
 			done(now, err)
 			return
 		}
-		c.endOrder(ErrUnknown) // the addition that this cancels
-		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving,
+		c.endOrder(ErrUnknown) // the addition that this cancels or repeats
+		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving, asked: c.clock,
 			done: func(now time.Time, _ any, err error) { done(now, err) }}
 	})
 }
@@ -66,6 +67,8 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 	switch {
 	case adding && joining == 0 && leaving == newcomer.Address && !c.change.proposing:
 		return nil
+	case adding && joining == newcomer.Address && leaving == newcomer.Replaces:
+		return nil // asked again, as after a change of leader
 	case adding:
 		return refuse("%v is still being added; wait for it, or remove it", newcomer.Address)
 	case c.change.done != nil || c.change.proposing || c.roster.Joint():
@@ -163,7 +166,12 @@ func (c *Core) followOrder() roster.Roster {
 	case o.joining == 0 && !slices.Contains(seats, o.leaving), slices.Contains(seats, o.joining):
 		c.endOrder(nil)
 	case o.joining == 0 && c.keepsMajority(c.roster.Swap(0, o.leaving)):
-		next = c.roster.Swap(0, o.leaving)
+		// One that has just died still counts as alive, so wait to hear from those who stay.
+		if joint := c.roster.Swap(0, o.leaving); joint.Settled().Majority(func(m roster.Member) bool {
+			return m.ID == c.saved.ID || c.alive(m) && c.peer(m.Address).heard > o.asked+beat
+		}) {
+			next = joint
+		}
 	case o.joining == 0:
 		c.abandonChange(ErrNoMajority)
 	case learning:

@@ -79,3 +79,35 @@ func TestAdditionThatCannotFinishIsCancelled(t *testing.T) {
 	wantError(t, w.outcome(adding), ErrUnknown)
 	w.wantMembers(leader, followers[0], followers[1])
 }
+
+func TestRemovalJustAfterACrashIsRefused(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	crash(followers[0])
+	wantError(t, w.outcome(leader.order(nil, followers[1])), ErrRefused)
+	w.commit()
+}
+
+func TestAdditionCanBeAskedForAgain(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	w.drop = func(_, to *node, m message) bool { return to == n && isRaft(m) }
+	first := leader.order(n, nil)
+	w.run(time.Second)
+	second := leader.order(n, nil)
+	wantError(t, w.outcome(first), ErrUnknown)
+	w.drop = nil
+	must(t, w.outcome(second))
+	w.wantMembers(leader, followers[0], followers[1], n)
+}
+
+func TestHandOverCostsNoElectionTimeout(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	w.commit()
+	if followers[0].HandOver() || !leader.HandOver() {
+		t.Fatal("only the leader can hand over")
+	}
+	w.run(electionTimeout / 2)
+	if !followers[0].State().Leading && !followers[1].State().Leading {
+		t.Fatal("no follower took the lead")
+	}
+}

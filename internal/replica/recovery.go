@@ -213,8 +213,13 @@ func (c *Core) found(v *survey) {
 		c.compareDigests()
 		r.overrun = true
 	}
-	if c.phase == failed || c.cfg.Machine.Revision() < v.witness && !v.vouched {
+	rewinder, _ := c.cfg.Machine.(Rewinder)
+	excused := v.vouched || rewinder != nil && rewinder.Rewound()
+	if c.phase == failed || c.cfg.Machine.Revision() < v.witness && !excused {
 		return
+	}
+	if v.vouched && rewinder != nil {
+		rewinder.Rewind()
 	}
 	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
 	if c.saved.Commit == c.base.Index { // the last era may never have left this disk

@@ -43,6 +43,15 @@ type StateMachine interface {
 	Revision() uint64
 }
 
+// A Rewinder is a StateMachine that can make up for commits that are missing from it.
+type Rewinder interface {
+	// Rewind says that commits may be missing. It is called on one replica, whose
+	// snapshot then founds an era, so it must show in snapshots.
+	Rewind()
+	// Rewound reports whether the machine has yet to make up for that.
+	Rewound() bool
+}
+
 // Env is how a Core acts on the world. Neither method may block or call the Core.
 type Env interface {
 	// Send passes a message to Core.Receive at another replica. It may be lost,

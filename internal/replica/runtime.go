@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	crand "crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -70,7 +71,8 @@ func Start(cfg Config) (*Replica, error) {
 	if cfg.Peers == nil {
 		cfg.Peers = cfg.Cluster.Replicas
 	}
-	tlsConfig, err := cfg.Cluster.ClientTLS(cluster.Replica, cluster.Replica)
+	tlsConfig := func() (*tls.Config, error) { return cfg.Cluster.ClientTLS(cluster.Replica, cluster.Replica) }
+	_, err := tlsConfig()
 	if err != nil {
 		return nil, err
 	}

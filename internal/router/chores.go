@@ -45,7 +45,7 @@ func (r *Router) register(ctx context.Context) {
 }
 
 func (r *Router) registerOnce(ctx context.Context) error {
-	store, err := client.New(client.Config{Cluster: r.cfg.Cluster, Role: cluster.Router, Network: r.cfg.Network})
+	store, err := client.New(client.Config{Cluster: r.cfg.Cluster.WithReplicas(r.replicas()), Role: cluster.Router, Network: r.cfg.Network})
 	if err != nil {
 		return err
 	}

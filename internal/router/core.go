@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/bulletin"
+	"perch.example/perch/internal/census"
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
@@ -59,6 +60,9 @@ type Core struct {
 	freshness freshness
 	calls     calls
 	relays    []addr.Locator // routers that can take packets while this one is not serving
+
+	membersAt addr.Revision // of the leader that last named the replicas
+	sheet     *census.Sheet // nil outside a census
 
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
@@ -110,7 +114,10 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Resend:
 		c.bulletins.Resend(now, from, m.After)
+	case *wire.Census:
+		c.answerCensus(from, m)
 	case *wire.StoreStatus:
+		c.hearMembers(m)
 		if p := c.peers.find(from); p != nil && p.replica {
 			p.leader = m.Leader
 			c.hear(now, p, m.Applied, true)
@@ -228,6 +235,7 @@ func (c *Core) apply(now time.Time, change feed.Change) error {
 // restore is the one way by which the router skips changes.
 func (c *Core) restore(state *feed.State) {
 	c.replace(state)
+	c.sheet = nil
 	c.bulletins.Reset(state.Revision())
 	c.lane.counters.Snapshots++
 }

@@ -171,7 +171,7 @@ func bareRelay(b *testing.B, conns []transport.PacketConn, hosts []addr.Locator)
 
 // flood keeps the target's sockets full of packets that are sealed for one router.
 func flood(b *testing.B, store *liveStore, shards int, router addr.Locator, target *atomic.Pointer[relay]) (stop func()) {
-	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), store.cluster.Keys, rand.Reader))
+	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), must(store.cluster.DatagramKeys()), rand.Reader))
 	task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
 	const packets, burst = 1 << 18, 32
 	var sealed []byte

@@ -135,16 +135,19 @@ func (r *Router) open(ctx context.Context) error {
 	if r.loops, err = loop.ListenMany(cfg.Network, cfg.Listen, keys, shards); err != nil {
 		return err
 	}
+	for _, l := range r.loops {
+		l.Follow(cfg.Cluster, cluster.Router, r.logger)
+	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
-	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: cfg.Cluster.Replicas})
+	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas})
 	r.core = NewCore(time.Now(), CoreConfig{
 		BulletinLap: cfg.BulletinLap,
 		Self:        cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
 			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
-			do: r.do, open: make(map[Call]context.CancelFunc),
+			do: r.do, replicas: func() []addr.Locator { return r.core.Replicas() }, open: make(map[Call]context.CancelFunc),
 		},
 	})
 	r.revision = r.core.Revision()

@@ -68,7 +68,7 @@ func newLiveStore(t testing.TB, logSize int) *liveStore {
 	mux.Handle(s.source.Handler())
 	mux.Handle(perchv1.NewStoreServiceHandler(s))
 	s.control = must(rpc.Serve(rpc.ServerConfig{Cluster: s.cluster, Role: cluster.Replica, Listen: self, Handler: mux}))
-	s.loop = must(loop.Listen(nil, self, s.cluster.Keys))
+	s.loop = must(loop.Listen(nil, self, must(s.cluster.DatagramKeys())))
 	s.loop.Start(handler(func(from addr.Locator, _ wire.Message) {
 		_, head, _ := s.view.Changes(nil, 0, 0)
 		s.loop.Send(from, &wire.StoreStatus{Applied: head, Leader: true})
@@ -167,7 +167,7 @@ type liveHost struct {
 
 func newLiveHost(t testing.TB, c *cluster.Cluster) *liveHost {
 	h := &liveHost{self: loopback()}
-	h.Loop = must(loop.Listen(nil, h.self, c.Keys))
+	h.Loop = must(loop.Listen(nil, h.self, must(c.DatagramKeys())))
 	h.Start(handler(func(_ addr.Locator, m wire.Message) {
 		switch m.Type() {
 		case wire.TypeData:

@@ -20,11 +20,14 @@ type sources struct {
 	ctx     context.Context
 	cluster *cluster.Cluster
 	network transport.Network
-	running *sync.WaitGroup
+	// replicas is called only on the core's loop.
+	replicas func() []addr.Locator
+	running  *sync.WaitGroup
 	// do runs a function as one of the core's own methods.
 	do func(func(time.Time, *Core))
 
-	open map[Call]context.CancelFunc // guarded by the core's loop
+	open       map[Call]context.CancelFunc // guarded by the core's loop
+	complained time.Time                   // likewise
 }
 
 func (s *sources) Follow(call Call, from addr.Locator, after addr.Revision) {
@@ -57,7 +60,7 @@ func (s *sources) start(call Call, from addr.Locator, run func(context.Context, 
 	ctx, cancel := context.WithCancel(s.ctx)
 	s.open[call] = cancel
 	role := cluster.Router
-	if slices.Contains(s.cluster.Replicas, from) {
+	if slices.Contains(s.replicas(), from) {
 		role = cluster.Replica
 	}
 	s.running.Go(func() {
@@ -68,7 +71,13 @@ func (s *sources) start(call Call, from addr.Locator, run func(context.Context, 
 			err = run(ctx, feednet.NewClient(conn, conn.URL()))
 		}
 		if err != nil {
-			s.do(func(now time.Time, c *Core) { c.Failed(now, call, err) })
+			s.do(func(now time.Time, c *Core) {
+				if rpc.IsMismatch(err) && now.Sub(s.complained) >= time.Minute {
+					s.complained = now
+					c.logger.Error("a source refuses this router", "source", from, "error", err)
+				}
+				c.Failed(now, call, err)
+			})
 		}
 	})
 }

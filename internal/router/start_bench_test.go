@@ -145,7 +145,7 @@ func (f *fleet) startRouters(b *testing.B, routers []addr.Locator, disks string)
 		processes = append(processes, f.launch(b, "router", "--listen", l.String(), "--data-dir", filepath.Join(disks, l.String())))
 	}
 	silent := slices.Clone(routers)
-	host := must(loop.Listen(nil, loopback(), f.cluster.Keys))
+	host := must(loop.Listen(nil, loopback(), must(f.cluster.DatagramKeys())))
 	defer host.Close()
 	host.Start(handler(func(from addr.Locator, m wire.Message) {
 		if m.Type() == wire.TypePing {

@@ -31,6 +31,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceCordonProcedure:         schedulers,
 	perchv1.StoreServiceUncordonProcedure:       schedulers,
 	perchv1.StoreServiceSwitchOffProcedure:      schedulers,
+	perchv1.StoreServiceRetireHostsProcedure:    schedulers,
 	perchv1.StoreServiceCreateTasksProcedure:    schedulers,
 	perchv1.StoreServiceDeleteTasksProcedure:    schedulers,
 	perchv1.StoreServiceBatchProcedure:          schedulers,
@@ -40,6 +41,9 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRegisterHostProcedure:   {cluster.Admin, cluster.Host},
 	perchv1.StoreServiceRegisterRouterProcedure: {cluster.Admin, cluster.Router},
 	perchv1.StoreServiceRemoveRouterProcedure:   admins,
+	perchv1.StoreServiceChangeReplicasProcedure: admins,
+	perchv1.StoreServiceBackupProcedure:         admins,
+	perchv1.StoreServiceReconcileProcedure:      admins,
 	perchv1.StoreServiceVouchProcedure:          admins,
 }
 

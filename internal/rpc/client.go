@@ -34,7 +34,8 @@ type ClientConfig struct {
 type Client struct {
 	server  addr.Locator
 	network transport.Network
-	tls     *tls.Config
+	tls     func() (*tls.Config, error) // asked at each dial, since certificates are replaced
+	isNode  bool
 	closed  context.Context
 	close   context.CancelFunc
 	dialing chan struct{} // held while dialing, so that a burst of calls shares one connection
@@ -60,11 +61,11 @@ func ClientOptions() connect.ClientOption {
 
 // NewClient returns a client, without connecting yet.
 func NewClient(cfg ClientConfig) (*Client, error) {
-	tlsConfig, err := cfg.Cluster.ClientTLS(cfg.As, cfg.To)
-	if err != nil {
+	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), isNode: sendsDatagrams(cfg.As), dialing: make(chan struct{}, 1)}
+	c.tls = func() (*tls.Config, error) { return cfg.Cluster.ClientTLS(cfg.As, cfg.To) }
+	if _, err := c.tls(); err != nil {
 		return nil, err
 	}
-	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), tls: tlsConfig, dialing: make(chan struct{}, 1)}
 	c.closed, c.close = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -92,6 +93,9 @@ func (c *Client) Do(req *http.Request) (*http.Response, error) {
 			_ = req.Body.Close()
 		}
 		return nil, &DialError{c.server, err}
+	}
+	if c.isNode {
+		req.Header.Set(WireHeader, wireVersion)
 	}
 	return conn.RoundTrip(req)
 }
@@ -150,13 +154,17 @@ func (c *Client) dial(ctx context.Context) (*http.ClientConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	defer context.AfterFunc(c.closed, cancel)()
+	tlsConfig, err := c.tls()
+	if err != nil {
+		return nil, err
+	}
 	raw, err := c.network.Dial(ctx, c.server)
 	if err != nil {
 		return nil, err
 	}
 	t := &http.Transport{
 		DialContext:        func(context.Context, string, string) (net.Conn, error) { return raw, nil },
-		TLSClientConfig:    c.tls.Clone(),
+		TLSClientConfig:    tlsConfig,
 		Protocols:          new(http.Protocols),
 		HTTP2:              http2Config(),
 		DisableCompression: true,

@@ -164,7 +164,9 @@ func TestStrangersAreNotServed(t *testing.T) {
 		"another cluster": must(other.ClientTLS(cluster.Admin, cluster.Replica)).Certificates,
 	} {
 		api, conn := f.connect(f.cluster, cluster.Admin)
-		conn.tls.Certificates = certificates
+		config := must(conn.tls())
+		config.Certificates = certificates
+		conn.tls = func() (*tls.Config, error) { return config, nil }
 		if move(t.Context(), api, "a", 0) == nil {
 			t.Errorf("%s: the move was served", name)
 		}

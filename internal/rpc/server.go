@@ -6,6 +6,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"net"
@@ -77,11 +78,12 @@ type Stats struct {
 
 // A Server serves control connections until it is closed.
 type Server struct {
-	http    *http.Server
-	handler http.Handler
-	gate    gate
-	cancel  context.CancelFunc
-	done    chan struct{}
+	http     *http.Server
+	handler  http.Handler
+	gate     gate
+	cancel   context.CancelFunc
+	unfollow func()
+	done     chan struct{}
 
 	connections, requests, denied, bytesIn, bytesOut atomic.Uint64
 
@@ -94,8 +96,7 @@ type Server struct {
 func Serve(cfg ServerConfig) (*Server, error) { return serve(cfg, defaultLimits) }
 
 func serve(cfg ServerConfig, limits limits) (*Server, error) {
-	tlsConfig, err := cfg.Cluster.ServerTLS(cfg.Role)
-	if err != nil {
+	if _, err := cfg.Cluster.ServerTLS(cfg.Role); err != nil {
 		return nil, err
 	}
 	listener, err := transport.Or(cfg.Network).Listen(cfg.Listen)
@@ -118,7 +119,8 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 		// Mostly handshakes that a client gave up on.
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	tlsConfig.NextProtos = []string{"h2", "http/1.1"}
+	tlsConfig := followCertificates(cfg.Cluster, cfg.Role)
+	s.unfollow = cfg.Cluster.OnReload(func() { s.dropDistrusted(cfg.Cluster) })
 	go func() {
 		defer close(s.done)
 		err := s.http.Serve(tls.NewListener(meteredListener{listener, s}, tlsConfig))
@@ -133,6 +135,10 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	s.requests.Add(1)
 	if !allow(w, r, rolesFor(r.URL.Path)) {
 		s.denied.Add(1)
+		return
+	}
+	if !sameWire(w, r) {
+		s.gate.turnedAway.Add(1)
 		return
 	}
 	if _, public := access[r.URL.Path]; public {
@@ -157,6 +163,7 @@ func (s *Server) Stats() Stats {
 // Close closes the listener and every connection, and cancels the contexts of
 // running handlers. It does not wait for those handlers.
 func (s *Server) Close() error {
+	s.unfollow()
 	s.mu.Lock()
 	open := s.open
 	s.open = nil
@@ -183,7 +190,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	}
 	s := l.server
 	s.connections.Add(1)
-	conn := &meteredConn{raw, s}
+	conn := &meteredConn{Conn: raw, server: s}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil || len(s.open) >= s.gate.connections {
@@ -197,7 +204,8 @@ func (l meteredListener) Accept() (net.Conn, error) {
 
 type meteredConn struct {
 	net.Conn
-	server *Server
+	server    *Server
+	authority atomic.Pointer[x509.Certificate] // that issued the peer's certificate
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {

@@ -65,6 +65,9 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 	var first, last addr.Revision
 	err = s.inspect(ctx, func(time.Time) error {
 		m, state := s.core.Machine, s.core.Replica.State()
+		if m.Rewound() {
+			return errNotWhole
+		}
 		if !state.Serving {
 			return connect.NewError(connect.CodeUnavailable, errors.New("the replica has not caught up"))
 		}

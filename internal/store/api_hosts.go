@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -24,8 +25,11 @@ func (s service) RegisterHost(ctx context.Context, call *connect.Request[perchv1
 		return nil, err
 	}
 	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
-		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.cfg.Cluster.Replicas)
+		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.members())
 	})
+	if o.Detail == state.NotWhole.Detail {
+		s.replica.Do(func(now time.Time, _ *replica.Core) { s.core.Restarted(now, l) })
+	}
 	res.Result, res.Incarnation = result(o), o.Incarnation
 	return respond(res, err)
 }
@@ -91,7 +95,7 @@ func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.Li
 			hosts = m.Rack(req.Rack)
 		}
 		for _, h := range hosts[sort.Search(len(hosts), func(i int) bool { return uint64(hosts[i].ID) >= first }):] {
-			if req.Rack != "" && req.Rack != h.Rack || req.State != 0 && req.State != hostState(h) {
+			if h.Retired || req.Rack != "" && req.Rack != h.Rack || req.State != 0 && req.State != hostState(h) {
 				continue
 			}
 			if len(res.Hosts) == limit {

@@ -49,10 +49,10 @@ func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.Ge
 }
 
 func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
-	res := &perchv1.StatusResponse{Replicas: locatorTexts(s.cfg.Cluster.Replicas)}
+	res := new(perchv1.StatusResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
 		st, m := s.core.Replica.Status(), s.core.Machine
-		res.Replica = replicaStatus(st)
+		res.Replica, res.Replicas, res.Census = replicaStatus(st), locatorTexts(s.members()), s.census()
 		for _, p := range st.Peers {
 			if p.Diverged {
 				res.Diverged = append(res.Diverged, p.Address.String())

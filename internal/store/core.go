@@ -89,11 +89,11 @@ func (c *Core) Deadline() time.Time {
 }
 
 // Changes implements feed.Source. A replica that does not serve shows nothing, since it may hold
-// commands that never commit.
+// commands that never commit. Nor does one that has lost history.
 func (c *Core) Changes(dst []feed.Change, after addr.Revision, limit int) ([]feed.Change, addr.Revision, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.serving {
+	if !c.serving || c.Machine.Rewound() {
 		return dst, 0, true
 	}
 	dst, ok := c.Machine.Log().Read(dst, after, limit)
@@ -104,7 +104,7 @@ func (c *Core) Changes(dst []feed.Change, after addr.Revision, limit int) ([]fee
 func (c *Core) Snapshot() *feed.State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.serving {
+	if !c.serving || c.Machine.Rewound() {
 		return feed.NewState()
 	}
 	return c.Machine.Feed().Clone()
@@ -119,6 +119,8 @@ func (l coreLog) Propose(now time.Time, command []byte, done func(time.Time, any
 
 func (l coreLog) Witness(revision uint64) { l.c.Replica.Witness(revision) }
 
+func (l coreLog) Members() []addr.Locator { return l.c.Replica.Members() }
+
 // lockedMachine holds the Core's lock around whatever writes to the feed.
 type lockedMachine struct {
 	*state.Machine
@@ -129,6 +131,12 @@ func (m lockedMachine) Apply(index uint64, command []byte) any {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.Machine.Apply(index, command)
+}
+
+func (m lockedMachine) Rewind() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.Machine.Rewind()
 }
 
 func (m lockedMachine) Snapshot() func(io.Writer) error {

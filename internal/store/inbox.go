@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,13 +21,14 @@ type inbox struct {
 	tracer  *trace.Tracer
 }
 
-// A letter is a Report, a RouterStatus or a Query. Its slices are reused.
+// A letter holds one message, of the type that it names. Its slices are reused.
 type letter struct {
-	from   addr.Locator
-	kind   wire.Type
-	report wire.Report
-	status wire.RouterStatus
-	query  wire.Query
+	from     addr.Locator
+	kind     wire.Type
+	report   wire.Report
+	status   wire.RouterStatus
+	query    wire.Query
+	holdings wire.Holdings
 }
 
 func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1)} }
@@ -39,6 +41,11 @@ func (in *inbox) Receive(_ time.Time, from addr.Locator, m wire.Message) {
 			moves, failed := append(l.report.Moves[:0], m.Moves...), append(l.report.Failed[:0], m.Failed...)
 			l.report = *m
 			l.report.Moves, l.report.Failed = moves, failed
+		}
+	case *wire.Holdings:
+		if l := in.add(from, m); l != nil {
+			l.holdings = *m
+			l.holdings.Chunk = slices.Clone(m.Chunk)
 		}
 	case *wire.RouterStatus:
 		if l := in.add(from, m); l != nil {
@@ -89,6 +96,9 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 			node.Receive(now, l.from, &l.report)
 		case wire.TypeQuery:
 			node.Receive(now, l.from, &l.query)
+		case wire.TypeHoldings:
+			node.Receive(now, l.from, &l.holdings)
+			l.holdings.Chunk = nil
 		default:
 			node.Receive(now, l.from, &l.status)
 		}

@@ -86,7 +86,9 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 			if cancelled {
 				return
 			}
-			if err == nil {
+			if err == nil && s.core.Machine.Rewound() {
+				err = errNotWhole
+			} else if err == nil {
 				err = look(now, s.core.Machine)
 			}
 			done(err)

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,8 +33,10 @@ import (
 // Config configures a replica.
 type Config struct {
 	Cluster *cluster.Cluster
-	// Listen is one of Cluster.Replicas.
-	Listen  addr.Locator
+	// Listen is one of Cluster.Replicas, unless Join is set or the replica has joined before.
+	Listen addr.Locator
+	// Join starts a newcomer, which waits for an operator to add it.
+	Join    bool
 	Network transport.Network // nil means the machine's
 	// DataDir is durable. RuntimeDir must outlive the process but not the boot.
 	DataDir, RuntimeDir string
@@ -84,6 +85,11 @@ type Store struct {
 	requests atomic.Uint64
 	batched  atomic.Int64 // writes that are open inside batches
 
+	rewound        bool           // as the feed was last told
+	published      []addr.Locator // the members in replicasHeader
+	replicasHeader atomic.Pointer[string]
+	backingUp      sync.Mutex
+
 	mu    sync.Mutex
 	stats Stats // the part that only the log's thread can see, as of its last batch
 
@@ -108,8 +114,8 @@ func (cfg *Config) Check() error {
 	switch {
 	case cfg.Cluster == nil:
 		return errors.New("store: no cluster is configured")
-	case !slices.Contains(cfg.Cluster.Replicas, cfg.Listen):
-		return fmt.Errorf("store: %v is not one of the cluster's replicas, %v", cfg.Listen, cfg.Cluster.Replicas)
+	case !cfg.mayListen():
+		return fmt.Errorf("store: %v is not one of the cluster's replicas, %v; a new one starts with --join", cfg.Listen, cfg.Cluster.Replicas)
 	case cfg.DataDir == "":
 		return errors.New("store: no data directory is configured")
 	}
@@ -154,7 +160,8 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if s.udp, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
 		return nil, err
 	}
-	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Names: service{s}.hostNames})
+	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: service{s}.liveMembers, Names: service{s}.hostNames})
+	s.udp.Follow(cfg.Cluster, cluster.Replica, cfg.Logger)
 	if err := s.openLog(); err != nil {
 		return nil, errors.Join(err, s.udp.Close())
 	}
@@ -205,6 +212,9 @@ func (s *Store) serve() (err error) {
 	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
 		s.requests.Add(1)
+		if list := s.replicasHeader.Load(); list != nil {
+			w.Header().Set(rpc.ReplicasHeader, *list)
+		}
 		api.ServeHTTP(w, r)
 	})
 	s.server, err = rpc.Serve(rpc.ServerConfig{
@@ -245,6 +255,10 @@ func (s *Store) run() {
 // tick runs on the log's thread after each batch.
 func (s *Store) tick(now time.Time) time.Time {
 	c := s.core
+	s.publishMembers()
+	if c.Machine.Rewound() != s.rewound {
+		s.changed(now, c.Replica.State())
+	}
 	if revision := c.Machine.Revision(); revision != s.revision {
 		if v := s.view.Load(); v.Serving && v.Leader != 0 {
 			s.timeline.note(now, addr.Revision(s.revision), addr.Revision(revision))
@@ -264,7 +278,9 @@ func (s *Store) tick(now time.Time) time.Time {
 }
 
 func (s *Store) changed(_ time.Time, state replica.State) {
-	s.feed.SetCatchingUp(!state.Serving)
+	s.rewound = s.core.Machine.Rewound()
+	s.feed.SetCatchingUp(!state.Serving || s.rewound)
+	s.publishMembers()
 	s.feed.Notify()
 	close(s.view.Swap(&view{state, make(signal)}).changed)
 }

@@ -25,8 +25,9 @@ const (
 // gather asks in the order that changes spread, so that a node that knows less than the last really
 // lags. Probes come last, because the hints that they cause correct the caches.
 func (t *Tracer) gather(ctx context.Context, tasks [2]addr.ID) *evidence {
-	e := &evidence{tasks: tasks, replicas: t.ask(ctx, t.cfg.Replicas, tasks)}
-	if !slices.Contains(t.cfg.Replicas, t.cfg.Self) {
+	replicas := t.cfg.Replicas()
+	e := &evidence{tasks: tasks, replicas: t.ask(ctx, replicas, tasks)}
+	if !slices.Contains(replicas, t.cfg.Self) {
 		e.routers = t.ask(ctx, []addr.Locator{t.cfg.Self}, tasks)
 	}
 	if e.newest() == nil {

@@ -34,9 +34,10 @@ const (
 
 // Config describes the node that a Tracer runs on.
 type Config struct {
-	Loop     *loop.Loop
-	Self     addr.Locator
-	Replicas []addr.Locator
+	Loop *loop.Loop
+	Self addr.Locator
+	// Replicas returns the store's members. It is never called on the loop.
+	Replicas func() []addr.Locator
 	// Names, if set, names the hosts at some locators.
 	Names func(context.Context, []addr.Locator) map[addr.Locator]string
 }

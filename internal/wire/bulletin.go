@@ -47,7 +47,7 @@ func (n *News) code(c *coder, after addr.Revision) {
 
 const (
 	// NewsRoom is the space for news in a bulletin that lists no routers.
-	NewsRoom = MaxBody - 24
+	NewsRoom = MaxBody - 26
 	// MaxRouters is the most routers that a host is told of. They fit a bulletin without news.
 	MaxRouters = 128
 )
@@ -59,6 +59,8 @@ type Bulletin struct {
 	News           []News
 	// Routers, unless empty, is the set of routers at Through.
 	Routers []addr.Locator
+	// Replicas, unless empty, are the store's members. They come with Routers.
+	Replicas []addr.Locator
 }
 
 // Type implements Message.
@@ -75,6 +77,7 @@ func (m *Bulletin) code(c *coder) {
 	}
 	c.bad = c.bad || last > m.Through
 	list(c, &m.Routers, u64)
+	list(c, &m.Replicas, u64)
 }
 
 // Resend asks a router for the news after a revision, which a host has found a gap in.

@@ -31,6 +31,11 @@ const (
 	// OpAbort closes Move at both hosts without moving the task. Task is the mapping that now holds:
 	// the old one, or one without a locator if the task was lost.
 	OpAbort
+	// OpDrop ends a copy that a census decided against. Task is the mapping that now holds.
+	OpDrop
+	// OpRebase ends a census. It closes every move, and the copies that are left are mapped to the host
+	// at Task.Version.
+	OpRebase
 )
 
 // Order is one instruction from the store to one incarnation of a host.
@@ -47,7 +52,7 @@ type Order struct {
 func (o *Order) Size() int { return 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args) }
 
 func order(c *coder, o *Order) {
-	enum(c, &o.Op, OpAbort)
+	enum(c, &o.Op, OpRebase)
 	mapping(c, &o.Task)
 	u64(c, &o.Move)
 	u64(c, &o.Peer)

@@ -25,6 +25,8 @@ func (m *RouterStatus) code(c *coder) {
 type StoreStatus struct {
 	Applied addr.Revision
 	Leader  bool
+	// Replicas are the members, which only a leader lists.
+	Replicas []addr.Locator
 }
 
 // Type implements Message.
@@ -33,4 +35,5 @@ func (*StoreStatus) Type() Type { return TypeStoreStatus }
 func (m *StoreStatus) code(c *coder) {
 	u64(c, &m.Applied)
 	flag(c, &m.Leader)
+	list(c, &m.Replicas, u64)
 }

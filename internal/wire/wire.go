@@ -56,6 +56,9 @@ const (
 	TypeAccount
 	TypeProbe
 	TypeSighting
+	TypeCensus
+	TypeHoldings
+	TypeKeyCheck
 	typeEnd
 )
 
@@ -97,6 +100,12 @@ func newMessage(t Type) Message {
 		return new(Probe)
 	case TypeSighting:
 		return new(Sighting)
+	case TypeCensus:
+		return new(Census)
+	case TypeHoldings:
+		return new(Holdings)
+	case TypeKeyCheck:
+		return new(KeyCheck)
 	default:
 		return nil
 	}

@@ -48,10 +48,10 @@ var layouts = []struct {
 	},
 	{&RouterStatus{Applied: 2, Announced: 1, Ready: true}, "0000000000000002" + "0000000000000001" + "01"},
 	{
-		&Bulletin{After: 1, Through: 300, Routers: []addr.Locator{7}, News: []News{
+		&Bulletin{After: 1, Through: 300, Routers: []addr.Locator{7}, Replicas: []addr.Locator{8}, News: []News{
 			{Mapped, someMapping}, {Begun, addr.Mapping{ID: 1, Locator: 9, Version: 4}}, {Aborted, addr.Mapping{ID: 1, Version: 6}},
 		}},
-		"01" + "ac02" + "0003" + "09010204" + "060109" + "0b01" + "0001" + "0000000000000007",
+		"01" + "ac02" + "0003" + "09010204" + "060109" + "0b01" + "0001" + "0000000000000007" + "0001" + "0000000000000008",
 	},
 	{&Query{Nonce: 1, Task: 2}, "0000000000000001" + "0000000000000002"},
 	{
@@ -64,7 +64,10 @@ var layouts = []struct {
 		"0000000000000001" + "02" + "03" + "0000000000000004" + "0000000000000005" + "0000000000000006",
 	},
 	{&Resend{After: 1}, "0000000000000001"},
-	{&StoreStatus{Applied: 1, Leader: true}, "0000000000000001" + "01"},
+	{&StoreStatus{Applied: 1, Leader: true, Replicas: []addr.Locator{2}}, "0000000000000001" + "01" + "0001" + "0000000000000002"},
+	{&Census{Base: 1, Offset: 2}, "0000000000000001" + "00000002"},
+	{&Holdings{Base: 1, Sum: 2, Offset: 3, Total: 4, Chunk: []byte{5}}, "0000000000000001" + "00000002" + "00000003" + "00000004" + "000105"},
+	{&KeyCheck{Reply: true, Fingerprint: 1}, "01" + "0000000000000001"},
 }
 
 func newCodec(t testing.TB, self addr.Locator, keys ...Key) *Codec {
@@ -146,6 +149,8 @@ func TestTheLargestMessagesFit(t *testing.T) {
 		&Orders{Orders: []Order{order}},
 		report,
 		&Account{Routers: make([]addr.Locator, MaxRouters)},
+		&Holdings{Chunk: make([]byte, MaxHoldings)},
+		&Bulletin{After: 1 << 62, Through: 1 << 62, Routers: make([]addr.Locator, MaxRouters), Replicas: make([]addr.Locator, 18)},
 	} {
 		if size := len(plain(alice, m)) - senderSize; size > MaxBody {
 			t.Errorf("%T takes %d bytes of %d", m, size, MaxBody)

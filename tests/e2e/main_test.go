@@ -112,13 +112,17 @@ type record struct {
 func (s *shell) records(code int, args ...string) (records []record) {
 	s.Helper()
 	for line := range strings.Lines(s.exits(code, append(args, "--json")...).stdout) {
-		var r record
-		if err := json.Unmarshal([]byte(line), &r); err != nil {
-			s.Fatalf("%v in %q", err, line)
-		}
-		records = append(records, r)
+		records = append(records, parseRecord(s, line))
 	}
 	return records
+}
+
+func parseRecord(s *shell, line string) (r record) {
+	s.Helper()
+	if err := json.Unmarshal([]byte(line), &r); err != nil {
+		s.Fatalf("%v in %q", err, line)
+	}
+	return r
 }
 
 // A process is a command in the background. It ends with the test.

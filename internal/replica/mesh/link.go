@@ -112,12 +112,16 @@ func (m *Mesh) connect(ctx context.Context, l *link) error {
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errors.New("no answer")) })
 	defer timeout.Stop()
 	m.dials.Add(1)
+	tlsConfig, err := m.cfg.TLS()
+	if err != nil {
+		return err
+	}
 	raw, err := m.cfg.Network.Dial(ctx, l.to)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(ctx, func() { hangUp(raw) })
-	conn := tls.Client(raw, m.cfg.TLS)
+	conn := tls.Client(raw, tlsConfig)
 	pulses := bufio.NewReader(conn)
 	if err := m.upgrade(conn, pulses, l); err != nil {
 		return err

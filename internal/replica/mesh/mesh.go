@@ -46,7 +46,7 @@ const (
 type Config struct {
 	Self       addr.Locator
 	Network    transport.Network
-	TLS        *tls.Config // for dialing
+	TLS        func() (*tls.Config, error) // asked at each dial
 	MaxMessage int
 	// Receive is called on each connection's goroutine, and may keep the message.
 	// It may block, but not once Close has been called.

@@ -3,6 +3,7 @@ package mesh
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"sync/atomic"
@@ -69,7 +70,7 @@ func newPair(t *testing.T) (a, b *end) {
 	check(err)
 	start := func(self addr.Locator) *end {
 		e := &end{network: &severable{Network: transport.OS}, received: make(chan []byte, 1<<14)}
-		e.Mesh = New(Config{Self: self, Network: e.network, TLS: config, MaxMessage: testLimit, Logger: slog.New(slog.DiscardHandler),
+		e.Mesh = New(Config{Self: self, Network: e.network, TLS: func() (*tls.Config, error) { return config, nil }, MaxMessage: testLimit, Logger: slog.New(slog.DiscardHandler),
 			Receive: func(_ addr.Locator, message []byte) { e.received <- message }})
 		server, err := rpc.Serve(rpc.ServerConfig{Cluster: c, Role: cluster.Replica, Listen: self, Handler: e})
 		check(err)

@@ -65,3 +65,12 @@ func createMark(dir vfs.FS, m mark) (vfs.File, error) {
 	}
 	return f, nil
 }
+
+// RemoveMark forgets a log that has been replaced on purpose, so that the new one is
+// not taken for an old copy of it.
+func RemoveMark(runtime vfs.FS) error {
+	if err := runtime.Remove(markFile); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

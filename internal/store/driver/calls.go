@@ -28,6 +28,7 @@ type call struct {
 // The only error is replica.ErrNotLeader, when nothing was proposed. A move is answered when it has
 // closed, and a drain as soon as it is Open; see Follow. Cancelling undoes nothing.
 func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Time, o state.Outcome, err error)) (cancel func()) {
+	d.settle(now)
 	l := d.leader
 	if l == nil {
 		done(now, state.Outcome{}, replica.ErrNotLeader)
@@ -36,6 +37,8 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 	c := &call{cmd: cmd, done: done}
 	c.place = l.pending.PushBack(c)
 	switch o, known := d.m.Recall(cmd); {
+	case l.counter != nil:
+		l.finish(now, c, state.NotWhole, nil)
 	case l.pending.Len() > maxCalls:
 		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
 	case known:

@@ -24,6 +24,7 @@ import (
 type Log interface {
 	Propose(now time.Time, command []byte, done func(now time.Time, result any, err error))
 	Witness(revision uint64)
+	Members() []addr.Locator
 }
 
 // Config configures a Driver.
@@ -77,12 +78,15 @@ type leader struct {
 	announcer
 	gate
 	courier
-	calls   map[state.Key][]*call // waiting for an open move
-	words   map[addr.Revision]bool
-	failed  map[addr.ID]bool
-	ghosts  map[state.HostID]*ghost
-	drains  map[*state.Drain]*drainer
-	pending list.List // of every *call that has yet to be answered
+	// counter is set if the state has lost history. The leader then does nothing else.
+	counter  *counter
+	doubting bool
+	calls    map[state.Key][]*call // waiting for an open move
+	words    map[addr.Revision]bool
+	failed   map[addr.ID]bool
+	ghosts   map[state.HostID]*ghost
+	drains   map[*state.Drain]*drainer
+	pending  list.List // of every *call that has yet to be answered
 }
 
 // New returns the driver of a replica that does not yet serve.
@@ -98,11 +102,24 @@ func (d *Driver) SetState(now time.Time, s replica.State) {
 	old := d.state
 	d.state = s
 	if l := d.leader; l != nil && (!s.Leading || s.Term != old.Term) {
-		d.leader, l.ended = nil, true
-		d.m.Track(nil)
-		l.abandon(now)
+		d.resign(now)
 	}
 	if s.Leading && d.leader == nil {
+		d.lead(now)
+	}
+}
+
+func (d *Driver) resign(now time.Time) {
+	l := d.leader
+	d.leader, l.ended = nil, true
+	d.m.Track(nil)
+	l.abandon(now)
+}
+
+// settle starts the leader's work afresh when the state has lost its history, or got it back.
+func (d *Driver) settle(now time.Time) {
+	if l := d.leader; l != nil && (l.counter != nil) != d.m.Rewound() {
+		d.resign(now)
 		d.lead(now)
 	}
 }
@@ -120,6 +137,10 @@ func (d *Driver) lead(now time.Time) {
 	l.links = make(map[state.HostID]*link)
 	l.stamped = now
 	d.leader = l
+	if d.m.Rewound() {
+		l.startCensus(now)
+		return
+	}
 	d.m.Track(&l.effects)
 	for _, h := range d.m.Hosts() {
 		l.haunt(now, h, inheritedGhostAge)
@@ -136,13 +157,18 @@ func (d *Driver) lead(now time.Time) {
 
 // Receive implements wire.Node.
 func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
+	d.settle(now)
 	switch m := m.(type) {
 	case *wire.RouterStatus:
 		d.hearRouter(now, from, m)
 	case *wire.Query:
 		d.sender.Send(from, d.account(m))
+	case *wire.Holdings:
+		if l := d.leader; l != nil && l.counter != nil {
+			l.counter.receive(now, from, m)
+		}
 	case *wire.Report:
-		if l := d.leader; l != nil {
+		if l := d.leader; l != nil && l.counter == nil {
 			l.absorb(now)
 			l.report(now, from, m)
 		}
@@ -151,7 +177,7 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 
 func (d *Driver) account(q *wire.Query) *wire.Account {
 	switch {
-	case !d.state.Serving: // its table may hold commands that never commit
+	case !d.state.Serving || d.m.Rewound(): // its table may hold commands that never commit, or lack some that did
 		return &wire.Account{Nonce: q.Nonce, Standing: wire.Behind, Presence: wire.TaskAbsent}
 	case d.state.Leading:
 		return d.m.Feed().Account(q, wire.Leading)
@@ -164,6 +190,7 @@ func (d *Driver) account(q *wire.Query) *wire.Account {
 // Tick implements wire.Node.
 func (d *Driver) Tick(now time.Time) {
 	d.now = now
+	d.settle(now)
 	if clock := d.m.Clock(); clock != d.clock {
 		d.clock, d.clockAt = clock, now
 	}

@@ -263,3 +263,5 @@ func (r *rig) addRouter() *fakeRouter {
 	r.run(20 * ms)
 	return f
 }
+
+func (*rig) Members() []addr.Locator { return nil }

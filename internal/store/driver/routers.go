@@ -38,6 +38,9 @@ func (d *Driver) router(l addr.Locator) *router {
 
 func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStatus) {
 	d.log.Witness(uint64(s.Applied))
+	if d.leader != nil {
+		d.leader.doubt(now, s.Applied)
+	}
 	r := d.router(from)
 	if r == nil {
 		if len(d.routers) >= 2*state.MaxRouters {
@@ -54,8 +57,14 @@ func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStat
 
 // tellRouters sends the replica's revision to the registered routers and to those about to be.
 func (d *Driver) tellRouters(now time.Time) {
+	if d.m.Rewound() { // to routers the store is away, and they carry on as they are
+		return
+	}
 	registered := d.m.Feed().Routers()
 	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Leader: d.state.Leading}
+	if status.Leader {
+		status.Replicas = d.log.Members()
+	}
 	for _, l := range registered {
 		d.sender.Send(l, &status)
 	}

@@ -49,23 +49,33 @@ const (
 	opProgress
 	opEvict
 	opSafe
+	opRetire
+	opDoubt
+	opBeginCensus
+	opStageFindings
+	opReconcile
 )
 
 var newOp = [...]func() Op{
-	opRegisterHost: func() Op { return new(RegisterHost) },
-	opSwitchOff:    func() Op { return new(SwitchOff) },
-	opCordon:       func() Op { return new(Cordon) },
-	opRouter:       func() Op { return new(SetRouter) },
-	opCreate:       func() Op { return new(Create) },
-	opDelete:       func() Op { return new(Delete) },
-	opRestart:      func() Op { return new(Restart) },
-	opBegin:        func() Op { return new(Begin) },
-	opStartDrain:   func() Op { return new(StartDrain) },
-	opWord:         func() Op { return new(Word) },
-	opFailed:       func() Op { return new(Failed) },
-	opProgress:     func() Op { return new(Progress) },
-	opEvict:        func() Op { return new(Evict) },
-	opSafe:         func() Op { return new(Safe) },
+	opRegisterHost:  func() Op { return new(RegisterHost) },
+	opSwitchOff:     func() Op { return new(SwitchOff) },
+	opCordon:        func() Op { return new(Cordon) },
+	opRouter:        func() Op { return new(SetRouter) },
+	opCreate:        func() Op { return new(Create) },
+	opDelete:        func() Op { return new(Delete) },
+	opRestart:       func() Op { return new(Restart) },
+	opBegin:         func() Op { return new(Begin) },
+	opStartDrain:    func() Op { return new(StartDrain) },
+	opWord:          func() Op { return new(Word) },
+	opFailed:        func() Op { return new(Failed) },
+	opProgress:      func() Op { return new(Progress) },
+	opEvict:         func() Op { return new(Evict) },
+	opSafe:          func() Op { return new(Safe) },
+	opRetire:        func() Op { return new(Retire) },
+	opDoubt:         func() Op { return new(Doubt) },
+	opBeginCensus:   func() Op { return new(BeginCensus) },
+	opStageFindings: func() Op { return new(StageFindings) },
+	opReconcile:     func() Op { return new(Reconcile) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -72,7 +72,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	incarnation := m.change(feed.HostRegistered, 0, op.Locator, 0).Version
 	m.edit(h, func() {
 		m.setRack(h, op.Rack)
-		h.Locator, h.Incarnation, h.Off = op.Locator, uint64(incarnation), false
+		h.Locator, h.Incarnation, h.Off, h.Retired = op.Locator, uint64(incarnation), false, false
 		h.Kinds = slices.Compact(slices.Sorted(slices.Values(op.Kinds)))
 		if h.Ghost.Locator == h.Locator {
 			h.Ghost = Ghost{}
@@ -168,7 +168,7 @@ func (s *Selection) resolve(m *Machine) ([]*Host, Outcome) {
 	}
 	for _, name := range s.Hosts {
 		h := m.byName[name]
-		if h == nil {
+		if h == nil || h.Retired {
 			return nil, noHost(name)
 		}
 		hosts = append(hosts, h)

@@ -19,6 +19,8 @@ type Host struct {
 	Incarnation uint64
 	Cordoned    bool
 	Off         bool
+	// Retired hosts are off, in no rack, and shown to nobody. They keep their ids for old outcomes.
+	Retired bool
 	// Suspect hosts have lately been silent or failed a move, and are chosen last.
 	Suspect bool
 	// Ghost is the latest incarnation that is gone and yet may still be running, since no newer one
@@ -54,6 +56,7 @@ func codeHost(c *codec, h *Host) {
 	number(c, &h.Incarnation)
 	flag(c, &h.Cordoned)
 	flag(c, &h.Off)
+	flag(c, &h.Retired)
 	flag(c, &h.Suspect)
 	number(c, &h.Ghost.Locator)
 	number(c, &h.Ghost.Incarnation)
@@ -132,9 +135,12 @@ func (m *Machine) rehash(h *Host) {
 }
 
 func (m *Machine) tally(h *Host, n int) {
-	if h.Off {
+	switch {
+	case h.Retired:
+		m.retired += n
+	case h.Off:
 		m.counts.OffHosts += n
-	} else if h.Cordoned {
+	case h.Cordoned:
 		m.counts.CordonedHosts += n
 	}
 }

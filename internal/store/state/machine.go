@@ -42,6 +42,10 @@ type Machine struct {
 	recorded    map[Key]int // places in records
 	recordBytes int
 
+	recovery    recovery
+	recoverySum uint64 // its share of the digest
+	retired     int    // hosts
+
 	sum     uint64 // the digest of all but the table, the revision and the clock
 	effects *Effects
 	scratch codec
@@ -74,7 +78,7 @@ func New(logSize int) *Machine {
 }
 
 func newMachine(f *feed.State, logSize int) *Machine {
-	return &Machine{
+	m := &Machine{
 		feed:      f,
 		log:       feed.NewLog(logSize, f.Revision()),
 		logSize:   logSize,
@@ -87,6 +91,8 @@ func newMachine(f *feed.State, logSize int) *Machine {
 		open:      make(map[Key]request),
 		recorded:  make(map[Key]int),
 	}
+	m.setRecovery(recovery{})
+	return m
 }
 
 // Track makes Apply add to e, which the caller must keep emptying. Nil stops it.
@@ -109,6 +115,9 @@ func (m *Machine) Apply(_ uint64, entry []byte) any {
 }
 
 func (m *Machine) execute(c decoded) Outcome {
+	if m.Rewound() && !recovers(c.op) {
+		return NotWhole
+	}
 	if c.key == (Key{}) {
 		return c.op.apply(m, c.request)
 	}
@@ -158,6 +167,6 @@ func (m *Machine) Log() *feed.Log { return m.log }
 // Counts returns the totals.
 func (m *Machine) Counts() Counts {
 	c := m.counts
-	c.Tasks, c.Hosts, c.Moves = m.feed.Table().Len(), len(m.hosts), len(m.moves)
+	c.Tasks, c.Hosts, c.Moves = m.feed.Table().Len(), len(m.hosts)-m.retired, len(m.moves)
 	return c
 }

@@ -13,6 +13,7 @@ import (
 func (im *image) rebuild(logSize int) (*Machine, error) {
 	m := newMachine(im.feed, logSize)
 	m.clock, m.kinds = im.clock, im.kinds
+	m.setRecovery(im.recovery)
 	for i := range m.kinds.runs {
 		m.sum += hash(m, 0, &m.kinds.runs[i], codeKindRun)
 	}

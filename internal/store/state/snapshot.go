@@ -17,7 +17,7 @@ import (
 // all that in four big-endian bytes.
 const (
 	snapshotMagic  = "perchstore"
-	snapshotFormat = 2
+	snapshotFormat = 3
 )
 
 // recentChanges go into each snapshot. Without them, a leader that was restored from one could not
@@ -28,20 +28,22 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // An image is the stored part of a machine, frozen.
 type image struct {
-	feed    *feed.State
-	recent  []feed.Change
-	clock   time.Duration
-	hosts   []Host
-	kinds   kindIndex
-	moves   []Move
-	drains  []Drain
-	records paged[record]
+	feed     *feed.State
+	recent   []feed.Change
+	clock    time.Duration
+	recovery recovery
+	hosts    []Host
+	kinds    kindIndex
+	moves    []Move
+	drains   []Drain
+	records  paged[record]
 }
 
 func (im *image) code(c *codec) {
 	im.codeFeed(c)
 	im.codeRecent(c)
 	number(c, &im.clock)
+	codeRecovery(c, &im.recovery)
 	list(c, &im.hosts, func(c *codec, h *Host) {
 		codeHost(c, h)
 		list(c, &h.orders, codeOrder)
@@ -87,7 +89,17 @@ func (im *image) codeRecent(c *codec) {
 // Snapshot implements replica.StateMachine. It copies the hosts and the open moves, and shares the
 // tasks, orders, events and outcomes.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	im := &image{feed: m.feed.Clone(), clock: m.clock, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
+	im := m.freeze()
+	return func(w io.Writer) error {
+		c := codec{out: append([]byte(snapshotMagic), snapshotFormat)}
+		im.code(&c)
+		_, err := w.Write(binary.BigEndian.AppendUint32(c.out, crc32.Checksum(c.out, castagnoli)))
+		return err
+	}
+}
+
+func (m *Machine) freeze() *image {
+	im := &image{feed: m.feed.Clone(), clock: m.clock, recovery: m.recovery, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
 	im.recent, _ = m.log.Read(nil, m.log.Last()-min(m.log.Last()-m.log.Base(), recentChanges), recentChanges)
 	for i, h := range m.hosts {
 		im.hosts[i] = *h
@@ -99,12 +111,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 		im.drains = append(im.drains, *d)
 		im.drains[i].Stages = slices.Clone(d.Stages)
 	}
-	return func(w io.Writer) error {
-		c := codec{out: append([]byte(snapshotMagic), snapshotFormat)}
-		im.code(&c)
-		_, err := w.Write(binary.BigEndian.AppendUint32(c.out, crc32.Checksum(c.out, castagnoli)))
-		return err
-	}
+	return im
 }
 
 // Restore implements replica.StateMachine. Damage is reported as packed.ErrCorrupt.

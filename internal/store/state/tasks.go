@@ -137,7 +137,7 @@ func (op *Delete) apply(m *Machine, _ request) Outcome {
 	ids = slices.Compact(ids)
 	for _, id := range ids {
 		t, _ := m.feed.Table().Get(id)
-		deleted := m.change(feed.TaskDeleted, id, 0, t.Epoch+1)
+		deleted := m.change(feed.TaskDeleted, id, 0, m.nextEpoch(t))
 		if t.Locator == 0 {
 			m.counts.LostTasks--
 			continue
@@ -158,7 +158,7 @@ func (m *Machine) stop(h *Host, t addr.Mapping) {
 // lose maps a task nowhere, under a new epoch, which fences any copy that is left.
 func (m *Machine) lose(t addr.Mapping) addr.Mapping {
 	m.counts.LostTasks++
-	return m.change(feed.TaskLost, t.ID, 0, t.Epoch+1)
+	return m.change(feed.TaskLost, t.ID, 0, m.nextEpoch(t))
 }
 
 // Restart starts a lost task afresh.

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/rpc"
+)
+
+// Replicas returns the store's members as a replica last listed them, or as
+// configured until one has.
+func (c *Client) Replicas() []addr.Locator {
+	t := c.leaders
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.members == nil {
+		return slices.Clone(t.cfg.Cluster.Replicas)
+	}
+	return slices.Sorted(slices.Values(t.members))
+}
+
+// A listening connection takes the members from each answer, so that a client
+// outlives all the replicas that it was configured with.
+type listening struct {
+	*rpc.Client
+	tracker *tracker
+}
+
+func (l listening) Do(req *http.Request) (*http.Response, error) {
+	response, err := l.Client.Do(req)
+	if err == nil {
+		l.tracker.hearMembers(response.Header.Get(rpc.ReplicasHeader))
+	}
+	return response, err
+}
+
+func (t *tracker) hearMembers(list string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if list == "" || list == t.listed {
+		return
+	}
+	members := each(strings.Split(list, ","), locatorFrom)
+	if len(members) <= 2*cluster.MaxReplicas && !slices.Contains(members, 0) {
+		t.listed, t.members = list, shuffled(members)
+	}
+}
+
+func shuffled(all []addr.Locator) []addr.Locator {
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return all
+}
+
+// unpolled returns a replica that is worth polling and is not yet, or 0. The
+// configured ones stay worth it, since a store may be restored onto them.
+func (t *tracker) unpolled(polled []addr.Locator) addr.Locator {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, at := range slices.Concat(t.members, t.configured) {
+		if !slices.Contains(polled, at) {
+			return at
+		}
+	}
+	return 0
+}

@@ -1,0 +1,198 @@
+package cluster
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// A Stage is one step in replacing the datagram key or the authority. Nodes at
+// neighbouring stages understand each other, so every node must have loaded one
+// stage before any loads the next.
+type Stage string
+
+// The stages, in order.
+const (
+	Add     Stage = "add"     // the new one is accepted
+	Promote Stage = "promote" // the new one is used
+	Retire  Stage = "retire"  // the old one is no longer accepted
+)
+
+// RotateKey takes a directory's datagram key to a stage. Repeating a stage changes nothing.
+func RotateKey(dir string, stage Stage) error {
+	c, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	keys, err := c.DatagramKeys()
+	if err != nil {
+		return err
+	}
+	// Ids count up and wrap, so of two the newer is the one just ahead.
+	promoted := len(keys) == 2 && int8(keys[0].ID-keys[1].ID) > 0
+	switch {
+	case len(keys) > 2:
+		return fmt.Errorf("%s lists %d keys, and a rotation needs one or two", keysFile, len(keys))
+	case stage == Add && len(keys) == 1:
+		keys = []Key{keys[0], newKey(keys[0].ID%255 + 1)}
+	case stage == Add && promoted:
+		return errors.New("the last rotation of the datagram key is unfinished; retire the old key first")
+	case stage == Promote && len(keys) == 1:
+		return errors.New("there is no new datagram key to promote; add one first")
+	case stage == Promote && !promoted:
+		keys = []Key{keys[1], keys[0]}
+	case stage == Retire && len(keys) == 2 && !promoted:
+		return errors.New("the old datagram key is still in use; promote the new one first")
+	case stage == Retire:
+		keys = keys[:1]
+	}
+	return replace(dir, file{keysFile, secret, formatKeys(keys)})
+}
+
+func newKey(id uint8) Key {
+	key := Key{ID: id}
+	_, _ = rand.Read(key.Secret[:]) // documented never to fail
+	return key
+}
+
+// RotateAuthority takes a directory's authority to a stage. Promoting it issues
+// every role's certificate afresh. It needs ca.key. A stage that was cut short
+// leaves a directory that loads, and is finished by repeating it.
+func RotateAuthority(dir string, stage Stage) error {
+	c, signers, err := loadIssuer(dir)
+	if err != nil {
+		return err
+	}
+	now := c.keyring.Load()
+	newest := signers[len(signers)-1]
+	var byOld, byNew bool
+	for _, cert := range now.certs {
+		isNew := now.issuer(cert.Leaf) == newest.Leaf
+		byOld, byNew = byOld || !isNew, byNew || isNew
+	}
+	switch single := len(signers) == 1; {
+	case stage == Add && single:
+		next, err := issueAuthority(c.ID())
+		if err != nil {
+			return err
+		}
+		return replaceAuthorities(dir, append(signers, next), true)
+	case stage == Add && byNew:
+		return errors.New("the last rotation of the authority is unfinished; promote it, and retire the old one, first")
+	case stage == Promote && single:
+		return errors.New("there is no new authority to promote; add one first")
+	case stage == Promote && byOld:
+		return c.reissue(dir, newest)
+	case stage == Retire && byOld:
+		return errors.New("the old authority is still in use; promote the new one first")
+	case stage == Retire:
+		return replaceAuthorities(dir, []tls.Certificate{newest}, false)
+	}
+	return nil
+}
+
+// Renew issues every role's certificate afresh, under the same authority. It needs ca.key.
+func Renew(dir string) error {
+	c, signers, err := loadIssuer(dir)
+	if err != nil {
+		return err
+	}
+	if len(signers) > 1 {
+		return errors.New("the authority is being replaced; finish that first")
+	}
+	return c.reissue(dir, signers[0])
+}
+
+// SaveReplicas rewrites the list of replicas in a directory's cluster.yaml.
+func SaveReplicas(dir string, replicas []addr.Locator) error {
+	if err := checkReplicas(replicas); err != nil {
+		return err
+	}
+	return replace(dir, file{configFile, public, formatConfig(replicas)})
+}
+
+// loadIssuer loads a directory, and each of its authorities with its key.
+func loadIssuer(dir string) (c *Cluster, signers []tls.Certificate, err error) {
+	if c, err = Load(dir); err != nil {
+		return nil, nil, err
+	}
+	err = parseFile(dir, caKeyFile, func(text []byte) error {
+		var keys []crypto.Signer
+		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+			key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+			if signer, ok := key.(crypto.Signer); ok && err == nil {
+				keys = append(keys, signer)
+			}
+		}
+		for _, ca := range c.keyring.Load().authorities {
+			wanted, _ := ca.PublicKey.(interface{ Equal(crypto.PublicKey) bool })
+			i := slices.IndexFunc(keys, func(key crypto.Signer) bool { return wanted != nil && wanted.Equal(key.Public()) })
+			if i < 0 {
+				return fmt.Errorf("there is no key for the authority %q", ca.Subject.CommonName)
+			}
+			signers = append(signers, tls.Certificate{Leaf: ca, PrivateKey: keys[i]})
+		}
+		return nil
+	})
+	return c, signers, err
+}
+
+// replaceAuthorities orders its two writes so that no listed authority is ever without its key.
+func replaceAuthorities(dir string, signers []tls.Certificate, growing bool) error {
+	files := []file{{name: caFile, mode: public}, {name: caKeyFile, mode: secret}}
+	for _, signer := range signers {
+		key, err := encodeKey(signer.PrivateKey)
+		if err != nil {
+			return err
+		}
+		files[0].text, files[1].text = append(files[0].text, encodeCertificate(signer.Leaf)...), append(files[1].text, key...)
+	}
+	if growing {
+		slices.Reverse(files)
+	}
+	return replace(dir, files...)
+}
+
+func (c *Cluster) reissue(dir string, ca tls.Certificate) error {
+	var files []file
+	for _, role := range Roles() {
+		cert, err := issue(c.template(role), &ca)
+		if err != nil {
+			return err
+		}
+		f, err := certificateFile(role, cert)
+		if err != nil {
+			return err
+		}
+		files = append(files, f)
+	}
+	return replace(dir, files...)
+}
+
+// replace puts each file in place whole, and durably before the next.
+func replace(dir string, files ...file) error {
+	for _, f := range files {
+		path := filepath.Join(dir, f.name)
+		f.name += ".new"
+		_ = os.Remove(path + ".new") // left by a crash
+		if err := f.create(dir); err != nil {
+			return err
+		}
+		if err := os.Rename(path+".new", path); err != nil {
+			return err
+		}
+		if err := syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/store/backup"
+)
+
+const censusPoll = 100 * time.Millisecond
+
+func (a *app) backupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backup", Short: "Save or verify a backup of the store"}
+	save := &cobra.Command{
+		Use:   "save FILE",
+		Short: "Save a backup of the running store",
+		Long:  "Save a backup of the running store. The file appears only once it is verified and synced,\nand never replaces another.",
+		Args:  cobra.ExactArgs(1),
+	}
+	verify := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Check that a backup can be restored",
+		Long:  "Rebuild the store's state from a backup, and check it against the digest that the store had.\nIt needs no cluster.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			b, err := readBackup(args[0])
+			if err != nil {
+				return err
+			}
+			return a.printBackup("Verified", args[0], b)
+		},
+	}
+	cmd.AddCommand(verify, a.withStore(save, func(ctx context.Context, s session, args []string) error {
+		file, err := s.Backup(ctx)
+		if err != nil {
+			return err
+		}
+		b, err := backup.Read(file)
+		if err != nil {
+			return err
+		}
+		if err := createFile(args[0], file); err != nil {
+			return err
+		}
+		return a.printBackup("Saved", args[0], b)
+	}))
+	return cmd
+}
+
+func readBackup(path string) (*backup.Backup, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	b, err := backup.Read(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return b, nil
+}
+
+// createFile makes a private file that is whole or absent.
+func createFile(path string, content []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".perch-partial-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.Remove(f.Name()) }()
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Link(f.Name(), path); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and a backup never replaces a file", path)
+	} else if err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (a *app) printBackup(verb, path string, b *backup.Backup) error {
+	n, revision := b.Machine.Counts(), b.Machine.Revision()
+	return a.result(struct {
+		File     string    `json:"file"`
+		Cluster  string    `json:"cluster"`
+		Taken    time.Time `json:"taken"`
+		Revision uint64    `json:"revision"`
+		Hosts    int       `json:"hosts"`
+		Tasks    int       `json:"tasks"`
+	}{path, b.Cluster, b.Taken, revision, n.Hosts, n.Tasks}, "%s %s: cluster %s at revision %d, taken %s, with %s and %s.",
+		verb, path, b.Cluster, revision, b.Taken.Format(time.RFC3339), count(n.Hosts, "host"), count(n.Tasks, "task"))
+}
+
+func (a *app) storeRestoreCommand() *cobra.Command {
+	var cfg store.Config
+	cmd := &cobra.Command{
+		Use:   "restore FILE",
+		Short: "Prepare one replica from a backup",
+		Long: "Prepare one replica's empty directory from a backup. Stop every old replica, run this once\n" +
+			"for each replica in cluster.yaml, and start them. Leave hosts and routers running: the\n" +
+			"store asks them what has happened since the backup.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			b, err := readBackup(args[0])
+			if err != nil {
+				return err
+			}
+			if cfg.Cluster, err = a.loadCluster(); err != nil {
+				return err
+			}
+			if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, cfg.Cluster, cfg.Listen); err != nil {
+				return err
+			}
+			if err := store.Restore(cfg, b); err != nil {
+				return err
+			}
+			return a.printBackup("Restored", args[0], b)
+		},
+	}
+	locatorFlag(cmd, &cfg.Listen, "listen", "the replica's `IP:PORT`, as in cluster.yaml")
+	require(cmd, "listen")
+	storeFlags(cmd, &cfg)
+	return cmd
+}
+
+func (a *app) storeReconcileCommand() *cobra.Command {
+	var request client.ReconcileRequest
+	cmd := &cobra.Command{
+		Use:   "reconcile [IP:PORT...]",
+		Short: "Wait for a restored store to find out what it has lost",
+		Long: "A store that was restored or vouched for asks every host and router what has happened, and\n" +
+			"takes no requests until all have answered. This waits for that, and exits 1 if it takes too\n" +
+			"long. The arguments are further hosts or routers to ask.",
+		Args: func(_ *cobra.Command, args []string) (err error) {
+			request.Ask, err = parseLocators(args)
+			return err
+		},
+	}
+	cmd.Flags().BoolVar(&request.GiveUp, "give-up-silent", false, "state that the hosts which stay silent are switched off; their tasks are lost")
+	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait")
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		for end := time.Now().Add(*wait); ; time.Sleep(censusPoll) {
+			census, err := s.Reconcile(ctx, request)
+			switch {
+			case err != nil:
+				return err
+			case census == nil:
+				return a.result(committed, "The store is whole. Tasks that no host runs are in `perch task list --state lost`.")
+			case time.Now().After(end):
+				return errors.New(describeCensus(census))
+			}
+		}
+	})
+}
+
+func parseLocators(texts []string) ([]addr.Locator, error) {
+	locators := make([]addr.Locator, len(texts))
+	for i, text := range texts {
+		var err error
+		if locators[i], err = addr.ParseLocator(text); err != nil {
+			return nil, err
+		}
+	}
+	return locators, nil
+}
+
+func joinLocators(all []addr.Locator) string {
+	texts := make([]string, len(all))
+	for i, l := range all {
+		texts[i] = l.String()
+	}
+	return strings.Join(texts, ", ")
+}
+
+func describeCensus(c *client.Census) string {
+	const lost = "the store has lost part of its history and takes no requests"
+	switch {
+	case c.Halted:
+		return "a router is ahead of the store, so " + lost + "; if no other store is running for this cluster, run `perch store reconcile`"
+	case c.SilentCount > 0:
+		return fmt.Sprintf("%s; it waits for %s, among them %s; if they are off, run `perch store reconcile --give-up-silent`",
+			lost, count(c.SilentCount, "node"), joinLocators(c.Silent[:min(len(c.Silent), 10)]))
+	case c.Blind:
+		return lost + "; no router knows which hosts were added since, so name them in `perch store reconcile --give-up-silent IP:PORT...`"
+	}
+	return fmt.Sprintf("%s; it is asking the hosts and routers, and %d have answered", lost, c.Answered)
+}

@@ -1,0 +1,175 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/keycheck"
+)
+
+const nextSteps = "Copy the files to every machine, send each node SIGHUP, and run `perch keys check`."
+
+func (a *app) keysCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keys",
+		Short: "Replace the datagram key and the certificates of a running cluster",
+		Long: "Replace the datagram key and the authority in three stages: add, promote, retire. Each\n" +
+			"changes the files in the cluster directory, and must reach every node before the next.\n" + nextSteps,
+	}
+	renew := &cobra.Command{
+		Use: "renew", Short: "Issue every role's certificate afresh under the same authority", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return a.changeKeys("Renewed the certificates.", cluster.Renew)
+		},
+	}
+	cmd.AddCommand(
+		a.rotateCommand(cluster.Add, "Make a new key and authority, to be accepted beside the old"),
+		a.rotateCommand(cluster.Promote, "Use the new key, and certificates from the new authority"),
+		a.rotateCommand(cluster.Retire, "Stop accepting the old key and authority"),
+		renew, a.keysCheckCommand(),
+	)
+	return cmd
+}
+
+func (a *app) rotateCommand(stage cluster.Stage, short string) *cobra.Command {
+	cmd := &cobra.Command{Use: string(stage), Short: short, Args: cobra.NoArgs}
+	only := cmd.Flags().String("only", "", "replace only the `datagram` key, or only the authority")
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if *only != "" && *only != "datagram" && *only != "authority" {
+			return usagef("--only takes datagram or authority, not %q", *only)
+		}
+		return a.changeKeys(fmt.Sprintf("The directory is at the stage %q.", stage), func(dir string) (err error) {
+			if *only != "datagram" {
+				err = cluster.RotateAuthority(dir, stage)
+			}
+			if *only != "authority" && err == nil {
+				err = cluster.RotateKey(dir, stage)
+			}
+			return err
+		})
+	}
+	return cmd
+}
+
+func (a *app) changeKeys(done string, change func(dir string) error) error {
+	c, err := a.loadCluster()
+	if err != nil {
+		return err
+	}
+	if err := change(c.Dir()); err != nil {
+		return err
+	}
+	return a.result(struct {
+		Directory string `json:"directory"`
+	}{c.Dir()}, "%s %s", done, nextSteps)
+}
+
+type keyRow struct {
+	Locator addr.Locator     `json:"locator"`
+	Role    cluster.Role     `json:"role"`
+	Name    string           `json:"name,omitempty"`
+	State   keycheck.Verdict `json:"state"`
+}
+
+func (r keyRow) cells() []any { return []any{r.Locator, r.Role, r.Name, r.State} }
+
+func (a *app) keysCheckCommand() *cobra.Command {
+	var listen addr.Locator
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Check that every node has loaded this directory's keys",
+		Long:  "Ask every replica, router and host which keys it has loaded. List those that are silent or\ndiffer from this directory, and exit 1 if there are any.",
+		Args:  cobra.NoArgs,
+	}
+	locatorFlag(cmd, &listen, "listen", "the `IP:PORT` that nodes reply to (default: a free port on the route to the leader)")
+	wait := cmd.Flags().Duration("wait", 5*time.Second, "how long to keep asking the nodes that are silent or differ")
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		nodes, err := allNodes(ctx, s)
+		if err != nil {
+			return err
+		}
+		if listen == 0 {
+			if listen, err = freeLocator(nodes[0].Locator); err != nil {
+				return err
+			}
+		}
+		roles := make(map[addr.Locator]cluster.Role)
+		for _, n := range nodes {
+			roles[n.Locator] = n.Role
+		}
+		verdicts, err := keycheck.Run(ctx, s.cluster, listen, roles, *wait)
+		if err != nil {
+			return err
+		}
+		var behind []keyRow
+		for _, n := range nodes {
+			if n.State = verdicts[n.Locator]; n.State != keycheck.Current {
+				behind = append(behind, n)
+			}
+		}
+		if len(behind) == 0 {
+			return a.result(struct {
+				Current int `json:"current"`
+			}{len(nodes)}, "All %d nodes have this directory's keys.", len(nodes))
+		}
+		return errors.Join(printSlice(a, []string{"NODE", "ROLE", "NAME", "KEYS"}, behind...),
+			fmt.Errorf("%d of %d nodes have not confirmed this directory's keys; do not go on to the next stage", len(behind), len(nodes)))
+	})
+}
+
+// allNodes lists the replicas, the routers, and the hosts that are not off.
+func allNodes(ctx context.Context, s session) (nodes []keyRow, err error) {
+	leader, err := s.Leader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.Status(ctx, leader)
+	if err != nil {
+		return nil, err
+	}
+	for _, at := range status.Replicas {
+		nodes = append(nodes, keyRow{Locator: at, Role: cluster.Replica})
+	}
+	for _, r := range status.Routers {
+		nodes = append(nodes, keyRow{Locator: r.Locator, Role: cluster.Router})
+	}
+	for h, err := range s.ListHosts(ctx, client.HostFilter{}) {
+		if err != nil {
+			return nil, err
+		}
+		if h.State != client.HostOff {
+			nodes = append(nodes, keyRow{Locator: h.Locator, Role: cluster.Host, Name: h.Name})
+		}
+	}
+	return nodes, nil
+}
+
+// reloadOnHangup reads the cluster's keys again at each SIGHUP, until stop is called.
+func reloadOnHangup(c *cluster.Cluster, logger *slog.Logger) (stop func()) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			if err := c.Reload(); err != nil {
+				logger.Error("could not reload the keys; keeping the old ones", "error", err)
+			} else {
+				logger.Info("reloaded the keys")
+			}
+		}
+	}()
+	return func() {
+		signal.Stop(hangups)
+		close(hangups)
+	}
+}

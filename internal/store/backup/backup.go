@@ -1,0 +1,80 @@
+// Package backup owns the backup file: one snapshot of the store's state, and what is needed to check it.
+//
+// With integers as varints, and a blob as its length and its bytes:
+//
+//	file = "perchbackup" format cluster-id-blob unix-milliseconds digest snapshot sha-256
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/store/state"
+)
+
+const (
+	magic  = "perchbackup"
+	format = 1
+)
+
+// A Backup is a file that has been read and checked.
+type Backup struct {
+	Cluster string
+	Taken   time.Time
+	Machine *state.Machine
+}
+
+// Take captures a machine cheaply, on its own thread. The function that it returns writes the file, and
+// may run on any other.
+func Take(cluster string, now time.Time, m *state.Machine) func(io.Writer) error {
+	header := packed.AppendBlob(append([]byte(magic), format), []byte(cluster))
+	header = packed.AppendUints(header, uint64(now.UnixMilli()), m.Digest())
+	snapshot := m.Snapshot()
+	return func(w io.Writer) error {
+		sum := sha256.New()
+		both := io.MultiWriter(w, sum)
+		if _, err := both.Write(header); err != nil {
+			return err
+		}
+		if err := snapshot(both); err != nil {
+			return err
+		}
+		_, err := w.Write(sum.Sum(nil))
+		return err
+	}
+}
+
+// Read checks a file's checksum, rebuilds the state from it as a restore would, and checks that the
+// result has the digest that the store had.
+func Read(file []byte) (*Backup, error) {
+	end := len(file) - sha256.Size
+	if end <= len(magic) || !bytes.HasPrefix(file, []byte(magic)) {
+		return nil, errors.New("not a Perch backup")
+	}
+	if sha256.Sum256(file[:end]) != [sha256.Size]byte(file[end:]) {
+		return nil, errors.New("the backup is damaged or cut short: it fails its checksum")
+	}
+	in := packed.NewReader(file[len(magic):end])
+	if got := in.Byte(); got != format {
+		return nil, fmt.Errorf("the backup has format %d, and this build reads %d", got, format)
+	}
+	b := &Backup{Cluster: string(in.Blob()), Taken: time.UnixMilli(int64(in.UpTo(math.MaxInt64))).UTC(), Machine: state.New(0)}
+	digest, snapshot := in.Uint(), in.Bytes(in.Len())
+	if err := in.Finish(); err != nil {
+		return nil, fmt.Errorf("the backup's header: %w", err)
+	}
+	install, err := b.Machine.Restore(bytes.NewReader(snapshot))
+	if err != nil {
+		return nil, err
+	}
+	if install(); b.Machine.Digest() != digest {
+		return nil, fmt.Errorf("the backup restores to digest %016x, but was taken at %016x", b.Machine.Digest(), digest)
+	}
+	return b, nil
+}

@@ -1,0 +1,134 @@
+package state
+
+import (
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// History says whether the state can be believed.
+type History uint8
+
+// The numbers are part of the stored format.
+const (
+	// Whole is a state that holds every commit.
+	Whole History = iota
+	// Doubted is a state that turned out to be behind a router, unknown to any operator.
+	Doubted
+	// Rewound is a state that was restored or vouched for. A census makes it whole again.
+	Rewound
+)
+
+// recovery is how far the machine has got with being made whole. Until it is, it takes no other
+// command, and nobody may be shown its mappings.
+type recovery struct {
+	history History
+	base    uint64   // of the present census, or 0 before the first
+	staged  []string // the census's findings, in pieces; they never change, so snapshots share them
+	// leastEpoch is above every epoch that a lost history may have issued.
+	leastEpoch uint32
+}
+
+func codeRecovery(c *codec, r *recovery) {
+	number(c, &r.history)
+	number(c, &r.base)
+	texts(c, &r.staged)
+	number(c, &r.leastEpoch)
+}
+
+func (m *Machine) setRecovery(r recovery) {
+	m.sum -= m.recoverySum
+	m.recovery, m.recoverySum = r, hash(m, 0, &r, codeRecovery)
+	m.scratch.out = nil // it may have grown to the size of the findings
+	m.sum += m.recoverySum
+}
+
+// History says whether the state can be believed.
+func (m *Machine) History() History { return m.recovery.history }
+
+// CensusBase returns the number that names the present census, or 0 if none has begun.
+func (m *Machine) CensusBase() uint64 { return m.recovery.base }
+
+// Rewind implements replica.Rewinder.
+func (m *Machine) Rewind() {
+	m.setRecovery(recovery{history: Rewound, leastEpoch: m.recovery.leastEpoch})
+}
+
+// Rewound implements replica.Rewinder.
+func (m *Machine) Rewound() bool { return m.recovery.history != Whole }
+
+// nextEpoch returns an epoch that the task has never had.
+func (m *Machine) nextEpoch(t addr.Mapping) uint32 { return max(t.Epoch+1, m.recovery.leastEpoch) }
+
+// NotWhole is the outcome of a request to a machine that has lost history.
+var NotWhole = Refusal(Overloaded, "the store has lost part of its history and is not yet whole again; see `perch status`")
+
+// recovers reports whether an operation may run while the history is not whole.
+func recovers(op Op) bool {
+	switch op.(type) {
+	case *BeginCensus, *StageFindings, *Reconcile:
+		return true
+	}
+	return false
+}
+
+// Doubt is the leader's finding that a router has a revision which it has not. If that is still so once
+// the command has committed, then the leader is not merely deposed: commits are missing.
+type Doubt struct{ Seen addr.Revision }
+
+func (*Doubt) opcode() opcode   { return opDoubt }
+func (op *Doubt) code(c *codec) { number(c, &op.Seen) }
+func (*Doubt) check() error     { return nil }
+
+func (op *Doubt) apply(m *Machine, _ request) Outcome {
+	if op.Seen <= m.feed.Revision() {
+		return outdated
+	}
+	m.setRecovery(recovery{history: Doubted, leastEpoch: m.recovery.leastEpoch})
+	return Outcome{Status: Committed}
+}
+
+// BeginCensus starts a census, or starts it again under a higher base. The base is committed before any
+// host hears it, so that a deposed leader cannot renumber a host's orders after its successor has.
+type BeginCensus struct{ Base uint64 }
+
+func (*BeginCensus) opcode() opcode   { return opBeginCensus }
+func (op *BeginCensus) code(c *codec) { number(c, &op.Base) }
+func (*BeginCensus) check() error     { return nil }
+
+func (op *BeginCensus) apply(m *Machine, _ request) Outcome {
+	if !m.Rewound() || op.Base <= m.recovery.base || op.Base > maxBase {
+		return outdated
+	}
+	m.setRecovery(recovery{history: Rewound, base: op.Base, leastEpoch: m.recovery.leastEpoch})
+	return Outcome{Status: Committed}
+}
+
+const maxBase = 1 << 61
+
+// StageFindings carries one piece of a census's findings, which are too large for one command. Piece 0
+// starts them afresh.
+type StageFindings struct {
+	Base  uint64
+	Piece int
+	Bytes string
+}
+
+func (*StageFindings) opcode() opcode { return opStageFindings }
+func (*StageFindings) check() error   { return nil }
+
+func (op *StageFindings) code(c *codec) {
+	number(c, &op.Base)
+	number(c, &op.Piece)
+	text(c, &op.Bytes)
+}
+
+func (op *StageFindings) apply(m *Machine, _ request) Outcome {
+	r := m.recovery
+	if r.base == 0 || op.Base != r.base || op.Piece > len(r.staged) {
+		return outdated
+	}
+	r.staged = append(slices.Clip(r.staged[:op.Piece]), op.Bytes)
+	m.setRecovery(r)
+	return Outcome{Status: Committed}
+}

@@ -1,0 +1,209 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/testnet"
+)
+
+// A lostHistory is what happened after a backup, and the store is about to forget.
+type lostHistory struct {
+	tasks   map[addr.ID]client.Task
+	deleted []addr.ID
+	lastID  addr.ID
+	// revision is above every version and incarnation.
+	revision addr.Revision
+}
+
+// diverge moves and creates 100 tasks each, some onto a new host, deletes some and restarts a host.
+func (s *busySite) diverge(old []addr.ID) lostHistory {
+	s.newNode("host-new", "host", "host", "--name", "host-new", "--rack", "rack-2")
+	s.eventually("the new host registers", func() bool { return len(s.records(0, "host", "list", "--name", "host-new")) == 1 })
+	s.move("host-2", old[:50]...)
+	s.move("host-new", old[50:100]...)
+	created := slices.Concat(s.create(50, "host-1"), s.create(50, "host-new"))
+	s.talkTo(created[0], created[99])
+	h := lostHistory{deleted: []addr.ID{old[100], s.create(1, "host-1")[0]}}
+	must(s.api.DeleteTasks(s.ctx, client.DeleteRequest{IDs: h.deleted}))
+	s.restartHost("host-3")
+	h.tasks, h.lastID = s.tasks(), h.deleted[1]
+	h.revision = must(s.api.Status(s.ctx, must(s.api.Leader(s.ctx)))).Replica.Revision
+	return h
+}
+
+func (s *busySite) incarnation(name string) uint64 {
+	for h, err := range s.api.ListHosts(s.ctx, client.HostFilter{Name: name}) {
+		return must(h, err).Incarnation
+	}
+	return 0
+}
+
+func (s *busySite) restartHost(name string) {
+	before := s.incarnation(name)
+	s.end(s.node(name), syscall.SIGTERM)
+	s.launch(s.node(name))
+	s.eventually(name+" registers again", func() bool { return s.incarnation(name) > before })
+}
+
+// expectWhole checks that the store has found everything, and repeats nothing.
+func (s *busySite) expectWhole(h lostHistory) {
+	s.Helper()
+	s.awaitHealth()
+	now := s.tasks()
+	for id, was := range h.tasks {
+		if is := now[id]; is.Host != was.Host || is.Epoch != was.Epoch || is.Kind != was.Kind || is.Version <= h.revision {
+			s.Fatalf("before the loss, at revision %d: %+v\nafter it: %+v", h.revision, was, is)
+		}
+	}
+	if len(now) != len(h.tasks) {
+		s.Fatalf("%d tasks became %d; %v were deleted", len(h.tasks), len(now), h.deleted)
+	}
+	fresh := s.create(1, "host-new")[0]
+	if fresh <= h.lastID {
+		s.Fatalf("%v was issued again", fresh)
+	}
+	s.talkTo(fresh) // a miss, so the routers have followed
+	s.run("drain", "host-3")
+	if s.restartHost("host-3"); s.incarnation("host-3") <= uint64(h.revision) {
+		s.Fatalf("incarnation %d may have been issued before", s.incarnation("host-3"))
+	}
+	s.run("drain", "host-new", "host-2") // so the hosts obey the new orders
+	s.streamsFlow()
+}
+
+func (s *busySite) loseStore() []node {
+	replicas := s.role("replica")
+	for _, n := range replicas {
+		s.end(n, syscall.SIGKILL)
+		s.check(os.RemoveAll(filepath.Join(s.nodeDir(n), "data")))
+	}
+	return replicas
+}
+
+func (s *busySite) restore(file string, replicas []node) {
+	for _, n := range replicas {
+		s.run(slices.Concat([]string{"store", "restore", file}, n.Command[2:])...)
+		s.launch(n)
+	}
+}
+
+func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
+	s := upBusy(t)
+	old := s.create(110, "host-0")
+	s.talkTo(old[0], old[49], old[50], old[99], old[109])
+	file := filepath.Join(t.TempDir(), "backup")
+	s.contains(s.run("backup", "save", file), "111 tasks")
+	s.contains(s.exits(exitFailed, "backup", "save", file).stderr, "never replaces")
+	s.contains(s.run("backup", "verify", file), "111 tasks")
+	h := s.diverge(old)
+
+	replicas := s.loseStore()
+	s.streamsFlow()
+	s.restore(file, replicas)
+	s.run("store", "reconcile", "--patience", "1m", "--wait", "1m")
+	s.expectWhole(h)
+
+	// The same backup again, which now lacks a whole recovery too.
+	h.tasks = s.tasks()
+	for id, task := range h.tasks {
+		h.lastID, h.revision = max(h.lastID, id), max(h.revision, task.Version)
+	}
+	s.restore(file, s.loseStore())
+	s.expectWhole(h)
+}
+
+func TestAVouchThatLosesCommitsRepeatsNothing(t *testing.T) {
+	s := upBusy(t)
+	old := s.create(110, "host-0")
+	s.talkTo(old[0], old[50], old[109])
+	s.awaitHealth()
+	stale := s.role("replica")[0]
+	s.end(stale, syscall.SIGKILL)
+	h := s.diverge(old)
+	for _, n := range s.role("replica") {
+		if n.Name != stale.Name {
+			s.end(n, syscall.SIGKILL)
+			s.check(os.RemoveAll(s.nodeDir(n)))
+		}
+	}
+	for _, n := range s.role("replica") {
+		s.launch(n)
+	}
+	s.awaitStatus("vouch")
+	s.run("store", "vouch", stale.Locator, "--accept-data-loss")
+	s.expectWhole(h)
+}
+
+func TestRestoreOntoNewMachinesInMidDrainWithASilentHost(t *testing.T) {
+	s := upBusy(t)
+	moving, stranded := s.create(200, "host-0"), s.create(1, "host-3")[0]
+	s.talkTo(moving[:20]...)
+	file := filepath.Join(t.TempDir(), "backup")
+	s.run("backup", "save", file)
+	epoch := s.tasks()[stranded].Epoch
+	silent := s.node("host-3")
+	s.run("cordon", silent.Name)
+	s.signal(silent, syscall.SIGSTOP)
+	defer func() { _ = syscall.Kill(silent.PID, syscall.SIGCONT) }()
+	drain := s.start("drain", "host-0", "--json")
+	for range 40 {
+		drain.line()
+	}
+	s.loseStore()
+
+	s.check(cluster.SaveReplicas(s.Cluster, testnet.Locators(3)))
+	var replicas []node
+	for _, at := range must(cluster.Load(s.Cluster)).Replicas {
+		replicas = append(replicas, node{Locator: at.String(), Command: []string{
+			"perch", "store", "--listen", at.String(), "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir(),
+		}})
+	}
+	s.restore(file, replicas)
+	s.awaitStatus("waits for 1 node, among them " + silent.Locator)
+	s.exits(exitRefused, "task", "create", "--patience", "200ms")
+	s.exits(exitRefused, "task", "get", moving[0].String(), "--patience", "200ms") // it would give a place that the task has left
+	s.contains(s.exits(exitFailed, "store", "reconcile", "--wait", "200ms").stderr, silent.Locator)
+	s.streamsFlow()
+
+	s.run("store", "reconcile", "--give-up-silent", "--wait", "1m")
+	lost := s.records(0, "task", "list", "--state", "lost")
+	if len(lost) != 1 || lost[0].Address != stranded.String() || lost[0].Epoch <= int(epoch)+1 {
+		t.Fatalf("want only %v lost, at an epoch that it cannot have had: %+v", stranded, lost)
+	}
+	s.run("task", "restart", stranded.String())
+	s.talkTo(stranded)
+	s.signal(silent, syscall.SIGCONT)
+	s.eventually("the host that was given up is fenced", func() bool { return !silent.alive() })
+	s.run("drain", "--rack", "rack-0")
+	s.streamsFlow()
+	s.awaitHealth()
+}
+
+func TestABadBackupRestoresNothing(t *testing.T) {
+	s := up(t)
+	file, data := filepath.Join(t.TempDir(), "backup"), t.TempDir()
+	s.run("backup", "save", file)
+	replica := s.node("replica-0")
+	s.exits(exitFailed, slices.Concat([]string{"store", "restore", file}, replica.Command[2:])...) // it holds data
+
+	disk := []string{"--listen", replica.Locator, "--data-dir", data, "--runtime-dir", t.TempDir()}
+	other := filepath.Join(t.TempDir(), "other")
+	s.run("keygen", other, "--replicas", replica.Locator)
+	s.contains(s.exits(exitFailed, append([]string{"store", "restore", file, "--cluster", other}, disk...)...).stderr, "the backup is of cluster")
+
+	content := must(os.ReadFile(file))
+	content[len(content)/2] ^= 1
+	s.check(os.WriteFile(file, content, 0o600))
+	s.contains(s.exits(exitFailed, "backup", "verify", file).stderr, "damaged")
+	s.contains(s.exits(exitFailed, append([]string{"store", "restore", file}, disk...)...).stderr, "damaged")
+	if left := must(os.ReadDir(data)); len(left) > 0 {
+		t.Errorf("a refused restore left %v", left)
+	}
+}
