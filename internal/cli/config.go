@@ -74,6 +74,8 @@ func (a *app) configurable(cmd *cobra.Command, role func() *cobra.Command) {
 // explain replaces strconv's complaints, which name its functions.
 func explain(flag *pflag.Flag, err error) error {
 	switch flag.Value.Type() {
+	case "Level":
+		return errors.New("want debug, info, warn or error")
 	case "bool":
 		return errors.New("want true or false")
 	case "int":

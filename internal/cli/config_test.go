@@ -63,6 +63,7 @@ func TestABadFileIsNamedByLine(t *testing.T) {
 		"rack: a\n\tname: b":         "line 2",
 		"check: true":                "no setting",
 		"\nlisten: host:80":          "FILE:2: listen cannot be",
+		"log-level: info.":           "want debug, info, warn or error",
 		"json: yes":                  "want true or false",
 		"cache-entries: 65,536":      "want a whole number",
 		"metrics-listen: 7401":       "want IP:PORT",

@@ -15,10 +15,15 @@ type replicaNode struct{ store *store.Store }
 
 func (n replicaNode) Ready() error {
 	h, err := n.store.Health(context.Background())
-	if err == nil && (!h.Serving || h.Leader == 0) {
-		err = errors.New(cmp.Or(h.Waiting, "there is no leader"))
+	switch {
+	case err != nil:
+		return err
+	case !h.Serving || h.Leader == 0:
+		return errors.New(cmp.Or(h.Waiting, "there is no leader"))
+	case h.Rewound:
+		return errors.New("the store was restored, and has yet to be reconciled with the hosts")
 	}
-	return err
+	return nil
 }
 
 func (n replicaNode) collect(s sink) {

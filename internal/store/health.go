@@ -13,6 +13,8 @@ import (
 type Health struct {
 	replica.Status
 	Serving bool
+	// Rewound: the store was restored or vouched for, and has yet to be reconciled with the hosts.
+	Rewound bool
 	// Voters have a seat. Those in reach are heard from and can vote now, this one included.
 	Voters, VotersInReach int
 	Routers               []driver.RouterInfo
@@ -28,6 +30,7 @@ var votingRoles = []string{replica.RoleLeader.String(), replica.RoleFollower.Str
 func (s *Store) Health(ctx context.Context) (h Health, err error) {
 	err = service{s}.inspect(ctx, func(now time.Time) error {
 		h = Health{Status: s.core.Replica.Status(), Serving: s.core.Replica.State().Serving, Routers: s.core.Routers(now)}
+		h.Rewound = s.core.Machine.Rewound()
 		if moves := s.core.Machine.Moves(); len(moves) > 0 {
 			h.OldestMove = s.core.Age(now, moves[0])
 		}
