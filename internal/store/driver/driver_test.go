@@ -89,6 +89,21 @@ func TestACommitWaitsForItsAnnouncementButNotForEver(t *testing.T) {
 	}
 }
 
+func TestAMoveThatNoRouterKnowsOfStaysOpen(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task, router := r.create(1, "h0"), r.addRouter()
+	r.await(r.ask(&state.SetRouter{Locator: 1}), state.Committed)
+	router.silent, router.stuck = true, true
+	move := r.move(task, "h1")
+	if r.run(time.Minute); r.m.MoveOf(task) == nil {
+		t.Fatal("the move committed, so its source could be switched off")
+	}
+	router.silent, router.stuck = false, false
+	if took := r.await(move, state.Committed); took > 50*ms {
+		t.Fatalf("it committed %v after the router returned", took)
+	}
+}
+
 func TestAnAnswerWaitsForTheTargetButNotForEver(t *testing.T) {
 	r := newRig(t, 2, 1)
 	task := r.create(1, "h0")

@@ -10,12 +10,15 @@ import (
 	"perch.example/perch/internal/timer"
 )
 
-// gatePatience bounds the wait of a commit, which is safe without it.
+// gatePatience bounds the wait for bulletins, which only save time.
 const gatePatience = 300 * time.Millisecond
 
 // gate keeps a move open until every host has been told that it began. From then on senders reach the
 // target directly, so the source may die the instant the move commits without losing a packet. No stream
 // waits here: the task already runs on the target.
+//
+// The wait for one router to know of the move has no bound. If none did, and the source were switched off,
+// nobody could tell a sender where the task is.
 type gate struct {
 	gated []gatedWord // by move
 	wake  timer.Timer
@@ -46,8 +49,8 @@ func (l *leader) openGate(now time.Time) {
 	if len(l.gated) == 0 {
 		return
 	}
-	announced := l.announced(now)
-	for len(l.gated) > 0 && (l.gated[0].Move <= announced || !now.Before(l.gated[0].giveUp)) {
+	announced, routable := l.announced(now), l.routable(now)
+	for len(l.gated) > 0 && l.gated[0].Move <= routable && (l.gated[0].Move <= announced || !now.Before(l.gated[0].giveUp)) {
 		l.proposeWord(l.gated[0].Word)
 		l.gated = l.gated[1:]
 	}
@@ -65,4 +68,17 @@ func (d *Driver) announced(now time.Time) addr.Revision {
 		}
 	}
 	return all
+}
+
+// routable returns the highest revision that a router in reach has. The others catch up from that one.
+func (d *Driver) routable(now time.Time) (best addr.Revision) {
+	if len(d.m.Feed().Routers()) == 0 {
+		return d.m.Feed().Revision()
+	}
+	for _, r := range d.routers {
+		if r.inReach(now) {
+			best = max(best, r.Applied)
+		}
+	}
+	return best
 }
