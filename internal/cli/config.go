@@ -71,11 +71,12 @@ func (a *app) configurable(cmd *cobra.Command, role func() *cobra.Command) {
 	}
 }
 
-// explain replaces strconv's complaints, which name its functions.
+// explain replaces the libraries' complaints, which name their own functions.
 func explain(flag *pflag.Flag, err error) error {
-	switch flag.Value.Type() {
-	case "Level":
+	if flag.Name == "log-level" {
 		return errors.New("want debug, info, warn or error")
+	}
+	switch flag.Value.Type() {
 	case "bool":
 		return errors.New("want true or false")
 	case "int":
