@@ -19,7 +19,6 @@ const (
 	hasTimestamps, hasSACK, hasWindowScale                     = 1, 2, 4
 
 	stateEstablished = 1
-	tcpRTOMaxMS      = 44
 )
 
 // initialWindow segments can always be sent at once.
@@ -153,7 +152,7 @@ func sockaddr(a netip.AddrPort) unix.Sockaddr {
 	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
 }
 
-// rebuild makes a connection in repair mode, without a packet. It returns what must be written to it first.
+// rebuild makes a connection in repair mode, without a handshake. It returns what must be written to it first.
 func rebuild(state socketState) (conn *net.TCPConn, unsent []byte, err error) {
 	fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {
@@ -161,6 +160,18 @@ func rebuild(state socketState) (conn *net.TCPConn, unsent []byte, err error) {
 	}
 	file := os.NewFile(uintptr(fd), "tcp")
 	defer func() { _ = file.Close() }()
+
+	// What the old socket sent after the freeze never left its machine, and a new socket, which has measured
+	// no round trip, would wait seconds to resend it. A little can simply be sent again at once. More must
+	// count as sent, because the peer may acknowledge all of it. It then starts with one byte that the peer
+	// already has, so that the very first acknowledgement is a measurement.
+	sent, unsent := state.Sent, state.Unsent
+	if len(sent) <= initialWindow*state.MSS {
+		sent, unsent = nil, append(sent, unsent...)
+	} else {
+		state.Unacked--
+	}
+
 	s := &socket{fd: fd}
 	s.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
 	s.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, max(state.SendBuffer/2, len(state.Sent))) // the kernel doubles both
@@ -169,8 +180,6 @@ func rebuild(state socketState) (conn *net.TCPConn, unsent []byte, err error) {
 	s.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(int32(state.Next)))
 	s.set(unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, sendQueue)
 	s.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(int32(state.Unacked)))
-	// A new socket has measured no round trip, and would wait 3 s to resend. Kernels before 6.15 still do.
-	_ = unix.SetsockoptInt(fd, unix.SOL_TCP, tcpRTOMaxMS, 1000)
 	s.do("bind", func() error { return unix.Bind(fd, sockaddr(state.Local)) })
 	s.do("connect", func() error { return unix.Connect(fd, sockaddr(state.Remote)) })
 	s.do("set options", func() error {
@@ -180,11 +189,13 @@ func rebuild(state socketState) (conn *net.TCPConn, unsent []byte, err error) {
 	window := unsafe.String((*byte)(unsafe.Pointer(&state.Window)), unsafe.Sizeof(state.Window))
 	s.do("set the window", func() error { return unix.SetsockoptString(fd, unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, window) })
 
-	// What the old socket sent after the freeze never left its machine. A little can simply be sent again,
-	// and no timer need run out. More must count as sent, because the peer may acknowledge all of it.
-	sent, unsent := state.Sent, state.Unsent
-	if len(sent) <= initialWindow*state.MSS {
-		sent, unsent = nil, append(sent, unsent...)
+	if len(sent) > 0 {
+		// This byte really goes. The window probe that ends repair mode would draw an acknowledgement too,
+		// but the peer answers only two of those a second.
+		s.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_OFF_NO_WP)
+		s.do("write", func() error { return unix.Send(fd, []byte{0}, unix.MSG_EOR) })
+		s.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+		s.set(unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, sendQueue)
 	}
 	for len(sent) > 0 && s.err == nil {
 		s.do("write", func() error {
