@@ -1,0 +1,151 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// rigJournal fails for good at one of its writes, which is where its agent dies.
+type rigJournal struct {
+	state  []byte
+	floor  addr.Revision
+	writes int
+	dieAt  int
+}
+
+func (j *rigJournal) write(f func()) error {
+	if j.writes++; j.dead() {
+		return errors.New("killed")
+	}
+	f()
+	return nil
+}
+
+func (j *rigJournal) dead() bool { return j.dieAt > 0 && j.writes >= j.dieAt }
+
+func (j *rigJournal) SaveState(b []byte) error { return j.write(func() { j.state = bytes.Clone(b) }) }
+
+func (j *rigJournal) SaveFloor(r addr.Revision) error { return j.write(func() { j.floor = r }) }
+
+func (h *rigHost) Adopt(_ time.Time, port *Port, _ string, _ bool) (Guest, error) {
+	g := h.guests[port.ID()]
+	if g == nil || g.stopped != 0 {
+		return nil, errors.New("gone")
+	}
+	g.port = port
+	return g, nil
+}
+
+func (r *rig) journal(host addr.Locator) *rigJournal {
+	h, j := r.hosts[host], &rigJournal{floor: peer.Version}
+	h.cfg.Journal, h.saved.floor = j, j.floor
+	h.save()
+	j.writes = 0
+	return j
+}
+
+func (r *rig) restart(host addr.Locator, j *rigJournal) {
+	h := r.hosts[host]
+	for _, g := range h.guests {
+		g.running = false
+	}
+	j.dieAt = 0
+	var err error
+	if h.Agent, err = Recover(r.now, Config{Self: host, Floor: j.floor, Sender: h, Runtime: h, Rand: h.cfg.Rand, Journal: j}, j.state); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// Either agent is killed just before or just after each thing that it saves, and each datagram that it sends.
+func TestTrapReleaseAndRefusalSurviveTheAgent(t *testing.T) {
+	outcomes := map[wire.MoveState]int{}
+	for _, victim := range []addr.Locator{hostA, hostB} {
+		for point := range 24 {
+			r := newRig(t)
+			j, sent := r.journal(victim), 0
+			if point%2 == 0 {
+				j.dieAt = 1 + point/2
+			}
+			cutOff := func() bool { return point%2 == 1 && sent > point/2 }
+			r.lose = func(from, to addr.Locator, _ wire.Message) bool {
+				if from == victim {
+					sent++
+				}
+				return (from == victim || to == victim) && cutOff()
+			}
+			r.begin()
+			r.run(20 * time.Millisecond)
+			r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
+			r.restart(victim, j)
+			for _, host := range []addr.Locator{hostA, hostB} { // the store sends its last order again
+				op, other := wire.OpMoveOut, hostB
+				if host == hostB {
+					op, other = wire.OpMoveIn, hostA
+				}
+				r.inject(store, host, &wire.Orders{Incarnation: 5, First: r.hosts[host].orders, Orders: []wire.Order{{Op: op, Task: mover, Move: moveID, Peer: other}}})
+			}
+			r.run(time.Second)
+			source, target := r.word(hostA), r.word(hostB)
+			switch outcomes[source]++; {
+			case source == wire.Released && target == wire.Running:
+				r.expectMover(hostB, "")
+			case source == wire.Kept && target != wire.Running:
+				r.expectMover(hostA, "")
+			default:
+				t.Errorf("host %d killed at point %d: the source says %d and the target %d", victim, point, source, target)
+			}
+		}
+	}
+	if outcomes[wire.Kept] == 0 || outcomes[wire.Released] == 0 {
+		t.Errorf("the source's words were %v; want some of each", outcomes)
+	}
+}
+
+func TestTrapFloorIsSavedBeforeUseByAnAgentThatIsRecovered(t *testing.T) {
+	r := newRig(t)
+	j := r.journal(hostC)
+	hint := func(m addr.Mapping) {
+		r.inject(router1, hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{{Mapping: m, AsOf: m.Version + 1}}})
+	}
+	hint(moved())
+	r.restart(hostC, j)
+	hint(mover)
+	if m, ok := r.hosts[hostC].Lookup(mover.ID); ok {
+		t.Errorf("after version %d, it installed %v", commitVersion, m)
+	}
+	hint(moved())
+	if m, _ := r.hosts[hostC].Lookup(mover.ID); m != moved() {
+		t.Errorf("it has %v, want %v", m, moved())
+	}
+
+	// A version that could not be saved is not used.
+	j.dieAt, r.outside = j.writes+1, nil
+	hint(addr.Mapping{ID: mover.ID, Locator: router2, Version: 99, Epoch: 1})
+	if r.say("hello"); len(r.outside) > 0 {
+		t.Errorf("it sent %v", r.outside)
+	}
+}
+
+func FuzzRecover(f *testing.F) {
+	r := newRig(new(testing.T))
+	r.begin()
+	for range 8 {
+		r.run(latency)
+		f.Add(r.hosts[hostA].appendState(nil))
+		f.Add(r.hosts[hostB].appendState(nil))
+	}
+	f.Fuzz(func(t *testing.T, state []byte) {
+		r := newRig(t)
+		h := r.hosts[hostA]
+		if a, err := Recover(r.now, h.cfg, state); err == nil {
+			a.cfg.Sender = muted{}
+			a.Tick(r.now.Add(time.Second))
+			a.Shutdown(r.now)
+		}
+	})
+}
