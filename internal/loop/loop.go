@@ -34,6 +34,7 @@ type Loop struct {
 	conn    transport.PacketConn
 	alarm   *Alarm
 	flushAt int
+	bulk    *bulkSender // nil unless conn is a transport.Segmenter
 	running sync.WaitGroup
 	done    chan struct{}
 
@@ -75,7 +76,7 @@ func newLoop(conn transport.PacketConn, self addr.Locator, keys []wire.Key) (*Lo
 	}
 	l := &Loop{conn: conn, alarm: alarm, flushAt: flushAt, codec: codec, done: make(chan struct{})}
 	if s, ok := conn.(transport.Segmenter); ok {
-		l.flushAt = s.Segments(wire.MaxDatagram)
+		l.flushAt, l.bulk = s.Segments(wire.MaxDatagram), newBulkSender(conn)
 	}
 	return l, nil
 }
@@ -159,6 +160,9 @@ func (l *Loop) stop(cause error) {
 		if unfollow != nil {
 			unfollow()
 		}
+		if l.bulk != nil {
+			l.bulk.stage.Wait()
+		}
 		l.err = errors.Join(cause, l.conn.Close(), l.alarm.Close())
 		close(l.done)
 	}
@@ -206,7 +210,10 @@ func (l *Loop) settle(now time.Time) {
 }
 
 func (l *Loop) flush() {
-	if len(l.out) > 0 {
+	if len(l.out) > 0 && l.bulk != nil {
+		l.out, l.buf = l.bulk.send(l.out, l.buf)
+		l.stats.SendFailed += l.bulk.failed.Swap(0)
+	} else if len(l.out) > 0 {
 		l.stats.SendFailed += uint64(l.conn.Send(l.out))
 		l.out, l.buf = l.out[:0], l.buf[:0]
 	}

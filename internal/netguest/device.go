@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -28,7 +29,7 @@ type device struct {
 
 	// reading is closed once the reader has returned. It is nil if there has been none since the last pause.
 	reading chan struct{}
-	read    *readBatch
+	batch   readBatch // the reader's
 }
 
 // newDevice takes over fd, even if it fails.
@@ -56,34 +57,37 @@ func duplicate(f *os.File) (fd int, err error) {
 type readBatch struct {
 	buffers [maxBatch][]byte
 	sizes   [maxBatch]int
+	count   int
 }
 
-// newReadBatch lets each buffer run on into the next, so that a packet over the MTU is read and then
-// dropped. The library does not check that one fits.
-func newReadBatch() *readBatch {
+// allocate lets each buffer run on into the next, so that a packet over the MTU is read and then dropped.
+// The library does not check that one fits.
+func (b *readBatch) allocate() {
 	const stride = (netns.MTU + 63) &^ 63
-	b, space := new(readBatch), make([]byte, maxBatch*stride+maxPacket)
+	space := make([]byte, maxBatch*stride+maxPacket)
 	for i := range b.buffers {
 		b.buffers[i] = space[i*stride:]
 	}
-	return b
 }
 
 var errUnreadable = errors.New("unreadable packet")
 
 // readInto waits for packets. It returns errUnreadable if the next read may do better.
-func (d *device) readInto(b *readBatch) (n int, err error) {
+func (d *device) readInto(b *readBatch) (err error) {
+	if b.buffers[0] == nil {
+		b.allocate()
+	}
 	// A task with raw sockets chooses the offload header that the library parses.
 	defer func() {
 		if recover() != nil {
-			n, err = 0, errUnreadable
+			err = errUnreadable
 		}
 	}()
-	n, err = d.tun.Read(b.buffers[:], b.sizes[:], 0)
+	b.count, err = d.tun.Read(b.buffers[:], b.sizes[:], 0)
 	if err != nil && !errors.Is(err, os.ErrClosed) && !errors.As(err, new(*fs.PathError)) {
-		return 0, errUnreadable
+		return errUnreadable
 	}
-	return n, err
+	return err
 }
 
 // pause makes the reader return. Packets that it has not read stay queued in the kernel.
@@ -97,21 +101,52 @@ func (d *device) pause() (paused <-chan struct{}) {
 type writeBatch struct {
 	to      *device
 	packets [][]byte
-	// Any packet may become the head of a joined one, so each has room for that. Few ever touch it.
-	space []byte
+	space   []byte
+	used    int
+	// The run that the last packet belongs to.
+	from addr.ID
+	flow [flowBytes]byte
+	run  int
 }
 
-func (b *writeBatch) add(from addr.ID, payload []byte) {
-	const stride = headroom + maxPacket + 1392 // not a multiple of a page, or the packets would share cache sets
-	if b.space == nil {
-		b.space = make([]byte, maxBatch*stride)
+const (
+	// flowBytes of a payload take in the flow label and both ports.
+	flowBytes = keptHeader + 4
+	tcpFlags  = keptHeader + 13
+	tcpPush   = 0x08
+
+	// The library joins a run of packets in the buffer of its first. Were there room for that in every
+	// buffer, each packet would be on a page of its own, and so miss the TLB.
+	headSize   = headroom + maxPacket - 1
+	batchSpace = 2*headSize + maxBatch*(headroom+netns.MTU)
+)
+
+// add reports false if the batch has no room.
+func (b *writeBatch) add(from addr.ID, payload []byte) bool {
+	size, large := headroom+netns.Elided+len(payload), len(payload) > wire.MaxPayload/2
+	head := large && (b.run == 0 || b.from != from || b.flow != [flowBytes]byte(payload))
+	if head {
+		size = headSize
 	}
-	at := len(b.packets) * stride
-	b.packets = append(b.packets, appendPacket(b.space[at:at+headroom:at+headroom+maxPacket-1], from, b.to.ID, payload))
+	if len(b.packets) == maxBatch || b.used+size > batchSpace {
+		return false
+	}
+	if b.space == nil {
+		b.space = make([]byte, batchSpace)
+	}
+	b.packets = append(b.packets, appendPacket(b.space[b.used:b.used+headroom:b.used+size], from, b.to.ID, payload))
+	b.used += size
+	if head {
+		b.from, b.flow, b.run = from, [flowBytes]byte(payload), 0
+	}
+	if b.run++; !large || b.run == netns.MaxSegments || payload[4] == unix.IPPROTO_TCP && payload[tcpFlags]&tcpPush != 0 {
+		b.run = 0
+	}
+	return true
 }
 
 func (b *writeBatch) write() error {
 	_, err := b.to.tun.Write(b.packets, headroom)
-	b.to, b.packets = nil, b.packets[:0]
+	b.to, b.packets, b.used, b.run = nil, b.packets[:0], 0, 0
 	return err
 }

@@ -184,9 +184,6 @@ func (g *guest) startReader() {
 	if d == nil || d.reading != nil || !g.running || g.waking {
 		return
 	}
-	if d.read == nil {
-		d.read = newReadBatch()
-	}
 	_ = d.tun.File().SetReadDeadline(time.Time{}) // if it is closed, the reader finds out
 	done := make(chan struct{})
 	d.reading = done
@@ -198,15 +195,10 @@ func (g *guest) startReader() {
 
 // read sends the task's packets until its device is paused, closed or removed.
 func (g *guest) read(d *device) {
-	r, b, self := g.runtime, d.read, g.port.ID()
-	var n int
-	var err error
+	r, self, b := g.runtime, g.port.ID(), &d.batch
 	send := func(now time.Time) {
-		if err != nil {
-			r.drops[DropDevice]++
-		}
-		for i := range n {
-			if to, payload, drop := pack(self, b.buffers[i][:b.sizes[i]]); drop != dropNone {
+		for i, size := range b.sizes[:b.count] {
+			if to, payload, drop := pack(self, b.buffers[i][:size]); drop != dropNone {
 				r.drops[drop]++
 			} else {
 				g.port.Send(now, to, payload)
@@ -214,11 +206,13 @@ func (g *guest) read(d *device) {
 		}
 	}
 	for {
-		switch n, err = d.readInto(b); {
-		case err == nil || errors.Is(err, errUnreadable):
+		switch err := d.readInto(b); {
+		case err == nil:
 			if !r.cfg.Enter(send) {
 				return
 			}
+		case errors.Is(err, errUnreadable):
+			r.failures.Add(1)
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			return
 		default:
@@ -241,7 +235,7 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	if r.guests[g.port.ID()] == g {
 		delete(r.guests, g.port.ID())
 	}
-	r.writeOut()
+	r.finishWrites()
 	if d != nil {
 		d.pause()
 	}

@@ -26,7 +26,7 @@ func (g *guest) Freeze(_ time.Time, done func(time.Time, []byte, error)) {
 	g.running, g.peer = false, g.port.Peer()
 	g.local = r.cfg.Machine.Has(g.peer)
 	g.port.Timers().Stop(&g.reconnect)
-	r.writeOut()
+	r.finishWrites()
 	var paused <-chan struct{}
 	if g.device != nil {
 		paused = g.device.pause()

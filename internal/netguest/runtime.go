@@ -11,11 +11,13 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/stage"
 	"perch.example/perch/internal/timer"
 )
 
@@ -33,18 +35,20 @@ type Config struct {
 
 // Runtime implements agent.Runtime and agent.Adopter.
 type Runtime struct {
-	cfg     Config
-	server  *netns.Server
-	working sync.WaitGroup
-	ctx     context.Context // ends with Close
-	stop    context.CancelFunc
+	cfg      Config
+	server   *netns.Server
+	working  sync.WaitGroup
+	ctx      context.Context // ends with Close
+	stop     context.CancelFunc
+	failures atomic.Uint64 // the count of DropDevice
 
 	// These belong to the loop.
-	guests map[addr.ID]*guest
-	chores map[addr.ID]chan struct{} // closed when the task's latest chore is done
-	batch  *writeBatch
-	flush  timer.Timer
-	drops  [dropEnd]uint64
+	guests  map[addr.ID]*guest
+	chores  map[addr.ID]chan struct{} // closed when the task's latest chore is done
+	batch   *writeBatch
+	flush   timer.Timer
+	writing *stage.Stage[writeBatch]
+	drops   [dropEnd]uint64
 }
 
 // NewRuntime returns a runtime without tasks.
@@ -55,6 +59,11 @@ func NewRuntime(cfg Config) *Runtime {
 		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{},
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
+	r.writing = stage.New(func(b *writeBatch) {
+		if b.write() != nil {
+			r.failures.Add(1)
+		}
+	})
 	r.flush.Fire = func(time.Time) { r.writeOut() }
 	return r
 }
@@ -83,6 +92,7 @@ func (r *Runtime) Close() (err error) {
 
 // Drops adds the counts of discarded packets to a table. It must be called on the loop.
 func (r *Runtime) Drops(table map[string]uint64) {
+	r.drops[DropDevice] = r.failures.Load()
 	for why := dropNone + 1; why < dropEnd; why++ {
 		table[why.String()] = r.drops[why]
 	}
@@ -129,18 +139,24 @@ func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) {
 
 // write queues a packet for a device until the agent has handled the datagrams that came with it.
 func (r *Runtime) write(now time.Time, g *guest, from addr.ID, payload []byte) {
-	if r.batch.to != g.device || len(r.batch.packets) == maxBatch {
+	if r.batch.to != g.device || !r.batch.add(from, payload) {
 		r.writeOut()
 		r.batch.to = g.device
+		r.batch.add(from, payload)
 		g.port.Timers().Set(&r.flush, now)
 	}
-	r.batch.add(from, payload)
 }
 
 func (r *Runtime) writeOut() {
-	if r.batch.to != nil && r.batch.write() != nil {
-		r.drops[DropDevice]++
+	if r.batch.to != nil {
+		r.batch = r.writing.Submit(r.batch, len(r.batch.packets))
 	}
+}
+
+// finishWrites returns once the kernel has every packet that was delivered. A device never makes it wait.
+func (r *Runtime) finishWrites() {
+	r.writeOut()
+	r.writing.Wait()
 }
 
 func (r *Runtime) answer(request netns.Request) netns.Reply {
