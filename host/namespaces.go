@@ -63,7 +63,7 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 		return err
 	}
 	n := a.namespaces
-	core.Runtime, core.Journal = n, n
+	core.Runtime, core.Journal, core.Kinds = n, n, append(kinds, NamespaceKind)
 	state, floor, err := n.saved.Load()
 	switch {
 	case err == nil && state != nil:
@@ -74,7 +74,7 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 			core.Logger.Warn("starting afresh, so the host's tasks are lost", "reason", err)
 		}
 		if err = n.saved.Erase(); err == nil {
-			err = a.register(ctx, &core, append(kinds, NamespaceKind))
+			err = a.register(ctx, &core, core.Kinds)
 		}
 		if err == nil {
 			a.core, err = agent.New(time.Now(), core), n.saved.SaveFloor(core.Floor)
