@@ -238,6 +238,13 @@ func TestNoEventsMovesNothing(t *testing.T) {
 	}
 }
 
+func TestBatchingIsReportedAndCountsAsDelay(t *testing.T) {
+	r := bench(t, 0, variant(t, "hosts: 4", "hosts: 4, processes: 2"), "--batch", "8ms", "--bulletin-lap", "100ms")
+	if r.Crowding == nil || *r.Crowding != (Crowding{8, 100}) || r.Stall.P50 < 4 {
+		t.Errorf("the report has %+v, and a median stall of %v ms", r.Crowding, r.Stall.P50)
+	}
+}
+
 func TestBrokenPromiseExitsOne(t *testing.T) {
 	// Nothing can move to a rack that is dead, and no majority is lost to excuse that.
 	path := variant(t, "2s", "6s", "events:", "events:\n  - {at: 0s, kill: {nodes: \"rack:0\"}}")

@@ -177,8 +177,8 @@ func checkFlags(o Options, faultGap time.Duration) error {
 	switch {
 	case faultGap != 0 && faultGap < least, o.SampleEvery != 0 && o.SampleEvery < least:
 		return fmt.Errorf("--random-faults and --sample take at least %v", least)
-	case o.Batch != nil && (*o.Batch < 0 || *o.Batch > maxBatch), o.BulletinLap != nil && *o.BulletinLap < 0:
-		return fmt.Errorf("--batch takes 0 to %v, and --bulletin-lap no negative time", maxBatch)
+	case o.Batch != nil && (*o.Batch < 0 || *o.Batch > maxBatch), o.BulletinLap != nil && (*o.BulletinLap < 0 || *o.BulletinLap > maxLap):
+		return fmt.Errorf("--batch takes 0 to %v, and --bulletin-lap 0 to %v", maxBatch, maxLap)
 	case (len(o.Workers) > 0) != (o.KeyFile != ""):
 		return errors.New("--workers and --key go together")
 	}

@@ -15,6 +15,7 @@ const (
 	maxBatch = 9 * time.Millisecond
 	// bulletinsPerCore is how many hosts a second each core of a crowded machine is woken for.
 	bulletinsPerCore = 1250
+	maxLap           = time.Minute
 )
 
 // Crowding reports a run's node.Crowding.
@@ -30,7 +31,7 @@ func (c *coordinator) crowding() (chosen node.Crowding) {
 		cores += m.Cores
 	}
 	if perCore := c.plan.Fleet.Hosts / max(cores, 1); perCore > crowdedAbove {
-		chosen = node.Crowding{Batch: crowdedBatch, BulletinLap: time.Duration(perCore) * time.Second / bulletinsPerCore}
+		chosen = node.Crowding{Batch: crowdedBatch, BulletinLap: min(time.Duration(perCore)*time.Second/bulletinsPerCore, maxLap)}
 	}
 	if c.options.Batch != nil {
 		chosen.Batch = *c.options.Batch

@@ -119,3 +119,21 @@ func TestLateAnswersStretchTheWaitForAWhile(t *testing.T) {
 		t.Error("the wait stayed stretched")
 	}
 }
+
+func TestPingsToASilentHostGrowRarer(t *testing.T) {
+	r := newRig(t)
+	pinged := 0
+	r.lose = func(_, to addr.Locator, m wire.Message) bool {
+		if _, ok := m.(*wire.Ping); ok && to == hostA {
+			pinged++
+		}
+		return to == hostA
+	}
+	for range 160 {
+		r.say("lost")
+		r.run(50 * time.Millisecond)
+	}
+	if pinged < 10 || pinged > 15 {
+		t.Errorf("%d pings in 8 s, want a few and then one every %v", pinged, maxRetrySilent)
+	}
+}

@@ -200,3 +200,19 @@ func TestResendingIsLimited(t *testing.T) {
 		t.Errorf("%d pages were resent at once", p.Stats.Resent)
 	}
 }
+
+func TestALongLapIsSpreadOverItsWholeLength(t *testing.T) {
+	f := newFleet(t, 1, 1000)
+	f.publishers[0].Lap = time.Second
+	f.advance(1)
+	for quarter := 1; quarter <= 4; quarter++ {
+		f.run(250 * time.Millisecond)
+		told := 0
+		for _, in := range f.hosts {
+			told += len(in.got)
+		}
+		if want := 250 * quarter; told < want || told > want+hostsPerStep {
+			t.Errorf("%d hosts were told in %d quarters of the lap", told, quarter)
+		}
+	}
+}

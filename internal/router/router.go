@@ -115,6 +115,8 @@ func (cfg *Config) Check() error {
 		return errors.New("no address to listen on is given")
 	case slices.Contains(cfg.Cluster.Replicas, cfg.Listen):
 		return fmt.Errorf("%v is a replica's address", cfg.Listen)
+	case cfg.BulletinLap < 0 || cfg.BulletinLap > time.Minute:
+		return fmt.Errorf("the bulletin lap must be from 0 to a minute, not %v", cfg.BulletinLap)
 	case cfg.Shards < 0 || cfg.Shards > MaxShards:
 		return fmt.Errorf("shards must be from 1 to %d, not %d", MaxShards, cfg.Shards)
 	}
