@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,6 +37,9 @@ type player struct {
 
 // play runs the clock, and returns when there is nothing left to wait for.
 func (c *coordinator) play(ctx context.Context) {
+	if c.report.Crowding != nil {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // its idle threads would spin on the hosts' cores
+	}
 	end := c.start.Add(c.plan.Duration).Local()
 	patience := grace + c.plan.Moves.Freeze.Max
 	running, stop := context.WithDeadline(ctx, end)

@@ -251,8 +251,6 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Crowding: r.Crowding}
 	if first.Role != scenario.Host {
 		config.Crowding.Batch = 0
-	} else if r.Crowding.Batch > 0 {
-		p.yield()
 	}
 	if err := r.call(p, "Configure", config, nil); err != nil {
 		return nil, err

@@ -101,15 +101,6 @@ func (p *process) call(method string, args, reply any) error {
 // signal ignores the one possible error, that the process has ended, which its watcher reports.
 func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
-// yield lowers the priority of all the process's threads, so that replicas and routers get the cores that
-// they would have on machines of their own. If that fails the run is only slower.
-func (p *process) yield() {
-	const steps = 10
-	if inverse, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil { // the kernel returns 20 - nice
-		_ = unix.Setpriority(unix.PRIO_PGRP, p.cmd.Process.Pid, 20-inverse+steps)
-	}
-}
-
 // sample asks the process for its state. One that is stopped, or slower than patience, keeps its last.
 func (p *process) sample(patience time.Duration) node.Sample {
 	if !p.paused.Load() {

@@ -44,6 +44,7 @@ type Process struct {
 	config    Config
 	plan      *scenario.Plan
 	script    *load.Script
+	priority  *priority // only on a crowded machine
 	cluster   *cluster.Cluster
 	addresses faultnet.Addresses
 
@@ -62,6 +63,9 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 	p.config, p.plan = c, scenario.NewPlan(c.Scenario)
 	p.script = load.NewScript(p.plan)
 	p.script.SetTasks(layout.ID)
+	if c.Crowding.Batch > 0 {
+		p.priority = newPriority()
+	}
 	if p.addresses, err = c.Layout.Addresses(); err != nil {
 		return err
 	}
@@ -119,7 +123,7 @@ func (p *Process) Prime(_ None, _ *None) error {
 func (p *Process) Begin(clock history.Time, before *Sample) error {
 	p.script.SetStart(clock)
 	if batch := p.config.Crowding.Batch; batch > 0 {
-		go func() { p.failed <- fmt.Errorf("batch wake-ups: %w", moderate(batch)) }()
+		go func() { p.failed <- fmt.Errorf("batch wake-ups: %w", moderate(batch, p.priority)) }()
 	}
 	*before = p.sample()
 	p.mu.Lock()
