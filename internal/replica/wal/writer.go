@@ -74,6 +74,11 @@ func (w *Writer) open(runtime vfs.FS, boot string) (found Found, err error) {
 			return found, err
 		}
 	}
+	// The last process may have died between renaming the log and syncing that. The old log's snapshot
+	// must not be removed until the old log cannot come back.
+	if err := w.data.Sync(); err != nil {
+		return found, err
+	}
 	if err := w.tidy(&found); err != nil {
 		return found, err
 	}
