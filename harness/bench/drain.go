@@ -17,17 +17,32 @@ type drainer struct {
 	record  history.Drain
 	open    map[addr.ID]int // moves without an answer, by their index in the ledger
 	started map[addr.ID]bool
-	seen    map[addr.Revision]bool // the ids of moves, since a drain that is asked for again may repeat events
+	seen    map[begun]bool // a drain that is asked for again may repeat events
+	ended   map[ending]bool
 	struck  map[int]bool
 	moved   int
 }
+
+// Only an exact repeat is dropped. A store that has lost commits uses their ids again, and the judge must see that.
+type (
+	begun struct {
+		task addr.ID
+		move addr.Revision
+	}
+	ending struct {
+		begun
+		outcome client.Outcome
+		mapping addr.Mapping
+	}
+)
 
 func (p *player) drain() {
 	first, end := p.plan.Fleet.RackHosts(p.Drain.Rack)
 	p.say("drain rack %d (%s)", p.Drain.Rack, count(end-first, "host"))
 	d := &drainer{
 		player: p, record: history.Drain{Rack: p.Drain.Rack, Asked: history.Now(), Safe: map[int]history.Time{}},
-		open: map[addr.ID]int{}, started: map[addr.ID]bool{}, seen: map[addr.Revision]bool{}, struck: map[int]bool{},
+		open: map[addr.ID]int{}, started: map[addr.ID]bool{}, seen: map[begun]bool{}, ended: map[ending]bool{},
+		struck: map[int]bool{},
 	}
 	request := client.DrainRequest{Rack: layout.RackName(p.Drain.Rack), ExcludeRacks: p.closedRacks(), Over: p.Drain.Over}
 	for {
@@ -58,11 +73,16 @@ func (d *drainer) report(event client.DrainEvent) {
 	now := history.Now()
 	switch e := event.(type) {
 	case client.MoveStarted:
-		d.begin(e.ID, e.MoveID, e.From, e.To, now)
+		if e.MoveID == 0 || !d.seen[begun{e.ID, e.MoveID}] {
+			d.begin(e.ID, e.MoveID, e.From, e.To, now)
+		}
 	case client.MoveEnded:
-		if !d.begin(e.ID, e.MoveID, e.From, e.To, now) {
+		end := ending{begun{e.ID, e.MoveID}, e.Outcome, e.Mapping}
+		if e.MoveID != 0 && d.ended[end] {
 			return
 		}
+		d.ended[end] = true
+		d.begin(e.ID, e.MoveID, e.From, e.To, now)
 		d.ledger.answered(d.open[e.ID], now, answer{history.Outcome(e.Outcome), e.MoveID, e.Mapping, e.From, e.To})
 		delete(d.open, e.ID)
 		if e.Outcome == client.Committed {
@@ -81,19 +101,15 @@ func (d *drainer) report(event client.DrainEvent) {
 	}
 }
 
-// begin opens a move unless the task has one. It reports false for a repeat of one that has been answered.
-func (d *drainer) begin(id addr.ID, move addr.Revision, from, to string, now history.Time) bool {
+// begin opens a move unless the task has one.
+func (d *drainer) begin(id addr.ID, move addr.Revision, from, to string, now history.Time) {
 	if index, isOpen := d.open[id]; isOpen && (move == 0 || d.ledger.move(index).ID == 0 || d.ledger.move(index).ID == move) {
-		return true
+		return
 	}
-	if move != 0 && d.seen[move] {
-		return false
-	}
-	d.started[id], d.seen[move] = true, true
+	d.started[id], d.seen[begun{id, move}] = true, true
 	d.open[id] = d.ledger.open(history.Move{
 		Task: id, Event: d.index, From: layout.HostIndex(from), To: layout.HostIndex(to), Asked: now, ID: move,
 	})
-	return true
 }
 
 // done strikes a host, and ends the drain's time with the last one.

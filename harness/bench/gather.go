@@ -26,7 +26,7 @@ import (
 // gather completes run with the ledger, the store's last word, and all that the machines recorded.
 func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 	l := c.ledger
-	run.Moves, run.Drains, run.Faults, run.Deleted = l.history(), l.drains, l.faults, l.deleted
+	run.Moves, run.Drains, run.Faults, run.Deleted = l.moves, l.drains, l.faults, l.deleted
 	slices.SortStableFunc(run.Drains, func(a, b history.Drain) int { return int(a.Asked - b.Asked) })
 	run.Tasks = make([]addr.ID, c.plan.Fleet.Tasks)
 	for task := range run.Tasks {

@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"slices"
 	"sync"
 
 	"perch.example/perch/addr"
@@ -149,15 +148,4 @@ func (l *ledger) move(index int) history.Move {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.moves[index]
-}
-
-// history returns the moves, once nothing more is added. A drain also reports the moves off its hosts that
-// others asked for, and of two records of one move the first to be asked for is the caller's own.
-func (l *ledger) history() []history.Move {
-	seen := map[addr.Revision]bool{}
-	return slices.DeleteFunc(l.moves, func(m history.Move) bool {
-		repeat := m.ID != 0 && seen[m.ID]
-		seen[m.ID] = true
-		return repeat
-	})
 }

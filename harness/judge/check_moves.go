@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
 )
 
 // checkVersionsRise: a host's locator for an identifier never goes back to an older version, in any of its lives.
@@ -41,13 +42,13 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 		}
 		if n := e.savedBy(m, logs); n < e.network.majority() && v.count(&v.Violations.CommitWithoutMajority) {
 			v.explain("commit_without_majority: move %d of task %v was answered at %v, when %d of %d replicas had saved it",
-				m.ID, m.Task, e.clock(m.Answered), n, e.plan.Fleet.StoreReplicas)
+				m.ID, m.Task, e.clock(m.told), n, e.plan.Fleet.StoreReplicas)
 		}
 
 		final := table[m.Task]
 		listed := final.Version != 0
 		undone := func(later *move) bool {
-			return later.committed != 0 && later.Asked > m.Answered && later.Mapping.Version <= m.Mapping.Version
+			return later.committed != 0 && later.Asked > m.told && later.Mapping.Version <= m.Mapping.Version
 		}
 		how := ""
 		switch {
@@ -55,6 +56,8 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 			how = "another move was committed at the same version"
 		case slices.ContainsFunc(e.tasks[m.Task].moves, undone):
 			how = "a later move of the task was committed at no higher version"
+		case e.run.Table == nil && e.storeMustAnswer():
+			how = "the store could not be read at the end, though nothing was wrong with its replicas"
 		case e.run.Table == nil:
 			v.skip("commit_lost: the store's table could not be read at the end, so only later commits were compared")
 		case !listed && !deleted[m.Task]:
@@ -68,6 +71,24 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 				m.ID, m.Task, m.Mapping.Locator, m.Mapping.Version, how)
 		}
 	}
+}
+
+// storeMustAnswer reports whether the store has no reason to be down at the end. It may rightly wait for a replica that
+// is still away, or for a better disk if some were bad and the majority was lost.
+func (e *evidence) storeMustAnswer() bool {
+	last := e.run.Start.Add(e.plan.Duration - finalStretch)
+	badDisks := slices.ContainsFunc(e.plan.Events, func(event scenario.Event) bool {
+		k := event.Kill
+		return k != nil && k.Nodes.Role() == scenario.Replica && k.Disk != scenario.DiskIntact
+	})
+	for _, f := range e.network.faults {
+		for node := range f.nodes {
+			if node.Role == scenario.Replica && f.to > last {
+				return false
+			}
+		}
+	}
+	return len(e.network.noMajority.touching(span{last, forever})) == 0 && (!badDisks || len(e.network.noMajority) == 0)
 }
 
 // replicaLog is all that one replica's disks were seen to hold.
@@ -100,7 +121,7 @@ func (e *evidence) readLogs() map[int]*replicaLog {
 // savedBy counts the replicas that had saved a move's commit when it was answered.
 func (e *evidence) savedBy(m *move, logs map[int]*replicaLog) (n int) {
 	for _, s := range e.saves[m.ID] {
-		if s.at <= m.to.Add(e.run.ClockError) {
+		if s.at <= m.told.Add(e.run.ClockError) {
 			n++
 		}
 	}

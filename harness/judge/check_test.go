@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
@@ -203,12 +204,58 @@ func TestAnIncompleteHistoryIsNotJudged(t *testing.T) {
 	}
 }
 
-func TestAnUnreadTableIsReported(t *testing.T) {
-	w := newWorld(t, "", "")
-	w.move(1, 2, 5*sec, 0)
-	w.traffic(current, prompt)
-	w.run.Table = nil
-	if r := w.expect(Violations{}); len(r.Unchecked) != 1 {
-		t.Errorf("unchecked = %q", r.Unchecked)
+func TestAnUnreadTable(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		back      time.Duration
+		want      Violations
+		unchecked int
+	}{
+		{"the replicas never return", 0, Violations{}, 1},
+		{"they return and the store does not", 10 * sec, Violations{CommitLost: 1}, 0},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, "", "")
+			w.move(1, 2, 5*sec, 0)
+			w.fault(history.Kill, replicas(0, 1, 2), nil, 8*sec, c.back)
+			w.traffic(current, prompt)
+			w.run.Table = nil
+			if r := w.expect(c.want); len(r.Unchecked) != c.unchecked {
+				t.Errorf("unchecked = %q", r.Unchecked)
+			}
+		})
+	}
+}
+
+// A move off a draining host is reported to its caller, and by the drain.
+func TestAMoveReportedTwice(t *testing.T) {
+	const drain, migrate = 0, 1
+	for _, c := range []struct {
+		name  string
+		bend  func(first, second *history.Move)
+		want  Violations
+		moves int
+	}{
+		{"is one move", func(_, _ *history.Move) {}, Violations{}, 1},
+		{"unless both are the drain's", func(first, _ *history.Move) { first.Event = drain }, Violations{CommitLost: 1}, 2},
+		{"or both are callers'", func(_, second *history.Move) { second.Event = migrate }, Violations{CommitLost: 1}, 2},
+		{"or they disagree", func(_, second *history.Move) { second.Mapping.Locator++ }, Violations{CommitLost: 1}, 2},
+		{"and the earlier answer needs a majority", func(_, second *history.Move) { second.Answered = at(5*sec + 5*ms) },
+			Violations{CommitWithoutMajority: 1}, 1},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, "", `events:
+  - {at: 4s, drain: {rack: 1}}
+  - {at: 4s, migrate: {tasks: any, per_second: 1, for: 1s}}`)
+			second := *w.move(1, 2, 5*sec, 0)
+			second.Asked += history.Time(ms / 2)
+			w.run.Moves = append(w.run.Moves, second)
+			w.run.Moves[0].Event, w.run.Moves[1].Event = migrate, drain
+			c.bend(&w.run.Moves[0], &w.run.Moves[1])
+			w.traffic(current, prompt)
+			if r := w.expect(c.want); r.Moves.Committed != c.moves || r.Stall.N != c.moves {
+				t.Errorf("%d moves committed, with %d stalls; want %d", r.Moves.Committed, r.Stall.N, c.moves)
+			}
+		})
 	}
 }

@@ -150,12 +150,20 @@ func TestExcusesFromCompleteness(t *testing.T) {
 		}, false},
 		{"the source killed during the copy", func(w *world) { freeze(w); w.ask(1, 2, 5*sec-ms, 9*sec, history.Lost); kill(w, 1) }, true},
 		{"a commit of a task that never ran again", func(w *world) { freeze(w); w.commit(1, 2, 5*sec-ms, 5*sec+10*ms); kill(w, 1) }, false},
-		{"the target killed with the state", func(w *world) {
+		{"the target killed after the release", func(w *world) {
 			freeze(w)
 			w.ask(1, 2, 5*sec-ms, 9*sec, history.Lost)
 			w.mark(2, 5*sec+ms, history.Restored, 1, 1)
+			w.mark(1, 5*sec+2*ms, history.Stopped, 1, 0)
 			kill(w, 2)
 		}, true},
+		{"the target killed with the state, and a source that neither released nor thawed", func(w *world) {
+			freeze(w)
+			w.ask(1, 2, 5*sec-ms, 9*sec, history.Lost)
+			w.mark(2, 5*sec+ms, history.Restored, 1, 1)
+			w.mark(1, 26*sec, history.Stopped, 1, 0)
+			kill(w, 2)
+		}, false},
 		{"the target killed without the state", func(w *world) { freeze(w); w.ask(1, 2, 5*sec-ms, 9*sec, history.Lost); kill(w, 2) }, false},
 	}
 	for _, c := range cases {

@@ -17,6 +17,7 @@ type move struct {
 
 	frozen, restored, resumed history.Time
 	committed                 history.Time // when a majority had saved it, or failing that the answer
+	told                      history.Time // when anyone was first told of its outcome
 }
 
 // save is the first time that a replica synced a move's commit.
@@ -44,14 +45,15 @@ func (e *evidence) readSaves() {
 func (e *evidence) readMoves() {
 	for i := range e.run.Moves {
 		if given := e.run.Moves[i]; given.Asked != 0 {
-			e.moves = append(e.moves, &move{Move: given, span: span{given.Asked, cmp.Or(given.Answered, e.run.End)}})
+			end := cmp.Or(given.Answered, e.run.End)
+			e.moves = append(e.moves, &move{Move: given, span: span{given.Asked, end}, told: end})
 		}
 	}
 	slices.SortStableFunc(e.moves, func(a, b *move) int { return cmp.Compare(a.Asked, b.Asked) })
-	e.moves = withoutRepeats(e.moves)
+	e.moves = e.withoutRepeats(e.moves)
 	for _, m := range e.moves {
 		if m.Outcome == history.Committed {
-			m.committed = m.to
+			m.committed = m.told
 			if saves := e.saves[m.ID]; len(saves) >= e.network.majority() {
 				m.committed = min(m.committed, saves[e.network.majority()-1].at)
 			}
@@ -64,21 +66,32 @@ func (e *evidence) readMoves() {
 	}
 }
 
-// withoutRepeats keeps the first report of each move. One off a draining host is reported both to its caller and by the
-// drain. Reports that disagree are both kept, for the checkers to find.
-func withoutRepeats(moves []*move) []*move {
+// withoutRepeats counts once a move that was reported both to its caller and by the drain of its host. It keeps the
+// caller's report, and the earlier of the two answers. Any other repeat is kept, for the checkers to find: a store that
+// has lost a commit can make the very same move again.
+func (e *evidence) withoutRepeats(moves []*move) []*move {
 	type report struct {
 		task    addr.ID
 		id      addr.Revision
 		outcome history.Outcome
 		mapping addr.Mapping
 	}
-	seen := map[report]bool{}
+	byDrain := func(m *move) bool { return m.Event < len(e.plan.Events) && e.plan.Events[m.Event].Drain != nil }
+	asked := map[report]*move{}
+	for _, m := range moves {
+		if m.ID != 0 && !byDrain(m) {
+			asked[report{m.Task, m.ID, m.Outcome, m.Mapping}] = m
+		}
+	}
 	return slices.DeleteFunc(moves, func(m *move) bool {
 		r := report{m.Task, m.ID, m.Outcome, m.Mapping}
-		repeat := m.ID != 0 && seen[r]
-		seen[r] = true
-		return repeat
+		own := asked[r]
+		if own == nil || !byDrain(m) {
+			return false
+		}
+		own.told = min(own.told, m.told)
+		delete(asked, r)
+		return true
 	})
 }
 

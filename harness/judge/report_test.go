@@ -118,18 +118,3 @@ func TestPool(t *testing.T) {
 		t.Error("pooled different scenarios")
 	}
 }
-
-func TestAMoveReportedTwiceIsOneMove(t *testing.T) {
-	w := newWorld(t, "", "")
-	again := *w.move(1, 2, 5*sec, 0)
-	again.Asked, again.Event = at(5*sec+2*ms), 1
-	w.run.Moves = append(w.run.Moves, again)
-	w.traffic(current, prompt)
-	if r := w.expect(Violations{}); r.Moves.Committed != 1 || r.Stall.N != 1 {
-		t.Errorf("moves = %+v, stall = %+v", r.Moves, r.Stall)
-	}
-	w.run.Moves[1].Mapping.Locator++
-	if w.judge().Violations.CommitLost == 0 {
-		t.Error("two reports of one move with different places passed")
-	}
-}

@@ -122,20 +122,21 @@ func (t *task) step(c *taskCopy, r history.Record) {
 // findDeaths marks each task that was running on, or had been released to, a host that was killed.
 func (e *evidence) findDeaths() {
 	for _, t := range e.tasks {
-		t.died = t.death()
+		t.died = t.death(e.run.End)
 	}
 }
 
-// death looks only at a task's last stint, since one that ran again did not die. The release is not visible to a
-// task, so a frozen one that never ran again counts as released to a target that had its whole state.
-func (t *task) death() history.Time {
+// death looks only at a task's last stint, since one that ran again did not die. A source stops its copy as it
+// releases it. If it has not, and lives, it must thaw the task whatever becomes of the target.
+func (t *task) death(end history.Time) history.Time {
 	if len(t.runs) == 0 {
 		return 0
 	}
 	last := t.runs[len(t.runs)-1]
 	if last.suspended {
+		released := last.copy.stopped != 0 && last.copy.stopped < end // later stops come from taking the cluster down
 		for _, c := range t.copies {
-			if !c.ran && c.arrivals > last.copy.arrivals && c.killed > last.to && c.stopped == 0 {
+			if released && !c.ran && c.arrivals > last.copy.arrivals && c.killed > last.to && c.stopped == 0 {
 				return c.killed
 			}
 		}
