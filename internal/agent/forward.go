@@ -142,6 +142,7 @@ func (a *Agent) passOn(now time.Time, m *wire.Data) {
 	case r.Version <= m.Stamp || r.Locator == a.cfg.Self:
 		a.notify(now, m.Origin, wire.Doubt, addr.Mapping{ID: m.Dst, Version: m.Stamp})
 		a.forward(now, m, route{})
+		a.sendAfter(m)
 	case r.committed:
 		a.notify(now, m.Origin, wire.Stale, r.Mapping)
 		fallthrough
@@ -180,6 +181,7 @@ func (a *Agent) learnCommitted(now time.Time, m addr.Mapping) {
 // learn is the only way into the cache.
 func (a *Agent) learn(now time.Time, h wire.Hint) {
 	a.fence(now, h.ID, h.Epoch, StopFenced)
+	a.departed.learn(h.Mapping)
 	cached := a.cache.Peek(h.ID) != nil
 	if !a.cache.Learn(h) {
 		return
