@@ -35,10 +35,9 @@ func (f *fleet) strike(seed uint64) {
 		f.copyDisk(n)
 	}
 	var tracks sync.WaitGroup
-	var routers sync.Mutex // one track at a time strikes routers
-	for i, faults := range []func(*rand.Rand, *sync.Mutex) []fault{f.storeFaults, f.routerFaults, f.hostFaults} {
+	for i, faults := range []func(*rand.Rand) []fault{f.storeFaults, f.routerFaults, f.hostFaults} {
 		r := rand.New(rand.NewPCG(seed, uint64(i)))
-		list := faults(r, &routers)
+		list := faults(r)
 		r.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		tracks.Go(func() {
 			for _, next := range list {
@@ -59,7 +58,7 @@ type fault struct {
 	play  func()
 }
 
-func (f *fleet) storeFaults(r *rand.Rand, routers *sync.Mutex) []fault {
+func (f *fleet) storeFaults(r *rand.Rand) []fault {
 	minority := len(f.replicas) / 2
 	on := func(name string, play func(replicas []*node)) fault {
 		return fault{name, 0, func() {
@@ -119,9 +118,18 @@ func (f *fleet) storeFaults(r *rand.Rand, routers *sync.Mutex) []fault {
 			f.swapDisk(rs[0], pick(r, record.OldDisk, record.EmptyDisk))
 			outage(undo)
 		}),
+		on("every router is cut off from the store, which carries on", func([]*node) {
+			// Only old hosts then know where tasks went. Perch does not promise to survive losing one as well.
+			f.onHosts.Lock()
+			defer f.onHosts.Unlock()
+			f.onRouters.Lock()
+			defer f.onRouters.Unlock()
+			f.sleep(time.Second) // for lost tasks to be restarted
+			f.hold(long+brief, f.part(f.routers, f.replicas))
+		}),
 		on("every router loses power, and returns with a bad disk", func([]*node) {
-			routers.Lock()
-			defer routers.Unlock()
+			f.onRouters.Lock()
+			defer f.onRouters.Unlock()
 			end := f.note(record.NoRouter)
 			undo := f.powerOff(f.routers...)
 			for i, n := range f.routers {
@@ -133,11 +141,11 @@ func (f *fleet) storeFaults(r *rand.Rand, routers *sync.Mutex) []fault {
 	}
 }
 
-func (f *fleet) routerFaults(r *rand.Rand, routers *sync.Mutex) []fault {
+func (f *fleet) routerFaults(r *rand.Rand) []fault {
 	on := func(name string, strike func(*node) func()) fault {
 		return fault{name, 2 * time.Second, func() {
-			routers.Lock()
-			defer routers.Unlock()
+			f.onRouters.Lock()
+			defer f.onRouters.Unlock()
 			f.hold(long, strike(pick(r, f.routers...)))
 		}}
 	}
@@ -157,11 +165,17 @@ func (f *fleet) routerFaults(r *rand.Rand, routers *sync.Mutex) []fault {
 	}
 }
 
-func (f *fleet) hostFaults(r *rand.Rand, _ *sync.Mutex) []fault {
+func (f *fleet) hostFaults(r *rand.Rand) []fault {
 	on := func(name string, play func(*node)) fault {
-		return fault{name, 2 * time.Second, func() { play(f.busyHost(r)) }}
+		return fault{name, 2 * time.Second, func() {
+			f.onHosts.Lock()
+			defer f.onHosts.Unlock()
+			play(f.busyHost(r))
+		}}
 	}
 	reuse := fault{"a drained host is switched off, and later reused", 0, func() {
+		f.onHosts.Lock()
+		defer f.onHosts.Unlock()
 		since, isSafe := record.Now(), func(e record.Event) bool { return e.Kind == record.Safe }
 		if f.await("a drain to end", since, isSafe) {
 			name := f.latest(since, isSafe).What
@@ -262,6 +276,17 @@ func (f *fleet) pause(nodes ...*node) func() {
 
 func (f *fleet) cut(d lab.Direction, nodes ...*node) func() {
 	return f.each(record.CutOff, nodes, func(n *node) { f.net.Cut(n.ip, d) }, func(n *node) { f.net.Cut(n.ip, 0) })
+}
+
+func (f *fleet) part(nodes, from []*node) func() {
+	set := func(apart bool) func(*node) {
+		return func(n *node) {
+			for _, other := range from {
+				f.net.Part(n.ip, other.ip, apart)
+			}
+		}
+	}
+	return f.each(record.CutOff, nodes, set(true), set(false))
 }
 
 func (f *fleet) hold(d time.Duration, undo func()) {

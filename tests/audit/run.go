@@ -49,6 +49,8 @@ type fleet struct {
 	replicas, routers, hosts []*node
 	scheduler, operator      *node
 
+	onRouters, onHosts sync.Mutex // held while a fault strikes them
+
 	mu        sync.Mutex
 	processes map[*lab.Process]bool // whether each may exit
 	tail      record.Tail

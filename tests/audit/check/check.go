@@ -145,7 +145,7 @@ func (r Report) String() string {
 		list("missed while the machine was starved", result.Doubts)
 	}
 	delay := "under 50ms"
-	if r.Delay > 0 {
+	if r.Delay >= 50*time.Millisecond {
 		delay = r.Delay.Round(time.Millisecond).String()
 	}
 	fmt.Fprintf(&b, "\nLongest scheduling delay: %s\nVerdict: %v\n", delay, r.Verdict)

@@ -34,12 +34,16 @@ type Switch struct {
 	rand    *rand.Rand
 	devices map[netip.Addr]*os.File
 	cuts    map[netip.Addr]Direction
+	apart   map[[2]netip.Addr]bool
 	jitter  time.Duration
 }
 
 // NewSwitch returns a switch with nothing on it.
 func NewSwitch(seed uint64) *Switch {
-	return &Switch{rand: rand.New(rand.NewPCG(seed, 0)), devices: map[netip.Addr]*os.File{}, cuts: map[netip.Addr]Direction{}}
+	return &Switch{
+		rand: rand.New(rand.NewPCG(seed, 0)), devices: map[netip.Addr]*os.File{},
+		cuts: map[netip.Addr]Direction{}, apart: map[[2]netip.Addr]bool{},
+	}
 }
 
 // Cut silently loses an address's packets. Zero heals it.
@@ -47,6 +51,17 @@ func (s *Switch) Cut(ip netip.Addr, d Direction) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.cuts[ip] = d
+}
+
+// Part silently loses the packets between two addresses, or stops doing so.
+func (s *Switch) Part(a, b netip.Addr, apart bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.apart[[2]netip.Addr{a, b}], s.apart[[2]netip.Addr{b, a}] = apart, apart
+}
+
+func (s *Switch) loses(from, to netip.Addr) bool {
+	return s.cuts[from]&Out != 0 || s.cuts[to]&In != 0 || s.apart[[2]netip.Addr{from, to}]
 }
 
 // Jitter holds a quarter of all datagrams for up to d each. Zero ends it.
@@ -85,7 +100,7 @@ func (s *Switch) serve(from netip.Addr, device *os.File) {
 		packet, to := buf[:n], netip.AddrFrom4([4]byte(buf[16:20]))
 		var delay, replay time.Duration
 		s.mu.Lock()
-		lost := s.devices[from] != device || s.cuts[from]&Out != 0 || s.cuts[to]&In != 0
+		lost := s.devices[from] != device || s.loses(from, to)
 		if packet[9] == unix.IPPROTO_UDP {
 			if s.jitter > 0 && s.rand.IntN(4) == 0 {
 				delay = time.Duration(s.rand.Int64N(int64(s.jitter)))
@@ -112,7 +127,7 @@ func (s *Switch) deliver(from, to netip.Addr, packet []byte, after time.Duration
 		return
 	}
 	s.mu.Lock()
-	device, cut := s.devices[to], s.cuts[from]&Out != 0 || s.cuts[to]&In != 0
+	device, cut := s.devices[to], s.loses(from, to)
 	s.mu.Unlock()
 	if device != nil && !cut {
 		_, _ = device.Write(packet) // a network may lose a packet
