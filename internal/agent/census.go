@@ -31,6 +31,7 @@ func (a *Agent) receiveCensus(now time.Time, from addr.Locator, m *wire.Census) 
 				a.giveUp(now, mv)
 			}
 		}
+		r.failed = nil // the account says as much
 		if a.count = a.takeCount(m.Base); !a.save() {
 			return
 		}
@@ -72,6 +73,7 @@ func (a *Agent) dropCopy(now time.Time, m addr.Mapping) {
 	if a.count != nil {
 		delete(a.count.epochs, m.ID)
 	}
+	a.reporter.failed = slices.DeleteFunc(a.reporter.failed, func(f addr.Mapping) bool { return f.ID == m.ID })
 	a.learnCommitted(now, m)
 }
 
@@ -82,6 +84,9 @@ func (a *Agent) rebase(now time.Time, version addr.Revision) {
 	epochs := make(map[addr.ID]uint32)
 	if a.count != nil { // or the agent has restarted since
 		epochs = a.count.epochs
+	}
+	for _, f := range a.reporter.failed {
+		epochs[f.ID] = f.Epoch
 	}
 	for id, t := range a.tasks {
 		epochs[id] = t.port.epoch

@@ -135,6 +135,7 @@ func (a *app) storeRestoreCommand() *cobra.Command {
 	locatorFlag(cmd, &cfg.Listen, "listen", "the replica's `IP:PORT`, as in cluster.yaml")
 	require(cmd, "listen")
 	storeFlags(cmd, &cfg)
+	a.configurable(cmd, cmd.Parent)
 	return cmd
 }
 

@@ -117,7 +117,7 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Census:
 		c.answerCensus(from, m)
 	case *wire.StoreStatus:
-		c.hearMembers(m)
+		c.hearMembers(from, m)
 		if p := c.peers.find(from); p != nil && p.replica {
 			p.leader = m.Leader
 			c.hear(now, p, m.Applied, true)

@@ -9,8 +9,14 @@ import (
 
 // hearMembers takes a leader's word on who the replicas are. A deposed one can mislead the router only
 // until the next status of its successor.
-func (c *Core) hearMembers(m *wire.StoreStatus) {
-	if len(m.Replicas) == 0 || m.Applied < c.membersAt {
+func (c *Core) hearMembers(from addr.Locator, m *wire.StoreStatus) {
+	if len(m.Replicas) == 0 {
+		return
+	}
+	if m.Applied < c.membersAt {
+		if c.peers.find(from) == nil { // a store that a restored one has replaced halts when it hears this
+			c.sender.Send(from, &c.told)
+		}
 		return
 	}
 	if c.membersAt = m.Applied; slices.Equal(m.Replicas, c.bulletins.Replicas()) {

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -94,6 +95,18 @@ func (s *busySite) restore(file string, replicas []node) {
 	}
 }
 
+// moveStore points cluster.yaml at new machines.
+func (s *busySite) moveStore() []node {
+	s.check(cluster.SaveReplicas(s.Cluster, testnet.Locators(3)))
+	var replicas []node
+	for _, at := range must(cluster.Load(s.Cluster)).Replicas {
+		replicas = append(replicas, node{Locator: at.String(), Command: []string{
+			"perch", "store", "--listen", at.String(), "--data-dir", s.TempDir(), "--runtime-dir", s.TempDir(),
+		}})
+	}
+	return replicas
+}
+
 func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	s := upBusy(t)
 	old := s.create(110, "host-0")
@@ -158,14 +171,7 @@ func TestRestoreOntoNewMachinesInMidDrainWithASilentHost(t *testing.T) {
 	}
 	s.loseStore()
 
-	s.check(cluster.SaveReplicas(s.Cluster, testnet.Locators(3)))
-	var replicas []node
-	for _, at := range must(cluster.Load(s.Cluster)).Replicas {
-		replicas = append(replicas, node{Locator: at.String(), Command: []string{
-			"perch", "store", "--listen", at.String(), "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir(),
-		}})
-	}
-	s.restore(file, replicas)
+	s.restore(file, s.moveStore())
 	s.awaitStatus("waits for 1 node, among them " + silent.Locator)
 	s.exits(exitRefused, "task", "create", "--patience", "200ms")
 	s.exits(exitRefused, "task", "get", moving[0].String(), "--patience", "200ms") // it would give a place that the task has left
@@ -206,4 +212,26 @@ func TestABadBackupRestoresNothing(t *testing.T) {
 	if left := must(os.ReadDir(data)); len(left) > 0 {
 		t.Errorf("a refused restore left %v", left)
 	}
+}
+
+func TestAnOldStoreThatTurnsUpAfterARestoreHalts(t *testing.T) {
+	s := upBusy(t)
+	s.talkTo(s.create(1, "host-0")...)
+	file, oldCluster, old := filepath.Join(t.TempDir(), "backup"), s.copyDir(s.Cluster), s.role("replica")
+	s.run("backup", "save", file)
+	for _, n := range old {
+		s.end(n, syscall.SIGKILL)
+	}
+	s.restore(file, s.moveStore())
+	s.awaitHealth()
+
+	for _, n := range old {
+		s.start(slices.Concat(n.Command[1:], []string{"--cluster", oldCluster})...)
+	}
+	s.eventually("the old store halts", func() bool {
+		return strings.Contains(s.try("", "status", "--cluster", oldCluster).stdout, "a router is ahead of the store")
+	})
+	s.exits(exitRefused, "task", "create", "--cluster", oldCluster, "--patience", "200ms")
+	s.run("drain", "host-0")
+	s.streamsFlow()
 }

@@ -42,8 +42,8 @@ type node struct {
 	locator addr.Locator
 	needed  bool // an operator named it, or it has begun to answer
 	router  bool
-	gone    bool
-	tries   int // since it last answered
+	gone    bool // a new process is registering there
+	tries   int  // since it last answered
 	queued  bool
 	timer   timer.Timer
 
@@ -239,10 +239,9 @@ func (c *counter) review(now time.Time) {
 		_, isHost := slices.BinarySearch(hosts, n.locator)
 		p.Blind = p.Blind || n.router && c.latest == nil
 		switch {
-		case n.gone:
 		case n.done:
 			p.Answered++
-		case n.needed || isHost || slices.Contains(routers, n.locator):
+		case !n.gone && (n.needed || isHost || slices.Contains(routers, n.locator)):
 			p.Silent, asking = append(p.Silent, n.locator), asking || !c.accepted || n.tries < lastTries
 			if isHost || !n.router {
 				silentHosts = append(silentHosts, n.locator)
@@ -260,7 +259,7 @@ func (c *counter) conclude(silent []addr.Locator) {
 	slices.Sort(silent)
 	f := census.Findings{Router: c.latest, Silent: silent, Hosts: make(map[addr.Locator]*census.Host)}
 	for _, n := range c.all {
-		if f.Merge(n.highest); n.host != nil && !n.gone {
+		if f.Merge(n.highest); n.host != nil {
 			f.Hosts[n.locator] = n.host
 		}
 	}

@@ -40,6 +40,8 @@ type rig struct {
 	logCommit bool  // and yet commits them
 	requests  int
 	datagrams int // to hosts
+	// asked, if set, is given each Census.
+	asked func(to addr.Locator, m wire.Census)
 }
 
 type fakeHost struct {
@@ -93,6 +95,9 @@ func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error
 }
 
 func (r *rig) Send(to addr.Locator, m wire.Message) {
+	if census, ok := m.(*wire.Census); ok && r.asked != nil {
+		r.asked(to, *census)
+	}
 	orders, ok := m.(*wire.Orders)
 	if !ok {
 		return

@@ -14,8 +14,8 @@ import (
 )
 
 // The lost history may have gone further than anyone in reach remembers, so each counter leaps past the
-// highest that is known. Revisions and epochs also follow the census's base, which is the time in
-// microseconds, so they rise even if nobody remembers anything.
+// highest that is known. Revisions also follow the census's base, which is the time in microseconds, and
+// epochs follow revisions, so both rise even if nobody remembers anything.
 const (
 	revisionLeap = 1 << 28
 	// IDLeap identifiers take about 1 MiB of each table.
@@ -72,11 +72,11 @@ type reconciler struct {
 func newReconciler(m *Machine, f *census.Findings) *reconciler {
 	own := census.RouterOf(m.feed)
 	f.Merge(own.Highest)
-	base := m.recovery.base
-	byClock := uint32(min(max(base/1e6, epochZero)-epochZero, 1<<31))
+	version := max(addr.Revision(m.recovery.base), f.Revision+revisionLeap)
+	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
 	return &reconciler{old: m, findings: f, latest: cmp.Or(f.Router, own), dead: addr.Mapping{
 		ID:      f.ID + IDLeap,
-		Version: max(addr.Revision(base), f.Revision+revisionLeap),
+		Version: version,
 		Epoch:   max(max(f.Epoch, m.recovery.leastEpoch)+epochLeap, byClock),
 	}}
 }

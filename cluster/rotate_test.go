@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"perch.example/perch/internal/fixture"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func load(t *testing.T, dir string) *Cluster {
+	t.Helper()
+	c, err := Load(dir)
+	check(t, err)
+	return c
+}
+
+func rotate(t *testing.T, dir string, stages ...Stage) {
+	t.Helper()
+	for _, stage := range stages {
+		check(t, RotateAuthority(dir, stage))
+		check(t, RotateKey(dir, stage))
+	}
+}
+
+// understands reports whether one node accepts another's datagrams and certificate.
+func understands(a, b *Cluster) bool {
+	mine, theirs := a.keyring.Load(), b.keyring.Load()
+	return slices.Contains(mine.keys, theirs.keys[0]) && mine.issuer(theirs.certs[Host].Leaf) != nil
+}
+
+func TestNeighbouringStagesUnderstandEachOther(t *testing.T) {
+	first, dir := written(t)
+	check(t, replace(dir, file{keysFile, secret, formatKeys([]Key{newKey(254)})})) // so that the ids wrap
+	running, reloads := load(t, dir), 0
+	defer running.OnReload(func() { reloads++ })()
+	for range 3 {
+		start := load(t, dir)
+		for _, stage := range []Stage{Add, Promote, Retire} {
+			before := load(t, dir)
+			rotate(t, dir, stage)
+			after := load(t, dir)
+			if !understands(before, after) || !understands(after, before) || after.ID() != first.ID() || before.Fingerprint(Host) == after.Fingerprint(Host) {
+				t.Fatalf("the stage %s does not follow the last", stage)
+			}
+			rotate(t, dir, stage) // repeating it changes nothing
+			if check(t, running.Reload()); running.Fingerprint(Host) != after.Fingerprint(Host) {
+				t.Fatalf("the stage %s was not loaded", stage)
+			}
+		}
+		if now, old := running.keyring.Load(), start.keyring.Load(); slices.Contains(now.keys, old.keys[0]) || running.Trusts(old.authorities[0]) {
+			t.Fatal("the old key or authority is still accepted")
+		}
+	}
+	if reloads != 9 {
+		t.Errorf("heard of %d reloads", reloads)
+	}
+}
+
+func TestStagesCannotBeSkipped(t *testing.T) {
+	for name, rotate := range map[string]func(string, Stage) error{"key": RotateKey, "authority": RotateAuthority} {
+		_, dir := written(t)
+		running := load(t, dir)
+		before := running.Fingerprint(Host)
+		for _, step := range []struct{ refused, next Stage }{{Promote, Add}, {Retire, Promote}, {Add, Retire}} {
+			if rotate(dir, step.refused) == nil {
+				t.Errorf("%s: %s was allowed before %s", name, step.refused, step.next)
+			}
+			if check(t, rotate(dir, step.next)); step.next == Add {
+				continue // which this node misses
+			}
+			if err := running.Reload(); err == nil || !strings.Contains(err.Error(), "skipped") || running.Fingerprint(Host) != before {
+				t.Errorf("%s: loading %s first gives %v", name, step.next, err)
+			}
+		}
+	}
+}
+
+func TestABadReloadKeepsTheOldKeys(t *testing.T) {
+	_, other := written(t)
+	for name, spoil := range map[string]func(dir string) error{
+		"a damaged file":  func(dir string) error { return os.WriteFile(filepath.Join(dir, keysFile), []byte("?"), 0o600) },
+		"no keys":         func(dir string) error { return os.Remove(filepath.Join(dir, keysFile)) },
+		"no certificate":  func(dir string) error { return os.Remove(filepath.Join(dir, roleFile(Router))) },
+		"another cluster": func(dir string) error { check(t, os.RemoveAll(dir)); return os.CopyFS(dir, os.DirFS(other)) },
+	} {
+		_, dir := written(t)
+		running := load(t, dir)
+		before := running.Fingerprint(Router)
+		if check(t, spoil(dir)); running.Reload() == nil || running.Fingerprint(Router) != before {
+			t.Errorf("%s was loaded", name)
+		}
+	}
+}
+
+func TestAPromotionThatWasCutShortIsFinished(t *testing.T) {
+	_, dir := written(t)
+	rotate(t, dir, Add)
+	old, err := os.ReadFile(filepath.Join(dir, roleFile(Replica)))
+	check(t, err)
+	rotate(t, dir, Promote)
+	check(t, replace(dir, file{roleFile(Replica), secret, old}))
+	if RotateAuthority(dir, Retire) == nil || Renew(dir) == nil {
+		t.Error("went on with a certificate of the old authority")
+	}
+	rotate(t, dir, Promote, Retire)
+	check(t, Renew(dir))
+	load(t, dir)
+}
+
+// The keys in the fixtures were made for this test, and protect nothing.
+func TestClusterDirectoriesOfEveryReleaseOpen(t *testing.T) {
+	fixture.Check(t, "cluster", func(t *testing.T, dir string) {
+		c, err := Generate(replicas)
+		check(t, err)
+		check(t, c.Write(dir))
+		rotate(t, dir, Add)
+		for _, role := range []Role{Admin, Scheduler, Host, Router, Replica} {
+			check(t, os.Remove(filepath.Join(dir, roleFile(role))))
+		}
+	}, func(t *testing.T, dir string) {
+		c := load(t, dir)
+		if keys, _ := c.DatagramKeys(); !slices.Equal(c.Replicas, replicas) || len(keys) != 2 || !c.Has(Reader) {
+			t.Fatalf("loaded %v with %d keys", c.Replicas, len(keys))
+		}
+		if rotate(t, dir, Promote, Retire); load(t, dir).ID() != c.ID() {
+			t.Error("the cluster's ID changed")
+		}
+	})
+}

@@ -1,0 +1,123 @@
+package agent
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/census"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	base    = 1 << 40
+	rebased = base + 7
+)
+
+func (r *rig) holdings(host addr.Locator, base uint64) *wire.Holdings {
+	r.inject(store, host, &wire.Census{Base: base})
+	all := sentOutside[*wire.Holdings](r)
+	return all[len(all)-1].m.(*wire.Holdings)
+}
+
+func (r *rig) countAt(host addr.Locator) *census.Host {
+	h, _, err := census.Parse(r.holdings(host, base).Chunk)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.hosts[host].orders = base
+	return h
+}
+
+// The hosts of a move are counted at any two instants of it, and then told in either order.
+func TestACensusAtAnyStepOfAMoveLeavesOneCopy(t *testing.T) {
+	outcomes := map[addr.Locator]int{}
+	for seed := range uint64(400) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 0))
+		r.say("state")
+		r.run(time.Millisecond)
+		r.lose = func(_, _ addr.Locator, m wire.Message) bool {
+			return m.Type() == wire.TypeHandoff && random.IntN(4) == 0
+		}
+		r.begin()
+		pause := func() { r.run(time.Duration(random.IntN(1<<random.IntN(8))) * latency) }
+		order := func() []addr.Locator { return [][]addr.Locator{{hostA, hostB}, {hostB, hostA}}[random.IntN(2)] }
+		hosts := map[addr.Locator]*census.Host{}
+		for _, at := range order() {
+			pause()
+			hosts[at] = r.countAt(at)
+		}
+		owner := census.Owners(hosts)[mover.ID].At
+		outcomes[owner]++
+		for _, at := range order() {
+			if pause(); at != owner {
+				r.order(at, wire.Order{Op: wire.OpDrop, Task: addr.Mapping{ID: mover.ID, Locator: owner, Version: rebased, Epoch: 1}})
+			}
+			r.order(at, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
+		}
+		r.say("!")
+		r.run(10 * time.Millisecond)
+		r.expectMover(owner, "state!")
+		for _, at := range order() {
+			h := r.hosts[at]
+			if m, _ := h.Lookup(mover.ID); len(h.moves)+len(h.reporter.failed) > 0 || m.Version != rebased || m.Locator != owner {
+				t.Fatalf("seed %d: host %v is left with %+v, moves %v and failures %v", seed, at, m, h.moves, h.reporter.failed)
+			}
+		}
+	}
+	if outcomes[hostA] < 20 || outcomes[hostB] < 20 || outcomes[0] > 0 {
+		t.Errorf("the owners were %v", outcomes)
+	}
+}
+
+func TestNoOrderOfTheLostHistoryIsObeyedAfterACensus(t *testing.T) {
+	r := newRig(t)
+	r.countAt(hostA)
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5, First: 2, Orders: []wire.Order{{Op: wire.OpStop, Task: addr.Mapping{ID: mover.ID, Version: 50, Epoch: 2}}}})
+	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
+	r.expectMover(hostA, "")
+
+	// Nor does a replay of the census renumber the orders, or one that would leave them too close.
+	for _, again := range []uint64{base, base + 2} {
+		if h := r.holdings(hostA, again); h.Total != 0 || h.Base <= again || r.hosts[hostA].reporter.applied != base+1 {
+			t.Errorf("a census at %d is answered with %+v", again, h)
+		}
+	}
+}
+
+func TestATaskThatFailsDuringACensusIsReportedAfterIt(t *testing.T) {
+	r := newRig(t)
+	r.countAt(hostA)
+	r.hosts[hostA].guests[mover.ID].port.Fail(r.now, errors.New("broken"))
+	r.run(time.Millisecond)
+	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
+	r.run(time.Millisecond)
+	reports := sentOutside[*wire.Report](r)
+	if failed := reports[len(reports)-1].m.(*wire.Report).Failed; len(failed) != 1 || failed[0].ID != mover.ID || failed[0].Version != rebased {
+		t.Errorf("the host reports %v", failed)
+	}
+}
+
+func TestAHostFollowsTheReplicasInBulletins(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostA, &wire.Bulletin{After: 5, Through: 5, Routers: []addr.Locator{router1}, Replicas: []addr.Locator{77}})
+	r.hosts[hostA].guests[mover.ID].port.Fail(r.now, errors.New("broken"))
+	r.run(time.Millisecond)
+	if reports := sentOutside[*wire.Report](r); reports[len(reports)-1].to != 77 {
+		t.Errorf("the failure was last reported to %v", reports[len(reports)-1].to)
+	}
+}
+
+func TestATaskThatEndsWithItsAgentDuringACensusIsReportedAfterIt(t *testing.T) {
+	r := newRig(t)
+	h, j := r.hosts[hostA], r.journal(hostA)
+	r.countAt(hostA)
+	delete(h.guests, mover.ID)
+	r.restart(hostA, j)
+	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
+	if failed := h.reporter.failed; len(failed) != 1 || failed[0].Version != rebased {
+		t.Errorf("the host reports %v", failed)
+	}
+}
