@@ -18,6 +18,7 @@ const (
 
 	// heldPerTick is how many held packets a task that runs again is given between two reads of the socket.
 	// Each draws replies, so giving it all of a long freeze's at once would overflow the socket.
+	// They come on top of as many as the read added, or a busy host, whose reads are large, would never catch up.
 	heldPerTick = 16
 )
 
@@ -35,6 +36,9 @@ func (a *Agent) hold(t *task, m *wire.Data) {
 	}
 	t.held = append(t.held, heldPacket{m.Src.ID, m.Src.Epoch, append([]byte(nil), m.Payload...)})
 	t.heldLen += size
+	if t.state == running {
+		t.joined++
+	}
 	a.stats.HeldBytes += size
 	a.stats.HeldBytesPeak = max(a.stats.HeldBytesPeak, a.stats.HeldBytes)
 }
@@ -55,8 +59,9 @@ func (a *Agent) deliverBacklog(now time.Time) {
 	a.behindAt = now
 	a.behind = slices.DeleteFunc(a.behind, func(t *task) bool {
 		if t.state == running {
-			a.deliverHeld(now, t, heldPerTick)
+			a.deliverHeld(now, t, heldPerTick+t.joined)
 		}
+		t.joined = 0
 		return t.state != running || len(t.held) == 0
 	})
 }

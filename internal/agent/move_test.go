@@ -140,3 +140,23 @@ func TestALongBacklogIsDeliveredInTurnsAndInOrder(t *testing.T) {
 	r.run(time.Millisecond)
 	r.expectMover(hostB, said+"!")
 }
+
+func TestABacklogShrinksHoweverManyPacketsEachReadBrings(t *testing.T) {
+	const backlog, perRead = 20 * heldPerTick, 4 * heldPerTick
+	r := newRig(t)
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
+	r.begin()
+	r.run(time.Millisecond)
+	for range backlog {
+		r.say("a")
+	}
+	r.run(time.Millisecond)
+	r.inject(hostA, hostB, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
+	for range backlog / heldPerTick {
+		for range perRead {
+			r.hosts[hostB].Receive(r.now, hostC, &wire.Data{Origin: hostC, Src: peer, Dst: mover.ID, Payload: []byte("b")})
+		}
+		r.hosts[hostB].Tick(r.now)
+	}
+	r.expectMover(hostB, strings.Repeat("a", backlog)+strings.Repeat("b", backlog/heldPerTick*perRead))
+}
