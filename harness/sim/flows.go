@@ -171,7 +171,7 @@ func (w *world) checkWait(f *flow) {
 		f.since = w.now
 		return
 	}
-	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt)
+	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt, f.from.host().misledAt, peer.host().misledAt)
 	w.stats.LongestWait = max(w.stats.LongestWait, wait)
 	if wait > resumeWithin {
 		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, wait, f.from.host(), peer.host())

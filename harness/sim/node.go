@@ -35,6 +35,8 @@ type node struct {
 	skew  time.Duration // of its clock
 	armed time.Duration // when its alarm rings, or zero
 	spins int
+	// misledAt is when a replay last made a dead or paused node look alive to this one.
+	misledAt time.Duration
 
 	// receiveLog takes the messages of the replicated log.
 	receiveLog func(now time.Time, from addr.Locator, message []byte)
