@@ -1,0 +1,105 @@
+# The simulation, and what it found
+
+## The problem
+
+The bugs that break a promise need three or four rare things at once, inside a move that takes a millisecond.
+Real processes reach such a moment by luck, and cannot show it again. So all protocol logic takes time, randomness
+and I/O as inputs, and `harness/sim` drives the whole of it from one seed. [docs/simulation.md](../docs/simulation.md)
+says how to use it.
+
+## Decisions
+
+- **Check against one history, at every step.** The first replica to show a change defines it. Every hint,
+  bulletin, packet source, cache entry, router table and answer is compared with that as it appears, so a failure
+  is near its cause. Judging a record afterwards, as `perch bench` does, was not built here.
+- **The 2 s promise is checked during the storm**, not only after it. That took writing down exactly what excuses
+  a stream, which became [docs/guarantees.md](../docs/guarantees.md). It found six of the bugs below.
+- **Aim some faults, and leave most out.** Some faults strike as a move's message leaves, and each seed uses a
+  random part of the kinds of fault. Neither was compared with uniform faults.
+- **Bugs are kept as scripts.** Seeds were the first plan, but a seed that had failed usually took another course
+  after the next change to the product.
+- **No tuning.** A seed takes about 40 ms of one core and 14,000 events. The profile is flat: a third is the
+  replicas' own tick, and sealing every datagram for real is not among the top costs.
+
+One wrong guess: that a serving replica can always list the changes that led to its state. A replica that founds an
+era applies entries that nobody has shown, and the others get them inside a snapshot. The history now remembers
+such tails, and accepts one only when its digest explains the state.
+
+## Bugs
+
+All were found by random seeds. Each test is in `harness/sim/regression_test.go`. All but the second were seen to
+fail with the fix taken out; that fix has since been replaced by another.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| Founding an era never ended. A replica that was saving the plan reported itself as not stopped, so the founder made a new one. | 23 of the first 300 seeds, most at the very first start. The term was 3,179 after 10 s. | The founder keeps a plan that others are saving. | `TestEraIsFoundedOnDisksOfAnySpeed` |
+| Replicas that restarted between a founding and their fetch counted as a majority, but waited for a leader before fetching. The store was down for good. | 1 in 5,000: no leader 20 s after healing | A restart gives up an id that was kept for an era. | `TestReplicasRestartBetweenFoundingAndFetching` |
+| The leader panicked when a drained host became safe while it waited for its turn. | 7 in 5,000 | Skip the host. | `TestDrainOfAHostThatEmptiesWhileWaitingItsTurn` |
+| A registration from a process that had since died committed after its successor's. The live host's tasks were declared lost, and it was not fenced, so a restart would run two copies. | 8 in 12,000: a host given up and never fenced, or a task given up while it ran | Registration names the incarnation that it replaces. | `TestDeadProcessCannotRegisterOverItsSuccessor` |
+| A late packet for a task's old epoch drew a "no such stream" with the old stream's number, which reset the new epoch's stream of that number. | 6 in 5,000: a reset between two live tasks | That answer names no stream. | `TestPacketForAnOldEpochSparesANewStream` |
+| A host took packets that a router forwarded to it as proof that the router heard it. Under a one-way cut it never left that router. | 1 in 5,000: a stall over 2 s | Only answers count. | `TestHostLeavesARouterThatSpeaksButDoesNotHear` |
+| With one router dead and the other stranded, a host chose between them at random, and lost half its misses for as long as that lasted. | 1 in 12,000: a stall over 2 s | A stranded router answers pings as such. | `TestMissesTakeTheStrandedRouterNotTheDeadOne` |
+| A stream that had backed off to a second spent a retransmission on each dead router, or on each two once misses were hedged. | 25 in 8,000 once healing killed all routers but one; after hedging, 6 in 6,000 with up to five routers | A miss goes on to a further router when the last is found silent. | `TestMissFindsTheLastLiveRouter` |
+| A redirect from one router confirmed packets that had gone to another, dead one. | 1 in 108,000: a stall of 2.02 s | A redirect confirms only its own router's packets. | `TestRedirectConfirmsOnlyItsOwnRoutersPackets` |
+| A reused host passed a packet to a dead router, and kept no copy. | 1 in 108,000: a stall of 2.005 s | It keeps one, and sends it again if the router is found silent. | `TestReusedHostPassesAPacketOnPastDeadRouters` |
+| Late and replayed hints brought dead routers back into use. | 2 in 10,000: stalls over 2 s | A router that has been pinged must answer. In seeds biased toward the case, failures fell from 10 in 3,000 to 3 in 15,000. | `TestReplayedHintsDoNotReviveADeadRouter` |
+
+The two stalls of 1 in 108,000 each had several causes at once. Their fixes were checked by scripts, since the seeds
+had taken another course by then.
+
+Three failures changed the check and not the product:
+
+- A sender with a one-entry cache stalled behind a router that could not reach the task's host. Each redirect was
+  evicted before the retransmission. That is now a stated condition of the promise.
+- A leader whose clock had jumped five minutes took over 20 s to fence a host. It calls old incarnations once a
+  minute by design, so fencing is now allowed 80 s.
+- With every bulletin lost and a tenth of all datagrams replayed, replays of a dead old host's packets kept it from
+  seeming silent, and a stream stalled for over 2 s after a move. That is a real limit, and now a stated condition.
+  Closing it takes a token in each ping and a watch that nothing else clears, which was not built. Whoever can
+  replay datagrams can usually drop them too.
+
+One weakness is known and not fixed. A host finds dead routers one after another, and late answers stretch each
+verdict to 470 ms. In seeds biased toward that (four of five routers killed at once, one-entry caches, late hints, no
+bulletins), 1 of 8,000 stalled for over 2 s. Pinging all routers together would cure it, but is the kind of
+load that made an overloaded fleet collapse, and was not tried.
+
+## Teeth
+
+Each rule was taken out in turn, in a temporary edit, and seeds 1 to 1,000 and the scripts were run.
+
+| Rule left out | The edit | Seeds that fail, and why | Script that fails |
+|---|---|---|---|
+| An unproven replica's earlier vote is void | It keeps its member id. | 17: Raft panics, or a commit is lost | `TestTrapUnprovenReplicasEarlierVoteIsVoid` |
+| The old id keeps its seat | It is removed when the learner is added. | 52: no progress, or a commit on a minority | `TestTrapOldIDKeepsItsSeat` |
+| The old log is kept | An unproven replica drops its entries. | 118: no progress, or a lost commit | `TestTrapOldLogIsKept` |
+| Same incarnation | A source's restart closes the move as lost. | 20: a running task is given up | `TestTrapSameIncarnation` |
+| Release is recorded | The source forgets, and later says that it kept the task. | 8: the same rule | `TestTrapReleaseIsRecorded` |
+| Refusal is recorded | The target keeps its copy, and takes a late release. | none | `TestTrapRefusalIsRecorded` |
+| The outcome *lost* | A move stays open when both hosts are gone. | 129: an open move | `TestTrapOutcomeLost` |
+| The floor is saved before use | A new agent's floor is zero. | 10: a version goes back | `TestTrapFloorIsSavedBeforeUse` |
+| `as_of` is never raised | A packet's source holds as of its stamp. | 24: a version goes back | `TestTrapAsOfIsNeverRaised` |
+| Stamps strictly rise | A host follows any route that it has. | 1: a loop | `TestTrapStampsStrictlyRise` |
+| Refuse only before proposing | A deposed leader refuses what it has proposed. | 7: a refused move commits | `TestTrapRefuseOnlyBeforeProposing` |
+
+The script for the void vote plays a forgotten acknowledgement; `internal/replica` has a test of its own for the vote.
+Random seeds rarely reach a release that arrives after a refusal, so that rule rests on its script.
+
+Other edits showed that the remaining checks can fail:
+
+| The edit | Seeds of 1,000 that fail |
+|---|---|
+| A host delivers to the next identifier when it lacks the right one. | 49 |
+| No node is ever found silent. | 24 |
+| The target runs the task before the release. | 916 |
+| A follower acknowledges before it syncs. | 429 |
+| Eviction does not raise the floor. | 130 |
+| A router ignores the stamp of a packet that has missed. | 146 |
+
+## The long runs
+
+Both were on 12 cores of a shared machine, at the lowest priority.
+
+| Code | Seeds | Time | Simulated | Moves begun | Failed |
+|---|---|---|---|---|---|
+| Before the last three fixes | 1 to 108,000 | 322 s | 142 h | 1,149,416 | 3: the two stalls above, and a false alarm in which a late hop beat the final move to its host |
+| After them, and with the condition on replays | 1 to 34,000 | 108 s | 45 h | 364,965 | none; the longest wait without an excuse was 1.75 s |
