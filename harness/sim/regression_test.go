@@ -214,3 +214,27 @@ func TestReplayedHintsDoNotReviveADeadRouter(t *testing.T) {
 		s.expect(len(lost.packets) == 0, "the host has gone back to %v", old.from)
 	})
 }
+
+func TestMissesAvoidAStrandedRouterWithNoTable(t *testing.T) {
+	t.Parallel()
+	for empty := range small.routers {
+		directOnce(t, 1, small, func(s stage) {
+			x, peers := s.start(s.a), s.startMany(s.b, 10)
+			mendStore := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+			mendPeers := s.part(nodesOf(s.routers...), nodesOf(s.routers...))
+			s.routers[empty].crash(emptyDisk)
+			s.routers[empty].start()
+			s.run(time.Second)
+			s.connect(x, peers[0])
+			s.run(time.Second)
+
+			lost := s.record(to(s.routers[empty]), is[*wire.Data])
+			for _, peer := range peers[1:] {
+				s.connect(x, peer)
+			}
+			s.expect(len(lost.packets) == 0, "%d packets went to the router with no table", len(lost.packets))
+			mendStore()
+			mendPeers()
+		})
+	}
+}

@@ -102,7 +102,8 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
-		if mode := c.modeAt(now); !m.Reply && mode != CatchingUp {
+		// With no table it forwards nothing, and must not draw hosts away from a stranded router that has one.
+		if mode := c.modeAt(now); !m.Reply && (mode == Serving || mode == Stranded && c.state.Revision() > 0) {
 			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
 			c.sender.Send(from, &c.ping)
 		}
