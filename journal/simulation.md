@@ -13,7 +13,7 @@ says how to use it.
   bulletin, packet source, cache entry, router table and answer is compared with that as it appears, so a failure
   is near its cause. Judging a record afterwards, as `perch bench` does, was not built here.
 - **The 2 s promise is checked during the storm**, not only after it. That took writing down exactly what excuses
-  a stream, which became [docs/guarantees.md](../docs/guarantees.md). It found six of the bugs below.
+  a stream, which became [docs/guarantees.md](../docs/guarantees.md). It found seven of the bugs below.
 - **Aim some faults, and leave most out.** Some faults strike as a move's message leaves, and each seed uses a
   random part of the kinds of fault. Neither was compared with uniform faults.
 - **Bugs are kept as scripts.** Seeds were the first plan, but a seed that had failed usually took another course
@@ -43,6 +43,7 @@ fail with the fix taken out; that fix has since been replaced by another.
 | A redirect from one router confirmed packets that had gone to another, dead one. | 1 in 108,000: a stall of 2.02 s | A redirect confirms only its own router's packets. | `TestRedirectConfirmsOnlyItsOwnRoutersPackets` |
 | A reused host passed a packet to a dead router, and kept no copy. | 1 in 108,000: a stall of 2.005 s | It keeps one, and sends it again if the router is found silent. | `TestReusedHostPassesAPacketOnPastDeadRouters` |
 | Late and replayed hints brought dead routers back into use. | 2 in 10,000: stalls over 2 s | A router that has been pinged must answer. In seeds biased toward the case, failures fell from 10 in 3,000 to 3 in 15,000. | `TestReplayedHintsDoNotReviveADeadRouter` |
+| A stranded router with an empty table answered pings as a last resort, and drew misses away from one that could forward. The fix for stranded routers above had opened this. | 1 in 102,000: a stall over 2 s | It does not answer. One with an old table still may. | `TestMissesAvoidAStrandedRouterWithNoTable` |
 
 The two stalls of 1 in 108,000 each had several causes at once. Their fixes were checked by scripts, since the seeds
 had taken another course by then.
@@ -101,5 +102,13 @@ Both were on 12 cores of a shared machine, at the lowest priority.
 
 | Code | Seeds | Time | Simulated | Moves begun | Failed |
 |---|---|---|---|---|---|
-| Before the last three fixes | 1 to 108,000 | 322 s | 142 h | 1,149,416 | 3: the two stalls above, and a false alarm in which a late hop beat the final move to its host |
-| After them, and with the condition on replays | 1 to 34,000 | 108 s | 45 h | 364,965 | none; the longest wait without an excuse was 1.75 s |
+| Before the last four fixes | 1 to 108,000 | 322 s | 142 h | 1,149,416 | 3: the two stalls above, and a false alarm in which a late hop beat the final move to its host |
+| After those, and with the condition on replays | 1 to 102,000 | 343 s | 135 h | 1,087,779 | 1: the stranded router with no table |
+
+No seed of either run broke a rule other than the 2 s promise. The last fix came after the second run, which was
+not repeated. Each long run has ended in a stall or two, so expect more at about 1 in 100,000.
+
+## What it missed
+
+A run on separate machines stalled a stream for 3.4 s with every router cut off from the store. The simulation makes
+that fault, but excuses a stream while no router in reach has the mapping, so it could not fail on it.
