@@ -1,6 +1,7 @@
 package census
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -139,13 +140,27 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 
 // Append appends the findings' encoding to b.
 func (f *Findings) Append(b []byte) []byte {
+	hosts := make(map[addr.Locator][]byte, len(f.Hosts))
+	for at, h := range f.Hosts {
+		hosts[at] = h.Append(nil)
+	}
+	return f.AppendWith(b, hosts)
+}
+
+// AppendWith is Append with the hosts' accounts as they were sent, in place of Hosts. It only copies them,
+// so it does not keep a leader from its heartbeats.
+func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 	b = appendLocators(f.append(append(b, findingsLayout)), f.Silent)
 	if b = packed.AppendBools(b, f.Router != nil); f.Router != nil {
 		b = f.Router.Append(b)
 	}
-	b = packed.AppendUints(b, uint64(len(f.Hosts)))
-	for _, at := range slices.Sorted(maps.Keys(f.Hosts)) {
-		b = f.Hosts[at].Append(packed.AppendUints(b, uint64(at)))
+	size := 0
+	for _, account := range hosts {
+		size += binary.MaxVarintLen64 + len(account)
+	}
+	b = slices.Grow(packed.AppendUints(b, uint64(len(hosts))), size)
+	for _, at := range slices.Sorted(maps.Keys(hosts)) {
+		b = append(packed.AppendUints(b, uint64(at)), hosts[at]...)
 	}
 	return b
 }

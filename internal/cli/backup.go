@@ -158,6 +158,7 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 		for end := time.Now().Add(*wait); ; time.Sleep(censusPoll) {
 			census, err := s.Reconcile(ctx, request)
 			switch {
+			case client.ReasonOf(err) == client.NoMajority && time.Now().Before(end): // as while replicas rebuild a large table
 			case err != nil:
 				return err
 			case census == nil:

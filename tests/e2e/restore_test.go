@@ -120,7 +120,7 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	replicas := s.loseStore()
 	s.streamsFlow()
 	s.restore(file, replicas)
-	s.run("store", "reconcile", "--patience", "1m", "--wait", "1m")
+	s.run("store", "reconcile", "--wait", "1m")
 	s.expectWhole(h)
 
 	// The same backup again, which now lacks a whole recovery too.

@@ -48,10 +48,9 @@ type node struct {
 	timer   timer.Timer
 
 	sum     uint32
-	account []byte
+	account []byte // so far; once done, kept only for a host
 	done    bool
 	highest census.Highest
-	host    *census.Host
 }
 
 // Progress is how far the store is with finding out what it has lost.
@@ -190,17 +189,18 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		return
 	}
 	host, router, err := census.Parse(n.account)
-	if n.account = nil; err != nil {
+	if err != nil {
+		n.account = nil
 		c.logger.Error("a node's account cannot be read", "node", from, "error", err)
 		return
 	}
-	n.done, n.host, n.router = true, host, router != nil
+	n.done, n.router = true, router != nil
 	c.timers.Stop(&n.timer)
 	if host != nil {
 		n.highest = host.Highest
 		return
 	}
-	n.highest = router.Highest
+	n.highest, n.account = router.Highest, nil
 	if router.Revision >= c.m.Feed().Revision() && (c.latest == nil || router.Revision > c.latest.Revision) {
 		c.latest = router
 	}
@@ -222,7 +222,7 @@ func (c *counter) review(now time.Time) {
 	case base != c.base:
 		c.base, c.latest = base, nil
 		for _, n := range c.all {
-			n.done, n.host, n.account, n.tries = false, nil, nil, 0
+			n.done, n.account, n.tries = false, nil, 0
 			c.enqueue(now, n)
 		}
 	}
@@ -257,15 +257,15 @@ func (c *counter) review(now time.Time) {
 
 func (c *counter) conclude(silent []addr.Locator) {
 	slices.Sort(silent)
-	f := census.Findings{Router: c.latest, Silent: silent, Hosts: make(map[addr.Locator]*census.Host)}
+	f, hosts := census.Findings{Router: c.latest, Silent: silent}, make(map[addr.Locator][]byte)
 	for _, n := range c.all {
-		if f.Merge(n.highest); n.host != nil {
-			f.Hosts[n.locator] = n.host
+		if f.Merge(n.highest); n.done && n.account != nil {
+			hosts[n.locator] = n.account
 		}
 	}
-	c.logger.Info("the census is over", "hosts", len(f.Hosts), "given_up", len(silent))
+	c.logger.Info("the census is over", "hosts", len(hosts), "given_up", len(silent))
 	c.busy = true
-	c.stage(f.Append(nil), 0)
+	c.stage(f.AppendWith(nil, hosts), 0)
 }
 
 // stage commits the findings one piece at a time, and then has them take effect.

@@ -3,7 +3,10 @@ package state
 import (
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/table"
 )
 
 // History says whether the state can be believed.
@@ -38,8 +41,11 @@ func codeRecovery(c *codec, r *recovery) {
 
 func (m *Machine) setRecovery(r recovery) {
 	m.sum -= m.recoverySum
-	m.recovery, m.recoverySum = r, hash(m, 0, &r, codeRecovery)
-	m.scratch.out = nil // it may have grown to the size of the findings
+	m.recovery, r.staged = r, nil // too large to copy, so hashed where they are
+	m.recoverySum = hash(m, 0, &r, codeRecovery)
+	for i, piece := range m.recovery.staged {
+		m.recoverySum += table.Hash(uint64(i), xxhash.Sum64String(piece), 0, 0)
+	}
 	m.sum += m.recoverySum
 }
 
