@@ -75,7 +75,6 @@ type Agent struct {
 	twins          map[addr.ID]twin
 	twinsFullUntil time.Time
 
-	departed departed
 	passedOn time.Time // when a packet last came for a task that is not here
 
 	// Messages are built here, so that sending allocates nothing.

@@ -97,6 +97,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 	}
 	switch {
 	case m.Flags&wire.FlagTwin != 0 && !t.wantsTwins():
+		a.passTwinOn(now, t, m)
 	case t == nil || t.state == released:
 		a.passOn(now, m)
 	case !a.learnSource(now, m):
@@ -142,7 +143,6 @@ func (a *Agent) passOn(now time.Time, m *wire.Data) {
 	case r.Version <= m.Stamp || r.Locator == a.cfg.Self:
 		a.notify(now, m.Origin, wire.Doubt, addr.Mapping{ID: m.Dst, Version: m.Stamp})
 		a.forward(now, m, route{})
-		a.sendAfter(m)
 	case r.committed:
 		a.notify(now, m.Origin, wire.Stale, r.Mapping)
 		fallthrough
@@ -181,7 +181,6 @@ func (a *Agent) learnCommitted(now time.Time, m addr.Mapping) {
 // learn is the only way into the cache.
 func (a *Agent) learn(now time.Time, h wire.Hint) {
 	a.fence(now, h.ID, h.Epoch, StopFenced)
-	a.departed.learn(h.Mapping)
 	cached := a.cache.Peek(h.ID) != nil
 	if !a.cache.Learn(h) {
 		return

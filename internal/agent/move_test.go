@@ -160,3 +160,20 @@ func TestABacklogShrinksHoweverManyPacketsEachReadBrings(t *testing.T) {
 	}
 	r.expectMover(hostB, strings.Repeat("a", backlog)+strings.Repeat("b", backlog/heldPerTick*perRead))
 }
+
+// The router was cut off from the store between a move's begin and its commit, so the next move stays open.
+func TestARoutersTwinFollowsATaskIntoItsNextMove(t *testing.T) {
+	r := newRig(t)
+	r.begin()
+	r.run(time.Millisecond)
+	r.commit()
+	delete(r.hosts, hostA)
+	r.order(hostB, wire.Order{Op: wire.OpMoveOut, Task: moved(), Move: commitVersion + 1, Peer: hostC})
+	r.order(hostC, wire.Order{Op: wire.OpMoveIn, Task: moved(), Move: commitVersion + 1, Peer: hostB})
+	r.run(time.Millisecond)
+	r.inject(router1, hostB, &wire.Data{
+		Flags: wire.FlagRouted | wire.FlagTwin, Origin: hostC, Src: peer, Dst: mover.ID, Stamp: mover.Version, Epoch: 1, Payload: []byte("hello"),
+	})
+	r.run(time.Millisecond)
+	r.expectMover(hostC, "hello")
+}

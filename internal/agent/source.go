@@ -156,7 +156,6 @@ func (a *Agent) release(now time.Time, mv *move) {
 	if !a.save() {
 		return
 	}
-	a.departed.add(mv.task.mapping)
 	a.stopGuest(now, mv.task, released, StopMoved)
 	a.tell(mv, wire.Handoff{Step: wire.StepRelease})
 	a.progress(now, mv)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -71,4 +72,13 @@ func (a *Agent) twinOf(now time.Time, id addr.ID) twin {
 // confirmed it cannot: the original reaches the source ahead of the confirmation.
 func (t *task) wantsTwins() bool {
 	return t != nil && t.state != released && (t.state != arriving || t.move.in.restored)
+}
+
+// passTwinOn sends a router's twin after a task that is already in its next move. A router that is cut off from
+// the store may know only that the last move began, and that move's source may since have been switched off.
+func (a *Agent) passTwinOn(now time.Time, t *task, m *wire.Data) {
+	if m.Flags&wire.FlagRouted != 0 && t != nil && t.state == released && t.move.id > m.Stamp {
+		m.Stamp, m.Epoch = t.move.id, t.mapping.Epoch
+		a.send(now, t.move.peer, m)
+	}
 }

@@ -119,7 +119,8 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 			outage(undo)
 		}),
 		on("every router is cut off from the store, which carries on", func([]*node) {
-			// Only old hosts then know where tasks went. Perch does not promise to survive losing one as well.
+			// Moves then stay open, and only their sources know where the tasks went. Perch promises nothing
+			// before the commit if one is lost as well.
 			f.onHosts.Lock()
 			defer f.onHosts.Unlock()
 			f.onRouters.Lock()
