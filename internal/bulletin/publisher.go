@@ -42,6 +42,11 @@ const (
 	// overload, and answering every host in full would add to it.
 	resendCost  = 200 * time.Microsecond
 	resendBurst = time.Second
+
+	// Losses and restarts are told at one each faultCost, after a burst of more than a rack's, and the rest are
+	// left to hints. No open stream depends on them, and a power cut would send every host much of the table.
+	faultCost  = 50 * time.Millisecond
+	faultBurst = 4096
 )
 
 // Stats counts datagrams.
@@ -67,6 +72,7 @@ type Publisher struct {
 	reassign  bool
 	announced addr.Revision
 	resentTo  time.Time // how far the budget for resending has been spent
+	faultsTo  time.Time // likewise, for losses and restarts
 
 	// The lap.
 	cursor      int // the next host to visit; len(hosts) between laps
@@ -102,7 +108,7 @@ func (p *Publisher) Reset(revision addr.Revision) {
 // Add takes the next committed change.
 func (p *Publisher) Add(now time.Time, c feed.Change) {
 	p.archive.head = c.Revision
-	if n, ok := newsOf(c); ok {
+	if n, ok := newsOf(c); ok && p.affords(now, c.Kind) {
 		p.archive.add(n)
 		if p.waiting++; n.Kind == wire.Begun || p.waiting >= backlog {
 			p.lapBy(now)
@@ -115,6 +121,21 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 		p.routersAt = time.Time{}
 		p.lapBy(now)
 	}
+}
+
+// affords reports whether a change of this kind may be told now, and charges for it.
+func (p *Publisher) affords(now time.Time, kind feed.Kind) bool {
+	if kind != feed.TaskLost && kind != feed.TaskRestarted {
+		return true
+	}
+	if unused := now.Add(-faultBurst * faultCost); p.faultsTo.Before(unused) {
+		p.faultsTo = unused
+	}
+	if !p.faultsTo.Before(now) {
+		return false
+	}
+	p.faultsTo = p.faultsTo.Add(faultCost)
+	return true
 }
 
 // Share names the routers that are sending bulletins, sorted. Each host belongs to the one with the

@@ -216,3 +216,28 @@ func TestALongLapIsSpreadOverItsWholeLength(t *testing.T) {
 		}
 	}
 }
+
+func TestAPowerCutIsNotToldInFullButMovesStillAre(t *testing.T) {
+	f := newFleet(t, 1, 1)
+	in, epoch := f.hosts[firstHost], uint32(1)
+	fail := func(times int) (told int) {
+		before := len(in.got)
+		for range times {
+			epoch++
+			f.apply(feed.Change{Kind: feed.TaskLost, ID: 1, Epoch: epoch})
+			f.apply(feed.Change{Kind: feed.TaskRestarted, ID: 1, Locator: firstHost, Epoch: epoch})
+		}
+		f.advance(2)
+		f.run(10 * faultCost)
+		if last := in.got[len(in.got)-1]; last != f.state.Revision() || in.gaps > 0 {
+			t.Fatalf("the host heard up to %d of %d, with %d gaps", last, f.state.Revision(), in.gaps)
+		}
+		return len(in.got) - before - 1
+	}
+	if told := fail(100_000); told != faultBurst {
+		t.Errorf("%d losses and restarts were told, want %d", told, faultBurst)
+	}
+	if told := fail(100); told != 10 {
+		t.Errorf("%d more were told after a pause, want 10", told)
+	}
+}
