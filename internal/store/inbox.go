@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/trace"
 	"perch.example/perch/internal/wire"
 )
@@ -16,6 +17,9 @@ const inboxSize = 1 << 14
 // socket is still read while that thread applies a large command. The loop's lock guards it.
 type inbox struct {
 	letters []letter
+	// urgent says that some letter should not wait for the thread's next beat.
+	urgent  bool
+	routers map[addr.Locator]wire.RouterStatus // what each said last
 	wake    chan struct{}
 	dropped atomic.Uint64
 	tracer  *trace.Tracer
@@ -25,16 +29,19 @@ type inbox struct {
 type letter struct {
 	from     addr.Locator
 	kind     wire.Type
+	at       time.Time // when a status arrived
 	report   wire.Report
 	status   wire.RouterStatus
 	query    wire.Query
 	holdings wire.Holdings
 }
 
-func newInbox() *inbox { return &inbox{wake: make(chan struct{}, 1)} }
+func newInbox() *inbox {
+	return &inbox{routers: make(map[addr.Locator]wire.RouterStatus), wake: make(chan struct{}, 1)}
+}
 
 // Receive implements wire.Node.
-func (in *inbox) Receive(_ time.Time, from addr.Locator, m wire.Message) {
+func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Report:
 		if l := in.add(from, m); l != nil {
@@ -49,7 +56,8 @@ func (in *inbox) Receive(_ time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.RouterStatus:
 		if l := in.add(from, m); l != nil {
-			l.status = *m
+			l.status, l.at = *m, now
+			in.note(from, *m)
 		}
 	case *wire.Query:
 		if l := in.add(from, m); l != nil {
@@ -73,12 +81,24 @@ func (in *inbox) add(from addr.Locator, m wire.Message) *letter {
 	}
 	l := &in.letters[n]
 	l.from, l.kind = from, m.Type()
+	in.urgent = in.urgent || l.kind != wire.TypeRouterStatus
 	return l
+}
+
+// note wakes the thread only for a status with news. Most have none, and waking costs more than they do.
+func (in *inbox) note(from addr.Locator, status wire.RouterStatus) {
+	if last, known := in.routers[from]; known && last == status {
+		return
+	}
+	if len(in.routers) > 2*state.MaxRouters {
+		clear(in.routers)
+	}
+	in.routers[from], in.urgent = status, true
 }
 
 // Tick implements wire.Node.
 func (in *inbox) Tick(time.Time) {
-	if len(in.letters) > 0 {
+	if in.urgent {
 		select {
 		case in.wake <- struct{}{}:
 		default:
@@ -100,8 +120,8 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 			node.Receive(now, l.from, &l.holdings)
 			l.holdings.Chunk = nil
 		default:
-			node.Receive(now, l.from, &l.status)
+			node.Receive(l.at, l.from, &l.status)
 		}
 	}
-	in.letters = in.letters[:0]
+	in.letters, in.urgent = in.letters[:0], false
 }
