@@ -16,6 +16,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/harness/relay"
 	"perch.example/perch/internal/loop"
 	"perch.example/perch/internal/testnet"
 	"perch.example/perch/internal/wire"
@@ -105,7 +106,7 @@ func newFleet(b *testing.B) *fleet {
 	}
 	f.store = must(client.New(client.Config{Cluster: f.cluster, Role: cluster.Admin, Patience: 30 * time.Second}))
 	b.Cleanup(f.store.Close)
-	for i, l := range sinks(b, 200) {
+	for i, l := range relay.Sinks(b, 200) {
 		must(f.store.RegisterHost(b.Context(), client.RegisterHostRequest{Name: fmt.Sprint("host-", i), Rack: "rack", Locator: l, Kinds: []string{"idle"}}))
 	}
 	const batch = 50_000

@@ -1,0 +1,88 @@
+package agent_test
+
+import (
+	crand "crypto/rand"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/harness/relay"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/transport"
+)
+
+// BenchmarkRelay floods a host with packets from 5,000 peers on 1,000 hosts. Each is opened and delivered
+// to one of 50 tasks, which sends it on to another peer, by way of the cache.
+func BenchmarkRelay(b *testing.B) {
+	const tasks, peers = 50, 5000
+	hosts, keys := relay.Sinks(b, 1000), []wire.Key{{ID: 1}}
+	codecs := make([]*wire.Codec, len(hosts))
+	for i, h := range hosts {
+		var err error
+		if codecs[i], err = wire.NewCodec(h, keys, crand.Reader); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var socket *loop.Loop
+	runtime := &passers{next: func() addr.ID { return tasks + 1 + rand.N[addr.ID](peers) }}
+	relay.Compare(b, relay.Subject{
+		Shards: 1, Hosts: hosts,
+		Start: func(at addr.Locator, network transport.Network) func() uint64 {
+			var err error
+			if socket, err = loop.Listen(network, at, keys); err != nil {
+				b.Fatal(err)
+			}
+			b.Cleanup(func() { _ = socket.Close() })
+			a := agent.New(time.Now(), agent.Config{Self: at, Incarnation: 1, Sender: socket, Runtime: runtime, Rand: rand.New(rand.NewPCG(1, 1))})
+			socket.Start(a)
+			orders := wire.Orders{Incarnation: 1, First: 1}
+			for id := addr.ID(1); id <= tasks; id++ {
+				orders.Orders = append(orders.Orders, wire.Order{Op: wire.OpStart, Task: addr.Mapping{ID: id, Locator: at, Version: 1, Epoch: 1}})
+			}
+			socket.Do(func(now time.Time) { a.Receive(now, hosts[0], &orders) })
+			return func() (n uint64) {
+				socket.Read(func() { n = runtime.passed })
+				return n
+			}
+		},
+		Seal: func(buf []byte, to addr.Locator) []byte {
+			id := runtime.next()
+			h := int(id) % len(hosts)
+			return codecs[h].Seal(buf, to, &wire.Data{
+				Origin: hosts[h], Src: addr.Mapping{ID: id, Locator: hosts[h], Version: 1, Epoch: 1},
+				Dst: 1 + rand.N[addr.ID](tasks), Stamp: 1, Epoch: 1, Payload: make([]byte, relay.PayloadBytes),
+			})
+		},
+	})
+	// Only the first packets, before the cache has filled, have nowhere to go.
+	if s := socket.Stats(); s.PacketsOut-s.SendFailed < runtime.passed*8/10 {
+		b.Errorf("tasks sent %d packets, and the socket %+v", runtime.passed, s)
+	}
+}
+
+// passers makes tasks that send each packet on.
+type passers struct {
+	agent.Runtime
+	next   func() addr.ID
+	passed uint64
+}
+
+type passer struct {
+	agent.Guest
+	*passers
+	port *agent.Port
+}
+
+func (p *passers) Create(_ time.Time, port *agent.Port, _, _ []byte) (agent.Guest, error) {
+	return &passer{passers: p, port: port}, nil
+}
+
+func (*passer) Resume(time.Time) {}
+
+func (p *passer) Deliver(now time.Time, _ addr.ID, _ uint32, payload []byte) {
+	p.port.Send(now, p.next(), payload)
+	p.passed++
+}
