@@ -137,14 +137,15 @@ func (k *call) try(ctx context.Context, v *view, send attempt) error {
 	}
 	ctx, cancel := both(ctx, v.ctx)
 	defer cancel()
-	dial, cancelDial := context.WithTimeout(ctx, k.patience()-time.Since(k.stuckSince))
-	err := v.leader.conn.Connect(dial)
-	cancelDial()
-	if err != nil {
-		return unsentError{err}
+	if conn := v.leader.conn; !conn.Connected() {
+		dial, cancel := context.WithTimeout(ctx, k.patience()-time.Since(k.stuckSince))
+		defer cancel()
+		if err := conn.Connect(dial); err != nil {
+			return unsentError{err}
+		}
 	}
 	sent := time.Now()
-	err = send(ctx, v.leader)
+	err := send(ctx, v.leader)
 	// Waiting for a slow move uses up no patience. An attempt outlasts the limit
 	// on silence only if its leader was alive.
 	if !k.sent || time.Since(sent) > 2*silencePaces*k.client.leaders.pace {
