@@ -157,7 +157,7 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg, inbox: newInbox(), streams: make(chan struct{}, MaxStreams), stop: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{})}
 	s.view.Store(&view{changed: make(signal)})
 	s.advanced.Store(new(make(signal)))
-	if s.udp, err = loop.Listen(cfg.Network, cfg.Listen, keys); err != nil {
+	if s.udp, err = loop.Listen(outboxNetwork{transport.Or(cfg.Network)}, cfg.Listen, keys); err != nil {
 		return nil, err
 	}
 	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: service{s}.liveMembers, Names: service{s}.hostNames})
