@@ -44,6 +44,14 @@ func (w *Worker) CountTasks(_ int, n *int) error {
 	return nil
 }
 
+// CountAbandonedGaps counts the times that a host gave up on lost bulletins, and doubted its cache instead.
+func (w *Worker) CountAbandonedGaps(_ int, n *int) error {
+	for _, a := range w.agents {
+		*n += int(a.Stats().GapsAbandoned)
+	}
+	return nil
+}
+
 // FillCaches has each host look up its peers.
 func (w *Worker) FillCaches(_ int, _ *int) error {
 	return w.eachHost(func(ctx context.Context, h int) error {

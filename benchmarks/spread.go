@@ -29,11 +29,12 @@ func spread(ctx context.Context, o options, s system, l *lab) ([]string, error) 
 
 	changes := o.changes()
 	before, start := l.cost(), now()
-	versions, err := request(ctx, s, changes, o.Burst, start)
+	giveUp := start + changes[len(changes)-1].Due + o.Patience
+	versions, err := request(ctx, s, changes, o.Burst, start, giveUp)
 	if err != nil {
-		return lines, err
+		lines = append(lines, fmt.Sprintf("FAILED to confirm every change: %v", err))
 	}
-	for giveUp := start + changes[len(changes)-1].Due + o.Patience; now() < giveUp; time.Sleep(50 * time.Millisecond) {
+	for ; now() < giveUp; time.Sleep(50 * time.Millisecond) {
 		if missing, err := l.tell(ctx, "Missing", 0); err != nil {
 			return lines, err
 		} else if missing == 0 {
@@ -51,7 +52,9 @@ func spread(ctx context.Context, o options, s system, l *lab) ([]string, error) 
 		return lines, err
 	}
 	if heard < wanted {
-		return append(lines, fmt.Sprintf("UNFINISHED: %d of %d heard, %v after the last request; %v", heard, wanted, o.Patience, used)), nil
+		abandoned, err := l.tell(ctx, "CountAbandonedGaps", 0)
+		return append(lines, fmt.Sprintf("UNFINISHED: %d of %d heard, %v after the last request; %d gaps in bulletins abandoned; %v",
+			heard, wanted, o.Patience, abandoned, used)), err
 	}
 	lines = append(lines, fmt.Sprintf("all %d heard: %s; %v", heard, quantiles(delays), used))
 	if p, ok := s.(*perchSystem); ok {
@@ -76,10 +79,13 @@ func settle(l *lab) {
 	}
 }
 
-// request sends each burst when it is due, whether or not earlier ones have been answered.
-func request(ctx context.Context, s system, changes []change, burst int, start time.Duration) ([]uint64, error) {
+// request sends each burst when it is due, whether or not earlier ones have been answered. A change
+// that was not confirmed has version zero.
+func request(ctx context.Context, s system, changes []change, burst int, start, giveUp time.Duration) ([]uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, giveUp-now())
+	defer cancel()
 	versions := make([]uint64, len(changes))
-	g, ctx := errgroup.WithContext(ctx)
+	var g errgroup.Group
 	for first := 0; first < len(changes); first += burst {
 		time.Sleep(start + changes[first].Due - now())
 		g.Go(func() error {
@@ -97,7 +103,7 @@ func tally(changes []change, versions []uint64, workers [][]Sighting, start time
 		var last time.Duration
 		for _, sightings := range workers {
 			s := sightings[i]
-			if s.Heard > 0 && s.Version != versions[i] {
+			if s.Heard > 0 && versions[i] != 0 && s.Version != versions[i] {
 				return nil, 0, 0, fmt.Errorf("task %d moved at version %d, and a host heard %d", uint64(c.ID), versions[i], s.Version)
 			}
 			heard, wanted, last = heard+s.Heard, wanted+s.Wanted, max(last, s.Last)
