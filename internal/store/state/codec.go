@@ -13,8 +13,17 @@ import (
 // layout once, in a function that serves both directions and the digest. Writing never modifies
 // a value, so frozen data can be encoded while others read it.
 type codec struct {
-	in  *packed.Reader
-	out []byte
+	in   *packed.Reader
+	out  []byte
+	sink *summingWriter // set while writing a snapshot, which is too large to hold
+}
+
+// spill passes on what has been written, once that is at least so many bytes.
+func (c *codec) spill(least int) {
+	if c.sink != nil && len(c.out) >= least {
+		_, _ = c.sink.Write(c.out) // it keeps its error
+		c.out = c.out[:0]
+	}
 }
 
 func reader(b []byte) *codec { return &codec{in: packed.NewReader(b)} }

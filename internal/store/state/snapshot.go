@@ -47,6 +47,7 @@ func (im *image) code(c *codec) {
 	list(c, &im.hosts, func(c *codec, h *Host) {
 		codeHost(c, h)
 		list(c, &h.orders, codeOrder)
+		c.spill(feed.SnapshotPart)
 	})
 	list(c, &im.kinds.runs, codeKindRun)
 	number(c, &im.kinds.pruned)
@@ -57,15 +58,19 @@ func (im *image) code(c *codec) {
 			im.records.push(record{})
 		}
 		codeRecord(c, im.records.at(im.records.first+i))
+		c.spill(feed.SnapshotPart)
 	}
 }
 
 // codeFeed embeds the feed's own snapshot, after its length in eight bytes.
 func (im *image) codeFeed(c *codec) {
 	if c.in == nil {
-		start := len(c.out) + 8
-		c.out = im.feed.AppendSnapshot(binary.BigEndian.AppendUint64(c.out, 0))
-		binary.BigEndian.PutUint64(c.out[start-8:], uint64(len(c.out)-start))
+		// Encoding it twice costs less than holding it: the collector doubles whatever the heap has held.
+		var size byteCount
+		_ = im.feed.WriteSnapshot(&size) // neither writer fails
+		c.out = binary.BigEndian.AppendUint64(c.out, uint64(size))
+		c.spill(0)
+		_ = im.feed.WriteSnapshot(c.sink)
 		return
 	}
 	var size [8]byte
@@ -91,11 +96,35 @@ func (im *image) codeRecent(c *codec) {
 func (m *Machine) Snapshot() func(io.Writer) error {
 	im := m.freeze()
 	return func(w io.Writer) error {
-		c := codec{out: append([]byte(snapshotMagic), snapshotFormat)}
+		sink := &summingWriter{to: w}
+		c := codec{out: append([]byte(snapshotMagic), snapshotFormat), sink: sink}
 		im.code(&c)
-		_, err := w.Write(binary.BigEndian.AppendUint32(c.out, crc32.Checksum(c.out, castagnoli)))
-		return err
+		c.spill(0)
+		_, _ = sink.Write(binary.BigEndian.AppendUint32(nil, sink.sum))
+		return sink.err
 	}
+}
+
+// A summingWriter checksums what passes through it, and keeps the first error instead of returning it.
+type summingWriter struct {
+	to  io.Writer
+	sum uint32
+	err error
+}
+
+func (w *summingWriter) Write(b []byte) (int, error) {
+	if w.err == nil {
+		w.sum = crc32.Update(w.sum, castagnoli, b)
+		_, w.err = w.to.Write(b)
+	}
+	return len(b), nil
+}
+
+type byteCount int
+
+func (n *byteCount) Write(b []byte) (int, error) {
+	*n += byteCount(len(b))
+	return len(b), nil
 }
 
 func (m *Machine) freeze() *image {
