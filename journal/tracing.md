@@ -34,6 +34,9 @@ sent both ways and in two sizes, since a stream needs replies, and a small MTU l
 The first disagreement in order is often harmless: one router is down, while the real trouble is a dead host. So
 findings that stop packets are printed first.
 
+On separate machines with the path between two hosts cut, only one direction was named as a detour. In the other,
+the small probe was a plain miss, and it was the large one that met the cut. A retry of either now counts.
+
 ## History
 
 A task's moves come from the feed's ring of changes, which every replica keeps anyway. A list for each task was not

@@ -218,7 +218,9 @@ func (d *diagnosis) checkPaths(from end) {
 	}
 	if paths := d.paths[from]; len(d.blocking) == 0 && len(paths) > 0 {
 		// The small probe has corrected the cache by now, so the large one shows the lasting path.
-		if hops := paths[len(paths)-1].hops; d.isRouter(hops[0].sighting.To) && (paths[0].tries > 1 || d.holder(from).of[from.other()].Suspect) {
+		// A plain miss goes by a router too, so there must also be a sign that the direct path failed.
+		retried := slices.ContainsFunc(paths, func(p *path) bool { return p.tries > 1 })
+		if hops := paths[len(paths)-1].hops; d.isRouter(hops[0].sighting.To) && (retried || d.holder(from).of[from.other()].Suspect) {
 			d.note("detour", fmt.Sprintf("%s reaches %v only by way of a router", d.name(hops[0].from), dst),
 				fmt.Sprintf("Let UDP pass both ways between it and %s.", d.name(d.holder(from.other()).node)))
 		}

@@ -66,6 +66,8 @@ func TestEachDisagreementIsNamed(t *testing.T) {
 		{"handoff_stuck", false, func(e *evidence) {
 			e.replicas[0].of[1].Target, e.hosts[1].of[1].Presence, e.hosts[0].of[1].Presence = hostA, wire.TaskReleased, wire.TaskArriving
 		}},
+		{"", true, func(e *evidence) { e.paths[0][1].hops[0].sighting.To = router }},
+		{"detour", true, func(e *evidence) { e.paths[0][1].hops[0].sighting.To, e.paths[0][1].tries = router, 2 }},
 		{"source_fenced", false, ends(wire.SourceFenced)},
 		{"no_route", false, ends(wire.Unroutable)},
 		// What stops packets comes before an earlier disagreement that does not.
