@@ -9,7 +9,8 @@ The starting design saves the highest version installed before each use, so that
 a delayed older hint. That puts a write on the packet path. But an agent that restarts has lost its tasks, so it
 must register anyway, and the revision of that registration is above every version that it can have seen. The
 registration's revision is therefore the floor, and the agent has no disk at all. The price is that a host cannot
-start while the store has no majority. It would have no tasks to serve then either.
+start while the store has no majority. It would have no tasks to serve then either. An agent whose tasks outlive it
+does save its floor: see [namespaces](namespaces.md).
 
 ## A released source never thaws
 
