@@ -121,21 +121,22 @@ func (g *guest) connect() (*netns.Attachment, error) {
 	}
 	var wanted, open, newcomer bool
 	r.cfg.Enter(func(time.Time) {
-		wanted, open, newcomer = !g.stopped, g.device != nil && g.device.Token == a.Token, g.newcomer
+		wanted, open, newcomer = !g.stopped && !g.borrowed, g.device != nil && g.device.Token == a.Token, g.newcomer
 	})
-	switch {
-	case !wanted:
+	if !wanted {
 		return nil, nil
-	case open:
-		return &a, nil
-	case a.Epoch != 0 && (a.Epoch < epoch || newcomer): // an old copy's, whose agent did not live to remove it
+	}
+	if !open && a.Epoch != 0 && (a.Epoch < epoch || newcomer) { // an old copy's, whose agent did not live to remove it
 		return nil, r.cfg.Machine.Unplug(a)
 	}
-	if a.Epoch == 0 {
-		err, a.Epoch = r.cfg.Machine.Bind(a, epoch), epoch
+	if a.Epoch == 0 || a.Agent != r.cfg.Self {
+		a.Epoch, a.Agent = epoch, r.cfg.Self
+		err = r.cfg.Machine.Bind(a)
 	}
 	fd := -1
-	if err == nil {
+	if err == nil && open {
+		return &a, nil
+	} else if err == nil {
 		fd, err = a.OpenDevice()
 	}
 	if errors.Is(err, netns.ErrNotAttached) {
@@ -250,8 +251,8 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 		a := g.attachment()
 		if d != nil {
 			a = &d.Attachment
-		} else if a != nil && a.Epoch == 0 {
-			a = nil // it waits for the task to come back
+		} else if a != nil && a.Agent != r.cfg.Self {
+			a = nil // the task has come back to this machine, or is about to
 		}
 		if a == nil {
 			return

@@ -73,9 +73,11 @@ func (m *Machine) path(parts ...string) string {
 type Attachment struct {
 	ID addr.ID `json:"address"`
 	// Epoch is that of the copy which has used the namespace, or zero if none has yet.
-	Epoch     uint32 `json:"epoch"`
-	Namespace string `json:"namespace"` // a path
-	Device    string `json:"device"`
+	Epoch uint32 `json:"epoch"`
+	// Agent is the one that last ran the task in it, or restored it there.
+	Agent     addr.Locator `json:"agent,omitzero"`
+	Namespace string       `json:"namespace"` // a path
+	Device    string       `json:"device"`
 	// Token is unique to this attachment, and is also the device's alias. A late teardown of an earlier
 	// attachment therefore cannot touch this one.
 	Token string `json:"token"`
@@ -155,13 +157,12 @@ func (m *Machine) plug(a Attachment) error {
 	})
 }
 
-// Bind notes that a copy of the task uses the attachment, so that no later copy will.
-func (m *Machine) Bind(a Attachment, epoch uint32) error {
+// Bind records an attachment's new Epoch and Agent.
+func (m *Machine) Bind(a Attachment) error {
 	return m.locked(func() error {
 		if now, err := m.Find(a.ID); err != nil || now.Token != a.Token {
 			return ErrNotAttached
 		}
-		a.Epoch = epoch
 		return m.record(a)
 	})
 }

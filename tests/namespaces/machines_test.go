@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,7 +40,7 @@ func (c carrier) calls(verb string) int {
 func carried(t *testing.T) (s *site, c carrier, server *task, flows func()) {
 	need(t)
 	c = newCarrier(t)
-	s = newSite(t, c.script, 0, 1, 2)
+	s = newSite(t, c.script, 0, 1, 2, 0)
 	server, peer := s.run(0, c.example, "serve"), s.run(2)
 	server.awaitListening(7)
 	idle := peer.dial(server.at(7))
@@ -129,5 +130,31 @@ func TestAgentKilledWhileSocketsCrossMachines(t *testing.T) {
 		c.after(victim.verb, "")
 	}
 	s.move(server.id, 1)
+	flows()
+}
+
+// The old host dies before it hears of the commit, and returns after the task has, at another agent.
+func TestField02LateTeardownSparesANewerNamespace(t *testing.T) {
+	s, c, server, flows := carried(t)
+	signalStore := func(signal syscall.Signal) {
+		for _, replica := range s.Replicas {
+			s.check(replica.Signal(signal))
+		}
+	}
+	c.after("restore", "until [ -e after-resume ]; do sleep 0.01; done")
+	ended := make(chan error)
+	go func() { ended <- s.tryMove(server.id, 1) }()
+	s.eventually("the restore begins", func() bool { return c.calls("restore") == 1 })
+	signalStore(syscall.SIGSTOP)
+	c.after("resume", "")
+	flows()
+	s.exits(server.process, 1)
+	s.Hosts[0].Kill()
+	signalStore(syscall.SIGCONT)
+	s.check(<-ended)
+
+	s.move(server.id, 3)
+	s.startHost(0)
+	s.Hosts[0].Stop() // which waits for its chores
 	flows()
 }

@@ -237,7 +237,6 @@ type task struct {
 	site      *site
 	id        addr.ID
 	namespace string
-	resets    int // those of earlier programs
 }
 
 // run starts a program as a task. Without one, the task is just a place for the test's own sockets.

@@ -55,29 +55,37 @@ func (s *site) shuffle(a, b *task) {
 func (s *site) outlast(server, client *task, program func(scale int) []string) *process {
 	s.Helper()
 	for scale := 1; ; scale *= 2 {
-		server.resets, client.resets = server.counters()["Tcp:EstabResets"], client.counters()["Tcp:EstabResets"]
 		opened := client.counters()["Tcp:ActiveOpens"]
 		p := s.start(client.command(program(scale)...))
 		s.eventually("it connects", func() bool { return client.counters()["Tcp:ActiveOpens"] > opened })
 		time.Sleep(200 * time.Millisecond)
+		before := resets(server, client)
 		s.shuffle(server, client)
+		reset := resets(server, client) - before
+		time.Sleep(200 * time.Millisecond)
 		early := p.ended()
-		s.noResets(server, client, !early)
 		if s.exits(p, 0); !early {
+			if s.report(server, client); reset > 0 {
+				s.Errorf("%d connections were reset", reset)
+			}
 			return p
 		}
 	}
 }
 
-// noResets is for before the program ends, when it may reset its own connections.
-func (s *site) noResets(server, client *task, running bool) {
+// resets is for before a program ends, when it may reset its own connections.
+func resets(server, client *task) int {
+	return server.counters()["Tcp:EstabResets"] + client.counters()["Tcp:EstabResets"]
+}
+
+func (s *site) report(server, client *task) {
 	s.Helper()
 	for name, t := range map[string]*task{"server": server, "client": client} {
 		c := t.counters()
 		s.Logf("%s: %d segments sent, %d resent, %d timeouts, %d loss probes", name,
 			c["Tcp:OutSegs"], c["Tcp:RetransSegs"], c["TcpExt:TCPTimeouts"], c["TcpExt:TCPLossProbes"])
-		if resets := c["Tcp:EstabResets"] - t.resets; running && resets > 0 || c["Tcp:InCsumErrors"] > 0 {
-			s.Errorf("%s: %d connections reset, and %d bad checksums", name, resets, c["Tcp:InCsumErrors"])
+		if n := c["Tcp:InCsumErrors"]; n > 0 {
+			s.Errorf("%s: %d bad checksums", name, n)
 		}
 	}
 }
@@ -144,9 +152,12 @@ func TestCurlThrough100Moves(t *testing.T) {
 	p := s.start(cmd)
 	s.eventually("the download begins", func() bool { n, _ := arrivals.read(); return n > 0 })
 	s.shuffle(server, client)
-	s.noResets(server, client, true)
+	if n := resets(server, client); n > 0 {
+		t.Errorf("%d connections were reset", n)
+	}
 	close(moved)
 	s.exits(p, 0)
+	s.report(server, client)
 	n, stall := arrivals.read()
 	if got, want := fmt.Sprintf("%x", received.Sum(nil)), fmt.Sprintf("%x", sent.Sum(nil)); got != want || n < least {
 		t.Fatalf("%d bytes have SHA-256 %s, want %s", n, got, want)
