@@ -175,5 +175,8 @@ func (m *Machine) Unplug(a Attachment) error {
 		}
 		return nil
 	})
+	if errors.Is(err, fs.ErrNotExist) { // the directory went with its cluster
+		err = nil
+	}
 	return errors.Join(err, a.removeDevice())
 }

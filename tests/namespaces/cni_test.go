@@ -133,6 +133,19 @@ func TestCNI(t *testing.T) {
 	if err := r.GetStatusNetworkList(s.ctx, r.network); cniCode(err) != types.ErrPluginNotAvailable {
 		t.Errorf("without the store STATUS gave %v", err)
 	}
+	if err := r.DelNetworkList(s.ctx, r.network, peer.conf); cniCode(err) != types.ErrTryAgainLater {
+		t.Errorf("without the store DEL gave %v", err)
+	}
+	// A named address needs no store, here under an older version and by CNI_ARGS.
+	old, spare := s.containerRuntime(0), must(netns.NewPrivate())
+	defer spare.Close()
+	old.network.CNIVersion = "0.4.0"
+	named := &libcni.RuntimeConf{ContainerID: "named", NetNS: spare.Path, IfName: "eth0", Args: [][2]string{{"K8S_POD_NAME", "p"}, {"IP", "fd70:6572:6368::77"}}}
+	if got := must(current.GetResult(must(old.AddNetworkList(s.ctx, old.network, named)))).IPs[0].Address.String(); got != "fd70:6572:6368::77/64" {
+		t.Errorf("ADD gave %v", got)
+	}
+	s.check(old.CheckNetworkList(s.ctx, old.network, named))
+	s.check(old.DelNetworkList(s.ctx, old.network, named))
 	s.Hosts[0].Kill()
 	if err := r.GetStatusNetworkList(s.ctx, r.network); cniCode(err) != types.ErrLimitedConnectivity {
 		t.Errorf("without the agent STATUS gave %v", err)
