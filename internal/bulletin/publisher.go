@@ -22,6 +22,7 @@ const (
 	maxSteps     = 125 // a router with more hosts takes longer strides
 	// pagesPerStep bounds the time that a step keeps the router from forwarding.
 	pagesPerStep = 128
+	maxRest      = 5 * time.Millisecond
 
 	// minLap is the least time from one lap to the next. A move's commit waits for a lap.
 	minLap = 20 * time.Millisecond
@@ -77,6 +78,7 @@ type Publisher struct {
 	// The lap.
 	cursor      int // the next host to visit; len(hosts) between laps
 	stepAt      time.Time
+	timing      time.Time // when the last step began, until the next Tick shows how long it took
 	startedAt   time.Time
 	listRouters bool
 
@@ -184,7 +186,9 @@ func (p *Publisher) Deadline() time.Time {
 	switch {
 	case len(p.live) == 0:
 		return time.Time{}
-	case p.cursor < len(p.hosts):
+	case !p.timing.IsZero():
+		return p.timing
+	case p.cursor < len(p.hosts) || p.due.Before(p.stepAt):
 		return p.stepAt
 	default:
 		return p.due
@@ -193,6 +197,14 @@ func (p *Publisher) Deadline() time.Time {
 
 // Tick sends what is due. The state is the one that the changes were applied to.
 func (p *Publisher) Tick(now time.Time, state *feed.State) {
+	if !p.timing.IsZero() {
+		// A step that overran is followed by a rest. With steps back to back, the router would take one
+		// message of its feed between two of them, and fall behind.
+		if restTo := now.Add(min(now.Sub(p.timing)/2, maxRest)); restTo.After(p.stepAt) {
+			p.stepAt = restTo
+		}
+		p.timing = time.Time{}
+	}
 	if at := p.Deadline(); at.IsZero() || now.Before(at) {
 		return
 	}
@@ -204,6 +216,7 @@ func (p *Publisher) Tick(now time.Time, state *feed.State) {
 		p.visit(now, &p.hosts[p.cursor], state)
 	}
 	p.stepAt = now.Add(max(step, p.Lap*time.Duration(p.cursor-start)/time.Duration(max(len(p.hosts), 1))))
+	p.timing = now
 	// The next host in turn is the one that has waited longest.
 	if len(p.hosts) == 0 {
 		p.announced = p.archive.head

@@ -92,6 +92,7 @@ func (f *fleet) run(d time.Duration) {
 	for end := f.now.Add(d); f.now.Before(end); f.now = f.now.Add(step) {
 		for _, p := range f.publishers {
 			p.Tick(f.now, f.state)
+			p.Tick(f.now, f.state) // the step took no time
 		}
 	}
 }
@@ -239,5 +240,15 @@ func TestAPowerCutIsNotToldInFullButMovesStillAre(t *testing.T) {
 	}
 	if told := fail(100); told != 10 {
 		t.Errorf("%d more were told after a pause, want 10", told)
+	}
+}
+
+func TestASlowStepLeavesTheRouterTimeForItsFeed(t *testing.T) {
+	f := newFleet(t, 1, 10*hostsPerStep)
+	p := f.publishers[0]
+	p.Tick(f.now, f.state)
+	sent, end := p.Stats.Sent, f.now.Add(4*step)
+	if p.Tick(end, f.state); sent == 0 || p.Stats.Sent != sent || p.Deadline().Sub(end) != 2*step {
+		t.Errorf("%d more were sent at once, and the next step is in %v", p.Stats.Sent-sent, p.Deadline().Sub(end))
 	}
 }

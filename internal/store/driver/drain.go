@@ -13,9 +13,9 @@ import (
 const (
 	// Starts are spread evenly, because a burst queues in sockets and CPUs and every queue is a
 	// stall. All drains share one pace: 2,500 starts a second, or fewer if that would have a router
-	// tell more than 1.5 million hosts of a move each second, which takes about 30,000 datagrams.
+	// tell more than 750,000 hosts of a move each second, which takes about 15,000 datagrams.
 	fastestPace = 400 * time.Microsecond
-	pacePerHost = 667 * time.Nanosecond
+	pacePerHost = 1333 * time.Nanosecond
 	// groupFor lets the starts of a few milliseconds share one round of the log. A round for each start
 	// keeps cores busy on every replica.
 	groupFor = 4 * time.Millisecond
