@@ -187,7 +187,7 @@ func (p *Publisher) Deadline() time.Time {
 	case len(p.live) == 0:
 		return time.Time{}
 	case !p.timing.IsZero():
-		return p.timing
+		return p.timing.Add(time.Microsecond)
 	case p.cursor < len(p.hosts) || p.due.Before(p.stepAt):
 		return p.stepAt
 	default:

@@ -180,8 +180,11 @@ func (l *leader) sharedPace() time.Duration {
 			busy++
 		}
 	}
-	hostsPerRouter := len(feed.Hosts()) / max(len(feed.Routers()), 1)
-	return time.Duration(busy) * max(fastestPace, time.Duration(hostsPerRouter)*pacePerHost)
+	pace := fastestPace
+	if routers := len(feed.Routers()); routers > 0 {
+		pace = max(pace, time.Duration(len(feed.Hosts())/routers)*pacePerHost)
+	}
+	return time.Duration(busy) * pace
 }
 
 func (r *drainer) evict(s *source, task addr.ID) {
