@@ -121,19 +121,41 @@ func TestTrapRefuseOnlyBeforeSending(t *testing.T) {
 	want(t, err, Committed, "")
 }
 
+// The redirect is slow, so the client polls. It must learn of the new leader from the redirect all the same.
 func TestRedirectLeavesNoDoubt(t *testing.T) {
 	t.Parallel()
 	f := newFakeStore(t)
+	f.redirecting = func(context.Context) { time.Sleep(3 * schedulerPace) }
 	f.move = func(context.Context, int) (*perchv1.Result, error) {
+		f.stale.Store(nil)
 		return refusal(perchv1.Reason_REASON_NO_MAJORITY), nil
 	}
 	c := f.acquainted(impatient)
+	f.stale.Store(&perchv1.GetLeaderResponse{Leader: f.cluster.Replicas[0].String(), Term: 1})
 	f.elect(4)
 	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
 	want(t, err, Refused, NoMajority)
 	if len(f.attempts()) == 0 {
 		t.Fatal("the new leader was not called")
 	}
+}
+
+// If a poll names the new leader first, the attempt is abandoned, and nothing says that it was not saved.
+func TestUnheardRedirectLeavesDoubt(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.redirecting = func(ctx context.Context) {
+		f.stale.Store(nil)
+		<-ctx.Done()
+	}
+	f.move = func(context.Context, int) (*perchv1.Result, error) {
+		return refusal(perchv1.Reason_REASON_NO_MAJORITY), nil
+	}
+	c := f.acquainted(impatient)
+	f.stale.Store(&perchv1.GetLeaderResponse{Leader: f.cluster.Replicas[0].String(), Term: 1})
+	f.elect(4)
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Unknown, NoMajority)
 }
 
 func TestStoreThatIsDownRefuses(t *testing.T) {

@@ -29,6 +29,10 @@ type fakeStore struct {
 	servers []*rpc.Server
 	silent  [5]atomic.Bool
 	batches chan context.Context // of calls that hold an unanswered write
+	// stale, while set, is the answer to every poll, as from replicas that have not heard of an election.
+	stale atomic.Pointer[perchv1.GetLeaderResponse]
+	// redirecting, if set, runs before a replica that does not lead says so to a move.
+	redirecting func(context.Context)
 
 	// The leader's answers. Set them before the first call.
 	move  func(ctx context.Context, attempt int) (*perchv1.Result, error)
@@ -151,6 +155,9 @@ func (r fakeReplica) admit(requestID string) (attempt int, err error) {
 }
 
 func (r fakeReplica) GetLeader(ctx context.Context, request *connect.Request[perchv1.GetLeaderRequest]) (*connect.Response[perchv1.GetLeaderResponse], error) {
+	if stale := r.stale.Load(); stale != nil {
+		return connect.NewResponse(stale), nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.Msg.WaitMs)*time.Millisecond)
 	defer cancel()
 	for {
@@ -173,6 +180,9 @@ func (r fakeReplica) GetLeader(ctx context.Context, request *connect.Request[per
 func (r fakeReplica) Move(ctx context.Context, request *connect.Request[perchv1.MoveRequest]) (*connect.Response[perchv1.MoveResponse], error) {
 	attempt, err := r.admit(request.Msg.RequestId)
 	if err != nil {
+		if r.redirecting != nil {
+			r.redirecting(ctx)
+		}
 		return nil, err
 	}
 	answer := &perchv1.MoveResponse{Result: committed}
