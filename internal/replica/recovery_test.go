@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,6 +65,20 @@ func TestPowerLossWaitsForAll(t *testing.T) {
 	if !w.tryCommit(time.Second) {
 		w.fatalf("the store does not come back")
 	}
+	w.settle()
+}
+
+func TestPartitionSuggestsNoVouch(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	leader.cut, followers[0].cut = true, true
+	w.wantNoCommit()
+	followers[1].wantWaiting("no majority is in reach", leader.address.String(), followers[0].address.String())
+	for _, n := range w.nodes {
+		if waiting := n.Status().Waiting; strings.Contains(waiting, "vouch") {
+			t.Errorf("%v says: %s", n.address, waiting)
+		}
+	}
+	leader.cut, followers[0].cut = false, false
 	w.settle()
 }
 

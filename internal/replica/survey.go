@@ -119,8 +119,12 @@ func (v *survey) obstacle() string {
 	if v.best.lastIndex == 0 {
 		return "no replica in reach has any data; only an explicit init creates a cluster"
 	}
+	if !v.majorityPresent() { // most likely a partition, and a vouch would be refused
+		return fmt.Sprintf("no majority is in reach; waiting for %s to be started or reconnected", list(v.absent))
+	}
 	if !v.gathered() {
-		return fmt.Sprintf("the proven replicas make no majority; waiting for %s to return, or for an operator to vouch for the rest", list(v.absent))
+		return fmt.Sprintf("the proven replicas make no majority; waiting for %s to return; "+
+			"vouch for the rest only if those disks are gone for good, as that can lose commits", list(v.absent))
 	}
 	var spoiled []addr.Locator
 	for _, s := range v.party {
