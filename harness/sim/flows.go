@@ -171,7 +171,7 @@ func (w *world) checkWait(f *flow) {
 		f.since = w.now
 		return
 	}
-	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt, f.from.host().misledAt, peer.host().misledAt)
+	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt)
 	w.stats.LongestWait = max(w.stats.LongestWait, wait)
 	if wait > resumeWithin {
 		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, wait, f.from.host(), peer.host())
@@ -192,16 +192,24 @@ func (w *world) reachable(from, to *life) bool {
 	if cached, _ := sender.agent.Lookup(to.id); cached == m {
 		return true
 	}
-	usable := false
-	for _, r := range w.routers {
-		switch {
-		case !r.working() || w.blocked(sender.node, r.node):
-		case !w.blocked(r.node, mapped.node):
-			usable = usable || !r.removed && r.core.Revision() >= m.Version && !w.blocked(r.node, sender.node)
-		case w.cacheEntries > 0 || r.core.Mode() != router.Serving:
-			// Only a redirect, kept until the retransmission, gets round a router that is cut off from the task.
+	// A router must have a table to be one. The move's begin is enough, and checkRoutable demands that some
+	// router had that.
+	known := m.Version
+	if begun, moved := w.begun[m.Version]; moved {
+		known = begun
+	}
+	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
+		if !r.working() || r.removed || r.core.Revision() < known || !w.linked(sender.node, r.node) {
 			return false
 		}
+		return !w.blocked(r.node, mapped.node) || r.core.Mode() == router.Serving && r.core.Revision() >= m.Version
+	})
+}
+
+// checkRoutable demands that a move commit only once a router has had its begin. Otherwise the old host could be
+// switched off with nobody left to say where the task went, and reachable would excuse that.
+func (w *world) checkRoutable(move addr.Revision) {
+	if len(w.truth.Routers()) > 0 && w.routed < move {
+		w.fail(Resumes, "move %d commits, and no router has got past revision %d", move, w.routed)
 	}
-	return usable
 }

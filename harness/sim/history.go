@@ -14,8 +14,10 @@ import (
 type history struct {
 	changes  []feed.Change // by revision-1
 	truth    *feed.State
-	digests  []uint64         // of truth, by revision
-	versions [][]addr.Mapping // each task's mappings in order, by id
+	digests  []uint64                        // of truth, by revision
+	versions [][]addr.Mapping                // each task's mappings in order, by id
+	begun    map[addr.Revision]addr.Revision // each committed move's id, by its commit
+	routed   addr.Revision                   // the highest that any router has had
 	// tentative holds histories that went past the committed one on a replica that was not serving.
 	tentative [][]feed.Change
 
@@ -25,7 +27,7 @@ type history struct {
 
 func newHistory() history {
 	truth := feed.NewState()
-	return history{truth: truth, digests: []uint64{truth.Digest()}, versions: make([][]addr.Mapping, 1)}
+	return history{truth: truth, digests: []uint64{truth.Digest()}, versions: make([][]addr.Mapping, 1), begun: map[addr.Revision]addr.Revision{}}
 }
 
 // mapping returns a task's latest committed mapping.
@@ -91,6 +93,8 @@ func (w *world) commit(c feed.Change) {
 	}
 	if move, open := w.truth.Move(c.ID); open && c.Kind == feed.TaskMoved {
 		w.checkMajority(move.ID)
+		w.checkRoutable(move.ID)
+		w.begun[c.Revision] = move.ID
 	}
 	if err := w.truth.Apply(c); err != nil {
 		w.fail(CommitsSurvive, "%v", err)

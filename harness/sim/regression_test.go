@@ -238,3 +238,55 @@ func TestMissesAvoidAStrandedRouterWithNoTable(t *testing.T) {
 		})
 	}
 }
+
+func TestOneVerdictFindsTheLastLiveRouter(t *testing.T) {
+	t.Parallel()
+	many := small
+	many.routers = 5
+	for alive := range many.routers {
+		directOnce(t, 1, many, func(s stage) {
+			x, y := s.start(s.a), s.start(s.b)
+			for i, r := range s.routers {
+				if i != alive {
+					r.crash(goodDisk)
+				}
+			}
+			s.run(time.Second)
+			f := s.newFlow(x, y.id)
+			s.say(f)
+			s.demand(150*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
+		})
+	}
+}
+
+// The dialer's mapping is older than the receiver's floor, so the receiver cannot cache it.
+func TestReplyNeedsNoRouter(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		s.reimage(s.b)
+		y := s.start(s.b)
+		s.resolve(s.a, y.id)
+		mend := s.part(nodesOf(s.routers...), nodesOf(s.hosts...))
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(resumeWithin, "the echo", func() bool { return f.echoed == 1 })
+		s.expect(s.cached(s.b, x).Version == 0, "the receiver has cached a mapping from below its floor")
+		mend()
+	})
+}
+
+func TestTinyCacheGetsRoundARouterThatIsCutOffFromTheTask(t *testing.T) {
+	tiny := small
+	tiny.cacheEntries = 1
+	direct(t, tiny, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		for _, other := range s.startMany(s.c, 2) { // they evict each other, and y
+			s.chatter(s.connect(x, other), 20*ms)
+		}
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(resumeWithin, "the message", func() bool { return *f.countAt(y) == 1 })
+		mend()
+	})
+}

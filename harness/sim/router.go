@@ -62,6 +62,7 @@ func (r *routerNode) review() {
 			r.w.fail(CommitsSurvive, "%v goes back from revision %d to %d", r, r.seen, r.core.Revision())
 		}
 		r.seen = r.core.Revision()
+		r.w.routed = max(r.w.routed, r.seen)
 		r.w.checkTable(r.node, r.core.Snapshot())
 		r.feed.notify()
 	}

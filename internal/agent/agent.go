@@ -68,6 +68,7 @@ type Agent struct {
 	silence  silence
 	lookups  lookups
 	hedges   hedges
+	leads    leads
 	reporter reporter
 	count    *count // nil outside a census
 
@@ -136,6 +137,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Ping:
 		if !m.Reply {
 			a.cfg.Sender.Send(from, pong)
+		} else if !m.Stranded {
+			a.ponged(now, from)
 		}
 	default:
 		a.drop(DropUnexpected)

@@ -78,6 +78,8 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
 		}
 		if direct {
 			a.askAround(now, m.Dst)
+		} else if m.Flags == 0 {
+			a.followLead(now, m, live)
 		}
 		// A suspect route is still the best one if no router answers, or routers cannot know it yet.
 		direct = direct && (!live || !r.committed)
@@ -122,7 +124,9 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 	switch e := a.cache.Use(m.Src.ID); {
 	case e == nil || e.Version < m.Src.Version:
-		a.learnCommitted(now, m.Src)
+		if a.learnCommitted(now, m.Src); e == nil { // the floor may have kept it out
+			a.leads.note(now, m.Src, m.Origin, false)
+		}
 	case e.Epoch > m.Src.Epoch:
 		a.notify(now, m.Origin, wire.Stale, e.Mapping())
 		return false
@@ -170,6 +174,9 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 		a.answered(now, m.Hints)
 	case wire.Redirect:
 		a.redirected(from, m.Hints)
+		for _, h := range m.Hints {
+			a.leads.note(now, h.Mapping, h.Locator, true)
+		}
 	default:
 	}
 }

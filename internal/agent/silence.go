@@ -39,6 +39,11 @@ const (
 	// them a trip through a router, and an overloaded fleet finds nodes silent all the time.
 	sweepEvery = 10 * time.Second
 
+	// When a router is found silent, the next rollCallSize are pinged, at most once in rollCallFor, and for that
+	// long those that answered are preferred. No verdict follows from it, so it cannot feed an overload.
+	rollCallSize = 4
+	rollCallFor  = time.Second
+
 	maxWatches = 4096
 )
 
@@ -55,6 +60,9 @@ type silence struct {
 	swept   time.Time
 
 	stranded sighting // the router that last said that it forwards without answering
+
+	called  time.Time      // the last roll call
+	present []addr.Locator // the routers that have answered it
 }
 
 type sighting struct {
@@ -160,6 +168,7 @@ func (a *Agent) probe(now time.Time, w *watch) {
 	w.silent, w.retry = true, retrySilent
 	s.silent++
 	a.stats.Silences++
+	a.callRoll(now, w.node)
 	if now.Sub(s.swept) < sweepEvery {
 		return
 	}
@@ -168,6 +177,26 @@ func (a *Agent) probe(now time.Time, w *watch) {
 		if e.Locator == w.node {
 			a.ask(e.ID)
 		}
+	}
+}
+
+// callRoll looks for a live router. Routers often die together, and finding that out one verdict at a time
+// would take longer than a stream that has backed off can spare.
+func (a *Agent) callRoll(now time.Time, silent addr.Locator) {
+	s, first := &a.silence, slices.Index(a.routers, silent)
+	if first < 0 || now.Sub(s.called) < rollCallFor {
+		return
+	}
+	s.called, s.present = now, s.present[:0]
+	for i := range min(rollCallSize, len(a.routers)-1) {
+		a.cfg.Sender.Send(a.routers[(first+1+i)%len(a.routers)], ping)
+	}
+}
+
+func (a *Agent) ponged(now time.Time, from addr.Locator) {
+	s := &a.silence
+	if now.Sub(s.called) < rollCallFor && slices.Contains(a.routers, from) && !slices.Contains(s.present, from) {
+		s.present = append(s.present, from)
 	}
 }
 
@@ -202,10 +231,19 @@ func (a *Agent) routerFrom(now time.Time, skip int) (router addr.Locator, live b
 	if len(a.routers) == 0 {
 		return 0, false
 	}
+	choosy := len(a.silence.present) > 0 && now.Sub(a.silence.called) < rollCallFor
 	for i := range a.routers {
-		if r := a.routers[(skip+i)%len(a.routers)]; a.answering(now, r) {
+		r := a.routers[(skip+i)%len(a.routers)]
+		if !a.answering(now, r) {
+			continue
+		}
+		if !choosy || slices.Contains(a.silence.present, r) {
 			return r, true
 		}
+		router = cmp.Or(router, r)
+	}
+	if router != 0 {
+		return router, true
 	}
 	// A router that cannot catch up still forwards. Any other may be dead.
 	if last := a.silence.stranded; last.node != 0 && now.Sub(last.at) < trustStranded {
