@@ -42,12 +42,14 @@ func (d *doorbell) serve(read func(socket uintptr) (more bool, err error)) error
 	step := func(fd uintptr) bool {
 		var more bool
 		if more, failed = read(uintptr(d.socket)); failed == nil && more != muted {
-			// A reader with a backlog needs no ring for each arrival. Unmuting rings if one slipped in.
+			// A reader with a backlog needs no ring for each arrival. Unmuting does not ring for one that slipped
+			// in if the socket is still on the kernel's ready list, so it is read once more.
 			event := unix.EpollEvent{Events: unix.EPOLLIN}
 			if muted = more; muted {
 				event.Events = 0
 			}
 			failed = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, d.socket, &event)
+			return true
 		}
 		return more || failed != nil
 	}

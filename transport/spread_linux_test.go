@@ -60,6 +60,32 @@ func TestEveryDatagramWakesTheReader(t *testing.T) {
 	}
 }
 
+// The handler of a backlog's last batch runs while the doorbell is muted, and after the socket was found empty.
+func TestDatagramAtTheEndOfABacklogWakesTheReader(t *testing.T) {
+	at := testnet.Locators(2)
+	reader, writer := listen(t, at[0], 1)[0], listen(t, at[1], 1)[0]
+	sizes := make(chan int, 2*batchSize)
+	writer.Send(burst(at[0], batchSize+2))
+	time.Sleep(20 * time.Millisecond) // for the poller to take the ring, which would hide the fault
+	go func() {
+		left := batchSize + 2
+		_ = reader.Serve(func(batch [][]byte) {
+			if left -= len(batch); left == 0 {
+				writer.Send(burst(at[0], 1))
+			}
+			sizes <- len(batch)
+		})
+	}()
+	for left := batchSize + 3; left > 0; {
+		select {
+		case n := <-sizes:
+			left -= n
+		case <-time.After(10 * time.Second):
+			t.Fatal("a datagram was left in the socket")
+		}
+	}
+}
+
 func TestCloseEndsServeUnderAFloodAndFreesTheAddress(t *testing.T) {
 	at := testnet.Locators(1)[0]
 	conn := listen(t, at, 1)[0]
