@@ -32,8 +32,8 @@ type etcdSystem struct {
 
 const (
 	tableStart, tableEnd = "t", "u"
-	// etcd's transactions are at their fastest for each key at about this size.
-	loadBatch = 100
+	// Larger transactions load no faster.
+	loadBatch = 1000
 )
 
 func etcdKey(id addr.ID) []byte { return binary.BigEndian.AppendUint64([]byte(tableStart), uint64(id)) }

@@ -16,14 +16,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// build compiles the released form of each system, unless bin has it already.
+// build compiles each system as a static program, as both are released, unless bin has it already.
 func build(ctx context.Context, bin string) error {
 	for name, pkg := range map[string]string{"perch": "perch.example/perch/cmd/perch", "etcd": "go.etcd.io/etcd/server/v3"} {
 		path := filepath.Join(bin, name)
 		if _, err := os.Stat(path); err == nil {
 			continue
 		}
-		if out, err := exec.CommandContext(ctx, "go", "build", "-o", path, pkg).CombinedOutput(); err != nil {
+		cmd := exec.CommandContext(ctx, "go", "build", "-o", path, pkg)
+		cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if out, err := cmd.CombinedOutput(); err != nil {
 			return fmt.Errorf("build %s: %w: %s", name, err, out)
 		}
 	}
@@ -162,7 +164,7 @@ func memory(processes ...*process) string {
 		}
 		return mib
 	}
-	return fmt.Sprintf("%.0f MiB (peak %.0f)", most("VmRSS:"), most("VmHWM:"))
+	return fmt.Sprintf("%.1f MiB (peak %.1f)", most("VmRSS:"), most("VmHWM:"))
 }
 
 func (l *lab) serverMemory() string {
