@@ -3,7 +3,7 @@
 `kestrel.yaml` is 40,000 hosts in 400 processes, with 66,000 to 96,000 messages a second. Setting it up was never the
 problem: the first run was warm in 63 s, and the largest host process held 121 MiB. CPU was. All runs were on a 32-core
 virtual machine that other builds and tests were using too, so they are single observations, and most changed several
-things at once. From the second run on, except where noted, the run's session had a higher scheduling weight than that
+things at once. From the second run on, except where noted, the run had a higher scheduling weight than that
 other work.
 
 | run | seed | what changed | outcome | p99 stall, worst group |
@@ -13,7 +13,7 @@ other work.
 | 3 | 6 | Bulletins had been added. One core each, 8 ms batches, huge pages. | Still at full CPU 45 s after the traffic ended; stopped | |
 | 4 | 6 | Back-off in the agent, 1 s bulletin laps, hosts nicer than servers, 5 ms batches. | 290,296 stalled, but it recovered between peaks | 7.2 s |
 | 5 | 6 | One core for a router, two for a replica, 8 ms batches. Timeouts that stretch with lag had been added. | Every promise held, with no retransmission | 46 ms |
-| 6 | 61 | None, and no extra weight for the session. | 116,825 stalled | 3.0 s |
+| 6 | 61 | None, and no extra weight. | 116,825 stalled | 3.0 s |
 | 7 | 61 | None. | 126,984 stalled | 13 s |
 | 8 | 61 | A busy host process takes its priority back. | Every promise held; 28,875 retransmissions | 500 ms |
 

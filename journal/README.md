@@ -1,0 +1,41 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their numbers, and what failed. Its figures are
+those of the time; the [docs](../README.md#documentation) have today's.
+
+| File | Records |
+|---|---|
+| **The whole** | |
+| [why-this-design](why-this-design.md) | Why hosts cache, routers correct and one store decides |
+| [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
+| **The store** | |
+| [store-state](store-state.md) | What the store replicates |
+| [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
+| [elections](elections.md) | Failing over in 500 ms without false elections |
+| [drain-pace](drain-pace.md) | How a drain is paced, and when a host is safe |
+| [routers-out-of-reach](routers-out-of-reach.md) | Why a commit waits for a router |
+| [api-and-client](api-and-client.md) | One service for gRPC and JSON, and telling refused from unknown |
+| **Routers and hosts** | |
+| [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
+| [idle-senders](idle-senders.md) | Bulletins, against their rivals |
+| [router-freshness](router-freshness.md) | How a router knows that it is current |
+| [router-speed](router-speed.md) | A router's packets, start and memory |
+| [overload](overload.md) | Failure detection that does not feed on overload |
+| **Tasks** | |
+| [streams](streams.md) | Streams that travel with their task |
+| [long-freezes](long-freezes.md) | Resuming after a long freeze |
+| [namespaces](namespaces.md) | Tasks that are network namespaces |
+| [namespace-speed](namespace-speed.md) | One TCP stream through a namespace |
+| **Operation** | |
+| [lost-history](lost-history.md) | Restoring a store under a running fleet |
+| [members-and-keys](members-and-keys.md) | Changing members and keys on running nodes |
+| [tracing](tracing.md) | How a trace asks a host |
+| [metrics](metrics.md) | Metrics without a cost for each packet |
+| [installing](installing.md) | Settings and the package |
+| **Checking and measuring** | |
+| [simulation](simulation.md) | The simulation, and the bugs that it found |
+| [audit](audit.md) | The check from the outside, and what it found |
+| [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |
+| [judging-a-run](judging-a-run.md) | How a run is judged |
+| [whole-fleet](whole-fleet.md) | Fitting 40,000 hosts on one machine |
+| [against-etcd](against-etcd.md) | The comparison with etcd, and the bottlenecks that it showed |
