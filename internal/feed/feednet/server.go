@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -126,18 +127,21 @@ func (s *Server) admit(places chan struct{}, what string) error {
 
 // send writes one message of the given payload size, within the send timeout.
 func send[T any](ctx context.Context, s *Server, stream *connect.ServerStream[T], message *T, size int) error {
-	deadline := time.Now().Add(s.sendTimeout)
-	if controller, ok := ctx.Value(controllerKey{}).(*http.ResponseController); ok {
-		if err := controller.SetWriteDeadline(deadline); err != nil {
-			return fmt.Errorf("feednet: set write deadline: %w", err)
+	// A deadline set beforehand could pass just after a write that succeeded, and end the call uncounted.
+	cutOff := make(chan struct{})
+	timer := time.AfterFunc(s.sendTimeout, func() {
+		defer close(cutOff)
+		s.slow.Add(1)
+		if controller, ok := ctx.Value(controllerKey{}).(*http.ResponseController); ok {
+			_ = controller.SetWriteDeadline(time.Unix(1, 0)) // it fails only if the stream has ended
 		}
-		// HTTP/2 resets the stream at the deadline even if nothing is being written.
-		defer func() { _ = controller.SetWriteDeadline(time.Time{}) }()
+	})
+	err := stream.Send(message)
+	if !timer.Stop() {
+		<-cutOff // the controller must not outlive the handler
+		err = cmp.Or(err, os.ErrDeadlineExceeded)
 	}
-	if err := stream.Send(message); err != nil {
-		if !time.Now().Before(deadline) {
-			s.slow.Add(1)
-		}
+	if err != nil {
 		return err
 	}
 	s.bytesOut.Add(uint64(size))
