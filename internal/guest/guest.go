@@ -83,10 +83,7 @@ func (g *guest) finish() {
 		return
 	}
 	a := g.alarms()
-	if own := a.own.Deadline(); !own.IsZero() && (next.IsZero() || own.Before(next)) {
-		next = own
-	}
-	g.port.Timers().Set(&a.next, next)
+	g.port.Timers().Set(&a.next, timer.Earliest(next, a.own.Deadline()))
 }
 
 // halt leaves the running phase.

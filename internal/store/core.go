@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/replica"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -81,12 +82,7 @@ func (c *Core) Tick(now time.Time) {
 }
 
 // Deadline implements wire.Node.
-func (c *Core) Deadline() time.Time {
-	if t := c.Driver.Deadline(); !t.IsZero() && (c.next.IsZero() || t.Before(c.next)) {
-		return t
-	}
-	return c.next
-}
+func (c *Core) Deadline() time.Time { return timer.Earliest(c.next, c.Driver.Deadline()) }
 
 // Changes implements feed.Source. A replica that does not serve shows nothing, since it may hold
 // commands that never commit. Nor does one that has lost history.

@@ -224,9 +224,7 @@ func (d *Driver) Deadline() time.Time {
 		return d.now
 	}
 	if l := d.leader; l != nil {
-		if t := l.timers.Deadline(); !t.IsZero() && (next.IsZero() || t.Before(next)) {
-			return t
-		}
+		return timer.Earliest(next, l.timers.Deadline())
 	}
 	return next
 }
