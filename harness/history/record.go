@@ -35,9 +35,6 @@ func calibrate() (at time.Time, t Time) {
 // Now returns the current Time.
 func Now() Time { return epochTime.Add(time.Since(epoch)) }
 
-// At converts a time that came from time.Now in this process.
-func At(t time.Time) Time { return epochTime.Add(t.Sub(epoch)) }
-
 // Local converts t for use with this process's timers.
 func (t Time) Local() time.Time { return epoch.Add(t.Sub(epochTime)) }
 
