@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"perch.example/perch/internal/replica/vfs"
 )
 
 const (
@@ -121,15 +123,7 @@ func (c *Cluster) Write(dir string) error {
 			return err
 		}
 	}
-	return syncDir(dir)
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return vfs.Dir(dir).Sync()
 }
 
 type file struct {

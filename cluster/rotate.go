@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/replica/vfs"
 )
 
 // A Stage is one step in replacing the datagram key or the authority. Nodes at
@@ -190,7 +191,7 @@ func replace(dir string, files ...file) error {
 		if err := os.Rename(path+".new", path); err != nil {
 			return err
 		}
-		if err := syncDir(dir); err != nil {
+		if err := vfs.Dir(dir).Sync(); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/backup"
 )
@@ -86,11 +87,7 @@ func createFile(path string, content []byte) error {
 	} else if err != nil {
 		return err
 	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return vfs.Dir(filepath.Dir(path)).Sync()
 }
 
 func (a *app) printBackup(verb, path string, b *backup.Backup) error {
