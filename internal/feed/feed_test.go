@@ -2,7 +2,6 @@ package feed
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"hash/crc32"
@@ -99,7 +98,7 @@ func TestDamagedSnapshotsAreRefused(t *testing.T) {
 
 func seal(format byte, body []byte) []byte {
 	b := append(append([]byte(snapshotMagic), format), body...)
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+	return packed.AppendChecksum(b)
 }
 
 func TestChangesThatDoNotFit(t *testing.T) {

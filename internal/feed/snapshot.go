@@ -28,8 +28,6 @@ const (
 // SnapshotPart is the most that WriteSnapshot writes at once.
 const SnapshotPart = 256 << 10
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // AppendSnapshot appends the state's encoding to b: about 11 bytes a task,
 // with its own format version and checksum.
 func (s *State) AppendSnapshot(b []byte) []byte {
@@ -58,7 +56,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		if len(b) < SnapshotPart/2 {
 			return b
 		}
-		sum = crc32.Update(sum, castagnoli, b)
+		sum = crc32.Update(sum, packed.Castagnoli, b)
 		write(b)
 		return b[:0]
 	}
@@ -73,24 +71,18 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		b = binary.AppendUvarint(b, uint64(m.Task))
 		b = binary.AppendUvarint(b, uint64(m.Target))
 	}
-	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, castagnoli, b)))
+	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
 }
 
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	const header = len(snapshotMagic) + 1
-	end := len(b) - crc32.Size
-	switch {
-	case end < header || !bytes.HasPrefix(b, []byte(snapshotMagic)):
-		return nil, fmt.Errorf("feed: not a snapshot: %w", packed.ErrCorrupt)
-	case crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
-		return nil, fmt.Errorf("feed: snapshot fails its checksum: %w", packed.ErrCorrupt)
-	case b[header-1] != snapshotFormat:
-		return nil, fmt.Errorf("feed: snapshot has format %d, and this build reads %d", b[header-1], snapshotFormat)
+	body, err := packed.OpenSnapshot(b, snapshotMagic, snapshotFormat)
+	if err != nil {
+		return nil, fmt.Errorf("feed: %w", err)
 	}
-	r := packed.NewReader(b[header:end])
+	r := packed.NewReader(body)
 	s := &State{revision: addr.Revision(r.UpTo(math.MaxInt64))}
 	s.table = table.Decode(r, s.revision)
 	s.hosts = decodeLocators(r)

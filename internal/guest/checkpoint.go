@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
+	"perch.example/perch/internal/packed"
 	"perch.example/perch/internal/stream"
 )
 
@@ -17,8 +17,6 @@ const (
 	headerSize        = 5
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
 // checkpoint may run off the loop.
 func (g *guest) checkpoint() ([]byte, error) {
 	var state []byte
@@ -29,7 +27,7 @@ func (g *guest) checkpoint() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := headerSize + len(state) + crc32.Size
+	size := headerSize + len(state) + packed.ChecksumSize
 	if g.streams != nil {
 		size += g.streams.SizeHint()
 	}
@@ -40,7 +38,7 @@ func (g *guest) checkpoint() ([]byte, error) {
 	b[0] = checkpointVersion
 	binary.BigEndian.PutUint32(b[1:], uint32(len(b)-headerSize))
 	b = append(b, state...)
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli)), nil
+	return packed.AppendChecksum(b), nil
 }
 
 // restore may run off the loop.
@@ -58,16 +56,17 @@ func (g *guest) restore(kind Kind, checkpoint []byte) error {
 }
 
 func split(b []byte) (streams, state []byte, err error) {
-	if len(b) < headerSize+crc32.Size {
+	if len(b) < headerSize+packed.ChecksumSize {
 		return nil, nil, errors.New("checkpoint is cut short")
 	}
 	if b[0] != checkpointVersion {
 		return nil, nil, fmt.Errorf("checkpoint has format %d, and this build reads %d", b[0], checkpointVersion)
 	}
-	end := len(b) - crc32.Size
-	n, body := binary.BigEndian.Uint32(b[1:]), b[headerSize:end:end]
-	if crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]) || uint64(n) > uint64(len(body)) {
+	n := binary.BigEndian.Uint32(b[1:])
+	b, ok := packed.CutChecksum(b)
+	if !ok || uint64(n) > uint64(len(b)-headerSize) {
 		return nil, nil, errors.New("checkpoint is corrupt")
 	}
+	body := b[headerSize:]
 	return body[:n], body[n:], nil
 }

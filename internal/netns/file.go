@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"os"
+
+	"perch.example/perch/internal/packed"
 )
 
 // Every file in a machine's directory is:
@@ -13,26 +15,23 @@ import (
 //	version u8 | body | CRC-32C of both, big-endian u32
 const fileVersion = 1
 
-var (
-	errCorrupt = errors.New("the file is corrupt")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var errCorrupt = errors.New("the file is corrupt")
 
 func appendFramed(b, body []byte) []byte {
 	start := len(b)
 	b = append(append(b, fileVersion), body...)
-	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], castagnoli))
+	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b[start:], packed.Castagnoli))
 }
 
 func unframe(b []byte) ([]byte, error) {
-	end := len(b) - crc32.Size
+	b, ok := packed.CutChecksum(b)
 	switch {
-	case end < 1 || crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
+	case !ok || len(b) == 0:
 		return nil, errCorrupt
 	case b[0] != fileVersion:
 		return nil, fmt.Errorf("the file has format %d, and this build reads %d", b[0], fileVersion)
 	}
-	return b[1:end], nil
+	return b[1:], nil
 }
 
 func readFile(path string) ([]byte, error) {

@@ -2,11 +2,11 @@ package netns
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"os"
 	"testing"
+
+	"perch.example/perch/internal/packed"
 )
 
 func TestSaved(t *testing.T) {
@@ -41,7 +41,7 @@ func TestSaved(t *testing.T) {
 
 	// Going back to an older build must not lose the tasks that a newer one saved.
 	newer := []byte{fileVersion + 1}
-	if err := os.WriteFile(s.statePath(), binary.BigEndian.AppendUint32(newer, crc32.Checksum(newer, castagnoli)), 0o600); err != nil {
+	if err := os.WriteFile(s.statePath(), packed.AppendChecksum(newer), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if _, _, err := s.Load(); err == nil || errors.Is(err, ErrUnusable) {

@@ -1,5 +1,5 @@
-// Package packed reads the varint encodings that the table and the feed
-// write with encoding/binary. It imports nothing of Perch's.
+// Package packed owns what Perch's stored formats and streams share: reading the varints that they
+// write with encoding/binary, and the checksum at a format's end. It imports nothing of Perch's.
 package packed
 
 import (

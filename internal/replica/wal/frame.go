@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"perch.example/perch/internal/packed"
 )
 
 // ErrDamaged is wrapped by errors that mean a file is not what was written.
@@ -20,9 +22,7 @@ const (
 	frameHeader = 12
 )
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
+func checksum(b []byte) uint32 { return crc32.Checksum(b, packed.Castagnoli) }
 
 // appendFrame appends a frame whose payload is what fill appends.
 func appendFrame(b []byte, fill func([]byte) []byte) []byte {

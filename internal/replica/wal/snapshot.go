@@ -110,7 +110,7 @@ func (f *SnapshotFile) Discard() {
 // WriteSnapshot writes and syncs the file s.ID, and returns s with its size.
 // A nil machine stands for one that has applied nothing.
 func WriteSnapshot(dir vfs.FS, s Snapshot, machine func(io.Writer) error) (Snapshot, error) {
-	f, sum, header := NewSnapshotFile(dir, s.ID), crc32.New(castagnoli), s.header()
+	f, sum, header := NewSnapshotFile(dir, s.ID), crc32.New(packed.Castagnoli), s.header()
 	out := bufio.NewWriterSize(io.MultiWriter(f, sum), bufferSize)
 	_, err := out.Write(header)
 	if err == nil && machine != nil {
@@ -171,7 +171,7 @@ func checkSnapshot(f io.ReaderAt, size int64) (Snapshot, error) {
 	if err != nil {
 		return Snapshot{}, err
 	}
-	sum := crc32.New(castagnoli)
+	sum := crc32.New(packed.Castagnoli)
 	if _, err := io.Copy(sum, io.NewSectionReader(f, 0, end)); err != nil {
 		return Snapshot{}, err
 	}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/packed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -238,7 +238,7 @@ func FuzzRestore(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m := New(0)
-		install, err := m.Restore(bytes.NewReader(binary.BigEndian.AppendUint32(slices.Clone(b), crc32.Checksum(b, castagnoli))))
+		install, err := m.Restore(bytes.NewReader(packed.AppendChecksum(slices.Clone(b))))
 		if err != nil {
 			return
 		}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -23,8 +22,6 @@ const (
 // recentChanges go into each snapshot. Without them, a leader that was restored from one could not
 // resume a watch, or a router's feed, that was even one change behind it.
 const recentChanges = 1 << 14
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // An image is the stored part of a machine, frozen.
 type image struct {
@@ -114,7 +111,7 @@ type summingWriter struct {
 
 func (w *summingWriter) Write(b []byte) (int, error) {
 	if w.err == nil {
-		w.sum = crc32.Update(w.sum, castagnoli, b)
+		w.sum = crc32.Update(w.sum, packed.Castagnoli, b)
 		_, w.err = w.to.Write(b)
 	}
 	return len(b), nil
@@ -149,18 +146,12 @@ func (m *Machine) Restore(r io.Reader) (install func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("state: read snapshot: %w", err)
 	}
-	const header = len(snapshotMagic) + 1
-	end := len(b) - crc32.Size
-	switch {
-	case end < header || !bytes.HasPrefix(b, []byte(snapshotMagic)):
-		return nil, fmt.Errorf("state: not a snapshot: %w", packed.ErrCorrupt)
-	case crc32.Checksum(b[:end], castagnoli) != binary.BigEndian.Uint32(b[end:]):
-		return nil, fmt.Errorf("state: snapshot fails its checksum: %w", packed.ErrCorrupt)
-	case b[header-1] != snapshotFormat:
-		return nil, fmt.Errorf("state: snapshot has format %d, and this build reads %d", b[header-1], snapshotFormat)
+	body, err := packed.OpenSnapshot(b, snapshotMagic, snapshotFormat)
+	if err != nil {
+		return nil, fmt.Errorf("state: %w", err)
 	}
 	var im image
-	c := reader(b[header:end])
+	c := reader(body)
 	im.code(c)
 	if err := c.in.Finish(); err != nil {
 		return nil, fmt.Errorf("state: snapshot: %w", err)
