@@ -9,13 +9,10 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/cluster"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/router"
-	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testcluster"
 )
 
 func check(t *testing.T, err error) {
@@ -34,32 +31,16 @@ type fleet struct {
 }
 
 func startFleet(ctx context.Context, t *testing.T, plan *scenario.Plan) *fleet {
-	at := testnet.Locators(2 + plan.Fleet.Hosts)
-	keys, err := cluster.Generate(at[:1])
-	check(t, err)
-	config := store.Config{Cluster: keys, Listen: at[0], DataDir: t.TempDir(), RuntimeDir: t.TempDir()}
-	check(t, store.Init(config))
-	replica, err := store.Start(ctx, config)
-	check(t, err)
-	t.Cleanup(func() { _ = replica.Close() })
-	r, err := router.Start(ctx, router.Config{Cluster: keys, Listen: at[1]})
-	check(t, err)
-	t.Cleanup(func() { _ = r.Close() })
-	check(t, r.WaitReady(ctx))
-
 	f := &fleet{script: NewScript(plan), journals: t.TempDir()}
-	f.store, err = client.New(client.Config{Cluster: keys, Patience: client.Forever})
-	check(t, err)
-	t.Cleanup(f.store.Close)
+	c := testcluster.Start(ctx, testcluster.Config{})
+	t.Cleanup(c.Close)
+	f.store = c.Scheduler
 	var groups []client.TaskGroup
 	for index := range plan.Fleet.Hosts {
 		journal, err := history.Open(f.journals, scenario.Node{Role: scenario.Host, Index: index})
 		check(t, err)
 		h := f.script.NewHost(journal)
-		agent, err := host.Start(ctx, host.Config{
-			Cluster: keys, Name: hostName(index), Rack: "r", Listen: at[2+index], Kinds: map[string]host.Kind{KindName: h.Kind()}, Observer: h,
-		})
-		check(t, err)
+		agent := c.StartHost(host.Config{Name: hostName(index), Rack: "r", Kinds: map[string]host.Kind{KindName: h.Kind()}, Observer: h})
 		t.Cleanup(func() { _, _ = agent.Close(), journal.Close() })
 		h.Attach(agent)
 		f.hosts = append(f.hosts, h)
@@ -69,7 +50,7 @@ func startFleet(ctx context.Context, t *testing.T, plan *scenario.Plan) *fleet {
 	created, err := f.store.CreateTasks(ctx, client.CreateRequest{Groups: groups})
 	check(t, err)
 	f.script.SetTasks(func(task int) addr.ID { return created.First + addr.ID(task) })
-	check(t, poll(ctx, func() bool { return r.Stats().Mappings == plan.Fleet.Tasks }))
+	check(t, poll(ctx, func() bool { return c.Routers[0].Stats().Mappings == plan.Fleet.Tasks }))
 	for index, h := range f.hosts {
 		check(t, h.Open(ctx, index))
 	}

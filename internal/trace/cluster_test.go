@@ -14,9 +14,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testcluster"
 	"perch.example/perch/internal/trace"
 	"perch.example/perch/transport"
 )
@@ -50,29 +49,17 @@ func check(err error) {
 func newSite(t *testing.T) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	at := testnet.Locators(8)
-	s := &site{T: t, ctx: ctx, keys: must(cluster.Generate(at[:3])), routers: at[3:5]}
+	s := &site{T: t, ctx: ctx}
 	s.drop(func(addr.Locator, transport.Datagram) bool { return false })
-	for _, l := range at[:3] {
-		cfg := store.Config{Cluster: s.keys, Listen: l, Network: network{s}, DataDir: t.TempDir(), RuntimeDir: t.TempDir()}
-		check(store.Init(cfg))
-		replica := must(store.Start(ctx, cfg))
-		t.Cleanup(func() { _ = replica.Close() })
-		s.replicas = append(s.replicas, replica)
+	c := testcluster.Start(ctx, testcluster.Config{Replicas: 3, Routers: 2, Network: network{s}})
+	t.Cleanup(c.Close)
+	s.Client, s.keys, s.replicas, s.routers = c.Scheduler, c.Keys, c.Replicas, c.RouterLocators
+	for _, r := range c.Routers { // each registration is one revision
+		s.eventually(func() bool { return r.Stats().Applied >= addr.Revision(len(c.Routers)) })
 	}
-	for _, l := range s.routers {
-		r := must(router.Start(ctx, router.Config{Cluster: s.keys, Listen: l, Network: network{s}}))
-		t.Cleanup(func() { _ = r.Close() })
-		check(r.WaitReady(ctx))
-		s.eventually(func() bool { return r.Stats().Applied > addr.Revision(slices.Index(s.routers, l)) })
+	for i := range 3 {
+		s.hosts = append(s.hosts, c.StartHost(host.Config{Name: fmt.Sprint("h", i), Rack: "r"}))
 	}
-	for i, l := range at[5:] {
-		h := must(host.Start(ctx, host.Config{Cluster: s.keys, Listen: l, Network: network{s}, Name: fmt.Sprint("h", i), Rack: "r"}))
-		t.Cleanup(func() { _ = h.Close() })
-		s.hosts = append(s.hosts, h)
-	}
-	s.Client = must(client.New(client.Config{Cluster: s.keys, Patience: client.Forever}))
-	t.Cleanup(s.Close)
 	s.a, s.b = s.create("h0"), s.create("h1")
 	s.expect(true, "")
 	return s
