@@ -48,21 +48,27 @@ fail with the fix taken out; that fix has since been replaced by another.
 The two stalls of 1 in 108,000 each had several causes at once. Their fixes were checked by scripts, since the seeds
 had taken another course by then.
 
-Three failures changed the check and not the product:
+## Excuses that were taken back
 
-- A sender with a one-entry cache stalled behind a router that could not reach the task's host. Each redirect was
-  evicted before the retransmission. That is now a stated condition of the promise.
-- A leader whose clock had jumped five minutes took over 20 s to fence a host. It calls old incarnations once a
-  minute by design, so fencing is now allowed 80 s.
-- With every bulletin lost and a tenth of all datagrams replayed, replays of a dead old host's packets kept it from
-  seeming silent, and a stream stalled for over 2 s after a move. That is a real limit, and now a stated condition.
-  Closing it takes a token in each ping and a watch that nothing else clears, which was not built. Whoever can
-  replay datagrams can usually drop them too.
+Three failures first changed the check and not the product, and one excuse hid a real fault. A review held each against
+the promise, which excuses a stream only while one of its hosts is cut off, or its sender needs a router and has none.
 
-One weakness is known and not fixed. A host finds dead routers one after another, and late answers stretch each
-verdict to 470 ms. In seeds biased toward that (four of five routers killed at once, one-entry caches, late hints, no
-bulletins), 1 of 8,000 stalled for over 2 s. Pinging all routers together would cure it, but is the kind of
-load that made an overloaded fleet collapse, and was not tried.
+| The excuse | What became of it |
+|---|---|
+| A tiny cache, or a router that is not serving, and any router in reach is cut off from the task's host. Each redirect was evicted before the retransmission. | Removed. A miss that follows a redirect sends a twin to where the redirect pointed. |
+| A replay of any dead node's datagram restarted the clock of every stream on the host that got it. | Removed from the check, but not cured: replays that meet every retransmission still hide a dead host. That takes a token in each ping and a watch that no other packet clears, so pings between all busy peers. Not built. |
+| No router in reach has the mapping. | Narrowed: the move's begin counts too, and a new check fails any commit whose begin no router has had (16 of 150 seeds, with that wait taken out of the store). With no excuse at all, 1 seed of 4,000 failed, in which routers restarted with empty or old disks while the store was in trouble. |
+| Fencing may take 80 s, since the leader calls old incarnations once a minute. | Allowed only in runs where a replica's clock has jumped. No promise bounds fencing. |
+
+Two known weaknesses were fixed with them:
+
+- A host found dead routers one after another, at up to 470 ms each. Now the first verdict pings the next four. The
+  answers only set a preference, and silence gives no verdict, so an overloaded host adds four pings a second at most.
+- With no router, a receiver could not reply to a task whose mapping was older than its floor. It now sends a twin
+  to the host that the packet came from. Caching that mapping would let a version go back.
+
+Under the stricter check, seeds were biased toward these cases by a temporary edit: up to five routers, long router faults,
+caches of one or two entries, few bulletins. Of 6,000, 6 stalled before the fixes and none after. A further 25,000 passed.
 
 ## Teeth
 
@@ -111,4 +117,4 @@ not repeated. Each long run has ended in a stall or two, so expect more at about
 ## What it missed
 
 A run on separate machines stalled a stream for 3.4 s with every router cut off from the store. The simulation makes
-that fault, but excuses a stream while no router in reach has the mapping, so it could not fail on it.
+that fault, but excused a stream while no router in reach had the mapping, so it could not fail on it.

@@ -15,6 +15,7 @@ const (
 	// drain's back-off, of 10 s. Streams get only resumeWithin.
 	recoverWithin = 20 * time.Second
 	// fenceWithin is for a host that was declared off long ago, which the leader calls about once a minute.
+	// No run lasts that long, so it applies only if a replica's clock has jumped.
 	fenceWithin = 80 * time.Second
 )
 
@@ -88,7 +89,8 @@ func (w *world) settle() {
 		if what == "" {
 			return
 		}
-		if w.now < began+fenceWithin && slices.ContainsFunc(w.hosts, func(h *hostNode) bool { return h.disowned }) {
+		aged := slices.ContainsFunc(w.stores, func(s *storeNode) bool { return s.jumped })
+		if aged && w.now < began+fenceWithin && slices.ContainsFunc(w.hosts, func(h *hostNode) bool { return h.disowned }) {
 			deadline = max(deadline, w.now+5*time.Second)
 		}
 		if w.now > deadline {

@@ -52,7 +52,6 @@ type packet struct {
 	from, to *node
 	data     []byte
 	log      bool
-	replayed bool
 	trail    *hop   // where a task's packet has been
 	text     string // for the trace
 }
@@ -167,9 +166,7 @@ func (w *world) transmit(p *packet, m wire.Message) {
 		return
 	}
 	if w.chance(c.replay) {
-		again := p.clone()
-		again.replayed = true
-		w.deliverIn(w.spread(ms, 3*time.Second), again)
+		w.deliverIn(w.spread(ms, 3*time.Second), p.clone())
 	}
 	if w.blocked(p.from, p.to) || w.chance(c.loss) || c.singlesOut(m) {
 		w.trace.packet(p, "lost")
@@ -229,9 +226,6 @@ func (w *world) receive(now time.Time, p *packet) {
 	if err != nil {
 		w.stats.Rejected++
 		return
-	}
-	if p.replayed && !p.from.working() && m.Type() != wire.TypeBulletin && m.Type() != wire.TypeOrders {
-		n.misledAt = w.now
 	}
 	if m, ok := m.(*wire.Data); ok {
 		w.carrying, w.arrival = m, hop{node: n, stamp: m.Stamp, flags: m.Flags, prev: p.trail}

@@ -32,11 +32,10 @@ type node struct {
 	// backlog is what came during a pause.
 	backlog []func(now time.Time)
 
-	skew  time.Duration // of its clock
-	armed time.Duration // when its alarm rings, or zero
-	spins int
-	// misledAt is when a replay last made a dead or paused node look alive to this one.
-	misledAt time.Duration
+	skew   time.Duration // of its clock
+	armed  time.Duration // when its alarm rings, or zero
+	spins  int
+	jumped bool // its clock has
 
 	// receiveLog takes the messages of the replicated log.
 	receiveLog func(now time.Time, from addr.Locator, message []byte)
@@ -152,6 +151,7 @@ func (n *node) unpause() {
 
 // jump moves the node's clock forward. Perch reads only the monotonic clock, which never goes back.
 func (n *node) jump(d time.Duration) {
+	n.jumped = true
 	n.w.note(n, "CLOCK JUMPS by %v", d)
 	n.skew += d
 	n.wake(time.Microsecond)

@@ -11,7 +11,8 @@ const (
 	FlagMissed Flags = 1 << iota
 	// FlagRouted marks a packet that has crossed a router.
 	FlagRouted
-	// FlagTwin marks a second copy, sent to the target of an open move. It is never passed on.
+	// FlagTwin marks a second copy, sent to where its task may be, such as the target of an open move. A host
+	// that has not had the task drops it.
 	FlagTwin
 	// FlagProbe marks a trace's packet. It travels like any other, but no task is given it.
 	FlagProbe
