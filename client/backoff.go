@@ -37,6 +37,9 @@ func sleep(ctx context.Context, d time.Duration) bool {
 // both returns a context that ends with either a or b.
 func both(a, b context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancel(a)
+	if b.Err() != nil { // AfterFunc would cancel from another goroutine, perhaps after a request has left
+		cancel()
+	}
 	stop := context.AfterFunc(b, cancel)
 	return ctx, func() { stop(); cancel() }
 }

@@ -213,6 +213,16 @@ func TestInterruptions(t *testing.T) {
 	}
 }
 
+func TestAContextThatHasEndedEndsBothAtOnce(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	ctx, done := both(t.Context(), ended)
+	defer done()
+	if ctx.Err() == nil {
+		t.Fatal("a closed client could still send a request")
+	}
+}
+
 func TestWrongRoleIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := newFakeStore(t).client(cluster.Reader, patient).Move(t.Context(), MoveRequest{ID: 1})
