@@ -144,7 +144,7 @@ func TestKeysAndAuthorityAreReplacedWithNoLostPacket(t *testing.T) {
 	before := s.copyDir(s.Cluster)
 	thief := must(client.New(client.Config{Cluster: must(cluster.Load(before)), Patience: 300 * time.Millisecond}))
 	defer thief.Close()
-	must(thief.Leader(s.ctx)) // and it keeps the connection
+	s.eventually("the thief is connected", func() bool { return second(thief.Leader(s.ctx)) == nil }) // and it stays so
 
 	s.exits(exitFailed, "keys", "promote")
 	for round, stage := range []string{"add", "promote", "retire", "renew"} {
