@@ -1,0 +1,87 @@
+# Against etcd, and the bottlenecks that it showed
+
+The figures are from an otherwise idle 32-vCPU EPYC virtual machine unless they are marked *busy*. Busy ones come
+from a shared machine whose load average was between 25 and 200, where one build's rate varied threefold. They
+served only for profiles.
+
+## Giving etcd its best changed the answer
+
+The targets were set from a first measurement in which etcd took one put for each change: p99 53 ms at 1,000
+watchers, and 28 s at 10,000. With the same changes in transactions of 100, a watcher gets 30 messages in place of
+3,000, and the same etcd does 25 ms and 333 ms. I had also assumed that 5,000 watches for each host would be too
+many even to set up. etcd opens about 400,000 a second, and at 1,000 hosts they are its fastest kind.
+
+So the latency targets against etcd are missed, and were never within reach. A move is two commits with a lap of
+bulletins after each, and laps are spread out on purpose so that a drain does not wake every host at once. Sending a
+lap of commits without the 20 ms gap would save perhaps 10 ms of 60 at 1,000 hosts. It was not built: streams follow
+the begin and not the commit, so it would cost a drain datagrams and save it nothing.
+
+## Single writes
+
+1,000 callers, creations a second:
+
+| step | over 1 or 8 connections | over 1,000 connections | CPU for each, shared connections |
+|---|---|---|---|
+| At first | 32,000 | 19,000 | 600 µs |
+| `Batch`, used by the Go client when over 16 writes are open | 46,000 to 51,000 | 16,000 to 32,000 | 200 to 230 µs |
+| Bursts of orders leave on other goroutines | 53,000 to 54,000 | 27,000 to 42,000 | 210 µs |
+
+- **HTTP/2.** Two thirds of the CPU went on one call for each write. A batch streams its answers, because a creation
+  on a silent host takes 300 ms and would hold up the rest. The client gathers for a fixed millisecond and does not wait
+  for an earlier batch, for the same reason.
+- **The log's thread.** With a third of the CPU, the rate had risen only by half, so something serial remained. Each
+  creation sends its host a datagram, and on loopback the sender pays for waking the receiver: over half of the
+  leader's thread (busy). Moving that off the thread gave 13% singly and 39% in batches of 100, in two alternating pairs.
+- **Fewer log entries in flight** was a wrong guess. With 2 in place of 8 there was no gain in rate or CPU that could
+  be told from the noise (busy), and it was dropped.
+- **Still there.** With a connection for each caller, one pause of 100 ms has all 1,000 clients poll every replica for a
+  new leader, which is thousands of TLS handshakes. They show in the profile, and those runs have a p99 of 400 to 1,500 ms.
+  Polling later would slow failover, which matters more.
+
+## Remembered outcomes
+
+Each request's outcome is kept for ten minutes, in 1 GiB at most. At 13,000 creations a second that filled, and every
+write was then refused, a drain's included. Creations and deletions now stop at seven eighths, which leaves the others
+1,700 a second. The sustained rate of single creations is therefore 11,000 a second, a fifth of the peak and 2,000
+times a 40,000-host fleet's rate of moves. Smaller records would gain less than twofold. Sessions with sequence numbers,
+in which a client says which outcomes it has seen, would lift the limit. Neither was built.
+
+## Idle replicas and routers
+
+An idle node's profile has no work in it, only wake-ups, which cost about 150 µs each on these virtual machines. With 16
+routers a replica was woken by 640 statuses a second, each passing through three goroutines.
+
+| change | replica, % of a core | router | |
+|---|---|---|---|
+| At first | 17.7, 18.8 | 9.6, 9.5 | busy |
+| Two cores for each process | 14.9 | 7.5 | busy; not kept |
+| A status with no news waits for the replica's next beat | 14.1, 10.8 | 10.3, 8.6 | busy; kept |
+| And beats drift into step by the wall clock | 9.9, 8.2 | 6.8, 6.7 | busy |
+| At first | 12.2, 12.9 | 6.0, 6.5 | |
+| Both changes | 9.2, 8.8 | 6.2, 5.9 | |
+
+Beats in step did nothing for routers on the idle machine, and failed a test of a router that restarts with nobody in
+reach, so they were taken out. The kept change was not measured alone there with 16 routers; with 4, a replica went
+from 7.2% to 5.7%. What is left is the price of 25 ms heartbeats. etcd, with 100 ms ones, idles at 2%.
+
+## A replica's memory
+
+The live state is 120 MiB at 40,000 hosts, and the collector lets the heap reach twice the most that it has held. A
+snapshot was built whole before it was written, and so counted twice. It is now written in parts, at the cost of encoding
+the table a second time to learn its length. That took a replica from 179 to 164 MiB with 1,000 hosts, and did nothing
+with 40,000 (258 MiB, busy, and 259). With 16 routers and after 3,000 moves it is 440 to 490 MiB, and I did not find out
+why. A lower `GOGC` was not tried.
+
+## Moves faster than bulletins
+
+Drains are paced by what routers can announce. Single moves are not. At 1,000 a second,
+40,000 hosts and 16 routers on one machine use all its cores. Every move committed, but 15 s later 4% of the
+cached entries had not been updated, and at 100,000 hosts 23%. In a second run, with 9% missing, hosts had given
+up on 21,505 gaps in their bulletins. That is safe, since they then doubt their caches. Routers had separately been found
+to fall behind their feed while sending bulletins. Once they rested between the steps of a lap, the same run finished with
+a p99 of 1.4 s and half the CPU. Pacing single moves was not built.
+
+## Listing
+
+The whole table takes 0.5 s as columns of numbers, and 4 s as records with host names and kinds, against etcd's 3.5 s.
+Pages are fetched one after another, and each address is printed and parsed. That was left as it is.
