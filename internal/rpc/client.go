@@ -62,7 +62,13 @@ func ClientOptions() connect.ClientOption {
 // NewClient returns a client, without connecting yet.
 func NewClient(cfg ClientConfig) (*Client, error) {
 	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), isNode: sendsDatagrams(cfg.As), dialing: make(chan struct{}, 1)}
-	c.tls = func() (*tls.Config, error) { return cfg.Cluster.ClientTLS(cfg.As, cfg.To) }
+	c.tls = func() (*tls.Config, error) {
+		config, err := cfg.Cluster.ClientTLS(cfg.As, cfg.To)
+		if err == nil && cfg.As == cluster.Host {
+			config.NextProtos = []string{"h2", hostProtocol}
+		}
+		return config, err
+	}
 	if _, err := c.tls(); err != nil {
 		return nil, err
 	}

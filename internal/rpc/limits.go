@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -26,13 +27,18 @@ const (
 // limits bound what callers of the public API can make a server hold.
 type limits struct {
 	connections  int
+	handshakes   int           // of hosts, at once
+	queue        time.Duration // that a host waits for its handshake
 	calls        int64
 	requestBytes int64         // of all open calls together
 	read         time.Duration // for a whole request
 	write        time.Duration // for each message of a response
 }
 
-var defaultLimits = limits{connections: 65_536, calls: 65_536, requestBytes: 128 << 20, read: 10 * time.Second, write: 10 * time.Second}
+var defaultLimits = limits{
+	connections: 65_536, handshakes: handshakesPerCore * runtime.GOMAXPROCS(0), queue: longestQueue,
+	calls: 65_536, requestBytes: 128 << 20, read: 10 * time.Second, write: 10 * time.Second,
+}
 
 func busy() error {
 	return connect.NewError(connect.CodeUnavailable, errors.New("the server holds too many requests; try again"))

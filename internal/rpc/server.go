@@ -119,7 +119,8 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 		// Mostly handshakes that a client gave up on.
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	tlsConfig := followCertificates(cfg.Cluster, cfg.Role)
+	hosts := turnstile{make(chan struct{}, limits.handshakes), limits.queue, &s.gate.turnedAway}
+	tlsConfig := hosts.guard(followCertificates(cfg.Cluster, cfg.Role))
 	s.unfollow = cfg.Cluster.OnReload(func() { s.dropDistrusted(cfg.Cluster) })
 	go func() {
 		defer close(s.done)
