@@ -204,6 +204,12 @@ func (t *tracker) startPolls(ctx context.Context) {
 func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
 	defer failed()
 	retry, wait := newBackoff(t.pace), uint32((pollPaces * t.pace).Milliseconds())
+	// Hosts ask now and then instead. An election would wake all their held polls at once, and then bring
+	// all their calls to the new leader, which is enough to unseat it.
+	host := t.cfg.Role == cluster.Host
+	if host {
+		wait = 0
+	}
 	for delay := time.Duration(0); sleep(ctx, delay); {
 		began := time.Now()
 		answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: t.current().term, WaitMs: wait})
@@ -214,6 +220,11 @@ func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
 			t.report(err)
 			failed()
 			delay = retry.next()
+		case host:
+			t.observe(answer.Leader, answer.Term)
+			if delay = retry.next(); answer.Leader != "" {
+				delay += 2 * t.pace
+			}
 		default:
 			t.observe(answer.Leader, answer.Term)
 			retry = newBackoff(t.pace)
