@@ -71,5 +71,5 @@ a run is set up as run 7 was.
 ## Still open
 
 Run 8 misses the target of 100 ms. The streams of a hot task that hopped stalled about 200 ms, and idle streams that woke
-together up to 740 ms. The first has not been traced. The second is not caused by moves: with `--no-events`, the same seed
+together up to 740 ms. The first was a fault of the product: see [herds](herds.md). The second is not caused by moves: with `--no-events`, the same seed
 and build gave the idle streams a p99 of 216 ms and a maximum of 810 ms. Seed 6 was not run again after run 5.

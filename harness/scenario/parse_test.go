@@ -156,6 +156,8 @@ func TestErrorsNameTheLine(t *testing.T) {
 func shipped(tb testing.TB) []string {
 	tb.Helper()
 	paths, err := filepath.Glob("../../scenarios/*.yaml")
+	large, _ := filepath.Glob("../../scenarios/scale/*.yaml")
+	paths = append(paths, large...)
 	if err != nil || len(paths) == 0 {
 		tb.Fatal("no scenario files", err)
 	}

@@ -1,0 +1,61 @@
+# Herds, and the fleet on separate machines
+
+The runs are those of [scale](../docs/scale.md), each made once. Restarting every router, and healing a rack, passed
+as they were. Starting 10,000 hosts at once did not.
+
+## Every host was sent a quarter of the table
+
+A host that registers again loses its tasks, and each loss was news. Reading the publisher against the new scenario
+suggested it, and a twentieth of the fleet showed it: 500 of 2,000 hosts restarted, and 25,000 tasks were lost.
+
+| | Control bytes for each host | Routers sent |
+|---|---|---|
+| Every loss is news | 195 KB | 391 MB |
+| 4,096 at once, then 20 a second | 45 KB | 91 MB |
+
+The first grows with the tasks lost, so at full size it would be about 4 MB for each host; that was not run. Leaving losses
+and restarts out altogether was not built: news of a restart saves a sender a packet to a dead host, and a budget keeps that
+for anything up to a rack.
+
+## The store lost its leader and did not get one back
+
+The benchmark's own set-up starts at most 1,600 hosts at a time, which had hidden this. With 10,000, on replicas of 3 cores:
+
+| Version | Outcome | Longest commit | Most requests in a second | Largest replica |
+|---|---|---|---|---|
+| As it was | No leader when the run ended, 38 s later; 128 of 180 moves unknown | | 26,719 | 1,891 MiB |
+| 16 handshakes of hosts at once for each core | Every promise held | 6.1 s | 29,414 | 1,201 MiB |
+| And hosts ask for the leader at random times | Every promise held, in one term | 1.7 s | 9,680 | 648 MiB |
+
+The cause was reasoned from the code, and not profiled. Thousands of runnable handshakes stand in Go's run queue ahead of
+the heartbeats. With no leader, each host connects to all five replicas, and each new term wakes every held poll and
+sends every call to the winner. A local run of the second version, on a starved machine, did log leaders stepping down
+for want of a quorum, term after term.
+
+Hosts name themselves in the TLS hello, so that they can wait before any cryptography is done while replicas, routers and
+schedulers go straight in. Pacing `accept` was not built: the kernel's queue would hold those behind the herd, and hand over
+connections whose hosts had already given up. Starting 40,000 hosts took 48 to 68 s before the limit, and 44 to 45 s with it.
+On one crowded machine, where each round trip waits for a batch, it went from about 32 s to 39 s or more.
+
+## A hot task never caught up after its move
+
+On one machine, a hot task's streams stayed about 200 ms late for seconds after a hop. The messages were sent on time and
+delivered late, long after the commit, which pointed at a queue on the target. Held packets were given to the task 16
+between reads ([long freezes](long-freezes.md)), and new ones wait behind them. A host that reads in large batches adds
+more than 16, so the queue did not shrink. One task with 6,400 senders, on 200 hosts with `--batch 8ms`, showed it in 8 s:
+
+| Packets for each turn | p99 stall | Retransmissions |
+|---|---|---|
+| 16 | 965 ms | 46,347 |
+| 16, and twice as many as the read added | 62 ms | 0 |
+| 16, and as many as the read added; chosen | 41 ms and 30 ms | 0 |
+
+Without batching the old code gave 3 ms, so it takes a busy host. After a 4 s freeze the chosen rule gave a p99 of 142 and
+196 ms against 122 and 136 ms, on a machine too busy to tell them apart; the doubled one gave 248 ms. In `kestrel.yaml`,
+seed 61, the hot group went from 209 ms to 46 ms.
+
+## Left open
+
+- The five replicas use 2.3 cores for 350 writes a second, at any number of hosts.
+- On one machine, overload recovers slowly. A few seconds short of CPU cost hundreds of thousands of retransmissions,
+  and stalls of over 10 s.
