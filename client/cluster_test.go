@@ -2,8 +2,6 @@ package client_test
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -11,9 +9,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/router"
-	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testcluster"
 )
 
 func must[T any](v T, err error) T {
@@ -25,22 +21,10 @@ func must[T any](v T, err error) T {
 
 // startCluster runs a replica, a router and the hosts a and b in this process.
 func startCluster() (keys *cluster.Cluster, stop func()) {
-	ctx, at, dir := context.Background(), testnet.Locators(4), must(os.MkdirTemp("", "perch-client-test"))
-	keys = must(cluster.Generate(at[:1]))
-	disk := store.Config{Cluster: keys, Listen: at[0], DataDir: filepath.Join(dir, "data"), RuntimeDir: filepath.Join(dir, "run")}
-	must(disk, store.Init(disk))
-	replica := must(store.Start(ctx, disk))
-	r := must(router.Start(ctx, router.Config{Cluster: keys, Listen: at[1]}))
-	must(r, r.WaitReady(ctx))
-	a := must(host.Start(ctx, host.Config{Cluster: keys, Name: "a", Rack: "r1", Listen: at[2]}))
-	b := must(host.Start(ctx, host.Config{Cluster: keys, Name: "b", Rack: "r2", Listen: at[3]}))
-	return keys, func() {
-		a.Close()
-		b.Close()
-		r.Close()
-		replica.Close()
-		_ = os.RemoveAll(dir)
-	}
+	c := testcluster.Start(context.Background(), testcluster.Config{})
+	c.StartHost(host.Config{Name: "a", Rack: "r1"})
+	c.StartHost(host.Config{Name: "b", Rack: "r2"})
+	return c.Keys, c.Close
 }
 
 func TestListsSpanPagesAndAgreeWithCreation(t *testing.T) {
