@@ -164,7 +164,11 @@ func (t *task) send(f *flow, last bool) {
 		t.w.fail(Streams, "%v has vanished from its dialer", f)
 		return
 	}
-	if err := s.Send(t.w.compose(f, len(f.sent), 0)); err != nil {
+	err := s.Send(t.w.compose(f, len(f.sent), 0))
+	if errors.Is(err, stream.ErrFull) && !f.waiting() {
+		return // its peer is lost, and a long run has filled the buffer
+	}
+	if err != nil {
 		t.w.fail(Streams, "%v: %v", f, err)
 	}
 	f.sent = append(f.sent, t.w.now)
