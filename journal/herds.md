@@ -59,3 +59,6 @@ seed 61, the hot group went from 209 ms to 46 ms.
 - The five replicas use 2.3 cores for 350 writes a second, at any number of hosts.
 - On one machine, overload recovers slowly. A few seconds short of CPU cost hundreds of thousands of retransmissions,
   and stalls of over 10 s.
+- `kestrel.yaml` on one machine passed twice before some later changes to agents and routers, and once in six runs after
+  them. Other load differed too, so a regression is not ruled out. At a tenth of the size, side by side, the hosts of the two
+  builds used the same CPU: 45.0 and 47.4 s before, 44.3 and 47.4 s after.
