@@ -42,3 +42,36 @@ An entry evicted after its message left is not seen either, which errs the other
 
 The first run of `hot-task.yaml` had a group called bystanders as its worst, because the hot task happened to start in
 the rack that the group sent to. The group now sends anywhere and has a name that promises nothing.
+
+## A lost commit that was not lost
+
+`quorum-loss.yaml` with seed 707 once failed with one `commit_lost`: "a later move of the task was committed at no
+higher version". Its history was not kept. A scenario of 16 hosts, with 60 single moves a second of the draining rack's
+tasks across a majority outage, gave 13 with the same words in one of three runs on an overloaded machine. The first, in
+seconds on the run's clock:
+
+| move | id, version | frozen (host's journal) | saved by a majority (replicas' journals) | "asked" | answered |
+|---|---|---|---|---|---|
+| the drain's, host 4 to 2 | 3162, 3430 | 8.523 | 8.725 | 9.297 | 9.448 |
+| a caller's, host 2 to 15 | 3531, 3631 | 8.759 | 8.806 | 2.252 | 9.292 |
+
+All five replicas saved both, in that order, and the final table has version 3631. The store was right. A drain's move
+is "asked" when the harness hears of it, and the judge corrects that to the freeze. But it looked only at freezes after
+those of moves asked for earlier, and the caller had been waiting since the outage. So the drain's move kept its late
+start and seemed to follow the caller's. Its stalls were measured from that late start too.
+
+The comparison is unchanged; the start is now found. Such a move takes an earlier freeze only if the hosts saw the task
+make that very trip, no other commit accounts for the trip, and a majority had saved the commit before the task's next
+freeze. A check that needs no clock was added: no commit of a task may fall between another's begin and commit. Judged
+again, the kept run has no violation. `TestADrainsMoveHeardOfLate` has two sound histories, which the old judge fails,
+and ten broken ones, which both judges catch with the same counts.
+
+Two simpler ways were not built. Leaving drain moves out of the comparison would miss a commit that one of them undid.
+Ordering by the replicas' saves alone would too: a save names only the move's id, and a store that has gone back in time
+uses ids again.
+
+The first guess was that the client's back-off delayed the events by seconds. It does not: a change of leader ends the
+wait, and in a traced run the drain was asked for again 2 ms after the first replica named the new leader. In the
+failing run the stream had been delivering since 8.171, and no event was as much as 1 s behind its commit. The store
+holds news of a commit until the target and the routers have it, for up to 300 and 500 ms. A drain's events go out in
+order, so one held commit holds all that follow, while a caller's answer waits only for its own. That is left as it is.

@@ -50,12 +50,18 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 		undone := func(later *move) bool {
 			return later.committed != 0 && later.Asked > m.told && later.Mapping.Version <= m.Mapping.Version
 		}
+		// A task has one open move at a time, so this needs no clock.
+		overlaps := func(other *move) bool {
+			return other.committed != 0 && m.ID != 0 && m.ID < other.Mapping.Version && other.Mapping.Version < m.Mapping.Version
+		}
 		how := ""
 		switch {
 		case taken[m.Mapping.Version]:
 			how = "another move was committed at the same version"
 		case slices.ContainsFunc(e.tasks[m.Task].moves, undone):
 			how = "a later move of the task was committed at no higher version"
+		case slices.ContainsFunc(e.tasks[m.Task].moves, overlaps):
+			how = "another move of the task was committed at a version between its begin and its commit"
 		case e.run.Table == nil && e.storeMustAnswer():
 			how = "the store could not be read at the end, though nothing was wrong with its replicas"
 		case e.run.Table == nil:

@@ -259,3 +259,73 @@ func TestAMoveReportedTwice(t *testing.T) {
 		})
 	}
 }
+
+// After an outage a drain's events can arrive later than the answer to the task's next move. The drain takes task 1
+// from host 1 to 2 at 5 s. A caller, who has waited since 4.5 s, takes it on to host 3 at 6 s.
+func TestADrainsMoveHeardOfLate(t *testing.T) {
+	const drain, migrate = 0, 1
+	savedAt := func(w *world, id addr.Revision, when time.Duration) {
+		for _, replica := range replicas(0, 1) {
+			for i, r := range w.records[replica] {
+				if r.Value == uint64(id) {
+					w.records[replica][i].At = at(when)
+				}
+			}
+		}
+	}
+	// again has a store that went back in time commit another drain move, under the id and version of its choice.
+	again := func(w *world, from, to int, id, version addr.Revision) {
+		m := w.run.Moves[0]
+		m.From, m.To, m.ID, m.Mapping.Version, m.Asked, m.Answered = from, to, id, version, at(8*sec), at(8*sec+ms)
+		w.run.Moves = append(w.run.Moves, m)
+	}
+	for _, c := range []struct {
+		name string
+		bend func(w *world, drained, called *history.Move)
+		lost int
+	}{
+		{"undoes nothing", func(*world, *history.Move, *history.Move) {}, 0},
+		{"even if an aborted try took its freeze", func(w *world, _, _ *history.Move) {
+			w.ask(1, 0, 4*sec, 7*sec, history.Aborted)
+		}, 0},
+		{"unless it was saved after the next move", func(w *world, d, _ *history.Move) { savedAt(w, d.ID, 6500*ms) }, 1},
+		{"or after the next move's freeze", func(w *world, d, _ *history.Move) { savedAt(w, d.ID, 6*sec+5*ms) }, 1},
+		{"or the task never went to that host", func(_ *world, d, _ *history.Move) { d.To = 0 }, 1},
+		{"or never came from that one", func(_ *world, d, _ *history.Move) { d.From = 0 }, 1},
+		{"or a caller really asked that late", func(_ *world, d, _ *history.Move) { d.Event = migrate }, 1},
+		{"or the next move began before its commit", func(w *world, d, c *history.Move) {
+			d.Mapping.Version, c.Mapping.Version, w.run.Table[0].Version = c.ID+1, c.ID+2, c.ID+2
+		}, 1},
+		{"a second commit of the same trip undoes both", func(w *world, d, _ *history.Move) { again(w, 1, 2, d.ID, d.ID) }, 2},
+		{"so does one of the caller's trip", func(w *world, d, _ *history.Move) { again(w, 2, 3, d.ID, d.ID) }, 2},
+		{"and one that the task never made", func(w *world, d, _ *history.Move) { again(w, 1, 0, d.ID, d.ID) }, 2},
+		{"and one that it made afterwards", func(w *world, d, _ *history.Move) {
+			id := d.ID
+			m := w.move(1, 0, 8*sec, 0)
+			m.ID, m.Mapping.Version, m.Asked, m.Answered = id, id, at(9*sec), at(9*sec+ms)
+		}, 2},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := newWorld(t, "", `events:
+  - {at: 4s, drain: {rack: 1}}
+  - {at: 4s, migrate: {tasks: any, per_second: 1, for: 1s}}`)
+			w.move(1, 2, 5*sec, 0)
+			w.move(1, 3, 6*sec, 0)
+			drained, called := &w.run.Moves[0], &w.run.Moves[1]
+			drained.Event, drained.Asked, drained.Answered = drain, at(7*sec), at(7*sec+ms)
+			called.Event, called.Asked = migrate, at(4500*ms)
+			c.bend(w, drained, called)
+			// The final table agrees with the highest version, so that only the moves can give a loss away.
+			for _, m := range w.run.Moves {
+				if m.Mapping.Version > w.run.Table[0].Version {
+					w.run.Table[0] = m.Mapping
+				}
+			}
+			w.traffic(current, prompt)
+			r := w.judge()
+			if got := r.Violations.CommitLost; got != c.lost || r.OK != (c.lost == 0) {
+				t.Errorf("ok = %v with %d commits lost, want %d: %q", r.OK, got, c.lost, r.Examples)
+			}
+		})
+	}
+}

@@ -62,8 +62,16 @@ func (e *evidence) readMoves() {
 		if m.Outcome != history.Refused {
 			m.findFreeze(t)
 		}
+		if m.frozen == 0 && m.committed != 0 && e.byDrain(m) {
+			m.findOvertakenFreeze(t, e.run.ClockError)
+		}
 		t.moves = append(t.moves, m)
 	}
+}
+
+// byDrain reports whether a move is known from a drain's events. Its Asked is then only when the coordinator heard of it.
+func (e *evidence) byDrain(m *move) bool {
+	return m.Event < len(e.plan.Events) && e.plan.Events[m.Event].Drain != nil
 }
 
 // withoutRepeats counts once a move that was reported both to its caller and by the drain of its host. It keeps the
@@ -76,17 +84,16 @@ func (e *evidence) withoutRepeats(moves []*move) []*move {
 		outcome history.Outcome
 		mapping addr.Mapping
 	}
-	byDrain := func(m *move) bool { return m.Event < len(e.plan.Events) && e.plan.Events[m.Event].Drain != nil }
 	asked := map[report]*move{}
 	for _, m := range moves {
-		if m.ID != 0 && !byDrain(m) {
+		if m.ID != 0 && !e.byDrain(m) {
 			asked[report{m.Task, m.ID, m.Outcome, m.Mapping}] = m
 		}
 	}
 	return slices.DeleteFunc(moves, func(m *move) bool {
 		r := report{m.Task, m.ID, m.Outcome, m.Mapping}
 		own := asked[r]
-		if own == nil || !byDrain(m) {
+		if own == nil || !e.byDrain(m) {
 			return false
 		}
 		own.told = min(own.told, m.told)
@@ -103,17 +110,39 @@ func (m *move) findFreeze(t *task) {
 		after = max(after, earlier.frozen)
 	}
 	for i, run := range t.runs {
-		if !run.suspended || run.copy.host != m.From || run.to <= after || run.to > m.to {
-			continue
+		if run.suspended && run.copy.host == m.From && run.to > after && run.to <= m.to {
+			m.takeFreeze(t, i)
 		}
-		m.frozen, m.restored, m.resumed = run.to, 0, 0
-		m.Asked = min(m.Asked, m.frozen)
-		m.from = m.Asked
-		if i+1 < len(t.runs) {
-			next := t.runs[i+1]
-			if m.resumed = next.from; next.copy != run.copy {
-				m.restored = next.copy.restored
-			}
+	}
+}
+
+// findOvertakenFreeze is for a drain's commit that was heard of only after a later move of the task had been asked
+// for, which hides its freeze from findFreeze. An earlier start can clear a move of having undone a commit, so this
+// takes two witnesses: the hosts saw the task make this very trip, which no other commit accounts for, and a majority
+// of replicas had saved the commit before the task was frozen again.
+func (m *move) findOvertakenFreeze(t *task, clockError time.Duration) {
+	for i := 0; i+1 < len(t.runs); i++ {
+		left, arrived := t.runs[i], t.runs[i+1]
+		travelled := left.suspended && left.copy.host == m.From && arrived.copy.host == m.To
+		savedInTime := arrived.suspended && m.committed <= arrived.to.Add(clockError)
+		claims := func(other *move) bool { return other.committed != 0 && other.frozen == left.to }
+		if travelled && savedInTime && left.to <= m.to && !slices.ContainsFunc(t.moves, claims) {
+			m.takeFreeze(t, i)
+			return
+		}
+	}
+}
+
+// takeFreeze gives the move the freeze that ended the task's run i, and starts the move no later than that.
+func (m *move) takeFreeze(t *task, i int) {
+	run := t.runs[i]
+	m.frozen, m.restored, m.resumed = run.to, 0, 0
+	m.Asked = min(m.Asked, m.frozen)
+	m.from = m.Asked
+	if i+1 < len(t.runs) {
+		next := t.runs[i+1]
+		if m.resumed = next.from; next.copy != run.copy {
+			m.restored = next.copy.restored
 		}
 	}
 }
