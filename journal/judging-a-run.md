@@ -70,8 +70,13 @@ Two simpler ways were not built. Leaving drain moves out of the comparison would
 Ordering by the replicas' saves alone would too: a save names only the move's id, and a store that has gone back in time
 uses ids again.
 
-The first guess was that the client's back-off delayed the events by seconds. It does not: a change of leader ends the
+The first guess was that the client's back-off delayed the events by seconds. No sign of that was found: a change of leader ends the
 wait, and in a traced run the drain was asked for again 2 ms after the first replica named the new leader. In the
-failing run the stream had been delivering since 8.171, and no event was as much as 1 s behind its commit. The store
+small failing run the stream had been delivering since 8.171, and no event was as much as 1 s behind its commit. The store
 holds news of a commit until the target and the routers have it, for up to 300 and 500 ms. A drain's events go out in
 order, so one held commit holds all that follow, while a caller's answer waits only for its own. That is left as it is.
+
+`quorum-loss.yaml` itself then showed the same fault, with seed 703 on a machine at a load of about 300: the old judge
+finds 7 lost commits in that history and the new one none. There the drain's first commit was heard of 7.7 s after a
+caller's, while the starved store went through seven leaders. The client was not traced in that run, so its share of
+that delay is not known. The run fails on stalls under either judge.
