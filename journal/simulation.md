@@ -104,15 +104,15 @@ Other edits showed that the remaining checks can fail:
 
 ## The long runs
 
-Both were on 12 cores of a shared machine, at the lowest priority.
+The first two were on 12 cores of a shared machine and the third on 16, at the lowest priority.
 
 | Code | Seeds | Time | Simulated | Moves begun | Failed |
 |---|---|---|---|---|---|
 | Before the last four fixes | 1 to 108,000 | 322 s | 142 h | 1,149,416 | 3: the two stalls above, and a false alarm in which a late hop beat the final move to its host |
 | After those, and with the condition on replays | 1 to 102,000 | 343 s | 135 h | 1,087,779 | 1: the stranded router with no table |
+| With the excuses taken back | 1,000,001 to 1,100,000 | 413 s | 132 h | 1,031,544 | 5: two stalls behind replays, not fixed, and three false alarms at a full send buffer |
 
-No seed of either run broke a rule other than the 2 s promise. The last fix came after the second run, which was
-not repeated. Each long run has ended in a stall or two, so expect more at about 1 in 100,000.
+In no run did the product break a rule other than the 2 s promise. Each long run has ended in a stall or two, so expect more at about 1 in 100,000.
 
 ## What it missed
 
