@@ -46,14 +46,14 @@ maximum; [performance](../docs/performance.md) pools ten seeds.
 
 | 10,000 hosts | hints alone | confirmed packets | bulletins, first | bulletins, now |
 |---|---|---|---|---|
-| idle streams | 204 to 207 | 6.3 | 0.8 to 0.9 | TEN_IDLE |
-| worst group | 204 to 207 | 6.3 to 10.4 | 1,257 to 1,490 | TEN_WORST |
-| longest stall | 209 to 218 | 7 to 171 | 1,723 to 2,022 | TEN_MAX |
-| retransmissions | 4,681 to 4,960 | 52 to 63 | 1,987 to 2,567 | TEN_RTX |
-| drained in | 2.1 to 2.4 s | 2.4 s | 4.0 to 4.3 s | TEN_DRAIN |
-| routers' bytes out | 8 to 11 MB | 11 to 12 MB | 930 to 1,140 MB | TEN_BYTES |
-| CPU seconds, hosts / routers | 182 to 202 / 15 to 17 | 207 to 213 / 16 to 17 | 226 to 239 / 33 | TEN_CPU |
-| largest host process, 25 hosts | 36 to 37 MiB | 36 to 37 MiB | 39 MiB | TEN_RSS |
+| idle streams | 204 to 207 | 6.3 | 0.8 to 0.9 | 0.6 to 1.0 |
+| worst group | 204 to 207 | 6.3 to 10.4 | 1,257 to 1,490 | 6.8 to 14.2 |
+| longest stall | 209 to 218 | 7 to 171 | 1,723 to 2,022 | 13 to 24 |
+| retransmissions | 4,681 to 4,960 | 52 to 63 | 1,987 to 2,567 | 0 |
+| drained in | 2.1 to 2.4 s | 2.4 s | 4.0 to 4.3 s | 5.4 s |
+| routers' bytes out | 8 to 11 MB | 11 to 12 MB | 930 to 1,140 MB | 680 to 690 MB |
+| CPU seconds, hosts / routers | 182 to 202 / 15 to 17 | 207 to 213 / 16 to 17 | 226 to 239 / 33 | 219 to 229 / 35 to 37 |
+| largest host process, 25 hosts | 36 to 37 MiB | 36 to 37 MiB | 39 MiB | 39 to 40 MiB |
 
 ## What went wrong on the way
 
@@ -73,7 +73,7 @@ changed nothing (4.4 ms), so it was left alone.
 Bulletins. They are the only design that loses no packet, and an idle stream cannot tell that its peer moved. Confirmed
 packets always charge it the 5 ms timer, still lost about 70 packets a drain, and tax every message for ever.
 
-The rival wins on cost in a large fleet: its routers send a hundredth of the bytes, its drains do not slow down as the
+The rival wins on cost in a large fleet: its routers send a sixtieth of the bytes, its drains do not slow down as the
 fleet grows, and its moves commit without waiting for a lap. Bulletins cost moves × hosts. A fleet that had to move
 thousands of tasks a second across 40,000 hosts should bring the rival back.
 
