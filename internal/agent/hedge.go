@@ -69,9 +69,7 @@ func (a *Agent) settleHedges(done func(*hedge) bool) {
 			h.spare = append(h.spare, c.data.Payload[:0])
 		} else {
 			kept = append(kept, *c)
-			if next.IsZero() || c.due.Before(next) {
-				next = c.due
-			}
+			next = timer.Earliest(next, c.due)
 		}
 	}
 	h.copies = kept
