@@ -21,19 +21,6 @@ func (b *backoff) next() time.Duration {
 	return wait
 }
 
-// sleep waits for d, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // both returns a context that ends with either a or b.
 func both(a, b context.Context) (context.Context, func()) {
 	ctx, cancel := context.WithCancel(a)

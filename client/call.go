@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/wait"
 )
 
 // NewRequestID returns a request id that no other request has.
@@ -98,7 +99,7 @@ func (k *call) run(ctx context.Context, send attempt) error {
 		left := k.patience() - time.Since(k.stuckSince)
 		if left > 0 {
 			pause, done := both(ctx, v.ctx)
-			sleep(pause, min(k.retry.next(), left))
+			wait.For(pause, min(k.retry.next(), left))
 			done()
 		}
 		switch {

@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/wait"
 )
 
 // The tracker's times, as multiples of its pace. A call is slow after one pace.
@@ -185,7 +186,7 @@ func (t *tracker) startPolls(ctx context.Context) {
 	for polled := []addr.Locator(nil); ctx.Err() == nil; {
 		at := t.unpolled(polled)
 		if at == 0 { // until an answer lists a new member
-			sleep(ctx, t.pace)
+			wait.For(ctx, t.pace)
 			continue
 		}
 		polled = append(polled, at)
@@ -195,7 +196,7 @@ func (t *tracker) startPolls(ctx context.Context) {
 		}
 		turn, failed := context.WithCancel(ctx)
 		t.polls.Go(func() { t.poll(ctx, r, failed) })
-		sleep(turn, t.stagger)
+		wait.For(turn, t.stagger)
 	}
 }
 
@@ -203,16 +204,16 @@ func (t *tracker) startPolls(ctx context.Context) {
 // herd would only get more handshakes. Pings close the connection to a dead one.
 func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
 	defer failed()
-	retry, wait := newBackoff(t.pace), uint32((pollPaces * t.pace).Milliseconds())
+	retry, hold := newBackoff(t.pace), uint32((pollPaces * t.pace).Milliseconds())
 	// Hosts ask now and then instead. An election would wake all their held polls at once, and then bring
 	// all their calls to the new leader, which is enough to unseat it.
 	host := t.cfg.Role == cluster.Host
 	if host {
-		wait = 0
+		hold = 0
 	}
-	for delay := time.Duration(0); sleep(ctx, delay); {
+	for delay := time.Duration(0); wait.For(ctx, delay); {
 		began := time.Now()
-		answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: t.current().term, WaitMs: wait})
+		answer, err := getLeader.call(ctx, r, &perchv1.GetLeaderRequest{AfterTerm: t.current().term, WaitMs: hold})
 		switch {
 		case ctx.Err() != nil:
 			return
@@ -236,7 +237,7 @@ func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
 // superviseLeader gives up a leader that has no successor to depose it, as when
 // it died together with the majority.
 func (t *tracker) superviseLeader(ctx context.Context) {
-	for sleep(ctx, t.pace) {
+	for wait.For(ctx, t.pace) {
 		t.mu.Lock()
 		if t.view.leader == nil || !t.view.leader.conn.Connected() {
 			t.named = time.Now() // no request waits on it, and a dial has its own deadline

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 // A Stage is one step in replacing the datagram key or the authority. Nodes at

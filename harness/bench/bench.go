@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 // RunChild runs this program as one of a run's processes and exits, if it was started as one. Otherwise it
@@ -141,20 +142,7 @@ func (c *coordinator) say(format string, args ...any) {
 	_, _ = fmt.Fprintf(c.options.Progress, "%8s  %s\n", stamp, fmt.Sprintf(format, args...))
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-ctx.Done():
-		case <-timer.C:
-		}
-	}
-	return ctx.Err() == nil
-}
-
 // until sleeps until a time on the traffic's clock.
 func (c *coordinator) until(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, c.start.Add(at).Sub(history.Now()))
+	return wait.For(ctx, c.start.Add(at).Sub(history.Now()))
 }

@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 // drainer follows one drain. The client reports its events one at a time.
@@ -54,7 +55,7 @@ func (p *player) drain() {
 		if err == nil {
 			break
 		}
-		if p.calls.Err() != nil || !sleep(p.running, longestRetry) {
+		if p.calls.Err() != nil || !wait.For(p.running, longestRetry) {
 			p.say("rack %d is not drained: %v", p.Drain.Rack, err)
 			break
 		}

@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 // findLeader returns the replica that leads or, if none does within the client's patience, the last that did.
@@ -49,7 +50,7 @@ func (p *player) last(span time.Duration) {
 	if span == 0 {
 		span = p.plan.Duration
 	}
-	sleep(p.running, span)
+	wait.For(p.running, span)
 }
 
 func (p *player) kill() {
@@ -62,7 +63,7 @@ func (p *player) kill() {
 	if !ok || !k.Restart {
 		return
 	}
-	sleep(p.running, k.RestartAfter-time.Since(killed))
+	wait.For(p.running, k.RestartAfter-time.Since(killed))
 	if p.check(p.fleet.restart(p.faults, nodes, k.Disk, k.Reboot)) {
 		healed()
 		p.say("%s %s, disk %s", map[bool]string{false: "restart", true: "reboot"}[k.Reboot], list(nodes), k.Disk)
@@ -143,12 +144,12 @@ func (p *player) refill(name string, after addr.Revision) {
 		_, err := p.create(p.calls, group)
 		return err
 	}
-	for wait := firstRetry; ; wait = min(2*wait, longestRetry) {
+	for delay := firstRetry; ; delay = min(2*delay, longestRetry) {
 		err := try()
 		if err == nil {
 			return
 		}
-		if !sleep(p.running, wait) {
+		if !wait.For(p.running, delay) {
 			p.say("%s was not refilled: %v", name, err)
 			return
 		}

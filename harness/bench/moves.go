@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 // draws bounds the search for a free task.
@@ -106,7 +107,7 @@ func (p *player) hop(firstSpare int) {
 func (p *player) hopTask(id addr.ID, rng *rand.Rand, firstSpare int) bool {
 	h := p.Hop
 	for !p.ledger.claim(id) {
-		if _, exists := p.ledger.locate(id); !exists || !sleep(p.running, time.Millisecond) {
+		if _, exists := p.ledger.locate(id); !exists || !wait.For(p.running, time.Millisecond) {
 			p.unasked(id, 0)
 			return false
 		}
@@ -127,7 +128,7 @@ func (p *player) hopTask(id addr.ID, rng *rand.Rand, firstSpare int) bool {
 		if hop > 0 && h.Then != scenario.ThenKeep {
 			p.strike(firstSpare+hop-1, h.Then)
 		}
-		if !last && !sleep(p.running, h.Gap) {
+		if !last && !wait.For(p.running, h.Gap) {
 			p.unasked(id, hop+1)
 			return false
 		}
@@ -137,7 +138,7 @@ func (p *player) hopTask(id addr.ID, rng *rand.Rand, firstSpare int) bool {
 
 // hopOnce asks until the move commits. It aims at want, unless that is -1 or will not take the task.
 func (p *player) hopOnce(id addr.ID, hop, want int, rng *rand.Rand) bool {
-	for wait := firstRetry; ; wait = min(2*wait, longestRetry) {
+	for delay := firstRetry; ; delay = min(2*delay, longestRetry) {
 		from, exists := p.ledger.locate(id)
 		to := want
 		if to < 0 || to == from {
@@ -156,7 +157,7 @@ func (p *player) hopOnce(id addr.ID, hop, want int, rng *rand.Rand) bool {
 		if targetFailed && want < p.plan.Fleet.Hosts {
 			want = -1
 		}
-		if client.ReasonOf(err) == client.WrongState || !sleep(p.running, wait) { // the former: it is lost
+		if client.ReasonOf(err) == client.WrongState || !wait.For(p.running, delay) { // the former: it is lost
 			return false
 		}
 	}

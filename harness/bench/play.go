@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 const (
@@ -94,7 +95,7 @@ func (c *coordinator) settle(ctx context.Context, patience time.Duration) {
 	began, fewest, idle := time.Now(), -1, 0
 	progressed := began
 	for idle < quiet && time.Since(progressed) < patience && time.Since(began) < patience+longestGrace {
-		if !sleep(ctx, 200*time.Millisecond) {
+		if !wait.For(ctx, 200*time.Millisecond) {
 			return
 		}
 		counts, err := ask[int](ctx, c.fleet, "Pending", machine.None{})
@@ -139,7 +140,7 @@ func untilKnown(ctx context.Context, id string, write func(id string) error) err
 	for {
 		err := write(id)
 		failure, ok := errors.AsType[*client.Error](err)
-		if !ok || failure.Outcome != client.Unknown || !sleep(ctx, firstRetry) {
+		if !ok || failure.Outcome != client.Unknown || !wait.For(ctx, firstRetry) {
 			return err
 		}
 		id = failure.RequestID

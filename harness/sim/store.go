@@ -9,9 +9,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/vfs"
 )
 
 var errDisk = errors.New("the disk fails")

@@ -14,9 +14,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/backup"
+	"perch.example/perch/internal/vfs"
 )
 
 const censusPoll = 100 * time.Millisecond

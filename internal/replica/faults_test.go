@@ -8,7 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 func isRaft(m message, types ...pb.MessageType) bool {

@@ -8,8 +8,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/replica/roster"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/replica/wal"
+	"perch.example/perch/internal/vfs"
 )
 
 // firstIndex is the index of the snapshot that Init writes. No entry ever follows

@@ -3,8 +3,8 @@ package replica
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/replica/wal"
+	"perch.example/perch/internal/vfs"
 )
 
 // Entry is a command in a log.

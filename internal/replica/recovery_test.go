@@ -9,8 +9,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/replica/wal"
+	"perch.example/perch/internal/vfs"
 )
 
 func TestBareMajorityCarriesOnAfterCrashes(t *testing.T) {

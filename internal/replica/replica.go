@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 // StateMachine is what the log replicates. Its methods run on the Core's thread

@@ -15,9 +15,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
 	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/vfs"
 	"perch.example/perch/transport"
 )
 

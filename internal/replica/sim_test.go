@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 var (

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 // A world runs Cores from one seed, on disks and a network in memory, and checks

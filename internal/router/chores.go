@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/wait"
 )
 
 const (
@@ -38,7 +39,7 @@ func (r *Router) register(ctx context.Context) {
 			r.logger.Warn("cannot register yet, so hosts will not learn of this router", "error", err)
 		}
 		r.do(func(time.Time, *Core) { r.excused = true })
-		if !sleep(ctx, registerEvery/2+rand.N(registerEvery)) {
+		if !wait.For(ctx, registerEvery/2+rand.N(registerEvery)) {
 			return
 		}
 	}
@@ -57,7 +58,7 @@ func (r *Router) registerOnce(ctx context.Context) error {
 // keepSaved writes the table to disk now and then, and once more when the router stops.
 func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
 	for rest, running := saveEvery, true; running; {
-		running = sleep(ctx, rest)
+		running = wait.For(ctx, rest)
 		start, state := time.Now(), r.core.Snapshot()
 		if state.Revision() == saved {
 			rest = saveEvery
@@ -70,15 +71,5 @@ func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
 			saved = state.Revision()
 		}
 		rest = saveEvery + saveRest*time.Since(start)
-	}
-}
-
-// sleep reports false if the context ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"io"
 
 	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 // The file is the cluster's ID and then a feed snapshot, which has its own format version and checksum.

@@ -6,7 +6,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/fixture"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 func TestSavedTablesOfEveryReleaseOpen(t *testing.T) {

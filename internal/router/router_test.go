@@ -23,9 +23,9 @@ import (
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/feed/feednet"
 	"perch.example/perch/internal/loop"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
 	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/vfs"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )

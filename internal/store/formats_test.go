@@ -14,9 +14,9 @@ import (
 	"perch.example/perch/internal/census"
 	"perch.example/perch/internal/fixture"
 	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/store/backup"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/vfs"
 	"perch.example/perch/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/replica/wal"
 	"perch.example/perch/internal/store/backup"
+	"perch.example/perch/internal/vfs"
 )
 
 // Restore is Init for a cluster that carries on from a backup, and takes the backup over. The store that

@@ -22,11 +22,11 @@ import (
 	"perch.example/perch/internal/feed/feednet"
 	"perch.example/perch/internal/loop"
 	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/rpc"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/trace"
+	"perch.example/perch/internal/vfs"
 	"perch.example/perch/transport"
 )
 

@@ -8,9 +8,9 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/replica/vfs"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/vfs"
 )
 
 type replicaMember struct{ *store.Store }

@@ -5,7 +5,7 @@ import (
 	"io/fs"
 
 	"perch.example/perch/internal/packed"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 // Observe wraps a data directory, and reports entries as they become durable. It

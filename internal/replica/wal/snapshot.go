@@ -13,7 +13,7 @@ import (
 
 	"perch.example/perch/internal/packed"
 	"perch.example/perch/internal/replica/roster"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/internal/replica/roster"
-	"perch.example/perch/internal/replica/vfs"
+	"perch.example/perch/internal/vfs"
 )
 
 var update = flag.Bool("update", false, "write the fixture of the present format")

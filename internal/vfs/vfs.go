@@ -1,4 +1,4 @@
-// Package vfs owns the one flat directory that a replica sees, so that tests can
+// Package vfs owns the flat directory in which a node keeps its files, so that tests can
 // replace it with one that loses power, fills up or goes back in time.
 package vfs
 
