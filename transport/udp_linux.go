@@ -151,6 +151,9 @@ func (b *writeBatch) write(fd uintptr) {
 			b.vectors[i].SetLen(len(d.Data))
 		}
 		sent, errno := mmsg(unix.SYS_SENDMMSG, fd, b.headers[:n])
+		if errno == unix.EAGAIN {
+			sent, errno = sendAside(fd, b.headers[:n])
+		}
 		if errno != 0 {
 			// The error belongs to the first datagram alone, which may have an unreachable address.
 			sent = 1
@@ -159,6 +162,26 @@ func (b *writeBatch) write(fd uintptr) {
 		b.left = b.left[sent:]
 	}
 	b.left = nil
+}
+
+// sendAside sends from a throwaway socket on the address of a full one. Datagrams that wait for a dead
+// neighbour's ARP reply count against their socket for seconds, so a dead rack would otherwise silence a
+// node. The kernel bounds what waits for each neighbour, and no receiver looks at the source port.
+func sendAside(full uintptr, headers []mmsghdr) (int, unix.Errno) {
+	name, _ := unix.Getsockname(int(full))
+	local, ok := name.(*unix.SockaddrInet4)
+	if !ok {
+		return 0, unix.EAGAIN
+	}
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, unix.EAGAIN
+	}
+	defer func() { _ = unix.Close(fd) }()
+	if unix.Bind(fd, &unix.SockaddrInet4{Addr: local.Addr}) != nil {
+		return 0, unix.EAGAIN
+	}
+	return mmsg(unix.SYS_SENDMMSG, uintptr(fd), headers)
 }
 
 func networkOrder(port uint16) uint16 {
