@@ -36,13 +36,15 @@ type busySite struct {
 	restarted map[string]*process
 }
 
-func upBusy(t *testing.T) *busySite {
-	s := &busySite{site: up(t), versions: make(map[addr.ID]addr.Revision), restarted: make(map[string]*process)}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*hung)
+func upBusy(t *testing.T) *busySite { return makeBusy(up(t)) }
+
+func makeBusy(idle *site) *busySite {
+	s := &busySite{site: idle, versions: make(map[addr.ID]addr.Revision), restarted: make(map[string]*process)}
+	ctx, cancel := context.WithTimeout(s.Context(), 2*hung)
 	s.ctx, s.keys = ctx, must(cluster.Load(s.Cluster))
 	s.api = must(client.New(client.Config{Cluster: s.keys, Role: cluster.Admin, Patience: client.Forever}))
 	s.sender = must(host.Start(ctx, host.Config{Cluster: s.keys, Name: "sender", Rack: "senders", Listen: testnet.Locators(1)[0], Transient: true, Observer: s}))
-	t.Cleanup(func() {
+	s.Cleanup(func() {
 		cancel()
 		s.api.Close()
 		_ = s.sender.Close()

@@ -35,18 +35,19 @@ const (
 // A shell runs perch commands with a home of their own.
 type shell struct {
 	*testing.T
-	env []string
+	env    []string
+	binary string
 }
 
 func newShell(t *testing.T) *shell {
 	t.Parallel()
-	return &shell{t, []string{"PERCH_HOME=" + t.TempDir()}}
+	return &shell{t, []string{"PERCH_HOME=" + t.TempDir()}, binary.Path}
 }
 
 func (s *shell) command(args ...string) *exec.Cmd {
 	ctx, cancel := context.WithTimeout(context.Background(), 2*hung)
 	s.Cleanup(cancel)
-	cmd := exec.CommandContext(ctx, binary.Path, args...)
+	cmd := exec.CommandContext(ctx, s.binary, args...)
 	cmd.Env, cmd.SysProcAttr = s.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
@@ -182,11 +183,13 @@ type site struct {
 	Nodes   []node
 }
 
-func up(t *testing.T) *site {
-	s := &site{shell: newShell(t)}
+func up(t *testing.T) *site { return upIn(newShell(t)) }
+
+func upIn(sh *shell) *site {
+	s := &site{shell: sh}
 	s.up = s.start("up", "--json", "--hosts-per-rack", "2")
 	if line := s.up.line(); json.Unmarshal([]byte(line), s) != nil || len(s.Nodes) == 0 {
-		t.Fatalf("perch up printed %s", line)
+		s.Fatalf("perch up printed %s", line)
 	}
 	return s
 }

@@ -77,6 +77,10 @@ type site struct {
 
 // newSite puts host i on machine layout[i].
 func newSite(t *testing.T, moveProgram string, layout ...int) *site {
+	return newSiteWithAgents(t, binary.Path, moveProgram, layout...)
+}
+
+func newSiteWithAgents(t *testing.T, agent, moveProgram string, layout ...int) *site {
 	dir := t.TempDir()
 	s := &site{T: t, ctx: t.Context(), home: local.Home(filepath.Join(dir, "local"))}
 	s.Cluster = must(local.Start(s.ctx, local.Config{
@@ -105,7 +109,7 @@ func newSite(t *testing.T, moveProgram string, layout ...int) *site {
 		h.Stop()
 		h.Command = slices.Concat(
 			[]string{"env", "PERCH_CLUSTER=" + s.home.ClusterDir(), "PATH=" + filepath.Dir(binary.Path) + ":" + os.Getenv("PATH")},
-			h.Command, []string{"--namespaces", "--namespace-dir", s.machines[i].Dir(), "--move-program=" + moveProgram})
+			[]string{agent}, h.Command[1:], []string{"--namespaces", "--namespace-dir", s.machines[i].Dir(), "--move-program=" + moveProgram})
 		s.startHost(i)
 	}
 	return s

@@ -15,6 +15,15 @@ import (
 // Path is the perch binary, once Main has built it.
 var Path string
 
+// Earlier returns the binary of an earlier release, which $PERCH_UPGRADE_FROM names, or skips the test.
+func Earlier(t *testing.T) string {
+	path := os.Getenv("PERCH_UPGRADE_FROM")
+	if path == "" {
+		t.Skip("PERCH_UPGRADE_FROM names no earlier binary; tests/upgrade builds one")
+	}
+	return path
+}
+
 // Main builds the binary, runs the tests, and returns their exit code.
 func Main(m *testing.M) int {
 	dir, err := os.MkdirTemp("", "perch-binary")
