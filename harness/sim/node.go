@@ -119,6 +119,14 @@ func (n *node) ring() {
 func (n *node) halt() {
 	n.life++
 	n.up, n.paused, n.logic, n.backlog, n.armed = false, false, nil, nil, 0
+	n.newCodec()
+}
+
+// newCodec gives the next process its own nonces, and no memory of the datagrams that the last one opened.
+func (n *node) newCodec() {
+	var err error
+	n.codec, err = wire.NewCodec(n.locator, fleetKey, rand.NewChaCha8([32]byte{byte(n.index), byte(n.life), byte(n.life >> 8)}))
+	must(err)
 }
 
 func (n *node) pause() {

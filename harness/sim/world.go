@@ -94,9 +94,7 @@ func (w *world) addNode(role string, subnet, i int) *node {
 		locator: addr.Locator(10<<24|subnet<<8|i)<<16 | 7400,
 		skew:    w.upTo(24 * time.Hour), // nothing may compare one machine's clock with another's
 	}
-	var err error
-	n.codec, err = wire.NewCodec(n.locator, fleetKey, rand.NewChaCha8([32]byte{byte(n.index)}))
-	must(err)
+	n.newCodec()
 	w.nodes, w.byPlace[n.locator] = append(w.nodes, n), n
 	return n
 }

@@ -108,9 +108,9 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if a.stopped {
 		return
 	}
-	if reply, ok := m.(*wire.Ping); ok && reply.Stranded {
+	if reply, ok := m.(*wire.Ping); ok && reply.Stranded && !reply.Old {
 		a.silence.stranded = sighting{from, now} // it still counts as silent, so it stays a last resort
-	} else if showsReach(m) && !a.mayBeOld(from, m) {
+	} else if a.showsReach(from, m) {
 		a.heard(now, from)
 	}
 	switch m := m.(type) {
@@ -137,7 +137,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Ping:
 		if !m.Reply {
 			a.cfg.Sender.Send(from, pong)
-		} else if !m.Stranded {
+		} else if !m.Stranded && !m.Old {
 			a.ponged(now, from)
 		}
 	default:

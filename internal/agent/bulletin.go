@@ -48,7 +48,7 @@ func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
 			b.recent[b.oldest], b.oldest = n, (b.oldest+1)%recentNews
 		}
 	}
-	if len(m.Routers) > 0 && m.Through >= b.routersAt {
+	if len(m.Routers) > 0 && (m.Through > b.routersAt || m.Through == b.routersAt && !m.Old) {
 		b.routersAt = m.Through
 		a.setRouters(m.Routers)
 		if len(m.Replicas) > 0 && !slices.Equal(m.Replicas, a.cfg.Replicas) {

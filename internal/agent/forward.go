@@ -124,7 +124,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 	switch e := a.cache.Use(m.Src.ID); {
 	case e == nil || e.Version < m.Src.Version:
-		if a.learnCommitted(now, m.Src); e == nil { // the floor may have kept it out
+		if a.learnCommitted(now, m.Src); e == nil && !m.Old { // the floor may have kept it out
 			a.leads.note(now, m.Src, m.Origin, false)
 		}
 	case e.Epoch > m.Src.Epoch:
@@ -140,7 +140,9 @@ func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 // passOn handles a packet for a task that is not here. It goes to another host only under a strictly
 // higher stamp, so it cannot loop.
 func (a *Agent) passOn(now time.Time, m *wire.Data) {
-	a.passedOn = now
+	if !m.Old {
+		a.passedOn = now
+	}
 	a.stats.PassedOn++
 	m.Flags |= wire.FlagMissed
 	switch r := a.route(m.Dst); {
@@ -169,15 +171,14 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 			a.askAround(now, h.ID)
 		}
 	}
-	switch m.Kind {
-	case wire.Answer:
+	switch {
+	case m.Kind == wire.Answer:
 		a.answered(now, m.Hints)
-	case wire.Redirect:
+	case m.Kind == wire.Redirect && !m.Old:
 		a.redirected(from, m.Hints)
 		for _, h := range m.Hints {
 			a.leads.note(now, h.Mapping, h.Locator, true)
 		}
-	default:
 	}
 }
 

@@ -41,12 +41,14 @@ func (a *Agent) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders) 
 		return
 	}
 	r := &a.reporter
-	r.leader, r.due = from, true
+	if !m.Old { // or reports would go to a leader of the past
+		r.leader, r.due = from, true
+	}
 	a.saved.held = true
 	defer func() { a.saved.held = false }()
 	for i := range m.Orders {
 		if m.First+uint64(i) == r.applied+1 {
-			r.applied++
+			r.applied, r.due = r.applied+1, true
 			a.obey(now, &m.Orders[i])
 		}
 	}

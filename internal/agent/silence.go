@@ -113,24 +113,23 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	a.timers.Set(&w.timer, now.Add(firstPing+s.lag(now)))
 }
 
-// showsReach reports whether a message is a sign that its sender hears this host. A router that does not
-// still sends bulletins, runs traces, and forwards other hosts' packets here.
-func showsReach(m wire.Message) bool {
-	if data, ok := m.(*wire.Data); ok {
-		return data.Flags&wire.FlagRouted == 0
-	}
-	t := m.Type()
-	return t != wire.TypeBulletin && t != wire.TypeQuery && t != wire.TypeProbe
-}
-
-// mayBeOld reports whether a message is a hint from a node that has been pinged since. A delayed or replayed
-// one would bring a dead router back into use, and a live one will answer the ping.
-func (a *Agent) mayBeOld(from addr.Locator, m wire.Message) bool {
-	if m.Type() != wire.TypeHints {
+// showsReach reports whether a message is a sign that its sender lives and hears this host. A router that does
+// not hear it still sends bulletins, and forwards other hosts' packets here.
+func (a *Agent) showsReach(from addr.Locator, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Data:
+		return !m.Old && m.Flags&wire.FlagRouted == 0
+	case *wire.Handoff:
+		return !m.Old
+	case *wire.Ping:
+		return !m.Old
+	case *wire.Hints:
+		// One that was delayed would bring a dead router back into use, and a live one will answer the ping.
+		w := a.silence.watches[from]
+		return !m.Old && (w == nil || w.pings == 0)
+	default:
 		return false
 	}
-	w := a.silence.watches[from]
-	return w != nil && w.pings > 0
 }
 
 func (a *Agent) heard(now time.Time, from addr.Locator) {

@@ -70,7 +70,9 @@ func (a *Agent) progress(now time.Time, mv *move) {
 
 func (a *Agent) fromTarget(now time.Time, mv *move, m *wire.Handoff) {
 	out := mv.out
-	out.heard = now
+	if !m.Old {
+		out.heard = now
+	}
 	if mv.word != 0 {
 		if m.Step == wire.StepRunning || m.Step == wire.StepRefuse {
 			a.timers.Stop(&mv.timer)

@@ -114,16 +114,24 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 			c.traced(from, m)
 		}
 	case *wire.Resend:
-		c.bulletins.Resend(now, from, m.After)
+		if !m.Old { // or replays could spend the budget
+			c.bulletins.Resend(now, from, m.After)
+		}
 	case *wire.Census:
 		c.answerCensus(from, m)
 	case *wire.StoreStatus:
+		if m.Old {
+			return
+		}
 		c.hearMembers(from, m)
 		if p := c.peers.find(from); p != nil && p.replica {
 			p.leader = m.Leader
 			c.hear(now, p, m.Applied, true)
 		}
 	case *wire.RouterStatus:
+		if m.Old {
+			return
+		}
 		if p := c.peers.meet(from); p != nil && !p.replica {
 			c.hear(now, p, m.Applied, m.Ready)
 		}

@@ -38,8 +38,10 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 		p.failures = 0
 	}
 	c.hear(now, p, batch.Head, !batch.CatchingUp)
-	if c.state.Revision() > before {
+	if c.freshness.confirm(now, p); c.state.Revision() > before {
 		c.applied(now)
+	} else if c.mode != Serving {
+		c.review(now)
 	}
 	if err != nil {
 		// Committed history has one order, so one of the two tables is damaged. A snapshot settles it.

@@ -51,7 +51,7 @@ type freshness struct {
 
 // A survey finds out how far a router must catch up, after it has started or been out of touch.
 type survey struct {
-	ends    time.Time // zero until it has heard a peer that has itself caught up
+	ends    time.Time // zero until it has had the feed of a peer that has itself caught up
 	hasGoal bool
 	goal    addr.Revision
 }
@@ -71,6 +71,10 @@ func (f *freshness) hear(now time.Time, p *peer, others bool) {
 	f.checkAlone(now, others)
 	f.contact = now
 	f.learn(p.applied)
+}
+
+// confirm follows hear, for a word that came over a feed. A status may be a replay, which a new process cannot tell.
+func (f *freshness) confirm(now time.Time, p *peer) {
 	switch s := f.survey; {
 	case s == nil || !p.current:
 	case p.leader && !f.paused:

@@ -55,6 +55,7 @@ const (
 // Bulletin is all the news of the revisions above After and up to Through, in order. Because it is
 // numbered by the store, any router can carry on where another stopped.
 type Bulletin struct {
+	Age
 	After, Through addr.Revision
 	News           []News
 	// Routers, unless empty, is the set of routers at Through.
@@ -82,6 +83,7 @@ func (m *Bulletin) code(c *coder) {
 
 // Resend asks a router for the news after a revision, which a host has found a gap in.
 type Resend struct {
+	Age
 	After addr.Revision
 }
 

@@ -38,6 +38,7 @@ type Codec struct {
 	coder    coder
 	extra    [clearSize + 8]byte
 	messages [typeEnd]Message
+	newest   newest
 }
 
 // NewCodec returns a codec that seals with the first key and opens with any of them.
@@ -50,6 +51,7 @@ func NewCodec(self addr.Locator, keys []Key, entropy io.Reader) (*Codec, error) 
 		return nil, fmt.Errorf("wire: draw a nonce: %w", err)
 	}
 	c := &Codec{self: self, nonceHi: binary.BigEndian.Uint32(start[:]), nonceLo: binary.BigEndian.Uint64(start[4:])}
+	c.newest.index = map[uint64]int32{}
 	return c, c.SetKeys(keys)
 }
 
@@ -95,7 +97,7 @@ func (c *Codec) Seal(buf []byte, to addr.Locator, m Message) []byte {
 	return c.keys[0].aead.Seal(buf[:body], buf[start+clearSize:body], buf[body:], c.associated(buf[start:], to))
 }
 
-// Open decrypts a datagram in place. The message is valid until the next call.
+// Open decrypts a datagram in place, and sets its Age. The message is valid until the next call.
 func (c *Codec) Open(datagram []byte) (from addr.Locator, m Message, err error) {
 	if len(datagram) < headerSize+senderSize+tagSize || len(datagram) > MaxDatagram {
 		return 0, nil, ErrMalformed
@@ -112,7 +114,11 @@ func (c *Codec) Open(datagram []byte) (from addr.Locator, m Message, err error) 
 		if err != nil {
 			break
 		}
-		return c.decode(Type(datagram[1]), plain)
+		from, m, err = c.decode(Type(datagram[1]), plain)
+		if a, ok := m.(aged); ok {
+			a.age().Old = !c.newest.advance(from, Type(datagram[1]), datagram[clearSize:headerSize])
+		}
+		return from, m, err
 	}
 	return 0, nil, ErrUnauthenticated
 }

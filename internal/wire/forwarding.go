@@ -21,6 +21,7 @@ const (
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
 // the address.
 type Data struct {
+	Age
 	Flags Flags
 	// Origin is the host that first sent the packet. Hints about Dst go there.
 	Origin addr.Locator
@@ -80,6 +81,7 @@ const MaxHints = (MaxBody - 3) / (mappingSize + 8)
 
 // Hints corrects a host's cache.
 type Hints struct {
+	Age
 	Kind  HintKind
 	Hints []Hint
 }
@@ -111,6 +113,7 @@ func (m *Lookup) code(c *coder) {
 
 // Ping asks a host or a router that has been silent whether it is alive. The answer has Reply set.
 type Ping struct {
+	Age
 	Reply bool
 	// Stranded marks the reply of a router that forwards but sends no hints. One that is catching up does
 	// not answer.

@@ -30,6 +30,7 @@ const MaxChunk = MaxBody - 19
 
 // Handoff passes a task from one host to another.
 type Handoff struct {
+	Age
 	Move   addr.Revision
 	Step   Step
 	Offset uint32

@@ -67,6 +67,7 @@ const OrdersRoom = MaxBody - 18
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
 // a probe. A host ignores a lower incarnation than its own, and is fenced by a higher one.
 type Orders struct {
+	Age
 	Incarnation uint64
 	First       uint64
 	Orders      []Order
@@ -110,6 +111,7 @@ const (
 // Report is a host's answer to Orders. The host also sends one unasked, to the replica that last sent
 // it Orders, when a move becomes Kept or Running, and to every replica while Failed is not empty.
 type Report struct {
+	Age
 	Incarnation uint64
 	// Applied is the number of the last order applied.
 	Applied uint64

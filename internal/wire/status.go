@@ -4,6 +4,7 @@ import "perch.example/perch/addr"
 
 // RouterStatus is what a router tells the replicas and the other routers.
 type RouterStatus struct {
+	Age
 	// Applied is the revision of its table.
 	Applied addr.Revision
 	// Announced is how far all its hosts have been sent the news.
@@ -23,6 +24,7 @@ func (m *RouterStatus) code(c *coder) {
 
 // StoreStatus is what a replica that has caught up tells the routers.
 type StoreStatus struct {
+	Age
 	Applied addr.Revision
 	Leader  bool
 	// Replicas are the members, which only a leader lists.

@@ -6,7 +6,8 @@
 //	version u8 | type u8 | key id u8 | nonce 12 B | sealed(sender u64 | body) | tag 16 B
 //
 // The seal is AES-256-GCM. Its associated data is the first three bytes and the receiver's locator,
-// so a datagram cannot be replayed to another node. Each message's code method is its layout.
+// so a datagram cannot be replayed to another node, and a replay to the same node shows in its Age. Each
+// message's code method is its layout.
 package wire
 
 import (

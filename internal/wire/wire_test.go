@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -199,5 +200,45 @@ func BenchmarkSealAndOpen(b *testing.B) {
 		if _, _, err := c.Open(c.Seal(buf, bob, m)); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+func TestOnlyTheNewestOfASeriesIsFresh(t *testing.T) {
+	receiver, sender := newCodec(t, bob, oldKey), newCodec(t, alice, oldKey)
+	restarted, err := NewCodec(alice, []Key{oldKey}, bytes.NewReader(bytes.Repeat([]byte{7}, nonceSize)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	pong := sender.Seal(nil, bob, &Ping{Reply: true})
+	first, second, third := sender.Seal(nil, bob, &Data{}), sender.Seal(nil, bob, &Data{}), sender.Seal(nil, bob, &Data{})
+	sender.nonceLo |= math.MaxUint32
+	for _, c := range []struct {
+		what     string
+		datagram []byte
+		old      bool
+	}{
+		{"the first", first, false},
+		{"its duplicate", first, true},
+		{"one past a gap", third, false},
+		{"one that was overtaken", second, true},
+		{"one overtaken by another type", pong, false},
+		{"another sender's, with a lower nonce", newCodec(t, 0xc, oldKey).Seal(nil, bob, &Data{}), false},
+		{"one whose low bits have wrapped", sender.Seal(nil, bob, &Data{}), false},
+		{"the first after a restart", restarted.Seal(nil, bob, &Data{}), false},
+		{"a replay from before it", third, true},
+	} {
+		if _, m, err := receiver.Open(bytes.Clone(c.datagram)); err != nil || m.(aged).age().Old != c.old {
+			t.Errorf("%s opens as %+v, with error %v", c.what, m, err)
+		}
+	}
+}
+
+func TestOnlyTheEarliestSeriesAreForgotten(t *testing.T) {
+	n, nonce := &newCodec(t, bob, oldKey).newest, make([]byte, nonceSize)
+	for from := range addr.Locator(maxSeries + 2) {
+		n.advance(from, TypeData, nonce)
+	}
+	if len(n.index) != maxSeries || n.advance(2, TypeData, nonce) || n.advance(maxSeries+1, TypeData, nonce) || !n.advance(1, TypeData, nonce) {
+		t.Errorf("the wrong ones are among the %d that are kept", len(n.index))
 	}
 }

@@ -160,7 +160,9 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	d.settle(now)
 	switch m := m.(type) {
 	case *wire.RouterStatus:
-		d.hearRouter(now, from, m)
+		if !m.Old {
+			d.hearRouter(now, from, m)
+		}
 	case *wire.Query:
 		d.sender.Send(from, d.account(m))
 	case *wire.Holdings:

@@ -20,7 +20,9 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		}
 		return
 	}
-	l.heard(now, l.link(now, h), r)
+	if !r.Old { // which would pass for the host's present quiet
+		l.heard(now, l.link(now, h), r)
+	}
 	for _, mv := range r.Moves {
 		w := &state.Word{Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied}
 		if !l.words[w.Move] && w.Verdict(l.m) != state.Open {
