@@ -3,10 +3,6 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"os"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 )
@@ -48,50 +44,25 @@ func (osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error
 // A busyConn is a socket that expects to keep a core busy, and so waits on a doorbell. For one that is
 // mostly idle, that costs a descriptor and gains nothing.
 type busyConn struct {
-	at     addr.Locator
-	socket *os.File // in blocking mode, which keeps it out of Go's poller
-	raw    syscall.RawConn
-	bell   *doorbell
+	*Socket
+	bell *doorbell
 }
 
-func listenBusy(l addr.Locator, shared bool) (_ *busyConn, err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("listen udp %v: %w", l, err)
-		}
-	}()
-	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+func listenBusy(l addr.Locator, shared bool) (*busyConn, error) {
+	socket, err := openSocket(l, shared)
 	if err != nil {
 		return nil, err
 	}
-	c := &busyConn{at: l, socket: os.NewFile(uintptr(fd), "udp")}
-	if shared {
-		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-	}
-	err = errors.Join(err,
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
-		unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))
-	if err == nil {
-		c.raw, err = c.socket.SyscallConn()
-	}
-	if err == nil {
-		c.bell, err = newDoorbell(fd)
-	}
+	bell, err := newDoorbell(socket.Fd())
 	if err != nil {
-		return nil, errors.Join(err, c.socket.Close())
+		return nil, errors.Join(fmt.Errorf("watch socket %v: %w", l, err), socket.Close())
 	}
-	return c, nil
+	return &busyConn{socket, bell}, nil
 }
 
 func (c *busyConn) Serve(handle func([][]byte)) error {
-	if err := c.bell.serve(func(fd uintptr) (bool, error) { return receive(fd, handle) }); err != nil {
-		return fmt.Errorf("read %v: %w", c.at, err)
-	}
-	return nil
+	return c.bell.serve(func(uintptr) (bool, error) { return c.Receive(handle) })
 }
 
-func (c *busyConn) Send(batch []Datagram) int { return send(c.raw, batch) }
-
 // Close closes the doorbell first, which waits until Serve has stopped using the socket.
-func (c *busyConn) Close() error { return errors.Join(c.bell.close(), c.socket.Close()) }
+func (c *busyConn) Close() error { return errors.Join(c.bell.close(), c.Socket.Close()) }

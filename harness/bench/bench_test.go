@@ -186,8 +186,13 @@ func TestDemo(t *testing.T) {
 
 // A fault that missed would leave every promise kept, so this looks for the mark of each in the history.
 func TestEveryEventLeavesItsMark(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { everyEventLeavesItsMark(t, "0") })
+	t.Run("crowded", func(t *testing.T) { everyEventLeavesItsMark(t, "2ms") })
+}
+
+func everyEventLeavesItsMark(t *testing.T, batch string) {
 	keep := filepath.Join(t.TempDir(), "run")
-	r := bench(t, 0, "testdata/every-event.yaml", "--keep", keep, "--sample", "2s")
+	r := bench(t, 0, "testdata/every-event.yaml", "--keep", keep, "--sample", "2s", "--batch", batch)
 	if r.Fleet.Processes != 3 || len(r.Samples) != 6 || r.Samples[0].Hosts.Goroutines == 0 || r.Samples[0].Store.DiskMiB == 0 {
 		t.Errorf("%d processes, with the samples %+v", r.Fleet.Processes, r.Samples)
 	}

@@ -4,15 +4,15 @@ import (
 	"time"
 
 	"perch.example/perch/harness/bench/node"
+	"perch.example/perch/harness/poller"
 )
 
 const (
 	// A machine with more hosts than this on each core is crowded.
 	crowdedAbove = 400
 
-	crowdedBatch = 8 * time.Millisecond
-	// maxBatch stays below the time after which Go's scheduler preempts a goroutine.
-	maxBatch = 9 * time.Millisecond
+	crowdedBatch = 4 * time.Millisecond
+	maxBatch     = poller.MaxGap
 	// bulletinsPerCore is how many hosts a second each core of a crowded machine is woken for.
 	bulletinsPerCore = 1250
 	maxLap           = time.Minute

@@ -42,6 +42,9 @@ func New(board *Board, addresses Addresses, self Node, conditions Conditions, se
 	}
 }
 
+// Over makes the node's sockets those of inner in place of the machine's. It must precede their use.
+func (n *Network) Over(inner transport.Network) { n.inner = inner }
+
 // Dead reports whether the node has been killed since New.
 func (n *Network) Dead() bool { return !up(n.life) || n.board.life(n.self) != n.life }
 

@@ -32,7 +32,7 @@ type Stats struct {
 // directly, under one lock, so no packet waits for a second goroutine to wake.
 type Loop struct {
 	conn    transport.PacketConn
-	alarm   *Alarm
+	alarm   Waker
 	flushAt int
 	bulk    *bulkSender // nil unless conn is a transport.Segmenter
 	running sync.WaitGroup
@@ -61,16 +61,16 @@ func Listen(network transport.Network, self addr.Locator, keys []wire.Key) (*Loo
 	if err != nil {
 		return nil, err
 	}
-	return newLoop(conn, self, keys)
+	return newLoop(network, conn, self, keys)
 }
 
 // newLoop takes over conn, even if it fails.
-func newLoop(conn transport.PacketConn, self addr.Locator, keys []wire.Key) (*Loop, error) {
+func newLoop(network transport.Network, conn transport.PacketConn, self addr.Locator, keys []wire.Key) (*Loop, error) {
 	codec, err := wire.NewCodec(self, keys, rand.Reader)
 	if err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	alarm, err := NewAlarm()
+	alarm, err := newWaker(network)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create a timer: %w", err), conn.Close())
 	}

@@ -22,7 +22,7 @@ func ListenMany(network transport.Network, self addr.Locator, keys []wire.Key, n
 	conns, err := spreader.ListenPackets(self, n)
 	var loops []*Loop
 	for _, conn := range conns {
-		if l, failed := newLoop(conn, self, keys); failed != nil {
+		if l, failed := newLoop(network, conn, self, keys); failed != nil {
 			err = failed
 		} else {
 			loops = append(loops, l)

@@ -9,8 +9,10 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
+	"perch.example/perch/harness/poller"
 	"perch.example/perch/harness/scenario"
 	"perch.example/perch/host"
+	"perch.example/perch/transport"
 )
 
 // hostMember is one life of a host. It shares nothing with the other hosts of its process but the plan.
@@ -19,6 +21,7 @@ type hostMember struct {
 	plan    *scenario.Plan
 	journal *history.Writer
 	load    *load.Host
+	lane    *poller.Lane       // only on a crowded machine
 	abandon context.CancelFunc // ends the registration
 	started chan struct{}      // closed once host.Start has returned
 
@@ -38,8 +41,13 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 		index: n.Index, plan: p.plan, journal: journal, load: p.script.NewHost(journal),
 		abandon: cancel, started: make(chan struct{}),
 	}
-	p.add(n, h)
 	network := p.network(n)
+	var sockets transport.Network = network
+	if p.poller != nil {
+		h.lane = p.poller.NewLane()
+		sockets = polled(network, h.lane)
+	}
+	p.add(n, h)
 	register := func() error {
 		defer close(h.started)
 		agent, err := host.Start(ctx, host.Config{
@@ -47,7 +55,7 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 			Name:         layout.Name(n),
 			Rack:         p.config.Layout.RackOf(n.Index),
 			Listen:       p.addresses.Locator(p.config.Layout.Number(n)),
-			Network:      network,
+			Network:      sockets,
 			CacheEntries: p.plan.Fleet.CacheEntries,
 			Kinds:        map[string]host.Kind{load.KindName: h.load.Kind()},
 			Observer:     h.load,
@@ -133,6 +141,9 @@ func (h *hostMember) halt() {
 }
 
 func (h *hostMember) hold() {
+	if h.lane != nil {
+		h.lane.Pause() // or the poller would wait for the loop, and the other hosts with it
+	}
 	agent, resume, held := h.agent, h.resume, make(chan struct{})
 	go func() {
 		if err := agent.Do(func() { close(held); <-resume }); err != nil {
@@ -148,6 +159,9 @@ func (h *hostMember) release() {
 	if h.resume != nil {
 		close(h.resume)
 		h.resume = nil
+		if h.lane != nil {
+			h.lane.Resume()
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"perch.example/perch/harness/faultnet"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
+	"perch.example/perch/harness/poller"
 	"perch.example/perch/harness/scenario"
 )
 
@@ -44,7 +45,7 @@ type Process struct {
 	config    Config
 	plan      *scenario.Plan
 	script    *load.Script
-	priority  *priority // only on a crowded machine
+	poller    *poller.Poller // only on a crowded machine
 	cluster   *cluster.Cluster
 	addresses faultnet.Addresses
 
@@ -64,7 +65,10 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 	p.script = load.NewScript(p.plan)
 	p.script.SetTasks(layout.ID)
 	if c.Crowding.Batch > 0 {
-		p.priority = newPriority()
+		if p.poller, err = poller.New(c.Crowding.Batch); err != nil {
+			return err
+		}
+		go func() { p.failed <- fmt.Errorf("poll the hosts' sockets: %w", p.poller.Run()) }()
 	}
 	if p.addresses, err = c.Layout.Addresses(); err != nil {
 		return err
@@ -122,9 +126,6 @@ func (p *Process) Prime(_ None, _ *None) error {
 // Begin sets the traffic's clock, and counts from now on. It returns the state before that.
 func (p *Process) Begin(clock history.Time, before *Sample) error {
 	p.script.SetStart(clock)
-	if batch := p.config.Crowding.Batch; batch > 0 {
-		go func() { p.failed <- fmt.Errorf("batch wake-ups: %w", moderate(batch, p.priority)) }()
-	}
 	*before = p.sample()
 	p.mu.Lock()
 	p.past = p.past.Minus(before.Counters)

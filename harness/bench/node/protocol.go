@@ -33,7 +33,7 @@ type Config struct {
 
 // Crowding is how a run gives up some latency to fit very many hosts on each core. The zero value gives up none.
 type Crowding struct {
-	// Batch is how often a host process looks at its sockets and timers.
+	// Batch is the least time between a host process's looks at its sockets and timers.
 	Batch time.Duration
 	// BulletinLap is the routers' setting of that name.
 	BulletinLap time.Duration
