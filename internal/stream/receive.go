@@ -27,6 +27,11 @@ func (s *Stream) receive(p *packet) {
 			s.abort(ErrProtocol)
 			return
 		}
+		if p.has(flagData) && p.ack > s.acked && s.ep.clock-s.quietSince > minTimeout {
+			// A reply after a quiet spell is acknowledged at once, as Linux does. Waiting would hardly ever
+			// save the packet, and would wake this host again.
+			f.ackAt = s.ep.clock
+		}
 		answered := s.opening()
 		s.state |= established
 		s.onAck(p)
