@@ -56,13 +56,22 @@ func pack(self addr.ID, packet []byte) (to addr.ID, payload []byte, drop Drop) {
 	if !ok {
 		return 0, nil, DropNotATask
 	}
-	// The TUN library writes a checksum that comes to zero as zero, which UDP over IPv6 forbids.
-	if packet[6] == unix.IPPROTO_UDP && len(packet) >= udpChecksum+2 && binary.BigEndian.Uint16(packet[udpChecksum:]) == 0 {
+	// The TUN library writes a checksum that comes to zero as zero, which in UDP means that there is none.
+	if packet[6] == unix.IPPROTO_UDP && len(packet) >= udpChecksum+2 && binary.BigEndian.Uint16(packet[udpChecksum:]) == 0 && sumsToZero(packet) {
 		binary.BigEndian.PutUint16(packet[udpChecksum:], 0xffff)
 	}
 	payload = packet[netns.Elided:]
 	*(*[4]byte)(payload), payload[4], payload[5] = [4]byte(packet), packet[6], packet[7]
 	return to, payload, dropNone
+}
+
+// sumsToZero reports whether a UDP packet's checksum is right. A tunnel may have left it out on purpose.
+func sumsToZero(packet []byte) bool {
+	sum := unix.IPPROTO_UDP + len(packet) - ipHeader
+	for i, b := range packet[8:] { // both addresses, and the datagram
+		sum += int(b) << (8 * (1 - i%2))
+	}
+	return sum%0xffff == 0
 }
 
 func isPacket(payload []byte) bool { return len(payload) >= keptHeader && payload[0]>>4 == 6 }

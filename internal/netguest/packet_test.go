@@ -36,12 +36,20 @@ func TestPackDrops(t *testing.T) {
 	}
 }
 
-func TestZeroUDPChecksumIsSentAsOnes(t *testing.T) {
-	p := packet(self, peer, unix.IPPROTO_UDP, 50)
-	clear(p[udpChecksum : udpChecksum+2])
-	_, payload, _ := pack(self, p)
-	if got := binary.BigEndian.Uint16(appendPacket(nil, self, peer, payload)[udpChecksum:]); got != 0xffff {
-		t.Errorf("the checksum is %#x", got)
+func TestZeroUDPChecksumIsSentAsOnesOnlyIfComputed(t *testing.T) {
+	const rightWord = 0x3319 // with which this packet's checksum comes to zero
+	for word := range 1 << 16 {
+		p := packet(self, peer, unix.IPPROTO_UDP, 51)
+		clear(p[udpChecksum : udpChecksum+2])
+		binary.BigEndian.PutUint16(p[udpChecksum+2:], uint16(word))
+		var want uint16
+		if word == rightWord {
+			want = 0xffff
+		}
+		_, payload, _ := pack(self, p)
+		if got := binary.BigEndian.Uint16(appendPacket(nil, self, peer, payload)[udpChecksum:]); got != want {
+			t.Fatalf("with the word %#x the checksum is %#x, want %#x", word, got, want)
+		}
 	}
 }
 
