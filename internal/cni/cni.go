@@ -26,7 +26,11 @@ import (
 	"perch.example/perch/internal/netns"
 )
 
-const patience = 30 * time.Second
+const (
+	patience = 30 * time.Second
+	// A TUN device has no hardware address. The specification lets a result leave it out, but Podman does not.
+	noMAC = "00:00:00:00:00:00"
+)
 
 // Called reports whether this process was started as a CNI plugin.
 func Called() bool { return len(os.Args) == 1 && os.Getenv("CNI_COMMAND") != "" }
@@ -34,9 +38,9 @@ func Called() bool { return len(os.Args) == 1 && os.Getenv("CNI_COMMAND") != "" 
 // Main does what the runtime asks. It exits the process if that fails.
 func Main() {
 	skel.PluginMainFuncs(skel.CNIFuncs{
-		Add: command((*call).add), Del: command((*call).del), Check: command((*call).check),
+		Add: command((*call).add), Del: del, Check: command((*call).check),
 		Status: command((*call).status), GC: command((*call).gc),
-	}, version.PluginSupports("0.4.0", "1.0.0", "1.1.0"), "")
+	}, version.PluginSupports("0.3.0", "0.3.1", "0.4.0", "1.0.0", "1.1.0"), "")
 }
 
 type addressList struct {
@@ -53,6 +57,8 @@ type config struct {
 	Args          struct {
 		CNI addressList `json:"cni"`
 	} `json:"args"`
+	// The first printing of version 1.1.0 gave ValidAttachments this name. Missing it would collect every container.
+	Attachments []types.GCAttachment `json:"cni.dev/attachments"`
 }
 
 // A call is one run of the plugin.
@@ -61,6 +67,8 @@ type call struct {
 	config  config
 	machine *netns.Machine
 	store   *client.Client
+	// creates says that this machine may create tasks, and so depends on the store.
+	creates bool
 }
 
 func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
@@ -76,12 +84,24 @@ func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
 		ctx, cancel := context.WithTimeout(context.Background(), patience)
 		defer cancel()
 		err := run(c, ctx)
-		reason := client.ReasonOf(err)
-		if errors.Is(err, netns.ErrNoAgent) || reason == client.NoMajority || reason == client.Overloaded {
+		passing := []client.Reason{client.NoMajority, client.Overloaded, client.Interrupted}
+		if errors.Is(err, netns.ErrNoAgent) || slices.Contains(passing, client.ReasonOf(err)) {
 			return types.NewError(types.ErrTryAgainLater, err.Error(), "")
 		}
 		return err
 	}
+}
+
+// del succeeds under an unusable configuration if no ADD has. A runtime follows a failed ADD with DEL, and
+// cannot get rid of the container until that succeeds.
+func del(args *skel.CmdArgs) error {
+	err := command((*call).del)(args)
+	var conf types.PluginConf
+	if e, ok := errors.AsType[*types.Error](err); ok && (e.Code == types.ErrInvalidNetworkConfig || e.Code == types.ErrDecodingFailure) &&
+		json.Unmarshal(args.StdinData, &conf) == nil && conf.RawPrevResult == nil {
+		return nil
+	}
+	return err
 }
 
 func (c *call) open() error {
@@ -96,9 +116,9 @@ func (c *call) open() error {
 		return err
 	}
 	// A machine whose scheduler names every address needs no more than its host certificate.
-	role := cluster.Scheduler
-	if !keys.Has(role) {
-		role = cluster.Host
+	role := cluster.Host
+	if c.creates = keys.Has(cluster.Scheduler); c.creates {
+		role = cluster.Scheduler
 	}
 	c.store, err = client.New(client.Config{Cluster: keys, Role: role})
 	return err
@@ -143,6 +163,9 @@ func (c *call) add(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := os.Stat(c.args.Netns); err != nil {
+		return types.NewError(types.ErrInvalidEnvironmentVariables, "CNI_NETNS names no namespace", err.Error())
+	}
 	// The library checks this too, but only once the harm is done.
 	if own, err := ns.CheckNetNS(c.args.Netns); err != nil {
 		return err
@@ -162,7 +185,7 @@ func (c *call) add(ctx context.Context) error {
 	result.IPs = append(result.IPs, &current.IPConfig{
 		Interface: current.Int(len(result.Interfaces)), Address: net.IPNet{IP: a.ID.Addr().AsSlice(), Mask: mask},
 	})
-	result.Interfaces = append(result.Interfaces, &current.Interface{Name: a.Device, Mtu: netns.MTU, Sandbox: a.Namespace})
+	result.Interfaces = append(result.Interfaces, &current.Interface{Name: a.Device, Mac: noMAC, Mtu: netns.MTU, Sandbox: a.Namespace})
 	return types.PrintResult(result, c.config.CNIVersion)
 }
 
@@ -189,7 +212,8 @@ func (c *call) detach(ctx context.Context, match func(types.GCAttachment) bool) 
 func (c *call) del(ctx context.Context) error { return c.detach(ctx, c.isOurs) }
 
 func (c *call) gc(ctx context.Context) error {
-	return c.detach(ctx, func(a types.GCAttachment) bool { return !slices.Contains(c.config.ValidAttachments, a) })
+	valid := slices.Concat(c.config.ValidAttachments, c.config.Attachments)
+	return c.detach(ctx, func(a types.GCAttachment) bool { return !slices.Contains(valid, a) })
 }
 
 // check does not ask whether the task runs here, or the agent at all: a runtime takes a failure to be for
@@ -199,8 +223,8 @@ func (c *call) check(context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(found) == 0 {
-		return types.NewError(types.ErrUnknownContainer, "the container is not attached: its task may have been deleted, fenced or moved away", "")
+	if len(found) == 0 { // not ErrUnknownContainer, which would excuse the runtime from the other plugins' DEL
+		return errors.New("the container is not attached: its task may have been deleted, fenced or moved away")
 	}
 	result, err := c.previous()
 	if err != nil {
@@ -220,6 +244,9 @@ func (c *call) status(ctx context.Context) error {
 	}
 	if err != nil {
 		return types.NewError(types.ErrLimitedConnectivity, err.Error(), "")
+	}
+	if !c.creates {
+		return nil
 	}
 	if _, err := c.store.Leader(ctx); err != nil {
 		return types.NewError(types.ErrPluginNotAvailable, "the store cannot create tasks", err.Error())

@@ -114,7 +114,9 @@ func (g *guest) connect() (*netns.Attachment, error) {
 	r, epoch := g.runtime, g.port.Epoch()
 	a, err := r.cfg.Machine.Find(g.port.ID())
 	switch {
-	case errors.Is(err, netns.ErrNotAttached) || a.Epoch > epoch:
+	case errors.Is(err, netns.ErrNotAttached):
+		return nil, g.disconnect()
+	case a.Epoch > epoch:
 		return nil, nil
 	case err != nil:
 		return nil, err
@@ -145,6 +147,16 @@ func (g *guest) connect() (*netns.Attachment, error) {
 		return nil, err
 	}
 	return &a, g.install(a, fd)
+}
+
+// disconnect closes the device of an attachment that has been removed. It runs off the loop.
+func (g *guest) disconnect() error {
+	var d *device
+	g.runtime.cfg.Enter(func(time.Time) { d, g.device = g.device, nil })
+	if d == nil {
+		return nil
+	}
+	return d.tun.Close()
 }
 
 // install makes an open device the task's. It runs off the loop.

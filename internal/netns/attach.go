@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/wait"
 )
 
 // connectPatience is how long a new task's agent may take to hear of it.
@@ -109,10 +110,8 @@ func (m *Machine) awaitConnection(ctx context.Context, a Attachment) error {
 		if connected, err := m.connect(a); connected || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, 10*time.Millisecond) {
 			return context.Cause(ctx)
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 }
@@ -125,13 +124,18 @@ func (m *Machine) Detach(ctx context.Context, store *client.Client, a Attachment
 			return fmt.Errorf("release %v: %w", a.ID, err)
 		}
 	}
-	return m.Unplug(a)
+	err := m.Unplug(a)
+	// If the namespace's path went first, only the agent's descriptor still leads to it, and keeps it alive.
+	m.ask(Request{Op: OpConnect, ID: a.ID})
+	return err
 }
 
 func (m *Machine) release(ctx context.Context, store *client.Client, a Attachment) error {
 	for {
 		task, err := store.GetTask(ctx, a.ID)
-		if err != nil {
+		if client.ReasonOf(err) == client.NotFound { // the store was restored from before it
+			return nil
+		} else if err != nil {
 			return err
 		}
 		here := task.State == client.TaskRunning && m.Has(task.Locator) && task.Epoch == max(a.Epoch, 1)

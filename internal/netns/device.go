@@ -137,6 +137,7 @@ func (a Attachment) configure() error {
 		netlink.LinkSetTxQLen(link, queueLength),
 		netlink.LinkSetGSOMaxSegs(link, MaxSegments),
 		netlink.LinkSetIP6AddrGenMode(link, nl.IN6_ADDR_GEN_MODE_NONE), // a link-local address could reach nobody
+		enableIPv6(a.Device),
 		netlink.LinkSetUp(link),
 		netlink.AddrAdd(link, &netlink.Addr{IPNet: address, Flags: unix.IFA_F_NODAD}),
 	)
@@ -151,6 +152,15 @@ func (a Attachment) configure() error {
 	}
 }
 
+// enableIPv6 overrides a namespace that has it off for new devices, as runtimes on IPv4 networks leave it.
+func enableIPv6(device string) error {
+	path := "/proc/sys/net/ipv6/conf/" + device + "/disable_ipv6"
+	if now, err := os.ReadFile(path); err != nil || string(now) == "0\n" {
+		return nil // /proc/sys may be read-only, and adding the address says if IPv6 is missing
+	}
+	return os.WriteFile(path, []byte("0"), 0)
+}
+
 func (a Attachment) checkAddress(link netlink.Link) error {
 	addresses, err := netlink.AddrList(link, netlink.FAMILY_V6)
 	if err == nil && !slices.ContainsFunc(addresses, func(have netlink.Addr) bool {
@@ -161,16 +171,17 @@ func (a Attachment) checkAddress(link netlink.Link) error {
 	return err
 }
 
-// Check reports how the device differs from what was set up.
+// Check reports what keeps the device from working. Others may have lowered its MTU, or moved its route to
+// another table.
 func (a Attachment) Check() error {
 	return a.withLink(func(link netlink.Link) error {
 		switch attrs := link.Attrs(); {
 		case attrs.Flags&net.FlagUp == 0:
 			return fmt.Errorf("device %s is down", a.Device)
-		case attrs.MTU != MTU:
-			return fmt.Errorf("device %s has MTU %d, not %d", a.Device, attrs.MTU, MTU)
+		case attrs.MTU > MTU:
+			return fmt.Errorf("device %s has MTU %d, which is over %d", a.Device, attrs.MTU, MTU)
 		}
-		routes, err := netlink.RouteList(link, netlink.FAMILY_V6)
+		routes, err := netlink.RouteListFiltered(netlink.FAMILY_V6, &netlink.Route{LinkIndex: link.Attrs().Index}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)
 		if err != nil {
 			return err
 		}

@@ -1,19 +1,23 @@
 package namespaces
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/containernetworking/cni/libcni"
 	"github.com/containernetworking/cni/pkg/types"
 	current "github.com/containernetworking/cni/pkg/types/100"
+	"github.com/containernetworking/cni/pkg/types/create"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -219,4 +223,89 @@ func TestField02CNIOwnershipFollowsTheMove(t *testing.T) {
 	if got := must(s.store.GetTask(s.ctx, first.id)).State; got != client.TaskRunning {
 		t.Errorf("the task is %v", got)
 	}
+}
+
+// plugin calls the plugin as a runtime without libcni would. extra is more of the configuration's keys.
+func (s *site) plugin(verb, namespace, extra string) (output string, code uint) {
+	cmd := exec.Command(binary.Path)
+	cmd.Env = []string{"CNI_COMMAND=" + verb, "CNI_CONTAINERID=c", "CNI_NETNS=" + namespace, "CNI_IFNAME=eth0", "CNI_PATH=/"}
+	cmd.Stdin = strings.NewReader(fmt.Sprintf(`{"cniVersion": "1.1.0", "name": "tasks", "type": "perch", "cluster": %q, "namespaceDir": %q%s}`,
+		s.home.ClusterDir(), s.machines[0].Dir(), extra))
+	out, err := cmd.Output()
+	var failure types.Error
+	if err != nil {
+		s.check(json.Unmarshal(out, &failure))
+	}
+	return string(out), failure.Code
+}
+
+func TestCNIFollowsTheSpecification(t *testing.T) {
+	need(t, "ip")
+	s := newSite(t, "", 0)
+	expect := func(want uint, verb, namespace, extra string) string {
+		t.Helper()
+		out, code := s.plugin(verb, namespace, extra)
+		if code != want {
+			t.Errorf("%s with %q gave code %d, want %d: %s", verb, extra, code, want, out)
+		}
+		return out
+	}
+	ns := must(netns.NewPrivate())
+	defer ns.Close()
+	c := &task{site: s, namespace: ns.Path}
+
+	const mistaken = `, "cluster": "/no/such/directory"`
+	expect(types.ErrInvalidNetworkConfig, "ADD", ns.Path, mistaken)
+	expect(0, "DEL", ns.Path, mistaken)
+	expect(types.ErrInvalidEnvironmentVariables, "ADD", "/no/such/namespace", "")
+	expect(types.ErrIncompatibleCNIVersion, "ADD", ns.Path, `, "cniVersion": "0.2.0"`)
+	for _, version := range []string{"0.3.0", "0.3.1", "0.4.0", "1.0.0"} {
+		as := fmt.Sprintf(`, "cniVersion": %q`, version)
+		result := must(create.CreateFromBytes([]byte(expect(0, "ADD", ns.Path, as))))
+		if _, err := net.ParseMAC(must(current.GetResult(result)).Interfaces[0].Mac); err != nil || result.Version() != version {
+			t.Errorf("version %s was answered in %s: %v", version, result.Version(), err)
+		}
+		expect(0, "DEL", "", as)
+	}
+
+	c.sh("sh", "-c", "echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
+	previous := `, "prevResult": ` + expect(0, "ADD", ns.Path, "")
+	expect(types.ErrInvalidNetworkConfig, "DEL", ns.Path, previous+mistaken)
+	expect(0, "GC", "", `, "cni.dev/attachments": [{"containerID": "c", "ifname": "eth0"}]`)
+	// As the plugins tuning and sbr do, later in a chain.
+	c.sh("sh", "-ec", fmt.Sprintf("ip link set eth0 mtu 1280; ip route del %v dev eth0; ip route add %[1]v dev eth0 table 100", addr.Prefix()))
+	expect(0, "CHECK", ns.Path, previous)
+	c.sh("ip", "link", "set", "eth0", "mtu", "1500")
+	expect(types.ErrInternal, "CHECK", ns.Path, previous)
+	expect(0, "DEL", ns.Path, previous)
+	expect(types.ErrInternal, "CHECK", ns.Path, previous)
+
+	// A machine that cannot create tasks is ready without the store.
+	for _, replica := range s.Replicas {
+		replica.Kill()
+	}
+	s.check(os.Remove(filepath.Join(s.home.ClusterDir(), "scheduler.pem")))
+	expect(0, "STATUS", "", "")
+}
+
+// An open device keeps its namespace alive, with whatever is left in it.
+func TestCNIDelAfterTheNamespaceLostItsName(t *testing.T) {
+	need(t, "ip")
+	s := newSite(t, "", 0)
+	id := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind}}})).First
+	ns, name := must(netns.NewPrivate()), filepath.Join(t.TempDir(), "netns")
+	defer ns.Close()
+	s.check(os.Symlink(ns.Path, name))
+	c := &task{site: s, namespace: ns.Path}
+	open := func() bool { return strings.Contains(c.sh("ip", "link", "show", "eth0"), "LOWER_UP") }
+
+	if out, code := s.plugin("ADD", name, fmt.Sprintf(`, "runtimeConfig": {"ips": [%q]}`, id)); code != 0 {
+		t.Fatal(out)
+	}
+	s.eventually("the agent opens the device", open)
+	s.check(os.Remove(name))
+	if out, code := s.plugin("DEL", "", ""); code != 0 {
+		t.Fatal(out)
+	}
+	s.eventually("the agent closes the device", func() bool { return !open() })
 }
