@@ -222,6 +222,7 @@ func TestMissesAvoidAStrandedRouterWithNoTable(t *testing.T) {
 			x, peers := s.start(s.a), s.startMany(s.b, 10)
 			mendStore := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
 			mendPeers := s.part(nodesOf(s.routers...), nodesOf(s.routers...))
+			s.withhold(is[*wire.Detour]) // or it would soon have a table
 			s.routers[empty].crash(emptyDisk)
 			s.routers[empty].start()
 			s.run(time.Second)

@@ -70,6 +70,11 @@ func (t *tracer) describe(m wire.Message) string {
 		return fmt.Sprintf("bulletin %d to %d", m.After, m.Through) + list(m.News, func(n wire.News) string {
 			return newsNames[n.Kind] + " " + w.mappingText(n.Mapping)
 		})
+	case *wire.Detour:
+		if !m.Reply {
+			return ""
+		}
+		return fmt.Sprintf("changes for %s from %s, which has %d", w.placeText(m.Router), w.placeText(m.Source), m.Revision)
 	case *wire.Lookup:
 		return "look up" + list(m.IDs, func(id addr.ID) string { return fmt.Sprint(uint64(id)) })
 	case *wire.Handoff:

@@ -130,6 +130,10 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.receiveBulletin(now, m)
 	case *wire.Handoff:
 		a.receiveHandoff(now, from, m)
+	case *wire.Detour:
+		if next := m.Next(from); next != 0 {
+			a.cfg.Sender.Send(next, m)
+		}
 	case *wire.Census:
 		a.receiveCensus(now, from, m)
 	case *wire.Orders:

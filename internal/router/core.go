@@ -59,6 +59,7 @@ type Core struct {
 	peers     peerSet
 	freshness freshness
 	calls     calls
+	detour    detour
 	relays    []addr.Locator // routers that can take packets while this one is not serving
 
 	membersAt addr.Revision // of the leader that last named the replicas
@@ -97,11 +98,13 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
 		c.freshness.learn(max(m.Stamp, m.Src.Version))
+		c.detour.caller = m.Origin
 		c.admit(now, m)
 	case *wire.Lookup:
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
+		c.detour.caller = from
 		// With no table it forwards nothing, and must not draw hosts away from a stranded router that has one.
 		if mode := c.modeAt(now); !m.Reply && (mode == Serving || mode == Stranded && c.state.Revision() > 0) {
 			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
@@ -117,6 +120,8 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if !m.Old { // or replays could spend the budget
 			c.bulletins.Resend(now, from, m.After)
 		}
+	case *wire.Detour:
+		c.receiveDetour(now, from, m)
 	case *wire.Census:
 		c.answerCensus(from, m)
 	case *wire.StoreStatus:
@@ -199,6 +204,7 @@ func (c *Core) beat(now time.Time) {
 	c.peers.list(now, c.state.Routers())
 	c.watchCalls(now)
 	c.steer(now)
+	c.askAround(now)
 	c.review(now)
 }
 

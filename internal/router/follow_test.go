@@ -179,7 +179,7 @@ func TestField10RouterRestartsWithoutAMajority(t *testing.T) {
 						w.flying = append(w.flying, sent{origin, r0, w.packet(1)}, sent{origin, r0, &wire.Ping{}})
 						packets++
 						answered := slices.ContainsFunc(w.flying, func(d sent) bool {
-							return d.from == r0 && d.to == origin
+							return d.from == r0 && d.to == origin && d.m.Type() != wire.TypeDetour // which is a question
 						})
 						if answered && c.Revision() != w.truth.Revision() {
 							t.Fatal("answered before catching up")

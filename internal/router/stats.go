@@ -18,6 +18,7 @@ type Counters struct {
 
 	Snapshots   uint64 // fetched from a replica or a router
 	SourcesLost uint64 // feeds that broke, fell silent or could not be opened
+	Detoured    uint64 // changes that came by way of a host
 	Misfits     uint64 // changes that did not fit the table; never in a healthy cluster
 }
 

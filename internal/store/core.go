@@ -32,6 +32,7 @@ type Core struct {
 	*driver.Driver
 	Replica *replica.Core
 	Machine *state.Machine
+	sender  wire.Sender
 
 	// mu lets the feed.Source methods run on other goroutines. The Core's own thread takes it only
 	// to write.
@@ -54,7 +55,7 @@ func NewCore(now time.Time, cfg CoreConfig, env replica.Env) (*Core, error) {
 
 // newCore returns a Core that still needs its Replica, and the configuration to make that with.
 func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
-	c := &Core{Machine: state.New(cfg.FeedLogSize)}
+	c := &Core{Machine: state.New(cfg.FeedLogSize), sender: cfg.Sender}
 	c.Driver = driver.New(now, driver.Config{
 		Machine: c.Machine, Log: coreLog{c}, Sender: cfg.Sender, Logger: cfg.Logger,
 		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())),
@@ -71,6 +72,15 @@ func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
 		c.SetState(now, s)
 	}
 	return c, logConfig
+}
+
+// Receive implements wire.Node.
+func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
+	if ask, ok := m.(*wire.Detour); ok {
+		feed.AnswerDetour(c, c.sender, from, ask)
+	} else {
+		c.Driver.Receive(now, from, m)
+	}
 }
 
 // Tick implements wire.Node.

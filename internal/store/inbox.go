@@ -34,6 +34,7 @@ type letter struct {
 	status   wire.RouterStatus
 	query    wire.Query
 	holdings wire.Holdings
+	detour   wire.Detour
 }
 
 func newInbox() *inbox {
@@ -62,6 +63,10 @@ func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Query:
 		if l := in.add(from, m); l != nil {
 			l.query = *m
+		}
+	case *wire.Detour:
+		if l := in.add(from, m); l != nil {
+			l.detour, l.detour.Changes = *m, nil
 		}
 	case *wire.Account, *wire.Sighting:
 		in.tracer.Receive(from, m)
@@ -116,6 +121,8 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 			node.Receive(now, l.from, &l.report)
 		case wire.TypeQuery:
 			node.Receive(now, l.from, &l.query)
+		case wire.TypeDetour:
+			node.Receive(now, l.from, &l.detour)
 		case wire.TypeHoldings:
 			node.Receive(now, l.from, &l.holdings)
 			l.holdings.Chunk = nil

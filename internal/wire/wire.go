@@ -60,6 +60,7 @@ const (
 	TypeCensus
 	TypeHoldings
 	TypeKeyCheck
+	TypeDetour
 	typeEnd
 )
 
@@ -107,6 +108,8 @@ func newMessage(t Type) Message {
 		return new(Holdings)
 	case TypeKeyCheck:
 		return new(KeyCheck)
+	case TypeDetour:
+		return new(Detour)
 	default:
 		return nil
 	}

@@ -69,6 +69,10 @@ var layouts = []struct {
 	{&Census{Base: 1, Offset: 2}, "0000000000000001" + "00000002"},
 	{&Holdings{Base: 1, Sum: 2, Offset: 3, Total: 4, Chunk: []byte{5}}, "0000000000000001" + "00000002" + "00000003" + "00000004" + "000105"},
 	{&KeyCheck{Reply: true, Fingerprint: 1}, "01" + "0000000000000001"},
+	{
+		&Detour{Router: 1, Source: 2, Reply: true, Revision: 3, Changes: []byte{4}},
+		"0000000000000001" + "0000000000000002" + "01" + "0000000000000003" + "000104",
+	},
 }
 
 func newCodec(t testing.TB, self addr.Locator, keys ...Key) *Codec {
@@ -150,6 +154,7 @@ func TestTheLargestMessagesFit(t *testing.T) {
 		&Orders{Orders: []Order{order}},
 		report,
 		&Account{Routers: make([]addr.Locator, MaxRouters)},
+		&Detour{Changes: make([]byte, MaxDetour)},
 		&Holdings{Chunk: make([]byte, MaxHoldings)},
 		&Bulletin{After: 1 << 62, Through: 1 << 62, Routers: make([]addr.Locator, MaxRouters), Replicas: make([]addr.Locator, 18)},
 	} {

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/wire"
+)
+
+// strand kills the source of a move that cannot commit, once the target runs the task.
+func (s stage) strand(x *life, from, to *hostNode) {
+	s.move(x.id, to, forever)
+	s.demand(2*time.Second, "the handoff", func() bool { return x.host() == to })
+	from.crash()
+}
+
+func TestRoutersCutFromTheStoreFindATaskWhoseSourceDied(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		mend := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		s.strand(x, s.a, s.b)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == len(f.sent) })
+		mend()
+		s.a.start()
+	})
+}
+
+// Its table lists no host to ask, and the sender can reach no other router.
+func TestEmptyRouterCatchesUpThroughHosts(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, peers := s.start(s.a), s.startMany(s.b, 200) // several datagrams of changes
+		empty, other := s.routers[0], s.routers[1]
+		mendStore := s.part(nodesOf(empty), s.others(append(nodesOf(s.hosts...), empty.node)...))
+		mendHost := s.part(nodesOf(other), nodesOf(s.a))
+		empty.crash(emptyDisk)
+		empty.start()
+		f := s.newFlow(x, peers[199].id)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == 1 })
+		mendStore()
+		mendHost()
+	})
+}
+
+func TestRoutersInTouchWithTheStoreLeaveHostsAlone(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, detours := s.start(s.a), s.record(is[*wire.Detour])
+		s.chatter(s.connect(s.start(s.c), x), 10*ms)
+		s.followers()[0].crash(false, goodDisk)
+		for range 20 {
+			s.moves(x, s.b)
+			s.moves(x, s.a)
+			s.run(50 * ms)
+		}
+		s.expect(len(detours.packets) == 0, "%d detours were sent", len(detours.packets))
+	})
+}

@@ -1,0 +1,68 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/wire"
+)
+
+// hostStride is a prime above the most hosts that a store has. It visits them all, and not rack by rack.
+const hostStride = 2654435761
+
+// A detour is the feed by way of hosts. Without it, routers that are cut off from the store would not hear of a move
+// whose source then dies, or of a task that is restarted, though the hosts that need them do reach the store.
+type detour struct {
+	turn uint64
+	// caller is a host that has just turned to the router, whose table may be too old to list any that lives.
+	caller addr.Locator
+}
+
+// askAround tries one host each beat, for as long as the router may be missing changes.
+func (c *Core) askAround(now time.Time) {
+	applied := c.state.Revision()
+	hearsLeader := slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.leader && p.inReach(now) })
+	if hearsLeader && (!c.freshness.stale(applied) || c.following(now)) || now.Sub(c.freshness.woke) < surveyFor {
+		return
+	}
+	d, hosts := &c.detour, c.state.Hosts()
+	via := d.caller
+	if d.turn, d.caller = d.turn+1, 0; len(hosts) > 0 && (via == 0 || d.turn%2 == 0) {
+		via = hosts[d.turn/2*hostStride%uint64(len(hosts))]
+	}
+	for _, p := range c.peers.all {
+		if via != 0 && (!p.inReach(now) || p.applied > applied) {
+			c.askThrough(via, p.locator)
+		}
+	}
+}
+
+func (c *Core) askThrough(host, source addr.Locator) {
+	c.sender.Send(host, &wire.Detour{Router: c.self, Source: source, Revision: c.state.Revision()})
+}
+
+func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
+	if !m.Reply {
+		feed.AnswerDetour(c, c.sender, host, m)
+		return
+	}
+	before := c.state.Revision()
+	changes, err := feed.DecodeChanges(nil, m.Changes)
+	if err != nil || len(changes) == 0 || changes[0].Revision > before+1 { // an earlier process may have asked
+		return
+	}
+	if err := c.applyNew(now, changes); err != nil { // a feed will meet the same change, and fetch a snapshot
+		c.lane.counters.Misfits++
+	}
+	if c.state.Revision() == before {
+		return
+	}
+	c.lane.counters.Detoured += uint64(c.state.Revision() - before)
+	c.freshness.learn(m.Revision)
+	c.applied(now)
+	if m.Revision > c.state.Revision() {
+		c.askThrough(host, m.Source)
+	}
+}

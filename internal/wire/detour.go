@@ -1,0 +1,41 @@
+package wire
+
+import "perch.example/perch/addr"
+
+// MaxDetour is the space for changes in a Detour.
+const MaxDetour = MaxBody - 27
+
+// Detour carries the feed to a router that is cut off from its sources. The router sends it to a host, which passes
+// it on to Source. If Source has more, its reply comes back the same way.
+type Detour struct {
+	Age
+	Router, Source addr.Locator
+	Reply          bool
+	// Revision is how far its author has got.
+	Revision addr.Revision
+	// Changes, in a reply, are the first that the router lacks, as package feed encodes them.
+	Changes []byte
+}
+
+// Type implements Message.
+func (*Detour) Type() Type { return TypeDetour }
+
+func (m *Detour) code(c *coder) {
+	u64(c, &m.Router)
+	u64(c, &m.Source)
+	flag(c, &m.Reply)
+	u64(c, &m.Revision)
+	blob(c, &m.Changes)
+}
+
+// Next returns where a host passes the message on to, or zero if it must not.
+func (m *Detour) Next(from addr.Locator) addr.Locator {
+	switch {
+	case m.Old:
+	case !m.Reply && from == m.Router:
+		return m.Source
+	case m.Reply && from == m.Source:
+		return m.Router
+	}
+	return 0
+}
