@@ -34,11 +34,11 @@ type life struct {
 
 	owner     *task // the copy that last ran, until it stops
 	frozen    bool
-	resumedAt time.Duration
-	latest    uint64 // the owner's steps
-	died      bool   // its owner stopped, and not by moving
+	busyUntil time.Duration // when its runtime ends a checkpoint or a restore
+	latest    uint64        // the owner's steps
+	died      bool          // its owner stopped, and not by moving
 
-	// The process that last released it, which must forward to the new host until the commit.
+	// The process that last released it, which forwards to the new host.
 	source     *hostNode
 	sourceLife int
 
@@ -83,6 +83,7 @@ func (l *life) host() *hostNode {
 
 func (w *world) resumed(t *task) {
 	w.note(t.host.node, "runs %v", t.life)
+	w.auditFlows()
 	if t.owner != nil && t.owner != t {
 		w.fail(OneCopy, "%v runs on %v while %v still has it", t.life, t.host, t.owner.host)
 	}
@@ -95,7 +96,7 @@ func (w *world) resumed(t *task) {
 			w.fail(OneCopy, "%v runs on %v and %v on %v, and nobody said that either was off", t.life, t.host, other, other.owner.host)
 		}
 	}
-	t.frozen, t.resumedAt = false, w.now
+	t.frozen = false
 }
 
 // step is called by each callback of a running task.

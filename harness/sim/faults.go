@@ -31,7 +31,7 @@ func (w *world) lasting(undo func()) {
 		}
 	}
 	w.undo = append(w.undo, once)
-	w.after(w.spread(4*ms, 4*time.Second), once)
+	w.after(w.spread(w.shortestFault, 4*time.Second)+w.siege, once)
 }
 
 func (w *world) crashHost(h *hostNode) {
@@ -123,10 +123,10 @@ func (w *world) roughWeather() weather {
 	return c
 }
 
-// fairWeather reorders, repeats and replays, but loses nothing, so it excuses nothing.
+// fairWeather reorders, repeats, replays and loses a little, and excuses nothing.
 func (w *world) fairWeather() weather {
 	return weather{
-		delay: w.spread(50*time.Microsecond, 2*ms), jitter: pick(w, 0, ms/10, 3*ms),
+		delay: w.spread(50*time.Microsecond, 2*ms), jitter: pick(w, 0, ms/10, 3*ms), loss: pick(w, 0, 0, fairLoss),
 		duplicate: pick(w, 0, 0, 0.05), replay: pick(w, 0, 0.01, 0.1), hintDelay: pick(w, 0, 0, 300*ms),
 	}
 }

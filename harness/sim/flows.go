@@ -8,16 +8,10 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/stream"
 )
 
 const (
-	// resumeWithin is the promise.
-	resumeWithin = 2 * time.Second
-	// auditEvery is how often waiting streams are looked at, besides at each fault.
-	auditEvery = 50 * ms
-
 	// A message is its flow's number, its own, the epoch of the task that echoed it, and padding.
 	epochAt    = 8
 	headerSize = 12
@@ -39,8 +33,7 @@ type flow struct {
 	echoedBy  uint32 // an epoch
 	broken    bool
 
-	// since is when it last delivered or had an excuse.
-	since time.Duration
+	clock
 }
 
 type receipt struct {
@@ -107,10 +100,10 @@ func (w *world) received(t *task, s *stream.Stream, message []byte) bool {
 		f.echoedBy = echoedBy
 		w.stats.Echoes++
 	}
+	w.checkWait(f)
+	f.clock = clock{read: w.now, progressed: w.now}
 	*next++
 	t.heard[peer] = peerEpoch
-	w.checkWait(f)
-	f.since = w.now
 	return w.failure == nil
 }
 
@@ -154,62 +147,4 @@ func (f *flow) waiting() bool {
 		return false
 	}
 	return f.from.w.mapping(f.to).Locator != 0
-}
-
-// auditFlows must run before each change to what excuses a stream.
-func (w *world) auditFlows() {
-	for _, f := range w.flows {
-		if f.echoed < len(f.sent) {
-			w.checkWait(f)
-		}
-	}
-}
-
-func (w *world) checkWait(f *flow) {
-	peer := w.currentLife(f.to)
-	if !f.waiting() || w.weather.rough() || !w.reachable(f.from, peer) || !w.reachable(peer, f.from) {
-		f.since = w.now
-		return
-	}
-	wait := w.now - max(f.since, f.sent[f.echoed], f.from.resumedAt, peer.resumedAt)
-	w.stats.LongestWait = max(w.stats.LongestWait, wait)
-	if wait > resumeWithin {
-		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, wait, f.from.host(), peer.host())
-	}
-}
-
-// reachable reports whether the promise covers packets from one task to another just now.
-func (w *world) reachable(from, to *life) bool {
-	sender, receiver := from.host(), to.host()
-	if sender == nil || receiver == nil || sender.impaired() || receiver.impaired() {
-		return false
-	}
-	m := w.mapping(to.id)
-	mapped := w.hostAt(m.Locator)
-	if mapped != receiver && (mapped != to.source || mapped.life != to.sourceLife || mapped.impaired()) {
-		return false // until the move commits, only its source knows where the task is
-	}
-	if cached, _ := sender.agent.Lookup(to.id); cached == m {
-		return true
-	}
-	// A router must have a table to be one. The move's begin is enough, and checkRoutable demands that some
-	// router had that.
-	known := m.Version
-	if begun, moved := w.begun[m.Version]; moved {
-		known = begun
-	}
-	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
-		if !r.working() || r.removed || r.core.Revision() < known || !w.linked(sender.node, r.node) {
-			return false
-		}
-		return !w.blocked(r.node, mapped.node) || r.core.Mode() == router.Serving && r.core.Revision() >= m.Version
-	})
-}
-
-// checkRoutable demands that a move commit only once a router has had its begin. Otherwise the old host could be
-// switched off with nobody left to say where the task went, and reachable would excuse that.
-func (w *world) checkRoutable(move addr.Revision) {
-	if len(w.truth.Routers()) > 0 && w.routed < move {
-		w.fail(Resumes, "move %d commits, and no router has got past revision %d", move, w.routed)
-	}
 }

@@ -132,11 +132,3 @@ func (h *hostNode) checkBounds() {
 		h.w.fail(Bounded, "%v is past its limits: %+v", h, s)
 	}
 }
-
-// impaired reports whether the host's streams are excused from timing.
-func (h *hostNode) impaired() bool {
-	if h.agent == nil || h.paused || h.disowned {
-		return true
-	}
-	return slices.ContainsFunc(h.w.hosts, func(other *hostNode) bool { return !h.w.linked(h.node, other.node) })
-}

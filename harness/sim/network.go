@@ -10,8 +10,12 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// maxNodes lets one word hold a set of nodes.
-const maxNodes = 64
+const (
+	// maxNodes lets one word hold a set of nodes.
+	maxNodes = 64
+	// lastWords is how many of a dead node's datagrams may haunt the others.
+	lastWords = 128
+)
 
 // weather is how the network treats every datagram.
 type weather struct {
@@ -29,9 +33,9 @@ type weather struct {
 	lostStep wire.Step
 }
 
-// rough reports whether loss and delay alone could keep a stream waiting for two seconds.
+// rough reports whether the weather is worse than the promise of 2 s allows for.
 func (c weather) rough() bool {
-	return c.loss > 0 || c.straggle > 0 || c.jitter > 10*ms || c.lostType != 0
+	return c.loss > fairLoss || c.straggle > 0 || c.lostStep != 0 || c.lostType == wire.TypeHints || c.lostType == wire.TypePing
 }
 
 func (c *weather) singlesOut(m wire.Message) bool {
@@ -74,6 +78,7 @@ type network struct {
 	byPlace map[addr.Locator]*node
 	cuts    [maxNodes][maxNodes]uint8 // how many partitions lie between a sender and a receiver
 	filters []filter
+	haunted bool // dead nodes' last datagrams keep coming
 
 	// The task's packet that a node is handling. Sending that same message on is forwarding it.
 	carrying *wire.Data
@@ -168,7 +173,13 @@ func (w *world) transmit(p *packet, m wire.Message) {
 	if w.chance(c.replay) {
 		w.deliverIn(w.spread(ms, 3*time.Second), p.clone())
 	}
-	if w.blocked(p.from, p.to) || w.chance(c.loss) || c.singlesOut(m) {
+	if w.haunted && !p.log {
+		p.from.lastWords = append(p.from.lastWords[max(0, len(p.from.lastWords)-lastWords):], p.clone())
+	}
+	if cut := w.blocked(p.from, p.to); cut || w.chance(c.loss) || c.singlesOut(m) {
+		if m, ok := m.(*wire.Data); ok && !cut {
+			w.lose(m)
+		}
 		w.trace.packet(p, "lost")
 		w.spare = append(w.spare, p)
 		return
@@ -184,6 +195,14 @@ func (w *world) transmit(p *packet, m wire.Message) {
 		delay += w.upTo(c.hintDelay)
 	}
 	w.deliverIn(delay, p)
+}
+
+// haunt replays a node's last datagrams for a few seconds, the lost ones too, so that its death does not show.
+func (w *world) haunt(words []*packet, left int) {
+	if len(words) > 0 && left > 0 {
+		w.deliverIn(0, pick(w, words...).clone())
+		w.after(w.upTo(10*ms), func() { w.haunt(words, left-1) })
+	}
 }
 
 func (w *world) latency() time.Duration { return w.weather.delay + w.upTo(w.weather.jitter) }

@@ -25,6 +25,8 @@ type node struct {
 	locator addr.Locator
 	codec   *wire.Codec
 
+	lastWords []*packet
+
 	life   int       // counts crashes; work that an earlier life began is dropped
 	logic  wire.Node // nil while down, and while a host waits to be registered
 	up     bool
@@ -120,6 +122,8 @@ func (n *node) halt() {
 	n.life++
 	n.up, n.paused, n.logic, n.backlog, n.armed = false, false, nil, nil, 0
 	n.newCodec()
+	n.w.haunt(n.lastWords, 600)
+	n.lastWords = nil
 }
 
 // newCodec gives the next process its own nonces, and no memory of the datagrams that the last one opened.
@@ -132,8 +136,8 @@ func (n *node) newCodec() {
 func (n *node) pause() {
 	if n.working() {
 		n.w.note(n, "PAUSED")
-		n.paused = true
 		n.w.auditFlows()
+		n.paused = true
 	}
 }
 

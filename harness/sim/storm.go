@@ -17,7 +17,7 @@ func (w *world) explore() {
 		feedLog:      pick(w, 0, 2, 8), snapshotBytes: pick[int64](w, 0, 256, 1024),
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
 	})
-	w.habitOf, w.badDisks = w.randomHabits(), w.chance(0.6)
+	w.habitOf, w.badDisks, w.haunted = w.randomHabits(), w.chance(0.6), w.chance(0.15)
 	if w.chance(0.4) {
 		w.note(nil, "ALL BULLETINS ARE LOST")
 		w.filters = append(w.filters, func(_ *packet, m wire.Message) bool { return m == nil || m.Type() != wire.TypeBulletin })
@@ -26,6 +26,10 @@ func (w *world) explore() {
 	w.every(500*ms, func() { pick(w, w.stores...).backUp() })
 	w.await(w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 2 + w.rand.Uint32N(5)}}}, forever))
 	w.setWeather(w.fairWeather())
+	w.shortestFault = pick(w, 4*ms, 4*ms, time.Second)
+	if w.chance(0.25) {
+		w.besiege()
+	}
 	w.storm(w.spread(2*time.Second, 6*time.Second))
 	w.heal()
 }
@@ -58,6 +62,30 @@ func (w *world) storm(length time.Duration) {
 	w.keepDoing(pick(w, 100*ms, 300*ms, time.Second), faults)
 	w.ambush(pick(w, 0, 0, 0.01, 0.05))
 	w.run(length)
+}
+
+// besiege adds faults that excuse nothing and outlast the storm, and kills sources as they release. A stall of 2 s
+// needs a fault of 2 s, which few random ones are.
+func (w *world) besiege() {
+	w.note(nil, "SIEGE")
+	for range 1 + w.rand.IntN(3) {
+		w.after(w.upTo(time.Second), func() {
+			w.siege = 6 * time.Second
+			pick(w, pick(w, routerFaults, routerFaults, storeFaults)...)(w)
+			w.siege = 0
+		})
+	}
+	w.filters = append(w.filters, func(p *packet, m wire.Message) bool {
+		if m, ok := m.(*wire.Handoff); ok && m.Step == wire.StepRelease && !w.healed && w.chance(0.15) {
+			source := w.hostAt(p.from.locator)
+			w.after(w.spread(ms/10, time.Second), func() {
+				if !w.healed {
+					w.crashHost(source)
+				}
+			})
+		}
+		return true
+	})
 }
 
 // keepDoing does one of some things now and then, until the world heals.

@@ -48,7 +48,7 @@ func (h *hostNode) newTask(env *guest.Env, _ []byte) (guest.Task, error) {
 
 func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error) {
 	l := h.w.lifeOf(env.ID(), env.Epoch())
-	if h.busyFor = l.restore; l.fails() {
+	if l.occupy(h, l.restore); l.fails() {
 		return nil, errFlaky
 	}
 	steps := binary.BigEndian.Uint64(state)
@@ -58,6 +58,12 @@ func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error)
 	t, err := h.newTask(env, nil)
 	t.(*task).steps = steps
 	return t, err
+}
+
+// occupy makes the runtime's work on the task take some time.
+func (l *life) occupy(h *hostNode, d time.Duration) {
+	l.w.auditFlows()
+	h.busyFor, l.busyUntil = d, max(l.busyUntil, l.w.now+d)
 }
 
 func (l *life) fails() bool { return !l.w.healed && l.w.chance(l.flaky) }
@@ -91,7 +97,7 @@ func (t *task) Suspend() {
 
 // Checkpoint implements guest.Task.
 func (t *task) Checkpoint() ([]byte, error) {
-	if t.host.busyFor = t.freeze; t.fails() {
+	if t.occupy(t.host, t.freeze); t.fails() {
 		return nil, errFlaky
 	}
 	return t.checkpoint(t.steps), nil

@@ -49,6 +49,8 @@ type world struct {
 	badDisks bool     // random crashes may spoil replicas' disks
 	undo     []func() // each ends a fault
 	healed   bool
+	// A fault lasts from shortestFault to 4 s, and for siege on top.
+	shortestFault, siege time.Duration
 
 	trace       *tracer // nil unless one was asked for
 	fingerprint uint64
