@@ -82,17 +82,8 @@ func TestStreamSurvivesMovesUnderLoad(t *testing.T) {
 	moved, sent := make(chan struct{}), 0
 	wg.Go(func() {
 		defer close(moved)
-		for i := 1; i <= 6; {
-			// A source gives up on a target that is silent for 500 ms, as one short of CPU can be behind this
-			// flood. The stream must survive that too, and the move must still commit in the end.
-			asked := time.Now()
-			err := c.move(echo, hosts[i%3])
-			if client.OutcomeOf(err) == client.Aborted && time.Since(asked) >= 500*time.Millisecond {
-				t.Log(err)
-				continue
-			}
-			check(err)
-			i++
+		for i := 1; i <= 6; i++ {
+			check(c.move(echo, hosts[i%3]))
 		}
 	})
 	wg.Go(func() {

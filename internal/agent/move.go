@@ -45,6 +45,8 @@ func (a *Agent) openMove(o *wire.Order) *move {
 
 func (a *Agent) receiveHandoff(now time.Time, from addr.Locator, m *wire.Handoff) {
 	switch mv := a.findMove(m.Move); {
+	case mv != nil && mv.out != nil && from == a.cfg.Self:
+		mv.out.markerBack(m)
 	case mv == nil || mv.peer != from: // its order is still on the way, or it is closed
 	case mv.out != nil:
 		a.fromTarget(now, mv, m)

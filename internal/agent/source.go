@@ -16,10 +16,8 @@ const (
 	firstHandoffRetry = 4 * time.Millisecond
 	maxHandoffRetry   = 100 * time.Millisecond
 
-	// A source that has not released keeps the task if the target says nothing for targetPatience, or
-	// has not confirmed the state within copyPatience.
-	targetPatience = 500 * time.Millisecond
-	copyPatience   = 30 * time.Second
+	// A source that has not released keeps the task if the target has not confirmed the state within this time.
+	copyPatience = 30 * time.Second
 )
 
 var (
@@ -38,8 +36,9 @@ type outgoing struct {
 	// In chunks. Those below repairTo were out when a retry fell due, and are resent as gaps show.
 	acked, sent, repairTo int
 
-	heard, frozenAt, copyStart time.Time
-	wait                       time.Duration
+	frozenAt, copyStart time.Time
+	wait                time.Duration
+	patience
 }
 
 // copying reports whether the task is frozen for this move, which may yet succeed.
@@ -64,14 +63,15 @@ func (a *Agent) moveOut(now time.Time, o *wire.Order) {
 
 // progress restarts the wait for the target.
 func (a *Agent) progress(now time.Time, mv *move) {
-	mv.out.heard, mv.out.wait = now, firstHandoffRetry
+	mv.out.renew(now)
+	mv.out.wait = firstHandoffRetry
 	a.timers.Set(&mv.timer, now.Add(mv.out.wait))
 }
 
 func (a *Agent) fromTarget(now time.Time, mv *move, m *wire.Handoff) {
 	out := mv.out
 	if !m.Old {
-		out.heard = now
+		out.renew(now)
 	}
 	if mv.word != 0 {
 		if m.Step == wire.StepRunning || m.Step == wire.StepRefuse {
@@ -168,7 +168,7 @@ func (a *Agent) retryHandoff(now time.Time, mv *move) {
 	switch {
 	case mv.word == wire.Released:
 		a.tell(mv, wire.Handoff{Step: wire.StepRelease})
-	case now.Sub(out.heard) >= targetPatience:
+	case a.outOfPatience(now, mv):
 		a.abandon(now, mv, errTargetSilent)
 		return
 	case !out.copied:
