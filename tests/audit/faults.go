@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -20,6 +22,8 @@ const (
 	// long outlasts the 2 s of the promises, so that merely waiting a fault out does not keep them.
 	long = 3500 * time.Millisecond
 )
+
+var badDisks = []string{record.OldDisk, record.EmptyDisk, record.DamagedDisk}
 
 // strike plays every fault once. Those of the store, the routers and the hosts go on side by side,
 // each in an order drawn from the seed.
@@ -100,7 +104,7 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 			undo := f.powerOff(rs[:minority]...)
 			f.await("a move without a minority", record.Now(), committedMove)
 			for _, n := range rs[:minority] {
-				f.swapDisk(n, pick(r, record.OldDisk, record.EmptyDisk))
+				f.swapDisk(n, pick(r, badDisks...))
 			}
 			undo()
 		}),
@@ -113,20 +117,29 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 		on("the leader is cut off from a majority", func(rs []*node) { outage(f.cut(lab.Both, rs[minority:]...)) }),
 		on("the last holder of a commit returns with an old disk", amnesia(record.OldDisk, r.IntN(2) == 0)),
 		on("the last holder of a commit returns with an empty disk", amnesia(record.EmptyDisk, r.IntN(2) == 0)),
+		on("the last holder of a commit returns with a damaged disk", amnesia(record.DamagedDisk, r.IntN(2) == 0)),
+		on("the leader is removed from the store, and joins it again", func(rs []*node) { f.rejoin(rs[0]) }),
 		on("the whole store loses power, and the leader's disk is bad", func(rs []*node) {
 			undo := f.powerOff(rs...)
-			f.swapDisk(rs[0], pick(r, record.OldDisk, record.EmptyDisk))
+			f.swapDisk(rs[0], pick(r, badDisks...))
 			outage(undo)
 		}),
-		on("every router is cut off from the store, which carries on", func([]*node) {
-			// Moves then stay open, and only their sources know where the tasks went. Perch promises nothing
-			// before the commit if one is lost as well.
+		on("every router is cut off from the store, and a move's source loses power", func([]*node) {
 			f.onHosts.Lock()
 			defer f.onHosts.Unlock()
 			f.onRouters.Lock()
 			defer f.onRouters.Unlock()
-			f.sleep(time.Second) // for lost tasks to be restarted
-			f.hold(long+brief, f.part(f.routers, f.replicas))
+			heal := f.part(f.routers, f.replicas)
+			f.sleep(brief)
+			n := f.busyHost(r) // a target of one move is soon the source of others
+			f.hold(long, f.powerOff(n))
+			heal()
+			f.registered(n)
+		}),
+		on("every host is cut off from the store", func([]*node) {
+			f.onHosts.Lock()
+			defer f.onHosts.Unlock()
+			f.hold(long, f.part(f.replicas, f.hosts))
 		}),
 		on("every router loses power, and returns with a bad disk", func([]*node) {
 			f.onRouters.Lock()
@@ -134,9 +147,9 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 			end := f.note(record.NoRouter)
 			undo := f.powerOff(f.routers...)
 			for i, n := range f.routers {
-				f.swapDisk(n, []string{record.OldDisk, record.EmptyDisk}[i%2])
+				f.swapDisk(n, badDisks[i])
 			}
-			f.hold(brief, undo)
+			f.hold(long, undo)
 			end()
 		}),
 	}
@@ -161,6 +174,8 @@ func (f *fleet) routerFaults(r *rand.Rand) []fault {
 		on("a router is paused", func(n *node) func() { return f.pause(n) }),
 		on("a router hears nothing", func(n *node) func() { return f.cut(lab.In, n) }),
 		on("a router is not heard", func(n *node) func() { return f.cut(lab.Out, n) }),
+		on("a router is cut off from the store and its peers", func(n *node) func() { return f.part([]*node{n}, slices.Concat(f.replicas, f.routers)) }),
+		on("a router is cut off from half of the hosts", func(n *node) func() { return f.part([]*node{n}, f.hosts[:len(f.hosts)/2]) }),
 		on("a router returns with an old disk", reboot(record.OldDisk)),
 		on("a router returns with an empty disk", reboot(record.EmptyDisk)),
 	}
@@ -174,19 +189,22 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			play(f.busyHost(r))
 		}}
 	}
-	reuse := fault{"a drained host is switched off, and later reused", 0, func() {
-		f.onHosts.Lock()
-		defer f.onHosts.Unlock()
-		since, isSafe := record.Now(), func(e record.Event) bool { return e.Kind == record.Safe }
-		if f.await("a drain to end", since, isSafe) {
-			name := f.latest(since, isSafe).What
-			n := f.hosts[slices.IndexFunc(f.hosts, func(n *node) bool { return n.name == name })]
-			f.hold(long, f.powerOff(n))
-			f.registered(n)
-		}
-	}}
+	reuse := func(name string, when record.Kind) fault {
+		return fault{name, 0, func() {
+			f.onHosts.Lock()
+			defer f.onHosts.Unlock()
+			since, due := record.Now(), func(e record.Event) bool { return e.Kind == when }
+			if f.await("a drain to end", since, due) {
+				name := f.latest(since, due).What
+				n := f.hosts[slices.IndexFunc(f.hosts, func(n *node) bool { return n.name == name })]
+				f.hold(long, f.powerOff(n))
+				f.registered(n)
+			}
+		}}
+	}
 	return []fault{
-		reuse, reuse,
+		reuse("a drained host is switched off, and later reused", record.Safe),
+		reuse("a host loses power at the last commit of its drain", record.Emptied),
 		on("a host is paused", func(n *node) { f.hold(brief, f.pause(n)) }),
 		on("a host is cut off", func(n *node) { f.hold(long, f.cut(pick(r, lab.In, lab.Out, lab.Both), n)) }),
 		on("a host is killed with its tasks, and reused at once", func(n *node) {
@@ -198,6 +216,10 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			f.net.Jitter(250 * time.Millisecond)
 			f.hold(long, func() { f.net.Jitter(0) })
 		}),
+		on("1% of datagrams are lost", func(*node) {
+			f.net.Lose(0.01)
+			f.hold(long, func() { f.net.Lose(0) })
+		}),
 	}
 }
 
@@ -205,17 +227,7 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 func (f *fleet) fence(n *node) {
 	heal, end := f.cut(lab.Both, n), f.note(record.StatedOff, n)
 	f.expectExit(n)
-	operator := *f.operator
-	f.operator.argv = append([]string{f.perch, "host", "off", n.name, "--request-id", client.NewRequestID()}, operator.argv...)
-	f.eventually("perch host off", func() bool {
-		f.start(f.operator)
-		if f.ctx.Err() != nil {
-			return false
-		}
-		<-f.operator.process.Exited
-		return f.operator.process.State.Success()
-	})
-	f.operator.argv = operator.argv
+	f.operate("host", "off", n.name, "--request-id", client.NewRequestID())
 	f.hold(brief, heal)
 	f.eventually(n.name+" to be fenced", func() bool {
 		select {
@@ -228,6 +240,36 @@ func (f *fleet) fence(n *node) {
 	end()
 	f.start(n)
 	f.registered(n)
+}
+
+// rejoin changes the store's members twice.
+func (f *fleet) rejoin(n *node) {
+	f.operate("replica", "remove", n.locator())
+	start := f.powerOff(n)
+	f.swapDisk(n, record.EmptyDisk)
+	f.await("a move by the smaller store", record.Now(), committedMove)
+	argv := n.argv
+	n.argv = append(slices.Clone(argv), "--join")
+	start()
+	n.argv = argv
+	f.operate("replica", "add", n.locator())
+}
+
+// operate repeats a perch command until it succeeds.
+func (f *fleet) operate(args ...string) {
+	f.onOperator.Lock()
+	defer f.onOperator.Unlock()
+	flags := f.operator.argv
+	f.operator.argv = slices.Concat([]string{f.perch}, args, flags)
+	f.eventually("perch "+strings.Join(args, " "), func() bool {
+		f.start(f.operator)
+		if f.ctx.Err() != nil {
+			return false
+		}
+		<-f.operator.process.Exited
+		return f.operator.process.State.Success()
+	})
+	f.operator.argv = flags
 }
 
 // Each fault below returns what undoes it.
@@ -305,10 +347,30 @@ func (f *fleet) copyDisk(n *node) {
 
 func (f *fleet) swapDisk(n *node, disk string) {
 	f.note(disk, n)()
+	if disk == record.DamagedDisk {
+		f.must(damage(f.path(n, "data")))
+		return
+	}
 	f.must(os.RemoveAll(f.path(n, "data")))
 	if disk == record.OldDisk {
 		f.must(os.CopyFS(f.path(n, "data"), os.DirFS(f.path(n, "old"))))
 	}
+}
+
+// damage inverts a byte early in each file, so that what follows it cannot be trusted.
+func damage(dir string) error {
+	names, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, name := range names {
+		data, err := os.ReadFile(name)
+		if err == nil && len(data) > 0 {
+			data[min(len(data)/2, 4096)] ^= 0xff
+			err = os.WriteFile(name, data, 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // busyHost picks a host that runs tasks, so that a fault cannot miss.

@@ -50,6 +50,7 @@ type fleet struct {
 	scheduler, operator      *node
 
 	onRouters, onHosts sync.Mutex // held while a fault strikes them
+	onOperator         sync.Mutex
 
 	mu        sync.Mutex
 	processes map[*lab.Process]bool // whether each may exit

@@ -26,13 +26,20 @@ func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
 	var running atomic.Pointer[host.Agent]
 	// The observer is the agent's own word, so the cache is also read before each send.
 	seen := map[addr.ID]addr.Mapping{}
-	sample := func(id addr.ID) {
-		if a := running.Load(); a != nil {
-			if m, ok := a.Cached(id); ok && m != seen[id] {
-				seen[id] = m
-				observer{out}.Installed(m)
-			}
+	sample := func(id addr.ID) addr.Mapping {
+		a := running.Load()
+		if a == nil {
+			return addr.Mapping{}
 		}
+		m, ok := a.Cached(id)
+		if !ok {
+			return addr.Mapping{}
+		}
+		if m != seen[id] {
+			seen[id] = m
+			observer{out}.Installed(m)
+		}
+		return m
 	}
 	cfg.Kinds = map[string]host.Kind{probeKind: probes(out, sample)}
 	cfg.Observer, cfg.Logger = observer{out}, slog.Default()

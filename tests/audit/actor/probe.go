@@ -40,12 +40,13 @@ type probe struct {
 	env    *host.Env
 	out    *record.Writer
 	timer  *host.Timer
-	sample func(addr.ID)
+	sample func(addr.ID) addr.Mapping
+	routes map[addr.ID]addr.Mapping // as last recorded
 }
 
-func probes(out *record.Writer, sample func(addr.ID)) host.Kind {
+func probes(out *record.Writer, sample func(addr.ID) addr.Mapping) host.Kind {
 	build := func(env *host.Env, state []byte) (host.Task, error) {
-		p := &probe{env: env, out: out, sample: sample}
+		p := &probe{env: env, out: out, sample: sample, routes: map[addr.ID]addr.Mapping{}}
 		return p, json.Unmarshal(state, &p.probeState)
 	}
 	return host.Kind{New: build, Restore: func(env *host.Env, state []byte) (host.Task, error) {
@@ -68,7 +69,19 @@ func (p *probe) Resume() {
 	p.tick()
 }
 
+// route records the host's entry for a peer, on which one excuse depends, if it has changed.
+func (p *probe) route(peer addr.ID) {
+	m := p.sample(peer)
+	if last, ok := p.routes[peer]; !ok || m != last {
+		p.routes[peer] = m
+		p.out.Write(record.Event{Kind: record.Routed, Task: p.env.ID(), Epoch: p.env.Epoch(), Peer: peer, Mapping: record.MappingOf(m)})
+	}
+}
+
 func (p *probe) tick() {
+	for s := range p.env.Streams() {
+		p.route(s.Peer())
+	}
 	now := record.Now()
 	next := now + int64(time.Minute)
 	for i := range p.Flows {
@@ -102,7 +115,7 @@ func (p *probe) streamOf(f *flow) *host.Stream {
 }
 
 func (p *probe) send(s *host.Stream, m record.Message) {
-	p.sample(m.To)
+	p.route(m.To)
 	p.step(record.Event{Kind: record.Sent, Message: m})
 	if err := s.Send(encode(m)); err != nil {
 		p.step(record.Event{Kind: record.Broken, Peer: s.Peer(), Message: m, What: err.Error()})

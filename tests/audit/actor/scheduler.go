@@ -227,6 +227,8 @@ func (s *scheduler) drain(ctx context.Context) {
 						Op: record.Drain, Request: request.RequestID, Task: uint64(e.ID), Outcome: e.Outcome, Reason: e.Reason,
 						MoveID: uint64(e.MoveID), Result: record.MappingOf(e.Mapping),
 					}})
+				case client.HostEmptied:
+					s.out.Write(record.Event{Kind: record.Emptied, What: e.Host})
 				case client.HostSafe:
 					safe[e.Host] = true
 					s.out.Write(record.Event{Kind: record.Safe, What: e.Host})

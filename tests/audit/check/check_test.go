@@ -25,6 +25,10 @@ func faulted(what, node string, from, to int64) record.Event {
 	return record.Event{Kind: record.Faulted, What: what, Node: node, Start: ms(from), At: ms(to)}
 }
 
+func routed(at int64, m record.Mapping) record.Event {
+	return record.Event{Kind: record.Routed, Node: "a", Task: 1, Epoch: 1, Peer: 2, At: ms(at), Mapping: m}
+}
+
 func called(from, to int64, c record.Call) record.Event {
 	return record.Event{Kind: record.Called, Node: "scheduler", Start: ms(from), At: ms(to), Call: c}
 }
@@ -153,6 +157,13 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"store is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Killed, "replica0", 10_010, 15_000))}},
 		{"an excuse ends", "resume within", []edit{arrives(1, 14_100), add(faulted(record.CutOff, "c", 10_000, 12_000))}},
 		{"a later fault is no excuse", "resume within", []edit{arrives(1, 14_000), add(faulted(record.CutOff, "c", 12_100, 13_000))}},
+		{"no router is no excuse with a current entry", "flows without", []edit{arrives(2, 24_100),
+			add(faulted(record.NoRouter, "lab", 20_000, 24_000), routed(10_011, mapping(2, 'c', 7, 1)))}},
+		{"no entry is no excuse with a router", "flows without", []edit{arrives(2, 24_100), add(routed(10_011, record.Mapping{}))}},
+		{"a source that is cut off excuses only until the commit", "resume within", []edit{arrives(1, 12_020), add(faulted(record.CutOff, "b", 10_005, 15_000))}},
+		{"a dead source is no excuse with a majority", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_005, 15_000))}},
+		{"a later death is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_005, 15_000)),
+			replayed(7, func(c *record.Change) { c.Type, c.ID = client.EventTaskLost, 2 })}},
 		{"a pause is not starvation", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Paused, "b", 10_100, 12_000),
 			record.Event{Kind: record.Starved, Node: "b", Start: ms(10_090), At: ms(12_001)})}},
 		{"last message lost", "flows without", []edit{drop(record.Got, 2)}},
@@ -205,6 +216,8 @@ func TestVerdicts(t *testing.T) {
 		edits []edit
 	}{
 		{"the task's host was cut off", Held, []edit{arrives(1, 13_900), add(faulted(record.CutOff, "c", 10_000, 12_000))}},
+		{"no entry and no router", Held, []edit{arrives(2, 24_100), add(faulted(record.NoRouter, "lab", 20_000, 24_000), routed(20_500, record.Mapping{}))}},
+		{"an old entry and no router", Held, []edit{arrives(2, 24_100), add(faulted(record.NoRouter, "lab", 20_000, 24_000), routed(1_001, mapping(2, 'b', 5, 1)))}},
 		{"late while starved", Inconclusive, []edit{arrives(1, 12_020), starved(10_100, 10_500)}},
 		{"late, and starved at another time", Broken, []edit{arrives(1, 12_020), starved(5_000, 5_900)}},
 		{"lost while starved", Broken, []edit{drop(record.Got, 2), starved(21_000, 23_000)}},

@@ -16,17 +16,20 @@ type span struct{ start, end int64 }
 
 func (s span) overlaps(t span) bool { return s.start <= t.end && t.start <= s.end }
 
+// appendCommon appends what s has in common with each of spans.
+func (s span) appendCommon(to, spans []span) []span {
+	for _, t := range spans {
+		if s.overlaps(t) {
+			to = append(to, span{max(s.start, t.start), min(s.end, t.end)})
+		}
+	}
+	return to
+}
+
 // A life is a task from one start until it is lost.
 type life struct {
 	task  addr.ID
 	epoch uint32
-}
-
-// A stay is the time for which a life depended on a host.
-type stay struct {
-	life
-	host string
-	span
 }
 
 // A history is a record, indexed.
@@ -43,7 +46,6 @@ type history struct {
 	mappings map[uint64][]record.Change
 	hostAt   map[uint64]string
 	steps    map[life][]record.Event
-	stays    []stay
 	lost     map[life]bool
 	starved  []span
 	// finished says that the log is complete. The load stopped at end.
@@ -51,6 +53,7 @@ type history struct {
 	end      int64
 
 	excuses    map[addr.ID][]excuse
+	unrouted   map[route][]span
 	deliveries []delivery
 }
 
@@ -58,7 +61,7 @@ func newHistory(events []record.Event, skew int64) *history {
 	h := &history{
 		skew: skew, of: map[record.Kind][]record.Event{}, revision: map[uint64]record.Change{}, known: map[uint64]int64{},
 		mappings: map[uint64][]record.Change{}, hostAt: map[uint64]string{}, steps: map[life][]record.Event{}, lost: map[life]bool{},
-		excuses: map[addr.ID][]excuse{},
+		excuses: map[addr.ID][]excuse{}, unrouted: map[route][]span{},
 	}
 	for _, e := range events {
 		h.of[e.Kind] = append(h.of[e.Kind], e)
@@ -94,9 +97,9 @@ func newHistory(events []record.Event, skew int64) *history {
 			h.mappings[c.ID] = append(h.mappings[c.ID], c)
 		}
 	}
-	h.findStays()
 	h.findStarvation()
 	h.findExcuses()
+	h.findUnrouted()
 	h.findDeliveries()
 	return h
 }
@@ -121,40 +124,6 @@ func (h *history) isMapping(m record.Mapping) bool {
 	return ok && remaps(c) && c.Mapping == m || !h.finished && m.Version > uint64(len(h.log))
 }
 
-// findStays follows each copy from its making to its end. A host that has handed a task over counts
-// until the task runs again, since the other host waits for its word.
-func (h *history) findStays() {
-	events := slices.Concat(h.of[record.Restored], h.of[record.Resumed], h.of[record.Stopped], h.of[record.Up])
-	slices.SortStableFunc(events, func(a, b record.Event) int { return cmp.Compare(a.At, b.At) })
-	open := map[string]map[life]int{}
-	for _, e := range events {
-		l := life{e.Task, e.Epoch}
-		if open[e.Node] == nil {
-			open[e.Node] = map[life]int{}
-		}
-		i, here := open[e.Node][l]
-		switch {
-		case e.Kind == record.Up:
-			// Up is written just after the agent starts, so a task may already be running.
-			for l, i := range open[e.Node] {
-				if h.hostDied(e.Node, span{h.stays[i].start, e.At}) {
-					h.stays[i].end = e.At
-					delete(open[e.Node], l)
-				}
-			}
-		case e.Kind != record.Stopped && !here:
-			open[e.Node][l] = len(h.stays)
-			h.stays = append(h.stays, stay{l, e.Node, span{e.At, never}})
-		case e.Kind == record.Stopped && here:
-			h.stays[i].end = e.At
-			if e.What == record.Moved {
-				h.stays[i].end = max(e.At, h.resumed(e.Task, e.Epoch, e.At-h.skew))
-			}
-			delete(open[e.Node], l)
-		}
-	}
-}
-
 // hostDied reports whether a fault that ends a host's tasks began during s.
 func (h *history) hostDied(host string, s span) bool {
 	return slices.ContainsFunc(h.of[record.Faulted], func(f record.Event) bool {
@@ -166,11 +135,11 @@ func isFatal(f record.Event) bool {
 	return f.What == record.Killed || f.What == record.PoweredOff || f.What == record.StatedOff
 }
 
-// resumed returns when a task first ran, from a time on, in the given epoch or a later one.
-func (h *history) resumed(task addr.ID, epoch uint32, from int64) int64 {
+// resumed returns when a task first ran in the given epoch or a later one.
+func (h *history) resumed(task addr.ID, epoch uint32) int64 {
 	first := int64(never)
 	for _, e := range h.of[record.Resumed] {
-		if e.Task == task && e.Epoch >= epoch && e.At >= from {
+		if e.Task == task && e.Epoch >= epoch {
 			first = min(first, e.At)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/tests/audit/record"
 )
@@ -103,39 +102,7 @@ type delivery struct {
 	moved, headless bool
 }
 
-// An excuse is a time for which a task's host was killed, paused or cut off.
-type excuse struct {
-	span
-	died bool // the task was lost, and ran again at the span's end
-	// fenced is when the old copy had stopped, if its host was only stated to be off. It may open
-	// streams until then, and they must not work.
-	fenced int64
-}
-
-func (h *history) findExcuses() {
-	for _, f := range h.of[record.Faulted] {
-		for _, s := range h.stays {
-			if s.host != f.Node || !s.overlaps(span{f.Start - h.skew, f.At + h.skew}) {
-				continue
-			}
-			x := excuse{span: span{f.Start - h.skew, f.At + h.skew}, died: isFatal(f) && h.lost[s.life]}
-			if f.What == record.StatedOff {
-				x.fenced = x.end
-			}
-			if x.died {
-				x.end = h.resumed(s.task, s.epoch+1, 0)
-			}
-			h.excuses[s.task] = append(h.excuses[s.task], x)
-		}
-	}
-}
-
-func (h *history) died(task addr.ID, during span) bool {
-	return slices.ContainsFunc(h.excuses[task], func(x excuse) bool { return x.died && during.overlaps(span{x.start, max(x.end, x.fenced)}) })
-}
-
-// findDeliveries gives each message 2 s in which neither end's host is at fault and a router is in reach.
-// Faults of the store, of some routers, and of a task's earlier hosts excuse nothing.
+// findDeliveries gives each message 2 s without an excuse.
 func (h *history) findDeliveries() {
 	got, opened := map[record.Message]int64{}, map[uint64]int64{}
 	for _, e := range h.of[record.Got] {
@@ -144,14 +111,15 @@ func (h *history) findDeliveries() {
 	for _, e := range h.of[record.Sent] {
 		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
 	}
-	noRouter, noMajority := h.faults(record.NoRouter), h.faults(record.NoMajority)
+	noMajority := h.faults(record.NoMajority)
 	for _, e := range h.of[record.Sent] {
 		m := e.Message
 		if e.At > h.end {
 			continue
 		}
 		d := delivery{sent: e, from: e.At, got: cmp.Or(got[m], never)}
-		spans := slices.Clone(noRouter)
+		// A stream needs its acknowledgements, so both ends are senders.
+		spans := slices.Concat(h.unrouted[route{m.From, m.To}], h.unrouted[route{m.To, m.From}])
 		for _, x := range slices.Concat(h.excuses[m.From], h.excuses[m.To]) {
 			spans = append(spans, x.span)
 		}

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -22,9 +23,10 @@ const (
 )
 
 // At all times, one datagram in replayOneIn arrives a second time, up to maxReplay later. That is how
-// old hints come to arrive after newer ones.
+// old hints come to arrive after newer ones. One in damageOneIn is preceded by a damaged copy.
 const (
 	replayOneIn = 20
+	damageOneIn = 50
 	maxReplay   = 3 * time.Second
 )
 
@@ -36,6 +38,7 @@ type Switch struct {
 	cuts    map[netip.Addr]Direction
 	apart   map[[2]netip.Addr]bool
 	jitter  time.Duration
+	loss    float64
 }
 
 // NewSwitch returns a switch with nothing on it.
@@ -71,6 +74,13 @@ func (s *Switch) Jitter(d time.Duration) {
 	s.jitter = d
 }
 
+// Lose drops a fraction of all datagrams. Zero ends it.
+func (s *Switch) Lose(fraction float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.loss = fraction
+}
+
 // Unplug takes an address's kernel away, so that nothing more leaves it and nothing answers for it.
 func (s *Switch) Unplug(ip netip.Addr) { s.plug(ip, nil) }
 
@@ -99,6 +109,7 @@ func (s *Switch) serve(from netip.Addr, device *os.File) {
 		}
 		packet, to := buf[:n], netip.AddrFrom4([4]byte(buf[16:20]))
 		var delay, replay time.Duration
+		var damaged []byte
 		s.mu.Lock()
 		lost := s.devices[from] != device || s.loses(from, to)
 		if packet[9] == unix.IPPROTO_UDP {
@@ -108,16 +119,40 @@ func (s *Switch) serve(from netip.Addr, device *os.File) {
 			if s.rand.IntN(replayOneIn) == 0 {
 				replay = time.Duration(s.rand.Int64N(int64(maxReplay)))
 			}
+			if s.rand.IntN(damageOneIn) == 0 {
+				damaged = s.damage(packet)
+			}
+			lost = lost || s.rand.Float64() < s.loss
 		}
 		s.mu.Unlock()
 		if lost {
 			continue
+		}
+		if damaged != nil {
+			s.deliver(from, to, damaged, 0)
 		}
 		s.deliver(from, to, packet, delay)
 		if replay > 0 {
 			s.deliver(from, to, packet, replay)
 		}
 	}
+}
+
+// damage returns a copy of a datagram that is cut short or has one bit flipped, and that the kernel will pass on.
+func (s *Switch) damage(packet []byte) []byte {
+	const header = 8
+	packet = bytes.Clone(packet)
+	udp := packet[int(packet[0]&0xf)*4:]
+	if len(udp) <= header {
+		return nil
+	}
+	binary.BigEndian.PutUint16(udp[6:], 0) // no checksum
+	if at := header + s.rand.IntN(len(udp)-header); s.rand.IntN(2) == 0 {
+		binary.BigEndian.PutUint16(udp[4:], uint16(at))
+	} else {
+		udp[at] ^= 1 << s.rand.IntN(8)
+	}
+	return packet
 }
 
 func (s *Switch) deliver(from, to netip.Addr, packet []byte, after time.Duration) {

@@ -28,6 +28,7 @@ const (
 	Sent     Kind = "sent"     // Step, Message
 	Got      Kind = "got"      // Step, Message, Peer as the stream names it; What is Damaged if it was
 	Broken   Kind = "broken"   // a stream ended; Step, Peer, What
+	Routed   Kind = "routed"   // the task's host now has Mapping for Peer, or no entry if that is zero
 )
 
 // What hosts record.
@@ -46,6 +47,7 @@ const (
 	Listed     Kind = "listed"     // Mapping, in the table after the last fault
 	Leads      Kind = "leads"      // What is the leader's address
 	Whole      Kind = "whole"      // every replica said, since Start, that it leads or follows
+	Emptied    Kind = "emptied"    // a drain's last move off host What committed
 	Safe       Kind = "safe"       // a drain called host What safe to switch off
 	Uncordoned Kind = "uncordoned" // the scheduler is about to uncordon host What
 	Finished   Kind = "finished"   // the scheduler stopped its load at Start, and has read everything back
@@ -63,15 +65,16 @@ const (
 	Moved   = "moved"
 	Damaged = "damaged"
 
-	Killed     = "killed"
-	PoweredOff = "powered off"
-	Paused     = "paused"
-	CutOff     = "cut off"
-	StatedOff  = "stated off"  // the store was told that a host is off, and it is in reach again at At
-	NoMajority = "no majority" // too few replicas that are in reach of each other hold every commit
-	NoRouter   = "no router"   // no router is in reach
-	OldDisk    = "old disk"
-	EmptyDisk  = "empty disk"
+	Killed      = "killed"
+	PoweredOff  = "powered off"
+	Paused      = "paused"
+	CutOff      = "cut off"
+	StatedOff   = "stated off"  // the store was told that a host is off, and it is in reach again at At
+	NoMajority  = "no majority" // too few replicas that are in reach of each other hold every commit
+	NoRouter    = "no router"   // no router is in reach
+	OldDisk     = "old disk"
+	EmptyDisk   = "empty disk"
+	DamagedDisk = "damaged disk"
 )
 
 // An Event is one line of the record. Times are nanoseconds of the writer's wall clock.
