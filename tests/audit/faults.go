@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,7 +28,7 @@ var badDisks = []string{record.OldDisk, record.EmptyDisk, record.DamagedDisk}
 
 // strike plays every fault once. Those of the store, the routers and the hosts go on side by side,
 // each in an order drawn from the seed.
-func (f *fleet) strike(seed uint64) {
+func (f *fleet) strike(seed uint64, only *regexp.Regexp) {
 	f.sleep(time.Second)
 	for _, n := range f.replicas {
 		f.copyDisk(n)
@@ -42,6 +43,9 @@ func (f *fleet) strike(seed uint64) {
 	for i, faults := range []func(*rand.Rand) []fault{f.storeFaults, f.routerFaults, f.hostFaults} {
 		r := rand.New(rand.NewPCG(seed, uint64(i)))
 		list := faults(r)
+		if only != nil {
+			list = slices.Repeat(slices.DeleteFunc(list, func(f fault) bool { return !only.MatchString(f.name) }), 5)
+		}
 		r.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 		tracks.Go(func() {
 			for _, next := range list {

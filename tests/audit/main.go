@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"syscall"
 	"time"
@@ -48,6 +49,7 @@ func dispatch(ctx context.Context, command string, args []string) (check.Verdict
 	case "":
 		var o options
 		flags.Uint64Var(&o.seed, "seed", rand.Uint64N(1e6), "draws the faults and the load")
+		flags.Func("only", "play only the faults whose names match this `regexp`, five times each", func(s string) (err error) { o.only, err = regexp.Compile(s); return err })
 		flags.StringVar(&o.perch, "perch", "", "the perch `binary` (default: build it from this module)")
 		flags.StringVar(&o.keep, "keep", "", "a new `directory` for the record and logs (default: a temporary one, kept unless the run passes)")
 		if err := flags.Parse(args); err != nil {

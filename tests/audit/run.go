@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,6 +27,7 @@ const patience = 20 * time.Second
 type options struct {
 	seed        uint64
 	perch, keep string
+	only        *regexp.Regexp
 }
 
 // A node is a machine of the lab.
@@ -92,7 +94,7 @@ func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
 	}
 	go f.out.WatchDelay()
 	f.ctx, f.fail = context.WithCancelCause(ctx)
-	f.play(o.seed)
+	f.play(o)
 	f.killAll()
 	if err := context.Cause(f.ctx); err != nil && !errors.Is(err, errStuck) {
 		return 0, err
@@ -100,12 +102,12 @@ func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
 	return judge(dir, 0)
 }
 
-func (f *fleet) play(seed uint64) {
-	f.build(seed)
+func (f *fleet) play(o options) {
+	f.build(o.seed)
 	if !f.await("the first move", 0, committedMove) {
 		return
 	}
-	f.strike(seed)
+	f.strike(o.seed, o.only)
 	f.recovered()
 	if f.ctx.Err() != nil {
 		return
