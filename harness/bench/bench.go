@@ -49,10 +49,13 @@ type Options struct {
 // Report is the judge's report, and what only the coordinator knows.
 type Report struct {
 	*judge.Report
-	Setup    []Step        `json:"setup,omitempty"`
-	Crowding *Crowding     `json:"crowding,omitempty"`
-	Samples  []Sample      `json:"samples,omitempty"`
-	Machines []MachineInfo `json:"machines,omitempty"`
+	Setup    []Step    `json:"setup,omitempty"`
+	Crowding *Crowding `json:"crowding,omitempty"`
+	Queues   *Queues   `json:"queues,omitempty"`
+	// SlowestHostRestart is in seconds, from a killed host's new start until it had registered.
+	SlowestHostRestart float64       `json:"slowest_host_restart_s,omitempty"`
+	Samples            []Sample      `json:"samples,omitempty"`
+	Machines           []MachineInfo `json:"machines,omitempty"`
 }
 
 // Step is one part of the warm-up.

@@ -196,6 +196,9 @@ func everyEventLeavesItsMark(t *testing.T, batch string) {
 	if r.Fleet.Processes != 3 || len(r.Samples) != 6 || r.Samples[0].Hosts.Goroutines == 0 || r.Samples[0].Store.DiskMiB == 0 {
 		t.Errorf("%d processes, with the samples %+v", r.Fleet.Processes, r.Samples)
 	}
+	if q := r.Queues; q.StoreGoroutines == 0 || q.HostHeldKiB == 0 || r.SlowestHostRestart == 0 {
+		t.Errorf("the queues were %+v, and the slowest restart took %v s", q, r.SlowestHostRestart)
+	}
 	_, run, err := LoadHistory(keep)
 	must(t, err)
 	records := func(node string, kind history.Kind, from, to history.Time) (n int) {

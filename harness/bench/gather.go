@@ -113,6 +113,8 @@ func (c *coordinator) usage(machines []machine.Usage) history.Usage {
 		}
 	}
 	store, routers, hosts := roles[scenario.Replica], roles[scenario.Router], roles[scenario.Host]
+	c.report.Queues = queuesOf(store, routers, hosts)
+	c.report.SlowestHostRestart = hosts.Depths.Restart.Round(time.Millisecond).Seconds()
 	fleet := c.plan.Fleet
 	return history.Usage{
 		Processes:           c.layout.HostProcesses(),

@@ -139,7 +139,7 @@ func (m *Machine) Measure(_ None, u *Usage) error {
 
 // Plus returns the usage of two sets of processes together.
 func (u RoleUsage) Plus(v RoleUsage) RoleUsage {
-	return RoleUsage{u.Counters.Plus(v.Counters), u.CPU + v.CPU, max(u.PeakRSS, v.PeakRSS)}
+	return RoleUsage{u.Counters.Plus(v.Counters), u.Depths.Max(v.Depths), u.CPU + v.CPU, max(u.PeakRSS, v.PeakRSS)}
 }
 
 func (r *run) startProfiles() error {

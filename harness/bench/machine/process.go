@@ -109,7 +109,7 @@ func (p *process) sample(patience time.Duration) node.Sample {
 		case call := <-p.client.Go("Process.Sample", None{}, &s, nil).Done:
 			if call.Error == nil {
 				p.mu.Lock()
-				p.last = s
+				p.last, p.usage.Depths = s, p.usage.Depths.Max(s.Depths)
 				p.mu.Unlock()
 			}
 		case <-time.After(patience):

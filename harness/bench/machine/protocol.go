@@ -63,6 +63,7 @@ const Tick = 200 * time.Millisecond
 // RoleUsage is what the processes of one role did on one machine while the clock ran.
 type RoleUsage struct {
 	Counters node.Counters
+	Depths   node.Depths // the greatest that were sampled
 	CPU      time.Duration
 	PeakRSS  uint64 // bytes, of the largest process, warm-up included
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/bench/layout"
@@ -29,6 +31,8 @@ type hostMember struct {
 	agent  *host.Agent   // nil until it has registered
 	resume chan struct{} // set while the host is halted
 	last   Sample
+	// A later life began, and had registered, at these times.
+	began, registered time.Time
 }
 
 func (p *Process) startHost(n scenario.Node, fresh bool) error {
@@ -40,6 +44,9 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 	h := &hostMember{
 		index: n.Index, plan: p.plan, journal: journal, load: p.script.NewHost(journal),
 		abandon: cancel, started: make(chan struct{}),
+	}
+	if !fresh {
+		h.began = time.Now()
 	}
 	network := p.network(n)
 	var sockets transport.Network = network
@@ -83,7 +90,7 @@ func (h *hostMember) attach(agent *host.Agent) {
 	h.load.Attach(agent)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.agent = agent
+	h.agent, h.registered = agent, time.Now()
 	if h.resume != nil {
 		h.hold()
 	}
@@ -110,6 +117,9 @@ func (h *hostMember) sample() Sample {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.refresh()
+	if !h.began.IsZero() {
+		h.last.Depths.Restart = cmp.Or(h.registered, time.Now()).Sub(h.began)
+	}
 	return h.last
 }
 
@@ -118,7 +128,7 @@ func (h *hostMember) refresh() {
 		return
 	}
 	s := h.agent.Stats()
-	h.last = Sample{Pending: h.load.Outstanding(), CacheEntries: s.CacheEntries, Counters: Counters{
+	h.last = Sample{Pending: h.load.Outstanding(), CacheEntries: s.CacheEntries, Depths: Depths{Held: s.HeldBytesPeak}, Counters: Counters{
 		ViaRouter:     s.ViaRouter,
 		DataPackets:   s.DataPackets,
 		ControlBytes:  s.ControlBytesIn + s.ControlBytesOut,

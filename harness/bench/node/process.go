@@ -151,6 +151,7 @@ func (p *Process) sample() Sample {
 	for _, m := range members {
 		s := m.sample()
 		total.Counters = total.Counters.Plus(s.Counters)
+		total.Depths = total.Depths.Max(s.Depths)
 		total.Pending += s.Pending
 		total.CacheEntries += s.CacheEntries
 	}

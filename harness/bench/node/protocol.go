@@ -76,6 +76,8 @@ type Warmup struct {
 type Counters struct {
 	Requests      uint64 // replicas
 	BytesOut      uint64 // replicas and routers
+	Dropped       uint64 // datagrams that found a queue of a replica or router full
+	TurnedAway    uint64 // calls and connections that replicas had no room for
 	Packets       uint64 // that routers received
 	ViaRouter     uint64 // that routers forwarded, or hosts sent to them
 	DataPackets   uint64 // hosts, as are the rest
@@ -93,6 +95,8 @@ func (c Counters) combine(d Counters, sign uint64) Counters {
 	return Counters{
 		c.Requests + sign*d.Requests,
 		c.BytesOut + sign*d.BytesOut,
+		c.Dropped + sign*d.Dropped,
+		c.TurnedAway + sign*d.TurnedAway,
 		c.Packets + sign*d.Packets,
 		c.ViaRouter + sign*d.ViaRouter,
 		c.DataPackets + sign*d.DataPackets,
@@ -101,9 +105,24 @@ func (c Counters) combine(d Counters, sign uint64) Counters {
 	}
 }
 
+// Depths say how much is waiting in one node, or the most in any of several.
+type Depths struct {
+	SocketBytes int // in the UDP sockets of a replica or router, as the kernel counts them
+	Goroutines  int // of a replica, which has one or more for each handshake and call
+	Held        int // a router's packets, or the most bytes that a host has held
+	// Restart is how long a restarted host took to register, or has taken so far.
+	Restart time.Duration
+}
+
+// Max returns the greater of each.
+func (d Depths) Max(e Depths) Depths {
+	return Depths{max(d.SocketBytes, e.SocketBytes), max(d.Goroutines, e.Goroutines), max(d.Held, e.Held), max(d.Restart, e.Restart)}
+}
+
 // Sample is a process's state at one moment.
 type Sample struct {
 	Counters     Counters
+	Depths       Depths
 	Pending      int // messages that wait for an echo
 	CacheEntries int
 	Goroutines   int

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"runtime"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -13,7 +14,10 @@ import (
 	"perch.example/perch/internal/vfs"
 )
 
-type replicaMember struct{ *store.Store }
+type replicaMember struct {
+	*store.Store
+	sockets sockets
+}
 
 func (p *Process) startReplica(n scenario.Node, fresh bool) error {
 	journal, err := history.Open(p.config.Dirs.Journals(), n)
@@ -44,7 +48,7 @@ func (p *Process) startReplica(n scenario.Node, fresh bool) error {
 	if err != nil {
 		return err
 	}
-	p.add(n, replicaMember{s})
+	p.add(n, replicaMember{s, findSockets()})
 	go p.supervise(n, network, s)
 	return nil
 }
@@ -57,10 +61,17 @@ func (replicaMember) warm(context.Context, Warmup) error { return nil }
 
 func (r replicaMember) sample() Sample {
 	s := r.Stats()
-	return Sample{Counters: Counters{Requests: s.Requests, BytesOut: s.BytesOut}}
+	queued, dropped := r.sockets.queue()
+	return Sample{
+		Counters: Counters{Requests: s.Requests, BytesOut: s.BytesOut, Dropped: dropped + s.InboxFull, TurnedAway: s.RPC.TurnedAway},
+		Depths:   Depths{SocketBytes: queued, Goroutines: runtime.NumGoroutine()},
+	}
 }
 
-type routerMember struct{ *router.Router }
+type routerMember struct {
+	*router.Router
+	sockets sockets
+}
 
 func (p *Process) startRouter(n scenario.Node, fresh bool) error {
 	network := p.network(n)
@@ -76,7 +87,7 @@ func (p *Process) startRouter(n scenario.Node, fresh bool) error {
 	if err != nil {
 		return err
 	}
-	p.add(n, routerMember{r})
+	p.add(n, routerMember{r, findSockets()})
 	go p.supervise(n, network, r)
 	if fresh {
 		return r.WaitReady(context.Background())
@@ -90,5 +101,9 @@ func (r routerMember) warm(ctx context.Context, w Warmup) error {
 
 func (r routerMember) sample() Sample {
 	s := r.Stats()
-	return Sample{Counters: Counters{BytesOut: s.BytesOut, Packets: s.PacketsIn, ViaRouter: s.Forwarded}}
+	queued, dropped := r.sockets.queue()
+	return Sample{
+		Counters: Counters{BytesOut: s.BytesOut, Dropped: dropped + s.HoldFull, Packets: s.PacketsIn, ViaRouter: s.Forwarded},
+		Depths:   Depths{SocketBytes: queued, Held: s.Holding},
+	}
 }
