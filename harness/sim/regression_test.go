@@ -291,3 +291,39 @@ func TestTinyCacheGetsRoundARouterThatIsCutOffFromTheTask(t *testing.T) {
 		mend()
 	})
 }
+
+// The packet misses at the source, which has come back empty, and the move cannot commit.
+func TestRouterSendsAMissedPacketToTheOpenMovesTarget(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withhold(is[*wire.Bulletin])
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		s.move(x.id, s.b, forever)
+		reports := s.withhold(from(s.b), is[*wire.Report])
+		s.demand(time.Second, "the handoff", func() bool { return x.host() == s.b })
+		s.reimage(s.a)
+		s.say(f)
+		s.demand(100*ms, "the echo", func() bool { return f.echoed == len(f.sent) })
+		reports.stop()
+	})
+}
+
+// The sender's entry names the task's first host, which now waits for it to come back. It never does, and no store says so.
+func TestTargetOfAStuckMovePassesStalePacketsOn(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withhold(is[*wire.Bulletin])
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		s.moves(x, s.b)
+		chunks := s.withhold(step(wire.StepChunk), to(s.a))
+		s.move(x.id, s.a, forever)
+		s.demand(time.Second, "the copy", func() bool { return len(chunks.packets) > 0 })
+		mend := s.offStore(s.a, s.b)
+		mendHosts := s.part(nodesOf(s.a), nodesOf(s.b))
+		s.demand(time.Second, "the task to thaw", func() bool { return x.host() == s.b })
+		mendHosts()
+		s.say(f)
+		s.demand(100*ms, "the echo", func() bool { return f.echoed == len(f.sent) })
+		mend()
+	})
+}

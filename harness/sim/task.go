@@ -171,8 +171,8 @@ func (t *task) send(f *flow, last bool) {
 		return
 	}
 	err := s.Send(t.w.compose(f, len(f.sent), 0))
-	if errors.Is(err, stream.ErrFull) && !f.waiting() {
-		return // its peer is lost, and a long run has filled the buffer
+	if errors.Is(err, stream.ErrFull) && (!f.waiting() || t.w.now-f.sent[f.echoed] > recoverWithin) {
+		return // its peer is lost, or was for long enough to fill the buffer
 	}
 	if err != nil {
 		t.w.fail(Streams, "%v: %v", f, err)

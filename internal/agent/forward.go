@@ -115,6 +115,9 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 			m.Flags |= wire.FlagMissed
 			m.Stamp, m.Epoch = mv.id, t.port.epoch
 			a.cfg.Sender.Send(mv.peer, m)
+		} else if t.state == arriving && m.Stamp < t.mapping.Version && m.Flags&wire.FlagTwin == 0 {
+			// It is meant for an earlier stay here, so the source has no copy, and the task may never come.
+			a.passOn(now, m)
 		}
 	}
 }

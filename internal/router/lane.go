@@ -100,6 +100,11 @@ func (l *Lane) finish(now time.Time, m *wire.Data, r *route) {
 			m.Flags |= wire.FlagTwin
 			l.sender.Send(r.target, m)
 		}
+	case moving:
+		m.Flags |= wire.FlagRouted
+		m.Stamp, m.Epoch = r.move, r.dst.Epoch
+		l.sender.Send(r.target, m)
+		l.counters.Forwarded++
 	case fenced:
 		dropped.Fenced++
 		about = r.src
@@ -155,6 +160,7 @@ type verdict uint8
 
 const (
 	deliver verdict = iota
+	moving          // it has missed its task, whose move is open; the source may have released it and restarted
 	fenced          // its sender is an old copy of a task that was lost or deleted
 	nowhere         // its task is lost or deleted
 
@@ -170,6 +176,7 @@ func (v verdict) waits() bool { return v >= unissued }
 type route struct {
 	src, dst addr.Mapping
 	target   addr.Locator // of the open move, if dst has one
+	move     addr.Revision
 	asOf     addr.Revision
 	mode     Mode
 	verdict  verdict
@@ -186,7 +193,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
 	if move, open := v.state.Move(m.Dst); open {
-		r.target = move.Target
+		r.target, r.move = move.Target, move.ID
 	}
 	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
 
@@ -199,7 +206,9 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	case status == table.Deleted || r.dst.Locator == 0 && !ahead:
 		r.verdict = nowhere
 	case r.dst.Locator == 0 || m.Flags&wire.FlagMissed != 0 && r.dst.Version <= m.Stamp:
-		r.verdict = missed
+		if r.verdict = missed; r.move > m.Stamp {
+			r.verdict = moving
+		}
 	case ahead:
 		r.verdict = overtaken
 	}
