@@ -327,3 +327,21 @@ func TestTargetOfAStuckMovePassesStalePacketsOn(t *testing.T) {
 		mend()
 	})
 }
+
+// The audit found this one, with more tasks than a seed has.
+func TestLeadOutlastsThoseOfBusierTasks(t *testing.T) {
+	tiny := small
+	tiny.cacheEntries = 1
+	direct(t, tiny, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		for _, other := range s.startMany(s.c, 150) {
+			s.chatter(s.newFlow(x, other.id), 150*ms)
+			s.run(ms)
+		}
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(300*ms, "the first retransmission", func() bool { return *f.countAt(y) == 1 })
+		mend()
+	})
+}

@@ -128,7 +128,7 @@ func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 	switch e := a.cache.Use(m.Src.ID); {
 	case e == nil || e.Version < m.Src.Version:
 		if a.learnCommitted(now, m.Src); e == nil && !m.Old { // the floor may have kept it out
-			a.leads.note(now, m.Src, m.Origin, false)
+			a.noteLead(now, m.Src, m.Origin, false)
 		}
 	case e.Epoch > m.Src.Epoch:
 		a.notify(now, m.Origin, wire.Stale, e.Mapping())
@@ -180,7 +180,7 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 	case m.Kind == wire.Redirect && !m.Old:
 		a.redirected(from, m.Hints)
 		for _, h := range m.Hints {
-			a.leads.note(now, h.Mapping, h.Locator, true)
+			a.noteLead(now, h.Mapping, h.Locator, true)
 		}
 	}
 }

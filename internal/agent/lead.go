@@ -7,14 +7,17 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// leadFor spans the longest gap between a stream's retransmissions.
-const leadFor = 2 * time.Second
+const (
+	// leadFor spans the longest gap between a stream's retransmissions.
+	leadFor = 2 * time.Second
+	// maxLeads is how many tasks a generation of leads holds. Two take about 1 MiB.
+	maxLeads = 4096
+)
 
 // A lead is where a task was last said to be, for when the cache has no entry and routers are no help. It is
 // not a mapping: a miss still goes to a router, and the lead gets only a twin, which has no stamp and which a
 // host without the task drops.
 type lead struct {
-	id      addr.ID
 	host    addr.Locator
 	version addr.Revision
 	at      time.Time
@@ -23,26 +26,42 @@ type lead struct {
 	redirected bool
 }
 
-// leads are kept by hash. A collision costs a twin.
-type leads [32]lead
+// leads are kept in two generations, so that no busy task displaces the lead of one that speaks once a second.
+type leads struct {
+	young, old map[addr.ID]lead
+	born       time.Time
+}
 
-func (s *leads) slot(id addr.ID) *lead { return &s[addr.Mix(0, uint64(id))%uint64(len(s))] }
+func (s *leads) find(now time.Time, id addr.ID) (lead, bool) {
+	l, ok := s.young[id]
+	if !ok {
+		l, ok = s.old[id]
+	}
+	return l, ok && now.Sub(l.at) < leadFor
+}
 
-func (s *leads) note(now time.Time, m addr.Mapping, host addr.Locator, redirected bool) {
-	l := s.slot(m.ID)
-	if l.id == m.ID && now.Sub(l.at) < leadFor {
+// noteLead follows an attempt to cache the mapping. A cache that keeps all it is given needs no leads.
+func (a *Agent) noteLead(now time.Time, m addr.Mapping, host addr.Locator, redirected bool) {
+	if m.Version == 0 || a.cache.Evictions() == 0 && a.cache.Peek(m.ID) != nil {
+		return
+	}
+	s := &a.leads
+	if l, ok := s.find(now, m.ID); ok {
 		if m.Version < l.version {
 			return
 		}
 		redirected = redirected || l.redirected
 	}
-	*l = lead{m.ID, host, m.Version, now, redirected}
+	if len(s.young) == maxLeads || now.Sub(s.born) >= leadFor {
+		s.young, s.old, s.born = map[addr.ID]lead{}, s.young, now
+	}
+	s.young[m.ID] = lead{host, m.Version, now, redirected}
 }
 
 // followLead is for one of this host's own packets that has no route.
 func (a *Agent) followLead(now time.Time, m *wire.Data, routerAnswers bool) {
-	l := a.leads.slot(m.Dst)
-	if l.id != m.Dst || l.host == 0 || now.Sub(l.at) >= leadFor || routerAnswers && !l.redirected {
+	l, ok := a.leads.find(now, m.Dst)
+	if !ok || l.host == 0 || routerAnswers && !l.redirected {
 		return
 	}
 	m.Flags |= wire.FlagTwin
