@@ -132,8 +132,16 @@ func (p *perchSystem) attach(ctx context.Context) error {
 	if _, err := p.lab.tell(ctx, "Expect", 0); err != nil {
 		return err
 	}
-	_, err := p.lab.tell(ctx, "FillCaches", 0)
-	return err
+	if _, err := p.lab.tell(ctx, "FillCaches", 0); err != nil {
+		return err
+	}
+	return await(ctx, 20*time.Millisecond, func(ctx context.Context) error {
+		subscribed, err := p.lab.tell(ctx, "CountSubscribed", 0)
+		if err == nil && subscribed != p.Hosts {
+			err = fmt.Errorf("%d hosts of %d have subscribed", subscribed, p.Hosts)
+		}
+		return err
+	})
 }
 
 // change moves each task: it is frozen, checkpointed, and restored on its target.

@@ -44,6 +44,16 @@ func (w *Worker) CountTasks(_ int, n *int) error {
 	return nil
 }
 
+// CountSubscribed counts the hosts whose routers know all that they have cached.
+func (w *Worker) CountSubscribed(_ int, n *int) error {
+	for _, a := range w.agents {
+		if a.Stats().Subscribed {
+			*n++
+		}
+	}
+	return nil
+}
+
 // CountAbandonedGaps counts the times that a host gave up on lost bulletins, and doubted its cache instead.
 func (w *Worker) CountAbandonedGaps(_ int, n *int) error {
 	for _, a := range w.agents {

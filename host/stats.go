@@ -13,6 +13,8 @@ import (
 // Stats counts what an agent holds and has done.
 type Stats struct {
 	Tasks, OpenMoves, CacheEntries, CacheLimit int
+	// Subscribed means that a router knows every task in the cache, and sends this host news only of those.
+	Subscribed bool
 	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
 	HeldBytes, HeldBytesPeak int
 
@@ -59,7 +61,7 @@ func (a *Agent) Stats() Stats {
 		drops[agent.Drop(why).String()] = n
 	}
 	return Stats{
-		Tasks: core.Tasks, OpenMoves: core.OpenMoves, CacheEntries: core.CacheEntries,
+		Tasks: core.Tasks, OpenMoves: core.OpenMoves, CacheEntries: core.CacheEntries, Subscribed: core.Subscribed,
 		HeldBytes: core.HeldBytes, HeldBytesPeak: core.HeldBytesPeak,
 		PacketsIn: socket.PacketsIn, PacketsOut: socket.PacketsOut, BytesIn: socket.BytesIn, BytesOut: socket.BytesOut,
 		ControlBytesIn: socket.ControlBytesIn, ControlBytesOut: socket.ControlBytesOut,

@@ -12,12 +12,13 @@ import (
 // history is the one sequence of changes that has ever been shown as committed. Whatever any node says or
 // believes about a mapping is checked against it.
 type history struct {
-	changes  []feed.Change // by revision-1
-	truth    *feed.State
-	digests  []uint64                        // of truth, by revision
-	versions [][]addr.Mapping                // each task's mappings in order, by id
-	begun    map[addr.Revision]addr.Revision // each committed move's id, by its commit
-	routed   addr.Revision                   // the highest that any router has had
+	changes       []feed.Change // by revision-1
+	truth         *feed.State
+	subscriptions map[wire.Ticket]*subscription
+	digests       []uint64                        // of truth, by revision
+	versions      [][]addr.Mapping                // each task's mappings in order, by id
+	begun         map[addr.Revision]addr.Revision // each committed move's id, by its commit
+	routed        addr.Revision                   // the highest that any router has had
 	// tentative holds histories that went past the committed one on a replica that was not serving.
 	tentative [][]feed.Change
 
@@ -27,7 +28,10 @@ type history struct {
 
 func newHistory() history {
 	truth := feed.NewState()
-	return history{truth: truth, digests: []uint64{truth.Digest()}, versions: make([][]addr.Mapping, 1), begun: map[addr.Revision]addr.Revision{}}
+	return history{
+		truth: truth, digests: []uint64{truth.Digest()}, versions: make([][]addr.Mapping, 1),
+		begun: map[addr.Revision]addr.Revision{}, subscriptions: map[wire.Ticket]*subscription{},
+	}
 }
 
 // mapping returns a task's latest committed mapping.
@@ -121,36 +125,16 @@ func (w *world) checkSent(from *node, m wire.Message) {
 		w.checkHint(from, m.Src, m.Src.Version)
 	case *wire.Bulletin:
 		w.checkBulletin(from, m)
+	case *wire.Subscribe:
+		w.noteSubscribe(m)
+	case *wire.Receipt:
+		w.checkReceipt(from, m)
 	case *wire.Hints:
 		for _, h := range m.Hints {
 			if m.Kind != wire.Doubt {
 				w.checkHint(from, h.Mapping, h.AsOf)
 			}
 		}
-	}
-}
-
-// checkBulletin demands all the news of its range, since a host that takes it never asks for those again.
-func (w *world) checkBulletin(n *node, m *wire.Bulletin) {
-	if m.Through > w.truth.Revision() {
-		w.fail(TrueHints, "%v sends a bulletin up to revision %d, which is not committed", n, m.Through)
-		return
-	}
-	var news []wire.News
-	for _, c := range w.changes[min(m.After, m.Through):m.Through] {
-		mapping, _ := c.Mapping()
-		switch c.Kind {
-		case feed.TaskMoved, feed.TaskLost, feed.TaskRestarted:
-			news = append(news, wire.News{Kind: wire.Mapped, Mapping: mapping})
-		case feed.MoveBegun:
-			news = append(news, wire.News{Kind: wire.Begun, Mapping: addr.Mapping{ID: c.ID, Locator: c.Locator, Version: c.Revision}})
-		case feed.MoveAborted:
-			news = append(news, wire.News{Kind: wire.Aborted, Mapping: addr.Mapping{ID: c.ID, Version: c.Revision}})
-		default:
-		}
-	}
-	if !slices.Equal(news, m.News) {
-		w.fail(TrueHints, "%v sends %v as the news from %d to %d, which was %v", n, m.News, m.After, m.Through, news)
 	}
 }
 

@@ -75,6 +75,14 @@ func (t *tracer) describe(m wire.Message) string {
 			return ""
 		}
 		return fmt.Sprintf("changes for %s from %s, which has %d", w.placeText(m.Router), w.placeText(m.Source), m.Revision)
+	case *wire.Subscribe:
+		return fmt.Sprintf("subscribe %x/%d, stage %d", m.Ticket, m.Serial, m.Stage) + list(m.Interests, func(i wire.Interest) string {
+			return fmt.Sprint(uint64(i.ID))
+		})
+	case *wire.Receipt:
+		return fmt.Sprintf("receipt %x/%d", m.Ticket, m.Serial) + list(m.News, func(n wire.News) string {
+			return newsNames[n.Kind] + " " + w.mappingText(n.Mapping)
+		})
 	case *wire.Lookup:
 		return "look up" + list(m.IDs, func(id addr.ID) string { return fmt.Sprint(uint64(id)) })
 	case *wire.Handoff:

@@ -73,6 +73,7 @@ type Agent struct {
 	count    *count // nil outside a census
 
 	bulletins      bulletins
+	subscription   subscription
 	twins          map[addr.ID]twin
 	twinsFullUntil time.Time
 
@@ -98,6 +99,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.reporter.retry.Fire = a.repeatReport
 	a.hedges.timer.Fire = a.sendHedges
 	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, retry: timer.Timer{Fire: a.fillGap}}
+	a.subscription.timer.Fire = a.subscribe
 	a.saved.floor = cfg.Floor
 	a.setRouters(cfg.Routers)
 	return a
@@ -127,7 +129,9 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Hints:
 		a.receiveHints(now, from, m)
 	case *wire.Bulletin:
-		a.receiveBulletin(now, m)
+		a.receiveBulletin(now, from, m)
+	case *wire.Receipt:
+		a.receiveReceipt(now, from, m)
 	case *wire.Handoff:
 		a.receiveHandoff(now, from, m)
 	case *wire.Detour:

@@ -28,14 +28,19 @@ type bulletins struct {
 	recent []wire.News // a ring
 	oldest int
 
+	source  addr.Locator // the router that showed the gap, which is asked first
 	resends int
 	askedAt addr.Revision
 	retry   timer.Timer
 	resend  wire.Resend
 }
 
-func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
+func (a *Agent) receiveBulletin(now time.Time, from addr.Locator, m *wire.Bulletin) {
 	b := &a.bulletins
+	whole := m.Ticket == 0 || a.subscription.is(from, m.Ticket)
+	if !whole && !m.Old { // it was sifted by a filter that this host does not keep up
+		a.cancelSubscription(from, m.Ticket)
+	}
 	for _, n := range m.News {
 		if n.Version <= b.place {
 			continue
@@ -55,7 +60,7 @@ func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
 			a.cfg.Replicas, a.saved.due = slices.Clone(m.Replicas), true
 		}
 	}
-	if b.head = max(b.head, m.Through); m.After <= b.place {
+	if b.head = max(b.head, m.Through); whole && m.After <= b.place {
 		b.place = max(b.place, m.Through)
 	}
 	switch {
@@ -63,6 +68,7 @@ func (a *Agent) receiveBulletin(now time.Time, m *wire.Bulletin) {
 		b.resends = 0
 		a.timers.Stop(&b.retry)
 	case !b.retry.Pending():
+		b.source = from
 		a.timers.Set(&b.retry, now)
 	}
 }
@@ -109,7 +115,7 @@ func (a *Agent) fillGap(now time.Time) {
 		a.stats.GapsAbandoned++
 		return
 	}
-	if router, _ := a.routerFrom(now, b.resends); router != 0 {
+	if router, _ := a.routerFrom(now, max(slices.Index(a.routers, b.source), 0)+b.resends); router != 0 {
 		b.resend.After = b.place
 		a.cfg.Sender.Send(router, &b.resend)
 	}

@@ -202,5 +202,6 @@ func (a *Agent) learn(now time.Time, h wire.Hint) {
 	}
 	if a.dropTwin(h.ID, h.Version); !cached {
 		a.catchUp(now, h)
+		a.wantNewsOf(now, h.ID)
 	}
 }

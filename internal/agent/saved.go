@@ -136,6 +136,7 @@ func Recover(now time.Time, cfg Config, state []byte) (*Agent, error) {
 	applied := r.Uint()
 	cfg.Routers, cfg.Replicas = readLocators(r), readLocators(r)
 	a := New(now, cfg)
+	a.timers.Set(&a.subscription.timer, now) // to cancel the last process's
 	a.reporter.applied = applied
 	for range r.Count(4) {
 		a.reporter.failed = append(a.reporter.failed, readMapping(r))

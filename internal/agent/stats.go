@@ -23,6 +23,8 @@ func (d Drop) String() string {
 // Stats counts what an agent holds and has done.
 type Stats struct {
 	Tasks, OpenMoves, CacheEntries int
+	// Subscribed means that a router has been told of every task in the cache.
+	Subscribed bool
 	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
 	HeldBytes, HeldBytesPeak int
 	// IncomingBytes is the state of the tasks that are being copied here.
@@ -52,6 +54,7 @@ func (a *Agent) Stats() Stats {
 	s := a.stats
 	s.Tasks, s.OpenMoves, s.CacheEntries = len(a.tasks), len(a.moves), a.cache.Len()
 	s.CacheEvictions, s.HintsSent = a.cache.Evictions(), a.hints.Stats.Sent
+	s.Subscribed = a.subscription.complete && !a.subscription.timer.Pending()
 	return s
 }
 

@@ -29,7 +29,7 @@ func newsOf(c feed.Change) (wire.News, bool) {
 		n.Kind = wire.Mapped
 		n.Mapping, _ = c.Mapping()
 	case feed.MoveBegun:
-		n.Kind, n.Locator = wire.Begun, c.Locator
+		n = begun(feed.Move{ID: c.Revision, Task: c.ID, Target: c.Locator})
 	case feed.MoveAborted:
 		n.Kind = wire.Aborted
 	default:
@@ -38,12 +38,16 @@ func newsOf(c feed.Change) (wire.News, bool) {
 	return n, true
 }
 
+func begun(m feed.Move) wire.News {
+	return wire.News{Kind: wire.Begun, Mapping: addr.Mapping{ID: m.Task, Locator: m.Target, Version: m.ID}}
+}
+
 func (a *archive) add(n wire.News) {
 	if len(a.news) == 2*keptNews {
 		a.base = a.news[keptNews-1].Version
 		a.news, a.sizes = slices.Delete(a.news, 0, keptNews), slices.Delete(a.sizes, 0, keptNews)
 	}
-	a.sizes = append(a.sizes, uint8(n.Size(a.before(len(a.news)))))
+	a.sizes = append(a.sizes, uint8(n.Size(a.latest())))
 	a.news = append(a.news, n)
 }
 
@@ -60,16 +64,31 @@ func (a *archive) find(after addr.Revision) int {
 	return sort.Search(len(a.news), func(i int) bool { return a.news[i].Version > after })
 }
 
-// page returns one datagram's worth from position i. It starts at the previous news, not at the reader's
-// place, so that revisions without news never look like a gap.
-func (a *archive) page(i int) wire.Bulletin {
-	end := i
-	for room := wire.NewsRoom; end < len(a.news) && int(a.sizes[end]) <= room; end++ {
+// latest returns the revision of the last news. A bulletin starts at the previous news, not at the previous
+// bulletin's end, so that revisions without news never look like a gap.
+func (a *archive) latest() addr.Revision { return a.before(len(a.news)) }
+
+// page returns one datagram's worth from position i, to follow a revision, and the position after it.
+func (a *archive) page(after addr.Revision, i int) ([]wire.News, int) {
+	if i == len(a.news) {
+		return nil, i
+	}
+	end := i + 1
+	for room := wire.NewsRoom - a.news[i].Size(after); end < len(a.news) && int(a.sizes[end]) <= room; end++ {
 		room -= int(a.sizes[end])
 	}
-	b := wire.Bulletin{After: a.before(i), Through: a.head, News: a.news[i:end]}
-	if end < len(a.news) {
-		b.Through = a.before(end)
+	return a.news[i:end], end
+}
+
+// sift is page for a host that has a filter. It appends to dst.
+func (a *archive) sift(dst []wire.News, after addr.Revision, i int, f *filters, host uint64) ([]wire.News, int) {
+	for room := wire.NewsRoom; i < len(a.news); i++ {
+		if n := &a.news[i]; f.match(keyOf(n.ID), host) != 0 {
+			if room -= n.Size(after); room < 0 {
+				break
+			}
+			dst, after = append(dst, *n), n.Version
+		}
 	}
-	return b
+	return dst, i
 }

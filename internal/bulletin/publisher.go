@@ -1,11 +1,12 @@
 // Package bulletin is how a router tells its hosts of moves, so that an idle sender does not find out by
 // losing a packet. It is pure. Bulletins only save time: hints keep every promise without them.
 //
-// A router visits its hosts in laps and gives each the news since its last visit. It keeps one revision
-// for each host, and nothing for each cache entry.
+// A host gets all the news until it has subscribed, and then only that of the tasks in its cache. A change puts
+// the hosts that want it in a queue, and each is sent what it lacks when its turn comes.
 package bulletin
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,34 +16,36 @@ import (
 )
 
 const (
-	// A lap is spread over steps, so that hosts that share a machine or a link do not all wake at once, and
-	// the router forwards in between.
+	// While news keeps coming, a router's hosts are woken once in a lap on average, and never over 20,000 a
+	// second. After a lull it may run ahead of that by a few laps, so that a burst goes out at once.
+	minLap     = 20 * time.Millisecond
+	minTurn    = 50 * time.Microsecond
+	burstLaps  = 3
+	burstTurns = 750
+
+	// A router forwards between steps. One that is held back by the pace takes a step each millisecond.
 	step         = time.Millisecond
-	hostsPerStep = 20
-	maxSteps     = 125 // a router with more hosts takes longer strides
-	// pagesPerStep bounds the time that a step keeps the router from forwarding.
+	turnsPerStep = 32
 	pagesPerStep = 128
 	maxRest      = 5 * time.Millisecond
-
-	// minLap is the least time from one lap to the next. A move's commit waits for a lap.
-	minLap = 20 * time.Millisecond
-
-	// Other news can wait for a lap that is needed anyway, since senders who were told that a move began
-	// already reach its target. That keeps a host under 1 KB a second at six moves a second.
-	patience = 100 * time.Millisecond
-	backlog  = 8
-
-	// Laps without news expose a lost last bulletin, and grow rarer.
-	firstIdleLap = 250 * time.Millisecond
-	maxIdleLap   = 5 * time.Second
 
 	// maxPages is the most that a host is sent at once. It fits any socket buffer.
 	maxPages = 32
 
+	// An empty bulletin exposes the loss of the last one. Hosts get one when the news stops, and each gets the
+	// lists of routers and replicas in a slow round.
+	confirmAfter = 250 * time.Millisecond
+	round        = 5 * time.Second
+
+	// settle is how long the routers must have kept their shares before hosts are invited to subscribe, and how
+	// long a router that is not serving keeps its own. So routers that falter under load cause no more of it.
+	settle = time.Second
+
 	// Resent pages are limited to one each resendCost, in bursts of up to resendBurst. Gaps come with
-	// overload, and answering every host in full would add to it.
-	resendCost  = 200 * time.Microsecond
-	resendBurst = time.Second
+	// overload, and answering every host in full would add to it. Sifting newsPerResend costs as much as a page.
+	resendCost    = 200 * time.Microsecond
+	resendBurst   = time.Second
+	newsPerResend = 2048
 
 	// Losses and restarts are told at one each faultCost, after a burst of more than a rack's, and the rest are
 	// left to hints. No open stream depends on them, and a power cut would send every host much of the table.
@@ -50,53 +53,58 @@ const (
 	faultBurst = 4096
 )
 
-// Stats counts datagrams.
+// Stats describes a publisher.
 type Stats struct {
-	Sent   uint64
+	Sent   uint64 // bulletins
 	Resent uint64 // of those, for hosts that found a gap
+
+	Hosts      int // in this router's share
+	Subscribed int // of those, are sent only the news that they want
+}
+
+// Config configures NewPublisher.
+type Config struct {
+	Self   addr.Locator
+	Sender wire.Sender
+	Rand   *rand.Rand
+	// Lap, if it is set, is the least time in which all the hosts are sent a bulletin, even after a lull.
+	Lap time.Duration
 }
 
 // Publisher sends one router's bulletins.
 type Publisher struct {
-	Stats Stats
-	// Lap, if it is longer than the default, is the time that a lap is spread over.
-	Lap time.Duration
+	self   addr.Locator
+	sender wire.Sender
+	rand   *rand.Rand
+	lap    time.Duration
+	stats  Stats
 
-	self     addr.Locator
-	sender   wire.Sender
 	archive  archive
-	message  wire.Bulletin
 	replicas []addr.Locator // passed on with the routers
 
-	live      []addr.Locator // the routers that share the hosts; empty while this one is not among them
-	hosts     []reader       // this router's share, sorted
-	reassign  bool
-	announced addr.Revision
-	resentTo  time.Time // how far the budget for resending has been spent
-	faultsTo  time.Time // likewise, for losses and restarts
+	readers
+	live     []addr.Locator // the routers that share the hosts, as of when this one was last among them
+	serving  bool           // it is among them now
+	sharedAt time.Time      // when either last changed
+	reassign bool
 
-	// The lap.
-	cursor      int // the next host to visit; len(hosts) between laps
-	stepAt      time.Time
-	timing      time.Time // when the last step began, until the next Tick shows how long it took
-	startedAt   time.Time
-	listRouters bool
+	turns, resends, faults budget
 
-	// The next lap.
-	due       time.Time
-	waiting   int // news since this lap began
-	idle      time.Duration
-	routersAt time.Time // when a lap last listed the routers
-}
+	stepAt    time.Time
+	timing    time.Time // when the last step began, until the next Tick shows how long it took
+	confirmAt time.Time
+	beatAt    time.Time
+	inRound   time.Duration
 
-type reader struct {
-	host addr.Locator
-	sent addr.Revision
+	// Scratch.
+	message wire.Bulletin
+	receipt wire.Receipt
+	sifted  []wire.News
 }
 
 // NewPublisher returns a publisher with no hosts, whose news starts after a revision.
-func NewPublisher(self addr.Locator, sender wire.Sender, revision addr.Revision) *Publisher {
-	p := &Publisher{self: self, sender: sender}
+func NewPublisher(cfg Config, revision addr.Revision) *Publisher {
+	p := &Publisher{self: cfg.Self, sender: cfg.Sender, rand: cfg.Rand, lap: cfg.Lap}
 	p.Reset(revision)
 	return p
 }
@@ -104,24 +112,47 @@ func NewPublisher(self addr.Locator, sender wire.Sender, revision addr.Revision)
 // Reset skips to a revision, after the router has loaded a snapshot.
 func (p *Publisher) Reset(revision addr.Revision) {
 	p.archive = archive{base: revision, head: revision}
-	p.live, p.hosts, p.cursor, p.announced = nil, nil, 0, revision
+	p.dropShare()
+}
+
+func (p *Publisher) dropShare() {
+	p.readers, p.live, p.serving = readers{byHost: map[addr.Locator]*reader{}}, nil, false
+}
+
+// Stats returns the counters and the present share.
+func (p *Publisher) Stats() Stats {
+	s := p.stats
+	for r := range p.all() {
+		if s.Hosts++; r.in(r.group.filtered) {
+			s.Subscribed++
+		}
+	}
+	return s
 }
 
 // Add takes the next committed change.
 func (p *Publisher) Add(now time.Time, c feed.Change) {
-	p.archive.head = c.Revision
 	if n, ok := newsOf(c); ok && p.affords(now, c.Kind) {
 		p.archive.add(n)
-		if p.waiting++; n.Kind == wire.Begun || p.waiting >= backlog {
-			p.lapBy(now)
-		} else {
-			p.lapBy(now.Add(patience))
+		k := keyOf(n.ID)
+		for _, g := range p.groups {
+			for r := range g.each(g.wanting(k, g.present&^g.queued)) {
+				p.enqueue(r, p.archive.head)
+			}
 		}
+		p.confirmAt = now.Add(confirmAfter)
 	}
-	p.reassign = p.reassign || c.Kind == feed.HostRegistered || c.Kind == feed.HostOff
-	if c.Kind == feed.RouterAdded || c.Kind == feed.RouterRemoved {
-		p.routersAt = time.Time{}
-		p.lapBy(now)
+	p.archive.head = c.Revision
+	switch r := p.byHost[c.Locator]; {
+	case c.Kind == feed.RouterAdded || c.Kind == feed.RouterRemoved:
+		p.relist()
+	case c.Kind == feed.HostOff && r != nil:
+		p.removeFunc(func(other *reader) bool { return other == r })
+	case c.Kind == feed.HostRegistered && r != nil: // it starts with an empty cache
+		r.unsubscribe()
+		r.subscription = subscription{}
+	case c.Kind == feed.HostRegistered && p.owns(c.Locator):
+		p.add(c.Locator, p.archive.latest())
 	}
 }
 
@@ -130,170 +161,239 @@ func (p *Publisher) affords(now time.Time, kind feed.Kind) bool {
 	if kind != feed.TaskLost && kind != feed.TaskRestarted {
 		return true
 	}
-	if unused := now.Add(-faultBurst * faultCost); p.faultsTo.Before(unused) {
-		p.faultsTo = unused
+	ok := p.faults.left(now, faultBurst*faultCost) > 0
+	if ok {
+		p.faults.spend(faultCost)
 	}
-	if !p.faultsTo.Before(now) {
-		return false
-	}
-	p.faultsTo = p.faultsTo.Add(faultCost)
-	return true
+	return ok
 }
 
 // Share names the routers that are sending bulletins, sorted. Each host belongs to the one with the
 // highest addr.Affinity, so the others take over a dead router's hosts with no agreement but this list.
 func (p *Publisher) Share(now time.Time, live []addr.Locator) {
-	if !slices.Contains(live, p.self) {
-		live, p.hosts, p.cursor = nil, nil, 0
+	serving := slices.Contains(live, p.self)
+	if !p.serving && len(p.live) > 0 && now.Sub(p.sharedAt) >= settle {
+		p.dropShare()
 	}
-	if slices.Equal(live, p.live) {
-		return
+	if serving != p.serving {
+		p.serving, p.sharedAt = serving, now
 	}
-	if len(p.live) == 0 { // others have covered for this router
-		p.announced = p.archive.head
+	if serving && !slices.Equal(live, p.live) {
+		p.live, p.reassign, p.sharedAt = append(p.live[:0], live...), true, now
 	}
-	p.live, p.reassign = append(p.live[:0], live...), true
-	p.lapBy(now)
 }
 
-// SetReplicas names the store's members, and keeps the slice. Hosts are told in the next lap.
+func (p *Publisher) owns(host addr.Locator) bool {
+	mine := addr.Affinity(host, p.self)
+	return len(p.live) > 0 && !slices.ContainsFunc(p.live, func(r addr.Locator) bool { return addr.Affinity(host, r) > mine })
+}
+
+// assign works out this router's share. A host that it gains starts at the router's own place, and asks
+// for anything before that which it lacks.
+func (p *Publisher) assign(all []addr.Locator) {
+	p.reassign = false
+	p.removeFunc(func(r *reader) bool { return !p.owns(r.host) })
+	for _, host := range all {
+		if p.owns(host) && p.byHost[host] == nil {
+			p.list(p.add(host, p.archive.latest()))
+		}
+	}
+}
+
+// SetReplicas names the store's members, and keeps the slice.
 func (p *Publisher) SetReplicas(replicas []addr.Locator) {
-	p.replicas, p.routersAt = replicas, time.Time{}
+	p.replicas = replicas
+	p.relist()
 }
 
 // Replicas returns what SetReplicas was given.
 func (p *Publisher) Replicas() []addr.Locator { return p.replicas }
 
-// Announced returns a revision up to which every host of this router has been sent the news.
-func (p *Publisher) Announced() addr.Revision {
-	if len(p.live) == 0 {
-		return p.archive.head
-	}
-	return p.announced
+func (p *Publisher) list(r *reader) {
+	r.wantsList = true
+	p.enqueue(r, p.archive.head)
 }
 
-func (p *Publisher) lapBy(at time.Time) {
-	if earliest := p.startedAt.Add(max(p.Lap, minLap)); at.Before(earliest) {
-		at = earliest
+func (p *Publisher) relist() {
+	for r := range p.all() {
+		p.list(r)
 	}
-	if p.due.IsZero() || at.Before(p.due) {
-		p.due = at
+}
+
+// Announced returns a revision up to which every host of this router has been sent the news that it wants.
+func (p *Publisher) Announced() addr.Revision {
+	if !p.serving || len(p.queue) == 0 {
+		return p.archive.head
+	}
+	// The first in the queue may have been sent part of its news, and so be ahead of the second.
+	return min(p.queue[0].checked, p.queue[min(1, len(p.queue)-1)].checked)
+}
+
+// Beat does the work that is in no hurry. It is to be called about 40 times a second.
+func (p *Publisher) Beat(now time.Time) {
+	elapsed := min(now.Sub(p.beatAt), round/50) // a pause is not made up for
+	if p.beatAt = now; !p.serving {
+		return
+	}
+	places := len(p.groups) * groupSize
+	placeAt := func(d time.Duration) int { return int(int64(d) * int64(places) / int64(round)) }
+	for i := placeAt(p.inRound); i < placeAt(p.inRound+elapsed); i++ {
+		g := p.groups[i%places/groupSize]
+		if r := &g.readers[i%groupSize]; r.in(g.present) {
+			r.renewIfFull(now)
+			p.list(r)
+		}
+	}
+	p.inRound = (p.inRound + elapsed) % round
+	if !p.confirmAt.IsZero() && !now.Before(p.confirmAt) && len(p.queue) < turnsPerStep {
+		p.confirmAt = time.Time{}
+		for r := range p.all() {
+			if r.unconfirmed {
+				p.enqueue(r, p.archive.head)
+			}
+		}
+	}
+	if now.Sub(p.sharedAt) >= settle {
+		p.invite(now)
 	}
 }
 
 // Deadline returns when Tick next has work, or the zero time.
 func (p *Publisher) Deadline() time.Time {
 	switch {
-	case len(p.live) == 0:
+	case !p.serving || len(p.queue) == 0:
 		return time.Time{}
 	case !p.timing.IsZero():
 		return p.timing.Add(time.Microsecond)
-	case p.cursor < len(p.hosts) || p.due.Before(p.stepAt):
-		return p.stepAt
 	default:
-		return p.due
+		return p.stepAt
 	}
 }
 
 // Tick sends what is due. The state is the one that the changes were applied to.
 func (p *Publisher) Tick(now time.Time, state *feed.State) {
 	if !p.timing.IsZero() {
-		// A step that overran is followed by a rest. With steps back to back, the router would take one
-		// message of its feed between two of them, and fall behind.
+		// A step is followed by a rest. With steps back to back, the router would take one message of its feed
+		// between two of them, and fall behind.
 		if restTo := now.Add(min(now.Sub(p.timing)/2, maxRest)); restTo.After(p.stepAt) {
 			p.stepAt = restTo
 		}
 		p.timing = time.Time{}
 	}
-	if at := p.Deadline(); at.IsZero() || now.Before(at) {
-		return
-	}
-	if p.cursor == len(p.hosts) {
-		p.startLap(now, state)
-	}
-	start, end := p.cursor, min(p.cursor+max(hostsPerStep, len(p.hosts)/maxSteps), len(p.hosts))
-	for limit := p.Stats.Sent + pagesPerStep; p.cursor < end && p.Stats.Sent < limit; p.cursor++ {
-		p.visit(now, &p.hosts[p.cursor], state)
-	}
-	p.stepAt = now.Add(max(step, p.Lap*time.Duration(p.cursor-start)/time.Duration(max(len(p.hosts), 1))))
-	p.timing = now
-	// The next host in turn is the one that has waited longest.
-	if len(p.hosts) == 0 {
-		p.announced = p.archive.head
-	} else {
-		p.announced = max(p.announced, p.hosts[p.cursor%len(p.hosts)].sent)
-	}
-}
-
-func (p *Publisher) startLap(now time.Time, state *feed.State) {
-	if p.reassign {
+	if p.serving && p.reassign {
 		p.assign(state.Hosts())
 	}
-	if p.listRouters = now.Sub(p.routersAt) >= maxIdleLap; p.listRouters {
-		p.routersAt = now
+	if !p.serving || len(p.queue) == 0 || now.Before(p.stepAt) {
+		return
 	}
-	if p.idle = min(max(2*p.idle, firstIdleLap), maxIdleLap); p.waiting > 0 {
-		p.idle = firstIdleLap
+	turn, burst := p.pace()
+	limit := p.stats.Sent + pagesPerStep
+	for range turnsPerStep {
+		if len(p.queue) == 0 || p.stats.Sent >= limit || p.turns.left(now, burst) < 0 {
+			break
+		}
+		p.turns.spend(turn)
+		if !p.visit(p.queue[0], state) {
+			break
+		}
+		p.dequeue()
 	}
-	p.cursor, p.startedAt, p.waiting, p.due = 0, now, 0, now.Add(p.idle)
-}
-
-// assign works out this router's share. A host that it gains starts at the router's own place, and asks
-// for anything before that which it lacks.
-func (p *Publisher) assign(all []addr.Locator) {
-	old := p.hosts
-	p.hosts, p.reassign = make([]reader, 0, len(old)), false
-	for _, host := range all {
-		mine := addr.Affinity(host, p.self)
-		if slices.ContainsFunc(p.live, func(r addr.Locator) bool { return addr.Affinity(host, r) > mine }) {
-			continue
-		}
-		for len(old) > 0 && old[0].host < host {
-			old = old[1:]
-		}
-		if len(old) > 0 && old[0].host == host {
-			p.hosts = append(p.hosts, old[0])
-		} else {
-			p.hosts = append(p.hosts, reader{host, p.announced})
+	if p.stepAt = now; len(p.queue) > 0 {
+		if p.timing = now; p.turns.left(now, burst) < 0 {
+			p.stepAt = now.Add(max(step, -p.turns.left(now, burst)))
 		}
 	}
 }
 
-func (p *Publisher) visit(now time.Time, r *reader, state *feed.State) {
-	if r.sent = p.send(r.host, r.sent); r.sent < p.archive.head {
-		p.lapBy(now)
+// pace returns the time that one host's turn is charged, and how much of it a lull saves up.
+func (p *Publisher) pace() (turn, burst time.Duration) {
+	hosts := len(p.byHost)
+	turn = max(max(p.lap, minLap)/time.Duration(hosts), minTurn)
+	if p.lap > 0 {
+		return turn, max(step, turn*time.Duration(min(hosts/8, turnsPerStep)))
 	}
-	if routers := state.Routers(); p.listRouters {
-		p.message = wire.Bulletin{After: r.sent, Through: r.sent, Routers: routers[:min(len(routers), wire.MaxRouters)], Replicas: p.replicas}
+	return turn, turn * time.Duration(min(burstLaps*hosts, burstTurns))
+}
+
+// visit sends a host what it is owed, and reports whether that was all.
+func (p *Publisher) visit(r *reader, state *feed.State) bool {
+	i := p.archive.find(r.checked)
+	if r.checked < p.archive.base || r.filterTicket() == 0 {
+		// If news has been forgotten, or left out under a subscription that has ended, this shows the host its gap.
+		r.after = p.archive.before(i)
+	}
+	if r.unconfirmed = i < len(p.archive.news); r.unconfirmed || !r.wantsList {
+		i = p.send(r.host, r, r.after, i)
+		if r.after = p.archive.before(i); i < len(p.archive.news) {
+			r.checked = r.after
+			return false
+		}
+	}
+	if routers := state.Routers(); r.wantsList {
+		p.message = wire.Bulletin{
+			After: r.after, Through: p.archive.head, Ticket: r.filterTicket(),
+			Routers: routers[:min(len(routers), wire.MaxRouters)], Replicas: p.replicas,
+		}
 		p.sender.Send(r.host, &p.message)
-		p.Stats.Sent++
+		p.stats.Sent++
+		r.after, r.wantsList = p.archive.latest(), false
 	}
+	return true
 }
 
-// send gives a host the news above a revision, and returns how far it got.
-func (p *Publisher) send(host addr.Locator, after addr.Revision) addr.Revision {
-	i := p.archive.find(after)
-	for pages := 1; ; pages++ {
-		p.message = p.archive.page(i)
+// filterTicket is zero for a reader that gets all the news, and for none.
+func (r *reader) filterTicket() wire.Ticket {
+	if r == nil || !r.in(r.group.filtered) {
+		return 0
+	}
+	return r.ticket
+}
+
+// send gives a host the news from position i, and returns how far it got. The host is known to want none between
+// after and there. Its reader is nil if it belongs to another router.
+func (p *Publisher) send(host addr.Locator, r *reader, after addr.Revision, i int) int {
+	a, ticket := &p.archive, r.filterTicket()
+	for range maxPages {
+		p.message = wire.Bulletin{After: after, Through: a.head, Ticket: ticket}
+		if ticket == 0 {
+			p.message.News, i = a.page(after, i)
+		} else {
+			p.sifted, i = a.sift(p.sifted[:0], after, i, r.group.filters, r.bit)
+			p.message.News = p.sifted
+		}
+		if i < len(a.news) {
+			after = a.before(i)
+			p.message.Through = after
+		}
 		p.sender.Send(host, &p.message)
-		p.Stats.Sent++
-		if i += len(p.message.News); i == len(p.archive.news) || pages == maxPages {
-			return p.message.Through
+		if p.stats.Sent++; i == len(a.news) {
+			break
 		}
 	}
+	return i
 }
 
 // Resend answers any host that has found a gap, if the archive reaches back to it and the budget allows.
 func (p *Publisher) Resend(now time.Time, host addr.Locator, after addr.Revision) {
-	if unused := now.Add(-resendBurst); p.resentTo.Before(unused) {
-		p.resentTo = unused
-	}
-	if after < p.archive.base || p.resentTo.After(now) {
+	if after < p.archive.base || p.resends.left(now, resendBurst) < 0 {
 		return
 	}
-	before := p.Stats.Sent
-	p.send(host, after)
-	pages := p.Stats.Sent - before
-	p.Stats.Resent += pages
-	p.resentTo = p.resentTo.Add(time.Duration(pages) * resendCost)
+	before, start := p.stats.Sent, p.archive.find(after)
+	end := p.send(host, p.byHost[host], p.archive.before(start), start)
+	pages := p.stats.Sent - before
+	p.stats.Resent += pages
+	p.resends.spend(time.Duration(max(int(pages), (end-start)/newsPerResend)) * resendCost)
 }
+
+// A budget is time that accrues as it passes.
+type budget struct{ spentTo time.Time }
+
+// left returns what has accrued, up to a limit. It is negative while the budget is overdrawn.
+func (b *budget) left(now time.Time, limit time.Duration) time.Duration {
+	if unused := now.Add(-limit); b.spentTo.Before(unused) {
+		b.spentTo = unused
+	}
+	return now.Sub(b.spentTo)
+}
+
+func (b *budget) spend(d time.Duration) { b.spentTo = b.spentTo.Add(d) }

@@ -2,6 +2,7 @@ package bulletin
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -33,6 +34,9 @@ type inbox struct {
 	got         []addr.Revision
 	bytes, gaps int
 	routers     []addr.Locator
+	bulletins   int
+	ticket      wire.Ticket  // of the last bulletin
+	receipt     wire.Receipt // the last
 }
 
 func newFleet(t rapid.TB, routers, hosts int) *fleet {
@@ -42,7 +46,7 @@ func newFleet(t rapid.TB, routers, hosts int) *fleet {
 	}
 	f := &fleet{t: t, now: time.Unix(1e9, 0), state: feed.NewState(), codec: codec, hosts: map[addr.Locator]*inbox{}}
 	for r := range addr.Locator(routers) {
-		f.publishers = append(f.publishers, NewPublisher(r+1, f, 0))
+		f.publishers = append(f.publishers, NewPublisher(Config{Self: r + 1, Sender: f, Rand: rand.New(rand.NewPCG(uint64(r), 0))}, 0))
 	}
 	for r := range addr.Locator(routers) {
 		f.apply(feed.Change{Kind: feed.RouterAdded, Locator: r + 1})
@@ -55,6 +59,7 @@ func newFleet(t rapid.TB, routers, hosts int) *fleet {
 		f.apply(feed.Change{Kind: feed.TaskCreated, ID: id + 1, Locator: firstHost, Epoch: 1})
 	}
 	f.share()
+	f.run(step)
 	return f
 }
 
@@ -91,6 +96,9 @@ func (f *fleet) advance(id addr.ID) {
 func (f *fleet) run(d time.Duration) {
 	for end := f.now.Add(d); f.now.Before(end); f.now = f.now.Add(step) {
 		for _, p := range f.publishers {
+			if f.now.UnixMilli()%25 == 0 {
+				p.Beat(f.now)
+			}
 			p.Tick(f.now, f.state)
 			p.Tick(f.now, f.state) // the step took no time
 		}
@@ -98,8 +106,15 @@ func (f *fleet) run(d time.Duration) {
 }
 
 func (f *fleet) Send(to addr.Locator, m wire.Message) {
-	b, in := m.(*wire.Bulletin), f.hosts[to]
+	in := f.hosts[to]
 	in.bytes += len(f.codec.Seal(nil, to, m)) // panics if it does not fit
+	if r, ok := m.(*wire.Receipt); ok {
+		in.receipt = *r
+		in.receipt.News = slices.Clone(r.News)
+		return
+	}
+	b := m.(*wire.Bulletin)
+	in.bulletins, in.ticket = in.bulletins+1, b.Ticket
 	if len(b.Routers) > 0 {
 		in.routers = slices.Clone(b.Routers)
 	}
@@ -133,7 +148,7 @@ func TestEveryHostGetsAllTheNewsAndAnnouncedIsTrue(t *testing.T) {
 				}
 			}
 		}
-		f.run(patience + minLap)
+		f.run(6 * minLap)
 		for host, in := range f.hosts {
 			if !slices.Equal(in.got, f.news) || in.gaps > 0 || !slices.Equal(in.routers, f.state.Routers()) {
 				t.Fatalf("%v got %d of %d news, %d gaps, and routers %v", host, len(in.got), len(f.news), in.gaps, in.routers)
@@ -197,24 +212,46 @@ func TestResendingIsLimited(t *testing.T) {
 	for range 20_000 {
 		p.Resend(f.now, firstHost, 0)
 	}
-	if burst := uint64(resendBurst / resendCost); p.Stats.Resent < burst || p.Stats.Resent > burst+1 {
-		t.Errorf("%d pages were resent at once", p.Stats.Resent)
+	if burst := uint64(resendBurst / resendCost); p.stats.Resent < burst || p.stats.Resent > burst+1 {
+		t.Errorf("%d pages were resent at once", p.stats.Resent)
 	}
+}
+
+func (f *fleet) told() (n int) {
+	for _, in := range f.hosts {
+		n += len(in.got)
+	}
+	return n
 }
 
 func TestALongLapIsSpreadOverItsWholeLength(t *testing.T) {
 	f := newFleet(t, 1, 1000)
-	f.publishers[0].Lap = time.Second
+	f.run(time.Second)
+	f.publishers[0].lap = time.Second
 	f.advance(1)
 	for quarter := 1; quarter <= 4; quarter++ {
 		f.run(250 * time.Millisecond)
-		told := 0
-		for _, in := range f.hosts {
-			told += len(in.got)
+		if want := 250 * quarter; f.told() < want || f.told() > want+turnsPerStep+1 {
+			t.Errorf("%d hosts were told in %d quarters of the lap", f.told(), quarter)
 		}
-		if want := 250 * quarter; told < want || told > want+hostsPerStep {
-			t.Errorf("%d hosts were told in %d quarters of the lap", told, quarter)
-		}
+	}
+}
+
+func TestABurstGoesOutAtOnceAndAFloodByLaps(t *testing.T) {
+	f := newFleet(t, 1, 2*turnsPerStep)
+	f.run(time.Second)
+	f.advance(1)
+	if f.run(2 * step); f.told() != len(f.hosts) {
+		t.Errorf("%d hosts were told at once", f.told())
+	}
+	in := f.hosts[firstHost]
+	before := in.bulletins
+	for range 1000 {
+		f.advance(1)
+		f.run(step)
+	}
+	if got, laps := in.bulletins-before, int(time.Second/minLap); got < laps || got > laps+burstLaps+1 {
+		t.Errorf("a host was sent %d bulletins in %d laps", got, laps)
 	}
 }
 
@@ -244,11 +281,13 @@ func TestAPowerCutIsNotToldInFullButMovesStillAre(t *testing.T) {
 }
 
 func TestASlowStepLeavesTheRouterTimeForItsFeed(t *testing.T) {
-	f := newFleet(t, 1, 10*hostsPerStep)
+	f := newFleet(t, 1, 10*turnsPerStep)
 	p := f.publishers[0]
+	f.run(time.Second)
+	f.advance(1)
 	p.Tick(f.now, f.state)
-	sent, end := p.Stats.Sent, f.now.Add(4*step)
-	if p.Tick(end, f.state); sent == 0 || p.Stats.Sent != sent || p.Deadline().Sub(end) != 2*step {
-		t.Errorf("%d more were sent at once, and the next step is in %v", p.Stats.Sent-sent, p.Deadline().Sub(end))
+	sent, end := p.stats.Sent, f.now.Add(4*step)
+	if p.Tick(end, f.state); sent == 0 || p.stats.Sent != sent || p.Deadline().Sub(end) != 2*step {
+		t.Errorf("%d more were sent at once, and the next step is in %v", p.stats.Sent-sent, p.Deadline().Sub(end))
 	}
 }

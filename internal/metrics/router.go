@@ -36,6 +36,8 @@ func (n routerNode) collect(s sink) {
 	s.counters("router_redirects", "Redirects sent, or shed under overload.", "result", map[string]uint64{"sent": st.Hints, "shed": st.HintsShed})
 	s.counter("router_bulletins", "Bulletins sent.", st.Bulletins.Sent)
 	s.counter("router_bulletins_resent", "Bulletins sent again to hosts that found a gap.", st.Bulletins.Resent)
+	s.gauge("router_hosts", "Hosts that the router sends bulletins to.", float64(st.Bulletins.Hosts))
+	s.gauge("router_subscribed_hosts", "Of those, the ones that are sent only news of the tasks in their caches.", float64(st.Bulletins.Subscribed))
 	s.counter("router_snapshots", "Whole tables fetched.", st.Snapshots)
 	s.counter("router_feeds_lost", "Feeds that broke, fell silent or could not be opened.", st.SourcesLost)
 	s.counter("router_save_failures", "Failures to save the table to disk.", st.SaveFailures)

@@ -84,8 +84,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 		nextBeat:  now,
 	}
 	c.lane = c.NewLane(cfg.Sender)
-	c.bulletins = bulletin.NewPublisher(cfg.Self, cfg.Sender, c.state.Revision())
-	c.bulletins.Lap = cfg.BulletinLap
+	c.bulletins = bulletin.NewPublisher(bulletin.Config{Self: cfg.Self, Sender: cfg.Sender, Rand: cfg.Rand, Lap: cfg.BulletinLap}, c.state.Revision())
 	c.peers.list(now, c.state.Routers())
 	return c
 }
@@ -122,6 +121,8 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Detour:
 		c.receiveDetour(now, from, m)
+	case *wire.Subscribe:
+		c.bulletins.Subscribe(now, from, m, c.state)
 	case *wire.Census:
 		c.answerCensus(from, m)
 	case *wire.StoreStatus:
@@ -206,6 +207,7 @@ func (c *Core) beat(now time.Time) {
 	c.steer(now)
 	c.askAround(now)
 	c.review(now)
+	c.bulletins.Beat(now)
 }
 
 // review sets the mode, and gives the held packets another chance if that or the relays changed.

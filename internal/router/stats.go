@@ -61,7 +61,7 @@ func (c *Core) Stats() CoreStats {
 	s := CoreStats{
 		Counters: c.lane.Counters(), Mode: c.mode, Ready: c.mode == Serving,
 		Applied: c.state.Revision(), Lag: c.freshness.lag(c.state.Revision()),
-		Mappings: c.state.Table().Len(), Holding: c.held.size, Bulletins: c.bulletins.Stats,
+		Mappings: c.state.Table().Len(), Holding: c.held.size, Bulletins: c.bulletins.Stats(),
 	}
 	if call := c.calls.open[primary]; call.answered {
 		s.Source = call.peer.locator

@@ -22,13 +22,13 @@ type News struct {
 
 // Size returns the most that n takes of NewsRoom, after news of the given revision or a later one.
 func (n *News) Size(after addr.Revision) int {
-	var buf [64]byte
+	var buf [MaxNewsSize]byte
 	c := coder{buf: buf[:0]}
 	n.code(&c, after)
 	return len(c.buf)
 }
 
-// code packs the fields as varints, because every host receives all the news.
+// code packs the fields as varints, because a host that has not subscribed receives all the news.
 func (n *News) code(c *coder, after addr.Revision) {
 	head := uint64(n.Version-after)<<2 | uint64(n.Kind)
 	varint(c, &head)
@@ -47,7 +47,9 @@ func (n *News) code(c *coder, after addr.Revision) {
 
 const (
 	// NewsRoom is the space for news in a bulletin that lists no routers.
-	NewsRoom = MaxBody - 26
+	NewsRoom = MaxBody - 30
+	// MaxNewsSize is the most that one piece of news takes.
+	MaxNewsSize = 35
 	// MaxRouters is the most routers that a host is told of. They fit a bulletin without news.
 	MaxRouters = 128
 )
@@ -62,6 +64,9 @@ type Bulletin struct {
 	Routers []addr.Locator
 	// Replicas, unless empty, are the store's members. They come with Routers.
 	Replicas []addr.Locator
+	// Ticket, unless zero, names the subscription by which news was left out. It is absent from the datagram
+	// otherwise, so a host that never subscribes need not know of it.
+	Ticket Ticket
 }
 
 // Type implements Message.
@@ -79,6 +84,13 @@ func (m *Bulletin) code(c *coder) {
 	c.bad = c.bad || last > m.Through
 	list(c, &m.Routers, u64)
 	list(c, &m.Replicas, u64)
+	if c.reading {
+		m.Ticket = 0
+	}
+	if m.Ticket != 0 || c.reading && len(c.buf) > 0 {
+		u32(c, &m.Ticket)
+		c.bad = c.bad || m.Ticket == 0
+	}
 }
 
 // Resend asks a router for the news after a revision, which a host has found a gap in.

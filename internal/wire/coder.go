@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"perch.example/perch/addr"
 )
@@ -78,6 +79,8 @@ func varint[T ~uint64 | ~uint32](c *coder, v *T) {
 	}
 	*v, c.buf = T(x), c.buf[n:]
 }
+
+func varintSize(x uint64) int { return (bits.Len64(x|1) + 6) / 7 }
 
 // length codes a count as a u16. Every element takes a byte or more, which bounds what is allocated.
 func length(c *coder, n int) int {

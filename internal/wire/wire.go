@@ -11,6 +11,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -61,6 +62,8 @@ const (
 	TypeHoldings
 	TypeKeyCheck
 	TypeDetour
+	TypeSubscribe
+	TypeReceipt
 	typeEnd
 )
 
@@ -110,6 +113,10 @@ func newMessage(t Type) Message {
 		return new(KeyCheck)
 	case TypeDetour:
 		return new(Detour)
+	case TypeSubscribe:
+		return new(Subscribe)
+	case TypeReceipt:
+		return new(Receipt)
 	default:
 		return nil
 	}
@@ -117,7 +124,7 @@ func newMessage(t Type) Message {
 
 // IsHint reports whether a sealed datagram exists only to correct caches.
 func IsHint(datagram []byte) bool {
-	return len(datagram) > 1 && (Type(datagram[1]) == TypeHints || Type(datagram[1]) == TypeBulletin)
+	return len(datagram) > 1 && slices.Contains([]Type{TypeHints, TypeBulletin, TypeReceipt}, Type(datagram[1]))
 }
 
 // Sender sends datagrams, which may be lost, delayed, reordered or duplicated.

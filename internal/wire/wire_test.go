@@ -64,6 +64,8 @@ var layouts = []struct {
 		&Sighting{Nonce: 1, Hop: 2, Fate: Held, From: 4, To: 5, Stamp: 6},
 		"0000000000000001" + "02" + "03" + "0000000000000004" + "0000000000000005" + "0000000000000006",
 	},
+	{&Subscribe{Ticket: 1, Serial: 2, Stage: Complete, Interests: []Interest{{300, 4}}}, "00000001" + "00000002" + "02" + "0001" + "ac0204"},
+	{&Receipt{Ticket: 1, Serial: 2, Taken: 3, News: []News{{Mapped, someMapping}}}, "00000001" + "00000002" + "00000003" + "0001" + "0d010204"},
 	{&Resend{After: 1}, "0000000000000001"},
 	{&StoreStatus{Applied: 1, Leader: true, Replicas: []addr.Locator{2}}, "0000000000000001" + "01" + "0001" + "0000000000000002"},
 	{&Census{Base: 1, Offset: 2}, "0000000000000001" + "00000002"},
@@ -103,6 +105,18 @@ func TestLayouts(t *testing.T) {
 		from, got, err := receiver.Open(sender.Seal(nil, bob, l.message))
 		if diff := cmp.Diff(l.message, got, cmpopts.EquateEmpty()); from != alice || err != nil || diff != "" {
 			t.Errorf("%T from %v: %v\n%s", l.message, from, err, diff)
+		}
+	}
+}
+
+func TestATicketEndsABulletin(t *testing.T) {
+	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
+	if got := hex.EncodeToString(plain(alice, &Bulletin{Through: 1, Ticket: 2})[senderSize:]); got != "0001"+"000000000000"+"00000002" {
+		t.Errorf("the bulletin is %s", got)
+	}
+	for _, ticket := range []Ticket{2, 0} {
+		if _, m, err := receiver.Open(sender.Seal(nil, bob, &Bulletin{Ticket: ticket})); err != nil || m.(*Bulletin).Ticket != ticket {
+			t.Errorf("ticket %d opens as %+v, with error %v", ticket, m, err)
 		}
 	}
 }
