@@ -133,6 +133,15 @@ func (d Dir) make() error {
 
 type osFile struct{ *os.File }
 
+// Sync leaves out the file's times, which nothing reads. The size is synced.
+func (f osFile) Sync() error {
+	for {
+		if err := unix.Fdatasync(int(f.Fd())); !errors.Is(err, unix.EINTR) {
+			return os.NewSyscallError("sync "+f.Name(), err)
+		}
+	}
+}
+
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

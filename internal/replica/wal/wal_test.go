@@ -158,6 +158,31 @@ func TestNoChangedByteGoesUnnoticed(t *testing.T) {
 	}
 }
 
+func TestPaddedLogSeldomGrowsAndHidesNoDamage(t *testing.T) {
+	data, runtime := &vfs.Mem{}, &vfs.Mem{}
+	w := sample(t, data, runtime)
+	want, sizes := slices.Clone(sampleEntries), make(map[int]bool)
+	for range 1000 {
+		want = append(want, entry(uint64(11+len(want)), 3, strings.Repeat("x", 100)))
+		must(t, w.Append(sampleState, want[len(want)-1:]))
+		if w.size > padFrom {
+			sizes[len(get(t, data, logFile))] = true
+		}
+	}
+	if found := open(t, data, runtime, "boot"); !found.Proven || !equal(found.Entries, want) || len(sizes) > 25 {
+		t.Fatalf("found %d of %d entries, proven %v, in a file that had %d sizes", len(found.Entries), len(want), found.Proven, len(sizes))
+	}
+	good := get(t, data, logFile)
+	for _, back := range []int64{1, 200, 5000} {
+		spoiled, flipped := data.Clone(), bytes.Clone(good)
+		flipped[w.size-back] ^= 0x10
+		put(t, spoiled, logFile, flipped)
+		if found := open(t, spoiled, runtime, "boot"); found.Proven || !found.Behind || (found.Damage == nil) != (back == 1) {
+			t.Fatalf("a change %d bytes before the padding gives %v, proven %v", back, found.Damage, found.Proven)
+		}
+	}
+}
+
 func TestDamagedFilesAreSetAside(t *testing.T) {
 	data := &vfs.Mem{}
 	sample(t, data, &vfs.Mem{})

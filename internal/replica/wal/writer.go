@@ -16,6 +16,10 @@ const (
 	// What was damaged is set aside under this prefix, in case no replica has better.
 	damagedPrefix = "damaged."
 	rewriteFrame  = 1 << 20
+	// A log of padFrom bytes or more grows by an eighth at a time, up to maxPad, and is padded with zeros.
+	// A sync that leaves the file's size alone does without the file system's journal, and takes half as long.
+	padFrom = 16 << 10
+	maxPad  = 256 << 10
 )
 
 // Found is what Open found.
@@ -33,7 +37,8 @@ type Found struct {
 type Writer struct {
 	data     vfs.FS
 	file     vfs.File
-	size     int64
+	size     int64 // of the frames
+	padded   int64 // of the file, as last padded
 	mark     mark
 	markFile vfs.File // nil for Create
 	locks    []io.Closer
@@ -158,9 +163,14 @@ func Create(data vfs.FS, base Snapshot, machine func(io.Writer) error) (err erro
 // Append adds to the log.
 func (w *Writer) Append(state State, entries []*pb.Entry) error {
 	w.mark.issued++
-	if err := w.write(batch{w.mark.issued, state, entries}.append(w.buffer)); err != nil {
+	frame, pad := batch{w.mark.issued, state, entries}.append(w.buffer), int64(0)
+	if end, step := w.size+int64(len(frame)), min(w.size/8, maxPad); end > w.padded && w.size >= padFrom && int64(4*len(frame)) < step {
+		pad, w.padded = step, end+step
+	}
+	if err := w.write(append(frame, make([]byte, pad)...)); err != nil {
 		return err
 	}
+	w.size -= pad
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
@@ -176,7 +186,7 @@ func (w *Writer) Rewrite(base Snapshot, state State, entries []*pb.Entry) error 
 	if w.file != nil {
 		_ = w.file.Close() // all of it is synced
 	}
-	w.file, w.size = f, 0
+	w.file, w.size, w.padded = f, 0, 0
 	w.mark.issued++
 	b := appendHead(w.buffer, logMagic, func(b []byte) []byte { return packed.AppendUints(b, uint64(base.ID), base.Index) })
 	for last := false; !last; b = w.buffer {
