@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/host"
+	"perch.example/perch/internal/heap"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
@@ -40,6 +41,7 @@ func (a *app) storeCommand() *cobra.Command {
 		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
 			return nil, err
 		}
+		heap.Govern()
 		return store.Start(ctx, cfg)
 	})
 }

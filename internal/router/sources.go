@@ -64,7 +64,7 @@ func (s *sources) start(call Call, from addr.Locator, run func(context.Context, 
 		role = cluster.Replica
 	}
 	s.running.Go(func() {
-		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cluster, As: cluster.Router, To: role, Network: s.network, Server: from})
+		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cluster, As: cluster.Router, To: role, Network: s.network, Server: from, Single: true})
 		if err == nil {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, conn.Reset)()

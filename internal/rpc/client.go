@@ -25,6 +25,9 @@ type ClientConfig struct {
 	To      cluster.Role      // the role that the server must prove
 	Network transport.Network // nil means transport.OS
 	Server  addr.Locator
+	// Single makes a client for one call at a time, whose caller watches for silence. It speaks HTTP/1.1, in
+	// which each message of a stream is written and read in place. HTTP/2 passes it through three goroutines.
+	Single bool
 }
 
 // A Client keeps at most one connection to one server, opened on first use and
@@ -36,6 +39,7 @@ type Client struct {
 	network transport.Network
 	tls     func() (*tls.Config, error) // asked at each dial, since certificates are replaced
 	isNode  bool
+	single  bool
 	closed  context.Context
 	close   context.CancelFunc
 	dialing chan struct{} // held while dialing, so that a burst of calls shares one connection
@@ -61,10 +65,12 @@ func ClientOptions() connect.ClientOption {
 
 // NewClient returns a client, without connecting yet.
 func NewClient(cfg ClientConfig) (*Client, error) {
-	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), isNode: sendsDatagrams(cfg.As), dialing: make(chan struct{}, 1)}
+	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), isNode: sendsDatagrams(cfg.As), single: cfg.Single, dialing: make(chan struct{}, 1)}
 	c.tls = func() (*tls.Config, error) {
 		config, err := cfg.Cluster.ClientTLS(cfg.As, cfg.To)
-		if err == nil && cfg.As == cluster.Host {
+		if err == nil && cfg.Single {
+			config.NextProtos = []string{"http/1.1"}
+		} else if err == nil && cfg.As == cluster.Host {
 			config.NextProtos = []string{"h2", hostProtocol}
 		}
 		return config, err
@@ -175,7 +181,8 @@ func (c *Client) dial(ctx context.Context) (*http.ClientConn, error) {
 		HTTP2:              http2Config(),
 		DisableCompression: true,
 	}
-	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetHTTP1(c.single)
+	t.Protocols.SetHTTP2(!c.single)
 	conn, err := t.NewClientConn(ctx, "https", c.server.String())
 	if err != nil {
 		_ = raw.Close()

@@ -21,18 +21,22 @@ var errTooManyEntries = fmt.Errorf("the request has more than %d entries", maxEn
 // A codec replaces one of connect's, in servers.
 type codec struct {
 	name      string
-	marshal   func(proto.Message) ([]byte, error)
+	marshal   func([]byte, proto.Message) ([]byte, error)
 	unmarshal func([]byte, proto.Message) error
 }
 
 func (c codec) Name() string { return c.name }
 
-func (c codec) Marshal(v any) ([]byte, error) {
+func (c codec) Marshal(v any) ([]byte, error) { return c.MarshalAppend(nil, v) }
+
+// MarshalAppend makes connect take its buffers from its pool. It puts them there either way, so without
+// this the pool would hold every message sent since the last collection but one.
+func (c codec) MarshalAppend(b []byte, v any) ([]byte, error) {
 	message, ok := v.(proto.Message)
 	if !ok {
 		return nil, fmt.Errorf("%T is not a protobuf message", v)
 	}
-	return c.marshal(message)
+	return c.marshal(b, message)
 }
 
 func (c codec) Unmarshal(data []byte, v any) error {

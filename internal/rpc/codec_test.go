@@ -26,7 +26,7 @@ func TestLargestBulkRequestIsDecoded(t *testing.T) {
 	for i := range request.Groups {
 		request.Groups[i] = &perchv1.TaskGroup{Kind: "k", Args: []byte("a"), Count: 1, Host: "h", Rack: "r"}
 	}
-	for _, c := range []codec{{"binary", proto.Marshal, unmarshalBinary}, {"json", protojson.Marshal, unmarshalJSON}} {
+	for _, c := range []codec{{"binary", proto.MarshalOptions{}.MarshalAppend, unmarshalBinary}, {"json", protojson.MarshalOptions{}.MarshalAppend, unmarshalJSON}} {
 		var decoded perchv1.CreateTasksRequest
 		data := must(c.Marshal(request))
 		if err := c.Unmarshal(data, &decoded); err != nil || len(data) > MaxRequestBytes || len(decoded.Groups) != len(request.Groups) {

@@ -49,9 +49,9 @@ func HandlerOptions() connect.HandlerOption {
 	return connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxRequestBytes),
 		connect.WithCompression("gzip", nil, nil), // costs more latency than it saves
-		connect.WithCodec(codec{"proto", proto.Marshal, unmarshalBinary}),
-		connect.WithCodec(codec{"json", protojson.Marshal, unmarshalJSON}),
-		connect.WithCodec(codec{"json; charset=utf-8", protojson.Marshal, unmarshalJSON}),
+		connect.WithCodec(codec{"proto", proto.MarshalOptions{}.MarshalAppend, unmarshalBinary}),
+		connect.WithCodec(codec{"json", protojson.MarshalOptions{}.MarshalAppend, unmarshalJSON}),
+		connect.WithCodec(codec{"json; charset=utf-8", protojson.MarshalOptions{}.MarshalAppend, unmarshalJSON}),
 	)
 }
 

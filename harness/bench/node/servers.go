@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/heap"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/vfs"
@@ -44,6 +45,7 @@ func (p *Process) startReplica(n scenario.Node, fresh bool) error {
 			return err
 		}
 	}
+	heap.Govern() // as `perch store` does
 	s, err := store.Start(context.Background(), config)
 	if err != nil {
 		return err
