@@ -229,6 +229,26 @@ func TestWrongRoleIsRefused(t *testing.T) {
 	want(t, err, Refused, Denied)
 }
 
+// An election takes longer than the witness is left alone, so the other replicas have nothing to add till then.
+func TestTheFirstPollGoesToAFollowerThatIsAlreadyConnected(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	leaders := f.client("", patient).leaders
+	leaders.members = f.cluster.Replicas
+	if got := leaders.witness(); got != 0 {
+		t.Fatalf("with no leader known, the witness is %v", got)
+	}
+	leaders.observe(f.cluster.Replicas[0].String(), 1)
+	for _, c := range []struct{ connect, want int }{{0, 1}, {3, 3}} {
+		if err := must(leaders.replica(f.cluster.Replicas[c.connect])).conn.Connect(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if got := leaders.witness(); got != f.cluster.Replicas[c.want] {
+			t.Fatalf("the witness is %v, want replica %d", got, c.want)
+		}
+	}
+}
+
 func TestClientPollsOnlyDuringCalls(t *testing.T) {
 	t.Parallel()
 	f := newFakeStore(t)

@@ -19,6 +19,9 @@ import (
 const (
 	pollPaces    = 4  // a replica holds each poll for this long
 	silencePaces = 12 // a leader that nobody names for this long is given up
+	// One replica is polled alone for this long. No election is over sooner after a leader's death, and a pause
+	// of a live leader does not have every client shake hands with every replica.
+	witnessTime = 3 * schedulerPace / 2
 )
 
 var (
@@ -184,7 +187,12 @@ func (t *tracker) watch() (release func()) {
 // startPolls adds one replica after another: in its turn, or as soon as the last one fails.
 func (t *tracker) startPolls(ctx context.Context) {
 	for polled := []addr.Locator(nil); ctx.Err() == nil; {
-		at := t.unpolled(polled)
+		at, alone := t.unpolled(polled), t.stagger
+		if len(polled) == 0 {
+			if witness := t.witness(); witness != 0 {
+				at, alone = witness, max(alone, witnessTime)
+			}
+		}
 		if at == 0 { // until an answer lists a new member
 			wait.For(ctx, t.pace)
 			continue
@@ -196,7 +204,7 @@ func (t *tracker) startPolls(ctx context.Context) {
 		}
 		turn, failed := context.WithCancel(ctx)
 		t.polls.Go(func() { t.poll(ctx, r, failed) })
-		wait.For(turn, t.stagger)
+		wait.For(turn, alone)
 	}
 }
 

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -66,4 +67,21 @@ func (t *tracker) unpolled(polled []addr.Locator) addr.Locator {
 		}
 	}
 	return 0
+}
+
+// witness returns a replica that could name the leader's successor, if possible one that needs no handshake.
+// It returns 0 if no leader is known.
+func (t *tracker) witness() (witness addr.Locator) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, at := range t.members {
+		if t.view.leader == nil || at == t.view.leader.locator {
+			continue
+		}
+		if r := t.replicas[at]; r != nil && r.conn.Connected() {
+			return at
+		}
+		witness = cmp.Or(witness, at)
+	}
+	return witness
 }

@@ -136,7 +136,7 @@ type TaskFilter struct {
 
 // Page sizes: large enough to hide the round trip, small enough not to hold up the leader.
 const (
-	recordsPerPage  = 5_000
+	recordsPerPage  = 10_000
 	mappingsPerPage = 50_000
 )
 
@@ -152,8 +152,12 @@ func (c *Client) listTasks(ctx context.Context, f TaskFilter, request *perchv1.L
 // page is read at its own revision.
 func (c *Client) ListTasks(ctx context.Context, f TaskFilter) iter.Seq2[Task, error] {
 	return paged(ctx, func(ctx context.Context, token string) ([]Task, string, error) {
-		answer, err := c.listTasks(ctx, f, &perchv1.ListTasksRequest{PageSize: recordsPerPage, PageToken: token})
-		return each(answer.GetTasks(), taskFrom), answer.GetNextPageToken(), err
+		answer, err := c.listTasks(ctx, f, &perchv1.ListTasksRequest{PageSize: recordsPerPage, PageToken: token, Columns: true})
+		if err != nil {
+			return nil, "", err
+		}
+		tasks, err := tasksFrom(answer)
+		return tasks, answer.NextPageToken, err
 	})
 }
 
@@ -164,17 +168,52 @@ func (c *Client) ListMappings(ctx context.Context, f TaskFilter) iter.Seq2[addr.
 		if err != nil {
 			return nil, "", err
 		}
-		m := answer.Mappings
-		n := len(m.GetIds())
-		if len(m.GetLocators()) != n || len(m.GetVersions()) != n || len(m.GetEpochs()) != n {
-			return nil, "", errors.New("client: the store sent columns of different lengths")
-		}
-		mappings := make([]addr.Mapping, n)
-		for i := range mappings {
-			mappings[i] = addr.Mapping{ID: addr.ID(m.Ids[i]), Locator: addr.Locator(m.Locators[i]), Version: addr.Revision(m.Versions[i]), Epoch: m.Epochs[i]}
-		}
-		return mappings, answer.NextPageToken, nil
+		mappings, err := mappingsFrom(answer.Mappings)
+		return mappings, answer.NextPageToken, err
 	})
+}
+
+var errColumns = errors.New("client: the store sent columns that do not fit together")
+
+func mappingsFrom(m *perchv1.Mappings) ([]addr.Mapping, error) {
+	n := len(m.GetIds())
+	if len(m.GetLocators()) != n || len(m.GetVersions()) != n || len(m.GetEpochs()) != n {
+		return nil, errColumns
+	}
+	mappings := make([]addr.Mapping, n)
+	for i := range mappings {
+		mappings[i] = addr.Mapping{ID: addr.ID(m.Ids[i]), Locator: addr.Locator(m.Locators[i]), Version: addr.Revision(m.Versions[i]), Epoch: m.Epochs[i]}
+	}
+	return mappings, nil
+}
+
+func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
+	d := page.Details
+	if d == nil {
+		return each(page.Tasks, taskFrom), nil
+	}
+	mappings, err := mappingsFrom(page.Mappings)
+	if err != nil || len(d.Hosts) != len(mappings) || len(d.Kinds) != len(mappings) {
+		return nil, errColumns
+	}
+	moves := make(map[addr.ID]*OpenMove)
+	for _, mv := range each(d.Moves, openMoveFrom) {
+		moves[mv.ID] = &mv
+	}
+	tasks := make([]Task, len(mappings))
+	for i, m := range mappings {
+		if int(max(d.Hosts[i], d.Kinds[i])) >= len(d.Names) {
+			return nil, errColumns
+		}
+		t := Task{Mapping: m, State: TaskRunning, Host: d.Names[d.Hosts[i]], Kind: d.Names[d.Kinds[i]], Move: moves[m.ID]}
+		if t.Move != nil {
+			t.State = TaskMoving
+		} else if m.Locator == 0 {
+			t.State = TaskLost
+		}
+		tasks[i] = t
+	}
+	return tasks, nil
 }
 
 // A TaskRef names a task at a version.

@@ -487,7 +487,10 @@ type ListTasksRequest struct {
 	PageSize  uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Answer in `mappings` instead of `tasks`.
-	Compact       bool `protobuf:"varint,7,opt,name=compact,proto3" json:"compact,omitempty"`
+	Compact bool `protobuf:"varint,7,opt,name=compact,proto3" json:"compact,omitempty"`
+	// Answer in `mappings` and `details` instead of `tasks`, which says the same in
+	// a fraction of the time. The first release ignores this, and answers in `tasks`.
+	Columns       bool `protobuf:"varint,8,opt,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,13 +574,21 @@ func (x *ListTasksRequest) GetCompact() bool {
 	return false
 }
 
+func (x *ListTasksRequest) GetColumns() bool {
+	if x != nil {
+		return x.Columns
+	}
+	return false
+}
+
 type ListTasksResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Tasks    []*Task                `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Mappings *Mappings              `protobuf:"bytes,2,opt,name=mappings,proto3" json:"mappings,omitempty"`
 	// Empty on the last page.
-	NextPageToken string `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Revision      uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Details       *Details `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +651,84 @@ func (x *ListTasksResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ListTasksResponse) GetDetails() *Details {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+// The rest of each task in `mappings`. One with no locator is lost.
+type Details struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to the mappings' columns. Each number is a place in `names`, from 0.
+	Hosts []uint32 `protobuf:"varint,1,rep,packed,name=hosts,proto3" json:"hosts,omitempty"`
+	Kinds []uint32 `protobuf:"varint,2,rep,packed,name=kinds,proto3" json:"kinds,omitempty"`
+	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
+	// The open moves of those that are moving.
+	Moves         []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Details) Reset() {
+	*x = Details{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Details) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Details) ProtoMessage() {}
+
+func (x *Details) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Details.ProtoReflect.Descriptor instead.
+func (*Details) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Details) GetHosts() []uint32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Details) GetKinds() []uint32 {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Details) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Details) GetMoves() []*OpenMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 // Mappings as parallel columns of numbers, for bulk reads.
 type Mappings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +742,7 @@ type Mappings struct {
 
 func (x *Mappings) Reset() {
 	*x = Mappings{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	mi := &file_perch_v1_tasks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +754,7 @@ func (x *Mappings) String() string {
 func (*Mappings) ProtoMessage() {}
 
 func (x *Mappings) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	mi := &file_perch_v1_tasks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +767,7 @@ func (x *Mappings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mappings.ProtoReflect.Descriptor instead.
 func (*Mappings) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{8}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mappings) GetIds() []uint64 {
@@ -722,7 +811,7 @@ type DeleteTasksRequest struct {
 
 func (x *DeleteTasksRequest) Reset() {
 	*x = DeleteTasksRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[9]
+	mi := &file_perch_v1_tasks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +823,7 @@ func (x *DeleteTasksRequest) String() string {
 func (*DeleteTasksRequest) ProtoMessage() {}
 
 func (x *DeleteTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[9]
+	mi := &file_perch_v1_tasks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +836,7 @@ func (x *DeleteTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTasksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTasksRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{9}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteTasksRequest) GetRequestId() string {
@@ -782,7 +871,7 @@ type TaskRef struct {
 
 func (x *TaskRef) Reset() {
 	*x = TaskRef{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[10]
+	mi := &file_perch_v1_tasks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -794,7 +883,7 @@ func (x *TaskRef) String() string {
 func (*TaskRef) ProtoMessage() {}
 
 func (x *TaskRef) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[10]
+	mi := &file_perch_v1_tasks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -807,7 +896,7 @@ func (x *TaskRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRef.ProtoReflect.Descriptor instead.
 func (*TaskRef) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{10}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TaskRef) GetAddress() string {
@@ -834,7 +923,7 @@ type DeleteTasksResponse struct {
 
 func (x *DeleteTasksResponse) Reset() {
 	*x = DeleteTasksResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[11]
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +935,7 @@ func (x *DeleteTasksResponse) String() string {
 func (*DeleteTasksResponse) ProtoMessage() {}
 
 func (x *DeleteTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[11]
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +948,7 @@ func (x *DeleteTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTasksResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTasksResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{11}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteTasksResponse) GetResult() *Result {
@@ -888,7 +977,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +989,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1002,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchRequest) GetWrites() []*BatchWrite {
@@ -936,7 +1025,7 @@ type BatchWrite struct {
 
 func (x *BatchWrite) Reset() {
 	*x = BatchWrite{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1037,7 @@ func (x *BatchWrite) String() string {
 func (*BatchWrite) ProtoMessage() {}
 
 func (x *BatchWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1050,7 @@ func (x *BatchWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWrite.ProtoReflect.Descriptor instead.
 func (*BatchWrite) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchWrite) GetRequest() isBatchWrite_Request {
@@ -1014,7 +1103,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1115,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1128,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BatchResponse) GetAnswers() []*BatchAnswer {
@@ -1066,7 +1155,7 @@ type BatchAnswer struct {
 
 func (x *BatchAnswer) Reset() {
 	*x = BatchAnswer{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1167,7 @@ func (x *BatchAnswer) String() string {
 func (*BatchAnswer) ProtoMessage() {}
 
 func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1180,7 @@ func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchAnswer.ProtoReflect.Descriptor instead.
 func (*BatchAnswer) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchAnswer) GetIndex() uint32 {
@@ -1170,7 +1259,7 @@ type BatchError struct {
 
 func (x *BatchError) Reset() {
 	*x = BatchError{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1271,7 @@ func (x *BatchError) String() string {
 func (*BatchError) ProtoMessage() {}
 
 func (x *BatchError) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1284,7 @@ func (x *BatchError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchError.ProtoReflect.Descriptor instead.
 func (*BatchError) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchError) GetCode() uint32 {
@@ -1235,7 +1324,7 @@ type RestartTaskRequest struct {
 
 func (x *RestartTaskRequest) Reset() {
 	*x = RestartTaskRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1336,7 @@ func (x *RestartTaskRequest) String() string {
 func (*RestartTaskRequest) ProtoMessage() {}
 
 func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1349,7 @@ func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskRequest.ProtoReflect.Descriptor instead.
 func (*RestartTaskRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RestartTaskRequest) GetRequestId() string {
@@ -1308,7 +1397,7 @@ type RestartTaskResponse struct {
 
 func (x *RestartTaskResponse) Reset() {
 	*x = RestartTaskResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1409,7 @@ func (x *RestartTaskResponse) String() string {
 func (*RestartTaskResponse) ProtoMessage() {}
 
 func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1422,7 @@ func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskResponse.ProtoReflect.Descriptor instead.
 func (*RestartTaskResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RestartTaskResponse) GetResult() *Result {
@@ -1363,7 +1452,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1464,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1477,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetAfterRevision() uint64 {
@@ -1417,7 +1506,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[20]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1518,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[20]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1531,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{20}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1475,7 +1564,7 @@ type WatchEvent struct {
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[21]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1576,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[21]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1589,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{21}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchEvent) GetRevision() uint64 {
@@ -1547,7 +1636,7 @@ type TaskHistoryRequest struct {
 
 func (x *TaskHistoryRequest) Reset() {
 	*x = TaskHistoryRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[22]
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1648,7 @@ func (x *TaskHistoryRequest) String() string {
 func (*TaskHistoryRequest) ProtoMessage() {}
 
 func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[22]
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1661,7 @@ func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryRequest.ProtoReflect.Descriptor instead.
 func (*TaskHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{22}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TaskHistoryRequest) GetAddress() string {
@@ -1597,7 +1686,7 @@ type TaskHistoryResponse struct {
 
 func (x *TaskHistoryResponse) Reset() {
 	*x = TaskHistoryResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1698,7 @@ func (x *TaskHistoryResponse) String() string {
 func (*TaskHistoryResponse) ProtoMessage() {}
 
 func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1711,7 @@ func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryResponse.ProtoReflect.Descriptor instead.
 func (*TaskHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{23}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TaskHistoryResponse) GetChanges() []*TaskChange {
@@ -1667,7 +1756,7 @@ type TaskChange struct {
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	mi := &file_perch_v1_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1768,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	mi := &file_perch_v1_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1781,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{24}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TaskChange) GetEvent() *WatchEvent {
@@ -1748,7 +1837,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"Q\n" +
 	"\x0fGetTaskResponse\x12\"\n" +
 	"\x04task\x18\x01 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xcf\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xe9\x01\n" +
 	"\x10ListTasksRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1757,12 +1846,19 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
-	"\acompact\x18\a \x01(\bR\acompact\"\xad\x01\n" +
+	"\acompact\x18\a \x01(\bR\acompact\x12\x18\n" +
+	"\acolumns\x18\b \x01(\bR\acolumns\"\xda\x01\n" +
 	"\x11ListTasksResponse\x12$\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x0e.perch.v1.TaskR\x05tasks\x12.\n" +
 	"\bmappings\x18\x02 \x01(\v2\x12.perch.v1.MappingsR\bmappings\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"l\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
+	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\"u\n" +
+	"\aDetails\x12\x14\n" +
+	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
+	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12(\n" +
+	"\x05moves\x18\x04 \x03(\v2\x12.perch.v1.OpenMoveR\x05moves\"l\n" +
 	"\bMappings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\blocators\x18\x02 \x03(\x04R\blocators\x12\x1a\n" +
@@ -1866,7 +1962,7 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_perch_v1_tasks_proto_goTypes = []any{
 	(EventType)(0),              // 0: perch.v1.EventType
 	(*TaskGroup)(nil),           // 1: perch.v1.TaskGroup
@@ -1877,58 +1973,62 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*GetTaskResponse)(nil),     // 6: perch.v1.GetTaskResponse
 	(*ListTasksRequest)(nil),    // 7: perch.v1.ListTasksRequest
 	(*ListTasksResponse)(nil),   // 8: perch.v1.ListTasksResponse
-	(*Mappings)(nil),            // 9: perch.v1.Mappings
-	(*DeleteTasksRequest)(nil),  // 10: perch.v1.DeleteTasksRequest
-	(*TaskRef)(nil),             // 11: perch.v1.TaskRef
-	(*DeleteTasksResponse)(nil), // 12: perch.v1.DeleteTasksResponse
-	(*BatchRequest)(nil),        // 13: perch.v1.BatchRequest
-	(*BatchWrite)(nil),          // 14: perch.v1.BatchWrite
-	(*BatchResponse)(nil),       // 15: perch.v1.BatchResponse
-	(*BatchAnswer)(nil),         // 16: perch.v1.BatchAnswer
-	(*BatchError)(nil),          // 17: perch.v1.BatchError
-	(*RestartTaskRequest)(nil),  // 18: perch.v1.RestartTaskRequest
-	(*RestartTaskResponse)(nil), // 19: perch.v1.RestartTaskResponse
-	(*WatchRequest)(nil),        // 20: perch.v1.WatchRequest
-	(*WatchResponse)(nil),       // 21: perch.v1.WatchResponse
-	(*WatchEvent)(nil),          // 22: perch.v1.WatchEvent
-	(*TaskHistoryRequest)(nil),  // 23: perch.v1.TaskHistoryRequest
-	(*TaskHistoryResponse)(nil), // 24: perch.v1.TaskHistoryResponse
-	(*TaskChange)(nil),          // 25: perch.v1.TaskChange
-	(*Result)(nil),              // 26: perch.v1.Result
-	(*Task)(nil),                // 27: perch.v1.Task
-	(TaskState)(0),              // 28: perch.v1.TaskState
-	(*NotLeader)(nil),           // 29: perch.v1.NotLeader
+	(*Details)(nil),             // 9: perch.v1.Details
+	(*Mappings)(nil),            // 10: perch.v1.Mappings
+	(*DeleteTasksRequest)(nil),  // 11: perch.v1.DeleteTasksRequest
+	(*TaskRef)(nil),             // 12: perch.v1.TaskRef
+	(*DeleteTasksResponse)(nil), // 13: perch.v1.DeleteTasksResponse
+	(*BatchRequest)(nil),        // 14: perch.v1.BatchRequest
+	(*BatchWrite)(nil),          // 15: perch.v1.BatchWrite
+	(*BatchResponse)(nil),       // 16: perch.v1.BatchResponse
+	(*BatchAnswer)(nil),         // 17: perch.v1.BatchAnswer
+	(*BatchError)(nil),          // 18: perch.v1.BatchError
+	(*RestartTaskRequest)(nil),  // 19: perch.v1.RestartTaskRequest
+	(*RestartTaskResponse)(nil), // 20: perch.v1.RestartTaskResponse
+	(*WatchRequest)(nil),        // 21: perch.v1.WatchRequest
+	(*WatchResponse)(nil),       // 22: perch.v1.WatchResponse
+	(*WatchEvent)(nil),          // 23: perch.v1.WatchEvent
+	(*TaskHistoryRequest)(nil),  // 24: perch.v1.TaskHistoryRequest
+	(*TaskHistoryResponse)(nil), // 25: perch.v1.TaskHistoryResponse
+	(*TaskChange)(nil),          // 26: perch.v1.TaskChange
+	(*Result)(nil),              // 27: perch.v1.Result
+	(*Task)(nil),                // 28: perch.v1.Task
+	(TaskState)(0),              // 29: perch.v1.TaskState
+	(*OpenMove)(nil),            // 30: perch.v1.OpenMove
+	(*NotLeader)(nil),           // 31: perch.v1.NotLeader
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	26, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	27, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	27, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	27, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
-	28, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	27, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
-	9,  // 7: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
-	11, // 8: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	26, // 9: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
-	14, // 10: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
-	2,  // 11: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
-	10, // 12: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
-	16, // 13: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
-	3,  // 14: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
-	12, // 15: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
-	17, // 16: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
-	29, // 17: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
-	26, // 18: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	27, // 19: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
-	22, // 20: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 21: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	25, // 22: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	22, // 23: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	28, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	28, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	29, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	28, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	10, // 7: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
+	9,  // 8: perch.v1.ListTasksResponse.details:type_name -> perch.v1.Details
+	30, // 9: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
+	12, // 10: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
+	27, // 11: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	15, // 12: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
+	2,  // 13: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
+	11, // 14: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
+	17, // 15: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
+	3,  // 16: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
+	13, // 17: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
+	18, // 18: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
+	31, // 19: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	27, // 20: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	28, // 21: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	23, // 22: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 23: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	26, // 24: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	23, // 25: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -1937,23 +2037,23 @@ func file_perch_v1_tasks_proto_init() {
 		return
 	}
 	file_perch_v1_types_proto_init()
-	file_perch_v1_tasks_proto_msgTypes[13].OneofWrappers = []any{
+	file_perch_v1_tasks_proto_msgTypes[14].OneofWrappers = []any{
 		(*BatchWrite_Create)(nil),
 		(*BatchWrite_Delete)(nil),
 	}
-	file_perch_v1_tasks_proto_msgTypes[15].OneofWrappers = []any{
+	file_perch_v1_tasks_proto_msgTypes[16].OneofWrappers = []any{
 		(*BatchAnswer_Create)(nil),
 		(*BatchAnswer_Delete)(nil),
 		(*BatchAnswer_Error)(nil),
 	}
-	file_perch_v1_tasks_proto_msgTypes[19].OneofWrappers = []any{}
+	file_perch_v1_tasks_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -107,7 +107,7 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.ListTasksRequest]) (*connect.Response[perchv1.ListTasksResponse], error) {
 	req := call.Msg
 	most := MaxPage
-	if req.Compact {
+	if req.Compact && !req.Columns {
 		most = MaxCompactPage
 	}
 	first, limit, err := parsePage(req.PageToken, req.PageSize, most)
@@ -124,12 +124,9 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
 		room := min(limit, m.Counts().Tasks)
 		var each func(addr.Mapping)
-		if req.Compact {
-			c := &perchv1.Mappings{Ids: make([]uint64, 0, room), Locators: make([]uint64, 0, room), Versions: make([]uint64, 0, room), Epochs: make([]uint32, 0, room)}
-			res.Mappings, each = c, func(t addr.Mapping) {
-				c.Ids, c.Locators = append(c.Ids, uint64(t.ID)), append(c.Locators, uint64(t.Locator))
-				c.Versions, c.Epochs = append(c.Versions, uint64(t.Version)), append(c.Epochs, t.Epoch)
-			}
+		if req.Compact && !req.Columns {
+			res.Mappings = newMappings(room)
+			each = func(t addr.Mapping) { addMapping(res.Mappings, t) }
 		} else {
 			rows, each = make([]taskRow, 0, room), func(t addr.Mapping) { rows = append(rows, s.row(now, t)) }
 		}
@@ -138,6 +135,10 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	})
 	if err != nil {
 		return nil, err
+	}
+	if req.Columns {
+		res.Mappings, res.Details = columns(rows)
+		return connect.NewResponse(res), nil
 	}
 	for _, r := range rows {
 		res.Tasks = append(res.Tasks, r.message())

@@ -121,6 +121,35 @@ func (r taskRow) message() *perchv1.Task {
 	}
 }
 
+func newMappings(room int) *perchv1.Mappings {
+	return &perchv1.Mappings{Ids: make([]uint64, 0, room), Locators: make([]uint64, 0, room), Versions: make([]uint64, 0, room), Epochs: make([]uint32, 0, room)}
+}
+
+func addMapping(c *perchv1.Mappings, t addr.Mapping) {
+	c.Ids, c.Locators = append(c.Ids, uint64(t.ID)), append(c.Locators, uint64(t.Locator))
+	c.Versions, c.Epochs = append(c.Versions, uint64(t.Version)), append(c.Epochs, t.Epoch)
+}
+
+func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
+	mappings, d := newMappings(len(rows)), &perchv1.Details{Hosts: make([]uint32, len(rows)), Kinds: make([]uint32, len(rows))}
+	places := make(map[string]uint32)
+	place := func(name string) uint32 {
+		i, known := places[name]
+		if !known {
+			i, d.Names = uint32(len(d.Names)), append(d.Names, name)
+			places[name] = i
+		}
+		return i
+	}
+	for i, r := range rows {
+		addMapping(mappings, r.Mapping)
+		if d.Hosts[i], d.Kinds[i] = place(r.host), place(r.kind); r.move != nil {
+			d.Moves = append(d.Moves, r.move)
+		}
+	}
+	return mappings, d
+}
+
 func (s service) openMove(now time.Time, mv *state.Move) *perchv1.OpenMove {
 	m := s.core.Machine
 	return &perchv1.OpenMove{
