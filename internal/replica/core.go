@@ -77,6 +77,7 @@ type Core struct {
 
 	election  election
 	requests  requests
+	thrift    thrift
 	snapshots snapshots
 	fetch     *fetch
 	gossip    gossip
@@ -175,9 +176,13 @@ func (c *Core) Receive(now time.Time, from addr.Locator, message []byte) {
 // latest. That may be now.
 func (c *Core) Tick(now time.Time) (next time.Time) {
 	c.advance(now)
-	onBeat := c.clock >= c.nextBeat
+	// A follower's beat falls in with the leader's, so that one wake-up serves both.
+	onBeat := c.clock >= c.nextBeat || c.election.prompted && c.clock >= c.nextBeat-beat/2
+	c.election.prompted = false
 	if onBeat {
-		c.nextBeat = c.clock + beat
+		if c.nextBeat = c.clock + beat; c.role == raft.StateFollower && c.serving {
+			c.nextBeat += beat / 5
+		}
 		c.heartbeat()
 	}
 	c.campaign()
@@ -199,11 +204,16 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 		c.maybeSnapshot()
 		c.announce()
 	}
+	c.releaseHeld(onBeat)
 	c.sendReports(onBeat)
 	if c.hasWork() {
 		return now
 	}
-	return now.Add(min(c.nextBeat-c.clock, c.untilCampaign()))
+	wait := min(c.nextBeat-c.clock, c.untilCampaign())
+	if hedge := c.untilHedge(); hedge > 0 {
+		wait = min(wait, hedge)
+	}
+	return now.Add(wait)
 }
 
 // hasWork reports whether Tick has something to do at once.

@@ -28,6 +28,7 @@ const (
 type election struct {
 	heard, due time.Duration
 	failures   int
+	prompted   bool // the leader has been heard since the last Tick
 }
 
 func (c *Core) postponeCampaign(wait time.Duration) {
@@ -36,7 +37,7 @@ func (c *Core) postponeCampaign(wait time.Duration) {
 
 func (c *Core) heardLeader(term uint64) {
 	if term >= c.saved.Term {
-		c.election.heard, c.election.failures = c.clock, 0
+		c.election.heard, c.election.failures, c.election.prompted = c.clock, 0, true
 		c.postponeCampaign(electionTimeout)
 	}
 }

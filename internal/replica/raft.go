@@ -52,6 +52,7 @@ func (c *Core) startRaft() {
 // stopRaft drops the node, which to the others is like a crash.
 func (c *Core) stopRaft() {
 	c.abandonRequests(ErrNotLeader)
+	c.thrift = thrift{}
 	c.node, c.role, c.lead, c.committed = nil, raft.StateFollower, raft.None, nil
 }
 
@@ -77,6 +78,10 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 		return
 	case pb.MsgApp, pb.MsgHeartbeat:
 		c.heardLeader(m.GetTerm())
+	case pb.MsgAppResp:
+		if !m.GetReject() && m.GetTerm() == c.saved.Term {
+			c.thrift.acknowledged(m.GetFrom(), m.GetIndex())
+		}
 	}
 	c.step(m.Message)
 }
@@ -148,6 +153,9 @@ func (c *Core) deliver(m *pb.Message) {
 		return
 	}
 	switch m.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		c.hold(m)
+		return
 	case pb.MsgSnap:
 		// So that Raft goes on offering it until the follower says that it has it.
 		c.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
@@ -156,6 +164,10 @@ func (c *Core) deliver(m *pb.Message) {
 			c.postponeCampaign(electionTimeout)
 		}
 	}
+	c.sendRaft(m)
+}
+
+func (c *Core) sendRaft(m *pb.Message) {
 	if to := c.addressOf(m.GetTo()); to != 0 && to != c.cfg.Self {
 		c.send(to, &raftMessage{c.base.Era, m})
 	}

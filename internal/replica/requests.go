@@ -19,9 +19,12 @@ const (
 type request struct {
 	command []byte
 	done    func(now time.Time, result any, err error)
-	round   uint64 // the check for a majority that it waits for
-	index   uint64 // what a read waits to see applied
-	err     error
+	// unchecked commands need no check for a majority, and wait only to keep their order.
+	unchecked bool
+	round     uint64        // the check that it waits for
+	since     time.Duration // when it began to wait for that, or for its commit
+	index     uint64        // what a read waits to see applied
+	err       error
 }
 
 // requests holds the open calls. Each list is in the order of arrival.
@@ -36,15 +39,29 @@ type requests struct {
 	bytes   int
 }
 
-func (r *requests) hasWork() bool { return r.unasked || len(r.ended) > 0 }
+func (r *requests) hasWork() bool { return r.unasked || len(r.ended) > 0 || r.passes(0) }
+
+// passes reports whether the first request that waits for a check needs no later one than round.
+func (r *requests) passes(round uint64) bool {
+	return len(r.checking) > 0 && r.checking[0].round <= round
+}
 
 // Propose replicates a command, which must not be changed afterwards, and calls
 // done, if not nil, with what Apply returned. Commands are applied in the order of
 // the calls. An error is ErrUnknown, or wraps ErrRefused.
 func (c *Core) Propose(now time.Time, command []byte, done func(now time.Time, result any, err error)) {
-	r := request{command: command, done: done}
-	if len(command) == 0 || len(command) > MaxCommand {
-		c.end(r, fmt.Errorf("%w: a command must have 1 to %d bytes, not %d", ErrRefused, MaxCommand, len(command)))
+	c.admitCommand(now, request{command: command, done: done})
+}
+
+// ProposeAtOnce is Propose without the round trip that first checks for a majority. It is for commands
+// that nobody needs to have refused: where Propose would say ErrNoMajority, it says ErrUnknown.
+func (c *Core) ProposeAtOnce(now time.Time, command []byte, done func(now time.Time, result any, err error)) {
+	c.admitCommand(now, request{command: command, done: done, unchecked: true})
+}
+
+func (c *Core) admitCommand(now time.Time, r request) {
+	if len(r.command) == 0 || len(r.command) > MaxCommand {
+		c.end(r, fmt.Errorf("%w: a command must have 1 to %d bytes, not %d", ErrRefused, MaxCommand, len(r.command)))
 		return
 	}
 	c.admit(now, r)
@@ -65,8 +82,10 @@ func (c *Core) admit(now time.Time, r request) {
 	case len(q.checking)+len(q.proposed)+len(q.reading) >= maxRequests || q.bytes+len(r.command) > maxRequestBytes:
 		c.end(r, ErrBusy)
 	default:
-		r.round = q.round + 1
-		q.checking, q.unasked = append(q.checking, r), true
+		if r.since = c.clock; !r.unchecked {
+			r.round, q.unasked = q.round+1, true
+		}
+		q.checking = append(q.checking, r)
 		q.bytes += len(r.command)
 	}
 }
@@ -86,31 +105,37 @@ func (c *Core) checkMajority() {
 			c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.round))
 		}
 	}
+	c.pass(0, 0)
 }
 
 func (c *Core) majorityAnswered(rounds []raft.ReadState) {
+	for _, answered := range rounds {
+		c.pass(binary.LittleEndian.Uint64(answered.RequestCtx), answered.Index)
+	}
+}
+
+// pass lets through the requests that waited for a round, which found the log committed up to index.
+func (c *Core) pass(round, index uint64) {
 	q := &c.requests
 	var commands []request
 	var entries []*pb.Entry
-	for _, answered := range rounds {
-		round := binary.LittleEndian.Uint64(answered.RequestCtx)
-		for len(q.checking) > 0 && q.checking[0].round <= round {
-			if r := pop(&q.checking); r.command == nil {
-				r.index = answered.Index
-				q.reading = append(q.reading, r)
-			} else {
-				commands, entries = append(commands, r), append(entries, &pb.Entry{Data: r.command})
-			}
+	for q.passes(round) {
+		if r := pop(&q.checking); r.command == nil {
+			r.index = index
+			q.reading = append(q.reading, r)
+		} else {
+			r.since = c.clock
+			commands, entries = append(commands, r), append(entries, &pb.Entry{Data: r.command})
 		}
 	}
 	if len(entries) == 0 {
 		return
 	}
-	if c.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(c.saved.ID), Entries: entries}) == nil {
+	if c.stillLeads() && c.node.BasicStatus().GetTerm() == c.saved.Term && c.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(c.saved.ID), Entries: entries}) == nil {
 		q.proposed = append(q.proposed, commands...)
 		return
 	}
-	for _, r := range commands { // the lead is being handed over, and nothing was appended
+	for _, r := range commands { // the lead is lost or being handed over, and nothing was appended
 		q.bytes -= len(r.command)
 		c.end(r, ErrNotLeader)
 	}

@@ -122,6 +122,9 @@ func (c *chaos) load() {
 			for range c.rng.IntN(3) {
 				n.propose()
 			}
+			if c.next%3 == 0 {
+				n.proposeAtOnce()
+			}
 			n.read()
 		}
 		if c.rng.IntN(20) == 0 {

@@ -27,11 +27,11 @@ type snapshots struct {
 	nextFetch time.Duration
 }
 
-// maybeSnapshot takes a snapshot when the log has grown by about the size of the
-// last one, so that snapshots cost no more to write than the log did.
+// maybeSnapshot takes a snapshot when the log has grown by half the size of the last one.
+// That bounds both the log's share of memory and the snapshots' share of the writing.
 func (c *Core) maybeSnapshot() {
 	s := &c.snapshots
-	limit := max(c.cfg.SnapshotBytes, c.base.Size)
+	limit := max(c.cfg.SnapshotBytes, c.base.Size/2)
 	if c.clock < s.inUse {
 		limit *= fetchAllowance
 	}
@@ -51,7 +51,7 @@ func (c *Core) maybeSnapshot() {
 		default:
 			c.counters.Snapshots++
 			c.setBase(next)
-			c.log.compact(next.Index, c.cfg.SnapshotBytes/2)
+			c.log.compact(next.Index, c.cfg.SnapshotBytes/4)
 		}
 	})
 }

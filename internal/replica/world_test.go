@@ -368,14 +368,17 @@ func (p *process) begin() (*call, func(time.Time, error)) {
 	}
 }
 
-func (p *process) propose() *call {
+func (p *process) propose() *call       { return p.proposeBy(p.Propose) }
+func (p *process) proposeAtOnce() *call { return p.proposeBy(p.ProposeAtOnce) }
+
+func (p *process) proposeBy(propose func(time.Time, []byte, func(time.Time, any, error))) *call {
 	w := p.node.w
 	c, end := p.begin()
 	w.next++
 	c.value = w.next
 	p.do(0, func() {
 		majority := len(p.Members())/2 + 1
-		p.Propose(w.now, command(c.value), func(now time.Time, result any, err error) {
+		propose(w.now, command(c.value), func(now time.Time, result any, err error) {
 			end(now, err)
 			w.refused[c.value] = errors.Is(err, ErrRefused)
 			if w.refused[c.value] && slices.Contains(w.history, c.value) {

@@ -123,6 +123,10 @@ func (l coreLog) Propose(now time.Time, command []byte, done func(time.Time, any
 	l.c.Replica.Propose(now, command, done)
 }
 
+func (l coreLog) ProposeAtOnce(now time.Time, command []byte, done func(time.Time, any, error)) {
+	l.c.Replica.ProposeAtOnce(now, command, done)
+}
+
 func (l coreLog) Witness(revision uint64) { l.c.Replica.Witness(revision) }
 
 func (l coreLog) Members() []addr.Locator { return l.c.Replica.Members() }

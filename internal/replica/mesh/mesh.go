@@ -33,7 +33,7 @@ const (
 	fromHeader = "Perch-From"
 	runHeader  = "Perch-Run" // differs each time a replica starts
 
-	pulseEvery = 100 * time.Millisecond
+	pulseEvery = 250 * time.Millisecond
 	// A connection is dialed again when it has had no pulse for pulseTimeout. TCP
 	// alone would take minutes, and would back off for long after a partition.
 	pulseTimeout = time.Second

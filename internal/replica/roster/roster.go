@@ -56,6 +56,16 @@ func (r Roster) Joint() bool {
 	return slices.ContainsFunc(r, func(m Member) bool { return m.WasVoter })
 }
 
+// Voters returns how many vote, or will once a joint change is over.
+func (r Roster) Voters() (n int) {
+	for _, m := range r {
+		if m.Voter {
+			n++
+		}
+	}
+	return n
+}
+
 // Seats returns the addresses of those who vote, in order.
 func (r Roster) Seats() []addr.Locator {
 	var seats []addr.Locator

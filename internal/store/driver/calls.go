@@ -45,6 +45,8 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 		l.answer(now, c, o)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
+	case cmd.BeginsMove():
+		l.hold(now, c)
 	default:
 		l.enqueue(proposal{cmd: cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
 	}
@@ -122,6 +124,9 @@ func (l *leader) abandon(now time.Time) {
 		if p.call != nil {
 			l.finish(now, p.call, state.Outcome{}, replica.ErrNotLeader)
 		}
+	}
+	for _, h := range l.held {
+		l.finish(now, h.call, state.Outcome{}, replica.ErrNotLeader)
 	}
 	var waiting []*call
 	for e := l.pending.Front(); e != nil; e = e.Next() {

@@ -23,6 +23,7 @@ import (
 // Log is the part of replica.Core that a Driver uses.
 type Log interface {
 	Propose(now time.Time, command []byte, done func(now time.Time, result any, err error))
+	ProposeAtOnce(now time.Time, command []byte, done func(now time.Time, result any, err error))
 	Witness(revision uint64)
 	Members() []addr.Locator
 }
@@ -74,6 +75,7 @@ type leader struct {
 	timers  timer.Heap
 	effects state.Effects
 
+	admission
 	proposer
 	announcer
 	gate
@@ -196,8 +198,9 @@ func (d *Driver) Tick(now time.Time) {
 	if clock := d.m.Clock(); clock != d.clock {
 		d.clock, d.clockAt = clock, now
 	}
-	if d.state.Serving && !now.Before(d.beat) {
-		d.beat = now.Add(beatInterval)
+	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
+	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
+		d.beat = now.Add(beatInterval + beatSlack/2)
 		d.tellRouters(now)
 	}
 	if l := d.leader; l != nil {
@@ -206,6 +209,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
+		l.admit(now)
 		l.flush(now)
 	}
 }

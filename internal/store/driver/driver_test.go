@@ -266,3 +266,41 @@ func TestOnlyAnIncarnationThatIsGoneIsFenced(t *testing.T) {
 		t.Fatalf("fenced: old %v, newer %v", old.fenced, newer.fenced)
 	}
 }
+
+func TestSingleMovesWaitForBulletins(t *testing.T) {
+	const extra = 30
+	for name, relieve := range map[string]func(*rig, *fakeRouter) (state.Status, error){
+		"routers catch up": func(_ *rig, f *fakeRouter) (state.Status, error) { f.unannounced = false; return state.Committed, nil },
+		"they never do":    func(*rig, *fakeRouter) (state.Status, error) { return state.Refused, nil },
+		"the lead is lost": func(r *rig, _ *fakeRouter) (state.Status, error) { r.elect(); return 0, replica.ErrNotLeader },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 20, 10)
+			first, router := r.create(maxUnannounced+extra+1, ""), r.addRouter()
+			router.unannounced = true
+			var moves []*answer
+			for i := range addr.ID(maxUnannounced + extra + 1) {
+				moves = append(moves, r.move(first+i, ""))
+			}
+			moves[maxUnannounced+extra].cancel()
+			r.run(time.Second)
+			if r.create(1, ""); r.Stats().Committed != maxUnannounced || r.m.Counts().Moves != 0 {
+				t.Fatalf("%d moves committed and %d are open", r.Stats().Committed, r.m.Counts().Moves)
+			}
+			status, err := relieve(r, router)
+			r.run(admitPatience)
+			want := uint64(maxUnannounced)
+			for _, a := range moves[maxUnannounced:][:extra] {
+				if !a.given || a.Status != status || !errors.Is(a.err, err) || status == state.Refused && a.Reason != state.Overloaded {
+					t.Fatalf("a move that was held ended as %+v (%v)", a.Outcome, a.err)
+				}
+				if status == state.Committed {
+					want++
+				}
+			}
+			if r.Stats().Committed != want || r.leader.queuedBytes != 0 {
+				t.Fatalf("%d moves committed, want %d; %d bytes still count as queued", r.Stats().Committed, want, r.leader.queuedBytes)
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/store/state"
@@ -80,7 +81,11 @@ func (l *leader) flush(now time.Time) {
 		}
 		l.inFlight++
 		proposed := now
-		l.log.Propose(now, entry, func(now time.Time, result any, err error) {
+		propose := l.log.ProposeAtOnce
+		if slices.ContainsFunc(batch, func(p proposal) bool { return p.call != nil }) {
+			propose = l.log.Propose // a caller must be refused if there is no majority
+		}
+		propose(now, entry, func(now time.Time, result any, err error) {
 			if l.inFlight--; err == nil {
 				l.stats.CommitTimes.Observe(now.Sub(proposed))
 			}

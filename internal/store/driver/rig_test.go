@@ -83,6 +83,10 @@ func (r *rig) after(d time.Duration, f func()) {
 
 func (r *rig) Witness(uint64) {}
 
+func (r *rig) ProposeAtOnce(now time.Time, entry []byte, done func(time.Time, any, error)) {
+	r.Propose(now, entry, done)
+}
+
 func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error)) {
 	err, commit := r.logErr, r.logErr == nil || r.logCommit
 	r.after(syncTime, func() {

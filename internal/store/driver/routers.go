@@ -11,6 +11,7 @@ import (
 
 const (
 	beatInterval = 25 * time.Millisecond
+	beatSlack    = 6 * time.Millisecond
 	// A router is out of reach when it has been silent for routerSilence, or has been behind
 	// without progress for routerStall.
 	routerSilence = 100 * time.Millisecond

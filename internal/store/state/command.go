@@ -128,6 +128,9 @@ func NewCommand(key Key, op Op) (Command, error) {
 // Key returns the key that the command was made with.
 func (c Command) Key() Key { return c.key }
 
+// BeginsMove reports whether the command was made from a Begin.
+func (c Command) BeginsMove() bool { return opcode(c.encoded[0]) == opBegin }
+
 // Size returns the bytes that the command adds to a batch.
 func (c Command) Size() int { return len(c.encoded) }
 
