@@ -49,7 +49,12 @@ func TestACensusAtAnyStepOfAMoveLeavesOneCopy(t *testing.T) {
 			pause()
 			hosts[at] = r.countAt(at)
 		}
-		owner := census.Owners(hosts)[mover.ID].At
+		var owner addr.Locator
+		for _, c := range census.Owners(hosts) {
+			if c.ID == mover.ID {
+				owner = c.At
+			}
+		}
 		outcomes[owner]++
 		for _, at := range order() {
 			if pause(); at != owner {

@@ -3,7 +3,7 @@
 package census
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -98,15 +98,16 @@ type Findings struct {
 // A Claim is a copy and its host.
 type Claim struct {
 	*Copy
+	ID addr.ID // the copy's, repeated so that sorting reads no copy
 	At addr.Locator
 }
 
-// Owners returns the one copy of each task that goes on, among those of the given hosts.
+// Owners returns the one copy of each task that goes on, among those of the given hosts, in identifier order.
 //
 // A host that gives its account has first given up every move that it had not released, so a running
 // copy stays where it is. An arriving copy goes on only on its source's word that it released: without
 // that, the source may have run on from the checkpoint.
-func Owners(hosts map[addr.Locator]*Host) map[addr.ID]Claim {
+func Owners(hosts map[addr.Locator]*Host) []Claim {
 	released, copies := make(map[addr.Revision]bool), 0
 	for _, h := range hosts {
 		copies += len(h.Copies)
@@ -116,26 +117,24 @@ func Owners(hosts map[addr.Locator]*Host) map[addr.ID]Claim {
 			}
 		}
 	}
-	owners := make(map[addr.ID]Claim, copies)
-	for _, at := range slices.Sorted(maps.Keys(hosts)) {
-		for i := range hosts[at].Copies {
-			c := &hosts[at].Copies[i]
+	owners := make([]Claim, 0, copies)
+	for at, h := range hosts {
+		for i := range h.Copies {
+			c := &h.Copies[i]
 			if c.Stage == Released || c.Stage == Arriving && !released[c.Move] {
 				continue
 			}
-			if best, ok := owners[c.ID]; !ok || c.newer(best.Copy) {
-				owners[c.ID] = Claim{c, at}
-			}
+			owners = append(owners, Claim{c, c.ID, at})
 		}
 	}
-	return owners
-}
-
-func (c *Copy) newer(than *Copy) bool {
-	if c.Epoch != than.Epoch {
-		return c.Epoch > than.Epoch
-	}
-	return max(c.Version, c.Move) > max(than.Version, than.Move)
+	slices.SortFunc(owners, func(a, b Claim) int {
+		if a.ID != b.ID {
+			return cmp.Compare(a.ID, b.ID)
+		}
+		// The newest comes first.
+		return cmp.Or(cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(max(b.Version, b.Move), max(a.Version, a.Move)), cmp.Compare(a.At, b.At))
+	})
+	return slices.CompactFunc(owners, func(a, b Claim) bool { return a.ID == b.ID })
 }
 
 // RouterOf returns the account of a router that holds a state.

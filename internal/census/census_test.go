@@ -57,7 +57,7 @@ func TestOwners(t *testing.T) {
 		for i, one := range c.copies {
 			hosts[addr.Locator(i+1)] = &Host{Copies: []Copy{one}}
 		}
-		if got := Owners(hosts)[1].At; got != c.want {
+		if got := ownerOf(hosts, 1); got != c.want {
 			t.Errorf("%s: the owner is host %d, want %d", name, got, c.want)
 		}
 	}
@@ -78,4 +78,13 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 	})
+}
+
+func ownerOf(hosts map[addr.Locator]*Host, id addr.ID) (at addr.Locator) {
+	for _, c := range Owners(hosts) {
+		if c.ID == id {
+			at += c.At // so that a second owner shows
+		}
+	}
+	return at
 }

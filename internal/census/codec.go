@@ -82,7 +82,8 @@ func readHost(r *packed.Reader) *Host {
 	}
 	h.Incarnation = r.UpTo(uint64(h.Revision))
 	var last Copy
-	for range r.Count(6) {
+	copies := r.Count(6)
+	for h.Copies = slices.Grow(h.Copies, copies); copies > 0; copies-- {
 		c := Copy{ID: addr.ID(r.UpTo(uint64(h.ID))), Version: addr.Revision(r.UpTo(uint64(h.Revision))), Epoch: uint32(r.UpTo(uint64(h.Epoch))), Kind: last.Kind}
 		if kind := r.Blob(); string(kind) != c.Kind { // most are alike, and share one string
 			c.Kind = string(kind)

@@ -86,11 +86,10 @@ func (r *reconciler) image() *image {
 	im.recent, im.moves, im.recovery = nil, nil, recovery{leastEpoch: r.dead.Epoch}
 	im.drains = slices.DeleteFunc(im.drains, func(d Drain) bool { return !d.Ended })
 	r.chooseHosts()
-	owners := r.chooseOwners()
-	tasks := r.tasks(im, owners)
+	tasks := r.tasks(im, r.chooseOwners())
 	routers := slices.DeleteFunc(slices.Clone(r.latest.Routers), func(l addr.Locator) bool { return r.live[l] != nil })
 	im.feed = feed.Assemble(r.dead.Version, table.Build(tasks, r.dead), slices.Sorted(maps.Keys(r.live)), routers)
-	r.hosts(im, owners)
+	r.hosts(im)
 	return im
 }
 
@@ -114,46 +113,44 @@ func (r *reconciler) chooseHosts() {
 func (r *reconciler) deleted(id addr.ID) bool { return id <= r.latest.ID && !r.latest.Has(id) }
 
 // chooseOwners leaves out the copies whose hosts had yet to hear that they were deleted or lost.
-func (r *reconciler) chooseOwners() map[addr.ID]census.Claim {
-	owners := census.Owners(r.live)
-	maps.DeleteFunc(owners, func(id addr.ID, c census.Claim) bool {
-		t, status := r.old.feed.Table().Get(id)
-		return r.deleted(id) || status == table.Deleted || t.Epoch > c.Epoch
+func (r *reconciler) chooseOwners() []census.Claim {
+	return slices.DeleteFunc(census.Owners(r.live), func(c census.Claim) bool {
+		t, status := r.old.feed.Table().Get(c.ID)
+		return r.deleted(c.ID) || status == table.Deleted || t.Epoch > c.Epoch
 	})
-	return owners
 }
 
 // tasks returns the new mappings in order, and sets their kinds.
-func (r *reconciler) tasks(im *image, owners map[addr.ID]census.Claim) []addr.Mapping {
-	ids := slices.Collect(maps.Keys(owners))
-	for _, run := range r.latest.Tasks {
-		for id := run.First; id <= run.Last; id++ {
-			if _, owned := owners[id]; !owned {
-				ids = append(ids, id)
-			}
-		}
-	}
-	slices.Sort(ids)
-	tasks := make([]addr.Mapping, len(ids))
+func (r *reconciler) tasks(im *image, owners []census.Claim) []addr.Mapping {
+	tasks := make([]addr.Mapping, 0, len(owners))
 	im.kinds = kindIndex{}
-	for i, id := range ids {
-		kind := UnknownKind
-		tasks[i] = addr.Mapping{ID: id, Version: r.dead.Version, Epoch: r.dead.Epoch}
-		if c, owned := owners[id]; owned {
-			tasks[i].Locator, tasks[i].Epoch, kind = c.At, c.Epoch, c.Kind
+	add := func(id addr.ID) {
+		t, kind := addr.Mapping{ID: id, Version: r.dead.Version, Epoch: r.dead.Epoch}, UnknownKind
+		if len(owners) > 0 && owners[0].ID == id {
+			t.Locator, t.Epoch, kind = owners[0].At, owners[0].Epoch, owners[0].Kind
+			owners = owners[1:]
 		} else if _, status := r.old.feed.Table().Get(id); status == table.Present {
 			kind = r.old.Kind(id)
 		}
 		if n := len(im.kinds.runs); n == 0 || im.kinds.runs[n-1].kind != kind {
 			im.kinds.runs = append(im.kinds.runs, kindRun{id, kind})
 		}
+		tasks = append(tasks, t)
+	}
+	for _, run := range r.latest.Tasks {
+		for id := run.First; id <= run.Last; id++ {
+			add(id)
+		}
+	}
+	for len(owners) > 0 { // created after the latest view, since chooseOwners left out those that it shows deleted
+		add(owners[0].ID)
 	}
 	im.kinds.pruned = len(im.kinds.runs)
 	return tasks
 }
 
 // hosts switches every host off, and then takes back those that answered.
-func (r *reconciler) hosts(im *image, owners map[addr.ID]census.Claim) {
+func (r *reconciler) hosts(im *image) {
 	places, haunted := make(map[string]int), make(map[addr.Locator]bool)
 	for i, old := range im.hosts {
 		im.hosts[i] = Host{Name: old.Name, Rack: old.Rack, Kinds: old.Kinds, Locator: old.Locator,
@@ -175,8 +172,7 @@ func (r *reconciler) hosts(im *image, owners map[addr.ID]census.Claim) {
 			h.orders = append(h.orders, order{last: h.LastOrder() + 1, count: 1, op: op, task: t})
 		}
 		for _, c := range found.Copies {
-			if owners[c.ID].At != at {
-				t, _ := im.feed.Table().Get(c.ID)
+			if t, _ := im.feed.Table().Get(c.ID); t.Locator != at {
 				give(wire.OpDrop, t)
 			}
 		}
