@@ -175,11 +175,22 @@ func (l *lab) serverMemory() string {
 	return text
 }
 
-// now is a clock that all processes of a machine share.
-func now() time.Duration {
-	var t unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock always exists
-	return time.Duration(t.Nano())
+// now is a clock that all processes of a machine share. Go reads the same one without a system call, which would
+// wake a worker's monitor thread for each change that it hears, but does not show its origin.
+func now() time.Duration { return time.Since(origin) }
+
+var origin = findOrigin()
+
+func findOrigin() (best time.Time) {
+	for range 100 { // a delay between the two readings can only make it earlier
+		before := time.Now()
+		var t unix.Timespec
+		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &t) // this clock always exists
+		if at := before.Add(-time.Duration(t.Nano())); at.After(best) {
+			best = at
+		}
+	}
+	return best
 }
 
 // await calls try until it succeeds, for a minute at most.

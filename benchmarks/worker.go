@@ -48,7 +48,7 @@ type Worker struct {
 
 	mu        sync.Mutex
 	sightings []Sighting
-	heard     map[[2]int]bool // by host and change
+	heard     []bool // by change, then host
 	missing   int
 	wrong     error
 }
@@ -77,7 +77,7 @@ func (w *Worker) Expect(_ int, _ *int) error {
 	defer w.mu.Unlock()
 	w.expecting.Store(true)
 	w.changes = w.Workload.changes()
-	w.index, w.heard, w.sightings = make(map[addr.ID]int), make(map[[2]int]bool), make([]Sighting, len(w.changes))
+	w.index, w.heard, w.sightings = make(map[addr.ID]int), make([]bool, len(w.changes)*(w.End-w.First)), make([]Sighting, len(w.changes))
 	for i, c := range w.changes {
 		w.index[c.ID] = i
 		for h := w.First; h < w.End; h++ {
@@ -101,13 +101,14 @@ func (w *Worker) hear(h int, id addr.ID, at addr.Locator, version uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i, changed := w.index[id]
-	if !changed || at != w.Net.host(w.changes[i].To) || w.heard[[2]int{h, i}] || w.sightings[i].Heard > 0 && w.sightings[i].Version != version {
+	heard := &w.heard[i*(w.End-w.First)+h-w.First]
+	if !changed || at != w.Net.host(w.changes[i].To) || *heard || w.sightings[i].Heard > 0 && w.sightings[i].Version != version {
 		w.wrong = fmt.Errorf("host %d took in task %d at %v, version %d, which is wrong or repeated", h, uint64(id), at, version)
 		return
 	}
 	s := &w.sightings[i]
 	s.Heard, s.Last, s.Version = s.Heard+1, now(), version
-	w.heard[[2]int{h, i}] = true
+	*heard = true
 	w.missing--
 }
 
