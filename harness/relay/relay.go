@@ -4,6 +4,7 @@ package relay
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
 	"runtime"
@@ -16,6 +17,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
 
@@ -23,15 +25,17 @@ const (
 	// PayloadBytes is the size of each packet's payload.
 	PayloadBytes = 200
 
-	packets, burst = 1 << 18, 32
+	burst = 32
 )
 
 // A Subject is a node under test.
 type Subject struct {
 	// Start runs the node on the network, and returns a count of the packets that it has passed on.
 	Start func(at addr.Locator, network transport.Network) (relayed func() uint64)
-	// Seal appends one packet for the node. All must have one size.
-	Seal func(buf []byte, to addr.Locator) []byte
+	// Keys are those of the node.
+	Keys []wire.Key
+	// Fill addresses one packet, whose Origin must be among Hosts. Calls may overlap.
+	Fill func(m *wire.Data)
 	// Shards is how many sockets it reads. Each needs a core, and the flood as many again.
 	Shards int
 	// Hosts is where the packets go.
@@ -46,15 +50,11 @@ func Compare(b *testing.B, s Subject) {
 		b.Fatal(err)
 	}
 	bare.relayed, node.relayed = bareRelay(b, conns, s.Hosts), s.Start(node.at, node.meter)
-	var sealed []byte
-	for range packets {
-		sealed = s.Seal(sealed, node.at)
-	}
 	runtime.GC()
 
 	var target atomic.Pointer[relay]
 	target.Store(node)
-	defer flood(b, s.Shards, sealed, &target)()
+	defer flood(b, s, node.at, &target)()
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for b.Loop() {
@@ -186,22 +186,39 @@ func bareRelay(b *testing.B, conns []transport.PacketConn, hosts []addr.Locator)
 	return count.Load
 }
 
-// flood keeps the target's sockets full.
-func flood(b *testing.B, shards int, sealed []byte, target *atomic.Pointer[relay]) (stop func()) {
-	size := len(sealed) / packets
+// flood keeps the target's sockets full. Each packet is newly sealed by its own host, since a node would treat
+// a recording as a replay.
+func flood(b *testing.B, s Subject, node addr.Locator, target *atomic.Pointer[relay]) (stop func()) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var senders sync.WaitGroup
-	for range shards {
+	for range s.Shards {
+		codecs := make(map[addr.Locator]*wire.Codec)
+		for _, h := range s.Hosts {
+			var err error
+			if codecs[h], err = wire.NewCodec(h, s.Keys, rand.Reader); err != nil {
+				b.Fatal(err)
+			}
+		}
+		m := &wire.Data{Payload: make([]byte, PayloadBytes)}
+		seal := func(buf []byte) []byte {
+			s.Fill(m)
+			return codecs[m.Origin].Seal(buf, node, m)
+		}
+		sealed := seal(nil)
 		// The kernel cuts each burst into datagrams, which lets one sender outrun one shard.
 		var sockets [64]int // enough that they are spread evenly over the shards
 		for i := range sockets {
-			sockets[i] = rawSocket(b, loopback(), unix.SOL_UDP, unix.UDP_SEGMENT, size)
+			sockets[i] = rawSocket(b, loopback(), unix.SOL_UDP, unix.UDP_SEGMENT, len(sealed))
 		}
 		senders.Go(func() {
 			var to unix.SockaddrInet4
-			for i := mathrand.IntN(packets); ctx.Err() == nil; i++ {
+			for i := 0; ctx.Err() == nil; i++ {
+				sealed = sealed[:0]
+				for range burst {
+					sealed = seal(sealed)
+				}
 				to = sockaddr(target.Load().at)
-				if err := unix.Sendto(sockets[i%len(sockets)], sealed[i*burst%packets*size:][:burst*size], 0, &to); err != nil {
+				if err := unix.Sendto(sockets[i%len(sockets)], sealed, 0, &to); err != nil {
 					b.Error(err)
 					return
 				}

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	crand "crypto/rand"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -19,17 +18,10 @@ import (
 func BenchmarkRelay(b *testing.B) {
 	const tasks, peers = 50, 5000
 	hosts, keys := relay.Sinks(b, 1000), []wire.Key{{ID: 1}}
-	codecs := make([]*wire.Codec, len(hosts))
-	for i, h := range hosts {
-		var err error
-		if codecs[i], err = wire.NewCodec(h, keys, crand.Reader); err != nil {
-			b.Fatal(err)
-		}
-	}
 	var socket *loop.Loop
 	runtime := &passers{next: func() addr.ID { return tasks + 1 + rand.N[addr.ID](peers) }}
 	relay.Compare(b, relay.Subject{
-		Shards: 1, Hosts: hosts,
+		Shards: 1, Hosts: hosts, Keys: keys,
 		Start: func(at addr.Locator, network transport.Network) func() uint64 {
 			var err error
 			if socket, err = loop.Listen(network, at, keys); err != nil {
@@ -48,13 +40,10 @@ func BenchmarkRelay(b *testing.B) {
 				return n
 			}
 		},
-		Seal: func(buf []byte, to addr.Locator) []byte {
+		Fill: func(m *wire.Data) {
 			id := runtime.next()
-			h := int(id) % len(hosts)
-			return codecs[h].Seal(buf, to, &wire.Data{
-				Origin: hosts[h], Src: addr.Mapping{ID: id, Locator: hosts[h], Version: 1, Epoch: 1},
-				Dst: 1 + rand.N[addr.ID](tasks), Stamp: 1, Epoch: 1, Payload: make([]byte, relay.PayloadBytes),
-			})
+			m.Origin, m.Dst, m.Stamp, m.Epoch = hosts[int(id)%len(hosts)], 1+rand.N[addr.ID](tasks), 1, 1
+			m.Src = addr.Mapping{ID: id, Locator: m.Origin, Version: 1, Epoch: 1}
 		},
 	})
 	// Only the first packets, before the cache has filled, have nowhere to go.

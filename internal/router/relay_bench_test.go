@@ -1,7 +1,6 @@
 package router
 
 import (
-	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
 	"runtime"
@@ -21,20 +20,20 @@ func BenchmarkRelay(b *testing.B) {
 	hosts := relay.Sinks(b, 1000)
 	store := newLiveStore(b, feed.DefaultLogSize)
 	store.create(fleetTasks, hosts...)
-	state, codec := store.Snapshot(), must(wire.NewCodec(loopback(), must(store.cluster.DatagramKeys()), rand.Reader))
+	state := store.Snapshot()
 	task := func() addr.ID { return 1 + mathrand.N[addr.ID](fleetTasks) }
 	for shards := 1; shards <= min(8, runtime.GOMAXPROCS(0)/2); shards *= 2 {
 		b.Run(fmt.Sprint("shards=", shards), func(b *testing.B) {
 			var r *Router
 			relay.Compare(b, relay.Subject{
-				Shards: shards, Hosts: hosts,
+				Shards: shards, Hosts: hosts, Keys: must(store.cluster.DatagramKeys()),
 				Start: func(at addr.Locator, network transport.Network) func() uint64 {
 					r = ready(b, store.start(b, Config{Listen: at, Shards: shards, Network: network}))
 					return func() uint64 { return r.Stats().Forwarded }
 				},
-				Seal: func(buf []byte, to addr.Locator) []byte {
-					src, _ := state.Table().Get(task())
-					return codec.Seal(buf, to, &wire.Data{Origin: src.Locator, Src: src, Dst: task(), Payload: make([]byte, relay.PayloadBytes)})
+				Fill: func(m *wire.Data) {
+					m.Src, _ = state.Table().Get(task())
+					m.Origin, m.Dst = m.Src.Locator, task()
 				},
 			})
 			s := r.Stats()
