@@ -6,7 +6,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/wire"
 )
 
@@ -93,17 +92,14 @@ func (w *world) findable(from, to *life) bool {
 	if begun, moved := w.begun[m.Version]; moved {
 		needed = begun
 	}
-	first := w.hostAt(m.Locator)
-	if move, open := w.truth.Move(to.id); open && first != receiver && (first.life != to.sourceLife || first.disowned) {
-		first, needed = receiver, move.ID
+	source := w.hostAt(m.Locator)
+	if move, open := w.truth.Move(to.id); open && source != receiver && (source.life != to.sourceLife || source.disowned) {
+		needed = move.ID
 	} else if cached, _ := sender.agent.Lookup(to.id); cached == m {
 		return true
 	}
 	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
-		if !r.working() || r.removed || !w.linked(sender.node, r.node) || !w.canLearn(r, needed) {
-			return false
-		}
-		return !w.blocked(r.node, first.node) || r.core.Mode() == router.Serving && r.core.Revision() >= max(m.Version, needed)
+		return r.working() && !r.removed && w.linked(sender.node, r.node) && w.canLearn(r, needed)
 	})
 }
 
