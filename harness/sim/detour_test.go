@@ -57,3 +57,47 @@ func TestRoutersInTouchWithTheStoreLeaveHostsAlone(t *testing.T) {
 		s.expect(len(detours.packets) == 0, "%d detours were sent", len(detours.packets))
 	})
 }
+
+// In the next three, routers hear the sender and cannot reach the task's host.
+
+func TestSenderFindsAnOpenMovesTargetPastTheRouters(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withhold(is[*wire.Bulletin])
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		reports := s.withhold(from(s.b), is[*wire.Report])
+		s.strand(x, s.a, s.b)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		s.say(f)
+		s.demand(time.Second, "the message", func() bool { return *f.countAt(x) == len(f.sent) })
+		mend()
+		reports.stop()
+		s.a.start()
+	})
+}
+
+func TestStrandedRouterGivesALead(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		mend := s.part(nodesOf(s.routers...), s.others(s.a.node))
+		s.run(time.Second)
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(300*ms, "the first retransmission", func() bool { return *f.countAt(y) == 1 })
+		mend()
+	})
+}
+
+func TestPacketGoesWithThePingToASilentHost(t *testing.T) {
+	direct(t, small, func(s stage) {
+		y := s.start(s.b)
+		f := s.connect(s.start(s.a), y)
+		mendRouters := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		mend := s.part(nodesOf(s.a), nodesOf(s.b))
+		s.say(f)
+		s.run(1500 * ms)
+		mend()
+		s.demand(time.Second, "the next retransmission", func() bool { return *f.countAt(y) == len(f.sent) })
+		mendRouters()
+	})
+}

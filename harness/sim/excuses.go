@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/wire"
 )
 
@@ -92,32 +92,37 @@ func (w *world) findable(from, to *life) bool {
 	if begun, moved := w.begun[m.Version]; moved {
 		needed = begun
 	}
-	source := w.hostAt(m.Locator)
-	if move, open := w.truth.Move(to.id); open && source != receiver && (source.life != to.sourceLife || source.disowned) {
-		needed = move.ID
+	next := w.hostAt(m.Locator)
+	if move, open := w.truth.Move(to.id); open && next != receiver && (next.life != to.sourceLife || next.disowned) {
+		next, needed = receiver, move.ID
 	} else if cached, _ := sender.agent.Lookup(to.id); cached == m {
 		return true
 	}
 	return slices.ContainsFunc(w.routers, func(r *routerNode) bool {
-		return r.working() && !r.removed && w.linked(sender.node, r.node) && w.canLearn(r, needed)
+		if !r.working() || r.removed || !w.linked(sender.node, r.node) {
+			return false
+		}
+		if r.core.Revision() < needed && !w.hasSource(r, needed, false) {
+			return false // nobody in its reach knows
+		}
+		// One that cannot catch up may forward, and must not answer.
+		return !w.blocked(r.node, next.node) || r.core.Mode() == router.Serving || w.hasSource(r, needed, true)
 	})
 }
 
-// canLearn reports whether a router has a revision, or is in reach of a node that has, by way of a host if need be.
-func (w *world) canLearn(r *routerNode, revision addr.Revision) bool {
-	at := r.core.Revision()
-	teaches := func(n *node, source feed.Source) bool {
-		if !n.working() {
+// hasSource reports whether a router reaches a node that has a revision, by way of a host if need be.
+func (w *world) hasSource(r *routerNode, revision addr.Revision, mustServe bool) bool {
+	will := func(s *feedServer) bool {
+		if n := s.node; n == nil || n == r.node || !n.working() || mustServe && s.catchingUp {
 			return false
 		}
-		_, head, kept := source.Changes(nil, at, 0)
-		return head >= revision && (w.linked(r.node, n) || kept && slices.ContainsFunc(w.hosts, func(h *hostNode) bool {
-			return h.agent != nil && !h.paused && !h.disowned && w.linked(r.node, h.node) && w.linked(h.node, n)
+		_, head, kept := s.source.Changes(nil, r.core.Revision(), 0)
+		return head >= revision && (w.linked(r.node, s.node) || kept && slices.ContainsFunc(w.hosts, func(h *hostNode) bool {
+			return h.agent != nil && !h.paused && !h.disowned && w.linked(r.node, h.node) && w.linked(h.node, s.node)
 		}))
 	}
-	return at >= revision ||
-		slices.ContainsFunc(w.stores, func(s *storeNode) bool { return teaches(s.node, s.core) }) ||
-		slices.ContainsFunc(w.routers, func(other *routerNode) bool { return !other.removed && teaches(other.node, other.core) })
+	return slices.ContainsFunc(w.stores, func(s *storeNode) bool { return will(&s.feed) }) ||
+		slices.ContainsFunc(w.routers, func(other *routerNode) bool { return !other.removed && will(&other.feed) })
 }
 
 // checkRoutable demands that a move commit only once a router has had its begin. Otherwise the old host could be

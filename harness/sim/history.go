@@ -131,7 +131,7 @@ func (w *world) checkSent(from *node, m wire.Message) {
 		w.checkReceipt(from, m)
 	case *wire.Hints:
 		for _, h := range m.Hints {
-			if m.Kind != wire.Doubt {
+			if m.Kind != wire.Doubt && m.Kind != wire.Moving {
 				w.checkHint(from, h.Mapping, h.AsOf)
 			}
 		}

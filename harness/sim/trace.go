@@ -45,7 +45,7 @@ func (t *tracer) packet(p *packet, fate string) {
 
 var (
 	stepNames = [...]string{"", "prepare", "ready", "chunk", "received", "restored", "release", "running", "refuse"}
-	hintNames = [...]string{"", "redirect", "answer", "stale", "doubt"}
+	hintNames = [...]string{"", "redirect", "answer", "stale", "doubt", "lead", "moving"}
 	newsNames = [...]string{"", "mapped", "begun", "aborted"}
 	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort"}
 	wordNames = [...]string{"", "kept", "released", "running", "refused"}

@@ -78,11 +78,13 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
 		}
 		if direct {
 			a.askAround(now, m.Dst)
-		} else if m.Flags == 0 {
-			a.followLead(now, m, live)
 		}
-		// A suspect route is still the best one if no router answers, or routers cannot know it yet.
-		direct = direct && (!live || !r.committed)
+		if m.Flags == 0 {
+			a.followLead(now, m, r, live)
+		}
+		// A suspect route is still the best one if no router answers, or routers cannot know it yet. And a host that
+		// is back should not wait for a stream's next timeout, should routers be cut off from it.
+		direct = direct && (!live || !r.committed || a.silence.justPinged(now, r.Locator))
 	}
 	if direct {
 		m.Stamp, m.Epoch = r.Version, r.Epoch
@@ -128,7 +130,7 @@ func (a *Agent) learnSource(now time.Time, m *wire.Data) bool {
 	switch e := a.cache.Use(m.Src.ID); {
 	case e == nil || e.Version < m.Src.Version:
 		if a.learnCommitted(now, m.Src); e == nil && !m.Old { // the floor may have kept it out
-			a.noteLead(now, m.Src, m.Origin, false)
+			a.backUp(now, m.Src, m.Origin, false)
 		}
 	case e.Epoch > m.Src.Epoch:
 		a.notify(now, m.Origin, wire.Stale, e.Mapping())
@@ -166,6 +168,10 @@ func (a *Agent) notify(now time.Time, to addr.Locator, kind wire.HintKind, m add
 }
 
 func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
+	if m.Kind == wire.Lead || m.Kind == wire.Moving {
+		a.receiveLeads(now, m)
+		return
+	}
 	for _, h := range m.Hints {
 		if m.Kind != wire.Doubt {
 			a.learn(now, h)
@@ -180,7 +186,7 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 	case m.Kind == wire.Redirect && !m.Old:
 		a.redirected(from, m.Hints)
 		for _, h := range m.Hints {
-			a.noteLead(now, h.Mapping, h.Locator, true)
+			a.backUp(now, h.Mapping, h.Locator, true)
 		}
 	}
 }

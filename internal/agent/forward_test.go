@@ -20,14 +20,15 @@ func TestASilentHostIsBypassedUntilItAnswers(t *testing.T) {
 	r.inject(router1, hostC, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: mover, AsOf: 12}}})
 	r.run(time.Second)
 	r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
+	r.say("with the ping, ")
 	r.say("detour")
-	if len(sentOutside[*wire.Data](r)) != 1 {
-		t.Fatal("the packet did not go to a router")
+	if len(sentOutside[*wire.Data](r)) != 2 {
+		t.Fatal("the packets did not go to a router")
 	}
 	r.run(time.Millisecond)
 	r.say("direct")
 	r.run(time.Millisecond)
-	r.expectMover(hostA, "direct")
+	r.expectMover(hostA, "with the ping, direct")
 }
 
 func TestAnIdleAgentSetsNoTimer(t *testing.T) {

@@ -125,8 +125,9 @@ func (a *Agent) showsReach(from addr.Locator, m wire.Message) bool {
 		return !m.Old
 	case *wire.Hints:
 		// One that was delayed would bring a dead router back into use, and a live one will answer the ping.
+		// Leads come from stranded routers too.
 		w := a.silence.watches[from]
-		return !m.Old && (w == nil || w.pings == 0)
+		return !m.Old && m.Kind < wire.Lead && (w == nil || w.pings == 0)
 	default:
 		return false
 	}
@@ -213,6 +214,11 @@ func (a *Agent) answering(now time.Time, node addr.Locator) bool {
 		a.cfg.Sender.Send(node, ping)
 	}
 	return false
+}
+
+func (s *silence) justPinged(now time.Time, node addr.Locator) bool {
+	w := s.watches[node]
+	return w != nil && w.silent && w.pinged.Equal(now)
 }
 
 func (a *Agent) setRouters(routers []addr.Locator) {

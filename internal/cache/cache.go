@@ -55,6 +55,9 @@ func New(limit int, floor addr.Revision) *Cache {
 // Len returns the number of entries.
 func (c *Cache) Len() int { return c.len }
 
+// Room returns how many more entries fit.
+func (c *Cache) Room() int { return c.limit - c.len }
+
 // Floor returns a revision no lower than any version that the cache has forgotten.
 func (c *Cache) Floor() addr.Revision { return c.floor }
 

@@ -9,8 +9,12 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// hostStride is a prime above the most hosts that a store has. It visits them all, and not rack by rack.
-const hostStride = 2654435761
+const (
+	// hostStride is a prime above the most hosts that a store has. It visits them all, and not rack by rack.
+	hostStride = 2654435761
+	// vouchFor is how long a stranded router gives leads after a source has said that it lacks nothing.
+	vouchFor = time.Second
+)
 
 // A detour is the feed by way of hosts. Without it, routers that are cut off from the store would not hear of a move
 // whose source then dies, or of a task that is restarted, though the hosts that need them do reach the store.
@@ -24,7 +28,8 @@ type detour struct {
 func (c *Core) askAround(now time.Time) {
 	applied := c.state.Revision()
 	hearsLeader := slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.leader && p.inReach(now) })
-	if hearsLeader && (!c.freshness.stale(applied) || c.following(now)) || now.Sub(c.freshness.woke) < surveyFor {
+	inTouch := hearsLeader && c.mode != Stranded && (!c.freshness.stale(applied) || c.following(now))
+	if inTouch || now.Sub(c.freshness.woke) < surveyFor {
 		return
 	}
 	d, hosts := &c.detour, c.state.Hosts()
@@ -33,7 +38,7 @@ func (c *Core) askAround(now time.Time) {
 		via = hosts[d.turn/2*hostStride%uint64(len(hosts))]
 	}
 	for _, p := range c.peers.all {
-		if via != 0 && (!p.inReach(now) || p.applied > applied) {
+		if via != 0 && (!p.inReach(now) || p.applied > applied || c.mode == Stranded) {
 			c.askThrough(via, p.locator)
 		}
 	}
@@ -45,10 +50,13 @@ func (c *Core) askThrough(host, source addr.Locator) {
 
 func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 	if !m.Reply {
-		feed.AnswerDetour(c, c.sender, host, m)
+		feed.AnswerDetour(c, c.modeAt(now) == Serving, c.sender, host, m)
 		return
 	}
 	before := c.state.Revision()
+	if len(m.Changes) == 0 && !m.Old {
+		c.vouch(now.Add(vouchFor))
+	}
 	changes, err := feed.DecodeChanges(nil, m.Changes)
 	if err != nil || len(changes) == 0 || changes[0].Revision > before+1 { // an earlier process may have asked
 		return

@@ -118,15 +118,30 @@ func (l *Lane) finish(now time.Time, m *wire.Data, r *route) {
 	if r.verdict != overtaken {
 		l.redirect(now, m.Origin, about, r)
 	}
+	// The sender may reach a host that this router cannot, and no redirect names these.
+	if (r.mode == Serving || r.vouched) && (r.verdict == deliver || r.verdict == moving) {
+		if r.vouched {
+			l.hint(now, m.Origin, wire.Lead, r.dst, r)
+		}
+		if r.target != 0 {
+			l.hint(now, m.Origin, wire.Moving, addr.Mapping{ID: m.Dst, Locator: r.target, Version: r.move}, r)
+		}
+	}
 }
 
 func (l *Lane) redirect(now time.Time, to addr.Locator, m addr.Mapping, r *route) {
+	if r.mode == Serving {
+		l.hint(now, to, wire.Redirect, m, r)
+	}
+}
+
+func (l *Lane) hint(now time.Time, to addr.Locator, kind wire.HintKind, m addr.Mapping, r *route) {
 	switch {
-	case r.mode != Serving || to == 0:
+	case to == 0:
 	case l.full >= busyBatches && l.hinted >= busyHints:
 		l.counters.HintsShed++
 	default:
-		l.hints.Add(now, to, wire.Redirect, wire.Hint{Mapping: m, AsOf: r.asOf})
+		l.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: r.asOf})
 		l.hinted++
 	}
 }
@@ -179,6 +194,7 @@ type route struct {
 	move     addr.Revision
 	asOf     addr.Revision
 	mode     Mode
+	vouched  bool // stranded, but caught up
 	verdict  verdict
 }
 
@@ -196,6 +212,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 		r.target, r.move = move.Target, move.ID
 	}
 	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
+	r.vouched = r.mode == Stranded && now.Before(v.vouched)
 
 	ahead := m.Stamp > r.asOf
 	switch {

@@ -17,6 +17,8 @@ type view struct {
 	log   *feed.Log
 	mode  Mode
 	until time.Time // when mode lapses, unless the core has run again
+	// vouched is until when a source stands behind the table, by way of a host.
+	vouched time.Time
 }
 
 func newView(state *feed.State, logSize int) *view {
@@ -62,6 +64,12 @@ func (v *view) setMode(mode Mode, until time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.mode, v.until = mode, until
+}
+
+func (v *view) vouch(until time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.vouched = until
 }
 
 // modeAt keeps a router that was paused from answering the packets that waited in its socket, before any

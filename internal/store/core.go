@@ -77,7 +77,7 @@ func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
 // Receive implements wire.Node.
 func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if ask, ok := m.(*wire.Detour); ok {
-		feed.AnswerDetour(c, c.sender, from, ask)
+		feed.AnswerDetour(c, c.Replica.State().Serving, c.sender, from, ask)
 	} else {
 		c.Driver.Receive(now, from, m)
 	}

@@ -6,14 +6,15 @@ import "perch.example/perch/addr"
 const MaxDetour = MaxBody - 27
 
 // Detour carries the feed to a router that is cut off from its sources. The router sends it to a host, which passes
-// it on to Source. If Source has more, its reply comes back the same way.
+// it on to Source. The reply comes back the same way.
 type Detour struct {
 	Age
 	Router, Source addr.Locator
 	Reply          bool
 	// Revision is how far its author has got.
 	Revision addr.Revision
-	// Changes, in a reply, are the first that the router lacks, as package feed encodes them.
+	// Changes, in a reply, are the first that the router lacks, as package feed encodes them. A reply
+	// with none says that the router has caught up with a source that serves.
 	Changes []byte
 }
 

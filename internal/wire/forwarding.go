@@ -74,6 +74,10 @@ const (
 	Stale
 	// Doubt is a host's word that the task is not there. Only ID and Version, the packet's stamp, are set.
 	Doubt
+	// Lead is where a router that keeps up only by Detours sent a packet. It is never cached.
+	Lead
+	// Moving is a lead to the target of an open move. Version is the move's id.
+	Moving
 )
 
 // MaxHints is the most hints that fit one datagram.
@@ -90,7 +94,7 @@ type Hints struct {
 func (*Hints) Type() Type { return TypeHints }
 
 func (m *Hints) code(c *coder) {
-	enum(c, &m.Kind, Doubt)
+	enum(c, &m.Kind, Moving)
 	list(c, &m.Hints, hint)
 }
 
