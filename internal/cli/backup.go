@@ -60,11 +60,12 @@ func (a *app) backupCommand() *cobra.Command {
 }
 
 func readBackup(path string) (*backup.Backup, error) {
-	file, err := os.ReadFile(path)
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	b, err := backup.Read(file)
+	defer func() { _ = file.Close() }()
+	b, err := backup.Load(file)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

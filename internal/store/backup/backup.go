@@ -50,6 +50,20 @@ func Take(cluster string, now time.Time, m *state.Machine) func(io.Writer) error
 	}
 }
 
+// Load is Read for a stream. It looks at the start first, so that a wrong path, such as a disk's, is not read
+// into memory.
+func Load(r io.Reader) (*Backup, error) {
+	var file bytes.Buffer
+	_, err := file.ReadFrom(io.LimitReader(r, int64(len(magic))))
+	if err == nil && file.String() == magic {
+		_, err = file.ReadFrom(r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Read(file.Bytes())
+}
+
 // Read checks a file's checksum, rebuilds the state from it as a restore would, and checks that the
 // result has the digest that the store had.
 func Read(file []byte) (*Backup, error) {
