@@ -33,8 +33,8 @@ type Options struct {
 	// SampleEvery is how often memory, goroutines and disk are recorded; 0 is never.
 	SampleEvery time.Duration
 
-	// Batch and BulletinLap, unless nil, replace what a crowded machine would choose; see node.Crowding.
-	Batch, BulletinLap *time.Duration
+	// Batch, unless nil, replaces what the machines' cores would choose; see node.Config.
+	Batch *time.Duration
 
 	// Workers are the machines to run on, which hold the key in KeyFile. None is this machine.
 	Workers []string
@@ -117,7 +117,7 @@ func (c *coordinator) record(ctx context.Context) (run *history.Run, err error) 
 		err = errors.Join(err, c.fleet.close())
 	}()
 	go func() { c.fail(c.fleet.watch(ctx)) }()
-	setup := machine.Setup{Scenario: c.plan.Scenario, Profile: c.options.Profiles != "", Crowding: c.crowding()}
+	setup := machine.Setup{Scenario: c.plan.Scenario, Profile: c.options.Profiles != "", Batch: c.batch()}
 	if c.store, err = c.fleet.prepare(ctx, setup); err != nil {
 		return nil, err
 	}

@@ -247,8 +247,8 @@ func TestNoEventsMovesNothing(t *testing.T) {
 }
 
 func TestBatchingIsReportedAndCountsAsDelay(t *testing.T) {
-	r := bench(t, 0, variant(t, "hosts: 4", "hosts: 4, processes: 2"), "--batch", "8ms", "--bulletin-lap", "100ms")
-	if r.Crowding == nil || *r.Crowding != (Crowding{8, 100}) || r.Stall.P50 < 4 {
+	r := bench(t, 0, variant(t, "hosts: 4", "hosts: 4, processes: 2"), "--batch", "8ms")
+	if r.Crowding == nil || *r.Crowding != (Crowding{8}) || r.Stall.P50 < 4 {
 		t.Errorf("the report has %+v, and a median stall of %v ms", r.Crowding, r.Stall.P50)
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/harness/plot"
+	"perch.example/perch/harness/poller"
 	"perch.example/perch/harness/scenario"
 )
 
@@ -107,7 +108,7 @@ func Command() *cobra.Command {
 		seed            int64
 		noEvents, quiet bool
 		faultGap        time.Duration
-		batch, lap      time.Duration
+		batch           time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "bench SCENARIO.yaml",
@@ -139,9 +140,6 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 		if cmd.Flags().Changed("batch") {
 			options.Batch = &batch
 		}
-		if cmd.Flags().Changed("bulletin-lap") {
-			options.BulletinLap = &lap
-		}
 		if !quiet {
 			options.Progress = cmd.ErrOrStderr()
 		}
@@ -165,8 +163,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 	flags.StringSliceVar(&options.Workers, "workers", nil, "run the nodes on the workers at these `addresses`")
 	flags.StringVar(&options.KeyFile, "key", "", "the workers' key `file`, from perch bench key")
 	flags.IntVar(&options.Dedicated, "dedicated", 0, "keep the first `N` workers for replicas and routers alone")
-	flags.DurationVar(&batch, "batch", 0, "wake each host process only this often (default: 0 unless the machine is crowded)")
-	flags.DurationVar(&lap, "bulletin-lap", 0, "spread each round of bulletins over this long (default: 0 unless the machine is crowded)")
+	flags.DurationVar(&batch, "batch", 0, "wake each host process at most this often (default: 0 unless the machine is crowded)")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print the summary only")
 	cmd.AddCommand(judgeCommand(), workerCommand(), keyCommand())
 	return cmd
@@ -177,8 +174,8 @@ func checkFlags(o Options, faultGap time.Duration) error {
 	switch {
 	case faultGap != 0 && faultGap < least, o.SampleEvery != 0 && o.SampleEvery < least:
 		return fmt.Errorf("--random-faults and --sample take at least %v", least)
-	case o.Batch != nil && (*o.Batch < 0 || *o.Batch > maxBatch), o.BulletinLap != nil && (*o.BulletinLap < 0 || *o.BulletinLap > maxLap):
-		return fmt.Errorf("--batch takes 0 to %v, and --bulletin-lap 0 to %v", maxBatch, maxLap)
+	case o.Batch != nil && (*o.Batch < 0 || *o.Batch > poller.MaxGap):
+		return fmt.Errorf("--batch takes 0 to %v", poller.MaxGap)
 	case (len(o.Workers) > 0) != (o.KeyFile != ""):
 		return errors.New("--workers and --key go together")
 	}

@@ -98,12 +98,8 @@ func (c *coordinator) settle(ctx context.Context, patience time.Duration) {
 		if !wait.For(ctx, 200*time.Millisecond) {
 			return
 		}
-		counts, err := ask[int](ctx, c.fleet, "Pending", machine.None{})
+		pending, err := c.sum(ctx, "Pending")
 		c.check(err)
-		pending := 0
-		for _, n := range counts {
-			pending += n
-		}
 		if idle++; pending > 0 {
 			idle = 0
 		}
@@ -111,6 +107,15 @@ func (c *coordinator) settle(ctx context.Context, patience time.Duration) {
 			fewest, progressed = pending, time.Now()
 		}
 	}
+}
+
+// sum adds up a count that every machine gives.
+func (c *coordinator) sum(ctx context.Context, method string) (total int, err error) {
+	counts, err := ask[int](ctx, c.fleet, method, machine.None{})
+	for _, n := range counts {
+		total += n
+	}
+	return total, err
 }
 
 // check ends the run if the harness itself has failed.

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"perch.example/perch/addr"
@@ -13,6 +14,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/wait"
 )
 
 // A creation holds at most this many tasks and hosts.
@@ -43,6 +45,7 @@ func (c *coordinator) setUp(ctx context.Context) error {
 			return c.fleet.all(ctx, "WarmHosts", warmup)
 		}},
 		{"streams", "open " + count(c.plan.Slots(), "stream"), all("Open", machine.None{})},
+		{"subscriptions", "wait for the hosts to subscribe", c.awaitSubscriptions},
 		{"prime", "", all("Prime", machine.None{})},
 	}
 	// The limit only turns a hang into an error, so it is far above what any step should take.
@@ -63,6 +66,28 @@ func (c *coordinator) setUp(ctx context.Context) error {
 		}
 	}
 	return c.startClock(ctx)
+}
+
+// awaitSubscriptions lets the routers learn the caches, as they would have long ago in a fleet that had been up for
+// a while. A router may have no room for some hosts, so the run goes ahead once no more come.
+func (c *coordinator) awaitSubscriptions(ctx context.Context) error {
+	const patience = 5 * time.Second
+	fewest, progressed := math.MaxInt, time.Now()
+	for {
+		waiting, err := c.sum(ctx, "Unsubscribed")
+		if err != nil || waiting == 0 {
+			return err
+		}
+		if waiting < fewest {
+			fewest, progressed = waiting, time.Now()
+		} else if time.Since(progressed) > patience {
+			c.say("%s did not subscribe", count(waiting, "host"))
+			return nil
+		}
+		if !wait.For(ctx, 200*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
 }
 
 // createTasks creates the plan's tasks in order, and returns the revision of the last.

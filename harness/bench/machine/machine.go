@@ -248,9 +248,9 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 		_ = p.reap()
 		return nil, fmt.Errorf("%v is running already, or the run has ended", first)
 	}
-	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Crowding: r.Crowding}
+	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Batch: r.Batch}
 	if first.Role != scenario.Host {
-		config.Crowding.Batch = 0
+		config.Batch = 0
 	}
 	if err := r.call(p, "Configure", config, nil); err != nil {
 		return nil, err
@@ -267,7 +267,7 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 // many processes with cores to spare take the machine from each other.
 func (r *run) cores(first scenario.Node) int {
 	const hostsPerCore, most = 50, 4
-	crowded := r.Crowding.Batch > 0 && r.Index >= r.Layout.Dedicated
+	crowded := r.Batch > 0 && r.Index >= r.Layout.Dedicated
 	switch {
 	case crowded && first.Role == scenario.Replica:
 		return 2

@@ -97,6 +97,21 @@ func (m *Machine) Pending(_ None, n *int) error {
 	})
 }
 
+// Unsubscribed returns how many hosts have yet to tell a router all that they have cached.
+func (m *Machine) Unsubscribed(_ None, n *int) error {
+	return m.with(nil, func(r *run) error {
+		var total atomic.Int64
+		err := inParallel(r.living(scenario.Host), func(p *process) error {
+			var s node.Sample
+			err := r.call(p, "Sample", None{}, &s)
+			total.Add(int64(s.Unsubscribed))
+			return err
+		})
+		*n = int(total.Load())
+		return err
+	})
+}
+
 // Footprints returns what each role holds, and spreads its questions over the given time.
 func (m *Machine) Footprints(over time.Duration, reply *map[scenario.Role]Footprint) error {
 	return m.with(nil, func(r *run) error {

@@ -13,7 +13,7 @@ import (
 )
 
 // protocolVersion changes with the operations or the plan's draws.
-const protocolVersion = 1
+const protocolVersion = 2
 
 // None is an empty argument or reply.
 type None = node.None
@@ -33,7 +33,7 @@ type Setup struct {
 	Index    int               // of this machine
 	Cluster  map[string][]byte // the files of the cluster directory
 	Profile  bool
-	Crowding node.Crowding
+	Batch    time.Duration // as in node.Config
 }
 
 // Change is one step on a fault board. Every machine of a run, and the coordinator, makes the same ones.

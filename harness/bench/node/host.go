@@ -134,6 +134,9 @@ func (h *hostMember) refresh() {
 		ControlBytes:  s.ControlBytesIn + s.ControlBytesOut,
 		Retransmitted: s.Streams.Retransmitted,
 	}}
+	if !s.Subscribed {
+		h.last.Unsubscribed = 1
+	}
 }
 
 // halt occupies the agent's loop, so that its timers stop and its socket fills, as under SIGSTOP.

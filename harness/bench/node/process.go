@@ -64,8 +64,8 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 	p.config, p.plan = c, scenario.NewPlan(c.Scenario)
 	p.script = load.NewScript(p.plan)
 	p.script.SetTasks(layout.ID)
-	if c.Crowding.Batch > 0 {
-		if p.poller, err = poller.New(c.Crowding.Batch); err != nil {
+	if c.Batch > 0 {
+		if p.poller, err = poller.New(c.Batch); err != nil {
 			return err
 		}
 		go func() { p.failed <- fmt.Errorf("poll the hosts' sockets: %w", p.poller.Run()) }()
@@ -117,7 +117,7 @@ func (p *Process) Open(_ None, _ *None) error {
 // Prime collects the warm-up's garbage, which a node that had been up for a while would not have.
 func (p *Process) Prime(_ None, _ *None) error {
 	runtime.GC()
-	if p.config.Crowding.Batch > 0 {
+	if p.config.Batch > 0 {
 		useHugePages()
 	}
 	return nil
@@ -152,6 +152,7 @@ func (p *Process) sample() Sample {
 		s := m.sample()
 		total.Counters = total.Counters.Plus(s.Counters)
 		total.Depths = total.Depths.Max(s.Depths)
+		total.Unsubscribed += s.Unsubscribed
 		total.Pending += s.Pending
 		total.CacheEntries += s.CacheEntries
 	}

@@ -28,15 +28,8 @@ type Config struct {
 	Scenario *scenario.Scenario
 	Layout   layout.Layout
 	Dirs     Dirs
-	Crowding Crowding
-}
-
-// Crowding is how a run gives up some latency to fit very many hosts on each core. The zero value gives up none.
-type Crowding struct {
-	// Batch is the least time between a host process's looks at its sockets and timers.
+	// Batch, unless zero, is the least time between a host process's looks at its sockets and timers.
 	Batch time.Duration
-	// BulletinLap is the routers' setting of that name.
-	BulletinLap time.Duration
 }
 
 // Dirs says where a run keeps its files on one machine.
@@ -125,5 +118,6 @@ type Sample struct {
 	Depths       Depths
 	Pending      int // messages that wait for an echo
 	CacheEntries int
+	Unsubscribed int // hosts
 	Goroutines   int
 }

@@ -83,8 +83,6 @@ func (p *Process) startRouter(n scenario.Node, fresh bool) error {
 		Network: network,
 		DataDir: p.config.Dirs.Data(n),
 		Logger:  logger(n, slog.LevelInfo),
-
-		BulletinLap: p.config.Crowding.BulletinLap,
 	})
 	if err != nil {
 		return err
