@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// readSlot holds the longest run. It is no power of two, so that the slots' first bytes do not compete for
+// the same cache lines.
+const readSlot = 1<<16 + 192
+
+// readBatch is borrowed only while a socket is being read, so that idle sockets hold no buffers.
+type readBatch struct {
+	headers  [batchSize]mmsghdr
+	vectors  [batchSize]unix.Iovec
+	controls [batchSize]segmentSize
+	packets  [][]byte
+	buffers  []byte
+}
+
+var readBatches = freeList[readBatch]{init: func(b *readBatch) {
+	// Outside Go's heap, only the pages that a datagram has reached take memory, or count toward a collection.
+	var err error
+	if b.buffers, err = unix.Mmap(-1, 0, batchSize*readSlot, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
+		panic("transport: out of memory: " + err.Error())
+	}
+	for i := range b.headers {
+		b.vectors[i].Base = &b.buffers[i*readSlot]
+		b.vectors[i].SetLen(readSlot)
+		h := &b.headers[i].hdr
+		h.Iov, h.Control = &b.vectors[i], (*byte)(unsafe.Pointer(&b.controls[i]))
+		h.SetIovlen(1)
+		h.SetControllen(int(unsafe.Sizeof(b.controls[i])))
+	}
+}}
+
+// receive hands over what one system call reads, and reports whether the socket may hold more.
+func receive(fd uintptr, handle func([][]byte)) (more bool, err error) {
+	b := readBatches.get()
+	defer readBatches.put(b)
+	n, errno := mmsg(unix.SYS_RECVMMSG, fd, b.headers[:])
+	if errno == unix.EAGAIN {
+		return false, nil
+	}
+	if errno != 0 {
+		return false, errno
+	}
+	for i := range n {
+		b.split(i)
+		if len(b.packets) >= batchSize || i == n-1 {
+			handle(b.packets)
+			b.packets = b.packets[:0]
+		}
+	}
+	return n == batchSize, nil
+}
+
+// split adds the datagrams of one message to the packets, and readies its header for the next call.
+func (b *readBatch) split(i int) {
+	h, c := &b.headers[i], &b.controls[i]
+	data := b.buffers[i*readSlot:][:h.len]
+	size := len(data)
+	if h.hdr.Controllen > 0 && c.hdr.Level == unix.SOL_UDP && c.hdr.Type == unix.UDP_GRO {
+		size = max(1, int(binary.NativeEndian.Uint32(c.data[:])))
+	}
+	h.hdr.SetControllen(int(unsafe.Sizeof(*c)))
+	for first := true; first || len(data) > 0; first = false {
+		end := min(size, len(data))
+		b.packets, data = append(b.packets, data[:min(end, MaxRead):end]), data[end:]
+	}
+}
