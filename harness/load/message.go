@@ -23,7 +23,7 @@ func (m message) key() uint64 {
 }
 
 func (s *Script) size(m message) int {
-	return max(s.plan.Size(s.plan.Slot(int(m.slot)), m.seq), headerSize)
+	return max(s.plan.Size(int(m.slot), m.seq), headerSize)
 }
 
 // encode returns the bytes of m, in buffer if they fit.

@@ -103,7 +103,7 @@ func TestScheduleIsPoissonWithinActiveSpans(t *testing.T) {
 			if gaps++; m.At-last.At > 50*time.Millisecond {
 				longGaps++
 			}
-			if size := p.Size(slot, m.Seq); size < 64 || size > 8000 {
+			if size := p.Size(slot.Index, m.Seq); size < 64 || size > 8000 {
 				t.Fatalf("a message of %d bytes", size)
 			}
 			last = m

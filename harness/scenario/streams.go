@@ -30,7 +30,7 @@ func (p *Plan) Slots() int {
 
 // Slot returns the slot with the given index.
 func (p *Plan) Slot(index int) Slot {
-	group, _ := slices.BinarySearch(p.groupEnds, index+1)
+	group := p.groupOf(index)
 	g := &p.Traffic.Streams[group]
 	senders := uint64(p.Count(g.From))
 	for try := uint64(0); ; try++ {
@@ -39,6 +39,11 @@ func (p *Plan) Slot(index int) Slot {
 			return Slot{index, group, sender}
 		}
 	}
+}
+
+func (p *Plan) groupOf(slot int) int {
+	group, _ := slices.BinarySearch(p.groupEnds, slot+1)
+	return group
 }
 
 // Group returns the group of a slot.
@@ -88,8 +93,8 @@ func (p *Plan) Next(s Slot, m Message) (Message, bool) {
 }
 
 // Size returns the bytes in a message of the slot.
-func (p *Plan) Size(s Slot, seq uint32) int {
-	return p.Group(s).Size.Pick(p.hash(keySize, uint64(s.Index), uint64(seq)))
+func (p *Plan) Size(slot int, seq uint32) int {
+	return p.Traffic.Streams[p.groupOf(slot)].Size.Pick(p.hash(keySize, uint64(slot), uint64(seq)))
 }
 
 // Used reports, for each task, whether any generation of any slot has an end on it. Churn may delete the others.

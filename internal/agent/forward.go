@@ -107,7 +107,8 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 	case !a.learnSource(now, m):
 		a.drop(DropFenced)
 	case m.Flags&wire.FlagProbe != 0: // it has arrived, and is not for the task
-	case t.state == running && len(t.held) == 0:
+	case t.state == running:
+		a.deliverHeldFrom(now, t, m.Src.ID)
 		t.guest.Deliver(now, m.Src.ID, m.Src.Epoch, m.Payload)
 	case t.state != gone:
 		a.hold(t, m)

@@ -18,7 +18,6 @@ const (
 
 	// heldPerTick is how many held packets a task that runs again is given between two reads of the socket.
 	// Each draws replies, so giving it all of a long freeze's at once would overflow the socket.
-	// They come on top of as many as the read added, or a busy host, whose reads are large, would never catch up.
 	heldPerTick = 16
 )
 
@@ -36,14 +35,11 @@ func (a *Agent) hold(t *task, m *wire.Data) {
 	}
 	t.held = append(t.held, heldPacket{m.Src.ID, m.Src.Epoch, append([]byte(nil), m.Payload...)})
 	t.heldLen += size
-	if t.state == running {
-		t.joined++
-	}
 	a.stats.HeldBytes += size
 	a.stats.HeldBytesPeak = max(a.stats.HeldBytesPeak, a.stats.HeldBytes)
 }
 
-// run lets a task go on. Until it has had the packets that were held, new ones wait behind them.
+// run lets a task go on. From then on, its held packets are in order of sender.
 func (a *Agent) run(now time.Time, t *task) {
 	t.state = running
 	t.guest.Resume(now)
@@ -59,9 +55,8 @@ func (a *Agent) deliverBacklog(now time.Time) {
 	a.behindAt = now
 	a.behind = slices.DeleteFunc(a.behind, func(t *task) bool {
 		if t.state == running {
-			a.deliverHeld(now, t, heldPerTick+t.joined)
+			a.deliverHeld(now, t, heldPerTick)
 		}
-		t.joined = 0
 		return t.state != running || len(t.held) == 0
 	})
 }
@@ -72,7 +67,24 @@ func (a *Agent) deliverHeld(now time.Time, t *task, limit int) {
 	}
 }
 
-// takeHeld removes the oldest of a task's held packets.
+// deliverHeldFrom makes way for a new packet, which must not overtake those held from the same sender.
+func (a *Agent) deliverHeldFrom(now time.Time, t *task, from addr.ID) {
+	first, found := slices.BinarySearchFunc(t.held, from, func(p heldPacket, id addr.ID) int { return cmp.Compare(p.from, id) })
+	if !found {
+		return
+	}
+	end := first + 1
+	for end < len(t.held) && t.held[end].from == from {
+		end++
+	}
+	// Three reversals bring them to the front, and keep every order.
+	slices.Reverse(t.held[:first])
+	slices.Reverse(t.held[first:end])
+	slices.Reverse(t.held[:end])
+	a.deliverHeld(now, t, end-first)
+}
+
+// takeHeld removes the first of a task's held packets.
 func (a *Agent) takeHeld(t *task, limit int) []heldPacket {
 	taken := t.held[:min(limit, len(t.held))]
 	if t.held = t.held[len(taken):]; len(t.held) == 0 {

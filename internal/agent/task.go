@@ -30,7 +30,6 @@ type task struct {
 	move    *move // the open one
 	held    []heldPacket
 	heldLen int
-	joined  int // packets that were put behind the held ones since the last turn at them
 }
 
 func (a *Agent) newTask(now time.Time, m addr.Mapping, kind []byte, state taskState) *task {
