@@ -161,6 +161,30 @@ func TestABacklogShrinksHoweverManyPacketsEachReadBrings(t *testing.T) {
 	r.expectMover(hostB, strings.Repeat("a", backlog)+strings.Repeat("b", backlog/heldPerTick*perRead))
 }
 
+func TestANewPacketWaitsOnlyForThoseHeldFromItsSender(t *testing.T) {
+	r := newRig(t)
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
+	r.begin()
+	r.run(time.Millisecond)
+	from := func(sender addr.ID, text string) {
+		src := peer
+		src.ID += sender
+		for _, c := range text {
+			r.hosts[hostB].Receive(r.now, hostC, &wire.Data{Origin: hostC, Src: src, Dst: mover.ID, Payload: []byte{byte(c)}})
+		}
+	}
+	from(102, "mn")
+	from(103, "xy")
+	from(101, "ab")
+	r.hosts[hostB].Receive(r.now, hostA, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
+	from(104, "!")
+	from(102, "o")
+	r.expectMover(hostB, "!mno")
+	r.run(time.Millisecond)
+	r.hosts[hostB].Tick(r.now)
+	r.expectMover(hostB, "!mnoabxy")
+}
+
 // The router was cut off from the store between a move's begin and its commit, so the next move stays open.
 func TestARoutersTwinFollowsATaskIntoItsNextMove(t *testing.T) {
 	r := newRig(t)
