@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
@@ -13,18 +14,31 @@ import (
 )
 
 // However a batch is joined and split, receivers of both kinds get the datagrams that were sent.
-func TestBulkKeepsDatagramsApart(t *testing.T) {
+func TestRunsKeepDatagramsApart(t *testing.T) {
+	t.Run("as runs", func(t *testing.T) { keepsDatagramsApart(t, 0) })
+	t.Run("where runs are refused", func(t *testing.T) { keepsDatagramsApart(t, 1) })
+}
+
+// The kernel refuses every run from a socket that has turned checksums off.
+func keepsDatagramsApart(t *testing.T, noChecksums int) {
 	at := testnet.Locators(3)
+	sender, err := transport.OpenSocket(at[2])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sender.Close()
+	if err := unix.SetsockoptInt(sender.Fd(), unix.SOL_SOCKET, unix.SO_NO_CHECK, noChecksums); err != nil {
+		t.Fatal(err)
+	}
 	arrived := map[addr.Locator]chan []byte{}
-	var sender transport.PacketConn
-	for i, network := range []transport.Network{transport.Bulk, transport.OS, transport.Bulk} {
+	for i, network := range []transport.Network{transport.Bulk, transport.OS} {
 		conn, err := network.ListenPacket(at[i])
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer conn.Close()
 		datagrams := make(chan []byte, 1024)
-		arrived[at[i]], sender = datagrams, conn
+		arrived[at[i]] = datagrams
 		go func() {
 			_ = conn.Serve(func(batch [][]byte) {
 				for _, d := range batch {
