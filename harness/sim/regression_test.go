@@ -345,3 +345,21 @@ func TestLeadOutlastsThoseOfBusierTasks(t *testing.T) {
 		mend()
 	})
 }
+
+func TestRouterPassesNoPacketToOneThatCannotHearIt(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		mute, other := s.routers[0], s.routers[1]
+		s.run(2 * saveEvery)
+		mendHost := s.part(nodesOf(s.a), nodesOf(other))
+		mend := s.cut(nodesOf(mute), append(nodesOf(s.stores...), other.node))
+		mute.crash(goodDisk)
+		mute.start()
+		s.run(500 * ms)
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == 1 })
+		mend()
+		mendHost()
+	})
+}

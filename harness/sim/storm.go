@@ -27,10 +27,12 @@ func (w *world) explore() {
 	w.await(w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 2 + w.rand.Uint32N(5)}}}, forever))
 	w.setWeather(w.fairWeather())
 	w.shortestFault = pick(w, 4*ms, 4*ms, time.Second)
+	length := w.spread(2*time.Second, 6*time.Second)
 	if w.chance(0.25) {
+		length = max(length, 4*time.Second)
 		w.besiege()
 	}
-	w.storm(w.spread(2*time.Second, 6*time.Second))
+	w.storm(length)
 	w.heal()
 }
 
@@ -68,7 +70,8 @@ func (w *world) storm(length time.Duration) {
 // needs a fault of 2 s, which few random ones are.
 func (w *world) besiege() {
 	w.note(nil, "SIEGE")
-	for range 1 + w.rand.IntN(3) {
+	w.ask(w.scheduler, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 5}}}, forever)
+	for range 1 + w.rand.IntN(4) {
 		w.after(w.upTo(time.Second), func() {
 			w.siege = 6 * time.Second
 			pick(w, pick(w, routerFaults, routerFaults, storeFaults)...)(w)

@@ -215,7 +215,7 @@ func (c *Core) review(now time.Time) {
 	applied, hadRelays := c.state.Revision(), len(c.relays) > 0
 	mode := c.freshness.mode(now, applied, c.peers.anyAhead(now, applied))
 	c.relays = c.relays[:0]
-	if mode != Serving {
+	if mode != Serving && !c.calls.unheard { // or a one-way cut would swallow every packet
 		c.relays = c.peers.relays(c.relays, now, applied)
 	}
 	changed := mode != c.modeAt(now)
