@@ -37,6 +37,7 @@ func TestBadUsageExitsTwo(t *testing.T) {
 		"move 42":                          "not a task address",
 		"drain":                            "--rack",
 		"task list --state gone":           "lost",
+		"task list --state deleted":        "lost",
 		"status --patience 0s":             "more than zero",
 		"store --listen 192.0.2.1:1":       "data-dir",
 		"router --listen :7400":            "not a node address",

@@ -124,12 +124,12 @@ func (a *app) taskListCommand() *cobra.Command {
 		filter client.TaskFilter
 		quiet  bool
 	)
-	cmd := &cobra.Command{Use: "list", Short: "List tasks", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "list", Short: "List tasks that are not deleted", Args: cobra.NoArgs}
 	flags := cmd.Flags()
 	flags.StringVar(&filter.Host, "host", "", "only tasks on this host")
 	flags.StringVar(&filter.Rack, "rack", "", "only tasks in this rack")
 	flags.StringVar(&filter.Kind, "kind", "", "only tasks of this kind")
-	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost, client.TaskDeleted)
+	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost)
 	quietFlag(cmd, &quiet)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		return a.printTasks(s.ListTasks(ctx, filter), quiet)
