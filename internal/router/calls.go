@@ -40,9 +40,7 @@ type calls struct {
 	open    [purposes]call
 	last    Call
 	connect time.Duration // how long the latest first answer took
-	// unheard is set when a peer that the router hears has left a call unanswered, until any peer answers one.
-	unheard bool
-	behind  *peer // said that the router needs a snapshot, which has yet to be asked for
+	behind  *peer         // said that the router needs a snapshot, which has yet to be asked for
 }
 
 func (cs *calls) find(id Call) *call {
@@ -74,7 +72,7 @@ func (cs *calls) answer(now time.Time, c *call, next time.Duration) {
 	if !c.answered && !c.excused && now.Before(c.deadline) {
 		cs.connect = now.Sub(c.began)
 	}
-	c.answered, c.deadline, cs.unheard = true, now.Add(next), false
+	c.answered, c.deadline = true, now.Add(next)
 }
 
 // excuse gives every call until the given time, after the router itself has been off the CPU.

@@ -103,7 +103,12 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
-		c.detour.caller = from
+		if p := c.peers.find(from); p == nil {
+			c.detour.caller = from
+		} else if m.Reply && !m.Old {
+			p.ponged = now
+			c.review(now)
+		}
 		// With no table it forwards nothing, and must not draw hosts away from a stranded router that has one.
 		if mode := c.modeAt(now); !m.Reply && (mode == Serving || mode == Stranded && c.state.Revision() > 0) {
 			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
@@ -215,8 +220,8 @@ func (c *Core) review(now time.Time) {
 	applied, hadRelays := c.state.Revision(), len(c.relays) > 0
 	mode := c.freshness.mode(now, applied, c.peers.anyAhead(now, applied))
 	c.relays = c.relays[:0]
-	if mode != Serving && !c.calls.unheard { // or a one-way cut would swallow every packet
-		c.relays = c.peers.relays(c.relays, now, applied)
+	if mode != Serving {
+		c.relays = c.peers.relays(c.relays, now, applied, c.sender)
 	}
 	changed := mode != c.modeAt(now)
 	if mode != c.mode {

@@ -163,7 +163,6 @@ func (c *Core) watchPeers(now time.Time) {
 func (c *Core) watchCalls(now time.Time) {
 	for _, call := range c.calls.open {
 		if call.id != 0 && !now.Before(call.deadline) {
-			c.calls.unheard = c.calls.unheard || call.peer.inReach(now)
 			c.Failed(now, call.id, errSilent)
 		}
 	}

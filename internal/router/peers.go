@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -28,6 +29,8 @@ type peer struct {
 	applied addr.Revision
 	current bool // it has caught up itself
 	leader  bool
+
+	pinged, ponged time.Time // as a relay
 
 	// Its record as a source.
 	failures int // in a row
@@ -98,10 +101,20 @@ func (s *peerSet) anyAhead(now time.Time, applied addr.Revision) bool {
 	return slices.ContainsFunc(s.all, func(p *peer) bool { return p.applied > applied && p.inReach(now) })
 }
 
-// relays appends the serving routers in reach that are not behind the given revision.
-func (s *peerSet) relays(dst []addr.Locator, now time.Time, applied addr.Revision) []addr.Locator {
+var ping = new(wire.Ping)
+
+// relays appends the serving routers that are not behind the given revision, and that answer the pings which it sends
+// them. Their statuses alone would not show a one-way cut, which would swallow every packet.
+func (s *peerSet) relays(dst []addr.Locator, now time.Time, applied addr.Revision, sender wire.Sender) []addr.Locator {
 	for _, p := range s.all {
-		if !p.replica && p.current && p.applied >= applied && p.inReach(now) {
+		if p.replica || !p.current || p.applied < applied || !p.inReach(now) {
+			continue
+		}
+		if now.Sub(p.pinged) >= beatEvery {
+			p.pinged = now
+			sender.Send(p.locator, ping)
+		}
+		if now.Sub(p.ponged) < silentAfter {
 			dst = append(dst, p.locator)
 		}
 	}
