@@ -17,6 +17,8 @@ type hostNode struct {
 	rack string
 
 	agent       *agent.Agent // nil until the process has registered
+	config      agent.Config
+	keeper      *keeper // nil unless its tasks outlive the agent
 	incarnation uint64
 	copies      []*task
 	restarting  bool
@@ -27,7 +29,9 @@ type hostNode struct {
 	// highest is the highest version of each task that the host has used, in any of its lives.
 	highest map[addr.ID]addr.Revision
 	// busyFor is how long the work that is being taken off the loop will last.
-	busyFor time.Duration
+	busyFor   time.Duration
+	offloaded int
+	inline    bool // work stays on the loop
 }
 
 func newHostNode(n *node, rack string) *hostNode {
@@ -69,7 +73,7 @@ func (h *hostNode) registered(c *call) {
 	}
 	h.incarnation = uint64(c.Revision)
 	h.disowned = slices.ContainsFunc(w.changes[h.incarnation:], h.endedBy)
-	h.agent = agent.New(h.now(), agent.Config{
+	h.config = agent.Config{
 		Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
@@ -81,14 +85,26 @@ func (h *hostNode) registered(c *call) {
 			w.stats.Fenced++
 			h.after(0, func(time.Time) { h.restart(w.spread(ms, time.Second)) })
 		},
-	})
+	}
+	if w.outlive {
+		h.keeper = &keeper{Runtime: h.config.Runtime, guests: map[addr.ID]*keptGuest{}, floor: c.Revision}
+		h.config.Runtime, h.config.Journal = h.keeper, h.keeper
+	}
+	h.agent = agent.New(h.now(), h.config)
 	h.logic = h.agent
 }
 
 func (h *hostNode) offload(work func(), done func(time.Time)) {
 	h.busyFor = 0
-	work()
-	h.after(h.busyFor, done)
+	if work(); h.inline {
+		done(h.now())
+		return
+	}
+	h.offloaded++
+	h.after(h.busyFor, func(now time.Time) {
+		h.offloaded--
+		done(now)
+	})
 }
 
 // crash kills the agent and its tasks. A host keeps nothing on disk, so this is a reboot too.
@@ -102,7 +118,7 @@ func (h *hostNode) crash() {
 	for _, t := range slices.Clone(h.copies) {
 		t.vanish()
 	}
-	h.agent, h.incarnation, h.libelled, h.disowned = nil, 0, false, false
+	h.agent, h.keeper, h.incarnation, h.offloaded, h.libelled, h.disowned = nil, nil, 0, 0, false, false
 }
 
 func (h *hostNode) restart(after time.Duration) {

@@ -24,6 +24,7 @@ type node struct {
 	name    string
 	locator addr.Locator
 	codec   *wire.Codec
+	codecs  int // so far
 
 	lastWords []*packet
 
@@ -129,7 +130,8 @@ func (n *node) halt() {
 // newCodec gives the next process its own nonces, and no memory of the datagrams that the last one opened.
 func (n *node) newCodec() {
 	var err error
-	n.codec, err = wire.NewCodec(n.locator, fleetKey, rand.NewChaCha8([32]byte{byte(n.index), byte(n.life), byte(n.life >> 8)}))
+	n.codecs++
+	n.codec, err = wire.NewCodec(n.locator, fleetKey, rand.NewChaCha8([32]byte{byte(n.index), byte(n.codecs), byte(n.codecs >> 8)}))
 	must(err)
 }
 

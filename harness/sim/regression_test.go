@@ -363,3 +363,18 @@ func TestRouterPassesNoPacketToOneThatCannotHearIt(t *testing.T) {
 		mendHost()
 	})
 }
+
+func TestRestartedTargetRestoresNoSecondCopy(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.outlive = true
+		s.reimage(s.b)
+		x, chunks, releases := s.start(s.a), s.record(step(wire.StepChunk)), s.withhold(step(wire.StepRelease))
+		c := s.move(x.id, s.b, forever)
+		s.demand(time.Second, "the release", func() bool { return len(releases.packets) > 0 })
+		s.b.restartAgent()
+		chunks.replay()
+		s.expect(s.stats.Recoveries == 1 && len(s.b.copies) == 1, "the target has %v", s.b.copies)
+		releases.stop()
+		s.commits(c)
+	})
+}

@@ -49,14 +49,15 @@ func (v *Violation) Error() string {
 
 // Stats counts what happened, which shows that runs reach the cases they are meant to.
 type Stats struct {
-	Simulated time.Duration
-	Events    int
-	Changes   [feed.RouterRemoved + 1]int // committed, by feed.Kind
-	Outcomes  [state.Open + 1]int         // of calls, by state.Status
-	Echoes    int                         // messages that made the round trip
-	Fenced    int                         // hosts that were wrongly said to be off, and stopped
-	BadDisks  int                         // returns of a replica with an empty or old disk
-	Rejected  int                         // datagrams that did not open
+	Simulated  time.Duration
+	Events     int
+	Changes    [feed.RouterRemoved + 1]int // committed, by feed.Kind
+	Outcomes   [state.Open + 1]int         // of calls, by state.Status
+	Echoes     int                         // messages that made the round trip
+	Fenced     int                         // hosts that were wrongly said to be off, and stopped
+	Recoveries int                         // agents that restarted under live tasks
+	BadDisks   int                         // returns of a replica with an empty or old disk
+	Rejected   int                         // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
 }
@@ -73,6 +74,7 @@ func (s *Stats) Add(t Stats) {
 	}
 	s.Echoes += t.Echoes
 	s.Fenced += t.Fenced
+	s.Recoveries += t.Recoveries
 	s.BadDisks += t.BadDisks
 	s.Rejected += t.Rejected
 	s.LongestWait = max(s.LongestWait, t.LongestWait)

@@ -28,7 +28,8 @@ func TestSeeds(t *testing.T) {
 		"committed move": total.Changes[feed.TaskMoved], "aborted move": total.Changes[feed.MoveAborted],
 		"lost task": total.Changes[feed.TaskLost], "restarted task": total.Changes[feed.TaskRestarted],
 		"deleted task": total.Changes[feed.TaskDeleted], "fenced host": total.Fenced, "bad disk": total.BadDisks,
-		"refusal": total.Outcomes[state.Refused], "unknown outcome": total.Outcomes[state.Unknown], "echo": total.Echoes,
+		"restarted agent": total.Recoveries,
+		"refusal":         total.Outcomes[state.Refused], "unknown outcome": total.Outcomes[state.Unknown], "echo": total.Echoes,
 	} {
 		if n == 0 {
 			t.Errorf("%d seeds had no %s, so they test less than they should", count, what)

@@ -18,6 +18,7 @@ func (w *world) explore() {
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
 	})
 	w.habitOf, w.badDisks, w.haunted = w.randomHabits(), w.chance(0.6), w.chance(0.15)
+	w.outlive = w.chance(0.25)
 	if w.chance(0.4) {
 		w.note(nil, "ALL BULLETINS ARE LOST")
 		w.filters = append(w.filters, func(_ *packet, m wire.Message) bool { return m == nil || m.Type() != wire.TypeBulletin })
@@ -62,6 +63,9 @@ func (w *world) storm(length time.Duration) {
 		faults = append(faults, someOf(w, family, 0.6)...)
 	}
 	w.keepDoing(pick(w, 100*ms, 300*ms, time.Second), faults)
+	if w.outlive {
+		w.restartAgents()
+	}
 	w.ambush(pick(w, 0, 0, 0.01, 0.05))
 	w.run(length)
 }
@@ -86,6 +90,17 @@ func (w *world) besiege() {
 					w.crashHost(source)
 				}
 			})
+		}
+		return true
+	})
+}
+
+// restartAgents strikes at random times, and more often as a move's messages leave.
+func (w *world) restartAgents() {
+	w.keepDoing(500*ms, []func(*world){func(w *world) { pick(w, w.hosts...).restartAgent() }})
+	w.filters = append(w.filters, func(p *packet, m wire.Message) bool {
+		if _, ok := m.(*wire.Handoff); ok && !w.healed && p.from != p.to && w.chance(0.03) {
+			w.after(w.upTo(2*w.latency()), w.hostAt(pick(w, p.from, p.to).locator).restartAgent)
 		}
 		return true
 	})

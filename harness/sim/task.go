@@ -62,6 +62,9 @@ func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error)
 
 // occupy makes the runtime's work on the task take some time.
 func (l *life) occupy(h *hostNode, d time.Duration) {
+	if h.inline {
+		return
+	}
 	l.w.auditFlows()
 	h.busyFor, l.busyUntil = d, max(l.busyUntil, l.w.now+d)
 }

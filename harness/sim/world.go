@@ -46,6 +46,7 @@ type world struct {
 	calls     []*call
 	drains    []*drain
 
+	outlive  bool     // tasks outlive their agents
 	badDisks bool     // random crashes may spoil replicas' disks
 	undo     []func() // each ends a fault
 	healed   bool

@@ -53,7 +53,7 @@ func (a *Agent) fromSource(now time.Time, mv *move, m *wire.Handoff) {
 	a.timers.Set(&mv.timer, now)
 	switch {
 	case mv.word != 0:
-	case m.Step == wire.StepChunk:
+	case m.Step == wire.StepChunk && !mv.in.restored: // an agent that has restarted no longer knows which it had
 		a.receiveChunk(now, mv, m)
 	case m.Step == wire.StepRelease && mv.in.restored:
 		mv.word = wire.Running

@@ -78,8 +78,8 @@ func (t *tally) write(w io.Writer) {
 	fmt.Fprintf(w, "moves: %d begun, %d committed, %d aborted; tasks: %d lost, %d restarted, %d deleted\n",
 		t.Changes[feed.MoveBegun], t.Changes[feed.TaskMoved], t.Changes[feed.MoveAborted],
 		t.Changes[feed.TaskLost], t.Changes[feed.TaskRestarted], t.Changes[feed.TaskDeleted])
-	fmt.Fprintf(w, "calls: %d refused, %d unknown; %d hosts fenced; %d bad replica disks\n",
-		t.Outcomes[state.Refused], t.Outcomes[state.Unknown], t.Fenced, t.BadDisks)
+	fmt.Fprintf(w, "calls: %d refused, %d unknown; %d hosts fenced, %d agents restarted; %d bad replica disks\n",
+		t.Outcomes[state.Refused], t.Outcomes[state.Unknown], t.Fenced, t.Recoveries, t.BadDisks)
 	fmt.Fprintf(w, "streams: %d messages echoed; longest unexcused wait %v (seed %d)\n",
 		t.Echoes, t.LongestWait.Round(time.Millisecond), t.slowest)
 }
