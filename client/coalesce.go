@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Once more than crowd creations and deletions are open, further ones wait up to gatherTime to share
+	// Once more than crowd writes that can be batched are open, further ones wait up to gatherTime to share
 	// a call. An HTTP/2 call costs several times what the store spends on a small write.
 	crowd      = 16
 	gatherTime = time.Millisecond
@@ -28,7 +28,7 @@ const (
 
 var errUnanswered = errors.New("the leader ended a batch without answering this write")
 
-// A coalescer sends concurrent creations and deletions to one replica in batches. Each is answered as it
+// A coalescer sends concurrent creations, deletions and moves to one replica in batches. Each is answered as it
 // would have been alone, and as soon as it ends, so a slow one holds up no other.
 type coalescer struct {
 	perchv1.StoreServiceClient
@@ -63,6 +63,11 @@ func (c *coalescer) DeleteTasks(ctx context.Context, r *connect.Request[perchv1.
 		&perchv1.BatchWrite{Request: &perchv1.BatchWrite_Delete{Delete: r.Msg}}, (*perchv1.BatchAnswer).GetDelete)
 }
 
+func (c *coalescer) Move(ctx context.Context, r *connect.Request[perchv1.MoveRequest]) (*connect.Response[perchv1.MoveResponse], error) {
+	return coalesce(ctx, c, r, c.StoreServiceClient.Move,
+		&perchv1.BatchWrite{Request: &perchv1.BatchWrite_Move{Move: r.Msg}}, (*perchv1.BatchAnswer).GetMove)
+}
+
 func coalesce[Request, Response any](ctx context.Context, c *coalescer, r *connect.Request[Request],
 	alone func(context.Context, *connect.Request[Request]) (*connect.Response[Response], error),
 	write *perchv1.BatchWrite, pick func(*perchv1.BatchAnswer) *Response,
@@ -81,7 +86,9 @@ func coalesce[Request, Response any](ctx context.Context, c *coalescer, r *conne
 	select {
 	case got := <-replied:
 		b.waiting.Add(-1) // the stream is left to end by itself, which is cheaper than a reset
-		if failure := got.answer.GetError(); failure != nil {
+		if failure := got.answer.GetError(); failure.GetCode() == uint32(connect.CodeInvalidArgument) {
+			return alone(ctx, r) // nothing was proposed, and an older leader may only not take it in a batch
+		} else if failure != nil {
 			return nil, rpc.FromBatchError(failure)
 		}
 		if response := pick(got.answer); response != nil {

@@ -12,16 +12,19 @@ import (
 )
 
 // Batch answers deletions of task 1 at once. It never answers the others, and waits for the caller to leave.
+// Like the first release, it takes no moves.
 func (r fakeReplica) Batch(ctx context.Context, request *connect.Request[perchv1.BatchRequest], out *connect.ServerStream[perchv1.BatchResponse]) error {
 	slow := false
 	for i, w := range request.Msg.Writes {
-		if w.GetDelete().Ids[0] != 1 {
+		answer := &perchv1.BatchAnswer{Index: uint32(i), Response: &perchv1.BatchAnswer_Delete{Delete: &perchv1.DeleteTasksResponse{Result: committed, Count: 1}}}
+		if w.GetDelete() == nil {
+			answer.Response = &perchv1.BatchAnswer_Error{Error: &perchv1.BatchError{Code: uint32(connect.CodeInvalidArgument)}}
+		} else if w.GetDelete().Ids[0] != 1 {
 			slow = true
 			r.batches <- ctx
 			continue
 		}
-		answer := &perchv1.BatchAnswer_Delete{Delete: &perchv1.DeleteTasksResponse{Result: committed, Count: 1}}
-		if err := out.Send(&perchv1.BatchResponse{Answers: []*perchv1.BatchAnswer{{Index: uint32(i), Response: answer}}}); err != nil {
+		if err := out.Send(&perchv1.BatchResponse{Answers: []*perchv1.BatchAnswer{answer}}); err != nil {
 			return err
 		}
 	}
@@ -54,4 +57,16 @@ func TestASlowWriteHoldsUpNoOtherAndItsCallerCanLeave(t *testing.T) {
 		t.Fatalf("the write that was left ended as %v", err)
 	}
 	<-call.Done()
+}
+
+func TestAMoveThatALeaderWillNotBatchGoesAlone(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := f.acquainted(patient)
+	c.leaders.current().leader.StoreServiceClient.(*coalescer).open.Add(crowd)
+	before := len(f.attempts())
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	if want(t, err, Committed, ""); len(f.attempts()) != before+1 {
+		t.Fatalf("the attempts had the ids %q", f.attempts())
+	}
 }

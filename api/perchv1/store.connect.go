@@ -110,7 +110,7 @@ type StoreServiceClient interface {
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
-	// Carries many independent creations and deletions, and streams their answers as they end.
+	// Carries many independent creations, deletions and moves, and streams their answers as they end.
 	Batch(context.Context, *connect.Request[BatchRequest]) (*connect.ServerStreamForClient[BatchResponse], error)
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
@@ -460,7 +460,7 @@ type StoreServiceHandler interface {
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
-	// Carries many independent creations and deletions, and streams their answers as they end.
+	// Carries many independent creations, deletions and moves, and streams their answers as they end.
 	Batch(context.Context, *connect.Request[BatchRequest], *connect.ServerStream[BatchResponse]) error
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)

@@ -1018,6 +1018,7 @@ type BatchWrite struct {
 	//
 	//	*BatchWrite_Create
 	//	*BatchWrite_Delete
+	//	*BatchWrite_Move
 	Request       isBatchWrite_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1078,6 +1079,15 @@ func (x *BatchWrite) GetDelete() *DeleteTasksRequest {
 	return nil
 }
 
+func (x *BatchWrite) GetMove() *MoveRequest {
+	if x != nil {
+		if x, ok := x.Request.(*BatchWrite_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isBatchWrite_Request interface {
 	isBatchWrite_Request()
 }
@@ -1090,9 +1100,16 @@ type BatchWrite_Delete struct {
 	Delete *DeleteTasksRequest `protobuf:"bytes,2,opt,name=delete,proto3,oneof"`
 }
 
+type BatchWrite_Move struct {
+	// The first release answers this with INVALID_ARGUMENT.
+	Move *MoveRequest `protobuf:"bytes,3,opt,name=move,proto3,oneof"`
+}
+
 func (*BatchWrite_Create) isBatchWrite_Request() {}
 
 func (*BatchWrite_Delete) isBatchWrite_Request() {}
+
+func (*BatchWrite_Move) isBatchWrite_Request() {}
 
 type BatchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1148,6 +1165,7 @@ type BatchAnswer struct {
 	//	*BatchAnswer_Create
 	//	*BatchAnswer_Delete
 	//	*BatchAnswer_Error
+	//	*BatchAnswer_Move
 	Response      isBatchAnswer_Response `protobuf_oneof:"response"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1224,6 +1242,15 @@ func (x *BatchAnswer) GetError() *BatchError {
 	return nil
 }
 
+func (x *BatchAnswer) GetMove() *MoveResponse {
+	if x != nil {
+		if x, ok := x.Response.(*BatchAnswer_Move); ok {
+			return x.Move
+		}
+	}
+	return nil
+}
+
 type isBatchAnswer_Response interface {
 	isBatchAnswer_Response()
 }
@@ -1240,11 +1267,17 @@ type BatchAnswer_Error struct {
 	Error *BatchError `protobuf:"bytes,4,opt,name=error,proto3,oneof"`
 }
 
+type BatchAnswer_Move struct {
+	Move *MoveResponse `protobuf:"bytes,5,opt,name=move,proto3,oneof"`
+}
+
 func (*BatchAnswer_Create) isBatchAnswer_Response() {}
 
 func (*BatchAnswer_Delete) isBatchAnswer_Response() {}
 
 func (*BatchAnswer_Error) isBatchAnswer_Response() {}
+
+func (*BatchAnswer_Move) isBatchAnswer_Response() {}
 
 // The RPC error that a write would have got by itself.
 type BatchError struct {
@@ -1809,7 +1842,7 @@ var File_perch_v1_tasks_proto protoreflect.FileDescriptor
 
 const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"q\n" +
+	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"q\n" +
 	"\tTaskGroup\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x14\n" +
@@ -1876,19 +1909,21 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"<\n" +
 	"\fBatchRequest\x12,\n" +
-	"\x06writes\x18\x01 \x03(\v2\x14.perch.v1.BatchWriteR\x06writes\"\x87\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x14.perch.v1.BatchWriteR\x06writes\"\xb4\x01\n" +
 	"\n" +
 	"BatchWrite\x126\n" +
 	"\x06create\x18\x01 \x01(\v2\x1c.perch.v1.CreateTasksRequestH\x00R\x06create\x126\n" +
-	"\x06delete\x18\x02 \x01(\v2\x1c.perch.v1.DeleteTasksRequestH\x00R\x06deleteB\t\n" +
+	"\x06delete\x18\x02 \x01(\v2\x1c.perch.v1.DeleteTasksRequestH\x00R\x06delete\x12+\n" +
+	"\x04move\x18\x03 \x01(\v2\x15.perch.v1.MoveRequestH\x00R\x04moveB\t\n" +
 	"\arequest\"@\n" +
 	"\rBatchResponse\x12/\n" +
-	"\aanswers\x18\x01 \x03(\v2\x15.perch.v1.BatchAnswerR\aanswers\"\xcf\x01\n" +
+	"\aanswers\x18\x01 \x03(\v2\x15.perch.v1.BatchAnswerR\aanswers\"\xfd\x01\n" +
 	"\vBatchAnswer\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x127\n" +
 	"\x06create\x18\x02 \x01(\v2\x1d.perch.v1.CreateTasksResponseH\x00R\x06create\x127\n" +
 	"\x06delete\x18\x03 \x01(\v2\x1d.perch.v1.DeleteTasksResponseH\x00R\x06delete\x12,\n" +
-	"\x05error\x18\x04 \x01(\v2\x14.perch.v1.BatchErrorH\x00R\x05errorB\n" +
+	"\x05error\x18\x04 \x01(\v2\x14.perch.v1.BatchErrorH\x00R\x05error\x12,\n" +
+	"\x04move\x18\x05 \x01(\v2\x16.perch.v1.MoveResponseH\x00R\x04moveB\n" +
 	"\n" +
 	"\bresponse\"n\n" +
 	"\n" +
@@ -1995,7 +2030,9 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*Task)(nil),                // 28: perch.v1.Task
 	(TaskState)(0),              // 29: perch.v1.TaskState
 	(*OpenMove)(nil),            // 30: perch.v1.OpenMove
-	(*NotLeader)(nil),           // 31: perch.v1.NotLeader
+	(*MoveRequest)(nil),         // 31: perch.v1.MoveRequest
+	(*MoveResponse)(nil),        // 32: perch.v1.MoveResponse
+	(*NotLeader)(nil),           // 33: perch.v1.NotLeader
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
@@ -2013,22 +2050,24 @@ var file_perch_v1_tasks_proto_depIdxs = []int32{
 	15, // 12: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
 	2,  // 13: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
 	11, // 14: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
-	17, // 15: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
-	3,  // 16: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
-	13, // 17: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
-	18, // 18: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
-	31, // 19: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
-	27, // 20: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	28, // 21: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
-	23, // 22: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 23: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	26, // 24: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	23, // 25: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 15: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
+	17, // 16: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
+	3,  // 17: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
+	13, // 18: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
+	18, // 19: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
+	32, // 20: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
+	33, // 21: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	27, // 22: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	28, // 23: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	23, // 24: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 25: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	26, // 26: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	23, // 27: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -2036,15 +2075,18 @@ func file_perch_v1_tasks_proto_init() {
 	if File_perch_v1_tasks_proto != nil {
 		return
 	}
+	file_perch_v1_moves_proto_init()
 	file_perch_v1_types_proto_init()
 	file_perch_v1_tasks_proto_msgTypes[14].OneofWrappers = []any{
 		(*BatchWrite_Create)(nil),
 		(*BatchWrite_Delete)(nil),
+		(*BatchWrite_Move)(nil),
 	}
 	file_perch_v1_tasks_proto_msgTypes[16].OneofWrappers = []any{
 		(*BatchAnswer_Create)(nil),
 		(*BatchAnswer_Delete)(nil),
 		(*BatchAnswer_Error)(nil),
+		(*BatchAnswer_Move)(nil),
 	}
 	file_perch_v1_tasks_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}

@@ -59,8 +59,13 @@ func (s service) batchWrite(ctx context.Context, index int, w *perchv1.BatchWrit
 		if res, err = s.DeleteTasks(ctx, connect.NewRequest(r.Delete)); err == nil {
 			answer.Response = &perchv1.BatchAnswer_Delete{Delete: res.Msg}
 		}
+	case *perchv1.BatchWrite_Move:
+		var res *connect.Response[perchv1.MoveResponse]
+		if res, err = s.Move(ctx, connect.NewRequest(r.Move)); err == nil {
+			answer.Response = &perchv1.BatchAnswer_Move{Move: res.Msg}
+		}
 	default:
-		err = invalid(errors.New("the write is neither a creation nor a deletion"))
+		err = invalid(errors.New("the write is not a creation, a deletion or a move"))
 	}
 	if err != nil {
 		answer.Response = &perchv1.BatchAnswer_Error{Error: rpc.ToBatchError(err)}

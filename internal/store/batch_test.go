@@ -63,6 +63,19 @@ func TestWritesInABatchEndAsTheyWouldAlone(t *testing.T) {
 	}
 }
 
+func TestEachMoveInABatchGetsItsOwnAnswer(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	first := c.create(2, "h0")
+	move := func(id addr.ID, to string) *perchv1.BatchWrite {
+		return &perchv1.BatchWrite{Request: &perchv1.BatchWrite_Move{Move: &perchv1.MoveRequest{Address: id.String(), To: to}}}
+	}
+	a := must(c.batch(c.leader(), move(first, "h0"), move(first+1, "h1")))
+	if moved := a[1].GetMove(); a[0].GetMove().GetResult().GetReason() != perchv1.Reason_REASON_NO_TARGET ||
+		moved.GetResult().GetOutcome() != perchv1.Outcome_OUTCOME_COMMITTED || moved.GetTask().GetHost() != "h1" {
+		t.Fatalf("the answers are %v", a)
+	}
+}
+
 func TestACrowdOfWritesTakesEffectOnceAcrossALeadersDeath(t *testing.T) {
 	const callers, rounds = 200, 10
 	c := newCluster(t, 3, 4)
