@@ -40,6 +40,7 @@ rule that silence decides nothing, and forwarding goes on meanwhile.
   A little slower, and every new leader would have fallen at the same place. It now copies the accounts as they came.
 - An agent that restarted in mid-census forgot to report a task that had ended with it. Found by reading.
 
-The final commit takes 4 s at 2 million tasks on a busy machine, on each replica's own thread, and the leader was
-elected again afterwards. It is already committed by then, so it was left. The whole-cluster simulation does not
+The final commit took 4 s at 2 million tasks on a busy machine, on each replica's own thread, and the leader was
+elected again afterwards. Half of it was lookups in one map of every task; sorting the claims instead took it from 3.3 s
+to 1.5 s. It is already committed by then, so it was not split. The whole-cluster simulation does not
 play a lost history: its checkers assume one sequence of revisions.

@@ -122,6 +122,7 @@ func (a *app) routerCommand() *cobra.Command {
 	}
 	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		heap.Govern()
 		return router.Start(ctx, cfg)
 	})
 }

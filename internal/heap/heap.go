@@ -1,7 +1,7 @@
 // Package heap sets the garbage collector's pace for a process that holds a large table.
 //
 // By default Go lets the heap grow by its own size between collections. But a table without pointers costs a
-// collection nothing, so doubling it buys nothing. Here the heap grows by the size of what must be scanned.
+// collection nothing, so doubling it buys nothing. Here the heap grows by half of what must be scanned.
 package heap
 
 import (
@@ -42,7 +42,7 @@ func adjust(last pace) {
 	live, scanned, stacks := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 	next := pace{last.percent, samples[3].Value.Uint64(), time.Now()}
 	busy := float64(next.allocated-last.allocated) * float64(leastGap) / float64(max(next.at.Sub(last.at), leastGap/4))
-	room := max(leastRoom, scanned+stacks, uint64(busy))
+	room := max(leastRoom, (scanned+stacks)/2, uint64(busy))
 	// Setting it stops the world, so small changes are not worth making.
 	if percent := int(min(1+100*room/(live+stacks+1), mostPercent)); 8*max(percent-last.percent, last.percent-percent) > last.percent {
 		next.percent = percent

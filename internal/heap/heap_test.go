@@ -29,7 +29,7 @@ func TestRoomFollowsPointersAndNotSize(t *testing.T) {
 	awaitRoom(t, leastRoom*3/4, leastRoom*5/4)
 	table := make([]byte, 8*leastRoom)
 	awaitRoom(t, leastRoom*3/4, leastRoom*5/4)
-	pointers := make([]*byte, 4*leastRoom/8)
+	pointers := make([]*byte, 8*leastRoom/8)
 	awaitRoom(t, 3*leastRoom, 5*leastRoom)
 	runtime.KeepAlive(table)
 	runtime.KeepAlive(pointers)

@@ -77,6 +77,7 @@ type routerMember struct {
 
 func (p *Process) startRouter(n scenario.Node, fresh bool) error {
 	network := p.network(n)
+	heap.Govern() // as `perch router` does
 	r, err := router.Start(context.Background(), router.Config{
 		Cluster: p.cluster,
 		Listen:  p.addresses.Locator(p.config.Layout.Number(n)),
