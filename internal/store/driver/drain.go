@@ -79,7 +79,7 @@ func (l *leader) startDrain(now time.Time, drain *state.Drain, wait time.Duratio
 	for i, id := range drain.Hosts {
 		s := &r.sources[i]
 		s.host = l.m.Host(id)
-		s.todo = slices.Clone(l.m.TasksOn(s.host))
+		s.todo = l.m.TasksOn(s.host)
 		r.open += s.host.Outgoing()
 		r.offerTurn(now, s)
 		if drain.Stages[i] == state.Empty {

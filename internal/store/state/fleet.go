@@ -89,7 +89,7 @@ func (m *Machine) gone(h *Host) uint32 {
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {
 		h.Off, h.Suspect, h.Acked, h.Ghost = true, false, 0, Ghost{h.Locator, h.Incarnation}
-		h.tasks, h.count, h.moves, h.incoming = nil, 0, nil, 0
+		h.tasks, h.count, h.moves, h.incoming = idList{}, 0, nil, 0
 	})
 	for _, id := range tasks {
 		if _, moving := m.feed.Move(id); !moving {

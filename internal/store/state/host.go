@@ -31,8 +31,8 @@ type Host struct {
 	orders []order // those after Acked
 
 	// The rest follows from the state, and is rebuilt by Restore.
-	tasks    []addr.ID // its tasks, among some that have left
-	tidy     bool      // tasks is sorted and exact
+	tasks    idList // its tasks, among some that have left
+	tidy     bool   // tasks is sorted and exact
 	count    int
 	moves    []*Move // open ones that this incarnation is party to, by id
 	incoming int     // of those, the ones that it is the target of
@@ -171,27 +171,30 @@ func without[T comparable](all []T, v T) []T {
 	return slices.DeleteFunc(all, func(x T) bool { return x == v })
 }
 
-// TasksOn returns the tasks that are mapped to a host, in order.
+// TasksOn returns the tasks that are mapped to a host, in order. The caller may keep them.
 func (m *Machine) TasksOn(h *Host) []addr.ID {
+	ids := h.tasks.all()
 	if !h.tidy {
-		slices.Sort(h.tasks)
-		h.tasks = slices.DeleteFunc(slices.Compact(h.tasks), func(id addr.ID) bool {
+		slices.Sort(ids)
+		ids = slices.DeleteFunc(slices.Compact(ids), func(id addr.ID) bool {
 			t, _ := m.feed.Table().Get(id)
 			return t.Locator != h.Locator
 		})
-		h.tidy = true
+		h.tasks, h.tidy = idList{}, true
+		for _, id := range ids {
+			h.tasks.add(id)
+		}
 	}
-	return h.tasks
+	return ids
 }
 
 // arrive notes that n tasks from first on are now mapped to h.
 func (m *Machine) arrive(h *Host, first addr.ID, n int) {
-	if last := len(h.tasks) - 1; last >= 0 && h.tasks[last] >= first {
+	if h.tasks.last >= first {
 		h.tidy = false
 	}
-	h.tasks = slices.Grow(h.tasks, n)
 	for i := range addr.ID(n) {
-		h.tasks = append(h.tasks, first+i)
+		h.tasks.add(first + i)
 	}
 	h.count += n
 	h.reseat()
@@ -202,8 +205,8 @@ func (m *Machine) arrive(h *Host, first addr.ID, n int) {
 func (m *Machine) depart(h *Host) {
 	h.count--
 	h.tidy = false
-	if len(h.tasks) > 2*h.count+8 {
-		h.tasks = slices.Clone(m.TasksOn(h))
+	if h.tasks.len > 2*h.count+8 {
+		m.TasksOn(h)
 	}
 	h.reseat()
 }

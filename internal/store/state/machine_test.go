@@ -174,8 +174,8 @@ func TestKindsOfDeletedTasksAreForgotten(t *testing.T) {
 			t.Errorf("task %d is of kind %q", task.ID, got)
 		}
 	}
-	if len(w.kinds.runs) > 100 || len(w.HostNamed("h").tasks) > 40 {
-		t.Errorf("10 tasks take %d runs and %d places", len(w.kinds.runs), len(w.HostNamed("h").tasks))
+	if len(w.kinds.runs) > 100 || w.HostNamed("h").tasks.len > 40 {
+		t.Errorf("10 tasks take %d runs and %d places", len(w.kinds.runs), w.HostNamed("h").tasks.len)
 	}
 }
 

@@ -35,7 +35,6 @@ func checkInvariants(t failer, m *Machine) {
 	}
 	for _, h := range m.hosts {
 		copied := *h // TasksOn tidies, which would hide a fault in when that happens
-		copied.tasks = slices.Clone(h.tasks)
 		if got := m.TasksOn(&copied); !slices.Equal(got, on[h]) || h.count != len(got) {
 			t.Fatalf("%s has %d tasks %v, want %v", h.Name, h.count, got, on[h])
 		}

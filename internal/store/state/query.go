@@ -93,10 +93,10 @@ func (m *Machine) candidates(f Filter) (ids []addr.ID, ok bool) {
 
 // listedOn is TasksOn, with the tasks that an earlier incarnation left in mid-move.
 func (m *Machine) listedOn(h *Host) []addr.ID {
+	ids := m.TasksOn(h)
 	if h.outgoing == len(h.moves)-h.incoming {
-		return m.TasksOn(h)
+		return ids
 	}
-	ids := slices.Clone(m.TasksOn(h))
 	for _, open := range m.feed.Moves() {
 		if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
 			ids = append(ids, open.Task)

@@ -100,10 +100,10 @@ func addTasks(m *Machine) error {
 				return fmt.Errorf("task %v is on no host", t.ID)
 			}
 		}
-		h.tasks = append(h.tasks, t.ID)
+		h.tasks.add(t.ID)
 	}
 	for _, h := range m.hosts {
-		h.count, h.tidy = len(h.tasks), true
+		h.count, h.tidy = h.tasks.len, true
 		h.reseat()
 	}
 	return nil
