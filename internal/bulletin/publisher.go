@@ -16,12 +16,15 @@ import (
 )
 
 const (
-	// While news keeps coming, a router's hosts are woken once in a lap on average, and never over 20,000 a
-	// second. After a lull it may run ahead of that by a few laps, so that a burst goes out at once.
-	minLap     = 20 * time.Millisecond
-	minTurn    = 50 * time.Microsecond
-	burstLaps  = 3
-	burstTurns = 750
+	// While news keeps coming, as in a drain, a router's hosts are woken once in a lap on average. After a lull it
+	// may run a few laps ahead of that, so that a burst of moves goes out at once.
+	minLap    = 60 * time.Millisecond
+	lull      = 20 * time.Millisecond
+	burstLaps = 3
+
+	// gather is how long news for many hosts waits if nothing else is going out. The rest of its burst is usually
+	// a commit or two behind, and would wake them all again.
+	gather = 4 * time.Millisecond
 
 	// A router forwards between steps. One that is held back by the pace takes a step each millisecond.
 	step         = time.Millisecond
@@ -67,7 +70,7 @@ type Config struct {
 	Self   addr.Locator
 	Sender wire.Sender
 	Rand   *rand.Rand
-	// Lap, if it is set, is the least time in which all the hosts are sent a bulletin, even after a lull.
+	// Lap, if it is longer than the default, is how often each host is woken while news keeps coming.
 	Lap time.Duration
 }
 
@@ -91,8 +94,10 @@ type Publisher struct {
 	turns, resends, faults budget
 
 	stepAt    time.Time
+	newsAt    time.Time
+	sending   bool      // the queue has not emptied since the last step
 	timing    time.Time // when the last step began, until the next Tick shows how long it took
-	confirmAt time.Time
+	confirmed bool      // since the last news
 	beatAt    time.Time
 	inRound   time.Duration
 
@@ -104,7 +109,7 @@ type Publisher struct {
 
 // NewPublisher returns a publisher with no hosts, whose news starts after a revision.
 func NewPublisher(cfg Config, revision addr.Revision) *Publisher {
-	p := &Publisher{self: cfg.Self, sender: cfg.Sender, rand: cfg.Rand, lap: cfg.Lap}
+	p := &Publisher{self: cfg.Self, sender: cfg.Sender, rand: cfg.Rand, lap: max(cfg.Lap, minLap)}
 	p.Reset(revision)
 	return p
 }
@@ -140,7 +145,8 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 				p.enqueue(r, p.archive.head)
 			}
 		}
-		p.confirmAt = now.Add(confirmAfter)
+		p.noteLull(now)
+		p.newsAt, p.confirmed = now, false
 	}
 	p.archive.head = c.Revision
 	switch r := p.byHost[c.Locator]; {
@@ -245,8 +251,8 @@ func (p *Publisher) Beat(now time.Time) {
 		}
 	}
 	p.inRound = (p.inRound + elapsed) % round
-	if !p.confirmAt.IsZero() && !now.Before(p.confirmAt) && len(p.queue) < turnsPerStep {
-		p.confirmAt = time.Time{}
+	if !p.confirmed && now.Sub(p.newsAt) >= confirmAfter && len(p.queue) < turnsPerStep {
+		p.confirmed = true
 		for r := range p.all() {
 			if r.unconfirmed {
 				p.enqueue(r, p.archive.head)
@@ -283,36 +289,40 @@ func (p *Publisher) Tick(now time.Time, state *feed.State) {
 	if p.serving && p.reassign {
 		p.assign(state.Hosts())
 	}
-	if !p.serving || len(p.queue) == 0 || now.Before(p.stepAt) {
+	if !p.serving || len(p.queue) == 0 {
 		return
 	}
-	turn, burst := p.pace()
+	if !p.sending && len(p.queue) > turnsPerStep {
+		p.sending, p.stepAt = true, now.Add(gather)
+	}
+	if !now.Before(p.stepAt) {
+		p.takeStep(now, state)
+	}
+}
+
+func (p *Publisher) noteLull(now time.Time) {
+	if now.Sub(p.newsAt) >= lull {
+		p.turns = budget{}
+	}
+}
+
+func (p *Publisher) takeStep(now time.Time, state *feed.State) {
+	p.noteLull(now)
+	owed := func() time.Duration { return -p.turns.left(now, burstLaps*p.lap) }
 	limit := p.stats.Sent + pagesPerStep
-	for range turnsPerStep {
-		if len(p.queue) == 0 || p.stats.Sent >= limit || p.turns.left(now, burst) < 0 {
-			break
-		}
-		p.turns.spend(turn)
+	for turns := 0; turns < turnsPerStep && len(p.queue) > 0 && p.stats.Sent < limit && owed() <= 0; turns++ {
+		p.turns.spend(p.lap / time.Duration(len(p.byHost)))
 		if !p.visit(p.queue[0], state) {
 			break
 		}
 		p.dequeue()
 	}
-	if p.stepAt = now; len(p.queue) > 0 {
-		if p.timing = now; p.turns.left(now, burst) < 0 {
-			p.stepAt = now.Add(max(step, -p.turns.left(now, burst)))
-		}
+	if p.sending, p.stepAt = len(p.queue) > 0, now; p.sending {
+		p.timing = now
 	}
-}
-
-// pace returns the time that one host's turn is charged, and how much of it a lull saves up.
-func (p *Publisher) pace() (turn, burst time.Duration) {
-	hosts := len(p.byHost)
-	turn = max(max(p.lap, minLap)/time.Duration(hosts), minTurn)
-	if p.lap > 0 {
-		return turn, max(step, turn*time.Duration(min(hosts/8, turnsPerStep)))
+	if p.sending && owed() > 0 {
+		p.stepAt = now.Add(max(step, min(owed(), lull)))
 	}
-	return turn, turn * time.Duration(min(burstLaps*hosts, burstTurns))
 }
 
 // visit sends a host what it is owed, and reports whether that was all.

@@ -224,34 +224,39 @@ func (f *fleet) told() (n int) {
 	return n
 }
 
-func TestALongLapIsSpreadOverItsWholeLength(t *testing.T) {
-	f := newFleet(t, 1, 1000)
-	f.run(time.Second)
-	f.publishers[0].lap = time.Second
-	f.advance(1)
-	for quarter := 1; quarter <= 4; quarter++ {
-		f.run(250 * time.Millisecond)
-		if want := 250 * quarter; f.told() < want || f.told() > want+turnsPerStep+1 {
-			t.Errorf("%d hosts were told in %d quarters of the lap", f.told(), quarter)
+func TestAFloodGoesOutByLaps(t *testing.T) {
+	for _, lap := range []time.Duration{minLap, 500 * time.Millisecond} {
+		f := newFleet(t, 1, 2*turnsPerStep)
+		f.publishers[0].lap = lap
+		f.run(time.Second)
+		in := f.hosts[firstHost]
+		before := in.bulletins
+		for range 2000 {
+			f.advance(1)
+			f.run(step)
+		}
+		// Each bulletin of a long lap takes several pages.
+		pages := 1 + int(lap/step)*12/wire.NewsRoom
+		if got, laps := in.bulletins-before, int(2*time.Second/lap); got < laps || got > pages*laps+burstLaps+2 {
+			t.Errorf("a host was sent %d bulletins in %d laps", got, laps)
 		}
 	}
 }
 
-func TestABurstGoesOutAtOnceAndAFloodByLaps(t *testing.T) {
+func TestBurstsWithLullsBetweenThemGoOutAtOnce(t *testing.T) {
 	f := newFleet(t, 1, 2*turnsPerStep)
 	f.run(time.Second)
-	f.advance(1)
-	if f.run(2 * step); f.told() != len(f.hosts) {
-		t.Errorf("%d hosts were told at once", f.told())
-	}
-	in := f.hosts[firstHost]
-	before := in.bulletins
-	for range 1000 {
+	for range 20 {
 		f.advance(1)
 		f.run(step)
+		f.advance(2)
+		if f.run(gather + step); f.told() != len(f.news)*len(f.hosts) {
+			t.Fatalf("%d of %d were told at once", f.told(), len(f.news)*len(f.hosts))
+		}
+		f.run(minLap / 2)
 	}
-	if got, laps := in.bulletins-before, int(time.Second/minLap); got < laps || got > laps+burstLaps+1 {
-		t.Errorf("a host was sent %d bulletins in %d laps", got, laps)
+	if got := f.hosts[firstHost].bulletins; got > 20+2 {
+		t.Errorf("20 bursts took %d bulletins", got)
 	}
 }
 
@@ -285,6 +290,7 @@ func TestASlowStepLeavesTheRouterTimeForItsFeed(t *testing.T) {
 	p := f.publishers[0]
 	f.run(time.Second)
 	f.advance(1)
+	f.run(gather)
 	p.Tick(f.now, f.state)
 	sent, end := p.stats.Sent, f.now.Add(4*step)
 	if p.Tick(end, f.state); sent == 0 || p.stats.Sent != sent || p.Deadline().Sub(end) != 2*step {

@@ -114,7 +114,7 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "router", Short: "Run a router", Long: "Run a router. It adds itself to the cluster."}
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
-	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "spread each round of bulletins over at least this long")
+	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "while moves keep coming, wake each host about this often (default and least: 60ms)")
 	cmd.AddCommand(a.routerRemoveCommand())
 	check := func(n node) error {
 		cfg.Cluster, cfg.Listen = n.cluster, n.listen

@@ -48,8 +48,8 @@ type Config struct {
 	// Shards is how many sockets share the address, each served by its own goroutine. Zero means one
 	// for each core, up to 8. A network that is no transport.Spreader has one.
 	Shards int
-	// BulletinLap is the least time in which the router tells all its hosts of a move, and so bounds how
-	// often each is woken. Zero is as fast as the router's own pace allows.
+	// BulletinLap is how often each host is sent a bulletin while moves keep coming, and so how long their commits
+	// wait. It has no effect below the default.
 	BulletinLap time.Duration
 }
 
