@@ -89,7 +89,16 @@ func (a *Agent) Resolve(now time.Time, ids []addr.ID, done func()) {
 		return
 	}
 	a.lookups.waiting = append(a.lookups.waiting, &resolution{unsent: ids, unanswered: len(ids), done: done})
+	a.expectEntries(len(ids))
 	a.fillWindow(now)
+}
+
+// resolving counts the identifiers that Resolve has yet to ask about.
+func (a *Agent) resolving() (n int) {
+	for _, r := range a.lookups.waiting {
+		n += len(r.unsent)
+	}
+	return n
 }
 
 func (a *Agent) fillWindow(now time.Time) {

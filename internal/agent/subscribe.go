@@ -15,9 +15,13 @@ const (
 	// fullPage is about as many interests as one datagram takes. That many do not wait.
 	fullPage = 200
 
+	// A host with more than maxPending to add ends its subscription. It then gets all the news, and lists its
+	// cache afresh when the router has time.
+	maxPending = 4 * fullPage
+
 	// An unanswered Subscribe is repeated, each time after twice as long, for up to 13 s.
-	subscribeRetry = 50 * time.Millisecond
-	maxSubscribes  = 8
+	subscribeRetry = 200 * time.Millisecond
+	maxSubscribes  = 6
 )
 
 // subscription tells the router that sends this host's bulletins which tasks are cached here. The router starts
@@ -51,18 +55,36 @@ func (a *Agent) wantNewsOf(now time.Time, id addr.ID) {
 	if s.ticket == 0 {
 		return
 	}
-	if s.pending = append(s.pending, id); len(s.pending) > 2*a.cache.Len() { // most have been evicted since
-		a.listCache()
-	}
+	s.pending = append(s.pending, id)
 	a.subscribeSoon(now)
+	a.expectEntries(0)
 }
 
-func (a *Agent) listCache() {
-	s := &a.subscription
-	s.pending = make([]addr.ID, 0, a.cache.Len())
-	for e := range a.cache.All() {
-		s.pending = append(s.pending, e.ID)
+// expectEntries is called before many tasks enter the cache.
+func (a *Agent) expectEntries(n int) {
+	s, limit := &a.subscription, maxPending
+	if !s.complete {
+		limit += a.cache.Len()
 	}
+	if s.ticket != 0 && len(s.pending)+n > limit {
+		a.abandonSubscription()
+	}
+}
+
+// abandonSubscription doubts the entries whose news the router may have left out. If the router does not hear of
+// this, it stops once one of its bulletins is refused.
+func (a *Agent) abandonSubscription() {
+	if s := &a.subscription; s.complete {
+		if s.tries > 0 {
+			s.takeBack(0)
+		}
+		for _, id := range s.pending {
+			if e := a.cache.Peek(id); e != nil {
+				e.Doubted = true
+			}
+		}
+	}
+	a.replaceSubscription(0, 0)
 }
 
 func (a *Agent) subscribeSoon(now time.Time) {
@@ -85,14 +107,7 @@ func (a *Agent) subscribe(now time.Time) {
 		}
 		return
 	case s.tries == maxSubscribes:
-		// The router may still be leaving out the news of these. It stops once one of its bulletins is refused.
-		s.takeBack(0)
-		for _, id := range s.pending {
-			if e := a.cache.Peek(id); e != nil {
-				e.Doubted = true
-			}
-		}
-		a.replaceSubscription(0, 0)
+		a.abandonSubscription()
 		return
 	case s.tries == 0:
 		a.nextSubscribe()
@@ -127,9 +142,12 @@ func (a *Agent) nextSubscribe() {
 func (a *Agent) receiveReceipt(now time.Time, from addr.Locator, m *wire.Receipt) {
 	s := &a.subscription
 	switch {
-	case m.Serial == 0 && !m.Old && !s.is(from, m.Ticket):
+	case m.Serial == 0 && !m.Old && !s.is(from, m.Ticket) && a.resolving() <= maxPending:
 		a.replaceSubscription(from, m.Ticket)
-		a.listCache()
+		s.pending = make([]addr.ID, 0, a.cache.Len())
+		for e := range a.cache.All() {
+			s.pending = append(s.pending, e.ID)
+		}
 	case s.tries > 0 && s.is(from, m.Ticket) && m.Serial == s.message.Serial && int(m.Taken) <= len(s.message.Interests):
 		s.takeBack(int(m.Taken))
 		s.complete = s.complete || s.message.Stage == wire.Complete && int(m.Taken) == len(s.message.Interests)

@@ -115,3 +115,33 @@ func TestOnlyAFreshInvitationReplacesASubscription(t *testing.T) {
 		t.Errorf("the host sent %+v", sent)
 	}
 }
+
+func TestAHostThatGainsManyEntriesWaitsToBeInvitedAgain(t *testing.T) {
+	for what, gain := range map[string]func(*rig){
+		"by Resolve": func(r *rig) { r.hosts[hostC].Resolve(r.now, make([]addr.ID, 2*maxPending), func() {}) },
+		"faster than the router takes them": func(r *rig) {
+			for id := range addr.ID(maxPending + 2) {
+				r.cache(100 + id)
+			}
+		},
+	} {
+		r := subscribedRig(t)
+		gain(r)
+		r.run(time.Second)
+		if r.lastSubscribe().Stage != wire.Cancelled {
+			t.Errorf("%s: the host last sent %+v", what, r.lastSubscribe())
+		}
+		r.inject(router1, hostC, &wire.Receipt{Ticket: ticket + 1})
+		if accepted := r.lastSubscribe().Ticket != ticket; accepted != (r.hosts[hostC].resolving() == 0) {
+			t.Errorf("%s: the next invitation was accepted: %v", what, accepted)
+		}
+	}
+}
+
+func TestAListingThatIsAbandonedDoubtsNothing(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostC, &wire.Receipt{Ticket: ticket})
+	if r.run(time.Minute); r.lastSubscribe().Stage != wire.Cancelled || r.hosts[hostC].cache.Peek(mover.ID).Doubted {
+		t.Error("the host is still listing, or doubts an entry that it had all the news of")
+	}
+}

@@ -91,6 +91,9 @@ type Publisher struct {
 	sharedAt time.Time      // when either last changed
 	reassign bool
 
+	listing  []*reader // invited, and not yet subscribed
+	inviting int       // counts the groups that have had their turn
+
 	turns, resends, faults budget
 
 	stepAt    time.Time
@@ -121,7 +124,7 @@ func (p *Publisher) Reset(revision addr.Revision) {
 }
 
 func (p *Publisher) dropShare() {
-	p.readers, p.live, p.serving = readers{byHost: map[addr.Locator]*reader{}}, nil, false
+	p.readers, p.listing, p.live, p.serving = readers{byHost: map[addr.Locator]*reader{}}, nil, nil, false
 }
 
 // Stats returns the counters and the present share.

@@ -1,6 +1,7 @@
 package bulletin
 
 import (
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -10,8 +11,11 @@ import (
 )
 
 const (
-	// invitesPerBeat paces the hosts that list their caches, each of which takes a millisecond or so.
-	invitesPerBeat = 4
+	// maxListing hosts list their caches at once, each a datagram at a time, so a busy router is sent less. One
+	// counts from its invitation, for a short time if it does not answer, and until it has finished or fallen silent.
+	maxListing    = 4
+	answerWithin  = 40 * time.Millisecond
+	listingWithin = 500 * time.Millisecond
 	// A host that does not subscribe, or not for long, is invited after twice as long each time.
 	firstReinvite, maxReinvite = time.Second, time.Minute
 	// filteredGroups bounds the filters at 96 MiB. Further hosts get all the news.
@@ -27,13 +31,14 @@ type subscription struct {
 	listed      int         // of those, when it had listed its whole cache
 	completedAt time.Time
 
-	inviteAt time.Time
-	reinvite time.Duration
+	listingUntil time.Time
+	inviteAt     time.Time
+	reinvite     time.Duration
 }
 
 func (r *reader) unsubscribe() {
 	r.group.filtered &^= r.bit
-	r.ticket, r.added = 0, 0
+	r.ticket, r.added, r.listingUntil = 0, 0, time.Time{}
 }
 
 func (r *reader) renewIfFull(now time.Time) {
@@ -50,10 +55,15 @@ func (r *reader) renewIfFull(now time.Time) {
 }
 
 func (p *Publisher) invite(now time.Time) {
-	invited := 0
-	for _, g := range p.groups[:min(len(p.groups), filteredGroups)] {
+	p.listing = slices.DeleteFunc(p.listing, func(r *reader) bool { return r.in(r.group.filtered) || !now.Before(r.listingUntil) })
+	groups := p.groups[:min(len(p.groups), filteredGroups)]
+	for range groups {
+		g := groups[p.inviting%len(groups)]
 		for r := range g.each(g.present &^ g.filtered) {
-			if now.Before(r.inviteAt) {
+			if len(p.listing) >= maxListing {
+				return
+			}
+			if now.Before(r.inviteAt) || now.Before(r.listingUntil) {
 				continue
 			}
 			for r.ticket == 0 {
@@ -61,12 +71,17 @@ func (p *Publisher) invite(now time.Time) {
 			}
 			r.reinvite = min(max(2*r.reinvite, firstReinvite), maxReinvite)
 			r.inviteAt = now.Add(r.reinvite)
+			p.countListing(r, now.Add(answerWithin))
 			p.receipt = wire.Receipt{Ticket: r.ticket, News: p.receipt.News[:0]}
 			p.sender.Send(r.host, &p.receipt)
-			if invited++; invited == invitesPerBeat {
-				return
-			}
 		}
+		p.inviting++
+	}
+}
+
+func (p *Publisher) countListing(r *reader, until time.Time) {
+	if r.listingUntil = until; !slices.Contains(p.listing, r) {
+		p.listing = append(p.listing, r)
 	}
 }
 
@@ -82,9 +97,13 @@ func (p *Publisher) Subscribe(now time.Time, host addr.Locator, m *wire.Subscrib
 		}
 	case m.Ticket == r.ticket && p.serving:
 		p.take(r, m, state)
-		if g := r.group; m.Stage == wire.Complete && int(p.receipt.Taken) == len(m.Interests) && !r.in(g.filtered) {
+		switch g := r.group; {
+		case r.in(g.filtered):
+		case m.Stage == wire.Complete && int(p.receipt.Taken) == len(m.Interests):
 			g.filtered |= r.bit
 			r.listed, r.completedAt = r.added, now
+		default:
+			p.countListing(r, now.Add(listingWithin))
 		}
 		p.sender.Send(host, &p.receipt)
 	}

@@ -25,7 +25,7 @@ func (f *fleet) subscribe(host addr.Locator, stage wire.Stage, ids ...addr.ID) {
 // invitedFleet has one router, which has invited all its hosts.
 func invitedFleet(t rapid.TB, hosts int) *fleet {
 	f := newFleet(t, 1, hosts)
-	f.run(2 * settle)
+	f.run(settle + 2*time.Second)
 	return f
 }
 
@@ -187,19 +187,37 @@ func TestAFullFilterIsStartedAfresh(t *testing.T) {
 	}
 }
 
-func TestInvitationsArePacedAndGrowRare(t *testing.T) {
-	f := newFleet(t, 1, 1000)
-	f.run(settle + time.Second)
-	invited := 0
-	for _, in := range f.hosts {
+func (f *fleet) invited() (hosts []addr.Locator) {
+	for host, in := range f.hosts {
 		if in.receipt.Ticket != 0 {
-			invited++
+			hosts = append(hosts, host)
 		}
 	}
-	if want := 40 * invitesPerBeat; invited < want-invitesPerBeat || invited > want+invitesPerBeat {
-		t.Errorf("%d hosts were invited in a second", invited)
+	return hosts
+}
+
+func TestFewHostsListTheirCachesAtOnce(t *testing.T) {
+	f := newFleet(t, 1, 100)
+	for f.run(settle); len(f.invited()) == 0; {
+		f.run(step)
 	}
-	f.run(2 * maxReinvite)
+	first := f.invited()
+	for range 20 {
+		for _, host := range first {
+			f.subscribe(host, wire.Partial, 1)
+		}
+		f.run(listingWithin / 2)
+	}
+	before := len(f.invited())
+	f.subscribe(first[0], wire.Complete)
+	if f.run(25 * time.Millisecond); before != maxListing || len(f.invited()) != maxListing+1 {
+		t.Errorf("%d were invited, and %d once one had finished", before, len(f.invited()))
+	}
+}
+
+func TestHostsThatNeverSubscribeAreAllInvitedAndThenRarely(t *testing.T) {
+	f := newFleet(t, 1, 1000)
+	f.run(4 * maxReinvite)
 	for r := range f.publishers[0].all() {
 		if r.ticket == 0 || r.reinvite != maxReinvite {
 			t.Fatalf("%v is invited every %v", r.host, r.reinvite)
