@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A filter takes 12 KiB. It matches 0.016% of other tasks with 5,000 in it, 0.3% with filterHolds, and most
-	// with 30,000, when its host gets all the news as if it had not subscribed.
+	// A filter takes 12 KiB. It matches 0.016% of other tasks with 5,000 in it, 0.3% with filterHolds, and half
+	// with 30,000. At worst its host gets all the news, as if it had not subscribed.
 	filterBits  = 12 << 13
 	filterHolds = 8000
 	probes      = 8
