@@ -47,7 +47,7 @@ It is now made only if the packet sums to zero.
 
 ## What held
 
-These were read, and not tried apart from the existing tests.
+These were read. Only the fourth has a test of its own, `TestUDPOptions`.
 
 | Assumption | Why it holds |
 |---|---|

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/netns"
@@ -90,6 +92,47 @@ func TestPackets(t *testing.T) {
 	if got, from, err := receive(receiver, hung); string(got) != "as itself" || from != a.at(9) {
 		t.Errorf("got %.20q from %v: %v", got, from, err)
 	}
+}
+
+func setOption(conn *net.UDPConn, option, value int) {
+	must(0, must(conn.SyscallConn()).Control(func(fd uintptr) { must(0, unix.SetsockoptInt(int(fd), unix.SOL_UDP, option, value)) }))
+}
+
+func TestUDPOptions(t *testing.T) {
+	need(t)
+	s := newSite(t, "", 0, 0)
+	a, b := s.run(0), s.run(1)
+	sender, receiver := a.udp(a.at(9)), b.udp(b.at(9))
+	// carries sends datagrams in one call, each filled with a number of its own.
+	next := byte(0)
+	carries := func(count, size int) {
+		t.Helper()
+		missing, all := map[string]bool{}, []byte(nil)
+		for range count {
+			datagram := bytes.Repeat([]byte{next}, size)
+			missing[string(datagram)], all, next = true, append(all, datagram...), next+1
+		}
+		must(sender.WriteToUDPAddrPort(all, b.at(9)))
+		for len(missing) > 0 {
+			got, _, err := receive(receiver, 10*time.Second)
+			if err != nil {
+				t.Fatalf("%d of %d datagrams of %d bytes are missing", len(missing), count, size)
+			}
+			delete(missing, string(got))
+		}
+	}
+
+	// As QUIC sends: up to what the device takes as one, and beyond.
+	for _, size := range []int{100, 1000} {
+		setOption(sender, unix.UDP_SEGMENT, size)
+		carries(netns.MaxSegments, size)
+		carries(64, size)
+	}
+	// As some tunnels send.
+	setOption(sender, unix.UDP_SEGMENT, 0)
+	setOption(sender, unix.UDP_NO_CHECK6_TX, 1)
+	setOption(receiver, unix.UDP_NO_CHECK6_RX, 1)
+	carries(1, 500)
 }
 
 func TestRun(t *testing.T) {
