@@ -27,8 +27,8 @@ func (s *Stream) receive(p *packet) {
 			s.abort(ErrProtocol)
 			return
 		}
-		if p.has(flagData) && p.ack > s.acked && s.ep.clock-s.quietSince > minTimeout {
-			// A reply after a quiet spell is acknowledged at once, as Linux does. Waiting would hardly ever
+		if p.has(flagData) && p.ack > s.acked && s.ep.clock-s.quietSince > ackDelay {
+			// A reply after a quiet spell is acknowledged at once, as Linux does. Waiting would seldom
 			// save the packet, and would wake this host again.
 			f.ackAt = s.ep.clock
 		}

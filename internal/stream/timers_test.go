@@ -97,11 +97,11 @@ func TestAcknowledgementsRideOrWait40ms(t *testing.T) {
 	n.log = nil
 	b.echo()
 	a.send(ea, "echo after a quiet spell")
-	n.run(100 * ms)
+	n.run(30 * ms)
 	a.send(ea, "echo in a conversation")
 	n.run(time.Second)
 	wantTimes(t, "the echo's acks", n.sent(b, isAck))
-	wantTimes(t, "the sender's acks", n.sent(a, isAck), 11*time.Second+2*ms, 11*time.Second+142*ms)
+	wantTimes(t, "the sender's acks", n.sent(a, isAck), 11*time.Second+2*ms, 11*time.Second+72*ms)
 }
 
 func TestIdleStreamIsSilent(t *testing.T) {
