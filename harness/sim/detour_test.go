@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/wire"
 )
 
@@ -100,4 +101,50 @@ func TestPacketGoesWithThePingToASilentHost(t *testing.T) {
 		s.demand(time.Second, "the next retransmission", func() bool { return *f.countAt(y) == len(f.sent) })
 		mendRouters()
 	})
+}
+
+// Two routers keep each other serving, and are too far behind for a detour to bring them changes.
+func TestDetourTellsRoutersThatTheyLag(t *testing.T) {
+	three := small
+	three.routers, three.feedLog = 3, 2
+	direct(t, three, func(s stage) {
+		x, lagging := s.start(s.a), nodesOf(s.routers[:2]...)
+		mendStore := s.part(nodesOf(s.stores...), append(nodesOf(s.hosts...), lagging...))
+		mend := s.part(lagging, s.others(append(lagging, s.scheduler)...))
+		for range 3 {
+			s.commits(s.create(s.a, forever))
+		}
+		mend()
+		mend = s.part(lagging, nodesOf(s.routers[2]))
+		s.run(300 * ms)
+		for _, r := range s.routers[:2] {
+			s.expect(r.core.Mode() != router.Serving, "%v serves revision %d of %d", r, r.core.Revision(), s.truth.Revision())
+		}
+		mend()
+		mendStore()
+		s.moves(x, s.b)
+	})
+}
+
+func TestMissTriesEachStrandedRouter(t *testing.T) {
+	t.Parallel()
+	three := small
+	three.routers = 3
+	for good := range three.routers {
+		directOnce(t, 1, three, func(s stage) {
+			x, y, warm := s.start(s.a), s.start(s.b), s.startMany(s.c, 4)
+			s.withhold(is[*wire.Detour])
+			mend := s.part(nodesOf(s.routers...), s.others(nodesOf(s.hosts...)...))
+			s.run(time.Second)
+			for _, peer := range warm {
+				s.connect(x, peer)
+			}
+			mendHost := s.cut(s.others(append(nodesOf(s.hosts...), s.routers[good].node)...), nodesOf(s.b))
+			f := s.newFlow(x, y.id)
+			s.say(f)
+			s.demand(190*ms, "the first packet", func() bool { return *f.countAt(y) == 1 })
+			mend()
+			mendHost()
+		})
+	}
 }

@@ -77,6 +77,7 @@ type Agent struct {
 	twins          map[addr.ID]twin
 	twinsFullUntil time.Time
 
+	detoured time.Time // when a Detour last came that was not old
 	passedOn time.Time // when a packet last came for a task that is not here
 
 	// Messages are built here, so that sending allocates nothing.
@@ -111,7 +112,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		return
 	}
 	if reply, ok := m.(*wire.Ping); ok && reply.Stranded && !reply.Old {
-		a.silence.stranded = sighting{from, now} // it still counts as silent, so it stays a last resort
+		a.silence.noteStranded(now, from)
 	} else if a.showsReach(from, m) {
 		a.heard(now, from)
 	}
@@ -135,9 +136,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Handoff:
 		a.receiveHandoff(now, from, m)
 	case *wire.Detour:
-		if next := m.Next(from); next != 0 {
-			a.cfg.Sender.Send(next, m)
-		}
+		a.passDetour(now, from, m)
 	case *wire.Census:
 		a.receiveCensus(now, from, m)
 	case *wire.Orders:

@@ -181,14 +181,17 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 			a.askAround(now, h.ID)
 		}
 	}
-	switch {
-	case m.Kind == wire.Answer:
+	switch m.Kind {
+	case wire.Answer:
 		a.answered(now, m.Hints)
-	case m.Kind == wire.Redirect && !m.Old:
-		a.redirected(from, m.Hints)
+	case wire.Redirect:
+		if !m.Old {
+			a.redirected(from, m.Hints)
+		}
 		for _, h := range m.Hints {
 			a.backUp(now, h.Mapping, h.Locator, true)
 		}
+	default:
 	}
 }
 

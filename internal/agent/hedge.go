@@ -93,8 +93,9 @@ func (a *Agent) sendHedges(now time.Time) {
 		}
 		// If the others are thought silent, this pings them, and one may have answered by the next try.
 		// Only the first try goes to a router on chance: to an overloaded host they all seem silent.
+		// A stranded one confirms nothing, and may lack the task or be cut off from it, so a few of those get a try.
 		router, live := a.routerFrom(now, slices.Index(a.routers, c.via)+1)
-		if router != 0 && router != c.via && (live || c.tries == 0) {
+		if router != 0 && router != c.via && (live || c.tries == 0 || c.tries < rollCallSize && a.silence.isStranded(now, router)) {
 			a.stats.Hedged++
 			a.send(now, router, &c.data)
 			c.via = router

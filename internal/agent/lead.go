@@ -66,8 +66,7 @@ func (a *Agent) backUp(now time.Time, m addr.Mapping, host addr.Locator, routed 
 }
 
 func (a *Agent) receiveLeads(now time.Time, m *wire.Hints) {
-	for i := 0; i < len(m.Hints) && !m.Old; i++ {
-		h := &m.Hints[i]
+	for _, h := range m.Hints {
 		a.leads.note(leadKey{h.ID, m.Kind == wire.Moving}, lead{h.Locator, h.Version, now, true})
 	}
 }

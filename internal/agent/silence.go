@@ -59,8 +59,6 @@ type silence struct {
 	lateAt  time.Time
 	swept   time.Time
 
-	stranded sighting // the router that last said that it forwards without answering
-
 	called  time.Time      // the last roll call
 	present []addr.Locator // the routers that have answered it
 }
@@ -77,6 +75,7 @@ type watch struct {
 	silent        bool
 	first, pinged time.Time     // of its pings
 	retry         time.Duration // while silent
+	stranded      time.Time     // when it last said that it forwards without answering
 }
 
 // lag returns how late answers have been of late.
@@ -108,7 +107,7 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	}
 	w := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	w.node, w.pings, w.silent = to, 0, false
+	w.node, w.pings, w.silent, w.stranded = to, 0, false, time.Time{}
 	s.watches[to] = w
 	a.timers.Set(&w.timer, now.Add(firstPing+s.lag(now)))
 }
@@ -216,6 +215,18 @@ func (a *Agent) answering(now time.Time, node addr.Locator) bool {
 	return false
 }
 
+// noteStranded leaves a router silent, so that it stays a last resort.
+func (s *silence) noteStranded(now time.Time, router addr.Locator) {
+	if w := s.watches[router]; w != nil {
+		w.stranded = now
+	}
+}
+
+func (s *silence) isStranded(now time.Time, router addr.Locator) bool {
+	w := s.watches[router]
+	return w != nil && now.Sub(w.stranded) < trustStranded
+}
+
 func (s *silence) justPinged(now time.Time, node addr.Locator) bool {
 	w := s.watches[node]
 	return w != nil && w.silent && w.pinged.Equal(now)
@@ -251,8 +262,10 @@ func (a *Agent) routerFrom(now time.Time, skip int) (router addr.Locator, live b
 		return router, true
 	}
 	// A router that cannot catch up still forwards. Any other may be dead.
-	if last := a.silence.stranded; last.node != 0 && now.Sub(last.at) < trustStranded {
-		return last.node, false
+	for i := range a.routers {
+		if r := a.routers[(skip+i)%len(a.routers)]; a.silence.isStranded(now, r) {
+			return r, false
+		}
 	}
 	return a.routers[a.cfg.Rand.IntN(len(a.routers))], false
 }

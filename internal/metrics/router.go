@@ -40,5 +40,6 @@ func (n routerNode) collect(s sink) {
 	s.gauge("router_subscribed_hosts", "Of those, the ones that are sent only news of the tasks in their caches.", float64(st.Bulletins.Subscribed))
 	s.counter("router_snapshots", "Whole tables fetched.", st.Snapshots)
 	s.counter("router_feeds_lost", "Feeds that broke, fell silent or could not be opened.", st.SourcesLost)
+	s.counter("router_detoured_changes", "Changes that came by way of a host, while the router was cut off from its sources.", st.Detoured)
 	s.counter("router_save_failures", "Failures to save the table to disk.", st.SaveFailures)
 }

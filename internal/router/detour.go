@@ -54,7 +54,7 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		return
 	}
 	before := c.state.Revision()
-	if len(m.Changes) == 0 && !m.Old {
+	if c.freshness.learn(m.Revision); m.Revision <= before && len(m.Changes) == 0 && !m.Old {
 		c.vouch(now.Add(vouchFor))
 	}
 	changes, err := feed.DecodeChanges(nil, m.Changes)
@@ -68,7 +68,6 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		return
 	}
 	c.lane.counters.Detoured += uint64(c.state.Revision() - before)
-	c.freshness.learn(m.Revision)
 	c.applied(now)
 	if m.Revision > c.state.Revision() {
 		c.askThrough(host, m.Source)

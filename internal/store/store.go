@@ -268,7 +268,7 @@ func (s *Store) tick(now time.Time) time.Time {
 		close(*s.advanced.Swap(new(make(signal))))
 	}
 	s.udp.Do(func(time.Time) {
-		s.inbox.drain(now, c.Driver)
+		s.inbox.drain(now, c)
 		c.Driver.Tick(now)
 	})
 	s.mu.Lock()

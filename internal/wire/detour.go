@@ -13,8 +13,8 @@ type Detour struct {
 	Reply          bool
 	// Revision is how far its author has got.
 	Revision addr.Revision
-	// Changes, in a reply, are the first that the router lacks, as package feed encodes them. A reply
-	// with none says that the router has caught up with a source that serves.
+	// Changes, in a reply, are the first that the router lacks, as package feed encodes them. There are
+	// none if it needs a snapshot, or has caught up with a source that serves.
 	Changes []byte
 }
 
@@ -27,16 +27,4 @@ func (m *Detour) code(c *coder) {
 	flag(c, &m.Reply)
 	u64(c, &m.Revision)
 	blob(c, &m.Changes)
-}
-
-// Next returns where a host passes the message on to, or zero if it must not.
-func (m *Detour) Next(from addr.Locator) addr.Locator {
-	switch {
-	case m.Old:
-	case !m.Reply && from == m.Router:
-		return m.Source
-	case m.Reply && from == m.Source:
-		return m.Router
-	}
-	return 0
 }
