@@ -99,7 +99,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
 	a.hedges.timer.Fire = a.sendHedges
-	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, retry: timer.Timer{Fire: a.fillGap}}
+	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, agedAt: now, retry: timer.Timer{Fire: a.fillGap}}
 	a.subscription.timer.Fire = a.subscribe
 	a.saved.floor = cfg.Floor
 	a.setRouters(cfg.Routers)

@@ -24,6 +24,7 @@ type bulletins struct {
 	place     addr.Revision // all the news up to here has been applied
 	head      addr.Revision // the furthest that any bulletin has reached
 	routersAt addr.Revision
+	agedAt    time.Time
 
 	recent []wire.News // a ring
 	oldest int
@@ -37,6 +38,10 @@ type bulletins struct {
 
 func (a *Agent) receiveBulletin(now time.Time, from addr.Locator, m *wire.Bulletin) {
 	b := &a.bulletins
+	if now.Sub(b.agedAt) >= ageEvery { // bulletins never stop, so this needs no timer
+		b.agedAt = now
+		a.cache.Age()
+	}
 	whole := m.Ticket == 0 || a.subscription.is(from, m.Ticket)
 	if !whole && !m.Old { // it was sifted by a filter that this host does not keep up
 		a.cancelSubscription(from, m.Ticket)

@@ -202,7 +202,12 @@ func (a *Agent) learnCommitted(now time.Time, m addr.Mapping) {
 // learn is the only way into the cache.
 func (a *Agent) learn(now time.Time, h wire.Hint) {
 	a.fence(now, h.ID, h.Epoch, StopFenced)
-	cached := a.cache.Peek(h.ID) != nil
+	e := a.cache.Peek(h.ID)
+	cached := e != nil
+	if cached && e.Unlisted {
+		e.Unlisted = false
+		a.wantNewsOf(now, h.ID)
+	}
 	if !a.cache.Learn(h) {
 		return
 	}

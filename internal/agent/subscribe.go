@@ -19,6 +19,12 @@ const (
 	// cache afresh when the router has time.
 	maxPending = 4 * fullPage
 
+	// A cache keeps every task that the host has met, and a router's filter has room for few more than roomyFilter.
+	// So a larger cache is listed without the entries that have gone unused for an hour.
+	roomyFilter = 6000
+	ageEvery    = 10 * time.Minute
+	idleAges    = int(time.Hour / ageEvery)
+
 	// An unanswered Subscribe is repeated, each time after twice as long, for up to 13 s.
 	subscribeRetry = 200 * time.Millisecond
 	maxSubscribes  = 6
@@ -144,10 +150,7 @@ func (a *Agent) receiveReceipt(now time.Time, from addr.Locator, m *wire.Receipt
 	switch {
 	case m.Serial == 0 && !m.Old && !s.is(from, m.Ticket) && a.resolving() <= maxPending:
 		a.replaceSubscription(from, m.Ticket)
-		s.pending = make([]addr.ID, 0, a.cache.Len())
-		for e := range a.cache.All() {
-			s.pending = append(s.pending, e.ID)
-		}
+		a.listCache()
 	case s.tries > 0 && s.is(from, m.Ticket) && m.Serial == s.message.Serial && int(m.Taken) <= len(s.message.Interests):
 		s.takeBack(int(m.Taken))
 		s.complete = s.complete || s.message.Stage == wire.Complete && int(m.Taken) == len(s.message.Interests)
@@ -160,6 +163,19 @@ func (a *Agent) receiveReceipt(now time.Time, from addr.Locator, m *wire.Receipt
 		return
 	}
 	a.subscribeSoon(now)
+}
+
+// listCache doubts the entries that it leaves out. The next packet then brings a redirect, which lists one again.
+func (a *Agent) listCache() {
+	s := &a.subscription
+	s.pending = make([]addr.ID, 0, a.cache.Len())
+	for e := range a.cache.All() {
+		if e.Unlisted = a.cache.Len() > roomyFilter && e.Idle() > idleAges; e.Unlisted {
+			e.Doubted = true
+		} else {
+			s.pending = append(s.pending, e.ID)
+		}
+	}
 }
 
 func (a *Agent) replaceSubscription(router addr.Locator, t wire.Ticket) {

@@ -145,3 +145,27 @@ func TestAListingThatIsAbandonedDoubtsNothing(t *testing.T) {
 		t.Error("the host is still listing, or doubts an entry that it had all the news of")
 	}
 }
+
+func TestALargeCacheIsListedWithoutItsIdleEntriesUntilTheyAreUsed(t *testing.T) {
+	r := newRig(t)
+	c := r.hosts[hostC]
+	for id := range addr.ID(roomyFilter) {
+		r.cache(100 + id)
+	}
+	for range idleAges + 1 {
+		r.say("used")
+		r.now = r.now.Add(ageEvery)
+		r.inject(router1, hostC, &wire.Bulletin{})
+	}
+	r.inject(router1, hostC, &wire.Receipt{Ticket: ticket})
+	if listed := r.receipt(fullPage); !slices.Equal(listed, []addr.ID{mover.ID}) || !c.Stats().Subscribed {
+		t.Fatalf("the host listed %d tasks", len(listed))
+	}
+	if !c.cache.Peek(100).Doubted {
+		t.Error("an entry that gets no news is trusted")
+	}
+	r.cache(100)
+	if listed := r.receipt(fullPage); !slices.Equal(listed, []addr.ID{100}) || c.cache.Peek(100).Doubted {
+		t.Errorf("after a router's word, the host listed %v", listed)
+	}
+}

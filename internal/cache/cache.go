@@ -6,6 +6,7 @@ package cache
 
 import (
 	"iter"
+	"math"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
@@ -23,9 +24,15 @@ type Entry struct {
 	Epoch   uint32
 	// Doubted is set when the host at Locator has said that the task is not there.
 	Doubted bool
+	// Unlisted is set when the host has stopped asking for news of the task.
+	Unlisted bool
 
-	used bool // since the eviction hand last passed
+	used bool  // since the eviction hand last passed
+	idle uint8 // calls of Age since it was learned or used
 }
+
+// Idle returns how often the cache has aged since the entry was last used, up to 255.
+func (e *Entry) Idle() int { return int(e.idle) }
 
 // Mapping returns the entry's mapping.
 func (e *Entry) Mapping() addr.Mapping {
@@ -33,7 +40,7 @@ func (e *Entry) Mapping() addr.Mapping {
 }
 
 // Cache holds a bounded number of mappings. Entries that it returns are valid until the next Learn,
-// and callers change only Doubted.
+// and callers change only Doubted and Unlisted.
 type Cache struct {
 	slots     []Entry // a power of two, at most three quarters full; ID 0 is free
 	len       int
@@ -76,7 +83,7 @@ func (c *Cache) Peek(id addr.ID) *Entry {
 func (c *Cache) Use(id addr.ID) *Entry {
 	e := c.Peek(id)
 	if e != nil {
-		e.used = true
+		e.used, e.idle = true, 0
 	}
 	return e
 }
@@ -89,7 +96,7 @@ func (c *Cache) Learn(h wire.Hint) bool {
 			e.Doubted = e.Doubted && h.Version < e.Version
 			return false
 		}
-		fresh.used = e.used
+		fresh.used, fresh.idle = e.used, e.idle
 		*e = fresh
 		return true
 	}
@@ -106,6 +113,13 @@ func (c *Cache) Learn(h wire.Hint) bool {
 	c.slots[c.find(h.ID)] = fresh
 	c.len++
 	return true
+}
+
+// Age marks the end of a period, for Idle.
+func (c *Cache) Age() {
+	for e := range c.All() {
+		e.idle = min(e.idle, math.MaxUint8-1) + 1
+	}
 }
 
 // All visits the entries. The loop must not call Learn.
