@@ -13,12 +13,13 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
 | [elections](elections.md) | Failing over in 500 ms without false elections |
 | [drain-pace](drain-pace.md) | How a drain is paced, and when a host is safe |
-| [routers-out-of-reach](routers-out-of-reach.md) | Why a commit waits for a router |
+| [routers-out-of-reach](routers-out-of-reach.md) | Why a commit waits for a router; detours, leads and the roll call |
 | [api-and-client](api-and-client.md) | One service for gRPC and JSON, and telling refused from unknown |
 | **Routers and hosts** | |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
 | [idle-senders](idle-senders.md) | Bulletins, against their rivals |
 | [router-freshness](router-freshness.md) | How a router knows that it is current |
+| [replays](replays.md) | Telling a replay from a sign of life |
 | [router-speed](router-speed.md) | A router's packets, start and memory |
 | [overload](overload.md) | Failure detection that does not feed on overload |
 | **Tasks** | |

@@ -1,7 +1,7 @@
 # Tests that failed only sometimes
 
 The suite was run over and over on a crowded machine: with the race detector, on two cores without root, and with four
-packages on one core. Three of the five rare failures were faults in the product.
+packages on one core. Four of the five rare failures were faults in the product.
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -9,4 +9,4 @@ packages on one core. Three of the five rare failures were faults in the product
 | `TestReaderThatStopsLosesItsPlace` | The feed's write deadline could pass just after a write that succeeded. The call ended, but was not counted as slow. This was reasoned from the failure's counters, and not reproduced. | One timer both counts the call and ends it. |
 | `TestRedirectLeavesNoDoubt` | The test was wrong. A redirect slower than 100 ms loses to the client's poll for a new leader. The attempt is then abandoned, so *unknown* is right. Delaying the redirect gave the same failure. | Each order of the two has its own test. |
 | `TestInterruptions` | A call on a closed client was cancelled from another goroutine, and could get as far as sending. It then ended as unknown, not refused. | Cancel at once. |
-| `TestStreamSurvivesMovesUnderLoad` | The test assumed a speed. On a twelfth of a core, the logs showed sources giving up on targets that were silent for 500 ms, as they should. | It asks again after an abort that took that long. All six moves must still commit. On a twelfth of a core it can still fail: moves then abort over and over, probably because the answers queue behind the flood. |
+| `TestStreamSurvivesMovesUnderLoad` | The test assumed a speed. On a twelfth of a core, the logs showed sources giving up on targets that were silent for 500 ms, as they should. | It asks again after an abort that took that long. All six moves must still commit. On a twelfth of a core it can still fail: moves then abort over and over, probably because the answers queue behind the flood. That verdict was wrong: the product was [at fault](overload.md#a-source-that-cannot-hear), and the test is strict again. |

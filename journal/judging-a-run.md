@@ -76,6 +76,10 @@ small failing run the stream had been delivering since 8.171, and no event was a
 holds news of a commit until the target and the routers have it, for up to 300 and 500 ms. A drain's events go out in
 order, so one held commit holds all that follow, while a caller's answer waits only for its own. That is left as it is.
 
+Events that are seconds late were traced afterwards, in three runs with a 5 s outage. The latest came 6.3 s after it was applied, and none of that
+was lost after the outage: the first page reached the client 28 to 66 ms after the new leader led. Only a leader sends events, so those that commit
+just before the majority dies wait for its return.
+
 `quorum-loss.yaml` itself then showed the same fault, with seed 703 on a machine at a load of about 300: the old judge
 finds 7 lost commits in that history and the new one none. There the drain's first commit was heard of 7.7 s after a
 caller's, while the starved store went through seven leaders. The client was not traced in that run, so its share of

@@ -29,3 +29,13 @@ The first two and the last went in together, so their shares of the recovery wer
 
 A fixed, longer timeout would also damp the loop, but would slow every real failure. Dropping the detour for silent
 hosts would remove most of the cost, and would break the 2 s promise: see [the host agent](host-agent.md).
+
+## A source that cannot hear
+
+A source gave its target 500 ms by the clock. Under the race detector, on a quarter to a twelfth of a core, `TestStreamSurvivesMovesUnderLoad`
+aborted a move in 3 of 4 runs. The guess had been that answers queue behind the flood. In two of the three it was simpler: the source's
+first retry, due after 4 ms, ran over 500 ms late, so it gave up without having asked twice.
+
+A longer limit was not built: it would freeze a task for longer whenever a target dies, and some load would still beat it. Instead a wait counts only
+for its intended length, and only if a marker that the source sent to itself has come through its socket. A healthy source still gives up at
+500 ms. The same test then passed 15 runs of 15, with no move asked for twice, and `TestFloodedHostIsDrained` plays the queue.

@@ -32,7 +32,8 @@ the hold queue. Stamps, source versions and floors are set by agents, and do cou
 No evidence is also a state. A router cut from the store and from its peers sees only cache misses, which carry no
 revision. So one that hears nobody for 250 ms stops answering, unless it is the cluster's only router. Going silent
 whenever the *store* is unheard was rejected, since an outage of the store would then stop all hints. That leaves
-one gap: routers cut off together keep each other serving until a packet tells them better.
+one gap: routers cut off together keep each other serving until a packet tells them better. [Detours](routers-out-of-reach.md#when-the-source-dies-too)
+later closed it.
 
 ## Bugs that the tests found
 

@@ -56,7 +56,7 @@ the promise, which excuses a stream only while one of its hosts is cut off, or i
 | The excuse | What became of it |
 |---|---|
 | A tiny cache, or a router that is not serving, and any router in reach is cut off from the task's host. Each redirect was evicted before the retransmission. | Removed. A miss that follows a redirect sends a twin to where the redirect pointed. |
-| A replay of any dead node's datagram restarted the clock of every stream on the host that got it. | Removed from the check, but not cured: replays that meet every retransmission still hide a dead host. That takes a token in each ping and a watch that no other packet clears, so pings between all busy peers. Not built. |
+| A replay of any dead node's datagram restarted the clock of every stream on the host that got it. | Removed from the check, but not cured: replays that meet every retransmission still hide a dead host. That takes a token in each ping and a watch that no other packet clears, so pings between all busy peers. It was [cured](replays.md) later in another way. |
 | No router in reach has the mapping. | Narrowed: the move's begin counts too, and a new check fails any commit whose begin no router has had (16 of 150 seeds, with that wait taken out of the store). With no excuse at all, 1 seed of 4,000 failed, in which routers restarted with empty or old disks while the store was in trouble. |
 | Fencing may take 80 s, since the leader calls old incarnations once a minute. | Allowed only in runs where a replica's clock has jumped. No promise bounds fencing. |
 
@@ -69,6 +69,29 @@ Two known weaknesses were fixed with them:
 
 Under the stricter check, seeds were biased toward these cases by a temporary edit: up to five routers, long router faults,
 caches of one or two entries, few bulletins. Of 6,000, 6 stalled before the fixes and none after. A further 25,000 passed.
+
+## Holding it to the scenarios' excuses
+
+The check still excused far more than `perch bench` does. The worst was an accident: a host counted as cut off if it could not reach *any*
+other, so one isolated host excused every stream. Any loss, any freeze, a dead source and a router that was out of touch did too.
+
+With those gone, only 1 seed of 5,000 failed. That said more about the faults than the product: most end within 2 s, so they cannot
+break the promise. Sieges were added, and further runs made every seed a siege, with no healing. Each bug has a script that failed before its fix.
+
+| Bug | How it showed | Test |
+|---|---|---|
+| With routers cut from the store, nobody could place a task whose source had died. | Known; 5 in 5,000 | `TestRoutersCutFromTheStoreFindATaskWhoseSourceDied` |
+| A packet missed at a source that had restarted, and the router dropped it though it knew the move's target. | 1 in 60,000 | `TestRouterSendsAMissedPacketToTheOpenMovesTarget` |
+| A task went from A to B, and its move back failed while the store was down. A held the packets of senders that had never heard of the first move, and told them nothing. | 1 in 60,000 | `TestTargetOfAStuckMovePassesStalePacketsOn` |
+| A router that was cut off from the task's host named neither an open move's target nor, if stranded, the host. | 5 in 20,000 sieges | `TestSenderFindsAnOpenMovesTargetPastTheRouters`, `TestStrandedRouterGivesALead` |
+| After a cut healed, a sender with a good entry spent a retransmission on such a router. | 1 in 20,000 sieges | `TestPacketGoesWithThePingToASilentHost` |
+| A router passed every packet to one that it heard, and that could not hear it. | 1 in 50,000 sieges | `TestRouterPassesNoPacketToOneThatCannotHearIt` |
+| Two routers that needed a snapshot kept each other serving. | 1 in 100,000 sieges | `TestDetourTellsRoutersThatTheyLag` |
+| With no router serving, a host used only the stranded one that had answered last. | 2 in 100,000 sieges | `TestMissTriesEachStrandedRouter` |
+| A target's agent restarted after the restore, and a repeated chunk made it restore a second copy, or leak the buffer. | 22 in 4,000, as soon as agents restarted from their saved state | `TestRestartedTargetRestoresNoSecondCopy` |
+
+The router that could not be heard took three tries. Not relaying while feeds fail broke a test in which only feeds are dropped. Relaying and
+also forwarding broke the router's random test. Pinging the relay broke neither.
 
 ## Teeth
 

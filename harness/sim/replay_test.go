@@ -127,3 +127,25 @@ func TestReplayedStatusesDoNotEndARoutersCatchingUp(t *testing.T) {
 		s.expect(r.core.Mode() != router.Serving, "it serves revision %d of %d", r.core.Revision(), s.truth.Revision())
 	})
 }
+
+func TestOvertakenLeadStillCounts(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {
+		s.withhold(is[*wire.Bulletin])
+		x, y := s.start(s.a), s.start(s.c)
+		reports := s.withhold(from(s.b), is[*wire.Report])
+		s.strand(x, s.a, s.b)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		late, f := s.withhold(to(s.c), is[*wire.Hints]), s.newFlow(y, x.id)
+		s.say(f)
+		s.run(10 * ms)
+		late.stop()
+		s.resolve(s.c, y.id)
+		late.replay()
+		rest := s.withhold(to(s.c), is[*wire.Hints])
+		s.demand(time.Second, "the message", func() bool { return *f.countAt(x) == 1 })
+		rest.stop()
+		mend()
+		reports.stop()
+		s.a.start()
+	})
+}
