@@ -93,6 +93,9 @@ break the promise. Sieges were added, and further runs made every seed a siege, 
 The router that could not be heard took three tries. Not relaying while feeds fail broke a test in which only feeds are dropped. Relaying and
 also forwarding broke the router's random test. Pinging the relay broke neither.
 
+One failure in a further 120,000 sieges changed the check instead. A host's agent restarted six times in 2 s, each time losing the redirect
+that got round its router. A restart of the agent of a task's own host now counts as a pause of that host.
+
 ## Teeth
 
 Each rule was taken out in turn, in a temporary edit, and seeds 1 to 1,000 and the scripts were run.

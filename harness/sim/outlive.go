@@ -93,6 +93,11 @@ func (h *hostNode) restartAgent() {
 	}
 	h.w.note(h.node, "AGENT RESTARTS")
 	h.w.stats.Recoveries++
+	// A host with no agent is as good as paused, and the next starts with an empty cache.
+	h.w.auditFlows()
+	h.paused = true
+	h.w.auditFlows()
+	h.paused = false
 	// A freeze takes a task's timers out of the old agent.
 	h.inline = true
 	for _, id := range slices.Sorted(maps.Keys(k.guests)) {
