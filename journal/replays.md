@@ -24,8 +24,9 @@ which fails with the cure taken out.
 | Mark whatever is not the highest nonce of its sender | Chosen. |
 
 Nonces already counted up from a random point, so their high bits name one process. A restart needs no handshake, the format
-is unchanged, and a released sender is covered as it is. The cost is one map lookup for each datagram. Sealing and opening
-200 bytes took 294 to 382 ns with it and 294 to 325 ns without, in three runs each on a shared machine.
+is unchanged, and a released sender is covered as it is. The cost is one map lookup for each datagram. In three alternating runs on a shared
+machine, that was lost in the noise: sealing and opening 200 bytes took 280 to 289 ns with it and 277 to 294 without, and a host relayed 293,000 to
+332,000 packets a CPU second against 293,000 to 323,000. Those runs have few senders, so the map stays in the processor's cache.
 
 **What is left.** A datagram that this process has never opened passes once. Only the first option closes that. The simulation
 replays lost datagrams and those to earlier processes, in random order, and has not stalled on one.

@@ -32,6 +32,7 @@ its task ran: the audit measured 3.5 s, as long as its cut lasted. The scenarios
 
 A detour keeps one table and one order of changes, covers creations and restarts too, and costs in proportion to the routers.
 With detours taken out, 5 of 5,000 seeds stall; with them, none of those. The audit's slowest message under that fault fell to 59 ms.
+In one run each of `scenarios/routers-cut.yaml`, at 1% loss, the longest stall fell from 6.4 s to 269 ms.
 
 At first it worked only in the simulation. A replica's runtime handed datagrams to the driver, and
 the simulation hands them to the core, which is where the answer was. The audit found that, and a test now asks over a socket.
