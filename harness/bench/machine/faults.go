@@ -23,6 +23,7 @@ func (m *Machine) Kill(nodes []scenario.Node, _ *None) error {
 		p.doomed.Store(true)
 		if p.name.Role == scenario.Host {
 			p.sample(lastCall)
+			p.giveWay()
 		}
 		p.measure()
 		_ = p.reap() // "signal: killed"

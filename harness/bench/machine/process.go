@@ -101,6 +101,17 @@ func (p *process) call(method string, args, reply any) error {
 // signal ignores the one possible error, that the process has ended, which its watcher reports.
 func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 
+// giveWay leaves a process only the time that no other wants. Tearing one down takes the kernel milliseconds,
+// which a machine that is switched off would not take from the others. A failure only adds that noise.
+func (p *process) giveWay() {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid))
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+		}
+	}
+}
+
 // sample asks the process for its state. One that is stopped, or slower than patience, keeps its last.
 func (p *process) sample(patience time.Duration) node.Sample {
 	if !p.paused.Load() {
