@@ -8,6 +8,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | **The whole** | |
 | [why-this-design](why-this-design.md) | Why hosts cache, routers correct and one store decides |
 | [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
+| [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | **The store** | |
 | [store-state](store-state.md) | What the store replicates |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |

@@ -26,6 +26,7 @@ var readBatches = freeList[readBatch]{init: func(b *readBatch) {
 	if b.buffers, err = unix.Mmap(-1, 0, batchSize*readSlot, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON); err != nil {
 		panic("transport: out of memory: " + err.Error())
 	}
+	_ = unix.Madvise(b.buffers, unix.MADV_NOHUGEPAGE) // fails only on a kernel that has none
 	for i := range b.headers {
 		b.vectors[i].Base = &b.buffers[i*readSlot]
 		b.vectors[i].SetLen(readSlot)

@@ -1,0 +1,63 @@
+# The last milliseconds of a drain
+
+## The problem
+
+With no packet lost, `rack-drain.yaml` had a median worst group of 5 ms, but one run in five had 17 to 22 ms, and a
+slower machine gave 19 and 60 ms. The worst group is `rapid`: 20 streams, each counting the slowest of 800 messages.
+Nobody knew where those outliers came from.
+
+## Finding out
+
+The report's steps showed that it was not the move. A task is frozen for 0.4 ms, and the slow messages were due
+hundreds of milliseconds after its commit.
+
+So we recorded every `sched_waking` and `sched_switch` with `perf` through ten drains on a 32-core EPYC virtual machine.
+For each host that waited over 3 ms for a core, we listed what had that core meanwhile.
+
+| Cause | Evidence | Ours to fix? |
+|---|---|---|
+| The hypervisor stops one virtual CPU for 3 to 17 ms | In each run the long slices are on the same CPU, whichever process has it. Their number follows the stolen time. | No. A host that is running, queued or has its timer there must wait. |
+| Run queues | Hosts wake 200,000 times a second, for 55 µs each. 55% of that is the kernel, and 34% only switching and waking. | Yes, by waking less |
+| Hosts that clump on one CPU | On a short machine, some 30 of the drained hosts queue on one core for 50 to 80 ms while ten cores idle. | Only by leaving headroom |
+| Killed hosts | Tearing down each process takes over 2 ms, and up to 10 ms when several meet. A real machine that is switched off takes nothing from the others. | In the harness |
+
+Stolen time varied a hundredfold between runs, and hid every difference on 32 cores. The same drain on 16 of the cores
+sits at the knee, where 10% of CPU is a factor of two or more in the stall. Options were judged there.
+
+## Options
+
+A 7-second copy of the scenario, with variants interleaved. CPU is the hosts' seconds on 32 cores, as the median of six
+runs. Stalls are the worst group's p99 on 16 cores, in ms.
+
+| Option | CPU | Stall | |
+|---|---|---|---|
+| As released | 77 | | |
+| A reply after 200 ms of quiet is acknowledged at once | | 59, 114, 230 | The first step |
+| Every segment is | 64 | 24, 28, 169 | One timer less, and the peer is woken while it is warm |
+| And bulletins go to a second socket, which wakes nobody and is read before each send | 3 less | 12, 15, 47 | Not kept |
+| And so do bare acknowledgements | 54 | 9, 17, 32 | Not kept |
+| Scheduler slices of 0.3 ms, so that a host preempts others | no change | 6, 31, 1,264 | Dropped |
+| Huge pages | 2 less | not run | Dropped |
+
+The second socket was a prototype on `SO_REUSEPORT` with a filter. For bulletins, a longer lap saves most of the same
+wake-ups with no new code. For acknowledgements it needs a new datagram type, and reading them late would inflate the
+round trip that sets the retransmission timer. Its 15% of CPU did not pay for that.
+
+A second sitting came after hosts had begun to [subscribe](../docs/bulletins.md), and routers and replicas to use less CPU:
+
+| Option | Stall on 16 cores | |
+|---|---|---|
+| Acknowledge at once after 200 ms of quiet; laps of 20 ms | 14, 21, 33 | |
+| After 40 ms; laps of 20 ms | 6, 11, 13 | |
+| After 40 ms; laps of 60 ms | 7, 9, 10, 11, 12, 12 | **Kept** |
+| After 40 ms; laps of 120 ms | 7, 9, 14, 27, 33, 58 | |
+| Always; laps of 120 ms | 7, 11, 79 | |
+| After 40 ms; laps of 120 ms; each host waits on an epoll instance of its own, as routers do | 15, 22, 77 | 5% more CPU |
+
+## Wrong guesses
+
+- **The collector.** Turning it off had changed nothing, and the trace agrees.
+- **That 60 ms laps were worse.** Two earlier runs said so, on 32 cores, where stolen time decides. Laps of 120 ms
+  really are worse, and we did not find out why.
+- **That short slices must help.** A task that has run over its share stays queued on its core when it sleeps, so it
+  is not placed anew when it wakes. That is our reading of the clumps, and short slices would deepen it. It was not proved.
