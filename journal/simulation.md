@@ -88,6 +88,7 @@ break the promise. Sieges were added, and further runs made every seed a siege, 
 | A router passed every packet to one that it heard, and that could not hear it. | 1 in 50,000 sieges | `TestRouterPassesNoPacketToOneThatCannotHearIt` |
 | Two routers that needed a snapshot kept each other serving. | 1 in 100,000 sieges | `TestDetourTellsRoutersThatTheyLag` |
 | With no router serving, a host used only the stranded one that had answered last. | 2 in 100,000 sieges | `TestMissTriesEachStrandedRouter` |
+| Two routers died just after they had spoken, so they were not watched, and a miss gave up after them. | 1 in 60,000 | `TestMissGetsPastRoutersThatSpokeJustBeforeTheyDied` |
 | A target's agent restarted after the restore, and a repeated chunk made it restore a second copy, or leak the buffer. | 22 in 4,000, as soon as agents restarted from their saved state | `TestRestartedTargetRestoresNoSecondCopy` |
 
 The router that could not be heard took three tries. Not relaying while feeds fail broke a test in which only feeds are dropped. Relaying and

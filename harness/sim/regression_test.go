@@ -378,3 +378,25 @@ func TestRestartedTargetRestoresNoSecondCopy(t *testing.T) {
 		s.commits(c)
 	})
 }
+
+// A node that has just spoken is not watched.
+func TestMissGetsPastRoutersThatSpokeJustBeforeTheyDied(t *testing.T) {
+	t.Parallel()
+	three := small
+	three.routers = 3
+	for alive := range three.routers {
+		directOnce(t, 1, three, func(s stage) {
+			x, y := s.start(s.a), s.start(s.b)
+			for i, r := range s.routers {
+				if i != alive {
+					r.Send(s.a.locator, &wire.Ping{Reply: true})
+					r.crash(goodDisk)
+				}
+			}
+			s.run(ms)
+			f := s.newFlow(x, y.id)
+			s.say(f)
+			s.demand(195*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
+		})
+	}
+}

@@ -48,7 +48,11 @@ func TestAMissIsHedgedOnlyWhenNoRedirectComes(t *testing.T) {
 	port.Send(r.now, 7, []byte("answered"))
 	port.Send(r.now, 8, []byte("unanswered"))
 	r.inject(r.hosts[hostC].routers[0], hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{{Mapping: addr.Mapping{ID: 7}}}})
-	r.run(time.Second)
+	for range 50 { // both routers live
+		r.run(20 * time.Millisecond)
+		r.inject(router1, hostC, pong)
+		r.inject(router2, hostC, pong)
+	}
 	sent := sentOutside[*wire.Data](r)
 	if len(sent) != 3 || sent[2].to == sent[1].to || string(sent[2].m.(*wire.Data).Payload) != "unanswered" {
 		t.Errorf("routers were sent %+v", sent)

@@ -31,10 +31,11 @@ type hedges struct {
 }
 
 type hedge struct {
-	data  wire.Data
-	via   addr.Locator
-	due   time.Time
-	tries int
+	data       wire.Data
+	via        addr.Locator
+	due        time.Time
+	tries      int
+	challenged bool // via has been
 }
 
 func (a *Agent) hedge(now time.Time, via addr.Locator, m *wire.Data) {
@@ -89,7 +90,12 @@ func (a *Agent) sendHedges(now time.Time) {
 			return false
 		}
 		if c.tries > 0 && a.answering(now, c.via) {
-			return true
+			if c.challenged {
+				return true
+			}
+			a.challenge(now, c.via)
+			c.challenged, c.due = true, a.verdictAt(now).Add(-firstPing)
+			return false
 		}
 		// If the others are thought silent, this pings them, and one may have answered by the next try.
 		// Only the first try goes to a router on chance: to an overloaded host they all seem silent.
@@ -98,7 +104,7 @@ func (a *Agent) sendHedges(now time.Time) {
 		if router != 0 && router != c.via && (live || c.tries == 0 || c.tries < rollCallSize && a.silence.isStranded(now, router)) {
 			a.stats.Hedged++
 			a.send(now, router, &c.data)
-			c.via = router
+			c.via, c.challenged = router, false
 		}
 		c.due, c.tries = a.verdictAt(now), c.tries+1
 		return c.tries >= len(a.routers)

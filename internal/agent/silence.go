@@ -59,6 +59,8 @@ type silence struct {
 	lateAt  time.Time
 	swept   time.Time
 
+	challenged sighting
+
 	called  time.Time      // the last roll call
 	present []addr.Locator // the routers that have answered it
 }
@@ -97,8 +99,14 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	if last := s.sighting(to); to == a.cfg.Self || last.node == to && now.Sub(last.at) < trustFor {
 		return
 	}
-	if s.watches[to] != nil || len(s.watches)-s.silent >= maxWatches {
-		return
+	a.watch(now, to)
+}
+
+// watch returns a node's watch, which it starts if there is none. It returns nil if there are too many.
+func (a *Agent) watch(now time.Time, to addr.Locator) *watch {
+	s := &a.silence
+	if w := s.watches[to]; w != nil || len(s.watches)-s.silent >= maxWatches {
+		return w
 	}
 	if len(s.free) == 0 {
 		w := new(watch)
@@ -110,6 +118,19 @@ func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) {
 	w.node, w.pings, w.silent, w.stranded = to, 0, false, time.Time{}
 	s.watches[to] = w
 	a.timers.Set(&w.timer, now.Add(firstPing+s.lag(now)))
+	return w
+}
+
+// challenge pings a router that has left a packet unconfirmed, and yet is not silent. It may have died just after it spoke.
+func (a *Agent) challenge(now time.Time, router addr.Locator) {
+	last := &a.silence.challenged
+	if last.node == router && now.Sub(last.at) < trustFor {
+		return
+	}
+	*last = sighting{router, now}
+	if w := a.watch(now, router); w != nil && w.pings == 0 {
+		a.probe(now, w)
+	}
 }
 
 // showsReach reports whether a message is a sign that its sender lives and hears this host. A router that does
