@@ -5,12 +5,14 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/store/state"
@@ -31,6 +33,7 @@ func (f *fakeStore) acquainted(patience time.Duration) *Client {
 	c := f.client("", patient)
 	must(c.Leader(f.tb.Context()))
 	c.patience = patience
+	c.leaders.hearMembers(strings.Join(each(f.cluster.Replicas, addr.Locator.String), ",")) // as real replicas list them
 	return c
 }
 
@@ -227,6 +230,17 @@ func TestWrongRoleIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := newFakeStore(t).client(cluster.Reader, patient).Move(t.Context(), MoveRequest{ID: 1})
 	want(t, err, Refused, Denied)
+}
+
+func TestAWitnessThatDiesWithTheLeaderIsPassedOver(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := f.acquainted(patient)
+	witness := slices.Index(f.cluster.Replicas, c.leaders.witness())
+	f.silent[witness].Store(true)
+	f.failOver(witness%4 + 1)
+	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
+	want(t, err, Committed, "")
 }
 
 // An election takes longer than the witness is left alone, so the other replicas have nothing to add till then.
