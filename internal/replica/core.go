@@ -190,6 +190,7 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 	for round := 0; round == 0 || round < maxRounds && c.hasWork(); round++ {
 		c.checkMajority()
 		c.handleReady()
+		c.releaseHeld(onBeat && round == 0) // before applying, which may take long
 		c.flushDisk()
 		c.applyCommitted(limit)
 		c.announce()
@@ -204,7 +205,10 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 		c.maybeSnapshot()
 		c.announce()
 	}
-	c.releaseHeld(onBeat)
+	c.releaseHeld(false)
+	if onBeat {
+		c.reviewThrift()
+	}
 	c.sendReports(onBeat)
 	if c.hasWork() {
 		return now

@@ -13,6 +13,9 @@ const (
 	hedgeAfter = 4 * time.Millisecond
 	// maxHeldBytes of entries wait for one follower at most.
 	maxHeldBytes = 64 << 10
+	// Past busyRevisions in a beat, nothing is held. A follower that heard of a heavy commit only with the next
+	// append would apply it while the leader waited for its answer.
+	busyRevisions = 500
 )
 
 // thrift holds back the leader's messages that no request waits for, until the next beat: those to followers
@@ -20,6 +23,8 @@ const (
 // syncs, and held messages merge and share one of each. To Raft this is only a slow network.
 type thrift struct {
 	followers []*follower // by how far their logs go, and then by who got there first
+	revision  uint64      // at the last beat
+	busy      bool
 }
 
 type follower struct {
@@ -81,16 +86,24 @@ func (c *Core) releaseHeld(everything bool) {
 		if quick {
 			wanted--
 		}
-		if everything || (quick || hurry) && (f.heartbeat != nil || len(f.append.GetEntries()) > 0) {
+		if everything || c.thrift.busy || (quick || hurry) && (f.heartbeat != nil || len(f.append.GetEntries()) > 0) {
 			c.sendHeld(f)
 		}
 	}
-	if everything {
-		c.thrift.followers = slices.DeleteFunc(c.thrift.followers, func(f *follower) bool {
-			_, member := c.roster.Find(f.id)
-			return !member || c.role != raft.StateLeader
-		})
-	}
+}
+
+// reviewThrift runs on each beat.
+func (c *Core) reviewThrift() {
+	t, revision := &c.thrift, c.cfg.Machine.Revision()
+	t.busy, t.revision = revision > t.revision+busyRevisions, revision
+	t.followers = slices.DeleteFunc(t.followers, func(f *follower) bool {
+		_, member := c.roster.Find(f.id)
+		gone := !member || c.role != raft.StateLeader
+		if gone {
+			c.sendHeld(f)
+		}
+		return gone
+	})
 }
 
 // untilHedge returns how long it is until the oldest request has waited too long.

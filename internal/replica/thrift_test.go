@@ -66,3 +66,20 @@ func TestAnUncheckedCommandKeepsItsPlaceAndIsNeverRefusedOnceProposed(t *testing
 	wantError(t, w.outcome(unchecked), ErrUnknown)
 	wantError(t, w.outcome(checked), ErrNoMajority)
 }
+
+func TestFollowersApplyHeavyCommandsWhileTheLeaderDoes(t *testing.T) {
+	w := newWorld(t, 1, 5)
+	w.weight, w.delay, w.diskTime = busyRevisions, 100*time.Microsecond, 200*time.Microsecond
+	start(w.nodes...)
+	w.commit()
+	w.settle()
+	for i := range 100 {
+		w.commit()
+		w.run(time.Millisecond)
+		for _, n := range w.nodes {
+			if i >= 40 && n.applied != w.leader().applied { // by then two beats have passed
+				w.fatalf("%v has applied %d of %d", n.address, n.applied, w.leader().applied)
+			}
+		}
+	}
+}
