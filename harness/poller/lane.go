@@ -70,9 +70,14 @@ func (l *Lane) change(f func()) {
 		if l.watched = watch; watch {
 			op = unix.EPOLL_CTL_ADD
 		}
-		if err := unix.EpollCtl(l.poller.epoll, op, l.socket.Fd(), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(l.index)}); err != nil {
-			l.end(err)
-		}
+		l.control(op)
+	}
+}
+
+func (l *Lane) control(op int) {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(l.index)}
+	if err := unix.EpollCtl(l.poller.epoll, op, l.socket.Fd(), &event); err != nil {
+		l.end(err)
 	}
 }
 
@@ -84,26 +89,24 @@ func (l *Lane) end(cause error) {
 	}
 }
 
-// receive reports whether it left datagrams unread.
-func (l *Lane) receive() (more bool) {
+func (l *Lane) receive() (found load) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.watched || l.closed {
-		return false
+		return light
 	}
-	var err error
 	for range burst {
-		if more, err = l.socket.Receive(l.handle); !more {
-			break
+		more, err := l.socket.Receive(l.handle)
+		if err != nil {
+			l.end(err)
 		}
+		if !more {
+			return found
+		}
+		found = busy
 	}
-	if more { // no new edge will tell of them
-		err = unix.EpollCtl(l.poller.epoll, unix.EPOLL_CTL_MOD, l.socket.Fd(), &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(l.index)})
-	}
-	if err != nil {
-		l.end(err)
-	}
-	return more
+	l.control(unix.EPOLL_CTL_MOD) // no new edge would tell of the rest
+	return behind
 }
 
 // ring reports whether the host wants to be woken again at once.

@@ -7,9 +7,12 @@
 package poller
 
 import (
+	"cmp"
 	"errors"
+	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -29,50 +32,93 @@ const (
 	burst = 16
 )
 
-// A Poller serves any number of lanes from one goroutine.
+// A Poller serves any number of lanes, one at a time.
 type Poller struct {
-	gap    time.Duration
 	origin time.Time // of the lanes' deadlines
-	epoll  int       // nothing ever waits on it, so a packet's arrival wakes nobody
+	epoll  int
 	alarm  *loop.Alarm
+	// bell is a copy of epoll that Go's poller watches. Once it is closed, a packet's arrival wakes nobody.
+	bell *os.File
+	gap  atomic.Int64 // zero until Batch
 
 	mu    sync.Mutex
 	lanes []*Lane // nil where one has closed; replaced, never changed
 
-	events [128]unix.EpollEvent
-	waited time.Duration // for a core, smoothed
+	serving sync.Mutex // held for a round, and guards events
+	events  [128]unix.EpollEvent
 }
 
-// New returns a poller whose rounds start at least gap apart, unless it has a backlog. It lasts as long as its process.
-func New(gap time.Duration) (*Poller, error) {
+// New returns a poller that serves each packet as it comes, until Batch. It lasts as long as its process.
+func New() (*Poller, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
 	}
-	alarm, err := loop.NewAlarm()
+	bell, err := unix.FcntlInt(uintptr(epoll), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
-	return &Poller{gap: gap, origin: time.Now(), epoll: epoll, alarm: alarm}, nil
+	p := &Poller{origin: time.Now(), epoll: epoll}
+	if err = unix.SetNonblock(bell, true); err == nil {
+		p.alarm, err = loop.NewAlarm()
+	}
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(bell), unix.Close(epoll))
+	}
+	p.bell = os.NewFile(uintptr(bell), "epoll")
+	return p, nil
+}
+
+// Batch makes rounds start at least gap apart, unless there is a backlog.
+func (p *Poller) Batch(gap time.Duration) {
+	p.gap.Store(int64(gap))
+	_ = p.bell.Close() // fails only the second time
 }
 
 // Run makes rounds, and returns only on failure.
 func (p *Poller) Run() error {
+	go p.answerBell()
 	due := time.Now()
+	var waited time.Duration // for a core, smoothed
 	return p.alarm.Serve(func() {
 		now := time.Now()
-		p.waited += (min(now.Sub(due), MaxGap) - p.waited) / 8
-		backlog := p.round()
-		if due = now.Add(min(p.gap+stretch*p.waited, MaxGap)); backlog || time.Until(due) < 0 {
+		waited += (min(now.Sub(due), MaxGap) - waited) / 8
+		gap := cmp.Or(time.Duration(p.gap.Load()), MaxGap)
+		switch p.round() {
+		case light:
+			gap = min(gap+stretch*waited, MaxGap)
+		case busy: // a hot host's rounds are already worth their wake-ups
+		case behind:
+			gap = 0
+		}
+		if due = now.Add(gap); time.Until(due) < 0 {
 			due = time.Now()
 		}
 		p.alarm.Set(due)
 	})
 }
 
-// round reports whether it left work undone. Sockets come first, so that no timer fires for want of an answer
-// that has arrived.
-func (p *Poller) round() (backlog bool) {
+// answerBell ends when the bell is closed. Should it fail before, the alarm's rounds still serve every socket.
+func (p *Poller) answerBell() {
+	raw, err := p.bell.SyscallConn()
+	for err == nil {
+		err = raw.Read(func(uintptr) bool { return p.round() == behind })
+	}
+}
+
+// load is how much a round found.
+type load int
+
+const (
+	light  load = iota
+	busy        // a socket filled a batch
+	behind      // work was left undone
+)
+
+// round reads the sockets first, so that no timer fires for want of an answer that has arrived.
+func (p *Poller) round() (found load) {
+	p.serving.Lock()
+	defer p.serving.Unlock()
 	// A raw call does not wake the scheduler's monitor thread, which would cost as much as this wake-up.
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
 	if errno != 0 {
@@ -81,19 +127,21 @@ func (p *Poller) round() (backlog bool) {
 	p.mu.Lock()
 	lanes := p.lanes
 	p.mu.Unlock()
-	backlog = int(n) == len(p.events)
+	if int(n) == len(p.events) {
+		found = behind
+	}
 	for _, event := range p.events[:n] {
-		if l := lanes[event.Fd]; l != nil && l.receive() {
-			backlog = true
+		if l := lanes[event.Fd]; l != nil {
+			found = max(found, l.receive())
 		}
 	}
 	now := int64(time.Since(p.origin))
 	for _, l := range lanes {
 		if l != nil && l.due.Load() <= now && l.ring() {
-			backlog = true
+			found = behind
 		}
 	}
-	return backlog
+	return found
 }
 
 // put replaces one lane by another, and returns their index. Nil stands for any free place.

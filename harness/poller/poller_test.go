@@ -19,11 +19,12 @@ type host struct {
 }
 
 func start(t *testing.T, n int) (*Poller, []*host) {
-	p, err := New(time.Millisecond)
+	p, err := New()
 	if err != nil {
 		t.Fatal(err)
 	}
 	go func() { _ = p.Run() }()
+	p.Batch(time.Millisecond)
 	var hosts []*host
 	for _, at := range testnet.Locators(n) {
 		hosts = append(hosts, listen(t, p, at))

@@ -65,7 +65,7 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 	p.script = load.NewScript(p.plan)
 	p.script.SetTasks(layout.ID)
 	if c.Batch > 0 {
-		if p.poller, err = poller.New(c.Batch); err != nil {
+		if p.poller, err = poller.New(); err != nil {
 			return err
 		}
 		go func() { p.failed <- fmt.Errorf("poll the hosts' sockets: %w", p.poller.Run()) }()
@@ -80,7 +80,7 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 // Start starts nodes. In a new cluster it returns once they are ready; later, without waiting for the
 // store, which may be away.
 func (p *Process) Start(l Launch, _ *None) error {
-	p.script.SetStart(l.Clock)
+	p.setClock(l.Clock)
 	var g errgroup.Group
 	g.SetLimit(hostsAtOnce)
 	for _, n := range l.Nodes {
@@ -125,7 +125,7 @@ func (p *Process) Prime(_ None, _ *None) error {
 
 // Begin sets the traffic's clock, and counts from now on. It returns the state before that.
 func (p *Process) Begin(clock history.Time, before *Sample) error {
-	p.script.SetStart(clock)
+	p.setClock(clock)
 	*before = p.sample()
 	p.mu.Lock()
 	p.past = p.past.Minus(before.Counters)
@@ -136,6 +136,14 @@ func (p *Process) Begin(clock history.Time, before *Sample) error {
 		}
 		return nil
 	})
+}
+
+// setClock also starts the batching, which would only slow the warm-up's many round trips.
+func (p *Process) setClock(clock history.Time) {
+	p.script.SetStart(clock)
+	if clock != 0 && p.poller != nil {
+		p.poller.Batch(p.config.Batch)
+	}
 }
 
 // Sample returns the process's state.
