@@ -41,6 +41,6 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
 | [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |
 | [judging-a-run](judging-a-run.md) | How a run is judged |
-| [whole-fleet](whole-fleet.md) | Fitting 40,000 hosts on one machine |
-| [herds](herds.md) | What 10,000 cold hosts and a hot task broke at full size |
+| [whole-fleet](whole-fleet.md) | Fitting 40,000 hosts on one machine, and what sets the tail on many |
+| [herds](herds.md) | What 10,000 cold hosts, a hot task and subscribing broke at full size |
 | [against-etcd](against-etcd.md) | The comparison with etcd, and the bottlenecks that it showed |

@@ -54,11 +54,19 @@ Without batching the old code gave 3 ms, so it takes a busy host. After a 4 s fr
 196 ms against 122 and 136 ms, on a machine too busy to tell them apart; the doubled one gave 248 ms. In `kestrel.yaml`,
 seed 61, the hot group went from 209 ms to 46 ms.
 
-## Left open
+## Subscribing was a herd of its own
 
-- The five replicas use 2.3 cores for 350 writes a second, at any number of hosts.
-- On one machine, overload recovers slowly. A few seconds short of CPU cost hundreds of thousands of retransmissions,
-  and stalls of over 10 s.
-- `kestrel.yaml` on one machine passed twice before some later changes to agents and routers, and once in six runs after
-  them. Other load differed too, so a regression is not ruled out. At a tenth of the size, side by side, the hosts of the two
-  builds used the same CPU: 45.0 and 47.4 s before, 44.3 and 47.4 s after.
+Subscriptions had passed on one machine. On routers of two cores, of which the tunnel takes a part, they did not. A router
+invited 160 hosts a second whether or not it kept up, each listed 5,000 tasks, and each task cost a cold read of the table on the loop that also
+forwards. Once the queue was longer than the hosts' first retry, every page was sent and read again. The report's new queue
+depths showed it at once.
+
+| | Invitations at a fixed rate (before 44e251e) | Four hosts at a time, and slower retries (89feae7) |
+|---|---|---|
+| Filling 40,000 caches | 49 s, with up to 183,000 datagrams dropped on a router's machine | 8 s, and then 32 s to subscribe |
+| All routers restart: deepest socket | 6.4 MiB | 0.5 MiB |
+| The same: quiet p99, and retransmissions | 213 ms; 5,860 | 9 ms; 928 |
+| One router restarts in mid-drain: deepest socket | 5.4 MiB | 0.1 MiB |
+| The same: p99 stall of new streams | 23 ms | 9 ms |
+
+The two builds ran on different sets of machines. The fourth row gave the cause away: for the 18 s in which that one router was inviting, some misses took 128 ms.

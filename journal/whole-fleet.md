@@ -50,10 +50,10 @@ Run 3 was a fault of the product, not of the machine. Once routers were slow for
 
 ## Bulletins
 
-A router finishes a lap in 125 ms however many hosts it has, so a drain wakes 40,000 hosts 320,000 times a second. On
-40,000 machines that is nothing. On one it added 70% to the hosts' CPU (the table above), so a crowded run spreads each
-lap over 1 s. Commits then wait out their 300 ms for the announcement. The default lap has not passed at this size on one
-machine.
+A router finished a lap in 125 ms however many hosts it has, so a drain woke 40,000 hosts 320,000 times a second. On
+40,000 machines that is nothing. On one it added 70% to the hosts' CPU (the table above), so a crowded run spread each
+lap over 1 s, and commits waited out their 300 ms for the announcement. [Subscriptions](../docs/bulletins.md#subscriptions)
+made that needless: with the default laps, the median commit on one machine is now 18 to 41 ms in place of 334 ms.
 
 ## Spinning servers
 
@@ -64,12 +64,63 @@ With 32 cores each, the 16 routers used 336 CPU seconds in run 4; with one each,
 
 A host that 6,400 streams send to needs a quarter to a third of a core. Among several hundred runnable processes it got
 less, its peers retransmitted, and it never caught up: the worst stalls of runs 1, 2, 4, 6 and 7 are on a few such hosts.
-I first blamed run 6 on the other work on the machine, but run 7 failed with that outweighed. Host processes now run
-nicer until they use 12% of a core. Taking priority back needs privilege, and I found no way around that; without it
-a run is set up as run 7 was.
+I first blamed run 6 on the other work on the machine, but run 7 failed with that outweighed. From run 8, host processes ran
+nicer until they used 12% of a core. Taking priority back needs root, and a nice process also yields to whatever else the
+machine runs. Beside builds and tests, five of eight later runs stalled for over 2 s, and up to 25 s.
 
-## Still open
+## Rounds that stretch
 
-Run 8 misses the target of 100 ms. The streams of a hot task that hopped stalled about 200 ms, and idle streams that woke
-together up to 740 ms. The first was a fault of the product: see [herds](herds.md). The second is not caused by moves: with `--no-events`, the same seed
-and build gave the idle streams a p99 of 216 ms and a maximum of 810 ms. Seed 6 was not run again after run 5.
+A second profile, of the whole fleet with 8 ms batches (f62c4bc), was as flat as the first. The largest single items looked
+like cache misses: the first touch of a host's table, timer heap or journal. But a fifth of the hosts' CPU was the cost of
+batching by Go's own poller:
+
+| share of the hosts' CPU | what | now |
+|---|---|---|
+| 8% | Go's monitor thread. The batching slept in a raw system call, so the process never looked idle. | The process waits on one timerfd, and the monitor sleeps. |
+| 5% | Setting each host's timerfd after every event | A deadline is a word that each round scans. |
+| about 6% | Parking and readying two goroutines for each host | One goroutine serves a private epoll instance, on which nothing waits. |
+
+That is `harness/poller`. With an immediate acknowledgement of a reply after a quiet spell, which removes one of a message's five
+wake-ups, the hosts went from 1,000 to 902 CPU seconds. I had expected a third less; the misses remain, and rounds
+started at 4 ms in place of 8. With subscriptions it is 780.
+
+The larger gain is in overload. A fixed gap cannot help a machine that is short of CPU: every process becomes runnable,
+the hottest gets an equal share, and that is too little. So each process now lengthens its gap by eight times its recent
+wait for a core. With a dozen processes to a core, that settles at one or two runnable on each, where a fair scheduler gives a hot
+host or a router what it needs. The nice levels went, and root with them. These runs had 6,000 hosts in 60 processes, one replica
+and two routers, and a peak of 4 s in 15:
+
+| build | cores | messages a second at the peak | quiet p99 | messages over 2 s | retransmissions |
+|---|---|---|---|---|---|
+| Fixed 8 ms, and nice levels (f62c4bc) | 4 | 36,000 | 16 s | 166,721 | 415,147 |
+| Stretching rounds (7a28c1f) | 4 | 36,000 | 56 ms | 0 | 0 |
+| The same | 3 | 36,000 | 47 ms | 0 | 0 |
+| The same | 4 | 52,000 | 3.7 s | 21,950 | 100,902 |
+| The same | 4 | 72,000 | 11 s | 149,720 | 642,549 |
+
+Each is one run, and another program was exhausting the machine's memory meanwhile, so read them for their shape. The cliff has
+moved and has not gone: the load is open loop, and past it retransmissions add to the work. The whole fleet then passed on half
+of a quiet machine, with 72 ms against 21 ms on all of it.
+
+Two things were wrong in the first version. It batched the warm-up too, which is hundreds of round trips in a row: 167 s, against
+103 s without. And a hot host stretched its rounds like any other, though they were full already. The group with the hot tasks'
+hops had 80 ms with that and 52 ms without, in one run each on a busy machine.
+
+A session for each process, so that the kernel's autogroups weigh it like a neighbour's build, changed nothing beside two busy loops
+on four cores (quiet p99 of 44 and 47 ms), and was not kept.
+
+## Separate machines
+
+The first runs across machines missed the target of 20 ms, with 27, 28 and 113 ms, and the worst groups were `idle` and `hot`. I suspected the 30,000 idle
+streams that wake together. They do not matter: on a quiet cluster the p99 of all messages is 3.8 ms in the two seconds after they wake, and 3.6 ms before.
+One seed, on one set of 4-core machines:
+
+| build | machines for hosts | p99 stall, worst group |
+|---|---|---|
+| f62c4bc, which had missed | 31 | 12.3 ms |
+| f62c4bc | 50 | 8.6 ms |
+| a9c3b36 | 50 | 6.4 ms |
+
+So the miss was the machines', from which the hypervisor had taken hundreds of CPU seconds. Splitting each message's delay by the
+machines at its ends shows what is left. A few hundred messages at a time wait 60 to 100 ms, all with an end on one machine, and a different machine each time. No message was sent
+more than 41 ms late, and 99% within 0.4 ms, so it seems to be the machine's tunnel that pauses and not its hosts. The hottest host, with 5,000 messages a second, has a p99 within 1 ms of the rest.
