@@ -3,8 +3,9 @@ package transport
 import (
 	"errors"
 	"fmt"
-	"net"
-	"syscall"
+	"os"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,26 +16,27 @@ import (
 // net.core.rmem_max and charges only for what is queued.
 const socketBuffer = 4 << 20
 
-// udpConn is a socket in Go's poller.
+// backlogAfter full reads in a row show that a socket's reader is not keeping up.
+const backlogAfter = 4
+
+// udpConn is a socket that Go's poller watches through a second descriptor. That one is closed while the reader
+// has a backlog, since the kernel would tell the poller of each datagram, coming or going, for a sixth of its time.
 type udpConn struct {
-	conn *net.UDPConn
-	raw  syscall.RawConn
+	*Socket
+	closed  atomic.Bool
+	watched atomic.Pointer[os.File]
 }
 
 func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(l.AddrPort()))
+	socket, err := OpenSocket(l)
 	if err != nil {
 		return nil, err
 	}
-	raw, err := conn.SyscallConn()
-	var tuned error
-	if err == nil {
-		err = raw.Control(func(fd uintptr) { tuned = tune(int(fd)) })
+	c := &udpConn{Socket: socket}
+	if err := c.watch(); err != nil {
+		return nil, errors.Join(fmt.Errorf("watch socket %v: %w", l, err), socket.Close())
 	}
-	if err = errors.Join(err, tuned); err != nil {
-		return nil, errors.Join(fmt.Errorf("set up socket %v: %w", l, err), conn.Close())
-	}
-	return &udpConn{conn: conn, raw: raw}, nil
+	return c, nil
 }
 
 // tune sets the options that every socket has.
@@ -45,24 +47,68 @@ func tune(fd int) error {
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer))
 }
 
-func (c *udpConn) Serve(handle func([][]byte)) error {
-	var failed error
-	// Returning false waits for the socket's next edge. Returning true after a full batch re-enters
-	// Read, which notices a Close that a flood would otherwise starve.
-	read := func(fd uintptr) (more bool) {
-		more, failed = receive(fd, handle)
-		return more || failed != nil
-	}
-	for failed == nil {
-		if err := c.raw.Read(read); errors.Is(err, net.ErrClosed) {
-			return nil
-		} else if err != nil {
-			return err
+func (c *udpConn) watch() (err error) {
+	var second int
+	failed := c.raw.Control(func(fd uintptr) {
+		if err = unix.SetNonblock(int(fd), true); err == nil { // which is what puts a new File in the poller
+			second, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
 		}
+	})
+	if err = errors.Join(err, failed); err == nil {
+		c.watched.Store(os.NewFile(uintptr(second), "udp"))
 	}
-	return fmt.Errorf("read %v: %w", c.conn.LocalAddr(), failed)
+	return err
 }
 
-func (c *udpConn) Send(batch []Datagram) int { return send(c.raw, batch) }
+func (c *udpConn) unwatch() error {
+	if file := c.watched.Swap(nil); file != nil {
+		return file.Close()
+	}
+	return nil
+}
 
-func (c *udpConn) Close() error { return c.conn.Close() }
+func (c *udpConn) Serve(handle func([][]byte)) (err error) {
+	for err == nil && !c.closed.Load() {
+		if c.watched.Load() != nil || c.watch() == nil {
+			err = errors.Join(c.awaitBacklog(handle), c.unwatch())
+		} else {
+			time.Sleep(time.Millisecond) // the process is out of descriptors, which must not stop its traffic
+		}
+		if err == nil {
+			err = c.workOff(handle)
+		}
+	}
+	if c.closed.Load() {
+		return c.unwatch()
+	}
+	return fmt.Errorf("read %v: %w", c.at, err)
+}
+
+func (c *udpConn) awaitBacklog(handle func([][]byte)) (failed error) {
+	raw, err := c.watched.Load().SyscallConn()
+	if err != nil {
+		return err
+	}
+	err = raw.Read(func(fd uintptr) bool { // returning false waits for the socket's next edge
+		more := true
+		for i := 0; i < backlogAfter && more; i++ {
+			more, failed = receive(fd, handle)
+		}
+		return more || failed != nil
+	})
+	return errors.Join(err, failed)
+}
+
+func (c *udpConn) workOff(handle func([][]byte)) (failed error) {
+	err := c.raw.Control(func(fd uintptr) {
+		for more := true; more && !c.closed.Load(); {
+			more, failed = receive(fd, handle)
+		}
+	})
+	return errors.Join(err, failed)
+}
+
+func (c *udpConn) Close() error {
+	c.closed.Store(true)
+	return errors.Join(c.unwatch(), c.Socket.Close())
+}

@@ -140,14 +140,23 @@ type meteredConn struct {
 func (m *cpuMeter) ListenPackets(l addr.Locator, sockets int) ([]transport.PacketConn, error) {
 	conns, err := m.Network.(transport.Spreader).ListenPackets(l, sockets)
 	for i, conn := range conns {
-		conns[i] = meteredConn{conn, m}
+		conns[i] = m.wrap(conn)
 	}
 	return conns, err
 }
 
 func (m *cpuMeter) ListenPacket(l addr.Locator) (transport.PacketConn, error) {
 	conn, err := m.Network.ListenPacket(l)
-	return meteredConn{conn, m}, err
+	if err != nil {
+		return nil, err
+	}
+	return m.wrap(conn), nil
+}
+
+// wrap also has the kernel cut up the flood's bursts, which stand for packets from scattered hosts.
+func (m *cpuMeter) wrap(conn transport.PacketConn) transport.PacketConn {
+	_ = unix.SetsockoptInt(conn.(interface{ Fd() int }).Fd(), unix.SOL_UDP, unix.UDP_GRO, 0) // it is off if it fails
+	return meteredConn{conn, m}
 }
 
 func (c meteredConn) Serve(handle func([][]byte)) error {
