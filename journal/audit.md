@@ -2,7 +2,8 @@
 
 The simulation and `perch bench` were written alongside the product, and could share its mistakes. So
 [the audit](../docs/audit.md) was written by a model that had read only the project's brief, the docs and the public
-packages' comments. The code was read afterwards, for the last two sections.
+packages' comments. The code was read afterwards, for the last two sections. A second model, which never read the
+product's code, later [narrowed its excuses](#the-audit-excused-too-much) and repeated the runs.
 
 ## Cutting off a stock binary without root
 
@@ -46,8 +47,6 @@ and the others between two drains. The faults' times were taken from their sched
 The first copy of the records was taken while hosts still ran, and showed 11 messages that nobody had sent. They were
 all in the last moments, and were gone once the hosts had been stopped first.
 
-This run was not repeated after the fix below. The runs on one machine were.
-
 ## The failure
 
 A task left a host with a cache of 8 entries, which soon evicted the new mapping. That host could then only hand the
@@ -61,10 +60,56 @@ task's packets to routers whose tables were frozen. Added to the audit, the faul
 
 With the last two, ten fresh seeds held, one of them on two cores without root.
 
-**What is left.** With hosts struck during such cuts as well, three runs of six had messages take up to 3.7 s. In
-each, the source of an open move had been killed or cut off, and no router knew of the move. The streams resumed
-within 2 s of the commit, which is the promise, but the audit counts from the send. The check was left as it is, and
-the audit strikes no host during that fault. `perch bench` would call such a wait a stall.
+With hosts struck during such cuts as well, three runs of six still had messages take up to 3.7 s. In each, the source
+of an open move had been killed or cut off, and no router knew of the move. The audit at first spared hosts during that
+fault, which hid the gap. Routers now read the feed through hosts.
+
+## The audit excused too much
+
+Read beside the benchmark's rules, the audit was wider in five places. Each of the first four now has a broken record in the tests.
+
+| It excused | Now |
+|---|---|
+| Every stream while no router was up, and that lasted only 1.5 s | Only while an end's host has no current entry, which tasks now record. It lasts 3.5 s. |
+| A killed host that the task survived | Only a source that had released the task, and only without a majority. |
+| The same, until the task's restart, if the task was lost to any later fault | A death belongs to the host that had the task's last step. |
+| A host that was cut off, to the end of the cut | Until the move to or from it has ended. |
+| Hosts were spared while routers were cut off from the store | One loses power. |
+
+Faults that the docs promise to survive were added too: damaged disks and datagrams, 1% loss, partial cuts of a router,
+hosts cut from the store, a change of members, and a death at a drain's last commit. Two bugs came of it.
+
+| Found | How | Cause |
+|---|---|---|
+| With one router cut off from half of the hosts, a host with 8 cache entries lost one message on every retransmission: 3.7 and 2.3 s. The release has it. | 2 of the first 5 seeds. Repeating that fault beside a lost majority gave 1.4 and 1.8 s, which is why `-only` exists. | Leads shared 32 slots, and a busy task erased the one that was needed. They are now a map, and the same seeds give 0.26 s. |
+| Routers that were cut off never read the feed through hosts, although the simulation showed that they did: up to 5.4 s. | 1 seed in 7, and 3 of 3 with that fault alone. The routers' logs showed a revision that stood still. | The real replica handed datagrams to its driver and not to the core that the simulation drives. Three seeds now give 0.9 s at most. |
+
+Two guesses were wrong. The first bug was put down to large messages, and the messages were small. For the second, moves
+that stayed open were taken as evidence, but they do so by design.
+
+Of about 50 bad inputs to the command, one was mishandled: `perch backup verify /dev/zero` read until the kernel killed
+it at 100 GB. It now checks the header first.
+
+## On separate machines, again
+
+The same fourteen machines. Each also sent every other a heartbeat 25 times a second, and the faults' times were worked
+out from the gaps, so an excuse lasted only as long as its fault was seen to.
+
+| Commit | Messages | Slowest unexcused | Faults |
+|---|---|---|---|
+| f62c4bc | 135,000 | 954 ms | Routers cut from the store five times, in each direction; power cuts of a minority, the whole store, both routers and a host; pauses; old and empty disks; a replica's machine replaced. |
+| f62c4bc | 111,000 | 812 ms | Damaged and slow disks; loss and reordering; partial cuts of a router; a host's power cut while the store, and then the routers, were cut off; a router's machine replaced. |
+| 11efcd3 | 95,000 | 888 ms | Six power cuts of the whole store, with its padded log; a full disk; three hosts' power cuts with routers cut from the store. |
+
+Every promise held in each. The first two were judged with the wider excuses, and record no cache entries. With the narrow
+ones the second still holds, and the first has late messages in its time without a router. In the second run a disk was
+filled for 8 s and no write failed, so the third filled it for 32 s. One replica then stopped, and rejoined when restarted.
+
+**A cliff in `double-move.yaml`.** At 11efcd3, on machines of 8 cores, it failed on one fresh seed of twelve (2151): 5,994
+messages stalled, for up to 3.9 s, and none was lost. The run took 132 of the machine's 160 CPU seconds. The hottest task's
+copy took 0.9 s twice running, and its senders then retransmitted four times as much as usual. It is not new. That seed
+was then run alternately on four machines to compare builds, and its longest stall was 0.7 to 1.5 s with f62c4bc and 0.6
+to 0.9 s with 11efcd3.
 
 ## Reading the benchmark
 
@@ -84,8 +129,9 @@ These are left as they are, and qualify the figures:
 - `when: committed` kills a host when the store's answer arrives, and the store holds that until routers have the commit.
   In `rack-crash.yaml` the kill came a median of 34 ms after a majority had synced, and 195 ms on an overloaded machine.
 - A drain's move starts when the harness hears that it began, so its `commit_ms` leaves out one commit.
-- On a crowded machine hosts get huge pages and other priorities, and routers a slower lap of bulletins than the
-  default. The report says when that happens.
+- On a crowded machine hosts get huge pages and are served in rounds. The report says when that happens.
+- The clock waits for hosts to subscribe, and each process collects its garbage just before it starts.
+- A killed host's process is torn down at idle priority, after it has been silenced.
 
 After these changes `smoke`, `quorum-loss`, `double-move`, `router-faults`, `rack-crash` and `failover` exited 0 once
 each. The last two had first failed on `stalled` and `late_resume`, on a machine with a load average of up to 170,
@@ -99,4 +145,4 @@ where streams with no moved end waited up to 0.2 and 1.5 s. They were run again 
 | The log, snapshots, routers' tables and keys | The rule that a name lasts only once its directory is synced | A starting replica removed old snapshots before syncing the directory. After a crash just behind a rename, a power cut could have brought the old log back without its snapshot. It now syncs first. No test shows this, since the test disk keeps or loses all names together. |
 | `recvmmsg`, `sendmmsg`, segmentation and coalescing | What is known of the calls; the kernel's source was not opened | Nothing in the code. Sockets ask for 4 MiB and get less without warning where `net.core.rmem_max` is lower; here it was 4 MiB. |
 
-TUN, CNI, backup and the founding of eras were not read.
+[TUN and CNI](kernel-and-cni.md) were read later. Backup and the founding of eras were not.
