@@ -160,7 +160,11 @@ func (a *Agent) readMoves(r *packed.Reader) {
 	for range r.Count(5) {
 		mv := a.openMove(&wire.Order{Move: addr.Revision(r.Uint()), Peer: addr.Locator(r.Uint())})
 		mv.word = wire.MoveState(r.UpTo(uint64(wire.Refused)))
-		if in, restored := r.Bool(), r.Bool(); in {
+		in, restored := r.Bool(), r.Bool()
+		if targetsWord := mv.word == wire.Running || mv.word == wire.Refused; mv.word != 0 && targetsWord != in {
+			r.Failf("move %d has the other side's word", mv.id)
+		}
+		if in {
 			mv.in = &incoming{restored: restored}
 			mv.timer.Fire = func(time.Time) { a.answer(mv) }
 			continue
