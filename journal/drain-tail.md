@@ -54,6 +54,15 @@ A second sitting came after hosts had begun to [subscribe](../docs/bulletins.md)
 | Always; laps of 120 ms | 7, 11, 79 | |
 | After 40 ms; laps of 120 ms; each host waits on an epoll instance of its own, as routers do | 15, 22, 77 | 5% more CPU |
 
+A third sitting tried the harness. The machine was slower in its first round.
+
+| Option | Stall on 16 cores | On 32 | |
+|---|---|---|---|
+| Neither | 10, 23, 142 | 4, 6, 7 | |
+| Killed hosts are torn down at idle priority | 10, 19, 68 | 3, 5, 10 | Kept, for the trace's evidence; these runs cannot tell |
+| And each host is pinned to 4 cores | 14, 16, 18 | 3, 5, 12 | Dropped |
+| And to 8 | 8, 21, 26 | 3, 4, 5 | Dropped: no clear gain, and 6% more CPU |
+
 ## Wrong guesses
 
 - **The collector.** Turning it off had changed nothing, and the trace agrees.
