@@ -13,6 +13,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [store-state](store-state.md) | What the store replicates |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
 | [elections](elections.md) | Failing over in 500 ms without false elections |
+| [cost-of-a-commit](cost-of-a-commit.md) | Fewer messages, syncs and wake-ups for each commit |
 | [drain-pace](drain-pace.md) | How a drain is paced, and when a host is safe |
 | [routers-out-of-reach](routers-out-of-reach.md) | Why a commit waits for a router; detours, leads and the roll call |
 | [api-and-client](api-and-client.md) | One service for gRPC and JSON, and telling refused from unknown |

@@ -34,9 +34,15 @@ the begin and not the commit, so it would cost a drain datagrams and save it not
   leader's thread (busy). Moving that off the thread gave 13% singly and 39% in batches of 100, in two alternating pairs.
 - **Fewer log entries in flight** was a wrong guess. With 2 in place of 8 there was no gain in rate or CPU that could
   be told from the noise (busy), and it was dropped.
-- **Still there.** With a connection for each caller, one pause of 100 ms has all 1,000 clients poll every replica for a
-  new leader, which is thousands of TLS handshakes. They show in the profile, and those runs have a p99 of 400 to 1,500 ms.
-  Polling later would slow failover, which matters more.
+- **A storm of polls.** With a connection for each caller, one pause of 100 ms had all 1,000 clients poll every replica for a
+  new leader, which is thousands of TLS handshakes. That struck six runs of nine, which made 10,000 to 19,000 creations a second
+  with a p99 of 460 to 1,400 ms. No election ends within 275 ms, so a client now polls one follower that it is already connected to, and
+  the others after 250 ms. Of nine runs since, with three versions of the collector's pace and of holding Raft messages, eight made 26,000 to 39,000 with a
+  p99 of 116 to 154 ms. The ninth, on a starved machine, stormed as before. The price is 150 ms more if that follower dies with the leader.
+- **Still there.** The log's thread is 2% of the CPU, and most of the rest is net/http. HTTP/1.1 for lone calls saved 11 to 17% (busy). It
+  was not kept, since it needs a second connection that has no pings. Setting a call's deadlines only once they have passed saved nothing.
+- **Moves** now share calls too. The commit that did it says that a hundred moves began over 15 to 25 ms. That was inferred from
+  end-to-end times; a timeline later showed 6 to 12 ms. Its gain was not measured alone.
 
 ## Remembered outcomes
 
@@ -44,7 +50,8 @@ Each request's outcome is kept for ten minutes, in 1 GiB at most. At 13,000 crea
 write was then refused, a drain's included. Creations and deletions now stop at seven eighths, which leaves the others
 1,700 a second. The sustained rate of single creations is therefore 11,000 a second, a fifth of the peak and 2,000
 times a 40,000-host fleet's rate of moves. Smaller records would gain less than twofold. Sessions with sequence numbers,
-in which a client says which outcomes it has seen, would lift the limit. Neither was built.
+in which a client says which outcomes it has seen, would lift the limit. Neither was built. Either changes which
+commands a log accepts, so it would need a new kind of entry that is used only once every replica has been upgraded.
 
 ## Idle replicas and routers
 
@@ -66,11 +73,19 @@ from 7.2% to 5.7%. What is left is the price of 25 ms heartbeats. etcd, with 100
 
 ## A replica's memory
 
-The live state is 120 MiB at 40,000 hosts, and the collector lets the heap reach twice the most that it has held. A
-snapshot was built whole before it was written, and so counted twice. It is now written in parts, at the cost of encoding
-the table a second time to learn its length. That took a replica from 179 to 164 MiB with 1,000 hosts, and did nothing
-with 40,000 (258 MiB, busy, and 259). With 16 routers and after 3,000 moves it is 440 to 490 MiB, and I did not find out
-why. A lower `GOGC` was not tried.
+With 40,000 hosts and 16 routers a replica took 430 to 490 MiB, and about 1 GB in `kestrel.yaml`, for 120 MiB of state.
+
+| suspect | finding |
+|---|---|
+| Registering hosts | No. With 1,600 shaking hands at once, and 10,000 in all, the peak was 96 MiB (busy). |
+| A snapshot, built whole before it was written | Writing it in parts gave 179 to 164 MiB with 1,000 hosts, and nothing with 40,000. |
+| **Messages already sent** | A heap profile had 32 MB of marshalled feed messages alive with 4 routers. Our codec lacked `MarshalAppend`. Without it connect puts each message into its buffer pool and takes none out, so all that was sent survives two collections. That raises the collector's goal, so the next two take in more. |
+| **The collector's room** | It doubles the heap, although the table has no pointers and costs it nothing. |
+| Each host's list of tasks | Keeping differences in place of identifiers took the state from 120 to 96 MiB. |
+
+Mending the codec and pacing the collector together gave 432 to 183 MiB. The first pace gave a fixed room for a given heap, and the rate of
+writes on 1,000 connections seemed to fall with it, so a busy process now also gets room for 200 ms of allocation. With that and the shorter
+lists, it is 177 to 186 MiB. Packing the remembered outcomes would save about 8 MB at the everyday rate, and was not built.
 
 ## Moves faster than bulletins
 
@@ -79,9 +94,10 @@ Drains are paced by what routers can announce. Single moves are not. At 1,000 a 
 cached entries had not been updated, and at 100,000 hosts 23%. In a second run, with 9% missing, hosts had given
 up on 21,505 gaps in their bulletins. That is safe, since they then doubt their caches. Routers had separately been found
 to fall behind their feed while sending bulletins. Once they rested between the steps of a lap, the same run finished with
-a p99 of 1.4 s and half the CPU. Pacing single moves was not built.
+a p99 of 1.4 s and half the CPU. Single moves are now admitted through a window of 512 that routers have
+yet to announce. A fixed rate, as drains have, would have had to follow the cost of bulletins, which was changing.
 
 ## Listing
 
-The whole table takes 0.5 s as columns of numbers, and 4 s as records with host names and kinds, against etcd's 3.5 s.
-Pages are fetched one after another, and each address is printed and parsed. That was left as it is.
+The whole table takes 0.5 s as columns of numbers. As records with host names and kinds it took 4 to 5 s, against etcd's 3.5 s,
+with each address printed and parsed. Sending those as columns too, with each name once in a page, gave 1.1 to 1.3 s.

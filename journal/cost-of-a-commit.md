@@ -1,0 +1,49 @@
+# What a small commit costs
+
+**Problem.** At the fleet's everyday 350 writes a second, five replicas used 2.3 cores on machines of their own, and 3.4 on a
+shared 32-core one, where they also delayed hosts. The state machine hardly showed in the profile. The rest was system calls and
+wake-ups: a follower made 4,000 context switches a second for 110 syncs. One commit was 24 Raft messages (a check for a
+majority, the append, and news of the commit, each to four followers and back), five syncs, and an HTTP/2 message to each router.
+
+## What was kept
+
+| change | why it is safe |
+|---|---|
+| News of a commit waits for the next message, and only a bare majority is written to at once. The rest is merged until the next beat, or until a request has waited 4 ms. | To Raft it is a slow network. Losing both quick followers delays one command by 8 ms. |
+| The leader's own commands skip the check for a majority. | The check exists so that a caller can be refused, and these have none. Callers' commands keep it. |
+| The log is padded with zeros and synced with `fdatasync`: 0.33 ms and 115 µs of CPU, against 0.5 to 0.7 ms and 205 µs. | Zeros were already read as a write that was cut off. Padding is at most an eighth of the file, so random damage still mostly hits frames. |
+| Routers follow the feed over HTTP/1.1. | Each call already had a connection of its own and watched for silence. |
+| A follower's beats fall in with the leader's heartbeat, and links pulse every 250 ms in place of 100. | No timeout changed. |
+
+They were measured together, on an idle 32-vCPU EPYC machine, alternating with the first release:
+
+| | before | after |
+|---|---|---|
+| 6 s of 350 writes a second, 16 routers: CPU s of the store | 20.3, 20.7, 21.6 | 13.1, 14.0, 14.6 |
+| Of the routers | 22.4, 22.9, 24.1 | 16.7, 18.0, 19.1 |
+| 3,000 moves at 1,000 hosts: CPU s of the store | 6.2, 6.5, 6.5 | 3.6, 4.0, 4.1 |
+| An idle replica with 16 routers, of a core | 10.9% | 8.2% |
+| One caller's creation, p50 in ms | 2.8, 2.6, 2.6 | 2.6, 2.5, 3.1 |
+
+So CPU fell by a third, and latency did not move. Failover took 297 ms in the median of 40 kills, and 393 ms at worst.
+
+## What was not
+
+These were tried on four cores of a busy machine, one run each, against 8.2 CPU s:
+
+| | CPU s | |
+|---|---|---|
+| Raw `read` and `write` on TCP, which do not wake Go's monitor thread | 7.6 | Within the noise. |
+| And handing over the processor before each sync | 7.1 | It needs a private function of the runtime. |
+| One processor for each replica | 7.0 | A move's p99 went from 10 to 68 ms. |
+| Two | 8.7 | |
+
+Spacing entries 10 ms apart would cut the commits by two thirds. It was not built, since a caller that waits for each answer would
+get 100 writes a second.
+
+## A mistake
+
+Held messages were at first released at the end of a tick, after the leader had applied what was committed. And a follower that
+learnt of a commit only with the next append applied it while the leader waited for its answer. With small commands neither
+shows. Deletions in batches of 1,000 came out at 480,000 a second, where 690,000 had been measured before. Messages now leave before
+the apply, and nothing is held under bulk writes. That gave 663,000 and 697,000, beside the first release's 544,000 to 666,000.
