@@ -86,7 +86,7 @@ func (c *udpConn) Serve(handle func([][]byte)) (err error) {
 
 func (c *udpConn) awaitBacklog(handle func([][]byte)) (failed error) {
 	raw, err := c.watched.Load().SyscallConn()
-	if err != nil {
+	if err != nil || c.closed.Load() { // Close may have come too early to see this descriptor
 		return err
 	}
 	err = raw.Read(func(fd uintptr) bool { // returning false waits for the socket's next edge

@@ -53,3 +53,24 @@ func TestASocketIsWatchedAgainAfterABacklog(t *testing.T) {
 	}
 	listen(t, at[0], 1)
 }
+
+func TestCloseEndsAReaderThatIsLeavingABacklog(t *testing.T) {
+	at := testnet.Locators(1)[0]
+	for i := range 1500 {
+		conn, err := OS.ListenPacket(at)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = conn.(*udpConn).unwatch()
+		done := make(chan error, 1)
+		go func() { done <- conn.Serve(func([][]byte) {}) }()
+		for spin := time.Now(); time.Since(spin) < time.Duration(i%100)*time.Microsecond; {
+		}
+		conn.Close()
+		select {
+		case <-done:
+		case <-time.After(10 * time.Second):
+			t.Fatalf("Serve outlived Close at try %d", i)
+		}
+	}
+}
