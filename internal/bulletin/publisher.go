@@ -70,8 +70,6 @@ type Config struct {
 	Self   addr.Locator
 	Sender wire.Sender
 	Rand   *rand.Rand
-	// Width is how many cores the Sender uses at once. A step has that many times the turns. Zero means one.
-	Width int
 	// Lap, if it is longer than the default, is how often each host is woken while news keeps coming.
 	Lap time.Duration
 }
@@ -82,7 +80,6 @@ type Publisher struct {
 	sender wire.Sender
 	rand   *rand.Rand
 	lap    time.Duration
-	width  int
 	stats  Stats
 
 	archive  archive
@@ -115,7 +112,7 @@ type Publisher struct {
 
 // NewPublisher returns a publisher with no hosts, whose news starts after a revision.
 func NewPublisher(cfg Config, revision addr.Revision) *Publisher {
-	p := &Publisher{self: cfg.Self, sender: cfg.Sender, rand: cfg.Rand, lap: max(cfg.Lap, minLap), width: max(cfg.Width, 1)}
+	p := &Publisher{self: cfg.Self, sender: cfg.Sender, rand: cfg.Rand, lap: max(cfg.Lap, minLap)}
 	p.Reset(revision)
 	return p
 }
@@ -316,7 +313,7 @@ func (p *Publisher) takeStep(now time.Time, state *feed.State) {
 	p.noteLull(now)
 	owed := func() time.Duration { return -p.turns.left(now, burstLaps*p.lap) }
 	limit := p.stats.Sent + pagesPerStep
-	for turns := 0; turns < p.width*turnsPerStep && len(p.queue) > 0 && p.stats.Sent < limit && owed() <= 0; turns++ {
+	for turns := 0; turns < turnsPerStep && len(p.queue) > 0 && p.stats.Sent < limit && owed() <= 0; turns++ {
 		p.turns.spend(p.lap / time.Duration(len(p.byHost)))
 		if !p.visit(p.queue[0], state) {
 			break

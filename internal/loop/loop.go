@@ -44,7 +44,6 @@ type Loop struct {
 	armed  time.Time
 	out    []transport.Datagram
 	buf    []byte
-	fan    fan
 	stats  Stats
 	closed bool
 	err    error
@@ -112,22 +111,18 @@ func (l *Loop) Read(f func()) {
 
 // Send implements wire.Sender. Only the node, or a function passed to Do, may call it.
 func (l *Loop) Send(to addr.Locator, m wire.Message) {
-	if l.out, l.buf = l.seal(l.out, l.buf, to, m); len(l.out) == l.flushAt {
-		l.flush()
-	}
-}
-
-// seal adds a datagram to a batch, and its bytes to the batch's buffer.
-func (l *Loop) seal(out []transport.Datagram, buf []byte, to addr.Locator, m wire.Message) ([]transport.Datagram, []byte) {
-	start := len(buf)
-	buf = l.codec.Seal(buf, to, m)
-	data := buf[start:]
+	start := len(l.buf)
+	l.buf = l.codec.Seal(l.buf, to, m)
+	data := l.buf[start:]
+	l.out = append(l.out, transport.Datagram{To: to, Data: data})
 	l.stats.PacketsOut++
 	l.stats.BytesOut += uint64(len(data))
 	if m.Type() != wire.TypeData {
 		l.stats.ControlBytesOut += uint64(len(data))
 	}
-	return append(out, transport.Datagram{To: to, Data: data}), buf
+	if len(l.out) == l.flushAt {
+		l.flush()
+	}
 }
 
 // SetKeys replaces the datagram keys. The first one seals.
@@ -215,7 +210,6 @@ func (l *Loop) settle(now time.Time) {
 }
 
 func (l *Loop) flush() {
-	l.fan.flush()
 	if len(l.out) > 0 && l.bulk != nil {
 		l.out, l.buf = l.bulk.send(l.out, l.buf)
 		l.stats.SendFailed += l.bulk.failed.Swap(0)

@@ -34,8 +34,8 @@ type CoreConfig struct {
 	State *feed.State
 	// LogSize is how many changes are kept for other routers. Zero means feed.DefaultLogSize.
 	LogSize int
-	// Bulletins is optional. Self and Rand are the core's, and so is Sender unless it is set.
-	Bulletins bulletin.Config
+	// BulletinLap is as in Config.
+	BulletinLap time.Duration
 	// Traced, if set, is given the answers to the traces that this router runs.
 	Traced func(from addr.Locator, m wire.Message)
 	Rand   *rand.Rand
@@ -84,11 +84,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 		nextBeat:  now,
 	}
 	c.lane = c.NewLane(cfg.Sender)
-	cfg.Bulletins.Self, cfg.Bulletins.Rand = cfg.Self, cfg.Rand
-	if cfg.Bulletins.Sender == nil {
-		cfg.Bulletins.Sender = cfg.Sender
-	}
-	c.bulletins = bulletin.NewPublisher(cfg.Bulletins, c.state.Revision())
+	c.bulletins = bulletin.NewPublisher(bulletin.Config{Self: cfg.Self, Sender: cfg.Sender, Rand: cfg.Rand, Lap: cfg.BulletinLap}, c.state.Revision())
 	c.peers.list(now, c.state.Routers())
 	return c
 }

@@ -18,7 +18,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/bulletin"
 	"perch.example/perch/internal/feed"
 	"perch.example/perch/internal/feed/feednet"
 	"perch.example/perch/internal/loop"
@@ -33,9 +32,6 @@ const MaxShards = 64
 
 // defaultShards is the limit when Config.Shards is left to the number of cores.
 const defaultShards = 8
-
-// bulletinCores is the most cores that send a burst of bulletins, and they are never over half of the shards'.
-const bulletinCores = 4
 
 // ErrClosed is returned by WaitReady once the router has stopped.
 var ErrClosed = errors.New("the router has stopped")
@@ -147,10 +143,9 @@ func (r *Router) open(ctx context.Context) error {
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas})
-	width := min(max(len(r.loops)/2, 1), bulletinCores)
 	r.core = NewCore(time.Now(), CoreConfig{
-		Bulletins: bulletin.Config{Sender: r.loops[0].Fan(width), Width: width, Lap: cfg.BulletinLap},
-		Self:      cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
+		BulletinLap: cfg.BulletinLap,
+		Self:        cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
 			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
