@@ -43,6 +43,7 @@ var promises = []struct {
 	{"traffic flows through every other fault", checkFlow},
 	{"traffic reaches only its own task", checkAddressee},
 	{"a task runs in one place, and keeps its state", checkOneCopy},
+	{"an old copy is not heard after a new one", checkFenced},
 	{"a task is lost only with a host", checkLosses},
 	{"a drained host is empty", checkDrained},
 	{"a host's versions never go back", checkVersions},

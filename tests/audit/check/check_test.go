@@ -171,6 +171,11 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"other task", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Message.To = 3 })}},
 		{"other sender", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Peer = 3 })}},
 		{"two copies", "one place", []edit{add(record.Event{Kind: record.Resumed, Node: "b", Task: 2, Epoch: 1, Step: 3, At: ms(10_500)})}},
+		{"old copy heard", "old copy", []edit{change(record.Sent, 1, func(e *record.Event) { e.Epoch = 2 })}},
+		{"opening delivered again", "in order", []edit{add(
+			record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, At: ms(1_002), Message: record.Message{From: 2, To: 1, Stream: 7, Reply: true}},
+			record.Event{Kind: record.Got, Node: "b", Task: 2, Epoch: 2, At: ms(25_000), Message: message(0)},
+			faulted(record.StatedOff, "b", 24_500, 26_000))}},
 		{"lost for nothing", "lost only", []edit{replayed(6, func(c *record.Change) { c.Type = client.EventTaskLost })}},
 		{"safe too soon", "drained", []edit{change(record.Safe, 0, func(e *record.Event) { e.What = "a" })}},
 		{"version goes back", "never go back", []edit{add(record.Event{Kind: record.Cached, Node: "a", At: ms(11_000), Mapping: mapping(2, 'b', 5, 1)})}},

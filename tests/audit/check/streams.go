@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/tests/audit/record"
 )
 
 // checkOrder: each life gets each stream's messages from the first on, as they were sent. A message may
-// reach two lives of a task only if its stream had never been answered.
+// reach two lives of a task only if its stream had never been answered, or if the second is an older
+// copy that has yet to be fenced: no sender can recall a datagram that is on its way there.
 func checkOrder(h *history, r *Result) {
 	sent := map[record.Message]bool{}
 	for _, e := range h.of[record.Sent] {
@@ -40,7 +42,31 @@ func checkOrder(h *history, r *Result) {
 	}
 	for _, e := range h.of[record.Got] {
 		if at, ok := heard[e.Message.Stream]; ok && !e.Message.Reply && e.Message.Seq == 0 {
-			r.expect(e.At <= at+h.skew, e, "%v got %+v again after it had been answered", e.Task, e.Message)
+			r.expect(e.At <= at+h.skew || h.unfenced(e), e, "%v got %+v again after it had been answered", e.Task, e.Message)
+		}
+	}
+}
+
+// unfenced reports whether a step is that of a lost copy, on a host that was stated off and had not yet stopped.
+func (h *history) unfenced(e record.Event) bool {
+	return h.lost[life{e.Task, e.Epoch}] && slices.ContainsFunc(h.of[record.Faulted], func(f record.Event) bool {
+		return f.What == record.StatedOff && f.Node == e.Node && f.Start-h.skew <= e.At && e.At <= f.At+h.skew
+	})
+}
+
+// checkFenced: a life that has heard from a new copy of a task never again hears from an old one.
+func checkFenced(h *history, r *Result) {
+	senders := map[record.Message][]uint32{} // two copies may each have answered an opening
+	for _, e := range h.of[record.Sent] {
+		senders[e.Message] = append(senders[e.Message], e.Epoch)
+	}
+	for _, steps := range h.steps {
+		newest := map[addr.ID]uint32{}
+		for _, e := range steps {
+			if epochs := senders[e.Message]; e.Kind == record.Got && len(epochs) > 0 {
+				r.expect(slices.Max(epochs) >= newest[e.Peer], e, "%v got %+v from epoch %d, after a message from epoch %d", e.Task, e.Message, epochs[0], newest[e.Peer])
+				newest[e.Peer] = max(newest[e.Peer], slices.Min(epochs))
+			}
 		}
 	}
 }
