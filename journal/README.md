@@ -20,6 +20,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | **Routers and hosts** | |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
 | [idle-senders](idle-senders.md) | Bulletins, against their rivals |
+| [subscriptions](subscriptions.md) | Telling only the hosts that have a task cached |
 | [router-freshness](router-freshness.md) | How a router knows that it is current |
 | [replays](replays.md) | Telling a replay from a sign of life |
 | [router-speed](router-speed.md) | A router's packets, start and memory |

@@ -11,10 +11,9 @@ watchers, and 28 s at 10,000. With the same changes in transactions of 100, a wa
 3,000, and the same etcd does 25 ms and 333 ms. I had also assumed that 5,000 watches for each host would be too
 many even to set up. etcd opens about 400,000 a second, and at 1,000 hosts they are its fastest kind.
 
-So the latency targets against etcd are missed, and were never within reach. A move is two commits with a lap of
-bulletins after each, and laps are spread out on purpose so that a drain does not wake every host at once. Sending a
-lap of commits without the 20 ms gap would save perhaps 10 ms of 60 at 1,000 hosts. It was not built: streams follow
-the begin and not the commit, so it would cost a drain datagrams and save it nothing.
+So the targets at 1,000 hosts are missed, and were never within reach. A move is two commits with bulletins after each, and
+with almost no bulletins it still takes 22 ms and 5.8 CPU s, where the targets are 14 ms and 1.2 s. The larger fleets were
+brought within theirs by [subscriptions](subscriptions.md), except for the ratio at 10,000 hosts.
 
 ## Single writes
 
@@ -89,8 +88,8 @@ lists, it is 177 to 186 MiB. Packing the remembered outcomes would save about 8 
 
 ## Moves faster than bulletins
 
-Drains are paced by what routers can announce. Single moves are not. At 1,000 a second,
-40,000 hosts and 16 routers on one machine use all its cores. Every move committed, but 15 s later 4% of the
+This was before subscriptions. Drains were paced by what routers could announce, and single moves were not. At 1,000 a second,
+40,000 hosts and 16 routers on one machine used all its cores. Every move committed, but 15 s later 4% of the
 cached entries had not been updated, and at 100,000 hosts 23%. In a second run, with 9% missing, hosts had given
 up on 21,505 gaps in their bulletins. That is safe, since they then doubt their caches. Routers had separately been found
 to fall behind their feed while sending bulletins. Once they rested between the steps of a lap, the same run finished with

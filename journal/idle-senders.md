@@ -74,8 +74,8 @@ Bulletins. They are the only design that loses no packet, and an idle stream can
 packets always charge it the 5 ms timer, still lost about 70 packets a drain, and tax every message for ever.
 
 The rival wins on cost in a large fleet: its routers send a sixtieth of the bytes, its drains do not slow down as the
-fleet grows, and its moves commit without waiting for a lap. Bulletins cost moves × hosts. A fleet that had to move
-thousands of tasks a second across 40,000 hosts should bring the rival back.
+fleet grows, and its moves commit without waiting for a lap. Bulletins cost moves × hosts. [Subscriptions](subscriptions.md)
+later removed that cost.
 
 ## The other choices
 

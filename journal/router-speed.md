@@ -38,6 +38,19 @@ These are rates under overload, with 0.07 hints for each packet. A router that i
 with a hint, which can double the datagrams that it sends. Forwarding allocates nothing, which a test checks; the
 benchmark's 0.002 to 0.007 allocations a packet cover the whole process, with its feed.
 
+## A saturated host
+
+A host's socket is in Go's poller, and `perf` put 17% of a flooded host's core in telling the poller of datagrams. The figures here
+are from an idle 32-vCPU EPYC virtual machine unless marked.
+
+| option | result |
+|---|---|
+| A private epoll instance for every host, as routers have | 54 to 80% of bare against 44 to 64% (busy), but idle hosts used 5% more CPU in a drain and had a worse tail. Not kept. |
+| Leaving the poller only while there is a backlog | 82% against 67%. In four pairs on a busy machine, 60 to 74% against 61 to 66%. Kept; it costs a descriptor. |
+
+The benchmark changed twice meanwhile. It looped a recording, which nodes now take for replays, so it seals each packet afresh. And
+its bursts would arrive coalesced, so it turns that off. The router on eight shards stayed at 65%, for no reason that is known.
+
 ## Starting
 
 Router processes, from launch to their first answered ping, beside five replica processes with 2 million tasks and
