@@ -400,3 +400,19 @@ func TestMissGetsPastRoutersThatSpokeJustBeforeTheyDied(t *testing.T) {
 		})
 	}
 }
+
+func TestOneLostCallDoesNotPutFencingOffForAMinute(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.start(s.a)
+		calls := s.withhold(to(s.a), is[*wire.Orders])
+		s.commits(s.switchOff(s.a, forever))
+		s.run(20 * time.Second)
+		lost := 0
+		for ; lost < len(calls.packets); s.run(200 * ms) { // until it is between two rounds
+			lost = len(calls.packets)
+		}
+		s.demand(time.Minute, "the next call", func() bool { return len(calls.packets) > lost })
+		calls.stop()
+		s.demand(200*ms, "the host to be fenced", func() bool { return s.stats.Fenced == 1 })
+	})
+}

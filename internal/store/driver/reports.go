@@ -73,6 +73,8 @@ const (
 	ghostSoonest      = 50 * time.Millisecond
 	ghostLatest       = time.Minute
 	inheritedGhostAge = 8 * time.Second
+	// Calls that are over a second apart come in threes, or one lost datagram would leave old copies running for a minute.
+	ghostRepeats = 3
 )
 
 // A ghost is an incarnation that was declared gone and may only be cut off. Hosts speak when
@@ -80,6 +82,7 @@ const (
 type ghost struct {
 	state.Ghost
 	timer timer.Timer
+	calls int
 }
 
 func (l *leader) haunt(now time.Time, h *state.Host, age time.Duration) {
@@ -97,7 +100,13 @@ func (l *leader) haunt(now time.Time, h *state.Host, age time.Duration) {
 	g.timer.Fire = func(now time.Time) {
 		if l.m.HostAt(g.Locator) == nil {
 			l.fence(g.Ghost)
-			l.timers.Set(&g.timer, now.Add(l.jitter(min(max(now.Sub(since)/8, ghostSoonest), ghostLatest))))
+			wait := min(max(now.Sub(since)/8, ghostSoonest), ghostLatest)
+			if wait > time.Second {
+				if g.calls++; g.calls%ghostRepeats != 0 {
+					wait = ghostSoonest
+				}
+			}
+			l.timers.Set(&g.timer, now.Add(l.jitter(wait)))
 		}
 	}
 	l.ghosts[h.ID] = g
