@@ -1,6 +1,6 @@
 # Herds, and the fleet on separate machines
 
-The runs are those of [scale](../docs/scale.md), each made once. Restarting every router, and healing a rack, passed
+The scenarios are those of [scale](../docs/scale.md#herds), and each run was made once. Restarting every router, and healing a rack, passed
 as they were. Starting 10,000 hosts at once did not.
 
 ## Every host was sent a quarter of the table
@@ -70,3 +70,17 @@ depths showed it at once.
 | The same: p99 stall of new streams | 23 ms | 9 ms |
 
 The two builds ran on different sets of machines. The fourth row gave the cause away: for the 18 s in which that one router was inviting, some misses took 128 ms.
+
+## Still open
+
+The herd of cold hosts has been run twice since, with very different results:
+
+| | Before 44e251e | 5e18ff8, on busier machines |
+|---|---|---|
+| Last host back after | 9.8 s | 32 s or more |
+| Longest commit; moves with no answer | 1.2 s; 0 | 11.5 s; 42 |
+| Turned away by the store | 4,881 | 46,643 |
+| CPU seconds of the store | 76 | 235 |
+
+Warm streams carried on in both. The second looks like the first failure above, in which hosts that are turned away come back and keep the replicas
+saturated, but its logs were not kept and a regression is not ruled out. The next step is that scenario on both builds, on one set of machines, with a profile of the leader.

@@ -121,6 +121,10 @@ One seed, on one set of 4-core machines:
 | f62c4bc | 50 | 8.6 ms |
 | a9c3b36 | 50 | 6.4 ms |
 
-So the miss was the machines', from which the hypervisor had taken hundreds of CPU seconds. Splitting each message's delay by the
+So the miss was probably the machines', from which the hypervisor had taken hundreds of CPU seconds. Splitting each message's delay by the
 machines at its ends shows what is left. A few hundred messages at a time wait 60 to 100 ms, all with an end on one machine, and a different machine each time. No message was sent
 more than 41 ms late, and 99% within 0.4 ms, so it seems to be the machine's tunnel that pauses and not its hosts. The hottest host, with 5,000 messages a second, has a p99 within 1 ms of the rest.
+
+To finish sooner, the final runs (5e18ff8) used three sets of machines at once, and two of three missed again: 17, 21 and 24 ms. The median round trip was
+2.1 to 2.5 ms in place of 1.3, and the run with no events had 19 ms. In the worst run the slowest messages gathered on two machines, from which the hypervisor had taken
+about 150 CPU seconds each. The sets may have competed with each other, which was not tested. The final build was not run on a set by itself.
