@@ -89,7 +89,7 @@ type excuse struct {
 
 // findExcuses applies the rules of docs/audit.md, and no other.
 func (h *history) findExcuses() {
-	noMajority := h.faults(record.NoMajority)
+	untold := slices.Concat(h.faults(record.NoMajority), h.faults(record.NoRouter))
 	for _, s := range h.stays() {
 		for _, f := range h.of[record.Faulted] {
 			fault := span{f.Start - h.skew, f.At + h.skew}
@@ -106,8 +106,8 @@ func (h *history) findExcuses() {
 					x.fenced = fault.end
 				}
 				h.excuses[s.task] = append(h.excuses[s.task], x)
-			case s.released: // nobody else is sure to know where the task went until the store is back
-				spans = span{fault.start, s.end}.appendCommon(nil, noMajority)
+			case s.released: // every entry names a dead host, and only the store and a router can say where the task went
+				spans = span{fault.start, s.end}.appendCommon(nil, untold)
 			}
 			for _, excused := range spans {
 				h.excuses[s.task] = append(h.excuses[s.task], excuse{span: excused})
