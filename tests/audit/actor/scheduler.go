@@ -278,7 +278,9 @@ func (s *scheduler) survey(ctx context.Context, replicas []addr.Locator) {
 				s.out.Write(record.Event{Kind: record.Leads, What: replica.String()})
 				voters++
 			case client.Follower:
-				voters++
+				if status.Replica.WaitingFor == "" { // one that is still taking its seat back already follows
+					voters++
+				}
 			default:
 			}
 		}

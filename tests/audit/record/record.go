@@ -46,7 +46,7 @@ const (
 	Replayed   Kind = "replayed"   // Change, read again after the last fault
 	Listed     Kind = "listed"     // Mapping, in the table after the last fault
 	Leads      Kind = "leads"      // What is the leader's address
-	Whole      Kind = "whole"      // every replica said, since Start, that it leads or follows
+	Whole      Kind = "whole"      // every replica said, since Start, that it leads, or follows and waits for nothing
 	Emptied    Kind = "emptied"    // a drain's last move off host What committed
 	Safe       Kind = "safe"       // a drain called host What safe to switch off
 	Uncordoned Kind = "uncordoned" // the scheduler is about to uncordon host What
