@@ -90,6 +90,18 @@ that stayed open were taken as evidence, but they do so by design.
 Of about 50 bad inputs to the command, one was mishandled: `perch backup verify /dev/zero` read until the kernel killed
 it at 100 GB. It now checks the header first.
 
+### Changed after a failure
+
+Three more seeds failed, and each time the audit was changed and the product was not. Another model read the first two changes.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 1146, at 91c174b | A stream's first message reached a restarted task and, within the same millisecond, its old copy on a host that had wrongly been stated off. | No sender can recall a datagram, so a lost copy that awaits fencing may get an opening. That nobody then hears from it was promised and unchecked, and is now checked. |
+| 1209, at 5e18ff8 | With every router off, a move could not commit, and then its source was cut off and fenced. Two messages waited 2.1 s past their excuse, and arrived 160 ms after the commit. | The sender's entry had the latest version, but named a dead host, and there was nobody to ask. That is now excused while the move is open and no router is up. `perch bench` would still call it `stalled`. |
+| 1326, at b98a56e | The store waited for 15 s with two of three replicas up. One had returned with an old disk, and was killed 38 ms into rejoining, along with another. | The audit had taken the role `follower` for a seat regained. It now also waits until the replica says that it waits for nothing. Ten runs of that sequence then held. |
+
+The records of the two real bugs still fail under the changed checks.
+
 ## On separate machines, again
 
 The same fourteen machines. Each also sent every other a heartbeat 25 times a second, and the faults' times were worked
@@ -100,6 +112,7 @@ out from the gaps, so an excuse lasted only as long as its fault was seen to.
 | f62c4bc | 135,000 | 954 ms | Routers cut from the store five times, in each direction; power cuts of a minority, the whole store, both routers and a host; pauses; old and empty disks; a replica's machine replaced. |
 | f62c4bc | 111,000 | 812 ms | Damaged and slow disks; loss and reordering; partial cuts of a router; a host's power cut while the store, and then the routers, were cut off; a router's machine replaced. |
 | 11efcd3 | 95,000 | 888 ms | Six power cuts of the whole store, with its padded log; a full disk; three hosts' power cuts with routers cut from the store. |
+| b98a56e | 124,000 | 1,238 ms | Most of those again, with a minority's power cut, a majority killed or paused, and a replica's machine replaced. |
 
 Every promise held in each. The first two were judged with the wider excuses, and record no cache entries. With the narrow
 ones the second still holds, and the first has late messages in its time without a router. In the second run a disk was
@@ -109,7 +122,8 @@ filled for 8 s and no write failed, so the third filled it for 32 s. One replica
 messages stalled, for up to 3.9 s, and none was lost. The run took 132 of the machine's 160 CPU seconds. The hottest task's
 copy took 0.9 s twice running, and its senders then retransmitted four times as much as usual. It is not new. That seed
 was then run alternately on four machines to compare builds, and its longest stall was 0.7 to 1.5 s with f62c4bc and 0.6
-to 0.9 s with 11efcd3.
+to 0.9 s with 11efcd3. At b98a56e one seed of ten failed too (4002): 41 messages stalled, for up to 2.7 s. Those that the report
+names had an end on one host, which was already behind before the moves began.
 
 ## Reading the benchmark
 
