@@ -92,7 +92,7 @@ it at 100 GB. It now checks the header first.
 
 ### Changed after a failure
 
-Three more seeds failed, and each time the audit was changed and the product was not. Another model read the first two changes.
+Three more seeds failed, and each time the audit was changed and the product was not. Another model read each change.
 
 | Seed | What happened | Change |
 |---|---|---|
@@ -123,7 +123,7 @@ messages stalled, for up to 3.9 s, and none was lost. The run took 132 of the ma
 copy took 0.9 s twice running, and its senders then retransmitted four times as much as usual. It is not new. That seed
 was then run alternately on four machines to compare builds, and its longest stall was 0.7 to 1.5 s with f62c4bc and 0.6
 to 0.9 s with 11efcd3. At b98a56e one seed of ten failed too (4002): 41 messages stalled, for up to 2.7 s. Those that the report
-names had an end on one host, which was already behind before the moves began.
+names had an end on one host, which was already behind before the moves at 7 s.
 
 ## Reading the benchmark
 
