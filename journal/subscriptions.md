@@ -8,8 +8,8 @@ one run each: 3,000 moves in bursts of 100, timed to the last host that has the 
 Every host was sent every move. At 40,000 hosts a move matters to one host in 400, yet the run used every core and had a
 p99 of 1,447 ms. The whole fleet fitted one machine only with laps of a second.
 
-A profile at 1,000 hosts, where one host in ten cares, put a quarter of the hosts' time in looking up each piece of news
-in a cache that had gone cold, and most of the rest in waking. Cheaper lookups would leave the wake-ups, and those grow
+A profile at 1,000 hosts, where one host in ten cares, put a quarter of the hosts' time in applying news, most of that in
+lookups in a cache that had gone cold. Cheaper lookups would leave the wake-ups, and those grow
 with moves × hosts.
 
 ## Options
@@ -52,7 +52,7 @@ allowance faster while the queue was empty had two stable states: once behind, t
 stayed near 130 ms (busy machine). What tells a drain from a burst is whether news is still coming, so 20 ms without
 news now restores the allowance.
 
-The lap became 60 ms, which doubles what unbroken single moves take to reach the last host: 49 ms before, 123 ms now.
+The lap became 60 ms, which slows unbroken single moves on their way to the last host: 49 ms before, 123 ms now.
 That was accepted because streams follow the begin and the task itself, and wait for neither lap.
 
 **Listings overloaded small routers.** Invitations went out at 160 a second, whatever the router could take, and a host
