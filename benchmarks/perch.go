@@ -135,13 +135,14 @@ func (p *perchSystem) attach(ctx context.Context) error {
 	if _, err := p.lab.tell(ctx, "FillCaches", 0); err != nil {
 		return err
 	}
-	return await(ctx, 20*time.Millisecond, func(ctx context.Context) error {
+	for last := 0; last < p.Hosts; time.Sleep(20 * time.Millisecond) { // for as long as the set-up may take
 		subscribed, err := p.lab.tell(ctx, "CountSubscribed", 0)
-		if err == nil && subscribed != p.Hosts {
-			err = fmt.Errorf("%d hosts of %d have subscribed", subscribed, p.Hosts)
+		if err != nil {
+			return fmt.Errorf("%d hosts have subscribed: %w", last, err)
 		}
-		return err
-	})
+		last = subscribed
+	}
+	return nil
 }
 
 // change moves each task: it is frozen, checkpointed, and restored on its target.

@@ -46,10 +46,10 @@ are from an idle 32-vCPU EPYC virtual machine unless marked.
 | option | result |
 |---|---|
 | A private epoll instance for every host, as routers have | 54 to 80% of bare against 44 to 64% (busy), but idle hosts used 5% more CPU in a drain and had a worse tail. Not kept. |
-| Leaving the poller only while there is a backlog | 82% against 67%. In four pairs on a busy machine, 60 to 74% against 61 to 66%. Kept; it costs a descriptor. |
+| Leaving the poller only while there is a backlog | 82% on one machine and 75% on another, against an earlier 67%. In four pairs on a busy machine, 60 to 74% against 61 to 66%. Kept; it costs a descriptor. |
 
 The benchmark changed twice meanwhile. It looped a recording, which nodes now take for replays, so it seals each packet afresh. And
-its bursts would arrive coalesced, so it turns that off. The router on eight shards stayed at 65%, for no reason that is known.
+its bursts would arrive coalesced, so it turns that off. The router on eight shards stayed at 63 to 65%, for no reason that is known.
 
 ## Starting
 
