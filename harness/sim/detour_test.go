@@ -148,3 +148,20 @@ func TestMissTriesEachStrandedRouter(t *testing.T) {
 		})
 	}
 }
+
+// The source has come back empty, and each redirect clears the doubt that it raises.
+func TestLeadToAMovesTargetIsFollowedBesideATrustedEntry(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withhold(is[*wire.Bulletin])
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		reports := s.withhold(from(s.b), is[*wire.Report])
+		s.strand(x, s.a, s.b)
+		s.reimage(s.a)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		s.say(f)
+		s.demand(300*ms, "the first retransmission", func() bool { return *f.countAt(x) == len(f.sent) })
+		mend()
+		reports.stop()
+	})
+}

@@ -190,6 +190,7 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 		}
 		for _, h := range m.Hints {
 			a.backUp(now, h.Mapping, h.Locator, true)
+			a.twinLead(now, h.ID)
 		}
 	default:
 	}

@@ -68,6 +68,15 @@ func (a *Agent) backUp(now time.Time, m addr.Mapping, host addr.Locator, routed 
 func (a *Agent) receiveLeads(now time.Time, m *wire.Hints) {
 	for _, h := range m.Hints {
 		a.leads.note(leadKey{h.ID, m.Kind == wire.Moving}, lead{h.Locator, h.Version, now, true})
+		a.twinLead(now, h.ID)
+	}
+}
+
+// twinLead treats a cached task's lead to an open move as the news of its begin. The entry itself may raise no
+// suspicion, though its host has come back without the task.
+func (a *Agent) twinLead(now time.Time, id addr.ID) {
+	if l, ok := a.leads.find(now, leadKey{id, true}); ok {
+		a.addTwin(now, id, l.host, l.version)
 	}
 }
 
