@@ -416,3 +416,25 @@ func TestOneLostCallDoesNotPutFencingOffForAMinute(t *testing.T) {
 		s.demand(200*ms, "the host to be fenced", func() bool { return s.stats.Fenced == 1 })
 	})
 }
+
+// The other router is back, and the pings that would show it are lost.
+func TestMissGetsPastAStrandedRouterThatHasDied(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y, warm := s.start(s.a), s.start(s.b), s.startMany(s.c, 4)
+		dead, back := s.routers[0], s.routers[1]
+		mend := s.part(nodesOf(dead), s.others(nodesOf(s.hosts...)...))
+		mendHost := s.part(nodesOf(back), nodesOf(s.a))
+		s.run(time.Second)
+		for _, peer := range warm {
+			s.connect(x, peer)
+		}
+		pings := s.withhold(from(s.a), is[*wire.Ping])
+		mendHost()
+		dead.crash(goodDisk)
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(190*ms, "the first packet", func() bool { return *f.countAt(y) == 1 })
+		pings.stop()
+		mend()
+	})
+}

@@ -100,7 +100,11 @@ func (a *Agent) sendHedges(now time.Time) {
 		// If the others are thought silent, this pings them, and one may have answered by the next try.
 		// Only the first try goes to a router on chance: to an overloaded host they all seem silent.
 		// A stranded one confirms nothing, and may lack the task or be cut off from it, so a few of those get a try.
-		router, live := a.routerFrom(now, slices.Index(a.routers, c.via)+1)
+		next := slices.Index(a.routers, c.via) + 1
+		router, live := a.routerFrom(now, next)
+		if router == c.via && !live && c.tries == 0 { // the last resort may have died
+			router = a.routers[next%len(a.routers)]
+		}
 		if router != 0 && router != c.via && (live || c.tries == 0 || c.tries < rollCallSize && a.silence.isStranded(now, router)) {
 			a.stats.Hedged++
 			a.send(now, router, &c.data)
