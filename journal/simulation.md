@@ -89,13 +89,19 @@ break the promise. Sieges were added, and further runs made every seed a siege, 
 | Two routers that needed a snapshot kept each other serving. | 1 in 100,000 sieges | `TestDetourTellsRoutersThatTheyLag` |
 | With no router serving, a host used only the stranded one that had answered last. | 2 in 100,000 sieges | `TestMissTriesEachStrandedRouter` |
 | Two routers died just after they had spoken, so they were not watched, and a miss gave up after them. | 1 in 60,000 | `TestMissGetsPastRoutersThatSpokeJustBeforeTheyDied` |
+| The leader calls a long-gone host once a minute, and one lost datagram put its fencing off for another. | 1 in 100,000 | `TestOneLostCallDoesNotPutFencingOffForAMinute` |
+| A source came back empty, and routers could not reach the target. Each redirect cleared the sender's doubt, so it never used its lead. | 1 in 100,000 | `TestLeadToAMovesTargetIsFollowedBesideATrustedEntry` |
+| With no router live, both copies of a miss went to a stranded router that had died. A lost ping kept the other out of use. | 1 in 46,800 | `TestMissGetsPastAStrandedRouterThatHasDied` |
 | A target's agent restarted after the restore, and a repeated chunk made it restore a second copy, or leak the buffer. | 22 in 4,000, as soon as agents restarted from their saved state | `TestRestartedTargetRestoresNoSecondCopy` |
 
 The router that could not be heard took three tries. Not relaying while feeds fail broke a test in which only feeds are dropped. Relaying and
 also forwarding broke the router's random test. Pinging the relay broke neither.
 
 One failure in a further 120,000 sieges changed the check instead. A host's agent restarted six times in 2 s, each time losing the redirect
-that got round its router. A restart of the agent of a task's own host now counts as a pause of that host.
+that got round its router. A restart of the agent of a task's own host now counts as a pause of that host. Two others were false alarms: a send buffer
+that had filled while its peer was lost, and a last move whose source the storm had wrongly stated to be off.
+
+The new check is not the looser one. With no node ever found silent, 38 of 5,000 seeds fail, where 17 did before.
 
 ## Teeth
 
