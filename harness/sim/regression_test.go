@@ -431,6 +431,7 @@ func TestMissGetsPastAStrandedRouterThatHasDied(t *testing.T) {
 		pings := s.withhold(from(s.a), is[*wire.Ping])
 		mendHost()
 		dead.crash(goodDisk)
+		s.run(850 * ms) // so that the next miss pings it
 		f := s.newFlow(x, y.id)
 		s.say(f)
 		s.demand(190*ms, "the first packet", func() bool { return *f.countAt(y) == 1 })

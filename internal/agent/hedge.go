@@ -102,7 +102,7 @@ func (a *Agent) sendHedges(now time.Time) {
 		// A stranded one confirms nothing, and may lack the task or be cut off from it, so a few of those get a try.
 		next := slices.Index(a.routers, c.via) + 1
 		router, live := a.routerFrom(now, next)
-		if router == c.via && !live && c.tries == 0 { // the last resort may have died
+		if router == c.via && !live && c.tries == 0 && a.silence.owesPong(router) { // the last resort may have died
 			router = a.routers[next%len(a.routers)]
 		}
 		if router != 0 && router != c.via && (live || c.tries == 0 || c.tries < rollCallSize && a.silence.isStranded(now, router)) {

@@ -248,6 +248,12 @@ func (s *silence) isStranded(now time.Time, router addr.Locator) bool {
 	return w != nil && now.Sub(w.stranded) < trustStranded
 }
 
+// owesPong reports whether a stranded router has left its latest ping unanswered.
+func (s *silence) owesPong(router addr.Locator) bool {
+	w := s.watches[router]
+	return w != nil && w.stranded.Before(w.pinged)
+}
+
 func (s *silence) justPinged(now time.Time, node addr.Locator) bool {
 	w := s.watches[node]
 	return w != nil && w.silent && w.pinged.Equal(now)
