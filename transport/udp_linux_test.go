@@ -68,7 +68,10 @@ func TestCloseEndsAReaderThatIsLeavingABacklog(t *testing.T) {
 		}
 		conn.Close()
 		select {
-		case <-done:
+		case err := <-done:
+			if err != nil {
+				t.Fatal(err)
+			}
 		case <-time.After(10 * time.Second):
 			t.Fatalf("Serve outlived Close at try %d", i)
 		}
