@@ -83,4 +83,17 @@ The herd of cold hosts has been run twice since, with very different results:
 | CPU seconds of the store | 76 | 235 |
 
 Warm streams carried on in both. The second looks like the first failure above, in which hosts that are turned away come back and keep the replicas
-saturated, but its logs were not kept and a regression is not ruled out. The next step is that scenario on both builds, on one set of machines, with a profile of the leader.
+saturated, but its logs were not kept and a regression is not ruled out.
+
+One Xeon machine of 32 cores is too small for this herd: every run exited 1, with stalls and no loss.
+
+| | First release | b98a56e | b98a56e with `GOGC=100` |
+|---|---|---|---|
+| Messages over 2 s | 18,696 | not recorded | 2,113 |
+| Longest commit; moves with no answer | 4.2 s; 2 | 7.6 s; 14 | 9.7 s; 81 |
+| Times that a leader stepped down | 0 | 2 | 3 |
+
+So the collector's new pace is not the cause, and commits may really have become slower. A third of the replicas' time was TLS
+handshakes, and 86,000 were turned away: a host whose registration is slow asks the other replicas who leads, which saturates those too.
+Routers, short of the leader's statuses, stopped and started serving 389 times, and each time reshuffled hosts and lost their subscriptions.
+Not yet tried: hosts that ask no second replica while the first answers, and routers that keep their share through a short lapse.

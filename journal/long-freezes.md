@@ -24,11 +24,21 @@ p99 stall of the worst group, in ms, on seeds 403, 404 and 405:
 The second step ended the losses. The third halved the work: a stream's ten held packets now draw a few full packets
 and wake their sender once.
 
+Two later steps came from a profile of only the catch-up, in which sending took 26% and copying new packets behind the
+held ones 11%:
+
+- Every socket sends a stream's run of full packets as one, and reads it as one. Before, only hosts of namespaces did.
+- A new packet waits only for those held from its own sender, so it is seldom copied. That also replaced the rule of
+  [herds](herds.md#a-hot-task-never-caught-up-after-its-move) for a backlog that never shrank.
+
+On the one pair of runs that the hypervisor left alone, they and the harness's own savings took 70 ms to 34. Two disturbed pairs
+gave 85 against 62, and 159 against 412. Giving the task 6 held packets between reads, in place of 16, was no better: 77 to 113 ms against 64 to 124
+for one task with 600 senders. Acknowledging for a frozen task was not built: its backlog would then arrive as 12,000 small packets, not 7,000 full ones.
+
 ## Where it ends
 
 The target is missed for that task. It has about 12,000 messages waiting, and one goroutine handles each in about
-13 µs. A profile of its host is flat: 26% sending, 17% the task's own code, 11% page faults, 6% receiving. Reaching
-25 ms needs 2 µs a message, so several cores for one task, which its callbacks' ordering rules out. The median stream
-of each busy group is 4 to 8 ms.
+5 µs. A profile of its host has 32% sending, over half of that waking the senders, 23% page faults and 10% receiving. Reaching
+25 ms needs 2 µs a message, so several cores for one task, which its callbacks' ordering rules out.
 
 Tighter bounds on held packets would not help, since the backlog is in the senders' streams.
