@@ -94,6 +94,6 @@ One Xeon machine of 32 cores is too small for this herd: every run exited 1, wit
 | Times that a leader stepped down | 0 | 2 | 3 |
 
 So the collector's new pace is not the cause, and commits may really have become slower. A third of the replicas' time was TLS
-handshakes, and 86,000 were turned away: a host whose registration is slow asks the other replicas who leads, which saturates those too.
-Routers, short of the leader's statuses, stopped and started serving 389 times, and each time reshuffled hosts and lost their subscriptions.
+handshakes, and 86,000 were turned away: a host whose registration is slow asks the other replicas who leads, which is probably what saturates those too.
+Routers, short of the leader's statuses, stopped and started serving 389 times; by the code, each lapse reshuffles hosts and ends their subscriptions.
 Not yet tried: hosts that ask no second replica while the first answers, and routers that keep their share through a short lapse.
