@@ -145,7 +145,7 @@ The first two were on 12 cores of a shared machine and the third on 16, at the l
 | After those, and with the condition on replays | 1 to 102,000 | 343 s | 135 h | 1,087,779 | 1: the stranded router with no table |
 | With the excuses taken back | 1,000,001 to 1,100,000 | 413 s | 132 h | 1,031,544 | 5: two stalls behind replays, not fixed, and three false alarms at a full send buffer |
 
-These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure was fixed before the next run.
+These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure but the last was fixed before the next run.
 
 | Code | Seeds | Time | Simulated | Moves begun | Failed |
 |---|---|---|---|---|---|
@@ -153,6 +153,12 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | `b98a56e` | 6,000,001 to 6,100,000 | 186 s | 139 h | 990,204 | 1: the unused lead |
 | With that fixed | 7,000,001 to 7,046,800 | 97 s | 65 h | 462,292 | 1: the dead stranded router |
 | `b3d40ec` | 8,000,001 to 8,055,000 | 285 s | 76 h | 544,874 | none |
+| The same | 7,000,001 to 7,045,000 | 80 s | 62 h | 444,980 | 1: seed 7006664, still open |
+
+In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
+goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
+one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
+sending its last packet again when a redirect or a newer mapping follows it should cure this. That is not built.
 
 In none of these runs did the product break a rule other than the 2 s promise and, once, the time to fence. Most long runs have ended in a stall or two, so expect more at about 1 in 100,000.
 
