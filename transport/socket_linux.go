@@ -11,6 +11,10 @@ import (
 	"perch.example/perch/addr"
 )
 
+// socketBuffer absorbs a burst while the process is off the CPU. The kernel caps it at
+// net.core.rmem_max and charges only for what is queued.
+const socketBuffer = 4 << 20
+
 // A Socket is a UDP socket that nothing watches. It is for building a PacketConn on another poller than Go's.
 type Socket struct {
 	at   addr.Locator
@@ -36,7 +40,10 @@ func openSocket(l addr.Locator, shared bool) (_ *Socket, err error) {
 	if shared {
 		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	}
-	err = errors.Join(err, tune(fd),
+	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, the kernel hands over each datagram alone
+	err = errors.Join(err,
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
 		unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))
 	if err == nil {
 		s.raw, err = s.file.SyscallConn()

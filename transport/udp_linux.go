@@ -12,10 +12,6 @@ import (
 	"perch.example/perch/addr"
 )
 
-// socketBuffer absorbs a burst while the process is off the CPU. The kernel caps it at
-// net.core.rmem_max and charges only for what is queued.
-const socketBuffer = 4 << 20
-
 // backlogAfter full reads in a row show that a socket's reader is not keeping up.
 const backlogAfter = 4
 
@@ -37,14 +33,6 @@ func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
 		return nil, errors.Join(fmt.Errorf("watch socket %v: %w", l, err), socket.Close())
 	}
 	return c, nil
-}
-
-// tune sets the options that every socket has.
-func tune(fd int) error {
-	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, the kernel hands over each datagram alone
-	return errors.Join(
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer))
 }
 
 func (c *udpConn) watch() (err error) {
