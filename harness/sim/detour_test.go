@@ -63,11 +63,7 @@ func TestRoutersInTouchWithTheStoreLeaveHostsAlone(t *testing.T) {
 
 func TestSenderFindsAnOpenMovesTargetPastTheRouters(t *testing.T) {
 	direct(t, small, func(s stage) {
-		s.withhold(is[*wire.Bulletin])
-		x := s.start(s.a)
-		f := s.connect(s.start(s.c), x)
-		reports := s.withhold(from(s.b), is[*wire.Report])
-		s.strand(x, s.a, s.b)
+		x, f, reports := s.unannouncedOpenMove()
 		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
 		s.say(f)
 		s.demand(time.Second, "the message", func() bool { return *f.countAt(x) == len(f.sent) })
@@ -152,11 +148,7 @@ func TestMissTriesEachStrandedRouter(t *testing.T) {
 // The source has come back empty, and each redirect clears the doubt that it raises.
 func TestLeadToAMovesTargetIsFollowedBesideATrustedEntry(t *testing.T) {
 	direct(t, small, func(s stage) {
-		s.withhold(is[*wire.Bulletin])
-		x := s.start(s.a)
-		f := s.connect(s.start(s.c), x)
-		reports := s.withhold(from(s.b), is[*wire.Report])
-		s.strand(x, s.a, s.b)
+		x, f, reports := s.unannouncedOpenMove()
 		s.reimage(s.a)
 		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
 		s.say(f)
@@ -164,4 +156,15 @@ func TestLeadToAMovesTargetIsFollowedBesideATrustedEntry(t *testing.T) {
 		mend()
 		reports.stop()
 	})
+}
+
+// unannouncedOpenMove strands a task on b, in a move from a that cannot commit and of which no host is told. It returns
+// that task, a stream to it from c, and the target's withheld reports.
+func (s stage) unannouncedOpenMove() (*life, *flow, *tape) {
+	s.withhold(is[*wire.Bulletin])
+	x := s.start(s.a)
+	f := s.connect(s.start(s.c), x)
+	reports := s.withhold(from(s.b), is[*wire.Report])
+	s.strand(x, s.a, s.b)
+	return x, f, reports
 }

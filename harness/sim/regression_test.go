@@ -131,12 +131,7 @@ func TestMissFindsTheLastLiveRouter(t *testing.T) {
 	for alive := range many.routers {
 		directOnce(t, 1, many, func(s stage) {
 			x, y := s.start(s.a), s.start(s.b)
-			for i, r := range s.routers {
-				if i != alive {
-					r.crash(goodDisk)
-				}
-			}
-			s.run(time.Second)
+			s.leaveOneRouter(alive)
 
 			// A stream that has backed off sends once a second, so it cannot spend a packet on each.
 			f := s.newFlow(x, y.id)
@@ -247,12 +242,7 @@ func TestOneVerdictFindsTheLastLiveRouter(t *testing.T) {
 	for alive := range many.routers {
 		directOnce(t, 1, many, func(s stage) {
 			x, y := s.start(s.a), s.start(s.b)
-			for i, r := range s.routers {
-				if i != alive {
-					r.crash(goodDisk)
-				}
-			}
-			s.run(time.Second)
+			s.leaveOneRouter(alive)
 			f := s.newFlow(x, y.id)
 			s.say(f)
 			s.demand(150*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
@@ -438,4 +428,14 @@ func TestMissGetsPastAStrandedRouterThatHasDied(t *testing.T) {
 		pings.stop()
 		mend()
 	})
+}
+
+// leaveOneRouter crashes every other router, and lets a second pass.
+func (s stage) leaveOneRouter(alive int) {
+	for i, r := range s.routers {
+		if i != alive {
+			r.crash(goodDisk)
+		}
+	}
+	s.run(time.Second)
 }
