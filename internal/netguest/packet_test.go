@@ -36,8 +36,10 @@ func TestPackDrops(t *testing.T) {
 	}
 }
 
+// With rightWord as its first word of data, the checksum of a UDP packet of 51 bytes comes to zero.
+const rightWord = 0x3319
+
 func TestZeroUDPChecksumIsSentAsOnesOnlyIfComputed(t *testing.T) {
-	const rightWord = 0x3319 // with which this packet's checksum comes to zero
 	for word := range 1 << 16 {
 		p := packet(self, peer, unix.IPPROTO_UDP, 51)
 		clear(p[udpChecksum : udpChecksum+2])
@@ -49,6 +51,19 @@ func TestZeroUDPChecksumIsSentAsOnesOnlyIfComputed(t *testing.T) {
 		_, payload, _ := pack(self, p)
 		if got := binary.BigEndian.Uint16(appendPacket(nil, self, peer, payload)[udpChecksum:]); got != want {
 			t.Fatalf("with the word %#x the checksum is %#x, want %#x", word, got, want)
+		}
+	}
+}
+
+func TestOnlyAZeroUDPChecksumIsRewritten(t *testing.T) {
+	for protocol, words := range map[byte]uint32{
+		unix.IPPROTO_UDP: rightWord << 16, // a right checksum
+		unix.IPPROTO_TCP: rightWord,       // what would be rewritten in UDP
+	} {
+		p := packet(self, peer, protocol, 51)
+		binary.BigEndian.PutUint32(p[udpChecksum:], words)
+		if _, payload, _ := pack(self, bytes.Clone(p)); !bytes.Equal(appendPacket(nil, self, peer, payload), p) {
+			t.Errorf("%x travels as %x", p, payload)
 		}
 	}
 }

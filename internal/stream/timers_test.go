@@ -104,6 +104,19 @@ func TestAcknowledgementsRideOrWait40ms(t *testing.T) {
 	wantTimes(t, "the sender's acks", n.sent(a, isAck), 11*time.Second+2*ms, 11*time.Second+72*ms)
 }
 
+func TestQuietSpellIsOver40ms(t *testing.T) {
+	for quiet, wait := range map[time.Duration]time.Duration{39 * ms: 40 * ms, 41 * ms: 0} {
+		n, a, b, ea, _ := opened(t)
+		b.echo()
+		a.send(ea, "first")
+		n.run(quiet)
+		n.log = nil
+		a.send(ea, "second")
+		n.run(time.Second)
+		wantTimes(t, "the ack after "+quiet.String(), n.sent(a, isAck), 10*time.Second+quiet+2*ms+wait)
+	}
+}
+
 func TestIdleStreamIsSilent(t *testing.T) {
 	n, a, b, ea, eb := opened(t)
 	a.wantIdle()
