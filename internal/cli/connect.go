@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -53,6 +55,9 @@ func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s sess
 		if *patience <= 0 {
 			return usagef("--patience must be more than zero")
 		}
+		if err := refuseBlanks(cmd.Flags()); err != nil {
+			return err
+		}
 		c, err := a.loadCluster()
 		if err != nil {
 			return err
@@ -71,6 +76,19 @@ func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s sess
 		return errors.New("the cluster directory has none of admin.pem, scheduler.pem and reader.pem")
 	}
 	return cmd
+}
+
+// refuseBlanks catches a script's unset variable. The store takes a blank for "any", so it would widen the request.
+func refuseBlanks(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(f *pflag.Flag) {
+		switch value := f.Value.String(); {
+		case strings.HasPrefix(f.Value.Type(), "string") && (value == "" || value == "[]") && f.Name != "args":
+			err = usagef("--%s cannot be empty", f.Name)
+		case value == "0" && strings.HasPrefix(f.Name, "expect-"):
+			err = usagef("--%s must be at least 1", f.Name)
+		}
+	})
+	return err
 }
 
 func requestIDFlag(cmd *cobra.Command, id *string) {

@@ -65,12 +65,12 @@ func (a *app) hostOffCommand() *cobra.Command {
 	})
 }
 
-// hostsArguments lets a command name a rack by a flag and hosts by its arguments.
+// hostsArguments lets a command name a rack by a flag, or hosts by its arguments.
 func hostsArguments(cmd *cobra.Command, rack *string, hosts *[]string) {
 	cmd.Flags().StringVar(rack, "rack", "", "every host of this rack")
 	cmd.Args = func(_ *cobra.Command, args []string) error {
-		if *hosts = args; len(args) == 0 && *rack == "" {
-			return errors.New("name some hosts, or a rack with --rack")
+		if *hosts = args; (len(args) == 0) == (*rack == "") {
+			return errors.New("name either some hosts, or a rack with --rack")
 		}
 		return nil
 	}
@@ -94,7 +94,7 @@ func (a *app) changeCordon(name, short, done string, change func(*client.Client,
 			return err
 		}
 		if request.Rack != "" {
-			names = append([]string{"rack " + request.Rack}, names...)
+			names = []string{"rack " + request.Rack}
 		}
 		return a.result(committed, "%s %s.", done, strings.Join(names, ", "))
 	})

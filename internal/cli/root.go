@@ -75,6 +75,9 @@ func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 		root.AddGroup(&cobra.Group{ID: title, Title: title})
 		for _, cmd := range commands {
 			cmd.GroupID = title
+			if !cmd.Runnable() { // Cobra would answer a mistyped subcommand with help, and exit 0
+				cmd.Args, cmd.RunE = cobra.NoArgs, func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+			}
 			root.AddCommand(cmd)
 		}
 	}

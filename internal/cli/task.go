@@ -41,12 +41,7 @@ func (r taskRow) cells() []any {
 }
 
 func (a *app) taskCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "task",
-		Short: "Create, show, list, delete and restart tasks",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
-	}
+	cmd := &cobra.Command{Use: "task", Short: "Create, show, list, delete and restart tasks"}
 	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
 	return cmd
 }
@@ -70,6 +65,7 @@ func (a *app) taskCreateCommand() *cobra.Command {
 	flags.IntVarP(&group.Count, "count", "n", 1, "how many tasks")
 	flags.StringVar(&group.Host, "host", "", "the host to run on (default: spread over the active hosts)")
 	flags.StringVar(&group.Rack, "rack", "", "spread over this rack only")
+	cmd.MarkFlagsMutuallyExclusive("host", "rack")
 	quietFlag(cmd, &quiet)
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
