@@ -3,10 +3,13 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"math"
 	"os"
 	"slices"
 	"time"
+
+	"perch.example/perch/cluster"
 )
 
 // Limits on a scenario's values.
@@ -17,7 +20,7 @@ const (
 	maxTasks       = 100_000_000
 	maxStreams     = 10_000_000
 	maxMessages    = 1_000_000_000
-	maxReplicas    = 15
+	maxFileSize    = 16 << 20
 	maxRouters     = 1000
 	maxHops        = 10_000
 	maxDuration    = 7 * 24 * time.Hour
@@ -35,9 +38,17 @@ var (
 
 // Load reads and checks a scenario file.
 func Load(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	data, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) > maxFileSize {
+		return nil, fmt.Errorf("%s: a scenario has at most %d MiB", path, maxFileSize>>20)
 	}
 	s, err := Parse(data)
 	if err != nil {
@@ -79,7 +90,7 @@ func readFleet(top section) Fleet {
 		Processes:     get(in, "processes", hosts, integer(1, hosts)),
 		HostsPerRack:  get(in, "hosts_per_rack", 60, integer(1, maxHosts)),
 		Tasks:         get(in, "tasks", 1, integer(1, maxTasks)),
-		StoreReplicas: get(in, "store_replicas", 3, integer(1, maxReplicas)),
+		StoreReplicas: get(in, "store_replicas", 3, integer(1, cluster.MaxReplicas)),
 		Routers:       get(in, "routers", 2, integer(1, maxRouters)),
 		CacheEntries:  get(in, "cache_entries", 0, integer(1, maxTasks)),
 	}

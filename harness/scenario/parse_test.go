@@ -211,3 +211,16 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTooManyReplicasNamesTheLine(t *testing.T) {
+	_, err := Parse([]byte("duration: 1s\nfleet: {hosts: 2, tasks: 4, store_replicas: 10}\n"))
+	if err == nil || !strings.HasPrefix(err.Error(), "line 2: store_replicas") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestEndlessFileIsRefused(t *testing.T) {
+	if _, err := Load("/dev/zero"); err == nil || !strings.Contains(err.Error(), "at most 16 MiB") {
+		t.Errorf("got %v", err)
+	}
+}
