@@ -119,6 +119,7 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 			rest()
 		}),
 		on("the leader is cut off from a majority", func(rs []*node) { outage(f.cut(lab.Both, rs[minority:]...)) }),
+		on("a majority is paused", func(rs []*node) { outage(f.pause(rs[pick(r, 0, minority):][:minority+1]...)) }),
 		on("the last holder of a commit returns with an old disk", amnesia(record.OldDisk, r.IntN(2) == 0)),
 		on("the last holder of a commit returns with an empty disk", amnesia(record.EmptyDisk, r.IntN(2) == 0)),
 		on("the last holder of a commit returns with a damaged disk", amnesia(record.DamagedDisk, r.IntN(2) == 0)),
@@ -215,7 +216,8 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			f.kill(n)()
 			f.registered(n)
 		}),
-		on("a host that is only cut off is stated to be off", f.fence),
+		on("a host that is only cut off is stated to be off", func(n *node) { f.fence(n, f.cut(lab.Both, n)) }),
+		on("a host that is only paused is stated to be off", func(n *node) { f.fence(n, f.pause(n)) }),
 		on("datagrams are reordered by up to 250 ms", func(*node) {
 			f.net.Jitter(250 * time.Millisecond)
 			f.hold(long, func() { f.net.Jitter(0) })
@@ -228,8 +230,8 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 }
 
 // fence lets a host's tasks be restarted elsewhere while it still runs them. It must then stop by itself.
-func (f *fleet) fence(n *node) {
-	heal, end := f.cut(lab.Both, n), f.note(record.StatedOff, n)
+func (f *fleet) fence(n *node, heal func()) {
+	end := f.note(record.StatedOff, n)
 	f.expectExit(n)
 	f.operate("host", "off", n.name, "--request-id", client.NewRequestID())
 	f.hold(brief, heal)

@@ -87,9 +87,10 @@ func (p *probe) tick() {
 	for i := range p.Flows {
 		f := &p.Flows[i]
 		if f.Due <= now {
+			due := f.Due
 			f.Due = now + int64(f.Every/2+rand.N(f.Every))
 			if s := p.streamOf(f); s != nil {
-				p.send(s, record.Message{From: p.env.ID(), To: f.Peer, Stream: f.Stream, Seq: f.Next})
+				p.send(s, record.Message{From: p.env.ID(), To: f.Peer, Stream: f.Stream, Seq: f.Next}, due)
 				f.Next++
 			}
 		}
@@ -114,9 +115,10 @@ func (p *probe) streamOf(f *flow) *host.Stream {
 	return s
 }
 
-func (p *probe) send(s *host.Stream, m record.Message) {
+func (p *probe) send(s *host.Stream, m record.Message, due int64) {
+	m.Epoch = p.env.Epoch()
 	p.route(m.To)
-	p.step(record.Event{Kind: record.Sent, Message: m})
+	p.step(record.Event{Kind: record.Sent, Start: due, Message: m})
 	if err := s.Send(encode(m)); err != nil {
 		p.step(record.Event{Kind: record.Broken, Peer: s.Peer(), Message: m, What: err.Error()})
 	}
@@ -131,7 +133,7 @@ func (p *probe) Message(s *host.Stream, data []byte) {
 	p.step(e)
 	if whole && !m.Reply {
 		s.Label = m.Stream
-		p.send(s, record.Message{From: p.env.ID(), To: s.Peer(), Stream: m.Stream, Reply: true, Seq: m.Seq})
+		p.send(s, record.Message{From: p.env.ID(), To: s.Peer(), Stream: m.Stream, Reply: true, Seq: m.Seq}, 0)
 	}
 }
 

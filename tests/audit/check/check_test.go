@@ -19,7 +19,9 @@ func mapping(id, locator, version uint64, epoch uint32) record.Mapping {
 	return record.Mapping{ID: id, Locator: locator, Version: version, Epoch: epoch}
 }
 
-func message(seq uint64) record.Message { return record.Message{From: 1, To: 2, Stream: 7, Seq: seq} }
+func message(seq uint64) record.Message {
+	return record.Message{From: 1, To: 2, Epoch: 1, Stream: 7, Seq: seq}
+}
 
 func faulted(what, node string, from, to int64) record.Event {
 	return record.Event{Kind: record.Faulted, What: what, Node: node, Start: ms(from), At: ms(to)}
@@ -113,11 +115,24 @@ func change(kind record.Kind, n int, f func(*record.Event)) edit {
 }
 
 func drop(kind record.Kind, n int) edit {
-	return change(kind, n, func(e *record.Event) { e.Kind = "" })
+	return change(kind, n, func(e *record.Event) { *e = record.Event{} })
 }
 
 func arrives(n int, at int64) edit {
 	return change(record.Got, n, func(e *record.Event) { e.At = ms(at) })
+}
+
+// replies has task 2, in an epoch, answer a message, and task 1 get the answer.
+func replies(seq uint64, epoch uint32, sent, got int64) edit {
+	m := record.Message{From: 2, To: 1, Epoch: epoch, Stream: 7, Reply: true, Seq: seq}
+	return add(record.Event{Kind: record.Sent, Node: "b", Task: 2, Epoch: epoch, At: ms(sent), Message: m},
+		record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, Step: 5 + seq, Peer: 2, At: ms(got), Message: m})
+}
+
+// lostInMidMove ends task 2's move in its loss, after a host has died and before the target ran it.
+func lostInMidMove(dead string) []edit {
+	return []edit{drop(record.Resumed, 2), drop(record.Got, 1), drop(record.Got, 1), add(faulted(record.Killed, dead, 10_003, 10_008)),
+		change(record.Replayed, 6, func(e *record.Event) { e.Change.Type = client.EventTaskLost })}
 }
 
 func judge(edits ...edit) Report {
@@ -171,7 +186,18 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"other task", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Message.To = 3 })}},
 		{"other sender", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Peer = 3 })}},
 		{"two copies", "one place", []edit{add(record.Event{Kind: record.Resumed, Node: "b", Task: 2, Epoch: 1, Step: 3, At: ms(10_500)})}},
-		{"old copy heard", "old copy", []edit{change(record.Sent, 1, func(e *record.Event) { e.Epoch = 2 })}},
+		{"old copy heard", "old copy", []edit{change(record.Got, 1, func(e *record.Event) { e.Message.Epoch = 2 })}},
+		{"old copy heard, and the new one said the same", "old copy", []edit{replies(0, 2, 1_001, 1_002), replies(1, 1, 10_007, 10_008),
+			add(record.Event{Kind: record.Sent, Task: 2, Epoch: 2, At: ms(10_007), Message: record.Message{From: 2, To: 1, Epoch: 2, Stream: 7, Reply: true, Seq: 1}})}},
+		{"two copies on one stream", "in order", []edit{replies(0, 1, 1_001, 1_002), replies(1, 2, 10_007, 10_008)}},
+		{"slow there and back", "every other fault", []edit{arrives(0, 2_100), replies(0, 1, 2_100, 3_200)}},
+		{"sent late", "resume within", []edit{change(record.Sent, 1, func(e *record.Event) { e.Start = ms(7_900) })}},
+		{"a dead source and no router excuse nothing after the commit", "resume within", []edit{arrives(1, 12_020),
+			add(faulted(record.PoweredOff, "b", 10_005, 15_000), faulted(record.NoRouter, "lab", 10_000, 15_000), routed(10_011, mapping(2, 'c', 7, 1)))}},
+		{"lost with a target that it was not released to", "lost only", append(lostInMidMove("c"), drop(record.Stopped, 0))},
+		{"opening delivered again to a copy that is not older", "in order", append(lostInMidMove("c"), replies(0, 1, 1_001, 1_002), add(
+			record.Event{Kind: record.Got, Node: "c", Task: 2, Epoch: 1, At: ms(25_000), Message: message(0)},
+			faulted(record.StatedOff, "c", 24_500, 26_000)))},
 		{"opening delivered again", "in order", []edit{add(
 			record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, At: ms(1_002), Message: record.Message{From: 2, To: 1, Stream: 7, Reply: true}},
 			record.Event{Kind: record.Got, Node: "b", Task: 2, Epoch: 2, At: ms(25_000), Message: message(0)},
@@ -207,6 +233,15 @@ func TestEachCheckCanFail(t *testing.T) {
 	for _, p := range promises {
 		if !tried[p.name] {
 			t.Errorf("nothing shows that %q can fail", p.name)
+		}
+	}
+}
+
+func TestAReleasedTaskMayBeLostWithEitherHost(t *testing.T) {
+	for _, dead := range []string{"b", "c"} {
+		report := judge(lostInMidMove(dead)...)
+		if i := slices.IndexFunc(report.Results, func(r Result) bool { return strings.Contains(r.Promise, "lost only") }); report.Results[i].Verdict() != Held {
+			t.Errorf("%s died:%v", dead, report)
 		}
 	}
 }

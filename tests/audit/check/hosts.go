@@ -38,8 +38,8 @@ func checkRouters(h *history, r *Result) {
 	}
 }
 
-// checkLosses: the store calls a task lost only if a host that held it, or was about to, had been
-// killed or stated off, and had not registered again before the task came to it.
+// checkLosses: the store calls a task lost only if the host that last ran it had been killed or stated
+// off, and had not registered again before the task came to it. A move's other host counts only after the release.
 func checkLosses(h *history, r *Result) {
 	placed := map[uint64][]record.Change{}
 	for _, c := range h.log {
@@ -52,11 +52,29 @@ func checkLosses(h *history, r *Result) {
 		case client.EventMoveAborted:
 			placed[c.ID] = placed[c.ID][:min(1, len(placed[c.ID]))]
 		case client.EventTaskLost:
-			caused := slices.ContainsFunc(placed[c.ID], func(p record.Change) bool { return h.hostGone(p, c.Version) })
-			r.expect(caused, record.Event{At: h.known[c.Version], Node: "store"}, "%v was lost at revision %d, and its hosts were alive", addr.ID(c.ID), c.Version)
+			holder := h.holder(life{addr.ID(c.ID), h.before(c.ID, c.Version).Epoch})
+			caused := slices.ContainsFunc(placed[c.ID], func(p record.Change) bool {
+				return (holder == "" || holder == h.hostAt[p.Locator]) && h.hostGone(p, c.Version)
+			})
+			r.expect(caused, record.Event{At: h.known[c.Version], Node: "store"}, "%v was lost at revision %d, and its host was alive", addr.ID(c.ID), c.Version)
 		default:
 		}
 	}
+}
+
+// holder returns the host that last ran a life, or "" if none did or that host released it.
+func (h *history) holder(l life) string {
+	steps := h.steps[l]
+	if len(steps) == 0 {
+		return ""
+	}
+	last := steps[len(steps)-1]
+	if slices.ContainsFunc(h.of[record.Stopped], func(e record.Event) bool {
+		return life{e.Task, e.Epoch} == l && e.What == record.Moved && e.Node == last.Node && e.At >= last.At
+	}) {
+		return ""
+	}
+	return last.Node
 }
 
 // hostGone reports whether the incarnation that a task was placed on had died by a revision.

@@ -11,9 +11,9 @@ import (
 	"perch.example/perch/tests/audit/record"
 )
 
-// checkOrder: each life gets each stream's messages from the first on, as they were sent. A message may
-// reach two lives of a task only if its stream had never been answered, or if the second is an older
-// copy that has yet to be fenced: no sender can recall a datagram that is on its way there.
+// checkOrder: each life gets each stream's messages from the first on, as one life of its peer sent them.
+// A message may reach two lives of a task only if its stream had never been answered, or if the second is
+// older than the one that answered and has yet to be fenced: no sender can recall a datagram on its way there.
 func checkOrder(h *history, r *Result) {
 	sent := map[record.Message]bool{}
 	for _, e := range h.of[record.Sent] {
@@ -24,25 +24,27 @@ func checkOrder(h *history, r *Result) {
 		reply  bool
 	}
 	for _, steps := range h.steps {
-		next := map[direction]uint64{}
+		next, sender := map[direction]uint64{}, map[direction]uint32{}
 		for _, e := range steps {
 			if m := e.Message; e.Kind == record.Got {
 				d := direction{m.Stream, m.Reply}
-				r.expect(m.Seq == next[d] && sent[m] && e.What != record.Damaged, e,
-					"%v got %+v (sent: %v) %s, and was due number %d", e.Task, m, sent[m], e.What, next[d])
+				sender[d] = cmp.Or(sender[d], m.Epoch)
+				r.expect(m.Seq == next[d] && m.Epoch == sender[d] && sent[m] && e.What != record.Damaged, e,
+					"%v got %+v (sent: %v) %s, and was due number %d from epoch %d", e.Task, m, sent[m], e.What, next[d], sender[d])
 				next[d] = m.Seq + 1
 			}
 		}
 	}
-	heard := map[uint64]int64{}
+	answers := map[uint64]record.Event{}
 	for _, e := range h.of[record.Got] {
 		if e.Message.Reply && e.Message.Seq == 0 {
-			heard[e.Message.Stream] = e.At
+			answers[e.Message.Stream] = e
 		}
 	}
 	for _, e := range h.of[record.Got] {
-		if at, ok := heard[e.Message.Stream]; ok && !e.Message.Reply && e.Message.Seq == 0 {
-			r.expect(e.At <= at+h.skew || h.unfenced(e), e, "%v got %+v again after it had been answered", e.Task, e.Message)
+		if answer, ok := answers[e.Message.Stream]; ok && !e.Message.Reply && e.Message.Seq == 0 {
+			r.expect(e.At <= answer.At+h.skew || e.Epoch < answer.Message.Epoch && h.unfenced(e), e,
+				"%v got %+v again after it had been answered", e.Task, e.Message)
 		}
 	}
 }
@@ -56,16 +58,12 @@ func (h *history) unfenced(e record.Event) bool {
 
 // checkFenced: a life that has heard from a new copy of a task never again hears from an old one.
 func checkFenced(h *history, r *Result) {
-	senders := map[record.Message][]uint32{} // two copies may each have answered an opening
-	for _, e := range h.of[record.Sent] {
-		senders[e.Message] = append(senders[e.Message], e.Epoch)
-	}
 	for _, steps := range h.steps {
 		newest := map[addr.ID]uint32{}
 		for _, e := range steps {
-			if epochs := senders[e.Message]; e.Kind == record.Got && len(epochs) > 0 {
-				r.expect(slices.Max(epochs) >= newest[e.Peer], e, "%v got %+v from epoch %d, after a message from epoch %d", e.Task, e.Message, epochs[0], newest[e.Peer])
-				newest[e.Peer] = max(newest[e.Peer], slices.Min(epochs))
+			if e.Kind == record.Got {
+				r.expect(e.Message.Epoch >= newest[e.Peer], e, "%v got %+v after a message from epoch %d", e.Task, e.Message, newest[e.Peer])
+				newest[e.Peer] = max(newest[e.Peer], e.Message.Epoch)
 			}
 		}
 	}
@@ -123,19 +121,26 @@ func checkDrained(h *history, r *Result) {
 // A delivery is a message and its deadline.
 type delivery struct {
 	sent record.Event
-	// from is when the message's 2 s began: when it was sent, or when its last excuse ended.
-	from, got       int64
+	// due is when the message, or the one that it answers, was to be sent. Its 2 s began at from:
+	// then, or when its last excuse ended.
+	due, from, got  int64
 	moved, headless bool
 }
 
-// findDeliveries gives each message 2 s without an excuse.
+// findDeliveries gives each message and its reply 2 s between them, without an excuse.
 func (h *history) findDeliveries() {
 	got, opened := map[record.Message]int64{}, map[uint64]int64{}
 	for _, e := range h.of[record.Got] {
 		got[e.Message] = min(e.At, cmp.Or(got[e.Message], never))
 	}
+	type exchange struct{ stream, seq uint64 }
+	dues := map[exchange]int64{}
 	for _, e := range h.of[record.Sent] {
-		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
+		m := e.Message
+		opened[m.Stream] = min(e.At, cmp.Or(opened[m.Stream], never))
+		if !m.Reply {
+			dues[exchange{m.Stream, m.Seq}] = cmp.Or(e.Start, e.At)
+		}
 	}
 	noMajority := h.faults(record.NoMajority)
 	for _, e := range h.of[record.Sent] {
@@ -143,7 +148,8 @@ func (h *history) findDeliveries() {
 		if e.At > h.end {
 			continue
 		}
-		d := delivery{sent: e, from: e.At, got: cmp.Or(got[m], never)}
+		due := dues[exchange{m.Stream, m.Seq}]
+		d := delivery{sent: e, due: due, from: due, got: cmp.Or(got[m], never)}
 		// A stream needs its acknowledgements, so both ends are senders.
 		spans := slices.Concat(h.unrouted[route{m.From, m.To}], h.unrouted[route{m.To, m.From}])
 		for _, x := range slices.Concat(h.excuses[m.From], h.excuses[m.To]) {
@@ -158,7 +164,7 @@ func (h *history) findDeliveries() {
 		if whole := (span{opened[m.Stream], d.from + bound}); d.got == never && (h.died(m.From, whole) || h.died(m.To, whole)) {
 			continue
 		}
-		waiting := span{e.At, min(d.got, d.from+bound)}
+		waiting := span{due, min(d.got, d.from+bound)}
 		for _, c := range slices.Concat(h.mappings[uint64(m.From)], h.mappings[uint64(m.To)]) {
 			at := h.known[c.Version]
 			d.moved = d.moved || c.Type == client.EventTaskMoved && waiting.overlaps(span{at - bound/4, at + bound})
@@ -168,7 +174,7 @@ func (h *history) findDeliveries() {
 	}
 }
 
-// checkResume is stricter than the promise: the 2 s run from the send, even if the commit came later.
+// checkResume is stricter than the promise: the 2 s run from when the message was due, even if the commit came later.
 func checkResume(h *history, r *Result) {
 	h.checkDeadlines(r, func(d delivery) bool { return d.moved })
 }
@@ -192,13 +198,13 @@ func (h *history) checkDeadlines(r *Result, concerns func(delivery) bool) {
 		fate := "never arrived"
 		if d.got != never {
 			worst = max(worst, d.got-d.from)
-			fate = fmt.Sprint("took ", time.Duration(d.got-d.sent.At))
+			fate = fmt.Sprint("took ", time.Duration(d.got-d.due))
 			starved = late && h.starvedFor(span{d.from, d.got}) >= blameless
 		}
-		if !late && d.got-d.sent.At > bound {
+		if !late && d.got-d.due > bound {
 			excused++
 		}
-		r.expectTimely(!late, starved, d.sent, "%+v %s, of which %v are excused", d.sent.Message, fate, time.Duration(d.from-d.sent.At))
+		r.expectTimely(!late, starved, d.sent, "%+v %s, of which %v are excused", d.sent.Message, fate, time.Duration(d.from-d.due))
 	}
 	r.Note = fmt.Sprintf("slowest %v; %d more over 2 s are excused", time.Duration(worst).Round(time.Millisecond), excused)
 }

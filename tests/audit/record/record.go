@@ -25,7 +25,7 @@ const (
 	Restored Kind = "restored" // a copy was made from a checkpoint
 	Resumed  Kind = "resumed"  // a copy began to run; Step
 	Stopped  Kind = "stopped"  // a copy ended; What is Moved if it went elsewhere
-	Sent     Kind = "sent"     // Step, Message
+	Sent     Kind = "sent"     // Step, Message; Start is when it was due, unless it is a reply
 	Got      Kind = "got"      // Step, Message, Peer as the stream names it; What is Damaged if it was
 	Broken   Kind = "broken"   // a stream ended; Step, Peer, What
 	Routed   Kind = "routed"   // the task's host now has Mapping for Peer, or no entry if that is zero
@@ -100,6 +100,7 @@ type Event struct {
 // A Message is what its own bytes say of it.
 type Message struct {
 	From, To addr.ID
+	Epoch    uint32 // the sender's, since two copies of a task may each answer an opening
 	Stream   uint64 // drawn by the dialer
 	Reply    bool   `json:",omitzero"`
 	Seq      uint64 // from 0, in each direction
