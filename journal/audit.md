@@ -102,6 +102,32 @@ Three more seeds failed, and each time the audit was changed and the product was
 
 The records of the two real bugs still fail under the changed checks.
 
+## A third reading
+
+A third model held the audit against the scenarios' rules again. Each gap now has a broken record in the tests. No run then broke a promise.
+
+| The audit allowed | Now |
+|---|---|
+| 2 s for a message and 2 s more for its reply, from the actual sends | 2 s for both, from when the message was due. |
+| A stream spliced from two copies, whose replies had the same bytes | A message carries its sender's epoch. |
+| A task lost with a target that it had not been released to | Only the host that last ran it counts, until the release. A store edited to lose such tasks fails this check. |
+
+One loss is still allowed that the scenarios' words do not excuse: the release is dropped, and its source dies before sending it again.
+The target cannot know that the source did not thaw, so the task is lost by design.
+
+It also judged the tests that had been relaxed after a failure, with temporary edits of the product.
+
+| Test | Was the old one wrong? | Is the new one strict? |
+|---|---|---|
+| Simulation: an agent's restart counts as a pause | Yes. A restart may cost time. | Yes. With no node ever found silent, 84 of 1,500 sieges with restarts fail, and 94 without the excuse. Giving back only one timeout also gave 84. |
+| Simulation: a full send buffer | Yes. `ErrFull` at 2 MiB is documented. | No. It also excused `ErrFull` with nothing outstanding. A stream that refused every send once idle failed 7 of 200 seeds, and 171 when over 1 MiB had to be unechoed. |
+| Simulation: a last move from a host wrongly stated off | Yes. Such a late request failed 81 of 200 seeds when injected. | Nearly. It skipped the move in 22 of 3,000 seeds, also if the request never took effect. Excusing only a host that is given up during the move passes all of those. |
+| When a reply is acknowledged | It was right until the threshold was changed on purpose. | No: any threshold from 30 to 900 ms passed. It is now pinned between 39 and 41. |
+| A zero UDP checksum | Yes. It demanded that an omitted checksum become a wrong one. | Yes, and its constant is right. Overwriting a good checksum or a TCP header passed both versions, and now fails. |
+| `TestStreamSurvivesMovesUnderLoad` | No, the product was. | The old test is back unchanged, and fails if a source gives up early. |
+| Audit, seed 1146 | Yes. Nobody can recall a datagram. | No: the second copy did not have to be the older, and a splice could not show. Both are checked now, and a product that hears old copies fails. |
+| Audit, seed 1209 | Yes. Had the move committed at once, the sender would have had no current entry and no router, which is an excuse. | Yes. It ends at the commit, which a test now shows. |
+
 ## On separate machines, again
 
 The same fourteen machines. Each also sent every other a heartbeat 25 times a second, and the faults' times were worked
