@@ -16,7 +16,11 @@ import (
 	"perch.example/perch/transport"
 )
 
-const dialTimeout = 5 * time.Second
+const (
+	dialTimeout = 5 * time.Second
+	// reachTimeout is the part of that which a host gives TCP, since it tries one replica at a time. It allows for a lost packet.
+	reachTimeout = 2 * time.Second
+)
 
 // ClientConfig configures NewClient.
 type ClientConfig struct {
@@ -40,6 +44,7 @@ type Client struct {
 	tls     func() (*tls.Config, error) // asked at each dial, since certificates are replaced
 	isNode  bool
 	single  bool
+	reach   time.Duration
 	closed  context.Context
 	close   context.CancelFunc
 	dialing chan struct{} // held while dialing, so that a burst of calls shares one connection
@@ -66,6 +71,9 @@ func ClientOptions() connect.ClientOption {
 // NewClient returns a client, without connecting yet.
 func NewClient(cfg ClientConfig) (*Client, error) {
 	c := &Client{server: cfg.Server, network: transport.Or(cfg.Network), isNode: sendsDatagrams(cfg.As), single: cfg.Single, dialing: make(chan struct{}, 1)}
+	if c.reach = dialTimeout; cfg.As == cluster.Host {
+		c.reach = reachTimeout
+	}
 	c.tls = func() (*tls.Config, error) {
 		config, err := cfg.Cluster.ClientTLS(cfg.As, cfg.To)
 		if err == nil && cfg.Single {
@@ -170,7 +178,9 @@ func (c *Client) dial(ctx context.Context) (*http.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	raw, err := c.network.Dial(ctx, c.server)
+	reach, reached := context.WithTimeout(ctx, c.reach)
+	defer reached()
+	raw, err := c.network.Dial(reach, c.server)
 	if err != nil {
 		return nil, err
 	}

@@ -4,9 +4,13 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"perch.example/perch/internal/wait"
 )
 
 // hostProtocol is offered by hosts beside HTTP/2, and is never chosen. It tells a server who is calling
@@ -14,21 +18,35 @@ import (
 const hostProtocol = "perch-host"
 
 const (
-	handshakesPerCore = 16
-	// longestTurn keeps hosts that stall in mid-handshake from holding up the rest.
-	longestTurn = 500 * time.Millisecond
+	// Answering a hello is about a third of all that a host costs. One core in turnsApart is spent on that, so
+	// hosts get about a third of the processor.
+	turnsApart = 9
+	// longestTurn is the most that a turn is charged, since a process may be paused in one.
+	longestTurn = 10 * time.Millisecond
+	// turnSlack is how much unused time is made up for, since sleeps are coarser than turns.
+	turnSlack = 5 * time.Millisecond
 	// longestQueue leaves a host time to finish within dialTimeout, so no handshake is made for one that has gone.
-	longestQueue = 3 * time.Second
+	longestQueue = 4 * time.Second
 )
 
 var errHerd = errors.New("too many hosts are connecting")
 
-// A turnstile lets a few hosts shake hands at a time. Hosts start in herds, and thousands of runnable
-// handshakes would keep a leader's heartbeats from the processor. Other roles do not wait.
+// A turnstile keeps hosts, which start in herds, to a share of the processor. A bound on handshakes at once
+// would not: any number keeps every core busy, and the log's messages then wait behind them.
+//
+// A turn is the server's work between reading a hello and writing its answer, so it never waits for a host.
+// Turns are spaced by how long they take, so a slower or busier machine admits fewer. Other roles do not wait.
 type turnstile struct {
-	turns      chan struct{}
+	due        chan time.Time // when the next turn may begin; empty during a turn
+	cores      int
 	patience   time.Duration
 	turnedAway *atomic.Uint64
+}
+
+func newTurnstile(cores int, patience time.Duration, turnedAway *atomic.Uint64) turnstile {
+	t := turnstile{make(chan time.Time, 1), cores, patience, turnedAway}
+	t.due <- time.Time{}
+	return t
 }
 
 // guard makes the handshakes of config wait their turn. The config must choose its settings for each client.
@@ -36,26 +54,39 @@ func (t turnstile) guard(config *tls.Config) *tls.Config {
 	choose := config.GetConfigForClient
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if slices.Contains(hello.SupportedProtos, hostProtocol) {
-			if err := t.enter(hello.Context()); err != nil {
+			leave, err := t.enter(hello.Context())
+			if err != nil {
 				return nil, err
 			}
+			hello.Conn.(*meteredConn).beforeWrite.Store(&leave)
 		}
 		return choose(hello)
 	}
 	return config
 }
 
-// enter waits for a turn, which lasts until the handshake's context ends.
-func (t turnstile) enter(handshake context.Context) error {
-	waiting, stop := context.WithTimeout(handshake, t.patience)
+// enter waits for a turn, which lasts until leave is called or the handshake's context ends.
+func (t turnstile) enter(handshake context.Context) (leave func(), err error) {
+	// Hosts that came together are turned away apart, or they would come back together.
+	waiting, stop := context.WithTimeout(handshake, t.patience-rand.N(t.patience/2))
 	defer stop()
 	select {
-	case t.turns <- struct{}{}:
+	case due := <-t.due:
+		wait.For(handshake, time.Until(due))
+		began := time.Now()
+		leave = sync.OnceFunc(func() { t.due <- t.next(due, began, time.Since(began)) })
+		context.AfterFunc(handshake, leave)
+		return leave, nil
 	case <-waiting.Done():
 		t.turnedAway.Add(1)
-		return errHerd
+		return nil, errHerd
 	}
-	turn, end := context.WithTimeout(handshake, longestTurn)
-	context.AfterFunc(turn, func() { end(); <-t.turns })
-	return nil
+}
+
+// next returns when the turn after this one is due.
+func (t turnstile) next(due, began time.Time, took time.Duration) time.Time {
+	if earliest := began.Add(-turnSlack); due.Before(earliest) {
+		due = earliest
+	}
+	return due.Add(min(took, longestTurn) * turnsApart / time.Duration(t.cores))
 }

@@ -27,7 +27,7 @@ const (
 // limits bound what callers of the public API can make a server hold.
 type limits struct {
 	connections  int
-	handshakes   int           // of hosts, at once
+	cores        int           // that hosts' handshakes get a share of
 	queue        time.Duration // that a host waits for its handshake
 	calls        int64
 	requestBytes int64         // of all open calls together
@@ -36,7 +36,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	connections: 65_536, handshakes: handshakesPerCore * runtime.GOMAXPROCS(0), queue: longestQueue,
+	connections: 65_536, cores: runtime.GOMAXPROCS(0), queue: longestQueue,
 	calls: 65_536, requestBytes: 128 << 20, read: 10 * time.Second, write: 10 * time.Second,
 }
 

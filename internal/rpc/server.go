@@ -81,6 +81,7 @@ type Server struct {
 	http     *http.Server
 	handler  http.Handler
 	gate     gate
+	hosts    turnstile
 	cancel   context.CancelFunc
 	unfollow func()
 	done     chan struct{}
@@ -119,8 +120,8 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 		// Mostly handshakes that a client gave up on.
 		ErrorLog: slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	hosts := turnstile{make(chan struct{}, limits.handshakes), limits.queue, &s.gate.turnedAway}
-	tlsConfig := hosts.guard(followCertificates(cfg.Cluster, cfg.Role))
+	s.hosts = newTurnstile(limits.cores, limits.queue, &s.gate.turnedAway)
+	tlsConfig := s.hosts.guard(followCertificates(cfg.Cluster, cfg.Role))
 	s.unfollow = cfg.Cluster.OnReload(func() { s.dropDistrusted(cfg.Cluster) })
 	go func() {
 		defer close(s.done)
@@ -205,8 +206,9 @@ func (l meteredListener) Accept() (net.Conn, error) {
 
 type meteredConn struct {
 	net.Conn
-	server    *Server
-	authority atomic.Pointer[x509.Certificate] // that issued the peer's certificate
+	server      *Server
+	authority   atomic.Pointer[x509.Certificate] // that issued the peer's certificate
+	beforeWrite atomic.Pointer[func()]           // called once
 }
 
 func (c *meteredConn) Read(p []byte) (int, error) {
@@ -216,6 +218,9 @@ func (c *meteredConn) Read(p []byte) (int, error) {
 }
 
 func (c *meteredConn) Write(p []byte) (int, error) {
+	if f := c.beforeWrite.Swap(nil); f != nil {
+		(*f)()
+	}
 	n, err := c.Conn.Write(p)
 	c.server.bytesOut.Add(uint64(n))
 	return n, err
