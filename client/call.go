@@ -27,12 +27,21 @@ type call struct {
 	sent    bool
 	// harmless marks a write that may take effect twice.
 	harmless bool
+	// route is nil for a call that goes to the leader.
+	route route
 	// stuckSince is when the call began to fail; zero while a leader works on it.
 	stuckSince time.Time
 	retry      backoff
 }
 
-// An attempt sends the request once, to the replica believed to lead.
+// A route chooses the replica for each attempt of a call.
+type route interface {
+	view() *view
+	failed(*Error)
+	stop()
+}
+
+// An attempt sends the request once, to the replica that the route chose.
 type attempt func(context.Context, *replica) error
 
 func (c *Client) newRead() *call { return &call{client: c} }
@@ -77,11 +86,14 @@ func (k *call) run(ctx context.Context, send attempt) error {
 	leaders := k.client.leaders
 	ctx, cancel := both(ctx, k.client.closed)
 	defer cancel()
-	watcher := newWatcher(leaders)
-	defer watcher.stop()
+	route := k.route
+	if route == nil {
+		route = newWatcher(leaders)
+	}
+	defer route.stop()
 	k.stuckSince, k.retry = time.Now(), newBackoff(leaders.pace)
 	for {
-		v := leaders.current()
+		v := route.view()
 		err := k.try(ctx, v, send)
 		if err == nil {
 			return nil
@@ -93,9 +105,7 @@ func (k *call) run(ctx context.Context, send attempt) error {
 		if k.stuckSince.IsZero() {
 			k.stuckSince = time.Now()
 		}
-		if failure.Reason != Overloaded {
-			watcher.start()
-		}
+		route.failed(failure)
 		left := k.patience() - time.Since(k.stuckSince)
 		if left > 0 {
 			pause, done := both(ctx, v.ctx)
@@ -211,7 +221,7 @@ func (k *call) fail(e *Error) error {
 	return e
 }
 
-// A watcher has the tracker poll for as long as one call is slow or failing.
+// A watcher is the route to the leader. It has the tracker poll for as long as one call is slow or failing.
 type watcher struct {
 	leaders *tracker
 	timer   *time.Timer
@@ -224,8 +234,10 @@ func newWatcher(leaders *tracker) *watcher {
 	return w
 }
 
-func (w *watcher) start() {
-	if w.timer.Stop() {
+func (w *watcher) view() *view { return w.leaders.current() }
+
+func (w *watcher) failed(failure *Error) {
+	if failure.Reason != Overloaded && w.timer.Stop() {
 		w.release <- w.leaders.watch()
 	}
 }

@@ -26,8 +26,7 @@ const (
 	defaultPatience = 3 * time.Second
 	// A scheduler has few clients, and every move waits on their failover.
 	schedulerPace = 100 * time.Millisecond
-	// Hosts start in herds. If they took a busy leader for a dead one and called
-	// every replica, they would multiply the load that made it slow.
+	// Hosts start in herds, so they retry slowly, and are slow to take a busy leader for a dead one.
 	hostPace = 2 * time.Second
 )
 

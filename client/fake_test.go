@@ -34,6 +34,9 @@ type fakeStore struct {
 	// redirecting, if set, runs before a replica that does not lead says so to a move.
 	redirecting func(context.Context)
 
+	// relay, if set, is every replica's answer to a registration. Otherwise only the leader takes one.
+	relay func(context.Context) *perchv1.Result
+
 	// The leader's answers. Set them before the first call.
 	move  func(ctx context.Context, attempt int) (*perchv1.Result, error)
 	drain func(ctx context.Context, attempt int, r *perchv1.DrainRequest, send func(...*perchv1.DrainEvent)) error
@@ -190,6 +193,16 @@ func (r fakeReplica) Move(ctx context.Context, request *connect.Request[perchv1.
 		if answer.Result, err = r.move(ctx, attempt); err != nil {
 			return nil, err
 		}
+	}
+	return connect.NewResponse(answer), nil
+}
+
+func (r fakeReplica) RegisterHost(ctx context.Context, request *connect.Request[perchv1.RegisterHostRequest]) (*connect.Response[perchv1.RegisterHostResponse], error) {
+	answer := &perchv1.RegisterHostResponse{Result: committed}
+	if r.relay != nil {
+		answer.Result = r.relay(ctx)
+	} else if _, err := r.admit(request.Msg.RequestId); err != nil {
+		return nil, err
 	}
 	return connect.NewResponse(answer), nil
 }

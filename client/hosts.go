@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/cluster"
 )
 
 // A HostState says whether a host takes tasks.
@@ -111,9 +112,14 @@ type Registration struct {
 // incarnation. Package host calls it.
 func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Registration, error) {
 	var previous uint64
+	var via route
+	if c.leaders.cfg.Role == cluster.Host {
+		via = &tour{tracker: c.leaders}
+	}
 	// The store wants the incarnation that is being replaced, and names it in its refusal.
 	for id := r.RequestID; ; {
 		k := c.newWrite(id)
+		k.route = via
 		k.harmless = true // a second copy expects an incarnation that the first has replaced
 		answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
 			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous,

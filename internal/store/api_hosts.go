@@ -12,7 +12,8 @@ import (
 	"perch.example/perch/internal/store/state"
 )
 
-func (s service) RegisterHost(ctx context.Context, call *connect.Request[perchv1.RegisterHostRequest]) (*connect.Response[perchv1.RegisterHostResponse], error) {
+// registerHost is RegisterHost without the relay.
+func (s service) registerHost(ctx context.Context, call *registration) (*registered, error) {
 	req := call.Msg
 	l, err := parseLocator(req.Locator)
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,14 +77,16 @@ type Store struct {
 	inbox   *inbox
 	feed    *feednet.Server
 	server  *rpc.Server
+	relay   relay
 
-	view     atomic.Pointer[view]
-	advanced atomic.Pointer[signal] // fires when the revision has risen
-	revision uint64                 // as of the last signal
-	timeline timeline               // only on the log's thread
-	streams  chan struct{}          // a semaphore
-	requests atomic.Uint64
-	batched  atomic.Int64 // writes that are open inside batches
+	view        atomic.Pointer[view]
+	advanced    atomic.Pointer[signal] // fires when the revision has risen
+	revision    uint64                 // as of the last signal
+	timeline    timeline               // only on the log's thread
+	streams     chan struct{}          // a semaphore
+	registering chan struct{}          // likewise
+	requests    atomic.Uint64
+	batched     atomic.Int64 // writes that are open inside batches
 
 	rewound        bool           // as the feed was last told
 	published      []addr.Locator // the members in replicasHeader
@@ -154,7 +157,8 @@ func Start(ctx context.Context, cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{cfg: cfg, inbox: newInbox(), streams: make(chan struct{}, MaxStreams), stop: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{})}
+	s := &Store{cfg: cfg, inbox: newInbox(), streams: make(chan struct{}, MaxStreams), registering: make(chan struct{}, registeringPerCore*runtime.GOMAXPROCS(0)),
+		stop: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{})}
 	s.view.Store(&view{changed: make(signal)})
 	s.advanced.Store(new(make(signal)))
 	if s.udp, err = loop.Listen(outboxNetwork{transport.Or(cfg.Network)}, cfg.Listen, keys); err != nil {
@@ -207,6 +211,7 @@ func (s *Store) openLog() (err error) {
 func (s *Store) serve() (err error) {
 	mux := http.NewServeMux()
 	mux.Handle(s.replica.Handler())
+	mux.Handle(service{s}.relayHandler())
 	mux.Handle(s.inbox.tracer.Handler())
 	mux.Handle(s.feed.Handler(rpc.HandlerOptions()))
 	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())

@@ -1,0 +1,65 @@
+package store_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/testnet"
+)
+
+// register starts a host that knows of one replica.
+func (c *testCluster) register(replica int, name string, at addr.Locator) (client.Registration, error) {
+	host := must(client.New(client.Config{Cluster: c.cluster.WithReplicas(c.cluster.Replicas[replica:][:1]), Role: cluster.Host, Patience: client.Forever}))
+	defer host.Close()
+	return host.RegisterHost(c.ctx, client.RegisterHostRequest{Name: name, Locator: at})
+}
+
+func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
+	const hosts = 100
+	c := newCluster(t, 3, 0)
+	leader := c.leader()
+	before := c.stores[leader].Stats().RPC.Connections
+	var herd sync.WaitGroup
+	for i, at := range testnet.Locators(hosts) {
+		herd.Go(func() {
+			first, err := c.register((leader+1)%3, fmt.Sprint("h", i), at)
+			if again, errAgain := c.register((leader+1)%3, fmt.Sprint("h", i), at); err != nil || errAgain != nil || again.Incarnation <= first.Incarnation || len(again.Routers) != 1 {
+				t.Errorf("registered as %+v (%v), and then %+v (%v)", first, err, again, errAgain)
+			}
+		})
+	}
+	herd.Wait()
+	if n := c.stores[leader].Stats().RPC.Connections - before; n > hosts/10 {
+		t.Errorf("the leader took %d connections", n)
+	}
+}
+
+func TestTheRelayFollowsTheLeader(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	leader, at := c.leader(), testnet.Locators(1)[0]
+	first := must(c.register((leader+1)%3, "h", at))
+	check(t, c.stores[leader].Close())
+	for _, survivor := range []int{(leader + 1) % 3, (leader + 2) % 3} {
+		if next := must(c.register(survivor, "h", at)); next.Incarnation <= first.Incarnation {
+			t.Errorf("incarnation %d follows %d", next.Incarnation, first.Incarnation)
+		}
+	}
+}
+
+func TestAFollowerRejectsAMalformedRegistration(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	conn := must(rpc.NewClient(rpc.ClientConfig{Cluster: c.cluster, As: cluster.Host, To: cluster.Replica, Server: c.cluster.Replicas[(c.leader()+1)%3]}))
+	defer conn.Close()
+	_, err := perchv1.NewStoreServiceClient(conn, conn.URL()).RegisterHost(c.ctx, connect.NewRequest(&perchv1.RegisterHostRequest{Name: "h", Locator: "nowhere"}))
+	if connect.CodeOf(err) != connect.CodeInvalidArgument {
+		t.Errorf("got %v", err)
+	}
+}
