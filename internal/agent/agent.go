@@ -60,6 +60,7 @@ type Agent struct {
 
 	tasks map[addr.ID]*task
 	moves []*move // the open ones, by id
+	turns turns
 
 	behind   []*task // running, with held packets left
 	behindAt time.Time
@@ -98,6 +99,7 @@ func New(now time.Time, cfg Config) *Agent {
 	}
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
+	a.turns.length, a.turns.timer.Fire = firstTurn, a.callNext
 	a.hedges.timer.Fire = a.sendHedges
 	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, agedAt: now, retry: timer.Timer{Fire: a.fillGap}}
 	a.subscription.timer.Fire = a.subscribe

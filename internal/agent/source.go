@@ -28,6 +28,7 @@ var (
 
 // outgoing is the source's progress through a move.
 type outgoing struct {
+	turn   turn
 	ready  bool // the target holds packets for the task
 	frozen bool // the task was frozen for this move
 	copied bool // state is its checkpoint
@@ -57,6 +58,11 @@ func (a *Agent) moveOut(now time.Time, o *wire.Order) {
 	}
 	mv.task, t.move = t, mv
 	mv.timer.Fire = func(now time.Time) { a.retryHandoff(now, mv) }
+	a.prepare(now, mv)
+}
+
+func (a *Agent) prepare(now time.Time, mv *move) {
+	mv.out.ready = false
 	a.tell(mv, wire.Handoff{Step: wire.StepPrepare})
 	a.progress(now, mv)
 }
@@ -96,7 +102,7 @@ func (a *Agent) fromTarget(now time.Time, mv *move, m *wire.Handoff) {
 // freeze starts the copy, if the task runs and its move is ready for it.
 func (a *Agent) freeze(now time.Time, t *task) {
 	mv := t.move
-	if t.state != running || mv == nil || mv.word != 0 || !mv.out.ready {
+	if t.state != running || mv == nil || mv.word != 0 || !mv.out.ready || !a.takeTurn(now, mv) {
 		return
 	}
 	a.deliverHeld(now, t, len(t.held))
@@ -116,6 +122,7 @@ func (a *Agent) freeze(now time.Time, t *task) {
 			a.abandon(now, mv, fmt.Errorf("the checkpoint has %d bytes, over the limit of %d", len(state), MaxState))
 		default:
 			mv.out.copied, mv.out.state, mv.out.copyStart = true, state, now
+			a.weighState(now, mv)
 			a.sendChunks(now, mv)
 		}
 	})
@@ -148,12 +155,16 @@ func (a *Agent) chunksReceived(now time.Time, mv *move, offset int) {
 	if out.acked = acked; acked < out.repairTo {
 		a.sendChunk(mv, acked)
 	}
+	if offset == len(out.state) { // a slow restore keeps no other task waiting
+		a.endTurn(now, mv)
+	}
 	a.sendChunks(now, mv)
 }
 
 // release gives the task up for good. Whatever happens next, this host never runs that copy again.
 func (a *Agent) release(now time.Time, mv *move) {
 	a.timeFreeze(now, mv)
+	a.endTurn(now, mv)
 	mv.word, mv.out.state = wire.Released, nil
 	if !a.save() {
 		return
@@ -192,6 +203,7 @@ func (a *Agent) abandon(now time.Time, mv *move, why error) {
 // keep thaws the task without waiting for the store, which may have no majority.
 func (a *Agent) keep(now time.Time, mv *move) {
 	a.timeFreeze(now, mv)
+	a.endTurn(now, mv)
 	mv.word, mv.out.state = wire.Kept, nil
 	a.reportNews()
 	if t := mv.task; t != nil && t.state == frozen {
