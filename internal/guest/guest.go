@@ -239,6 +239,13 @@ type link guest
 
 func (l *link) Transmit(to addr.ID, packet []byte) { l.port.Send(l.now, to, packet) }
 
+func (l *link) NextTimer() time.Time {
+	if l.alarm == nil {
+		return time.Time{}
+	}
+	return l.alarm.own.Deadline()
+}
+
 func (l *link) Accept(s *stream.Stream)   { (*guest)(l).call(func() { l.task.Accept(s) }) }
 func (l *link) Writable(s *stream.Stream) { (*guest)(l).call(func() { l.task.Writable(s) }) }
 

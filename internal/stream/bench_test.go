@@ -13,6 +13,7 @@ import (
 type quiet struct{}
 
 func (quiet) Transmit(addr.ID, []byte) {}
+func (quiet) NextTimer() time.Time     { return time.Time{} }
 func (quiet) Accept(*Stream)           {}
 func (quiet) Message(*Stream, []byte)  {}
 func (quiet) Writable(*Stream)         {}

@@ -14,6 +14,9 @@ type Link interface {
 	// Transmit sends a packet, keeps no reference to it, and does not call the endpoint.
 	Transmit(to addr.ID, packet []byte)
 
+	// NextTimer returns when the task's first timer is due, or the zero time.
+	NextTimer() time.Time
+
 	Accept(s *Stream)
 	Message(s *Stream, msg []byte)
 	Writable(s *Stream)

@@ -41,6 +41,8 @@ type flight struct {
 	missing int    // the bytes that it lacks
 	unacked int
 	ackAt   time.Duration
+
+	arrivedAt time.Duration // of the latest segment; zero if that was before a move
 }
 
 func newFlight() *flight {

@@ -47,6 +47,7 @@ type node struct {
 	held  []datagram
 	ends  map[ID]*end
 	order []*end
+	timer time.Duration // when its own timer is due, unless zero
 
 	onAccept   func(s *Stream)
 	onMessage  func(s *Stream, msg []byte)
@@ -246,6 +247,13 @@ func (x *node) track(s *Stream) *end {
 	e := &end{id: s.id, key: s.key}
 	x.ends[s.id], x.order = e, append(x.order, e)
 	return e
+}
+
+func (x *node) NextTimer() time.Time {
+	if x.timer == 0 {
+		return time.Time{}
+	}
+	return x.now().Add(x.timer - x.net.elapsed)
 }
 
 func (x *node) Transmit(to addr.ID, payload []byte) {

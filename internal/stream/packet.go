@@ -35,6 +35,9 @@ const (
 	flagDialer = 0x80 // the sender dialed the stream
 )
 
+// sackWaited stands in the bit for the first missing segment. It says that the acknowledgement was held back.
+const sackWaited = 1
+
 // packet is, in unsigned varints but for the bytes marked:
 //
 //	all        kind and flags (byte) | number | epoch
@@ -60,6 +63,8 @@ type packet struct {
 }
 
 func (p *packet) has(flag uint8) bool { return p.flags&flag != 0 }
+
+func (p *packet) waited() bool { return len(p.sacks) > 0 && p.sacks[0]&sackWaited != 0 }
 
 func (p *packet) appendTo(b []byte) []byte {
 	b = append(b, uint8(p.kind)|p.flags)

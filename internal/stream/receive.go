@@ -1,10 +1,13 @@
 package stream
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // receive handles a packet of this stream from the right epoch.
 func (s *Stream) receive(p *packet) {
-	f := s.touch()
+	f, wait := s.touch(), ackDelay
 	switch p.kind {
 	case kindChallenge:
 		s.onChallenge(p)
@@ -27,10 +30,8 @@ func (s *Stream) receive(p *packet) {
 			s.abort(ErrProtocol)
 			return
 		}
-		if p.has(flagData) && p.ack > s.acked && s.ep.clock-s.quietSince > ackDelay {
-			// A reply after a quiet spell is acknowledged at once, as Linux does. Waiting would seldom
-			// save the packet, and would wake this host again.
-			f.ackAt = s.ep.clock
+		if p.has(flagData) && p.ack > s.acked {
+			wait = s.replyAckWait()
 		}
 		answered := s.opening()
 		s.state |= established
@@ -44,17 +45,34 @@ func (s *Stream) receive(p *packet) {
 		f.ackAt = s.ep.clock
 	}
 	if p.has(flagData) && s.usable() {
-		s.onSegment(p)
+		s.onSegment(p, wait)
 	}
 }
 
-func (s *Stream) onSegment(p *packet) {
+// replyAckWait returns how long the acknowledgement of a reply waits for a message to ride on. Each bare one
+// wakes the peer's host, and each wait that runs out wakes this one.
+func (s *Stream) replyAckWait() time.Duration {
+	e, wait := s.ep, ackDelay
+	if e.clock-s.quietSince > ackDelay { // no conversation is under way, so as in Linux it goes at once
+		wait = 0
+	}
+	// The task's own timer wakes this host anyway, and is the likeliest time for its next message.
+	if at := e.link.NextTimer(); !at.IsZero() {
+		if until := at.Sub(e.origin) - e.clock; until <= maxAckDelay {
+			wait = max(wait, until)
+		}
+	}
+	return wait
+}
+
+func (s *Stream) onSegment(p *packet, ackWait time.Duration) {
 	e, f := s.ep, s.flight
 	inOrder := p.seq == s.received
+	f.arrivedAt = e.clock
 	if f.unacked++; f.unacked > 1 || !inOrder || f.in.len() > f.unread {
 		f.ackAt = e.clock
 	} else {
-		f.ackAt = min(f.ackAt, e.clock+ackDelay)
+		f.ackAt = min(f.ackAt, e.clock+ackWait)
 	}
 	if p.seq < s.received || s.is(finReceived) {
 		e.host.Stats.Duplicate++

@@ -7,7 +7,12 @@ import "time"
 const (
 	minTimeout = 200 * time.Millisecond
 	maxTimeout = time.Second
-	ackDelay   = 40 * time.Millisecond
+
+	// An acknowledgement waits ackDelay for a message to ride on, or up to maxAckDelay for the task's next timer.
+	// One that has waited for over promptAck says so.
+	ackDelay    = 40 * time.Millisecond
+	maxAckDelay = 120 * time.Millisecond
+	promptAck   = time.Millisecond
 
 	// maxSilence timeouts in a row, about 15 minutes, end a stream. Counting them leaves out the time for
 	// which this host was itself paused.
@@ -25,7 +30,12 @@ const (
 // estimator smooths round trips as RFC 6298 does, in microseconds. Zero means no sample yet.
 type estimator struct{ mean, deviation int32 }
 
-func (r *estimator) add(sample time.Duration) {
+// add takes a round trip. One that includes the peer's wait gives only bounds, and would otherwise put off
+// every retransmission.
+func (r *estimator) add(sample time.Duration, waited bool) {
+	if waited {
+		sample = max(min(sample, r.smoothed()), sample-maxAckDelay)
+	}
 	us := int32(max(min(sample, maxTimeout).Microseconds(), 1))
 	if r.mean == 0 {
 		*r = estimator{us, us / 2}
@@ -139,7 +149,7 @@ func (s *Stream) onAck(p *packet) {
 		f.newest, f.newestRTT = newest.order, e.clock-newest.sentAt
 		// A round trip that spans a retransmission or a freeze says nothing of the path.
 		if !t.resent && f.retries == 0 && newest.sentAt > e.thawedAt {
-			s.rtt.add(f.newestRTT)
+			s.rtt.add(f.newestRTT, p.waited())
 		}
 	}
 	if advanced {

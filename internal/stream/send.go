@@ -74,11 +74,17 @@ func (s *Stream) acknowledge(p *packet, room int) {
 	p.kind, p.ack, p.unread, p.repairs = kindFlow, s.received, uint64(f.unread), s.repairs
 	beyond := f.in.len() - f.unread
 	size := (beyond + 7) / 8
+	waited := f.unacked > 0 && s.ep.clock-f.arrivedAt > promptAck
+	if waited {
+		size = max(size, 1)
+	}
 	if size > room {
 		return
 	}
 	p.sacks = s.ep.host.sacks[:size]
-	clear(p.sacks)
+	if clear(p.sacks); waited {
+		p.sacks[0] = sackWaited
+	}
 	for i := range beyond {
 		if f.in.at(f.unread+i) != nil {
 			p.sacks[i/8] |= 1 << (i % 8)

@@ -117,6 +117,49 @@ func TestQuietSpellIsOver40ms(t *testing.T) {
 	}
 }
 
+func TestARepliesAcknowledgementWaitsUpTo120msForTheTasksTimer(t *testing.T) {
+	for until, wait := range map[time.Duration]time.Duration{-5 * ms: 0, 70 * ms: 70 * ms, 120 * ms: 120 * ms, 121 * ms: 0} {
+		n, a, b, ea, _ := opened(t)
+		b.echo()
+		replied := n.elapsed + 2*ms
+		a.timer = replied + until
+		a.send(ea, "echo")
+		n.run(time.Second)
+		wantTimes(t, "the ack with a timer in "+until.String(), n.sent(a, isAck), replied+wait)
+		wantTimes(t, "retransmissions", n.sent(b, isAgain))
+	}
+}
+
+func TestHeldAcknowledgementsDoNotPutOffRetransmission(t *testing.T) {
+	n, a, b, ea, _ := opened(t)
+	b.echo()
+	for range 50 {
+		a.timer = n.elapsed + 100*ms
+		a.send(ea, "echo")
+		n.run(300 * ms)
+	}
+	n.log = nil
+	n.dropIf(func(d datagram) bool { return d.from == b.id && isData(&d.packet) })
+	a.send(ea, "its echo is lost")
+	n.run(400 * ms)
+	if between := gaps(n.sent(b, isData)); len(between) != 1 || between[0] < minTimeout || between[0] > minTimeout+2*ms {
+		t.Errorf("the echo was sent again after %v", between)
+	}
+}
+
+// Were held acknowledgements no measure at all, a path that had become slower would time out for ever.
+func TestHeldAcknowledgementsStillShowASlowerPath(t *testing.T) {
+	n, a, b, ea, _ := opened(t)
+	b.echo()
+	for oneWay := ms; oneWay <= 150*ms; oneWay += ms {
+		n.route = func(datagram) []time.Duration { return []time.Duration{oneWay} }
+		a.timer = n.elapsed + 2*oneWay + 100*ms
+		a.send(ea, "echo")
+		n.run(time.Second)
+	}
+	wantTimes(t, "retransmissions", n.sent(b, isAgain))
+}
+
 func TestIdleStreamIsSilent(t *testing.T) {
 	n, a, b, ea, eb := opened(t)
 	a.wantIdle()
