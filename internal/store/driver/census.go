@@ -102,7 +102,7 @@ func (d *Driver) Restarted(now time.Time, host addr.Locator) {
 func (l *leader) doubt(now time.Time, seen addr.Revision) {
 	if seen > l.m.Feed().Revision() && !l.doubting && l.counter == nil {
 		l.doubting = true
-		l.proposeLazily(now, &state.Doubt{Seen: seen}, func(time.Time, state.Outcome, error) { l.doubting = false })
+		l.proposeBy(now.Add(lazyDelay), &state.Doubt{Seen: seen}, func(time.Time, state.Outcome, error) { l.doubting = false })
 	}
 }
 

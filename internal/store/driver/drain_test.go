@@ -80,12 +80,13 @@ func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
 		r := newRig(t, 360, 60)
 		r.create(360*50, "")
 		d := r.drain(state.StartDrain{Over: over})
+		began := r.now
 		if took := d.finish(3000); took > span+quietTime+50*ms {
 			t.Errorf("over %v took %v", over, took)
 		}
 		for i, e := range d.of(state.MoveStarted) {
-			if due := span * time.Duration(i) / 3000; (e.at - due).Abs() > 5*ms {
-				t.Fatalf("over %v: move %d started at %v", over, i, e.at)
+			if at, due := r.when(e.Move).Sub(began), span*time.Duration(i)/3000; (at - due).Abs() > 5*ms {
+				t.Fatalf("over %v: move %d started at %v", over, i, at)
 			}
 		}
 		for _, h := range r.m.Hosts()[60:] {
@@ -93,6 +94,18 @@ func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
 				t.Fatalf("%s has %d tasks", h.Name, h.Tasks())
 			}
 		}
+	}
+}
+
+func TestADrainsCommitsShareTheRoundsOfItsStarts(t *testing.T) {
+	r := newRig(t, 360, 60)
+	r.create(360*50, "")
+	d := r.drain(state.StartDrain{})
+	r.run(200 * ms)
+	entries, moved := len(r.applied), len(d.of(state.MoveEnded))
+	r.run(800 * ms)
+	if entries, moved = len(r.applied)-entries, len(d.of(state.MoveEnded))-moved; entries > int(800*ms/groupFor) || moved < 1950 {
+		t.Errorf("%d commits took %d entries", moved, entries)
 	}
 }
 

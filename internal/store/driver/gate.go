@@ -33,16 +33,31 @@ type gatedWord struct {
 func (l *leader) closeMove(now time.Time, w *state.Word) {
 	l.words[w.Move] = true
 	if w.Verdict(l.m) != state.Committed {
-		l.proposeWord(w)
+		l.proposeWord(now, w)
 		return
 	}
 	i, _ := slices.BinarySearchFunc(l.gated, w.Move, func(g gatedWord, id addr.Revision) int { return cmp.Compare(g.Move, id) })
 	l.gated = slices.Insert(l.gated, i, gatedWord{w, now.Add(gatePatience)})
 }
 
-func (l *leader) proposeWord(w *state.Word) {
+func (l *leader) proposeWord(now time.Time, w *state.Word) {
 	// If it does not commit, the next probe of the host brings the same word again.
-	l.propose(w, func(time.Time, state.Outcome, error) { delete(l.words, w.Move) })
+	done := func(time.Time, state.Outcome, error) { delete(l.words, w.Move) }
+	if w.Verdict(l.m) == state.Committed && l.drainStartsSoon(now) { // an abort may have a frozen task waiting
+		l.proposeBy(now.Add(rideDelay), w, done)
+	} else {
+		l.propose(w, done)
+	}
+}
+
+// drainStartsSoon reports whether a drain is about to need a round of the log, which commits can share.
+func (l *leader) drainStartsSoon(now time.Time) bool {
+	for _, r := range l.drains {
+		if r.timer.Pending() && r.next.Sub(now) < groupFor {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *leader) openGate(now time.Time) {
@@ -51,7 +66,7 @@ func (l *leader) openGate(now time.Time) {
 	}
 	announced, routable := l.announced(now), l.routable(now)
 	for len(l.gated) > 0 && l.gated[0].Move <= routable && (l.gated[0].Move <= announced || !now.Before(l.gated[0].giveUp)) {
-		l.proposeWord(l.gated[0].Word)
+		l.proposeWord(now, l.gated[0].Word)
 		l.gated = l.gated[1:]
 	}
 	if len(l.gated) > 0 {

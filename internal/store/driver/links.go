@@ -231,7 +231,7 @@ func (l *leader) record(now time.Time, k *link) {
 		l.propose(op, done)
 	case op.Applied > h.Acked:
 		k.recording = true
-		l.proposeLazily(now, op, done)
+		l.proposeBy(now.Add(lazyDelay), op, done)
 	}
 }
 

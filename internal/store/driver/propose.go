@@ -15,8 +15,9 @@ const (
 	maxInFlight    = 8
 	batchBytes     = 1 << 20
 	maxQueuedBytes = 64 << 20
-	// lazyDelay is how long bookkeeping waits for a batch that is going anyway.
+	// Bookkeeping waits lazyDelay for a batch that is going anyway, and a commit waits rideDelay for a drain's.
 	lazyDelay = 100 * time.Millisecond
+	rideDelay = 10 * time.Millisecond
 )
 
 // proposer gathers commands into log entries.
@@ -55,13 +56,13 @@ func (l *leader) propose(op state.Op, done func(now time.Time, o state.Outcome, 
 	}})
 }
 
-// proposeLazily is propose for a command that nobody waits on.
-func (l *leader) proposeLazily(now time.Time, op state.Op, done func(now time.Time, o state.Outcome, err error)) {
+// proposeBy is propose for a command that need not start a batch of its own before a deadline.
+func (l *leader) proposeBy(deadline time.Time, op state.Op, done func(now time.Time, o state.Outcome, err error)) {
 	urgent := l.urgent
 	l.propose(op, done)
 	l.urgent = urgent
 	l.lazy.Fire = func(time.Time) { l.urgent = len(l.queue) > 0 }
-	l.timers.Advance(&l.lazy, now.Add(lazyDelay))
+	l.timers.Advance(&l.lazy, deadline)
 }
 
 func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight }

@@ -40,8 +40,19 @@ type rig struct {
 	logCommit bool  // and yet commits them
 	requests  int
 	datagrams int // to hosts
+	applied   []appliedEntry
 	// asked, if set, is given each Census.
 	asked func(to addr.Locator, m wire.Census)
+}
+
+type appliedEntry struct {
+	at      time.Time
+	through addr.Revision
+}
+
+// when returns the time at which a revision committed.
+func (r *rig) when(revision addr.Revision) time.Time {
+	return r.applied[slices.IndexFunc(r.applied, func(e appliedEntry) bool { return e.through >= revision })].at
 }
 
 type fakeHost struct {
@@ -93,6 +104,7 @@ func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error
 		var result any
 		if commit {
 			result = r.m.Apply(0, entry)
+			r.applied = append(r.applied, appliedEntry{r.now, r.m.Feed().Revision()})
 		}
 		done(r.now, result, err)
 	})
