@@ -26,8 +26,8 @@ const (
 	// a commit or two behind, and would wake them all again.
 	gather = 4 * time.Millisecond
 
-	// A router forwards between steps. One that is held back by the pace takes a step each millisecond.
-	step         = time.Millisecond
+	// A router forwards between steps. One that is held back by the pace waits this long, as each step wakes it.
+	step         = 4 * time.Millisecond
 	turnsPerStep = 32
 	pagesPerStep = 128
 	maxRest      = 5 * time.Millisecond

@@ -14,6 +14,9 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
+// tick is the grain of the simulated clock.
+const tick = time.Millisecond
+
 const firstHost addr.Locator = 0xc000_0201_0000
 
 const tasks = 64
@@ -59,7 +62,7 @@ func newFleet(t rapid.TB, routers, hosts int) *fleet {
 		f.apply(feed.Change{Kind: feed.TaskCreated, ID: id + 1, Locator: firstHost, Epoch: 1})
 	}
 	f.share()
-	f.run(step)
+	f.run(tick)
 	return f
 }
 
@@ -94,7 +97,7 @@ func (f *fleet) advance(id addr.ID) {
 }
 
 func (f *fleet) run(d time.Duration) {
-	for end := f.now.Add(d); f.now.Before(end); f.now = f.now.Add(step) {
+	for end := f.now.Add(d); f.now.Before(end); f.now = f.now.Add(tick) {
 		for _, p := range f.publishers {
 			if f.now.UnixMilli()%25 == 0 {
 				p.Beat(f.now)
@@ -233,10 +236,10 @@ func TestAFloodGoesOutByLaps(t *testing.T) {
 		before := in.bulletins
 		for range 2000 {
 			f.advance(1)
-			f.run(step)
+			f.run(tick)
 		}
 		// Each bulletin of a long lap takes several pages.
-		pages := 1 + int(lap/step)*12/wire.NewsRoom
+		pages := 1 + int(lap/tick)*12/wire.NewsRoom
 		if got, laps := in.bulletins-before, int(2*time.Second/lap); got < laps || got > pages*laps+burstLaps+2 {
 			t.Errorf("a host was sent %d bulletins in %d laps", got, laps)
 		}
@@ -248,9 +251,9 @@ func TestBurstsWithLullsBetweenThemGoOutAtOnce(t *testing.T) {
 	f.run(time.Second)
 	for range 20 {
 		f.advance(1)
-		f.run(step)
+		f.run(tick)
 		f.advance(2)
-		if f.run(gather + step); f.told() != len(f.news)*len(f.hosts) {
+		if f.run(gather + tick); f.told() != len(f.news)*len(f.hosts) {
 			t.Fatalf("%d of %d were told at once", f.told(), len(f.news)*len(f.hosts))
 		}
 		f.run(minLap / 2)
@@ -292,8 +295,8 @@ func TestASlowStepLeavesTheRouterTimeForItsFeed(t *testing.T) {
 	f.advance(1)
 	f.run(gather)
 	p.Tick(f.now, f.state)
-	sent, end := p.stats.Sent, f.now.Add(4*step)
-	if p.Tick(end, f.state); sent == 0 || p.stats.Sent != sent || p.Deadline().Sub(end) != 2*step {
+	sent, end := p.stats.Sent, f.now.Add(4*tick)
+	if p.Tick(end, f.state); sent == 0 || p.stats.Sent != sent || p.Deadline().Sub(end) != 2*tick {
 		t.Errorf("%d more were sent at once, and the next step is in %v", p.stats.Sent-sent, p.Deadline().Sub(end))
 	}
 }

@@ -141,7 +141,7 @@ func TestWhatEndsASubscription(t *testing.T) {
 			f.publishers[0].Share(f.now, nil)
 			f.run(d)
 			f.share()
-			f.run(step)
+			f.run(tick)
 		}
 	}
 	for _, c := range []struct {
@@ -199,7 +199,7 @@ func (f *fleet) invited() (hosts []addr.Locator) {
 func TestFewHostsListTheirCachesAtOnce(t *testing.T) {
 	f := newFleet(t, 1, 100)
 	for f.run(settle); len(f.invited()) == 0; {
-		f.run(step)
+		f.run(tick)
 	}
 	first := f.invited()
 	for range 20 {
