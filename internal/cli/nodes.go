@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/heap"
 	"perch.example/perch/internal/router"
+	"perch.example/perch/internal/sched"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
 )
@@ -179,6 +180,9 @@ func (a *app) hostCommand() *cobra.Command {
 	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
 		if err := check(n); err != nil {
 			return nil, err
+		}
+		if err := sched.Prompt(); err != nil {
+			n.logger.Warn("packets may wait longer for a busy core", "error", err)
 		}
 		return host.Start(ctx, cfg)
 	})

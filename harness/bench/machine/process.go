@@ -19,6 +19,7 @@ import (
 
 	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/sched"
 )
 
 // self stays valid even if the program's file is replaced in mid-run.
@@ -104,12 +105,7 @@ func (p *process) signal(s syscall.Signal) { _ = p.cmd.Process.Signal(s) }
 // giveWay leaves a process only the time that no other wants. Tearing one down takes the kernel milliseconds,
 // which a machine that is switched off would not take from the others. A failure only adds that noise.
 func (p *process) giveWay() {
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid))
-	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
-		}
-	}
+	_ = sched.Change(p.cmd.Process.Pid, func(a *unix.SchedAttr) { *a = unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19} })
 }
 
 // sample asks the process for its state. One that is stopped, or slower than patience, keeps its last.

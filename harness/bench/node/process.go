@@ -23,6 +23,7 @@ import (
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/poller"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/internal/sched"
 )
 
 // hostsAtOnce bounds how many hosts of one process register or resolve together.
@@ -81,6 +82,9 @@ func (p *Process) Configure(c Config, _ *None) (err error) {
 // store, which may be away.
 func (p *Process) Start(l Launch, _ *None) error {
 	p.setClock(l.Clock)
+	if len(l.Nodes) > 0 && l.Nodes[0].Role == scenario.Host && p.config.Batch == 0 {
+		_ = sched.Prompt() // as `perch host` does
+	}
 	var g errgroup.Group
 	g.SetLimit(hostsAtOnce)
 	for _, n := range l.Nodes {

@@ -1,0 +1,52 @@
+// Package sched tells the kernel's scheduler how to treat a process.
+package sched
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// slice is a few times what a host needs when a packet wakes it.
+const slice = 200 * time.Microsecond
+
+// Prompt asks for short time slices, for this process and what it starts. It then gets a busy core sooner, and no
+// larger a share of it. That needs no privilege. Linux before 6.12 ignores it.
+func Prompt() error {
+	return Change(os.Getpid(), func(a *unix.SchedAttr) {
+		if a.Policy == unix.SCHED_NORMAL {
+			a.Runtime = uint64(slice)
+		}
+	})
+}
+
+// Change edits the attributes of each thread of a process. Threads that start later inherit them.
+func Change(pid int, edit func(*unix.SchedAttr)) error {
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	if err != nil {
+		return err
+	}
+	for _, thread := range threads {
+		if err := changeThread(thread.Name(), edit); err != nil && !errors.Is(err, unix.ESRCH) {
+			return fmt.Errorf("schedule thread %s: %w", thread.Name(), err)
+		}
+	}
+	return nil
+}
+
+func changeThread(name string, edit func(*unix.SchedAttr)) error {
+	id, err := strconv.Atoi(name)
+	if err != nil {
+		return err
+	}
+	attr, err := unix.SchedGetAttr(id, 0)
+	if err != nil {
+		return err
+	}
+	edit(attr)
+	return unix.SchedSetAttr(id, attr, 0)
+}
