@@ -58,7 +58,7 @@ func (p *player) kill() {
 	nodes := p.selectNodes(k.Nodes)[0]
 	killed := time.Now()
 	healed := p.ledger.fault(history.Fault{Kind: history.Kill, Nodes: nodes})
-	ok := p.check(p.fleet.kill(p.faults, nodes))
+	ok := p.check(p.fleet.kill(p.faults, nodes, !k.Restart))
 	p.say("kill %s", describe(k.Nodes, nodes))
 	if !ok || !k.Restart {
 		return
@@ -116,7 +116,7 @@ func (p *player) strike(host int, then scenario.Strike) {
 	p.work.Go(func() {
 		before := p.ledger.saw(0)
 		healed := p.ledger.fault(history.Fault{Kind: history.Kill, Nodes: nodes})
-		if !p.check(p.fleet.kill(p.faults, nodes)) || then != scenario.ThenReuse {
+		if !p.check(p.fleet.kill(p.faults, nodes, then != scenario.ThenReuse)) || then != scenario.ThenReuse {
 			return
 		}
 		if p.check(p.fleet.restart(p.faults, nodes, scenario.DiskEmpty, true)) {

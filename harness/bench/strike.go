@@ -60,12 +60,12 @@ func (f *fleet) owners(ctx context.Context, method string, nodes []scenario.Node
 func plain(nodes []scenario.Node) any { return nodes }
 
 // kill silences nodes everywhere before it ends them, so that no peer sees their sockets close.
-func (f *fleet) kill(ctx context.Context, nodes []scenario.Node) error {
+func (f *fleet) kill(ctx context.Context, nodes []scenario.Node, final bool) error {
 	return f.hold(nodes, func(s *nodeState) bool { s.kills++; return s.kills == 1 }, func(nodes []scenario.Node) error {
 		if err := f.change(ctx, machine.Change{Kill: nodes}); err != nil {
 			return err
 		}
-		return f.owners(ctx, "Kill", nodes, plain)
+		return f.owners(ctx, "Kill", nodes, func(share []scenario.Node) any { return machine.Killing{Nodes: share, Final: final} })
 	})
 }
 

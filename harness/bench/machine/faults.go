@@ -17,13 +17,24 @@ func (m *Machine) Change(c Change, _ *None) error {
 	return m.with(nil, func(r *run) error { return r.board.Apply(c) })
 }
 
+// A Killing names the nodes to end. It is final if no restart waits for their addresses.
+type Killing struct {
+	Nodes []scenario.Node
+	Final bool
+}
+
 // Kill ends nodes that every board already shows as dead, and returns once their addresses are free.
-func (m *Machine) Kill(nodes []scenario.Node, _ *None) error {
-	return m.strike(nodes, "Discard", func(r *run, p *process) {
+func (m *Machine) Kill(k Killing, _ *None) error {
+	return m.strike(k.Nodes, "Discard", func(r *run, p *process) {
 		p.doomed.Store(true)
 		if p.name.Role == scenario.Host {
 			p.sample(lastCall)
 			p.giveWay()
+			if k.Final {
+				p.signal(syscall.SIGSTOP)
+				r.teardown.Lock()
+				defer r.teardown.Unlock()
+			}
 		}
 		p.measure()
 		_ = p.reap() // "signal: killed"

@@ -48,6 +48,7 @@ type run struct {
 	logs  map[scenario.Role]*os.File
 
 	damaging sync.Mutex // keeps two kills of one node from changing its disk at once
+	teardown sync.Mutex // one dead host at a time, since a rack's together would take every core from the living
 
 	mu        sync.Mutex                 // guards the rest
 	processes map[scenario.Node]*process // the living, by their first node

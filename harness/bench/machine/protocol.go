@@ -13,7 +13,7 @@ import (
 )
 
 // protocolVersion changes with the operations or the plan's draws.
-const protocolVersion = 2
+const protocolVersion = 3
 
 // None is an empty argument or reply.
 type None = node.None
