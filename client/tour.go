@@ -9,8 +9,13 @@ import (
 	"perch.example/perch/internal/rpc"
 )
 
-// longestVisit bounds one attempt of a tour. It outlasts a dial, and a replica's wait for a new leader.
-const longestVisit = 10 * time.Second
+const (
+	// longestVisit bounds one attempt of a tour, with its dial, which may take half of that.
+	longestVisit = 10 * time.Second
+	// maxDoubts unknown outcomes make a host leave a replica. A change of leader causes one, and a replica whose
+	// calls the leader keeps dropping would cause them for ever.
+	maxDoubts = 3
+)
 
 // A tour is the route of a registering host. Any replica passes a registration on, so the host looks for no
 // leader. It holds one connection at a time, so a herd that finds the store slow does not multiply.
@@ -18,6 +23,8 @@ type tour struct {
 	tracker *tracker
 	tried   []addr.Locator
 	at      *replica // nil until the next view
+	sent    bool     // there by another replica
+	doubts  int      // unknown outcomes there
 	visit   *view
 }
 
@@ -28,7 +35,7 @@ func (t *tour) view() *view {
 		if next == 0 {
 			t.tried, next = nil, t.tracker.unpolled(nil)
 		}
-		t.moveTo(next)
+		t.moveTo(next, false)
 	}
 	t.visit = newView(t.at, 0)
 	end := t.visit.end
@@ -37,22 +44,29 @@ func (t *tour) view() *view {
 	return t.visit
 }
 
-func (t *tour) moveTo(at addr.Locator) {
-	t.tried = append(t.tried, at)
+func (t *tour) moveTo(at addr.Locator, sent bool) {
+	t.tried, t.sent, t.doubts = append(t.tried, at), sent, 0
 	t.at, _ = t.tracker.replica(at) // nil once the client is closed
 }
 
 func (t *tour) failed(failure *Error) {
-	if t.at == nil || failure.Outcome == Unknown || failure.Reason == Overloaded {
+	if failure.Outcome == Unknown {
+		t.doubts++
+	}
+	if t.at == nil || failure.Outcome == Unknown && t.doubts < maxDoubts || failure.Reason == Overloaded {
 		return // the replica is in touch with a leader, and another would cost a handshake
 	}
 	t.at.conn.Reset()
 	t.at = nil
 	// A replica that names the leader could not pass the call on.
 	leader, err := addr.ParseLocator(rpc.AsNotLeader(failure.Err).GetLeader())
-	if err == nil && !slices.Contains(t.tried, leader) {
-		t.moveTo(leader)
+	switch {
+	case err != nil:
+	case !slices.Contains(t.tried, leader):
+		t.moveTo(leader, true)
 		t.stop() // which ends the pause
+	case !t.sent: // or two replicas that name each other would keep the host
+		t.moveTo(leader, true)
 	}
 }
 

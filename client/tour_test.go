@@ -2,11 +2,15 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/rpc"
 	"perch.example/perch/internal/wait"
 )
 
@@ -54,4 +58,65 @@ func TestAHostFindsTheOneReplicaThatAnswers(t *testing.T) {
 	}
 	f.silent[1].Store(true)
 	f.register()
+}
+
+func TestAHostLeavesAReplicaThatNeverKnowsTheOutcome(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	f.relay = func(context.Context) *perchv1.Result {
+		if f.total().Connections == 1 {
+			return unknown
+		}
+		return committed
+	}
+	must(f.client(cluster.Host, 10*time.Second).RegisterHost(t.Context(), RegisterHostRequest{Name: "h", Locator: 1}))
+	if sum := f.total(); sum.Connections != 2 || sum.Requests != maxDoubts+1 {
+		t.Errorf("it took %+v", sum)
+	}
+}
+
+// visits returns where a tour goes, if each replica refuses and names the leader that named gives.
+func (f *fakeStore) visits(n int, named func(at addr.Locator) addr.Locator) (visits []addr.Locator) {
+	route := &tour{tracker: f.client(cluster.Host, Forever).leaders}
+	defer route.stop()
+	for range n {
+		at := route.view().leader.locator
+		visits = append(visits, at)
+		route.failed(&Error{Outcome: Refused, Reason: NoMajority, Err: rpc.NotLeader(named(at), 1)})
+	}
+	return visits
+}
+
+func TestAHostGoesBackToALeaderThatTurnedItAway(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	leader := f.cluster.Replicas[0]
+	visits := f.visits(20, func(at addr.Locator) addr.Locator {
+		if at == leader {
+			return 0
+		}
+		return leader
+	})
+	for i, at := range visits[1:] {
+		if at != leader && visits[i] != leader {
+			t.Fatalf("it asked two followers in a row for %v: %v", leader, visits)
+		}
+	}
+}
+
+func TestTwoReplicasThatNameEachOtherDoNotKeepAHost(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	all := f.cluster.Replicas
+	visits := f.visits(3*len(all), func(at addr.Locator) addr.Locator {
+		if at == all[0] {
+			return all[1]
+		}
+		return all[0]
+	})
+	for _, at := range all {
+		if !slices.Contains(visits, at) {
+			t.Errorf("it never asked %v: %v", at, visits)
+		}
+	}
 }

@@ -63,3 +63,25 @@ func TestAFollowerRejectsAMalformedRegistration(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyReplicasPassRegistrationsOnAndOnlyForHostsAndAdmins(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	leader, request := c.leader(), &perchv1.RegisterHostRequest{Name: "h", Locator: testnet.Locators(1)[0].String()}
+	denied := func(role cluster.Role, replica int, path string) bool {
+		conn := must(rpc.NewClient(rpc.ClientConfig{Cluster: c.cluster, As: role, To: cluster.Replica, Server: c.cluster.Replicas[replica]}))
+		defer conn.Close()
+		_, err := connect.NewClient[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse](conn, conn.URL()+path).CallUnary(c.ctx, connect.NewRequest(request))
+		if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Errorf("%s as %s: %v", path, role, err)
+		}
+		return err != nil
+	}
+	for _, role := range cluster.Roles() {
+		if got := denied(role, leader, "/perch.replica/RegisterHost"); got != (role != cluster.Replica) {
+			t.Errorf("the leader denied the relay to %s: %v", role, got)
+		}
+		if got := denied(role, (leader+1)%3, perchv1.StoreServiceRegisterHostProcedure); got != (role != cluster.Host && role != cluster.Admin) {
+			t.Errorf("a follower denied a registration to %s: %v", role, got)
+		}
+	}
+}
