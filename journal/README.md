@@ -28,6 +28,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | **Tasks** | |
 | [streams](streams.md) | Streams that travel with their task |
 | [long-freezes](long-freezes.md) | Resuming after a long freeze |
+| [large-states](large-states.md) | Why a source copies large states one at a time |
 | [namespaces](namespaces.md) | Tasks that are network namespaces |
 | [namespace-speed](namespace-speed.md) | One TCP stream through a namespace |
 | **Operation** | |

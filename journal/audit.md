@@ -171,7 +171,7 @@ These are left as they are, and qualify the figures:
 - A drain's move starts when the harness hears that it began, so its `commit_ms` leaves out one commit.
 - On a crowded machine hosts get huge pages and are served in rounds. The report says when that happens.
 - The clock waits for hosts to subscribe, and each process collects its garbage just before it starts.
-- A killed host's process is torn down at idle priority, after it has been silenced.
+- A killed host's process is torn down at idle priority, after it has been silenced. Hosts that will not return are torn down one at a time.
 
 After these changes `smoke`, `quorum-loss`, `double-move`, `router-faults`, `rack-crash` and `failover` exited 0 once
 each. The last two had first failed on `stalled` and `late_resume`, on a machine with a load average of up to 170,

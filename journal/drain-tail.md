@@ -63,6 +63,33 @@ A third sitting tried the harness. The machine was slower in its first round.
 | And each host is pinned to 4 cores | 14, 16, 18 | 3, 5, 12 | Dropped |
 | And to 8 | 8, 21, 26 | 3, 4, 5 | Dropped: no clear gain, and 6% more CPU |
 
+## Doing less in a drain
+
+A later count of CPU by role showed that a drain more than doubles the machine's load. At 480 hosts it added 1.8 cores on
+the replicas, 1.2 on the routers and 1.8 on the hosts. Counting the messages over 1 ms in each 50 ms, which is far steadier
+than a p99, showed three peaks: the drain's first 50 ms, the kill of sixty hosts, and each second at which the `new` streams all close.
+The floor has that last one too.
+
+| Change | Effect | |
+|---|---|---|
+| Commits wait for the drain's next group of starts | 182 entries in the log where there were 363; the store's CPU 3.7 to 3.0 s | Kept |
+| A paced router steps every 4 ms, not every 1 | Routers' CPU 2.5 to 1.8 s | Kept |
+| The harness tears down hosts that stay dead one at a time | The peak at the kill goes | Kept. It changes the benchmark, not the product. |
+| A reply's acknowledgement waits for the task's next timer | 11% fewer packets; 6% less of the hosts' CPU | Kept |
+| Hosts ask for slices of 0.2 ms | Beside busy loops, a p99 of 4.0 to 4.3 ms against 5.3 to 6.4 | Kept |
+| No running ahead after a lull | The first peak goes: 73 to 99 messages, down to 4 to 12 | Dropped: bursts of single moves would wait two laps |
+| A drain's first 24 starts go one to a round | With the short slices, the first peak goes from 45 to 10, beside 30 elsewhere. The median p99 of ten runs was 4.9 ms against 3.6. | Dropped |
+| Laps of 120 ms | No difference | Dropped |
+| Groups of starts every 10 ms, or every 2 | 565 slow messages against 170; no difference | Dropped |
+| A second socket for sending, so that the poller never waits for room to write | No difference | Dropped |
+
+They add up. On 16 cores the median run had about 585 messages over 1 ms before. With the store's, the router's and the
+harness's changes, and no running ahead, it had 445; with the acknowledgements 360; and with the slices 170. On 32 cores of a busier hypervisor, twelve runs of each gave a
+worst group's p99 of 7.0 ms (2.1 to 26.1) before, 4.5 (2.5 to 12.7) with that first set, and 3.7 (2.2 to 10.2) with it and the slices.
+
+Acknowledgements that are read late had been turned down above because they inflate the round trip. Here one that has waited says so, in
+a bit that older hosts already ignore, and the sender takes it only as bounds.
+
 ## Wrong guesses
 
 - **The collector.** Turning it off had changed nothing, and the trace agrees.
@@ -70,3 +97,5 @@ A third sitting tried the harness. The machine was slower in its first round.
   really are worse, and we did not find out why.
 - **That short slices must help.** A task that has run over its share stays queued on its core when it sleeps, so it
   is not placed anew when it wakes. That is our reading of the clumps, and short slices would deepen it. It was not proved.
+- **And then that they could not.** That verdict came from a machine at its knee. With headroom they halve the slow messages.
+  Under overload they are still mixed: `double-move.yaml` on 5 cores was worse once and better once.
