@@ -21,6 +21,7 @@ type DrainRequest struct {
 	ExcludeRacks []string
 	Over         time.Duration // spreads the starts of the moves; zero is as fast as possible
 	Parallel     int           // the most moves open at once; zero is the store's default
+	CheckRacks   bool          // see MoveRequest
 }
 
 // A DrainEvent is a DrainPlan, MoveStarted, MoveEnded, HostEmptied or HostSafe.
@@ -83,7 +84,7 @@ func (c *Client) Drain(ctx context.Context, r DrainRequest, report func(DrainEve
 	d := &drain{call: c.newWrite(r.RequestID), report: report}
 	d.request = &perchv1.DrainRequest{
 		RequestId: d.requestID, Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks,
-		OverMs: uint64(r.Over.Milliseconds()), Parallel: parallel,
+		OverMs: uint64(r.Over.Milliseconds()), Parallel: parallel, CheckRacks: r.CheckRacks,
 	}
 	err = d.run(ctx, d.follow)
 	return d.drained, err

@@ -18,6 +18,9 @@ type MoveRequest struct {
 	ExpectedVersion addr.Revision // zero matches any
 	To              string        // a host's name; empty lets the store choose
 	ExcludeRacks    []string      // racks that the store must not choose from
+	// CheckRacks makes an excluded rack that has no host a NotFound error. Without it, a list
+	// may name racks that have been retired or are yet to be filled, and so may hide a typing mistake.
+	CheckRacks bool
 }
 
 // Moved describes a move that has ended.
@@ -32,7 +35,8 @@ type Moved struct {
 func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
-		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To, ExcludeRacks: r.ExcludeRacks,
+		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
+		ExcludeRacks: r.ExcludeRacks, CheckRacks: r.CheckRacks,
 	})
 	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
 }

@@ -30,7 +30,10 @@ type MoveRequest struct {
 	// The target host's name. Empty lets the store choose.
 	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	// Racks that the store must not choose from.
-	ExcludeRacks  []string `protobuf:"bytes,5,rep,name=exclude_racks,json=excludeRacks,proto3" json:"exclude_racks,omitempty"`
+	ExcludeRacks []string `protobuf:"bytes,5,rep,name=exclude_racks,json=excludeRacks,proto3" json:"exclude_racks,omitempty"`
+	// Fail with NOT_FOUND if an excluded rack has no host, as when it is mistyped.
+	// It is no part of the request's identity.
+	CheckRacks    bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +101,13 @@ func (x *MoveRequest) GetExcludeRacks() []string {
 		return x.ExcludeRacks
 	}
 	return nil
+}
+
+func (x *MoveRequest) GetCheckRacks() bool {
+	if x != nil {
+		return x.CheckRacks
+	}
+	return false
 }
 
 type MoveResponse struct {
@@ -195,6 +205,8 @@ type DrainRequest struct {
 	Parallel uint32 `protobuf:"varint,7,opt,name=parallel,proto3" json:"parallel,omitempty"`
 	// When resuming, the last sequence number seen. It is no part of the request's identity.
 	AfterSequence uint64 `protobuf:"varint,8,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
+	// As in MoveRequest.
+	CheckRacks    bool `protobuf:"varint,9,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +295,13 @@ func (x *DrainRequest) GetAfterSequence() uint64 {
 		return x.AfterSequence
 	}
 	return 0
+}
+
+func (x *DrainRequest) GetCheckRacks() bool {
+	if x != nil {
+		return x.CheckRacks
+	}
+	return false
 }
 
 type DrainResponse struct {
@@ -866,20 +885,22 @@ var File_perch_v1_moves_proto protoreflect.FileDescriptor
 
 const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xa6\x01\n" +
+	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xc7\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12#\n" +
-	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\"\x99\x01\n" +
+	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x1f\n" +
+	"\vcheck_racks\x18\x06 \x01(\bR\n" +
+	"checkRacks\"\x99\x01\n" +
 	"\fMoveResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\"\n" +
 	"\x04task\x18\x03 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"\xf2\x01\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"\x93\x02\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -889,7 +910,9 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x17\n" +
 	"\aover_ms\x18\x06 \x01(\x04R\x06overMs\x12\x1a\n" +
 	"\bparallel\x18\a \x01(\rR\bparallel\x12%\n" +
-	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\"=\n" +
+	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\x12\x1f\n" +
+	"\vcheck_racks\x18\t \x01(\bR\n" +
+	"checkRacks\"=\n" +
 	"\rDrainResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xe8\x02\n" +
 	"\n" +

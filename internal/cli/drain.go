@@ -15,7 +15,7 @@ import (
 )
 
 func (a *app) drainCommand() *cobra.Command {
-	var request client.DrainRequest
+	request := client.DrainRequest{CheckRacks: true}
 	cmd := &cobra.Command{
 		Use:   "drain {--rack RACK | HOST...}",
 		Short: "Move every task off a rack or some hosts",

@@ -12,7 +12,7 @@ import (
 
 func (a *app) moveCommand() *cobra.Command {
 	var (
-		request client.MoveRequest
+		request = client.MoveRequest{CheckRacks: true}
 		ids     []addr.ID
 	)
 	cmd := &cobra.Command{

@@ -128,8 +128,27 @@ func (a *app) taskListCommand() *cobra.Command {
 	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost)
 	quietFlag(cmd, &quiet)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		return a.printTasks(s.ListTasks(ctx, filter), quiet)
+		if err := a.printTasks(s.ListTasks(ctx, filter), quiet); err != nil {
+			return err
+		}
+		if err := a.warnIfAbsent(ctx, s, "host", filter.Host, client.HostFilter{Name: filter.Host}); err != nil {
+			return err
+		}
+		return a.warnIfAbsent(ctx, s, "rack", filter.Rack, client.HostFilter{Rack: filter.Rack})
 	})
+}
+
+// warnIfAbsent keeps a mistyped host or rack from passing for an empty one. It is no error, since a script may
+// list one that has been retired.
+func (a *app) warnIfAbsent(ctx context.Context, s session, noun, name string, hosts client.HostFilter) error {
+	if name == "" {
+		return nil
+	}
+	for _, err := range s.ListHosts(ctx, hosts) {
+		return err
+	}
+	fmt.Fprintf(a.stderr, "perch: there is no %s %q\n", noun, name)
+	return nil
 }
 
 func stateFlag[State ~string](cmd *cobra.Command, state *State, choices ...State) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -18,12 +19,43 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	if err != nil {
 		return nil, err
 	}
+	cmd, err := command(req.RequestId, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks})
+	if err == nil && req.CheckRacks {
+		err = s.checkRacks(ctx, cmd, req.ExcludeRacks)
+	}
+	if err != nil {
+		return nil, err
+	}
 	res := new(perchv1.MoveResponse)
-	op := &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks}
-	res.Result, err = s.write(ctx, req.RequestId, op, func(m *state.Machine, o state.Outcome) {
+	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
 		res.MoveId, res.Task, res.From, res.To = uint64(o.Move), outcomeRow(m, o).message(), hostName(m, o.From), hostName(m, o.To)
 	})
+	res.Result = result(o)
 	return respond(res, err)
+}
+
+// checkRacks fails if a new request excludes a rack that has no host. The state machine cannot refuse that,
+// since entries that are already in logs must apply as they did.
+func (s service) checkRacks(ctx context.Context, cmd state.Command, racks []string) error {
+	if len(racks) == 0 {
+		return nil
+	}
+	check := func(_ time.Time, m *state.Machine) error {
+		if _, repeated := m.Recall(cmd); repeated {
+			return nil
+		}
+		for _, rack := range racks {
+			if m.Rack(rack) == nil {
+				return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no rack %q to exclude", rack))
+			}
+		}
+		return nil
+	}
+	// Only a failure needs a current view, so a request that is right waits for no other replica.
+	if s.inspect(ctx, func(now time.Time) error { return check(now, s.core.Machine) }) == nil {
+		return nil
+	}
+	return s.read(ctx, check)
 }
 
 func (s service) Drain(ctx context.Context, call *connect.Request[perchv1.DrainRequest], stream *connect.ServerStream[perchv1.DrainResponse]) error {
@@ -33,6 +65,9 @@ func (s service) Drain(ctx context.Context, call *connect.Request[perchv1.DrainR
 		Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts},
 		Targets:   req.Targets, ExcludeRacks: req.ExcludeRacks, Over: over, Parallel: req.Parallel,
 	})
+	if err == nil && req.CheckRacks {
+		err = s.checkRacks(ctx, cmd, req.ExcludeRacks)
+	}
 	if err != nil {
 		return err
 	}

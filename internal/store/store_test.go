@@ -224,3 +224,27 @@ func TestField16ADivergedReplicaStopsAndIsNamed(t *testing.T) {
 		t.Fatalf("the leader names %v", got)
 	}
 }
+
+func TestAnUnknownExcludedRackIsNamed(t *testing.T) {
+	c := newCluster(t, 3, 5)
+	id := c.create(1, "h0")
+	mistyped := []string{"r0", "rl"}
+	_, moveErr := c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: mistyped, CheckRacks: true})
+	_, drainErr := c.Drain(c.ctx, client.DrainRequest{Rack: "r0", ExcludeRacks: mistyped, CheckRacks: true}, nil)
+	for _, err := range []error{moveErr, drainErr} {
+		if client.OutcomeOf(err) != client.Refused || client.ReasonOf(err) != client.NotFound || !strings.Contains(err.Error(), `"rl"`) {
+			t.Fatal(err)
+		}
+	}
+	if h := collect(c.ListHosts(c.ctx, client.HostFilter{Name: "h0"}))[0]; h.State != client.HostActive || h.Tasks != 1 {
+		t.Fatalf("the refusals left %+v", h)
+	}
+
+	request := client.MoveRequest{RequestID: "once", ID: id, ExcludeRacks: []string{"r0", "r2"}, CheckRacks: true}
+	first := must(c.Move(c.ctx, request))
+	check(t, c.RetireHosts(c.ctx, client.CordonRequest{Rack: "r2"}))
+	if again := must(c.Move(c.ctx, request)); again.MoveID != first.MoveID {
+		t.Errorf("once its rack was retired, the request gave %+v, not %+v", again, first)
+	}
+	must(c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: []string{"r2"}})) // unchecked, a list may name it still
+}

@@ -80,6 +80,12 @@ func TestGuardsAndRequestIDs(t *testing.T) {
 	}
 	version := strconv.FormatUint(task.Version, 10)
 	s.run("move", task.Address, "--to", "host-1", "--expect-version", version)
+	s.contains(s.exits(exitRefused, "move", task.Address, "--exclude-rack", "rack0").stderr, `no rack "rack0"`)
+	s.contains(s.exits(exitRefused, "drain", "host-1", "--exclude-rack", "rack-0,rack1").stderr, `no rack "rack1"`)
+	s.contains(s.exits(0, "task", "list", "--host", "host1").stderr, `no host "host1"`)
+	if r := s.exits(0, "task", "list", "--rack", "rack-1"); r.stderr != "" {
+		t.Errorf("an empty rack: %s", r.stderr)
+	}
 	s.run("cordon", "--rack", "rack-1")
 	for reason, args := range map[string][]string{
 		"version_mismatch": {"task", "delete", task.Address, "--expect-version", version},
