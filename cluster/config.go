@@ -1,18 +1,16 @@
 package cluster
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"regexp"
 	"slices"
-	"strings"
 
 	"go.yaml.in/yaml/v3"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/yamlfile"
 )
 
 // formatVersion is the version of both YAML files. People edit them, so they
@@ -95,25 +93,12 @@ func parseKeys(text []byte) ([]Key, error) {
 
 // decode reads exactly one document with no unknown keys into doc, which holds version.
 func decode(text []byte, doc any, version *int) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	err := decoder.Decode(doc)
-	var mismatch *yaml.TypeError
+	err := yamlfile.Decode(text, doc)
 	switch {
-	case errors.Is(err, io.EOF):
-		return errors.New("the file is empty")
 	case *version > formatVersion: // before the rest, as a later version may have new keys
 		return fmt.Errorf("version %d is newer than this release, which reads version %d", *version, formatVersion)
-	case errors.As(err, &mismatch):
-		return errors.New(strings.Join(mismatch.Errors, "; "))
-	case err != nil:
-		return err
-	case *version != formatVersion:
+	case err == nil && *version != formatVersion:
 		return fmt.Errorf(`the file must have "version: %d"`, formatVersion)
 	}
-	var rest any
-	if err := decoder.Decode(&rest); rest != nil || (err != nil && !errors.Is(err, io.EOF)) {
-		return errors.New("the file holds more than one document")
-	}
-	return nil
+	return err
 }

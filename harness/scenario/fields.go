@@ -11,15 +11,12 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"perch.example/perch/internal/yamlfile"
 )
 
 // Error is a mistake in a scenario file.
-type Error struct {
-	Line    int
-	Message string
-}
-
-func (e *Error) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Message) }
+type Error = yamlfile.Error
 
 // section reads one YAML mapping. The sections of a file share its first error; after one, every read returns its
 // default, so the code that describes the format needs no error handling of its own.
@@ -93,7 +90,7 @@ func (s section) keys() []string      { return slices.Sorted(maps.Keys(s.values)
 
 func (s section) failAt(line int, format string, args ...any) {
 	if !s.failed() {
-		*s.err = &Error{line, fmt.Sprintf(format, args...)}
+		*s.err = &Error{Line: line, Message: fmt.Sprintf(format, args...)}
 	}
 }
 

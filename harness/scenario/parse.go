@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/yamlfile"
 )
 
 // Limits on a scenario's values.
@@ -59,9 +60,11 @@ func Load(path string) (*Scenario, error) {
 
 // Parse checks the text of a scenario file. Any mistake in it is an *Error.
 func Parse(data []byte) (*Scenario, error) {
-	root, err := document(data)
+	root, err := yamlfile.Parse(data)
 	if err != nil {
 		return nil, err
+	} else if root == nil {
+		return nil, &Error{Line: 1, Message: "the file holds no scenario"}
 	}
 	top := newSection("the scenario", 1, root, &err,
 		"name", "seed", "duration", "fleet", "traffic", "moves", "network", "events").require("duration", "fleet")

@@ -139,7 +139,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 
 		// Mistakes in the YAML itself.
 		{"  zipf", "\tzipf", 7, "spaces, not tabs"},
-		{"name: example", "name:\u00a0example", 2, "no-break space"},
+		{"name: example", "name:\u00a0example", 1, "no-break space"},
 		{"name: example", "```yaml", 1, "Markdown"},
 		{"name: example", "name: a: b", 1, "not allowed"},
 		{"rate: 20", "rate: *fast", 13, "fast"},

@@ -1,6 +1,6 @@
 // Package scenario owns the scenario file and everything that follows from its seed: where tasks start, how popular
 // they are, what each host resolves, and when each stream sends. It does no I/O beyond reading the file, and imports
-// nothing from the product, so every process of a run can derive the same plan by itself.
+// only yamlfile from the product, so every process of a run can derive the same plan by itself.
 package scenario
 
 import "time"

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +11,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
+
+	"perch.example/perch/internal/yamlfile"
 )
 
 const maxConfigBytes = 64 << 10
@@ -135,39 +136,29 @@ func parseConfig(text []byte, names []string) (map[string]setting, error) {
 	if len(text) > maxConfigBytes {
 		return nil, fmt.Errorf("the file is larger than %d KiB", maxConfigBytes>>10)
 	}
-	settings := make(map[string]setting)
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	for {
-		var doc yaml.Node
-		if err := decoder.Decode(&doc); errors.Is(err, io.EOF) {
-			return settings, nil
-		} else if err != nil {
-			return nil, err
-		}
-		top := doc.Content[0]
-		switch {
-		case top.ShortTag() == "!!null":
-			continue
-		case top.Kind != yaml.MappingNode:
-			return nil, fmt.Errorf("line %d: want lines of \"setting: value\", with a space after the colon", top.Line)
-		case len(settings) > 0:
-			return nil, fmt.Errorf("line %d: the file holds more than one document", top.Line)
-		}
-		for pair := range slices.Chunk(top.Content, 2) {
-			key, value := pair[0], pair[1]
-			if value.Kind == yaml.AliasNode {
-				value = value.Alias
-			}
-			first, repeated := settings[key.Value]
-			switch {
-			case !slices.Contains(names, key.Value):
-				return nil, fmt.Errorf("line %d: there is no setting %q; there are %s", key.Line, key.Value, strings.Join(names, ", "))
-			case repeated:
-				return nil, fmt.Errorf("line %d: %s was already set on line %d", key.Line, key.Value, first.line)
-			case value.Kind != yaml.ScalarNode || value.ShortTag() == "!!null":
-				return nil, fmt.Errorf("line %d: %s needs one value", key.Line, key.Value)
-			}
-			settings[key.Value] = setting{Name: key.Value, Value: value.Value, line: key.Line}
-		}
+	top, err := yamlfile.Parse(text)
+	if top == nil {
+		return nil, err
 	}
+	if top.Kind != yaml.MappingNode {
+		return nil, fmt.Errorf("line %d: want lines of \"setting: value\", with a space after the colon", top.Line)
+	}
+	settings := make(map[string]setting)
+	for pair := range slices.Chunk(top.Content, 2) {
+		key, value := pair[0], pair[1]
+		if value.Kind == yaml.AliasNode {
+			value = value.Alias
+		}
+		first, repeated := settings[key.Value]
+		switch {
+		case !slices.Contains(names, key.Value):
+			return nil, fmt.Errorf("line %d: there is no setting %q; there are %s", key.Line, key.Value, strings.Join(names, ", "))
+		case repeated:
+			return nil, fmt.Errorf("line %d: %s was already set on line %d", key.Line, key.Value, first.line)
+		case value.Kind != yaml.ScalarNode || value.ShortTag() == "!!null":
+			return nil, fmt.Errorf("line %d: %s needs one value", key.Line, key.Value)
+		}
+		settings[key.Value] = setting{Name: key.Value, Value: value.Value, line: key.Line}
+	}
+	return settings, nil
 }
