@@ -51,6 +51,22 @@ are from an idle 32-vCPU EPYC virtual machine unless marked.
 The benchmark changed twice meanwhile. It looped a recording, which nodes now take for replays, so it seals each packet afresh. And
 its bursts would arrive coalesced, so it turns that off. The router on eight shards stayed at 63 to 65%, for no reason that is known.
 
+## One way out of the poller
+
+Routers, and hosts with namespaces, then had a private epoll instance, while other hosts left the poller during a backlog. The second way
+was tried for all. Medians and ranges of alternating runs, on four cores of a busy EPYC virtual machine:
+
+| measure | runs | private epoll | leaving the poller |
+|---|---|---|---|
+| Flooded router, one shard: thousands of packets for each CPU second | 8 | 198 (184 to 256) | 206 (183 to 253) |
+| The same, two shards | 8 | 157 (137 to 191) | 165 (155 to 191) |
+| A bare relay on two sockets that keeps up with 5,000 packets a second: the process's µs for each | 8 | 16.6 (13.6 to 21.8) | 16.5 (14.9 to 20.2) |
+| The same, at 50,000 | 8 | 12.7 (9.5 to 14.8) | 13.0 (11.3 to 14.2) |
+| One TCP stream between namespaces, over loopback: Gbit/s | 6 | 8.8 (8.1 to 9.3) | 8.7 (8.5 to 9.0) |
+
+No difference shows, so the private instance is gone. Other hosts run the code that they did. More than two shards were not measured.
+Eight that keep up share the poller's lock again, but any that it slows into a backlog leaves the poller.
+
 ## Starting
 
 Router processes, from launch to their first answered ping, beside five replica processes with 2 million tasks and

@@ -3,7 +3,7 @@ package transport
 import "perch.example/perch/addr"
 
 // Bulk is the machine's network for a node that expects to keep several cores busy with long runs of full
-// datagrams. Each socket takes a second descriptor.
+// datagrams.
 var Bulk Network = bulkNetwork{}
 
 // A Segmenter is a PacketConn that is best given whole runs: equal datagrams to one place, which follow each
@@ -15,10 +15,10 @@ type Segmenter interface {
 
 type bulkNetwork struct{ osNetwork }
 
-type bulkConn struct{ *busyConn }
+type bulkConn struct{ *udpConn }
 
 func (bulkNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
-	c, err := listenBusy(l, false)
+	c, err := listenUDP(l, false)
 	if err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"errors"
-	"fmt"
 
 	"perch.example/perch/addr"
 )
@@ -17,7 +16,7 @@ type Spreader interface {
 func (osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error) {
 	// Sharing would let a second process of the same user take part of the traffic with no error, so
 	// first bind without it.
-	alone, err := listenBusy(l, false)
+	alone, err := listenUDP(l, false)
 	if err != nil {
 		return nil, err
 	}
@@ -29,7 +28,7 @@ func (osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error
 	}
 	var conns []PacketConn
 	for range sockets {
-		conn, err := listenBusy(l, true)
+		conn, err := listenUDP(l, true)
 		if err != nil {
 			for _, conn := range conns {
 				err = errors.Join(err, conn.Close())
@@ -40,29 +39,3 @@ func (osNetwork) ListenPackets(l addr.Locator, sockets int) ([]PacketConn, error
 	}
 	return conns, nil
 }
-
-// A busyConn is a socket that expects to keep a core busy, and so waits on a doorbell. For one that is
-// mostly idle, that costs a descriptor and gains nothing.
-type busyConn struct {
-	*Socket
-	bell *doorbell
-}
-
-func listenBusy(l addr.Locator, shared bool) (*busyConn, error) {
-	socket, err := openSocket(l, shared)
-	if err != nil {
-		return nil, err
-	}
-	bell, err := newDoorbell(socket.Fd())
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("watch socket %v: %w", l, err), socket.Close())
-	}
-	return &busyConn{socket, bell}, nil
-}
-
-func (c *busyConn) Serve(handle func([][]byte)) error {
-	return c.bell.serve(func(uintptr) (bool, error) { return c.Receive(handle) })
-}
-
-// Close closes the doorbell first, which waits until Serve has stopped using the socket.
-func (c *busyConn) Close() error { return errors.Join(c.bell.close(), c.Socket.Close()) }

@@ -12,6 +12,9 @@ import (
 	"perch.example/perch/internal/testnet"
 )
 
+// backlog datagrams at once take a socket out of the poller.
+const backlog = backlogAfter * batchSize
+
 func listen(t *testing.T, l addr.Locator, sockets int) []PacketConn {
 	t.Helper()
 	conns, err := OS.(Spreader).ListenPackets(l, sockets)
@@ -32,11 +35,11 @@ func burst(to addr.Locator, n int) []Datagram {
 	return batch
 }
 
-// Bursts on either side of a full batch take the reader in and out of its backlog, where a ring could be lost.
+// Bursts of every length take the reader in and out of its backlog, where a wake-up could be lost.
 func TestEveryDatagramWakesTheReader(t *testing.T) {
 	at := testnet.Locators(2)
 	reader, writer := listen(t, at[0], 1)[0], listen(t, at[1], 1)[0]
-	got := make(chan byte, 3*batchSize)
+	got := make(chan byte, 2*backlog)
 	writer.Send(burst(at[0], 1)) // before anyone is reading
 	go func() {
 		_ = reader.Serve(func(batch [][]byte) {
@@ -53,22 +56,22 @@ func TestEveryDatagramWakesTheReader(t *testing.T) {
 				t.Fatalf("round %d: a datagram was left in the socket", round)
 			}
 		}
-		n = 1 + round%(2*batchSize+2)
+		n = 1 + round%(backlog+batchSize+2)
 		if dropped := writer.Send(burst(at[0], n)); dropped != 0 {
 			t.Fatalf("%d dropped", dropped)
 		}
 	}
 }
 
-// The handler of a backlog's last batch runs while the doorbell is muted, and after the socket was found empty.
+// The handler of a backlog's last batch runs while nothing watches the socket, and after the socket was found empty.
 func TestDatagramAtTheEndOfABacklogWakesTheReader(t *testing.T) {
 	at := testnet.Locators(2)
 	reader, writer := listen(t, at[0], 1)[0], listen(t, at[1], 1)[0]
-	sizes := make(chan int, 2*batchSize)
-	writer.Send(burst(at[0], batchSize+2))
-	time.Sleep(20 * time.Millisecond) // for the poller to take the ring, which would hide the fault
+	sizes := make(chan int, 2*backlog)
+	writer.Send(burst(at[0], backlog+2))
+	time.Sleep(20 * time.Millisecond) // for the poller to take the event, which would hide the fault
 	go func() {
-		left := batchSize + 2
+		left := backlog + 2
 		_ = reader.Serve(func(batch [][]byte) {
 			if left -= len(batch); left == 0 {
 				writer.Send(burst(at[0], 1))
@@ -76,7 +79,7 @@ func TestDatagramAtTheEndOfABacklogWakesTheReader(t *testing.T) {
 			sizes <- len(batch)
 		})
 	}()
-	for left := batchSize + 3; left > 0; {
+	for left := backlog + 3; left > 0; {
 		select {
 		case n := <-sizes:
 			left -= n
@@ -91,7 +94,7 @@ func TestCloseEndsServeUnderAFloodAndFreesTheAddress(t *testing.T) {
 	conn := listen(t, at, 1)[0]
 	flooded, served := make(chan struct{}), make(chan error)
 	signal := sync.OnceFunc(func() { close(flooded) })
-	conn.Send(burst(at, 2*batchSize))
+	conn.Send(burst(at, 2*backlog))
 	go func() {
 		served <- conn.Serve(func(batch [][]byte) {
 			conn.Send(burst(at, len(batch)))

@@ -16,7 +16,8 @@ import (
 const backlogAfter = 4
 
 // udpConn is a socket that Go's poller watches through a second descriptor. That one is closed while the reader
-// has a backlog, since the kernel would tell the poller of each datagram, coming or going, for a sixth of its time.
+// has a backlog, since the kernel would tell the poller of each datagram, coming or going, for a sixth of its time
+// and under a lock that the whole process shares.
 type udpConn struct {
 	*Socket
 	closed  atomic.Bool
@@ -24,7 +25,15 @@ type udpConn struct {
 }
 
 func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
-	socket, err := OpenSocket(l)
+	c, err := listenUDP(l, false)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func listenUDP(l addr.Locator, shared bool) (*udpConn, error) {
+	socket, err := openSocket(l, shared)
 	if err != nil {
 		return nil, err
 	}
