@@ -24,26 +24,12 @@ type memberChange struct {
 // Members returns the addresses of the replicas that vote.
 func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
 
-// AddReplica gives a seat to a replica, which must be running, and calls done once
-// it has caught up and votes. Only the leader can. As with Propose, an error is
-// ErrUnknown or wraps ErrRefused.
-func (c *Core) AddReplica(now time.Time, joining addr.Locator, done func(now time.Time, err error)) {
-	c.order(now, joining, 0, done)
-}
-
-// RemoveReplica takes a replica's seat away, unless those that are left and running
-// would make no majority. It also cancels the addition of one that has not caught up.
-func (c *Core) RemoveReplica(now time.Time, leaving addr.Locator, done func(now time.Time, err error)) {
-	c.order(now, 0, leaving, done)
-}
-
-// ReplaceReplica is AddReplica and RemoveReplica in one change of voters. The one
-// that leaves keeps its seat until the other has caught up.
-func (c *Core) ReplaceReplica(now time.Time, leaving, joining addr.Locator, done func(now time.Time, err error)) {
-	c.order(now, joining, leaving, done)
-}
-
-func (c *Core) order(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
+// ChangeMembers gives a seat to joining, which must be running, and takes that of leaving; either may be 0. It calls
+// done once the newcomer has caught up and votes, and until then the other keeps its seat. Naming a newcomer as
+// leaving cancels its addition. It is refused if those that are left and running would make no majority.
+//
+// Only the leader can. As with Propose, an error is ErrUnknown or wraps ErrRefused.
+func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
 	c.Read(now, func(now time.Time, err error) {
 		if err == nil {
 			err = c.checkOrder(joining, leaving)

@@ -422,11 +422,11 @@ func (p *process) order(joining, leaving *node) *call {
 	p.do(0, func() {
 		switch {
 		case leaving == nil:
-			p.AddReplica(w.now, joining.address, end)
+			p.ChangeMembers(w.now, joining.address, 0, end)
 		case joining == nil:
-			p.RemoveReplica(w.now, leaving.address, end)
+			p.ChangeMembers(w.now, 0, leaving.address, end)
 		default:
-			p.ReplaceReplica(w.now, leaving.address, joining.address, end)
+			p.ChangeMembers(w.now, joining.address, leaving.address, end)
 		}
 	})
 	return c

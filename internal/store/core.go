@@ -20,8 +20,6 @@ type CoreConfig struct {
 	// CoreConfig is the log's. Its Machine is supplied by the Core, and its Rand is required.
 	replica.CoreConfig
 	Sender wire.Sender
-	// FeedLogSize is how many changes followers may fall behind; 0 means feed.DefaultLogSize.
-	FeedLogSize int
 }
 
 // Core is a whole replica with no clock, socket or goroutine of its own: the log, the state machine
@@ -55,7 +53,7 @@ func NewCore(now time.Time, cfg CoreConfig, env replica.Env) (*Core, error) {
 
 // newCore returns a Core that still needs its Replica, and the configuration to make that with.
 func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
-	c := &Core{Machine: state.New(cfg.FeedLogSize), sender: cfg.Sender}
+	c := &Core{Machine: state.New(feed.DefaultLogSize), sender: cfg.Sender}
 	c.Driver = driver.New(now, driver.Config{
 		Machine: c.Machine, Log: coreLog{c}, Sender: cfg.Sender, Logger: cfg.Logger,
 		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())),
