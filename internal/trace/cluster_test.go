@@ -61,6 +61,11 @@ func newSite(t *testing.T) *site {
 		s.hosts = append(s.hosts, c.StartHost(host.Config{Name: fmt.Sprint("h", i), Rack: "r"}))
 	}
 	s.a, s.b = s.create("h0"), s.create("h1")
+	// Any replica may run a trace, and one that has yet to apply a host's registration shows it by address.
+	created := must(s.GetTask(ctx, s.b)).Version
+	for _, at := range s.keys.Replicas {
+		s.eventually(func() bool { return must(s.Status(ctx, at)).Replica.Revision >= created })
+	}
 	s.expect(true, "")
 	return s
 }
