@@ -68,7 +68,7 @@ type Agent struct {
 	routers  []addr.Locator // best first
 	silence  silence
 	lookups  lookups
-	hedges   hedges
+	spares   spares
 	leads    leads
 	reporter reporter
 	count    *count // nil outside a census
@@ -100,7 +100,7 @@ func New(now time.Time, cfg Config) *Agent {
 	a.silence.watches = map[addr.Locator]*watch{}
 	a.reporter.retry.Fire = a.repeatReport
 	a.turns.length, a.turns.timer.Fire = firstTurn, a.callNext
-	a.hedges.timer.Fire = a.sendHedges
+	a.spares.timer.Fire = a.reviewSpares
 	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, agedAt: now, retry: timer.Timer{Fire: a.fillGap}}
 	a.subscription.timer.Fire = a.subscribe
 	a.saved.floor = cfg.Floor
@@ -113,8 +113,11 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if a.stopped {
 		return
 	}
+	if a.spares.len > 0 {
+		a.settleSpares(now, from, m)
+	}
 	if reply, ok := m.(*wire.Ping); ok && reply.Stranded && !reply.Old {
-		a.silence.noteStranded(now, from)
+		a.silence.noteStranded(from)
 	} else if a.showsReach(from, m) {
 		a.heard(now, from)
 	}
@@ -130,7 +133,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Probe:
 		a.sendProbe(now, from, m)
 	case *wire.Hints:
-		a.receiveHints(now, from, m)
+		a.receiveHints(now, m)
 	case *wire.Bulletin:
 		a.receiveBulletin(now, from, m)
 	case *wire.Receipt:
@@ -146,8 +149,6 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Ping:
 		if !m.Reply {
 			a.cfg.Sender.Send(from, pong)
-		} else if !m.Stranded && !m.Old {
-			a.ponged(now, from)
 		}
 	default:
 		a.drop(DropUnexpected)

@@ -120,7 +120,7 @@ func (a *Agent) fillGap(now time.Time) {
 		a.stats.GapsAbandoned++
 		return
 	}
-	if router, _ := a.routerFrom(now, max(slices.Index(a.routers, b.source), 0)+b.resends); router != 0 {
+	if router, _ := a.router(now, max(slices.Index(a.routers, b.source), 0)+b.resends); router != 0 {
 		b.resend.After = b.place
 		a.cfg.Sender.Send(router, &b.resend)
 	}

@@ -45,52 +45,60 @@ func (a *Agent) originate(now time.Time, t *task, to addr.ID, payload []byte) {
 	}
 	a.stats.DataPackets++
 	a.data = wire.Data{Origin: a.cfg.Self, Src: t.mapping, Dst: to, Payload: payload}
-	if a.launch(now, &a.data) {
+	if a.dispatch(now, &a.data) {
 		a.stats.ViaRouter++
 	}
 }
 
-// launch sends a packet on its first hop, and reports whether a router was used.
-func (a *Agent) launch(now time.Time, m *wire.Data) (routed bool) {
+// dispatch sends a new packet, and reports whether a router was used.
+func (a *Agent) dispatch(now time.Time, m *wire.Data) (routed bool) {
+	var t trip
+	w := a.launch(now, m, &t)
+	a.keepSpare(now, m, &t, w)
+	return t.router != 0
+}
+
+// launch sends one of this host's packets on its first hop, and leaves it as it was. It returns what forward does.
+func (a *Agent) launch(now time.Time, m *wire.Data, t *trip) *watch {
 	r, tw := a.route(m.Dst), a.twinOf(now, m.Dst)
 	if tw.arrived && r.committed {
 		r.Locator, r.committed, tw.target = tw.target, false, 0
 	}
-	if routed = a.forward(now, m, r); !routed && tw.target != 0 {
-		m.Flags |= wire.FlagTwin
-		a.stats.Twins++
-		a.cfg.Sender.Send(tw.target, m)
+	w, trusted := a.forward(now, m, r, t)
+	if trusted && tw.target != 0 {
+		a.sendTwin(tw.target, m, t)
 	}
-	return routed
+	m.Stamp, m.Epoch = 0, 0
+	return w
 }
 
-// forward sends a packet along a route, or to a router if the route is missing or suspect. It reports
-// whether a router was used.
-func (a *Agent) forward(now time.Time, m *wire.Data, r route) (routed bool) {
+// forward sends a packet along a route, or to a router if the route is missing or suspect. It returns the watch on
+// the route's host, if the packet went there, and whether no router was wanted.
+func (a *Agent) forward(now time.Time, m *wire.Data, r route, t *trip) (w *watch, trusted bool) {
 	direct := r.Locator != 0
-	if !direct || r.doubted || !a.answering(now, r.Locator) {
-		router, live := a.router(now)
-		if routed = router != 0; routed {
-			a.send(now, router, m)
-			a.hedge(now, router, m)
-		} else if !direct {
+	if trusted = direct && !r.doubted && a.answering(now, r.Locator); !trusted {
+		router, standing := a.router(now, 0)
+		if router != 0 {
+			a.sendVia(now, router, m, t)
+		} else if trusted = direct; !direct {
 			a.drop(DropNoRouter)
 		}
 		if direct {
 			a.askAround(now, m.Dst)
 		}
 		if m.Flags == 0 {
-			a.followLead(now, m, r, live)
+			a.followLead(now, m, r, t, standing == live)
 		}
 		// A suspect route is still the best one if no router answers, or routers cannot know it yet. And a host that
 		// is back should not wait for a stream's next timeout, should routers be cut off from it.
-		direct = direct && (!live || !r.committed || a.silence.justPinged(now, r.Locator))
+		direct = direct && (standing != live || !r.committed || a.silence.justPinged(now, r.Locator))
 	}
 	if direct {
-		m.Stamp, m.Epoch = r.Version, r.Epoch
-		a.send(now, r.Locator, m)
+		if m.Stamp, m.Epoch = r.Version, r.Epoch; t.add(stop{node: r.Locator}) {
+			w = a.send(now, r.Locator, m)
+		}
 	}
-	return routed
+	return w, trusted
 }
 
 func (a *Agent) receiveData(now time.Time, m *wire.Data) {
@@ -151,16 +159,17 @@ func (a *Agent) passOn(now time.Time, m *wire.Data) {
 	}
 	a.stats.PassedOn++
 	m.Flags |= wire.FlagMissed
-	switch r := a.route(m.Dst); {
-	case r.Version <= m.Stamp || r.Locator == a.cfg.Self:
+	r := a.route(m.Dst)
+	if r.Version <= m.Stamp || r.Locator == a.cfg.Self {
 		a.notify(now, m.Origin, wire.Doubt, addr.Mapping{ID: m.Dst, Version: m.Stamp})
-		a.forward(now, m, route{})
-	case r.committed:
+		r = route{}
+	} else if r.committed {
 		a.notify(now, m.Origin, wire.Stale, r.Mapping)
-		fallthrough
-	default:
-		a.forward(now, m, r)
 	}
+	var t trip
+	missed := *m
+	a.forward(now, m, r, &t)
+	a.keepSpare(now, &missed, &t, nil)
 }
 
 // notify sends a hint. A host knows only that a mapping held at its own version, so that is the AsOf.
@@ -168,7 +177,7 @@ func (a *Agent) notify(now time.Time, to addr.Locator, kind wire.HintKind, m add
 	a.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: m.Version})
 }
 
-func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
+func (a *Agent) receiveHints(now time.Time, m *wire.Hints) {
 	if m.Kind == wire.Lead || m.Kind == wire.Moving {
 		a.receiveLeads(now, m)
 		return
@@ -185,9 +194,6 @@ func (a *Agent) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 	case wire.Answer:
 		a.answered(now, m.Hints)
 	case wire.Redirect:
-		if !m.Old {
-			a.redirected(from, m.Hints)
-		}
 		for _, h := range m.Hints {
 			a.backUp(now, h.Mapping, h.Locator, true)
 			a.twinLead(now, h.ID)

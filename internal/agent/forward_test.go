@@ -19,6 +19,11 @@ func TestASilentHostIsBypassedUntilItAnswers(t *testing.T) {
 	// A router that confirms the old place must not end the detour: the commit may be still to come.
 	r.inject(router1, hostC, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: mover, AsOf: 12}}})
 	r.run(time.Second)
+	if sent := sentOutside[*wire.Data](r); len(sent) == 0 || string(sent[0].m.(*wire.Data).Payload) != "lost" {
+		t.Fatal("the lost packet was not sent again")
+	}
+	r.outside = nil
+	r.inject(router1, hostC, pong)
 	r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
 	r.say("with the ping, ")
 	r.say("detour")

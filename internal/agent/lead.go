@@ -81,13 +81,10 @@ func (a *Agent) twinLead(now time.Time, id addr.ID) {
 }
 
 // followLead is for one of this host's own packets whose route is missing or suspect.
-func (a *Agent) followLead(now time.Time, m *wire.Data, r route, routerAnswers bool) {
+func (a *Agent) followLead(now time.Time, m *wire.Data, r route, t *trip, routerAnswers bool) {
 	for _, moving := range [...]bool{false, true} {
 		if l, ok := a.leads.find(now, leadKey{m.Dst, moving}); ok && l.host != 0 && l.version > r.Version && (l.routed || !routerAnswers) {
-			m.Flags = wire.FlagTwin
-			a.stats.Twins++
-			a.cfg.Sender.Send(l.host, m)
-			m.Flags = 0
+			a.sendTwin(l.host, m, t)
 		}
 	}
 }

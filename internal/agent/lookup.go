@@ -75,7 +75,7 @@ func (a *Agent) flushLookups(now time.Time) {
 }
 
 func (a *Agent) lookUp(now time.Time, skipRouters int, ids []addr.ID) {
-	if router, _ := a.routerFrom(now, skipRouters); router != 0 {
+	if router, _ := a.router(now, skipRouters); router != 0 {
 		a.lookups.message = wire.Lookup{Floor: a.cache.Floor(), IDs: ids}
 		a.send(now, router, &a.lookups.message)
 	}

@@ -40,6 +40,8 @@ type Stats struct {
 	HintsSent      uint64
 	// Hedged counts packets sent again through a second router, because the first did not answer.
 	Hedged uint64
+	// Resent counts the times that an unanswered packet was sent again, because its route had changed.
+	Resent uint64
 	// Twins counts second copies of packets, sent to the targets of open moves.
 	Twins uint64
 	// GapsAbandoned counts the times that lost news could not be had again, and the whole cache was doubted.

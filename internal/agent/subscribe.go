@@ -108,7 +108,7 @@ func (a *Agent) subscribe(now time.Time) {
 	s := &a.subscription
 	switch {
 	case s.ticket == 0:
-		if router, _ := a.router(now); router != 0 {
+		if router, _ := a.router(now, 0); router != 0 {
 			a.cancelSubscription(router, 0)
 		}
 		return

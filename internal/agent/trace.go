@@ -50,7 +50,7 @@ func (a *Agent) sendProbe(now time.Time, asker addr.Locator, p *wire.Probe) {
 			payload = payload[:wire.MaxPayload]
 		}
 		m := &wire.Data{Flags: wire.FlagProbe, Origin: a.cfg.Self, Src: t.mapping, Dst: p.Dst, Payload: payload}
-		a.follow(s, func() { a.launch(now, m) })
+		a.follow(s, func() { a.dispatch(now, m) })
 	}
 	a.cfg.Sender.Send(asker, s)
 }

@@ -68,6 +68,15 @@ func (a *Agent) twinOf(now time.Time, id addr.ID) twin {
 	return t
 }
 
+func (a *Agent) sendTwin(to addr.Locator, m *wire.Data, t *trip) {
+	if t.add(stop{to, true}) {
+		a.stats.Twins++
+		m.Flags |= wire.FlagTwin
+		a.cfg.Sender.Send(to, m)
+		m.Flags &^= wire.FlagTwin
+	}
+}
+
 // wantsTwins reports whether a task could miss a packet if its twin were dropped. Until the state has been
 // confirmed it cannot: the original reaches the source ahead of the confirmation.
 func (t *task) wantsTwins() bool {

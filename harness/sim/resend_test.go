@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/wire"
+)
+
+// A stream that has backed off sends once a second, so a packet must get through by itself if any way is open.
+
+// onePacket sends a message, and demands that it arrive before the stream's first retransmission.
+func (s stage) onePacket(f *flow) {
+	s.say(f)
+	s.demand(190*ms, "the one packet", func() bool { return *f.countAt(s.currentLife(f.to)) == len(f.sent) })
+}
+
+func (s stage) withholdNews() {
+	s.withhold(is[*wire.Bulletin])
+	s.withhold(is[*wire.Receipt])
+}
+
+// staleStream returns an idle stream from c to a task that has moved from a to b, of which c is not told.
+func (s stage) staleStream() *flow {
+	s.withholdNews()
+	x := s.start(s.a)
+	f := s.connect(s.start(s.c), x)
+	s.moves(x, s.b)
+	s.run(200 * ms)
+	return f
+}
+
+// Two retransmissions in a row are lost in different ways, and the third is too late.
+func TestBackedOffStreamMeetsACutRouterAndThenADeadHost(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withholdNews()
+		x := s.start(s.a)
+		f := s.newFlow(s.start(s.c), x.id)
+		mendRouters := s.cut(nodesOf(s.routers...), nodesOf(s.a))
+		mend := s.part(nodesOf(s.c), s.others(s.c.node))
+		s.say(f)
+		s.run(2 * time.Second)
+		sent := s.c.agent.Stats().DataPackets
+		s.demand(time.Second, "a retransmission", func() bool { return s.c.agent.Stats().DataPackets > sent })
+		s.run(800 * ms)
+		mend()
+		s.run(500 * ms)
+		s.moves(x, s.b)
+		s.a.crash()
+		s.demand(resumeWithin-500*ms, "the echo", func() bool { return f.echoed == 1 })
+		mendRouters()
+		s.a.start()
+	})
+}
+
+func TestPacketFollowsTheRedirectOfARouterThatIsCutOffFromTheTask(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		s.chatter(s.connect(s.start(s.b), x), 5*ms) // the host's other packets are no answer
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		s.onePacket(s.newFlow(x, y.id))
+		mend()
+	})
+}
+
+func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {
+	direct(t, small, func(s stage) {
+		f := s.staleStream()
+		s.a.crash()
+		s.onePacket(f)
+		s.a.start()
+	})
+}
+
+func TestPacketThatAReusedHostCannotPassOnIsSentAgain(t *testing.T) {
+	direct(t, small, func(s stage) {
+		f := s.staleStream()
+		s.reimage(s.a)
+		mend := s.part(nodesOf(s.a), nodesOf(s.routers...))
+		s.onePacket(f)
+		mend()
+	})
+}
+
+func TestPacketFollowsALeadToAnOpenMovesTarget(t *testing.T) {
+	direct(t, small, func(s stage) {
+		_, f, reports := s.unannouncedOpenMove()
+		s.run(200 * ms)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		s.onePacket(f)
+		mend()
+		reports.stop()
+		s.a.start()
+	})
+}

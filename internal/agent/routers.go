@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// hedgeAfter is many round trips. Waiting until the router counts as silent would cost each of its
+	// hosts a lost packet, and so a stream 200 ms.
+	hedgeAfter = 5 * time.Millisecond
+
+	// Routers often die together, and one verdict at a time would take longer than a stream that has backed off can
+	// spare. So a packet whose router is silent calls the roll: it goes to several at once, which puts them all
+	// under watch. That is rare enough not to feed an overload.
+	rollCallSize  = 4
+	rollCallEvery = time.Second
+)
+
+func (a *Agent) setRouters(routers []addr.Locator) {
+	a.saved.due = true
+	a.routers = slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
+		return cmp.Compare(addr.Affinity(a.cfg.Self, y), addr.Affinity(a.cfg.Self, x))
+	})
+}
+
+// router returns this host's best router, starting some way down its ranking, or zero if it has none.
+func (a *Agent) router(now time.Time, skip int) (router addr.Locator, best standing) {
+	for i := range a.routers {
+		r := a.routers[(skip+i)%len(a.routers)]
+		if s := a.standing(now, r); s > best {
+			if router, best = r, s; s == live {
+				break
+			}
+		}
+	}
+	if best == silent && len(a.routers) > 0 {
+		router = a.routers[a.cfg.Rand.IntN(len(a.routers))]
+	}
+	return router, best
+}
+
+// sendVia watches even a router that has just spoken, since the packet's spare waits for the verdict.
+func (a *Agent) sendVia(now time.Time, router addr.Locator, m *wire.Data, t *trip) bool {
+	if !t.add(stop{node: router}) {
+		return false
+	}
+	t.router = router
+	a.cfg.Sender.Send(router, m)
+	a.watch(now, router)
+	return true
+}
+
+// hedge sends a packet that no router has confirmed through a second one, and through further ones only if the last
+// is not live. A stranded one confirms nothing, and may lack the task or be cut off from it.
+func (a *Agent) hedge(now time.Time, c *spare) {
+	if c.rounds > 0 && a.answering(now, c.router) {
+		a.watch(now, c.router) // it may have died just after it spoke
+		return
+	}
+	next := slices.Index(a.routers, c.router) + 1
+	_, best := a.router(now, next)
+	want, rollCall := 1, c.rounds > 0 && now.Sub(a.spares.called) >= rollCallEvery
+	if rollCall {
+		want = rollCallSize
+	} else if c.rounds > 0 && best == silent { // as they all seem to an overloaded host
+		return
+	}
+	for i := 0; i < len(a.routers) && want > 0; i++ {
+		if r := a.routers[(next+i)%len(a.routers)]; a.standing(now, r) == best && a.sendVia(now, r, &c.data, &c.trip) {
+			a.stats.Hedged++
+			if want--; rollCall {
+				a.spares.called = now
+			}
+		}
+	}
+}
