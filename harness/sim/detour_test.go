@@ -45,6 +45,23 @@ func TestEmptyRouterCatchesUpThroughHosts(t *testing.T) {
 	})
 }
 
+// The sender is cut off from the store too. Its task's move cannot commit, so its packets name the host that it left.
+func TestEmptyRouterCatchesUpThroughTheHostThatAPacketNames(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {
+		x, y, r := s.start(s.a), s.start(s.c), s.routers[0]
+		s.move(x.id, s.b, forever)
+		s.untilSent(step(wire.StepRelease))
+		mend := s.part(append(nodesOf(s.b), r.node), nodesOf(s.stores...))
+		s.run(time.Second)
+		r.crash(emptyDisk)
+		r.start()
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == 1 })
+		mend()
+	})
+}
+
 func TestRoutersInTouchWithTheStoreLeaveHostsAlone(t *testing.T) {
 	direct(t, small, func(s stage) {
 		x, detours := s.start(s.a), s.record(is[*wire.Detour])

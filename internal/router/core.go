@@ -97,14 +97,15 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
 		c.freshness.learn(max(m.Stamp, m.Src.Version))
-		c.detour.caller = m.Origin
+		c.detour.meet(m.Origin)
+		c.detour.meet(m.Src.Locator)
 		c.admit(now, m)
 	case *wire.Lookup:
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
 		if p := c.peers.find(from); p == nil {
-			c.detour.caller = from
+			c.detour.meet(from)
 		} else if m.Reply && !m.Old {
 			p.ponged = now
 			c.review(now)
