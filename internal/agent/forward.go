@@ -75,8 +75,8 @@ func (a *Agent) launch(now time.Time, m *wire.Data, t *trip) *watch {
 // forward sends a packet along a route, or to a router if the route is missing or suspect. It returns the watch on
 // the route's host, if the packet went there, and whether no router was wanted.
 func (a *Agent) forward(now time.Time, m *wire.Data, r route, t *trip) (w *watch, trusted bool) {
-	direct := r.Locator != 0
-	if trusted = direct && !r.doubted && a.answering(now, r.Locator); !trusted {
+	direct, again := r.Locator != 0, t.len > 0
+	if trusted = direct && !r.doubted && a.silence.answering(r.Locator); !trusted {
 		router, standing := a.router(now, 0)
 		if router != 0 {
 			a.sendVia(now, router, m, t)
@@ -87,11 +87,12 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route, t *trip) (w *watch
 			a.askAround(now, m.Dst)
 		}
 		if m.Flags == 0 {
-			a.followLead(now, m, r, t, standing == live)
+			a.followLead(now, m, r, t, standing >= slow)
 		}
-		// A suspect route is still the best one if no router answers, or routers cannot know it yet. And a host that
-		// is back should not wait for a stream's next timeout, should routers be cut off from it.
-		direct = direct && (standing != live || !r.committed || a.silence.justPinged(now, r.Locator))
+		// A silent host may be back, and routers cut off from it. So a packet goes with each ping, and so does one that has
+		// drawn no answer. And a suspect route is still the best one if no router answers, or routers cannot know it yet.
+		chance := again && !r.doubted || a.pingAgain(now, r.Locator)
+		direct = direct && (chance || standing < slow || !r.committed)
 	}
 	if direct {
 		if m.Stamp, m.Epoch = r.Version, r.Epoch; t.add(stop{node: r.Locator}) {

@@ -114,7 +114,7 @@ func TestLateAnswersStretchTheWaitForAWhile(t *testing.T) {
 	silentAfter := func(delay time.Duration) bool {
 		r.say("slow")
 		r.run(delay)
-		silent := !r.hosts[hostC].answering(r.now, hostA)
+		silent := !r.hosts[hostC].silence.answering(hostA)
 		r.inject(hostA, hostC, pong)
 		r.run(2 * trustFor)
 		return silent

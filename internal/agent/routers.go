@@ -58,23 +58,26 @@ func (a *Agent) sendVia(now time.Time, router addr.Locator, m *wire.Data, t *tri
 // hedge sends a packet that no router has confirmed through a second one, and through further ones only if the last
 // is not live. A stranded one confirms nothing, and may lack the task or be cut off from it.
 func (a *Agent) hedge(now time.Time, c *spare) {
-	if c.rounds > 0 && a.answering(now, c.router) {
+	first := !c.hedged
+	if c.hedged = true; !first && a.silence.answering(c.router) {
 		a.watch(now, c.router) // it may have died just after it spoke
 		return
 	}
 	next := slices.Index(a.routers, c.router) + 1
 	_, best := a.router(now, next)
-	want, rollCall := 1, c.rounds > 0 && now.Sub(a.spares.called) >= rollCallEvery
+	want, rollCall := 1, !first && now.Sub(a.spares.called) >= rollCallEvery
 	if rollCall {
 		want = rollCallSize
-	} else if c.rounds > 0 && best == silent { // as they all seem to an overloaded host
+	} else if !first && best == silent { // as they all seem to an overloaded host
 		return
 	}
-	for i := 0; i < len(a.routers) && want > 0; i++ {
-		if r := a.routers[(next+i)%len(a.routers)]; a.standing(now, r) == best && a.sendVia(now, r, &c.data, &c.trip) {
-			a.stats.Hedged++
-			if want--; rollCall {
-				a.spares.called = now
+	for tier := best; tier >= min(best, slow); tier-- { // a slow router may be the only other
+		for i := 0; i < len(a.routers) && want > 0; i++ {
+			if r := a.routers[(next+i)%len(a.routers)]; a.standing(now, r) == tier && a.sendVia(now, r, &c.data, &c.trip) {
+				a.stats.Hedged++
+				if want--; rollCall {
+					a.spares.called = now
+				}
 			}
 		}
 	}

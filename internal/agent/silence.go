@@ -61,6 +61,7 @@ type sighting struct {
 type watch struct {
 	node          addr.Locator
 	timer         timer.Timer
+	began         time.Time
 	pings         int
 	silent        bool
 	first, pinged time.Time     // of its pings
@@ -109,7 +110,7 @@ func (a *Agent) watch(now time.Time, to addr.Locator) *watch {
 	}
 	w := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
-	w.node, w.pings, w.silent, w.stranded = to, 0, false, false
+	w.node, w.began, w.pings, w.silent, w.stranded = to, now, 0, false, false
 	s.watches[to] = w
 	a.timers.Set(&w.timer, now.Add(firstPing+s.lag(now)))
 	return w
@@ -141,6 +142,7 @@ func (a *Agent) heard(now time.Time, from addr.Locator) {
 	if w := s.watches[from]; w != nil {
 		if w.silent {
 			s.silent--
+			a.revived(now)
 		}
 		// An answer after a second or more is a node's return, and says nothing of the load.
 		if late := now.Sub(w.first); w.pings > 0 && late < time.Second && min(late, maxLag) >= s.lag(now) {
@@ -191,35 +193,48 @@ func (a *Agent) ping(now time.Time, w *watch) {
 }
 
 // standing is how good a node is to send to.
-type standing uint8
+type standing int
 
 const (
 	silent   standing = iota
 	stranded          // a router that cannot catch up: it forwards, and answers only pings
+	slow              // it has been quiet for many round trips, and there is no verdict yet
 	live
 )
 
-// standing pings a node that is not live again, now and then.
-func (a *Agent) standing(now time.Time, node addr.Locator) standing {
-	if a.silence.silent == 0 {
+// standing also pings a router that is silent or stranded, if it is time.
+func (a *Agent) standing(now time.Time, router addr.Locator) standing {
+	w := a.silence.watches[router]
+	switch {
+	case w == nil || !w.silent && now.Sub(w.began) < hedgeAfter+a.silence.lag(now):
 		return live
+	case !w.silent:
+		return slow
 	}
-	w := a.silence.watches[node]
-	if w == nil || !w.silent {
-		return live
-	}
-	if now.Sub(w.pinged) >= w.retry {
-		w.retry = min(2*w.retry, maxRetrySilent)
-		a.ping(now, w)
-	}
+	a.pingAgain(now, router)
 	if w.stranded && (w.owed.IsZero() || now.Before(a.verdictAt(w.owed))) {
 		return stranded
 	}
 	return silent
 }
 
-func (a *Agent) answering(now time.Time, node addr.Locator) bool {
-	return a.standing(now, node) == live
+// pingAgain pings a silent node that is still wanted, now and then, and reports whether it did.
+func (a *Agent) pingAgain(now time.Time, node addr.Locator) bool {
+	w := a.silence.watches[node]
+	if w == nil || !w.silent || now.Sub(w.pinged) < w.retry {
+		return false
+	}
+	w.retry = min(2*w.retry, maxRetrySilent)
+	a.ping(now, w)
+	return true
+}
+
+func (s *silence) answering(node addr.Locator) bool {
+	if s.silent == 0 {
+		return true
+	}
+	w := s.watches[node]
+	return w == nil || !w.silent
 }
 
 // noteStranded leaves a router's watch in place, so that it stays a last resort.
@@ -227,9 +242,4 @@ func (s *silence) noteStranded(router addr.Locator) {
 	if w := s.watches[router]; w != nil {
 		w.stranded, w.owed = true, time.Time{}
 	}
-}
-
-func (s *silence) justPinged(now time.Time, node addr.Locator) bool {
-	w := s.watches[node]
-	return w != nil && w.silent && w.pinged.Equal(now)
 }

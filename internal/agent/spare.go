@@ -15,8 +15,8 @@ const (
 	maxSpares = 256
 	// sparesPerWatch bounds the copying of a flood that draws no answer.
 	sparesPerWatch = 8
-	// maxRounds of about 110 ms leave the rest to a stream's next retransmission.
-	maxRounds = 6
+	// spareFor is how long a packet waits for a new way. By then a stream has sent it again.
+	spareFor = time.Second
 	// maxResent is how many spares a host launches again in a second. To an overloaded host every route looks bad.
 	maxResent = 64
 )
@@ -56,7 +56,8 @@ type spare struct {
 	trip
 	host    addr.Locator // whose watch stands in for a timer, while due is zero
 	due     time.Time
-	rounds  int
+	sent    time.Time // to its latest stop
+	hedged  bool
 	payload [wire.MaxPayload]byte
 }
 
@@ -82,25 +83,33 @@ func (a *Agent) keepSpare(now time.Time, m *wire.Data, t *trip, w *watch) {
 		return
 	}
 	c := sparePool.Get().(*spare)
-	c.next, c.awaited, c.data, c.trip, c.host, c.due, c.rounds = nil, ours, *m, *t, 0, time.Time{}, 1
+	c.next, c.awaited, c.data, c.trip = nil, ours, *m, *t
+	c.host, c.due, c.sent, c.hedged = 0, time.Time{}, now, m.Origin != a.cfg.Self
 	c.data.Payload = append(c.payload[:0], m.Payload...)
-	switch {
-	case t.router == 0:
+	if t.router != 0 {
+		c.due = a.nextReview(now, c)
+		a.timers.Advance(&s.timer, c.due)
+	} else {
 		c.host = w.node
 		w.spares++
-	case m.Origin == a.cfg.Self:
-		c.due, c.rounds = now.Add(hedgeAfter+a.silence.lag(now)), 0
-	default: // its redirect goes to that host, so only the router's silence can tell
-		c.due = a.verdictAt(now)
 	}
 	if s.len++; s.first == nil {
 		s.first = c
 	} else {
 		s.last.next = c
 	}
-	if s.last = c; !c.due.IsZero() {
-		a.timers.Advance(&s.timer, c.due)
+	s.last = c
+}
+
+// hedgeDue reports whether the packet has gone to only one router, which has not confirmed it. One that this host
+// passes on counts as hedged: its redirect goes to another host, so only the router's silence can tell.
+func (c *spare) hedgeDue() bool { return c.router != 0 && !c.hedged }
+
+func (a *Agent) nextReview(now time.Time, c *spare) time.Time {
+	if c.hedgeDue() {
+		return now.Add(hedgeAfter + a.silence.lag(now))
 	}
+	return a.verdictAt(now)
 }
 
 // sift discards the spares for which done reports true.
@@ -141,21 +150,37 @@ func (a *Agent) settleSpares(now time.Time, from addr.Locator, m wire.Message) {
 	}
 }
 
-// hinted gives a task that there is news of only a little longer to answer. It reports whether the spare is done with.
+// hinted reports whether a spare is done with.
 func (a *Agent) hinted(now time.Time, c *spare, from addr.Locator, m *wire.Hints) bool {
 	if !slices.ContainsFunc(m.Hints, func(h wire.Hint) bool { return h.ID == c.data.Dst }) {
 		return false
 	}
-	soon := now.Add(firstPing + a.silence.lag(now))
-	// Another router's redirect is for another packet.
+	// The redirect of a router that has not had the packet is for another one.
 	if m.Kind == wire.Redirect && !m.Old && c.router != 0 && c.has(stop{node: from}) {
-		c.router, c.due, c.rounds = 0, soon, max(c.rounds, 1)
-		return !c.awaited || a.spares.crowded()
+		c.router, c.due = 0, time.Time{}
+		if !c.awaited || a.spares.crowded() {
+			return true
+		}
 	}
-	if c.awaited {
-		c.due = timer.Earliest(c.due, soon)
-	}
+	a.hasten(now, c)
 	return false
+}
+
+// hasten follows news that may open a way. It leaves the task time to answer, should the packet have arrived.
+func (a *Agent) hasten(now time.Time, c *spare) {
+	if c.awaited {
+		c.due = timer.Earliest(c.due, now.Add(firstPing+a.silence.lag(now)))
+	}
+}
+
+// revived follows the return of a silent node.
+func (a *Agent) revived(now time.Time) {
+	a.sift(func(c *spare) bool {
+		if !c.due.IsZero() {
+			a.hasten(now, c)
+		}
+		return false
+	})
 }
 
 // watchEnded discards the spares that waited on a host that has spoken, or gives them their turn if it is silent.
@@ -174,20 +199,30 @@ func (a *Agent) watchEnded(now time.Time, w *watch) {
 }
 
 func (a *Agent) reviewSpares(now time.Time) {
-	a.sift(func(c *spare) bool {
-		if c.due.IsZero() || c.due.After(now) {
-			return false
-		}
-		before := c.len
-		if c.router != 0 {
-			a.hedge(now, c)
-		}
-		if c.awaited && c.rounds > 0 {
-			a.relaunch(now, c)
-		}
-		c.due, c.rounds = a.verdictAt(now), c.rounds+1
-		return c.rounds == maxRounds || c.len == before && (c.router == 0 || a.spares.crowded())
-	})
+	a.sift(func(c *spare) bool { return !c.due.IsZero() && !c.due.After(now) && a.review(now, c) })
+}
+
+// review sends a spare wherever it should go next, and reports whether it is done with.
+func (a *Agent) review(now time.Time, c *spare) bool {
+	before, early := c.len, c.hedgeDue()
+	if c.router != 0 {
+		a.hedge(now, c)
+	}
+	if c.awaited && !early {
+		a.relaunch(now, c)
+	}
+	if c.due = a.nextReview(now, c); c.len > before {
+		c.sent = now
+		return false
+	}
+	switch {
+	case c.router == 0 || a.spares.crowded():
+		return true
+	case c.awaited:
+		return now.Sub(c.sent) >= spareFor
+	default: // a router that died just after it spoke takes a second verdict
+		return now.After(a.verdictAt(a.verdictAt(c.sent)))
+	}
 }
 
 // relaunch sends a packet as a new one would go, but only to the nodes that have not had it.

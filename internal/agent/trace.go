@@ -22,10 +22,7 @@ var presences = [...]wire.Presence{
 
 // account says what this host knows of a task, and disturbs nothing by looking.
 func (a *Agent) account(asker addr.Locator, q *wire.Query) {
-	silent := func(node addr.Locator) bool {
-		w := a.silence.watches[node]
-		return w != nil && w.silent
-	}
+	silent := func(node addr.Locator) bool { return !a.silence.answering(node) }
 	m := &wire.Account{
 		Nonce: q.Nonce, Standing: wire.Current, Presence: wire.TaskAbsent,
 		Routers: slices.DeleteFunc(slices.Clone(a.routers), silent),
