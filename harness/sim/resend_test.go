@@ -82,6 +82,39 @@ func TestPacketThatAReusedHostCannotPassOnIsSentAgain(t *testing.T) {
 	})
 }
 
+func TestMissAvoidsARouterThatAlreadyOwesAnAnswer(t *testing.T) {
+	t.Parallel()
+	three := small
+	three.routers = 3
+	for alive := range three.routers {
+		directOnce(t, 1, three, func(s stage) {
+			x, peers := s.start(s.a), s.startMany(s.b, 2)
+			s.leaveOneRouter(alive)
+			s.say(s.newFlow(x, peers[0].id))
+			s.run(20 * ms)
+			f := s.newFlow(x, peers[1].id)
+			s.say(f)
+			s.demand(10*ms, "the second miss", func() bool { return *f.countAt(peers[1]) == 1 })
+		})
+	}
+}
+
+func TestUnansweredPacketTriesASilentHostBetweenPings(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, peers := s.start(s.a), s.startMany(s.b, 2)
+		first, second := s.connect(x, peers[0]), s.connect(x, peers[1])
+		mendRouters := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		mend := s.part(nodesOf(s.a), nodesOf(s.b))
+		s.say(first)
+		s.run(1500 * ms)
+		s.untilSent(from(s.a), to(s.b), is[*wire.Ping])
+		s.run(100 * ms)
+		mend()
+		s.onePacket(second)
+		mendRouters()
+	})
+}
+
 func TestPacketFollowsALeadToAnOpenMovesTarget(t *testing.T) {
 	direct(t, small, func(s stage) {
 		_, f, reports := s.unannouncedOpenMove()

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -18,9 +19,28 @@ func (a *Agent) passDetour(now time.Time, from addr.Locator, m *wire.Detour) {
 	}
 	switch {
 	case now.Sub(a.detoured) > detourBurst:
-	case !m.Reply && from == m.Router:
+	case !m.Reply:
 		a.cfg.Sender.Send(m.Source, m)
+		// A router with no table knows only the hosts that call it, and this one may be cut off from the source too.
+		if from == m.Router && m.Revision == 0 {
+			if other := a.acquaintance(); other != 0 {
+				a.cfg.Sender.Send(other, m)
+			}
+		}
 	case m.Reply && from == m.Source:
 		a.cfg.Sender.Send(m.Router, m)
 	}
+}
+
+// acquaintance draws one of the other hosts that this one has heard from, or returns zero.
+func (a *Agent) acquaintance() (host addr.Locator) {
+	n := 0
+	for _, s := range &a.silence.recent {
+		if s.node != 0 && s.node != a.cfg.Self && !slices.Contains(a.routers, s.node) {
+			if n++; a.cfg.Rand.IntN(n) == 0 {
+				host = s.node
+			}
+		}
+	}
+	return host
 }

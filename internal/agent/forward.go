@@ -78,10 +78,13 @@ func (a *Agent) forward(now time.Time, m *wire.Data, r route, t *trip) (w *watch
 	direct, again := r.Locator != 0, t.len > 0
 	if trusted = direct && !r.doubted && a.silence.answering(r.Locator); !trusted {
 		router, standing := a.router(now, 0)
-		if router != 0 {
-			a.sendVia(now, router, m, t)
-		} else if trusted = direct; !direct {
+		switch {
+		case router == 0 && !direct:
 			a.drop(DropNoRouter)
+		case router == 0:
+			trusted = true
+		case t.router == 0: // or hedge is finding it one
+			a.sendVia(now, router, m, t)
 		}
 		if direct {
 			a.askAround(now, m.Dst)

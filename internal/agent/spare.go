@@ -139,10 +139,10 @@ func (a *Agent) settleSpares(now time.Time, from addr.Locator, m wire.Message) {
 			c = c.next
 		}
 		if c != nil && !m.Old {
-			// The two may have crossed, so one that went to a router still waits for its redirect.
+			// The two may have crossed, so one that went to a router still waits for its redirect if there is room.
 			a.sift(func(c *spare) bool {
 				c.awaited = c.awaited && !answers(c)
-				return !c.awaited && c.router == 0
+				return !c.awaited && (c.router == 0 || a.spares.crowded())
 			})
 		}
 	case *wire.Hints:

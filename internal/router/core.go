@@ -97,15 +97,14 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
 		c.freshness.learn(max(m.Stamp, m.Src.Version))
-		c.detour.meet(m.Origin)
-		c.detour.meet(m.Src.Locator)
+		c.detour.caller = m.Origin
 		c.admit(now, m)
 	case *wire.Lookup:
 		c.freshness.learn(m.Floor)
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
 		if p := c.peers.find(from); p == nil {
-			c.detour.meet(from)
+			c.detour.caller = from
 		} else if m.Reply && !m.Old {
 			p.ponged = now
 			c.review(now)

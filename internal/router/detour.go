@@ -14,38 +14,14 @@ const (
 	hostStride = 2654435761
 	// vouchFor is how long a stranded router gives leads after a source has said that it lacks nothing.
 	vouchFor = time.Second
-	// maxCallers all get a turn within 400 ms.
-	maxCallers = 8
 )
 
 // A detour is the feed by way of hosts. Without it, routers that are cut off from the store would not hear of a move
 // whose source then dies, or of a task that is restarted, though the hosts that need them do reach the store.
 type detour struct {
 	turn uint64
-	// callers are hosts that packets have named lately, oldest first. The table may be too old to list any that
-	// lives, and the busiest caller may be cut off from the store too.
-	callers []addr.Locator
-}
-
-func (d *detour) meet(host addr.Locator) {
-	if host != 0 && !slices.Contains(d.callers, host) {
-		if len(d.callers) == maxCallers {
-			d.callers = slices.Delete(d.callers, 0, 1)
-		}
-		d.callers = append(d.callers, host)
-	}
-}
-
-// next takes turns between the callers and the table's hosts. It returns zero if there are none.
-func (d *detour) next(hosts []addr.Locator) (via addr.Locator) {
-	if d.turn++; len(hosts) > 0 && (len(d.callers) == 0 || d.turn%2 == 0) {
-		return hosts[d.turn/2*hostStride%uint64(len(hosts))]
-	}
-	if len(d.callers) > 0 {
-		via = d.callers[0]
-		d.callers = slices.Delete(d.callers, 0, 1)
-	}
-	return via
+	// caller is a host that has just turned to the router, whose table may be too old to list any that lives.
+	caller addr.Locator
 }
 
 // askAround tries one host each beat, for as long as the router may be missing changes.
@@ -56,7 +32,11 @@ func (c *Core) askAround(now time.Time) {
 	if inTouch || now.Sub(c.freshness.woke) < surveyFor {
 		return
 	}
-	via := c.detour.next(c.state.Hosts())
+	d, hosts := &c.detour, c.state.Hosts()
+	via := d.caller
+	if d.turn, d.caller = d.turn+1, 0; len(hosts) > 0 && (via == 0 || d.turn%2 == 0) {
+		via = hosts[d.turn/2*hostStride%uint64(len(hosts))]
+	}
 	for _, p := range c.peers.all {
 		if via != 0 && (!p.inReach(now) || p.applied > applied || c.mode == Stranded) {
 			c.askThrough(via, p.locator)

@@ -6,7 +6,7 @@ import "perch.example/perch/addr"
 const MaxDetour = MaxBody - 27
 
 // Detour carries the feed to a router that is cut off from its sources. The router sends it to a host, which passes
-// it on to Source. The reply comes back the same way.
+// it on to Source, and at revision zero also to one other host. The reply comes back by the last host.
 type Detour struct {
 	Age
 	Router, Source addr.Locator

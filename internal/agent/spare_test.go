@@ -1,0 +1,75 @@
+package agent
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+func TestAHealthyPathKeepsNoSpareAndSendsNothingTwice(t *testing.T) {
+	r := newRig(t)
+	c := r.hosts[hostC]
+	r.say("after a quiet spell")
+	if c.spares.len != 1 || c.spares.timer.Pending() {
+		t.Errorf("there are %d spares, and their timer is set: %v", c.spares.len, c.spares.timer.Pending())
+	}
+	r.inject(hostA, hostC, &wire.Data{Origin: hostA, Src: mover, Dst: peer.ID})
+	for range 100 {
+		r.say("bulk")
+	}
+	if c.spares.len != 0 {
+		t.Errorf("packets to a host that has just spoken left %d spares", c.spares.len)
+	}
+
+	// Nothing answers a last acknowledgement, and its task may move before its host is pinged.
+	r.run(time.Second)
+	r.say("last")
+	r.publish(hostC, 0, wire.News{Kind: wire.Mapped, Mapping: moved()})
+	r.run(time.Second)
+	if c.spares.len != 0 || c.Stats().Resent != 0 || !c.Deadline().IsZero() {
+		t.Errorf("%d spares are left, after %+v", c.spares.len, c.Stats())
+	}
+}
+
+func TestAFloodThatDrawsNoAnswerIsNotCopied(t *testing.T) {
+	r := newRig(t)
+	for range 1000 {
+		r.say("one way")
+	}
+	if n := r.hosts[hostC].spares.len; n != sparesPerWatch {
+		t.Errorf("there are %d spares", n)
+	}
+}
+
+// No node ever answers, which is how the fleet looks to an overloaded host.
+func TestSparesAddLittleToAnOverload(t *testing.T) {
+	const peers, seconds = 2000, 2
+	r := newRig(t)
+	c, sent := r.hosts[hostC], 0
+	for i := range addr.Locator(8) {
+		c.setRouters(append(c.routers, router2+1+i))
+	}
+	for id := addr.ID(100); id < 100+peers; id++ {
+		c.learn(r.now, wire.Hint{Mapping: addr.Mapping{ID: id, Locator: addr.Locator(id), Version: 6, Epoch: 1}, AsOf: 11})
+	}
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool {
+		if _, ok := m.(*wire.Data); ok {
+			sent++
+		}
+		return true
+	}
+	for id := addr.ID(100); id < 100+peers; id++ {
+		c.guests[peer.ID].port.Send(r.now, id, nil)
+		r.run(seconds * time.Second / peers)
+	}
+	r.run(10 * time.Second)
+	// Each that is sent again goes to a router, and is hedged.
+	if extra := sent - peers; extra > (seconds+1)*(2*maxResent+rollCallSize) {
+		t.Errorf("%d packets drew %d more", peers, extra)
+	}
+	if c.spares.len != 0 || !c.Deadline().IsZero() {
+		t.Errorf("%d spares are left", c.spares.len)
+	}
+}
