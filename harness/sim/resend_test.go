@@ -63,6 +63,27 @@ func TestPacketFollowsTheRedirectOfARouterThatIsCutOffFromTheTask(t *testing.T) 
 	})
 }
 
+func TestAnotherStreamsPacketIsNoAnswer(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.a), s.start(s.b)
+		s.resolve(s.b, x.id)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.b))
+		s.after(30*ms, func() { s.say(s.newFlow(y, x.id)) })
+		s.onePacket(s.newFlow(x, y.id))
+		mend()
+	})
+}
+
+func TestMissGetsPastRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
+	onlyRouter(t, func(s stage) *flow { return s.newFlow(s.start(s.a), s.start(s.b).id) },
+		func(s stage, _ *routerNode, _ *flow) {
+			s.run(20 * ms)
+			for _, r := range s.routers {
+				r.Send(s.a.locator, &wire.Ping{Reply: true})
+			}
+		})
+}
+
 func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {
 	direct(t, small, func(s stage) {
 		f := s.staleStream()

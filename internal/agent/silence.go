@@ -142,7 +142,6 @@ func (a *Agent) heard(now time.Time, from addr.Locator) {
 	if w := s.watches[from]; w != nil {
 		if w.silent {
 			s.silent--
-			a.revived(now)
 		}
 		// An answer after a second or more is a node's return, and says nothing of the load.
 		if late := now.Sub(w.first); w.pings > 0 && late < time.Second && min(late, maxLag) >= s.lag(now) {

@@ -50,7 +50,7 @@ func (t *trip) add(s stop) bool {
 // answers, the spare takes every new way that this host learns of.
 type spare struct {
 	next *spare
-	// awaited means that the packet is a task's on this host, and its peer has not spoken to that task since.
+	// awaited means that the packet is a task's on this host, and its peer has not answered.
 	awaited bool
 	data    wire.Data
 	trip
@@ -133,7 +133,10 @@ func (a *Agent) sift(done func(*spare) bool) {
 func (a *Agent) settleSpares(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
-		answers := func(c *spare) bool { return c.awaited && c.data.Dst == m.Src.ID && c.data.Src.ID == m.Dst }
+		// A packet that comes later may belong to another stream between the same two tasks.
+		answers := func(c *spare) bool {
+			return c.data.Dst == m.Src.ID && c.data.Src.ID == m.Dst && c.awaited && now.Sub(c.sent) < hedgeAfter+a.silence.lag(now)
+		}
 		c := a.spares.first
 		for c != nil && !answers(c) {
 			c = c.next
@@ -162,25 +165,11 @@ func (a *Agent) hinted(now time.Time, c *spare, from addr.Locator, m *wire.Hints
 			return true
 		}
 	}
-	a.hasten(now, c)
-	return false
-}
-
-// hasten follows news that may open a way. It leaves the task time to answer, should the packet have arrived.
-func (a *Agent) hasten(now time.Time, c *spare) {
+	// The news may open a way. First the task has time to answer, should the packet have arrived.
 	if c.awaited {
 		c.due = timer.Earliest(c.due, now.Add(firstPing+a.silence.lag(now)))
 	}
-}
-
-// revived follows the return of a silent node.
-func (a *Agent) revived(now time.Time) {
-	a.sift(func(c *spare) bool {
-		if !c.due.IsZero() {
-			a.hasten(now, c)
-		}
-		return false
-	})
+	return false
 }
 
 // watchEnded discards the spares that waited on a host that has spoken, or gives them their turn if it is silent.
