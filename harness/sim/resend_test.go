@@ -74,14 +74,23 @@ func TestAnotherStreamsPacketIsNoAnswer(t *testing.T) {
 	})
 }
 
-func TestMissGetsPastRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
-	onlyRouter(t, func(s stage) *flow { return s.newFlow(s.start(s.a), s.start(s.b).id) },
-		func(s stage, _ *routerNode, _ *flow) {
-			s.run(20 * ms)
-			for _, r := range s.routers {
+// The packet is one that a host passes on, so no stream sends it again.
+func TestPacketGetsPastARouterWhoseLastWordCameAfterIt(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, y := s.start(s.b), s.start(s.c)
+		lost := s.withhold(from(s.a), is[*wire.Data])
+		s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
+		s.run(10 * ms)
+		lost.stop()
+		for _, r := range s.routers {
+			if r.node == lost.packets[0].to {
 				r.Send(s.a.locator, &wire.Ping{Reply: true})
+				r.crash(goodDisk)
 			}
-		})
+		}
+		arrived := s.record(to(s.c), is[*wire.Data])
+		s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
+	})
 }
 
 func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -66,6 +67,7 @@ var sparePool = sync.Pool{New: func() any { return new(spare) }}
 
 type spares struct {
 	first, last *spare // oldest first
+	young       *spare // those before it are past being answered
 	len         int
 	timer       timer.Timer
 
@@ -98,7 +100,7 @@ func (a *Agent) keepSpare(now time.Time, m *wire.Data, t *trip, w *watch) {
 	} else {
 		s.last.next = c
 	}
-	s.last = c
+	s.last, s.young = c, cmp.Or(s.young, c)
 }
 
 // hedgeDue reports whether the packet has gone to only one router, which has not confirmed it. One that this host
@@ -126,6 +128,7 @@ func (a *Agent) sift(done func(*spare) bool) {
 			link, s.last, next = &c.next, c, timer.Earliest(next, c.due)
 		}
 	}
+	s.young = s.first
 	a.timers.Set(&s.timer, next)
 }
 
@@ -133,23 +136,26 @@ func (a *Agent) sift(done func(*spare) bool) {
 func (a *Agent) settleSpares(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
-		// A packet that comes later may belong to another stream between the same two tasks.
-		answers := func(c *spare) bool {
-			return c.data.Dst == m.Src.ID && c.data.Src.ID == m.Dst && c.awaited && now.Sub(c.sent) < hedgeAfter+a.silence.lag(now)
-		}
-		c := a.spares.first
-		for c != nil && !answers(c) {
-			c = c.next
-		}
-		if c != nil && !m.Old {
-			// The two may have crossed, so one that went to a router still waits for its redirect if there is room.
-			a.sift(func(c *spare) bool {
-				c.awaited = c.awaited && !answers(c)
-				return !c.awaited && (c.router == 0 || a.spares.crowded())
-			})
-		}
+		a.takeAnswer(now, m)
 	case *wire.Hints:
 		a.sift(func(c *spare) bool { return a.hinted(now, c, from, m) })
+	}
+}
+
+// takeAnswer counts only a prompt packet. A later one may belong to another stream between the same two tasks.
+func (a *Agent) takeAnswer(now time.Time, m *wire.Data) {
+	s, since := &a.spares, now.Add(-hedgeAfter-a.silence.lag(now))
+	for s.young != nil && s.young.sent.Before(since) {
+		s.young = s.young.next
+	}
+	found := false
+	for c := s.young; c != nil && !m.Old; c = c.next {
+		if c.data.Dst == m.Src.ID && c.data.Src.ID == m.Dst && c.awaited && !c.sent.Before(since) {
+			c.awaited, found = false, true
+		}
+	}
+	if found { // the two may have crossed, so one that went to a router still waits for its redirect if there is room
+		a.sift(func(c *spare) bool { return !c.awaited && (c.router == 0 || s.crowded()) })
 	}
 }
 
