@@ -113,9 +113,7 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if a.stopped {
 		return
 	}
-	if a.spares.len > 0 {
-		a.settleSpares(now, from, m)
-	}
+	a.settleSpares(now, from, m)
 	if reply, ok := m.(*wire.Ping); ok && reply.Stranded && !reply.Old {
 		a.silence.noteStranded(from)
 	} else if a.showsReach(from, m) {

@@ -68,7 +68,7 @@ type watch struct {
 	retry         time.Duration // while silent
 	stranded      bool          // it has said that it forwards without answering
 	owed          time.Time     // the first ping since then
-	spares        int           // packets that wait for the outcome
+	spares        queue         // of the packets sent straight to it
 }
 
 // lag returns how late answers have been of late.
@@ -147,8 +147,7 @@ func (a *Agent) heard(now time.Time, from addr.Locator) {
 		if late := now.Sub(w.first); w.pings > 0 && late < time.Second && min(late, maxLag) >= s.lag(now) {
 			s.lateBy, s.lateAt = min(late, maxLag), now
 		}
-		w.silent = false
-		a.watchEnded(now, w)
+		a.takeSpares(w, func(*spare) bool { return false }, now)
 		a.timers.Stop(&w.timer)
 		delete(s.watches, from)
 		s.free = append(s.free, w)
@@ -172,7 +171,7 @@ func (a *Agent) probe(now time.Time, w *watch) {
 	w.silent, w.retry = true, retrySilent
 	s.silent++
 	a.stats.Silences++
-	a.watchEnded(now, w)
+	a.takeSpares(w, func(*spare) bool { return true }, now)
 	if now.Sub(s.swept) < sweepEvery {
 		return
 	}

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// maxSpares take under 512 KiB. Beyond half of them, the room is for packets that no router has confirmed.
+	// maxSpares are under review at once. Beyond half of them, the room is for packets that no router has confirmed.
 	maxSpares = 256
+	// maxWatched more wait on watches. All together take about 600 KiB.
+	maxWatched = 128
 	// sparesPerWatch bounds the copying of a flood that draws no answer.
 	sparesPerWatch = 8
 	// spareFor is how long a packet waits for a new way. By then a stream has sent it again.
@@ -55,7 +57,6 @@ type spare struct {
 	awaited bool
 	data    wire.Data
 	trip
-	host    addr.Locator // whose watch stands in for a timer, while due is zero
 	due     time.Time
 	sent    time.Time // to its latest stop
 	hedged  bool
@@ -65,11 +66,28 @@ type spare struct {
 // sparePool is shared, so that an idle agent keeps none.
 var sparePool = sync.Pool{New: func() any { return new(spare) }}
 
-type spares struct {
-	first, last *spare // oldest first
-	young       *spare // those before it are past being answered
+// A queue lists spares, oldest first.
+type queue struct {
+	first, last *spare
 	len         int
-	timer       timer.Timer
+}
+
+func (q *queue) push(c *spare) {
+	if q.len++; q.first == nil {
+		q.first = c
+	} else {
+		q.last.next = c
+	}
+	q.last, c.next = c, nil
+}
+
+// spares has those that are under review. One that went straight to a host waits on that host's watch, with no timer
+// of its own, and is reviewed only if the host turns out to be silent or not to have the task.
+type spares struct {
+	queue
+	young   *spare // those before it are past being answered
+	timer   timer.Timer
+	watched int
 
 	resent int // in the second from since
 	since  time.Time
@@ -80,27 +98,42 @@ func (s *spares) crowded() bool { return s.len > maxSpares/2 }
 
 // keepSpare follows a packet's first sending. w is the watch on the host that it went straight to, if any.
 func (a *Agent) keepSpare(now time.Time, m *wire.Data, t *trip, w *watch) {
-	s, ours := &a.spares, m.Flags == 0
-	if s.len == maxSpares || t.router == 0 && (w == nil || w.silent || w.spares == sparesPerWatch || !ours || s.crowded()) {
+	s, ours, routed := &a.spares, m.Flags == 0, t.router != 0
+	if routed && s.len == maxSpares ||
+		!routed && (w == nil || w.silent || !ours || w.spares.len == sparesPerWatch || s.watched == maxWatched) {
 		return
 	}
 	c := sparePool.Get().(*spare)
-	c.next, c.awaited, c.data, c.trip = nil, ours, *m, *t
-	c.host, c.due, c.sent, c.hedged = 0, time.Time{}, now, m.Origin != a.cfg.Self
+	c.awaited, c.data, c.trip, c.sent, c.hedged = ours, *m, *t, now, m.Origin != a.cfg.Self
 	c.data.Payload = append(c.payload[:0], m.Payload...)
-	if t.router != 0 {
-		c.due = a.nextReview(now, c)
-		a.timers.Advance(&s.timer, c.due)
+	if routed {
+		a.enlist(c, a.nextReview(now, c))
 	} else {
-		c.host = w.node
-		w.spares++
+		w.spares.push(c)
+		s.watched++
 	}
-	if s.len++; s.first == nil {
-		s.first = c
-	} else {
-		s.last.next = c
+}
+
+func (a *Agent) enlist(c *spare, due time.Time) {
+	s := &a.spares
+	s.push(c)
+	c.due, s.young = due, cmp.Or(s.young, c)
+	a.timers.Advance(&s.timer, due)
+}
+
+// takeSpares ends the wait on a watch. It reviews the spares that are in doubt, at the given time.
+func (a *Agent) takeSpares(w *watch, inDoubt func(*spare) bool, due time.Time) {
+	a.spares.watched -= w.spares.len
+	for c := w.spares.first; c != nil; {
+		next := c.next
+		if inDoubt(c) && !a.spares.crowded() {
+			a.enlist(c, due)
+		} else {
+			sparePool.Put(c)
+		}
+		c = next
 	}
-	s.last, s.young = c, cmp.Or(s.young, c)
+	w.spares = queue{}
 }
 
 // hedgeDue reports whether the packet has gone to only one router, which has not confirmed it. One that this host
@@ -136,9 +169,11 @@ func (a *Agent) sift(done func(*spare) bool) {
 func (a *Agent) settleSpares(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
-		a.takeAnswer(now, m)
+		if a.spares.young != nil {
+			a.takeAnswer(now, m)
+		}
 	case *wire.Hints:
-		a.sift(func(c *spare) bool { return a.hinted(now, c, from, m) })
+		a.takeHints(now, from, m)
 	}
 }
 
@@ -159,42 +194,31 @@ func (a *Agent) takeAnswer(now time.Time, m *wire.Data) {
 	}
 }
 
-// hinted reports whether a spare is done with.
-func (a *Agent) hinted(now time.Time, c *spare, from addr.Locator, m *wire.Hints) bool {
-	if !slices.ContainsFunc(m.Hints, func(h wire.Hint) bool { return h.ID == c.data.Dst }) {
-		return false
+// takeHints brings forward the spares for the tasks that there is news of. It leaves those tasks time to answer, should
+// the packets have arrived.
+func (a *Agent) takeHints(now time.Time, from addr.Locator, m *wire.Hints) {
+	soon := now.Add(firstPing + a.silence.lag(now))
+	named := func(c *spare) bool {
+		return slices.ContainsFunc(m.Hints, func(h wire.Hint) bool { return h.ID == c.data.Dst })
 	}
-	// The redirect of a router that has not had the packet is for another one.
-	if m.Kind == wire.Redirect && !m.Old && c.router != 0 && c.has(stop{node: from}) {
-		c.router, c.due = 0, time.Time{}
-		if !c.awaited || a.spares.crowded() {
-			return true
-		}
+	if w := a.silence.watches[from]; w != nil && !m.Old {
+		a.takeSpares(w, named, soon)
 	}
-	// The news may open a way. First the task has time to answer, should the packet have arrived.
-	if c.awaited {
-		c.due = timer.Earliest(c.due, now.Add(firstPing+a.silence.lag(now)))
-	}
-	return false
-}
-
-// watchEnded discards the spares that waited on a host that has spoken, or gives them their turn if it is silent.
-func (a *Agent) watchEnded(now time.Time, w *watch) {
-	if w.spares == 0 {
-		return
-	}
-	w.spares = 0
 	a.sift(func(c *spare) bool {
-		if c.host != w.node || !c.due.IsZero() {
-			return false
+		switch {
+		case !named(c):
+		case m.Kind == wire.Redirect && !m.Old && c.router != 0 && c.has(stop{node: from}): // or it is for another packet
+			c.router, c.due = 0, soon
+			return !c.awaited || a.spares.crowded()
+		case c.awaited:
+			c.due = timer.Earliest(c.due, soon)
 		}
-		c.due = now
-		return !w.silent
+		return false
 	})
 }
 
 func (a *Agent) reviewSpares(now time.Time) {
-	a.sift(func(c *spare) bool { return !c.due.IsZero() && !c.due.After(now) && a.review(now, c) })
+	a.sift(func(c *spare) bool { return !c.due.After(now) && a.review(now, c) })
 }
 
 // review sends a spare wherever it should go next, and reports whether it is done with.

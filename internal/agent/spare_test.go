@@ -8,19 +8,21 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
+func (a *Agent) keptSpares() int { return a.spares.len + a.spares.watched }
+
 func TestAHealthyPathKeepsNoSpareAndSendsNothingTwice(t *testing.T) {
 	r := newRig(t)
 	c := r.hosts[hostC]
 	r.say("after a quiet spell")
-	if c.spares.len != 1 || c.spares.timer.Pending() {
-		t.Errorf("there are %d spares, and their timer is set: %v", c.spares.len, c.spares.timer.Pending())
+	if c.spares.watched != 1 || c.spares.timer.Pending() {
+		t.Errorf("there are %d spares, and their timer is set: %v", c.spares.watched, c.spares.timer.Pending())
 	}
 	r.inject(hostA, hostC, &wire.Data{Origin: hostA, Src: mover, Dst: peer.ID})
 	for range 100 {
 		r.say("bulk")
 	}
-	if c.spares.len != 0 {
-		t.Errorf("packets to a host that has just spoken left %d spares", c.spares.len)
+	if n := c.keptSpares(); n != 0 {
+		t.Errorf("packets to a host that has just spoken left %d spares", n)
 	}
 
 	// Nothing answers a last acknowledgement, and its task may move before its host is pinged.
@@ -28,8 +30,8 @@ func TestAHealthyPathKeepsNoSpareAndSendsNothingTwice(t *testing.T) {
 	r.say("last")
 	r.publish(hostC, 0, wire.News{Kind: wire.Mapped, Mapping: moved()})
 	r.run(time.Second)
-	if c.spares.len != 0 || c.Stats().Resent != 0 || !c.Deadline().IsZero() {
-		t.Errorf("%d spares are left, after %+v", c.spares.len, c.Stats())
+	if c.keptSpares() != 0 || c.Stats().Resent != 0 || !c.Deadline().IsZero() {
+		t.Errorf("%d spares are left, after %+v", c.keptSpares(), c.Stats())
 	}
 }
 
@@ -38,7 +40,7 @@ func TestAFloodThatDrawsNoAnswerIsNotCopied(t *testing.T) {
 	for range 1000 {
 		r.say("one way")
 	}
-	if n := r.hosts[hostC].spares.len; n != sparesPerWatch {
+	if n := r.hosts[hostC].keptSpares(); n != sparesPerWatch {
 		t.Errorf("there are %d spares", n)
 	}
 }
@@ -69,7 +71,7 @@ func TestSparesAddLittleToAnOverload(t *testing.T) {
 	if extra := sent - peers; extra > (seconds+1)*(2*maxResent+rollCallSize) {
 		t.Errorf("%d packets drew %d more", peers, extra)
 	}
-	if c.spares.len != 0 || !c.Deadline().IsZero() {
-		t.Errorf("%d spares are left", c.spares.len)
+	if c.keptSpares() != 0 || !c.Deadline().IsZero() {
+		t.Errorf("%d spares are left", c.keptSpares())
 	}
 }
