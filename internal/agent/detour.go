@@ -19,7 +19,7 @@ func (a *Agent) passDetour(now time.Time, from addr.Locator, m *wire.Detour) {
 	}
 	switch {
 	case now.Sub(a.detoured) > detourBurst:
-	case !m.Reply:
+	case !m.Reply && m.Source != a.cfg.Self: // a host at a former source's address would send to itself for ever
 		a.cfg.Sender.Send(m.Source, m)
 		// A router with no table knows only the hosts that call it, and this one may be cut off from the source too.
 		if from == m.Router && m.Revision == 0 {
