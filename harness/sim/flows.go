@@ -68,6 +68,14 @@ func (w *world) compose(f *flow, n int, echoedBy uint32) []byte {
 	return w.message
 }
 
+// unechoed returns the most bytes that a stream's send buffer can be holding. A message's length takes up to three.
+func (w *world) unechoed(f *flow) (size int) {
+	for n := f.echoed; n < len(f.sent); n++ {
+		size += 3 + len(w.compose(f, n, 0))
+	}
+	return size
+}
+
 // received checks a message, and leaves a copy of it in w.message.
 func (w *world) received(t *task, s *stream.Stream, message []byte) bool {
 	if len(message) < headerSize || int(binary.BigEndian.Uint32(message)-1) >= len(w.flows) {

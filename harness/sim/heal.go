@@ -55,10 +55,13 @@ func (w *world) heal() {
 	for _, id := range w.lostTasks() {
 		w.restartTask(id, nil, forever)
 	}
-	if l := w.currentLife(w.anyTask()); l.host() != nil && l.host() != last && !l.host().libelled && !last.libelled {
+	if l := w.currentLife(w.anyTask()); l.host() != nil && l.host() != last {
 		// A last request of the storm may get in first. One that wrongly states a host to be off may even lose the task.
+		source := l.host()
+		lives := source.life + last.life
 		c := w.await(w.move(l.id, last, forever))
-		if c.Status != state.Committed && c.Reason != state.Moving && w.mapping(l.id).Locator != last.locator && !w.deleted(l.id) {
+		givenUp := source.disowned || last.disowned || source.life+last.life != lives
+		if c.Status != state.Committed && c.Reason != state.Moving && !givenUp && w.mapping(l.id).Locator != last.locator && !w.deleted(l.id) {
 			w.fail(Progress, "in a healed cluster, %v is %s: %s", c, statusNames[c.Status], c.Detail)
 		}
 	}

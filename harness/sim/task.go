@@ -174,8 +174,8 @@ func (t *task) send(f *flow, last bool) {
 		return
 	}
 	err := s.Send(t.w.compose(f, len(f.sent), 0))
-	if errors.Is(err, stream.ErrFull) && (!f.waiting() || t.w.now-f.sent[f.echoed] > recoverWithin) {
-		return // its peer is lost, or was for long enough to fill the buffer
+	if errors.Is(err, stream.ErrFull) && t.w.unechoed(f) > 1<<20 {
+		return // the buffer holds 2 MiB, and the wait for these messages is checked by itself
 	}
 	if err != nil {
 		t.w.fail(Streams, "%v: %v", f, err)
