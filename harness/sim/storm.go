@@ -39,10 +39,15 @@ func (w *world) explore() {
 
 func (w *world) randomHabits() func(addr.ID) habit {
 	flaky, slow := pick(w, 0, 0, 0, 0.2), pick(w, 0, 0.1, 0.5)
+	// Large states take turns at their source, so a seed has many or none.
+	large := pick(w, 0, 0, 0, 0, 0, 0, 0, 0.5)
 	return func(addr.ID) habit {
 		h := habit{
 			pace: pick(w, 0, 30*ms, 200*ms, time.Second), streams: 1 + w.rand.IntN(3), closes: pick(w, 0, 0, 0.2),
 			message: pick(w, 0, 0, 100, 4000), state: pick(w, 0, 0, 3000, 20_000), flaky: flaky,
+		}
+		if w.chance(large) {
+			h.state = 100_000
 		}
 		if w.chance(slow) {
 			h.freeze, h.restore = w.spread(ms, time.Second), pick(w, 0, w.spread(ms, time.Second))
