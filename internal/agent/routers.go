@@ -13,6 +13,8 @@ const (
 	// hedgeAfter is many round trips. Waiting until the router counts as silent would cost each of its
 	// hosts a lost packet, and so a stream 200 ms.
 	hedgeAfter = 5 * time.Millisecond
+	// maxHedged is how many packets a host hedges in a second. While redirects come late, every miss would go twice.
+	maxHedged = 512
 
 	// Routers often die together, and one verdict at a time would take longer than a stream that has backed off can
 	// spare. So a packet whose router is silent calls the roll: it goes to several at once, which puts them all
@@ -62,6 +64,12 @@ func (a *Agent) hedge(now time.Time, c *spare) {
 	if c.hedged = true; !first && a.silence.answering(c.router) {
 		a.watch(now, c.router) // it may have died just after it spoke
 		return
+	}
+	if first {
+		if !a.spares.hedged.below(now, maxHedged) {
+			return
+		}
+		a.spares.hedged.n++
 	}
 	next := slices.Index(a.routers, c.router) + 1
 	_, best := a.router(now, next)

@@ -89,9 +89,21 @@ type spares struct {
 	timer   timer.Timer
 	watched int
 
-	resent int // in the second from since
-	since  time.Time
-	called time.Time // the last roll call
+	resent, hedged tally
+	called         time.Time // the last roll call
+}
+
+// A tally counts what has been done in the second from since.
+type tally struct {
+	n     int
+	since time.Time
+}
+
+func (t *tally) below(now time.Time, limit int) bool {
+	if now.Sub(t.since) >= time.Second {
+		*t = tally{since: now}
+	}
+	return t.n < limit
 }
 
 func (s *spares) crowded() bool { return s.len > maxSpares/2 }
@@ -247,14 +259,11 @@ func (a *Agent) review(now time.Time, c *spare) bool {
 // relaunch sends a packet as a new one would go, but only to the nodes that have not had it.
 func (a *Agent) relaunch(now time.Time, c *spare) {
 	s, before := &a.spares, c.len
-	if now.Sub(s.since) >= time.Second {
-		s.since, s.resent = now, 0
-	}
-	if s.resent == maxResent {
+	if !s.resent.below(now, maxResent) {
 		return
 	}
 	if a.launch(now, &c.data, &c.trip); c.len > before {
-		s.resent++
+		s.resent.n++
 		a.stats.Resent++
 	}
 }

@@ -75,3 +75,20 @@ func TestSparesAddLittleToAnOverload(t *testing.T) {
 		t.Errorf("%d spares are left", c.keptSpares())
 	}
 }
+
+// The routers live, but no redirect comes. The tasks answer, which makes room for more spares.
+func TestLateRedirectsDoNotDoubleAHostsMisses(t *testing.T) {
+	const misses = 5000
+	r := newRig(t)
+	c := r.hosts[hostC]
+	for id := addr.ID(100); id < 100+misses; id++ {
+		c.guests[peer.ID].port.Send(r.now, id, nil)
+		r.inject(hostA, hostC, &wire.Data{Origin: hostA, Src: addr.Mapping{ID: id, Locator: hostA, Version: 6, Epoch: 1}, Dst: peer.ID})
+		r.inject(router1, hostC, pong)
+		r.inject(router2, hostC, pong)
+		r.run(time.Second / misses)
+	}
+	if n := c.Stats().Hedged; n == 0 || n > maxHedged {
+		t.Errorf("%d misses in a second drew %d hedges", misses, n)
+	}
+}
