@@ -173,6 +173,7 @@ func (c *Core) followOrder() roster.Roster {
 func (c *Core) rosterApplied(next roster.Roster) {
 	c.roster, c.rosterIndex, c.change.proposing = next, c.applied, false
 	c.gossip.heard, c.gossip.told = true, headline{}
+	c.releaseHeld(true) // until followers hear of this commit, they count the old members for a majority
 	// All that an earlier id here can have acknowledged comes before the entry that adds this one.
 	if _, added := next.Find(c.saved.ID); added && c.saved.Suspect && c.node != nil {
 		c.saved.Suspect, c.disk.dirty = false, true

@@ -111,3 +111,16 @@ func TestHandOverCostsNoElectionTimeout(t *testing.T) {
 		t.Fatal("no follower took the lead")
 	}
 }
+
+func TestAReplacementThatHasReturnedSurvivesTheLeadersCrash(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	must(t, w.outcome(leader.order(n, followers[0])))
+	w.run(beat / 5) // what is on its way arrives
+	crash(followers[0])
+	crash(leader)
+	w.run(5 * time.Second)
+	if !followers[1].State().Leading && !n.State().Leading {
+		t.Fatal("two of the three new members elected no leader")
+	}
+}
