@@ -101,7 +101,7 @@ func (m *Mesh) maintain(l *link) {
 		}
 		cancel(nil)
 		// What waited for a dead peer would only mislead the one that comes back.
-		m.unreachable.Add(uint64(len(m.take(l, nil))))
+		m.take(l, nil) // Raft sends again what still matters
 	}
 }
 
@@ -111,7 +111,6 @@ func (m *Mesh) connect(ctx context.Context, l *link) error {
 	defer cancel(nil)
 	timeout := time.AfterFunc(dialTimeout, func() { cancel(errors.New("no answer")) })
 	defer timeout.Stop()
-	m.dials.Add(1)
 	tlsConfig, err := m.cfg.TLS()
 	if err != nil {
 		return err

@@ -56,10 +56,8 @@ type Config struct {
 
 // Stats counts messages' bytes, without TLS. Those that arrive are also counted by the server.
 type Stats struct {
-	BytesOut, BytesIn  uint64
-	Dials              uint64
-	DroppedQueueFull   uint64
-	DroppedUnreachable uint64
+	BytesOut, BytesIn uint64
+	DroppedQueueFull  uint64
 }
 
 // A Mesh is one replica's connections. It is an http.Handler for those that others dial.
@@ -70,7 +68,7 @@ type Mesh struct {
 	cancel context.CancelFunc
 	wg     sync.WaitGroup
 
-	bytesOut, bytesIn, dials, queueFull, unreachable atomic.Uint64
+	bytesOut, bytesIn, queueFull atomic.Uint64
 
 	mu    sync.Mutex             // also guards the links' fields
 	links map[addr.Locator]*link // nil once closed
@@ -85,7 +83,7 @@ func New(cfg Config) *Mesh {
 
 // Stats returns the counters.
 func (m *Mesh) Stats() Stats {
-	return Stats{m.bytesOut.Load(), m.bytesIn.Load(), m.dials.Load(), m.queueFull.Load(), m.unreachable.Load()}
+	return Stats{m.bytesOut.Load(), m.bytesIn.Load(), m.queueFull.Load()}
 }
 
 // Close closes every connection and waits for their goroutines.
