@@ -47,3 +47,10 @@ Held messages were at first released at the end of a tick, after the leader had 
 learnt of a commit only with the next append applied it while the leader waited for its answer. With small commands neither
 shows. Deletions in batches of 1,000 came out at 480,000 a second, where 690,000 had been measured before. Messages now leave before
 the apply, and nothing is held under bulk writes. That gave 663,000 and 697,000, beside the first release's 544,000 to 666,000.
+
+## One commit must not wait
+
+Following the page on membership by hand found a hole. `replica replace` returned while the news of its commit was still
+held, so the followers went on counting the old members. When the old replica and the leader both stopped within that beat,
+the other two could elect nobody until one came back. Nothing was lost. The leader now sends all that it holds whenever it applies a
+change of members, and `TestAReplacementThatHasReturnedSurvivesTheLeadersCrash` fails without that.
