@@ -120,8 +120,8 @@ It also judged the tests that had been relaxed after a failure, with temporary e
 | Test | Was the old one wrong? | Is the new one strict? |
 |---|---|---|
 | Simulation: an agent's restart counts as a pause | Yes. A restart may cost time. | Yes. With no node ever found silent, 84 of 1,500 sieges with restarts fail, and 94 without the excuse. Giving back only one timeout also gave 84. |
-| Simulation: a full send buffer | Yes. `ErrFull` at 2 MiB is documented. | No. It also excused `ErrFull` with nothing outstanding. A stream that refused every send once idle failed 7 of 200 seeds, and 171 when over 1 MiB had to be unechoed. |
-| Simulation: a last move from a host wrongly stated off | Yes. Such a late request failed 81 of 200 seeds when injected. | Nearly. It skipped the move in 22 of 3,000 seeds, also if the request never took effect. Excusing only a host that is given up during the move passes all of those. |
+| Simulation: a full send buffer | Yes. `ErrFull` at 2 MiB is documented. | No. It also excused `ErrFull` with nothing outstanding. A stream that refused every send once idle failed 7 of 200 seeds, and 171 when over 1 MiB had to be unechoed, which is now the rule. |
+| Simulation: a last move from a host wrongly stated off | Yes. Such a late request failed 81 of 200 seeds when injected. | Nearly. It skipped the move in 22 of 3,000 seeds, also if the request never took effect. Excusing only a host that is given up during the move passes all of those, and is now the rule. |
 | When a reply is acknowledged | It was right until the threshold was changed on purpose. | No: any threshold from 30 to 900 ms passed. It is now pinned between 39 and 41. |
 | A zero UDP checksum | Yes. It demanded that an omitted checksum become a wrong one. | Yes, and its constant is right. Overwriting a good checksum or a TCP header passed both versions, and now fails. |
 | `TestStreamSurvivesMovesUnderLoad` | No, the product was. | The old test is back unchanged, and fails if a source gives up early. |

@@ -54,3 +54,4 @@ answers nothing, and that rule is worth more than the case. It now gives them on
 Routers often die together. A host found them dead one at a time, at up to 470 ms each, which a stream that has backed off cannot
 afford. Pinging all routers at each miss would multiply an overload. So the first verdict starts a *roll call* of the next four, at most once
 a second. Answers only set a preference and silence gives no verdict, so an overloaded host adds four pings a second and nothing follows from them.
+Since [spares](spares.md), the packet itself calls the roll, in place of the pings.

@@ -101,7 +101,14 @@ One failure in a further 120,000 sieges changed the check instead. A host's agen
 that got round its router. A restart of the agent of a task's own host now counts as a pause of that host. Two others were false alarms: a send buffer
 that had filled while its peer was lost, and a last move whose source the storm had wrongly stated to be off.
 
-The new check is not the looser one. With no node ever found silent, 38 of 5,000 seeds fail, where 17 did before.
+An [independent reading](audit.md) found the cures of those two false alarms too loose, and both were tightened:
+
+| Check | It excused | It now excuses |
+|---|---|---|
+| A full send buffer | Any `ErrFull` on a stream that was not waiting, even with nothing outstanding, or that had waited 20 s | `ErrFull` with over 1 MiB unechoed |
+| The last move, in the healed cluster | The whole move, if either host had been wrongly stated off, even to no effect | A failure, if either host was given up or crashed meanwhile |
+
+The check of the 2 s promise is not looser than the one it replaced. With no node ever found silent, 38 of 5,000 seeds fail, where 17 did before.
 
 ## Teeth
 
@@ -145,7 +152,7 @@ The first two were on 12 cores of a shared machine and the third on 16, at the l
 | After those, and with the condition on replays | 1 to 102,000 | 343 s | 135 h | 1,087,779 | 1: the stranded router with no table |
 | With the excuses taken back | 1,000,001 to 1,100,000 | 413 s | 132 h | 1,031,544 | 5: two stalls behind replays, not fixed, and three false alarms at a full send buffer |
 
-These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure but the last was fixed before the next run.
+These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure was fixed before the next run on new code.
 
 | Code | Seeds | Time | Simulated | Moves begun | Failed |
 |---|---|---|---|---|---|
@@ -153,14 +160,16 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure b
 | `b98a56e` | 6,000,001 to 6,100,000 | 186 s | 139 h | 990,204 | 1: the unused lead |
 | With that fixed | 7,000,001 to 7,046,800 | 97 s | 65 h | 462,292 | 1: the dead stranded router |
 | `b3d40ec` | 8,000,001 to 8,055,000 | 285 s | 76 h | 544,874 | none |
-| The same | 7,000,001 to 7,045,000 | 80 s | 62 h | 444,980 | 1: seed 7006664, still open |
+| The same | 7,000,001 to 7,045,000 | 80 s | 62 h | 444,980 | 1: seed 7006664 |
+| With spares, on 12 cores | 9,000,001 to 9,040,000 | 101 s | 55 h | 397,680 | none |
+| `b1a47ff`: also the two tighter checks and large states | 10,000,001 to 10,100,000 | 167 s | 138 h | 992,227 | none; the longest wait was 1.935 s |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
 one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
-sending its last packet again when a redirect or a newer mapping follows it should cure this. That is not built.
+it now [sends the packet again](spares.md) when that happens.
 
-In none of these runs did the product break a rule other than the 2 s promise and, once, the time to fence. Most long runs have ended in a stall or two, so expect more at about 1 in 100,000.
+In none of these runs did the product break a rule other than the 2 s promise and, once, the time to fence. Before spares, most long runs ended in a stall or two, at about 1 in 100,000.
 
 ## What it missed
 
