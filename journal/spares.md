@@ -72,3 +72,6 @@ arrives twice unless it is answered within 5 ms, which a UDP program sees.
 Seed 7006664 passes, with a longest wait of 546 ms. That shows little, since it takes another course on the new code.
 `TestBackedOffStreamMeetsACutRouterAndThenADeadHost` scripts its faults. That and seven more of the nine scripts in
 `harness/sim/resend_test.go` fail on the old code; the ninth guards what the challenge did. The [long runs](simulation.md#the-long-runs) have the seeds.
+
+One gap is known. In seed 10026712 a packet reached a host that was starting again, and was lost. The host answered the ping 50 ms later, which
+discarded the spare, and the stream waited 1.935 s in all. A pong does not say that its sender has restarted. That is not built.

@@ -65,6 +65,11 @@ cancels and waits its turn. The same run then had 9 ms. The price is 32 s for a 
 had stopped, and so covered revisions that the filter had skipped. The simulation, which checks each bulletin against the
 log, found it at seed 24. Such a bulletin now shows a gap.
 
+**A receipt answered the wrong agent.** A router repeats an invitation under one ticket, and every agent counted its serials from 1.
+In seed 11073879 a lost `Subscribe` was replayed after its agent had restarted. The new agent took the receipt for its own, and so the news
+of one cached task was left out, which hints would have had to make up for. Serials now start at random. A new ticket for each invitation
+would make a slow host list its cache again, and was not built.
+
 **Filters would have filled within days.** A cache forgets nothing until it is full, and no benchmark runs long enough to
 show it. So a router leaves deleted tasks out, a host leaves out idle ones, and a full filter is listed afresh. Only unit
 tests cover that.

@@ -185,6 +185,8 @@ func (a *Agent) replaceSubscription(router addr.Locator, t wire.Ticket) {
 	}
 	a.timers.Stop(&s.timer)
 	*s = subscription{router: router, ticket: t, timer: timer.Timer{Fire: s.timer.Fire}}
+	// An earlier agent here may have had the same ticket, and the receipt for a late Subscribe of its must not match.
+	s.message.Serial = a.cfg.Rand.Uint32()
 }
 
 // cancelSubscription has a router send all the news again, if this host is still one of its own.

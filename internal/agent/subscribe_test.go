@@ -169,3 +169,20 @@ func TestALargeCacheIsListedWithoutItsIdleEntriesUntilTheyAreUsed(t *testing.T) 
 		t.Errorf("after a router's word, the host listed %v", listed)
 	}
 }
+
+// A router invites under one ticket until it is answered, so a late Subscribe of an earlier agent's can draw a receipt.
+func TestAReceiptForAnEarlierAgentsSubscribeIsNoAnswer(t *testing.T) {
+	r := newRig(t)
+	r.inject(router1, hostC, &wire.Receipt{Ticket: ticket})
+	late, c := r.lastSubscribe(), r.hosts[hostC]
+	c.Agent = New(r.now, c.cfg)
+	r.cache(9)
+	r.inject(router1, hostC, &wire.Receipt{Ticket: ticket})
+	r.inject(router1, hostC, &wire.Receipt{Ticket: ticket, Serial: late.Serial, Taken: 1})
+	if c.Stats().Subscribed {
+		t.Fatal("the host believes that the router has its cache")
+	}
+	if r.receipt(1); !c.Stats().Subscribed {
+		t.Error("its own receipt was no answer either")
+	}
+}
