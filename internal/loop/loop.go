@@ -31,6 +31,7 @@ type Stats struct {
 // Loop drives one wire.Node. Whichever goroutine has a packet, a timer or a call for the node runs it
 // directly, under one lock, so no packet waits for a second goroutine to wake.
 type Loop struct {
+	self    addr.Locator
 	conn    transport.PacketConn
 	alarm   Waker
 	flushAt int
@@ -74,7 +75,7 @@ func newLoop(network transport.Network, conn transport.PacketConn, self addr.Loc
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create a timer: %w", err), conn.Close())
 	}
-	l := &Loop{conn: conn, alarm: alarm, flushAt: flushAt, codec: codec, done: make(chan struct{})}
+	l := &Loop{self: self, conn: conn, alarm: alarm, flushAt: flushAt, codec: codec, done: make(chan struct{})}
 	if s, ok := conn.(transport.Segmenter); ok {
 		l.flushAt, l.bulk = s.Segments(wire.MaxDatagram), newBulkSender(conn)
 	}
@@ -84,7 +85,7 @@ func newLoop(network transport.Network, conn transport.PacketConn, self addr.Loc
 // Start hands the socket to node, which was built with this loop as its wire.Sender.
 func (l *Loop) Start(node wire.Node) {
 	l.Do(func(time.Time) { l.node = node })
-	l.running.Go(func() { l.stop(l.conn.Serve(l.receive)) })
+	l.running.Go(func() { l.stop(l.serve()) })
 	l.running.Go(func() { l.stop(l.alarm.Serve(l.ring)) })
 }
 
@@ -112,7 +113,11 @@ func (l *Loop) Read(f func()) {
 // Send implements wire.Sender. Only the node, or a function passed to Do, may call it.
 func (l *Loop) Send(to addr.Locator, m wire.Message) {
 	start := len(l.buf)
-	l.buf = l.codec.Seal(l.buf, to, m)
+	if l.bulk != nil {
+		l.buf = l.codec.Encode(l.buf, m)
+	} else {
+		l.buf = l.codec.Seal(l.buf, to, m)
+	}
 	data := l.buf[start:]
 	l.out = append(l.out, transport.Datagram{To: to, Data: data})
 	l.stats.PacketsOut++
@@ -168,28 +173,41 @@ func (l *Loop) stop(cause error) {
 	}
 }
 
+func (l *Loop) serve() error {
+	if l.bulk != nil {
+		return l.serveBulk()
+	}
+	return l.conn.Serve(l.receive)
+}
+
 func (l *Loop) receive(batch [][]byte) {
 	l.Do(func(now time.Time) {
 		for _, datagram := range batch {
-			l.stats.PacketsIn++
-			l.stats.BytesIn += uint64(len(datagram))
-			switch from, m, err := l.codec.Open(datagram); {
-			case err == nil:
-				if m.Type() != wire.TypeData {
-					if l.stats.ControlBytesIn += uint64(len(datagram)); l.answerKeyCheck(from, m) {
-						continue
-					}
-				}
-				l.node.Receive(now, from, m)
-			case errors.Is(err, wire.ErrVersion):
-				l.wrongVersion(now, datagram)
-			case errors.Is(err, wire.ErrUnauthenticated):
-				l.unauthenticated(now, datagram)
-			default:
-				l.stats.Malformed++
-			}
+			from, m, err := l.codec.Open(datagram)
+			l.take(now, datagram, from, m, err)
 		}
 	})
+}
+
+// take counts a datagram, and acts on what came of opening it.
+func (l *Loop) take(now time.Time, datagram []byte, from addr.Locator, m wire.Message, err error) {
+	l.stats.PacketsIn++
+	l.stats.BytesIn += uint64(len(datagram))
+	switch {
+	case err == nil:
+		if m.Type() != wire.TypeData {
+			if l.stats.ControlBytesIn += uint64(len(datagram)); l.answerKeyCheck(from, m) {
+				return
+			}
+		}
+		l.node.Receive(now, from, m)
+	case errors.Is(err, wire.ErrVersion):
+		l.wrongVersion(now, datagram)
+	case errors.Is(err, wire.ErrUnauthenticated):
+		l.unauthenticated(now, datagram)
+	default:
+		l.stats.Malformed++
+	}
 }
 
 func (l *Loop) ring() { l.Do(func(time.Time) { l.armed = time.Time{} }) }
@@ -211,7 +229,7 @@ func (l *Loop) settle(now time.Time) {
 
 func (l *Loop) flush() {
 	if len(l.out) > 0 && l.bulk != nil {
-		l.out, l.buf = l.bulk.send(l.out, l.buf)
+		l.out, l.buf = l.bulk.send(l.codec.Cipher(), l.out, l.buf)
 		l.stats.SendFailed += l.bulk.failed.Swap(0)
 	} else if len(l.out) > 0 {
 		l.stats.SendFailed += uint64(l.conn.Send(l.out))

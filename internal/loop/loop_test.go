@@ -1,9 +1,12 @@
 package loop
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -19,10 +22,17 @@ var keys = []wire.Key{{ID: 1}}
 type recorder struct {
 	events   chan addr.Locator
 	deadline time.Time
+	payloads [][]byte
 }
 
-func (r *recorder) Receive(_ time.Time, from addr.Locator, _ wire.Message) { r.events <- from }
-func (r *recorder) Deadline() time.Time                                    { return r.deadline }
+func (r *recorder) Receive(_ time.Time, from addr.Locator, m wire.Message) {
+	if d, ok := m.(*wire.Data); ok {
+		r.payloads = append(r.payloads, bytes.Clone(d.Payload))
+	}
+	r.events <- from
+}
+
+func (r *recorder) Deadline() time.Time { return r.deadline }
 
 func (r *recorder) Tick(now time.Time) {
 	if !r.deadline.IsZero() && !now.Before(r.deadline) {
@@ -43,12 +53,17 @@ func (r *recorder) expect(t *testing.T, want addr.Locator) {
 	}
 }
 
-func start(t *testing.T) (*Loop, addr.Locator, *recorder) {
+func onEachNetwork(t *testing.T, test func(*testing.T, transport.Network)) {
+	t.Run("plain", func(t *testing.T) { test(t, nil) })
+	t.Run("bulk", func(t *testing.T) { test(t, transport.Bulk) })
+}
+
+func start(t *testing.T, network transport.Network) (*Loop, addr.Locator, *recorder) {
 	t.Helper()
 	for {
 		ip := netip.AddrFrom4([4]byte{127, 200, byte(rand.N(256)), 1})
 		self, _ := addr.LocatorFrom(netip.AddrPortFrom(ip, 10000+rand.N[uint16](10000)))
-		l, err := Listen(nil, self, keys)
+		l, err := Listen(network, self, keys)
 		if errors.Is(err, syscall.EADDRINUSE) {
 			continue
 		} else if err != nil {
@@ -65,32 +80,44 @@ func start(t *testing.T) (*Loop, addr.Locator, *recorder) {
 	}
 }
 
-func TestBurstsOfEverySizeArrive(t *testing.T) {
-	a, from, _ := start(t)
-	_, to, r := start(t)
-	for burst := range 100 {
-		a.Do(func(time.Time) {
+func TestBurstsOfEverySizeArriveWholeAndInOrder(t *testing.T) {
+	onEachNetwork(t, func(t *testing.T, network transport.Network) {
+		a, from, _ := start(t, network)
+		b, to, r := start(t, network)
+		var sent [][]byte
+		for burst := range 100 {
+			a.Do(func(time.Time) {
+				for range burst {
+					payload := fmt.Appendf(nil, "%0500d", len(sent))
+					sent = append(sent, payload)
+					a.Send(to, &wire.Data{Src: addr.Mapping{ID: 1}, Dst: 2, Payload: payload})
+				}
+			})
 			for range burst {
-				a.Send(to, &wire.Ping{})
+				r.expect(t, from)
+			}
+		}
+		b.Read(func() {
+			if !slices.EqualFunc(r.payloads, sent, bytes.Equal) {
+				t.Errorf("the %d that arrived differ from the %d that were sent", len(r.payloads), len(sent))
 			}
 		})
-		for range burst {
-			r.expect(t, from)
-		}
-	}
+	})
 }
 
 func TestNoDeadlineIsMissed(t *testing.T) {
-	l, _, r := start(t)
+	l, _, r := start(t, nil)
 	for i := range 500 {
 		l.Do(func(now time.Time) { r.deadline = now.Add(time.Duration(i) * time.Microsecond) })
 		r.expect(t, 0)
 	}
 }
 
-func TestBadDatagramsAreCountedAndDropped(t *testing.T) {
-	a, from, _ := start(t)
-	b, to, r := start(t)
+func TestBadDatagramsAreCountedAndDropped(t *testing.T) { onEachNetwork(t, testBadDatagrams) }
+
+func testBadDatagrams(t *testing.T, network transport.Network) {
+	a, from, _ := start(t, network)
+	b, to, r := start(t, network)
 	forged := make([]byte, 60)
 	forged[0] = wire.Version
 	a.conn.Send([]transport.Datagram{

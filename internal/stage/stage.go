@@ -1,4 +1,4 @@
-// Package stage lets the next step of a packet path use a second core, only while there is bulk traffic.
+// Package stage lets the next steps of a packet path use more cores, only while there is bulk traffic.
 // A lone packet never waits for another goroutine to wake.
 package stage
 
@@ -14,18 +14,27 @@ const (
 
 // A Stage works on batches in the order given. Its methods must not be called from work, nor overlap.
 type Stage[B any] struct {
-	work  func(*B)
-	drain func() // bound once, so that starting it does not allocate
+	prepare func(*B) // may be nil
+	work    func(*B)
+	drain   func() // bound once, so that starting it does not allocate
 
 	mu      sync.Mutex
 	changed sync.Cond
-	queue   []*B // the first is being worked on
-	free    []*B
+	queue   []*job[B] // the first is being worked on
+	free    []*job[B]
+}
+
+type job[B any] struct {
+	batch     *B
+	preparing sync.WaitGroup
 }
 
 // New returns a stage. work must leave a batch ready to be filled again.
-func New[B any](work func(*B)) *Stage[B] {
-	s := &Stage[B]{work: work}
+func New[B any](work func(*B)) *Stage[B] { return NewPrepared(nil, work) }
+
+// NewPrepared returns a stage that gives each batch to prepare before work. Many may be prepared at once.
+func NewPrepared[B any](prepare, work func(*B)) *Stage[B] {
+	s := &Stage[B]{prepare: prepare, work: work}
 	s.changed.L, s.drain = &s.mu, s.run
 	return s
 }
@@ -33,8 +42,12 @@ func New[B any](work func(*B)) *Stage[B] {
 // Submit takes a batch of some packets, and returns the batch to fill next, which may be a zero one. It does
 // the work itself if there is little and the stage is idle, and waits if the stage is far behind.
 func (s *Stage[B]) Submit(b *B, packets int) *B {
+	small := packets < worthwhile
+	if small && s.prepare != nil {
+		s.prepare(b)
+	}
 	s.mu.Lock()
-	if len(s.queue) == 0 && packets < worthwhile {
+	if len(s.queue) == 0 && small {
 		s.mu.Unlock()
 		s.work(b)
 		return b
@@ -43,25 +56,31 @@ func (s *Stage[B]) Submit(b *B, packets int) *B {
 	for len(s.queue) == depth {
 		s.changed.Wait()
 	}
-	if s.queue = append(s.queue, b); len(s.queue) == 1 {
+	if len(s.free) == 0 {
+		s.free = append(s.free, &job[B]{batch: new(B)})
+	}
+	j := s.free[len(s.free)-1]
+	next := j.batch
+	j.batch, s.free = b, s.free[:len(s.free)-1]
+	if !small && s.prepare != nil {
+		j.preparing.Go(func() { s.prepare(b) })
+	}
+	if s.queue = append(s.queue, j); len(s.queue) == 1 {
 		go s.drain()
 	}
-	if n := len(s.free); n > 0 {
-		b, s.free = s.free[n-1], s.free[:n-1]
-		return b
-	}
-	return new(B)
+	return next
 }
 
 func (s *Stage[B]) run() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.queue) > 0 {
-		b := s.queue[0]
+		j := s.queue[0]
 		s.mu.Unlock()
-		s.work(b)
+		j.preparing.Wait()
+		s.work(j.batch)
 		s.mu.Lock()
-		s.queue, s.free = append(s.queue[:0], s.queue[1:]...), append(s.free, b)
+		s.queue, s.free = append(s.queue[:0], s.queue[1:]...), append(s.free, j)
 		if len(s.queue) <= depth/2 {
 			s.changed.Signal()
 		}

@@ -7,14 +7,19 @@ import (
 	"pgregory.net/rapid"
 )
 
-func TestWorkIsDoneOnceAndInOrder(t *testing.T) {
+func TestBatchesArePreparedAndWorkedOnOnceAndInOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var got, want []int
-		s := New(func(b *[]int) { got, *b = append(got, *b...), (*b)[:0] })
+		negate := func(b *[]int) {
+			for i := range *b {
+				(*b)[i] *= -1
+			}
+		}
+		s := NewPrepared(negate, func(b *[]int) { got, *b = append(got, *b...), (*b)[:0] })
 		b := new([]int)
 		for _, n := range rapid.SliceOfN(rapid.IntRange(0, 2*worthwhile), 0, 4*depth).Draw(t, "sizes") {
 			for range n {
-				*b, want = append(*b, len(want)), append(want, len(want))
+				*b, want = append(*b, len(want)), append(want, -len(want))
 			}
 			b = s.Submit(b, n)
 		}

@@ -1,12 +1,11 @@
 package wire
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"perch.example/perch/addr"
 )
@@ -18,25 +17,14 @@ var (
 	ErrUnauthenticated = errors.New("datagram is not sealed with a known key")
 )
 
-// Key is a secret that the whole fleet shares.
-type Key struct {
-	ID     uint8
-	Secret [32]byte
-}
-
-type sealer struct {
-	id   uint8
-	aead cipher.AEAD
-}
-
 // Codec seals and opens one node's datagrams without allocating. It is not safe for concurrent use.
 type Codec struct {
 	self     addr.Locator
-	keys     []sealer
+	cipher   Cipher
+	shared   atomic.Pointer[Cipher] // the same keys, which nothing writes to
 	nonceHi  uint32
 	nonceLo  uint64
 	coder    coder
-	extra    [clearSize + 8]byte
 	messages [typeEnd]Message
 	newest   newest
 }
@@ -57,70 +45,61 @@ func NewCodec(self addr.Locator, keys []Key, entropy io.Reader) (*Codec, error) 
 
 // SetKeys replaces the keys, as NewCodec takes them.
 func (c *Codec) SetKeys(keys []Key) error {
-	if len(keys) == 0 {
-		return errors.New("wire: no datagram key")
+	next, err := newCipher(keys)
+	if err == nil {
+		c.cipher = *next
+		c.shared.Store(next)
 	}
-	sealers := make([]sealer, len(keys))
-	for i, k := range keys {
-		block, err := aes.NewCipher(k.Secret[:])
-		if err != nil {
-			return fmt.Errorf("wire: key %d: %w", k.ID, err)
-		}
-		aead, err := cipher.NewGCM(block)
-		if err != nil {
-			return fmt.Errorf("wire: key %d: %w", k.ID, err)
-		}
-		sealers[i] = sealer{k.ID, aead}
-	}
-	c.keys = sealers
-	return nil
+	return err
 }
+
+// Cipher returns one with the present keys. Unlike the other methods, it may be called at any time.
+func (c *Codec) Cipher() Cipher { return *c.shared.Load() }
 
 // Seal appends to buf the datagram that carries m to one node. A message that breaks the format's
 // limits is the caller's bug, and panics.
 func (c *Codec) Seal(buf []byte, to addr.Locator, m Message) []byte {
 	start := len(buf)
+	buf = c.Encode(buf, m)
+	c.cipher.Encrypt(buf[start:], to)
+	return buf
+}
+
+// Encode is Seal without Cipher.Encrypt, which must follow.
+func (c *Codec) Encode(buf []byte, m Message) []byte {
+	start := len(buf)
 	if c.nonceLo++; c.nonceLo == 0 {
 		c.nonceHi++
 	}
-	buf = append(buf, Version, byte(m.Type()), c.keys[0].id)
+	buf = append(buf, Version, byte(m.Type()), 0)
 	buf = binary.BigEndian.AppendUint32(buf, c.nonceHi)
 	buf = binary.BigEndian.AppendUint64(buf, c.nonceLo)
 	c.coder = coder{buf: buf}
 	u64(&c.coder, &c.self)
 	m.code(&c.coder)
-	buf = c.coder.buf
-	if size := len(buf) - start + tagSize; size > MaxDatagram || c.coder.bad {
+	var tag [tagSize]byte
+	buf = append(c.coder.buf, tag[:]...)
+	if size := len(buf) - start; size > MaxDatagram || c.coder.bad {
 		panic(fmt.Sprintf("wire: invalid %T of %d bytes", m, size))
 	}
-	body := start + headerSize
-	return c.keys[0].aead.Seal(buf[:body], buf[start+clearSize:body], buf[body:], c.associated(buf[start:], to))
+	return buf
 }
 
 // Open decrypts a datagram in place, and sets its Age. The message is valid until the next call.
 func (c *Codec) Open(datagram []byte) (from addr.Locator, m Message, err error) {
-	if len(datagram) < headerSize+senderSize+tagSize || len(datagram) > MaxDatagram {
-		return 0, nil, ErrMalformed
+	if err := c.cipher.Decrypt(datagram, c.self); err != nil {
+		return 0, nil, err
 	}
-	if datagram[0] != Version {
-		return 0, nil, ErrVersion
+	return c.Decode(datagram)
+}
+
+// Decode is Open for a datagram that Cipher.Decrypt has accepted.
+func (c *Codec) Decode(datagram []byte) (from addr.Locator, m Message, err error) {
+	from, m, err = c.decode(Type(datagram[1]), datagram[headerSize:len(datagram)-tagSize])
+	if a, ok := m.(aged); ok {
+		a.age().Old = !c.newest.advance(from, Type(datagram[1]), datagram[clearSize:headerSize])
 	}
-	for _, k := range c.keys {
-		if k.id != datagram[2] {
-			continue
-		}
-		sealed := datagram[headerSize:]
-		plain, err := k.aead.Open(sealed[:0], datagram[clearSize:headerSize], sealed, c.associated(datagram, c.self))
-		if err != nil {
-			break
-		}
-		from, m, err = c.decode(Type(datagram[1]), plain)
-		if a, ok := m.(aged); ok {
-			a.age().Old = !c.newest.advance(from, Type(datagram[1]), datagram[clearSize:headerSize])
-		}
-		return from, m, err
-	}
-	return 0, nil, ErrUnauthenticated
+	return from, m, err
 }
 
 func (c *Codec) decode(t Type, plain []byte) (from addr.Locator, m Message, err error) {
@@ -138,10 +117,4 @@ func (c *Codec) decode(t Type, plain []byte) (from addr.Locator, m Message, err 
 		return 0, nil, ErrMalformed
 	}
 	return from, m, nil
-}
-
-func (c *Codec) associated(header []byte, to addr.Locator) []byte {
-	copy(c.extra[:], header[:clearSize])
-	binary.BigEndian.PutUint64(c.extra[clearSize:], uint64(to))
-	return c.extra[:]
 }
