@@ -1,7 +1,7 @@
 # One TCP stream through a namespace
 
-The aim was to beat wireguard-go, and the goal twice its speed. It is beaten by 1.5 times with CUBIC and by 1.05 to
-1.3 times with BBR. The goal is missed. Every run shared the machine with other jobs, and one build's runs differ by
+The aim was to beat wireguard-go, and the goal twice its speed. It is beaten by 1.5 times with CUBIC and by up to
+1.15 times with BBR. The goal is missed. Every run shared the machine with other jobs, and one build's runs differ by
 up to a factor of two, so the small differences below mean nothing.
 
 ## Where the time goes
@@ -41,15 +41,31 @@ the stages nor the offloads.
 
 ## Against wireguard-go
 
-Two sittings, of three alternating runs of 5 s. The second is in the docs.
+Two sittings, of three alternating runs of 5 s.
 
 | | CUBIC: Perch | wireguard-go | BBR: Perch | wireguard-go |
 |---|---|---|---|---|
 | First | 4.0, 3.3, 5.6 | 2.3, 2.5, 2.7 | 4.6, 4.6, 4.5 | 3.7, 3.6, 3.7 |
 | Second | 5.9, 6.0, 6.1 | 4.1, 4.1, 3.9 | 4.7, 4.0, 3.9 | 4.0, 3.9, 3.0 |
 
+## Many cores
+
+On a faster machine with 16 cores to spare, the lead was gone: wireguard-go encrypts in parallel, and gained more from them. The
+sender's reading goroutine was 90% busy, 60% of that in sealing under the agent's lock. The receiver's was 70% busy, mostly in opening.
+
+So for bulk traffic the codec was split. Under the lock a message is only encoded or decoded. Each large batch is encrypted or
+decrypted by a goroutine of its own, and the batches go on in their first order. Gbit/s, in alternating runs:
+
+| | CUBIC | BBR | CUBIC on 4 cores | On 2 |
+|---|---|---|---|---|
+| wireguard-go | 9.1 to 9.9 | 8.5 to 9.9 | 5.4 to 7.5 | 3.4 to 4.1 |
+| Under the lock | 10.4 to 10.8 | 7.6 to 8.2 | 7.7, 8.4 | 5.3, 6.4 |
+| On many cores; kept | 14.1 to 15.7 | 8.9 to 11.0 | 8.3, 9.2 | 6.5, 6.8 |
+
+The profile then gave a quarter of the reader's time to one store in `pack`, where an address is put together. Comparing
+plain integers in its place gave 15.9 and 15.4 against 15.7 and 15.6, and was dropped.
+
 ## Not built
 
-The library computes a checksum for each segment and verifies it again, though the seal already covers the bytes.
-Our own splitting and joining would drop both, and a copy at each end. Past that, sealing must leave the agent's
-lock and use several cores, as wireguard-go's does.
+The receiver's one writing goroutine is now 85% busy, half of that in the library's joining of segments, which verifies checksums
+that the seal already covers. Our own splitting and joining would drop those, and a copy at each end. iperf3 is nearly as busy.
