@@ -163,13 +163,16 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | The same | 7,000,001 to 7,045,000 | 80 s | 62 h | 444,980 | 1: seed 7006664 |
 | With spares, on 12 cores | 9,000,001 to 9,040,000 | 101 s | 55 h | 397,680 | none |
 | `b1a47ff`: also the two tighter checks and large states | 10,000,001 to 10,100,000 | 167 s | 138 h | 992,227 | none; the longest wait was 1.935 s |
+| `06e93dc` | 11,000,001 to 11,150,000 | 245 s | 207 h | 1,497,439 | 1: [a receipt for an earlier agent](subscriptions.md) |
+| The same | 12,000,001 to 12,100,000 | 171 s | 138 h | 998,246 | none |
+| `5bfdb38` | 13,000,001 to 13,100,000 | 170 s | 138 h | 992,958 | none |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
 one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
 it now [sends the packet again](spares.md) when that happens.
 
-In none of these runs did the product break a rule other than the 2 s promise and, once, the time to fence. Before spares, most long runs ended in a stall or two, at about 1 in 100,000.
+In none of these runs did the product break a rule other than the 2 s promise and, once each, the time to fence and a bulletin's completeness. Before spares, most long runs ended in a stall or two, at about 1 in 100,000.
 
 ## What it missed
 
