@@ -36,3 +36,18 @@ four routers. Letting 4 ms of starts share a round, on `rack-drain.yaml` with se
 |---|---|---|
 | each start alone | 3.4, 2.5, 2.8, 5.8 and 2.8, 2.9, 3.6, 3.9 | 15, 15 |
 | in groups | 2.0, 2.6, 2.1, 4.5 and 2.1, 2.1, 2.3, 2.9 | 13, 13 |
+
+**A window in place of the pace by hosts; not kept.** The pace assumes that no host has subscribed, so 40,000 hosts drain at 300 moves a second.
+We tried 2,500 a second, held back only while 512 of the drains' moves were unannounced, as single moves are. Drains had a window of their own, so that
+they could not starve single moves. The runs were in pairs, on one set of [separate machines](../docs/scale.md#across-machines), and all exited 0 with no retransmission.
+
+| `kestrel.yaml` | | p99 stall of the worst group, ms | A commit's p99, ms | The drain, s |
+|---|---|---|---|---|
+| As it is; seeds 1421, 1422 | pace | 5.4, 4.7 | 24, 19 | 30.2 |
+| | window | 4.6, 4.7 | 26, 22 | 30.2 |
+| Without `over: 30s`; seeds 1411 to 1413 | pace | 4.9, 4.5, 4.8 | 27, 27, 29 | 10.2 |
+| | window | 8.7, 8.2, 6.9 | 331, 123, 120 | 1.8, 1.5, 1.5 |
+
+Seeds 1411 and 1412 were built on 2974e2b, and the rest on a9efda8. The scenario as it is asks for 100 moves a second, so neither rule binds and it cannot tell them apart.
+Where they do bind, the window drains six times as fast and stalls the `outbound` streams 1.4 to 1.8 times as long, in every pair. The stall matters more, and 10 s is well within the
+minute that a rack may take. By the code, the window also counts only routers in reach, so it would open just when they are all overloaded. Ten racks, and a fleet that has not subscribed, were not run with it.

@@ -1,6 +1,6 @@
 # Herds, and the fleet on separate machines
 
-The scenarios are those of [scale](../docs/scale.md#herds), and each run was made once. Restarting every router, and healing a rack, passed
+The scenarios are those of [scale](../docs/scale.md#herds), and each run was made once unless a table lists several. Restarting every router, and healing a rack, passed
 as they were. Starting 10,000 hosts at once did not.
 
 ## Every host was sent a quarter of the table
@@ -71,9 +71,9 @@ depths showed it at once.
 
 The two builds ran on different sets of machines. The fourth row gave the cause away: for the 18 s in which that one router was inviting, some misses took 128 ms.
 
-## Still open
+## Commits still waited for seconds
 
-The herd of cold hosts has been run twice since, with very different results:
+Two later runs of the cold hosts disagreed:
 
 | | Before 44e251e | 5e18ff8, on busier machines |
 |---|---|---|
@@ -82,10 +82,7 @@ The herd of cold hosts has been run twice since, with very different results:
 | Turned away by the store | 4,881 | 46,643 |
 | CPU seconds of the store | 76 | 235 |
 
-Warm streams carried on in both. The second looks like the first failure above, in which hosts that are turned away come back and keep the replicas
-saturated, but its logs were not kept and a regression is not ruled out.
-
-One Xeon machine of 32 cores is too small for this herd: every run exited 1, with stalls and no loss.
+One Xeon machine of 32 cores was too small for this herd: every run exited 1, with stalls and no loss.
 
 | | First release | b98a56e | b98a56e with `GOGC=100` |
 |---|---|---|---|
@@ -93,7 +90,39 @@ One Xeon machine of 32 cores is too small for this herd: every run exited 1, wit
 | Longest commit; moves with no answer | 4.2 s; 2 | 7.6 s; 14 | 9.7 s; 81 |
 | Times that a leader stepped down | 0 | 2 | 3 |
 
-So the collector's new pace is not the cause, and commits may really have become slower. A third of the replicas' time was TLS
+So the collector's new pace was not the cause. A third of the replicas' time was TLS
 handshakes, and 86,000 were turned away: a host whose registration is slow asks the other replicas who leads, which is probably what saturates those too.
 Routers, short of the leader's statuses, stopped and started serving 389 times; by the code, each lapse reshuffles hosts and ends their subscriptions.
-Not yet tried: hosts that ask no second replica while the first answers, and routers that keep their share through a short lapse.
+
+**Problem.** The herd's cost grew as the replicas slowed. Each host shook hands with a random replica and then the leader, and with all five once they
+were slow. And any bound on handshakes at once still keeps every core busy, so the log's messages wait behind them.
+
+**Choice.** Handshakes get a share of the processor (ba307bf), and any replica passes a registration on, so a host needs one handshake (9e6eb73).
+The two were measured only together, against 135d524, in alternate runs on one set of machines with the same seeds. Every run exited 0, and every move had an answer.
+
+| Replicas have | Build | Longest commit, s | Last host back, s | Turned away | Store's CPU, s | Largest replica, MiB |
+|---|---|---|---|---|---|---|
+| 3 cores | 135d524 | 1.1, 1.3, 1.3 | 9.7, 8.6, 12.8 | 5,315 to 6,666 | 50 to 55 | 411 to 419 |
+| | 2974e2b | 0.39, 0.41, 0.38 | 4.0, 4.1, 3.1 | 182 to 634 | 29 to 33 | 222 to 249 |
+| 1 core | 135d524 | 0.65, 1.1 | 15.8, 25.4 | 10,519, 38,422 | 55, 82 | 385, 515 |
+| | 2974e2b | 0.38, 0.45 | 6.6, 11.9 | 4,004, 5,084 | 29, 38 | 213, 300 |
+| 3 cores and six busy loops | 135d524 | **8.9** | 27.5 or more | 44,304 | 86 | 548 |
+| | a9efda8 | 0.59 | 10.4 | 3,848 | 38 | 305 |
+
+The same old build comes close to both of the earlier results, so the machines are enough to explain the difference. Fewer cores did not bring the failure back, and cores that
+others take did: the median commit was then 4.2 s, against 22 ms now. Turns that are spaced by the time that they take slow down on such a machine.
+
+| Alternative (not built) | Why not |
+|---|---|
+| A fixed rate of handshakes | One that is safe beside the busy loops wastes a quiet machine. |
+| Hosts ask no second replica while the first answers, and still call the leader | Every host's handshake still falls on the one replica whose delay holds up commits. |
+| Routers keep their share through a short lapse | It treats a symptom. With the store responsive, no router's sockets held over 400 KiB, against 4.9 MiB. |
+
+**Found in review.** A host stayed with a replica for as long as it answered "unknown", so one whose relayed calls the leader always dropped would have kept it
+for ever. It now leaves after three. And a host that an older leader had turned away shook hands with every other follower before going back.
+
+## Still open
+
+- The longest commit is about 0.4 s even on quiet machines. It is probably the 300 ms that a commit waits for bulletins, which was not traced.
+- A herd of older hosts against new replicas passes through the leader's turns alone. It was not measured, since a benchmark runs one build.
+- The herd has not been run again on one machine.
