@@ -166,6 +166,7 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | `06e93dc` | 11,000,001 to 11,150,000 | 245 s | 207 h | 1,497,439 | 1: [a receipt for an earlier agent](subscriptions.md) |
 | The same | 12,000,001 to 12,100,000 | 171 s | 138 h | 998,246 | none |
 | `5bfdb38` | 13,000,001 to 13,100,000 | 170 s | 138 h | 992,958 | none |
+| `ea0896a` | 14,000,001 to 14,030,000 | 50 s | 41 h | 295,620 | 2: [stalls](spares.md#does-it-work) |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the

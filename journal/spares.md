@@ -24,7 +24,7 @@ The figures of the early runs were not kept, so most rows have none.
 | Take any router that is not yet silent | The slowest streams had sent a packet and its hedge to two dead routers that were already under watch. | One that has owed an answer for 5 ms comes second. |
 | Leave a silent host until its next ping | Others of the slowest had waited for that ping. | An unanswered packet tries the host once. |
 | Look at spares again when a silent node returns | No script or run needed it. | Removed. |
-| Try silent routers on chance | It added to an overload. | Only a first hedge and the roll call do. |
+| Try silent routers on chance | It added to an overload. | Only a first hedge and the roll call do, or an unanswered packet beside a stranded router. |
 | Count any later packet from the task as the answer | It could belong to another stream, and the one that had backed off waited for its timeout. | Only one within 5 ms counts. |
 | Search all spares for each arriving packet | The relay benchmark lost a seventh of its rate. | Only the young ones are searched. |
 | One list for all spares | Each answer walked the others. | A direct packet's spare hangs on its host's watch. |
@@ -75,3 +75,10 @@ Seed 7006664 passes, with a longest wait of 546 ms. That shows little, since it 
 
 One gap is known. In seed 10026712 a packet reached a host that was starting again, and was lost. The host answered the ping 50 ms later, which
 discarded the spare, and the stream waited 1.935 s in all. A pong does not say that its sender has restarted. That is not built.
+
+Two stalls came after 498,000 seeds without one. Tests in `internal/agent` failed before each fix.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 14002945 | One router was stranded and cut off from the task's host. The other could not finish catching up, so it ignored pings, and was never tried. | If the best router is stranded, a packet that stays unanswered goes on to silent ones. Doing so at the first hedge broke two scripts, which allow no packet to a dead router while the stranded one delivers. |
+| 14008538 | The task's old host could not hear the sender, and kept repeating the requests of other moves to it. Each counted as a sign of reach. | A move's requests do not count. Its tasks' packets still do, since doubting them takes pings between all busy peers. |

@@ -79,7 +79,11 @@ func (a *Agent) hedge(now time.Time, c *spare) {
 	} else if !first && best == silent { // as they all seem to an overloaded host
 		return
 	}
-	for tier := best; tier >= min(best, slow); tier-- { // a slow router may be the only other
+	worst := min(best, slow) // a slow router may be the only other
+	if best == stranded && !first && c.awaited {
+		worst = silent // one that cannot finish catching up ignores pings, and yet forwards
+	}
+	for tier := best; tier >= worst; tier-- {
 		for i := 0; i < len(a.routers) && want > 0; i++ {
 			if r := a.routers[(next+i)%len(a.routers)]; a.standing(now, r) == tier && a.sendVia(now, r, &c.data, &c.trip) {
 				a.stats.Hedged++

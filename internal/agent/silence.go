@@ -122,8 +122,8 @@ func (a *Agent) showsReach(from addr.Locator, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Data:
 		return !m.Old && m.Flags&wire.FlagRouted == 0
-	case *wire.Handoff:
-		return !m.Old
+	case *wire.Handoff: // a source repeats its requests most when it cannot hear the answers
+		return !m.Old && m.Step != wire.StepPrepare && m.Step != wire.StepChunk && m.Step != wire.StepRelease
 	case *wire.Ping:
 		return !m.Old
 	case *wire.Hints:

@@ -92,3 +92,33 @@ func TestLateRedirectsDoNotDoubleAHostsMisses(t *testing.T) {
 		t.Errorf("%d misses in a second drew %d hedges", misses, n)
 	}
 }
+
+// A router that cannot finish catching up ignores pings, and yet forwards.
+func TestAMissTriesASilentRouterBesideAStrandedOne(t *testing.T) {
+	r := newRig(t)
+	port := r.hosts[hostC].guests[peer.ID].port
+	port.Send(r.now, 9, nil)
+	r.run(2 * time.Second)
+	r.inject(router1, hostC, &wire.Ping{Reply: true, Stranded: true})
+	r.outside = nil
+	port.Send(r.now, 9, nil)
+	r.run(2 * verdictAfter)
+	if sent := sentOutside[*wire.Data](r); len(sent) != 2 || sent[0].to != router1 || sent[1].to != router2 {
+		t.Errorf("the packet went %v", sent)
+	}
+}
+
+// A host that cannot hear this one keeps asking it to take tasks.
+func TestAMovesRequestsDoNotHideADeafHost(t *testing.T) {
+	r := newRig(t)
+	r.lose = func(from, to addr.Locator, _ wire.Message) bool { return from == hostC && to == hostA }
+	r.say("lost")
+	for range 10 {
+		r.inject(hostA, hostC, &wire.Handoff{Move: moveID, Step: wire.StepPrepare})
+		r.inject(hostA, hostC, &wire.Handoff{Move: moveID, Step: wire.StepChunk})
+		r.run(20 * time.Millisecond)
+	}
+	if len(sentOutside[*wire.Data](r)) == 0 {
+		t.Error("the packet never went to a router")
+	}
+}
