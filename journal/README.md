@@ -19,6 +19,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [api-and-client](api-and-client.md) | One service for gRPC and JSON, and telling refused from unknown |
 | **Routers and hosts** | |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
+| [spares](spares.md) | Why a host sends an unanswered packet again, what failed, and what it costs |
 | [idle-senders](idle-senders.md) | Bulletins, against their rivals |
 | [subscriptions](subscriptions.md) | Telling only the hosts that have a task cached |
 | [router-freshness](router-freshness.md) | How a router knows that it is current |

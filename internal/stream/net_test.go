@@ -39,19 +39,27 @@ type datagram struct {
 
 // node is a task. It records what it is told, by stream.
 type node struct {
-	net   *network
-	id    addr.ID
-	host  *Host
-	ep    *Endpoint
-	skew  time.Duration // of its host's clock
-	held  []datagram
-	ends  map[ID]*end
-	order []*end
-	timer time.Duration // when its own timer is due, unless zero
+	net      *network
+	id       addr.ID
+	host     *Host
+	ep       *Endpoint
+	skew     time.Duration // of its host's clock
+	held     []datagram
+	ends     map[ID]*end
+	order    []*end
+	segments map[segmentName]string // what each held when it was first sent
+	timer    time.Duration          // when its own timer is due, unless zero
 
 	onAccept   func(s *Stream)
 	onMessage  func(s *Stream, msg []byte)
 	onWritable func(s *Stream)
+	onPacket   func() // before the flush that follows it, as when a task's timer is due too
+}
+
+type segmentName struct {
+	key         key
+	dialerEpoch uint32 // a restarted one uses its numbers again
+	seq         uint64
 }
 
 type end struct {
@@ -160,11 +168,16 @@ func (x *node) receive(d datagram) {
 		x.held = append(x.held, d)
 		return
 	}
-	x.do(func() { x.ep.Receive(d.from, d.epoch, d.payload) })
+	x.do(func() {
+		if x.ep.Receive(d.from, d.epoch, d.payload); x.onPacket != nil {
+			x.onPacket()
+		}
+	})
 }
 
 func (x *node) restart(epoch uint32) {
 	x.ep, x.ends, x.order = New(x.host, x, epoch), map[ID]*end{}, nil
+	x.segments = map[segmentName]string{}
 	x.ep.Resume(x.now())
 }
 
@@ -262,6 +275,13 @@ func (x *node) Transmit(to addr.ID, payload []byte) {
 	if !d.packet.parse(d.payload) || len(payload) > wire.MaxPayload {
 		n.t.Fatalf("sent a bad packet of %d bytes: %x", len(payload), payload)
 	}
+	if p := &d.packet; isData(p) {
+		name := segmentName{makeKey(to, p.number, p.has(flagDialer)), p.epoch, p.seq}
+		if p.has(flagDialer) {
+			name.dialerEpoch = x.ep.epoch
+		}
+		x.wantUnchanged(name, string(append([]byte{p.flags & flagFinal}, p.data...)))
+	}
 	n.log = append(n.log, d)
 	delays := []time.Duration{ms}
 	if n.route != nil {
@@ -270,6 +290,14 @@ func (x *node) Transmit(to addr.ID, payload []byte) {
 	for _, delay := range delays {
 		n.inject(d, delay)
 	}
+}
+
+// wantUnchanged checks that every copy of a segment is the same, since the peer may take any of them.
+func (x *node) wantUnchanged(name segmentName, content string) {
+	if first, again := x.segments[name]; again && first != content {
+		x.net.t.Fatalf("segment %v has changed since it was first sent", name)
+	}
+	x.segments[name] = content
 }
 
 func (x *node) Accept(s *Stream) {

@@ -147,9 +147,11 @@ func (s *Stream) onChallenge(p *packet) {
 		s.abort(ErrTimeout)
 		return
 	}
+	f.cookie, f.recovery, s.cwnd, s.threshold = p.cookie, recovery{}, initialWindow, window
+	f.inPipe, f.lost, f.retries, f.silence, f.retryAt = f.sent, 0, 0, 0, never
+	// The segments stay sent, so that nothing is added to them: their first copies may yet arrive.
 	for i := range f.sent {
 		f.out.at(i).marks &= final
+		s.sendSegment(i)
 	}
-	f.cookie, f.recovery, s.cwnd, s.threshold = p.cookie, recovery{}, initialWindow, window
-	f.sent, f.inPipe, f.lost, f.retries, f.silence = 0, 0, 0, 0, 0
 }

@@ -69,7 +69,7 @@ func (m *model) settle() {
 	m.net.heal()
 	for range 3 {
 		for _, x := range m.net.nodes {
-			if x.onMessage = nil; !x.ep.running {
+			if x.onMessage, x.onPacket = nil, nil; !x.ep.running {
 				x.thaw()
 			}
 			x.do(func() {
@@ -115,6 +115,13 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 		for _, x := range m.net.nodes {
 			if rapid.Bool().Draw(t, "restarted") {
 				x.restart(2)
+			}
+			x.onPacket = func() {
+				for s := range x.ep.Streams() {
+					if s.opening() && m.rng.IntN(10) == 0 {
+						m.send(x, s, 10)
+					}
+				}
 			}
 			x.onMessage = func(s *Stream, msg []byte) {
 				switch n := m.rng.IntN(100); {

@@ -181,6 +181,30 @@ func TestRestartedPeer(t *testing.T) {
 	})
 }
 
+func TestMessageSentWithAChallengeSurvivesALateOpening(t *testing.T) {
+	n, a, b := pair(t)
+	b.restart(2)
+	n.route = func(d datagram) []time.Duration {
+		switch p := d.packet; {
+		case p.kind == kindOpen && p.seq == 1 && p.cookie == 0: // after the stream has opened
+			return []time.Duration{5 * ms}
+		case p.kind == kindOpen && p.seq == 1:
+			return []time.Duration{10 * ms}
+		}
+		return []time.Duration{ms}
+	}
+	e := a.dial(b.id, "first")
+	a.send(e, "second")
+	a.onPacket = func() {
+		a.onPacket = nil
+		a.queue(a.ep.Stream(e.id), []string{"third"})
+	}
+	n.run(time.Second)
+	a.send(e, "fourth")
+	n.run(time.Second)
+	b.want(b.order[0], "first", "second", "third", "fourth")
+}
+
 func TestPeerThatBreaksTheProtocol(t *testing.T) {
 	for name, p := range map[string]packet{
 		"acknowledges the future": {ack: 9},
