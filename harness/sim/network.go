@@ -221,9 +221,12 @@ func (w *world) deliver(p *packet) {
 	default:
 		w.receive(n.now(), p)
 		// A real loop often reads several datagrams before it flushes.
-		if w.chance(0.1) {
+		switch {
+		case w.batchFor > 0:
+			n.wake(time.Microsecond + w.upTo(w.batchFor))
+		case w.chance(0.1):
 			n.wake(50 * time.Microsecond)
-		} else {
+		default:
 			n.settle()
 		}
 	}

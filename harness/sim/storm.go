@@ -18,7 +18,7 @@ func (w *world) explore() {
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
 	})
 	w.habitOf, w.badDisks, w.haunted = w.randomHabits(), w.chance(0.6), w.chance(0.15)
-	w.outlive = w.chance(0.25)
+	w.outlive, w.batchFor = w.chance(0.25), pick(w, 0, 0, 0, 0, 2*ms, 10*ms)
 	if w.chance(0.4) {
 		w.note(nil, "ALL BULLETINS ARE LOST")
 		w.filters = append(w.filters, func(_ *packet, m wire.Message) bool { return m == nil || m.Type() != wire.TypeBulletin })

@@ -52,6 +52,7 @@ type world struct {
 	healed   bool
 	// A fault lasts from shortestFault to 4 s, and for siege on top.
 	shortestFault, siege time.Duration
+	batchFor             time.Duration // if set, nodes read for up to this long before they act on timers and flush, as busy ones do
 
 	trace       *tracer // nil unless one was asked for
 	fingerprint uint64
