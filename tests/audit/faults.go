@@ -124,6 +124,7 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 		on("the last holder of a commit returns with an empty disk", amnesia(record.EmptyDisk, r.IntN(2) == 0)),
 		on("the last holder of a commit returns with a damaged disk", amnesia(record.DamagedDisk, r.IntN(2) == 0)),
 		on("the leader is removed from the store, and joins it again", func(rs []*node) { f.rejoin(rs[0]) }),
+		on("a replica is replaced, and at once it and the leader lose power", f.replace),
 		on("the whole store loses power, and the leader's disk is bad", func(rs []*node) {
 			undo := f.powerOff(rs...)
 			f.swapDisk(rs[0], pick(r, badDisks...))
@@ -252,13 +253,36 @@ func (f *fleet) fence(n *node, heal func()) {
 func (f *fleet) rejoin(n *node) {
 	f.operate("replica", "remove", n.locator())
 	start := f.powerOff(n)
-	f.swapDisk(n, record.EmptyDisk)
 	f.await("a move by the smaller store", record.Now(), committedMove)
+	f.join(n, start)
+	f.operate("replica", "add", n.locator())
+}
+
+// replace gives a follower's seat to the spare, and leaves a bare majority of the new members, which is
+// none of the old. It then gives the seat back.
+func (f *fleet) replace(rs []*node) {
+	leader, old := rs[0], rs[1]
+	f.onHosts.Lock() // whose faults delay datagrams, and the others must have heard of the change
+	defer f.onHosts.Unlock()
+	startRest := f.powerOff(rs[2:][:len(rs)/2-1]...)
+	f.join(f.spare, func() { f.start(f.spare) })
+	f.operate("replica", "replace", old.locator(), f.spare.locator())
+	startLeader, startOld := f.powerOff(leader), f.powerOff(old)
+	f.await("a move by the new members", record.Now(), committedMove)
+	startLeader()
+	startRest()
+	f.join(old, startOld)
+	f.operate("replica", "replace", f.spare.locator(), old.locator())
+	f.powerOff(f.spare)
+}
+
+// join starts a replica as a newcomer, with an empty disk.
+func (f *fleet) join(n *node, start func()) {
+	f.swapDisk(n, record.EmptyDisk)
 	argv := n.argv
 	n.argv = append(slices.Clone(argv), "--join")
 	start()
 	n.argv = argv
-	f.operate("replica", "add", n.locator())
 }
 
 // operate repeats a perch command until it succeeds.

@@ -50,6 +50,7 @@ type fleet struct {
 
 	replicas, routers, hosts []*node
 	scheduler, operator      *node
+	spare                    *node // a replica that is no member, and off
 
 	onRouters, onHosts sync.Mutex // held while a fault strikes them
 	onOperator         sync.Mutex
@@ -129,10 +130,14 @@ func (f *fleet) build(seed uint64) {
 		last++
 		return &node{name: name, ip: netip.AddrFrom4([4]byte{192, 0, 2, last}), argv: append(argv, "--cluster", keys)}
 	}
+	addReplica := func(name string) *node {
+		n := add(name, f.perch, "store")
+		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--runtime-dir", f.path(n, "run"))
+		return n
+	}
 	var replicas []string
 	for i := range 3 + seed%2*2 {
-		n := add(fmt.Sprint("replica", i), f.perch, "store")
-		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--runtime-dir", f.path(n, "run"))
+		n := addReplica(fmt.Sprint("replica", i))
 		f.replicas, replicas = append(f.replicas, n), append(replicas, n.locator())
 	}
 	for i := range 3 {
@@ -147,7 +152,7 @@ func (f *fleet) build(seed uint64) {
 		f.hosts = append(f.hosts, n)
 	}
 	f.scheduler = add("scheduler", self, "scheduler", "--record", f.dir, "--hosts", strconv.Itoa(len(f.hosts)), "--seed", fmt.Sprint(seed))
-	f.operator = add("operator")
+	f.operator, f.spare = add("operator"), addReplica("spare")
 	fmt.Printf("Seed %d: %d replicas, %d routers, %d hosts\n", seed, len(f.replicas), len(f.routers), len(f.hosts))
 
 	setUp := func(args ...string) {

@@ -146,7 +146,11 @@ func (p *probe) Closed(s *host.Stream, err error) {
 }
 
 func (p *probe) Checkpoint() ([]byte, error) {
-	p.Ballast = make([]byte, p.env.ID()%4*4096)
+	size := p.env.ID() % 4 * 4096
+	if p.env.ID()%8 == 0 {
+		size = 100_000 // a source copies such states one at a time
+	}
+	p.Ballast = make([]byte, size)
 	return json.Marshal(p.probeState)
 }
 
