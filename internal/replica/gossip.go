@@ -27,7 +27,24 @@ type peer struct {
 	raftID  uint64  // the sender of its last Raft message
 	report  *report // nil until it has sent one
 	heard   time.Duration
+	runs    [4]position // of the last processes heard there, the latest first
 	comparison
+}
+
+type position struct{ run, serial uint64 }
+
+// advance reports whether a report is the newest of its process. Runs have no order, so an earlier process's late
+// report can pass for a restart, but only once.
+func (p *peer) advance(r *report) bool {
+	i := slices.IndexFunc(p.runs[:], func(seen position) bool { return seen.run == r.run })
+	if i < 0 {
+		i = len(p.runs) - 1
+	} else if r.serial <= p.runs[i].serial {
+		return false
+	}
+	copy(p.runs[1:], p.runs[:i])
+	p.runs[0] = position{r.run, r.serial}
+	return true
 }
 
 type gossip struct {
@@ -78,7 +95,7 @@ func (c *Core) alive(m roster.Member) bool {
 
 func (c *Core) receiveReport(from addr.Locator, r *report) {
 	p := c.peer(from)
-	if p == nil || p.report != nil && p.report.run == r.run && p.report.serial > r.serial {
+	if p == nil || !p.advance(r) {
 		return
 	}
 	if p.report == nil || p.report.run != r.run || p.report.era != r.era {

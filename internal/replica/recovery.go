@@ -25,8 +25,8 @@ import (
 //  5. The others fetch it, and Raft starts on each as it arrives.
 
 const (
-	// stopAfter keeps a voter from giving up its id over one late report.
-	stopAfter = 4 * beat
+	// stopAfter keeps a voter from giving up its id over one late report, even if the next true one is lost.
+	stopAfter = 2*reportEvery + 2*beat
 	// Raft can be stuck with a majority on paper, if ids are lost while replicas differ
 	// on the roster. After stuckAfter with all present and no leader, they stop too.
 	stuckAfter = 5 * time.Second

@@ -232,3 +232,39 @@ func TestAdoptedCommandsAreOnRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestLateReportsOfEarlierProcessesStopNobody(t *testing.T) {
+	w, _, _ := runningWorld(t, 3)
+	old := map[*node][]byte{}
+	w.drop = func(from, _ *node, m message) bool {
+		if r, ok := m.(*report); ok && old[from] == nil {
+			old[from] = encodeMessage(r)
+		}
+		return false
+	}
+	for range 2 {
+		powerOff(w.nodes...)
+		start(w.nodes...)
+		w.commit()
+		w.settle()
+	}
+
+	slowElection := func(_, _ *node, m message) bool { return isRaft(m) }
+	w.drop = slowElection
+	crash(w.leader())
+	// By the old reports all three are present, and two have lost their ids. The second time they are known to be old.
+	for _, silence := range []time.Duration{reportEvery + beat, freshFor} {
+		w.run(time.Second)
+		w.drop = func(_, _ *node, _ message) bool { return true }
+		w.run(w.delay)
+		for _, from := range w.nodes {
+			for _, to := range w.except(from) {
+				to.receive(0, from, old[from])
+			}
+		}
+		w.run(silence)
+		w.drop = slowElection
+	}
+	w.drop = nil
+	w.commit()
+}
