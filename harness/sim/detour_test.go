@@ -45,6 +45,22 @@ func TestEmptyRouterCatchesUpThroughHosts(t *testing.T) {
 	})
 }
 
+// The sender is cut off from the store too. Its task's move cannot commit, so its packets name the host that it left.
+func TestEmptyRouterCatchesUpThroughTheHostThatAPacketNames(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {
+		x, y, r := s.start(s.a), s.start(s.c), s.routers[0]
+		s.move(x.id, s.b, forever)
+		s.untilSent(step(wire.StepRelease))
+		mend := s.part(append(nodesOf(s.b), r.node), nodesOf(s.stores...))
+		s.run(time.Second)
+		r.crash(emptyDisk)
+		r.start()
+		s.say(s.newFlow(x, y.id))
+		s.run(10 * time.Second)
+		mend()
+	})
+}
+
 // Its only caller is cut off from the store too.
 func TestEmptyRouterCatchesUpThroughAHostThatItsCallerKnows(t *testing.T) {
 	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {

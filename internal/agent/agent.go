@@ -118,6 +118,8 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.silence.noteStranded(from)
 	} else if a.showsReach(from, m) {
 		a.heard(now, from)
+	} else if m.Type() == wire.TypeHandoff {
+		a.silence.meet(from)
 	}
 	switch m := m.(type) {
 	case *wire.Data:

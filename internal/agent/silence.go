@@ -87,6 +87,13 @@ func (s *silence) sighting(node addr.Locator) *sighting {
 	return &s.recent[addr.Mix(0, uint64(node))%uint64(len(s.recent))]
 }
 
+// meet remembers a host as an acquaintance, and no more: it may not hear this one.
+func (s *silence) meet(host addr.Locator) {
+	if last := s.sighting(host); last.node != host {
+		*last = sighting{node: host}
+	}
+}
+
 // send sends a message that shows its receiver to be dead if nothing comes back, and returns the watch, if any.
 func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) *watch {
 	a.cfg.Sender.Send(to, m)
