@@ -151,6 +151,52 @@ was then run alternately on four machines to compare builds, and its longest sta
 to 0.9 s with 11efcd3. At b98a56e one seed of ten failed too (4002): 41 messages stalled, for up to 2.7 s. Those that the report
 names had an end on one host, which was already behind before the moves at 7 s.
 
+## A fourth reading
+
+Another model read the tests that had changed, and stopped its runs when it found the first row. The verdict on d204841 is a fifth model's.
+
+| Change | Found |
+|---|---|
+| 764b4c0 replaced `TestEmptyRouterCatchesUpThroughTheHostThatAPacketNames` with an easier script, while it still passed. | That hid a regression in cadef02, on 20 of 20 seeds. c9eb9f4 restores the script and fixes the product. |
+| A caller that has heard from no host cannot help an empty router at all. | It was so at 135d524 too. The guarantees now state it. |
+| d204841 replaced a failing script about routers' last words with a version that has one dead router. | The old one was wrong: it withheld every packet after 190 ms, spares included, and two dead routers take about 220 ms to find. The new one is weaker, since it no longer meets two in a row. With two dead, nothing withheld, and a packet that no stream repeats, 30 of 30 trials delivered within 221 ms, before that commit, after it and at c9eb9f4. So it hid no bug, but that script has no such case now. |
+| The pace check in `drain_test.go` times a move at its commit, not when a follower hears of it. | It is 0.2 ms looser. |
+| The trace tests have a new set-up. | It no longer tries a lagging follower. |
+| The bulletin tests, and aab4708 | As strict, or stricter. |
+| The benchmark tears dead hosts down one at a time. | That lowers stalls with no change to the product. |
+| The benchmark's hosts get short time slices. | So does `perch host`, but embedded agents do not by default. |
+
+## On separate machines, at c9eb9f4
+
+Fifteen machines, with the faults' times taken from heartbeats as before. [The results](../docs/audit.md#results) include 24 seeds on one machine.
+
+| Run | Commits of moves | Drains | Faults that struck in mid-drain | Verdict |
+|---|---|---|---|---|
+| 333 s | 2,957 | 105 | 21 of 29 | Held |
+| 88 s | 727 | 27 | 5 of 7 | Broken, by one read |
+
+The first run was also to kill the leader just after `replica replace`, and did not. The leader's machine sent the same command, and
+repeated it after exit 3, as the docs advise. But a replacement that has already happened is also refused with exit 3 ("is a member
+already"), so that loop never ends. The second run was made for this fault. With a third replica already dead, the old replica was
+stopped and the leader killed within about 30 ms of the command's return. The three that were left had a leader 0.3 s later.
+
+### One read at the edge of a power cut
+
+In the second run the whole store lost power, and the check "without a majority, moves are refused" failed on one read. Its answer was right.
+These times are by the scheduler's clock, in milliseconds past one second.
+
+| Time | |
+|---|---|
+| 96 | The outage starts, according to the record. The judge allows 50 ms for clocks. |
+| 101, 111, 124 | The last heartbeats of three followers arrive. Each died within the next 40 ms. |
+| 154 to 159 | The read. |
+| 161, 452 | The last heartbeats of the leader and the fourth follower arrive. |
+| From 192 | No call succeeds until the store is back. |
+
+The record took the third follower's last heartbeat for its death, by a clock that was 34 ms behind. It really died between 124 and 164, so
+the recorded outage is wider than the true one. That is the likely cause, but nothing shows that the follower was alive at 154. The times
+were not corrected, and the run was not repeated. One router's clock was 69 ms behind the scheduler's, so 50 ms was too little for these machines.
+
 ## Reading the benchmark
 
 A move that is reported both to its caller and by a drain had come to be counted once, after a scenario failed on
