@@ -197,6 +197,33 @@ The record took the third follower's last heartbeat for its death, by a clock th
 the recorded outage is wider than the true one. That is the likely cause, but nothing shows that the follower was alive at 154. The times
 were not corrected, and the run was not repeated. One router's clock was 69 ms behind the scheduler's, so 50 ms was too little for these machines.
 
+### The same faults, timed to 2 ms
+
+Another model checked that account against the record, and found the method wrong. The third follower's last heartbeat reached the scheduler
+28 ms after the outage was said to have begun. Even with true clocks, a last heartbeat is the earliest that a machine can have died, and the
+check needs the latest. That verdict stays as it is. A new method was fixed before one more run, which was judged once, by the same judge.
+
+| | Before | Now |
+|---|---|---|
+| Heartbeats | Every 40 ms | Every 2 ms, logged in memory that outlives the cut. 99% of gaps were at most 2.2 ms, and the longest was 19. |
+| Clocks | Each machine's own | Set to the scheduler's at the start, and compared with it 20 times a second. Each fault's time is corrected by the quickest round trip of the nearest 2 s. |
+| A fault starts | At the last heartbeat | When the first missing one was due. For a majority, that is on the third replica to go. |
+| A power cut ends | At the first new heartbeat, 0.1 to 0.2 s after the launch | Just before the process is launched. A pause ends at the next heartbeat. |
+| `-skew` | 50 ms, assumed | The clocks' measured spread, rounded up to 5 ms and kept between 10 and 50. They drifted 18.9 ms apart, so 20. |
+
+Links were not measured, since no fault divided the replicas or cut off a host. Every promise held, at c9eb9f4 on fifteen new machines of two cores.
+
+| In 409 s | |
+|---|---|
+| Load | 3,408 commits of moves, and 114 drains. 90 messages took over 2 s with an excuse. |
+| Power cuts of the store | 14 of all five replicas, one of four and four of three. 12 of the 19 struck in mid-drain. |
+| Other faults | `replica replace` with a replica dead, and within 10 ms the old one stopped and the leader killed; the only router back empty and cut off from the store for 11 s; pauses of a host, a router and a majority; a host's power cut. |
+| Calls made and answered without a majority | 2,522, and none succeeded. 46 calls began in an outage's first 60 ms. |
+| The last call to succeed before an outage | It began at least 6 ms before the recorded start, so none needed the allowance for clocks. |
+
+This supports the account but does not repeat the case. In the broken run the leader's last heartbeat came 37 ms after the third follower's.
+Here the leader outlived the majority by 7 ms at most, and no read began in that time. A run that spares the leader would try that.
+
 ## Reading the benchmark
 
 A move that is reported both to its caller and by a drain had come to be counted once, after a scenario failed on
