@@ -217,12 +217,12 @@ Links were not measured, since no fault divided the replicas or cut off a host. 
 |---|---|
 | Load | 3,408 commits of moves, and 114 drains. 90 messages took over 2 s with an excuse. |
 | Power cuts of the store | 14 of all five replicas, one of four and four of three. 12 of the 19 struck in mid-drain. |
-| Other faults | `replica replace` with a replica dead, and within 10 ms the old one stopped and the leader killed; the only router back empty and cut off from the store for 11 s; pauses of a host, a router and a majority; a host's power cut. |
+| Other faults | `replica replace` with a replica dead, and within about 20 ms the old one stopped and the leader killed; the only router back empty and cut off from the store for 11 s; pauses of a host, a router and a majority; a host's power cut. |
 | Calls made and answered without a majority | 2,522, and none succeeded. 46 calls began in an outage's first 60 ms. |
 | The last call to succeed before an outage | It began at least 6 ms before the recorded start, so none needed the allowance for clocks. |
 
 This supports the account but does not repeat the case. In the broken run the leader's last heartbeat came 37 ms after the third follower's.
-Here the leader outlived the majority by 7 ms at most, and no read began in that time. A run that spares the leader would try that.
+Here the leader outlived the majority by 7 ms at most, and no read began in that time. Only the audit on one machine tries that, when it cuts the leader off from a majority.
 
 ## Reading the benchmark
 
