@@ -167,13 +167,35 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | The same | 12,000,001 to 12,100,000 | 171 s | 138 h | 998,246 | none |
 | `5bfdb38` | 13,000,001 to 13,100,000 | 170 s | 138 h | 992,958 | none |
 | `ea0896a` | 14,000,001 to 14,030,000 | 50 s | 41 h | 295,620 | 2: [stalls](spares.md#does-it-work) |
+| `cadef02`, on 160 cores | 20,000,001 to 23,000,000 | 8 min | 4,140 h | about 30 million | 2: **a lost and a garbled message** |
+| `3b5beaf`: that fixed, and long batches | 31,000,001 to 33,000,000 | 6 min | 2,775 h | about 20 million | 3: a store that waited for a dead replica |
+| `c9eb9f4`, on 72 cores | 31,000,001 to 33,025,000 | 13 min | 2,816 h | about 20 million | none |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
 one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
 it now [sends the packet again](spares.md) when that happens.
 
-In none of these runs did the product break a rule other than the 2 s promise and, once each, the time to fence and a bulletin's completeness. Before spares, most long runs ended in a stall or two, at about 1 in 100,000.
+Before spares, most long runs ended in a stall or two, at about 1 in 100,000. The last three had none.
+
+## What millions of seeds found
+
+After a million seeds in smaller runs had broken nothing worse than a time limit, we took the safety rules for settled. They were not.
+
+**A message lost in a new stream** (seeds 20019412 and 20288049). A challenge made the dialer count its segments as unsent until the next flush.
+If the task's timer sent a message in that same batch, it was added to a segment that had already gone out once. When that first copy came late,
+the peer took it and dropped the longer one as a duplicate. The first release has the same code. The segments now go again at once, and stay sent. The streams' own tests
+had flushed after every packet; they now send in between, and check that no segment ever changes.
+
+It was so rare because simulated nodes nearly always flushed after each datagram, where a busy host reads for milliseconds. A third of
+the seeds now do that too. With the bug put back, one of 60,000 seeds failed, against two of three million before.
+
+**A bare majority that gave up** (seeds 32074299, 32597724 and 32615568), found once those batches were in. Replicas drop old reports only within
+one process's life, so a late report of an earlier process replaced the true one. With the leader just dead, two such reports showed all three
+replicas present and two ids lost. That had to last for 100 ms, which was also the gap between true reports. The survivors then stopped for a new era,
+and waited for the dead replica. Nothing was lost. A replica now remembers how far it has heard each of a peer's last four processes, and waits 250 ms.
+`TestLateReportsOfEarlierProcessesStopNobody` fails without either. Holding off an unknown process while the known one still speaks was turned down: a
+late report that got in first would then shut the live one out.
 
 ## What it missed
 

@@ -66,3 +66,4 @@ the sender's `sendmmsg`. The protocol alone moves 2 GB/s. UDP segmentation offlo
 |---|---|
 | The answer to a packet for an earlier epoch carried that packet's stream number. Numbers start again with each epoch, so it could reset a live stream. | The whole-system simulation. The streams' own property test restarted tasks only before any traffic; `TestEarlierEpochsCannotTouchNewStreams` now covers it. |
 | `Agent.Err` selected between two channels that were both closed, so a replaced host sometimes reported no error. | `TestSwitchedOffHostStops`, on its third run. |
+| A message could be added to a segment that had already been sent, just after a challenge, and be lost. | [Two of three million simulated seeds](simulation.md#what-millions-of-seeds-found). |

@@ -93,6 +93,27 @@ func TestPacketGetsPastARouterWhoseLastWordCameAfterIt(t *testing.T) {
 	})
 }
 
+func TestPacketGetsPastTwoRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
+	t.Parallel()
+	three := small
+	three.routers = 3
+	for alive := range three.routers {
+		directOnce(t, 1, three, func(s stage) {
+			s.withhold(is[*wire.Bulletin])
+			x, y := s.start(s.b), s.start(s.c)
+			s.run(time.Second)
+			s.leaveOneRouter(alive)
+			arrived := s.record(to(s.c), is[*wire.Data])
+			s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
+			s.run(20 * ms)
+			for _, r := range s.routers {
+				r.Send(s.a.locator, &wire.Ping{Reply: true})
+			}
+			s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
+		})
+	}
+}
+
 func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {
 	direct(t, small, func(s stage) {
 		f := s.staleStream()
