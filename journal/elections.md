@@ -31,6 +31,16 @@ that has restarted says so when it dials, which makes the others dial it at once
 requests first. By our reading a candidate could then win, crash, and win the same term again. No test
 showed it; the fix costs one fsync in an election.
 
+## A voter that deposed the winner
+
+One of ten runs of `failover.yaml` paused commits for 626 ms, and so did 2 of 260 runs of a small copy. Their logs showed a new leader
+losing its term within a millisecond. A voter put off its own campaign only when its vote left, which is after a sync. If its timer was due in
+the batch that brought the request, it asked for the next term first. The others granted that, since they had no leader yet, and then heard
+the winner and kept its lease for 250 ms more.
+
+The simulated replicas had hidden it by ticking after every message: 1 of 3,000 failovers passed 500 ms. With batches of 2 ms, over 1% passed 600 ms and
+the longest took 1,011. A voter now puts its campaign off as it decides, and the longest of 6,400 is 470 ms.
+
 ## A wrong guess
 
 Work in one Tick was first bounded by the bytes applied. The store's benchmark then showed that creating

@@ -58,6 +58,21 @@ func TestFailoverWithinHalfASecond(t *testing.T) {
 	}
 }
 
+func TestAVoterWhoseOwnCampaignIsDueDoesNotDeposeTheWinner(t *testing.T) {
+	for seed := range uint64(300) {
+		w := newWorld(t, seed, 5)
+		start(w.nodes...)
+		w.commit()
+		w.run(time.Second + w.upTo(beat))
+		w.batch = 2 * time.Millisecond
+		powerOff(w.leader())
+		died := w.now
+		if w.commit(); w.now.Sub(died) > 2*electionTimeout {
+			t.Errorf("seed %d: commits paused for %v", seed, w.now.Sub(died))
+		}
+	}
+}
+
 func TestNoFalseElection(t *testing.T) {
 	w, leader, followers := runningWorld(t, 5)
 	term := leader.State().Term

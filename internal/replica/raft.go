@@ -84,6 +84,13 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 		}
 	}
 	c.step(m.Message)
+	if m.GetType() != pb.MsgVote {
+		return
+	}
+	// The vote is sent only after a sync. A campaign that began before then could depose the winner.
+	if s := c.node.BasicStatus(); s.GetTerm() == m.GetTerm() && s.GetVote() == m.GetFrom() {
+		c.postponeCampaign(electionTimeout)
+	}
 }
 
 // holds reports whether the log has an entry, or a snapshot of it.
