@@ -168,7 +168,16 @@ Another model read the tests that had changed, and stopped its runs when it foun
 
 ## On separate machines, at c9eb9f4
 
-Fifteen machines, with the faults' times taken from heartbeats as before. [The results](../docs/audit.md#results) include 24 seeds on one machine.
+Fifteen machines, with the faults' times taken from heartbeats as before. These were all the results at that commit.
+
+| Run | Messages | Slowest without an excuse | Verdict |
+|---|---|---|---|
+| One machine of 8 cores, three runs at a time, seeds 9401 to 9424 | 753,000 | 1,067 ms | All held. |
+| 15 machines, 333 s: real power cuts of a minority, the whole store, routers and hosts; partitions, also one-way; lost majorities; pauses; old and empty disks; a destroyed machine; `replica replace` | 173,000 | 916 ms | Held. |
+| 15 machines, 88 s: `replica replace`, and at once the old replica and the leader stop; the only router returns empty and cut off from the store; power cuts; pauses | 46,000 | 326 ms | **Broken**, by one read. The other 19 checks held. |
+| 15 machines, 409 s, with faults timed to about 2 ms and `-skew 20ms`: those faults again, and 19 power cuts of the whole store or a majority, 12 of them in mid-drain | 212,000 | 487 ms | Held. |
+
+The first two runs on separate machines:
 
 | Run | Commits of moves | Drains | Faults that struck in mid-drain | Verdict |
 |---|---|---|---|---|
@@ -223,6 +232,34 @@ Links were not measured, since no fault divided the replicas or cut off a host. 
 
 This supports the account but does not repeat the case. In the broken run the leader's last heartbeat came 37 ms after the third follower's.
 Here the leader outlived the majority by 7 ms at most, and no read began in that time. Only the audit on one machine tries that, when it cuts the leader off from a majority.
+
+## At 21a99ef, with a leader left alone
+
+The audit was repeated after a fix to elections, by a model that wrote neither the fix nor the timing method. All 24 fresh seeds held on one machine.
+So did one run on fifteen new machines, which was timed by the same scripts and judged once. The clocks drifted 14.8 ms apart, so `-skew` was 15 ms.
+
+| In 328 s | |
+|---|---|
+| Load | 2,747 commits of moves, and 89 drains. 63 messages took over 2 s with an excuse. |
+| Power cuts of three replicas, 0.3 s apart | Eight, of which six spared the leader. In one of the six, the first cut took the leader, and the one spared had led for 0.3 s. |
+| A leader left alone | It stepped down after 0.4 to 0.6 s. All 596 reads in those six outages were refused. The earliest began 12 ms in. |
+| Other power cuts | Two of the whole store, one of a minority, one of both routers and one of a host. One replica returned with an old disk, and one with an empty disk. |
+| Other faults | Eight leaders killed, one of them just after `replica replace` moved a seat to the spare machine; routers cut from the store for 7 s; pauses of the store, a router and a host. No machine was destroyed. |
+| In mid-drain | 10 of the 11 lost majorities, with all six that spared the leader, and 7 of the 8 kills. |
+| Calls made and answered without a majority | 1,609, and none succeeded. The last to succeed before an outage began at least 7 ms before its recorded start. |
+
+### Reading the timing method
+
+It is strict enough for deliveries, commits and refusals, given faults that leave links alone. It takes no time from the calls that it judges, and
+an excuse for a lost majority or router ends before the process is launched. It is looser than the promises in these places.
+
+| Looser | In this run |
+|---|---|
+| The judge skips `-skew` at each end of an outage, though the times are already corrected. | With no allowance, still no call succeeded. |
+| Nothing records the 20 s limit on recovery, and heartbeats do not show a replica or router that exits by itself. So "the cluster recovers by itself" says little. | `perch status`, polled each second, was unhealthy for 9.2 s at most, the fault included. Each replica and router was launched once, and once more for each fault that ended it. |
+| Any gap of over 400 ms in heartbeats counts as a pause, even an unplanned one, and on a host that is an excuse. | Every recorded fault was planned. Other gaps were under 8 ms. |
+| An outage ends when a third replica is launched, so refusals go unchecked while a majority runs but is unproven. | After six cuts, one replica returned 2 s before the others. No call succeeded until they were back. |
+| Excuses are wider by `-skew` at each end. | That is 15 ms, and the slowest message without one had 1.1 s to spare. |
 
 ## Reading the benchmark
 
