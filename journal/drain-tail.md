@@ -87,6 +87,9 @@ They add up. On 16 cores the median run had about 585 messages over 1 ms before.
 harness's changes, and no running ahead, it had 445; with the acknowledgements 360; and with the slices 170. On 32 cores of a busier hypervisor, twelve runs of each gave a
 worst group's p99 of 7.0 ms (2.1 to 26.1) before, 4.5 (2.5 to 12.7) with that first set, and 3.7 (2.2 to 10.2) with it and the slices.
 
+On fresh seeds of the whole scenario the gain was smaller. In two sets of ten on a busy machine, the pooled p99 went from 7.4 to 4.9 ms and from 8.0 to 5.4, but
+the median run only in the second, and the slower groups' medians rose from 1.9 to 2.2 ms there. On a quiet machine both builds are at the floor of 1 ms.
+
 Acknowledgements that are read late had been turned down above because they inflate the round trip. Here one that has waited says so, in
 a bit that older hosts already ignore, and the sender takes it only as bounds.
 

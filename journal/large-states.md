@@ -39,6 +39,9 @@ Turns alone left 223 ms, since sixty sources still copied at once and took every
 off: a copy is slow when something shared is busy, so each source slows down without knowing of the others. It is capped
 at 250 ms, so that states which take seconds to copy do not leave a link idle for minutes.
 
+On fresh seeds at full size, a busy machine gave 2,544 and 3,411 ms without turns, and 17 and 25 with them. A quiet one was fast enough to do
+without: 22 ms in one run, against 8 to 15.
+
 ## What had to stay
 
 - **Slow checkpoints still overlap.** A turn that waited for each checkpoint would make fifty freezes of up to 5 s run in
