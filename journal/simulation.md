@@ -177,11 +177,11 @@ goes through a router that is cut off from the task's host. The task then moves 
 one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
 it now [sends the packet again](spares.md) when that happens.
 
-Before spares, most long runs ended in a stall or two, at about 1 in 100,000. Since then there have been two in six million:
+Before spares, most long runs ended in a stall or two, at about 1 in 100,000. Since `cadef02` there have been two in six million seeds:
 
 - In 40528889 four of five routers die, and their last datagrams are played over and over to a host that has just started. It has opened none of them, so
   each looks fresh, and the dead routers look alive. Only an answer that echoes its question would tell them apart, which changes the wire format.
-- In 40996499 every bulletin is lost, and a move's source reboots after the release, cut off from the only router. The store has no majority. The source
+- In 40996499 every bulletin is lost, and a move's source reboots after the release, cut off from the only router. That router is cut off from the store, so the move cannot commit. The source
   tells the sender to doubt, and the router's answer to the lookup names the source again. Giving the open move's lead with such an answer should
   cure it. That adds datagrams to every drain, so it needs measuring, and was not built.
 
