@@ -144,28 +144,23 @@ func TestMissFindsTheLastLiveRouter(t *testing.T) {
 
 // onlyRouter plays a script once for each of three routers, with the other two dead and not yet missed.
 func onlyRouter(t *testing.T, before func(stage) *flow, during func(stage, *routerNode, *flow)) {
-	t.Parallel()
-	three := small
-	three.routers = 3
-	for alive := range three.routers {
-		directOnce(t, 1, three, func(s stage) {
-			s.withhold(is[*wire.Bulletin])
-			f := before(s)
-			s.run(time.Second)
-			for i, r := range s.routers {
-				if i != alive {
-					r.crash(goodDisk)
-				}
+	forEachSurvivor(t, 3, func(s stage, alive int) {
+		s.withhold(is[*wire.Bulletin])
+		f := before(s)
+		s.run(time.Second)
+		for i, r := range s.routers {
+			if i != alive {
+				r.crash(goodDisk)
 			}
-			s.say(f)
-			again := s.withhold(from(f.from.host()), is[*wire.Data], func(*packet, wire.Message) bool {
-				return s.now >= f.sent[len(f.sent)-1]+190*ms
-			})
-			during(s, s.routers[alive], f)
-			s.demand(time.Second, "the one packet", func() bool { return *f.countAt(s.currentLife(f.to)) == len(f.sent) })
-			again.stop()
+		}
+		s.say(f)
+		again := s.withhold(from(f.from.host()), is[*wire.Data], func(*packet, wire.Message) bool {
+			return s.now >= f.sent[len(f.sent)-1]+190*ms
 		})
-	}
+		during(s, s.routers[alive], f)
+		s.demand(time.Second, "the one packet", func() bool { return *f.countAt(s.currentLife(f.to)) == len(f.sent) })
+		again.stop()
+	})
 }
 
 func TestRedirectConfirmsOnlyItsOwnRoutersPackets(t *testing.T) {
@@ -236,18 +231,13 @@ func TestMissesAvoidAStrandedRouterWithNoTable(t *testing.T) {
 }
 
 func TestOneVerdictFindsTheLastLiveRouter(t *testing.T) {
-	t.Parallel()
-	many := small
-	many.routers = 5
-	for alive := range many.routers {
-		directOnce(t, 1, many, func(s stage) {
-			x, y := s.start(s.a), s.start(s.b)
-			s.leaveOneRouter(alive)
-			f := s.newFlow(x, y.id)
-			s.say(f)
-			s.demand(150*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
-		})
-	}
+	forEachSurvivor(t, 5, func(s stage, alive int) {
+		x, y := s.start(s.a), s.start(s.b)
+		s.leaveOneRouter(alive)
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(150*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
+	})
 }
 
 // The dialer's mapping is older than the receiver's floor, so the receiver cannot cache it.
@@ -371,24 +361,19 @@ func TestRestartedTargetRestoresNoSecondCopy(t *testing.T) {
 
 // A node that has just spoken is not watched.
 func TestMissGetsPastRoutersThatSpokeJustBeforeTheyDied(t *testing.T) {
-	t.Parallel()
-	three := small
-	three.routers = 3
-	for alive := range three.routers {
-		directOnce(t, 1, three, func(s stage) {
-			x, y := s.start(s.a), s.start(s.b)
-			for i, r := range s.routers {
-				if i != alive {
-					r.Send(s.a.locator, &wire.Ping{Reply: true})
-					r.crash(goodDisk)
-				}
+	forEachSurvivor(t, 3, func(s stage, alive int) {
+		x, y := s.start(s.a), s.start(s.b)
+		for i, r := range s.routers {
+			if i != alive {
+				r.Send(s.a.locator, &wire.Ping{Reply: true})
+				r.crash(goodDisk)
 			}
-			s.run(ms)
-			f := s.newFlow(x, y.id)
-			s.say(f)
-			s.demand(195*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
-		})
-	}
+		}
+		s.run(ms)
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(195*ms, "the first packet", func() bool { return *f.countAt(y) > 0 })
+	})
 }
 
 func TestOneLostCallDoesNotPutFencingOffForAMinute(t *testing.T) {

@@ -94,24 +94,19 @@ func TestPacketGetsPastARouterWhoseLastWordCameAfterIt(t *testing.T) {
 }
 
 func TestPacketGetsPastTwoRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
-	t.Parallel()
-	three := small
-	three.routers = 3
-	for alive := range three.routers {
-		directOnce(t, 1, three, func(s stage) {
-			s.withhold(is[*wire.Bulletin])
-			x, y := s.start(s.b), s.start(s.c)
-			s.run(time.Second)
-			s.leaveOneRouter(alive)
-			arrived := s.record(to(s.c), is[*wire.Data])
-			s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
-			s.run(20 * ms)
-			for _, r := range s.routers {
-				r.Send(s.a.locator, &wire.Ping{Reply: true})
-			}
-			s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
-		})
-	}
+	forEachSurvivor(t, 3, func(s stage, alive int) {
+		s.withhold(is[*wire.Bulletin])
+		x, y := s.start(s.b), s.start(s.c)
+		s.run(time.Second)
+		s.leaveOneRouter(alive)
+		arrived := s.record(to(s.c), is[*wire.Data])
+		s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
+		s.run(20 * ms)
+		for _, r := range s.routers {
+			r.Send(s.a.locator, &wire.Ping{Reply: true})
+		}
+		s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
+	})
 }
 
 func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {
@@ -134,20 +129,15 @@ func TestPacketThatAReusedHostCannotPassOnIsSentAgain(t *testing.T) {
 }
 
 func TestMissAvoidsARouterThatAlreadyOwesAnAnswer(t *testing.T) {
-	t.Parallel()
-	three := small
-	three.routers = 3
-	for alive := range three.routers {
-		directOnce(t, 1, three, func(s stage) {
-			x, peers := s.start(s.a), s.startMany(s.b, 2)
-			s.leaveOneRouter(alive)
-			s.say(s.newFlow(x, peers[0].id))
-			s.run(20 * ms)
-			f := s.newFlow(x, peers[1].id)
-			s.say(f)
-			s.demand(10*ms, "the second miss", func() bool { return *f.countAt(peers[1]) == 1 })
-		})
-	}
+	forEachSurvivor(t, 3, func(s stage, alive int) {
+		x, peers := s.start(s.a), s.startMany(s.b, 2)
+		s.leaveOneRouter(alive)
+		s.say(s.newFlow(x, peers[0].id))
+		s.run(20 * ms)
+		f := s.newFlow(x, peers[1].id)
+		s.say(f)
+		s.demand(10*ms, "the second miss", func() bool { return *f.countAt(peers[1]) == 1 })
+	})
 }
 
 func TestUnansweredPacketTriesASilentHostBetweenPings(t *testing.T) {

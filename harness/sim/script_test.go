@@ -224,3 +224,13 @@ func (s stage) followers() []*storeNode {
 func (s stage) offStore(hosts ...*hostNode) (mend func()) {
 	return s.part(nodesOf(hosts...), nodesOf(s.stores...))
 }
+
+// forEachSurvivor plays a script once for each router that it may leave alive.
+func forEachSurvivor(t *testing.T, routers int, script func(s stage, alive int)) {
+	t.Parallel()
+	many := small
+	many.routers = routers
+	for alive := range routers {
+		directOnce(t, 1, many, func(s stage) { script(s, alive) })
+	}
+}
