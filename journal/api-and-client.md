@@ -54,6 +54,16 @@ The first server had only a 32 MiB limit on requests, and timeouts on connection
   counted before decoding, and requests end at 8 MiB. The largest such request that gets decoded, and the largest that is
   turned away, each peak at about 70 MB.
 
+## A mistyped rack to exclude
+
+The audit found that `--exclude-rack` took any name, so a typing mistake could put tasks on the very rack that was to be avoided.
+
+| Option | |
+|---|---|
+| The state machine refuses an unknown rack | Entries that are already in logs would apply differently. |
+| The leader always refuses one, before it proposes | It breaks schedulers whose lists name retired or unfilled racks, which the released API allows. |
+| The leader refuses one when `check_racks` is set, and the command always sets it | Chosen. A program that leaves it unset can still make the mistake. |
+
 ## Checking linearizability
 
 `tests/linearizability` models a move as two operations, begin and end, since a read can see a task in between. An

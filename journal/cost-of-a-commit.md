@@ -54,3 +54,6 @@ Following the page on membership by hand found a hole. `replica replace` returne
 held, so the followers went on counting the old members. When the old replica and the leader both stopped within that beat,
 the other two could elect nobody until one came back. Nothing was lost. The leader now sends all that it holds whenever it applies a
 change of members, and `TestAReplacementThatHasReturnedSurvivesTheLeadersCrash` fails without that.
+
+This narrows the hole to one message's flight; the command still does not wait for followers to confirm. Waiting was not built, because a
+leader that removes itself cannot, and one follower that hears nothing would hold up the answer. So the page still says to wait for `perch status`.
