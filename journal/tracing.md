@@ -42,3 +42,18 @@ the small probe was a plain miss, and it was the large one that met the cut. A r
 A task's moves come from the feed's ring of changes, which every replica keeps anyway. A list for each task was not
 built: at 2 million tasks even four entries each would outweigh the table. The log has no wall time, so each
 replica notes the second in which it applied each run of revisions, outside the replicated state.
+
+## A task that moves during the trace
+
+A round reads the tables and then the hosts, so a task that moves in between seems to be nowhere. The first answer was to ask the
+newest table again and start over, twice at most. It raised a false `task_absent` in CI, and in 1 of 384 runs on a crowded machine.
+Scripted nodes showed three ways to get there:
+
+| Way | Cure |
+|---|---|
+| The newest table was a follower's, which had yet to apply the move when it was asked again. | Ask every table that answered. |
+| The task moved in all three rounds, and the third was reported though it was known to be void. | Go on for 10 s, then give no verdict. |
+| Three rounds fitted into the instant between a release and its arrival. | While a move is open, a failure must last 1 s. |
+
+More rounds would only have made the alarm rarer. Letting an arrived probe overrule the hosts' accounts was not enough either: a host that
+is not found to hold its task sends no probe, so one direction would go untested.

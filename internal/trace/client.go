@@ -68,7 +68,9 @@ func Run(ctx context.Context, r Request) (best *perchv1.TraceResponse, via addr.
 		if c.err == nil {
 			report, c.err = r.call(ctx, c.Client)
 		}
-		if c.err != nil {
+		if connect.CodeOf(c.err) == connect.CodeAborted && best == nil { // any other node would find the same
+			return nil, 0, c.err
+		} else if c.err != nil {
 			failures = append(failures, c.err)
 			continue
 		}

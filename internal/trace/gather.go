@@ -148,15 +148,3 @@ func collect(ctx context.Context, box <-chan letter, patience time.Duration, tak
 		}
 	}
 }
-
-// moved reports whether a task may have changed hands during a round, which voids what the round found.
-func (t *Tracer) moved(ctx context.Context, e *evidence) bool {
-	then := e.newest()
-	if then == nil {
-		return false
-	}
-	now := t.ask(ctx, []addr.Locator{then.node}, e.tasks)[0]
-	return now.silent() || slices.ContainsFunc(ends[:], func(of end) bool {
-		return now.of[of].Known != then.of[of].Known || now.of[of].Target != 0 || then.of[of].Target != 0
-	})
-}

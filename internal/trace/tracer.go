@@ -26,8 +26,6 @@ import (
 const (
 	// MaxTraces is how many traces a node runs at once.
 	MaxTraces = 16
-	// maxRounds bounds the fresh starts that a moving task causes.
-	maxRounds = 3
 	// maxLetters holds a round of answers from the most routers, about both tasks.
 	maxLetters = 4 * wire.MaxRouters
 )
@@ -45,6 +43,7 @@ type Config struct {
 // A Tracer serves TraceService. It has no goroutine or timer between traces.
 type Tracer struct {
 	cfg     Config
+	send    func(to addr.Locator, m wire.Message)
 	running chan struct{} // a semaphore
 
 	mu    sync.Mutex // never held while entering the loop
@@ -61,7 +60,8 @@ type letter struct {
 
 // New returns a tracer, whose node must pass it every Account and Sighting.
 func New(cfg Config) *Tracer {
-	return &Tracer{cfg: cfg, running: make(chan struct{}, MaxTraces), boxes: make(map[uint64]chan letter)}
+	send := func(to addr.Locator, m wire.Message) { cfg.Loop.Do(func(time.Time) { cfg.Loop.Send(to, m) }) }
+	return &Tracer{cfg: cfg, send: send, running: make(chan struct{}, MaxTraces), boxes: make(map[uint64]chan letter)}
 }
 
 // Handler returns what the node's control server must serve.
@@ -106,10 +106,6 @@ func (t *Tracer) exchange() (nonce uint64, box <-chan letter, done func()) {
 	}
 }
 
-func (t *Tracer) send(to addr.Locator, m wire.Message) {
-	t.cfg.Loop.Do(func(time.Time) { t.cfg.Loop.Send(to, m) })
-}
-
 // Trace implements perchv1.TraceServiceHandler.
 func (t *Tracer) Trace(ctx context.Context, call *connect.Request[perchv1.TraceRequest]) (*connect.Response[perchv1.TraceResponse], error) {
 	from, fromErr := addr.ParseID(call.Msg.From)
@@ -123,14 +119,12 @@ func (t *Tracer) Trace(ctx context.Context, call *connect.Request[perchv1.TraceR
 	default:
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("too many traces are running; try again"))
 	}
-	for round := 1; ; round++ {
-		e := t.gather(ctx, [2]addr.ID{from, to})
-		if t.cfg.Names != nil {
-			e.names = t.cfg.Names(ctx, e.places())
-		}
-		report := e.report()
-		if report.Reachable || round == maxRounds || !t.moved(ctx, e) {
-			return connect.NewResponse(report), ctx.Err()
-		}
+	e, err := t.settle(ctx, [2]addr.ID{from, to})
+	if err != nil {
+		return nil, err
 	}
+	if t.cfg.Names != nil {
+		e.names = t.cfg.Names(ctx, e.places())
+	}
+	return connect.NewResponse(e.report()), nil
 }
