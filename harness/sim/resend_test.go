@@ -167,3 +167,32 @@ func TestPacketFollowsALeadToAnOpenMovesTarget(t *testing.T) {
 		s.a.start()
 	})
 }
+
+// A pong may be a replay, or come from a router whose forwarding has failed. Only a redirect shows that it had the packet.
+func TestMissGetsPastRoutersThatAnswerOnlyPings(t *testing.T) {
+	forEachSurvivor(t, 5, func(s stage, alive int) {
+		s.withholdNews()
+		x, peers := s.start(s.a), s.startMany(s.b, 2)
+		lost := s.withhold(from(s.a), is[*wire.Data], func(p *packet, _ wire.Message) bool {
+			return p.to != s.routers[alive].node && p.to != s.b.node
+		})
+		s.onePacket(s.newFlow(x, peers[0].id))
+		f := s.newFlow(x, peers[1].id) // this second's roll call may be spent
+		s.say(f)
+		s.demand(500*ms, "the second miss", func() bool { return *f.countAt(peers[1]) == 1 })
+		lost.stop()
+	})
+}
+
+func TestLookupNamesTheOpenMoveOfASourceThatReachesNoRouter(t *testing.T) {
+	direct(t, small, func(s stage) {
+		_, f, reports := s.unannouncedOpenMove()
+		s.withholdNews()
+		s.reimage(s.a)
+		mend := s.part(nodesOf(s.a), nodesOf(s.routers...))
+		s.run(200 * ms)
+		s.onePacket(f)
+		mend()
+		reports.stop()
+	})
+}

@@ -15,6 +15,8 @@ const (
 	hedgeAfter = 5 * time.Millisecond
 	// maxHedged is how many packets a host hedges in a second. While redirects come late, every miss would go twice.
 	maxHedged = 512
+	// maxUnconfirmed is how many times a second a packet goes past routers that seem alive. They may only be shedding redirects.
+	maxUnconfirmed = 8
 
 	// Routers often die together, and one verdict at a time would take longer than a stream that has backed off can
 	// spare. So a packet whose router is silent calls the roll: it goes to several at once, which puts them all
@@ -57,20 +59,30 @@ func (a *Agent) sendVia(now time.Time, router addr.Locator, m *wire.Data, t *tri
 	return true
 }
 
-// hedge sends a packet that no router has confirmed through a second one, and through further ones only if the last
-// is not live. A stranded one confirms nothing, and may lack the task or be cut off from it.
+// hedge sends a packet that no router has confirmed through a second one, and through further ones if the last is not
+// live. A stranded one confirms nothing, and may lack the task or be cut off from it. A few go on whatever the verdict,
+// since a pong may be a replay, or come from a router that has stopped forwarding.
 func (a *Agent) hedge(now time.Time, c *spare) {
-	first := !c.hedged
-	if c.hedged = true; !first && a.silence.answering(c.router) {
-		a.watch(now, c.router) // it may have died just after it spoke
-		return
-	}
-	if first {
-		if !a.spares.hedged.below(now, maxHedged) {
-			return
+	s, first, before := &a.spares, !c.hedged, c.len
+	switch c.hedged = true; {
+	case first:
+		if s.hedged.below(now, maxHedged) {
+			s.hedged.n++
+			a.tryOtherRouters(now, c, true)
 		}
-		a.spares.hedged.n++
+	case !a.silence.answering(c.router):
+		a.tryOtherRouters(now, c, false)
+	default:
+		a.watch(now, c.router) // it may have died just after it spoke
+		if c.awaited && s.unconfirmed.below(now, maxUnconfirmed) {
+			if a.tryOtherRouters(now, c, false); c.len > before {
+				s.unconfirmed.n++
+			}
+		}
 	}
+}
+
+func (a *Agent) tryOtherRouters(now time.Time, c *spare, first bool) {
 	next := slices.Index(a.routers, c.router) + 1
 	_, best := a.router(now, next)
 	want, rollCall := 1, !first && now.Sub(a.spares.called) >= rollCallEvery

@@ -89,8 +89,8 @@ type spares struct {
 	timer   timer.Timer
 	watched int
 
-	resent, hedged tally
-	called         time.Time // the last roll call
+	resent, hedged, unconfirmed tally
+	called                      time.Time // the last roll call
 }
 
 // A tally counts what has been done in the second from since.

@@ -28,6 +28,7 @@ type Lane struct {
 	sender   wire.Sender
 	hints    hint.Batcher
 	answers  wire.Hints // scratch
+	moving   wire.Hints // scratch
 	counters Counters
 
 	packets, hinted int // in this batch
@@ -147,27 +148,35 @@ func (l *Lane) hint(now time.Time, to addr.Locator, kind wire.HintKind, m addr.M
 }
 
 func (l *Lane) answer(now time.Time, to addr.Locator, m *wire.Lookup) {
-	l.answers.Kind, l.answers.Hints = wire.Answer, l.view.lookup(now, l.answers.Hints[:0], m.IDs)
-	if len(l.answers.Hints) == 0 {
+	l.answers = wire.Hints{Kind: wire.Answer, Hints: l.answers.Hints[:0]}
+	l.moving = wire.Hints{Kind: wire.Moving, Hints: l.moving.Hints[:0]}
+	if l.view.lookup(now, m.IDs, &l.answers, &l.moving); len(l.answers.Hints) == 0 {
 		l.counters.Dropped.Lookups++
 		return
 	}
 	l.sender.Send(to, &l.answers)
 	l.counters.Lookups++
+	// An answer ends the host's doubt, so it must not be the last word on a source that has released the task and restarted.
+	if len(l.moving.Hints) > 0 {
+		l.sender.Send(to, &l.moving)
+	}
 }
 
-// lookup appends a hint for each identifier, or none at all unless the router is serving.
-func (v *view) lookup(now time.Time, dst []wire.Hint, ids []addr.ID) []wire.Hint {
+// lookup appends an answer for each identifier and a lead for each open move, or nothing unless the router is serving.
+func (v *view) lookup(now time.Time, ids []addr.ID, answers, moving *wire.Hints) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	if v.modeAt(now) != Serving {
-		return dst
+		return
 	}
+	asOf := v.state.Revision()
 	for _, id := range ids {
 		m, _ := v.state.Table().Get(id)
-		dst = append(dst, wire.Hint{Mapping: m, AsOf: v.state.Revision()})
+		answers.Hints = append(answers.Hints, wire.Hint{Mapping: m, AsOf: asOf})
+		if move, open := v.state.Move(id); open {
+			moving.Hints = append(moving.Hints, wire.Hint{Mapping: addr.Mapping{ID: id, Locator: move.Target, Version: move.ID}, AsOf: asOf})
+		}
 	}
-	return dst
 }
 
 // A verdict is what the table says of a packet.
