@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
 )
 
@@ -194,5 +195,30 @@ func TestLookupNamesTheOpenMoveOfASourceThatReachesNoRouter(t *testing.T) {
 		s.onePacket(f)
 		mend()
 		reports.stop()
+	})
+}
+
+// The routers know only the source, and cannot reach it. The sender cannot keep the entry, so all that gets there is a lead's twin.
+func TestSourceThatHasReleasedPassesALeadsTwinOn(t *testing.T) {
+	tiny := small
+	tiny.cacheEntries = 1
+	direct(t, tiny, func(s stage) {
+		s.withholdNews()
+		x, y, other := s.start(s.a), s.start(s.c), s.start(s.d)
+		s.run(100 * ms)
+		mendStore := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		detours := s.withhold(is[*wire.Detour])
+		s.move(x.id, s.b, forever)
+		s.demand(2*time.Second, "the handoff", func() bool { return x.host() == s.b })
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.a))
+		s.every(10*ms, func() {
+			if !s.hushed {
+				s.c.do(func(now time.Time) { s.c.agent.Resolve(now, []addr.ID{other.id}, func() {}) })
+			}
+		})
+		s.onePacket(s.newFlow(y, x.id))
+		mend()
+		detours.stop()
+		mendStore()
 	})
 }

@@ -83,10 +83,10 @@ func (t *task) wantsTwins() bool {
 	return t != nil && t.state != released && (t.state != arriving || t.move.in.restored)
 }
 
-// passTwinOn sends a router's twin after a task that is already in its next move. A router that is cut off from
-// the store may know only that the last move began, and that move's source may since have been switched off.
+// passTwinOn sends a twin after a task that this host has released, since its original may have no way. A lead's goes to
+// a router that may not reach here, and a router's to an earlier source that may have been switched off.
 func (a *Agent) passTwinOn(now time.Time, t *task, m *wire.Data) {
-	if m.Flags&wire.FlagRouted != 0 && t != nil && t.state == released && t.move.id > m.Stamp {
+	if t != nil && t.state == released && t.move.id > m.Stamp {
 		m.Stamp, m.Epoch = t.move.id, t.mapping.Epoch
 		a.send(now, t.move.peer, m)
 	}
