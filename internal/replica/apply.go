@@ -17,7 +17,7 @@ const revisionsPerTick = 20_000
 // applyCommitted applies what Raft has handed over, while the revision is below a limit.
 func (c *Core) applyCommitted(limit uint64) {
 	node, entries, n := c.node, c.committed, 0
-	for ; n < len(entries) && c.cfg.Machine.Revision() < limit; n++ {
+	for ; n < len(entries) && c.mayApply(entries[n]) && c.cfg.Machine.Revision() < limit; n++ {
 		if c.apply(entries[n]); c.node != node {
 			return
 		}
@@ -30,6 +30,12 @@ func (c *Core) applyCommitted(limit uint64) {
 	}
 	c.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), To: new(c.saved.ID), Entries: entries[:n]})
 }
+
+// mayApply keeps a change of members waiting until the disk says that it is committed. So a replica that has
+// applied one still counts the new members after a restart.
+func (c *Core) mayApply(e *pb.Entry) bool { return !changesRoster(e) || e.GetIndex() <= c.disk.commit }
+
+func changesRoster(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChangeV2 }
 
 // apply executes the next entry.
 func (c *Core) apply(e *pb.Entry) {
@@ -44,7 +50,7 @@ func (c *Core) apply(e *pb.Entry) {
 	switch {
 	case command:
 		c.commandApplied(result)
-	case e.GetType() == pb.EntryConfChangeV2:
+	case changesRoster(e):
 		change, next, err := roster.ParseChange(e.GetData())
 		if err != nil {
 			c.fail(fmt.Errorf("entry %d: %w", e.GetIndex(), err))

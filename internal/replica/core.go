@@ -84,6 +84,7 @@ type Core struct {
 	digests   digests
 	recovery  recovery
 	change    memberChange
+	answers   []request // to orders, held until the roster is known
 	counters  Counters
 }
 
@@ -135,6 +136,7 @@ func (c *Core) load(found wal.Found) error {
 	if err := c.disk.writer.Rewrite(c.base, c.saved, c.log.entries); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
+	c.disk.commit = c.saved.Commit
 	c.startRaft()
 	return nil
 }
@@ -200,7 +202,9 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 		c.gossip.heard = false
 		c.compareDigests()
 		c.recover()
+		c.learnCommit()
 		c.manageMembers()
+		c.releaseAnswers()
 		c.retryFetch()
 		c.maybeSnapshot()
 		c.announce()
@@ -222,7 +226,7 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 
 // hasWork reports whether Tick has something to do at once.
 func (c *Core) hasWork() bool {
-	return c.requests.hasWork() || len(c.committed) > 0 || c.phase != failed && c.disk.ready() || c.node != nil && c.node.HasReady()
+	return c.requests.hasWork() || len(c.committed) > 0 && c.mayApply(c.committed[0]) || c.phase != failed && c.disk.ready() || c.node != nil && c.node.HasReady()
 }
 
 // State returns what OnChange was last told.
@@ -278,6 +282,9 @@ func (c *Core) fail(err error) {
 		c.logger.Error("the replica has stopped", "error", err)
 	}
 	c.stopRaft()
+	for len(c.answers) > 0 {
+		c.abandonAnswer()
+	}
 	c.phase, c.err, c.serving = failed, err, false
 }
 

@@ -17,6 +17,7 @@ const diskTimeout = time.Minute
 type diskQueue struct {
 	writer  *wal.Writer
 	follows wal.SnapshotID // what the log on disk follows
+	commit  uint64         // the commit index on disk
 	busy    bool
 	since   time.Duration // when the running write began
 
@@ -61,6 +62,7 @@ func (c *Core) flushDisk() {
 			c.fail(fmt.Errorf("write the log: %w", err))
 			return
 		}
+		d.commit = state.Commit
 		if d.follows != base.ID {
 			c.removeSnapshot(d.follows)
 			d.follows = base.ID

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -68,6 +69,27 @@ func (c *Core) campaign() {
 	}
 	c.postponeCampaign(electionRetry << c.election.failures)
 	_ = c.node.Campaign() // never fails
+}
+
+// learnCommit lets a replica without a leader hear from the others' reports that a change of members has committed.
+// Raft hears that only from a leader. Until then, the one whose log would win the election may take itself for a
+// learner, or wait for the votes of members that are gone.
+func (c *Core) learnCommit() {
+	if c.node == nil || c.lead != raft.None || c.node.HasReady() || c.disk.busy || c.disk.ready() {
+		return
+	}
+	commit := c.saved.Commit
+	for _, p := range c.gossip.peers {
+		if r := c.joinable(p.address); r != nil && r.applied > commit {
+			commit = max(commit, min(r.applied, c.log.shared(r.lastIndex, r.lastTerm)))
+		}
+	}
+	if slices.ContainsFunc(c.log.after(c.saved.Commit)[:commit-c.saved.Commit], changesRoster) {
+		c.logger.Info("heard from another replica that a change of members has committed", "commit", commit)
+		c.stopRaft() // only a new node can be given a commit index
+		c.saved.Commit = commit
+		c.startRaft()
+	}
 }
 
 // stillLeads asks the node, because c.role does not show what messages have done since the last Tick.

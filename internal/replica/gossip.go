@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/replica/roster"
 )
@@ -128,7 +126,7 @@ func (c *Core) ownReport() *report {
 // lastRoster returns the roster at the end of the log, committed or not.
 func (c *Core) lastRoster() roster.Roster {
 	for _, e := range slices.Backward(c.log.after(c.applied)) {
-		if e.GetType() == pb.EntryConfChangeV2 {
+		if changesRoster(e) {
 			if _, last, err := roster.ParseChange(e.GetData()); err == nil {
 				return last
 			}

@@ -34,6 +34,16 @@ func (l *memLog) has(index, term uint64) bool {
 	return err == nil && t == term
 }
 
+// shared returns an index up to which the log is the same as another that ends in a given entry, or 0.
+func (l *memLog) shared(lastIndex, lastTerm uint64) uint64 {
+	for _, e := range slices.Backward(l.entries) {
+		if e.GetTerm() == lastTerm { // one leader wrote both
+			return min(e.GetIndex(), lastIndex)
+		}
+	}
+	return 0
+}
+
 // append replaces whatever is at or after the first entry's index.
 func (l *memLog) append(entries []*pb.Entry) {
 	if keep := int(entries[0].GetIndex() - l.prevIndex - 1); keep < len(l.entries) {

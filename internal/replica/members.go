@@ -11,6 +11,9 @@ import (
 	"perch.example/perch/internal/replica/roster"
 )
 
+// answerPatience is how long the answer to an order waits for a majority to know the roster.
+const answerPatience = 5 * time.Second
+
 // memberChange is the leader's work on the roster.
 type memberChange struct {
 	proposing bool // a change is in the log and not yet applied
@@ -28,19 +31,24 @@ func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
 // done once the newcomer has caught up and votes, and until then the other keeps its seat. Naming a newcomer as
 // leaving cancels its addition. It is refused if those that are left and running would make no majority.
 //
+// By the time that it succeeds, a majority of the new members have saved that the change is committed. So any
+// majority of them can elect a leader.
+//
 // Only the leader can. As with Propose, an error is ErrUnknown or wraps ErrRefused.
 func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
 	c.Read(now, func(now time.Time, err error) {
-		if err == nil {
-			err = c.checkOrder(joining, leaving)
-		}
 		if err != nil {
 			done(now, err)
 			return
 		}
+		answer := func(now time.Time, _ any, err error) { done(now, err) }
+		// A refusal waits too: a caller that asks again takes "a member already" to mean that its first call succeeded.
+		if err := c.checkOrder(joining, leaving); err != nil {
+			c.holdAnswer(answer, err)
+			return
+		}
 		c.endOrder(ErrUnknown) // the addition that this cancels or repeats
-		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving, asked: c.clock,
-			done: func(now time.Time, _ any, err error) { done(now, err) }}
+		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving, asked: c.clock, done: answer}
 	})
 }
 
@@ -150,7 +158,7 @@ func (c *Core) followOrder() roster.Roster {
 	case o.joining == 0 && learning:
 		next = c.roster.Without(learner.ID)
 	case o.joining == 0 && !slices.Contains(seats, o.leaving), slices.Contains(seats, o.joining):
-		c.endOrder(nil)
+		c.completeOrder()
 	case o.joining == 0 && c.keepsMajority(c.roster.Swap(0, o.leaving)):
 		// One that has just died still counts as alive, so wait to hear from those who stay.
 		if joint := c.roster.Swap(0, o.leaving); joint.Settled().Majority(func(m roster.Member) bool {
@@ -180,7 +188,43 @@ func (c *Core) rosterApplied(next roster.Roster) {
 	}
 	// A leader that has removed itself will not be asked for the next step.
 	if o := c.change; o.leaving == c.cfg.Self && !slices.Contains(next.Seats(), o.leaving) {
-		c.endOrder(nil)
+		c.completeOrder()
+	}
+}
+
+func (c *Core) completeOrder() {
+	c.holdAnswer(c.change.done, nil)
+	c.change = memberChange{proposing: c.change.proposing}
+}
+
+// holdAnswer keeps the answer to an order for releaseAnswers. It outlasts the lead, which a leader that removes
+// itself has lost by then.
+func (c *Core) holdAnswer(done func(time.Time, any, error), err error) {
+	c.answers, c.gossip.heard = append(c.answers, request{done: done, err: err, since: c.clock}), true
+}
+
+// releaseAnswers answers orders once a majority has applied the roster. Any other majority then includes one of
+// those, from which the rest learn of it; see learnCommit.
+func (c *Core) releaseAnswers() {
+	known := len(c.answers) > 0 && c.roster.Majority(func(m roster.Member) bool {
+		r := c.joinable(m.Address)
+		return m.ID == c.saved.ID || r != nil && r.id == m.ID && r.applied >= c.rosterIndex
+	})
+	for known && len(c.answers) > 0 {
+		r := pop(&c.answers)
+		c.end(r, r.err)
+	}
+	for len(c.answers) > 0 && c.clock-c.answers[0].since >= answerPatience {
+		c.abandonAnswer()
+	}
+}
+
+// abandonAnswer ends the oldest held answer with an error that says nothing of the members.
+func (c *Core) abandonAnswer() {
+	if r := pop(&c.answers); r.err == nil {
+		c.end(r, ErrUnknown)
+	} else {
+		c.end(r, ErrNoMajority)
 	}
 }
 

@@ -1,11 +1,16 @@
 package replica
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/replica/roster"
 )
 
 func (w *world) wantMembers(nodes ...*node) {
@@ -122,5 +127,132 @@ func TestAReplacementThatHasReturnedSurvivesTheLeadersCrash(t *testing.T) {
 	w.run(5 * time.Second)
 	if !followers[1].State().Leading && !n.State().Leading {
 		t.Fatal("two of the three new members elected no leader")
+	}
+}
+
+// tellsOf reports whether a message from the leader says that the log is committed up to the first
+// roster that matches, or further.
+func (n *node) tellsOf(m message, match func(roster.Roster) bool) bool {
+	if m, ok := m.(*raftMessage); ok {
+		for _, e := range n.log.entries {
+			if _, r, err := roster.ParseChange(e.GetData()); e.GetType() == pb.EntryConfChangeV2 && err == nil && match(r) {
+				return m.GetCommit() >= e.GetIndex()
+			}
+		}
+	}
+	return false
+}
+
+// lacks matches the rosters in which a replica has no seat.
+func lacks(n *node) func(roster.Roster) bool {
+	return func(r roster.Roster) bool { return !slices.Contains(r.Seats(), n.address) }
+}
+
+func TestAChangeReturnsOnlyOnceTheNewMembersCanElect(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		replicas              int
+		joins, leaderLeaves   bool
+		lateNews, restartRest bool
+	}{
+		{name: "replace, late news", replicas: 3, joins: true, lateNews: true},
+		{name: "replace, restart", replicas: 3, joins: true, restartRest: true},
+		{name: "replace the leader, late news", replicas: 3, joins: true, leaderLeaves: true, lateNews: true},
+		{name: "replace the leader, restart", replicas: 3, joins: true, leaderLeaves: true, restartRest: true},
+		{name: "remove, late news", replicas: 4, lateNews: true},
+		{name: "remove, restart", replicas: 4, restartRest: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w, leader, followers := runningWorld(t, c.replicas)
+			var joining *node
+			if c.joins {
+				joining = w.newcomer()
+			}
+			leaving := followers[0]
+			if c.leaderLeaves {
+				leaving = leader
+			}
+			if c.lateNews {
+				var since time.Time
+				w.drop = func(from, _ *node, m message) bool {
+					if from != leader || !leader.tellsOf(m, lacks(leaving)) {
+						return false
+					}
+					since = cmp.Or(since, w.now)
+					return w.now.Sub(since) < leaderLease/2
+				}
+			}
+			must(t, w.outcome(leader.order(joining, leaving)))
+			crash(leader, followers[0])
+			if rest := w.except(leader, followers[0]); c.restartRest {
+				w.run(beat) // what is on its way arrives
+				crash(rest...)
+				start(rest...)
+			}
+			w.commit()
+		})
+	}
+}
+
+// The newcomer has the longest log, so nobody else can win its vote, and it takes itself for a learner.
+func TestANewcomerThatMissedItsPromotionCanBeElected(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	leader.order(n, followers[0])
+	w.await("the swap to be proposed", func() bool { return leader.lastRoster().Joint() })
+	for _, f := range followers { // so that a command can be sent before the swap commits
+		f.hungDisk = w.now.Add(4 * beat)
+	}
+	w.await("the swap to reach all", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return !n.lastRoster().Joint() })
+	})
+	swap, _ := leader.log.last()
+	w.drop = func(from, to *node, m message) bool {
+		sent, ok := m.(*raftMessage)
+		return ok && from == leader && (to == n && sent.GetCommit() >= swap || to != n && len(sent.Entries) > 0)
+	}
+	leader.proposeAtOnce()
+	w.await("news of the swap", func() bool { return followers[0].roster.Joint() && followers[1].roster.Joint() })
+	if last, _ := n.log.last(); last <= swap || n.roster.Joint() {
+		w.fatalf("the newcomer's log ends at %d, and the swap is entry %d", last, swap)
+	}
+	crash(leader)
+	w.drop = nil
+	w.commit()
+}
+
+// The others make a majority of both the old and the new members throughout.
+func TestTheLeaderMayDieAtAnyStepOfAChange(t *testing.T) {
+	t.Parallel()
+	for seed := range 10 * *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newWorld(t, seed, 3+int(seed%3))
+			start(w.nodes...)
+			w.commit()
+			w.settle()
+			leader := w.leader()
+			joining, leaving := w.newcomer(), []*node{leader, w.except(leader)[0], nil}[w.rng.IntN(3)]
+			if len(w.peers) > 3 && leaving != nil && w.rng.IntN(3) == 0 {
+				joining = nil
+			}
+			w.drop = func(from, _ *node, _ message) bool { return from == leader && w.rng.IntN(4) == 0 }
+			order := leader.order(joining, leaving)
+			changes, last := w.rng.IntN(4), leader.rosterIndex
+			for busy := w.now.Add(5 * time.Second); changes > 0 && !order.ended && w.now.Before(busy); w.run(time.Millisecond) {
+				if leader.proposeAtOnce(); leader.rosterIndex != last {
+					changes, last = changes-1, leader.rosterIndex
+				}
+			}
+			w.until(w.upTo(2*beat), func() bool { return order.ended })
+			crash(leader)
+			if order.ended && order.err == nil && leaving != nil {
+				crash(leaving)
+			}
+			if rest := w.except(leader, leaving); w.rng.IntN(2) == 0 {
+				crash(rest...)
+				start(rest...)
+			}
+			w.commit()
+		})
 	}
 }

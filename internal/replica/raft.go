@@ -3,6 +3,7 @@ package replica
 import (
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -133,6 +134,7 @@ func (c *Core) handleReady() {
 			c.deliverWhenSaved(m)
 		case pb.MsgStorageApply:
 			c.committed = append(c.committed, m.GetEntries()...)
+			c.disk.dirty = c.disk.dirty || slices.ContainsFunc(m.GetEntries(), func(e *pb.Entry) bool { return !c.mayApply(e) })
 		default:
 			c.deliver(m)
 		}
@@ -167,7 +169,7 @@ func (c *Core) deliver(m *pb.Message) {
 		// So that Raft goes on offering it until the follower says that it has it.
 		c.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
 	case pb.MsgVoteResp:
-		if !m.GetReject() {
+		if !m.GetReject() { // again, since a slow sync may have used up the wait that receiveRaft began
 			c.postponeCampaign(electionTimeout)
 		}
 	}

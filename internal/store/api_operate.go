@@ -136,5 +136,5 @@ func changeOutcome(err error) state.Outcome {
 	case errors.Is(err, replica.ErrRefused):
 		return state.Refusal(state.WrongState, "%s", detail)
 	}
-	return state.Outcome{Status: state.Unknown, Detail: "the leader changed, or another change took this one's place"}
+	return state.Outcome{Status: state.Unknown, Detail: "the leader changed, another change took this one's place, or the new members have not confirmed it"}
 }
