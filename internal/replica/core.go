@@ -84,7 +84,8 @@ type Core struct {
 	digests   digests
 	recovery  recovery
 	change    memberChange
-	answers   []request // to orders, held until the roster is known
+	replaced  map[addr.Locator]addr.Locator // whose seat each member took, if that was since the last snapshot adopted
+	answers   []request                     // to orders, held until the roster is known
 	counters  Counters
 }
 

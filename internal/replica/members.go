@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
 // leaving cancels its addition. It is refused if those that are left and running would make no majority.
 //
 // By the time that it succeeds, a majority of the new members have saved that the change is committed. So any
-// majority of them can elect a leader.
+// majority of them can elect a leader. A replacement that is known to have been made succeeds again.
 //
 // Only the leader can. As with Propose, an error is ErrUnknown or wraps ErrRefused.
 func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
@@ -42,6 +43,10 @@ func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done 
 			return
 		}
 		answer := func(now time.Time, _ any, err error) { done(now, err) }
+		if c.hasReplaced(joining, leaving) {
+			c.holdAnswer(answer, nil)
+			return
+		}
 		// A refusal waits too: a caller that asks again takes "a member already" to mean that its first call succeeded.
 		if err := c.checkOrder(joining, leaving); err != nil {
 			c.holdAnswer(answer, err)
@@ -52,16 +57,33 @@ func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done 
 	})
 }
 
+// hasReplaced reports whether joining took the seat of leaving, which has none now. The roster alone cannot tell
+// that from a mistyped address.
+func (c *Core) hasReplaced(joining, leaving addr.Locator) bool {
+	return leaving != 0 && c.replaced[joining] == leaving && !slices.Contains(c.roster.Seats(), leaving)
+}
+
+func (c *Core) noteReplacements(next roster.Roster) {
+	seats := next.Seats()
+	maps.DeleteFunc(c.replaced, func(member, _ addr.Locator) bool { return !slices.Contains(seats, member) })
+	if m, ok := next.Promoted(); ok && m.Replaces != m.Address {
+		c.replaced[m.Address] = m.Replaces
+	}
+}
+
 func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 	refuse := func(format string, args ...any) error {
 		return fmt.Errorf("%w: %s", ErrRefused, fmt.Sprintf(format, args...))
 	}
 	seats := c.roster.Seats()
 	newcomer, adding := c.roster.First(func(m roster.Member) bool { return !slices.Contains(seats, m.Address) })
+	if !adding {
+		newcomer, _ = c.roster.Promoted()
+	}
 	switch {
 	case adding && joining == 0 && leaving == newcomer.Address && !c.change.proposing:
 		return nil
-	case adding && joining == newcomer.Address && leaving == newcomer.Replaces:
+	case joining != 0 && joining != leaving && joining == newcomer.Address && leaving == newcomer.Replaces:
 		return nil // asked again, as after a change of leader
 	case adding:
 		return refuse("%v is still being added; wait for it, or remove it", newcomer.Address)
@@ -69,6 +91,9 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 		return refuse("another change of members is under way")
 	case joining == 0 && leaving == 0:
 		return refuse("no replica was named")
+	case slices.Contains(seats, joining) && leaving != 0 && !slices.Contains(seats, leaving):
+		return refuse("%v is a member already and %v is not, but the leader has no record that one replaced the other; "+
+			"nothing is left to do if the members should be %s", joining, leaving, list(seats))
 	case slices.Contains(seats, joining):
 		return refuse("%v is a member already", joining)
 	case leaving != 0 && !slices.Contains(seats, leaving):
@@ -180,6 +205,7 @@ func (c *Core) followOrder() roster.Roster {
 
 func (c *Core) rosterApplied(next roster.Roster) {
 	c.roster, c.rosterIndex, c.change.proposing = next, c.applied, false
+	c.noteReplacements(next)
 	c.gossip.heard, c.gossip.told = true, headline{}
 	c.releaseHeld(true) // until followers hear of this commit, they count the old members for a majority
 	// All that an earlier id here can have acknowledged comes before the entry that adds this one.

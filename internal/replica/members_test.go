@@ -256,3 +256,68 @@ func TestTheLeaderMayDieAtAnyStepOfAChange(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacementCanBeRepeated(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n, old, stranger := w.newcomer(), followers[0], w.addNode()
+	must(t, w.outcome(leader.order(n, old)))
+	must(t, w.outcome(leader.order(n, old)))
+	for _, c := range [][2]*node{{n, stranger}, {followers[1], old}, {n, followers[1]}, {n, n}, {n, nil}, {nil, old}} {
+		wantError(t, w.outcome(leader.order(c[0], c[1])), ErrRefused)
+	}
+
+	// The next leader knows too, even after a restart, and after the newcomer has changed its id.
+	powerOff(n)
+	start(n)
+	w.settle()
+	crash(leader, n, followers[1])
+	start(n, followers[1])
+	w.commit()
+	must(t, w.outcome(w.leader().order(n, old)))
+	start(leader)
+	w.settle()
+
+	// It does not hold while the old one is back, or once the newcomer has its seat in another way.
+	must(t, w.outcome(w.leader().order(old, nil)))
+	wantError(t, w.outcome(w.leader().order(n, old)), ErrRefused)
+	for _, c := range [][2]*node{{nil, old}, {nil, n}, {n, nil}} {
+		w.run(time.Second)
+		must(t, w.outcome(w.leader().order(c[0], c[1])))
+	}
+	wantError(t, w.outcome(w.leader().order(n, old)), ErrRefused)
+}
+
+func TestAReplacementCanBeRepeatedHalfWay(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	first := leader.order(n, followers[0])
+	w.await("the swap", func() bool { return leader.roster.Joint() })
+	for _, f := range w.except(leader) {
+		f.hungDisk = w.now.Add(4 * beat)
+	}
+	second := leader.order(n, followers[0])
+	wantError(t, w.outcome(first), ErrUnknown)
+	must(t, w.outcome(second))
+	w.wantMembers(leader, followers[1], n)
+}
+
+// Neither success nor "a member already" may be said while only the leader knows the new members.
+func TestAChangeThatNoFollowerHearsOfIsUnknown(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	w.drop = func(_, _ *node, m message) bool {
+		if leader.tellsOf(m, lacks(followers[0])) { // heartbeats still pass, but with no news
+			if m := m.(*raftMessage); m.GetType() == pb.MsgHeartbeat {
+				m.Commit = new(uint64(0))
+				leader.sendRaft(m.Message)
+			}
+			return true
+		}
+		return false
+	}
+	wantError(t, w.outcome(leader.order(n, followers[0])), ErrUnknown)
+	wantError(t, w.outcome(leader.order(n, followers[0])), ErrUnknown)
+	wantError(t, w.outcome(leader.order(n, nil)), ErrNoMajority)
+	w.drop = nil
+	must(t, w.outcome(leader.order(n, followers[0])))
+}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/replica/wal"
 )
 
@@ -119,6 +120,7 @@ func (c *Core) adopt(s wal.Snapshot, install func()) error {
 	}
 	c.base, c.log = s, memLog{prevIndex: s.Index, prevTerm: s.Term}
 	c.applied, c.appliedTerm, c.roster, c.rosterIndex = s.Index, s.Term, s.Roster, s.Index
+	c.replaced = map[addr.Locator]addr.Locator{}
 	c.digests.reset(s.Index, digest)
 	c.snapshots.growth = 0
 	return nil

@@ -71,7 +71,10 @@ func TestEveryReplicaIsReplacedUnderLoad(t *testing.T) {
 	s.run("replica", "remove", old[2].Locator)
 	s.awaitHealth() // although cluster.yaml still lists the dead one
 	for _, n := range old[:2] {
-		s.run("replica", "replace", n.Locator, s.newReplica("for-"+n.Name).Locator, "--save", "--patience", "1m")
+		successor := s.newReplica("for-" + n.Name)
+		s.run("replica", "replace", n.Locator, successor.Locator, "--save", "--patience", "1m")
+		s.run("replica", "replace", n.Locator, successor.Locator, "--patience", "1m") // as after an unknown outcome
+		s.contains(s.exits(exitRefused, "replica", "replace", old[2].Locator, successor.Locator).stderr, "no record", fourth.Locator)
 		s.awaitHealth()
 		s.streamsFlow()
 		s.end(n, syscall.SIGKILL)

@@ -56,6 +56,11 @@ func (r Roster) Joint() bool {
 	return slices.ContainsFunc(r, func(m Member) bool { return m.WasVoter })
 }
 
+// Promoted returns the member that a joint change gives a seat to.
+func (r Roster) Promoted() (Member, bool) {
+	return r.First(func(m Member) bool { return m.Voter && !m.WasVoter && r.Joint() })
+}
+
 // Voters returns how many vote, or will once a joint change is over.
 func (r Roster) Voters() (n int) {
 	for _, m := range r {
