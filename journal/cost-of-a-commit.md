@@ -55,5 +55,4 @@ held, so the followers went on counting the old members. When the old replica an
 the other two could elect nobody until one came back. Nothing was lost. The leader now sends all that it holds whenever it applies a
 change of members, and `TestAReplacementThatHasReturnedSurvivesTheLeadersCrash` fails without that.
 
-This narrows the hole to one message's flight; the command still does not wait for followers to confirm. Waiting was not built, because a
-leader that removes itself cannot, and one follower that hears nothing would hold up the answer. So the page still says to wait for `perch status`.
+That only narrowed the hole to one message's flight. [The answer now waits](members-and-keys.md#when-a-change-is-over) for a majority to save the commit.

@@ -40,6 +40,7 @@ the winner and kept its lease for 250 ms more.
 
 The simulated replicas had hidden it by ticking after every message: 1 of 3,000 failovers passed 500 ms. With batches of 2 ms, over 1% passed 600 ms and
 the longest took 1,011. A voter now puts its campaign off as it decides, and the longest of 6,400 is 470 ms.
+It does so again when the vote leaves, or a slow sync would leave the winner no time to be heard.
 
 ## A wrong guess
 

@@ -15,6 +15,47 @@ test replaces all three replicas under a client, routers and hosts that were con
 a live one in that time was accepted. Found while writing the end-to-end test, which at first slept through the window.
 A removal now waits to hear afresh from those who stay.
 
+## When a change is over
+
+The Raft library counts new members once a replica applies the change, and only a leader tells a replica what has committed. A
+commit index alone was never synced. That left three ways to have a running majority and no leader, until a stopped replica came back:
+
+- The command returned, and the leader and the old replica stopped before the news of the commit had arrived.
+- The news had arrived, but a follower then restarted and forgot it.
+- Only the leader stopped, in mid-change. The newcomer had the longest log and took itself for a learner, so it neither
+  campaigned nor voted for the others, who needed its vote.
+
+| Option | Verdict |
+|---|---|
+| Wait for every follower | Not built. One that hears nothing would hold up the answer. |
+| Commit an empty entry after the change, which carries the commit index to a majority's disks | Not built. A leader that has removed itself cannot, and it does nothing for the third case. |
+| Report the synced commit index | Not built. The earlier release rejects a report with another field. |
+| Sync the commit index before applying a change, wait for a majority to report it applied, and let a replica without a leader learn commits from reports | Built. It costs one fsync for each step of a change, and no message changes. |
+
+A majority that includes the leader is enough, because every majority without the leader shares a member with it. A refusal
+waits too: the client takes "is a member already" after an unknown attempt for success.
+
+A report gives only the end of its log. A replica trusts it up to its own last entry of that term, since one leader wrote both.
+The library takes a commit index only at start, so the node is started afresh, which to the others is like a crash.
+
+`TestTheLeaderMayDieAtAnyStepOfAChange` failed on 76 of 2,000 seeds before, and on none after. None of those hit the third
+case, which has a scripted test.
+
+What remains:
+
+- Until the answer, an election may need a majority of the old members. If the leader dies while a dead replica of three is being
+  replaced, two of three are gone.
+- A replica with no entry of the term in which another's log ends learns nothing from it. To matter, that takes two more leaders that
+  each die before they spread the commit.
+- A replica of the earlier release neither syncs first nor learns from reports, so a change in mid-upgrade keeps some of the old risk.
+
+## Repeating a replacement
+
+"NEW is a member and OLD is not" does not show that the replacement happened. It also holds if OLD is mistyped and NEW came by `add`, and
+exit 0 would then invite the operator to stop a replica that still votes. So each replica remembers whose seat a member took, as it applies
+the change, and only that pair succeeds again. Keeping it in snapshots was not built, as it would change what is stored. Without the record,
+the refusal says so and lists the members.
+
 ## Keys
 
 - **Files and SIGHUP**, not keys sent through the store (not built). Hosts hold no connection to it, and a new datagram

@@ -18,7 +18,7 @@ func (a *app) replicaCommand() *cobra.Command {
 		Use:   "replica",
 		Short: "List, add, replace and remove the store's replicas",
 		Long: "Change the store's members, one at a time. Start a newcomer first, with `perch store --join`.\n" +
-			"A change that would leave no running majority is refused.",
+			"A change that would leave no running majority is refused. Once a change has succeeded, the old replica may be stopped.",
 	}
 	cmd.AddCommand(
 		a.changeReplicas("list", "List the members", 0, nil),

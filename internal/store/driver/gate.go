@@ -43,6 +43,7 @@ func (l *leader) closeMove(now time.Time, w *state.Word) {
 func (l *leader) proposeWord(now time.Time, w *state.Word) {
 	// If it does not commit, the next probe of the host brings the same word again.
 	done := func(time.Time, state.Outcome, error) { delete(l.words, w.Move) }
+	// The verdict may have changed while the word waited at the gate.
 	if w.Verdict(l.m) == state.Committed && l.drainStartsSoon(now) { // an abort may have a frozen task waiting
 		l.proposeBy(now.Add(rideDelay), w, done)
 	} else {
