@@ -5,9 +5,11 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/rpc"
@@ -30,9 +32,15 @@ type (
 // A relay passes hosts' registrations to the leader over one connection. A host then needs one handshake, with
 // any replica, and a herd's handshakes are shared among them all.
 type relay struct {
-	mu     sync.Mutex
-	view   *view // that the connection was made under
-	client *connect.Client[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse]
+	mu   sync.Mutex
+	link *link
+}
+
+// A link lasts for as long as one replica is thought to lead.
+type link struct {
+	*connect.Client[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse]
+	leader addr.Locator
+	closed atomic.Bool
 }
 
 func (s service) relayHandler() (string, http.Handler) {
@@ -46,20 +54,25 @@ func (s service) RegisterHost(ctx context.Context, call *registration) (*registe
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	client := s.relayClient()
-	if client == nil {
-		return s.registerHost(ctx, call)
+	for {
+		own, refusal := s.registerHost(ctx, call)
+		if rpc.AsNotLeader(refusal) == nil {
+			return own, refusal
+		}
+		link := s.linkToLeader()
+		if link == nil {
+			return nil, refusal
+		}
+		switch answer, err := link.CallUnary(ctx, connect.NewRequest(call.Msg)); {
+		case err == nil:
+			return connect.NewResponse(answer.Msg), nil
+		case !unproposed(err):
+			lost := state.Outcome{Status: state.Unknown, Detail: "the leader did not answer; ask again with the same request id"}
+			return connect.NewResponse(&perchv1.RegisterHostResponse{Result: result(lost)}), nil
+		case !link.closed.Load() || ctx.Err() != nil:
+			return nil, s.notLeader() // only a replica that cannot pass the call on may send a herd to the leader
+		}
 	}
-	answer, err := client.CallUnary(ctx, connect.NewRequest(call.Msg))
-	if err == nil {
-		return connect.NewResponse(answer.Msg), nil
-	}
-	if unproposed(err) {
-		// This replica's own answer says what is invalid, or sends the host to the leader.
-		return s.registerHost(ctx, call)
-	}
-	lost := state.Outcome{Status: state.Unknown, Detail: "the leader did not answer; ask again with the same request id"}
-	return connect.NewResponse(&perchv1.RegisterHostResponse{Result: result(lost)}), nil
 }
 
 // unproposed reports whether a relayed call surely did not reach the log. A leader of an earlier release has no relay.
@@ -69,29 +82,40 @@ func unproposed(err error) bool {
 	return undialed || rpc.AsNotLeader(err) != nil || rpc.IsMismatch(err) || code == connect.CodeUnimplemented || code == connect.CodeInvalidArgument
 }
 
-// relayClient returns the way to the leader, or nil unless another replica is known to lead. The connection is
-// closed when the view changes, which frees the calls that wait on a dead leader.
-func (s service) relayClient() *connect.Client[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse] {
+// linkToLeader returns nil unless another replica is known to lead.
+func (s service) linkToLeader() *link {
 	r := &s.relay
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	v := s.view.Load()
-	if v.Leader == 0 || v.Leader == s.cfg.Listen {
+	leader := s.view.Load().Leader
+	select {
+	case <-s.stopped:
+		return nil
+	default:
+	}
+	if leader == 0 || leader == s.cfg.Listen {
 		return nil
 	}
-	if v != r.view {
-		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cfg.Cluster, As: cluster.Replica, To: cluster.Replica, Network: s.cfg.Network, Server: v.Leader})
+	if r.link == nil || r.link.leader != leader || r.link.closed.Load() {
+		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cfg.Cluster, As: cluster.Replica, To: cluster.Replica, Network: s.cfg.Network, Server: leader})
 		if err != nil {
 			return nil
 		}
-		r.view, r.client = v, connect.NewClient[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse](conn, conn.URL()+relayPath, rpc.ClientOptions())
-		go func() {
-			defer conn.Close()
-			select {
-			case <-v.changed:
-			case <-s.stopped:
-			}
-		}()
+		r.link = &link{leader: leader, Client: connect.NewClient[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse](conn, conn.URL()+relayPath, rpc.ClientOptions())}
+		go s.closeWhenDeposed(r.link, conn)
 	}
-	return r.client
+	return r.link
+}
+
+// closeWhenDeposed frees the calls that wait on a dead leader.
+func (s service) closeWhenDeposed(l *link, conn *rpc.Client) {
+	defer conn.Close()
+	defer l.closed.Store(true)
+	for v := s.view.Load(); v.Leader == l.leader; v = s.view.Load() {
+		select {
+		case <-v.changed:
+		case <-s.stopped:
+			return
+		}
+	}
 }

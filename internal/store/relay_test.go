@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 
@@ -22,10 +23,22 @@ func (c *testCluster) register(replica int, name string, at addr.Locator) (clien
 	return host.RegisterHost(c.ctx, client.RegisterHostRequest{Name: name, Locator: at})
 }
 
+// followedLeader waits until every replica names the leader. Before that, the last one to start can only send hosts away.
+func (c *testCluster) followedLeader() int {
+	var leader int
+	c.eventually(func() bool {
+		leader = c.leader()
+		return !slices.ContainsFunc(c.cluster.Replicas, func(at addr.Locator) bool {
+			return must(c.Status(c.ctx, at)).Replica.Leader != c.cluster.Replicas[leader]
+		})
+	})
+	return leader
+}
+
 func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
 	const hosts = 100
 	c := newCluster(t, 3, 0)
-	leader := c.leader()
+	leader := c.followedLeader()
 	before := c.stores[leader].Stats().RPC.Connections
 	var herd sync.WaitGroup
 	for i, at := range testnet.Locators(hosts) {
@@ -66,7 +79,7 @@ func TestAFollowerRejectsAMalformedRegistration(t *testing.T) {
 
 func TestOnlyReplicasPassRegistrationsOnAndOnlyForHostsAndAdmins(t *testing.T) {
 	c := newCluster(t, 3, 0)
-	leader, request := c.leader(), &perchv1.RegisterHostRequest{Name: "h", Locator: testnet.Locators(1)[0].String()}
+	leader, request := c.followedLeader(), &perchv1.RegisterHostRequest{Name: "h", Locator: testnet.Locators(1)[0].String()}
 	denied := func(role cluster.Role, replica int, path string) bool {
 		conn := must(rpc.NewClient(rpc.ClientConfig{Cluster: c.cluster, As: role, To: cluster.Replica, Server: c.cluster.Replicas[replica]}))
 		defer conn.Close()
