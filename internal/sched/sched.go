@@ -24,15 +24,22 @@ func Prompt() error {
 	})
 }
 
-// Change edits the attributes of each thread of a process. Threads that start later inherit them.
+// Change edits the attributes of each thread of a process. Threads that start later inherit them. One that starts
+// meanwhile may inherit the old ones, so Change looks again until it finds none that is new.
 func Change(pid int, edit func(*unix.SchedAttr)) error {
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		if err := changeThread(thread.Name(), edit); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("schedule thread %s: %w", thread.Name(), err)
+	for done, before := map[string]bool{}, -1; len(done) > before; {
+		before = len(done)
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			if name := thread.Name(); !done[name] {
+				done[name] = true
+				if err := changeThread(name, edit); err != nil && !errors.Is(err, unix.ESRCH) {
+					return fmt.Errorf("schedule thread %s: %w", name, err)
+				}
+			}
 		}
 	}
 	return nil
