@@ -222,3 +222,22 @@ func TestSourceThatHasReleasedPassesALeadsTwinOn(t *testing.T) {
 		mendStore()
 	})
 }
+
+func TestOldHostThatCannotHearIsFoundSilentThoughItKeepsSending(t *testing.T) {
+	direct(t, small, func(s stage) {
+		f := s.staleStream()
+		var deaf []*flow
+		for _, x := range s.startMany(s.a, 20) {
+			deaf = append(deaf, s.connect(x, s.start(s.c)))
+		}
+		mend := s.cut(nodesOf(s.c), nodesOf(s.a))
+		// Each first message goes unanswered, so the old host tries the direct way again and again.
+		for i, other := range deaf {
+			s.after(time.Duration(i)*50*ms, func() { s.say(other) })
+		}
+		s.run(200 * ms)
+		s.say(f)
+		s.demand(300*ms, "the first retransmission", func() bool { return f.echoed == len(f.sent) })
+		mend()
+	})
+}

@@ -118,12 +118,12 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		a.silence.noteStranded(from)
 	} else if a.showsReach(from, m) {
 		a.heard(now, from)
-	} else if m.Type() == wire.TypeHandoff {
+	} else if m.Type() == wire.TypeHandoff || m.Type() == wire.TypePing {
 		a.silence.meet(from)
 	}
 	switch m := m.(type) {
 	case *wire.Data:
-		if m.Flags&wire.FlagProbe != 0 {
+		if m.Flags &^= wire.FlagUnheard; m.Flags&wire.FlagProbe != 0 {
 			a.receiveProbe(now, from, m)
 		} else {
 			a.receiveData(now, m)

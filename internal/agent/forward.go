@@ -129,7 +129,7 @@ func (a *Agent) receiveData(now time.Time, m *wire.Data) {
 		if mv := t.move; mv != nil && mv.copying() {
 			m.Flags |= wire.FlagMissed
 			m.Stamp, m.Epoch = mv.id, t.port.epoch
-			a.cfg.Sender.Send(mv.peer, m)
+			a.sendData(mv.peer, m, 0)
 		} else if t.state == arriving && m.Stamp < t.mapping.Version && m.Flags&wire.FlagTwin == 0 {
 			// It is meant for an earlier stay here, so the source has no copy, and the task may never come.
 			a.passOn(now, m)

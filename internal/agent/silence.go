@@ -96,12 +96,27 @@ func (s *silence) meet(host addr.Locator) {
 
 // send sends a message that shows its receiver to be dead if nothing comes back, and returns the watch, if any.
 func (a *Agent) send(now time.Time, to addr.Locator, m wire.Message) *watch {
-	a.cfg.Sender.Send(to, m)
+	if data, ok := m.(*wire.Data); ok {
+		a.sendData(to, data, 0)
+	} else {
+		a.cfg.Sender.Send(to, m)
+	}
 	s := &a.silence
 	if last := s.sighting(to); to == a.cfg.Self || last.node == to && now.Sub(last.at) < trustFor {
 		return nil
 	}
 	return a.watch(now, to)
+}
+
+// sendData sends a packet to a host with some more flags, and leaves it as it was.
+func (a *Agent) sendData(to addr.Locator, m *wire.Data, more wire.Flags) {
+	if !a.silence.answering(to) {
+		more |= wire.FlagUnheard
+	}
+	flags := m.Flags
+	m.Flags |= more
+	a.cfg.Sender.Send(to, m)
+	m.Flags = flags
 }
 
 // watch returns a node's watch, which it starts if there is none. It returns nil if there are too many.
@@ -128,11 +143,11 @@ func (a *Agent) watch(now time.Time, to addr.Locator) *watch {
 func (a *Agent) showsReach(from addr.Locator, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Data:
-		return !m.Old && m.Flags&wire.FlagRouted == 0
+		return !m.Old && m.Flags&(wire.FlagRouted|wire.FlagUnheard) == 0
 	case *wire.Handoff: // a source repeats its requests most when it cannot hear the answers
 		return !m.Old && m.Step != wire.StepPrepare && m.Step != wire.StepChunk && m.Step != wire.StepRelease
 	case *wire.Ping:
-		return !m.Old
+		return !m.Old && m.Reply
 	case *wire.Hints:
 		// One that was delayed would bring a dead router back into use, and a live one will answer the ping.
 		// Leads come from stranded routers too.

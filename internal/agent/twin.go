@@ -71,9 +71,7 @@ func (a *Agent) twinOf(now time.Time, id addr.ID) twin {
 func (a *Agent) sendTwin(to addr.Locator, m *wire.Data, t *trip) {
 	if t.add(stop{to, true}) {
 		a.stats.Twins++
-		m.Flags |= wire.FlagTwin
-		a.cfg.Sender.Send(to, m)
-		m.Flags &^= wire.FlagTwin
+		a.sendData(to, m, wire.FlagTwin)
 	}
 }
 

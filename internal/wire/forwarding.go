@@ -16,6 +16,9 @@ const (
 	FlagTwin
 	// FlagProbe marks a trace's packet. It travels like any other, but no task is given it.
 	FlagProbe
+	// FlagUnheard marks a packet to a host that its sender has found silent. It lasts for one hop. That host learns that
+	// the sender may not hear it, which its own pings would not show while the sender's packets kept coming.
+	FlagUnheard
 )
 
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
