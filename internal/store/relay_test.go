@@ -37,21 +37,32 @@ func (c *testCluster) followedLeader() int {
 
 func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
 	const hosts = 100
-	c := newCluster(t, 3, 0)
-	leader := c.followedLeader()
-	before := c.stores[leader].Stats().RPC.Connections
-	var herd sync.WaitGroup
-	for i, at := range testnet.Locators(hosts) {
-		herd.Go(func() {
-			first, err := c.register((leader+1)%3, fmt.Sprint("h", i), at)
-			if again, errAgain := c.register((leader+1)%3, fmt.Sprint("h", i), at); err != nil || errAgain != nil || again.Incarnation <= first.Incarnation || len(again.Routers) != 1 {
-				t.Errorf("registered as %+v (%v), and then %+v (%v)", first, err, again, errAgain)
+	c, places := newCluster(t, 3, 0), testnet.Locators(hosts)
+	// A starved machine can cost the store its leader, and hosts then rightly try other replicas. Such a herd shows nothing.
+	for !t.Failed() {
+		leader := c.followedLeader()
+		follower := (leader + 1) % 3
+		leaderLapsed, followerLapsed := c.stores[leader].Lapsed(), c.stores[follower].Lapsed()
+		if c.followedLeader() != leader {
+			continue
+		}
+		before := c.stores[leader].Stats().RPC.Connections
+		var herd sync.WaitGroup
+		for i, at := range places {
+			herd.Go(func() {
+				first, err := c.register(follower, fmt.Sprint("h", i), at)
+				if again, errAgain := c.register(follower, fmt.Sprint("h", i), at); err != nil || errAgain != nil || again.Incarnation <= first.Incarnation || len(again.Routers) != 1 {
+					t.Errorf("registered as %+v (%v), and then %+v (%v)", first, err, again, errAgain)
+				}
+			})
+		}
+		herd.Wait()
+		if !leaderLapsed() && !followerLapsed() {
+			if n := c.stores[leader].Stats().RPC.Connections - before; n > hosts/10 {
+				t.Errorf("the leader took %d connections", n)
 			}
-		})
-	}
-	herd.Wait()
-	if n := c.stores[leader].Stats().RPC.Connections - before; n > hosts/10 {
-		t.Errorf("the leader took %d connections", n)
+			return
+		}
 	}
 }
 
