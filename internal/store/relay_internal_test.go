@@ -38,9 +38,3 @@ func TestTheRelaysLinkLastsUntilTheLeaderChanges(t *testing.T) {
 		}
 	})
 }
-
-// Lapsed returns a function that reports whether this replica's view of the leadership has changed since.
-func (s *Store) Lapsed() func() bool {
-	v := s.view.Load()
-	return func() bool { return s.view.Load() != v }
-}

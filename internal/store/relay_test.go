@@ -1,9 +1,12 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -13,12 +16,29 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/testnet"
+	"perch.example/perch/transport"
 )
+
+// A countingNetwork counts the connections that are made to one address.
+type countingNetwork struct {
+	transport.Network
+	to, dials atomic.Uint64
+}
+
+func (n *countingNetwork) Dial(ctx context.Context, l addr.Locator) (net.Conn, error) {
+	if uint64(l) == n.to.Load() {
+		n.dials.Add(1)
+	}
+	return n.Network.Dial(ctx, l)
+}
 
 // register starts a host that knows of one replica.
 func (c *testCluster) register(replica int, name string, at addr.Locator) (client.Registration, error) {
-	host := must(client.New(client.Config{Cluster: c.cluster.WithReplicas(c.cluster.Replicas[replica:][:1]), Role: cluster.Host, Patience: client.Forever}))
+	host := must(client.New(client.Config{
+		Cluster: c.cluster.WithReplicas(c.cluster.Replicas[replica:][:1]), Role: cluster.Host, Patience: client.Forever, Network: c.configs[replica].Network,
+	}))
 	defer host.Close()
 	return host.RegisterHost(c.ctx, client.RegisterHostRequest{Name: name, Locator: at})
 }
@@ -37,7 +57,9 @@ func (c *testCluster) followedLeader() int {
 
 func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
 	const hosts = 100
-	c, places := newCluster(t, 3, 0), testnet.Locators(hosts)
+	// It carries the hosts and the replicas. The router is left out, since it opens feeds whenever one is slow.
+	network := &countingNetwork{Network: transport.OS}
+	c, places := newCluster(t, 3, 0, func(cfg *store.Config) { cfg.Network = network }), testnet.Locators(hosts)
 	// A starved machine can cost the store its leader, and hosts then rightly try other replicas. Such a herd shows nothing.
 	for !t.Failed() {
 		leader := c.followedLeader()
@@ -46,7 +68,8 @@ func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
 		if c.followedLeader() != leader {
 			continue
 		}
-		before := c.stores[leader].Stats().RPC.Connections
+		network.to.Store(uint64(c.cluster.Replicas[leader]))
+		network.dials.Store(0)
 		var herd sync.WaitGroup
 		for i, at := range places {
 			herd.Go(func() {
@@ -58,7 +81,7 @@ func TestAHerdAtAFollowerMakesNoConnectionsToTheLeader(t *testing.T) {
 		}
 		herd.Wait()
 		if !leaderLapsed() && !followerLapsed() {
-			if n := c.stores[leader].Stats().RPC.Connections - before; n > hosts/10 {
+			if n := network.dials.Load(); n > hosts/10 {
 				t.Errorf("the leader took %d connections", n)
 			}
 			return
