@@ -241,3 +241,18 @@ func TestOldHostThatCannotHearIsFoundSilentThoughItKeepsSending(t *testing.T) {
 		mend()
 	})
 }
+
+func TestSourceThatCannotReachTheTargetNamesItToTheSender(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.withholdNews()
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		orders := s.withhold(to(s.a), is[*wire.Orders], func(*packet, wire.Message) bool { return x.host() == s.b })
+		s.moves(x, s.b)
+		mend := s.part(nodesOf(s.a), append(nodesOf(s.routers...), s.b.node))
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == len(f.sent) })
+		mend()
+		orders.stop()
+	})
+}

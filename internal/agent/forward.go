@@ -169,6 +169,8 @@ func (a *Agent) passOn(now time.Time, m *wire.Data) {
 		r = route{}
 	} else if r.committed {
 		a.notify(now, m.Origin, wire.Stale, r.Mapping)
+	} else if !a.silence.answering(r.Locator) { // the sender may reach a target that this source cannot
+		a.notify(now, m.Origin, wire.Moving, addr.Mapping{ID: m.Dst, Locator: r.Locator, Version: r.Version})
 	}
 	var t trip
 	missed := *m
