@@ -209,6 +209,7 @@ func (c *Core) Tick(now time.Time) (next time.Time) {
 		c.retryFetch()
 		c.maybeSnapshot()
 		c.announce()
+		c.answerRequests() // before the next round can apply a roster that a released answer did not wait for
 	}
 	c.releaseHeld(false)
 	if onBeat {

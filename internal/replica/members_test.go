@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -320,4 +321,58 @@ func TestAChangeThatNoFollowerHearsOfIsUnknown(t *testing.T) {
 	wantError(t, w.outcome(leader.order(n, nil)), ErrNoMajority)
 	w.drop = nil
 	must(t, w.outcome(leader.order(n, followers[0])))
+}
+
+// A caller whose first attempt was in doubt takes such a refusal, with the members that come with it, for success.
+func TestARefusalShowsNoMembersThatAMajorityHasYetToSave(t *testing.T) {
+	for seed := range uint64(150) {
+		w := newWorld(t, seed, 4)
+		w.batch = time.Millisecond
+		start(w.nodes...)
+		w.commit()
+		w.settle()
+		leader := w.leader()
+		old, p, open := w.except(leader)[0], leader.process, 0
+		answered := func(_ time.Time, err error) {
+			open--
+			if !errors.Is(err, ErrRefused) || errors.Is(err, ErrNoMajority) || errors.Is(err, ErrNotLeader) || slices.Contains(p.Members(), old.address) {
+				return
+			}
+			if saved := slices.DeleteFunc(w.except(old), func(n *node) bool { return n.disk.commit < p.rosterIndex }); len(saved) < 2 {
+				t.Errorf("seed %d: %q came with new members that %d of 3 have saved", seed, err, len(saved))
+			}
+		}
+		leader.order(nil, old)
+		w.await("the joint roster", func() bool { return leader.roster.Joint() })
+		for range 40 {
+			open++
+			p.do(0, func() { p.ChangeMembers(w.now, 0, old.address, answered) })
+			w.run(500 * time.Microsecond)
+		}
+		w.await("the answers", func() bool { return open == 0 })
+	}
+}
+
+func TestADeposedLeaderLearnsNoCommitFromALogThatDiffers(t *testing.T) {
+	w, leader, _ := runningWorld(t, 3)
+	newcomer := w.newcomer()
+	w.drop = func(from, _ *node, m message) bool {
+		r, ok := m.(*raftMessage)
+		return ok && from == leader && len(r.Entries) > 0
+	}
+	leader.order(newcomer, nil)
+	w.await("the proposal", func() bool { return len(leader.lastRoster()) == 4 })
+	leader.cut = true
+	w.commit()
+	w.commit()
+	w.run(time.Second)
+
+	w.drop = func(from, to *node, m message) bool { return isRaft(m) && (from == leader || to == leader) }
+	leader.cut = false
+	w.run(time.Second)
+	if len(leader.roster) != 3 {
+		t.Fatal("it has applied a change that never committed")
+	}
+	w.drop = nil
+	w.settle()
 }
