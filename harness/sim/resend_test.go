@@ -178,10 +178,27 @@ func TestMissGetsPastRoutersThatAnswerOnlyPings(t *testing.T) {
 			return p.to != s.routers[alive].node && p.to != s.b.node
 		})
 		s.onePacket(s.newFlow(x, peers[0].id))
-		f := s.newFlow(x, peers[1].id) // this second's roll call may be spent
-		s.say(f)
-		s.demand(500*ms, "the second miss", func() bool { return *f.countAt(peers[1]) == 1 })
+		s.onePacket(s.newFlow(x, peers[1].id))
 		lost.stop()
+	})
+}
+
+func TestUnconfirmedMissLeavesTheRollCallForDeadRouters(t *testing.T) {
+	forEachSurvivor(t, 6, func(s stage, alive int) {
+		s.withholdNews()
+		x, peers := s.start(s.a), s.startMany(s.b, 2)
+		hints, replies := s.withhold(to(s.a), is[*wire.Hints]), s.withhold(to(s.a), is[*wire.Data])
+		s.say(s.newFlow(x, peers[0].id))
+		s.run(150 * ms)
+		hints.stop()
+		replies.stop()
+		s.run(150 * ms)
+		for i, r := range s.routers {
+			if i != alive {
+				r.crash(goodDisk)
+			}
+		}
+		s.onePacket(s.newFlow(x, peers[1].id))
 	})
 }
 

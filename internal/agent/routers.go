@@ -15,7 +15,7 @@ const (
 	hedgeAfter = 5 * time.Millisecond
 	// maxHedged is how many packets a host hedges in a second. While redirects come late, every miss would go twice.
 	maxHedged = 512
-	// maxUnconfirmed is how many times a second a packet goes past routers that seem alive. They may only be shedding redirects.
+	// maxUnconfirmed is how many copies a second go past routers that seem alive. They may only be shedding redirects.
 	maxUnconfirmed = 8
 
 	// Routers often die together, and one verdict at a time would take longer than a stream that has backed off can
@@ -63,46 +63,45 @@ func (a *Agent) sendVia(now time.Time, router addr.Locator, m *wire.Data, t *tri
 // live. A stranded one confirms nothing, and may lack the task or be cut off from it. A few go on whatever the verdict,
 // since a pong may be a replay, or come from a router that has stopped forwarding.
 func (a *Agent) hedge(now time.Time, c *spare) {
-	s, first, before := &a.spares, !c.hedged, c.len
+	s, first := &a.spares, !c.hedged
 	switch c.hedged = true; {
 	case first:
 		if s.hedged.below(now, maxHedged) {
 			s.hedged.n++
-			a.tryOtherRouters(now, c, true)
+			a.tryOtherRouters(now, c, 1, true)
 		}
-	case !a.silence.answering(c.router):
-		a.tryOtherRouters(now, c, false)
-	default:
+	case a.silence.answering(c.router):
 		a.watch(now, c.router) // it may have died just after it spoke
 		if c.awaited && s.unconfirmed.below(now, maxUnconfirmed) {
-			if a.tryOtherRouters(now, c, false); c.len > before {
-				s.unconfirmed.n++
-			}
+			s.unconfirmed.n += a.tryOtherRouters(now, c, min(rollCallSize, maxUnconfirmed-s.unconfirmed.n), false)
+		}
+	case now.Sub(s.called) >= rollCallEvery:
+		if a.tryOtherRouters(now, c, rollCallSize, false) > 0 {
+			s.called = now
+		}
+	default:
+		// To an overloaded host they all seem silent.
+		if _, best := a.router(now, slices.Index(a.routers, c.router)+1); best != silent {
+			a.tryOtherRouters(now, c, 1, false)
 		}
 	}
 }
 
-func (a *Agent) tryOtherRouters(now time.Time, c *spare, first bool) {
+// tryOtherRouters sends a packet to the best few that have not had it, and returns how many that was.
+func (a *Agent) tryOtherRouters(now time.Time, c *spare, want int, first bool) (sent int) {
 	next := slices.Index(a.routers, c.router) + 1
 	_, best := a.router(now, next)
-	want, rollCall := 1, !first && now.Sub(a.spares.called) >= rollCallEvery
-	if rollCall {
-		want = rollCallSize
-	} else if !first && best == silent { // as they all seem to an overloaded host
-		return
-	}
 	worst := min(best, slow) // a slow router may be the only other
 	if best == stranded && !first && c.awaited {
 		worst = silent // one that cannot finish catching up ignores pings, and yet forwards
 	}
 	for tier := best; tier >= worst; tier-- {
-		for i := 0; i < len(a.routers) && want > 0; i++ {
+		for i := 0; i < len(a.routers) && sent < want; i++ {
 			if r := a.routers[(next+i)%len(a.routers)]; a.standing(now, r) == tier && a.sendVia(now, r, &c.data, &c.trip) {
 				a.stats.Hedged++
-				if want--; rollCall {
-					a.spares.called = now
-				}
+				sent++
 			}
 		}
 	}
+	return sent
 }
