@@ -10,3 +10,17 @@ packages on one core. Four of the five rare failures were faults in the product.
 | `TestRedirectLeavesNoDoubt` | The test was wrong. A redirect slower than 100 ms loses to the client's poll for a new leader. The attempt is then abandoned, so *unknown* is right. Delaying the redirect gave the same failure. | Each order of the two has its own test. |
 | `TestInterruptions` | A call on a closed client was cancelled from another goroutine, and could get as far as sending. It then ended as unknown, not refused. | Cancel at once. |
 | `TestStreamSurvivesMovesUnderLoad` | The test assumed a speed. On a twelfth of a core, the logs showed sources giving up on targets that were silent for 500 ms, as they should. | It asks again after an abort that took that long. All six moves must still commit. On a twelfth of a core it can still fail: moves then abort over and over, probably because the answers queue behind the flood. That verdict was wrong: the product was [at fault](overload.md#a-source-that-cannot-hear), and the test is strict again. |
+
+## Two hundred runs of the suite
+
+A commit that had passed everything once then failed in CI, on [a false alarm from a trace](tracing.md#a-task-that-moves-during-the-trace). One green run had said little.
+With that fixed, the suite ran 223 times on ten machines of 8 cores, half of them under the race detector. Six runs failed, so about one CI run in twenty would have.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestPromptShortensEverySliceAndKeepsTheNiceValue` | The product listed a process's threads once, and missed one that started meanwhile. | List them until none is new. Failures on a crowded machine fell from 12 in 20,000 to 1, probably a thread that was being cloned during the last listing. Only its time slice suffers. |
+| `TestAFollowerRejectsAMalformedRegistration`, and the two below | A follower closed its relay's connection at any change of its own state, such as having caught up. Calls in flight ended as unknown, and those that waited for the dial were sent to the leader. | Close it only when the leader changes, and pass an unsent call on again. |
+| `TestOnlyReplicasPassRegistrationsOnAndOnlyForHostsAndAdmins` | The test also assumed that the last replica to start knew the leader. | It waits for that. |
+| `TestAHerdAtAFollowerMakesNoConnectionsToTheLeader` | The same. On a starved machine it also counted a router's feeds, and the hosts that rightly try other replicas while there is no leader. | It counts hosts' and replicas' dials, in a herd during which the leadership held. The limit is unchanged. |
+
+The herd test looked like a bad test, and partly was. Printing each failed relay is what showed the product's share.

@@ -29,7 +29,7 @@ machine, that was lost in the noise: sealing and opening 200 bytes took 280 to 2
 332,000 packets a CPU second against 293,000 to 323,000. Those runs have few senders, so the map stays in the processor's cache.
 
 **What is left.** A datagram that this process has never opened passes once. Only the first option closes that. The simulation
-replays lost datagrams and those to earlier processes, in random order, and has not stalled on one.
+replays lost datagrams and those to earlier processes, in random order. One seed in six million stalled on them, and [its cure](evidence-of-reach.md) does not rest on freshness.
 
 **A wrong guess.** At first an old datagram was ignored wherever that looked harmless. But an overtaken datagram is old too. With
 hints delayed by up to 300 ms a host threw away eight leads in a row, and one seed in 100,000 stalled

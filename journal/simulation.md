@@ -170,20 +170,15 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | `cadef02`, on 160 cores | 20,000,001 to 23,000,000 | 8 min | 4,140 h | about 30 million | 2: **a lost and a garbled message** |
 | `3b5beaf`: that fixed, and long batches | 31,000,001 to 33,000,000 | 6 min | 2,775 h | about 20 million | 3: a store that waited for a dead replica |
 | `c9eb9f4`, on 72 cores | 31,000,001 to 33,025,000 | 13 min | 2,816 h | about 20 million | none |
-| `21a99ef`, on 80 cores | 40,000,001 to 41,000,000 | 6 min | 1,389 h | 9,920,869 | 2: stalls, not fixed |
+| `21a99ef`, on 80 cores | 40,000,001 to 41,000,000 | 6 min | 1,389 h | 9,920,869 | 2: stalls |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
 one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the right place within 6 ms of each loss, so
 it now [sends the packet again](spares.md) when that happens.
 
-Before spares, most long runs ended in a stall or two, at about 1 in 100,000. Since `cadef02` there have been two in six million seeds:
-
-- In 40528889 four of five routers die, and their last datagrams are played over and over to a host that has just started. It has opened none of them, so
-  each looks fresh, and the dead routers look alive. Only an answer that echoes its question would tell them apart, which changes the wire format.
-- In 40996499 every bulletin is lost, and a move's source reboots after the release, cut off from the only router. That router is cut off from the store, so the move cannot commit. The source
-  tells the sender to doubt, and the router's answer to the lookup names the source again. Giving the open move's lead with such an answer should
-  cure it. That adds datagrams to every drain, so it needs measuring, and was not built.
+Before spares, most long runs ended in a stall or two, at about 1 in 100,000. From `cadef02` to `21a99ef` there were two in six million seeds.
+[Both are cured](evidence-of-reach.md), with three more that a biased search found.
 
 ## What millions of seeds found
 

@@ -81,4 +81,4 @@ Two stalls came after 498,000 seeds without one. Tests in `internal/agent` faile
 | Seed | Cause | Fix |
 |---|---|---|
 | 14002945 | One router was stranded and cut off from the task's host. The other could not finish catching up, so it ignored pings, and was never tried. | If the best router is stranded, a packet that stays unanswered goes on to silent ones. Doing so at the first hedge broke two scripts, which allow no packet to a dead router while the stranded one delivers. |
-| 14008538 | The task's old host could not hear the sender, and kept repeating the requests of other moves to it. Each counted as a sign of reach. | A move's requests do not count. Its tasks' packets still do, since doubting them takes pings between all busy peers. |
+| 14008538 | The task's old host could not hear the sender, and kept repeating the requests of other moves to it. Each counted as a sign of reach. | A move's requests do not count. Its tasks' packets did [until they could be flagged](evidence-of-reach.md). |
