@@ -23,7 +23,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [idle-senders](idle-senders.md) | Bulletins, against their rivals |
 | [subscriptions](subscriptions.md) | Telling only the hosts that have a task cached |
 | [router-freshness](router-freshness.md) | How a router knows that it is current |
-| [evidence-of-reach](evidence-of-reach.md) | Five stalls, and why a node that lives may still be no way through |
+| [evidence-of-reach](evidence-of-reach.md) | Eight stalls, and why a node that lives may still be no way through |
 | [replays](replays.md) | Telling a replay from a sign of life |
 | [router-speed](router-speed.md) | A router's packets, start and memory |
 | [overload](overload.md) | Failure detection that does not feed on overload |

@@ -2,10 +2,10 @@
 
 **Problem.** Two of a million simulation seeds stalled a stream for just over 2 s. At that rate a search is slow, so a temporary edit made every seed
 a siege, lost all bulletins in 95% of them, replayed dead nodes' last datagrams in 70%, and drew one or five routers more often. Lowering the limit
-to 1.7 s then showed the near misses. That gave three more causes.
+to 1.7 s then showed the near misses. That gave four more causes that were cured, and two that were not.
 
-In most of them, a host took a sign that a node lives for a sign that packets get through it. Each has a script in `harness/sim/resend_test.go` that
-fails without its cure. The seeds themselves prove little, since any change of behaviour gives a seed another course.
+In most of them, a host took a sign that a node lives for a sign that packets get through it. Each cure has a test that
+fails without it, all but the last in `harness/sim/resend_test.go`. The seeds themselves prove little, since any change of behaviour gives a seed another course.
 
 | Seed | Cause | Cure |
 |---|---|---|
@@ -14,6 +14,12 @@ fails without its cure. The seeds themselves prove little, since any change of b
 | 50002297, biased | The routers knew only the source, and could not reach it. The sender's cache had no room, so only a lead's twin got there, and the source dropped it. | A source that has released passes on any twin, not only a router's. That removed a condition. |
 | 51470994, biased | An old host could not hear the sender. Its pings, and the packets that it sent directly on the chance, kept it from being found silent. | A ping that asks is no sign of reach. A packet to a host that its sender finds silent is flagged, and is none either. |
 | 52135938, biased, 1.78 s | A source reached neither its target nor the store, and the only router that knew of the move could not reach the sender. Only a mend kept it under 2 s. | A source that finds its target silent gives the sender a lead. |
+| 54633457, biased | A late packet from a task's earlier stay on a host was taken as its arrival in a later move there, which had aborted. With no bulletins, the sender used that host alone, for up to a minute. | An arrival counts only while the cache has the version that the packet carried. |
+
+| Not cured | Cause | Why not |
+|---|---|---|
+| 54586871, biased | Unopened pongs of a dead old host were replayed for seconds, and no bulletin came. | It takes an echo in pings, or a lookup after every pong. A delayed acknowledgement often draws a ping, so those lookups would be many. |
+| 54378884, biased | A host had wrongly been stated off, and the leader's clock jumped, so its next call was a minute away. The old copy kept answering a sender that got no bulletins. | Only the stream knows of the later epoch, and streams give the mapping layer no signal. |
 
 ## Two wrong guesses
 
@@ -38,6 +44,7 @@ a BFD session does with its state field. Earlier releases ignore an unknown flag
 | `b30b41e`, before | 400,000 | 2 | at least 8 |
 | `a304b32`, the first two cures | 1,200,000 | 2 | at least 11 |
 | `88578e7`, the first four | 600,000 | 0 | 3 |
+| `0650a40` and `a9b1870`, the first five | 1,100,000 | 3 | at least 8 |
 
-Where the table says "at least", only each batch's longest wait was kept. The counts are too small to give a rate.
+Where the table says "at least", only each batch's longest wait was kept. The counts are too small to show that the rate has fallen.
 The [guarantees](../docs/guarantees.md#1-a-stream-survives-a-move) list where the margin can still run out.

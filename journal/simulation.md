@@ -178,7 +178,7 @@ one at 3.32 s. The next is due at 4.32 s, 28 ms too late. The sender learnt the 
 it now [sends the packet again](spares.md) when that happens.
 
 Before spares, most long runs ended in a stall or two, at about 1 in 100,000. From `cadef02` to `21a99ef` there were two in six million seeds.
-[Both are cured](evidence-of-reach.md), with three more that a biased search found.
+[Both are cured](evidence-of-reach.md), with four of the six more that a biased search found.
 
 ## What millions of seeds found
 

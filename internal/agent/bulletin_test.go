@@ -103,3 +103,16 @@ func TestATaskHeardFromItsTargetIsSentToOnlyThere(t *testing.T) {
 		t.Errorf("the cache has %+v before the commit, or the old host was used", m)
 	}
 }
+
+// The task went from A to B and back, and a second move to B aborted unannounced. A late packet from its stay on B
+// says nothing of that second move.
+func TestAnArrivalCountsOnlyForTheVersionThatItLeft(t *testing.T) {
+	r := newRig(t)
+	back := addr.Mapping{ID: mover.ID, Locator: hostA, Version: 25, Epoch: 1}
+	r.inject(router1, hostC, &wire.Hints{Kind: wire.Moving, Hints: []wire.Hint{{Mapping: addr.Mapping{ID: mover.ID, Locator: hostB, Version: 26}}}})
+	r.inject(hostB, hostC, &wire.Data{Origin: hostB, Src: mover, Dst: peer.ID})
+	r.inject(router1, hostC, &wire.Hints{Kind: wire.Redirect, Hints: []wire.Hint{{Mapping: back, AsOf: 30}}})
+	r.say("hello")
+	r.run(time.Millisecond)
+	r.expectMover(hostA, "hello")
+}

@@ -61,7 +61,7 @@ func (a *Agent) dispatch(now time.Time, m *wire.Data) (routed bool) {
 // launch sends one of this host's packets on its first hop, and leaves it as it was. It returns what forward does.
 func (a *Agent) launch(now time.Time, m *wire.Data, t *trip) *watch {
 	r, tw := a.route(m.Dst), a.twinOf(now, m.Dst)
-	if tw.arrived && r.committed {
+	if r.committed && tw.left != 0 && tw.left == r.Version {
 		r.Locator, r.committed, tw.target = tw.target, false, 0
 	}
 	w, trusted := a.forward(now, m, r, t)

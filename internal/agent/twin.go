@@ -19,10 +19,12 @@ const (
 //
 // The cache is not told: the move may yet abort. A target that does not have the task drops the twin.
 type twin struct {
-	target  addr.Locator
-	move    addr.Revision // a cached version above this ends it
-	until   time.Time
-	arrived bool // the task has been heard from the target
+	target addr.Locator
+	move   addr.Revision // a cached version above this ends it
+	until  time.Time
+	// left is the version under which the task was heard from the target. That may have been in an earlier move
+	// there, so it says nothing once the cache has another.
+	left addr.Revision
 }
 
 func (a *Agent) addTwin(now time.Time, id addr.ID, target addr.Locator, move addr.Revision) {
@@ -52,8 +54,8 @@ func (a *Agent) dropTwin(id addr.ID, before addr.Revision) {
 // old one would only forward there, so the original is no longer sent.
 func (a *Agent) sawArrival(now time.Time, task addr.Mapping, at addr.Locator) {
 	a.addTwin(now, task.ID, at, task.Version)
-	if e, t := a.cache.Peek(task.ID), a.twins[task.ID]; t.target == at && !t.arrived && e != nil && e.Version == task.Version {
-		t.arrived = true
+	if e, t := a.cache.Peek(task.ID), a.twins[task.ID]; t.target == at && t.left != task.Version && e != nil && e.Version == task.Version {
+		t.left = task.Version
 		a.twins[task.ID] = t
 	}
 }
