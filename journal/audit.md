@@ -261,6 +261,38 @@ an excuse for a lost majority or router ends before the process is launched. It 
 | An outage ends when a third replica is launched, so refusals go unchecked while a majority runs but is unproven. | After six cuts, one replica returned 2 s before the others. No call succeeded until they were back. |
 | Excuses are wider by `-skew` at each end. | That is 15 ms, and the slowest message without one had 1.1 s to spare. |
 
+## At 13a9a3e, with partitions and replacements
+
+A model that had not read the product's code repeated the audit. Every promise held in every run.
+
+The audit used to keep hosts' faults away from `replica replace`, since they delay datagrams. The docs now promise that the old replica and the leader
+may stop as soon as it returns, so that lock is gone. Only two of the 24 seeds then began a replacement while datagrams were reordered or lost. So 12 more
+played little else, and 33 of their 60 replacements began that way.
+
+The timing scripts were written anew, and now measure links too. Replicas send each other a heartbeat every 2 ms, and so do hosts; other pairs do every 20 ms.
+There is a majority while some running member has links both ways with two others. A host is cut off from when its first link to another host
+fails until its last returns. The times came from heartbeats and launch logs alone, and were compared with the schedule before each record was judged.
+
+| On separate machines | 350 s | 286 s |
+|---|---|---|
+| Commits of moves, and drains | 2,979 and 102 | 2,717 and 96 |
+| Faults that began in mid-drain, counting those that overlap as one | 21 of 31 | 13 of 14 |
+| Lost majorities, and calls made and answered in them | 10 and 1,426 | 2 and 306 |
+| Messages over 2 s with an excuse | 432 | 840 |
+| The clocks' spread | 19.9 ms | 16.7 ms |
+| The longest gap in heartbeats that counted as no fault | 216 ms | 72 ms |
+
+| Fault | Seen |
+|---|---|
+| Two replicas cut from three, six times, half of them one way | Five had the leader among the two, still in its clients' reach. Moves went on. |
+| The replicas split 2, 2 and 1, once both ways and twice one way | No call succeeded. |
+| `replica replace` with one or two members dead, four times, three of them in mid-drain | The leader was frozen within 0.2 ms of the command's return, and then lost power. A bare majority of the new members committed a move within 0.45 s. The old replica was dead beforehand twice, was the leader once, and once stopped 0.3 s after it. |
+| The leader's machine destroyed | Its replacement served 0.2 s after it started, and then made a bare majority with two others. |
+| Two replicas cut off; the other three lose power, and one returns first, with an empty disk | The judge's outage ends at that return. Counted apart, none of the 127 calls in the next 4.8 s succeeded. |
+
+No replica or router exited by itself. No host's or router's machine was destroyed, no router came back with an old disk on separate machines,
+and no disk there was full, slow or damaged.
+
 ## Reading the benchmark
 
 A move that is reported both to its caller and by a drain had come to be counted once, after a scenario failed on

@@ -262,8 +262,6 @@ func (f *fleet) rejoin(n *node) {
 // none of the old. It then gives the seat back.
 func (f *fleet) replace(rs []*node) {
 	leader, old := rs[0], rs[1]
-	f.onHosts.Lock() // whose faults delay datagrams, and the others must have heard of the change
-	defer f.onHosts.Unlock()
 	startRest := f.powerOff(rs[2:][:len(rs)/2-1]...)
 	f.join(f.spare, func() { f.start(f.spare) })
 	f.operate("replica", "replace", old.locator(), f.spare.locator())
