@@ -48,3 +48,8 @@ a BFD session does with its state field. Earlier releases ignore an unknown flag
 
 Where the table says "at least", only each batch's longest wait was kept. The counts are too small to show that the rate has fallen.
 The [guarantees](../docs/guarantees.md#1-a-stream-survives-a-move) list where the margin can still run out.
+
+## What it costs a drain
+
+Nothing that could be told from noise, though the medians lean the wrong way. In two sets of ten alternating seeds, the worst group's p99 went from 2.7 to 3.0 ms
+and from 4.4 to 5.4 ms, and the new build was the slower in 12 of the 20 pairs. CPU time was within 1%. The worst run of all, 96 ms, was the old build's.

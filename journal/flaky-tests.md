@@ -24,3 +24,4 @@ With that fixed, the suite ran 223 times on ten machines of 8 cores, half of the
 | `TestAHerdAtAFollowerMakesNoConnectionsToTheLeader` | The same. On a starved machine it also counted a router's feeds, and the hosts that rightly try other replicas while there is no leader. | It counts hosts' and replicas' dials, in a herd during which the leadership held. The limit is unchanged. |
 
 The herd test looked like a bad test, and partly was. Printing each failed relay is what showed the product's share.
+After these fixes, none of 190 more runs failed.

@@ -171,6 +171,7 @@ These came later, under the scenarios' excuses, on 6 or 18 cores. Each failure w
 | `3b5beaf`: that fixed, and long batches | 31,000,001 to 33,000,000 | 6 min | 2,775 h | about 20 million | 3: a store that waited for a dead replica |
 | `c9eb9f4`, on 72 cores | 31,000,001 to 33,025,000 | 13 min | 2,816 h | about 20 million | none |
 | `21a99ef`, on 80 cores | 40,000,001 to 41,000,000 | 6 min | 1,389 h | 9,920,869 | 2: stalls |
+| `13a9a3e`, on 72 cores | 60,000,001 to 62,025,000 | 17 min | 2,813 h | 20,035,352 | none; the longest wait was 1.87 s |
 
 In seed 7006664 every bulletin is lost, and a stream has backed off behind a partition that heals at 2.29 s. Its retransmission at 2.52 s
 goes through a router that is cut off from the task's host. The task then moves and its old host dies, which takes the
