@@ -14,7 +14,7 @@ packages on one core. Four of the five rare failures were faults in the product.
 ## Two hundred runs of the suite
 
 A commit that had passed everything once then failed in CI, on [a false alarm from a trace](tracing.md#a-task-that-moves-during-the-trace). One green run had said little.
-With that fixed, the suite ran 223 times on ten machines of 8 cores, half of them under the race detector. Six runs failed, so about one CI run in twenty would have.
+With that fixed, the suite ran 223 times on ten machines of 8 cores, half of them under the race detector. Six runs failed, and a CI run has one of each kind, so about one in twenty would have.
 
 | Test | Cause | Fix |
 |---|---|---|
@@ -24,4 +24,4 @@ With that fixed, the suite ran 223 times on ten machines of 8 cores, half of the
 | `TestAHerdAtAFollowerMakesNoConnectionsToTheLeader` | The same. On a starved machine it also counted a router's feeds, and the hosts that rightly try other replicas while there is no leader. | It counts hosts' and replicas' dials, in a herd during which the leadership held. The limit is unchanged. |
 
 The herd test looked like a bad test, and partly was. Printing each failed relay is what showed the product's share.
-After these fixes, none of 190 more runs failed.
+After these fixes, none of 193 more runs failed.
