@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wait"
 	"perch.example/perch/internal/wire"
 )
 
@@ -43,7 +44,7 @@ func (t *Tracer) settle(ctx context.Context, tasks [2]addr.ID) (*evidence, error
 		if time.Since(start) >= settleWithin {
 			return nil, connect.NewError(connect.CodeAborted, errRestless)
 		}
-		if collect(ctx, nil, roundEvery, nil); ctx.Err() != nil {
+		if !wait.For(ctx, roundEvery) {
 			return nil, ctx.Err()
 		}
 	}
