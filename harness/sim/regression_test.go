@@ -148,11 +148,7 @@ func onlyRouter(t *testing.T, before func(stage) *flow, during func(stage, *rout
 		s.withhold(is[*wire.Bulletin])
 		f := before(s)
 		s.run(time.Second)
-		for i, r := range s.routers {
-			if i != alive {
-				r.crash(goodDisk)
-			}
-		}
+		s.crashRoutersBut(alive)
 		s.say(f)
 		again := s.withhold(from(f.from.host()), is[*wire.Data], func(*packet, wire.Message) bool {
 			return s.now >= f.sent[len(f.sent)-1]+190*ms
@@ -415,12 +411,16 @@ func TestMissGetsPastAStrandedRouterThatHasDied(t *testing.T) {
 	})
 }
 
-// leaveOneRouter crashes every other router, and lets a second pass.
-func (s stage) leaveOneRouter(alive int) {
+func (s stage) crashRoutersBut(alive int) {
 	for i, r := range s.routers {
 		if i != alive {
 			r.crash(goodDisk)
 		}
 	}
+}
+
+// leaveOneRouter crashes every other router, and lets a second pass.
+func (s stage) leaveOneRouter(alive int) {
+	s.crashRoutersBut(alive)
 	s.run(time.Second)
 }

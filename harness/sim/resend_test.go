@@ -193,11 +193,7 @@ func TestUnconfirmedMissLeavesTheRollCallForDeadRouters(t *testing.T) {
 		hints.stop()
 		replies.stop()
 		s.run(150 * ms)
-		for i, r := range s.routers {
-			if i != alive {
-				r.crash(goodDisk)
-			}
-		}
+		s.crashRoutersBut(alive)
 		s.onePacket(s.newFlow(x, peers[1].id))
 	})
 }
