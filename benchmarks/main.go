@@ -1,6 +1,6 @@
 // Command benchmarks runs Perch and etcd in turn on the same work, checks every answer, and prints what
 // each cost. It is a module of its own so that etcd's dependencies stay out of the product's.
-// docs/peers.md has the method and the figures.
+// journal/third-release-beside-etcd.md has the method and the figures.
 package main
 
 import (

@@ -12,7 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/wire"
 )
 

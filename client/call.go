@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,25 +9,34 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/rpc"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/node/rpc"
 )
 
-// NewRequestID returns a request id that no other request has.
+// NewRequestID returns a request id that no other request has. It may be repeated for ten minutes. For one
+// that is safe to repeat at any time, see [Client.NewRequestID].
 func NewRequestID() string { return rand.Text() }
 
 // A call is one request, through all its attempts.
 type call struct {
 	client    *Client
 	requestID string // empty for a read
+	term      uint64 // the client's, as the write began
+	// undated is set for a write whose id must still be given a date, before it is first sent.
+	undated bool
+	// repeated is set if the id is the caller's, so that an earlier call may have sent it.
+	repeated bool
 	// inDoubt is set once an attempt may have reached the log. From then on, only
 	// an answer that the log decided can end the call as anything but unknown.
 	inDoubt bool
 	sent    bool
-	// harmless marks a write that may take effect twice.
+	// harmless marks a write that may take effect twice, and so needs no date.
 	harmless bool
+	// ownDate is set if this call dated the id, and may therefore date it again.
+	ownDate bool
 	// route is nil for a call that goes to the leader.
 	route route
 	// stuckSince is when the call began to fail; zero while a leader works on it.
@@ -49,10 +59,8 @@ func (c *Client) newRead() *call { return &call{client: c} }
 // newWrite starts a write. An id from the caller may have been sent before, by
 // a call that this client knows nothing of.
 func (c *Client) newWrite(requestID string) *call {
-	if requestID == "" {
-		return &call{client: c, requestID: NewRequestID()}
-	}
-	return &call{client: c, requestID: requestID, inDoubt: true}
+	_, _, dated := rpc.CutDate(requestID)
+	return &call{client: c, term: c.term.Load(), requestID: cmp.Or(requestID, NewRequestID()), undated: !dated, repeated: requestID != ""}
 }
 
 type method[Request, Response any] func(perchv1.StoreServiceClient, context.Context, *connect.Request[Request]) (*connect.Response[Response], error)
@@ -70,6 +78,7 @@ func (m method[Request, Response]) call(ctx context.Context, r *replica, request
 func unary[Request, Response any](ctx context.Context, k *call, m method[Request, Response], request *Request) (*Response, error) {
 	var response *Response
 	err := k.run(ctx, func(ctx context.Context, r *replica) (err error) {
+		k.sign(any(request).(proto.Message))
 		if response, err = m.call(ctx, r, request); err != nil {
 			return err
 		}
@@ -106,7 +115,7 @@ func (k *call) run(ctx context.Context, send attempt) error {
 			k.stuckSince = time.Now()
 		}
 		route.failed(failure)
-		left := k.patience() - time.Since(k.stuckSince)
+		left := k.client.patience - time.Since(k.stuckSince)
 		if left > 0 {
 			pause, done := both(ctx, v.ctx)
 			wait.For(pause, min(k.retry.next(), left))
@@ -117,21 +126,10 @@ func (k *call) run(ctx context.Context, send attempt) error {
 			return k.fail(failure.interrupted(net.ErrClosed))
 		case ctx.Err() != nil:
 			return k.fail(failure.interrupted(ctx.Err()))
-		case time.Since(k.stuckSince) >= k.patience():
+		case time.Since(k.stuckSince) >= k.client.patience:
 			return k.fail(failure)
 		}
 	}
-}
-
-// longestDoubt is half the time for which the store remembers an outcome. A retry
-// that came later than that could take effect a second time.
-const longestDoubt = 5 * time.Minute
-
-func (k *call) patience() time.Duration {
-	if k.inDoubt && k.requestID != "" && !k.harmless {
-		return min(k.client.patience, longestDoubt)
-	}
-	return k.client.patience
 }
 
 // An unsentError is the failure of an attempt that sent nothing.
@@ -149,11 +147,14 @@ func (k *call) try(ctx context.Context, v *view, send attempt) error {
 	ctx, cancel := both(ctx, v.ctx)
 	defer cancel()
 	if conn := v.leader.conn; !conn.Connected() {
-		dial, cancel := context.WithTimeout(ctx, k.patience()-time.Since(k.stuckSince))
+		dial, cancel := context.WithTimeout(ctx, k.client.patience-time.Since(k.stuckSince))
 		defer cancel()
 		if err := conn.Connect(dial); err != nil {
 			return unsentError{err}
 		}
+	}
+	if err := k.date(ctx, v); err != nil {
+		return unsentError{err}
 	}
 	sent := time.Now()
 	err := send(ctx, v.leader)
@@ -184,13 +185,15 @@ func isTransportError(err error) bool {
 func (k *call) judge(err error) (failure *Error, settled bool) {
 	if result, ok := errors.AsType[*Error](err); ok {
 		switch {
+		case result.Reason == Forgotten:
+			return result, !k.redate()
 		case result.Outcome == Unknown:
 			k.inDoubt = true
 			return result, false
 		case result.Reason == NoMajority || result.Reason == Overloaded:
 			return result, false
 		}
-		k.inDoubt = false // the log has decided, for every attempt with this id
+		k.inDoubt, k.repeated = false, false // the log has decided, for every attempt with this id
 		return result, true
 	}
 	failure = &Error{Outcome: Refused, Reason: NoMajority, Err: err}
@@ -215,7 +218,8 @@ func (k *call) judge(err error) (failure *Error, settled bool) {
 // fail completes the error that ends the call.
 func (k *call) fail(e *Error) error {
 	e.RequestID = k.requestID
-	if k.inDoubt && k.requestID != "" && e.Reason != Invalid && e.Reason != Denied {
+	rejected := e.Reason == Invalid || e.Reason == Denied
+	if k.requestID != "" && (k.inDoubt || k.repeated && !rejected) {
 		e.Outcome = Unknown
 	}
 	return e

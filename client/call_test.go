@@ -15,7 +15,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/store/state"
 )
 
 // patient is the patience of calls that should succeed; impatient, of those that should give up.
@@ -31,7 +30,7 @@ func want(t *testing.T, err error, outcome Outcome, reason Reason) {
 // acquainted returns a client that is connected to the leader.
 func (f *fakeStore) acquainted(patience time.Duration) *Client {
 	c := f.client("", patient)
-	must(c.Leader(f.tb.Context()))
+	must(c.NewRequestID(f.tb.Context())) // which finds the leader, and reads its clock
 	c.patience = patience
 	c.leaders.hearMembers(strings.Join(each(f.cluster.Replicas, addr.Locator.String), ",")) // as real replicas list them
 	return c
@@ -65,14 +64,19 @@ func TestOutcomes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFakeStore(t)
+			var c *Client
 			f.move = func(_ context.Context, attempt int) (*perchv1.Result, error) {
+				if attempt == len(test.answers)-1 { // and no sooner, or a slow machine would cut the script short
+					c.patience = impatient
+				}
 				answer := test.answers[min(attempt, len(test.answers)-1)]
 				if err, ok := answer.(error); ok {
 					return nil, err
 				}
 				return answer.(*perchv1.Result), nil
 			}
-			_, err := f.acquainted(impatient).Move(t.Context(), MoveRequest{ID: 1, RequestID: test.requestID})
+			c = f.acquainted(patient)
+			_, err := c.Move(t.Context(), MoveRequest{ID: 1, RequestID: test.requestID})
 			want(t, err, test.outcome, test.reason)
 			ids := slices.Compact(f.attempts())
 			if len(ids) != 1 || ids[0] == "" {
@@ -275,14 +279,18 @@ func TestClientPollsOnlyDuringCalls(t *testing.T) {
 	c.leaders.polls.Wait() // hangs if the polls outlive the call
 }
 
-func TestDoubtEndsBeforeTheStoreForgets(t *testing.T) {
-	k := (&Client{patience: Forever}).newWrite("")
-	if k.patience() != Forever {
-		t.Error("a write that was never sent gives up")
-	}
-	_, _ = k.judge(resultError(unknown))
-	if k.patience() > state.Retention/2 {
-		t.Errorf("a write in doubt is retried for %v, and remembered for %v", k.patience(), state.Retention)
+func TestRejectionAfterAnAttemptThatMayCommitIsUnknown(t *testing.T) {
+	for _, code := range []connect.Code{connect.CodePermissionDenied, connect.CodeInvalidArgument, connect.CodeUnimplemented} {
+		f := newFakeStore(t)
+		f.move = func(_ context.Context, attempt int) (*perchv1.Result, error) {
+			if attempt == 0 {
+				return unknown, nil
+			}
+			return nil, connect.NewError(code, errors.New("the next leader has other rules"))
+		}
+		if _, err := f.acquainted(patient).Move(t.Context(), MoveRequest{ID: 1}); OutcomeOf(err) != Unknown {
+			t.Errorf("the first attempt may yet commit, and after %v the call ended as: %v", code, err)
+		}
 	}
 }
 

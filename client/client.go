@@ -11,15 +11,15 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync/atomic"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/transport"
 )
 
-// Forever is the Patience that retries until the call's context ends. A write
-// whose outcome is in doubt still ends as Unknown after five minutes, before the
-// store forgets its request id.
+// Forever is the Patience that retries until the call's context ends.
 const Forever = time.Duration(math.MaxInt64)
 
 const (
@@ -35,6 +35,9 @@ type Config struct {
 	Cluster *cluster.Cluster
 	// Role is the certificate to present. The default is cluster.Scheduler.
 	Role cluster.Role
+	// From, if set, has the IP address that calls come from. The role cluster.Host
+	// may act only on the hosts that listen at that address, and on their tasks.
+	From addr.Locator
 	// Network opens connections. The default is the operating system's.
 	Network transport.Network
 	// Patience is how long a call keeps retrying while it reaches no leader with
@@ -48,6 +51,8 @@ type Config struct {
 type Client struct {
 	patience time.Duration
 	leaders  *tracker
+	date     atomic.Pointer[date]
+	term     atomic.Uint64
 	closed   context.Context
 	close    context.CancelFunc
 }

@@ -9,7 +9,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/testcluster"
+	"perch.example/perch/internal/testkit/testcluster"
 )
 
 func must[T any](v T, err error) T {

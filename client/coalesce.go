@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 const (
@@ -86,9 +86,7 @@ func coalesce[Request, Response any](ctx context.Context, c *coalescer, r *conne
 	select {
 	case got := <-replied:
 		b.waiting.Add(-1) // the stream is left to end by itself, which is cheaper than a reset
-		if failure := got.answer.GetError(); failure.GetCode() == uint32(connect.CodeInvalidArgument) {
-			return alone(ctx, r) // nothing was proposed, and an older leader may only not take it in a batch
-		} else if failure != nil {
+		if failure := got.answer.GetError(); failure != nil {
 			return nil, rpc.FromBatchError(failure)
 		}
 		if response := pick(got.answer); response != nil {

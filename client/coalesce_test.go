@@ -58,15 +58,3 @@ func TestASlowWriteHoldsUpNoOtherAndItsCallerCanLeave(t *testing.T) {
 	}
 	<-call.Done()
 }
-
-func TestAMoveThatALeaderWillNotBatchGoesAlone(t *testing.T) {
-	t.Parallel()
-	f := newFakeStore(t)
-	c := f.acquainted(patient)
-	c.leaders.current().leader.StoreServiceClient.(*coalescer).open.Add(crowd)
-	before := len(f.attempts())
-	_, err := c.Move(t.Context(), MoveRequest{ID: 1})
-	if want(t, err, Committed, ""); len(f.attempts()) != before+1 {
-		t.Fatalf("the attempts had the ids %q", f.attempts())
-	}
-}

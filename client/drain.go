@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,15 +23,77 @@ type DrainRequest struct {
 	Over         time.Duration // spreads the starts of the moves; zero is as fast as possible
 	Parallel     int           // the most moves open at once; zero is the store's default
 	CheckRacks   bool          // see MoveRequest
+	Plan
+	Mode   DrainMode // empty is MoveAll
+	Paused bool
+	Reason string // of its cordon; may be empty
 }
 
-// A DrainEvent is a DrainPlan, MoveStarted, MoveEnded, HostEmptied or HostSafe.
+// A DrainMode says which tasks a drain moves. It waits for the others to be moved or deleted.
+type DrainMode string
+
+// The modes.
+const (
+	MoveAll     DrainMode = "all"
+	MovePlanned DrainMode = "planned"
+	MoveNone    DrainMode = "wait"
+)
+
+// A Plan is what a caller tells a drain about single tasks.
+type Plan struct {
+	Steps []Step
+	// GroupLimits has the most tasks of each group that may have a move open. Zero holds them all back.
+	GroupLimits map[string]int
+}
+
+// A Step is the plan for one task. A task that has none has order 0 and no group.
+type Step struct {
+	ID    addr.ID
+	Name  string // in place of ID
+	To    string // empty lets the store choose
+	Order int    // of the tasks that can start, the lowest does
+	Group string // optional; it must have a limit
+}
+
+func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
+	var errs []error
+	count := func(name string, n int) uint32 {
+		v, err := count32(name, n)
+		if err != nil {
+			errs = append(errs, err)
+		}
+		return v
+	}
+	if r.Over < 0 {
+		return nil, invalid("the time to spread the drain over is negative")
+	}
+	mode, err := enumOf[perchv1.DrainMode](r.Mode, "DRAIN_MODE_", perchv1.DrainMode_value)
+	if err != nil {
+		return nil, invalid(fmt.Sprintf("a drain has no mode %q", r.Mode))
+	}
+	m := &perchv1.DrainRequest{
+		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: r.CheckRacks,
+		OverMs: uint64(r.Over.Milliseconds()), Parallel: count("the number of parallel moves", r.Parallel),
+		Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
+		Plan: each(r.Steps, func(s Step) *perchv1.PlanStep {
+			return &perchv1.PlanStep{Address: taskText(s.ID, s.Name), To: s.To, Order: count("an order", s.Order), Group: s.Group}
+		}),
+	}
+	for name, most := range r.GroupLimits {
+		m.GroupLimits[name] = count("a group's limit", most)
+	}
+	return m, cmp.Or(errs...)
+}
+
+// A DrainEvent is a DrainPlan, MoveStarted, MoveEnded, HostEmptied, HostSafe, HostJoined, HostWithdrawn,
+// TaskUnmovable or DrainWaiting.
 type DrainEvent interface{ drainEvent() }
 
 // DrainPlan is the first event, and comes once.
 type DrainPlan struct {
 	Hosts []Host // each with the number of tasks left on it
 	Tasks int    // how many are left in all
+	ID    string // the drain's
 }
 
 // MoveStarted says that a task's turn has come.
@@ -38,6 +101,7 @@ type MoveStarted struct {
 	ID       addr.ID
 	MoveID   addr.Revision
 	From, To string
+	Name     string // the task's, when the event was sent
 }
 
 // MoveEnded says how a move ended. One that was refused or aborted is tried again.
@@ -48,6 +112,8 @@ type MoveEnded struct {
 	Outcome      Outcome
 	Reason       Reason
 	Detail       string
+	Cause        Cause
+	Name         string // the task's, when the event was sent
 }
 
 // HostEmptied says that a host's last move has committed.
@@ -56,11 +122,33 @@ type HostEmptied struct{ Host string }
 // HostSafe says that a host may be switched off.
 type HostSafe struct{ Host string }
 
-func (DrainPlan) drainEvent()   {}
-func (MoveStarted) drainEvent() {}
-func (MoveEnded) drainEvent()   {}
-func (HostEmptied) drainEvent() {}
-func (HostSafe) drainEvent()    {}
+// HostJoined says that a host has registered in the drain's rack, and is now one of its hosts.
+type HostJoined struct{ Host string }
+
+// HostWithdrawn says that an emptied host was uncordoned, and is not safe. The drain empties the others, and ends as aborted.
+type HostWithdrawn struct{ Host string }
+
+// TaskUnmovable says that the drain has stopped trying to move a task, until it is resumed or the task is planned anew.
+type TaskUnmovable struct {
+	ID     addr.ID
+	Host   string
+	Cause  Cause
+	Detail string
+	Name   string // the task's, when the event was sent
+}
+
+// DrainWaiting says what keeps tasks from moving, whenever that has changed.
+type DrainWaiting struct{ Waits []Wait }
+
+func (HostJoined) drainEvent()    {}
+func (HostWithdrawn) drainEvent() {}
+func (TaskUnmovable) drainEvent() {}
+func (DrainWaiting) drainEvent()  {}
+func (DrainPlan) drainEvent()     {}
+func (MoveStarted) drainEvent()   {}
+func (MoveEnded) drainEvent()     {}
+func (HostEmptied) drainEvent()   {}
+func (HostSafe) drainEvent()      {}
 
 // Drained counts what became of a drain's tasks.
 type Drained struct{ Moved, Lost int }
@@ -71,35 +159,46 @@ var errStreamEnded = errors.New("the leader ended the stream")
 // calls report, which may be nil, with each event in order and once only, even
 // if the leader changes.
 func (c *Client) Drain(ctx context.Context, r DrainRequest, report func(DrainEvent)) (Drained, error) {
-	parallel, err := count32("the number of parallel moves", r.Parallel)
+	request, err := r.message()
 	if err != nil {
 		return Drained{}, err
 	}
-	if r.Over < 0 {
-		return Drained{}, invalid("the time to spread the drain over is negative")
-	}
-	if report == nil {
-		report = func(DrainEvent) {}
-	}
 	d := &drain{call: c.newWrite(r.RequestID), report: report}
-	d.request = &perchv1.DrainRequest{
-		RequestId: d.requestID, Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks,
-		OverMs: uint64(r.Over.Milliseconds()), Parallel: parallel, CheckRacks: r.CheckRacks,
+	d.open = func(ctx context.Context, r *replica) (*drainStream, error) {
+		d.sign(request)
+		request.AfterSequence = d.after
+		return r.Drain(ctx, connect.NewRequest(request))
 	}
 	err = d.run(ctx, d.follow)
 	return d.drained, err
 }
 
+// WatchDrain is Drain for one that has begun, whoever began it. It reports the events from the first.
+func (c *Client) WatchDrain(ctx context.Context, id string, report func(DrainEvent)) (Drained, error) {
+	d := &drain{call: c.newRead(), report: report}
+	d.open = func(ctx context.Context, r *replica) (*drainStream, error) {
+		return r.WatchDrain(ctx, connect.NewRequest(&perchv1.WatchDrainRequest{Id: id, AfterSequence: d.after}))
+	}
+	err := d.run(ctx, d.follow)
+	return d.drained, err
+}
+
+type drainStream = connect.ServerStreamForClient[perchv1.DrainResponse]
+
 type drain struct {
 	*call
-	request *perchv1.DrainRequest // holds the sequence number to resume after
+	open    func(context.Context, *replica) (*drainStream, error)
+	after   uint64 // the last sequence number seen
 	report  func(DrainEvent)
 	planned bool
 	drained Drained
 }
 
 func (d *drain) follow(ctx context.Context, r *replica) error {
-	stream, err := r.Drain(ctx, connect.NewRequest(d.request))
+	if d.report == nil {
+		d.report = func(DrainEvent) {}
+	}
+	stream, err := d.open(ctx, r)
 	if err != nil {
 		return err
 	}
@@ -124,18 +223,18 @@ func (d *drain) deliver(event *perchv1.DrainEvent) {
 	if plan := event.GetPlan(); plan != nil {
 		if !d.planned {
 			d.planned = true
-			d.report(DrainPlan{each(plan.Hosts, hostFrom), int(plan.Tasks)})
+			d.report(DrainPlan{each(plan.Hosts, hostFrom), int(plan.Tasks), plan.Id})
 		}
 		return
 	}
-	if event.Sequence != 0 && event.Sequence <= d.request.AfterSequence {
+	if event.Sequence != 0 && event.Sequence <= d.after {
 		return
 	}
-	d.request.AfterSequence = max(d.request.AfterSequence, event.Sequence)
+	d.after = max(d.after, event.Sequence)
 	switch e := event.Event.(type) {
 	case *perchv1.DrainEvent_MoveStarted:
 		m := e.MoveStarted
-		d.report(MoveStarted{idFrom(m.Address), addr.Revision(m.MoveId), m.From, m.To})
+		d.report(MoveStarted{idFrom(m.Address), addr.Revision(m.MoveId), m.From, m.To, m.Name})
 	case *perchv1.DrainEvent_MoveEnded:
 		ended := moveEndedFrom(e.MoveEnded)
 		switch ended.Outcome {
@@ -149,6 +248,15 @@ func (d *drain) deliver(event *perchv1.DrainEvent) {
 		d.report(HostEmptied{e.HostEmptied.Host})
 	case *perchv1.DrainEvent_HostSafe:
 		d.report(HostSafe{e.HostSafe.Host})
+	case *perchv1.DrainEvent_HostJoined:
+		d.report(HostJoined{e.HostJoined.Host})
+	case *perchv1.DrainEvent_HostWithdrawn:
+		d.report(HostWithdrawn{e.HostWithdrawn.Host})
+	case *perchv1.DrainEvent_TaskUnmovable:
+		t := e.TaskUnmovable
+		d.report(TaskUnmovable{idFrom(t.Address), t.Host, causeFrom(t.Cause), t.Detail, t.Name})
+	case *perchv1.DrainEvent_Waiting:
+		d.report(DrainWaiting{each(e.Waiting.Waits, waitFrom)})
 	}
 }
 
@@ -156,10 +264,12 @@ func moveEndedFrom(m *perchv1.MoveEnded) MoveEnded {
 	return MoveEnded{
 		Mapping: addr.Mapping{ID: idFrom(m.Address), Locator: locatorFrom(m.Locator), Version: addr.Revision(m.Version), Epoch: m.Epoch},
 		MoveID:  addr.Revision(m.MoveId),
+		Name:    m.Name,
 		From:    m.From,
 		To:      m.To,
 		Outcome: outcomeFrom(m.Result.GetOutcome()),
 		Reason:  nameOf[Reason](m.Result.GetReason(), "REASON_"),
 		Detail:  m.Result.GetDetail(),
+		Cause:   causeFrom(m.Result.GetCause()),
 	}
 }

@@ -34,6 +34,8 @@ const (
 	NoTarget        Reason = "no_target"        // no host qualifies
 	WrongState      Reason = "wrong_state"      // such as a restart of a task that is not lost
 	Conflict        Reason = "conflict"         // the locator or request id belongs to another
+	Forgotten       Reason = "forgotten"        // with Unknown: the store can no longer tell, so look at its state
+	StaleTerm       Reason = "stale_term"       // another scheduler is in charge
 	Invalid         Reason = "invalid"          // the request is malformed or over a limit
 	Denied          Reason = "denied"           // the client's role may not make this call
 	OutOfRange      Reason = "out_of_range"     // the store does not hold a watch's revision
@@ -44,6 +46,7 @@ const (
 type Error struct {
 	Outcome Outcome
 	Reason  Reason
+	Cause   Cause // of an abort or a loss
 	// Detail is the store's explanation, for people.
 	Detail string
 	// RequestID is the id to repeat a write with. It is empty for a read.
@@ -114,7 +117,7 @@ func resultError(result *perchv1.Result) error {
 	if outcome == Committed {
 		return nil
 	}
-	return &Error{Outcome: outcome, Reason: nameOf[Reason](result.GetReason(), "REASON_"), Detail: result.GetDetail()}
+	return &Error{Outcome: outcome, Reason: nameOf[Reason](result.GetReason(), "REASON_"), Cause: causeFrom(result.GetCause()), Detail: result.GetDetail()}
 }
 
 // The codes with which a server turns a request away before acting on it.

@@ -13,8 +13,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/transport"
 )
 
@@ -38,6 +38,7 @@ type fakeStore struct {
 	relay func(context.Context) *perchv1.Result
 
 	// The leader's answers. Set them before the first call.
+	date  func() string
 	move  func(ctx context.Context, attempt int) (*perchv1.Result, error)
 	drain func(ctx context.Context, attempt int, r *perchv1.DrainRequest, send func(...*perchv1.DrainEvent)) error
 	watch func(ctx context.Context, attempt int, r *perchv1.WatchRequest, send func(*perchv1.WatchResponse)) error
@@ -51,6 +52,7 @@ type fakeStore struct {
 
 func newFakeStore(tb testing.TB) *fakeStore {
 	f := &fakeStore{Network: transport.OS, tb: tb, term: 1, elected: make(chan struct{}), batches: make(chan context.Context, 1)}
+	f.date = func() string { return "" }
 	f.cluster = must(cluster.Generate(testnet.Locators(len(f.silent))))
 	for i, at := range f.cluster.Replicas {
 		_, handler := perchv1.NewStoreServiceHandler(fakeReplica{fakeStore: f, index: i}, rpc.HandlerOptions())
@@ -158,6 +160,9 @@ func (r fakeReplica) admit(requestID string) (attempt int, err error) {
 }
 
 func (r fakeReplica) GetLeader(ctx context.Context, request *connect.Request[perchv1.GetLeaderRequest]) (*connect.Response[perchv1.GetLeaderResponse], error) {
+	if request.Msg.Date {
+		return connect.NewResponse(&perchv1.GetLeaderResponse{RequestDate: r.date()}), nil
+	}
 	if stale := r.stale.Load(); stale != nil {
 		return connect.NewResponse(stale), nil
 	}

@@ -18,6 +18,7 @@ const (
 	HostActive   HostState = "active"
 	HostCordoned HostState = "cordoned" // keeps its tasks and takes no new ones
 	HostOff      HostState = "off"      // stated to be switched off
+	HostRetired  HostState = "retired"  // seen only in a watch
 )
 
 // A Host is the store's record of a host.
@@ -26,18 +27,30 @@ type Host struct {
 	Locator     addr.Locator
 	Incarnation uint64
 	State       HostState
-	Tasks       int
+	Tasks       int // mapped to it or moving to it
 	Kinds       []string
+	// Unreachable hosts have stopped answering the store's datagrams. They keep their tasks and are given no more.
+	Unreachable bool
+	ID          uint32 // the store's number for the host, which no other ever has
+	Incoming    int    // of Tasks, those that are moving to it
+	// Safe hosts may be switched off: a drain has emptied them, and they have been cordoned ever since.
+	Safe    bool
+	Cordons []string // the reasons; that of a cordon which gave none is empty
 }
 
 func hostFrom(h *perchv1.Host) Host {
-	return Host{h.Name, h.Rack, locatorFrom(h.Locator), h.Incarnation, nameOf[HostState](h.State, "HOST_STATE_"), int(h.Tasks), h.Kinds}
+	return Host{
+		h.Name, h.Rack, locatorFrom(h.Locator), h.Incarnation, nameOf[HostState](h.State, "HOST_STATE_"), int(h.Tasks), h.Kinds, h.Unreachable, h.Id,
+		int(h.Incoming), h.Safe, h.Cordons,
+	}
 }
 
 // A HostFilter selects hosts. Empty fields match everything.
 type HostFilter struct {
 	Rack, Name string
 	State      HostState
+	// Warn, if set, is told that the filter names a host or rack which does not exist, and so lists as empty.
+	Warn func(string)
 }
 
 // ListHosts yields hosts, and stops after an error.
@@ -50,29 +63,9 @@ func (c *Client) ListHosts(ctx context.Context, f HostFilter) iter.Seq2[Host, er
 		answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListHosts, &perchv1.ListHostsRequest{
 			Rack: f.Rack, Name: f.Name, State: state, PageSize: recordsPerPage, PageToken: token,
 		})
+		warn(f.Warn, answer.GetWarning())
 		return each(answer.GetHosts(), hostFrom), answer.GetNextPageToken(), err
 	})
-}
-
-// A CordonRequest names a rack, some hosts, or both.
-type CordonRequest struct {
-	RequestID string // see MoveRequest
-	Rack      string
-	Hosts     []string
-}
-
-// Cordon stops hosts from taking new tasks.
-func (c *Client) Cordon(ctx context.Context, r CordonRequest) error {
-	k := c.newWrite(r.RequestID)
-	_, err := unary(ctx, k, perchv1.StoreServiceClient.Cordon, &perchv1.CordonRequest{RequestId: k.requestID, Rack: r.Rack, Hosts: r.Hosts})
-	return err
-}
-
-// Uncordon lets hosts take tasks again.
-func (c *Client) Uncordon(ctx context.Context, r CordonRequest) error {
-	k := c.newWrite(r.RequestID)
-	_, err := unary(ctx, k, perchv1.StoreServiceClient.Uncordon, &perchv1.UncordonRequest{RequestId: k.requestID, Rack: r.Rack, Hosts: r.Hosts})
-	return err
 }
 
 // A SwitchOffRequest states that a host is switched off.
@@ -85,11 +78,8 @@ type SwitchOffRequest struct {
 // SwitchOff declares a host's tasks lost, and returns how many there were. The
 // host is fenced if it turns up again.
 func (c *Client) SwitchOff(ctx context.Context, r SwitchOffRequest) (lost int, err error) {
-	k := c.newWrite(r.RequestID)
-	answer, err := unary(ctx, k, perchv1.StoreServiceClient.SwitchOff, &perchv1.SwitchOffRequest{
-		RequestId: k.requestID, Host: r.Host, ExpectedIncarnation: r.ExpectedIncarnation,
-	})
-	return int(answer.GetLostTasks()), err
+	off, err := c.SwitchOffHosts(ctx, SwitchOffManyRequest{RequestID: r.RequestID, Hosts: []string{r.Host}, ExpectedIncarnation: r.ExpectedIncarnation})
+	return off.Lost, err
 }
 
 // A RegisterHostRequest starts a new incarnation of a host.
@@ -98,6 +88,13 @@ type RegisterHostRequest struct {
 	Name, Rack string
 	Locator    addr.Locator
 	Kinds      []string
+	// Cordon, if set, is the reason for which a host that is new to the fleet joins it cordoned.
+	Cordon string
+	// Machine is a secret that the machine keeps across reboots. If it is set, only a request with the same one can
+	// move the name to another address, until the host is off.
+	Machine []byte
+	// Failed, if set, is told why each attempt failed that will be followed by another. It needs the role of a host.
+	Failed func(error)
 }
 
 // A Registration is what a host needs in order to start.
@@ -114,7 +111,7 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 	var previous uint64
 	var via route
 	if c.leaders.cfg.Role == cluster.Host {
-		via = &tour{tracker: c.leaders}
+		via = &tour{tracker: c.leaders, report: r.Failed}
 	}
 	// The store wants the incarnation that is being replaced, and names it in its refusal.
 	for id := r.RequestID; ; {
@@ -122,12 +119,13 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 		k.route = via
 		k.harmless = true // a second copy expects an incarnation that the first has replaced
 		answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
-			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous,
+			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous, Cordon: r.Cordon,
+			Machine: r.Machine,
 		})
 		if err == nil {
 			return Registration{answer.Incarnation, addr.Revision(answer.Floor), each(answer.Routers, locatorFrom), each(answer.Replicas, locatorFrom)}, nil
 		}
-		if ReasonOf(err) != VersionMismatch || answer.GetIncarnation() <= previous {
+		if ReasonOf(err) != VersionMismatch || answer.GetIncarnation() == previous {
 			return Registration{}, err
 		}
 		if previous = answer.Incarnation; id != "" {

@@ -11,8 +11,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/node/rpc"
 )
 
 // The tracker's times, as multiples of its pace. A call is slow after one pace.
@@ -103,7 +103,7 @@ func (t *tracker) replica(at addr.Locator) (*replica, error) {
 	if r, ok := t.replicas[at]; ok {
 		return r, nil
 	}
-	conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: t.cfg.Cluster, As: t.cfg.Role, To: cluster.Replica, Network: t.cfg.Network, Server: at})
+	conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: t.cfg.Cluster, As: t.cfg.Role, To: cluster.Replica, Network: t.cfg.Network, Server: at, From: t.cfg.From})
 	if err != nil {
 		return nil, err
 	}

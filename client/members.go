@@ -9,7 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 // Replicas returns the store's members as a replica last listed them, or as

@@ -15,6 +15,7 @@ type MoveRequest struct {
 	// Unknown instead of Refused.
 	RequestID       string
 	ID              addr.ID
+	Name            string        // in place of ID
 	ExpectedVersion addr.Revision // zero matches any
 	To              string        // a host's name; empty lets the store choose
 	ExcludeRacks    []string      // racks that the store must not choose from
@@ -35,8 +36,43 @@ type Moved struct {
 func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
-		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
+		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
 		ExcludeRacks: r.ExcludeRacks, CheckRacks: r.CheckRacks,
 	})
 	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
+}
+
+// A Cause says why a move or a drain was aborted, or a task lost.
+type Cause string
+
+// The causes.
+const (
+	Cancelled        Cause = "cancelled"
+	SourceSilent     Cause = "source_silent" // the store cancelled it
+	NoRouter         Cause = "no_router"     // the store cancelled it
+	HostGone         Cause = "host_gone"     // a host was stated to be off, or registered again
+	AgentRestarted   Cause = "agent_restarted"
+	TargetSilent     Cause = "target_silent"
+	TargetSlow       Cause = "target_slow"
+	PrepareFailed    Cause = "prepare_failed"
+	RestoreFailed    Cause = "restore_failed"
+	ResumeFailed     Cause = "resume_failed"
+	CheckpointFailed Cause = "checkpoint_failed"
+	TaskFailed       Cause = "task_failed" // the task ended by itself
+)
+
+func causeFrom(c perchv1.Cause) Cause { return nameOf[Cause](c, "CAUSE_") }
+
+// A CancelMoveRequest asks both hosts of a task's open move to give it up.
+type CancelMoveRequest struct {
+	RequestID string // see MoveRequest
+	ID        addr.ID
+	Name      string        // in place of ID
+	MoveID    addr.Revision // zero matches any
+}
+
+// CancelMove returns nil once the move is aborted. It is refused if the move had gone too far, and commits.
+func (c *Client) CancelMove(ctx context.Context, r CancelMoveRequest) error {
+	_, err := unary(ctx, c.newWrite(r.RequestID), perchv1.StoreServiceClient.CancelMove, &perchv1.CancelMoveRequest{Address: taskText(r.ID, r.Name), MoveId: uint64(r.MoveID)})
+	return err
 }

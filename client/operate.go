@@ -80,7 +80,7 @@ func (c *Client) Backup(ctx context.Context) (file []byte, err error) {
 }
 
 // A Census is how far a store that has lost part of its history is with asking
-// hosts and routers for it. The store refuses other calls meanwhile.
+// hosts and routers for it. The store refuses other calls meanwhile, unless Serving is set.
 type Census struct {
 	// Halted says that the store found the loss by itself, and waits for Reconcile.
 	Halted      bool           `json:"halted"`
@@ -89,13 +89,19 @@ type Census struct {
 	Silent      []addr.Locator `json:"silent,omitempty"` // at most 100
 	// Blind says that no router can tell which hosts were added in the lost part.
 	Blind bool `json:"blind"`
+	// Rival is a replica of the store that had the fleet, if that is why this one halted.
+	Rival addr.Locator `json:"rival,omitempty"`
+	// OtherHistory says that it halted because the backup comes from another init than the fleet.
+	OtherHistory bool `json:"other_history,omitempty"`
+	// Serving says that the store takes calls, except for the tasks of the silent hosts.
+	Serving bool `json:"serving"`
 }
 
 func censusFrom(c *perchv1.Census) *Census {
 	if c == nil {
 		return nil
 	}
-	return &Census{c.Halted, int(c.Answered), int(c.SilentCount), each(c.Silent, locatorFrom), c.Blind}
+	return &Census{c.Halted, int(c.Answered), int(c.SilentCount), each(c.Silent, locatorFrom), c.Blind, locatorFrom(c.Rival), c.OtherHistory, c.Serving}
 }
 
 // A ReconcileRequest steers a census.
@@ -104,6 +110,10 @@ type ReconcileRequest struct {
 	Ask []addr.Locator
 	// GiveUp states that the hosts which stay silent are switched off. Their tasks are lost.
 	GiveUp bool
+	// AcceptOtherHistory lets a backup that comes from another init take the fleet.
+	AcceptOtherHistory bool
+	// TakeOver states that the store which the fleet last obeyed, at other addresses, is stopped for good.
+	TakeOver bool
 }
 
 // Reconcile lets a census go ahead, and returns how far it is, or nil once the
@@ -111,7 +121,7 @@ type ReconcileRequest struct {
 // It needs the admin role.
 func (c *Client) Reconcile(ctx context.Context, r ReconcileRequest) (*Census, error) {
 	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.Reconcile, &perchv1.ReconcileRequest{
-		Ask: each(r.Ask, addr.Locator.String), GiveUp: r.GiveUp,
+		Ask: each(r.Ask, addr.Locator.String), GiveUp: r.GiveUp, AcceptOtherHistory: r.AcceptOtherHistory, TakeOver: r.TakeOver,
 	})
 	return censusFrom(answer.GetCensus()), err
 }

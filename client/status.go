@@ -3,10 +3,11 @@ package client
 import (
 	"context"
 	"errors"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 // A ReplicaRole is the part that a replica plays in the store.
@@ -32,6 +33,11 @@ type ReplicaStatus struct {
 	Digest       string // of the table at Revision
 	WaitingFor   string // what keeps it from serving, for people
 	AppliedIndex uint64
+	// CertificateEnd is when the certificate that it serves stops working.
+	CertificateEnd time.Time
+	// DatagramsBlocked says that others reach it over TCP, but none answers its datagrams. Its word on who else is
+	// silent then means nothing.
+	DatagramsBlocked bool
 }
 
 // RouterStatus is what a replica knows of a router.
@@ -53,8 +59,13 @@ type Status struct {
 	OpenMoves int
 	Census    *Census // nil unless the store has lost part of its history
 
+	DrainStatus
+
 	Tasks, LostTasks               int
 	Hosts, CordonedHosts, OffHosts int
+	// UnreachableHosts do not answer the leader's datagrams. Unreachable names at most 100 of them.
+	UnreachableHosts int
+	Unreachable      []string
 }
 
 // Leader returns the replica that leads, by its own word.
@@ -89,8 +100,10 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 		}),
 		Moves:     each(s.Moves, openMoveFrom),
 		OpenMoves: int(s.OpenMoves), Census: censusFrom(s.Census),
-		Tasks: int(s.Tasks), LostTasks: int(s.LostTasks),
+		DrainStatus: drainStatusFrom(s),
+		Tasks:       int(s.Tasks), LostTasks: int(s.LostTasks),
 		Hosts: int(s.Hosts), CordonedHosts: int(s.CordonedHosts), OffHosts: int(s.OffHosts),
+		UnreachableHosts: int(s.UnreachableHosts), Unreachable: s.Unreachable,
 	}, nil
 }
 
@@ -136,5 +149,8 @@ func replicaStatusFrom(r *perchv1.ReplicaStatus) ReplicaStatus {
 		Digest:       r.GetDigest(),
 		WaitingFor:   r.GetWaitingFor(),
 		AppliedIndex: r.GetAppliedIndex(),
+
+		CertificateEnd:   time.Unix(r.GetCertificateEnd(), 0),
+		DatagramsBlocked: r.GetDatagramsBlocked(),
 	}
 }

@@ -28,6 +28,7 @@ type Task struct {
 	State TaskState
 	Host  string // empty for a lost or deleted task
 	Kind  string
+	Name  string    // empty if it has none
 	Move  *OpenMove // nil unless the task is moving
 }
 
@@ -45,6 +46,7 @@ func taskFrom(t *perchv1.Task) Task {
 		State:   nameOf[TaskState](t.GetState(), "TASK_STATE_"),
 		Host:    t.GetHost(),
 		Kind:    t.GetKind(),
+		Name:    t.GetName(),
 	}
 	if t.GetMove() != nil {
 		task.Move = new(openMoveFrom(t.Move))
@@ -63,6 +65,10 @@ type TaskGroup struct {
 	Count int    // zero means one
 	Host  string // empty spreads the tasks over the active hosts that run the kind
 	Rack  string // limits the spread
+	// Owner, if set, is the caller's number for what one task on a named host is made for; see OwnedTasks.
+	Owner uint64
+	// Name, if set, is for one task. The request is refused with Conflict if another has it.
+	Name string
 }
 
 // A CreateRequest creates every task of every group, or none.
@@ -91,6 +97,7 @@ func (c Created) Tasks() iter.Seq[Task] {
 			task.Host, task.Locator = run.Host, locatorFrom(run.Locator)
 			for range run.Count {
 				if left == 0 && len(groups) > 0 {
+					task.Name, _ = addr.ParseName(groups[0].Name) // empty for none
 					task.Kind, left, groups = groups[0].Kind, max(groups[0].Count, 1), groups[1:]
 				}
 				if !yield(task) {
@@ -113,7 +120,7 @@ func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, err
 		if err != nil {
 			return Created{}, err
 		}
-		request.Groups = append(request.Groups, &perchv1.TaskGroup{Kind: g.Kind, Args: g.Args, Count: count, Host: g.Host, Rack: g.Rack})
+		request.Groups = append(request.Groups, &perchv1.TaskGroup{Kind: g.Kind, Args: g.Args, Count: new(max(count, 1)), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: g.Name})
 	}
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.CreateTasks, request)
 	if err != nil {
@@ -124,14 +131,30 @@ func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, err
 
 // GetTask reads a task. It is refused with NotFound if the identifier was never issued.
 func (c *Client) GetTask(ctx context.Context, id addr.ID) (Task, error) {
-	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.GetTask, &perchv1.GetTaskRequest{Address: id.String()})
-	return taskFrom(answer.GetTask()), err
+	return c.FindTask(ctx, id.String())
+}
+
+// An OwnedTask was created with an Owner, and has neither moved nor been restarted.
+type OwnedTask struct {
+	TaskRef
+	Owner uint64
+	Lost  bool
+}
+
+// OwnedTasks returns those of the hosts at the caller's IP address. It needs the role of a host, which may delete them.
+func (c *Client) OwnedTasks(ctx context.Context) ([]OwnedTask, error) {
+	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListOwnedTasks, new(perchv1.ListOwnedTasksRequest))
+	return each(answer.GetTasks(), func(t *perchv1.OwnedTask) OwnedTask {
+		return OwnedTask{TaskRef{ID: idFrom(t.Address), Version: addr.Revision(t.Version)}, t.Owner, t.Lost}
+	}), err
 }
 
 // A TaskFilter selects tasks. The zero filter matches all that are not deleted.
 type TaskFilter struct {
 	Host, Rack, Kind string
 	State            TaskState
+	// Warn, if set, is told that the filter names a host or rack which does not exist, and so lists as empty.
+	Warn func(string)
 }
 
 // Page sizes: large enough to hide the round trip, small enough not to hold up the leader.
@@ -145,7 +168,9 @@ func (c *Client) listTasks(ctx context.Context, f TaskFilter, request *perchv1.L
 	if request.State, err = enumOf[perchv1.TaskState](f.State, "TASK_STATE_", perchv1.TaskState_value); err != nil {
 		return nil, err
 	}
-	return unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListTasks, request)
+	answer, err = unary(ctx, c.newRead(), perchv1.StoreServiceClient.ListTasks, request)
+	warn(f.Warn, answer.GetWarning())
+	return answer, err
 }
 
 // ListTasks yields tasks in identifier order, and stops after an error. Each
@@ -189,15 +214,13 @@ func mappingsFrom(m *perchv1.Mappings) ([]addr.Mapping, error) {
 
 func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 	d := page.Details
-	if d == nil {
-		return each(page.Tasks, taskFrom), nil
-	}
 	mappings, err := mappingsFrom(page.Mappings)
-	if err != nil || len(d.Hosts) != len(mappings) || len(d.Kinds) != len(mappings) {
+	if err != nil || len(d.GetHosts()) != len(mappings) || len(d.GetKinds()) != len(mappings) ||
+		len(d.GetTaskNames()) > 0 && len(d.TaskNames) != len(mappings) {
 		return nil, errColumns
 	}
 	moves := make(map[addr.ID]*OpenMove)
-	for _, mv := range each(d.Moves, openMoveFrom) {
+	for _, mv := range each(d.GetMoves(), openMoveFrom) {
 		moves[mv.ID] = &mv
 	}
 	tasks := make([]Task, len(mappings))
@@ -206,6 +229,9 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 			return nil, errColumns
 		}
 		t := Task{Mapping: m, State: TaskRunning, Host: d.Names[d.Hosts[i]], Kind: d.Names[d.Kinds[i]], Move: moves[m.ID]}
+		if len(d.TaskNames) > 0 {
+			t.Name = d.TaskNames[i]
+		}
 		if t.Move != nil {
 			t.State = TaskMoving
 		} else if m.Locator == 0 {
@@ -220,6 +246,7 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 type TaskRef struct {
 	ID      addr.ID
 	Version addr.Revision // zero matches any
+	Name    string        // in place of ID
 }
 
 // A DeleteRequest deletes every task in either list, or none.
@@ -236,7 +263,7 @@ func (c *Client) DeleteTasks(ctx context.Context, r DeleteRequest) (int, error) 
 		RequestId: k.requestID,
 		Ids:       each(r.IDs, func(id addr.ID) uint64 { return uint64(id) }),
 		Tasks: each(r.Tasks, func(t TaskRef) *perchv1.TaskRef {
-			return &perchv1.TaskRef{Address: t.ID.String(), ExpectedVersion: uint64(t.Version)}
+			return &perchv1.TaskRef{Address: taskText(t.ID, t.Name), ExpectedVersion: uint64(t.Version)}
 		}),
 	})
 	return int(answer.GetCount()), err
@@ -246,16 +273,24 @@ func (c *Client) DeleteTasks(ctx context.Context, r DeleteRequest) (int, error) 
 type RestartRequest struct {
 	RequestID       string // see MoveRequest
 	ID              addr.ID
+	Name            string        // in place of ID
 	ExpectedVersion addr.Revision // zero matches any
 	Host            string        // empty lets the store choose
 	Args            []byte        // for the kind's constructor; the first ones are not kept
+	Kind            string        // needed only if a restore has left the task's "unknown"
 }
 
 // RestartTask restarts a lost task.
 func (c *Client) RestartTask(ctx context.Context, r RestartRequest) (Task, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RestartTask, &perchv1.RestartTaskRequest{
-		RequestId: k.requestID, Address: r.ID.String(), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args,
+		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args, Kind: r.Kind,
 	})
 	return taskFrom(answer.GetTask()), err
+}
+
+func warn(to func(string), warning string) {
+	if to != nil && warning != "" {
+		to(warning)
+	}
 }

@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 const (
@@ -26,6 +28,7 @@ type tour struct {
 	sent    bool     // there by another replica
 	doubts  int      // unknown outcomes there
 	visit   *view
+	report  func(error) // may be nil
 }
 
 func (t *tour) view() *view {
@@ -50,6 +53,9 @@ func (t *tour) moveTo(at addr.Locator, sent bool) {
 }
 
 func (t *tour) failed(failure *Error) {
+	if t.report != nil {
+		t.report(failure)
+	}
 	if failure.Outcome == Unknown {
 		t.doubts++
 	}
@@ -58,6 +64,9 @@ func (t *tour) failed(failure *Error) {
 	}
 	t.at.conn.Reset()
 	t.at = nil
+	if timeout, ok := errors.AsType[net.Error](failure.Err); ok && timeout.Timeout() || errors.Is(failure.Err, errSilent) {
+		t.stop() // the wait for it was pause enough
+	}
 	// A replica that names the leader could not pass the call on.
 	leader, err := addr.ParseLocator(rpc.AsNotLeader(failure.Err).GetLeader())
 	switch {

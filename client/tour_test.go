@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,8 +12,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/node/rpc"
 )
 
 func (f *fakeStore) register() {
@@ -58,6 +60,40 @@ func TestAHostFindsTheOneReplicaThatAnswers(t *testing.T) {
 	}
 	f.silent[1].Store(true)
 	f.register()
+}
+
+// A frozen replica's kernel still accepts connections.
+func TestFrozenReplicasCostAHostOnlyTheirSilence(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := f.client(cluster.Host, Forever)
+	c.leaders.configured = []addr.Locator{f.cluster.Replicas[1], f.cluster.Replicas[2], f.cluster.Replicas[0]}
+	f.silent[1].Store(true)
+	f.silent[2].Store(true)
+	var failures []error
+	k := c.newRead()
+	route := &tour{tracker: c.leaders, report: func(err error) { failures = append(failures, err) }}
+	k.route = pauseless{route, t}
+	if _, err := unary(t.Context(), k, getLeader, &perchv1.GetLeaderRequest{}); err != nil || len(failures) != 2 {
+		t.Fatalf("%v, after %v", err, failures)
+	}
+	for _, err := range failures {
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the host waited out the whole handshake: %v", err)
+		}
+	}
+}
+
+// pauseless fails a test if a tour pauses after a failure.
+type pauseless struct {
+	*tour
+	t *testing.T
+}
+
+func (p pauseless) failed(failure *Error) {
+	if p.tour.failed(failure); p.visit.ctx.Err() == nil {
+		p.t.Errorf("the host pauses after: %v", failure)
+	}
 }
 
 func TestAHostLeavesAReplicaThatNeverKnowsTheOutcome(t *testing.T) {

@@ -4,13 +4,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 
 	"go.yaml.in/yaml/v3"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/yamlfile"
+	"perch.example/perch/internal/base/yamlfile"
 )
 
 // formatVersion is the version of both YAML files. People edit them, so they
@@ -18,18 +19,32 @@ import (
 const formatVersion = 1
 
 type configDocument struct {
-	Version  int         `yaml:"version"`
-	Replicas []yaml.Node `yaml:"replicas"`
+	Version  yamlfile.Whole `yaml:"version"`
+	Replicas []yaml.Node    `yaml:"replicas"`
 }
 
 type keysDocument struct {
-	Version int         `yaml:"version"`
-	Keys    []*keyEntry `yaml:"keys"`
+	Version yamlfile.Whole `yaml:"version"`
+	Keys    []*keyEntry    `yaml:"keys"`
 }
 
 type keyEntry struct {
-	ID     uint8  `yaml:"id"`
+	ID     keyID  `yaml:"id"`
 	Secret string `yaml:"secret"`
+}
+
+type keyID uint8
+
+func (id *keyID) UnmarshalYAML(node *yaml.Node) error {
+	var n yamlfile.Whole
+	if err := n.UnmarshalYAML(node); err != nil {
+		return err
+	}
+	if n < 0 || n > math.MaxUint8 {
+		return &yamlfile.Error{Line: node.Line, Message: "each key needs an id from 1 to 255"}
+	}
+	*id = keyID(n)
+	return nil
 }
 
 func formatConfig(replicas []addr.Locator) []byte {
@@ -83,16 +98,16 @@ func parseKeys(text []byte) ([]Key, error) {
 		if err != nil || len(secret) != KeySize {
 			return nil, fmt.Errorf("key %d: the secret must be %d hexadecimal digits", entry.ID, 2*KeySize)
 		}
-		if slices.ContainsFunc(keys, func(k Key) bool { return k.ID == entry.ID }) {
+		if slices.ContainsFunc(keys, func(k Key) bool { return k.ID == uint8(entry.ID) }) {
 			return nil, fmt.Errorf("key %d is listed twice", entry.ID)
 		}
-		keys = append(keys, Key{ID: entry.ID, Secret: [KeySize]byte(secret)})
+		keys = append(keys, Key{ID: uint8(entry.ID), Secret: [KeySize]byte(secret)})
 	}
 	return keys, nil
 }
 
 // decode reads exactly one document with no unknown keys into doc, which holds version.
-func decode(text []byte, doc any, version *int) error {
+func decode(text []byte, doc any, version *yamlfile.Whole) error {
 	err := yamlfile.Decode(text, doc)
 	switch {
 	case *version > formatVersion: // before the rest, as a later version may have new keys

@@ -10,7 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/base/vfs"
 )
 
 const (

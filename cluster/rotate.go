@@ -11,9 +11,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/base/vfs"
 )
 
 // A Stage is one step in replacing the datagram key or the authority. Nodes at
@@ -102,6 +103,7 @@ func RotateAuthority(dir string, stage Stage) error {
 }
 
 // Renew issues every role's certificate afresh, under the same authority. It needs ca.key.
+// It also returns an error if that authority is near its end.
 func Renew(dir string) error {
 	c, signers, err := loadIssuer(dir)
 	if err != nil {
@@ -110,7 +112,13 @@ func Renew(dir string) error {
 	if len(signers) > 1 {
 		return errors.New("the authority is being replaced; finish that first")
 	}
-	return c.reissue(dir, signers[0])
+	if err := c.reissue(dir, signers[0]); err != nil {
+		return err
+	}
+	if end := signers[0].Leaf.NotAfter; Expiring(end) {
+		return fmt.Errorf("the certificates are renewed, but end with their authority at %s; replace it, beginning with `perch keys add`", end.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // SaveReplicas rewrites the list of replicas in a directory's cluster.yaml.
@@ -166,7 +174,7 @@ func replaceAuthorities(dir string, signers []tls.Certificate, growing bool) err
 func (c *Cluster) reissue(dir string, ca tls.Certificate) error {
 	var files []file
 	for _, role := range Roles() {
-		cert, err := issue(c.template(role), &ca)
+		cert, err := issue(c.template(role, ca.Leaf), &ca)
 		if err != nil {
 			return err
 		}

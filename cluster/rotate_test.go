@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"perch.example/perch/internal/fixture"
+	"perch.example/perch/internal/testkit/fixture"
 )
 
 func check(t *testing.T, err error) {

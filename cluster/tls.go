@@ -8,6 +8,8 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -47,10 +49,43 @@ func (c *Cluster) ServerTLS(as Role) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	if own := config.Certificates[0]; own.Leaf.IsCA {
+		now := c.keyring.Load()
+		config.Certificates = nil
+		config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return now.addressed(own, hello.Conn.LocalAddr())
+		}
+	}
 	config.ClientAuth = tls.RequireAndVerifyClientCert
 	config.ClientCAs = c.keyring.Load().roots()
 	config.SessionTicketsDisabled = true // most clients connect once
 	return config, nil
+}
+
+// addressed returns a certificate that a replica has issued to itself, which also names the address that it was called
+// at. So clients that check addresses accept a replica that is newer than replica.pem.
+func (c *credentials) addressed(own tls.Certificate, local net.Addr) (*tls.Certificate, error) {
+	at, _ := netip.ParseAddrPort(local.String()) // failing that, it adds no address
+	if cert, ok := c.byAddress.Load(at.Addr()); ok {
+		return cert.(*tls.Certificate), nil
+	}
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: Replica.ServerName()},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+		DNSNames:    own.Leaf.DNSNames, IPAddresses: slices.Clip(own.Leaf.IPAddresses),
+		NotBefore: own.Leaf.NotBefore, NotAfter: own.Leaf.NotAfter,
+	}
+	if at.IsValid() {
+		template.IPAddresses = append(template.IPAddresses, at.Addr().Unmap().AsSlice())
+	}
+	cert, err := issue(template, &own)
+	if err != nil {
+		return nil, err
+	}
+	cert.Certificate = append(cert.Certificate, own.Certificate...)
+	c.byAddress.Store(at.Addr(), &cert)
+	return &cert, nil
 }
 
 // ClientTLS returns the configuration of a client in one role, which accepts
@@ -65,9 +100,10 @@ func (c *Cluster) ClientTLS(as, to Role) (*tls.Config, error) {
 	return config, nil
 }
 
-// PeerRole returns the role of a connection's verified peer, or "" if it has none.
+// PeerRole returns the role of a connection's verified peer, or "" if it has none. Only the authority gives roles,
+// and not a replica's certificate.
 func PeerRole(state *tls.ConnectionState) Role {
-	if state == nil || len(state.VerifiedChains) == 0 {
+	if state == nil || len(state.VerifiedChains) == 0 || len(state.VerifiedChains[0]) != 2 {
 		return ""
 	}
 	role := Role(state.VerifiedChains[0][0].Subject.CommonName)
@@ -82,8 +118,16 @@ func (c *Cluster) baseTLS(as Role) (*tls.Config, error) {
 	if !ok {
 		return nil, fmt.Errorf("the cluster directory has no %s", roleFile(as))
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert}}, nil
+	// The certificates that are loaded have been issued, so a clock that says otherwise is behind.
+	earliest := cert.Leaf.NotBefore
+	for _, authority := range c.keyring.Load().authorities {
+		earliest = latest(earliest, authority.NotBefore)
+	}
+	now := func() time.Time { return latest(time.Now(), earliest.Add(clockSlack)) }
+	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{cert}, Time: now}, nil
 }
+
+func latest(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // issueAuthority makes an authority for the cluster with an ID, or for a new one.
 func issueAuthority(id string) (tls.Certificate, error) {
@@ -92,7 +136,7 @@ func issueAuthority(id string) (tls.Certificate, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1,
 	}, nil)
 }
 
@@ -103,14 +147,14 @@ func (c *Cluster) issueCertificates() (*credentials, error) {
 	}
 	fresh := &credentials{authorities: []*x509.Certificate{ca.Leaf}, caKey: ca.PrivateKey, certs: make(map[Role]tls.Certificate)}
 	for _, role := range Roles() {
-		if fresh.certs[role], err = issue(c.template(role), &ca); err != nil {
+		if fresh.certs[role], err = issue(c.template(role, ca.Leaf), &ca); err != nil {
 			return nil, err
 		}
 	}
 	return fresh, nil
 }
 
-func (c *Cluster) template(role Role) *x509.Certificate {
+func (c *Cluster) template(role Role, ca *x509.Certificate) *x509.Certificate {
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: string(role)},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -126,6 +170,11 @@ func (c *Cluster) template(role Role) *x509.Certificate {
 			template.IPAddresses = append(template.IPAddresses, replica.AddrPort().Addr().AsSlice())
 		}
 	}
+	if role == Replica && !ca.MaxPathLenZero { // see addressed; the authorities of earlier releases allow none of this
+		template.KeyUsage |= x509.KeyUsageCertSign
+		template.BasicConstraintsValid, template.IsCA, template.MaxPathLenZero = true, true, true
+		template.PermittedDNSDomains = template.DNSNames
+	}
 	return template
 }
 
@@ -138,8 +187,9 @@ func issue(template *x509.Certificate, ca *tls.Certificate) (tls.Certificate, er
 	if ca == nil {
 		ca = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-clockSlack), now.Add(certificateLife)
+	if now := time.Now(); template.NotAfter.IsZero() {
+		template.NotBefore, template.NotAfter = now.Add(-clockSlack), now.Add(certificateLife)
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, ca.Leaf, key.Public(), ca.PrivateKey)
 	if err != nil {
 		return tls.Certificate{}, err

@@ -13,18 +13,19 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/guest"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/guest"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -32,33 +33,35 @@ import (
 // EchoKind names the built-in kind whose tasks send every message back.
 const EchoKind = "echo"
 
-// closePatience bounds how long Close spends telling the store what it no longer needs.
-const closePatience = 2 * time.Second
-
 // ErrReplaced is the error of an agent whose host has registered again, or was stated to be switched off.
 var ErrReplaced = errors.New("the store has given this host's incarnation up; its tasks were stopped")
 
 // Config describes one host.
 type Config struct {
-	// Cluster needs the datagram keys and the host certificate. Dial, Listen and Transient need the
-	// scheduler's too.
+	// Cluster needs the datagram keys and the host certificate.
 	Cluster *cluster.Cluster
-	// Name is the host's name in the store, by default its locator. To start under a name that is in use
-	// replaces that host, and loses its tasks.
+	// Name is the host's name in the store, by default its locator. A name that is in use at another
+	// address is refused while that host answers. Otherwise this one replaces it, and its tasks are lost.
 	Name, Rack string
-	Listen     addr.Locator
-	Network    transport.Network // nil is the operating system's
+	// Cordon, if set, is the reason for which the host joins the fleet cordoned. A known name is not affected.
+	Cordon  string
+	Listen  addr.Locator
+	Network transport.Network // nil is the operating system's
 	// CacheEntries bounds the cache of mappings. Zero is the default.
 	CacheEntries int
 	// Kinds are the tasks that the host can run, beside EchoKind.
 	Kinds map[string]Kind
 	// Namespaces, if set, adds NamespaceKind.
 	Namespaces *Namespaces
+	// Gateway, if set, makes the host a gateway.
+	Gateway *Gateway
 	// Transient is for a short-lived program that only dials and listens. The host does not offer EchoKind,
 	// and Close states that it is switched off.
 	Transient bool
-	Observer  Observer     // optional
-	Logger    *slog.Logger // optional
+	// Waiting, if set, is told why each attempt to register has failed.
+	Waiting  func(error)
+	Observer Observer     // optional
+	Logger   *slog.Logger // optional
 }
 
 // An Observer watches the cache. It is called on the agent's loop, and must not block or call the agent.
@@ -73,6 +76,7 @@ type Agent struct {
 	incarnation uint64
 	loop        *loop.Loop
 	namespaces  *namespaces // nil unless they are configured
+	gateway     *gateway    // nil unless it is one
 
 	// These belong to the loop, and to afterLoop once it has stopped.
 	core      *agent.Agent
@@ -108,27 +112,50 @@ func (a *Agent) start(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	network := cfg.Network
-	if network == nil && cfg.Namespaces != nil {
-		network = transport.Bulk
-	}
 	// The socket comes first, so that a second agent on one address fails before it can replace the first.
-	if a.loop, err = loop.Listen(network, cfg.Listen, keys); err != nil {
+	if a.loop, err = loop.ListenLanes(cfg.Network, cfg.Listen, keys, a.lanes()); err != nil {
 		return err
 	}
 	a.loop.Follow(cfg.Cluster, cluster.Host, cfg.Logger)
 	a.runtime = guest.NewRuntime(guest.Config{
-		Kinds: kinds, Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
+		Kinds: kinds, Lanes: len(a.loop.Lanes()), Overloaded: a.loop.Overloaded,
+		Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
 	})
 	if err := a.startCore(ctx, slices.Sorted(maps.Keys(kinds))); err != nil {
 		if a.core != nil {
 			a.enter(a.shutDown)
 		}
-		return errors.Join(err, a.loop.Close(), a.namespaces.close(false))
+		return errors.Join(err, a.loop.Close(), a.namespaces.close(false), a.gateway.close())
 	}
 	a.incarnation = a.core.Incarnation()
-	a.loop.Start(a.core)
+	var lanes []loop.LaneNode
+	a.loop.Read(func() {
+		for _, lane := range a.core.DetachLanes() {
+			lanes = append(lanes, lane)
+		}
+	})
+	a.loop.Start(a.core, lanes...)
+	if a.gateway != nil {
+		if err := a.serveGateway(ctx); err != nil {
+			return errors.Join(err, a.Close())
+		}
+	}
 	return nil
+}
+
+// lanes returns how many the host should have.
+func (a *Agent) lanes() int {
+	for _, kind := range a.cfg.Kinds {
+		if !kind.Parallel {
+			return 1
+		}
+	}
+	cores := runtime.GOMAXPROCS(0)
+	if cores == 1 || a.cfg.Transient {
+		return 1
+	}
+	// A power of two divides the buckets evenly, and more lanes than cores divide the load more evenly.
+	return min(1<<bits.Len(uint(cores)), wire.Buckets)
 }
 
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
@@ -139,29 +166,24 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced: func() { a.halt(ErrReplaced) },
 	}
+	for _, lane := range a.loop.Lanes() {
+		core.Lanes = append(core.Lanes, lane)
+	}
 	if cfg.Observer != nil {
 		core.Observe = cfg.Observer.Installed
 	}
-	if cfg.Namespaces != nil {
+	if cfg.Gateway != nil {
+		if err := a.openGateway(&core); err != nil {
+			return err
+		}
+	} else if cfg.Namespaces != nil {
 		return a.startWithNamespaces(ctx, core, kinds)
 	}
-	if err := a.register(ctx, &core, kinds); err != nil {
+	if err := a.register(ctx, &core, core.Kinds); err != nil {
 		return err
 	}
 	a.core = agent.New(time.Now(), core)
 	return nil
-}
-
-// register starts a new incarnation, and fills it in.
-func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string) error {
-	return a.callStore(cluster.Host, client.Forever, func(c *client.Client) error {
-		reg, err := c.RegisterHost(ctx, client.RegisterHostRequest{Name: a.cfg.Name, Rack: a.cfg.Rack, Locator: a.cfg.Listen, Kinds: kinds})
-		if err != nil {
-			return fmt.Errorf("register: %w", err)
-		}
-		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
-		return nil
-	})
 }
 
 // check vets the configuration, and returns every kind that the host runs.
@@ -174,7 +196,7 @@ func (a *Agent) check() (map[string]Kind, error) {
 	case a.cfg.CacheEntries < 0:
 		return nil, fmt.Errorf("a cache cannot have %d entries", a.cfg.CacheEntries)
 	}
-	kinds := map[string]Kind{programKind: {New: a.newProgram, Inline: true}}
+	kinds := map[string]Kind{programKind: {New: a.newProgram, Inline: true, Parallel: true}}
 	if !a.cfg.Transient {
 		kinds[EchoKind] = guest.Echo()
 	}
@@ -182,30 +204,14 @@ func (a *Agent) check() (map[string]Kind, error) {
 		switch {
 		case name == "" || len(name) > wire.MaxKind:
 			return nil, fmt.Errorf("the name of kind %q must have 1 to %d bytes", name, wire.MaxKind)
-		case name == programKind || name == EchoKind || name == NamespaceKind:
+		case name == programKind || name == EchoKind || name == GatewayKind || isNamespace(name):
 			return nil, fmt.Errorf("kind %q is built in", name)
-		case kind.New == nil || kind.Restore == nil:
+		case kind.New == nil || kind.Restore == nil && kind.RestoreFrom == nil:
 			return nil, fmt.Errorf("kind %q needs both New and Restore", name)
 		}
 		kinds[name] = kind
 	}
 	return kinds, nil
-}
-
-// callStore lends f a connection to the store.
-func (a *Agent) callStore(role cluster.Role, patience time.Duration, f func(*client.Client) error) error {
-	store := a.cfg.Cluster
-	a.loop.Read(func() {
-		if a.core != nil && len(a.core.Replicas()) > 0 { // they may all have been replaced since the start
-			store = store.WithReplicas(a.core.Replicas())
-		}
-	})
-	c, err := client.New(client.Config{Cluster: store, Role: role, Network: a.cfg.Network, Patience: patience})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	return f(c)
 }
 
 func (a *Agent) offload(work func(), done func(time.Time)) {
@@ -311,29 +317,10 @@ func (a *Agent) Close() (err error) {
 		if err = a.loop.Close(); failed {
 			err = nil
 		}
-		err = errors.Join(err, a.namespaces.close(errors.Is(a.Err(), ErrReplaced)))
-		if len(programs) > 0 || a.cfg.Transient {
+		err = errors.Join(err, a.namespaces.close(errors.Is(a.Err(), ErrReplaced)), a.gateway.close())
+		if len(programs) > 0 || a.cfg.Transient || a.gateway != nil && !failed {
 			err = errors.Join(err, a.withdraw(programs))
 		}
 	})
 	return err
-}
-
-// withdraw removes from the store what existed only for this process.
-func (a *Agent) withdraw(programs []addr.ID) error {
-	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
-	defer cancel()
-	return a.callStore(cluster.Scheduler, closePatience, func(c *client.Client) error {
-		if len(programs) > 0 {
-			if _, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: programs}); err != nil {
-				return fmt.Errorf("delete this program's tasks: %w", err)
-			}
-		}
-		if a.cfg.Transient && a.Err() == nil {
-			if _, err := c.SwitchOff(ctx, client.SwitchOffRequest{Host: a.cfg.Name, ExpectedIncarnation: a.incarnation}); err != nil {
-				return fmt.Errorf("switch host %q off: %w", a.cfg.Name, err)
-			}
-		}
-		return nil
-	})
 }

@@ -15,7 +15,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 func newCluster(t testing.TB) *testCluster {

@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/testcluster"
+	"perch.example/perch/internal/testkit/testcluster"
 )
 
 // testCluster is one replica and one router in this process. Examples share it, so it panics on errors.

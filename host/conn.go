@@ -39,6 +39,8 @@ type Conn struct {
 	full        bool
 	established bool
 	eof         bool
+	sendClosed  bool
+	inDoubt     bool // what was sent may not all have arrived, so the end of the stream is not reported as clean
 	closed      bool
 	err         error
 }
@@ -86,7 +88,8 @@ func (c *Conn) sendOnLoop() {
 }
 
 // Receive returns the next message, which is the caller's to keep. It returns io.EOF once the peer has
-// closed the stream and every message has been received.
+// closed the stream and every message has been received. After CloseSend, io.EOF also waits until the peer has
+// acknowledged everything. A stream that failed with messages unacknowledged gives its error, never io.EOF.
 func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 	var resume bool
 	err = c.await(ctx, func() (bool, error) {
@@ -98,7 +101,7 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 				c.paused = false
 			}
 			return true, nil
-		case c.eof && !c.closed:
+		case c.eof && !c.closed && !c.inDoubt:
 			return false, io.EOF
 		default:
 			return false, c.err
@@ -114,7 +117,12 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 func (c *Conn) CloseSend() error {
 	return c.listener.do(func() {
 		c.stream.Close()
-		c.update(func() { c.full = false })
+		c.update(func() {
+			if !c.sendClosed && c.err == nil {
+				c.inDoubt = true
+			}
+			c.full, c.sendClosed = false, true
+		})
 	})
 }
 
@@ -184,4 +192,7 @@ func (c *Conn) peerClosed(err error) {
 	c.update(func() { c.eof = true })
 }
 
-func (c *Conn) fail(err error) { c.update(func() { c.err = cmp.Or(c.err, err) }) }
+// fail runs on the loop, while the stream still knows what is unacknowledged.
+func (c *Conn) fail(err error) {
+	c.update(func() { c.err, c.inDoubt = cmp.Or(c.err, err), c.stream.Buffered() > 0 })
+}

@@ -10,7 +10,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/cluster"
 )
 
 const (
@@ -76,7 +75,7 @@ func (a *Agent) listen(ctx context.Context, backlog int) (*Listener, error) {
 		return nil, err
 	}
 	var created client.Created
-	err = a.callStore(cluster.Scheduler, 0, func(c *client.Client) (err error) {
+	err = a.callStore(0, func(c *client.Client) (err error) {
 		created, err = c.CreateTasks(ctx, client.CreateRequest{
 			Groups: []client.TaskGroup{{Kind: programKind, Args: []byte(l.token), Host: a.cfg.Name}},
 		})
@@ -103,7 +102,7 @@ func (a *Agent) listen(ctx context.Context, backlog int) (*Listener, error) {
 func (a *Agent) deleteTask(id addr.ID) error {
 	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
 	defer cancel()
-	return a.callStore(cluster.Scheduler, closePatience, func(c *client.Client) error {
+	return a.callStore(closePatience, func(c *client.Client) error {
 		_, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: []addr.ID{id}})
 		return err
 	})
@@ -256,6 +255,11 @@ func (*program) Closed(s *Stream, err error)   { s.Data.(*Conn).peerClosed(err) 
 func (*program) Established(s *Stream) {
 	c := s.Data.(*Conn)
 	c.update(func() { c.established = true })
+}
+
+func (*program) Delivered(s *Stream) {
+	c := s.Data.(*Conn)
+	c.update(func() { c.inDoubt = false })
 }
 
 func (*program) Writable(s *Stream) {

@@ -5,17 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/client"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/netguest"
-	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/task/netguest"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/mover"
 )
 
 // NamespaceKind names the built-in kind whose tasks are network namespaces.
 const NamespaceKind = netns.Kind
+
+// MachineKind names the built-in kind of the task that [Namespaces.MachineAddress] makes.
+const MachineKind = wire.MachineKind
+
+func isNamespace(kind string) bool { return kind == NamespaceKind || kind == MachineKind }
 
 // Namespaces makes a host run tasks of NamespaceKind, which needs root. Those tasks outlive the agent: the
 // next one to start on the same address and under the same name carries on with them, without the store.
@@ -23,16 +30,39 @@ type Namespaces struct {
 	// Dir is shared by the cluster's agents on this machine. It should outlive processes but not the boot.
 	// The default is /run/perch/ and the cluster's id.
 	Dir string
-	// MoveProgram is called to carry a task's processes between machines. Without one, such moves abort.
+	// Mover carries a task's processes between machines, such as a [mover.Socket]. Without one, such moves abort.
+	Mover mover.Mover
+	// MoveProgram stands for a Mover that is a [mover.Program].
 	MoveProgram string
+	// MachineAddress gives this process's network namespace an address, by which its programs and tasks reach each
+	// other. It is off by default, since it opens the machine's IPv6 listeners to every task. Kubernetes needs it for
+	// probes; see journal/kubernetes.md.
+	MachineAddress bool
+}
+
+// Check reports what is wrong with the settings.
+func (n Namespaces) Check() error {
+	_, err := n.mover()
+	return err
+}
+
+func (n Namespaces) mover() (mover.Mover, error) {
+	switch {
+	case n.MoveProgram == "":
+		return n.Mover, nil
+	case n.Mover != nil:
+		return nil, errors.New("a host has a mover or a move program, not both")
+	}
+	return mover.Program(n.MoveProgram)
 }
 
 // namespaces joins the two runtimes of an agent, and is its journal.
 type namespaces struct {
 	*netguest.Runtime
-	others agent.Runtime
-	saved  *netns.Saved
-	failed func(error)
+	others  agent.Runtime
+	machine *netns.Machine
+	saved   *netns.Saved
+	failed  func(error)
 }
 
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
@@ -42,17 +72,22 @@ func (a *Agent) openNamespaces() error {
 	if err != nil {
 		return err
 	}
-	if cfg.MoveProgram != "" {
-		if cfg.MoveProgram, err = exec.LookPath(cfg.MoveProgram); err != nil {
-			return fmt.Errorf("the move program: %w", err)
-		}
+	carrier, err := cfg.mover()
+	if err != nil {
+		return err
 	}
 	saved, err := machine.OpenSaved(a.cfg.Listen, a.cfg.Cluster.ID()+" "+a.cfg.Name)
 	if err != nil {
 		return err
 	}
-	a.namespaces = &namespaces{others: a.runtime, saved: saved, failed: a.halt, Runtime: netguest.NewRuntime(netguest.Config{
-		Machine: machine, Self: a.cfg.Listen, Host: a.cfg.Name, MoveProgram: cfg.MoveProgram, Enter: a.loop.Do, Logger: a.cfg.Logger,
+	a.namespaces = &namespaces{others: a.runtime, machine: machine, saved: saved, failed: a.halt, Runtime: netguest.NewRuntime(netguest.Config{
+		Machine: machine, Self: a.cfg.Listen, Host: a.cfg.Name, Cluster: a.cfg.Cluster.ID(), Mover: carrier, Keys: a.currentCluster,
+		MachineAddress: cfg.MachineAddress,
+		Resave: func() (err error) {
+			a.loop.Do(func(time.Time) { err = saved.Resave() }) // no lane may write a mark meanwhile
+			return err
+		},
+		Enter: a.loop.Do, Watch: a.loop.Watch, Logger: a.cfg.Logger,
 	})}
 	return nil
 }
@@ -64,21 +99,21 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	}
 	n := a.namespaces
 	core.Runtime, core.Journal, core.Kinds = n, n, append(kinds, NamespaceKind)
+	if err := n.Recover(); err != nil {
+		return err
+	}
+	marks, err := n.saved.Marks(len(core.Marks))
+	if err != nil {
+		return err
+	}
+	core.Marks = (*agent.Marks)(marks)
 	state, floor, err := n.saved.Load()
 	switch {
 	case err == nil && state != nil:
 		core.Floor = floor
 		a.loop.Do(func(now time.Time) { a.core, err = agent.Recover(now, core, state) })
 	case err == nil || errors.Is(err, netns.ErrUnusable):
-		if err != nil && core.Logger != nil {
-			core.Logger.Warn("starting afresh, so the host's tasks are lost", "reason", err)
-		}
-		if err = n.saved.Erase(); err == nil {
-			err = a.register(ctx, &core, core.Kinds)
-		}
-		if err == nil {
-			a.core, err = agent.New(time.Now(), core), n.saved.SaveFloor(core.Floor)
-		}
+		err = a.startAfresh(ctx, core, err)
 	}
 	if err != nil {
 		return err
@@ -86,8 +121,31 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	return n.Serve()
 }
 
+// startAfresh registers, unless that would lose tasks that live. What was saved stays until the store has agreed.
+func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable error) error {
+	n := a.namespaces
+	newcomer := netns.Newcomer{
+		Cluster: a.cfg.Cluster.ID(), Name: a.cfg.Name, At: a.cfg.Listen, Machine: n.machine, Failed: a.complainer(ctx),
+		CallStore: func(f func(*client.Client) error) error { return a.callStore(0, f) },
+	}
+	if err := newcomer.CheckNoneLive(ctx); err != nil {
+		return errors.Join(unusable, err)
+	}
+	if err := a.register(ctx, &core, core.Kinds); err != nil {
+		return errors.Join(unusable, err)
+	}
+	if unusable != nil && core.Logger != nil {
+		core.Logger.Warn("started afresh, so the host's tasks are lost", "reason", unusable)
+	}
+	if err := cmp.Or(n.saved.Erase(), n.saved.SaveFloor(core.Floor)); err != nil {
+		return err
+	}
+	a.core = agent.New(time.Now(), core)
+	return nil
+}
+
 func (n *namespaces) runtime(kind string) agent.Runtime {
-	if kind == NamespaceKind {
+	if isNamespace(kind) {
 		return n.Runtime
 	}
 	return n.others
@@ -97,18 +155,18 @@ func (n *namespaces) Create(now time.Time, port *agent.Port, kind, args []byte) 
 	return n.runtime(string(kind)).Create(now, port, kind, args)
 }
 
-func (n *namespaces) Restore(now time.Time, port *agent.Port, kind string, state []byte, done func(time.Time, agent.Guest, error)) {
-	n.runtime(kind).Restore(now, port, kind, state, done)
+func (n *namespaces) Expect(now time.Time, port *agent.Port, kind string) (agent.Guest, error) {
+	return n.runtime(kind).Expect(now, port, kind)
 }
 
 func (n *namespaces) Adopt(now time.Time, port *agent.Port, kind string, arriving bool) (agent.Guest, error) {
-	if kind != NamespaceKind {
+	if !isNamespace(kind) {
 		return nil, errors.New("it ended with the agent")
 	}
 	return n.Runtime.Adopt(now, port, kind, arriving)
 }
 
-func (n *namespaces) SaveState(state []byte) error { return n.check(n.saved.SaveState(state)) }
+func (n *namespaces) SaveState(state []byte) error { return n.saved.SaveState(state) }
 
 func (n *namespaces) SaveFloor(floor addr.Revision) error { return n.check(n.saved.SaveFloor(floor)) }
 
@@ -124,9 +182,10 @@ func (n *namespaces) close(replaced bool) error {
 	if n == nil {
 		return nil
 	}
-	err := n.Close()
+	n.Close()
+	var err error
 	if replaced {
-		err = errors.Join(err, n.saved.Erase())
+		err = n.saved.Erase()
 	}
 	return errors.Join(err, n.saved.Close())
 }

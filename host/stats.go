@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/cache"
-	"perch.example/perch/internal/histogram"
+	"perch.example/perch/internal/agent/cache"
+	"perch.example/perch/internal/node/histogram"
 )
 
 // Stats counts what an agent holds and has done.
@@ -26,8 +26,10 @@ type Stats struct {
 	// PassedOn counts packets that came for a task that is not here.
 	PassedOn                  uint64
 	CacheEvictions, HintsSent uint64
-	// Silences counts the times that a host or router stopped answering.
-	Silences uint64
+	// Silences counts the times that packets to a task drew no echo, and Retries the packets that were then sent again.
+	Silences, Retries uint64
+	// Echoes counts those that took a datagram of their own, and Duplicates the copies that were kept from tasks.
+	Echoes, Duplicates uint64
 	// GapsAbandoned counts the times that lost bulletins could not be had again.
 	GapsAbandoned uint64
 	// FreezeTimes run from freezing a task to releasing or thawing it.
@@ -35,6 +37,10 @@ type Stats struct {
 	// Drops counts discarded datagrams by reason.
 	Drops   map[string]uint64
 	Streams StreamStats
+	// Failovers counts the times that packets were taken from a silent gateway to another.
+	Failovers uint64
+	// Gateway is nil unless the host is one.
+	Gateway *GatewayStats
 }
 
 // A Histogram counts durations in the buckets of [HistogramBounds], and one more for all that are longer.
@@ -48,10 +54,7 @@ func (a *Agent) Stats() Stats {
 	var core agent.Stats
 	var streams StreamStats
 	socket := a.loop.Stats()
-	drops := map[string]uint64{
-		"malformed": socket.Malformed, "wrong_version": socket.WrongVersion,
-		"unauthenticated": socket.Unauthenticated, "send_failed": socket.SendFailed,
-	}
+	drops := socket.Drops(map[string]uint64{})
 	a.enter(func(time.Time) {
 		if core, streams = a.core.Stats(), a.runtime.Stats(); a.namespaces != nil {
 			a.namespaces.Drops(drops)
@@ -60,14 +63,20 @@ func (a *Agent) Stats() Stats {
 	for why, n := range core.Drops {
 		drops[agent.Drop(why).String()] = n
 	}
+	var passed *GatewayStats
+	if a.gateway != nil {
+		a.gateway.Drops(drops)
+		passed = new(a.gateway.Stats())
+	}
 	return Stats{
 		Tasks: core.Tasks, OpenMoves: core.OpenMoves, CacheEntries: core.CacheEntries, Subscribed: core.Subscribed,
 		HeldBytes: core.HeldBytes, HeldBytesPeak: core.HeldBytesPeak,
 		PacketsIn: socket.PacketsIn, PacketsOut: socket.PacketsOut, BytesIn: socket.BytesIn, BytesOut: socket.BytesOut,
 		ControlBytesIn: socket.ControlBytesIn, ControlBytesOut: socket.ControlBytesOut,
 		DataPackets: core.DataPackets, ViaRouter: core.ViaRouter, PassedOn: core.PassedOn,
-		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent, Silences: core.Silences,
+		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent,
+		Silences: core.Silences, Retries: core.Retries, Echoes: core.Echoes, Duplicates: core.Duplicates,
 		CacheLimit: cmp.Or(a.cfg.CacheEntries, cache.DefaultLimit), GapsAbandoned: core.GapsAbandoned, FreezeTimes: core.FreezeTimes,
-		Drops: drops, Streams: streams,
+		Drops: drops, Streams: streams, Failovers: core.Failovers, Gateway: passed,
 	}
 }

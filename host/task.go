@@ -1,8 +1,8 @@
 package host
 
 import (
-	"perch.example/perch/internal/guest"
-	"perch.example/perch/internal/stream"
+	"perch.example/perch/internal/task/guest"
+	"perch.example/perch/internal/task/stream"
 )
 
 // A Kind makes the tasks of one type, with two functions:
@@ -11,6 +11,10 @@ import (
 //	Restore(env *Env, state []byte) (Task, error) // off the loop; may block
 //
 // Neither may act: a task starts to dial, send and set timers in Resume.
+//
+// For a large state, set this in place of Restore, and see Streamer:
+//
+//	RestoreFrom(ctx context.Context, env *Env, state io.Reader) (Task, error)
 //
 // Its field Inline promises that Restore and Checkpoint are quick and never
 // block. They then run on the loop, which shortens every freeze.
@@ -28,11 +32,19 @@ type Kind = guest.Kind
 //	Stop(reason error)             // the last call on this copy
 //
 // Callbacks run one at a time and, but for Checkpoint, must not block. One
-// that panics fails its own task and no other. Two more are optional:
+// that panics fails its own task and no other. Three more are optional:
 //
 //	Established(s *Stream)   // the peer has answered a Dial
+//	Delivered(s *Stream)     // the peer has acknowledged every message, and Close
 //	Retransmitted(s *Stream) // a packet was sent again
 type Task = guest.Task
+
+// A Streamer is a Task with one more method, which is used in place of Checkpoint:
+//
+//	CheckpointTo(ctx context.Context, state io.Writer) error
+//
+// The state is sent as it is written, and ctx ends if the move is given up.
+type Streamer = guest.Streamer
 
 // Base gives a Task that embeds it a default for everything but Message.
 type Base = guest.Base
@@ -102,6 +114,7 @@ var (
 var (
 	ErrReset         = stream.ErrReset
 	ErrPeerRestarted = stream.ErrRestarted
+	ErrPeerGone      = stream.ErrGone
 	ErrTimeout       = stream.ErrTimeout
 	ErrProtocol      = stream.ErrProtocol
 )

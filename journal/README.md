@@ -9,17 +9,32 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [why-this-design](why-this-design.md) | Why hosts cache, routers correct and one store decides |
 | [baseline](baseline.md) | The first version that worked end to end, which later ones are measured against |
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
+| [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | **The store** | |
 | [store-state](store-state.md) | What the store replicates |
+| [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |
+| [editions](editions.md) | Changing the rules of commands while old entries replay as they first ran |
 | [returning-replicas](returning-replicas.md) | Replicas that cannot trust their disks |
+| [rival-disks](rival-disks.md) | Why one bad disk never outranks a majority |
+| [slow-links](slow-links.md) | Bulk data between replicas |
 | [elections](elections.md) | Failing over in 500 ms without false elections |
 | [cost-of-a-commit](cost-of-a-commit.md) | Fewer messages, syncs and wake-ups for each commit |
 | [drain-pace](drain-pace.md) | How a drain is paced, and when a host is safe |
+| [evacuation](evacuation.md) | Letting the pace follow routers and hosts, up to a whole hall |
+| [safe-to-switch-off](safe-to-switch-off.md) | Keeping "safe to switch off" as a fact |
+| [drain-troubles](drain-troubles.md) | Moves that fail, and drains that cannot finish |
+| [schedulers](schedulers.md) | Terms and plans for the user's scheduler |
+| [roll-call](roll-call.md) | One mechanism for fencing, retirement and readiness |
 | [routers-out-of-reach](routers-out-of-reach.md) | Why a commit waits for a router; detours, leads and the roll call |
 | [api-and-client](api-and-client.md) | One service for gRPC and JSON, and telling refused from unknown |
+| [late-retries](late-retries.md) | A retry that comes after the store has forgotten |
+| [shares](shares.md) | What one caller can make a replica hold |
 | **Routers and hosts** | |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
-| [spares](spares.md) | Why a host sends an unanswered packet again, what failed, and what it costs |
+| [wire-format-2](wire-format-2.md) | Derived keys, replay windows, and room for later releases |
+| [one-rule-for-routes](one-rule-for-routes.md) | Echoes and retries, in place of pings, hedges and spares |
+| [lanes](lanes.md) | Forwarding on many cores, and each bottleneck in turn |
+| [spares](spares.md) | The earlier way of sending an unanswered packet again |
 | [idle-senders](idle-senders.md) | Bulletins, against their rivals |
 | [subscriptions](subscriptions.md) | Telling only the hosts that have a task cached |
 | [router-freshness](router-freshness.md) | How a router knows that it is current |
@@ -27,18 +42,30 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [replays](replays.md) | Telling a replay from a sign of life |
 | [router-speed](router-speed.md) | A router's packets, start and memory |
 | [overload](overload.md) | Failure detection that does not feed on overload |
+| [retry-storms](retry-storms.md) | Retries that kept a full link full, and how hosts back off |
 | **Tasks** | |
 | [streams](streams.md) | Streams that travel with their task |
+| [stream-outcomes](stream-outcomes.md) | What the end of a stream proves |
 | [long-freezes](long-freezes.md) | Resuming after a long freeze |
 | [large-states](large-states.md) | Why a source copies large states one at a time |
+| [how-many-to-freeze](how-many-to-freeze.md) | Measuring how many freezes a source can finish |
+| [streaming-state](streaming-state.md) | Sending a task's state at the link's speed |
 | [namespaces](namespaces.md) | Tasks that are network namespaces |
 | [namespace-speed](namespace-speed.md) | One TCP stream through a namespace |
+| [tcp-through-moves](tcp-through-moves.md) | Why moves broke and stalled the kernel's connections |
+| [gateways](gateways.md) | Joining tasks to an ordinary network |
+| [movers](movers.md) | Resident movers, and endings through crashes |
+| [criu](criu.md) | Moving unmodified programs and containers |
 | **Operation** | |
 | [lost-history](lost-history.md) | Restoring a store under a running fleet |
 | [members-and-keys](members-and-keys.md) | Changing members and keys on running nodes |
+| [hosts-rights](hosts-rights.md) | What a host may do through the API |
+| [task-history](task-history.md) | Names and times in a task's history |
 | [tracing](tracing.md) | How a trace asks a host |
 | [metrics](metrics.md) | Metrics without a cost for each packet |
+| [kubernetes](kubernetes.md) | A machine's own address, Services and IPv4 |
 | [installing](installing.md) | Settings and the package |
+| [sizing](sizing.md) | Where the sizing rules come from, and where the design ends |
 | **Checking and measuring** | |
 | [simulation](simulation.md) | The simulation, and the bugs that it found |
 | [audit](audit.md) | The check from the outside, and what it found |
@@ -46,6 +73,11 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [flaky-tests](flaky-tests.md) | Tests that failed only sometimes, and why |
 | [benchmark-harness](benchmark-harness.md) | How the benchmark makes its faults |
 | [judging-a-run](judging-a-run.md) | How a run is judged |
+| [real-sockets-bench](real-sockets-bench.md) | Measuring a drain of real sockets |
 | [whole-fleet](whole-fleet.md) | Fitting 40,000 hosts on one machine, and what sets the tail on many |
 | [herds](herds.md) | What 10,000 cold hosts, a hot task and subscribing broke at full size |
 | [against-etcd](against-etcd.md) | The comparison with etcd, and the bottlenecks that it showed |
+| [third-release-figures](third-release-figures.md) | Every run of the third release, up to 10,000 hosts |
+| [third-release-at-scale](third-release-at-scale.md) | The same at 40,000 and 100,000 hosts, with growth and herds |
+| [third-release-beside-etcd](third-release-beside-etcd.md) | Its every run beside etcd, with the method |
+| [figures-along-the-way](figures-along-the-way.md) | The figures halfway through the work on real containers and busy hosts |

@@ -45,6 +45,21 @@ connections early. Under a herd it fed on itself: handshakes made replicas slow,
 The least possible is 1.8: one replica at random, then the leader. A poll no longer drops a connection; a
 higher term drops the old leader's. A herd of 10,000 was not measured here.
 
+The client's times came out as follows.
+
+| Role | A call is slow after | One follower is polled alone for | Each further replica is polled after | A leader that no replica names is left after |
+|---|---|---|---|---|
+| host, unless it is registering | 2 s | 2 s | 2 s | 24 s |
+| all others | 100 ms | 150 ms | 25 ms | 1.2 s |
+
+That follower is one that the client is already connected to, if there is any, so a short pause of the leader costs no
+handshakes. A replica holds each poll until a new leader is known. Hosts instead ask again at random, backing off to about 7 s, so
+that an election does not wake thousands of them at once.
+
+A call sent to a leader that has just died silently, along with one follower, reaches an already elected successor in
+157 ms on average, and in 291 ms if that follower is the one polled first (`go test ./client -run '^$' -bench SilentFailover -benchtime 30x`, on
+four cores of a 32-core Xeon VM).
+
 ## Limits
 
 The first server had only a 32 MiB limit on requests, and timeouts on connections. Both were too weak:

@@ -27,6 +27,17 @@ They were measured together, on an idle 32-vCPU EPYC machine, alternating with t
 
 So CPU fell by a third, and latency did not move. Failover took 297 ms in the median of 40 kills, and 393 ms at worst.
 
+The holding of messages (`thrift.go`) was later measured by itself, to see whether it could go. `BenchmarkEveryday` gives five
+replicas 350 commands a second, here on 12 cores, alternating:
+
+| | with | without |
+|---|---|---|
+| CPU ms for each command | 3.0, 3.3, 3.2 | 4.8, 4.6, 4.4 |
+| p50 in ms | 2.0, 2.1, 2.1 | 2.0, 1.9, 1.9 |
+| 1,000 callers, µs for each command | 5.3, 4.7, 4.7 | 6.0, 4.7, 4.9 |
+
+It saves 31% of the log's CPU for 0.2 ms, so it stayed.
+
 ## What was not
 
 These were tried on four cores of a busy machine, one run each, against 8.2 CPU s:
@@ -56,3 +67,37 @@ the other two could elect nobody until one came back. Nothing was lost. The lead
 change of members, and `TestAReplacementThatHasReturnedSurvivesTheLeadersCrash` fails without that.
 
 That only narrowed the hole to one message's flight. [The answer now waits](members-and-keys.md#when-a-change-is-over) for a majority to save the commit.
+
+## The log alone, measured once
+
+Five replicas in one process, with TLS on loopback and fsync on one ext4 virtual disk, on four cores of a
+Xeon that was running other work. Commands have 8 bytes. The first three rows are the slower of two runs.
+
+| load | commits a second | p50 | p99 | longest |
+|---|---|---|---|---|
+| 1 caller | 670 | 1.4 ms | 3.1 ms | 6 ms |
+| 1,000 callers | 102,000 | 7.3 ms | 40 ms | 80 ms |
+| 1,000 callers, with snapshots of 100 MiB | 99,000 | 7.3 ms | 54 ms | 135 ms |
+| From the leader's silent death to the next commit, 40 times | | 294 ms | | 395 ms |
+
+```sh
+go test ./internal/store/replica -run '^$' -bench 'Commit/^1$' -benchtime 2000x
+go test ./internal/store/replica -run '^$' -bench Commit/1000 -benchtime 500000x
+go test ./internal/store/replica -run '^$' -bench Failover -benchtime 40x
+go test ./internal/store/replica -run TestSimulation -seeds 10000 -timeout 0   # faults drawn from seeds
+```
+
+## The state machine alone, measured once
+
+The figures here were measured once
+each on a 32-core Xeon that was busy with other work.
+
+`go test ./internal/store/state -run '^$' -bench .` times the state machine alone, with 40,000 hosts and,
+except for creation, 2 million tasks.
+
+| | |
+|---|---|
+| memory | 96 MiB |
+| creating, or deleting, 100,000 tasks across all hosts | 80 ms, 100 ms |
+| a move's begin and commit | 15 µs |
+| a snapshot | 30 MiB; holds the replica's thread for 7 ms; 0.7 s to restore |

@@ -1,7 +1,7 @@
 # How a drain is paced, and when a host is safe
 
 **Problem.** A rack of 3,000 tasks must be drained in 2 s, without its streams noticing, whether a freeze
-lasts nothing or 5 s.
+lasts nothing or 5 s. This page has the paces that were set by hand; [evacuation](evacuation.md) has the window that replaced them.
 
 **Choice.** Starts are spaced by time, 400 µs apart, and the limits on open moves are wide: 64 for each host.
 
@@ -39,7 +39,7 @@ four routers. Letting 4 ms of starts share a round, on `rack-drain.yaml` with se
 
 **A window in place of the pace by hosts; not kept.** The pace assumes that no host has subscribed, so 40,000 hosts drain at 300 moves a second.
 We tried 2,500 a second, held back only while 512 of the drains' moves were unannounced, as single moves are. Drains had a window of their own, so that
-they could not starve single moves. The runs were in pairs, on one set of [separate machines](../docs/scale.md#across-machines), and all exited 0 with no retransmission.
+they could not starve single moves. The runs were in pairs, on one set of [separate machines](third-release-at-scale.md#across-machines), and all exited 0 with no retransmission.
 
 | `kestrel.yaml` | | p99 stall of the worst group, ms | A commit's p99, ms | The drain, s |
 |---|---|---|---|---|

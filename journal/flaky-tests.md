@@ -25,3 +25,23 @@ With that fixed, the suite ran 223 times on ten machines of 8 cores, half of the
 
 The herd test looked like a bad test, and partly was. Printing each failed relay is what showed the product's share.
 After these fixes, none of 193 more runs failed.
+
+## A probe that outlived its trace
+
+`TestAStaleCacheIsNamedAndItsPathShown` failed once in a full run, and never in 300 alone. The test was wrong. Its set-up traces the two tasks, and moves had become
+quick enough to carry a probe that still awaited its echo. The retry, from the new host, rightly corrected the cache. Delaying echoes alone showed nothing, because the next
+trace came before the retry. With the trace 60 ms later too, 37 of 40 runs failed. The test now moves a task that has sent nothing, and passed 40 of 40 under the same delays.
+
+## Seven suites at once
+
+Four copies of the suite shared 18 cores, two of them under the race detector, while three pairs of cores ran it without root. The load reached 250.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestServerThatIsFarBehindMoves` | The product, twice. A repeat of a SYN can leave the device after its answer has come. Its acknowledgement of 0 then seemed later than half of all real ones, so the watch resent data under it. The server refused those packets, but its move replayed the connection under the last one's header, and failed. | A SYN's header never stands for another's, and a replay takes a header that the socket would accept. With 100 copies on 24 cores, failures fell from 4 in 644 to none in 834. |
+| `TestOutcomes` | The test was wrong. It gave the client 1 s of patience for a script of three answers. A pause of 1.1 s between attempts fails it every time. | The patience is cut only at the script's last answer. |
+
+The first looked like a matter of timing, and a stale window and an expired handshake were both suspected. Printing the refused packet showed the 0, and a sequence number above 2³¹ in all four failures.
+
+`TestOneSeedGivesOneTrace` failed once too, and had caught a fault that was minutes old. The [cure of a backed-off search](audit.md#a-second-review) read a flight's count of tries before it was set, and flights
+come from a pool. A new flight could then get no timer, and never be retried. It had passed 5,000 biased seeds. A flight is now cleared as it ends.

@@ -1,6 +1,6 @@
 # Herds, and the fleet on separate machines
 
-The scenarios are those of [scale](../docs/scale.md#herds), and each run was made once unless a table lists several. Restarting every router, and healing a rack, passed
+The scenarios are those of [the runs at full size](third-release-at-scale.md#herds), and each run was made once unless a table lists several. Restarting every router, and healing a rack, passed
 as they were. Starting 10,000 hosts at once did not.
 
 ## Every host was sent a quarter of the table
@@ -126,3 +126,20 @@ for ever. It now leaves after three. And a host that an older leader had turned 
 - The longest commit is about 0.4 s even on quiet machines. It is probably the 300 ms that a commit waits for bulletins, which was not traced.
 - A herd of older hosts against new replicas passes through the leader's turns alone. It was not measured, since a benchmark runs one build.
 - The herd has not been run again on one machine.
+
+## How a host registers
+
+
+Hosts start in herds, so a host looks for no leader. It calls one replica, drawn at random, and a follower passes the call on
+over one connection of its own. Each host then costs the store one TLS handshake, and a herd waits at the replicas' doors:
+
+| Step | Bound | Beyond it |
+|---|---|---|
+| The handshake | Hosts take turns, spaced by how long a turn takes, so that they get about a third of a replica's cores, and at most about three. Other roles never wait. | A host waits 2 to 4 s, is turned away, and tries another replica. |
+| The registration | A replica has 16 for each core with the leader at once. | The rest wait in order. |
+
+A host holds one connection at a time. It tries the next replica if this one knows of no leader, or has shown no life after 2 s, shaken
+hands after 5 s or answered after 10 s. If the leader fails in mid-call, the outcome is unknown, and the host asks the same replica again;
+it moves on after three such answers.
+
+A replica that cannot pass the call on names the leader, and the host goes there.

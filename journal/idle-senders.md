@@ -42,7 +42,7 @@ rack's relay is a host, which can die or be drained).
 
 The bulletin column has two runs. During the third, the machine's own host withheld 818 CPU seconds and streams stalled
 for seconds; that run led to [overload](overload.md). The worst group is `rapid`, whose 20 streams make its p99 the
-maximum; [performance](../docs/performance.md) pools ten seeds.
+maximum; [the third release's figures](third-release-figures.md) pools ten seeds.
 
 | 10,000 hosts | hints alone | confirmed packets | bulletins, first | bulletins, now |
 |---|---|---|---|---|

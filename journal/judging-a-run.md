@@ -84,3 +84,38 @@ just before the majority dies wait for its return.
 finds 7 lost commits in that history and the new one none. There the drain's first commit was heard of 7.7 s after a
 caller's, while the starved store went through seven leaders. The client was not traced in that run, so its share of
 that delay is not known. The run fails on stalls under either judge.
+
+## The judge passed a drain that killed its tasks
+
+A bug was planted that made a drain move nothing and call every host safe. The harness killed the rack, and the judge
+said that every promise held: a task on a killed host had "died", which excused its streams and its missing move. The
+stall even improved, since the slow tasks gave no samples. Four things were wrong, and they share a cause. The judge
+looked only at what moved or had a stream, and took any death for a fault.
+
+- A strike by `then:` is now a kind of fault of its own, which excuses nothing.
+- The whole table is read at the end and compared with where each task says that it runs (`task_lost`). Reading only the
+  moved tasks was cheaper, but most tasks neither move nor have a stream.
+- A drain that never ends and a `migrate` that commits nothing are `unfinished`. A host whose task a `kill` ended is
+  excused, because the harness never states that it is off.
+- Only the freeze of a move that commits, or that a fault aborts, is taken off. Five wasted freezes of 1 s had been
+  reported as a stall of 13 ms. The judge cannot know why a move aborted, so it asks whether a fault touched its source,
+  its target or the servers. Blaming any fault in force would let one dead follower excuse a whole run.
+
+`falsely_safe` was added too. With `then: keep` nothing dies, so a false "safe" showed only if the task never left.
+
+Bugs planted one at a time in a copy of 686155f, on 16 hosts and 800 tasks. Each scenario passes with no bug.
+
+| Planted bug | Scenario | Before | Now |
+|---|---|---|---|
+| A drain moves nothing and calls every host safe | drain, `then: kill` | exit 0 | `task_lost` 200, `unfinished` 200, `falsely_safe` 4, `lost` 67,554 |
+| The same | drain, `then: keep` | not run | `unfinished` 200, `falsely_safe` 4 |
+| A drain leaves one task on each host | drain | exit 0 | `task_lost` 4, `unfinished` 4, `falsely_safe` 4, `lost` 2,965 |
+| No host is ever called safe | drain | exit 0 | `unfinished` 1 |
+| Every move loses its task | `migrate`, tasks without streams | exit 0 | `task_lost` 80, `unfinished` 1 |
+| Every move is refused | the same | exit 0 | `unfinished` 1 |
+| The log skips its sync | the store loses power | caught | `commit_lost` 187, `commit_without_majority` 187 |
+| The cache takes older versions | `double-move.yaml` | caught | `version_regressed` 4,800 |
+| Packets for a frozen task are dropped | drain | p99 204 ms | No promise breaks; the p99 goes from 8 to 154 ms. |
+| Request ids are forgotten | moves and churn while the leader dies | by a side effect | Exit 0 at first, so `unasked_task` was added: 5. |
+| Reads skip ReadIndex | drain | exit 0 | Exit 0. It makes no reads to check; the audit does. |
+| `fdatasync` itself does nothing | the store loses power | exit 0 | Exit 0. Lost writes are modelled above that call. |

@@ -14,8 +14,18 @@ case with a longer gap, so both get one cure.
 | Repair host by host while serving | Not built. Every mapping would need an "unconfirmed" state that routers, caches and moves understand. |
 | Ask every host, then replace the table in one commit | Built. Routers only say whom to ask and what was deleted. |
 
-The price is that one silent host keeps the store from taking requests until an operator gives it up. That follows the
-rule that silence decides nothing, and forwarding goes on meanwhile.
+At first one silent host kept the store from taking any request, and the operator's only way out gave up all silent hosts, a paused
+one's 117 tasks among them. The census now goes on without such a host:
+
+| Option | Verdict |
+|---|---|
+| Map its tasks nowhere, and give them back later | Not built. A host that is cut off only from the store would stop getting packets. |
+| Put every task's place in each router's account | Not built. It is about 6 MB from each router at 2 million tasks, for a rare case. |
+| Take a whole new census when the host returns | Not built. Each return would stop the store and drop every drain. |
+| Ask the best router about the silent hosts, freeze those tasks, and count each host when it answers | Built. |
+
+The router's word is taken only if no host that answered knows a later revision, and no open move touches a silent host. A task that was
+created on a silent host, or moved between two, after the router's last change and unknown to any other node, is dropped when it returns.
 
 ## Decisions
 
@@ -32,6 +42,38 @@ rule that silence decides nothing, and forwarding goes on meanwhile.
 - **A store that finds itself behind a router halts** instead of taking a census. It may be the old store, turning up
   after a restore, and the two would take the hosts from each other in turn.
 
+## A restore beside a live store
+
+A backup that was restored on spare machines, to prove it, took a census of the live fleet and renumbered every host's orders.
+
+| Option | Verdict |
+|---|---|
+| Ask the backup's replicas whether they still run | Not built. They may have been replaced since. |
+| Let each host refuse while it has a leader | Not built. An idle host never hears from the store. |
+| Make every restore wait for an operator's word | Not built. The operator of a drill follows the same steps. |
+| Ask the routers first, which hear the leader every 25 ms | Built, but not enough: a drill that began in an outage of 2 s took the fleet. |
+| Wait longer | Not built. No silence tells an outage from a loss. |
+| Go ahead unaided only at the old store's addresses, and otherwise need `--take-over` | Built. Holding half of those sockets proves that the old store has no majority. The flag is a step that no drill has. |
+
+The refusal is committed. A drill that is left running would otherwise take the fleet at the live store's next outage. A host acts only
+on a question that names its incarnation, which the census learns by a first, harmless one. That also stops a late copy of a question from
+renumbering the next process at that address. Hosts name their replicas too, for a fleet with no router. The operator's word lasts
+for one attempt, since one that met a serving store would otherwise wait for its outage.
+
+## Cordons after a restore
+
+A rack that had been called safe to switch off took 30 of 30 new tasks after a restore.
+
+| Option | Verdict |
+|---|---|
+| Cordon every empty host | Built as the fallback. Alone, it also shuts out spare hosts after a vouch that lost nothing. |
+| Keep cordons in the routers' tables | Not built. It changes their stored format and digest. |
+| Tell each host | Not built. A drained host is the one most likely to be off or restarted. |
+| Read them from the router's recent changes, if those reach back to the backup | Built. |
+
+A backup from another init of the same cluster is told by the time of the history's first entry, which leaders give routers. Comparing
+incarnations and deleted tasks was not built, since two histories that were set up alike agree on those. A backup from 686155f has no such time.
+
 ## What went wrong
 
 - Epochs first followed the clock alone. A test that restores with the clock at 1970 got epoch 1,025 after
@@ -42,5 +84,54 @@ rule that silence decides nothing, and forwarding goes on meanwhile.
 
 The final commit took 4 s at 2 million tasks on a busy machine, on each replica's own thread, and the leader was
 elected again afterwards. Half of it was lookups in one map of every task; sorting the claims instead took it from 3.3 s
-to 1.5 s. It is already committed by then, so it was not split. The whole-cluster simulation does not
-play a lost history: its checkers assume one sequence of revisions.
+to 1.5 s. It now runs off that thread, on a frozen copy, while later entries wait and heartbeats go on. Splitting it into many entries was not
+built: every state between them would have had to be valid.
+
+At 20 million tasks that commit held every copy, every claim and every mapping in a slice of its own, and the heap peaked at 3,620 MiB against
+633 at rest. The copies now stay encoded, and are settled a window of identifiers at a time, straight into the table:
+
+| | Peak, MiB | At 20 million | At 2 million |
+|---|---|---|---|
+| Decode and sort | 3,620 | 14.4 s | 1.6 s |
+| Merge the hosts' lists through a heap | 2,079 | 15.7 s | 2.5 s |
+| Windows of 2^17 identifiers, chosen | 2,086 | 12.7 s | 2.0 s |
+
+The rest is two tables, and the findings twice. Each figure at 20 million is one run.
+
+The whole-cluster simulation plays restores, and checks the census's table against where tasks really run. Each of these planted bugs fails
+`go test ./harness/sim`: an arriving copy that goes on without its source's word, routers that ignore a serving store, a host that obeys a census for
+another incarnation, a lone disk that founds without its configured peers, and eras ordered by number alone.
+
+## The rules of the census
+
+A store that was restored, or vouched for, refuses reads and writes and shows routers nothing until
+it has asked the fleet what it missed. It goes ahead by itself only if it runs at half or more of the addresses of the store that the
+nodes last obeyed, so that the rest have no majority. Routers answer first, once they have heard no other leader for 2 s, and say which hosts
+and tasks exist. Only then does each host give up the moves that it has not released, stop obeying the old store, and list its tasks. One commit then replaces the table.
+
+A host that is silent for 3 s holds up only its own tasks. They stay mapped where a router last had them, and cannot be moved or deleted
+until it answers. If the backup lacks that host, its rack is unknown, so only drains that name their hosts are taken. The whole store waits instead if a router is silent or behind, or if silent hosts were in mid-move or number over 200.
+
+[Operations](../docs/operations.md#the-census) says what becomes of each task and host. The counters leap past the highest that any node in reach remembers:
+
+| Counter | Goes on from |
+|---|---|
+| Revisions, and so versions and hosts' incarnations | 2^28 above that, or the time in microseconds if that is more |
+| Epochs of tasks that are lost from now on | 1,024 above that, or the revision in seconds less 1.7 billion if that is more |
+| Identifiers | 2^24 above that, which takes about 1 MiB of each table |
+
+## Figures
+
+One run on a busy 32-core Xeon, with 3 replicas, 2 routers and 80 hosts as processes. The backup had 1.9 million
+tasks, and 100,000 more were created after it.
+
+| | |
+|---|---|
+| `backup save` | 0.7 s, 19 MB |
+| `store restore` | 0.5 s |
+| From starting the replicas to a healthy `perch status` | 8 s |
+| Longest echo on a stream meanwhile | 180 ms |
+
+With 40,000 hosts and 2 million tasks the final commit takes each replica 2 s, beside its heartbeats. With 20 million it takes
+13 s, and the state's heap peaks at 2.0 GiB against 0.6 GiB at rest. That leaves out the log, and the leader's copy of the hosts' accounts.
+Both are from an AMD EPYC virtual machine: `go test ./internal/store/state -run '^$' -bench 'Reconcile|CensusMemory'`.

@@ -35,7 +35,9 @@ commit index alone was never synced. That left three ways to have a running majo
 A majority that includes the leader is enough, because every majority without the leader shares a member with it. A refusal
 waits too: the client takes "is a member already" after an unknown attempt for success.
 
-A report gives only the end of its log. A replica trusts it up to its own last entry of that term, since one leader wrote both.
+A report gives the index and term of the last entry applied. A replica trusts it up to its own last entry of that term, since one
+leader wrote both. Reports first gave only the end of the log, which taught nothing to a replica that lacked that term; two more
+leaders that each died with one entry unspread were enough. Whoever can win an election holds every applied entry, so this has no gap.
 The library takes a commit index only at start, so the node is started afresh, which to the others is like a crash.
 
 `TestTheLeaderMayDieAtAnyStepOfAChange` failed on 76 of 2,000 seeds before, and on none after. None of those hit the third
@@ -45,9 +47,6 @@ What remains:
 
 - Until the answer, an election may need a majority of the old members. If the leader dies while a dead replica of three is being
   replaced, two of three are gone.
-- A replica with no entry of the term in which another's log ends learns nothing from it. To matter, that takes two more leaders that
-  each die before they spread the commit.
-- A replica of the earlier release neither syncs first nor learns from reports, so a change in mid-upgrade keeps some of the old risk.
 
 ## Repeating a replacement
 
@@ -64,4 +63,36 @@ the refusal says so and lists the members.
   of what it has loaded, and refuses a reload that skips a stage.
 - **The cluster's ID was a hash of its authority.** It names runtime directories and marks routers' tables and
   backups, all of which a new authority would have orphaned. Later authorities carry the first ID in their names.
+- **A replica signs its own address.** Only `ca.key` could add one to `replica.pem`, and that stays off the fleet, so curl was locked out of each new
+  replica until a renewal. `replica.pem` is now an intermediate for the one name. A role needs a certificate straight from the authority.
 - **Retiring an authority closes its connections.** TLS checks a certificate once, and a watch can last for weeks.
+
+## Repeated changes, and how news travels
+
+| Repeated | While the change is under way | After it |
+|---|---|---|
+| `replace` | Waits for it | Exits 0 if the leader saw NEW take the seat of OLD. Otherwise exits 3 and lists the members. |
+| `add` | Waits for it | Exits 3: "is a member already" |
+| `remove` | Exits 3 | Exits 3: "is not a member" |
+
+The leader has no record of a replacement if it has since started from, or fetched, a later snapshot. It then cannot tell a
+repeat from a mistyped address. So a script that retries on exit 3 should stop once `perch replica list` has the newcomer.
+
+| Who | Learns the members from | Within |
+|---|---|---|
+| Routers | The leader | 25 ms |
+| Hosts | Their router's bulletins | 5 s |
+| The Go client and `perch status` | Each answer of a replica | The next call |
+
+Until a change has been answered, an election may need a majority of the old members as well as of the new. The store forgets a retired host after ten minutes.
+
+| Node | Is asked | Is found within | Then |
+|---|---|---|---|
+| Host | By the leader as it registers, with each order, and every 10 s | 2 s of being asked | It is listed as unreachable. It keeps its tasks and is given no more. |
+| Router | By replicas and routers, twice a second | 3 s | The other routers take its share of the hosts. |
+| Replica | The same | 3 s | It passes on the lead. |
+
+A dead host is unreachable too. Perch never concludes from that alone that it is off. While neither routers nor hosts
+answer the leader, it blames no host. A host that reaches a router stays ready while the store is away.
+
+A machine with neither a firmware UUID nor a machine id is known only by its answers. A clone that has been refused once stays refused while the host has tasks, even if the host falls silent.

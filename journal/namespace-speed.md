@@ -69,3 +69,17 @@ plain integers in its place gave 15.9 and 15.4 against 15.7 and 15.6, and was dr
 
 The receiver's one writing goroutine is now 85% busy, half of that in the library's joining of segments, which verifies checksums
 that the seal already covers. Our own splitting and joining would drop those, and a copy at each end. iperf3 is nearly as busy.
+
+## Against VXLAN and wireguard-go, at 509113f
+
+`benchmarks/overlays/rig.py SYSTEM steady` joined two machine namespaces by a veth pair at MTU 1,500, with eight tasks on each. Every run is given, on
+24 cores of a shared AMD EPYC virtual machine, all within 15 minutes. Small packets are UDP from three tasks.
+
+| `SYSTEM` | Round trip, µs | One TCP stream, Gbit/s | Eight | Small packets, thousands a second |
+|---|---|---|---|---|
+| `perch`, at 509113f | 109, 107, 107 | 9.1, 8.7, 9.3 | 36, 36, 38 | 1,110, 1,030, 1,110 |
+| `flood`: kernel VXLAN, which does not encrypt | 93, 102, 108 | 14, 17, 12 | 96, 96, 99 | 240, 240, 250 |
+| `wireguard`: wireguard-go b3bc704 | 470, 450, 440 | 5.8, 5.7, 5.7 | 4.6, 4.3, 4.4 | 81, 79, 79 |
+
+One task's packets use up to two cores of its host each way, so several tasks go faster than one. The round trip is that of a busy exchange. After a
+millisecond of silence it was about 355 µs, against VXLAN's 155.

@@ -52,3 +52,23 @@ confirmation or the start fails it, and removing the floor's fails another.
 An old host that died between its release and the commit repeats its teardown when it returns. If the task had come
 back to another agent on that machine, this removed the live device. It was found by reading the code, and
 `TestField02LateTeardownSparesANewerNamespace` reproduced it. The record now names the agent that last ran the task.
+
+## Through moves, in the third release
+
+These are from a 32-core Xeon VM on Linux 7.3 that other jobs kept busy, so compare figures only side by side.
+
+`go test -v ./tests/namespaces`, as root, three runs. Each program goes through 100 moves on one machine, of both
+ends. Of those, 17 follow another at once, and after 10 the old host is killed. No run had a reset, a wrong byte or
+a retransmission timeout.
+
+| Program | Carried | Segments resent | Longest stall |
+|---|---|---|---|
+| iperf3 | 1.9 to 4.0 Gbit/s | 399 to 1,145, under 0.1% | No idle interval of 100 ms |
+| curl, checked by SHA-256 | 1.1 to 1.6 GiB | 529 to 941, about 0.1% at most | 18 to 61 ms |
+| redis-benchmark, 20 clients | 300,000 increments, all counted | 0 | 14 to 33 ms |
+
+Confined to two busy cores, one redis request took 208 ms. After a freeze of 5 s,
+every connection to the example carried new bytes within 130 ms of the commit.
+
+The example also made 100 moves between two 2-core VMs at MTU 1,500, under 62 connections from a third that checked
+2.3 GB of echoes. None failed. A move took 114 ms at the median, and the longest stall was 590 ms.

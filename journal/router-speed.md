@@ -88,3 +88,13 @@ The table is 48 MB with no pointers, but a router that also saved it and served 
 Each save or transfer built a 26 MB buffer, which the collector then doubled along with the table. Writing
 snapshots in parts brought the peak to 111 MiB. The target is a quarter of an etcd member's, which an earlier
 measurement on another machine put at 736 MiB; the two were not run side by side here.
+
+## Starting beside a live store, measured once
+
+These are with 2 million mappings, on loopback, on a 32-vCPU Xeon virtual machine that was busy with other work:
+`go test ./internal/router -run '^$' -bench Start`.
+
+| from launch to serving | figure |
+|---|---|
+| One router with an intact disk | 163 ms, with no effect on commits |
+| Eight at once, with empty / intact disks | 308 / 198 ms; the p99 of commits goes from 5 to 11 / 8 ms meanwhile |

@@ -4,7 +4,7 @@
 
 The bugs that break a promise need three or four rare things at once, inside a move that takes a millisecond.
 Real processes reach such a moment by luck, and cannot show it again. So all protocol logic takes time, randomness
-and I/O as inputs, and `harness/sim` drives the whole of it from one seed. [docs/simulation.md](../docs/simulation.md)
+and I/O as inputs, and `harness/sim` drives the whole of it from one seed. [The manual](../docs/testing.md#simulation)
 says how to use it.
 
 ## Decisions
@@ -128,7 +128,7 @@ Each rule was taken out in turn, in a temporary edit, and seeds 1 to 1,000 and t
 | Stamps strictly rise | A host follows any route that it has. | 1: a loop | `TestTrapStampsStrictlyRise` |
 | Refuse only before proposing | A deposed leader refuses what it has proposed. | 7: a refused move commits | `TestTrapRefuseOnlyBeforeProposing` |
 
-The script for the void vote plays a forgotten acknowledgement; `internal/replica` has a test of its own for the vote.
+The script for the void vote plays a forgotten acknowledgement; `internal/store/replica` has a test of its own for the vote.
 Random seeds rarely reach a release that arrives after a refusal, so that rule rests on its script.
 
 Other edits showed that the remaining checks can fail:
@@ -180,6 +180,10 @@ it now [sends the packet again](spares.md) when that happens.
 
 Before spares, most long runs ended in a stall or two, at about 1 in 100,000. From `cadef02` to `21a99ef` there were two in six million seeds.
 [Both are cured](evidence-of-reach.md), with four of the six more that a biased search found.
+
+Later long runs, from `-seed 3000000`, played a million ordinary seeds at `07e2adb`, and a million biased ones with the change of `f34fb0c`, which cures the three that had failed.
+Every one passed. The longest waits without an excuse were 1.91 and 1.98 s.
+A core of an AMD EPYC virtual machine plays about 30 ordinary or 20 biased seeds a second.
 
 ## What millions of seeds found
 

@@ -13,7 +13,7 @@ So the fault was general: what a host learnt helped only the next packet, which 
 |---|---|
 | Wake the stream when its route changes | Streams take no signal from the mapping layer, since they stand in for TCP. Not built. |
 | One more special case beside the hedge | The hedge had already grown a challenge, a roll call with a list of its own, and a rule for stranded routers. Not built. |
-| Keep a spare of a packet in doubt, and send it to each new place once | Chosen. It replaces the challenge, the list and the roll call's pings. [The rules](../docs/architecture.md#spares). |
+| Keep a spare of a packet in doubt, and send it to each new place once | Chosen. It replaces the challenge, the list and the roll call's pings. The rules. |
 
 ## What failed on the way
 

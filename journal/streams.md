@@ -67,3 +67,18 @@ the sender's `sendmmsg`. The protocol alone moves 2 GB/s. UDP segmentation offlo
 | The answer to a packet for an earlier epoch carried that packet's stream number. Numbers start again with each epoch, so it could reset a live stream. | The whole-system simulation. The streams' own property test restarted tasks only before any traffic; `TestEarlierEpochsCannotTouchNewStreams` now covers it. |
 | `Agent.Err` selected between two channels that were both closed, so a replaced host sometimes reported no error. | `TestSwitchedOffHostStops`, on its third run. |
 | A message could be added to a segment that had already been sent, just after a challenge, and be lost. | [Two of three million simulated seeds](simulation.md#what-millions-of-seeds-found). |
+
+## What a stream costs, measured once
+
+From `go test -p 1 -run '^$' -bench . ./internal/task/stream ./internal/task/guest ./host`, on a shared 32-core Intel Xeon
+virtual machine with Linux 7.3.
+
+| Measure | |
+|---|---|
+| A 200-byte message and its echo, protocol only | 0.43 µs, no allocation |
+| The same between two agents over loopback, with blocking calls | 71 µs |
+| One stream over loopback, encrypted, in 64 KiB / 1 MiB messages | 660 / 440 MB/s |
+| Freeze, restore and resume of a task with 4 streams and 4 KiB of state, without the network | 7 µs |
+| 40,000 idle streams: save / restore / size | 1.8 ms / 4.5 ms / 16 bytes each |
+| Memory of an idle stream | 120 bytes, plus 24 in the index and 40 for its peer |
+| Memory of a task that has never had a stream or a timer, beside the agent's record of it | 112 bytes |

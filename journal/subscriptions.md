@@ -34,7 +34,7 @@ would be wasted. At 12 KiB it is 0.016%.
 | Everything to everyone, `f62c4bc` | 60 ms, 15.5 s | 211 ms, 45 s | 1,447 ms, 94 s |
 | Subscriptions, as first written | 59 and 73 ms, 24 s | 122 ms, 63 s | 135 ms, 72 s |
 
-[Peers](../docs/peers.md) has the final figures, which include a cheaper store and the changes below.
+[The comparison with etcd](third-release-beside-etcd.md) has the final figures, which include a cheaper store and the changes below.
 
 ## What went wrong on the way
 

@@ -18,6 +18,7 @@ contents:
   - {src: perch, dst: /usr/bin/perch}
   - {src: etc/*.yaml, dst: /etc/perch/, type: config|noreplace}
   - {src: systemd/*.service, dst: /lib/systemd/system/}
+  - {src: systemd/perch.slice, dst: /lib/systemd/system/}
   - {src: systemd/namespaces.conf, dst: /usr/share/perch/}
   - {src: perch.bash, dst: /usr/share/bash-completion/completions/perch}
   - {src: perch.zsh, dst: /usr/share/zsh/vendor-completions/_perch}

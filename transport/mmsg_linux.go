@@ -17,11 +17,14 @@ type mmsghdr struct {
 	len uint32
 }
 
-// segmentSize is the control message that makes a message a run, in either direction.
-type segmentSize struct {
+// A control is a control message of four bytes at most. A message has two at most: the size of its segments, which
+// makes it a run, and its IP class.
+type control struct {
 	hdr  unix.Cmsghdr
-	data [8]byte
+	data [4]byte
 }
+
+const controlSize = int(unsafe.Sizeof(control{}))
 
 // mmsg calls recvmmsg or sendmmsg raw. They never block, and announcing a system call to the Go
 // scheduler would wake its monitor thread for each packet on an otherwise idle host.

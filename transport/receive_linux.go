@@ -15,7 +15,7 @@ const readSlot = 1<<16 + 192
 type readBatch struct {
 	headers  [batchSize]mmsghdr
 	vectors  [batchSize]unix.Iovec
-	controls [batchSize]segmentSize
+	controls [batchSize][2]control
 	packets  [][]byte
 	buffers  []byte
 }
@@ -38,7 +38,7 @@ var readBatches = freeList[readBatch]{init: func(b *readBatch) {
 }}
 
 // receive hands over what one system call reads, and reports whether the socket may hold more.
-func receive(fd uintptr, handle func([][]byte)) (more bool, err error) {
+func receive(fd uintptr, handle func([][]byte, bool)) (more bool, err error) {
 	b := readBatches.get()
 	defer readBatches.put(b)
 	n, errno := mmsg(unix.SYS_RECVMMSG, fd, b.headers[:])
@@ -48,25 +48,40 @@ func receive(fd uintptr, handle func([][]byte)) (more bool, err error) {
 	if errno != 0 {
 		return false, errno
 	}
+	var marked bool
 	for i := range n {
-		b.split(i)
-		if len(b.packets) >= batchSize || i == n-1 {
-			handle(b.packets)
+		size, congested := b.controlsOf(i)
+		if len(b.packets) >= batchSize || len(b.packets) > 0 && congested != marked {
+			handle(b.packets, marked)
 			b.packets = b.packets[:0]
 		}
+		marked = congested
+		b.split(b.buffers[i*readSlot:][:b.headers[i].len], size)
 	}
+	handle(b.packets, marked)
+	b.packets = b.packets[:0]
 	return n == batchSize, nil
 }
 
-// split adds the datagrams of one message to the packets, and readies its header for the next call.
-func (b *readBatch) split(i int) {
-	h, c := &b.headers[i], &b.controls[i]
-	data := b.buffers[i*readSlot:][:h.len]
-	size := len(data)
-	if h.hdr.Controllen > 0 && c.hdr.Level == unix.SOL_UDP && c.hdr.Type == unix.UDP_GRO {
-		size = max(1, int(binary.NativeEndian.Uint32(c.data[:])))
+// controlsOf returns the size of one message's datagrams and its ECN mark, and readies its header for the next call.
+func (b *readBatch) controlsOf(i int) (size int, congested bool) {
+	const ce = 3
+	h := &b.headers[i]
+	size = int(h.len)
+	for _, c := range b.controls[i][:(int(h.hdr.Controllen)+controlSize-1)/controlSize] {
+		switch {
+		case c.hdr.Level == unix.SOL_UDP && c.hdr.Type == unix.UDP_GRO:
+			size = max(1, int(binary.NativeEndian.Uint32(c.data[:])))
+		case c.hdr.Level == unix.SOL_IP && c.hdr.Type == unix.IP_TOS:
+			congested = c.data[0]&ce == ce
+		}
 	}
-	h.hdr.SetControllen(int(unsafe.Sizeof(*c)))
+	h.hdr.SetControllen(int(unsafe.Sizeof(b.controls[i])))
+	return size, congested
+}
+
+// split adds the datagrams of one message to the packets.
+func (b *readBatch) split(data []byte, size int) {
 	for first := true; first || len(data) > 0; first = false {
 		end := min(size, len(data))
 		b.packets, data = append(b.packets, data[:min(end, MaxRead):end]), data[end:]

@@ -41,7 +41,7 @@ type writeBatch struct {
 type message struct {
 	name      unix.RawSockaddrInet4
 	vector    unix.Iovec
-	control   segmentSize
+	controls  [2]control
 	datagrams int
 }
 
@@ -49,10 +49,8 @@ var writeBatches = freeList[writeBatch]{init: func(b *writeBatch) {
 	b.flush = b.write
 	for i := range b.headers {
 		h, m := &b.headers[i].hdr, &b.messages[i]
-		m.control.hdr.Level, m.control.hdr.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-		m.control.hdr.SetLen(unix.CmsgLen(2))
 		h.Name, h.Namelen = (*byte)(unsafe.Pointer(&m.name)), unix.SizeofSockaddrInet4
-		h.Iov, h.Control = &m.vector, (*byte)(unsafe.Pointer(&m.control))
+		h.Iov, h.Control = &m.vector, (*byte)(unsafe.Pointer(&m.controls))
 		h.SetIovlen(1)
 	}
 }}
@@ -96,13 +94,18 @@ func (b *writeBatch) fill() []mmsghdr {
 	for next := 0; next < len(b.left) && i < batchSize; i++ {
 		h, m, d := &b.headers[i].hdr, &b.messages[i], b.left[next]
 		n, length := run(b.left[next:])
+		controls := 0
 		if n > 1 && next >= b.apart && sendsRuns() {
-			binary.NativeEndian.PutUint16(m.control.data[:], uint16(len(d.Data)))
-			h.SetControllen(unix.CmsgSpace(2))
+			binary.NativeEndian.PutUint16(m.controls[controls].set(unix.SOL_UDP, unix.UDP_SEGMENT, 2), uint16(len(d.Data)))
+			controls++
 		} else {
 			n, length = 1, len(d.Data)
-			h.SetControllen(0)
 		}
+		if d.Class != 0 {
+			binary.NativeEndian.PutUint32(m.controls[controls].set(unix.SOL_IP, unix.IP_TOS, 4), uint32(d.Class))
+			controls++
+		}
+		h.SetControllen(controls * controlSize)
 		to := d.To.AddrPort()
 		m.name = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: networkOrder(to.Port()), Addr: to.Addr().As4()}
 		m.vector.Base, m.datagrams = unsafe.SliceData(d.Data), n
@@ -112,6 +115,13 @@ func (b *writeBatch) fill() []mmsghdr {
 	return b.headers[:i]
 }
 
+// set returns the place for the control's value.
+func (c *control) set(level, name int32, size int) []byte {
+	c.hdr.Level, c.hdr.Type = level, name
+	c.hdr.SetLen(unix.CmsgLen(size))
+	return c.data[:size]
+}
+
 // run returns how many datagrams can go as one, and their length. The last may be shorter than the rest.
 func run(batch []Datagram) (n, length int) {
 	first := batch[0]
@@ -119,7 +129,7 @@ func run(batch []Datagram) (n, length int) {
 	for n, length = 1, size; n < min(len(batch), maxSegments) && length == n*size; n++ {
 		next := batch[n]
 		end := length + len(next.Data)
-		if next.To != first.To || len(next.Data) == 0 || len(next.Data) > size || end > min(maxRun, cap(first.Data)) ||
+		if next.To != first.To || next.Class != first.Class || len(next.Data) == 0 || len(next.Data) > size || end > min(maxRun, cap(first.Data)) ||
 			&first.Data[:end][length] != &next.Data[0] {
 			break
 		}

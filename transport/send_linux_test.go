@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/transport"
 )
 
@@ -31,8 +31,8 @@ func keepsDatagramsApart(t *testing.T, noChecksums int) {
 		t.Fatal(err)
 	}
 	arrived := map[addr.Locator]chan []byte{}
-	for i, network := range []transport.Network{transport.Bulk, transport.OS} {
-		conn, err := network.ListenPacket(at[i])
+	for i := range 2 {
+		conn, err := transport.OS.ListenPacket(at[i])
 		if err != nil {
 			t.Fatal(err)
 		}

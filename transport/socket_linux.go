@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -21,12 +23,23 @@ type Socket struct {
 	fd   int
 	file *os.File // in blocking mode, which keeps it out of Go's poller
 	raw  syscall.RawConn
+
+	counting  sync.Mutex
+	overflows uint64
 }
 
 // OpenSocket binds a Socket.
-func OpenSocket(l addr.Locator) (*Socket, error) { return openSocket(l, false) }
+func OpenSocket(l addr.Locator) (*Socket, error) { return openSocket(l) }
 
-func openSocket(l addr.Locator, shared bool) (_ *Socket, err error) {
+// openSender binds any free port of a locator's address. Nothing reads it, so it takes in as little as it may.
+func openSender(l addr.Locator) (*Socket, error) {
+	const portBits = 1<<16 - 1
+	return openSocket(l&^portBits, option{unix.SOL_SOCKET, unix.SO_RCVBUF, 0})
+}
+
+type option struct{ level, name, value int }
+
+func openSocket(l addr.Locator, more ...option) (_ *Socket, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("listen udp %v: %w", l, err)
@@ -37,14 +50,15 @@ func openSocket(l addr.Locator, shared bool) (_ *Socket, err error) {
 		return nil, err
 	}
 	s := &Socket{at: l, fd: fd, file: os.NewFile(uintptr(fd), "udp")}
-	if shared {
-		err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
-	}
 	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, the kernel hands over each datagram alone
-	err = errors.Join(err,
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer),
-		unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))
+	for _, o := range append([]option{
+		{unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer},
+		{unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer},
+		{unix.SOL_IP, unix.IP_RECVTOS, 1},
+	}, more...) {
+		err = errors.Join(err, unix.SetsockoptInt(fd, o.level, o.name, o.value))
+	}
+	err = errors.Join(err, unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))
 	if err == nil {
 		s.raw, err = s.file.SyscallConn()
 	}
@@ -60,6 +74,10 @@ func (s *Socket) Fd() int { return s.fd }
 // Receive calls handle with one batch, if anything has arrived, and reports whether the socket may hold
 // more. It never blocks, and must not overlap or follow Close.
 func (s *Socket) Receive(handle func(batch [][]byte)) (more bool, err error) {
+	return s.receive(func(batch [][]byte, _ bool) { handle(batch) })
+}
+
+func (s *Socket) receive(handle func([][]byte, bool)) (more bool, err error) {
 	if more, err = receive(uintptr(s.fd), handle); err != nil {
 		err = fmt.Errorf("read %v: %w", s.at, err)
 	}
@@ -68,6 +86,45 @@ func (s *Socket) Receive(handle func(batch [][]byte)) (more bool, err error) {
 
 // Send is PacketConn's.
 func (s *Socket) Send(batch []Datagram) (dropped int) { return send(s.raw, batch) }
+
+// Overflows returns how many datagrams have found the socket full. It keeps its last value after Close.
+func (s *Socket) Overflows() uint64 {
+	s.counting.Lock()
+	defer s.counting.Unlock()
+	if drops := s.memory().drops; drops != 0 {
+		s.overflows += uint64(drops - uint32(s.overflows)) // the kernel's count wraps
+	}
+	return s.overflows
+}
+
+// memoryInfo is what SO_MEMINFO returns.
+type memoryInfo struct {
+	_      [unix.SK_MEMINFO_WMEM_ALLOC]uint32
+	unsent uint32
+	_      [unix.SK_MEMINFO_DROPS - unix.SK_MEMINFO_WMEM_ALLOC - 1]uint32
+	drops  uint32
+}
+
+// memory returns zeros once the socket is closed.
+func (s *Socket) memory() memoryInfo {
+	q := memoryQueries.get()
+	defer memoryQueries.put(q)
+	q.info = memoryInfo{}
+	_ = s.raw.Control(q.ask)
+	return q.info
+}
+
+type memoryQuery struct {
+	info memoryInfo
+	ask  func(fd uintptr) // bound once, so that asking does not allocate
+}
+
+var memoryQueries = freeList[memoryQuery]{init: func(q *memoryQuery) {
+	q.ask = func(fd uintptr) {
+		size := uint32(unsafe.Sizeof(q.info))
+		_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&q.info)), uintptr(unsafe.Pointer(&size)), 0)
+	}
+}}
 
 // Close frees the address.
 func (s *Socket) Close() error { return s.file.Close() }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
+	"perch.example/perch/internal/wire"
 )
 
 // backlog datagrams at once take a socket out of the poller.
@@ -120,8 +122,13 @@ func TestSpreadSocketsShareTheLoadButNotTheAddress(t *testing.T) {
 	if _, err := OS.(Spreader).ListenPackets(at[0], 2); !errors.Is(err, syscall.EADDRINUSE) {
 		t.Errorf("a second listener: %v", err)
 	}
+	sender := listen(t, at[1], 1)[0] // what counts is the sender that a datagram names
 	for _, from := range at[1:] {
-		listen(t, from, 1)[0].Send(burst(at[0], 1))
+		codec, err := wire.NewCodec(from, []wire.Key{{}}, rand.Reader)
+		if err != nil {
+			t.Fatal(err)
+		}
+		sender.Send([]Datagram{{To: at[0], Data: codec.Seal(nil, at[0], new(wire.Data))}})
 	}
 	for deadline := time.Now().Add(30 * time.Second); got[0].Load()+got[1].Load() < 64 && time.Now().Before(deadline); {
 		time.Sleep(time.Millisecond)

@@ -1,5 +1,5 @@
 // Package transport is the only way that Perch reaches the network, so that an embedder or a test can
-// stand between a node and its sockets. It imports only addr.
+// stand between a node and its sockets.
 package transport
 
 import (
@@ -20,6 +20,10 @@ type Network interface {
 type Datagram struct {
 	To   addr.Locator
 	Data []byte
+	// Class is the DSCP and ECN of its IP header.
+	Class uint8
+	// Port, from 1 to Ports, asks for one of the other source ports. A socket that has none ignores it.
+	Port uint8
 }
 
 // PacketConn is a UDP socket that works in batches.
@@ -56,5 +60,19 @@ func (osNetwork) Listen(l addr.Locator) (net.Listener, error) {
 
 func (osNetwork) Dial(ctx context.Context, l addr.Locator) (net.Conn, error) {
 	var d net.Dialer
+	if from, ok := ctx.Value(sourceKey{}).(addr.Locator); ok {
+		d.LocalAddr = &net.TCPAddr{IP: from.AddrPort().Addr().AsSlice()}
+	}
 	return d.DialContext(ctx, "tcp4", l.String())
+}
+
+type sourceKey struct{}
+
+// WithSource returns a context under which OS dials from the IP address of a locator. Zero leaves the choice
+// to the machine's routes.
+func WithSource(ctx context.Context, from addr.Locator) context.Context {
+	if from == 0 {
+		return ctx
+	}
+	return context.WithValue(ctx, sourceKey{}, from)
 }

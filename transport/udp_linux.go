@@ -25,21 +25,21 @@ type udpConn struct {
 }
 
 func (osNetwork) ListenPacket(l addr.Locator) (PacketConn, error) {
-	c, err := listenUDP(l, false)
+	socket, err := OpenSocket(l)
 	if err != nil {
 		return nil, err
+	}
+	c, err := watchSocket(socket)
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
 	}
 	return c, nil
 }
 
-func listenUDP(l addr.Locator, shared bool) (*udpConn, error) {
-	socket, err := openSocket(l, shared)
-	if err != nil {
-		return nil, err
-	}
+func watchSocket(socket *Socket) (PacketConn, error) {
 	c := &udpConn{Socket: socket}
 	if err := c.watch(); err != nil {
-		return nil, errors.Join(fmt.Errorf("watch socket %v: %w", l, err), socket.Close())
+		return nil, fmt.Errorf("watch socket %v: %w", socket.at, err)
 	}
 	return c, nil
 }
@@ -64,7 +64,8 @@ func (c *udpConn) unwatch() error {
 	return nil
 }
 
-func (c *udpConn) Serve(handle func([][]byte)) (err error) {
+func (c *udpConn) Serve(take func([][]byte)) (err error) {
+	handle := func(batch [][]byte, _ bool) { take(batch) }
 	for err == nil && !c.closed.Load() {
 		if c.watched.Load() != nil || c.watch() == nil {
 			err = errors.Join(c.awaitBacklog(handle), c.unwatch())
@@ -81,7 +82,7 @@ func (c *udpConn) Serve(handle func([][]byte)) (err error) {
 	return fmt.Errorf("read %v: %w", c.at, err)
 }
 
-func (c *udpConn) awaitBacklog(handle func([][]byte)) (failed error) {
+func (c *udpConn) awaitBacklog(handle func([][]byte, bool)) (failed error) {
 	raw, err := c.watched.Load().SyscallConn()
 	if err != nil || c.closed.Load() { // Close may have come too early to see this descriptor
 		return err
@@ -96,7 +97,7 @@ func (c *udpConn) awaitBacklog(handle func([][]byte)) (failed error) {
 	return errors.Join(err, failed)
 }
 
-func (c *udpConn) workOff(handle func([][]byte)) (failed error) {
+func (c *udpConn) workOff(handle func([][]byte, bool)) (failed error) {
 	err := c.raw.Control(func(fd uintptr) {
 		for more := true; more && !c.closed.Load(); {
 			more, failed = receive(fd, handle)

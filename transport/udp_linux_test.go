@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 // The reader is held until each burst has arrived, so that the longer ones take the socket out of the poller. The

@@ -33,8 +33,13 @@ type RegisterHostRequest struct {
 	// The host's latest incarnation, or zero for a new name. Any other is refused, so
 	// that a delayed call from a process that has died cannot replace its successor.
 	PreviousIncarnation uint64 `protobuf:"varint,6,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If set, a host that is new to the fleet joins it cordoned for this reason.
+	Cordon string `protobuf:"bytes,21,opt,name=cordon,proto3" json:"cordon,omitempty"`
+	// A secret that the machine keeps across reboots, or empty. Until the host is off, only a call with the same one can
+	// move its name to another address. The store keeps a hash.
+	Machine       []byte `protobuf:"bytes,22,opt,name=machine,proto3" json:"machine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterHostRequest) Reset() {
@@ -107,6 +112,20 @@ func (x *RegisterHostRequest) GetPreviousIncarnation() uint64 {
 		return x.PreviousIncarnation
 	}
 	return 0
+}
+
+func (x *RegisterHostRequest) GetCordon() string {
+	if x != nil {
+		return x.Cordon
+	}
+	return ""
+}
+
+func (x *RegisterHostRequest) GetMachine() []byte {
+	if x != nil {
+		return x.Machine
+	}
+	return nil
 }
 
 type RegisterHostResponse struct {
@@ -474,6 +493,8 @@ type ListHostsResponse struct {
 	// Empty on the last page.
 	NextPageToken string `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Says that the filter names a host or rack which does not exist.
+	Warning       string `protobuf:"bytes,4,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,12 +550,23 @@ func (x *ListHostsResponse) GetRevision() uint64 {
 	return 0
 }
 
-// Names a rack, some hosts, or both.
+func (x *ListHostsResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
+// Names a rack, some hosts, or both. A rack's cordon covers the hosts that join it later.
 type CordonRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Rack      string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Hosts     []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// See BeginTermRequest.
+	Term uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	// A host stays cordoned until each of its reasons has been lifted. May be empty.
+	Reason        string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +622,20 @@ func (x *CordonRequest) GetHosts() []string {
 	return nil
 }
 
+func (x *CordonRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CordonRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type CordonResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -636,10 +682,16 @@ func (x *CordonResponse) GetResult() *Result {
 
 // Names a rack, some hosts, or both.
 type UncordonRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Rack      string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Hosts     []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// See BeginTermRequest.
+	Term uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	// The reason to lift. Empty lifts the cordon that gave none.
+	Reason string `protobuf:"bytes,21,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Lift every reason.
+	All           bool `protobuf:"varint,22,opt,name=all,proto3" json:"all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,9 +747,32 @@ func (x *UncordonRequest) GetHosts() []string {
 	return nil
 }
 
+func (x *UncordonRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *UncordonRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *UncordonRequest) GetAll() bool {
+	if x != nil {
+		return x.All
+	}
+	return false
+}
+
 type UncordonResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// How many of the hosts other reasons keep cordoned. The detail names the first.
+	StillCordoned uint32 `protobuf:"varint,20,opt,name=still_cordoned,json=stillCordoned,proto3" json:"still_cordoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,14 +814,30 @@ func (x *UncordonResponse) GetResult() *Result {
 	return nil
 }
 
+func (x *UncordonResponse) GetStillCordoned() uint32 {
+	if x != nil {
+		return x.StillCordoned
+	}
+	return 0
+}
+
 type SwitchOffRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Host      string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// Zero matches any incarnation.
 	ExpectedIncarnation uint64 `protobuf:"varint,3,opt,name=expected_incarnation,json=expectedIncarnation,proto3" json:"expected_incarnation,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// See BeginTermRequest.
+	Term uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	// In place of `host`: a rack, some hosts, or both. All are switched off, or none.
+	Rack  string   `protobuf:"bytes,21,opt,name=rack,proto3" json:"rack,omitempty"`
+	Hosts []string `protobuf:"bytes,22,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// Refuse if a task is on one of them, or moving to it.
+	IfEmpty bool `protobuf:"varint,23,opt,name=if_empty,json=ifEmpty,proto3" json:"if_empty,omitempty"`
+	// Refuse unless each is `unreachable`.
+	IfSilent      bool `protobuf:"varint,24,opt,name=if_silent,json=ifSilent,proto3" json:"if_silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SwitchOffRequest) Reset() {
@@ -800,11 +891,48 @@ func (x *SwitchOffRequest) GetExpectedIncarnation() uint64 {
 	return 0
 }
 
+func (x *SwitchOffRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *SwitchOffRequest) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *SwitchOffRequest) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *SwitchOffRequest) GetIfEmpty() bool {
+	if x != nil {
+		return x.IfEmpty
+	}
+	return false
+}
+
+func (x *SwitchOffRequest) GetIfSilent() bool {
+	if x != nil {
+		return x.IfSilent
+	}
+	return false
+}
+
 type SwitchOffResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// How many tasks were lost with the host.
-	LostTasks     uint32 `protobuf:"varint,2,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	LostTasks uint32 `protobuf:"varint,2,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	// How many more were moving from or to it. Each is lost unless the other host has it.
+	MovingTasks   uint32 `protobuf:"varint,20,opt,name=moving_tasks,json=movingTasks,proto3" json:"moving_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,11 +981,18 @@ func (x *SwitchOffResponse) GetLostTasks() uint32 {
 	return 0
 }
 
+func (x *SwitchOffResponse) GetMovingTasks() uint32 {
+	if x != nil {
+		return x.MovingTasks
+	}
+	return 0
+}
+
 var File_perch_v1_hosts_proto protoreflect.FileDescriptor
 
 const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xbf\x01\n" +
+	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xf1\x01\n" +
 	"\x13RegisterHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -865,7 +1000,9 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
 	"\alocator\x18\x04 \x01(\tR\alocator\x12\x14\n" +
 	"\x05kinds\x18\x05 \x03(\tR\x05kinds\x121\n" +
-	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\"\xae\x01\n" +
+	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\x12\x16\n" +
+	"\x06cordon\x18\x15 \x01(\tR\x06cordon\x12\x18\n" +
+	"\amachine\x18\x16 \x01(\fR\amachine\"\xae\x01\n" +
 	"\x14RegisterHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -891,34 +1028,47 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\x0e2\x13.perch.v1.HostStateR\x05state\x12\x1b\n" +
 	"\tpage_size\x18\x04 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x05 \x01(\tR\tpageToken\"}\n" +
+	"page_token\x18\x05 \x01(\tR\tpageToken\"\x97\x01\n" +
 	"\x11ListHostsResponse\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x04R\brevision\"X\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x18\n" +
+	"\awarning\x18\x04 \x01(\tR\awarning\"\x84\x01\n" +
 	"\rCordonRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\":\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06reason\x18\x15 \x01(\tR\x06reason\":\n" +
 	"\x0eCordonResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"Z\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\x98\x01\n" +
 	"\x0fUncordonRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"<\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06reason\x18\x15 \x01(\tR\x06reason\x12\x10\n" +
+	"\x03all\x18\x16 \x01(\bR\x03all\"c\n" +
 	"\x10UncordonResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"x\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12%\n" +
+	"\x0estill_cordoned\x18\x14 \x01(\rR\rstillCordoned\"\xee\x01\n" +
 	"\x10SwitchOffRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x121\n" +
-	"\x14expected_incarnation\x18\x03 \x01(\x04R\x13expectedIncarnation\"\\\n" +
+	"\x14expected_incarnation\x18\x03 \x01(\x04R\x13expectedIncarnation\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04rack\x18\x15 \x01(\tR\x04rack\x12\x14\n" +
+	"\x05hosts\x18\x16 \x03(\tR\x05hosts\x12\x19\n" +
+	"\bif_empty\x18\x17 \x01(\bR\aifEmpty\x12\x1b\n" +
+	"\tif_silent\x18\x18 \x01(\bR\bifSilent\"\x7f\n" +
 	"\x11SwitchOffResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x1d\n" +
 	"\n" +
-	"lost_tasks\x18\x02 \x01(\rR\tlostTasksB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"lost_tasks\x18\x02 \x01(\rR\tlostTasks\x12!\n" +
+	"\fmoving_tasks\x18\x14 \x01(\rR\vmovingTasksB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_hosts_proto_rawDescOnce sync.Once

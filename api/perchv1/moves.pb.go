@@ -21,6 +21,134 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Which tasks a drain moves. It waits for the others to be moved or deleted.
+type DrainMode int32
+
+const (
+	// The same as ALL.
+	DrainMode_DRAIN_MODE_UNSPECIFIED DrainMode = 0
+	DrainMode_DRAIN_MODE_ALL         DrainMode = 1
+	// Those that its plan names.
+	DrainMode_DRAIN_MODE_PLANNED DrainMode = 2
+	// None.
+	DrainMode_DRAIN_MODE_WAIT DrainMode = 3
+)
+
+// Enum value maps for DrainMode.
+var (
+	DrainMode_name = map[int32]string{
+		0: "DRAIN_MODE_UNSPECIFIED",
+		1: "DRAIN_MODE_ALL",
+		2: "DRAIN_MODE_PLANNED",
+		3: "DRAIN_MODE_WAIT",
+	}
+	DrainMode_value = map[string]int32{
+		"DRAIN_MODE_UNSPECIFIED": 0,
+		"DRAIN_MODE_ALL":         1,
+		"DRAIN_MODE_PLANNED":     2,
+		"DRAIN_MODE_WAIT":        3,
+	}
+)
+
+func (x DrainMode) Enum() *DrainMode {
+	p := new(DrainMode)
+	*p = x
+	return p
+}
+
+func (x DrainMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (DrainMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_perch_v1_moves_proto_enumTypes[0].Descriptor()
+}
+
+func (DrainMode) Type() protoreflect.EnumType {
+	return &file_perch_v1_moves_proto_enumTypes[0]
+}
+
+func (x DrainMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use DrainMode.Descriptor instead.
+func (DrainMode) EnumDescriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{0}
+}
+
+// The first four are faults. The rest are what a caller asked for.
+type Obstacle int32
+
+const (
+	Obstacle_OBSTACLE_UNSPECIFIED Obstacle = 0
+	Obstacle_OBSTACLE_NO_ROUTER   Obstacle = 1
+	Obstacle_OBSTACLE_SILENT_HOST Obstacle = 2
+	Obstacle_OBSTACLE_UNMOVABLE   Obstacle = 3
+	// No host qualifies, or the planned one cannot take the task.
+	Obstacle_OBSTACLE_NO_TARGET Obstacle = 4
+	Obstacle_OBSTACLE_PAUSED    Obstacle = 5
+	// An earlier drain of the same host moves them.
+	Obstacle_OBSTACLE_OTHER_DRAIN Obstacle = 6
+	// Their group's limit is zero.
+	Obstacle_OBSTACLE_GROUP_HELD Obstacle = 7
+	// The drain's mode, or explicit placement, leaves them to the caller.
+	Obstacle_OBSTACLE_UNPLANNED Obstacle = 8
+)
+
+// Enum value maps for Obstacle.
+var (
+	Obstacle_name = map[int32]string{
+		0: "OBSTACLE_UNSPECIFIED",
+		1: "OBSTACLE_NO_ROUTER",
+		2: "OBSTACLE_SILENT_HOST",
+		3: "OBSTACLE_UNMOVABLE",
+		4: "OBSTACLE_NO_TARGET",
+		5: "OBSTACLE_PAUSED",
+		6: "OBSTACLE_OTHER_DRAIN",
+		7: "OBSTACLE_GROUP_HELD",
+		8: "OBSTACLE_UNPLANNED",
+	}
+	Obstacle_value = map[string]int32{
+		"OBSTACLE_UNSPECIFIED": 0,
+		"OBSTACLE_NO_ROUTER":   1,
+		"OBSTACLE_SILENT_HOST": 2,
+		"OBSTACLE_UNMOVABLE":   3,
+		"OBSTACLE_NO_TARGET":   4,
+		"OBSTACLE_PAUSED":      5,
+		"OBSTACLE_OTHER_DRAIN": 6,
+		"OBSTACLE_GROUP_HELD":  7,
+		"OBSTACLE_UNPLANNED":   8,
+	}
+)
+
+func (x Obstacle) Enum() *Obstacle {
+	p := new(Obstacle)
+	*p = x
+	return p
+}
+
+func (x Obstacle) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Obstacle) Descriptor() protoreflect.EnumDescriptor {
+	return file_perch_v1_moves_proto_enumTypes[1].Descriptor()
+}
+
+func (Obstacle) Type() protoreflect.EnumType {
+	return &file_perch_v1_moves_proto_enumTypes[1]
+}
+
+func (x Obstacle) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Obstacle.Descriptor instead.
+func (Obstacle) EnumDescriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{1}
+}
+
 type MoveRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -33,7 +161,9 @@ type MoveRequest struct {
 	ExcludeRacks []string `protobuf:"bytes,5,rep,name=exclude_racks,json=excludeRacks,proto3" json:"exclude_racks,omitempty"`
 	// Fail with NOT_FOUND if an excluded rack has no host, as when it is mistyped.
 	// It is no part of the request's identity.
-	CheckRacks    bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	CheckRacks bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +238,13 @@ func (x *MoveRequest) GetCheckRacks() bool {
 		return x.CheckRacks
 	}
 	return false
+}
+
+func (x *MoveRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type MoveResponse struct {
@@ -189,6 +326,121 @@ func (x *MoveResponse) GetTo() string {
 	return ""
 }
 
+// Commits if the move is then aborted, and is refused if it had gone too far.
+type CancelMoveRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Zero matches whichever move the task has open.
+	MoveId uint64 `protobuf:"varint,3,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMoveRequest) Reset() {
+	*x = CancelMoveRequest{}
+	mi := &file_perch_v1_moves_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMoveRequest) ProtoMessage() {}
+
+func (x *CancelMoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMoveRequest.ProtoReflect.Descriptor instead.
+func (*CancelMoveRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CancelMoveRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *CancelMoveRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CancelMoveRequest) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *CancelMoveRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type CancelMoveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CancelMoveResponse) Reset() {
+	*x = CancelMoveResponse{}
+	mi := &file_perch_v1_moves_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CancelMoveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CancelMoveResponse) ProtoMessage() {}
+
+func (x *CancelMoveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CancelMoveResponse.ProtoReflect.Descriptor instead.
+func (*CancelMoveResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CancelMoveResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
 // Cordons a rack, some hosts, or both, and moves every task off them. The same
 // request sent again resumes the drain with the tasks that are left.
 type DrainRequest struct {
@@ -206,14 +458,24 @@ type DrainRequest struct {
 	// When resuming, the last sequence number seen. It is no part of the request's identity.
 	AfterSequence uint64 `protobuf:"varint,8,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// As in MoveRequest.
-	CheckRacks    bool `protobuf:"varint,9,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	CheckRacks bool        `protobuf:"varint,9,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	Plan       []*PlanStep `protobuf:"bytes,10,rep,name=plan,proto3" json:"plan,omitempty"`
+	// The most tasks of each group that may have a move open. Zero holds them all back.
+	GroupLimits map[string]uint32 `protobuf:"bytes,11,rep,name=group_limits,json=groupLimits,proto3" json:"group_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Mode        DrainMode         `protobuf:"varint,12,opt,name=mode,proto3,enum=perch.v1.DrainMode" json:"mode,omitempty"`
+	// Begin it paused.
+	Paused bool `protobuf:"varint,13,opt,name=paused,proto3" json:"paused,omitempty"`
+	// The reason for its cordon. May be empty.
+	Reason string `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_perch_v1_moves_proto_msgTypes[2]
+	mi := &file_perch_v1_moves_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -225,7 +487,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[2]
+	mi := &file_perch_v1_moves_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -238,7 +500,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{2}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DrainRequest) GetRequestId() string {
@@ -304,6 +566,120 @@ func (x *DrainRequest) GetCheckRacks() bool {
 	return false
 }
 
+func (x *DrainRequest) GetPlan() []*PlanStep {
+	if x != nil {
+		return x.Plan
+	}
+	return nil
+}
+
+func (x *DrainRequest) GetGroupLimits() map[string]uint32 {
+	if x != nil {
+		return x.GroupLimits
+	}
+	return nil
+}
+
+func (x *DrainRequest) GetMode() DrainMode {
+	if x != nil {
+		return x.Mode
+	}
+	return DrainMode_DRAIN_MODE_UNSPECIFIED
+}
+
+func (x *DrainRequest) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
+}
+
+func (x *DrainRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// The plan for one task. A task that it does not name has order 0 and no group.
+type PlanStep struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// The target host's name. Empty lets the store choose.
+	To string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	// Of the tasks that can start, the one with the lowest order does.
+	Order uint32 `protobuf:"varint,3,opt,name=order,proto3" json:"order,omitempty"`
+	// Optional. It must have a limit.
+	Group         string `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanStep) Reset() {
+	*x = PlanStep{}
+	mi := &file_perch_v1_moves_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanStep) ProtoMessage() {}
+
+func (x *PlanStep) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanStep.ProtoReflect.Descriptor instead.
+func (*PlanStep) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *PlanStep) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PlanStep) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *PlanStep) GetOrder() uint32 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
+func (x *PlanStep) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 type DrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Events        []*DrainEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -313,7 +689,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_perch_v1_moves_proto_msgTypes[3]
+	mi := &file_perch_v1_moves_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +701,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[3]
+	mi := &file_perch_v1_moves_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +714,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{3}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DrainResponse) GetEvents() []*DrainEvent {
@@ -360,8 +736,12 @@ type DrainEvent struct {
 	//	*DrainEvent_HostEmptied
 	//	*DrainEvent_HostSafe
 	//	*DrainEvent_Done
+	//	*DrainEvent_HostJoined
+	//	*DrainEvent_HostWithdrawn
+	//	*DrainEvent_TaskUnmovable
+	//	*DrainEvent_Waiting
 	Event isDrainEvent_Event `protobuf_oneof:"event"`
-	// Counts the drain's events from 1. Zero for `plan` and `done`.
+	// Counts the drain's events from 1. Zero for `plan`, `waiting` and `done`.
 	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,7 +749,7 @@ type DrainEvent struct {
 
 func (x *DrainEvent) Reset() {
 	*x = DrainEvent{}
-	mi := &file_perch_v1_moves_proto_msgTypes[4]
+	mi := &file_perch_v1_moves_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +761,7 @@ func (x *DrainEvent) String() string {
 func (*DrainEvent) ProtoMessage() {}
 
 func (x *DrainEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[4]
+	mi := &file_perch_v1_moves_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +774,7 @@ func (x *DrainEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainEvent.ProtoReflect.Descriptor instead.
 func (*DrainEvent) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{4}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DrainEvent) GetEvent() isDrainEvent_Event {
@@ -458,6 +838,42 @@ func (x *DrainEvent) GetDone() *DrainDone {
 	return nil
 }
 
+func (x *DrainEvent) GetHostJoined() *HostJoined {
+	if x != nil {
+		if x, ok := x.Event.(*DrainEvent_HostJoined); ok {
+			return x.HostJoined
+		}
+	}
+	return nil
+}
+
+func (x *DrainEvent) GetHostWithdrawn() *HostWithdrawn {
+	if x != nil {
+		if x, ok := x.Event.(*DrainEvent_HostWithdrawn); ok {
+			return x.HostWithdrawn
+		}
+	}
+	return nil
+}
+
+func (x *DrainEvent) GetTaskUnmovable() *TaskUnmovable {
+	if x != nil {
+		if x, ok := x.Event.(*DrainEvent_TaskUnmovable); ok {
+			return x.TaskUnmovable
+		}
+	}
+	return nil
+}
+
+func (x *DrainEvent) GetWaiting() *DrainWaiting {
+	if x != nil {
+		if x, ok := x.Event.(*DrainEvent_Waiting); ok {
+			return x.Waiting
+		}
+	}
+	return nil
+}
+
 func (x *DrainEvent) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
@@ -493,6 +909,22 @@ type DrainEvent_Done struct {
 	Done *DrainDone `protobuf:"bytes,6,opt,name=done,proto3,oneof"`
 }
 
+type DrainEvent_HostJoined struct {
+	HostJoined *HostJoined `protobuf:"bytes,8,opt,name=host_joined,json=hostJoined,proto3,oneof"`
+}
+
+type DrainEvent_HostWithdrawn struct {
+	HostWithdrawn *HostWithdrawn `protobuf:"bytes,9,opt,name=host_withdrawn,json=hostWithdrawn,proto3,oneof"`
+}
+
+type DrainEvent_TaskUnmovable struct {
+	TaskUnmovable *TaskUnmovable `protobuf:"bytes,10,opt,name=task_unmovable,json=taskUnmovable,proto3,oneof"`
+}
+
+type DrainEvent_Waiting struct {
+	Waiting *DrainWaiting `protobuf:"bytes,11,opt,name=waiting,proto3,oneof"`
+}
+
 func (*DrainEvent_Plan) isDrainEvent_Event() {}
 
 func (*DrainEvent_MoveStarted) isDrainEvent_Event() {}
@@ -505,19 +937,28 @@ func (*DrainEvent_HostSafe) isDrainEvent_Event() {}
 
 func (*DrainEvent_Done) isDrainEvent_Event() {}
 
+func (*DrainEvent_HostJoined) isDrainEvent_Event() {}
+
+func (*DrainEvent_HostWithdrawn) isDrainEvent_Event() {}
+
+func (*DrainEvent_TaskUnmovable) isDrainEvent_Event() {}
+
+func (*DrainEvent_Waiting) isDrainEvent_Event() {}
+
 type DrainPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hosts being drained, each with the number of tasks left on it.
 	Hosts []*Host `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	// How many tasks are left.
 	Tasks         uint32 `protobuf:"varint,2,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Id            string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DrainPlan) Reset() {
 	*x = DrainPlan{}
-	mi := &file_perch_v1_moves_proto_msgTypes[5]
+	mi := &file_perch_v1_moves_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +970,7 @@ func (x *DrainPlan) String() string {
 func (*DrainPlan) ProtoMessage() {}
 
 func (x *DrainPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[5]
+	mi := &file_perch_v1_moves_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +983,7 @@ func (x *DrainPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainPlan.ProtoReflect.Descriptor instead.
 func (*DrainPlan) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{5}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DrainPlan) GetHosts() []*Host {
@@ -559,20 +1000,29 @@ func (x *DrainPlan) GetTasks() uint32 {
 	return 0
 }
 
+func (x *DrainPlan) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // A task's turn has come.
 type MoveStarted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
-	MoveId        uint64                 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	From    string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
+	MoveId  uint64                 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	// The task's name when the event is sent.
+	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveStarted) Reset() {
 	*x = MoveStarted{}
-	mi := &file_perch_v1_moves_proto_msgTypes[6]
+	mi := &file_perch_v1_moves_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +1034,7 @@ func (x *MoveStarted) String() string {
 func (*MoveStarted) ProtoMessage() {}
 
 func (x *MoveStarted) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[6]
+	mi := &file_perch_v1_moves_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +1047,7 @@ func (x *MoveStarted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveStarted.ProtoReflect.Descriptor instead.
 func (*MoveStarted) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{6}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MoveStarted) GetAddress() string {
@@ -628,6 +1078,13 @@ func (x *MoveStarted) GetMoveId() uint64 {
 	return 0
 }
 
+func (x *MoveStarted) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // A move that was refused or aborted is tried again, with a new MoveStarted.
 type MoveEnded struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -637,16 +1094,18 @@ type MoveEnded struct {
 	Result  *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	MoveId  uint64                 `protobuf:"varint,5,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	// The mapping as the move left it.
-	Locator       string `protobuf:"bytes,6,opt,name=locator,proto3" json:"locator,omitempty"`
-	Version       uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
-	Epoch         uint32 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Locator string `protobuf:"bytes,6,opt,name=locator,proto3" json:"locator,omitempty"`
+	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Epoch   uint32 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The task's name when the event is sent.
+	Name          string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveEnded) Reset() {
 	*x = MoveEnded{}
-	mi := &file_perch_v1_moves_proto_msgTypes[7]
+	mi := &file_perch_v1_moves_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +1117,7 @@ func (x *MoveEnded) String() string {
 func (*MoveEnded) ProtoMessage() {}
 
 func (x *MoveEnded) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[7]
+	mi := &file_perch_v1_moves_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +1130,7 @@ func (x *MoveEnded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveEnded.ProtoReflect.Descriptor instead.
 func (*MoveEnded) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{7}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MoveEnded) GetAddress() string {
@@ -730,6 +1189,13 @@ func (x *MoveEnded) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *MoveEnded) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // The host's last move has committed.
 type HostEmptied struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -740,7 +1206,7 @@ type HostEmptied struct {
 
 func (x *HostEmptied) Reset() {
 	*x = HostEmptied{}
-	mi := &file_perch_v1_moves_proto_msgTypes[8]
+	mi := &file_perch_v1_moves_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +1218,7 @@ func (x *HostEmptied) String() string {
 func (*HostEmptied) ProtoMessage() {}
 
 func (x *HostEmptied) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[8]
+	mi := &file_perch_v1_moves_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +1231,7 @@ func (x *HostEmptied) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostEmptied.ProtoReflect.Descriptor instead.
 func (*HostEmptied) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{8}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostEmptied) GetHost() string {
@@ -775,7 +1241,8 @@ func (x *HostEmptied) GetHost() string {
 	return ""
 }
 
-// The host may be switched off.
+// The host may be switched off. If that has stopped being true by the time that
+// the event is sent, HostWithdrawn takes its place.
 type HostSafe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
@@ -785,7 +1252,7 @@ type HostSafe struct {
 
 func (x *HostSafe) Reset() {
 	*x = HostSafe{}
-	mi := &file_perch_v1_moves_proto_msgTypes[9]
+	mi := &file_perch_v1_moves_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1264,7 @@ func (x *HostSafe) String() string {
 func (*HostSafe) ProtoMessage() {}
 
 func (x *HostSafe) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[9]
+	mi := &file_perch_v1_moves_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1277,7 @@ func (x *HostSafe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostSafe.ProtoReflect.Descriptor instead.
 func (*HostSafe) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{9}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HostSafe) GetHost() string {
@@ -820,9 +1287,301 @@ func (x *HostSafe) GetHost() string {
 	return ""
 }
 
+// The host has registered in the drain's rack, and is now one of its hosts.
+type HostJoined struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostJoined) Reset() {
+	*x = HostJoined{}
+	mi := &file_perch_v1_moves_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostJoined) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostJoined) ProtoMessage() {}
+
+func (x *HostJoined) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostJoined.ProtoReflect.Descriptor instead.
+func (*HostJoined) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *HostJoined) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+// The host was uncordoned, and is not safe. The drain empties the others, and ends as aborted.
+type HostWithdrawn struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostWithdrawn) Reset() {
+	*x = HostWithdrawn{}
+	mi := &file_perch_v1_moves_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostWithdrawn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostWithdrawn) ProtoMessage() {}
+
+func (x *HostWithdrawn) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostWithdrawn.ProtoReflect.Descriptor instead.
+func (*HostWithdrawn) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HostWithdrawn) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+// The drain has stopped trying to move the task, until it is resumed or the task is planned anew.
+type TaskUnmovable struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Host    string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Cause   Cause                  `protobuf:"varint,3,opt,name=cause,proto3,enum=perch.v1.Cause" json:"cause,omitempty"`
+	Detail  string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The task's name when the event is sent.
+	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskUnmovable) Reset() {
+	*x = TaskUnmovable{}
+	mi := &file_perch_v1_moves_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskUnmovable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskUnmovable) ProtoMessage() {}
+
+func (x *TaskUnmovable) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskUnmovable.ProtoReflect.Descriptor instead.
+func (*TaskUnmovable) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TaskUnmovable) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *TaskUnmovable) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *TaskUnmovable) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *TaskUnmovable) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *TaskUnmovable) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Sent when what the drain waits for has changed, at most once a second.
+type DrainWaiting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Waits         []*DrainWait           `protobuf:"bytes,1,rep,name=waits,proto3" json:"waits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainWaiting) Reset() {
+	*x = DrainWaiting{}
+	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainWaiting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainWaiting) ProtoMessage() {}
+
+func (x *DrainWaiting) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainWaiting.ProtoReflect.Descriptor instead.
+func (*DrainWaiting) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DrainWaiting) GetWaits() []*DrainWait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
+// One reason why some of a drain's tasks are not moving.
+type DrainWait struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Obstacle Obstacle               `protobuf:"varint,1,opt,name=obstacle,proto3,enum=perch.v1.Obstacle" json:"obstacle,omitempty"`
+	// The silent host, or else that of the task.
+	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// The first of the tasks, and how many there are.
+	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Tasks         uint32 `protobuf:"varint,4,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Detail        string `protobuf:"bytes,5,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainWait) Reset() {
+	*x = DrainWait{}
+	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainWait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainWait) ProtoMessage() {}
+
+func (x *DrainWait) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainWait.ProtoReflect.Descriptor instead.
+func (*DrainWait) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DrainWait) GetObstacle() Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return Obstacle_OBSTACLE_UNSPECIFIED
+}
+
+func (x *DrainWait) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *DrainWait) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DrainWait) GetTasks() uint32 {
+	if x != nil {
+		return x.Tasks
+	}
+	return 0
+}
+
+func (x *DrainWait) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 type DrainDone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Committed once every host is safe to switch off.
+	// Committed only if every host is safe to switch off as this is sent.
 	Result        *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	Moved         uint32  `protobuf:"varint,2,opt,name=moved,proto3" json:"moved,omitempty"`
 	Lost          uint32  `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
@@ -832,7 +1591,7 @@ type DrainDone struct {
 
 func (x *DrainDone) Reset() {
 	*x = DrainDone{}
-	mi := &file_perch_v1_moves_proto_msgTypes[10]
+	mi := &file_perch_v1_moves_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1603,7 @@ func (x *DrainDone) String() string {
 func (*DrainDone) ProtoMessage() {}
 
 func (x *DrainDone) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[10]
+	mi := &file_perch_v1_moves_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1616,7 @@ func (x *DrainDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDone.ProtoReflect.Descriptor instead.
 func (*DrainDone) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{10}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainDone) GetResult() *Result {
@@ -885,7 +1644,7 @@ var File_perch_v1_moves_proto protoreflect.FileDescriptor
 
 const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xc7\x01\n" +
+	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xdb\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -894,13 +1653,22 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12#\n" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x1f\n" +
 	"\vcheck_racks\x18\x06 \x01(\bR\n" +
-	"checkRacks\"\x99\x01\n" +
+	"checkRacks\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\x99\x01\n" +
 	"\fMoveResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\"\n" +
 	"\x04task\x18\x03 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x05 \x01(\tR\x02to\"\x93\x02\n" +
+	"\x02to\x18\x05 \x01(\tR\x02to\"y\n" +
+	"\x11CancelMoveRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
+	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\">\n" +
+	"\x12CancelMoveResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xb4\x04\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -912,9 +1680,24 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\bparallel\x18\a \x01(\rR\bparallel\x12%\n" +
 	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\x12\x1f\n" +
 	"\vcheck_racks\x18\t \x01(\bR\n" +
-	"checkRacks\"=\n" +
+	"checkRacks\x12&\n" +
+	"\x04plan\x18\n" +
+	" \x03(\v2\x12.perch.v1.PlanStepR\x04plan\x12J\n" +
+	"\fgroup_limits\x18\v \x03(\v2'.perch.v1.DrainRequest.GroupLimitsEntryR\vgroupLimits\x12'\n" +
+	"\x04mode\x18\f \x01(\x0e2\x13.perch.v1.DrainModeR\x04mode\x12\x16\n" +
+	"\x06paused\x18\r \x01(\bR\x06paused\x12\x16\n" +
+	"\x06reason\x18\x0e \x01(\tR\x06reason\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
+	"\x10GroupLimitsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"`\n" +
+	"\bPlanStep\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
+	"\x05order\x18\x03 \x01(\rR\x05order\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"=\n" +
 	"\rDrainResponse\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xe8\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xd9\x04\n" +
 	"\n" +
 	"DrainEvent\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x13.perch.v1.DrainPlanH\x00R\x04plan\x12:\n" +
@@ -923,17 +1706,25 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"move_ended\x18\x03 \x01(\v2\x13.perch.v1.MoveEndedH\x00R\tmoveEnded\x12:\n" +
 	"\fhost_emptied\x18\x04 \x01(\v2\x15.perch.v1.HostEmptiedH\x00R\vhostEmptied\x121\n" +
 	"\thost_safe\x18\x05 \x01(\v2\x12.perch.v1.HostSafeH\x00R\bhostSafe\x12)\n" +
-	"\x04done\x18\x06 \x01(\v2\x13.perch.v1.DrainDoneH\x00R\x04done\x12\x1a\n" +
+	"\x04done\x18\x06 \x01(\v2\x13.perch.v1.DrainDoneH\x00R\x04done\x127\n" +
+	"\vhost_joined\x18\b \x01(\v2\x14.perch.v1.HostJoinedH\x00R\n" +
+	"hostJoined\x12@\n" +
+	"\x0ehost_withdrawn\x18\t \x01(\v2\x17.perch.v1.HostWithdrawnH\x00R\rhostWithdrawn\x12@\n" +
+	"\x0etask_unmovable\x18\n" +
+	" \x01(\v2\x17.perch.v1.TaskUnmovableH\x00R\rtaskUnmovable\x122\n" +
+	"\awaiting\x18\v \x01(\v2\x16.perch.v1.DrainWaitingH\x00R\awaiting\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequenceB\a\n" +
-	"\x05event\"G\n" +
+	"\x05event\"W\n" +
 	"\tDrainPlan\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x14\n" +
-	"\x05tasks\x18\x02 \x01(\rR\x05tasks\"d\n" +
+	"\x05tasks\x18\x02 \x01(\rR\x05tasks\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"x\n" +
 	"\vMoveStarted\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
-	"\amove_id\x18\x04 \x01(\x04R\x06moveId\"\xd6\x01\n" +
+	"\amove_id\x18\x04 \x01(\x04R\x06moveId\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\xea\x01\n" +
 	"\tMoveEnded\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -942,15 +1733,50 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x05 \x01(\x04R\x06moveId\x12\x18\n" +
 	"\alocator\x18\x06 \x01(\tR\alocator\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\rR\x05epoch\"!\n" +
+	"\x05epoch\x18\b \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04name\x18\t \x01(\tR\x04name\"!\n" +
 	"\vHostEmptied\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x1e\n" +
 	"\bHostSafe\x12\x12\n" +
-	"\x04host\x18\x01 \x01(\tR\x04host\"_\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\" \n" +
+	"\n" +
+	"HostJoined\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"#\n" +
+	"\rHostWithdrawn\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"\x90\x01\n" +
+	"\rTaskUnmovable\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12%\n" +
+	"\x05cause\x18\x03 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"9\n" +
+	"\fDrainWaiting\x12)\n" +
+	"\x05waits\x18\x01 \x03(\v2\x13.perch.v1.DrainWaitR\x05waits\"\x97\x01\n" +
+	"\tDrainWait\x12.\n" +
+	"\bobstacle\x18\x01 \x01(\x0e2\x12.perch.v1.ObstacleR\bobstacle\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05tasks\x18\x04 \x01(\rR\x05tasks\x12\x16\n" +
+	"\x06detail\x18\x05 \x01(\tR\x06detail\"_\n" +
 	"\tDrainDone\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\rR\x05moved\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\rR\x04lostB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x04lost\x18\x03 \x01(\rR\x04lost*h\n" +
+	"\tDrainMode\x12\x1a\n" +
+	"\x16DRAIN_MODE_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eDRAIN_MODE_ALL\x10\x01\x12\x16\n" +
+	"\x12DRAIN_MODE_PLANNED\x10\x02\x12\x13\n" +
+	"\x0fDRAIN_MODE_WAIT\x10\x03*\xe6\x01\n" +
+	"\bObstacle\x12\x18\n" +
+	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12OBSTACLE_NO_ROUTER\x10\x01\x12\x18\n" +
+	"\x14OBSTACLE_SILENT_HOST\x10\x02\x12\x16\n" +
+	"\x12OBSTACLE_UNMOVABLE\x10\x03\x12\x16\n" +
+	"\x12OBSTACLE_NO_TARGET\x10\x04\x12\x13\n" +
+	"\x0fOBSTACLE_PAUSED\x10\x05\x12\x18\n" +
+	"\x14OBSTACLE_OTHER_DRAIN\x10\x06\x12\x17\n" +
+	"\x13OBSTACLE_GROUP_HELD\x10\a\x12\x16\n" +
+	"\x12OBSTACLE_UNPLANNED\x10\bB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_moves_proto_rawDescOnce sync.Once
@@ -964,41 +1790,65 @@ func file_perch_v1_moves_proto_rawDescGZIP() []byte {
 	return file_perch_v1_moves_proto_rawDescData
 }
 
-var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_perch_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_perch_v1_moves_proto_goTypes = []any{
-	(*MoveRequest)(nil),   // 0: perch.v1.MoveRequest
-	(*MoveResponse)(nil),  // 1: perch.v1.MoveResponse
-	(*DrainRequest)(nil),  // 2: perch.v1.DrainRequest
-	(*DrainResponse)(nil), // 3: perch.v1.DrainResponse
-	(*DrainEvent)(nil),    // 4: perch.v1.DrainEvent
-	(*DrainPlan)(nil),     // 5: perch.v1.DrainPlan
-	(*MoveStarted)(nil),   // 6: perch.v1.MoveStarted
-	(*MoveEnded)(nil),     // 7: perch.v1.MoveEnded
-	(*HostEmptied)(nil),   // 8: perch.v1.HostEmptied
-	(*HostSafe)(nil),      // 9: perch.v1.HostSafe
-	(*DrainDone)(nil),     // 10: perch.v1.DrainDone
-	(*Result)(nil),        // 11: perch.v1.Result
-	(*Task)(nil),          // 12: perch.v1.Task
-	(*Host)(nil),          // 13: perch.v1.Host
+	(DrainMode)(0),             // 0: perch.v1.DrainMode
+	(Obstacle)(0),              // 1: perch.v1.Obstacle
+	(*MoveRequest)(nil),        // 2: perch.v1.MoveRequest
+	(*MoveResponse)(nil),       // 3: perch.v1.MoveResponse
+	(*CancelMoveRequest)(nil),  // 4: perch.v1.CancelMoveRequest
+	(*CancelMoveResponse)(nil), // 5: perch.v1.CancelMoveResponse
+	(*DrainRequest)(nil),       // 6: perch.v1.DrainRequest
+	(*PlanStep)(nil),           // 7: perch.v1.PlanStep
+	(*DrainResponse)(nil),      // 8: perch.v1.DrainResponse
+	(*DrainEvent)(nil),         // 9: perch.v1.DrainEvent
+	(*DrainPlan)(nil),          // 10: perch.v1.DrainPlan
+	(*MoveStarted)(nil),        // 11: perch.v1.MoveStarted
+	(*MoveEnded)(nil),          // 12: perch.v1.MoveEnded
+	(*HostEmptied)(nil),        // 13: perch.v1.HostEmptied
+	(*HostSafe)(nil),           // 14: perch.v1.HostSafe
+	(*HostJoined)(nil),         // 15: perch.v1.HostJoined
+	(*HostWithdrawn)(nil),      // 16: perch.v1.HostWithdrawn
+	(*TaskUnmovable)(nil),      // 17: perch.v1.TaskUnmovable
+	(*DrainWaiting)(nil),       // 18: perch.v1.DrainWaiting
+	(*DrainWait)(nil),          // 19: perch.v1.DrainWait
+	(*DrainDone)(nil),          // 20: perch.v1.DrainDone
+	nil,                        // 21: perch.v1.DrainRequest.GroupLimitsEntry
+	(*Result)(nil),             // 22: perch.v1.Result
+	(*Task)(nil),               // 23: perch.v1.Task
+	(*Host)(nil),               // 24: perch.v1.Host
+	(Cause)(0),                 // 25: perch.v1.Cause
 }
 var file_perch_v1_moves_proto_depIdxs = []int32{
-	11, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
-	12, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
-	4,  // 2: perch.v1.DrainResponse.events:type_name -> perch.v1.DrainEvent
-	5,  // 3: perch.v1.DrainEvent.plan:type_name -> perch.v1.DrainPlan
-	6,  // 4: perch.v1.DrainEvent.move_started:type_name -> perch.v1.MoveStarted
-	7,  // 5: perch.v1.DrainEvent.move_ended:type_name -> perch.v1.MoveEnded
-	8,  // 6: perch.v1.DrainEvent.host_emptied:type_name -> perch.v1.HostEmptied
-	9,  // 7: perch.v1.DrainEvent.host_safe:type_name -> perch.v1.HostSafe
-	10, // 8: perch.v1.DrainEvent.done:type_name -> perch.v1.DrainDone
-	13, // 9: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
-	11, // 10: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
-	11, // 11: perch.v1.DrainDone.result:type_name -> perch.v1.Result
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	22, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
+	23, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
+	22, // 2: perch.v1.CancelMoveResponse.result:type_name -> perch.v1.Result
+	7,  // 3: perch.v1.DrainRequest.plan:type_name -> perch.v1.PlanStep
+	21, // 4: perch.v1.DrainRequest.group_limits:type_name -> perch.v1.DrainRequest.GroupLimitsEntry
+	0,  // 5: perch.v1.DrainRequest.mode:type_name -> perch.v1.DrainMode
+	9,  // 6: perch.v1.DrainResponse.events:type_name -> perch.v1.DrainEvent
+	10, // 7: perch.v1.DrainEvent.plan:type_name -> perch.v1.DrainPlan
+	11, // 8: perch.v1.DrainEvent.move_started:type_name -> perch.v1.MoveStarted
+	12, // 9: perch.v1.DrainEvent.move_ended:type_name -> perch.v1.MoveEnded
+	13, // 10: perch.v1.DrainEvent.host_emptied:type_name -> perch.v1.HostEmptied
+	14, // 11: perch.v1.DrainEvent.host_safe:type_name -> perch.v1.HostSafe
+	20, // 12: perch.v1.DrainEvent.done:type_name -> perch.v1.DrainDone
+	15, // 13: perch.v1.DrainEvent.host_joined:type_name -> perch.v1.HostJoined
+	16, // 14: perch.v1.DrainEvent.host_withdrawn:type_name -> perch.v1.HostWithdrawn
+	17, // 15: perch.v1.DrainEvent.task_unmovable:type_name -> perch.v1.TaskUnmovable
+	18, // 16: perch.v1.DrainEvent.waiting:type_name -> perch.v1.DrainWaiting
+	24, // 17: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
+	22, // 18: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
+	25, // 19: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
+	19, // 20: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
+	1,  // 21: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
+	22, // 22: perch.v1.DrainDone.result:type_name -> perch.v1.Result
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_moves_proto_init() }
@@ -1007,26 +1857,31 @@ func file_perch_v1_moves_proto_init() {
 		return
 	}
 	file_perch_v1_types_proto_init()
-	file_perch_v1_moves_proto_msgTypes[4].OneofWrappers = []any{
+	file_perch_v1_moves_proto_msgTypes[7].OneofWrappers = []any{
 		(*DrainEvent_Plan)(nil),
 		(*DrainEvent_MoveStarted)(nil),
 		(*DrainEvent_MoveEnded)(nil),
 		(*DrainEvent_HostEmptied)(nil),
 		(*DrainEvent_HostSafe)(nil),
 		(*DrainEvent_Done)(nil),
+		(*DrainEvent_HostJoined)(nil),
+		(*DrainEvent_HostWithdrawn)(nil),
+		(*DrainEvent_TaskUnmovable)(nil),
+		(*DrainEvent_Waiting)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_moves_proto_rawDesc), len(file_perch_v1_moves_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   11,
+			NumEnums:      2,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_perch_v1_moves_proto_goTypes,
 		DependencyIndexes: file_perch_v1_moves_proto_depIdxs,
+		EnumInfos:         file_perch_v1_moves_proto_enumTypes,
 		MessageInfos:      file_perch_v1_moves_proto_msgTypes,
 	}.Build()
 	File_perch_v1_moves_proto = out.File

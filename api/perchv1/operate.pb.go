@@ -107,7 +107,11 @@ type ReconcileRequest struct {
 	// Locators of hosts and routers to ask, beside those that the store finds by itself.
 	Ask []string `protobuf:"bytes,1,rep,name=ask,proto3" json:"ask,omitempty"`
 	// States that the hosts which stay silent are switched off. Their tasks are lost.
-	GiveUp        bool `protobuf:"varint,2,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	GiveUp bool `protobuf:"varint,2,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
+	// Lets a backup of another history take the fleet. Tasks that it has as deleted are stopped.
+	AcceptOtherHistory bool `protobuf:"varint,3,opt,name=accept_other_history,json=acceptOtherHistory,proto3" json:"accept_other_history,omitempty"`
+	// States that the store which the fleet last obeyed, at other addresses, is stopped for good.
+	TakeOver      bool `protobuf:"varint,4,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -152,6 +156,20 @@ func (x *ReconcileRequest) GetAsk() []string {
 func (x *ReconcileRequest) GetGiveUp() bool {
 	if x != nil {
 		return x.GiveUp
+	}
+	return false
+}
+
+func (x *ReconcileRequest) GetAcceptOtherHistory() bool {
+	if x != nil {
+		return x.AcceptOtherHistory
+	}
+	return false
+}
+
+func (x *ReconcileRequest) GetTakeOver() bool {
+	if x != nil {
+		return x.TakeOver
 	}
 	return false
 }
@@ -202,7 +220,7 @@ func (x *ReconcileResponse) GetCensus() *Census {
 }
 
 // How far a store that has lost part of its history is with finding it out.
-// It refuses other calls meanwhile.
+// It refuses other calls meanwhile, unless serving is set.
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store found the loss by itself, and waits for Reconcile before it asks anyone.
@@ -213,7 +231,13 @@ type Census struct {
 	// The locators of at most 100 of the hosts and routers that it waits for.
 	Silent []string `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
 	// No router that answered is as recent as the store, so hosts that were added since may be missed.
-	Blind         bool `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`
+	Blind bool `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`
+	// If halted because the fleet has another store, the locator of one of its replicas.
+	Rival string `protobuf:"bytes,6,opt,name=rival,proto3" json:"rival,omitempty"`
+	// It halted because the backup comes from another init than the fleet.
+	OtherHistory bool `protobuf:"varint,7,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
+	// The store takes calls, except for the tasks of the silent hosts.
+	Serving       bool `protobuf:"varint,8,opt,name=serving,proto3" json:"serving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +303,27 @@ func (x *Census) GetSilent() []string {
 func (x *Census) GetBlind() bool {
 	if x != nil {
 		return x.Blind
+	}
+	return false
+}
+
+func (x *Census) GetRival() string {
+	if x != nil {
+		return x.Rival
+	}
+	return ""
+}
+
+func (x *Census) GetOtherHistory() bool {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return false
+}
+
+func (x *Census) GetServing() bool {
+	if x != nil {
+		return x.Serving
 	}
 	return false
 }
@@ -392,10 +437,12 @@ func (x *ChangeReplicasResponse) GetReplicas() []string {
 
 // Names a rack, some hosts, or both.
 type RetireHostsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Hosts         []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Rack      string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Hosts     []string               `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -451,6 +498,13 @@ func (x *RetireHostsRequest) GetHosts() []string {
 	return nil
 }
 
+func (x *RetireHostsRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type RetireHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -502,29 +556,35 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x16perch/v1/operate.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"=\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"\x8c\x01\n" +
 	"\x10ReconcileRequest\x12\x10\n" +
 	"\x03ask\x18\x01 \x03(\tR\x03ask\x12\x17\n" +
-	"\agive_up\x18\x02 \x01(\bR\x06giveUp\"=\n" +
+	"\agive_up\x18\x02 \x01(\bR\x06giveUp\x120\n" +
+	"\x14accept_other_history\x18\x03 \x01(\bR\x12acceptOtherHistory\x12\x1b\n" +
+	"\ttake_over\x18\x04 \x01(\bR\btakeOver\"=\n" +
 	"\x11ReconcileResponse\x12(\n" +
-	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\"\x8d\x01\n" +
+	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xe2\x01\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06halted\x18\x01 \x01(\bR\x06halted\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12!\n" +
 	"\fsilent_count\x18\x03 \x01(\rR\vsilentCount\x12\x16\n" +
 	"\x06silent\x18\x04 \x03(\tR\x06silent\x12\x14\n" +
-	"\x05blind\x18\x05 \x01(\bR\x05blind\"A\n" +
+	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x14\n" +
+	"\x05rival\x18\x06 \x01(\tR\x05rival\x12#\n" +
+	"\rother_history\x18\a \x01(\bR\fotherHistory\x12\x18\n" +
+	"\aserving\x18\b \x01(\bR\aserving\"A\n" +
 	"\x15ChangeReplicasRequest\x12\x10\n" +
 	"\x03add\x18\x01 \x01(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\"^\n" +
 	"\x16ChangeReplicasResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x1a\n" +
-	"\breplicas\x18\x02 \x03(\tR\breplicas\"]\n" +
+	"\breplicas\x18\x02 \x03(\tR\breplicas\"q\n" +
 	"\x12RetireHostsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x14\n" +
-	"\x05hosts\x18\x03 \x03(\tR\x05hosts\"?\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"?\n" +
 	"\x13RetireHostsResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06resultB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 

@@ -89,8 +89,10 @@ type GetLeaderRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hold the answer until the replica knows a leader of a higher term than
 	// this, or until wait_ms have passed.
-	AfterTerm     uint64 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
-	WaitMs        uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	AfterTerm uint64 `protobuf:"varint,1,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
+	WaitMs    uint32 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// Asks for request_date.
+	Date          bool `protobuf:"varint,3,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,11 +141,21 @@ func (x *GetLeaderRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *GetLeaderRequest) GetDate() bool {
+	if x != nil {
+		return x.Date
+	}
+	return false
+}
+
 type GetLeaderResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader's locator, or empty if the replica knows of none.
-	Leader        string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Leader string `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term   uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Text to append to a new request id. However late that id is sent again, the
+	// request takes effect at most once. Only the leader gives it.
+	RequestDate   string `protobuf:"bytes,3,opt,name=request_date,json=requestDate,proto3" json:"request_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +202,13 @@ func (x *GetLeaderResponse) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *GetLeaderResponse) GetRequestDate() string {
+	if x != nil {
+		return x.RequestDate
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -247,10 +266,17 @@ type StatusResponse struct {
 	// The locators of replicas whose digest differed from a majority's. Such a
 	// replica exits, so only the others can name it.
 	Diverged []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
+	// How many hosts do not answer the leader's datagrams, and the names of at most 100.
+	UnreachableHosts uint32   `protobuf:"varint,12,opt,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
+	Unreachable      []string `protobuf:"bytes,13,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set while the store has lost part of its history.
-	Census        *Census `protobuf:"bytes,20,opt,name=census,proto3" json:"census,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Census     *Census `protobuf:"bytes,20,opt,name=census,proto3" json:"census,omitempty"`
+	OpenDrains uint32  `protobuf:"varint,30,opt,name=open_drains,json=openDrains,proto3" json:"open_drains,omitempty"`
+	// Only the leader knows these two. It lists at most 100 of each.
+	BlockedDrains  []*BlockedDrain  `protobuf:"bytes,31,rep,name=blocked_drains,json=blockedDrains,proto3" json:"blocked_drains,omitempty"`
+	FailingTargets []*FailingTarget `protobuf:"bytes,32,rep,name=failing_targets,json=failingTargets,proto3" json:"failing_targets,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -360,11 +386,160 @@ func (x *StatusResponse) GetDiverged() []string {
 	return nil
 }
 
+func (x *StatusResponse) GetUnreachableHosts() uint32 {
+	if x != nil {
+		return x.UnreachableHosts
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetCensus() *Census {
 	if x != nil {
 		return x.Census
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetOpenDrains() uint32 {
+	if x != nil {
+		return x.OpenDrains
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetBlockedDrains() []*BlockedDrain {
+	if x != nil {
+		return x.BlockedDrains
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetFailingTargets() []*FailingTarget {
+	if x != nil {
+		return x.FailingTargets
+	}
+	return nil
+}
+
+// An open drain, and the first fault that holds it up.
+type BlockedDrain struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Wait          *DrainWait             `protobuf:"bytes,2,opt,name=wait,proto3" json:"wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BlockedDrain) Reset() {
+	*x = BlockedDrain{}
+	mi := &file_perch_v1_status_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BlockedDrain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BlockedDrain) ProtoMessage() {}
+
+func (x *BlockedDrain) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_status_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BlockedDrain.ProtoReflect.Descriptor instead.
+func (*BlockedDrain) Descriptor() ([]byte, []int) {
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BlockedDrain) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BlockedDrain) GetWait() *DrainWait {
+	if x != nil {
+		return x.Wait
+	}
+	return nil
+}
+
+// A host at which every recent move has failed. It is chosen last.
+type FailingTarget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Failures      uint32                 `protobuf:"varint,2,opt,name=failures,proto3" json:"failures,omitempty"`
+	Detail        string                 `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailingTarget) Reset() {
+	*x = FailingTarget{}
+	mi := &file_perch_v1_status_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailingTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailingTarget) ProtoMessage() {}
+
+func (x *FailingTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_status_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailingTarget.ProtoReflect.Descriptor instead.
+func (*FailingTarget) Descriptor() ([]byte, []int) {
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FailingTarget) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *FailingTarget) GetFailures() uint32 {
+	if x != nil {
+		return x.Failures
+	}
+	return 0
+}
+
+func (x *FailingTarget) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
 }
 
 type ReplicaStatus struct {
@@ -378,15 +553,20 @@ type ReplicaStatus struct {
 	// A digest of the table at that revision.
 	Digest string `protobuf:"bytes,6,opt,name=digest,proto3" json:"digest,omitempty"`
 	// What keeps the replica from serving, for people. Empty if nothing does.
-	WaitingFor    string `protobuf:"bytes,7,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitingFor   string `protobuf:"bytes,7,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// When the certificate that it serves stops working, in Unix seconds.
+	CertificateEnd int64 `protobuf:"varint,9,opt,name=certificate_end,json=certificateEnd,proto3" json:"certificate_end,omitempty"`
+	// Others reach it over TCP, but none answers its datagrams. Its word on who
+	// else is silent then means nothing.
+	DatagramsBlocked bool `protobuf:"varint,10,opt,name=datagrams_blocked,json=datagramsBlocked,proto3" json:"datagrams_blocked,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_perch_v1_status_proto_msgTypes[4]
+	mi := &file_perch_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +578,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_status_proto_msgTypes[4]
+	mi := &file_perch_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +591,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_perch_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaStatus) GetLocator() string {
@@ -470,6 +650,20 @@ func (x *ReplicaStatus) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetCertificateEnd() int64 {
+	if x != nil {
+		return x.CertificateEnd
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDatagramsBlocked() bool {
+	if x != nil {
+		return x.DatagramsBlocked
+	}
+	return false
+}
+
 type RouterStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Locator string                 `protobuf:"bytes,1,opt,name=locator,proto3" json:"locator,omitempty"`
@@ -486,7 +680,7 @@ type RouterStatus struct {
 
 func (x *RouterStatus) Reset() {
 	*x = RouterStatus{}
-	mi := &file_perch_v1_status_proto_msgTypes[5]
+	mi := &file_perch_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +692,7 @@ func (x *RouterStatus) String() string {
 func (*RouterStatus) ProtoMessage() {}
 
 func (x *RouterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_status_proto_msgTypes[5]
+	mi := &file_perch_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +705,7 @@ func (x *RouterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouterStatus.ProtoReflect.Descriptor instead.
 func (*RouterStatus) Descriptor() ([]byte, []int) {
-	return file_perch_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RouterStatus) GetLocator() string {
@@ -557,7 +751,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_perch_v1_status_proto_msgTypes[6]
+	mi := &file_perch_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +763,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_status_proto_msgTypes[6]
+	mi := &file_perch_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +776,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 type VouchResponse struct {
@@ -594,7 +788,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_perch_v1_status_proto_msgTypes[7]
+	mi := &file_perch_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +800,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_status_proto_msgTypes[7]
+	mi := &file_perch_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +813,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_perch_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VouchResponse) GetReplica() *ReplicaStatus {
@@ -633,15 +827,17 @@ var File_perch_v1_status_proto protoreflect.FileDescriptor
 
 const file_perch_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x16perch/v1/operate.proto\x1a\x14perch/v1/types.proto\"J\n" +
+	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x14perch/v1/types.proto\"^\n" +
 	"\x10GetLeaderRequest\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\x04R\tafterTerm\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"?\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12\x12\n" +
+	"\x04date\x18\x03 \x01(\bR\x04date\"b\n" +
 	"\x11GetLeaderResponse\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x0f\n" +
-	"\rStatusRequest\"\xaf\x03\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\frequest_date\x18\x03 \x01(\tR\vrequestDate\"\x0f\n" +
+	"\rStatusRequest\"\xa0\x05\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -656,8 +852,21 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x0ecordoned_hosts\x18\t \x01(\rR\rcordonedHosts\x12\x1b\n" +
 	"\toff_hosts\x18\n" +
 	" \x01(\rR\boffHosts\x12\x1a\n" +
-	"\bdiverged\x18\v \x03(\tR\bdiverged\x12(\n" +
-	"\x06census\x18\x14 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xfa\x01\n" +
+	"\bdiverged\x18\v \x03(\tR\bdiverged\x12+\n" +
+	"\x11unreachable_hosts\x18\f \x01(\rR\x10unreachableHosts\x12 \n" +
+	"\vunreachable\x18\r \x03(\tR\vunreachable\x12(\n" +
+	"\x06census\x18\x14 \x01(\v2\x10.perch.v1.CensusR\x06census\x12\x1f\n" +
+	"\vopen_drains\x18\x1e \x01(\rR\n" +
+	"openDrains\x12=\n" +
+	"\x0eblocked_drains\x18\x1f \x03(\v2\x16.perch.v1.BlockedDrainR\rblockedDrains\x12@\n" +
+	"\x0ffailing_targets\x18  \x03(\v2\x17.perch.v1.FailingTargetR\x0efailingTargets\"G\n" +
+	"\fBlockedDrain\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x04wait\x18\x02 \x01(\v2\x13.perch.v1.DrainWaitR\x04wait\"W\n" +
+	"\rFailingTarget\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x1a\n" +
+	"\bfailures\x18\x02 \x01(\rR\bfailures\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xd0\x02\n" +
 	"\rReplicaStatus\x12\x18\n" +
 	"\alocator\x18\x01 \x01(\tR\alocator\x12)\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x15.perch.v1.ReplicaRoleR\x04role\x12\x16\n" +
@@ -667,7 +876,10 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\tR\x06digest\x12\x1f\n" +
 	"\vwaiting_for\x18\a \x01(\tR\n" +
 	"waitingFor\x12#\n" +
-	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\"\x8e\x01\n" +
+	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12'\n" +
+	"\x0fcertificate_end\x18\t \x01(\x03R\x0ecertificateEnd\x12+\n" +
+	"\x11datagrams_blocked\x18\n" +
+	" \x01(\bR\x10datagramsBlocked\"\x8e\x01\n" +
 	"\fRouterStatus\x12\x18\n" +
 	"\alocator\x18\x01 \x01(\tR\alocator\x12\x1c\n" +
 	"\treachable\x18\x02 \x01(\bR\treachable\x12\x1a\n" +
@@ -699,32 +911,38 @@ func file_perch_v1_status_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_status_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_perch_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_perch_v1_status_proto_goTypes = []any{
 	(ReplicaRole)(0),          // 0: perch.v1.ReplicaRole
 	(*GetLeaderRequest)(nil),  // 1: perch.v1.GetLeaderRequest
 	(*GetLeaderResponse)(nil), // 2: perch.v1.GetLeaderResponse
 	(*StatusRequest)(nil),     // 3: perch.v1.StatusRequest
 	(*StatusResponse)(nil),    // 4: perch.v1.StatusResponse
-	(*ReplicaStatus)(nil),     // 5: perch.v1.ReplicaStatus
-	(*RouterStatus)(nil),      // 6: perch.v1.RouterStatus
-	(*VouchRequest)(nil),      // 7: perch.v1.VouchRequest
-	(*VouchResponse)(nil),     // 8: perch.v1.VouchResponse
-	(*OpenMove)(nil),          // 9: perch.v1.OpenMove
-	(*Census)(nil),            // 10: perch.v1.Census
+	(*BlockedDrain)(nil),      // 5: perch.v1.BlockedDrain
+	(*FailingTarget)(nil),     // 6: perch.v1.FailingTarget
+	(*ReplicaStatus)(nil),     // 7: perch.v1.ReplicaStatus
+	(*RouterStatus)(nil),      // 8: perch.v1.RouterStatus
+	(*VouchRequest)(nil),      // 9: perch.v1.VouchRequest
+	(*VouchResponse)(nil),     // 10: perch.v1.VouchResponse
+	(*OpenMove)(nil),          // 11: perch.v1.OpenMove
+	(*Census)(nil),            // 12: perch.v1.Census
+	(*DrainWait)(nil),         // 13: perch.v1.DrainWait
 }
 var file_perch_v1_status_proto_depIdxs = []int32{
-	5,  // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
-	6,  // 1: perch.v1.StatusResponse.routers:type_name -> perch.v1.RouterStatus
-	9,  // 2: perch.v1.StatusResponse.moves:type_name -> perch.v1.OpenMove
-	10, // 3: perch.v1.StatusResponse.census:type_name -> perch.v1.Census
-	0,  // 4: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
-	5,  // 5: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	7,  // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
+	8,  // 1: perch.v1.StatusResponse.routers:type_name -> perch.v1.RouterStatus
+	11, // 2: perch.v1.StatusResponse.moves:type_name -> perch.v1.OpenMove
+	12, // 3: perch.v1.StatusResponse.census:type_name -> perch.v1.Census
+	5,  // 4: perch.v1.StatusResponse.blocked_drains:type_name -> perch.v1.BlockedDrain
+	6,  // 5: perch.v1.StatusResponse.failing_targets:type_name -> perch.v1.FailingTarget
+	13, // 6: perch.v1.BlockedDrain.wait:type_name -> perch.v1.DrainWait
+	0,  // 7: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
+	7,  // 8: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_status_proto_init() }
@@ -732,6 +950,7 @@ func file_perch_v1_status_proto_init() {
 	if File_perch_v1_status_proto != nil {
 		return
 	}
+	file_perch_v1_moves_proto_init()
 	file_perch_v1_operate_proto_init()
 	file_perch_v1_types_proto_init()
 	type x struct{}
@@ -740,7 +959,7 @@ func file_perch_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_status_proto_rawDesc), len(file_perch_v1_status_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

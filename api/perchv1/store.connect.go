@@ -59,6 +59,9 @@ const (
 	StoreServiceGetTaskProcedure = "/perch.v1.StoreService/GetTask"
 	// StoreServiceListTasksProcedure is the fully-qualified name of the StoreService's ListTasks RPC.
 	StoreServiceListTasksProcedure = "/perch.v1.StoreService/ListTasks"
+	// StoreServiceListOwnedTasksProcedure is the fully-qualified name of the StoreService's
+	// ListOwnedTasks RPC.
+	StoreServiceListOwnedTasksProcedure = "/perch.v1.StoreService/ListOwnedTasks"
 	// StoreServiceDeleteTasksProcedure is the fully-qualified name of the StoreService's DeleteTasks
 	// RPC.
 	StoreServiceDeleteTasksProcedure = "/perch.v1.StoreService/DeleteTasks"
@@ -67,6 +70,11 @@ const (
 	// StoreServiceRestartTaskProcedure is the fully-qualified name of the StoreService's RestartTask
 	// RPC.
 	StoreServiceRestartTaskProcedure = "/perch.v1.StoreService/RestartTask"
+	// StoreServiceRestartTasksProcedure is the fully-qualified name of the StoreService's RestartTasks
+	// RPC.
+	StoreServiceRestartTasksProcedure = "/perch.v1.StoreService/RestartTasks"
+	// StoreServiceNameTaskProcedure is the fully-qualified name of the StoreService's NameTask RPC.
+	StoreServiceNameTaskProcedure = "/perch.v1.StoreService/NameTask"
 	// StoreServiceTaskHistoryProcedure is the fully-qualified name of the StoreService's TaskHistory
 	// RPC.
 	StoreServiceTaskHistoryProcedure = "/perch.v1.StoreService/TaskHistory"
@@ -74,8 +82,32 @@ const (
 	StoreServiceWatchProcedure = "/perch.v1.StoreService/Watch"
 	// StoreServiceMoveProcedure is the fully-qualified name of the StoreService's Move RPC.
 	StoreServiceMoveProcedure = "/perch.v1.StoreService/Move"
+	// StoreServiceCancelMoveProcedure is the fully-qualified name of the StoreService's CancelMove RPC.
+	StoreServiceCancelMoveProcedure = "/perch.v1.StoreService/CancelMove"
 	// StoreServiceDrainProcedure is the fully-qualified name of the StoreService's Drain RPC.
 	StoreServiceDrainProcedure = "/perch.v1.StoreService/Drain"
+	// StoreServiceStartDrainProcedure is the fully-qualified name of the StoreService's StartDrain RPC.
+	StoreServiceStartDrainProcedure = "/perch.v1.StoreService/StartDrain"
+	// StoreServiceWatchDrainProcedure is the fully-qualified name of the StoreService's WatchDrain RPC.
+	StoreServiceWatchDrainProcedure = "/perch.v1.StoreService/WatchDrain"
+	// StoreServiceGetDrainProcedure is the fully-qualified name of the StoreService's GetDrain RPC.
+	StoreServiceGetDrainProcedure = "/perch.v1.StoreService/GetDrain"
+	// StoreServiceListDrainsProcedure is the fully-qualified name of the StoreService's ListDrains RPC.
+	StoreServiceListDrainsProcedure = "/perch.v1.StoreService/ListDrains"
+	// StoreServiceUpdateDrainProcedure is the fully-qualified name of the StoreService's UpdateDrain
+	// RPC.
+	StoreServiceUpdateDrainProcedure = "/perch.v1.StoreService/UpdateDrain"
+	// StoreServiceCancelDrainProcedure is the fully-qualified name of the StoreService's CancelDrain
+	// RPC.
+	StoreServiceCancelDrainProcedure = "/perch.v1.StoreService/CancelDrain"
+	// StoreServiceBeginTermProcedure is the fully-qualified name of the StoreService's BeginTerm RPC.
+	StoreServiceBeginTermProcedure = "/perch.v1.StoreService/BeginTerm"
+	// StoreServiceGetSchedulerProcedure is the fully-qualified name of the StoreService's GetScheduler
+	// RPC.
+	StoreServiceGetSchedulerProcedure = "/perch.v1.StoreService/GetScheduler"
+	// StoreServiceSetPlacementProcedure is the fully-qualified name of the StoreService's SetPlacement
+	// RPC.
+	StoreServiceSetPlacementProcedure = "/perch.v1.StoreService/SetPlacement"
 	// StoreServiceGetLeaderProcedure is the fully-qualified name of the StoreService's GetLeader RPC.
 	StoreServiceGetLeaderProcedure = "/perch.v1.StoreService/GetLeader"
 	// StoreServiceStatusProcedure is the fully-qualified name of the StoreService's Status RPC.
@@ -109,18 +141,42 @@ type StoreServiceClient interface {
 	// Fails with NOT_FOUND for an address that was never issued.
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
+	// Lists the tasks that were created with an owner on the hosts at the caller's IP address, and still run there or were
+	// lost there. A host may delete those. A task that has moved or been restarted has no owner.
+	ListOwnedTasks(context.Context, *connect.Request[ListOwnedTasksRequest]) (*connect.Response[ListOwnedTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
 	// Carries many independent creations, deletions and moves, and streams their answers as they end.
 	Batch(context.Context, *connect.Request[BatchRequest]) (*connect.ServerStreamForClient[BatchResponse], error)
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
+	RestartTasks(context.Context, *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error)
+	// Gives a task a name, or removes it. Wherever a request has a task's address, it may have its name instead.
+	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error)
 	// Moves a task, and answers when the move has ended.
 	Move(context.Context, *connect.Request[MoveRequest]) (*connect.Response[MoveResponse], error)
+	// Asks both hosts to give a move up, and answers when the move has ended.
+	CancelMove(context.Context, *connect.Request[CancelMoveRequest]) (*connect.Response[CancelMoveResponse], error)
+	// Begins a drain and streams its events. It is StartDrain and WatchDrain in one.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Drain(context.Context, *connect.Request[DrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error)
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error)
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	WatchDrain(context.Context, *connect.Request[WatchDrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error)
+	// Fails with NOT_FOUND for a drain that the store does not have.
+	GetDrain(context.Context, *connect.Request[GetDrainRequest]) (*connect.Response[GetDrainResponse], error)
+	ListDrains(context.Context, *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error)
+	UpdateDrain(context.Context, *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error)
+	CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error)
+	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
+	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
+	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
 	// Names the leader, or waits for a new one.
 	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
@@ -212,6 +268,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("ListTasks")),
 			connect.WithClientOptions(opts...),
 		),
+		listOwnedTasks: connect.NewClient[ListOwnedTasksRequest, ListOwnedTasksResponse](
+			httpClient,
+			baseURL+StoreServiceListOwnedTasksProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ListOwnedTasks")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteTasks: connect.NewClient[DeleteTasksRequest, DeleteTasksResponse](
 			httpClient,
 			baseURL+StoreServiceDeleteTasksProcedure,
@@ -228,6 +290,18 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceRestartTaskProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("RestartTask")),
+			connect.WithClientOptions(opts...),
+		),
+		restartTasks: connect.NewClient[RestartTasksRequest, RestartTasksResponse](
+			httpClient,
+			baseURL+StoreServiceRestartTasksProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("RestartTasks")),
+			connect.WithClientOptions(opts...),
+		),
+		nameTask: connect.NewClient[NameTaskRequest, NameTaskResponse](
+			httpClient,
+			baseURL+StoreServiceNameTaskProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("NameTask")),
 			connect.WithClientOptions(opts...),
 		),
 		taskHistory: connect.NewClient[TaskHistoryRequest, TaskHistoryResponse](
@@ -248,10 +322,70 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Move")),
 			connect.WithClientOptions(opts...),
 		),
+		cancelMove: connect.NewClient[CancelMoveRequest, CancelMoveResponse](
+			httpClient,
+			baseURL+StoreServiceCancelMoveProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CancelMove")),
+			connect.WithClientOptions(opts...),
+		),
 		drain: connect.NewClient[DrainRequest, DrainResponse](
 			httpClient,
 			baseURL+StoreServiceDrainProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("Drain")),
+			connect.WithClientOptions(opts...),
+		),
+		startDrain: connect.NewClient[DrainRequest, StartDrainResponse](
+			httpClient,
+			baseURL+StoreServiceStartDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("StartDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		watchDrain: connect.NewClient[WatchDrainRequest, DrainResponse](
+			httpClient,
+			baseURL+StoreServiceWatchDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("WatchDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		getDrain: connect.NewClient[GetDrainRequest, GetDrainResponse](
+			httpClient,
+			baseURL+StoreServiceGetDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		listDrains: connect.NewClient[ListDrainsRequest, ListDrainsResponse](
+			httpClient,
+			baseURL+StoreServiceListDrainsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ListDrains")),
+			connect.WithClientOptions(opts...),
+		),
+		updateDrain: connect.NewClient[UpdateDrainRequest, UpdateDrainResponse](
+			httpClient,
+			baseURL+StoreServiceUpdateDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("UpdateDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		cancelDrain: connect.NewClient[CancelDrainRequest, CancelDrainResponse](
+			httpClient,
+			baseURL+StoreServiceCancelDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CancelDrain")),
+			connect.WithClientOptions(opts...),
+		),
+		beginTerm: connect.NewClient[BeginTermRequest, BeginTermResponse](
+			httpClient,
+			baseURL+StoreServiceBeginTermProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("BeginTerm")),
+			connect.WithClientOptions(opts...),
+		),
+		getScheduler: connect.NewClient[GetSchedulerRequest, GetSchedulerResponse](
+			httpClient,
+			baseURL+StoreServiceGetSchedulerProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetScheduler")),
+			connect.WithClientOptions(opts...),
+		),
+		setPlacement: connect.NewClient[SetPlacementRequest, SetPlacementResponse](
+			httpClient,
+			baseURL+StoreServiceSetPlacementProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("SetPlacement")),
 			connect.WithClientOptions(opts...),
 		),
 		getLeader: connect.NewClient[GetLeaderRequest, GetLeaderResponse](
@@ -306,13 +440,26 @@ type storeServiceClient struct {
 	createTasks    *connect.Client[CreateTasksRequest, CreateTasksResponse]
 	getTask        *connect.Client[GetTaskRequest, GetTaskResponse]
 	listTasks      *connect.Client[ListTasksRequest, ListTasksResponse]
+	listOwnedTasks *connect.Client[ListOwnedTasksRequest, ListOwnedTasksResponse]
 	deleteTasks    *connect.Client[DeleteTasksRequest, DeleteTasksResponse]
 	batch          *connect.Client[BatchRequest, BatchResponse]
 	restartTask    *connect.Client[RestartTaskRequest, RestartTaskResponse]
+	restartTasks   *connect.Client[RestartTasksRequest, RestartTasksResponse]
+	nameTask       *connect.Client[NameTaskRequest, NameTaskResponse]
 	taskHistory    *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
 	watch          *connect.Client[WatchRequest, WatchResponse]
 	move           *connect.Client[MoveRequest, MoveResponse]
+	cancelMove     *connect.Client[CancelMoveRequest, CancelMoveResponse]
 	drain          *connect.Client[DrainRequest, DrainResponse]
+	startDrain     *connect.Client[DrainRequest, StartDrainResponse]
+	watchDrain     *connect.Client[WatchDrainRequest, DrainResponse]
+	getDrain       *connect.Client[GetDrainRequest, GetDrainResponse]
+	listDrains     *connect.Client[ListDrainsRequest, ListDrainsResponse]
+	updateDrain    *connect.Client[UpdateDrainRequest, UpdateDrainResponse]
+	cancelDrain    *connect.Client[CancelDrainRequest, CancelDrainResponse]
+	beginTerm      *connect.Client[BeginTermRequest, BeginTermResponse]
+	getScheduler   *connect.Client[GetSchedulerRequest, GetSchedulerResponse]
+	setPlacement   *connect.Client[SetPlacementRequest, SetPlacementResponse]
 	getLeader      *connect.Client[GetLeaderRequest, GetLeaderResponse]
 	status         *connect.Client[StatusRequest, StatusResponse]
 	vouch          *connect.Client[VouchRequest, VouchResponse]
@@ -376,6 +523,11 @@ func (c *storeServiceClient) ListTasks(ctx context.Context, req *connect.Request
 	return c.listTasks.CallUnary(ctx, req)
 }
 
+// ListOwnedTasks calls perch.v1.StoreService.ListOwnedTasks.
+func (c *storeServiceClient) ListOwnedTasks(ctx context.Context, req *connect.Request[ListOwnedTasksRequest]) (*connect.Response[ListOwnedTasksResponse], error) {
+	return c.listOwnedTasks.CallUnary(ctx, req)
+}
+
 // DeleteTasks calls perch.v1.StoreService.DeleteTasks.
 func (c *storeServiceClient) DeleteTasks(ctx context.Context, req *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error) {
 	return c.deleteTasks.CallUnary(ctx, req)
@@ -389,6 +541,16 @@ func (c *storeServiceClient) Batch(ctx context.Context, req *connect.Request[Bat
 // RestartTask calls perch.v1.StoreService.RestartTask.
 func (c *storeServiceClient) RestartTask(ctx context.Context, req *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error) {
 	return c.restartTask.CallUnary(ctx, req)
+}
+
+// RestartTasks calls perch.v1.StoreService.RestartTasks.
+func (c *storeServiceClient) RestartTasks(ctx context.Context, req *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error) {
+	return c.restartTasks.CallUnary(ctx, req)
+}
+
+// NameTask calls perch.v1.StoreService.NameTask.
+func (c *storeServiceClient) NameTask(ctx context.Context, req *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error) {
+	return c.nameTask.CallUnary(ctx, req)
 }
 
 // TaskHistory calls perch.v1.StoreService.TaskHistory.
@@ -406,9 +568,59 @@ func (c *storeServiceClient) Move(ctx context.Context, req *connect.Request[Move
 	return c.move.CallUnary(ctx, req)
 }
 
+// CancelMove calls perch.v1.StoreService.CancelMove.
+func (c *storeServiceClient) CancelMove(ctx context.Context, req *connect.Request[CancelMoveRequest]) (*connect.Response[CancelMoveResponse], error) {
+	return c.cancelMove.CallUnary(ctx, req)
+}
+
 // Drain calls perch.v1.StoreService.Drain.
 func (c *storeServiceClient) Drain(ctx context.Context, req *connect.Request[DrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error) {
 	return c.drain.CallServerStream(ctx, req)
+}
+
+// StartDrain calls perch.v1.StoreService.StartDrain.
+func (c *storeServiceClient) StartDrain(ctx context.Context, req *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error) {
+	return c.startDrain.CallUnary(ctx, req)
+}
+
+// WatchDrain calls perch.v1.StoreService.WatchDrain.
+func (c *storeServiceClient) WatchDrain(ctx context.Context, req *connect.Request[WatchDrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error) {
+	return c.watchDrain.CallServerStream(ctx, req)
+}
+
+// GetDrain calls perch.v1.StoreService.GetDrain.
+func (c *storeServiceClient) GetDrain(ctx context.Context, req *connect.Request[GetDrainRequest]) (*connect.Response[GetDrainResponse], error) {
+	return c.getDrain.CallUnary(ctx, req)
+}
+
+// ListDrains calls perch.v1.StoreService.ListDrains.
+func (c *storeServiceClient) ListDrains(ctx context.Context, req *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error) {
+	return c.listDrains.CallUnary(ctx, req)
+}
+
+// UpdateDrain calls perch.v1.StoreService.UpdateDrain.
+func (c *storeServiceClient) UpdateDrain(ctx context.Context, req *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error) {
+	return c.updateDrain.CallUnary(ctx, req)
+}
+
+// CancelDrain calls perch.v1.StoreService.CancelDrain.
+func (c *storeServiceClient) CancelDrain(ctx context.Context, req *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error) {
+	return c.cancelDrain.CallUnary(ctx, req)
+}
+
+// BeginTerm calls perch.v1.StoreService.BeginTerm.
+func (c *storeServiceClient) BeginTerm(ctx context.Context, req *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error) {
+	return c.beginTerm.CallUnary(ctx, req)
+}
+
+// GetScheduler calls perch.v1.StoreService.GetScheduler.
+func (c *storeServiceClient) GetScheduler(ctx context.Context, req *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error) {
+	return c.getScheduler.CallUnary(ctx, req)
+}
+
+// SetPlacement calls perch.v1.StoreService.SetPlacement.
+func (c *storeServiceClient) SetPlacement(ctx context.Context, req *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error) {
+	return c.setPlacement.CallUnary(ctx, req)
 }
 
 // GetLeader calls perch.v1.StoreService.GetLeader.
@@ -459,18 +671,42 @@ type StoreServiceHandler interface {
 	// Fails with NOT_FOUND for an address that was never issued.
 	GetTask(context.Context, *connect.Request[GetTaskRequest]) (*connect.Response[GetTaskResponse], error)
 	ListTasks(context.Context, *connect.Request[ListTasksRequest]) (*connect.Response[ListTasksResponse], error)
+	// Lists the tasks that were created with an owner on the hosts at the caller's IP address, and still run there or were
+	// lost there. A host may delete those. A task that has moved or been restarted has no owner.
+	ListOwnedTasks(context.Context, *connect.Request[ListOwnedTasksRequest]) (*connect.Response[ListOwnedTasksResponse], error)
 	DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error)
 	// Carries many independent creations, deletions and moves, and streams their answers as they end.
 	Batch(context.Context, *connect.Request[BatchRequest], *connect.ServerStream[BatchResponse]) error
 	// Starts a lost task afresh under its old address.
 	RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error)
+	RestartTasks(context.Context, *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error)
+	// Gives a task a name, or removes it. Wherever a request has a task's address, it may have its name instead.
+	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error
 	// Moves a task, and answers when the move has ended.
 	Move(context.Context, *connect.Request[MoveRequest]) (*connect.Response[MoveResponse], error)
+	// Asks both hosts to give a move up, and answers when the move has ended.
+	CancelMove(context.Context, *connect.Request[CancelMoveRequest]) (*connect.Response[CancelMoveResponse], error)
+	// Begins a drain and streams its events. It is StartDrain and WatchDrain in one.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Drain(context.Context, *connect.Request[DrainRequest], *connect.ServerStream[DrainResponse]) error
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error)
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	WatchDrain(context.Context, *connect.Request[WatchDrainRequest], *connect.ServerStream[DrainResponse]) error
+	// Fails with NOT_FOUND for a drain that the store does not have.
+	GetDrain(context.Context, *connect.Request[GetDrainRequest]) (*connect.Response[GetDrainResponse], error)
+	ListDrains(context.Context, *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error)
+	UpdateDrain(context.Context, *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error)
+	CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error)
+	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
+	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
+	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
 	// Names the leader, or waits for a new one.
 	GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error)
 	Status(context.Context, *connect.Request[StatusRequest]) (*connect.Response[StatusResponse], error)
@@ -558,6 +794,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("ListTasks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceListOwnedTasksHandler := connect.NewUnaryHandler(
+		StoreServiceListOwnedTasksProcedure,
+		svc.ListOwnedTasks,
+		connect.WithSchema(storeServiceMethods.ByName("ListOwnedTasks")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceDeleteTasksHandler := connect.NewUnaryHandler(
 		StoreServiceDeleteTasksProcedure,
 		svc.DeleteTasks,
@@ -574,6 +816,18 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceRestartTaskProcedure,
 		svc.RestartTask,
 		connect.WithSchema(storeServiceMethods.ByName("RestartTask")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceRestartTasksHandler := connect.NewUnaryHandler(
+		StoreServiceRestartTasksProcedure,
+		svc.RestartTasks,
+		connect.WithSchema(storeServiceMethods.ByName("RestartTasks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceNameTaskHandler := connect.NewUnaryHandler(
+		StoreServiceNameTaskProcedure,
+		svc.NameTask,
+		connect.WithSchema(storeServiceMethods.ByName("NameTask")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceTaskHistoryHandler := connect.NewUnaryHandler(
@@ -594,10 +848,70 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Move")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceCancelMoveHandler := connect.NewUnaryHandler(
+		StoreServiceCancelMoveProcedure,
+		svc.CancelMove,
+		connect.WithSchema(storeServiceMethods.ByName("CancelMove")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceDrainHandler := connect.NewServerStreamHandler(
 		StoreServiceDrainProcedure,
 		svc.Drain,
 		connect.WithSchema(storeServiceMethods.ByName("Drain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceStartDrainHandler := connect.NewUnaryHandler(
+		StoreServiceStartDrainProcedure,
+		svc.StartDrain,
+		connect.WithSchema(storeServiceMethods.ByName("StartDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceWatchDrainHandler := connect.NewServerStreamHandler(
+		StoreServiceWatchDrainProcedure,
+		svc.WatchDrain,
+		connect.WithSchema(storeServiceMethods.ByName("WatchDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetDrainHandler := connect.NewUnaryHandler(
+		StoreServiceGetDrainProcedure,
+		svc.GetDrain,
+		connect.WithSchema(storeServiceMethods.ByName("GetDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceListDrainsHandler := connect.NewUnaryHandler(
+		StoreServiceListDrainsProcedure,
+		svc.ListDrains,
+		connect.WithSchema(storeServiceMethods.ByName("ListDrains")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceUpdateDrainHandler := connect.NewUnaryHandler(
+		StoreServiceUpdateDrainProcedure,
+		svc.UpdateDrain,
+		connect.WithSchema(storeServiceMethods.ByName("UpdateDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceCancelDrainHandler := connect.NewUnaryHandler(
+		StoreServiceCancelDrainProcedure,
+		svc.CancelDrain,
+		connect.WithSchema(storeServiceMethods.ByName("CancelDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceBeginTermHandler := connect.NewUnaryHandler(
+		StoreServiceBeginTermProcedure,
+		svc.BeginTerm,
+		connect.WithSchema(storeServiceMethods.ByName("BeginTerm")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetSchedulerHandler := connect.NewUnaryHandler(
+		StoreServiceGetSchedulerProcedure,
+		svc.GetScheduler,
+		connect.WithSchema(storeServiceMethods.ByName("GetScheduler")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceSetPlacementHandler := connect.NewUnaryHandler(
+		StoreServiceSetPlacementProcedure,
+		svc.SetPlacement,
+		connect.WithSchema(storeServiceMethods.ByName("SetPlacement")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceGetLeaderHandler := connect.NewUnaryHandler(
@@ -660,20 +974,46 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceGetTaskHandler.ServeHTTP(w, r)
 		case StoreServiceListTasksProcedure:
 			storeServiceListTasksHandler.ServeHTTP(w, r)
+		case StoreServiceListOwnedTasksProcedure:
+			storeServiceListOwnedTasksHandler.ServeHTTP(w, r)
 		case StoreServiceDeleteTasksProcedure:
 			storeServiceDeleteTasksHandler.ServeHTTP(w, r)
 		case StoreServiceBatchProcedure:
 			storeServiceBatchHandler.ServeHTTP(w, r)
 		case StoreServiceRestartTaskProcedure:
 			storeServiceRestartTaskHandler.ServeHTTP(w, r)
+		case StoreServiceRestartTasksProcedure:
+			storeServiceRestartTasksHandler.ServeHTTP(w, r)
+		case StoreServiceNameTaskProcedure:
+			storeServiceNameTaskHandler.ServeHTTP(w, r)
 		case StoreServiceTaskHistoryProcedure:
 			storeServiceTaskHistoryHandler.ServeHTTP(w, r)
 		case StoreServiceWatchProcedure:
 			storeServiceWatchHandler.ServeHTTP(w, r)
 		case StoreServiceMoveProcedure:
 			storeServiceMoveHandler.ServeHTTP(w, r)
+		case StoreServiceCancelMoveProcedure:
+			storeServiceCancelMoveHandler.ServeHTTP(w, r)
 		case StoreServiceDrainProcedure:
 			storeServiceDrainHandler.ServeHTTP(w, r)
+		case StoreServiceStartDrainProcedure:
+			storeServiceStartDrainHandler.ServeHTTP(w, r)
+		case StoreServiceWatchDrainProcedure:
+			storeServiceWatchDrainHandler.ServeHTTP(w, r)
+		case StoreServiceGetDrainProcedure:
+			storeServiceGetDrainHandler.ServeHTTP(w, r)
+		case StoreServiceListDrainsProcedure:
+			storeServiceListDrainsHandler.ServeHTTP(w, r)
+		case StoreServiceUpdateDrainProcedure:
+			storeServiceUpdateDrainHandler.ServeHTTP(w, r)
+		case StoreServiceCancelDrainProcedure:
+			storeServiceCancelDrainHandler.ServeHTTP(w, r)
+		case StoreServiceBeginTermProcedure:
+			storeServiceBeginTermHandler.ServeHTTP(w, r)
+		case StoreServiceGetSchedulerProcedure:
+			storeServiceGetSchedulerHandler.ServeHTTP(w, r)
+		case StoreServiceSetPlacementProcedure:
+			storeServiceSetPlacementHandler.ServeHTTP(w, r)
 		case StoreServiceGetLeaderProcedure:
 			storeServiceGetLeaderHandler.ServeHTTP(w, r)
 		case StoreServiceStatusProcedure:
@@ -739,6 +1079,10 @@ func (UnimplementedStoreServiceHandler) ListTasks(context.Context, *connect.Requ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ListTasks is not implemented"))
 }
 
+func (UnimplementedStoreServiceHandler) ListOwnedTasks(context.Context, *connect.Request[ListOwnedTasksRequest]) (*connect.Response[ListOwnedTasksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ListOwnedTasks is not implemented"))
+}
+
 func (UnimplementedStoreServiceHandler) DeleteTasks(context.Context, *connect.Request[DeleteTasksRequest]) (*connect.Response[DeleteTasksResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.DeleteTasks is not implemented"))
 }
@@ -749,6 +1093,14 @@ func (UnimplementedStoreServiceHandler) Batch(context.Context, *connect.Request[
 
 func (UnimplementedStoreServiceHandler) RestartTask(context.Context, *connect.Request[RestartTaskRequest]) (*connect.Response[RestartTaskResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.RestartTask is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) RestartTasks(context.Context, *connect.Request[RestartTasksRequest]) (*connect.Response[RestartTasksResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.RestartTasks is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.NameTask is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
@@ -763,8 +1115,48 @@ func (UnimplementedStoreServiceHandler) Move(context.Context, *connect.Request[M
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Move is not implemented"))
 }
 
+func (UnimplementedStoreServiceHandler) CancelMove(context.Context, *connect.Request[CancelMoveRequest]) (*connect.Response[CancelMoveResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.CancelMove is not implemented"))
+}
+
 func (UnimplementedStoreServiceHandler) Drain(context.Context, *connect.Request[DrainRequest], *connect.ServerStream[DrainResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Drain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.StartDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) WatchDrain(context.Context, *connect.Request[WatchDrainRequest], *connect.ServerStream[DrainResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.WatchDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetDrain(context.Context, *connect.Request[GetDrainRequest]) (*connect.Response[GetDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.GetDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ListDrains(context.Context, *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ListDrains is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) UpdateDrain(context.Context, *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.UpdateDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.CancelDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.BeginTerm is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.GetScheduler is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SetPlacement is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) GetLeader(context.Context, *connect.Request[GetLeaderRequest]) (*connect.Response[GetLeaderResponse], error) {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\x91\r\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xd3\x14\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -36,14 +36,31 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\vRetireHosts\x12\x1c.perch.v1.RetireHostsRequest\x1a\x1d.perch.v1.RetireHostsResponse\x12J\n" +
 	"\vCreateTasks\x12\x1c.perch.v1.CreateTasksRequest\x1a\x1d.perch.v1.CreateTasksResponse\x12>\n" +
 	"\aGetTask\x12\x18.perch.v1.GetTaskRequest\x1a\x19.perch.v1.GetTaskResponse\x12D\n" +
-	"\tListTasks\x12\x1a.perch.v1.ListTasksRequest\x1a\x1b.perch.v1.ListTasksResponse\x12J\n" +
+	"\tListTasks\x12\x1a.perch.v1.ListTasksRequest\x1a\x1b.perch.v1.ListTasksResponse\x12S\n" +
+	"\x0eListOwnedTasks\x12\x1f.perch.v1.ListOwnedTasksRequest\x1a .perch.v1.ListOwnedTasksResponse\x12J\n" +
 	"\vDeleteTasks\x12\x1c.perch.v1.DeleteTasksRequest\x1a\x1d.perch.v1.DeleteTasksResponse\x12:\n" +
 	"\x05Batch\x12\x16.perch.v1.BatchRequest\x1a\x17.perch.v1.BatchResponse0\x01\x12J\n" +
-	"\vRestartTask\x12\x1c.perch.v1.RestartTaskRequest\x1a\x1d.perch.v1.RestartTaskResponse\x12J\n" +
+	"\vRestartTask\x12\x1c.perch.v1.RestartTaskRequest\x1a\x1d.perch.v1.RestartTaskResponse\x12M\n" +
+	"\fRestartTasks\x12\x1d.perch.v1.RestartTasksRequest\x1a\x1e.perch.v1.RestartTasksResponse\x12A\n" +
+	"\bNameTask\x12\x19.perch.v1.NameTaskRequest\x1a\x1a.perch.v1.NameTaskResponse\x12J\n" +
 	"\vTaskHistory\x12\x1c.perch.v1.TaskHistoryRequest\x1a\x1d.perch.v1.TaskHistoryResponse\x12:\n" +
 	"\x05Watch\x12\x16.perch.v1.WatchRequest\x1a\x17.perch.v1.WatchResponse0\x01\x125\n" +
-	"\x04Move\x12\x15.perch.v1.MoveRequest\x1a\x16.perch.v1.MoveResponse\x12:\n" +
-	"\x05Drain\x12\x16.perch.v1.DrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12D\n" +
+	"\x04Move\x12\x15.perch.v1.MoveRequest\x1a\x16.perch.v1.MoveResponse\x12G\n" +
+	"\n" +
+	"CancelMove\x12\x1b.perch.v1.CancelMoveRequest\x1a\x1c.perch.v1.CancelMoveResponse\x12:\n" +
+	"\x05Drain\x12\x16.perch.v1.DrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12B\n" +
+	"\n" +
+	"StartDrain\x12\x16.perch.v1.DrainRequest\x1a\x1c.perch.v1.StartDrainResponse\x12D\n" +
+	"\n" +
+	"WatchDrain\x12\x1b.perch.v1.WatchDrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12A\n" +
+	"\bGetDrain\x12\x19.perch.v1.GetDrainRequest\x1a\x1a.perch.v1.GetDrainResponse\x12G\n" +
+	"\n" +
+	"ListDrains\x12\x1b.perch.v1.ListDrainsRequest\x1a\x1c.perch.v1.ListDrainsResponse\x12J\n" +
+	"\vUpdateDrain\x12\x1c.perch.v1.UpdateDrainRequest\x1a\x1d.perch.v1.UpdateDrainResponse\x12J\n" +
+	"\vCancelDrain\x12\x1c.perch.v1.CancelDrainRequest\x1a\x1d.perch.v1.CancelDrainResponse\x12D\n" +
+	"\tBeginTerm\x12\x1a.perch.v1.BeginTermRequest\x1a\x1b.perch.v1.BeginTermResponse\x12M\n" +
+	"\fGetScheduler\x12\x1d.perch.v1.GetSchedulerRequest\x1a\x1e.perch.v1.GetSchedulerResponse\x12M\n" +
+	"\fSetPlacement\x12\x1d.perch.v1.SetPlacementRequest\x1a\x1e.perch.v1.SetPlacementResponse\x12D\n" +
 	"\tGetLeader\x12\x1a.perch.v1.GetLeaderRequest\x1a\x1b.perch.v1.GetLeaderResponse\x12;\n" +
 	"\x06Status\x12\x17.perch.v1.StatusRequest\x1a\x18.perch.v1.StatusResponse\x128\n" +
 	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12S\n" +
@@ -63,43 +80,67 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*CreateTasksRequest)(nil),     // 8: perch.v1.CreateTasksRequest
 	(*GetTaskRequest)(nil),         // 9: perch.v1.GetTaskRequest
 	(*ListTasksRequest)(nil),       // 10: perch.v1.ListTasksRequest
-	(*DeleteTasksRequest)(nil),     // 11: perch.v1.DeleteTasksRequest
-	(*BatchRequest)(nil),           // 12: perch.v1.BatchRequest
-	(*RestartTaskRequest)(nil),     // 13: perch.v1.RestartTaskRequest
-	(*TaskHistoryRequest)(nil),     // 14: perch.v1.TaskHistoryRequest
-	(*WatchRequest)(nil),           // 15: perch.v1.WatchRequest
-	(*MoveRequest)(nil),            // 16: perch.v1.MoveRequest
-	(*DrainRequest)(nil),           // 17: perch.v1.DrainRequest
-	(*GetLeaderRequest)(nil),       // 18: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),          // 19: perch.v1.StatusRequest
-	(*VouchRequest)(nil),           // 20: perch.v1.VouchRequest
-	(*ChangeReplicasRequest)(nil),  // 21: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),          // 22: perch.v1.BackupRequest
-	(*ReconcileRequest)(nil),       // 23: perch.v1.ReconcileRequest
-	(*RegisterHostResponse)(nil),   // 24: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil), // 25: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),   // 26: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),      // 27: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),         // 28: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),       // 29: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),      // 30: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),    // 31: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),    // 32: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),        // 33: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),      // 34: perch.v1.ListTasksResponse
-	(*DeleteTasksResponse)(nil),    // 35: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),          // 36: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),    // 37: perch.v1.RestartTaskResponse
-	(*TaskHistoryResponse)(nil),    // 38: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),          // 39: perch.v1.WatchResponse
-	(*MoveResponse)(nil),           // 40: perch.v1.MoveResponse
-	(*DrainResponse)(nil),          // 41: perch.v1.DrainResponse
-	(*GetLeaderResponse)(nil),      // 42: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 43: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 44: perch.v1.VouchResponse
-	(*ChangeReplicasResponse)(nil), // 45: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),         // 46: perch.v1.BackupResponse
-	(*ReconcileResponse)(nil),      // 47: perch.v1.ReconcileResponse
+	(*ListOwnedTasksRequest)(nil),  // 11: perch.v1.ListOwnedTasksRequest
+	(*DeleteTasksRequest)(nil),     // 12: perch.v1.DeleteTasksRequest
+	(*BatchRequest)(nil),           // 13: perch.v1.BatchRequest
+	(*RestartTaskRequest)(nil),     // 14: perch.v1.RestartTaskRequest
+	(*RestartTasksRequest)(nil),    // 15: perch.v1.RestartTasksRequest
+	(*NameTaskRequest)(nil),        // 16: perch.v1.NameTaskRequest
+	(*TaskHistoryRequest)(nil),     // 17: perch.v1.TaskHistoryRequest
+	(*WatchRequest)(nil),           // 18: perch.v1.WatchRequest
+	(*MoveRequest)(nil),            // 19: perch.v1.MoveRequest
+	(*CancelMoveRequest)(nil),      // 20: perch.v1.CancelMoveRequest
+	(*DrainRequest)(nil),           // 21: perch.v1.DrainRequest
+	(*WatchDrainRequest)(nil),      // 22: perch.v1.WatchDrainRequest
+	(*GetDrainRequest)(nil),        // 23: perch.v1.GetDrainRequest
+	(*ListDrainsRequest)(nil),      // 24: perch.v1.ListDrainsRequest
+	(*UpdateDrainRequest)(nil),     // 25: perch.v1.UpdateDrainRequest
+	(*CancelDrainRequest)(nil),     // 26: perch.v1.CancelDrainRequest
+	(*BeginTermRequest)(nil),       // 27: perch.v1.BeginTermRequest
+	(*GetSchedulerRequest)(nil),    // 28: perch.v1.GetSchedulerRequest
+	(*SetPlacementRequest)(nil),    // 29: perch.v1.SetPlacementRequest
+	(*GetLeaderRequest)(nil),       // 30: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),          // 31: perch.v1.StatusRequest
+	(*VouchRequest)(nil),           // 32: perch.v1.VouchRequest
+	(*ChangeReplicasRequest)(nil),  // 33: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),          // 34: perch.v1.BackupRequest
+	(*ReconcileRequest)(nil),       // 35: perch.v1.ReconcileRequest
+	(*RegisterHostResponse)(nil),   // 36: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil), // 37: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),   // 38: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),      // 39: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),         // 40: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),       // 41: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),      // 42: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),    // 43: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),    // 44: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),        // 45: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),      // 46: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil), // 47: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),    // 48: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),          // 49: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),    // 50: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),   // 51: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),       // 52: perch.v1.NameTaskResponse
+	(*TaskHistoryResponse)(nil),    // 53: perch.v1.TaskHistoryResponse
+	(*WatchResponse)(nil),          // 54: perch.v1.WatchResponse
+	(*MoveResponse)(nil),           // 55: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),     // 56: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),          // 57: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),     // 58: perch.v1.StartDrainResponse
+	(*GetDrainResponse)(nil),       // 59: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),     // 60: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),    // 61: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),    // 62: perch.v1.CancelDrainResponse
+	(*BeginTermResponse)(nil),      // 63: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),   // 64: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),   // 65: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),      // 66: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),         // 67: perch.v1.StatusResponse
+	(*VouchResponse)(nil),          // 68: perch.v1.VouchResponse
+	(*ChangeReplicasResponse)(nil), // 69: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),         // 70: perch.v1.BackupResponse
+	(*ReconcileResponse)(nil),      // 71: perch.v1.ReconcileResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -113,45 +154,71 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	8,  // 8: perch.v1.StoreService.CreateTasks:input_type -> perch.v1.CreateTasksRequest
 	9,  // 9: perch.v1.StoreService.GetTask:input_type -> perch.v1.GetTaskRequest
 	10, // 10: perch.v1.StoreService.ListTasks:input_type -> perch.v1.ListTasksRequest
-	11, // 11: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
-	12, // 12: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
-	13, // 13: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
-	14, // 14: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
-	15, // 15: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
-	16, // 16: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
-	17, // 17: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
-	18, // 18: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	19, // 19: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	20, // 20: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	21, // 21: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	22, // 22: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	23, // 23: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	24, // 24: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	25, // 25: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	26, // 26: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	27, // 27: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	28, // 28: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	29, // 29: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	30, // 30: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	31, // 31: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	32, // 32: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	33, // 33: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	34, // 34: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	35, // 35: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	36, // 36: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	37, // 37: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	38, // 38: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	39, // 39: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	40, // 40: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	41, // 41: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	42, // 42: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	43, // 43: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	44, // 44: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	45, // 45: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	46, // 46: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	47, // 47: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	24, // [24:48] is the sub-list for method output_type
-	0,  // [0:24] is the sub-list for method input_type
+	11, // 11: perch.v1.StoreService.ListOwnedTasks:input_type -> perch.v1.ListOwnedTasksRequest
+	12, // 12: perch.v1.StoreService.DeleteTasks:input_type -> perch.v1.DeleteTasksRequest
+	13, // 13: perch.v1.StoreService.Batch:input_type -> perch.v1.BatchRequest
+	14, // 14: perch.v1.StoreService.RestartTask:input_type -> perch.v1.RestartTaskRequest
+	15, // 15: perch.v1.StoreService.RestartTasks:input_type -> perch.v1.RestartTasksRequest
+	16, // 16: perch.v1.StoreService.NameTask:input_type -> perch.v1.NameTaskRequest
+	17, // 17: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
+	18, // 18: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
+	19, // 19: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
+	20, // 20: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
+	21, // 21: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
+	21, // 22: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
+	22, // 23: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
+	23, // 24: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
+	24, // 25: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
+	25, // 26: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
+	26, // 27: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
+	27, // 28: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
+	28, // 29: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
+	29, // 30: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
+	30, // 31: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	31, // 32: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	32, // 33: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	33, // 34: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	34, // 35: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	35, // 36: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	36, // 37: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	37, // 38: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	38, // 39: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	39, // 40: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	40, // 41: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	41, // 42: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	42, // 43: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	43, // 44: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	44, // 45: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	45, // 46: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	46, // 47: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	47, // 48: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	48, // 49: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	49, // 50: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	50, // 51: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	51, // 52: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	52, // 53: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	53, // 54: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	54, // 55: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	55, // 56: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	56, // 57: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	57, // 58: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	58, // 59: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	57, // 60: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	59, // 61: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	60, // 62: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	61, // 63: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	62, // 64: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	63, // 65: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	64, // 66: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	65, // 67: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	66, // 68: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	67, // 69: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	68, // 70: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	69, // 71: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	70, // 72: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	71, // 73: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	37, // [37:74] is the sub-list for method output_type
+	0,  // [0:37] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -162,9 +229,11 @@ func file_perch_v1_store_proto_init() {
 	if File_perch_v1_store_proto != nil {
 		return
 	}
+	file_perch_v1_drains_proto_init()
 	file_perch_v1_hosts_proto_init()
 	file_perch_v1_moves_proto_init()
 	file_perch_v1_operate_proto_init()
+	file_perch_v1_scheduler_proto_init()
 	file_perch_v1_status_proto_init()
 	file_perch_v1_tasks_proto_init()
 	type x struct{}

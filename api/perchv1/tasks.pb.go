@@ -24,18 +24,27 @@ const (
 type EventType int32
 
 const (
-	EventType_EVENT_TYPE_UNSPECIFIED     EventType = 0
-	EventType_EVENT_TYPE_TASK_CREATED    EventType = 1
-	EventType_EVENT_TYPE_TASK_MOVED      EventType = 2
-	EventType_EVENT_TYPE_TASK_LOST       EventType = 3
-	EventType_EVENT_TYPE_TASK_RESTARTED  EventType = 4
-	EventType_EVENT_TYPE_TASK_DELETED    EventType = 5
-	EventType_EVENT_TYPE_MOVE_BEGUN      EventType = 6
-	EventType_EVENT_TYPE_MOVE_ABORTED    EventType = 7
-	EventType_EVENT_TYPE_HOST_REGISTERED EventType = 8
-	EventType_EVENT_TYPE_HOST_OFF        EventType = 9
-	EventType_EVENT_TYPE_ROUTER_ADDED    EventType = 10
-	EventType_EVENT_TYPE_ROUTER_REMOVED  EventType = 11
+	EventType_EVENT_TYPE_UNSPECIFIED      EventType = 0
+	EventType_EVENT_TYPE_TASK_CREATED     EventType = 1
+	EventType_EVENT_TYPE_TASK_MOVED       EventType = 2
+	EventType_EVENT_TYPE_TASK_LOST        EventType = 3
+	EventType_EVENT_TYPE_TASK_RESTARTED   EventType = 4
+	EventType_EVENT_TYPE_TASK_DELETED     EventType = 5
+	EventType_EVENT_TYPE_MOVE_BEGUN       EventType = 6
+	EventType_EVENT_TYPE_MOVE_ABORTED     EventType = 7
+	EventType_EVENT_TYPE_HOST_REGISTERED  EventType = 8
+	EventType_EVENT_TYPE_HOST_OFF         EventType = 9
+	EventType_EVENT_TYPE_ROUTER_ADDED     EventType = 10
+	EventType_EVENT_TYPE_ROUTER_REMOVED   EventType = 11
+	EventType_EVENT_TYPE_HOST_CORDONED    EventType = 12
+	EventType_EVENT_TYPE_HOST_UNCORDONED  EventType = 13
+	EventType_EVENT_TYPE_HOST_UNREACHABLE EventType = 14
+	EventType_EVENT_TYPE_HOST_REACHABLE   EventType = 15
+	EventType_EVENT_TYPE_HOST_RETIRED     EventType = 16
+	// Any other change to what ListHosts says of a host, apart from its counts of tasks.
+	EventType_EVENT_TYPE_HOST_CHANGED EventType = 17
+	// The task was given a name, which any other task has lost, or now has none.
+	EventType_EVENT_TYPE_TASK_NAMED EventType = 18
 )
 
 // Enum value maps for EventType.
@@ -53,20 +62,34 @@ var (
 		9:  "EVENT_TYPE_HOST_OFF",
 		10: "EVENT_TYPE_ROUTER_ADDED",
 		11: "EVENT_TYPE_ROUTER_REMOVED",
+		12: "EVENT_TYPE_HOST_CORDONED",
+		13: "EVENT_TYPE_HOST_UNCORDONED",
+		14: "EVENT_TYPE_HOST_UNREACHABLE",
+		15: "EVENT_TYPE_HOST_REACHABLE",
+		16: "EVENT_TYPE_HOST_RETIRED",
+		17: "EVENT_TYPE_HOST_CHANGED",
+		18: "EVENT_TYPE_TASK_NAMED",
 	}
 	EventType_value = map[string]int32{
-		"EVENT_TYPE_UNSPECIFIED":     0,
-		"EVENT_TYPE_TASK_CREATED":    1,
-		"EVENT_TYPE_TASK_MOVED":      2,
-		"EVENT_TYPE_TASK_LOST":       3,
-		"EVENT_TYPE_TASK_RESTARTED":  4,
-		"EVENT_TYPE_TASK_DELETED":    5,
-		"EVENT_TYPE_MOVE_BEGUN":      6,
-		"EVENT_TYPE_MOVE_ABORTED":    7,
-		"EVENT_TYPE_HOST_REGISTERED": 8,
-		"EVENT_TYPE_HOST_OFF":        9,
-		"EVENT_TYPE_ROUTER_ADDED":    10,
-		"EVENT_TYPE_ROUTER_REMOVED":  11,
+		"EVENT_TYPE_UNSPECIFIED":      0,
+		"EVENT_TYPE_TASK_CREATED":     1,
+		"EVENT_TYPE_TASK_MOVED":       2,
+		"EVENT_TYPE_TASK_LOST":        3,
+		"EVENT_TYPE_TASK_RESTARTED":   4,
+		"EVENT_TYPE_TASK_DELETED":     5,
+		"EVENT_TYPE_MOVE_BEGUN":       6,
+		"EVENT_TYPE_MOVE_ABORTED":     7,
+		"EVENT_TYPE_HOST_REGISTERED":  8,
+		"EVENT_TYPE_HOST_OFF":         9,
+		"EVENT_TYPE_ROUTER_ADDED":     10,
+		"EVENT_TYPE_ROUTER_REMOVED":   11,
+		"EVENT_TYPE_HOST_CORDONED":    12,
+		"EVENT_TYPE_HOST_UNCORDONED":  13,
+		"EVENT_TYPE_HOST_UNREACHABLE": 14,
+		"EVENT_TYPE_HOST_REACHABLE":   15,
+		"EVENT_TYPE_HOST_RETIRED":     16,
+		"EVENT_TYPE_HOST_CHANGED":     17,
+		"EVENT_TYPE_TASK_NAMED":       18,
 	}
 )
 
@@ -103,12 +126,17 @@ type TaskGroup struct {
 	Kind  string                 `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Passed to the kind's constructor.
 	Args []byte `protobuf:"bytes,2,opt,name=args,proto3" json:"args,omitempty"`
-	// Zero means one.
-	Count uint32 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	// One if it is left out. Zero is an error.
+	Count *uint32 `protobuf:"varint,3,opt,name=count,proto3,oneof" json:"count,omitempty"`
 	// The host to run on. Empty spreads the tasks over the active hosts that run the kind.
 	Host string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// Limits the spread to one rack.
-	Rack          string `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	Rack string `protobuf:"bytes,5,opt,name=rack,proto3" json:"rack,omitempty"`
+	// If not zero, the caller's number for what the task is made for, such as a container. It needs `host` and a count of
+	// one. See ListOwnedTasks.
+	Owner uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A name that no task has. It needs a count of one.
+	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,8 +186,8 @@ func (x *TaskGroup) GetArgs() []byte {
 }
 
 func (x *TaskGroup) GetCount() uint32 {
-	if x != nil {
-		return x.Count
+	if x != nil && x.Count != nil {
+		return *x.Count
 	}
 	return 0
 }
@@ -178,11 +206,27 @@ func (x *TaskGroup) GetRack() string {
 	return ""
 }
 
+func (x *TaskGroup) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *TaskGroup) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Creates every task of every group, or none.
 type CreateTasksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Groups        []*TaskGroup           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Groups    []*TaskGroup           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +273,13 @@ func (x *CreateTasksRequest) GetGroups() []*TaskGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *CreateTasksRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Identifiers and versions are consecutive, in the order of the groups: task i
@@ -475,10 +526,159 @@ func (x *GetTaskResponse) GetRevision() uint64 {
 	return 0
 }
 
+type ListOwnedTasksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnedTasksRequest) Reset() {
+	*x = ListOwnedTasksRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnedTasksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnedTasksRequest) ProtoMessage() {}
+
+func (x *ListOwnedTasksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnedTasksRequest.ProtoReflect.Descriptor instead.
+func (*ListOwnedTasksRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{6}
+}
+
+type ListOwnedTasksResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tasks         []*OwnedTask           `protobuf:"bytes,1,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListOwnedTasksResponse) Reset() {
+	*x = ListOwnedTasksResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListOwnedTasksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListOwnedTasksResponse) ProtoMessage() {}
+
+func (x *ListOwnedTasksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListOwnedTasksResponse.ProtoReflect.Descriptor instead.
+func (*ListOwnedTasksResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListOwnedTasksResponse) GetTasks() []*OwnedTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+type OwnedTask struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Owner         uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Lost          bool                   `protobuf:"varint,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OwnedTask) Reset() {
+	*x = OwnedTask{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OwnedTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OwnedTask) ProtoMessage() {}
+
+func (x *OwnedTask) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OwnedTask.ProtoReflect.Descriptor instead.
+func (*OwnedTask) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *OwnedTask) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *OwnedTask) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *OwnedTask) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *OwnedTask) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // Lists in identifier order. Each page is read at its own revision.
 type ListTasksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Filters. Empty ones match every task that is not deleted.
+	// Filters. Empty ones match every task that is not deleted. A task that is
+	// moving matches the host and rack at either end.
 	Host  string    `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Rack  string    `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
 	Kind  string    `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
@@ -489,7 +689,7 @@ type ListTasksRequest struct {
 	// Answer in `mappings` instead of `tasks`.
 	Compact bool `protobuf:"varint,7,opt,name=compact,proto3" json:"compact,omitempty"`
 	// Answer in `mappings` and `details` instead of `tasks`, which says the same in
-	// a fraction of the time. The first release ignores this, and answers in `tasks`.
+	// a fraction of the time.
 	Columns       bool `protobuf:"varint,8,opt,name=columns,proto3" json:"columns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -497,7 +697,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[6]
+	mi := &file_perch_v1_tasks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +709,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[6]
+	mi := &file_perch_v1_tasks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +722,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{6}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListTasksRequest) GetHost() string {
@@ -589,13 +789,15 @@ type ListTasksResponse struct {
 	NextPageToken string   `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	Revision      uint64   `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	Details       *Details `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+	// Says that the filter names a host or rack which does not exist.
+	Warning       string `protobuf:"bytes,6,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[7]
+	mi := &file_perch_v1_tasks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +809,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[7]
+	mi := &file_perch_v1_tasks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +822,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{7}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListTasksResponse) GetTasks() []*Task {
@@ -658,6 +860,13 @@ func (x *ListTasksResponse) GetDetails() *Details {
 	return nil
 }
 
+func (x *ListTasksResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
 // The rest of each task in `mappings`. One with no locator is lost.
 type Details struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -666,14 +875,16 @@ type Details struct {
 	Kinds []uint32 `protobuf:"varint,2,rep,packed,name=kinds,proto3" json:"kinds,omitempty"`
 	Names []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	// The open moves of those that are moving.
-	Moves         []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The tasks' own names, parallel to the columns. Empty if none has one.
+	TaskNames     []string `protobuf:"bytes,5,rep,name=task_names,json=taskNames,proto3" json:"task_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	mi := &file_perch_v1_tasks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +896,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[8]
+	mi := &file_perch_v1_tasks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +909,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{8}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Details) GetHosts() []uint32 {
@@ -729,6 +940,13 @@ func (x *Details) GetMoves() []*OpenMove {
 	return nil
 }
 
+func (x *Details) GetTaskNames() []string {
+	if x != nil {
+		return x.TaskNames
+	}
+	return nil
+}
+
 // Mappings as parallel columns of numbers, for bulk reads.
 type Mappings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -742,7 +960,7 @@ type Mappings struct {
 
 func (x *Mappings) Reset() {
 	*x = Mappings{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[9]
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +972,7 @@ func (x *Mappings) String() string {
 func (*Mappings) ProtoMessage() {}
 
 func (x *Mappings) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[9]
+	mi := &file_perch_v1_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +985,7 @@ func (x *Mappings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mappings.ProtoReflect.Descriptor instead.
 func (*Mappings) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{9}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Mappings) GetIds() []uint64 {
@@ -804,14 +1022,16 @@ type DeleteTasksRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Tasks     []*TaskRef             `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Identifiers to delete at any version, for bulk deletes.
-	Ids           []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Ids []uint64 `protobuf:"varint,3,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteTasksRequest) Reset() {
 	*x = DeleteTasksRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[10]
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1043,7 @@ func (x *DeleteTasksRequest) String() string {
 func (*DeleteTasksRequest) ProtoMessage() {}
 
 func (x *DeleteTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[10]
+	mi := &file_perch_v1_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1056,7 @@ func (x *DeleteTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTasksRequest.ProtoReflect.Descriptor instead.
 func (*DeleteTasksRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{10}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteTasksRequest) GetRequestId() string {
@@ -860,6 +1080,13 @@ func (x *DeleteTasksRequest) GetIds() []uint64 {
 	return nil
 }
 
+func (x *DeleteTasksRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type TaskRef struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -871,7 +1098,7 @@ type TaskRef struct {
 
 func (x *TaskRef) Reset() {
 	*x = TaskRef{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[11]
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1110,7 @@ func (x *TaskRef) String() string {
 func (*TaskRef) ProtoMessage() {}
 
 func (x *TaskRef) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[11]
+	mi := &file_perch_v1_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1123,7 @@ func (x *TaskRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskRef.ProtoReflect.Descriptor instead.
 func (*TaskRef) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{11}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskRef) GetAddress() string {
@@ -923,7 +1150,7 @@ type DeleteTasksResponse struct {
 
 func (x *DeleteTasksResponse) Reset() {
 	*x = DeleteTasksResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1162,7 @@ func (x *DeleteTasksResponse) String() string {
 func (*DeleteTasksResponse) ProtoMessage() {}
 
 func (x *DeleteTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[12]
+	mi := &file_perch_v1_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1175,7 @@ func (x *DeleteTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteTasksResponse.ProtoReflect.Descriptor instead.
 func (*DeleteTasksResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{12}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteTasksResponse) GetResult() *Result {
@@ -977,7 +1204,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1216,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[13]
+	mi := &file_perch_v1_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1229,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{13}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchRequest) GetWrites() []*BatchWrite {
@@ -1026,7 +1253,7 @@ type BatchWrite struct {
 
 func (x *BatchWrite) Reset() {
 	*x = BatchWrite{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1265,7 @@ func (x *BatchWrite) String() string {
 func (*BatchWrite) ProtoMessage() {}
 
 func (x *BatchWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[14]
+	mi := &file_perch_v1_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1278,7 @@ func (x *BatchWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchWrite.ProtoReflect.Descriptor instead.
 func (*BatchWrite) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{14}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchWrite) GetRequest() isBatchWrite_Request {
@@ -1101,7 +1328,6 @@ type BatchWrite_Delete struct {
 }
 
 type BatchWrite_Move struct {
-	// The first release answers this with INVALID_ARGUMENT.
 	Move *MoveRequest `protobuf:"bytes,3,opt,name=move,proto3,oneof"`
 }
 
@@ -1120,7 +1346,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1358,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[15]
+	mi := &file_perch_v1_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1371,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{15}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *BatchResponse) GetAnswers() []*BatchAnswer {
@@ -1173,7 +1399,7 @@ type BatchAnswer struct {
 
 func (x *BatchAnswer) Reset() {
 	*x = BatchAnswer{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1411,7 @@ func (x *BatchAnswer) String() string {
 func (*BatchAnswer) ProtoMessage() {}
 
 func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[16]
+	mi := &file_perch_v1_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1424,7 @@ func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchAnswer.ProtoReflect.Descriptor instead.
 func (*BatchAnswer) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{16}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BatchAnswer) GetIndex() uint32 {
@@ -1292,7 +1518,7 @@ type BatchError struct {
 
 func (x *BatchError) Reset() {
 	*x = BatchError{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +1530,7 @@ func (x *BatchError) String() string {
 func (*BatchError) ProtoMessage() {}
 
 func (x *BatchError) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[17]
+	mi := &file_perch_v1_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +1543,7 @@ func (x *BatchError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchError.ProtoReflect.Descriptor instead.
 func (*BatchError) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{17}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BatchError) GetCode() uint32 {
@@ -1350,14 +1576,18 @@ type RestartTaskRequest struct {
 	// Empty lets the store choose.
 	Host string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
 	// Passed to the kind's constructor. The store does not keep a task's first arguments.
-	Args          []byte `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
+	Args []byte `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
+	// Needed for a task whose kind is "unknown" after a restore. Any other keeps its kind.
+	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestartTaskRequest) Reset() {
 	*x = RestartTaskRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1599,7 @@ func (x *RestartTaskRequest) String() string {
 func (*RestartTaskRequest) ProtoMessage() {}
 
 func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[18]
+	mi := &file_perch_v1_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1612,7 @@ func (x *RestartTaskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskRequest.ProtoReflect.Descriptor instead.
 func (*RestartTaskRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{18}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestartTaskRequest) GetRequestId() string {
@@ -1420,6 +1650,20 @@ func (x *RestartTaskRequest) GetArgs() []byte {
 	return nil
 }
 
+func (x *RestartTaskRequest) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *RestartTaskRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type RestartTaskResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -1430,7 +1674,7 @@ type RestartTaskResponse struct {
 
 func (x *RestartTaskResponse) Reset() {
 	*x = RestartTaskResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1686,7 @@ func (x *RestartTaskResponse) String() string {
 func (*RestartTaskResponse) ProtoMessage() {}
 
 func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[19]
+	mi := &file_perch_v1_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1699,7 @@ func (x *RestartTaskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestartTaskResponse.ProtoReflect.Descriptor instead.
 func (*RestartTaskResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{19}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RestartTaskResponse) GetResult() *Result {
@@ -1472,12 +1716,345 @@ func (x *RestartTaskResponse) GetTask() *Task {
 	return nil
 }
 
+// Restarts every task that it names, or none.
+type RestartTasksRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Tasks     []*TaskRestart         `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartTasksRequest) Reset() {
+	*x = RestartTasksRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartTasksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartTasksRequest) ProtoMessage() {}
+
+func (x *RestartTasksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartTasksRequest.ProtoReflect.Descriptor instead.
+func (*RestartTasksRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *RestartTasksRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RestartTasksRequest) GetTasks() []*TaskRestart {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *RestartTasksRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// As in RestartTaskRequest.
+type TaskRestart struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Address         string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	ExpectedVersion uint64                 `protobuf:"varint,2,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	Host            string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
+	Args            []byte                 `protobuf:"bytes,4,opt,name=args,proto3" json:"args,omitempty"`
+	Kind            string                 `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *TaskRestart) Reset() {
+	*x = TaskRestart{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskRestart) ProtoMessage() {}
+
+func (x *TaskRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskRestart.ProtoReflect.Descriptor instead.
+func (*TaskRestart) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *TaskRestart) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *TaskRestart) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *TaskRestart) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *TaskRestart) GetArgs() []byte {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *TaskRestart) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+type RestartTasksResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The host of each task, in order.
+	Hosts         []string `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestartTasksResponse) Reset() {
+	*x = RestartTasksResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestartTasksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestartTasksResponse) ProtoMessage() {}
+
+func (x *RestartTasksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestartTasksResponse.ProtoReflect.Descriptor instead.
+func (*RestartTasksResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RestartTasksResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *RestartTasksResponse) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type NameTaskRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Address   string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Zero matches any version. Naming a task does not change its version.
+	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// Empty removes the task's name.
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Takes the name from a task that has it, in one step.
+	Take bool `protobuf:"varint,5,opt,name=take,proto3" json:"take,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameTaskRequest) Reset() {
+	*x = NameTaskRequest{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameTaskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameTaskRequest) ProtoMessage() {}
+
+func (x *NameTaskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameTaskRequest.ProtoReflect.Descriptor instead.
+func (*NameTaskRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *NameTaskRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *NameTaskRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *NameTaskRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *NameTaskRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NameTaskRequest) GetTake() bool {
+	if x != nil {
+		return x.Take
+	}
+	return false
+}
+
+func (x *NameTaskRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type NameTaskResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NameTaskResponse) Reset() {
+	*x = NameTaskResponse{}
+	mi := &file_perch_v1_tasks_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NameTaskResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NameTaskResponse) ProtoMessage() {}
+
+func (x *NameTaskResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_tasks_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NameTaskResponse.ProtoReflect.Descriptor instead.
+func (*NameTaskResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *NameTaskResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *NameTaskResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Start after this revision. Unset starts at the current one. A revision that
 	// the store no longer holds is OUT_OF_RANGE.
 	AfterRevision *uint64 `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3,oneof" json:"after_revision,omitempty"`
-	// Only changes to these tasks. Empty means all changes.
+	// Only changes to these tasks. Empty means all changes. A name stands for the
+	// task that has it when the call begins.
 	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1485,7 +2062,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[20]
+	mi := &file_perch_v1_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +2074,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[20]
+	mi := &file_perch_v1_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +2087,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{20}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WatchRequest) GetAfterRevision() uint64 {
@@ -1527,19 +2104,21 @@ func (x *WatchRequest) GetAddresses() []string {
 	return nil
 }
 
-// The first response is sent at once, with or without changes.
+// A response is sent at once, and then at least once a second, with or without changes.
 type WatchResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*WatchEvent          `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
 	// Every matching change up to here has been sent. Resume after it.
-	Revision      uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// In the first response: the address for each name in the request, in order. Resume with these.
+	Named         []string `protobuf:"bytes,3,rep,name=named,proto3" json:"named,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[21]
+	mi := &file_perch_v1_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +2130,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[21]
+	mi := &file_perch_v1_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +2143,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{21}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchResponse) GetEvents() []*WatchEvent {
@@ -1581,6 +2160,13 @@ func (x *WatchResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *WatchResponse) GetNamed() []string {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
 type WatchEvent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also the version of a new mapping, or the id of a move that began.
@@ -1589,15 +2175,23 @@ type WatchEvent struct {
 	// Empty for host and router events.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// The task's new place, the move's target, or the host or router.
-	Locator       string `protobuf:"bytes,4,opt,name=locator,proto3" json:"locator,omitempty"`
-	Epoch         uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Locator string `protobuf:"bytes,4,opt,name=locator,proto3" json:"locator,omitempty"`
+	Epoch   uint32 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a host's event in a watch: the host as it is when the event is sent, which
+	// may show later changes too. One that was retired long ago has only id and state.
+	Host *Host `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
+	// For a creation in a watch: the task's kind, unless it has been deleted since.
+	Kind string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The name that a creation or naming gave, or a deletion freed. For a task's other
+	// events in a watch: its name when the event is sent.
+	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchEvent) Reset() {
 	*x = WatchEvent{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[22]
+	mi := &file_perch_v1_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +2203,7 @@ func (x *WatchEvent) String() string {
 func (*WatchEvent) ProtoMessage() {}
 
 func (x *WatchEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[22]
+	mi := &file_perch_v1_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +2216,7 @@ func (x *WatchEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchEvent.ProtoReflect.Descriptor instead.
 func (*WatchEvent) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{22}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchEvent) GetRevision() uint64 {
@@ -1660,6 +2254,27 @@ func (x *WatchEvent) GetEpoch() uint32 {
 	return 0
 }
 
+func (x *WatchEvent) GetHost() *Host {
+	if x != nil {
+		return x.Host
+	}
+	return nil
+}
+
+func (x *WatchEvent) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *WatchEvent) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type TaskHistoryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -1669,7 +2284,7 @@ type TaskHistoryRequest struct {
 
 func (x *TaskHistoryRequest) Reset() {
 	*x = TaskHistoryRequest{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	mi := &file_perch_v1_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +2296,7 @@ func (x *TaskHistoryRequest) String() string {
 func (*TaskHistoryRequest) ProtoMessage() {}
 
 func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[23]
+	mi := &file_perch_v1_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +2309,7 @@ func (x *TaskHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryRequest.ProtoReflect.Descriptor instead.
 func (*TaskHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{23}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TaskHistoryRequest) GetAddress() string {
@@ -1713,13 +2328,16 @@ type TaskHistoryResponse struct {
 	AfterRevision uint64 `protobuf:"varint,2,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
 	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	Leading       bool   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	// The task, and its present name.
+	Address       string `protobuf:"bytes,5,opt,name=address,proto3" json:"address,omitempty"`
+	Name          string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskHistoryResponse) Reset() {
 	*x = TaskHistoryResponse{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	mi := &file_perch_v1_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2349,7 @@ func (x *TaskHistoryResponse) String() string {
 func (*TaskHistoryResponse) ProtoMessage() {}
 
 func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[24]
+	mi := &file_perch_v1_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2362,7 @@ func (x *TaskHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskHistoryResponse.ProtoReflect.Descriptor instead.
 func (*TaskHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{24}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TaskHistoryResponse) GetChanges() []*TaskChange {
@@ -1775,21 +2393,45 @@ func (x *TaskHistoryResponse) GetLeading() bool {
 	return false
 }
 
+func (x *TaskHistoryResponse) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *TaskHistoryResponse) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type TaskChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Event *WatchEvent            `protobuf:"bytes,1,opt,name=event,proto3" json:"event,omitempty"`
-	// The name of the host that is at the event's locator, or last was.
+	// The name of the host that was then at the event's locator, or empty if that is not kept.
 	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
-	// When the replica applied it, in Unix seconds. Zero if that was before it
-	// started or while it was catching up.
-	AppliedAt     int64 `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	// When the leader proposed it, in Unix seconds, or zero if that is not kept.
+	AppliedAt int64 `protobuf:"varint,3,opt,name=applied_at,json=appliedAt,proto3" json:"applied_at,omitempty"`
+	// Who asked for it: the caller's role and IP address, its request id and its term.
+	// For a drain's move, they are of the request that began the drain.
+	Caller    string `protobuf:"bytes,20,opt,name=caller,proto3" json:"caller,omitempty"`
+	RequestId string `protobuf:"bytes,21,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Term      uint64 `protobuf:"varint,22,opt,name=term,proto3" json:"term,omitempty"`
+	Drain     string `protobuf:"bytes,23,opt,name=drain,proto3" json:"drain,omitempty"`
+	// Why a move was aborted or the task lost.
+	Cause  Cause  `protobuf:"varint,24,opt,name=cause,proto3,enum=perch.v1.Cause" json:"cause,omitempty"`
+	Detail string `protobuf:"bytes,25,opt,name=detail,proto3" json:"detail,omitempty"`
+	// How long the move that it ends froze the task, if a host said.
+	FrozenUs      uint64 `protobuf:"varint,26,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskChange) Reset() {
 	*x = TaskChange{}
-	mi := &file_perch_v1_tasks_proto_msgTypes[25]
+	mi := &file_perch_v1_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1801,7 +2443,7 @@ func (x *TaskChange) String() string {
 func (*TaskChange) ProtoMessage() {}
 
 func (x *TaskChange) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_tasks_proto_msgTypes[25]
+	mi := &file_perch_v1_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1814,7 +2456,7 @@ func (x *TaskChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskChange.ProtoReflect.Descriptor instead.
 func (*TaskChange) Descriptor() ([]byte, []int) {
-	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{25}
+	return file_perch_v1_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TaskChange) GetEvent() *WatchEvent {
@@ -1838,21 +2480,74 @@ func (x *TaskChange) GetAppliedAt() int64 {
 	return 0
 }
 
+func (x *TaskChange) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *TaskChange) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *TaskChange) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TaskChange) GetDrain() string {
+	if x != nil {
+		return x.Drain
+	}
+	return ""
+}
+
+func (x *TaskChange) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *TaskChange) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *TaskChange) GetFrozenUs() uint64 {
+	if x != nil {
+		return x.FrozenUs
+	}
+	return 0
+}
+
 var File_perch_v1_tasks_proto protoreflect.FileDescriptor
 
 const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"q\n" +
+	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xaa\x01\n" +
 	"\tTaskGroup\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
-	"\x04args\x18\x02 \x01(\fR\x04args\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\rR\x05count\x12\x12\n" +
+	"\x04args\x18\x02 \x01(\fR\x04args\x12\x19\n" +
+	"\x05count\x18\x03 \x01(\rH\x00R\x05count\x88\x01\x01\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
-	"\x04rack\x18\x05 \x01(\tR\x04rack\"`\n" +
+	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
+	"\x05owner\x18\x06 \x01(\x06R\x05owner\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04nameB\b\n" +
+	"\x06_count\"t\n" +
 	"\x12CreateTasksRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12+\n" +
-	"\x06groups\x18\x02 \x03(\v2\x13.perch.v1.TaskGroupR\x06groups\"\xf0\x01\n" +
+	"\x06groups\x18\x02 \x03(\v2\x13.perch.v1.TaskGroupR\x06groups\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\xf0\x01\n" +
 	"\x13CreateTasksResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x19\n" +
 	"\bfirst_id\x18\x02 \x01(\x04R\afirstId\x12#\n" +
@@ -1870,7 +2565,15 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"Q\n" +
 	"\x0fGetTaskResponse\x12\"\n" +
 	"\x04task\x18\x01 \x01(\v2\x0e.perch.v1.TaskR\x04task\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xe9\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x17\n" +
+	"\x15ListOwnedTasksRequest\"C\n" +
+	"\x16ListOwnedTasksResponse\x12)\n" +
+	"\x05tasks\x18\x01 \x03(\v2\x13.perch.v1.OwnedTaskR\x05tasks\"i\n" +
+	"\tOwnedTask\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"\xe9\x01\n" +
 	"\x10ListTasksRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
@@ -1880,28 +2583,32 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
 	"\acompact\x18\a \x01(\bR\acompact\x12\x18\n" +
-	"\acolumns\x18\b \x01(\bR\acolumns\"\xda\x01\n" +
+	"\acolumns\x18\b \x01(\bR\acolumns\"\xf4\x01\n" +
 	"\x11ListTasksResponse\x12$\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x0e.perch.v1.TaskR\x05tasks\x12.\n" +
 	"\bmappings\x18\x02 \x01(\v2\x12.perch.v1.MappingsR\bmappings\x12&\n" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
-	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\"u\n" +
+	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\x94\x01\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12(\n" +
-	"\x05moves\x18\x04 \x03(\v2\x12.perch.v1.OpenMoveR\x05moves\"l\n" +
+	"\x05moves\x18\x04 \x03(\v2\x12.perch.v1.OpenMoveR\x05moves\x12\x1d\n" +
+	"\n" +
+	"task_names\x18\x05 \x03(\tR\ttaskNames\"l\n" +
 	"\bMappings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\blocators\x18\x02 \x03(\x04R\blocators\x12\x1a\n" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06epochs\x18\x04 \x03(\rR\x06epochs\"n\n" +
+	"\x06epochs\x18\x04 \x03(\rR\x06epochs\"\x82\x01\n" +
 	"\x12DeleteTasksRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12'\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x11.perch.v1.TaskRefR\x05tasks\x12\x10\n" +
-	"\x03ids\x18\x03 \x03(\x04R\x03ids\"N\n" +
+	"\x03ids\x18\x03 \x03(\x04R\x03ids\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"N\n" +
 	"\aTaskRef\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\"U\n" +
@@ -1931,44 +2638,85 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
 	"\n" +
-	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xa0\x01\n" +
+	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xc8\x01\n" +
 	"\x12RestartTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
-	"\x04args\x18\x05 \x01(\fR\x04args\"c\n" +
+	"\x04args\x18\x05 \x01(\fR\x04args\x12\x12\n" +
+	"\x04kind\x18\x06 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"c\n" +
 	"\x13RestartTaskResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\"\n" +
-	"\x04task\x18\x02 \x01(\v2\x0e.perch.v1.TaskR\x04task\"k\n" +
+	"\x04task\x18\x02 \x01(\v2\x0e.perch.v1.TaskR\x04task\"u\n" +
+	"\x13RestartTasksRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12+\n" +
+	"\x05tasks\x18\x02 \x03(\v2\x15.perch.v1.TaskRestartR\x05tasks\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\x8e\x01\n" +
+	"\vTaskRestart\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
+	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
+	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
+	"\x04args\x18\x04 \x01(\fR\x04args\x12\x12\n" +
+	"\x04kind\x18\x05 \x01(\tR\x04kind\"V\n" +
+	"\x14RestartTasksResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
+	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\xb1\x01\n" +
+	"\x0fNameTaskRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12)\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x12\n" +
+	"\x04take\x18\x05 \x01(\bR\x04take\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"V\n" +
+	"\x10NameTaskResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"k\n" +
 	"\fWatchRequest\x12*\n" +
 	"\x0eafter_revision\x18\x01 \x01(\x04H\x00R\rafterRevision\x88\x01\x01\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddressesB\x11\n" +
-	"\x0f_after_revision\"Y\n" +
+	"\x0f_after_revision\"o\n" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.WatchEventR\x06events\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\x9b\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05named\x18\x03 \x03(\tR\x05named\"\xe7\x01\n" +
 	"\n" +
 	"WatchEvent\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x13.perch.v1.EventTypeR\x04type\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x18\n" +
 	"\alocator\x18\x04 \x01(\tR\alocator\x12\x14\n" +
-	"\x05epoch\x18\x05 \x01(\rR\x05epoch\".\n" +
+	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\"\n" +
+	"\x04host\x18\x06 \x01(\v2\x0e.perch.v1.HostR\x04host\x12\x12\n" +
+	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
+	"\x04name\x18\b \x01(\tR\x04name\".\n" +
 	"\x12TaskHistoryRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xa2\x01\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd0\x01\n" +
 	"\x13TaskHistoryResponse\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.perch.v1.TaskChangeR\achanges\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x04R\rafterRevision\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x18\n" +
-	"\aleading\x18\x04 \x01(\bR\aleading\"k\n" +
+	"\aleading\x18\x04 \x01(\bR\aleading\x12\x18\n" +
+	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\xa8\x02\n" +
 	"\n" +
 	"TaskChange\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.perch.v1.WatchEventR\x05event\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x1d\n" +
 	"\n" +
-	"applied_at\x18\x03 \x01(\x03R\tappliedAt*\xe2\x02\n" +
+	"applied_at\x18\x03 \x01(\x03R\tappliedAt\x12\x16\n" +
+	"\x06caller\x18\x14 \x01(\tR\x06caller\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x15 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04term\x18\x16 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05drain\x18\x17 \x01(\tR\x05drain\x12%\n" +
+	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
+	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
+	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs*\xb5\x04\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -1982,7 +2730,14 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x13EVENT_TYPE_HOST_OFF\x10\t\x12\x1b\n" +
 	"\x17EVENT_TYPE_ROUTER_ADDED\x10\n" +
 	"\x12\x1d\n" +
-	"\x19EVENT_TYPE_ROUTER_REMOVED\x10\vB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x19EVENT_TYPE_ROUTER_REMOVED\x10\v\x12\x1c\n" +
+	"\x18EVENT_TYPE_HOST_CORDONED\x10\f\x12\x1e\n" +
+	"\x1aEVENT_TYPE_HOST_UNCORDONED\x10\r\x12\x1f\n" +
+	"\x1bEVENT_TYPE_HOST_UNREACHABLE\x10\x0e\x12\x1d\n" +
+	"\x19EVENT_TYPE_HOST_REACHABLE\x10\x0f\x12\x1b\n" +
+	"\x17EVENT_TYPE_HOST_RETIRED\x10\x10\x12\x1b\n" +
+	"\x17EVENT_TYPE_HOST_CHANGED\x10\x11\x12\x19\n" +
+	"\x15EVENT_TYPE_TASK_NAMED\x10\x12B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once
@@ -1997,77 +2752,93 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_perch_v1_tasks_proto_goTypes = []any{
-	(EventType)(0),              // 0: perch.v1.EventType
-	(*TaskGroup)(nil),           // 1: perch.v1.TaskGroup
-	(*CreateTasksRequest)(nil),  // 2: perch.v1.CreateTasksRequest
-	(*CreateTasksResponse)(nil), // 3: perch.v1.CreateTasksResponse
-	(*Placement)(nil),           // 4: perch.v1.Placement
-	(*GetTaskRequest)(nil),      // 5: perch.v1.GetTaskRequest
-	(*GetTaskResponse)(nil),     // 6: perch.v1.GetTaskResponse
-	(*ListTasksRequest)(nil),    // 7: perch.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),   // 8: perch.v1.ListTasksResponse
-	(*Details)(nil),             // 9: perch.v1.Details
-	(*Mappings)(nil),            // 10: perch.v1.Mappings
-	(*DeleteTasksRequest)(nil),  // 11: perch.v1.DeleteTasksRequest
-	(*TaskRef)(nil),             // 12: perch.v1.TaskRef
-	(*DeleteTasksResponse)(nil), // 13: perch.v1.DeleteTasksResponse
-	(*BatchRequest)(nil),        // 14: perch.v1.BatchRequest
-	(*BatchWrite)(nil),          // 15: perch.v1.BatchWrite
-	(*BatchResponse)(nil),       // 16: perch.v1.BatchResponse
-	(*BatchAnswer)(nil),         // 17: perch.v1.BatchAnswer
-	(*BatchError)(nil),          // 18: perch.v1.BatchError
-	(*RestartTaskRequest)(nil),  // 19: perch.v1.RestartTaskRequest
-	(*RestartTaskResponse)(nil), // 20: perch.v1.RestartTaskResponse
-	(*WatchRequest)(nil),        // 21: perch.v1.WatchRequest
-	(*WatchResponse)(nil),       // 22: perch.v1.WatchResponse
-	(*WatchEvent)(nil),          // 23: perch.v1.WatchEvent
-	(*TaskHistoryRequest)(nil),  // 24: perch.v1.TaskHistoryRequest
-	(*TaskHistoryResponse)(nil), // 25: perch.v1.TaskHistoryResponse
-	(*TaskChange)(nil),          // 26: perch.v1.TaskChange
-	(*Result)(nil),              // 27: perch.v1.Result
-	(*Task)(nil),                // 28: perch.v1.Task
-	(TaskState)(0),              // 29: perch.v1.TaskState
-	(*OpenMove)(nil),            // 30: perch.v1.OpenMove
-	(*MoveRequest)(nil),         // 31: perch.v1.MoveRequest
-	(*MoveResponse)(nil),        // 32: perch.v1.MoveResponse
-	(*NotLeader)(nil),           // 33: perch.v1.NotLeader
+	(EventType)(0),                 // 0: perch.v1.EventType
+	(*TaskGroup)(nil),              // 1: perch.v1.TaskGroup
+	(*CreateTasksRequest)(nil),     // 2: perch.v1.CreateTasksRequest
+	(*CreateTasksResponse)(nil),    // 3: perch.v1.CreateTasksResponse
+	(*Placement)(nil),              // 4: perch.v1.Placement
+	(*GetTaskRequest)(nil),         // 5: perch.v1.GetTaskRequest
+	(*GetTaskResponse)(nil),        // 6: perch.v1.GetTaskResponse
+	(*ListOwnedTasksRequest)(nil),  // 7: perch.v1.ListOwnedTasksRequest
+	(*ListOwnedTasksResponse)(nil), // 8: perch.v1.ListOwnedTasksResponse
+	(*OwnedTask)(nil),              // 9: perch.v1.OwnedTask
+	(*ListTasksRequest)(nil),       // 10: perch.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),      // 11: perch.v1.ListTasksResponse
+	(*Details)(nil),                // 12: perch.v1.Details
+	(*Mappings)(nil),               // 13: perch.v1.Mappings
+	(*DeleteTasksRequest)(nil),     // 14: perch.v1.DeleteTasksRequest
+	(*TaskRef)(nil),                // 15: perch.v1.TaskRef
+	(*DeleteTasksResponse)(nil),    // 16: perch.v1.DeleteTasksResponse
+	(*BatchRequest)(nil),           // 17: perch.v1.BatchRequest
+	(*BatchWrite)(nil),             // 18: perch.v1.BatchWrite
+	(*BatchResponse)(nil),          // 19: perch.v1.BatchResponse
+	(*BatchAnswer)(nil),            // 20: perch.v1.BatchAnswer
+	(*BatchError)(nil),             // 21: perch.v1.BatchError
+	(*RestartTaskRequest)(nil),     // 22: perch.v1.RestartTaskRequest
+	(*RestartTaskResponse)(nil),    // 23: perch.v1.RestartTaskResponse
+	(*RestartTasksRequest)(nil),    // 24: perch.v1.RestartTasksRequest
+	(*TaskRestart)(nil),            // 25: perch.v1.TaskRestart
+	(*RestartTasksResponse)(nil),   // 26: perch.v1.RestartTasksResponse
+	(*NameTaskRequest)(nil),        // 27: perch.v1.NameTaskRequest
+	(*NameTaskResponse)(nil),       // 28: perch.v1.NameTaskResponse
+	(*WatchRequest)(nil),           // 29: perch.v1.WatchRequest
+	(*WatchResponse)(nil),          // 30: perch.v1.WatchResponse
+	(*WatchEvent)(nil),             // 31: perch.v1.WatchEvent
+	(*TaskHistoryRequest)(nil),     // 32: perch.v1.TaskHistoryRequest
+	(*TaskHistoryResponse)(nil),    // 33: perch.v1.TaskHistoryResponse
+	(*TaskChange)(nil),             // 34: perch.v1.TaskChange
+	(*Result)(nil),                 // 35: perch.v1.Result
+	(*Task)(nil),                   // 36: perch.v1.Task
+	(TaskState)(0),                 // 37: perch.v1.TaskState
+	(*OpenMove)(nil),               // 38: perch.v1.OpenMove
+	(*MoveRequest)(nil),            // 39: perch.v1.MoveRequest
+	(*MoveResponse)(nil),           // 40: perch.v1.MoveResponse
+	(*NotLeader)(nil),              // 41: perch.v1.NotLeader
+	(*Host)(nil),                   // 42: perch.v1.Host
+	(Cause)(0),                     // 43: perch.v1.Cause
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	27, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	35, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	28, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	28, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
-	29, // 5: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	28, // 6: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
-	10, // 7: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
-	9,  // 8: perch.v1.ListTasksResponse.details:type_name -> perch.v1.Details
-	30, // 9: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
-	12, // 10: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	27, // 11: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
-	15, // 12: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
-	2,  // 13: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
-	11, // 14: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
-	31, // 15: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
-	17, // 16: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
-	3,  // 17: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
-	13, // 18: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
-	18, // 19: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
-	32, // 20: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
-	33, // 21: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
-	27, // 22: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	28, // 23: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
-	23, // 24: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 25: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	26, // 26: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	23, // 27: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	36, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	36, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	9,  // 5: perch.v1.ListOwnedTasksResponse.tasks:type_name -> perch.v1.OwnedTask
+	37, // 6: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	36, // 7: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	13, // 8: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
+	12, // 9: perch.v1.ListTasksResponse.details:type_name -> perch.v1.Details
+	38, // 10: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
+	15, // 11: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
+	35, // 12: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	18, // 13: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
+	2,  // 14: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
+	14, // 15: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
+	39, // 16: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
+	20, // 17: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
+	3,  // 18: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
+	16, // 19: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
+	21, // 20: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
+	40, // 21: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
+	41, // 22: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	35, // 23: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	36, // 24: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	25, // 25: perch.v1.RestartTasksRequest.tasks:type_name -> perch.v1.TaskRestart
+	35, // 26: perch.v1.RestartTasksResponse.result:type_name -> perch.v1.Result
+	35, // 27: perch.v1.NameTaskResponse.result:type_name -> perch.v1.Result
+	31, // 28: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 29: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	42, // 30: perch.v1.WatchEvent.host:type_name -> perch.v1.Host
+	34, // 31: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	31, // 32: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	43, // 33: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -2077,25 +2848,26 @@ func file_perch_v1_tasks_proto_init() {
 	}
 	file_perch_v1_moves_proto_init()
 	file_perch_v1_types_proto_init()
-	file_perch_v1_tasks_proto_msgTypes[14].OneofWrappers = []any{
+	file_perch_v1_tasks_proto_msgTypes[0].OneofWrappers = []any{}
+	file_perch_v1_tasks_proto_msgTypes[17].OneofWrappers = []any{
 		(*BatchWrite_Create)(nil),
 		(*BatchWrite_Delete)(nil),
 		(*BatchWrite_Move)(nil),
 	}
-	file_perch_v1_tasks_proto_msgTypes[16].OneofWrappers = []any{
+	file_perch_v1_tasks_proto_msgTypes[19].OneofWrappers = []any{
 		(*BatchAnswer_Create)(nil),
 		(*BatchAnswer_Delete)(nil),
 		(*BatchAnswer_Error)(nil),
 		(*BatchAnswer_Move)(nil),
 	}
-	file_perch_v1_tasks_proto_msgTypes[20].OneofWrappers = []any{}
+	file_perch_v1_tasks_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -23,7 +23,7 @@ const (
 
 type TraceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The two tasks' addresses.
+	// The two tasks' addresses or names.
 	From          string `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	To            string `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	unknownFields protoimpl.UnknownFields

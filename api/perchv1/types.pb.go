@@ -105,22 +105,29 @@ const (
 	Reason_REASON_NO_TARGET Reason = 6
 	// The task or host is in the wrong state, such as a restart of a task that is not lost.
 	Reason_REASON_WRONG_STATE Reason = 7
-	// The locator belongs to another node, or the request id to another request.
+	// The locator belongs to another node, the name to another task, or the request id to another request.
 	Reason_REASON_CONFLICT Reason = 8
+	// Goes with OUTCOME_UNKNOWN. The request is dated too long ago for the store to
+	// tell whether it took effect. This call changed nothing, and asking again will not help.
+	Reason_REASON_FORGOTTEN Reason = 9
+	// Another scheduler is in charge. Stop acting.
+	Reason_REASON_STALE_TERM Reason = 10
 )
 
 // Enum value maps for Reason.
 var (
 	Reason_name = map[int32]string{
-		0: "REASON_UNSPECIFIED",
-		1: "REASON_NO_MAJORITY",
-		2: "REASON_OVERLOADED",
-		3: "REASON_NOT_FOUND",
-		4: "REASON_VERSION_MISMATCH",
-		5: "REASON_MOVING",
-		6: "REASON_NO_TARGET",
-		7: "REASON_WRONG_STATE",
-		8: "REASON_CONFLICT",
+		0:  "REASON_UNSPECIFIED",
+		1:  "REASON_NO_MAJORITY",
+		2:  "REASON_OVERLOADED",
+		3:  "REASON_NOT_FOUND",
+		4:  "REASON_VERSION_MISMATCH",
+		5:  "REASON_MOVING",
+		6:  "REASON_NO_TARGET",
+		7:  "REASON_WRONG_STATE",
+		8:  "REASON_CONFLICT",
+		9:  "REASON_FORGOTTEN",
+		10: "REASON_STALE_TERM",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":      0,
@@ -132,6 +139,8 @@ var (
 		"REASON_NO_TARGET":        6,
 		"REASON_WRONG_STATE":      7,
 		"REASON_CONFLICT":         8,
+		"REASON_FORGOTTEN":        9,
+		"REASON_STALE_TERM":       10,
 	}
 )
 
@@ -160,6 +169,91 @@ func (x Reason) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reason.Descriptor instead.
 func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_perch_v1_types_proto_rawDescGZIP(), []int{1}
+}
+
+// Why a move or a drain was aborted, or a task lost.
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED Cause = 0
+	Cause_CAUSE_CANCELLED   Cause = 1
+	// The store cancelled it, since its source does not answer.
+	Cause_CAUSE_SOURCE_SILENT Cause = 2
+	// The store cancelled it, since no router serves.
+	Cause_CAUSE_NO_ROUTER Cause = 3
+	// A host was stated to be off, or registered again.
+	Cause_CAUSE_HOST_GONE       Cause = 4
+	Cause_CAUSE_AGENT_RESTARTED Cause = 5
+	// The next five are the target's fault.
+	Cause_CAUSE_TARGET_SILENT     Cause = 6
+	Cause_CAUSE_TARGET_SLOW       Cause = 7
+	Cause_CAUSE_PREPARE_FAILED    Cause = 8
+	Cause_CAUSE_RESTORE_FAILED    Cause = 9
+	Cause_CAUSE_RESUME_FAILED     Cause = 10
+	Cause_CAUSE_CHECKPOINT_FAILED Cause = 11
+	// The task ended by itself.
+	Cause_CAUSE_TASK_FAILED Cause = 12
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "CAUSE_CANCELLED",
+		2:  "CAUSE_SOURCE_SILENT",
+		3:  "CAUSE_NO_ROUTER",
+		4:  "CAUSE_HOST_GONE",
+		5:  "CAUSE_AGENT_RESTARTED",
+		6:  "CAUSE_TARGET_SILENT",
+		7:  "CAUSE_TARGET_SLOW",
+		8:  "CAUSE_PREPARE_FAILED",
+		9:  "CAUSE_RESTORE_FAILED",
+		10: "CAUSE_RESUME_FAILED",
+		11: "CAUSE_CHECKPOINT_FAILED",
+		12: "CAUSE_TASK_FAILED",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":       0,
+		"CAUSE_CANCELLED":         1,
+		"CAUSE_SOURCE_SILENT":     2,
+		"CAUSE_NO_ROUTER":         3,
+		"CAUSE_HOST_GONE":         4,
+		"CAUSE_AGENT_RESTARTED":   5,
+		"CAUSE_TARGET_SILENT":     6,
+		"CAUSE_TARGET_SLOW":       7,
+		"CAUSE_PREPARE_FAILED":    8,
+		"CAUSE_RESTORE_FAILED":    9,
+		"CAUSE_RESUME_FAILED":     10,
+		"CAUSE_CHECKPOINT_FAILED": 11,
+		"CAUSE_TASK_FAILED":       12,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_perch_v1_types_proto_enumTypes[2].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_perch_v1_types_proto_enumTypes[2]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{2}
 }
 
 type TaskState int32
@@ -201,11 +295,11 @@ func (x TaskState) String() string {
 }
 
 func (TaskState) Descriptor() protoreflect.EnumDescriptor {
-	return file_perch_v1_types_proto_enumTypes[2].Descriptor()
+	return file_perch_v1_types_proto_enumTypes[3].Descriptor()
 }
 
 func (TaskState) Type() protoreflect.EnumType {
-	return &file_perch_v1_types_proto_enumTypes[2]
+	return &file_perch_v1_types_proto_enumTypes[3]
 }
 
 func (x TaskState) Number() protoreflect.EnumNumber {
@@ -214,7 +308,7 @@ func (x TaskState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use TaskState.Descriptor instead.
 func (TaskState) EnumDescriptor() ([]byte, []int) {
-	return file_perch_v1_types_proto_rawDescGZIP(), []int{2}
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{3}
 }
 
 type HostState int32
@@ -226,6 +320,8 @@ const (
 	HostState_HOST_STATE_CORDONED HostState = 2
 	// Stated to be switched off.
 	HostState_HOST_STATE_OFF HostState = 3
+	// Seen only in a watch.
+	HostState_HOST_STATE_RETIRED HostState = 4
 )
 
 // Enum value maps for HostState.
@@ -235,12 +331,14 @@ var (
 		1: "HOST_STATE_ACTIVE",
 		2: "HOST_STATE_CORDONED",
 		3: "HOST_STATE_OFF",
+		4: "HOST_STATE_RETIRED",
 	}
 	HostState_value = map[string]int32{
 		"HOST_STATE_UNSPECIFIED": 0,
 		"HOST_STATE_ACTIVE":      1,
 		"HOST_STATE_CORDONED":    2,
 		"HOST_STATE_OFF":         3,
+		"HOST_STATE_RETIRED":     4,
 	}
 )
 
@@ -255,11 +353,11 @@ func (x HostState) String() string {
 }
 
 func (HostState) Descriptor() protoreflect.EnumDescriptor {
-	return file_perch_v1_types_proto_enumTypes[3].Descriptor()
+	return file_perch_v1_types_proto_enumTypes[4].Descriptor()
 }
 
 func (HostState) Type() protoreflect.EnumType {
-	return &file_perch_v1_types_proto_enumTypes[3]
+	return &file_perch_v1_types_proto_enumTypes[4]
 }
 
 func (x HostState) Number() protoreflect.EnumNumber {
@@ -268,7 +366,7 @@ func (x HostState) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HostState.Descriptor instead.
 func (HostState) EnumDescriptor() ([]byte, []int) {
-	return file_perch_v1_types_proto_rawDescGZIP(), []int{3}
+	return file_perch_v1_types_proto_rawDescGZIP(), []int{4}
 }
 
 // The end of a write. A malformed request is an RPC error instead.
@@ -279,7 +377,9 @@ type Result struct {
 	// An explanation for people.
 	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	// The store's revision when the write took effect.
-	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Of an abort or a loss.
+	Cause         Cause `protobuf:"varint,20,opt,name=cause,proto3,enum=perch.v1.Cause" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +440,13 @@ func (x *Result) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Result) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
 }
 
 // The detail of the UNAVAILABLE error from a replica that does not lead. The
@@ -411,7 +518,9 @@ type Task struct {
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Kind  string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Set while the task is moving.
-	Move          *OpenMove `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
+	Move *OpenMove `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
+	// Its present name, if it has one.
+	Name          string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,6 +611,13 @@ func (x *Task) GetMove() *OpenMove {
 	return nil
 }
 
+func (x *Task) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type OpenMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revision at which the move began.
@@ -510,7 +626,7 @@ type OpenMove struct {
 	// Host names.
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To   string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	// How long the answering replica has known of the move.
+	// How long it has been open while the store had a leader, up to 1 s less. It never falls.
 	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -588,9 +704,19 @@ type Host struct {
 	Locator     string                 `protobuf:"bytes,3,opt,name=locator,proto3" json:"locator,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	State       HostState              `protobuf:"varint,5,opt,name=state,proto3,enum=perch.v1.HostState" json:"state,omitempty"`
-	// How many tasks are mapped to it.
-	Tasks         uint32   `protobuf:"varint,6,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	Kinds         []string `protobuf:"bytes,7,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// How many tasks are mapped to it or moving to it.
+	Tasks uint32   `protobuf:"varint,6,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Kinds []string `protobuf:"bytes,7,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// It has stopped answering the store's datagrams. It keeps its tasks and is given no more.
+	Unreachable bool `protobuf:"varint,8,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// The store's number for the host, which no other ever has.
+	Id uint32 `protobuf:"varint,9,opt,name=id,proto3" json:"id,omitempty"`
+	// Of its tasks, those that are moving to it. They may already run there.
+	Incoming uint32 `protobuf:"varint,20,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	// It may be switched off: a drain has emptied it, and it has been cordoned ever since.
+	Safe bool `protobuf:"varint,21,opt,name=safe,proto3" json:"safe,omitempty"`
+	// The reasons for which it is cordoned. That of a cordon which gave none is empty.
+	Cordons       []string `protobuf:"bytes,22,rep,name=cordons,proto3" json:"cordons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,19 +800,55 @@ func (x *Host) GetKinds() []string {
 	return nil
 }
 
+func (x *Host) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
+}
+
+func (x *Host) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Host) GetIncoming() uint32 {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
+}
+
+func (x *Host) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
+}
+
+func (x *Host) GetCordons() []string {
+	if x != nil {
+		return x.Cordons
+	}
+	return nil
+}
+
 var File_perch_v1_types_proto protoreflect.FileDescriptor
 
 const file_perch_v1_types_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/types.proto\x12\bperch.v1\"\x93\x01\n" +
+	"\x14perch/v1/types.proto\x12\bperch.v1\"\xba\x01\n" +
 	"\x06Result\x12+\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x11.perch.v1.OutcomeR\aoutcome\x12(\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x10.perch.v1.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x04R\brevision\"7\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12%\n" +
+	"\x05cause\x18\x14 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\"7\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xe5\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x01\n" +
 	"\x04Task\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x12\n" +
@@ -695,13 +857,14 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12&\n" +
-	"\x04move\x18\b \x01(\v2\x12.perch.v1.OpenMoveR\x04move\"o\n" +
+	"\x04move\x18\b \x01(\v2\x12.perch.v1.OpenMoveR\x04move\x12\x12\n" +
+	"\x04name\x18\t \x01(\tR\x04name\"o\n" +
 	"\bOpenMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xc1\x01\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xbd\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -709,14 +872,19 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12)\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x13.perch.v1.HostStateR\x05state\x12\x14\n" +
 	"\x05tasks\x18\x06 \x01(\rR\x05tasks\x12\x14\n" +
-	"\x05kinds\x18\a \x03(\tR\x05kinds*\x8a\x01\n" +
+	"\x05kinds\x18\a \x03(\tR\x05kinds\x12 \n" +
+	"\vunreachable\x18\b \x01(\bR\vunreachable\x12\x0e\n" +
+	"\x02id\x18\t \x01(\rR\x02id\x12\x1a\n" +
+	"\bincoming\x18\x14 \x01(\rR\bincoming\x12\x12\n" +
+	"\x04safe\x18\x15 \x01(\bR\x04safe\x12\x18\n" +
+	"\acordons\x18\x16 \x03(\tR\acordons*\x8a\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +
 	"\x0fOUTCOME_ABORTED\x10\x02\x12\x10\n" +
 	"\fOUTCOME_LOST\x10\x03\x12\x13\n" +
 	"\x0fOUTCOME_REFUSED\x10\x04\x12\x13\n" +
-	"\x0fOUTCOME_UNKNOWN\x10\x05*\xd8\x01\n" +
+	"\x0fOUTCOME_UNKNOWN\x10\x05*\x85\x02\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_NO_MAJORITY\x10\x01\x12\x15\n" +
@@ -726,18 +894,37 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\rREASON_MOVING\x10\x05\x12\x14\n" +
 	"\x10REASON_NO_TARGET\x10\x06\x12\x16\n" +
 	"\x12REASON_WRONG_STATE\x10\a\x12\x13\n" +
-	"\x0fREASON_CONFLICT\x10\b*\x83\x01\n" +
+	"\x0fREASON_CONFLICT\x10\b\x12\x14\n" +
+	"\x10REASON_FORGOTTEN\x10\t\x12\x15\n" +
+	"\x11REASON_STALE_TERM\x10\n" +
+	"*\xc2\x02\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fCAUSE_CANCELLED\x10\x01\x12\x17\n" +
+	"\x13CAUSE_SOURCE_SILENT\x10\x02\x12\x13\n" +
+	"\x0fCAUSE_NO_ROUTER\x10\x03\x12\x13\n" +
+	"\x0fCAUSE_HOST_GONE\x10\x04\x12\x19\n" +
+	"\x15CAUSE_AGENT_RESTARTED\x10\x05\x12\x17\n" +
+	"\x13CAUSE_TARGET_SILENT\x10\x06\x12\x15\n" +
+	"\x11CAUSE_TARGET_SLOW\x10\a\x12\x18\n" +
+	"\x14CAUSE_PREPARE_FAILED\x10\b\x12\x18\n" +
+	"\x14CAUSE_RESTORE_FAILED\x10\t\x12\x17\n" +
+	"\x13CAUSE_RESUME_FAILED\x10\n" +
+	"\x12\x1b\n" +
+	"\x17CAUSE_CHECKPOINT_FAILED\x10\v\x12\x15\n" +
+	"\x11CAUSE_TASK_FAILED\x10\f*\x83\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11TASK_STATE_MOVING\x10\x02\x12\x13\n" +
 	"\x0fTASK_STATE_LOST\x10\x03\x12\x16\n" +
-	"\x12TASK_STATE_DELETED\x10\x04*k\n" +
+	"\x12TASK_STATE_DELETED\x10\x04*\x83\x01\n" +
 	"\tHostState\x12\x1a\n" +
 	"\x16HOST_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11HOST_STATE_ACTIVE\x10\x01\x12\x17\n" +
 	"\x13HOST_STATE_CORDONED\x10\x02\x12\x12\n" +
-	"\x0eHOST_STATE_OFF\x10\x03B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x0eHOST_STATE_OFF\x10\x03\x12\x16\n" +
+	"\x12HOST_STATE_RETIRED\x10\x04B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_types_proto_rawDescOnce sync.Once
@@ -751,30 +938,32 @@ func file_perch_v1_types_proto_rawDescGZIP() []byte {
 	return file_perch_v1_types_proto_rawDescData
 }
 
-var file_perch_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_perch_v1_types_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_perch_v1_types_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_perch_v1_types_proto_goTypes = []any{
 	(Outcome)(0),      // 0: perch.v1.Outcome
 	(Reason)(0),       // 1: perch.v1.Reason
-	(TaskState)(0),    // 2: perch.v1.TaskState
-	(HostState)(0),    // 3: perch.v1.HostState
-	(*Result)(nil),    // 4: perch.v1.Result
-	(*NotLeader)(nil), // 5: perch.v1.NotLeader
-	(*Task)(nil),      // 6: perch.v1.Task
-	(*OpenMove)(nil),  // 7: perch.v1.OpenMove
-	(*Host)(nil),      // 8: perch.v1.Host
+	(Cause)(0),        // 2: perch.v1.Cause
+	(TaskState)(0),    // 3: perch.v1.TaskState
+	(HostState)(0),    // 4: perch.v1.HostState
+	(*Result)(nil),    // 5: perch.v1.Result
+	(*NotLeader)(nil), // 6: perch.v1.NotLeader
+	(*Task)(nil),      // 7: perch.v1.Task
+	(*OpenMove)(nil),  // 8: perch.v1.OpenMove
+	(*Host)(nil),      // 9: perch.v1.Host
 }
 var file_perch_v1_types_proto_depIdxs = []int32{
 	0, // 0: perch.v1.Result.outcome:type_name -> perch.v1.Outcome
 	1, // 1: perch.v1.Result.reason:type_name -> perch.v1.Reason
-	2, // 2: perch.v1.Task.state:type_name -> perch.v1.TaskState
-	7, // 3: perch.v1.Task.move:type_name -> perch.v1.OpenMove
-	3, // 4: perch.v1.Host.state:type_name -> perch.v1.HostState
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2, // 2: perch.v1.Result.cause:type_name -> perch.v1.Cause
+	3, // 3: perch.v1.Task.state:type_name -> perch.v1.TaskState
+	8, // 4: perch.v1.Task.move:type_name -> perch.v1.OpenMove
+	4, // 5: perch.v1.Host.state:type_name -> perch.v1.HostState
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_types_proto_init() }
@@ -787,7 +976,7 @@ func file_perch_v1_types_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_types_proto_rawDesc), len(file_perch_v1_types_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -6,15 +6,14 @@ import (
 
 	"perch.example/perch/harness/bench"
 	"perch.example/perch/internal/cli"
-	"perch.example/perch/internal/cni"
+	"perch.example/perch/internal/task/cni"
 )
 
 func main() {
-	// The harness's commands are added here, so that no product package imports it.
-	bench.RunChild()
 	if cni.Called() {
 		cni.Main()
 		return
 	}
+	// The harness's commands are added here, so that no product package imports it.
 	os.Exit(cli.Main(bench.Command(), bench.DemoCommand()))
 }

@@ -1,109 +1,70 @@
-// Tcprepair is an echo server that takes its established TCP connections to another machine, and the move
-// program that carries it. It shows the least that a runtime must do. On each machine:
+// Tcprepair is an echo server that takes its TCP connections to another machine, and the mover that carries it.
+// It shows the least that a runtime must do. On each machine:
 //
-//	perch host --namespaces --move-program tcprepair ...
+//	tcprepair mover /run/tcprepair.sock &
+//	perch host --namespaces --mover /run/tcprepair.sock ...
 //
 // and on one of them:
 //
 //	perch run -- tcprepair serve
 //
-// To restore a server it calls `perch run`, so the agents need perch on their PATH and PERCH_CLUSTER set.
+// It is also a move program, for `perch host --move-program tcprepair`. That is slower, since the new server and its
+// namespace are then made while the task is frozen.
+//
+// To start a server it calls `perch run`, so it needs perch on its PATH and PERCH_CLUSTER set.
 package main
 
 import (
-	"bufio"
+	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"os"
-	"os/exec"
-	"runtime"
+	"os/signal"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"perch.example/perch/addr"
+	"perch.example/perch/mover"
 )
 
-// control is an abstract socket, which belongs to the server's namespace and so to one copy of it.
-const control = "@tcprepair"
-
-const done = "ok\n"
-
 func main() {
-	err := errors.New("usage: tcprepair serve|checkpoint|restore|resume|discard")
-	if len(os.Args) == 2 {
-		switch verb := os.Args[1]; verb {
-		case "serve":
-			err = serve(nil)
-		case "serve-restored":
-			err = serve(os.Stdin)
-		case "checkpoint", "resume":
-			err = tell(verb)
-		case "restore":
-			err = restore()
-		case "discard":
-			err = nil // `perch run` stops a program whose device has been removed
-		}
-	}
-	if err != nil {
+	if err := run(os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, "tcprepair:", err)
 		os.Exit(1)
 	}
 }
 
-// tell passes a verb to the server, and prints what follows its "ok".
-func tell(verb string) error {
-	namespace, err := os.Open(os.Getenv("PERCH_NETNS"))
-	if err != nil {
+func run(args []string) error {
+	if len(args) == 1 && (args[0] == "serve" || args[0] == "standby") {
+		return serve(args[0] == "serve")
+	}
+	// A step that is told to stop finishes instead, which takes a moment.
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM, syscall.SIGINT)
+	defer stop()
+	if len(args) == 2 && args[0] == "mover" {
+		l, err := mover.Listen(args[1])
+		if err == nil {
+			mover.Serve(ctx, l, carrier{})
+		}
 		return err
 	}
-	runtime.LockOSThread()
-	if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET); err != nil {
-		return err
+	errUsage := errors.New("usage: tcprepair serve | mover SOCKET | checkpoint | restore | resume | discard")
+	id, err := addr.ParseID(os.Getenv("PERCH_ADDRESS"))
+	if len(args) != 1 || err != nil {
+		return errUsage
 	}
-	conn, err := net.Dial("unix", control)
-	if err != nil {
-		return err
+	t := mover.Task{ID: id, Dir: os.Getenv("PERCH_NAMESPACE_DIR"), Namespace: os.Getenv("PERCH_NETNS")}
+	switch args[0] {
+	case "checkpoint":
+		return carrier{}.Checkpoint(ctx, t, os.Stdout)
+	case "restore":
+		if t.Namespace, err = standBy(t); err != nil {
+			return err
+		}
+		return carrier{}.Restore(ctx, t, os.Stdin)
+	case "resume":
+		return carrier{}.Resume(ctx, t)
+	case "discard":
+		return carrier{}.Discard(ctx, t)
 	}
-	if _, err := fmt.Fprintln(conn, verb); err != nil {
-		return err
-	}
-	reply := bufio.NewReader(conn)
-	if err := expectDone(reply); err != nil {
-		return err
-	}
-	_, err = io.Copy(os.Stdout, reply)
-	return err
-}
-
-func expectDone(r *bufio.Reader) error {
-	if line, _ := r.ReadString('\n'); line != done {
-		return fmt.Errorf("the server said %q", line)
-	}
-	return nil
-}
-
-// restore starts a server from the checkpoint on standard input, and leaves it running.
-func restore() error {
-	self, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	// The agent waits for this program's own input and output to close, so the server gets others.
-	server := exec.Command("perch", "run", "--address", os.Getenv("PERCH_ADDRESS"), "--", self, "serve-restored")
-	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
-	input, err := server.StdinPipe()
-	if err != nil {
-		return err
-	}
-	output, err := server.StdoutPipe()
-	if err != nil {
-		return err
-	}
-	server.Stderr = server.Stdout
-	if err := server.Start(); err != nil {
-		return err
-	}
-	_, err = io.Copy(input, os.Stdin)
-	return errors.Join(err, input.Close(), expectDone(bufio.NewReader(output)))
+	return errUsage
 }

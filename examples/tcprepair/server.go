@@ -9,9 +9,10 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync"
 	"time"
+
+	"perch.example/perch/mover/tcprepair"
 )
 
 const port = 7
@@ -38,11 +39,12 @@ type session struct {
 
 // savedSession is a session in a checkpoint.
 type savedSession struct {
-	Socket  socketState
+	Socket  tcprepair.Socket
 	Pending []byte
 }
 
-func serve(checkpoint io.Reader) error {
+// serve waits to be restored and resumed, unless it is to run at once.
+func serve(now bool) error {
 	s := &server{sessions: map[*session]bool{}, paused: true}
 	commands, err := net.Listen("unix", control)
 	if err != nil {
@@ -56,40 +58,42 @@ func serve(checkpoint io.Reader) error {
 		return err
 	}
 	s.listener = listener.(*net.TCPListener)
-	if checkpoint == nil {
-		err = s.resume()
-	} else {
-		err = s.restore(checkpoint)
+	if now {
+		s.resume()
 	}
-	if err != nil {
-		return err
-	}
-	fmt.Print(done)
+	fmt.Printf("%s /proc/%d/ns/net\n", done, os.Getpid())
 	for {
 		conn, err := commands.Accept()
 		if err != nil {
 			return err
 		}
-		s.obey(conn)
-		_ = conn.Close()
+		exit := s.obey(conn)
+		if _ = conn.Close(); exit {
+			return nil
+		}
 	}
 }
 
-func (s *server) obey(conn net.Conn) {
+func (s *server) obey(conn net.Conn) (exit bool) {
 	var saved []savedSession
-	verb, err := bufio.NewReader(conn).ReadString('\n')
+	input := bufio.NewReader(conn)
+	verb, err := input.ReadString('\n')
 	switch verb {
 	case "checkpoint\n":
 		saved, err = s.checkpoint()
+	case "restore\n":
+		err = s.restore(input)
 	case "resume\n":
-		err = s.resume()
+		s.resume()
 	}
 	if err != nil {
 		fmt.Fprintf(conn, "%q\n", err)
-		return
+		return false
 	}
-	fmt.Fprint(conn, done)
-	_ = gob.NewEncoder(conn).Encode(saved) // a checkpoint that is cut short fails to restore
+	if fmt.Fprintln(conn, done); verb == "checkpoint\n" {
+		_ = gob.NewEncoder(conn).Encode(saved) // a checkpoint that is cut short fails to restore
+	}
+	return verb == "exit\n"
 }
 
 func (s *server) accept() {
@@ -133,8 +137,7 @@ func (s *server) echo(c *session) {
 // checkpoint leaves the server paused, even if it fails. The agent then calls resume or discard.
 func (s *server) checkpoint() (saved []savedSession, err error) {
 	s.paused = true
-	// No packet arrives now, so a moment empties the listener's queue for good.
-	_ = s.listener.SetDeadline(time.Now().Add(2 * time.Millisecond))
+	_ = s.listener.SetDeadline(longAgo) // the agents carry what waits there
 	s.accepting.Wait()
 	s.mu.Lock()
 	for c := range s.sessions {
@@ -158,31 +161,51 @@ func (s *server) restore(checkpoint io.Reader) error {
 		return fmt.Errorf("read the checkpoint: %w", err)
 	}
 	for _, old := range saved {
-		conn, unsent, err := rebuild(old.Socket)
+		conn, err := rebuild(old.Socket)
 		if err != nil {
 			return fmt.Errorf("connection from %v: %w", old.Socket.Remote, err)
 		}
-		// To an echo server, whatever it has not sent yet is all one.
-		s.sessions[&session{conn, slices.Concat(unsent, old.Pending, old.Socket.Unread)}] = true
+		s.sessions[&session{conn, old.Pending}] = true
 	}
 	return nil
 }
 
 // resume may be repeated: an agent that restarts calls it for every task.
-func (s *server) resume() (err error) {
+func (s *server) resume() {
 	if !s.paused {
-		return nil
+		return
 	}
 	s.paused = false
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := range s.sessions {
 		_ = c.conn.SetDeadline(never)
-		sent, failed := reopen(c.conn, c.pending)
-		c.pending, err = c.pending[sent:], errors.Join(err, failed)
 		s.running.Go(func() { s.echo(c) })
 	}
 	_ = s.listener.SetDeadline(never)
 	s.accepting.Go(s.accept)
-	return err
+}
+
+func dump(conn *net.TCPConn) (socket tcprepair.Socket, err error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return socket, err
+	}
+	var failed error
+	err = raw.Control(func(fd uintptr) { socket, failed = tcprepair.Dump(int(fd)) })
+	return socket, errors.Join(err, failed)
+}
+
+func rebuild(socket tcprepair.Socket) (*net.TCPConn, error) {
+	fd, err := socket.Restore()
+	if err != nil {
+		return nil, err
+	}
+	file := os.NewFile(uintptr(fd), "tcp")
+	defer func() { _ = file.Close() }()
+	conn, err := net.FileConn(file)
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.TCPConn), nil
 }

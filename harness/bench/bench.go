@@ -1,6 +1,3 @@
-// Package bench owns the coordinator of a run: it starts a real cluster, plays a scenario's events as a
-// scheduler and as the faults would, gathers the history and has it judged. It also owns the bench and
-// demo commands. No product package imports it.
 package bench
 
 import (
@@ -14,15 +11,12 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
+	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
-
-// RunChild runs this program as one of a run's processes and exits, if it was started as one. Otherwise it
-// returns. A program that calls Run must call it first in main or TestMain.
-func RunChild() { machine.RunChild() }
 
 // Options are the choices that a scenario leaves open. The zero value runs quietly on this machine.
 type Options struct {
@@ -49,9 +43,12 @@ type Options struct {
 // Report is the judge's report, and what only the coordinator knows.
 type Report struct {
 	*judge.Report
-	Setup    []Step    `json:"setup,omitempty"`
-	Crowding *Crowding `json:"crowding,omitempty"`
-	Queues   *Queues   `json:"queues,omitempty"`
+	Setup []Step `json:"setup,omitempty"`
+	// Nice is the priority of the nodes' threads: the package's where every machine allowed that.
+	Nice      int        `json:"nice"`
+	Crowding  *Crowding  `json:"crowding,omitempty"`
+	Queues    *Queues    `json:"queues,omitempty"`
+	HostDrops node.Drops `json:"host_drops,omitempty"`
 	// SlowestHostRestart is in seconds, from a killed host's new start until it had registered.
 	SlowestHostRestart float64       `json:"slowest_host_restart_s,omitempty"`
 	Samples            []Sample      `json:"samples,omitempty"`
@@ -81,10 +78,10 @@ type coordinator struct {
 }
 
 // Run plays a scenario. An error means that it could not; whether the promises held is in the report.
-// However it ends, no process is left.
+// However it ends, no process is left. The nodes are this program, which must have Command among its own.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Report, error) {
 	c := &coordinator{options: options, plan: scenario.NewPlan(s)}
-	c.layout = &layout.Layout{Fleet: s.Fleet, Spares: s.Spares(), Dedicated: options.Dedicated}
+	c.layout = &layout.Layout{Fleet: s.Fleet, Spares: s.Spares(), TCP: s.Traffic.Transport == scenario.TCP, Dedicated: options.Dedicated}
 	c.ledger = newLedger(s.Fleet)
 	ctx, c.fail = context.WithCancelCause(ctx)
 	defer c.fail(nil)
@@ -117,7 +114,8 @@ func (c *coordinator) record(ctx context.Context) (run *history.Run, err error) 
 		err = errors.Join(err, c.fleet.close())
 	}()
 	go func() { c.fail(c.fleet.watch(ctx)) }()
-	setup := machine.Setup{Scenario: c.plan.Scenario, Profile: c.options.Profiles != "", Batch: c.batch()}
+	setup := machine.Setup{Scenario: c.plan.Scenario, Profile: c.options.Profiles != ""}
+	setup.Batch, setup.Round = c.crowding()
 	if c.store, err = c.fleet.prepare(ctx, setup); err != nil {
 		return nil, err
 	}

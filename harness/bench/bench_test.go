@@ -10,10 +10,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/harness/faultnet"
 	"perch.example/perch/harness/history"
@@ -24,7 +28,6 @@ import (
 const commandEnv = "PERCH_BENCH_TEST"
 
 func TestMain(m *testing.M) {
-	RunChild()
 	if os.Getenv(commandEnv) != "" {
 		os.Exit(cli.Main(Command(), DemoCommand()))
 	}
@@ -93,22 +96,36 @@ func (p *perch) descendants() map[int][]string {
 		var pid int
 		_, _ = fmt.Sscanf(path, "/proc/%d/", &pid)
 		if env, _ := os.ReadFile(filepath.Join(filepath.Dir(path), "environ")); bytes.Contains(env, []byte(commandEnv+"="+p.tmp+"\x00")) {
-			found[pid] = strings.Split(strings.TrimSuffix(string(args), "\x00"), "\x00")[1:]
+			found[pid] = strings.Split(strings.TrimSuffix(string(args), "\x00"), "\x00")[2:]
 		}
 	}
 	return found
 }
 
-// process returns the pid and the other arguments of the descendant with this title.
-func (p *perch) process(title string) (int, []string) {
+// process returns the pid of the descendant with this title.
+func (p *perch) process(title string) int {
 	p.Helper()
 	for pid, args := range p.descendants() {
-		if args[0] == title {
-			return pid, args[1:]
+		if slices.Contains(args, title) {
+			return pid
 		}
 	}
 	p.Fatalf("no process is called %s", title)
-	return 0, nil
+	return 0
+}
+
+// memoryDir returns the directory of the run's journals, which need not be under TMPDIR.
+func (p *perch) memoryDir() string {
+	p.Helper()
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", p.process("replica-0")))
+	must(p.T, err)
+	for field := range strings.FieldsSeq(string(maps)) {
+		if strings.HasSuffix(field, ".journal") {
+			return filepath.Dir(filepath.Dir(field))
+		}
+	}
+	p.Fatal("the replica has no journal")
+	return ""
 }
 
 func (p *perch) leavesNothing(dirs ...string) {
@@ -133,6 +150,11 @@ func bench(t *testing.T, code int, args ...string) *Report {
 	p := start(t, append([]string{"bench", "--report", path}, args...)...)
 	p.exits(code)
 	p.leavesNothing()
+	return readReport(t, path)
+}
+
+func readReport(t *testing.T, path string) *Report {
+	t.Helper()
 	text, err := os.ReadFile(path)
 	must(t, err)
 	var r Report
@@ -248,7 +270,7 @@ func TestNoEventsMovesNothing(t *testing.T) {
 
 func TestBatchingIsReportedAndCountsAsDelay(t *testing.T) {
 	r := bench(t, 0, variant(t, "hosts: 4", "hosts: 4, processes: 2"), "--batch", "8ms")
-	if r.Crowding == nil || *r.Crowding != (Crowding{8}) || r.Stall.P50 < 4 {
+	if r.Crowding == nil || *r.Crowding != (Crowding{BatchMs: 8}) || r.Stall.P50 < 4 {
 		t.Errorf("the report has %+v, and a median stall of %v ms", r.Crowding, r.Stall.P50)
 	}
 }
@@ -256,7 +278,7 @@ func TestBatchingIsReportedAndCountsAsDelay(t *testing.T) {
 func TestBrokenPromiseExitsOne(t *testing.T) {
 	// Nothing can move to a rack that is dead, and no majority is lost to excuse that.
 	path := variant(t, "2s", "6s", "events:", "events:\n  - {at: 0s, kill: {nodes: \"rack:0\"}}")
-	if r := bench(t, 1, path); r.OK || r.Violations.Unfinished != 20 {
+	if r := bench(t, 1, path); r.OK || r.Violations.Unfinished != 20+1 { // the moves, and the drain
 		t.Errorf("ok is %v, with %+v", r.OK, r.Violations)
 	}
 }
@@ -299,10 +321,10 @@ func TestSignalsLeaveNothingBehind(t *testing.T) {
 			if n := len(p.descendants()); n != 7 {
 				t.Errorf("%d processes, want six nodes and the janitor", n)
 			}
-			_, dirs := p.process("janitor")
+			memory := p.memoryDir()
 			must(t, p.cmd.Process.Signal(signal))
 			p.exits(code)
-			p.leavesNothing(dirs...)
+			p.leavesNothing(memory)
 		})
 	}
 }
@@ -317,7 +339,7 @@ func TestInterruptDuringSetUpLeavesNothingBehind(t *testing.T) {
 
 func TestNodeThatDiesByItselfEndsTheRun(t *testing.T) {
 	p := startLong(t)
-	pid, _ := p.process("router-0")
+	pid := p.process("router-0")
 	must(t, syscall.Kill(pid, syscall.SIGKILL))
 	if out := p.exits(2); !strings.Contains(out, "router 0 ended by itself") {
 		t.Errorf("the error does not name the router:\n%s", out)
@@ -373,5 +395,57 @@ func TestWorkersPlayOneScenario(t *testing.T) {
 		must(t, w.cmd.Process.Signal(syscall.SIGTERM))
 		w.exits(0)
 		w.leavesNothing()
+	}
+}
+
+func TestTheJanitorRemovesOnlyWhatItMade(t *testing.T) {
+	parent := t.TempDir()
+	precious := filepath.Join(parent, "perch-bench-precious")
+	must(t, os.Mkdir(precious, 0o700))
+	t.Setenv("PERCH_BENCH_JANITOR", "1") // once enough to make any command remove its arguments
+	start(t, "version", precious).exits(2)
+	start(t, "bench", "janitor", parent, precious).exits(0)
+	if left, _ := filepath.Glob(filepath.Join(parent, "*")); !slices.Equal(left, []string{precious}) {
+		t.Errorf("the directory holds %q", left)
+	}
+}
+
+func TestHogsRunAtOrdinaryPriorityAndNodesAtTheReportedOne(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "report.json")
+	p := start(t, "bench", "--report", path, variant(t, "2s", "4s", "events:", "events:\n  - {at: 0s, hog: {loops: 2}}"))
+	p.await("drained")
+	nices := func(pid int) (all []int) {
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		must(t, err)
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			attr, err := unix.SchedGetAttr(id, 0)
+			must(t, err)
+			all = append(all, int(attr.Nice))
+		}
+		return slices.Compact(all)
+	}
+	hog, host := nices(p.process("hog")), nices(p.process("host-0"))
+	p.exits(0)
+	p.leavesNothing()
+	if r := readReport(t, path); !slices.Equal(hog, nices(os.Getpid())) || !slices.Equal(host, []int{r.Nice}) {
+		t.Errorf("the loops had nice %v and a host %v; the report says %d", hog, host, r.Nice)
+	}
+}
+
+func TestRealSocketsAreCarried(t *testing.T) {
+	if os.Geteuid() != 0 {
+		if out := start(t, "bench", "testdata/tcp.yaml").exits(2); !strings.Contains(out, "needs root") {
+			t.Errorf("the error does not say what is missing:\n%s", out)
+		}
+		t.Skip("network namespaces need root")
+	}
+	r := bench(t, 0, "testdata/tcp.yaml")
+	// The kill may catch a task in mid-move, which is then rightly lost.
+	if r.Moves.Committed == 0 || r.Moves.Asked < 12+3 || r.Freeze.N == 0 || r.StallByGroup["new"].N == 0 || r.Streams.Opened < 500 || r.CPU.Tasks == 0 {
+		t.Errorf("%+v, with %d freezes, %+v and %+v", r.Moves, r.Freeze.N, r.Streams, r.CPU)
+	}
+	if r.Streams.Excused == 0 || r.Messages.Echoed == r.Messages.Scheduled {
+		t.Errorf("the tasks of a killed host lived on: %+v, %+v", r.Streams, r.Messages)
 	}
 }

@@ -8,11 +8,14 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/harness/bench/machine"
+	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/judge"
 	"perch.example/perch/harness/plot"
 	"perch.example/perch/harness/poller"
@@ -94,6 +97,12 @@ func (o *outputs) write(out io.Writer, r *Report) error {
 			return err
 		}
 	}
+	if r.Setup != nil && r.Nice != node.Nice {
+		_, _ = fmt.Fprintf(out, "the nodes ran at nice %d, and not at the package's %d\n", r.Nice, node.Nice)
+	}
+	if len(r.HostDrops) > 0 {
+		_, _ = fmt.Fprintf(out, "hosts dropped %s\n", strings.TrimPrefix(fmt.Sprint(r.HostDrops), "map"))
+	}
 	if err := r.WriteSummary(out); err != nil || r.OK {
 		return err
 	}
@@ -166,6 +175,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 	flags.DurationVar(&batch, "batch", 0, "wake each host process at most this often (default: 0 unless the machine is crowded)")
 	flags.BoolVarP(&quiet, "quiet", "q", false, "print the summary only")
 	cmd.AddCommand(judgeCommand(), workerCommand(), keyCommand())
+	cmd.AddCommand(machine.ChildCommands()...)
 	return cmd
 }
 

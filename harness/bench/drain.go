@@ -9,7 +9,7 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
 
 // drainer follows one drain. The client reports its events one at a time.
@@ -20,7 +20,6 @@ type drainer struct {
 	started map[addr.ID]bool
 	seen    map[begun]bool // a drain that is asked for again may repeat events
 	ended   map[ending]bool
-	struck  map[int]bool
 	moved   int
 }
 
@@ -41,9 +40,8 @@ func (p *player) drain() {
 	first, end := p.plan.Fleet.RackHosts(p.Drain.Rack)
 	p.say("drain rack %d (%s)", p.Drain.Rack, count(end-first, "host"))
 	d := &drainer{
-		player: p, record: history.Drain{Rack: p.Drain.Rack, Asked: history.Now(), Safe: map[int]history.Time{}},
+		player: p, record: history.Drain{Rack: p.Drain.Rack, Asked: history.Now(), Ended: map[int]history.Time{}, Safe: map[int]history.Time{}},
 		open: map[addr.ID]int{}, started: map[addr.ID]bool{}, seen: map[begun]bool{}, ended: map[ending]bool{},
-		struck: map[int]bool{},
 	}
 	request := client.DrainRequest{Rack: layout.RackName(p.Drain.Rack), ExcludeRacks: p.closedRacks(), Over: p.Drain.Over}
 	for {
@@ -116,12 +114,12 @@ func (d *drainer) begin(id addr.ID, move addr.Revision, from, to string, now his
 // done strikes a host, and ends the drain's time with the last one.
 func (d *drainer) done(host int, now history.Time) {
 	first, end := d.plan.Fleet.RackHosts(d.Drain.Rack)
-	if host < first || host >= end || d.struck[host] {
+	if host < first || host >= end || d.record.Ended[host] != 0 {
 		return
 	}
-	d.struck[host] = true
+	d.record.Ended[host] = now
 	d.strike(host, d.Drain.Then)
-	if len(d.struck) < end-first {
+	if len(d.record.Ended) < end-first {
 		return
 	}
 	d.record.Done = now

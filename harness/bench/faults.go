@@ -14,7 +14,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
 
 // findLeader returns the replica that leads or, if none does within the client's patience, the last that did.
@@ -84,6 +84,12 @@ func (p *player) pause() {
 	}
 }
 
+func (p *player) hog() {
+	span := min(p.Hog.For, p.plan.Duration-p.At)
+	p.say("run %s for %v on each machine that has hosts", count(p.Hog.Loops, "busy loop"), span)
+	p.check(p.fleet.all(p.faults, "Hog", scenario.Hog{Loops: p.Hog.Loops, For: span}))
+}
+
 func (p *player) cut() {
 	cut, from := &machine.Cut{ID: p.index, OneWay: p.Cut.OneWay}, "everything else"
 	if p.Cut.From == nil {
@@ -115,7 +121,7 @@ func (p *player) strike(host int, then scenario.Strike) {
 	nodes := []scenario.Node{layout.Host(host)}
 	p.work.Go(func() {
 		before := p.ledger.saw(0)
-		healed := p.ledger.fault(history.Fault{Kind: history.Kill, Nodes: nodes})
+		healed := p.ledger.fault(history.Fault{Kind: history.Strike, Nodes: nodes})
 		if !p.check(p.fleet.kill(p.faults, nodes, then != scenario.ThenReuse)) || then != scenario.ThenReuse {
 			return
 		}
@@ -141,7 +147,7 @@ func (p *player) refill(name string, after addr.Revision) {
 		if err := p.store.Uncordon(p.calls, client.CordonRequest{Hosts: []string{name}}); err != nil {
 			return err
 		}
-		_, err := p.create(p.calls, group)
+		_, err := p.add(group)
 		return err
 	}
 	for delay := firstRetry; ; delay = min(2*delay, longestRetry) {

@@ -13,12 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
+	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
 )
@@ -26,11 +25,15 @@ import (
 // gather completes run with the ledger, the store's last word, and all that the machines recorded.
 func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 	l := c.ledger
-	run.Moves, run.Drains, run.Faults, run.Deleted = l.moves, l.drains, l.faults, l.deleted
+	run.Moves, run.Drains, run.Faults, run.Created, run.Deleted = l.moves, l.drains, l.faults, l.created, l.deleted
+	run.Unconfirmed = int(l.unconfirmed.Load())
 	slices.SortStableFunc(run.Drains, func(a, b history.Drain) int { return int(a.Asked - b.Asked) })
 	run.Tasks = make([]addr.ID, c.plan.Fleet.Tasks)
 	for task := range run.Tasks {
 		run.Tasks[task] = layout.ID(task)
+	}
+	for _, host := range c.layout.All(scenario.Host) {
+		run.Hosts = append(run.Hosts, c.fleet.addresses.Locator(c.layout.Number(host)))
 	}
 	usages, err := ask[machine.Usage](ctx, c.fleet, "Measure", machine.None{})
 	if err != nil {
@@ -42,7 +45,7 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 			return err
 		}
 	}
-	if run.Table, err = c.readTable(ctx, run.Moves); err != nil {
+	if run.Table, err = c.readTable(ctx); err != nil {
 		c.say("the store cannot be read at the end: %v", err)
 	}
 	if c.report.Machines, run.ClockError, err = c.fleet.checkClocks(ctx); err != nil {
@@ -66,29 +69,14 @@ func (c *coordinator) gather(ctx context.Context, run *history.Run) error {
 	})
 }
 
-// readTable returns the store's mapping of every task that was asked to move.
-func (c *coordinator) readTable(ctx context.Context, moves []history.Move) ([]addr.Mapping, error) {
-	var ids []addr.ID
-	for _, m := range moves {
-		ids = append(ids, m.Task)
-	}
-	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	table := make([]addr.Mapping, len(ids))
-	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(64)
-	for i, id := range ids {
-		g.Go(func() error {
-			task, err := c.store.GetTask(ctx, id)
-			if table[i] = task.Mapping; client.ReasonOf(err) == client.NotFound {
-				table[i] = addr.Mapping{ID: id} // the judge decides whether it should be there
-				return nil
-			}
-			return err
-		})
-	}
-	if err := g.Wait(); err != nil {
-		return nil, err
+// readTable returns the store's mapping of every task.
+func (c *coordinator) readTable(ctx context.Context) ([]addr.Mapping, error) {
+	table := make([]addr.Mapping, 0, c.plan.Fleet.Tasks)
+	for m, err := range c.store.ListMappings(ctx, client.TaskFilter{}) {
+		if err != nil {
+			return nil, err
+		}
+		table = append(table, m)
 	}
 	return table, nil
 }
@@ -99,7 +87,9 @@ func (c *coordinator) usage(machines []machine.Usage) history.Usage {
 	roles, cached := map[scenario.Role]machine.RoleUsage{}, 0
 	var requests []uint64
 	var busiest float64
+	c.report.Nice = node.Nice
 	for _, m := range machines {
+		c.report.Nice = max(c.report.Nice, m.Nice)
 		for role, u := range m.Roles {
 			roles[role] = roles[role].Plus(u)
 		}
@@ -112,14 +102,15 @@ func (c *coordinator) usage(machines []machine.Usage) history.Usage {
 			busiest = max(busiest, peakPerSecond(packets))
 		}
 	}
-	store, routers, hosts := roles[scenario.Replica], roles[scenario.Router], roles[scenario.Host]
+	store, routers, hosts, tasks := roles[scenario.Replica], roles[scenario.Router], roles[scenario.Host], roles[scenario.Tasks]
+	c.report.HostDrops = hosts.Drops
 	c.report.Queues = queuesOf(store, routers, hosts)
 	c.report.SlowestHostRestart = hosts.Depths.Restart.Round(time.Millisecond).Seconds()
 	fleet := c.plan.Fleet
 	return history.Usage{
 		Processes:           c.layout.HostProcesses(),
 		CacheEntriesPerHost: (cached + fleet.Hosts/2) / fleet.Hosts,
-		Retransmitted:       hosts.Counters.Retransmitted,
+		Retransmitted:       hosts.Counters.Retransmitted + tasks.Counters.Retransmitted,
 		Load: history.Load{
 			StoreRequestsPerSecondPeak:        peakPerSecond(requests),
 			StoreBytesOut:                     store.Counters.BytesOut,
@@ -127,10 +118,15 @@ func (c *coordinator) usage(machines []machine.Usage) history.Usage {
 			BusiestRouterPacketsPerSecondPeak: busiest,
 			ControlBytesPerHostPerSecond:      round(float64(hosts.Counters.ControlBytes) / float64(fleet.Hosts) / c.plan.Duration.Seconds()),
 			DataPackets:                       hosts.Counters.DataPackets,
+			Echoes:                            hosts.Counters.Echoes,
+			Retries:                           hosts.Counters.Retries,
 			// A killed router takes its last counts with it, and hosts count only their own tasks' packets.
 			ViaRouter: max(routers.Counters.ViaRouter, hosts.Counters.ViaRouter),
 		},
-		CPU: history.CPU{Store: round(store.CPU.Seconds()), Routers: round(routers.CPU.Seconds()), Hosts: round(hosts.CPU.Seconds())},
+		CPU: history.CPU{
+			Store: round(store.CPU.Seconds()), Routers: round(routers.CPU.Seconds()), Hosts: round(hosts.CPU.Seconds()),
+			Tasks: round(tasks.CPU.Seconds()),
+		},
 		RSS: history.RSS{Store: mebibytes(store.PeakRSS), Router: mebibytes(routers.PeakRSS), HostProcess: mebibytes(hosts.PeakRSS)},
 	}
 }
@@ -170,7 +166,7 @@ func (c *coordinator) saveProfiles(ctx context.Context) error {
 // A kept history is historyVersion, the scenario and the run, each a gob.
 const (
 	historyFile    = "history.gob"
-	historyVersion = 1
+	historyVersion = 2
 )
 
 func saveHistory(dir string, s *scenario.Scenario, run *history.Run) error {

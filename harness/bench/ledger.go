@@ -2,6 +2,7 @@ package bench
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/bench/layout"
@@ -11,12 +12,14 @@ import (
 
 // ledger is what the scheduler has asked for and been told. It is safe for concurrent use.
 type ledger struct {
-	fleet scenario.Fleet
+	fleet       scenario.Fleet
+	unconfirmed atomic.Int64 // tasks whose creation had no answer
 
 	mu      sync.Mutex
 	moves   []history.Move
 	drains  []history.Drain
 	faults  []history.Fault
+	created []history.Creation
 	deleted []addr.ID
 	tasks   map[addr.ID]*taskState // only those that an event has touched
 	highest addr.Revision
@@ -136,6 +139,12 @@ func (l *ledger) fault(f history.Fault) (healed func()) {
 		defer l.mu.Unlock()
 		l.faults[index].Healed = history.Now()
 	}
+}
+
+func (l *ledger) added(c history.Creation) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.created = append(l.created, c)
 }
 
 func (l *ledger) drained(d history.Drain) {

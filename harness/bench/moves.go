@@ -12,7 +12,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
 
 // draws bounds the search for a free task.
@@ -216,11 +216,27 @@ func (p *player) churn(queue []addr.ID) {
 			if err != nil {
 				return
 			}
-			if created, err := p.create(p.calls, client.TaskGroup{Kind: load.KindName, Host: layout.Name(layout.Host(host))}); err == nil {
+			if created, err := p.add(client.TaskGroup{Kind: load.KindName, Host: layout.Name(layout.Host(host))}); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				queue = append(queue, created.First)
 			}
 		})
 	})
+}
+
+// add creates tasks on one host while the clock runs.
+func (p *player) add(group client.TaskGroup) (client.Created, error) {
+	asked := history.Now()
+	created, err := p.create(p.calls, group)
+	if client.OutcomeOf(err) == client.Unknown {
+		p.ledger.unconfirmed.Add(int64(max(group.Count, 1)))
+	}
+	if err != nil {
+		return created, err
+	}
+	for task := range created.Tasks() {
+		p.ledger.added(history.Creation{Task: task.ID, Host: layout.HostIndex(group.Host), Asked: asked})
+	}
+	return created, nil
 }

@@ -11,7 +11,7 @@ import (
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
 
 const (
@@ -38,7 +38,7 @@ type player struct {
 
 // play runs the clock, and returns when there is nothing left to wait for.
 func (c *coordinator) play(ctx context.Context) {
-	if c.report.Crowding != nil {
+	if c.report.Crowding != nil && c.report.Crowding.BatchMs > 0 {
 		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2)) // its idle threads would spin on the hosts' cores
 	}
 	end := c.start.Add(c.plan.Duration).Local()
@@ -84,6 +84,8 @@ func (p *player) prepare(firstSpare int) (play func()) {
 		return p.kill
 	case p.Pause != nil:
 		return p.pause
+	case p.Hog != nil:
+		return p.hog
 	default:
 		return p.cut
 	}

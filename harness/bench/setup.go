@@ -14,11 +14,12 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/host"
+	"perch.example/perch/internal/base/wait"
 )
 
-// A creation holds at most this many tasks and hosts.
-const tasksPerCreate, hostsPerCreate = 10_000, 1000
+// A creation holds at most this many tasks and groups.
+const tasksPerCreate, groupsPerCreate = 10_000, 1000
 
 // setUp brings the cluster from nothing to open streams and warm caches, and starts the clock.
 func (c *coordinator) setUp(ctx context.Context) error {
@@ -33,6 +34,7 @@ func (c *coordinator) setUp(ctx context.Context) error {
 	}{
 		{"replicas", "start " + count(f.StoreReplicas, "replica"), all("Launch", scenario.Replica)},
 		{"routers", "start " + count(f.Routers, "router"), all("Launch", scenario.Router)},
+		{"movers", "", all("Launch", scenario.Tasks)},
 		{"hosts", fmt.Sprintf("start %s in %s", count(c.layout.Count(scenario.Host), "host"), count(c.layout.HostProcesses(), "process")),
 			all("Launch", scenario.Host)},
 		{"tasks", "create " + count(f.Tasks, "task"), func(ctx context.Context) (err error) {
@@ -44,6 +46,7 @@ func (c *coordinator) setUp(ctx context.Context) error {
 		{"caches", "resolve " + count(c.plan.Traffic.PeersPerHost, "address") + " on each host", func(ctx context.Context) error {
 			return c.fleet.all(ctx, "WarmHosts", warmup)
 		}},
+		{"namespaces", "make a namespace for each task that has a stream", all("WarmTasks", machine.None{})},
 		{"streams", "open " + count(c.plan.Slots(), "stream"), all("Open", machine.None{})},
 		{"subscriptions", "wait for the hosts to subscribe", c.awaitSubscriptions},
 		{"prime", "", all("Prime", machine.None{})},
@@ -51,7 +54,13 @@ func (c *coordinator) setUp(ctx context.Context) error {
 	// The limit only turns a hang into an error, so it is far above what any step should take.
 	limit := time.Minute + time.Duration(f.Hosts)*20*time.Millisecond + time.Duration(f.Tasks)*100*time.Microsecond +
 		time.Duration(c.plan.Slots())*time.Millisecond + 100*(c.plan.Network.Delay+c.plan.Network.Jitter+c.plan.Network.HintDelay.Max)
+	if c.layout.TCP {
+		limit += time.Duration(f.Tasks) * 20 * time.Millisecond
+	}
 	for _, step := range steps {
+		if !c.layout.TCP && (step.name == "movers" || step.name == "namespaces") {
+			continue
+		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("not done after %v", limit.Round(time.Second)))
 		err := step.do(ctx)
@@ -93,14 +102,22 @@ func (c *coordinator) awaitSubscriptions(ctx context.Context) error {
 // createTasks creates the plan's tasks in order, and returns the revision of the last.
 func (c *coordinator) createTasks(ctx context.Context) (last addr.Revision, err error) {
 	f := c.plan.Fleet
+	kind := func(int) string { return load.KindName }
+	if c.layout.TCP {
+		used := c.plan.Used()
+		kind = func(task int) string {
+			return map[bool]string{false: load.KindName, true: host.NamespaceKind}[used[task]]
+		}
+	}
 	for next := 0; next < f.Tasks; {
 		first := next
 		var groups []client.TaskGroup
-		for next < f.Tasks && next-first < tasksPerCreate && len(groups) < hostsPerCreate {
-			host := f.HostOf(next)
-			_, end := f.HostTasks(host)
-			end = min(end, first+tasksPerCreate)
-			groups = append(groups, client.TaskGroup{Kind: load.KindName, Count: end - next, Host: layout.Name(layout.Host(host))})
+		for next < f.Tasks && next-first < tasksPerCreate && len(groups) < groupsPerCreate {
+			home, end := f.HostOf(next), next+1
+			for end < min(f.Tasks, first+tasksPerCreate) && f.HostOf(end) == home && kind(end) == kind(next) {
+				end++
+			}
+			groups = append(groups, client.TaskGroup{Kind: kind(next), Count: end - next, Host: layout.Name(layout.Host(home))})
 			next = end
 		}
 		created, err := c.create(ctx, groups...)

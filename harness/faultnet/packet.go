@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -44,14 +44,14 @@ func (n *Network) ListenPackets(at addr.Locator, count int) ([]transport.PacketC
 // wrap takes over inner, and closes it on failure.
 func (n *Network) wrap(inner transport.PacketConn) (transport.PacketConn, error) {
 	conn := &packetConn{PacketConn: inner, net: n}
-	if !n.conditions.delaysAll() && n.conditions.MaxHintDelay == 0 {
+	if !n.conditions.delaysAny() {
 		return conn, nil
 	}
 	alarm, err := loop.NewAlarm()
 	if err != nil {
 		return nil, errors.Join(err, inner.Close())
 	}
-	return &delayedConn{packetConn: conn, alarm: alarm}, nil
+	return &delayedConn{packetConn: conn, delays: &delays{network: n, alarm: alarm}}, nil
 }
 
 // packetConn loses and duplicates datagrams as they are sent. On a sound network it costs two loads from
@@ -71,12 +71,19 @@ func (c *packetConn) Serve(handle func([][]byte)) error {
 
 // Send does not count what it loses as dropped: no sender learns of a loss on the wire.
 func (c *packetConn) Send(batch []transport.Datagram) (dropped int) {
-	n := c.net
+	return c.net.send(c.PacketConn, batch)
+}
+
+type sender interface {
+	Send([]transport.Datagram) (dropped int)
+}
+
+func (n *Network) send(inner sender, batch []transport.Datagram) (dropped int) {
 	if n.Dead() {
 		return 0
 	}
 	if n.conditions.Loss == 0 && n.conditions.Duplicate == 0 && !n.board.anyCut() {
-		return c.PacketConn.Send(batch)
+		return inner.Send(batch)
 	}
 	start := 0
 	for i, d := range batch {
@@ -84,22 +91,27 @@ func (c *packetConn) Send(batch []transport.Datagram) (dropped int) {
 		switch {
 		case to == n.self:
 		case n.board.has(to) && n.board.lost(n.self, to), n.chance(n.conditions.Loss):
-			dropped += c.PacketConn.Send(batch[start:i])
+			dropped += inner.Send(batch[start:i])
 			start = i + 1
 		case n.chance(n.conditions.Duplicate):
-			c.PacketConn.Send(batch[i : i+1])
+			inner.Send(batch[i : i+1])
 		}
 	}
-	return dropped + c.PacketConn.Send(batch[start:])
+	return dropped + inner.Send(batch[start:])
 }
 
 // delayedConn holds datagrams at the receiver. Held at the sender they would die with it, and a late
 // hint from a host that has since been killed is the very case that scenarios are after.
 type delayedConn struct {
 	*packetConn
-	alarm *loop.Alarm
-
+	*delays
 	handling sync.Mutex // keeps the socket's and the alarm's calls of the handler apart
+}
+
+// delays are the datagrams on their way to one socket. The alarm rings when the first is due.
+type delays struct {
+	network *Network
+	alarm   *loop.Alarm
 
 	mu     sync.Mutex // guards the rest
 	queue  []delayed  // in order of due time
@@ -136,14 +148,14 @@ func (c *delayedConn) Serve(handle func([][]byte)) error {
 }
 
 // hold queues the datagrams that must wait, and appends the others to prompt.
-func (c *delayedConn) hold(batch, prompt [][]byte) [][]byte {
+func (c *delays) hold(batch, prompt [][]byte) [][]byte {
 	now := time.Now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, data := range batch {
-		delay := c.net.transit()
+		delay := c.network.transit()
 		if wire.IsHint(data) {
-			delay += c.net.between(c.net.conditions.MinHintDelay, c.net.conditions.MaxHintDelay)
+			delay += c.network.between(c.network.conditions.MinHintDelay, c.network.conditions.MaxHintDelay)
 		}
 		if delay == 0 {
 			prompt = append(prompt, data)
@@ -154,7 +166,7 @@ func (c *delayedConn) hold(batch, prompt [][]byte) [][]byte {
 	return prompt
 }
 
-func (c *delayedConn) enqueue(d delayed) {
+func (c *delays) enqueue(d delayed) {
 	i := c.firstAfter(d.due)
 	c.queue = slices.Insert(c.queue, i, d)
 	if i == 0 {
@@ -162,7 +174,7 @@ func (c *delayedConn) enqueue(d delayed) {
 	}
 }
 
-func (c *delayedConn) firstAfter(t time.Time) int {
+func (c *delays) firstAfter(t time.Time) int {
 	i, _ := slices.BinarySearchFunc(c.queue, t, func(d delayed, t time.Time) int {
 		if d.due.After(t) {
 			return 1
@@ -172,7 +184,7 @@ func (c *delayedConn) firstAfter(t time.Time) int {
 	return i
 }
 
-func (c *delayedConn) takeDue(due [][]byte) [][]byte {
+func (c *delays) takeDue(due [][]byte) [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.firstAfter(time.Now())
@@ -182,11 +194,13 @@ func (c *delayedConn) takeDue(due [][]byte) [][]byte {
 	c.queue = slices.Delete(c.queue, 0, n)
 	if len(c.queue) > 0 && !c.closed {
 		c.alarm.Set(c.queue[0].due)
+	} else if n > 0 && !c.closed {
+		c.alarm.Set(time.Time{}) // or it would stay readable
 	}
 	return due
 }
 
-func (c *delayedConn) stopAlarm() error {
+func (c *delays) stopAlarm() error {
 	c.mu.Lock()
 	already := c.closed
 	c.closed = true

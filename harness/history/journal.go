@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -21,7 +22,7 @@ import (
 // takes space.
 type header struct {
 	magic   uint64
-	count   uint64 // raised only after the record is whole, so a kill leaves no torn record
+	count   uint64 // of the records that have been begun
 	dropped uint64
 	_       [2]uint64
 }
@@ -30,6 +31,10 @@ const (
 	magic      = 0x01_6c6e726a686370 // "pchjrnl", then the format's version
 	recordSize = int(unsafe.Sizeof(Record{}))
 	headerSize = int(unsafe.Sizeof(header{}))
+
+	stretch = 1 << 13 // records, which fill a whole number of pages
+	// A kill cuts short a record of each thread. So many in a row are a page that was lost.
+	pageRecords = 4096 / recordSize
 
 	// Capacity is the most records that one node's journal holds. A run that needs more cannot be judged.
 	Capacity = 1 << 25
@@ -40,13 +45,15 @@ func (r *Record) checksum() uint32 {
 }
 
 // Writer appends to one node's journal through a shared mapping, so a record costs no system call or allocation and
-// outlives a killed process. It is safe for concurrent use.
+// outlives a killed process. It is safe for concurrent use. Append takes no lock, because a busy host's threads would all
+// wait whenever its holder lost its core.
 type Writer struct {
-	mu      sync.Mutex
-	mapping []byte // nil once closed
+	mapping []byte // for as long as the Writer is reachable
 	header  *header
 	records []Record
+	closed  atomic.Bool
 
+	mu       sync.Mutex // guards the rest
 	settled  addr.Revision
 	versions map[addr.ID]addr.Revision // the last Mapped record of each identifier
 }
@@ -78,13 +85,14 @@ func Open(dir string, node scenario.Node) (*Writer, error) {
 		records:  unsafe.Slice((*Record)(unsafe.Pointer(&mapping[headerSize])), Capacity),
 		versions: map[addr.ID]addr.Revision{},
 	}
+	runtime.AddCleanup(w, func(mapping []byte) { _ = unix.Munmap(mapping) }, mapping) // which cannot fail
 	if *w.header == (header{}) {
 		w.header.magic = magic
 	}
-	if w.header.magic != magic || w.header.count > Capacity {
-		return nil, errors.Join(fmt.Errorf("%s is not a journal of this version", f.Name()), w.Close())
+	if w.header.magic != magic {
+		return nil, fmt.Errorf("%s is not a journal of this version", f.Name())
 	}
-	for _, r := range w.records[:w.header.count] {
+	for _, r := range w.records[:min(w.header.count, Capacity)] {
 		if r.Kind == Mapped {
 			w.versions[r.Task] = addr.Revision(r.Value)
 		}
@@ -95,25 +103,41 @@ func Open(dir string, node scenario.Node) (*Writer, error) {
 
 // Append adds r, stamped with the current time unless r.At is set. After Close it does nothing.
 func (w *Writer) Append(r Record) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.append(r)
-}
-
-func (w *Writer) append(r Record) {
-	if w.mapping == nil {
+	if w.closed.Load() {
 		return
 	}
-	if w.header.count == Capacity {
-		w.header.dropped++
+	count := atomic.AddUint64(&w.header.count, 1)
+	if count > Capacity {
+		atomic.AddUint64(&w.header.dropped, 1)
 		return
 	}
 	if r.At == 0 {
 		r.At = Now()
 	}
 	r.sum = r.checksum()
-	w.records[w.header.count] = r
-	atomic.AddUint64(&w.header.count, 1)
+	place := &w.records[count-1]
+	place.At, place.Task, place.Value, place.Slot, place.Seq = r.At, r.Task, r.Value, r.Slot, r.Seq
+	atomic.StoreUint64(place.seal(), *r.seal())
+	if count%stretch == 0 {
+		w.populate(int(count))
+	}
+	runtime.KeepAlive(w)
+}
+
+// seal returns the kind and the sum as one word. It is written last, so it is zero in a record that a kill cut short.
+func (r *Record) seal() *uint64 { return (*uint64)(unsafe.Pointer(&r.Kind)) }
+
+// populate has another thread make the pages of the next stretch but one. On a busy host their faults were most of a
+// record's cost.
+func (w *Writer) populate(count int) {
+	const size = stretch * recordSize
+	from := (count + stretch) * recordSize
+	if pages := w.mapping[min(from, len(w.mapping)):]; len(pages) >= size {
+		go func() {
+			_ = unix.Madvise(pages[:size], unix.MADV_POPULATE_WRITE) // only advice
+			runtime.KeepAlive(w)
+		}()
+	}
 }
 
 // Settle states that no task had moved or been deleted by this revision. Call it before the warm-up.
@@ -133,24 +157,18 @@ func (w *Writer) Observe(m addr.Mapping) {
 	last, known := w.versions[m.ID]
 	if known && last != m.Version || !known && m.Version > w.settled {
 		w.versions[m.ID] = m.Version
-		w.append(Record{Kind: Mapped, Task: m.ID, Value: uint64(m.Version)})
+		w.Append(Record{Kind: Mapped, Task: m.ID, Value: uint64(m.Version)})
 	}
 }
 
 // Close ends the journal. To discard a host that shares its process, silence its network, then close its journal, and
 // only then the host: so it does nothing unrecorded, and records nothing after its death.
 func (w *Writer) Close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.mapping == nil {
-		return nil
-	}
-	mapping := w.mapping
-	w.mapping, w.header, w.records = nil, nil, nil
-	return unix.Munmap(mapping)
+	w.closed.Store(true)
+	return nil
 }
 
-// Journal is what one node recorded over all its lives, in order.
+// Journal is what one node recorded over all its lives, in order. A host whose tasks have a process of their own has two.
 type Journal struct {
 	Node    scenario.Node
 	Records []Record
@@ -165,13 +183,16 @@ func ReadDir(dir string, offset Time) ([]Journal, error) {
 	}
 	var journals []Journal
 	for _, entry := range entries {
-		for _, role := range []scenario.Role{scenario.Host, scenario.Router, scenario.Replica} {
+		for _, role := range []scenario.Role{scenario.Host, scenario.Tasks, scenario.Router, scenario.Replica} {
 			j := Journal{Node: scenario.Node{Role: role}}
 			if _, err := fmt.Sscanf(entry.Name(), string(role)+"-%d.journal", &j.Node.Index); err != nil {
 				continue
 			}
 			if j.Records, err = readFile(journalPath(dir, j.Node), offset); err != nil {
 				return nil, fmt.Errorf("journal of %v: %w", j.Node, err)
+			}
+			if role == scenario.Tasks {
+				j.Node.Role = scenario.Host
 			}
 			journals = append(journals, j)
 		}
@@ -203,11 +224,18 @@ func readRecords(in io.Reader, offset Time) ([]Record, error) {
 	}
 	records := make([]Record, 0, min(h.count, 1<<12))
 	var r Record
+	cut := 0
 	for i := range h.count {
 		if err := readValue(in, &r); err != nil {
 			return nil, fmt.Errorf("record %d: %w", i, err)
 		}
-		if r.sum != r.checksum() {
+		if *r.seal() == 0 {
+			if cut++; cut < pageRecords {
+				continue
+			}
+			return nil, fmt.Errorf("the records up to %d are blank", i)
+		}
+		if cut = 0; r.sum != r.checksum() {
 			return nil, fmt.Errorf("record %d is damaged", i)
 		}
 		r.At, r.sum = r.At-offset, 0

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"perch.example/perch/addr"
@@ -144,4 +145,43 @@ func FuzzReadRecords(f *testing.F) {
 			t.Fatalf("%d records from %d bytes", len(records), len(data))
 		}
 	})
+}
+
+func TestAppendsMayOverlapAndOneThatIsCutShortIsLeftOut(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	w.header.count++ // begun, and never finished
+	const writers, each = 4, 3 * stretch
+	var all sync.WaitGroup
+	for slot := range uint32(writers) {
+		all.Go(func() {
+			for seq := range uint32(each) {
+				w.Append(Record{Kind: Sent, Slot: slot, Seq: seq})
+			}
+		})
+	}
+	all.Wait()
+	var next [writers]uint32
+	got := read(t, dir, 0)[1:]
+	for _, r := range got {
+		if r.Kind != Sent || r.Seq != next[r.Slot] {
+			t.Fatalf("%+v came in place of %d", r, next[r.Slot])
+		}
+		next[r.Slot]++
+	}
+	if len(got) != writers*each {
+		t.Errorf("%d records", len(got))
+	}
+}
+
+func TestAPageOfZerosIsDamage(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	for range 3 * pageRecords {
+		w.Append(Record{Kind: Sent})
+	}
+	clear(w.records[pageRecords:][:pageRecords])
+	if _, err := ReadDir(dir, 0); err == nil {
+		t.Error("lost records passed for ones that a kill cut short")
+	}
 }

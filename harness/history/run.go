@@ -14,15 +14,25 @@ type Run struct {
 	Warmup     time.Duration // from launch to Start
 	ClockError time.Duration // what may remain of the offsets between machines
 
-	Tasks    []addr.ID // the identifier of each of the plan's tasks
-	Deleted  []addr.ID // the tasks that churn asked to delete
-	Moves    []Move
-	Drains   []Drain
-	Faults   []Fault
-	Logs     []ReplicaLog
-	Table    []addr.Mapping // the store's mapping of each task in Moves, after End, with Version 0 if none; nil if unreadable
-	Journals []Journal
-	Usage    Usage
+	Hosts       []addr.Locator // the address of each host, spares included
+	Tasks       []addr.ID      // the identifier of each of the plan's tasks
+	Created     []Creation     // the tasks that events added
+	Unconfirmed int            // tasks that events asked for, with no answer
+	Deleted     []addr.ID      // the tasks that churn asked to delete
+	Moves       []Move
+	Drains      []Drain
+	Faults      []Fault
+	Logs        []ReplicaLog
+	Table       []addr.Mapping // the store's mapping of every task that is not deleted, after End; nil if unreadable
+	Journals    []Journal
+	Usage       Usage
+}
+
+// Creation is a task that the store confirmed while the clock ran.
+type Creation struct {
+	Task  addr.ID
+	Host  int
+	Asked Time
 }
 
 // Outcome is the answer to a move.
@@ -56,17 +66,20 @@ type Drain struct {
 	Asked Time
 	Done  Time // its last host was safe to switch off, or with "when: committed" its last move committed
 
-	Safe map[int]Time // when each host was reported safe to switch off
+	Ended map[int]Time // when each host got as far as Done asks
+	Safe  map[int]Time // when each host was reported safe to switch off
 }
 
 // FaultKind is what a Fault did.
 type FaultKind string
 
-// The faults. A host that a drain or a hop strikes is killed.
+// The faults.
 const (
 	Kill  FaultKind = "kill"
 	Pause FaultKind = "pause"
 	Cut   FaultKind = "cut"
+	// Strike is the kill of a host that a drain or a hop has left. The product said that it could go, so it excuses nothing.
+	Strike FaultKind = "strike"
 )
 
 // Fault is something done to nodes. Start is taken just before it is applied, and Healed just after it is undone or
@@ -106,6 +119,8 @@ type Load struct {
 	ControlBytesPerHostPerSecond      float64 `json:"control_bytes_per_host_per_s"`
 	DataPackets                       uint64  `json:"data_packets"`
 	ViaRouter                         uint64  `json:"via_router"`
+	Echoes                            uint64  `json:"echoes"`
+	Retries                           uint64  `json:"retries"`
 }
 
 // CPU is the seconds that all the processes of each role used.
@@ -113,6 +128,7 @@ type CPU struct {
 	Store   float64 `json:"store"`
 	Routers float64 `json:"routers"`
 	Hosts   float64 `json:"hosts"`
+	Tasks   float64 `json:"tasks,omitempty"` // on TCP, with their movers
 }
 
 // RSS is the most MiB that any one process of each role held.

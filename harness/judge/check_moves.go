@@ -30,10 +30,6 @@ func checkVersionsRise(e *evidence, v *Verdict) {
 // checkCommitsDurable: a move counts as committed only once a majority has saved it, and it is then never lost.
 func checkCommitsDurable(e *evidence, v *Verdict) {
 	logs := e.readLogs()
-	table := map[addr.ID]addr.Mapping{}
-	for _, m := range e.run.Table {
-		table[m.ID] = m
-	}
 	deleted := e.deleted()
 	taken := map[addr.Revision]bool{}
 	for _, m := range e.moves {
@@ -45,7 +41,7 @@ func checkCommitsDurable(e *evidence, v *Verdict) {
 				m.ID, m.Task, e.clock(m.told), n, e.plan.Fleet.StoreReplicas)
 		}
 
-		final := table[m.Task]
+		final := e.tasks[m.Task].final
 		listed := final.Version != 0
 		undone := func(later *move) bool {
 			return later.committed != 0 && later.Asked > m.told && later.Mapping.Version <= m.Mapping.Version
@@ -165,8 +161,8 @@ func checkNoMoveWithoutMajority(e *evidence, v *Verdict) {
 	}
 }
 
-// checkMovesFinish: the moves of drains and hops commit. What is owed comes from the scenario and from where the tasks
-// ran, so a move that the coordinator never asked for counts too.
+// checkMovesFinish: the moves of drains and hops commit, drains end, and a migrate event commits something. What is owed
+// comes from the scenario and from where the tasks ran, so a move that the coordinator never asked for counts too.
 func checkMovesFinish(e *evidence, v *Verdict) {
 	end := e.run.Start.Add(e.plan.Duration)
 	if len(e.network.noMajority.touching(span{end.Add(-finalStretch), end})) > 0 {
@@ -174,14 +170,27 @@ func checkMovesFinish(e *evidence, v *Verdict) {
 	}
 	deleted := e.deleted()
 	lived := func(t *task) bool { return t.died == 0 && !deleted[t.id] }
+	for _, d := range e.run.Drains {
+		if host := e.awaitedHost(d); host >= 0 && v.count(&v.Violations.Unfinished) {
+			v.explain("unfinished: the drain of rack %d never ended, and still waited for host %d", d.Rack, host)
+		}
+	}
 	for index, event := range e.plan.Events {
-		named := map[addr.ID]bool{}
+		named, committed := map[addr.ID]bool{}, false
 		for _, m := range e.run.Moves {
 			if m.Event == index {
-				named[m.Task] = true
+				named[m.Task], committed = true, committed || m.Outcome == history.Committed
 			}
 		}
 		switch {
+		case event.Migrate != nil && !committed:
+			owed := len(named) == 0 && event.At < e.plan.Duration
+			for id := range named {
+				owed = owed || lived(e.task(id))
+			}
+			if owed && v.count(&v.Violations.Unfinished) {
+				v.explain("unfinished: the migrate event on line %d committed no move", event.Line)
+			}
 		case event.Drain != nil:
 			for _, t := range e.leftIn(event.Drain.Rack, e.run.Start.Add(event.At), named) {
 				if lived(t) && v.count(&v.Violations.Unfinished) {
@@ -204,6 +213,30 @@ func checkMovesFinish(e *evidence, v *Verdict) {
 			}
 		}
 	}
+}
+
+// awaitedHost returns a host that kept a drain from ending, or -1. One whose task died has an excuse: the store lists
+// that task until it is told that the dead host is off, and the harness never tells it.
+func (e *evidence) awaitedHost(d history.Drain) int {
+	if d.Done != 0 {
+		return -1
+	}
+	excused := map[int]bool{}
+	for _, t := range e.tasks {
+		if t.died != 0 {
+			excused[t.hostAt(t.died)] = true
+			if n := len(t.moves); n > 0 && t.moves[n-1].committed == 0 {
+				excused[t.moves[n-1].From] = true
+			}
+		}
+	}
+	first, end := e.plan.Fleet.RackHosts(d.Rack)
+	for host := first; host < end; host++ {
+		if d.Ended[host] == 0 && !excused[host] {
+			return host
+		}
+	}
+	return -1
 }
 
 // leftIn returns the tasks that were in a rack when its drain began, or that the drain named, and had no move off the

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/harness/history"
+	"perch.example/perch/harness/scenario"
 )
 
 // checkers holds one checker for each of Perch's promises, in their order, and then those for what a scenario adds.
@@ -15,7 +16,10 @@ var checkers = []func(*evidence, *Verdict){
 	checkNoMoveWithoutMajority,
 
 	checkMovesFinish,
+	checkSafeHostsEmpty,
 	checkOneCopy,
+	checkTasksSurvive,
+	checkNoUnaskedTask,
 	checkStateIntact,
 }
 
@@ -37,8 +41,12 @@ func checkComplete(e *evidence, v *Verdict) {
 	})
 	for _, s := range e.streams {
 		at := resets[key{s.slot.Index, s.generation}]
-		if at != 0 && at.Add(e.run.ClockError) < orForever(s.died) && v.count(&v.Violations.Reset) {
+		broke := at != 0 && at.Add(e.run.ClockError) < orForever(s.died)
+		if broke && v.count(&v.Violations.Reset) {
 			v.explain("reset: stream %d/%d ended at %v while both its tasks lived", s.slot.Index, s.generation, e.clock(at))
+		}
+		if broke && e.plan.Traffic.Transport == scenario.TCP && v.count(&v.Violations.Lost) {
+			v.explain("lost: connection %d/%d was reset or refused at %v", s.slot.Index, s.generation, e.clock(at))
 		}
 		// A death excuses the end of a stream, but not a hole in it.
 		excused := s.died != 0

@@ -62,6 +62,7 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 
 		{"an older version after a restart", checkVersionsRise, func(w *world) {
 			w.mark(3, 6*sec, history.Mapped, 1, 13)
+			w.fault(history.Kill, hosts(3), nil, 6500*ms, 7*sec)
 			w.add(3, 7*sec, history.Record{Kind: history.Booted})
 			w.mark(3, 8*sec, history.Mapped, 1, 2)
 		}, Violations{VersionRegressed: 1}},
@@ -88,8 +89,8 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 			w.run.Logs = []history.ReplicaLog{log, log, {Replica: 2, Snapshot: 12}}
 		}, Violations{CommitWithoutMajority: 1}},
 		{"the table went back", checkCommitsDurable, func(w *world) { w.run.Table[0].Version-- }, Violations{CommitLost: 1}},
-		{"the table has another place", checkCommitsDurable, func(w *world) { w.run.Table[0].Locator++ }, Violations{CommitLost: 1}},
-		{"the table lacks the task", checkCommitsDurable, func(w *world) { w.run.Table = w.run.Table[:0] }, Violations{CommitLost: 1}},
+		{"the table has another place", checkCommitsDurable, func(w *world) { w.run.Table[0].Locator++ }, Violations{CommitLost: 1, TaskLost: 1}},
+		{"the table lacks the task", checkCommitsDurable, func(w *world) { w.run.Table = w.run.Table[1:] }, Violations{CommitLost: 1, TaskLost: 1}},
 		{"the table lacks a deleted task", checkCommitsDurable, func(w *world) {
 			w.run.Table[0], w.run.Deleted = addr.Mapping{ID: id(1)}, []addr.ID{id(1)}
 		}, Violations{}},
@@ -115,11 +116,11 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 			w.record(receiver, history.Stopped, 0).Kind = erased
 			w.mark(2, 6*sec, history.Suspended, 1, 1)
 			w.mark(1, 7*sec, history.Resumed, 1, 0)
-		}, Violations{TwoCopies: 1}},
+		}, Violations{TwoCopies: 1, TaskLost: 1}},
 		{"one state went on in two places, in turn", checkOneCopy, func(w *world) {
 			w.mark(2, 6*sec, history.Stopped, 1, 1)
 			w.mark(3, 7*sec, history.Resumed, 1, 1)
-		}, Violations{TwoCopies: 1}},
+		}, Violations{TwoCopies: 1, TaskLost: 1}},
 		{"a thaw, then a move there and back", checkOneCopy, func(w *world) {
 			w.mark(3, 1*sec, history.Suspended, 3, 0)
 			w.mark(0, 2*sec, history.Restored, 3, 1)
@@ -144,7 +145,9 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 				t.Fatal(err)
 			}
 			var alone Verdict
-			if c.checker(e, &alone); alone.Violations != c.want {
+			c.checker(e, &alone)
+			checkTasksSurvive(e, &alone)
+			if alone.Violations != c.want {
 				t.Errorf("the checker alone found %+v", alone.Violations)
 			}
 		})
@@ -160,8 +163,9 @@ func TestLateResume(t *testing.T) {
 
 func TestUnfinished(t *testing.T) {
 	const (
-		drain = `events: [{at: 5s, drain: {rack: 3}}]`
-		hop   = `events: [{at: 5s, hop: {tasks: "rack:3", count: 1, hops: 2}}]`
+		drain  = `events: [{at: 5s, drain: {rack: 3}}]`
+		hop    = `events: [{at: 5s, hop: {tasks: "rack:3", count: 1, hops: 2}}]`
+		single = `events: [{at: 5s, migrate: {per_second: 1}}]`
 	)
 	aborted := func(w *world) { w.ask(3, 2, 5*sec, 6*sec, history.Aborted) }
 	for name, c := range map[string]struct {
@@ -177,6 +181,9 @@ func TestUnfinished(t *testing.T) {
 		"no majority near the end":       {drain, func(w *world) { w.fault(history.Kill, replicas(0, 1), nil, 4*sec, 16*sec) }, 0},
 		"a majority for the last 5 s":    {drain, func(w *world) { w.fault(history.Kill, replicas(0, 1), nil, 4*sec, 15*sec) }, 1},
 		"a hop that asked for nothing":   {hop, func(*world) {}, 2},
+		"singles that all failed":        {single, aborted, 1},
+		"singles of which one committed": {single, func(w *world) { aborted(w); w.move(3, 2, 7*sec, 0) }, 0},
+		"singles of a task that died":    {single, func(w *world) { aborted(w); w.fault(history.Kill, hosts(3), nil, 7*sec, 0) }, 0},
 		"one hop of two":                 {hop, func(w *world) { w.move(3, 2, 5*sec, 0) }, 1},
 		"both hops":                      {hop, func(w *world) { w.move(3, 2, 5*sec, 0); w.move(3, 1, 6*sec, 0).Hop = 1 }, 0},
 	} {
@@ -211,8 +218,8 @@ func TestAnUnreadTable(t *testing.T) {
 		want      Violations
 		unchecked int
 	}{
-		{"the replicas never return", 0, Violations{}, 1},
-		{"they return and the store does not", 10 * sec, Violations{CommitLost: 1}, 0},
+		{"the replicas never return", 0, Violations{}, 2},
+		{"they return and the store does not", 10 * sec, Violations{CommitLost: 1}, 1},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t, "", "")
@@ -237,7 +244,7 @@ func TestAMoveReportedTwice(t *testing.T) {
 		moves int
 	}{
 		{"is one move", func(_, _ *history.Move) {}, Violations{}, 1},
-		{"unless both are the drain's", func(first, _ *history.Move) { first.Event = drain }, Violations{CommitLost: 1}, 2},
+		{"unless both are the drain's", func(first, _ *history.Move) { first.Event = drain }, Violations{CommitLost: 1, Unfinished: 1}, 2},
 		{"or both are callers'", func(_, second *history.Move) { second.Event = migrate }, Violations{CommitLost: 1}, 2},
 		{"or they disagree", func(_, second *history.Move) { second.Mapping.Locator++ }, Violations{CommitLost: 1}, 2},
 		{"and the earlier answer needs a majority", func(_, second *history.Move) { second.Answered = at(5*sec + 5*ms) },

@@ -19,7 +19,7 @@ type routerless struct {
 	arrived history.Time // when that end came to the host
 }
 
-// findExcuses applies the rules that docs/scenarios.md lists, and no other.
+// findExcuses applies the rules that the package comment lists, and no other.
 func (e *evidence) findExcuses(s *stream) (x excuses) {
 	if len(e.run.Faults) == 0 || len(s.messages) == 0 {
 		return x

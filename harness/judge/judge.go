@@ -1,7 +1,3 @@
-// Package judge owns the verdict on a run. From a scenario's plan and the recorded history alone it measures every
-// message and move, checks each of Perch's promises, and writes the report. docs/scenarios.md has the definitions.
-//
-// It starts from the plan's schedule and not from what the tasks say they sent, so a message cannot be left out.
 package judge
 
 import (
@@ -59,8 +55,10 @@ func gather(plan *scenario.Plan, run *history.Run) (*evidence, error) {
 	}
 	e.network = newNetwork(plan.Scenario, run.Faults)
 	e.readSaves()
+	e.readTable()
 	e.readCopies()
 	e.readMoves()
+	e.findFreezes()
 	e.findDeaths()
 	e.schedule()
 	e.readTraffic()
@@ -77,6 +75,8 @@ func (e *evidence) admit() error {
 		return fmt.Errorf("it ended before its %v were over", e.plan.Duration)
 	case len(run.Tasks) != e.plan.Fleet.Tasks:
 		return fmt.Errorf("it names %d tasks, and the scenario has %d", len(run.Tasks), e.plan.Fleet.Tasks)
+	case len(run.Hosts) < e.plan.Fleet.Hosts:
+		return fmt.Errorf("it names %d hosts, and the scenario has %d", len(run.Hosts), e.plan.Fleet.Hosts)
 	}
 	seen := make([]bool, e.plan.Fleet.Hosts)
 	for _, j := range e.run.Journals {

@@ -72,13 +72,16 @@ func (e *evidence) countTraffic(r *Report) {
 }
 
 func (e *evidence) measureMoves(r *Report) {
-	var commits, freezes, gaps []time.Duration
+	var commits, singles, freezes, gaps []time.Duration
 	r.Moves.Asked = len(e.moves)
 	for _, m := range e.moves {
 		switch m.Outcome {
 		case history.Committed:
 			r.Moves.Committed++
 			commits = append(commits, m.length())
+			if !e.byDrain(m) {
+				singles = append(singles, m.length())
+			}
 		case history.Refused:
 			r.Moves.Refused++
 		case history.Aborted:
@@ -100,7 +103,7 @@ func (e *evidence) measureMoves(r *Report) {
 		}
 	}
 	r.Commit, r.Freeze, r.CommitGap = distribution(commits), distribution(freezes), distribution(gaps)
-	r.Safe = distribution(e.safeAfter())
+	r.SingleCommit, r.Safe = distribution(singles), distribution(e.safeAfter())
 	r.DrainS = []float64{}
 	for _, d := range e.run.Drains {
 		r.DrainS = append(r.DrainS, seconds(cmp.Or(d.Done, e.run.End).Sub(d.Asked)))

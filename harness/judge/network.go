@@ -29,7 +29,9 @@ func (f *fault) separates(a, b scenario.Node) bool {
 type network struct {
 	fleet      scenario.Fleet
 	faults     []*fault               // all but the kills and pauses of hosts, which can be thousands
-	kills      map[int][]history.Time // of each host, in order
+	kills      map[int][]history.Time // of each host by kill events, in order
+	strikes    map[int][]history.Time // likewise by drains and hops
+	troubles   map[int][]span         // when an event killed, paused or named in a cut each host
 	isolated   map[int]spans          // when each host was paused, or cut off from everything
 	partial    []*fault               // the cuts that name their other side
 	routerless map[int]spans          // filled on demand
@@ -50,7 +52,10 @@ func nodeSet(nodes []scenario.Node) map[scenario.Node]bool {
 }
 
 func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
-	n := &network{fleet: s.Fleet, kills: map[int][]history.Time{}, isolated: map[int]spans{}, routerless: map[int]spans{}}
+	n := &network{
+		fleet: s.Fleet, kills: map[int][]history.Time{}, strikes: map[int][]history.Time{}, troubles: map[int][]span{},
+		isolated: map[int]spans{}, routerless: map[int]spans{},
+	}
 	for _, given := range faults {
 		f := &fault{span{given.Start, orForever(given.Healed)}, given.Kind, nodeSet(given.Nodes), nodeSet(given.From)}
 		var hosts []int
@@ -59,15 +64,19 @@ func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
 				hosts = append(hosts, node.Index)
 			}
 		}
+		for _, node := range slices.Concat(given.Nodes, given.From) {
+			if node.Role == scenario.Host && f.kind != history.Strike {
+				n.troubles[node.Index] = append(n.troubles[node.Index], f.span)
+			}
+		}
 		if f.kind == history.Cut || len(hosts) < len(given.Nodes) {
 			n.faults = append(n.faults, f)
 		}
 		switch {
 		case f.kind == history.Kill:
-			for _, host := range hosts {
-				n.kills[host] = append(n.kills[host], f.from)
-				slices.Sort(n.kills[host])
-			}
+			noteDeaths(n.kills, hosts, f.from)
+		case f.kind == history.Strike:
+			noteDeaths(n.strikes, hosts, f.from)
 		case f.kind == history.Cut && f.others != nil:
 			n.partial = append(n.partial, f)
 		case f.kind == history.Pause || len(hosts) < s.Fleet.Hosts+s.Spares(): // else no host is on the other side
@@ -78,6 +87,13 @@ func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
 	}
 	n.noMajority = n.when(func(active []*fault) bool { return !n.hasMajority(active) })
 	return n
+}
+
+func noteDeaths(deaths map[int][]history.Time, hosts []int, at history.Time) {
+	for _, host := range hosts {
+		deaths[host] = append(deaths[host], at)
+		slices.Sort(deaths[host])
+	}
 }
 
 // when returns the times at which the faults then in force satisfy holds.
@@ -144,12 +160,39 @@ func (n *network) withoutRouter(host int) spans {
 	return set
 }
 
-// killed returns the first time in s at which a host was killed, or 0.
-func (n *network) killed(host int, s span) history.Time {
-	for _, at := range n.kills[host] {
-		if s.contains(at) {
-			return at
-		}
+// killed returns the first time in s at which a kill event killed a host, or 0.
+func (n *network) killed(host int, s span) history.Time { return firstIn(n.kills[host], s) }
+
+// struck is killed for the strikes of drains and hops.
+func (n *network) struck(host int, s span) history.Time { return firstIn(n.strikes[host], s) }
+
+func firstIn(times []history.Time, s span) history.Time {
+	if i := slices.IndexFunc(times, s.contains); i >= 0 {
+		return times[i]
 	}
 	return 0
+}
+
+// disturbs reports whether a kill, pause or cut can be blamed for the failure of work that some hosts did in s.
+// That is a fault on one of them, or one on the servers that is recent or leaves no majority or no router.
+func (n *network) disturbs(s span, hosts ...int) bool {
+	s.from = s.from.Add(-promise) // the time that the product has to get over a fault
+	touches := func(f span) bool { return !f.within(s).empty() }
+	for _, host := range hosts {
+		if slices.ContainsFunc(n.troubles[host], touches) || len(n.withoutRouter(host).touching(s)) > 0 {
+			return true
+		}
+	}
+	return len(n.noMajority.touching(s)) > 0 || slices.ContainsFunc(n.faults, func(f *fault) bool {
+		return s.contains(f.from) && f.onServers()
+	})
+}
+
+func (f *fault) onServers() bool {
+	for node := range f.nodes {
+		if node.Role != scenario.Host {
+			return true
+		}
+	}
+	return false
 }

@@ -27,9 +27,10 @@ type Report struct {
 	Quiet        Distribution            `json:"quiet_ms"`
 	Resume       Distribution            `json:"resume_ms"`
 	Commit       Distribution            `json:"commit_ms"`
-	Freeze       Distribution            `json:"freeze_ms"`     // from a task's suspension until it ran again
-	Safe         Distribution            `json:"safe_ms"`       // from a drained host's last commit until it was safe
-	CommitGap    Distribution            `json:"commit_gap_ms"` // one value for each fault on the store
+	SingleCommit Distribution            `json:"single_commit_ms"` // of the moves that no drain made
+	Freeze       Distribution            `json:"freeze_ms"`        // from a task's suspension until it ran again
+	Safe         Distribution            `json:"safe_ms"`          // from a drained host's last commit until it was safe
+	CommitGap    Distribution            `json:"commit_gap_ms"`    // one value for each fault on the store
 	StallByGroup map[string]Distribution `json:"stall_ms_by_group"`
 	QuietByGroup map[string]Distribution `json:"quiet_ms_by_group"`
 
@@ -134,6 +135,9 @@ type Violations struct {
 	CommitLost            int `json:"commit_lost"`
 	CommitWithoutMajority int `json:"commit_without_majority"`
 	TwoCopies             int `json:"two_copies"`
+	TaskLost              int `json:"task_lost"`
+	UnaskedTask           int `json:"unasked_task"`
+	FalselySafe           int `json:"falsely_safe"`
 	Reset                 int `json:"reset"`
 	BadState              int `json:"bad_state"`
 	MovedWithoutMajority  int `json:"moved_without_majority"`

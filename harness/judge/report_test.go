@@ -28,7 +28,7 @@ func TestReportKeepsItsPublicKeys(t *testing.T) {
 		stall_ms.n quiet_ms.p50 resume_ms.p99 commit_ms.p999 stall_ms_by_group.g.max quiet_ms_by_group.g.n
 		violations.lost violations.duplicated violations.reordered violations.misdelivered violations.late_resume
 		violations.stalled violations.unfinished violations.version_regressed violations.commit_lost
-		violations.commit_without_majority violations.two_copies
+		violations.commit_without_majority violations.two_copies violations.task_lost
 		load.store_requests_per_s_peak load.store_bytes_out load.router_bytes_out load.busiest_router_packets_per_s_peak
 		load.control_bytes_per_host_per_s load.data_packets load.via_router
 		cpu_s.store cpu_s.routers cpu_s.hosts rss_mib_max.store rss_mib_max.router rss_mib_max.host_process`) {
@@ -57,7 +57,7 @@ func TestDrainFigures(t *testing.T) {
 	w.mark(0, 3*sec, history.Retransmitted, 0, uint64(id(1)))
 	w.mark(0, 6*sec, history.Retransmitted, 0, uint64(id(1)))
 	w.traffic(current, prompt)
-	r := w.expect(Violations{})
+	r := w.expect(Violations{Unfinished: 1})
 	if !slices.Equal(r.DrainS, []float64{0.509, 16}) || r.DrainsIncomplete != 1 || r.Safe.Max != 500 {
 		t.Errorf("drains took %v s, %d incomplete; safe = %+v", r.DrainS, r.DrainsIncomplete, r.Safe)
 	}

@@ -52,7 +52,11 @@ func (r *Report) writeCounts(b *bytes.Buffer) {
 	}
 	fmt.Fprintf(b, "peaks     store %.0f requests/s, busiest router %.0f packets/s\n",
 		r.Load.StoreRequestsPerSecondPeak, r.Load.BusiestRouterPacketsPerSecondPeak)
-	fmt.Fprintf(b, "cpu       store %.1f s, routers %.1f s, hosts %.1f s\n", r.CPU.Store, r.CPU.Routers, r.CPU.Hosts)
+	fmt.Fprintf(b, "cpu       store %.1f s, routers %.1f s, hosts %.1f s", r.CPU.Store, r.CPU.Routers, r.CPU.Hosts)
+	if r.CPU.Tasks > 0 {
+		fmt.Fprintf(b, ", tasks and movers %.1f s", r.CPU.Tasks)
+	}
+	b.WriteString("\n")
 	if r.ClockErrorMS > 0 {
 		fmt.Fprintf(b, "clocks    agree within %.3f ms\n", r.ClockErrorMS)
 	}
@@ -92,6 +96,7 @@ func (r *Report) writeTimes(b *bytes.Buffer) {
 	t.row("resume", r.Resume)
 	t.row("freeze", r.Freeze)
 	t.row("move, start to commit", r.Commit)
+	t.row("the same, outside drains", r.SingleCommit)
 	t.row("last commit to safe", r.Safe)
 	t.row("commit gap after a store fault", r.CommitGap)
 	t.flush()

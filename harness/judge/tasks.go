@@ -14,15 +14,16 @@ type task struct {
 	id      addr.ID
 	copies  []*taskCopy
 	runs    []stint // earliest first
-	freezes []span  // the scenario's, at their planned length
+	freezes []span  // those of the scenario's that are taken off delays
 	moves   []*move
-	died    history.Time // 0 if it lived
+	final   addr.Mapping // in the store's table at the end; Version is 0 if it is not there
+	died    history.Time // 0 unless a kill event ended it
 }
 
 // life is one start of a host.
 type life struct {
 	host   int
-	killed history.Time // 0 unless the harness ended it
+	killed history.Time // 0 unless a kill event ended it
 	end    history.Time
 }
 
@@ -39,6 +40,7 @@ type stint struct {
 	span
 	copy      *taskCopy
 	suspended bool // it ended in a freeze
+	freeze    span // the scenario's part of that, at its planned length
 }
 
 func (e *evidence) task(id addr.ID) *task {
@@ -48,6 +50,12 @@ func (e *evidence) task(id addr.ID) *task {
 		e.tasks[id] = t
 	}
 	return t
+}
+
+func (e *evidence) readTable() {
+	for _, m := range e.run.Table {
+		e.task(m.ID).final = m
+	}
 }
 
 // readCopies finds where and when each task ran, from the tasks' own word and not the store's.
@@ -63,8 +71,12 @@ func (e *evidence) readCopies() {
 				lived.to = records[n].At
 			}
 			l := &life{host: j.Node.Index, killed: e.network.killed(j.Node.Index, lived), end: lived.to}
-			if l.killed != 0 {
-				l.end = max(l.killed, records[n-1].At) // a kill's time is taken just before the signal
+			struck := orForever(e.network.struck(l.host, lived))
+			if struck < l.killed {
+				l.killed = 0
+			}
+			if ended := min(orForever(l.killed), struck); ended != forever {
+				l.end = max(ended, records[n-1].At) // a kill's time is taken just before the signal
 			}
 			e.readLife(l, records[:n])
 			records = records[n:]
@@ -84,8 +96,9 @@ func (e *evidence) readLife(l *life, records []history.Record) {
 	for _, r := range records {
 		switch r.Kind {
 		case history.Frozen:
-			t := e.task(r.Task)
-			t.freezes = append(t.freezes, span{r.At, r.At.Add(time.Duration(r.Value))})
+			if runs := e.task(r.Task).runs; len(runs) > 0 {
+				runs[len(runs)-1].freeze = span{r.At, r.At.Add(time.Duration(r.Value))}
+			}
 		case history.Restored, history.Resumed, history.Suspended, history.Stopped:
 			t, k := e.task(r.Task), key{r.Task, r.Value}
 			if held[k] == nil || held[k].stopped != 0 {
@@ -119,7 +132,26 @@ func (t *task) step(c *taskCopy, r history.Record) {
 	}
 }
 
-// findDeaths marks each task that was running on, or had been released to, a host that was killed.
+// findFreezes keeps the freezes of moves that committed, or that a fault aborted. The scenario asks for one freeze a
+// move, so one that the product wasted counts as delay.
+func (e *evidence) findFreezes() {
+	for _, t := range e.tasks {
+		for i, run := range t.runs {
+			if run.freeze.empty() {
+				continue
+			}
+			carried := i+1 < len(t.runs) && t.runs[i+1].copy.arrivals > run.copy.arrivals
+			earned := func(m *move) bool {
+				return m.frozen == run.to && (m.committed != 0 || e.network.disturbs(m.span, m.From, m.To))
+			}
+			if carried || slices.ContainsFunc(t.moves, earned) || e.network.disturbs(run.freeze, run.copy.host) {
+				t.freezes = append(t.freezes, run.freeze)
+			}
+		}
+	}
+}
+
+// findDeaths marks each task that was running on, or had been released to, a host that a kill event killed.
 func (e *evidence) findDeaths() {
 	for _, t := range e.tasks {
 		t.died = t.death(e.run.End)

@@ -75,6 +75,8 @@ func (e *evidence) describeEvent(index int, event scenario.Event) (label string,
 		return "kill " + event.Kill.Nodes.String(), event.Kill.RestartAfter
 	case event.Pause != nil:
 		return "pause " + event.Pause.Nodes.String(), cmp.Or(event.Pause.For, e.plan.Duration)
+	case event.Hog != nil:
+		return fmt.Sprintf("%d busy loops", event.Hog.Loops), event.Hog.For
 	default:
 		return "cut " + event.Cut.Nodes.String(), cmp.Or(event.Cut.For, e.plan.Duration)
 	}

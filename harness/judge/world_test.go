@@ -55,10 +55,12 @@ func worldOf(tb testing.TB, file string) *world {
 	w := &world{TB: tb, plan: scenario.NewPlan(s), records: map[scenario.Node][]history.Record{}, places: map[int][]placement{}, revision: 10}
 	w.run.Start, w.run.End, w.run.Table = at(0), at(s.Duration+5*sec), []addr.Mapping{}
 	for host := range s.Fleet.Hosts {
+		w.run.Hosts = append(w.run.Hosts, addr.Locator(host+1))
 		w.add(host, -2*sec, history.Record{Kind: history.Booted})
 	}
 	for task := range s.Fleet.Tasks {
 		w.run.Tasks = append(w.run.Tasks, id(task))
+		w.run.Table = append(w.run.Table, addr.Mapping{ID: id(task), Locator: w.run.Hosts[s.Fleet.HostOf(task)], Version: 1, Epoch: 1})
 		w.places[task] = []placement{{-sec, s.Fleet.HostOf(task), 0}}
 		w.add(s.Fleet.HostOf(task), -sec, history.Record{Kind: history.Resumed, Task: id(task)})
 	}
@@ -106,14 +108,14 @@ func (w *world) ask(task, to int, asked, answered time.Duration, outcome history
 	return &w.run.Moves[len(w.run.Moves)-1]
 }
 
-// commit records an answer of committed, which two replicas saved 1 ms before.
+// commit records an answer of committed, which two replicas saved 1 ms before. The task comes first in the table.
 func (w *world) commit(task, to int, asked, answered time.Duration) *history.Move {
 	m := w.ask(task, to, asked, answered, history.Committed)
 	m.Mapping = addr.Mapping{ID: m.Task, Locator: addr.Locator(to + 1), Version: m.ID + 1, Epoch: 1}
 	for _, replica := range replicas(0, 1) {
 		w.records[replica] = append(w.records[replica], history.Record{At: at(answered - ms), Kind: history.Saved, Value: uint64(m.ID)})
 	}
-	w.run.Table = append(slices.DeleteFunc(w.run.Table, func(o addr.Mapping) bool { return o.ID == m.Task }), m.Mapping)
+	w.run.Table = slices.Insert(slices.DeleteFunc(w.run.Table, func(o addr.Mapping) bool { return o.ID == m.Task }), 0, m.Mapping)
 	return m
 }
 

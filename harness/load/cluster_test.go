@@ -12,7 +12,7 @@ import (
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/testcluster"
+	"perch.example/perch/internal/testkit/testcluster"
 )
 
 func check(t *testing.T, err error) {
@@ -81,7 +81,7 @@ moves: {freeze: 0ms..20ms, state: 0..100000}`)
 	for hop := range 2 {
 		for task := range plan.Fleet.Tasks {
 			time.Sleep(20 * time.Millisecond)
-			_, err := f.store.Move(ctx, client.MoveRequest{ID: f.script.id(task), To: hostName((plan.Fleet.HostOf(task) + hop + 1) % 3)})
+			_, err := f.store.Move(ctx, client.MoveRequest{ID: f.script.ID(task), To: hostName((plan.Fleet.HostOf(task) + hop + 1) % 3)})
 			check(t, err)
 		}
 	}
@@ -108,7 +108,7 @@ moves: {freeze: 0ms..20ms, state: 0..100000}`)
 		for m, more := plan.Next(slot, scenario.Message{}); more; m, more = plan.Next(slot, m) {
 			generation := plan.Generation(slot, m.At)
 			messages, generations[generation] = messages+1, true
-			from, to := f.script.id(slot.Sender), f.script.id(plan.Receiver(slot, generation))
+			from, to := f.script.ID(slot.Sender), f.script.ID(plan.Receiver(slot, generation))
 			steps := slices.Concat([]history.Time{start.Add(m.At)},
 				times[key{history.Sent, from, uint32(index), m.Seq}],
 				times[key{history.Delivered, to, uint32(index), m.Seq}],

@@ -31,7 +31,6 @@ type Host struct {
 
 	opening     atomic.Int64 // streams from Open that have not yet been answered
 	outstanding atomic.Int64 // senders with a message still to send or to get back
-	buffer      []byte       // the message being built; used only on the agent's loop
 }
 
 // NewHost returns the load of a host that records in journal.
@@ -45,11 +44,17 @@ const inlineState = 64 << 10
 // Kind returns the kind to register as KindName.
 func (h *Host) Kind() host.Kind {
 	moves := h.script.plan.Moves
-	return host.Kind{
-		Inline:  moves.Freeze.Max == 0 && moves.State.Max <= inlineState,
-		New:     func(env *host.Env, _ []byte) (host.Task, error) { return &task{host: h, env: env}, nil },
-		Restore: h.restore,
+	kind := host.Kind{
+		Inline:   moves.Freeze.Max == 0 && moves.State.Max <= inlineState,
+		Parallel: true,
+		New:      func(env *host.Env, _ []byte) (host.Task, error) { return &task{host: h, env: env}, nil },
+		Restore:  h.restore,
 	}
+	if moves.State.Max >= streamedState {
+		kind.New = func(env *host.Env, _ []byte) (host.Task, error) { return largeTask{&task{host: h, env: env}}, nil }
+		kind.RestoreFrom = h.restoreLarge
+	}
+	return kind
 }
 
 // Installed implements host.Observer.
@@ -71,13 +76,13 @@ func (h *Host) version(id addr.ID) uint64 {
 // Open gives the tasks that start on the plan's host of this index their streams, and returns once each
 // has been answered.
 func (h *Host) Open(ctx context.Context, index int) error {
-	for _, slot := range h.script.slotsByHost()[index] {
-		id := h.script.id(slot.Sender)
+	for _, slot := range h.script.SlotsOn(index) {
+		id := h.script.ID(slot.Sender)
 		var t *task
 		if err := poll(ctx, func() bool { t = h.task(id); return t != nil }); err != nil {
 			return fmt.Errorf("task %v is not running on host %d: %w", id, index, err)
 		}
-		if err := t.env.Do(func() { t.addSender(slot, place{}).open() }); err != nil {
+		if err := t.env.Do(func() { t.addSender(slot, Place{}, 0).open() }); err != nil {
 			return fmt.Errorf("open a stream from task %v: %w", id, err)
 		}
 	}
@@ -89,7 +94,7 @@ func (h *Host) Open(ctx context.Context, index int) error {
 
 // Start sets the host's tasks going. It follows Script.SetStart; a task that arrives later starts by itself.
 func (h *Host) Start() error {
-	if h.script.started() == 0 {
+	if h.script.Started() == 0 {
 		return errors.New("load: Start before SetStart")
 	}
 	h.mu.Lock()

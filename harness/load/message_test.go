@@ -3,7 +3,6 @@ package load
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -30,32 +29,32 @@ moves: {state: 0..100}`))
 func TestEveryByteAndBothEndsAreChecked(t *testing.T) {
 	script := smallScript(t)
 	rapid.Check(t, func(t *rapid.T) {
-		m := message{rapid.Uint32Range(0, 4).Draw(t, "slot"), rapid.Uint32().Draw(t, "seq"), 1, 2}
-		b := script.encode(nil, m)
-		if got, ok := script.decode(b, 1, 2); !ok || got != m {
+		m := Message{rapid.Uint32Range(0, 4).Draw(t, "slot"), rapid.Uint32().Draw(t, "seq"), 1, 2}
+		b := script.Encode(nil, m)
+		if got, ok := script.Decode(b, 1, 2); !ok || got != m {
 			t.Fatalf("%+v reads as %+v, %v", m, got, ok)
 		}
 		// A changed header may name another message, which the judge then counts as a duplicate or out of order.
-		passes := func(b []byte) bool { got, ok := script.decode(b, 1, 2); return ok && got == m }
+		passes := func(b []byte) bool { got, ok := script.Decode(b, 1, 2); return ok && got == m }
 		for i := range b {
 			changed := slices.Clone(b)
 			if changed[i] ^= 0x10; passes(changed) || passes(b[:i]) {
 				t.Fatalf("a change or a cut at byte %d of %d passed", i, len(b))
 			}
 		}
-		_, otherReceiver := script.decode(b, 1, 3)
-		_, otherSender := script.decode(b, 3, 2)
-		if passes(append(b, 0)) || len(b) >= 2*headerSize && (otherReceiver || otherSender) {
+		_, otherReceiver := script.Decode(b, 1, 3)
+		_, otherSender := script.Decode(b, 3, 2)
+		if passes(append(b, 0)) || len(b) >= 2*HeaderSize && (otherReceiver || otherSender) {
 			t.Fatal("a longer message, or one for other tasks, passed")
 		}
 	})
 }
 
 func TestAMessageCostsNoAllocation(t *testing.T) {
-	script, buffer, m := smallScript(t), make([]byte, 100), message{from: 1, to: 2}
+	script, buffer, m := smallScript(t), make([]byte, 100), Message{From: 1, To: 2}
 	if n := testing.AllocsPerRun(100, func() {
-		m.seq++
-		if _, ok := script.decode(script.encode(buffer, m), 1, 2); !ok {
+		m.Seq++
+		if _, ok := script.Decode(script.Encode(buffer, m), 1, 2); !ok {
 			t.Fatal("it does not read back")
 		}
 	}); n != 0 {
@@ -63,22 +62,20 @@ func TestAMessageCostsNoAllocation(t *testing.T) {
 	}
 }
 
-var someState = state{stateHeader{7, 2, 3, 1}, []senderState{{4, place{scenario.Message{Seq: 5, At: time.Second}, 1, 2, 99, true}}}}
-
 func TestStateIsCheckedWhole(t *testing.T) {
-	plan := smallScript(t).plan
-	b := someState.encode(plan)
-	if got, err := decodeState(plan, 7, b); err != nil || got.stateHeader != someState.stateHeader || !slices.Equal(got.senders, someState.senders) {
-		t.Fatalf("read back %+v, %v", got, err)
+	script := smallScript(t)
+	b := script.Save(7, &Life{2, 3}, []byte("body"))
+	if life, body, err := script.Load(7, b); err != nil || life != (Life{3, 4}) || string(body) != "body" {
+		t.Fatalf("read back %+v, %q, %v", life, body, err)
 	}
-	if _, err := decodeState(plan, 8, b); err == nil {
+	if _, _, err := script.Load(8, b); err == nil {
 		t.Error("another task's state passed")
 	}
 	for i := range b {
 		changed := slices.Clone(b)
 		changed[i] ^= 1
-		_, flipErr := decodeState(plan, 7, changed)
-		if _, cutErr := decodeState(plan, 7, b[:i]); flipErr == nil || cutErr == nil {
+		_, _, flipErr := script.Load(7, changed)
+		if _, _, cutErr := script.Load(7, b[:i]); flipErr == nil || cutErr == nil {
 			t.Errorf("a change or a cut at byte %d passed", i)
 		}
 	}
@@ -86,14 +83,14 @@ func TestStateIsCheckedWhole(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	script := smallScript(f)
-	f.Add(script.encode(nil, message{1, 1, 1, 2}))
-	f.Add(someState.encode(script.plan))
+	f.Add(script.Encode(nil, Message{1, 1, 1, 2}))
+	f.Add(script.Save(7, &Life{2, 3}, []byte("body")))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if m, ok := script.decode(b, 1, 2); ok && !slices.Equal(script.encode(nil, m), b) {
+		if m, ok := script.Decode(b, 1, 2); ok && !slices.Equal(script.Encode(nil, m), b) {
 			t.Errorf("%x passed as %+v", b, m)
 		}
-		if s, err := decodeState(script.plan, 7, b); err == nil && len(s.encode(script.plan)) != len(b) {
-			t.Errorf("%x passed as %+v", b, s)
+		if life, body, err := script.Load(7, b); err == nil && len(script.Save(7, &life, body)) != len(b) {
+			t.Errorf("%x passed as %+v", b, life)
 		}
 	})
 }

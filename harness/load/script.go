@@ -46,7 +46,14 @@ func (s *Script) SetTasks(id func(task int) addr.ID) { s.ids.Store(&id) }
 // SetStart gives the time, on this machine's clock, from which the schedule counts.
 func (s *Script) SetStart(at history.Time) { s.start.Store(int64(at)) }
 
-func (s *Script) id(task int) addr.ID { return (*s.ids.Load())(task) }
+// ID returns the identifier of one of the plan's tasks.
+func (s *Script) ID(task int) addr.ID { return (*s.ids.Load())(task) }
 
-// started returns the start of the schedule, or 0 if it is not yet known.
-func (s *Script) started() history.Time { return history.Time(s.start.Load()) }
+// Started returns the start of the schedule, or 0 if it is not yet known.
+func (s *Script) Started() history.Time { return history.Time(s.start.Load()) }
+
+// Plan returns the script's plan.
+func (s *Script) Plan() *scenario.Plan { return s.plan }
+
+// SlotsOn returns the slots whose senders start on a host.
+func (s *Script) SlotsOn(host int) []scenario.Slot { return s.slotsByHost()[host] }

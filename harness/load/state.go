@@ -4,96 +4,65 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/host"
 )
 
-// A checkpoint is a stateHeader, a senderState for each sender, the scenario's bytes of state, and a CRC-32C of all
-// that. Those bytes are made afresh each time, because two million tasks could not each keep 4 KiB.
+// Life counts what has happened to a task's state.
+type Life struct {
+	Arrivals    uint32 // how often it has been restored, which orders the task's copies
+	Checkpoints uint32
+}
+
+// A checkpoint is a stateHeader, a body that depends on the kind of task, the scenario's bytes of state, and a CRC-32C
+// of all that. Those bytes are made afresh each time, because two million tasks could not each keep 4 KiB.
 type stateHeader struct {
-	Task                           addr.ID
-	Arrivals, Checkpoints, Senders uint32
+	Task addr.ID
+	Life
 }
 
-type senderState struct {
-	Slot  uint32
-	Place place
-}
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-type state struct {
-	stateHeader
-	senders []senderState
-}
+// ErrBadState says that a checkpoint is not one that the task wrote.
+var ErrBadState = errors.New("load: the task's state does not match its hash")
 
-var (
-	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	errBadState = errors.New("load: the task's state does not match its hash")
-)
-
-func (h stateHeader) key() uint64 { return scenario.Hash(uint64(h.Task), uint64(h.Checkpoints)) }
-
-func (s state) encode(plan *scenario.Plan) []byte {
-	s.Senders = uint32(len(s.senders))
-	size := plan.StateSize(uint64(s.Task))
-	b := make([]byte, 0, binary.Size(s.stateHeader)+binary.Size(s.senders)+size+crc32.Size)
-	b, _ = binary.Append(b, binary.LittleEndian, s.stateHeader) // fails only on a type of no fixed size
-	b, _ = binary.Append(b, binary.LittleEndian, s.senders)
-	fill(b[len(b):len(b)+size], s.key())
+// Save counts a checkpoint in life, and returns it.
+func (s *Script) Save(id addr.ID, life *Life, body []byte) []byte {
+	life.Checkpoints++
+	header, size := stateHeader{id, *life}, s.plan.StateSize(uint64(id))
+	b, _ := binary.Append(nil, binary.LittleEndian, header) // fails only on a type of no fixed size
+	b = append(slices.Grow(b, len(body)+size+crc32.Size), body...)
+	fill(b[len(b):len(b)+size], scenario.Hash(uint64(id), uint64(life.Checkpoints)))
 	b = b[:len(b)+size]
 	return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
-func decodeState(plan *scenario.Plan, id addr.ID, b []byte) (state, error) {
+// Load checks a checkpoint, and returns its body and the life of the new copy.
+func (s *Script) Load(id addr.ID, b []byte) (Life, []byte, error) {
 	end := len(b) - crc32.Size
 	if end < 0 || crc32.Checksum(b[:end], castagnoli) != binary.LittleEndian.Uint32(b[end:]) {
-		return state{}, errBadState
+		return Life{}, nil, ErrBadState
 	}
-	var s state
-	n, err := binary.Decode(b[:end], binary.LittleEndian, &s.stateHeader)
-	if err != nil || s.Task != id || int(s.Senders) > plan.Slots() {
-		return state{}, errBadState
+	var header stateHeader
+	n, err := binary.Decode(b[:end], binary.LittleEndian, &header)
+	end -= s.plan.StateSize(uint64(id))
+	if err != nil || header.Task != id || end < n {
+		return Life{}, nil, ErrBadState
 	}
-	s.senders = make([]senderState, s.Senders)
-	m, err := binary.Decode(b[n:end], binary.LittleEndian, s.senders)
-	if err != nil || end-n-m != plan.StateSize(uint64(id)) {
-		return state{}, errBadState
-	}
-	return s, nil
+	header.Arrivals++
+	return header.Life, b[n:end], nil
 }
 
-// Checkpoint saves the task and then holds it for the scenario's freeze. Only the planned time is recorded as frozen,
-// so oversleeping counts against the run.
-func (t *task) Checkpoint() ([]byte, error) {
-	plan := t.host.script.plan
-	t.checkpoints++
-	saved := state{stateHeader: stateHeader{Task: t.env.ID(), Arrivals: t.arrivals, Checkpoints: t.checkpoints}}
-	for _, s := range t.senders {
-		saved.senders = append(saved.senders, senderState{uint32(s.slot.Index), s.place})
-	}
-	b := saved.encode(plan)
-	if freeze := plan.Freeze(uint64(t.env.ID()), int(t.checkpoints)); freeze > 0 {
+// Hold keeps a task that has just been saved for the scenario's freeze. Only the planned time is recorded as frozen, so
+// oversleeping counts against the run.
+func (s *Script) Hold(journal *history.Writer, id addr.ID, life Life) {
+	if freeze := s.plan.Freeze(uint64(id), int(life.Checkpoints)); freeze > 0 {
 		from := history.Now()
-		t.record(history.Record{At: from, Kind: history.Frozen, Value: uint64(freeze)})
+		journal.Append(history.Record{At: from, Task: id, Kind: history.Frozen, Value: uint64(freeze)})
 		time.Sleep(from.Add(freeze).Sub(history.Now()))
 	}
-	return b, nil
-}
-
-func (h *Host) restore(env *host.Env, b []byte) (host.Task, error) {
-	t := &task{host: h, env: env}
-	saved, err := decodeState(h.script.plan, env.ID(), b)
-	if err != nil {
-		t.record(history.Record{Kind: history.BadState})
-		return nil, err
-	}
-	t.arrivals, t.checkpoints = saved.Arrivals+1, saved.Checkpoints
-	for _, s := range saved.senders {
-		t.addSender(h.script.plan.Slot(int(s.Slot)), s.Place)
-	}
-	t.mark(history.Restored)
-	return t, nil
 }

@@ -9,12 +9,11 @@ import (
 
 // task is one copy of a task. Most have no stream, so it is small, and its state exists only in a checkpoint.
 type task struct {
-	host        *Host
-	env         *host.Env
-	senders     []*sender
-	arrivals    uint32 // how often its state has been restored, which orders its copies
-	checkpoints uint32
-	sends       atomic.Bool // len(senders) > 0, for other goroutines
+	host    *Host
+	env     *host.Env
+	senders []*sender
+	life    Life
+	sends   atomic.Bool // len(senders) > 0, for other goroutines
 }
 
 // label names the slot and generation of a dialled stream, wherever the task moves.
@@ -29,7 +28,7 @@ func (t *task) record(r history.Record) {
 
 // mark records a step in the life of this copy.
 func (t *task) mark(kind history.Kind) {
-	t.record(history.Record{Kind: kind, Value: uint64(t.arrivals)})
+	t.record(history.Record{Kind: kind, Value: uint64(t.life.Arrivals)})
 }
 
 func (t *task) Resume() {
@@ -57,16 +56,16 @@ func (t *task) Message(s *host.Stream, b []byte) {
 	if s.Dialed() {
 		from, to = to, from
 	}
-	m, ok := t.host.script.decode(b, from, to)
-	if slot, _ := unlabel(s); !ok || s.Dialed() && slot != m.slot {
+	m, ok := t.host.script.Decode(b, from, to)
+	if slot, _ := unlabel(s); !ok || s.Dialed() && slot != m.Slot {
 		t.record(history.Record{Kind: history.Garbled})
 		return
 	}
 	if s.Dialed() {
-		t.senderOf(s).echoed(m.seq)
+		t.senderOf(s).echoed(m.Seq)
 		return
 	}
-	t.record(history.Record{Kind: history.Delivered, Slot: m.slot, Seq: m.seq, Value: t.host.version(from)})
+	t.record(history.Record{Kind: history.Delivered, Slot: m.Slot, Seq: m.Seq, Value: t.host.version(from)})
 	if s.Send(b) == nil && s.Full() { // an echo that fails shows as a loss
 		s.Pause()
 	}
@@ -110,7 +109,7 @@ func (t *task) senderOf(s *host.Stream) *sender {
 	}
 	slot, _ := unlabel(s)
 	for _, candidate := range t.senders {
-		if candidate.slot.Index == int(slot) {
+		if candidate.Slot.Index == int(slot) {
 			s.Data = candidate
 			return candidate
 		}

@@ -9,7 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/transport"
 )
 

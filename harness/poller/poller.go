@@ -18,7 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/transport"
 )
 

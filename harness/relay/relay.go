@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )

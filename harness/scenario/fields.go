@@ -12,7 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"perch.example/perch/internal/yamlfile"
+	"perch.example/perch/internal/base/yamlfile"
 )
 
 // Error is a mistake in a scenario file.

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/yamlfile"
+	"perch.example/perch/internal/base/yamlfile"
 )
 
 // Limits on a scenario's values.
 const (
 	MaxMessageSize = 1 << 20
+	MaxLoops       = 1024
 	maxState       = 64 << 20
 	maxHosts       = 1_000_000
 	maxTasks       = 100_000_000
@@ -131,9 +132,10 @@ func (s *Scenario) nodes(in section, key string) NodeSelector {
 }
 
 func (s *Scenario) readTraffic(top section) {
-	in := top.section("traffic", "peers_per_host", "zipf", "streams")
+	in := top.section("traffic", "peers_per_host", "zipf", "transport", "streams")
 	s.Traffic.PeersPerHost = get(in, "peers_per_host", 0, integer(0, s.Fleet.Tasks))
 	s.Traffic.Zipf = get(in, "zipf", 0, number(0, maxZipf))
+	s.Traffic.Transport = get(in, "transport", Streams, oneOf(Streams, TCP))
 	streams, messages := 0, 0.0
 	for _, item := range in.items("streams") {
 		group := newSection("a stream group", item.Line, item, in.err,
@@ -185,7 +187,7 @@ func (s *Scenario) readGroup(in section) Group {
 }
 
 func (s *Scenario) readEvents(top section) {
-	kinds := []string{"drain", "migrate", "hop", "churn", "kill", "pause", "cut"}
+	kinds := []string{"drain", "migrate", "hop", "churn", "kill", "pause", "hog", "cut"}
 	for _, item := range top.items("events") {
 		in := newSection("an event", item.Line, item, top.err, append([]string{"at"}, kinds...)...).require("at")
 		if len(in.keys()) != 2 {
@@ -241,6 +243,9 @@ func (s *Scenario) readEvent(event section) Event {
 	case event.has("pause"):
 		in := event.section("pause", "nodes", "for").require("nodes")
 		e.Pause = &Pause{s.nodes(in, "nodes"), get(in, "for", 0, positiveDuration)}
+	case event.has("hog"):
+		in := event.section("hog", "loops", "for").require("loops")
+		e.Hog = &Hog{get(in, "loops", 1, integer(1, MaxLoops)), get(in, "for", rest, positiveDuration)}
 	case event.has("cut"):
 		in := event.section("cut", "nodes", "from", "for", "one_way").require("nodes")
 		e.Cut = &Cut{

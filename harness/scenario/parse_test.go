@@ -56,7 +56,7 @@ func TestParseReadsEveryKey(t *testing.T) {
 	want := &Scenario{
 		Name: "example", Seed: 7, Duration: 30 * s,
 		Fleet: Fleet{240, 24, 60, 12000, 5, 4, 99},
-		Traffic: Traffic{5000, 1, []Group{{
+		Traffic: Traffic{5000, 1, Streams, []Group{{
 			"busy", 4000, TaskSelector{HottestTasks, 9}, TaskSelector{TasksInRack, 1}, 20,
 			Range[int]{64, 8000}, []durations{{0, 3 * s}, {20 * s, 30 * s}}, 2 * s,
 		}}},

@@ -1,6 +1,3 @@
-// Package scenario owns the scenario file and everything that follows from its seed: where tasks start, how popular
-// they are, what each host resolves, and when each stream sends. It does no I/O beyond reading the file, and imports
-// only yamlfile from the product, so every process of a run can derive the same plan by itself.
 package scenario
 
 import "time"
@@ -57,8 +54,18 @@ func (f Fleet) RackTasks(rack int) (first, end int) {
 type Traffic struct {
 	PeersPerHost int
 	Zipf         float64
+	Transport    Transport
 	Streams      []Group
 }
+
+// Transport is what carries the streams.
+type Transport string
+
+// The transports.
+const (
+	Streams Transport = "streams" // the product's own, between tasks in the agents' processes
+	TCP     Transport = "tcp"     // the kernel's, between network namespaces
+)
 
 // Group is a set of like streams.
 type Group struct {
@@ -100,6 +107,7 @@ type Event struct {
 	Churn   *Churn
 	Kill    *Kill
 	Pause   *Pause
+	Hog     *Hog
 	Cut     *Cut
 }
 
@@ -183,6 +191,12 @@ type Kill struct {
 type Pause struct {
 	Nodes NodeSelector
 	For   time.Duration // 0 is until the run ends
+}
+
+// Hog runs busy loops, at ordinary priority, on each machine that has hosts.
+type Hog struct {
+	Loops int
+	For   time.Duration
 }
 
 // Cut partitions the network.

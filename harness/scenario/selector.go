@@ -54,6 +54,8 @@ const (
 	Host    Role = "host"
 	Router  Role = "router"
 	Replica Role = "replica"
+	// Tasks is the process of a host's tasks when they use TCP. No selector names it: it shares its host's fate.
+	Tasks Role = "tasks"
 )
 
 // Node is one host, router or replica. Each role is numbered from 0.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -15,7 +15,7 @@ type subscription struct {
 }
 
 func (w *world) newsAt(r addr.Revision) (wire.News, bool) {
-	c := w.changes[r-1]
+	c := w.change(r)
 	mapping, _ := c.Mapping()
 	switch c.Kind {
 	case feed.TaskMoved, feed.TaskLost, feed.TaskRestarted:

@@ -57,7 +57,7 @@ func (w *world) askAgain(first *call) *call {
 
 func (w *world) begin(c *call, patience time.Duration) *call {
 	var err error
-	c.command, err = state.NewCommand(state.KeyOf(c.id), c.op)
+	c.command, err = state.Origin{Caller: c.from.name, RequestID: c.id}.Command(state.KeyOf(c.id), c.op)
 	must(err)
 	c.fromLife, c.giveUpAt, c.replica = c.from.life, w.now+patience, w.rand.IntN(len(w.stores))
 	w.calls = append(w.calls, c)

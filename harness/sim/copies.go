@@ -7,9 +7,13 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/guest"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/task/guest"
+	"perch.example/perch/internal/wire"
 )
+
+// timeToRecord is longer than a leader lasts without a majority.
+const timeToRecord = 3 * time.Second
 
 // ledger is the record of what tasks have done, which no node can see.
 type ledger struct {
@@ -19,10 +23,11 @@ type ledger struct {
 	habitOf func(addr.ID) habit
 	hushed  bool // tasks send nothing new
 	message []byte
+	endedAt map[*hostNode]time.Duration // when the store last gave up an incarnation of each host
 }
 
 func newLedger() ledger {
-	return ledger{lives: map[addr.ID][]*life{}, habitOf: func(addr.ID) habit { return habit{} }}
+	return ledger{endedAt: map[*hostNode]time.Duration{}, lives: map[addr.ID][]*life{}, habitOf: func(addr.ID) habit { return habit{} }}
 }
 
 // A life is one epoch of a task, through all its moves.
@@ -41,6 +46,10 @@ type life struct {
 	// The process that last released it, which forwards to the new host.
 	source     *hostNode
 	sourceLife int
+	// told is the leader that first heard of that release, and when.
+	told     *storeNode
+	toldTerm uint64
+	toldAt   time.Duration
 
 	open  []*flow            // those that it may still send on
 	heard map[addr.ID]uint32 // the highest epoch of each peer that it has had a message from
@@ -111,13 +120,46 @@ func (t *task) step() {
 func (w *world) stopped(t *task, reason error) {
 	w.note(t.host.node, "stops %v: %v", t.life, reason)
 	switch {
+	case t.owner == nil && errors.Is(reason, guest.ErrAbandoned):
+		w.checkDiscard(t)
 	case t.owner != t:
 	case errors.Is(reason, guest.ErrMoved):
-		t.owner, t.source, t.sourceLife = nil, t.host, t.host.life
+		t.owner, t.source, t.sourceLife, t.told = nil, t.host, t.host.life, nil
 	case !t.over() && !errors.Is(reason, errFlaky) && !t.host.libelled:
 		w.fail(OneCopy, "%v stops %v, which the store has not given up: %v", t.host, t.life, reason)
 	}
 	t.vanish()
+}
+
+// checkDiscard follows the end of a restored copy that never ran. If its source has released the task, it was the last.
+// That is excused only if the release died with the source, since the source might as well have thawed the task.
+func (w *world) checkDiscard(t *task) {
+	if t.steps != t.latest || t.died || t.host.libelled || t.host.disowned || t.source == nil {
+		return
+	}
+	if t.source.life == t.sourceLife && !t.source.disowned {
+		w.fail(OneCopy, "%v discards the last copy of %v, which %v has released", t.host, t.life, t.source)
+	}
+	if s := t.told; s != nil && s.leads() && s.core.Replica.State().Term == t.toldTerm && w.endedAt[t.source] > t.toldAt+timeToRecord {
+		w.fail(OneCopy, "%v discards the last copy of %v, though %v had heard of its release", t.host, t.life, s)
+	}
+}
+
+// noteReport sees each report that a node reads.
+func (w *world) noteReport(n *node, from addr.Locator, r *wire.Report) {
+	s := w.leader()
+	if s == nil || s.node != n {
+		return
+	}
+	for _, word := range r.Moves {
+		mv := s.core.Machine.Move(word.Move)
+		if mv == nil || word.State != wire.Released {
+			continue
+		}
+		if l := w.findLife(mv.Task.ID, mv.Task.Epoch); l != nil && l.told == nil && l.source != nil && l.source.locator == from {
+			l.told, l.toldTerm, l.toldAt = s, s.core.Replica.State().Term, w.now
+		}
+	}
 }
 
 func (t *task) vanish() {
@@ -131,6 +173,7 @@ func (t *task) vanish() {
 func (w *world) checkChange(c feed.Change) {
 	switch c.Kind {
 	case feed.HostOff, feed.HostRegistered:
+		w.endedAt[w.hostAt(c.Locator)] = w.now
 		if h := w.hostAt(c.Locator); h.agent != nil && uint64(c.Revision) > h.incarnation {
 			h.disowned = true
 		}

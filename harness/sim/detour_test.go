@@ -77,6 +77,21 @@ func TestEmptyRouterCatchesUpThroughAHostThatItsCallerKnows(t *testing.T) {
 	})
 }
 
+// Its only caller is cut off from the store too, and has heard from no other host.
+func TestTheStoreFindsAnEmptyRouterThroughHosts(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {
+		x, y, r := s.start(s.a), s.start(s.c), s.routers[0]
+		mend := s.part(append(nodesOf(s.a), r.node), nodesOf(s.stores...))
+		s.run(time.Second)
+		r.crash(emptyDisk)
+		r.start()
+		f := s.newFlow(x, y.id)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == 1 })
+		mend()
+	})
+}
+
 func TestRoutersInTouchWithTheStoreLeaveHostsAlone(t *testing.T) {
 	direct(t, small, func(s stage) {
 		x, detours := s.start(s.a), s.record(is[*wire.Detour])
@@ -117,7 +132,7 @@ func TestStrandedRouterGivesALead(t *testing.T) {
 	})
 }
 
-func TestPacketGoesWithThePingToASilentHost(t *testing.T) {
+func TestPacketStillTriesASilentHost(t *testing.T) {
 	direct(t, small, func(s stage) {
 		y := s.start(s.b)
 		f := s.connect(s.start(s.a), y)

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/feed/feednet"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/feed/feednet"
 	"perch.example/perch/internal/router"
 )
 

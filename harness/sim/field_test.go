@@ -8,7 +8,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/stream"
+	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
 )
 
@@ -83,19 +83,20 @@ func TestField06NewestVersionWinsInEveryOrder(t *testing.T) {
 		other := s.start(s.a)
 		for n, order := range permutations(5) {
 			id := s.truth.Table().Last() + 1
-			var notices []*packet
+			var notices []func() *packet // each is sealed anew, or a repeat would not get past the envelope
 			tell := func(sender machine, kind wire.HintKind) {
 				h := wire.Hint{Mapping: s.mapping(id), AsOf: s.truth.Revision()}
 				n := sender.base()
-				sealed := n.codec.Seal(nil, s.d.locator, &wire.Hints{Kind: kind, Hints: []wire.Hint{h}})
-				notices = append(notices, &packet{from: n, to: s.d.node, data: sealed})
+				notices = append(notices, func() *packet {
+					return &packet{from: n, to: s.d.node, data: n.codec.Seal(nil, s.d.locator, &wire.Hints{Kind: kind, Hints: []wire.Hint{h}})}
+				})
 			}
 			tell(s.routers[0], wire.Answer) // not found
 			x := s.start(s.a)
 			tell(s.routers[0], wire.Redirect)
 			s.moves(x, s.b)
 			tell(s.a, wire.Stale)
-			tell(s.a, wire.Doubt)
+			tell(s.routers[0], wire.Lead)
 			s.moves(x, s.c)
 			tell(s.b, wire.Stale)
 
@@ -104,7 +105,7 @@ func TestField06NewestVersionWinsInEveryOrder(t *testing.T) {
 				if i == evictAt && i < 6 {
 					s.resolve(s.d, other.id)
 				}
-				s.deliver(notices[which].clone())
+				s.deliver(notices[which]())
 			}
 			s.expect(s.cached(s.d, x) == s.mapping(id), "after order %v, the host has %+v", order, s.cached(s.d, x))
 		}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/stream"
+	"perch.example/perch/internal/task/stream"
 )
 
 const (
@@ -109,6 +109,9 @@ func (w *world) received(t *task, s *stream.Stream, message []byte) bool {
 		w.stats.Echoes++
 	}
 	w.checkWait(f)
+	if f.waited > longestTimeout {
+		w.note(t.host.node, "WAITED %v for %v", f.waited, f)
+	}
 	f.clock = clock{read: w.now, progressed: w.now}
 	*next++
 	t.heard[peer] = peerEpoch

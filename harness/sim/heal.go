@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store/state"
 )
@@ -14,9 +15,6 @@ const (
 	// recoverWithin is how long a healed cluster may take to finish what was open. The longest wait is a
 	// drain's back-off, of 10 s. Streams get only resumeWithin.
 	recoverWithin = 20 * time.Second
-	// fenceWithin is for a host that was declared off long ago, which the leader calls about once a minute.
-	// No run lasts that long, so it applies only if a replica's clock has jumped.
-	fenceWithin = 80 * time.Second
 )
 
 // heal ends every fault and demands that the cluster come to rest, take new work, and come to rest again.
@@ -36,6 +34,7 @@ func (w *world) heal() {
 	}
 	w.every(200*ms, w.buryDead)
 	w.settle()
+	settled := len(w.changes)
 
 	if w.chance(0.3) { // a bare majority and one router must do
 		for _, s := range some(w, w.stores, len(w.stores)/2) {
@@ -60,6 +59,12 @@ func (w *world) heal() {
 		source := l.host()
 		lives := source.life + last.life
 		c := w.await(w.move(l.id, last, forever))
+		// The store may give its verdict on the storm's silence only now, and must take it back.
+		verdict := func(c feed.Change) bool { return c.Kind == feed.HostUnreachable && c.Locator == last.locator }
+		if c.Reason == state.NoTarget && slices.ContainsFunc(w.changes[settled:], verdict) {
+			w.settle()
+			c = w.await(w.move(l.id, last, forever))
+		}
 		givenUp := source.disowned || last.disowned || source.life+last.life != lives
 		if c.Status != state.Committed && c.Reason != state.Moving && !givenUp && w.mapping(l.id).Locator != last.locator && !w.deleted(l.id) {
 			w.fail(Progress, "in a healed cluster, %v is %s: %s", c, statusNames[c.Status], c.Detail)
@@ -91,10 +96,6 @@ func (w *world) settle() {
 		what := w.unrest()
 		if what == "" {
 			return
-		}
-		aged := slices.ContainsFunc(w.stores, func(s *storeNode) bool { return s.jumped })
-		if aged && w.now < began+fenceWithin && slices.ContainsFunc(w.hosts, func(h *hostNode) bool { return h.disowned }) {
-			deadline = max(deadline, w.now+5*time.Second)
 		}
 		if w.now > deadline {
 			w.fail(Progress, "%v after the last fault, %s", w.now-began, what)
@@ -138,6 +139,9 @@ func (w *world) storeUnrest() string {
 		return "a drain is open"
 	}
 	for _, h := range leader.core.Machine.Hosts() {
+		if h.Unreachable {
+			return fmt.Sprintf("the store still takes %s to be unreachable", h.Name)
+		}
 		if h.LastOrder() > h.Acked {
 			return fmt.Sprintf("the store still keeps orders for %s", h.Name)
 		}

@@ -5,20 +5,22 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
 // history is the one sequence of changes that has ever been shown as committed. Whatever any node says or
 // believes about a mapping is checked against it.
 type history struct {
-	changes       []feed.Change // by revision-1
+	changes       []feed.Change // by place-1
 	truth         *feed.State
 	subscriptions map[wire.Ticket]*subscription
-	digests       []uint64                        // of truth, by revision
+	digests       []uint64                        // of truth, by place
 	versions      [][]addr.Mapping                // each task's mappings in order, by id
 	begun         map[addr.Revision]addr.Revision // each committed move's id, by its commit
 	routed        addr.Revision                   // the highest that any router has had
+	leap          *leap                           // nil until a census has ended
+	swept         []addr.ID                       // the tasks that its table has as deleted
 	// tentative holds histories that went past the committed one on a replica that was not serving.
 	tentative [][]feed.Change
 
@@ -33,6 +35,22 @@ func newHistory() history {
 		begun: map[addr.Revision]addr.Revision{}, subscriptions: map[wire.Ticket]*subscription{},
 	}
 }
+
+// A leap is the commit that ends a census. It has no change, and skips many revisions.
+type leap struct {
+	from, to addr.Revision
+	table    *feed.State
+}
+
+// place numbers the revisions that exist, from 1.
+func (h *history) place(r addr.Revision) int {
+	if h.leap != nil && r >= h.leap.to {
+		r -= h.leap.to - h.leap.from - 1
+	}
+	return int(r)
+}
+
+func (h *history) change(r addr.Revision) feed.Change { return h.changes[h.place(r)-1] }
 
 // mapping returns a task's latest committed mapping.
 func (h *history) mapping(id addr.ID) addr.Mapping { return h.mappingAt(id, h.truth.Revision()) }
@@ -50,7 +68,7 @@ func (h *history) mappingAt(id addr.ID, r addr.Revision) addr.Mapping {
 
 func (h *history) deleted(id addr.ID) bool {
 	v := h.mapping(id).Version
-	return v != 0 && h.changes[v-1].Kind == feed.TaskDeleted
+	return v != 0 && h.change(v).Kind == feed.TaskDeleted || slices.Contains(h.swept, id)
 }
 
 // shown checks the changes that a serving replica has applied, and commits those that are new.
@@ -58,7 +76,7 @@ func (w *world) shown(s *storeNode, changes []feed.Change) {
 	for _, c := range changes {
 		if c.Revision == w.truth.Revision()+1 {
 			w.commit(c)
-		} else if c.Revision > w.truth.Revision() || c != w.changes[c.Revision-1] {
+		} else if c.Revision > w.truth.Revision() || c != w.change(c.Revision) {
 			w.fail(CommitsSurvive, "%v shows %s, which is not what was committed", s, w.changeText(c))
 		}
 	}
@@ -69,12 +87,15 @@ func (w *world) shown(s *storeNode, changes []feed.Change) {
 func (w *world) explain(s *storeNode) []feed.Change {
 	log := s.core.Machine.Log()
 	for _, known := range append([][]feed.Change{w.changes}, w.tentative...) {
-		if len(known) < int(log.Base()) {
+		if len(known) < w.place(log.Base()) {
 			continue
 		}
-		changes, _ := log.Read(slices.Clone(known[:log.Base()]), log.Base(), math.MaxInt)
-		table := feed.NewState()
-		for _, c := range changes {
+		changes, _ := log.Read(slices.Clone(known[:w.place(log.Base())]), log.Base(), math.MaxInt)
+		table, since := feed.NewState(), 0
+		if w.leap != nil && log.Base() >= w.leap.to {
+			table, since = w.leap.table.Clone(), w.place(w.leap.to)
+		}
+		for _, c := range changes[since:] {
 			_ = table.Apply(c) // the digest tells
 		}
 		if table.Digest() == s.core.Machine.Feed().Digest() {
@@ -86,7 +107,7 @@ func (w *world) explain(s *storeNode) []feed.Change {
 }
 
 func (w *world) checkTable(n *node, table *feed.State) {
-	if r := table.Revision(); r > w.truth.Revision() || table.Digest() != w.digests[r] {
+	if r := table.Revision(); r > w.truth.Revision() || table.Digest() != w.digests[w.place(r)] {
 		w.fail(CommitsSurvive, "%v has a table at revision %d that was never committed", n, r)
 	}
 }
@@ -123,6 +144,9 @@ func (w *world) checkSent(from *node, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Data:
 		w.checkHint(from, m.Src, m.Src.Version)
+		if h := w.hostAt(from.locator); h != nil {
+			h.countSent(m)
+		}
 	case *wire.Bulletin:
 		w.checkBulletin(from, m)
 	case *wire.Subscribe:
@@ -131,7 +155,7 @@ func (w *world) checkSent(from *node, m wire.Message) {
 		w.checkReceipt(from, m)
 	case *wire.Hints:
 		for _, h := range m.Hints {
-			if m.Kind != wire.Doubt && m.Kind != wire.Moving {
+			if m.Kind != wire.Moving {
 				w.checkHint(from, h.Mapping, h.AsOf)
 			}
 		}

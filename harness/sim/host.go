@@ -6,9 +6,11 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/cache"
-	"perch.example/perch/internal/guest"
+	"perch.example/perch/internal/agent/cache"
+	"perch.example/perch/internal/agent/path"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/guest"
+	"perch.example/perch/internal/wire"
 )
 
 // A hostNode runs a host agent and its tasks, as package host does.
@@ -21,6 +23,8 @@ type hostNode struct {
 	keeper      *keeper // nil unless its tasks outlive the agent
 	incarnation uint64
 	copies      []*task
+	packets     uint64 // that the agent's tasks have sent
+	inLane      bool   // a lane is handling a message, beside any others
 	restarting  bool
 	// libelled is set when the scheduler says that this process is switched off, and disowned once the store
 	// has given it up.
@@ -67,14 +71,18 @@ func (h *hostNode) registered(c *call) {
 		h.register(c.Incarnation)
 		return
 	}
+	if c.Reason == state.Conflict && slices.ContainsFunc(w.hosts, func(o *hostNode) bool { return o != h && o.name == h.name && o.up }) {
+		h.crash() // another machine has the name
+		return
+	}
 	if c.Status != state.Committed {
 		w.fail(Progress, "%v cannot register: %s", h, c.Detail)
 		return
 	}
-	h.incarnation = uint64(c.Revision)
+	h.incarnation = c.Incarnation
 	h.disowned = slices.ContainsFunc(w.changes[h.incarnation:], h.endedBy)
 	h.config = agent.Config{
-		Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
+		Name: h.name, Rack: h.rack, Kinds: []string{kindName}, Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
 		Runtime: guest.NewRuntime(guest.Config{
@@ -86,12 +94,12 @@ func (h *hostNode) registered(c *call) {
 			h.after(0, func(time.Time) { h.restart(w.spread(ms, time.Second)) })
 		},
 	}
+	h.config.Runtime, h.config.Lanes = countingRuntime{h.config.Runtime, h}, slices.Repeat([]wire.Sender{h.node}, w.lanes)
 	if w.outlive {
 		h.keeper = &keeper{Runtime: h.config.Runtime, guests: map[addr.ID]*keptGuest{}, floor: c.Revision}
-		h.config.Runtime, h.config.Journal = h.keeper, h.keeper
+		h.config.Runtime, h.config.Journal, h.config.Marks = h.keeper, h.keeper, new(agent.Marks)
 	}
-	h.agent = agent.New(h.now(), h.config)
-	h.logic = h.agent
+	h.run(agent.New(h.now(), h.config))
 }
 
 func (h *hostNode) offload(work func(), done func(time.Time)) {
@@ -132,6 +140,9 @@ func (h *hostNode) installed(m addr.Mapping) {
 	if h.w.trace != nil {
 		h.w.note(h.node, "installs %s", h.w.mappingText(m))
 	}
+	if h.inLane {
+		h.w.fail(VersionsRise, "a lane of %v writes the cache, which others may be reading", h)
+	}
 	h.w.checkHint(h.node, m, m.Version)
 	if before := h.highest[m.ID]; m.Version < before {
 		h.w.fail(VersionsRise, "%v installs %s after version %d", h, h.w.mappingText(m), before)
@@ -144,7 +155,7 @@ func (h *hostNode) checkBounds() {
 	if limit == 0 {
 		limit = cache.DefaultLimit
 	}
-	if s.CacheEntries > limit || uint(s.HeldBytes) > agent.MaxHeldPerHost || uint(s.IncomingBytes) > agent.MaxIncoming {
+	if s.CacheEntries > limit || uint(s.HeldBytes) > path.MaxHeldPerHost || s.OpenMoves == 0 && s.IncomingBytes != 0 {
 		h.w.fail(Bounded, "%v is past its limits: %+v", h, s)
 	}
 }

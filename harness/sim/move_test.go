@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -140,4 +140,34 @@ func interrupt(s stage, reach func(stage), strike func(stage, *life), outcome by
 	l = s.running(l.id)
 	s.moves(l, s.c)
 	s.connect(peer, l)
+}
+
+func TestATaskRunsThoughItsReleaseCannotReachTheTarget(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		move := s.move(x.id, s.b, forever)
+		s.untilSent(step(wire.StepRestored))
+		s.cut(nodesOf(s.a), nodesOf(s.b))
+		s.run(500 * ms)
+		ran := x.host() == s.b
+		s.run(2 * timeToRecord)
+		s.a.crash()
+		s.commits(s.switchOff(s.a, forever))
+		s.commits(move)
+		s.expect(ran, "%v did not run on its target within half a second", x)
+	})
+}
+
+func TestAMoveWhoseOnlyCopyEndsIsNotCalledAborted(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.outlive = true
+		s.reimage(s.b)
+		x, releases := s.start(s.a), s.withhold(step(wire.StepRelease))
+		move := s.move(x.id, s.b, forever)
+		s.demand(time.Second, "the release", func() bool { return len(releases.packets) > 0 })
+		delete(s.b.keeper.guests, x.id)
+		s.b.copies[0].vanish()
+		s.b.restartAgent()
+		s.ends(move, state.Lost)
+	})
 }

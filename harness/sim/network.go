@@ -177,7 +177,7 @@ func (w *world) transmit(p *packet, m wire.Message) {
 		p.from.lastWords = append(p.from.lastWords[max(0, len(p.from.lastWords)-lastWords):], p.clone())
 	}
 	if cut := w.blocked(p.from, p.to); cut || w.chance(c.loss) || c.singlesOut(m) {
-		if m, ok := m.(*wire.Data); ok && !cut {
+		if m, ok := m.(*wire.Data); ok && !cut && m.Flags&wire.FlagBare == 0 {
 			w.lose(m)
 		}
 		w.trace.packet(p, "lost")
@@ -252,6 +252,9 @@ func (w *world) receive(now time.Time, p *packet) {
 	if m, ok := m.(*wire.Data); ok {
 		w.carrying, w.arrival = m, hop{node: n, stamp: m.Stamp, flags: m.Flags, prev: p.trail}
 		w.checkTrail(m, &w.arrival)
+	}
+	if r, ok := m.(*wire.Report); ok {
+		w.noteReport(n, from, r)
 	}
 	n.logic.Receive(now, from, m)
 	w.carrying = nil

@@ -17,7 +17,7 @@ const (
 )
 
 // A node is one machine, through all the lives of the process on it. It does for pure logic what
-// internal/loop does on a real socket.
+// internal/node/loop does on a real socket.
 type node struct {
 	w       *world
 	index   int
@@ -35,10 +35,9 @@ type node struct {
 	// backlog is what came during a pause.
 	backlog []func(now time.Time)
 
-	skew   time.Duration // of its clock
-	armed  time.Duration // when its alarm rings, or zero
-	spins  int
-	jumped bool // its clock has
+	skew  time.Duration // of its clock
+	armed time.Duration // when its alarm rings, or zero
+	spins int
 
 	// receiveLog takes the messages of the replicated log.
 	receiveLog func(now time.Time, from addr.Locator, message []byte)
@@ -165,7 +164,6 @@ func (n *node) unpause() {
 
 // jump moves the node's clock forward. Perch reads only the monotonic clock, which never goes back.
 func (n *node) jump(d time.Duration) {
-	n.jumped = true
 	n.w.note(n, "CLOCK JUMPS by %v", d)
 	n.skew += d
 	n.wake(time.Microsecond)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/handoff/transfer"
+	"perch.example/perch/internal/agent/path"
 )
 
 // A keeper makes a host's tasks outlive their agent, as namespaces do. It is the agent's Runtime, Adopter and Journal.
@@ -41,8 +44,9 @@ func (k *keeper) Create(now time.Time, port *agent.Port, kind, args []byte) (age
 	return k.keep(port, g), err
 }
 
-func (k *keeper) Restore(now time.Time, port *agent.Port, kind string, state []byte, done func(time.Time, agent.Guest, error)) {
-	k.Runtime.Restore(now, port, kind, state, func(now time.Time, g agent.Guest, err error) { done(now, k.keep(port, g), err) })
+func (k *keeper) Expect(now time.Time, port *agent.Port, kind string) (agent.Guest, error) {
+	g, err := k.Runtime.Expect(now, port, kind)
+	return k.keep(port, g), err
 }
 
 func (k *keeper) keep(port *agent.Port, g agent.Guest) agent.Guest {
@@ -50,9 +54,7 @@ func (k *keeper) keep(port *agent.Port, g agent.Guest) agent.Guest {
 		return nil
 	}
 	kept := &keptGuest{Guest: g, keeper: k, port: port}
-	if k.guests[port.ID()] == nil { // otherwise it was restored for a move that has ended, and is about to be stopped
-		k.guests[port.ID()] = kept
-	}
+	k.guests[port.ID()] = kept
 	return kept
 }
 
@@ -65,14 +67,14 @@ func (k *keeper) Adopt(_ time.Time, port *agent.Port, _ string, _ bool) (agent.G
 	return g, nil
 }
 
-func (g *keptGuest) Resume(now time.Time) {
-	g.running, g.keeper.guests[g.port.ID()] = true, g
-	g.Guest.Resume(now)
+func (g *keptGuest) Resume(now time.Time, done agent.Done) {
+	g.running = true
+	g.Guest.Resume(now, done)
 }
 
-func (g *keptGuest) Freeze(now time.Time, done func(time.Time, []byte, error)) {
+func (g *keptGuest) Freeze(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {
 	g.running = false
-	g.Guest.Freeze(now, done)
+	g.Guest.Freeze(ctx, now, state, done)
 }
 
 func (g *keptGuest) Stop(now time.Time, why agent.StopReason) {
@@ -102,16 +104,21 @@ func (h *hostNode) restartAgent() {
 	h.inline = true
 	for _, id := range slices.Sorted(maps.Keys(k.guests)) {
 		if g := k.guests[id]; g.running {
-			g.Freeze(h.now(), func(time.Time, []byte, error) {})
+			g.Freeze(context.Background(), h.now(), transfer.NewSender(func(time.Time) {}), func(time.Time, error) {})
 		}
 	}
 	h.inline = false
 	h.newCodec()
 	cfg := h.config
 	cfg.Floor = k.floor
-	var err error
-	h.agent, err = agent.Recover(h.now(), cfg, k.state)
+	h.logic = nil
+	next, err := agent.Recover(h.now(), cfg, k.state)
 	must(err)
-	h.logic = h.agent
+	h.run(next)
 	h.settle()
+}
+
+// Refused implements path.Refusable, which embedding would hide.
+func (g *keptGuest) Refused(now time.Time, peer addr.ID, payload []byte) {
+	g.Guest.(path.Refusable).Refused(now, peer, payload)
 }

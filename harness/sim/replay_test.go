@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"

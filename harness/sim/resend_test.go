@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/wire"
 )
 
@@ -75,42 +77,55 @@ func TestAnotherStreamsPacketIsNoAnswer(t *testing.T) {
 	})
 }
 
-// The packet is one that a host passes on, so no stream sends it again.
-func TestPacketGetsPastARouterWhoseLastWordCameAfterIt(t *testing.T) {
+// A reused host passes the packet to a dead router, and the dead routers seem to live on.
+func TestPassedOnPacketGetsPastRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
+	for routers := 2; routers <= 3; routers++ {
+		t.Run(fmt.Sprint(routers), func(t *testing.T) {
+			forEachSurvivor(t, routers, func(s stage, alive int) {
+				f := s.staleStream()
+				s.reimage(s.a)
+				s.run(time.Second)
+				s.leaveOneRouter(alive)
+				for _, r := range s.routers {
+					s.after(ms, func() {
+						for _, h := range s.hosts {
+							r.Send(h.locator, &wire.Ping{Reply: true})
+							r.Send(h.locator, &wire.Hints{Kind: wire.Redirect})
+						}
+					})
+				}
+				s.onePacket(f)
+			})
+		})
+	}
+}
+
+// The store dies one commit ahead of both routers. The one that knows it is stranded, and the other reaches no host.
+func TestStrandedRouterDoesNotOnlyRelayIntoABlackHole(t *testing.T) {
 	direct(t, small, func(s stage) {
-		x, y := s.start(s.b), s.start(s.c)
-		lost := s.withhold(from(s.a), is[*wire.Data])
-		s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
-		s.run(10 * ms)
-		lost.stop()
-		for _, r := range s.routers {
-			if r.node == lost.packets[0].to {
-				r.Send(s.a.locator, &wire.Ping{Reply: true})
-				r.crash(goodDisk)
-			}
+		y, z, w := s.start(s.b), s.start(s.c), s.start(s.d)
+		s.run(200 * ms)
+		mendHosts := s.part(nodesOf(s.routers[0]), nodesOf(s.hosts...))
+		mendStore := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		detours := s.withhold(is[*wire.Detour])
+		x := s.start(s.a)
+		for _, r := range s.stores {
+			r.crash(true, goodDisk)
 		}
-		arrived := s.record(to(s.c), is[*wire.Data])
-		s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
+		detours.stop()
+		s.say(s.newFlow(x, z.id)) // tells the second router that it lags
+		s.run(500 * ms)
+		s.expect(s.routers[0].core.Mode() == router.Serving && s.routers[1].core.Mode() == router.Stranded, "the routers' modes are wrong")
+		s.onePacket(s.newFlow(w, y.id))
+		mendHosts()
+		mendStore()
+		for _, r := range s.stores {
+			r.start()
+		}
 	})
 }
 
-func TestPacketGetsPastTwoRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
-	forEachSurvivor(t, 3, func(s stage, alive int) {
-		s.withhold(is[*wire.Bulletin])
-		x, y := s.start(s.b), s.start(s.c)
-		s.run(time.Second)
-		s.leaveOneRouter(alive)
-		arrived := s.record(to(s.c), is[*wire.Data])
-		s.b.Send(s.a.locator, &wire.Data{Origin: s.b.locator, Src: s.mapping(x.id), Dst: y.id})
-		s.run(20 * ms)
-		for _, r := range s.routers {
-			r.Send(s.a.locator, &wire.Ping{Reply: true})
-		}
-		s.demand(300*ms, "the packet", func() bool { return len(arrived.packets) > 0 })
-	})
-}
-
-func TestPacketToADeadHostIsSentAgainAtTheVerdict(t *testing.T) {
+func TestPacketToADeadHostIsSentAgain(t *testing.T) {
 	direct(t, small, func(s stage) {
 		f := s.staleStream()
 		s.a.crash()
@@ -141,7 +156,7 @@ func TestMissAvoidsARouterThatAlreadyOwesAnAnswer(t *testing.T) {
 	})
 }
 
-func TestUnansweredPacketTriesASilentHostBetweenPings(t *testing.T) {
+func TestPacketTriesASilentHostBetweenOtherAttempts(t *testing.T) {
 	direct(t, small, func(s stage) {
 		x, peers := s.start(s.a), s.startMany(s.b, 2)
 		first, second := s.connect(x, peers[0]), s.connect(x, peers[1])
@@ -149,7 +164,7 @@ func TestUnansweredPacketTriesASilentHostBetweenPings(t *testing.T) {
 		mend := s.part(nodesOf(s.a), nodesOf(s.b))
 		s.say(first)
 		s.run(1500 * ms)
-		s.untilSent(from(s.a), to(s.b), is[*wire.Ping])
+		s.untilSent(from(s.a), to(s.b), is[*wire.Data])
 		s.run(100 * ms)
 		mend()
 		s.onePacket(second)
@@ -183,7 +198,7 @@ func TestMissGetsPastRoutersThatAnswerOnlyPings(t *testing.T) {
 	})
 }
 
-func TestUnconfirmedMissLeavesTheRollCallForDeadRouters(t *testing.T) {
+func TestMissFindsTheLastRouterAfterAnotherWentUnanswered(t *testing.T) {
 	forEachSurvivor(t, 6, func(s stage, alive int) {
 		s.withholdNews()
 		x, peers := s.start(s.a), s.startMany(s.b, 2)

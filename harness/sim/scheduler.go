@@ -5,8 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -66,81 +65,6 @@ func (w *world) tasksOn(h *hostNode, at addr.Revision) []addr.ID {
 	return ids
 }
 
-// A drain is the scheduler's view of one, which it follows from leader to leader.
-type drain struct {
-	*call
-	hosts []*hostNode
-	seen  uint64
-	end   *state.Outcome
-	// on is told of each event, with the host that it is about.
-	on func(state.Event, *hostNode)
-}
-
-func (w *world) drain(hosts []*hostNode, over time.Duration, on func(state.Event, *hostNode)) *drain {
-	op := &state.StartDrain{Over: over}
-	for _, h := range hosts {
-		op.Hosts = append(op.Hosts, h.name)
-	}
-	d := &drain{call: w.ask(w.scheduler, op, forever), hosts: hosts, on: on}
-	d.then(func(c *call) {
-		if c.Status == state.Refused {
-			d.end = &c.Outcome
-		} else {
-			d.follow()
-		}
-	})
-	w.drains = append(w.drains, d)
-	return d
-}
-
-func (d *drain) follow() {
-	w := d.from.w
-	d.attempt++
-	attempt, s := d.attempt, w.leader()
-	d.from.after(leaderSilence, func(time.Time) {
-		if d.attempt == attempt && d.end == nil {
-			d.follow()
-		}
-	})
-	if s == nil {
-		return
-	}
-	back, after := newPipe(s.node, d.from), d.seen
-	newPipe(d.from, s.node).send(func(now time.Time) {
-		s.core.Follow(now, d.command.Key(), after, func(_ time.Time, p driver.Page, err error) {
-			hosts := make([]*hostNode, len(p.Events))
-			for i, e := range p.Events {
-				hosts[i] = w.hostAt(s.core.Machine.Host(e.From).Locator)
-			}
-			back.send(func(time.Time) {
-				if err == nil && d.attempt == attempt {
-					d.take(p, hosts)
-				}
-			})
-		})
-	})
-}
-
-func (d *drain) take(p driver.Page, hosts []*hostNode) {
-	w := d.from.w
-	if len(p.Events) > 0 && p.First != d.seen+1 {
-		w.fail(CommitsSurvive, "%v goes from event %d to event %d", d.call, d.seen, p.First)
-	}
-	for i, e := range p.Events {
-		d.seen++
-		if e.Type == state.HostEmptied || e.Type == state.HostSafe {
-			w.note(d.from, "%s: %v is empty; safe: %v", d.id, hosts[i], e.Type == state.HostSafe)
-			if left := w.tasksOn(hosts[i], e.Revision); len(left) > 0 {
-				w.fail(OneCopy, "%v calls %v empty while it has tasks %d", d.call, hosts[i], left)
-			}
-		}
-		d.on(e, hosts[i])
-	}
-	if d.end = p.End; d.end == nil {
-		d.follow()
-	}
-}
-
 // The rest is the random scheduler.
 
 func (w *world) patience() time.Duration { return pick(w, 0, 300*ms, forever, forever) }
@@ -185,21 +109,6 @@ func (w *world) randomHops() {
 		})
 	}
 	hop(2+w.rand.IntN(3), w.hostOrAny())
-}
-
-// randomDrain never names the last host, so that tasks have somewhere to go.
-func (w *world) randomDrain() {
-	strikeAt := pick(w, state.HostEmptied, state.HostSafe, 0)
-	d := w.drain(some(w, w.hosts[:len(w.hosts)-1], 1+w.rand.IntN(2)), pick(w, 0, 300*ms), func(e state.Event, h *hostNode) {
-		if e.Type == strikeAt && !w.healed {
-			w.crashHost(h)
-		}
-	})
-	if w.chance(0.7) {
-		w.after(w.spread(100*ms, 3*time.Second), func() {
-			w.ask(w.scheduler, &state.Cordon{Selection: d.op.(*state.StartDrain).Selection, Undo: true}, forever)
-		})
-	}
 }
 
 func (w *world) randomCreate() {

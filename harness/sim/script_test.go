@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -16,7 +16,7 @@ import (
 // script is the rule that a test's own expectations break.
 const script Rule = "the script's expectation"
 
-var small = shape{replicas: 3, routers: 2, hosts: 4, diskTime: ms}
+var small = shape{replicas: 3, routers: 2, hosts: 4, lanes: 2, diskTime: ms}
 
 // A stage is a world that a test directs. Every rule is still checked at every step.
 type stage struct {

@@ -1,9 +1,3 @@
-// Package sim runs a whole Perch cluster in one goroutine, from one seed. The replicas, routers, host agents
-// and streams are the product's own code, exchanging sealed datagrams. The clocks, disks, network and TCP
-// connections around them are simulated, and fail.
-//
-// A run checks every Rule at every step of a storm of random requests and faults. It then ends the faults and
-// demands that all open work finish. The same seed always gives the same run.
 package sim
 
 import (
@@ -12,7 +6,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -23,6 +17,7 @@ type Rule string
 const (
 	Streams        Rule = "streams deliver in order, exactly once"
 	Resumes        Rule = "streams resume within 2 s"
+	Once           Rule = "no task gets a packet twice"
 	RightTask      Rule = "traffic reaches only its own task"
 	VersionsRise   Rule = "a host's versions never go back"
 	Majority       Rule = "a commit is on a majority of disks"
@@ -49,15 +44,17 @@ func (v *Violation) Error() string {
 
 // Stats counts what happened, which shows that runs reach the cases they are meant to.
 type Stats struct {
-	Simulated  time.Duration
-	Events     int
-	Changes    [feed.RouterRemoved + 1]int // committed, by feed.Kind
-	Outcomes   [state.Open + 1]int         // of calls, by state.Status
-	Echoes     int                         // messages that made the round trip
-	Fenced     int                         // hosts that were wrongly said to be off, and stopped
-	Recoveries int                         // agents that restarted under live tasks
-	BadDisks   int                         // returns of a replica with an empty or old disk
-	Rejected   int                         // datagrams that did not open
+	Simulated     time.Duration
+	Events        int
+	Changes       [feed.HostChanged + 1]int // committed, by feed.Kind
+	Outcomes      [state.Open + 1]int       // of calls, by state.Status
+	Echoes        int                       // messages that made the round trip
+	Fenced        int                       // hosts that were wrongly said to be off, and stopped
+	Recoveries    int                       // agents that restarted under live tasks
+	BadDisks      int                       // returns of a replica with an empty or old disk
+	MemberChanges int                       // that the store confirmed
+	Censuses      int                       // that ended
+	Rejected      int                       // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
 }
@@ -76,6 +73,8 @@ func (s *Stats) Add(t Stats) {
 	s.Fenced += t.Fenced
 	s.Recoveries += t.Recoveries
 	s.BadDisks += t.BadDisks
+	s.MemberChanges += t.MemberChanges
+	s.Censuses += t.Censuses
 	s.Rejected += t.Rejected
 	s.LongestWait = max(s.LongestWait, t.LongestWait)
 }
@@ -87,12 +86,21 @@ type Result struct {
 	// Fingerprint is a hash of every datagram that was delivered, and when.
 	Fingerprint uint64
 	Stats       Stats
+
+	operations bool // it came from RunOperations
 }
 
 // Replay returns the command that repeats the run, with a trace.
 func (r Result) Replay() string {
+	if r.operations {
+		return fmt.Sprintf("go test ./harness/sim -run TestOperations -operation %d -v", r.Seed)
+	}
 	return fmt.Sprintf("go run ./harness/sim/simulate -seed %d -trace", r.Seed)
 }
+
+// FirstBiased is the first of the seeds whose faults are biased toward what stalls streams: long sieges, few or many
+// routers, dead nodes' replays and lost bulletins.
+const FirstBiased = 1_000_000_000_000
 
 // Run plays one seed. It writes a trace if trace is not nil.
 func Run(seed uint64, trace io.Writer) Result {

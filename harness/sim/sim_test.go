@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"testing"
 
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -33,6 +33,18 @@ func TestSeeds(t *testing.T) {
 	} {
 		if n == 0 {
 			t.Errorf("%d seeds had no %s, so they test less than they should", count, what)
+		}
+	}
+}
+
+func TestBiasedSeeds(t *testing.T) {
+	count := *seeds / 3
+	if testing.Short() {
+		count = min(count, 20)
+	}
+	for r := range RunMany(FirstBiased, count, runtime.GOMAXPROCS(0)) {
+		if r.Violation != nil {
+			t.Fatalf("seed %d: %v\nto replay it:\n\t%s", r.Seed, r.Violation, r.Replay())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,10 +9,11 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/vfs"
 )
 
 var errDisk = errors.New("the disk fails")
@@ -29,16 +31,22 @@ type storeNode struct {
 	jobs          []*func() // disk work that has yet to run
 	// spoiled is set from the loss of its disk until it serves again.
 	spoiled bool
+	// peers, if set, are the replicas of another store than the world's.
+	peers []addr.Locator
 
 	// What has ever been durable here: the commits of moves, with their places in the log, and snapshots.
 	saved       map[addr.Revision]uint64
 	snapshotted uint64
 }
 
-// format gives the replica the disk of a new cluster.
+// format gives the replica the disk of a new cluster, or an empty one if it is to join later.
 func (s *storeNode) format() {
 	s.data, s.runtime, s.saved = new(vfs.Mem), new(vfs.Mem), map[addr.Revision]uint64{}
-	must(replica.Init(replica.InitConfig{Members: locatorsOf(s.w.stores), Data: s.data}))
+	founders := s.w.stores[:cmp.Or(s.w.founders, len(s.w.stores))]
+	if !slices.Contains(founders, s) {
+		return
+	}
+	must(replica.Init(replica.InitConfig{Members: locatorsOf(founders), Data: s.data}))
 }
 
 func (s *storeNode) start() {
@@ -47,11 +55,15 @@ func (s *storeNode) start() {
 	}
 	w := s.w
 	w.note(s.node, "STARTED")
+	peers := s.peers
+	if peers == nil {
+		peers = locatorsOf(w.stores)
+	}
 	var err error
 	s.core, err = store.NewCore(s.now(), store.CoreConfig{
 		Sender: s.node,
 		CoreConfig: replica.CoreConfig{
-			Self: s.locator, Peers: locatorsOf(w.stores), SnapshotBytes: w.snapshotBytes,
+			Self: s.locator, Peers: peers, SnapshotBytes: w.snapshotBytes,
 			Data: replica.Observe(s.data, s.synced), Runtime: s.runtime, Boot: fmt.Sprint("boot", s.boots),
 			Rand: s.newRand(), Logger: s.logger(),
 		},
@@ -88,6 +100,18 @@ func (s *storeNode) synced(entries []replica.Entry) {
 
 func (s *storeNode) review() {
 	w, serving, revision := s.w, s.core.Replica.State().Serving, s.core.Machine.Feed().Revision()
+	if s.core.Machine.Rewound() {
+		serving = false // it shows nothing
+	}
+	if revision > w.truth.Revision() && w.restore != nil && w.leap == nil && revision > w.restore.lostAt+census.Margin {
+		if !serving {
+			return
+		}
+		w.checkCensus(s)
+	}
+	if !serving && !s.feed.catchingUp && revision > s.seen && !s.core.Machine.Rewound() { // it has just applied its own removal
+		w.shown(s, w.explain(s))
+	}
 	switch {
 	case revision == s.seen && serving != s.feed.catchingUp:
 		return
@@ -156,7 +180,7 @@ func (w *world) maySpoil(s *storeNode) bool {
 			spoiled++
 		}
 	}
-	return spoiled <= len(w.stores)/2
+	return spoiled <= (w.voters()-1)/2
 }
 
 // failDisk makes writes fail, until an operator repairs the disk and restarts the replica.
@@ -192,13 +216,13 @@ func (w *world) checkMajority(move addr.Revision) {
 	}
 	// A commit that few had saved spreads as a snapshot when the store starts again from the best log.
 	for _, s := range w.stores {
-		if holders <= len(w.stores)/2 && index != 0 && s.saved[move] == 0 {
+		if holders <= w.voters()/2 && index != 0 && s.saved[move] == 0 {
 			if s.readSnapshot(); s.snapshotted >= index {
 				holders++
 			}
 		}
 	}
-	if holders <= len(w.stores)/2 {
-		w.fail(Majority, "move %d is committed, and %d of %d replicas have saved it", move, holders, len(w.stores))
+	if holders <= w.voters()/2 {
+		w.fail(Majority, "move %d is committed, and %d of %d replicas have saved it", move, holders, w.voters())
 	}
 }

@@ -11,15 +11,19 @@ import (
 
 // explore is the run of one seed: a random cluster, a storm of random requests and faults, and the healing.
 func (w *world) explore() {
+	routers, haunted, noBulletins, siege := []int{1, 1, 2, 2, 2, 3, 3, 5}, 0.15, 0.4, 0.25
+	if w.biased {
+		routers, haunted, noBulletins, siege = []int{1, 1, 1, 2, 3, 5, 5, 5}, 0.7, 0.95, 1
+	}
 	w.build(shape{
-		replicas: pick(w, 1, 3, 3, 3, 3, 3, 5, 5), routers: pick(w, 1, 1, 2, 2, 2, 3, 3, 5), hosts: 3 + w.rand.IntN(4),
-		cacheEntries: pick(w, 0, 0, 1, 2, 4),
-		feedLog:      pick(w, 0, 2, 8), snapshotBytes: pick[int64](w, 0, 256, 1024),
+		replicas: pick(w, 1, 3, 3, 3, 3, 3, 5, 5), routers: pick(w, routers...), hosts: 3 + w.rand.IntN(4),
+		cacheEntries: pick(w, 0, 0, 1, 2, 4), lanes: pick(w, 1, 2, 3),
+		feedLog: pick(w, 0, 2, 8), snapshotBytes: pick[int64](w, 0, 256, 1024),
 		diskTime: pick(w, ms/10, 2*ms, 20*ms),
 	})
-	w.habitOf, w.badDisks, w.haunted = w.randomHabits(), w.chance(0.6), w.chance(0.15)
+	w.habitOf, w.badDisks, w.haunted = w.randomHabits(), w.chance(0.6), w.chance(haunted)
 	w.outlive, w.batchFor = w.chance(0.25), pick(w, 0, 0, 0, 0, 2*ms, 10*ms)
-	if w.chance(0.4) {
+	if w.chance(noBulletins) {
 		w.note(nil, "ALL BULLETINS ARE LOST")
 		w.filters = append(w.filters, func(_ *packet, m wire.Message) bool { return m == nil || m.Type() != wire.TypeBulletin })
 	}
@@ -29,7 +33,7 @@ func (w *world) explore() {
 	w.setWeather(w.fairWeather())
 	w.shortestFault = pick(w, 4*ms, 4*ms, time.Second)
 	length := w.spread(2*time.Second, 6*time.Second)
-	if w.chance(0.25) {
+	if w.chance(siege) {
 		length = max(length, 4*time.Second)
 		w.besiege()
 	}

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/guest"
-	"perch.example/perch/internal/stream"
+	"perch.example/perch/internal/task/guest"
+	"perch.example/perch/internal/task/stream"
 )
 
 const kindName = "sim"

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -44,11 +44,11 @@ func (t *tracer) packet(p *packet, fate string) {
 }
 
 var (
-	stepNames = [...]string{"", "prepare", "ready", "chunk", "received", "restored", "release", "running", "refuse"}
+	stepNames = [...]string{"", "prepare", "ready", "chunk", "received", "restored", "release", "running", "refuse", "preparing", "preface", "ordered"}
 	hintNames = [...]string{"", "redirect", "answer", "stale", "doubt", "lead", "moving"}
 	newsNames = [...]string{"", "mapped", "begun", "aborted"}
-	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort"}
-	wordNames = [...]string{"", "kept", "released", "running", "refused"}
+	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort", "drop", "rebase", "run", "cancel"}
+	wordNames = [...]string{"", "kept", "released", "running", "refused", "discarded"}
 )
 
 func (t *tracer) describe(m wire.Message) string {
@@ -60,7 +60,8 @@ func (t *tracer) describe(m wire.Message) string {
 	case *wire.RouterStatus, *wire.StoreStatus:
 		return ""
 	case *wire.Data:
-		return fmt.Sprintf("data for task %d, stamp %d, flags %b, %d bytes, from %s", uint64(m.Dst), m.Stamp, m.Flags, len(m.Payload), w.mappingText(m.Src))
+		return fmt.Sprintf("data for task %d, stamp %d, flags %08b, number %d, echo %d, %d bytes, from %s",
+			uint64(m.Dst), m.Stamp, m.Flags, m.Number%1e12, m.Echo%1e12, len(m.Payload), w.mappingText(m.Src))
 	case *wire.Hints:
 		return hintNames[m.Kind] + list(m.Hints, func(h wire.Hint) string { return fmt.Sprint(w.mappingText(h.Mapping), " as of ", h.AsOf) })
 	case *wire.Bulletin:
@@ -86,7 +87,7 @@ func (t *tracer) describe(m wire.Message) string {
 	case *wire.Lookup:
 		return "look up" + list(m.IDs, func(id addr.ID) string { return fmt.Sprint(uint64(id)) })
 	case *wire.Handoff:
-		return fmt.Sprintf("move %d: %s %d/%d", m.Move, stepNames[m.Step], m.Offset, m.Total)
+		return fmt.Sprintf("move %d: %s", m.Move, stepNames[m.Step])
 	case *wire.Orders:
 		return fmt.Sprintf("orders for incarnation %d from %d", m.Incarnation, m.First) + list(m.Orders, func(o wire.Order) string {
 			return fmt.Sprintf("%s #%d %s", opNames[o.Op], o.Move, w.mappingText(o.Task))

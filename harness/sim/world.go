@@ -22,7 +22,7 @@ var fleetKey = []wire.Key{{ID: 1, Secret: [32]byte{1}}}
 // A shape is the size of a cluster, and the limits that its nodes run with. Zero limits are the product's.
 type shape struct {
 	replicas, routers, hosts int
-	cacheEntries             int
+	cacheEntries, lanes      int
 	feedLog                  int   // changes that a router keeps for others
 	snapshotBytes            int64 // of log between a replica's snapshots
 	diskTime                 time.Duration
@@ -34,6 +34,7 @@ type world struct {
 	network
 	ledger
 	history
+	operator
 
 	rand  *rand.Rand
 	queue queue
@@ -46,6 +47,9 @@ type world struct {
 	calls     []*call
 	drains    []*drain
 
+	packets packetCounts
+
+	biased   bool     // toward the faults that stall streams
 	outlive  bool     // tasks outlive their agents
 	badDisks bool     // random crashes may spoil replicas' disks
 	undo     []func() // each ends a fault
@@ -65,6 +69,7 @@ type halted struct{}
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0x7065726368)), ledger: newLedger(), history: newHistory()}
+	w.biased, w.packets = seed >= FirstBiased, packetCounts{map[content]int{}, map[delivery]int{}}
 	w.byPlace = map[addr.Locator]*node{}
 	w.weather = weather{delay: 100 * time.Microsecond, jitter: 50 * time.Microsecond}
 	if trace != nil {

@@ -6,8 +6,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"perch.example/perch/host"
-	"perch.example/perch/internal/metrics"
+	"perch.example/perch/internal/node/metrics"
+	"perch.example/perch/internal/node/metrics/hostnode"
 )
 
 // Collector returns an agent's metrics, for the program's own registry. A scrape briefly takes the agent's loop.
-func Collector(a *host.Agent) prometheus.Collector { return metrics.Collector(metrics.Host(a)) }
+func Collector(a *host.Agent) prometheus.Collector { return metrics.Collector(hostnode.New(a)) }

@@ -10,15 +10,15 @@ package agent
 import (
 	"cmp"
 	"log/slog"
-	"maps"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/cache"
-	"perch.example/perch/internal/hint"
-	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/agent/handoff"
+	"perch.example/perch/internal/agent/path"
+	"perch.example/perch/internal/agent/routes"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/wire"
 )
 
@@ -35,8 +35,10 @@ type Config struct {
 	// CacheEntries bounds the cache. Zero means cache.DefaultLimit.
 	CacheEntries int
 
-	Sender  wire.Sender
-	Runtime Runtime
+	Sender wire.Sender
+	// Lanes has the sender of each lane. With none, there is one lane, which uses Sender.
+	Lanes   []wire.Sender
+	Runtime handoff.Runtime
 	Rand    *rand.Rand
 	Logger  *slog.Logger // optional
 
@@ -45,166 +47,98 @@ type Config struct {
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()
 	// Journal, if set, must hold Floor already.
-	Journal Journal
+	Journal handoff.Journal
+	// Marks must be set with Journal. It is as in path.Config.
+	Marks *Marks
 }
 
-// Agent is one host.
+// Marks is memory that outlives an agent's process, in which it notes its tasks' packets.
+type Marks = [path.Marks]uint64
+
+// Agent is one host: a path for packets, and a keeper of tasks that drives it. They share no state.
 type Agent struct {
-	cfg     Config
-	timers  timer.Heap
-	cache   *cache.Cache
-	hints   hint.Batcher
-	stats   Stats
-	stopped bool
-	saved   saved
-
-	tasks map[addr.ID]*task
-	moves []*move // the open ones, by id
-	turns turns
-
-	behind   []*task // running, with held packets left
-	behindAt time.Time
-
-	routers  []addr.Locator // best first
-	silence  silence
-	lookups  lookups
-	spares   spares
-	leads    leads
-	reporter reporter
-	count    *count // nil outside a census
-
-	bulletins      bulletins
-	subscription   subscription
-	twins          map[addr.ID]twin
-	twinsFullUntil time.Time
-
-	detoured time.Time // when a Detour last came that was not old
-	passedOn time.Time // when a packet last came for a task that is not here
-
-	// Messages are built here, so that sending allocates nothing.
-	data    wire.Data
-	handoff wire.Handoff
+	*path.Path
+	*handoff.Keeper
+	presence *presence.Host
 }
 
 // New returns an agent with no tasks and an empty cache.
 func New(now time.Time, cfg Config) *Agent {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	a := &Agent{
-		cfg:   cfg,
-		cache: cache.New(cfg.CacheEntries, cfg.Floor),
-		tasks: map[addr.ID]*task{},
-		twins: map[addr.ID]twin{},
-		// A host that has never passed a packet on counts as long quiet.
-		passedOn: now.Add(-time.Hour),
+	a := new(Agent)
+	lanes := path.Config{
+		Config: routes.Config{
+			Self: cfg.Self, Floor: cfg.Floor, Routers: cfg.Routers, CacheEntries: cfg.CacheEntries,
+			Sender: cfg.Sender, Rand: cfg.Rand, Observe: cfg.Observe,
+		},
+		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks,
 	}
-	a.silence.watches = map[addr.Locator]*watch{}
-	a.reporter.retry.Fire = a.repeatReport
-	a.turns.length, a.turns.timer.Fire = firstTurn, a.callNext
-	a.spares.timer.Fire = a.reviewSpares
-	a.bulletins = bulletins{place: cfg.Floor, head: cfg.Floor, routersAt: cfg.Floor, agedAt: now, retry: timer.Timer{Fire: a.fillGap}}
-	a.subscription.timer.Fire = a.subscribe
-	a.saved.floor = cfg.Floor
-	a.setRouters(cfg.Routers)
+	if len(cfg.Lanes) == 0 {
+		lanes.Lanes = []wire.Sender{cfg.Sender}
+	}
+	a.Path = path.New(now, lanes)
+	a.Keeper = handoff.New(handoff.Config{
+		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds,
+		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
+		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
+	})
+	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a
+}
+
+// Recover carries on the incarnation that saved a state, without a word from the store. Of the
+// registration's fields, cfg needs only Floor. Tasks that the runtime cannot adopt are reported as failed.
+func Recover(now time.Time, cfg Config, state []byte) (*Agent, error) {
+	saved, err := handoff.ParseSaved(state)
+	if err != nil {
+		return nil, err
+	}
+	cfg.Incarnation, cfg.Routers, cfg.Replicas = saved.Incarnation, saved.Routers, saved.Replicas
+	a := New(now, cfg)
+	a.Routes().Unsubscribe(now)
+	a.Recover(now, saved)
+	return a, nil
 }
 
 // Receive implements wire.Node.
 func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
-	if a.stopped {
+	if a.Stopped() {
 		return
 	}
-	a.settleSpares(now, from, m)
-	if reply, ok := m.(*wire.Ping); ok && reply.Stranded && !reply.Old {
-		a.silence.noteStranded(from)
-	} else if a.showsReach(from, m) {
-		a.heard(now, from)
-	} else if m.Type() == wire.TypeHandoff || m.Type() == wire.TypePing {
-		a.silence.meet(from)
-	}
-	switch m := m.(type) {
-	case *wire.Data:
-		if m.Flags &^= wire.FlagUnheard; m.Flags&wire.FlagProbe != 0 {
-			a.receiveProbe(now, from, m)
-		} else {
-			a.receiveData(now, m)
-		}
-	case *wire.Query:
-		a.account(from, m)
-	case *wire.Probe:
-		a.sendProbe(now, from, m)
-	case *wire.Hints:
-		a.receiveHints(now, m)
-	case *wire.Bulletin:
-		a.receiveBulletin(now, from, m)
-	case *wire.Receipt:
-		a.receiveReceipt(now, from, m)
-	case *wire.Handoff:
-		a.receiveHandoff(now, from, m)
-	case *wire.Detour:
-		a.passDetour(now, from, m)
-	case *wire.Census:
-		a.receiveCensus(now, from, m)
-	case *wire.Orders:
-		a.receiveOrders(now, from, m)
-	case *wire.Ping:
-		if !m.Reply {
-			a.cfg.Sender.Send(from, pong)
-		}
-	default:
-		a.drop(DropUnexpected)
+	a.presence.Receive(now, from, m)
+	if m.Type() != wire.TypeHello {
+		a.Path.Receive(now, from, m)
+		a.Keeper.Receive(now, from, m)
 	}
 }
 
 // Tick implements wire.Node.
 func (a *Agent) Tick(now time.Time) {
-	if a.stopped {
-		return
+	if !a.Stopped() {
+		a.Path.Tick(now)
+		a.Keeper.Tick(now)
+		a.presence.Tick(now)
 	}
-	a.deliverBacklog(now)
-	a.timers.Run(now)
-	a.flushLookups(now)
-	a.hints.Flush(a.cfg.Sender)
-	if a.saved.due || a.reporter.due {
-		a.save()
-	}
-	a.flushReport(now)
 }
 
 // Deadline implements wire.Node.
 func (a *Agent) Deadline() time.Time {
-	if a.stopped {
+	if a.Stopped() {
 		return time.Time{}
 	}
-	if len(a.behind) > 0 {
-		return a.behindAt
-	}
-	return a.timers.Deadline()
+	return timer.Earliest(a.Path.Deadline(), a.Keeper.Deadline(), a.presence.Deadline(a.HasTasks()))
 }
+
+// Ready returns why the host should be given no work, or nil.
+func (a *Agent) Ready(now time.Time) error { return a.presence.Ready(now) }
 
 // Lookup returns the cached mapping of an identifier.
 func (a *Agent) Lookup(id addr.ID) (addr.Mapping, bool) {
-	if e := a.cache.Peek(id); e != nil {
-		return e.Mapping(), true
-	}
-	return addr.Mapping{}, false
+	m, _ := a.Routes().Peek(id)
+	return m, m.Version != 0
 }
 
-// Shutdown stops every task. The agent does nothing afterwards.
-func (a *Agent) Shutdown(now time.Time) {
-	if a.cfg.Journal != nil {
-		a.mute() // the next process answers for the open moves
-	}
-	a.stopAll(now, StopShutdown)
-}
-
-func (a *Agent) stopAll(now time.Time, why StopReason) {
-	a.stopped = true
-	for _, id := range slices.Sorted(maps.Keys(a.tasks)) {
-		a.remove(now, a.tasks[id], why)
-	}
-}
-
-// jittered returns between a half and the whole of d.
-func (a *Agent) jittered(d time.Duration) time.Duration {
-	return d/2 + time.Duration(a.cfg.Rand.Int64N(int64(d/2)+1))
+// Resolve fills the cache ahead of use, as routes.Table.Resolve does.
+func (a *Agent) Resolve(now time.Time, ids []addr.ID, done func()) {
+	a.Routes().Resolve(now, ids, done)
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/wire"
 )
 
@@ -17,9 +17,12 @@ const (
 )
 
 func (r *rig) holdings(host addr.Locator, base uint64) *wire.Holdings {
-	r.inject(store, host, &wire.Census{Base: base})
-	all := sentOutside[*wire.Holdings](r)
-	return all[len(all)-1].m.(*wire.Holdings)
+	ask := func(incarnation uint64) *wire.Holdings {
+		r.inject(store, host, &wire.Census{Base: base, Incarnation: incarnation})
+		all := sentOutside[*wire.Holdings](r)
+		return all[len(all)-1].m.(*wire.Holdings)
+	}
+	return ask(ask(0).Incarnation)
 }
 
 func (r *rig) countAt(host addr.Locator) *census.Host {
@@ -50,7 +53,7 @@ func TestACensusAtAnyStepOfAMoveLeavesOneCopy(t *testing.T) {
 			hosts[at] = r.countAt(at)
 		}
 		var owner addr.Locator
-		for _, c := range census.Owners(hosts) {
+		for c := range census.Owners(hosts) {
 			if c.ID == mover.ID {
 				owner = c.At
 			}
@@ -67,8 +70,8 @@ func TestACensusAtAnyStepOfAMoveLeavesOneCopy(t *testing.T) {
 		r.expectMover(owner, "state!")
 		for _, at := range order() {
 			h := r.hosts[at]
-			if m, _ := h.Lookup(mover.ID); len(h.moves)+len(h.reporter.failed) > 0 || m.Version != rebased || m.Locator != owner {
-				t.Fatalf("seed %d: host %v is left with %+v, moves %v and failures %v", seed, at, m, h.moves, h.reporter.failed)
+			if m, _ := h.Lookup(mover.ID); h.Stats().OpenMoves+len(r.failed(at)) > 0 || m.Version != rebased || m.Locator != owner {
+				t.Fatalf("seed %d: host %v is left with %+v, moves %v and failures %v", seed, at, m, h.Stats().OpenMoves, r.failed(at))
 			}
 		}
 	}
@@ -86,7 +89,7 @@ func TestNoOrderOfTheLostHistoryIsObeyedAfterACensus(t *testing.T) {
 
 	// Nor does a replay of the census renumber the orders, or one that would leave them too close.
 	for _, again := range []uint64{base, base + 2} {
-		if h := r.holdings(hostA, again); h.Total != 0 || h.Base <= again || r.hosts[hostA].reporter.applied != base+1 {
+		if h := r.holdings(hostA, again); h.Total != 0 || h.Base <= again || r.applied(hostA) != base+1 {
 			t.Errorf("a census at %d is answered with %+v", again, h)
 		}
 	}
@@ -122,7 +125,7 @@ func TestATaskThatEndsWithItsAgentDuringACensusIsReportedAfterIt(t *testing.T) {
 	delete(h.guests, mover.ID)
 	r.restart(hostA, j)
 	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
-	if failed := h.reporter.failed; len(failed) != 1 || failed[0].Version != rebased {
+	if failed := r.failed(hostA); len(failed) != 1 || failed[0].Version != rebased {
 		t.Errorf("the host reports %v", failed)
 	}
 }

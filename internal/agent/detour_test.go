@@ -19,8 +19,8 @@ func TestADetourEndsAfterTwoHosts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, sent := newRig(t), 0
-			r.inject(hostA, hostC, pong)
-			r.inject(hostC, hostA, pong)
+			r.inject(hostA, hostC, &wire.Ping{Reply: true})
+			r.inject(hostC, hostA, &wire.Ping{Reply: true})
 			r.lose = func(_, _ addr.Locator, m wire.Message) bool {
 				if _, ok := m.(*wire.Detour); ok {
 					sent++

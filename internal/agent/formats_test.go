@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/fixture"
+	"perch.example/perch/internal/testkit/fixture"
 	"perch.example/perch/internal/wire"
 )
 
@@ -16,7 +16,7 @@ func TestSavedStatesOfEveryReleaseOpen(t *testing.T) {
 		r := newRig(t)
 		r.begin()
 		r.run(5 * time.Millisecond)
-		return r.hosts[hostA].appendState(nil)
+		return r.journal(hostA).state
 	}, func(t *testing.T, state []byte) {
 		r := newRig(t)
 		h := r.hosts[hostA]
@@ -24,7 +24,7 @@ func TestSavedStatesOfEveryReleaseOpen(t *testing.T) {
 		if h.Agent, err = Recover(r.now, Config{Self: hostA, Sender: h, Runtime: h, Rand: rand.New(rand.NewPCG(1, 2))}, state); err != nil {
 			t.Fatal(err)
 		}
-		if r.word(hostA) != wire.Released || h.reporter.applied != 2 || len(h.routers) != 2 || !slices.Equal(h.Replicas(), []addr.Locator{store}) {
+		if r.word(hostA) != wire.Released || r.applied(hostA) != 2 || len(h.Routes().Routers.All()) != 2 || !slices.Equal(h.Replicas(), []addr.Locator{store}) {
 			t.Errorf("recovered %+v", h.Agent)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/path"
 	"perch.example/perch/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func TestEveryPacketFollowsAMoveInOrder(t *testing.T) {
 }
 
 func TestStatesOfEverySizeSurviveLoss(t *testing.T) {
-	for seed, size := range []int{0, 1, wire.MaxChunk, wire.MaxChunk + 1, chunkWindow * wire.MaxChunk, 300_000} {
+	for seed, size := range []int{0, 1, wire.MaxChunk, wire.MaxChunk + 1, 64 * wire.MaxChunk, 300_000} {
 		r, random := newRig(t), rand.New(rand.NewPCG(uint64(seed), 0))
 		state := make([]byte, size)
 		for i := range state {
@@ -59,7 +60,7 @@ func TestASourceThawsByItselfAndThenNeverReleases(t *testing.T) {
 	r.begin()
 	r.run(time.Millisecond)
 	r.say("held")
-	r.run(targetPatience + maxHandoffRetry)
+	r.run(600 * time.Millisecond)
 	r.inject(hostB, hostA, &wire.Handoff{Move: moveID, Step: wire.StepRestored})
 	r.run(time.Millisecond)
 	r.expectMover(hostA, "held")
@@ -79,7 +80,7 @@ func TestTrapReleaseAndRefusalAreRecorded(t *testing.T) {
 	r.inject(hostA, hostB, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
 	r.run(time.Second)
 	r.expectMover(0, "")
-	if a, b := r.word(hostA), r.word(hostB); a != wire.Released || b != wire.Refused {
+	if a, b := r.word(hostA), r.word(hostB); a != wire.Released || b != wire.Discarded {
 		t.Errorf("the hosts say %v and %v", a, b)
 	}
 }
@@ -106,7 +107,7 @@ func TestHeldPacketsAreBounded(t *testing.T) {
 		r.inject(hostA, hostB, packet)
 	}
 	r.order(hostB, wire.Order{Op: wire.OpAbort, Task: mover, Move: moveID})
-	if s := r.hosts[hostB].Stats(); s.HeldBytesPeak > MaxHeldPerTask || s.Drops[DropHoldFull] == 0 || s.HeldBytes != 0 {
+	if s := r.hosts[hostB].Stats(); s.HeldBytesPeak > path.MaxHeldPerTask || s.Drops[path.DropHoldFull] == 0 || s.HeldBytes != 0 {
 		t.Errorf("stats are %+v", s)
 	}
 }
@@ -129,20 +130,20 @@ func TestALongBacklogIsDeliveredInTurnsAndInOrder(t *testing.T) {
 	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
 	r.begin()
 	r.run(time.Millisecond)
-	for i := range 10 * heldPerTick {
+	for i := range 10 * path.HeldPerTick {
 		said += string(rune('a' + i%26))
 		r.say(said[i:])
 	}
 	r.run(time.Millisecond)
 	r.inject(hostA, hostB, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
-	r.expectMover(hostB, said[:heldPerTick])
-	r.inject(hostC, hostB, &wire.Data{Origin: hostC, Src: peer, Dst: mover.ID, Payload: []byte("!")})
+	r.expectMover(hostB, said[:path.HeldPerTick])
+	r.inject(hostC, hostB, r.packet(peer, mover.ID, "!"))
 	r.run(time.Millisecond)
 	r.expectMover(hostB, said+"!")
 }
 
 func TestABacklogShrinksHoweverManyPacketsEachReadBrings(t *testing.T) {
-	const backlog, perRead = 20 * heldPerTick, 4 * heldPerTick
+	const backlog, perRead = 20 * path.HeldPerTick, 4 * path.HeldPerTick
 	r := newRig(t)
 	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
 	r.begin()
@@ -152,13 +153,13 @@ func TestABacklogShrinksHoweverManyPacketsEachReadBrings(t *testing.T) {
 	}
 	r.run(time.Millisecond)
 	r.inject(hostA, hostB, &wire.Handoff{Move: moveID, Step: wire.StepRelease})
-	for range backlog / heldPerTick {
+	for range backlog / path.HeldPerTick {
 		for range perRead {
-			r.hosts[hostB].Receive(r.now, hostC, &wire.Data{Origin: hostC, Src: peer, Dst: mover.ID, Payload: []byte("b")})
+			r.hosts[hostB].Receive(r.now, hostC, r.packet(peer, mover.ID, "b"))
 		}
 		r.hosts[hostB].Tick(r.now)
 	}
-	r.expectMover(hostB, strings.Repeat("a", backlog)+strings.Repeat("b", backlog/heldPerTick*perRead))
+	r.expectMover(hostB, strings.Repeat("a", backlog)+strings.Repeat("b", backlog/path.HeldPerTick*perRead))
 }
 
 func TestANewPacketWaitsOnlyForThoseHeldFromItsSender(t *testing.T) {
@@ -170,7 +171,7 @@ func TestANewPacketWaitsOnlyForThoseHeldFromItsSender(t *testing.T) {
 		src := peer
 		src.ID += sender
 		for _, c := range text {
-			r.hosts[hostB].Receive(r.now, hostC, &wire.Data{Origin: hostC, Src: src, Dst: mover.ID, Payload: []byte{byte(c)}})
+			r.hosts[hostB].Receive(r.now, hostC, r.packet(src, mover.ID, string(c)))
 		}
 	}
 	from(102, "mn")
@@ -196,7 +197,7 @@ func TestARoutersTwinFollowsATaskIntoItsNextMove(t *testing.T) {
 	r.order(hostC, wire.Order{Op: wire.OpMoveIn, Task: moved(), Move: commitVersion + 1, Peer: hostB})
 	r.run(time.Millisecond)
 	r.inject(router1, hostB, &wire.Data{
-		Flags: wire.FlagRouted | wire.FlagTwin, Origin: hostC, Src: peer, Dst: mover.ID, Stamp: mover.Version, Epoch: 1, Payload: []byte("hello"),
+		Flags: wire.FlagRouted | wire.FlagTwin, Origin: hostC, Src: peer, Dst: mover.ID, Stamp: mover.Version, Epoch: 1, Number: 1, Payload: []byte("hello"),
 	})
 	r.run(time.Millisecond)
 	r.expectMover(hostC, "hello")

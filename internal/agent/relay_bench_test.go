@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/relay"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
@@ -43,6 +43,7 @@ func BenchmarkRelay(b *testing.B) {
 		Fill: func(m *wire.Data) {
 			id := runtime.next()
 			m.Origin, m.Dst, m.Stamp, m.Epoch = hosts[int(id)%len(hosts)], 1+rand.N[addr.ID](tasks), 1, 1
+			m.Number = uint64(time.Now().UnixNano())
 			m.Src = addr.Mapping{ID: id, Locator: m.Origin, Version: 1, Epoch: 1}
 		},
 	})
@@ -69,7 +70,7 @@ func (p *passers) Create(_ time.Time, port *agent.Port, _, _ []byte) (agent.Gues
 	return &passer{passers: p, port: port}, nil
 }
 
-func (*passer) Resume(time.Time) {}
+func (*passer) Resume(now time.Time, done agent.Done) { done(now, nil) }
 
 func (p *passer) Deliver(now time.Time, _ addr.ID, _ uint32, payload []byte) {
 	p.port.Send(now, p.next(), payload)

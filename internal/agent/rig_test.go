@@ -2,13 +2,14 @@ package agent
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -33,12 +34,15 @@ const moveID, commitVersion addr.Revision = 20, 21
 const latency = 100 * time.Microsecond
 
 type rig struct {
-	t      *testing.T
+	t      testing.TB
 	now    time.Time
 	timers timer.Heap
 	hosts  map[addr.Locator]*rigHost
 	// lose picks the datagrams that vanish.
 	lose func(from, to addr.Locator, m wire.Message) bool
+	// perChunk is how long a chunk of state takes of the one link that they all share, which is busy until linkFree.
+	perChunk time.Duration
+	linkFree time.Time
 	// outside is what was sent to the store and the routers.
 	outside []envelope
 }
@@ -50,10 +54,12 @@ type envelope struct {
 
 type rigHost struct {
 	*Agent
-	rig    *rig
-	self   addr.Locator
-	orders uint64
-	guests map[addr.ID]*rigGuest
+	rig     *rig
+	self    addr.Locator
+	orders  uint64
+	sender  wire.Sender // a link, unless a test replaces it
+	journal *rigJournal
+	guests  map[addr.ID]*rigGuest
 }
 
 // rigGuest's state is everything that it has been sent.
@@ -61,17 +67,19 @@ type rigGuest struct {
 	port    *Port
 	state   []byte
 	running bool
+	refused bool // it has been given a packet back
 	stopped StopReason
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0), hosts: map[addr.Locator]*rigHost{}}
 	r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
 	for _, self := range []addr.Locator{hostA, hostB, hostC} {
-		h := &rigHost{rig: r, self: self, guests: map[addr.ID]*rigGuest{}}
+		h := &rigHost{rig: r, self: self, guests: map[addr.ID]*rigGuest{}, journal: &rigJournal{floor: 5}}
+		h.sender = link{h}
 		h.Agent = New(r.now, Config{
 			Self: self, Incarnation: 5, Floor: 5, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
-			Sender: h, Runtime: h, Rand: rand.New(rand.NewPCG(1, 2)),
+			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
 		})
 		r.hosts[self] = h
 	}
@@ -93,15 +101,28 @@ func (r *rig) carry(to addr.Locator, m wire.Message) wire.Message {
 	return m
 }
 
-func (h *rigHost) Send(to addr.Locator, m wire.Message) {
+func (h *rigHost) Send(to addr.Locator, m wire.Message) { h.sender.Send(to, m) }
+
+// A link is a host's way into the rig's network.
+type link struct{ *rigHost }
+
+func (h link) Send(to addr.Locator, m wire.Message) {
 	r := h.rig
 	switch m = r.carry(to, m); {
+	case m.Type() == wire.TypeHello: // answered at once, and kept out of what tests look at
+		listed := &wire.Hello{Incarnation: m.(*wire.Hello).Incarnation, Verdict: wire.Listed}
+		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(to, h.self, listed) }}, r.now)
 	case r.lose(h.self, to, m):
 	case to >= store:
 		r.outside = append(r.outside, envelope{h.self, to, m})
 	default:
 		r.now = r.now.Add(time.Nanosecond) // keeps datagrams in order
-		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(h.self, to, m) }}, r.now.Add(latency))
+		sent := r.now
+		if isStep(m, wire.StepChunk) {
+			sent = sent.Add(max(r.linkFree.Sub(sent), 0) + r.perChunk)
+			r.linkFree = sent
+		}
+		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(h.self, to, m) }}, sent.Add(latency))
 	}
 }
 
@@ -160,6 +181,18 @@ func (r *rig) word(host addr.Locator) wire.MoveState {
 	return 0
 }
 
+// failed returns the tasks that a host tells the store have failed.
+func (r *rig) failed(host addr.Locator) []addr.Mapping {
+	r.inject(store, host, &wire.Orders{Incarnation: 5})
+	return r.outside[len(r.outside)-1].m.(*wire.Report).Failed
+}
+
+// applied returns the number of the last order that a host has obeyed.
+func (r *rig) applied(host addr.Locator) uint64 {
+	r.inject(store, host, &wire.Orders{Incarnation: 5})
+	return r.outside[len(r.outside)-1].m.(*wire.Report).Applied
+}
+
 // sentOutside returns the messages of one type that went to the store or a router.
 func sentOutside[M wire.Message](r *rig) []envelope {
 	return slices.DeleteFunc(slices.Clone(r.outside), func(e envelope) bool {
@@ -191,12 +224,30 @@ func (h *rigHost) Create(_ time.Time, port *Port, _, _ []byte) (Guest, error) {
 	return h.guests[port.ID()], nil
 }
 
-func (h *rigHost) Restore(now time.Time, port *Port, _ string, state []byte, done func(time.Time, Guest, error)) {
-	h.guests[port.ID()] = &rigGuest{port: port, state: state}
-	done(now, h.guests[port.ID()], nil)
+func (h *rigHost) Expect(now time.Time, port *Port, _ string) (Guest, error) {
+	return h.Create(now, port, nil, nil)
 }
 
-func (g *rigGuest) Resume(time.Time)                 { g.running = true }
+func (*rigGuest) PrepareOut(_ context.Context, now time.Time, _ StateWriter, done Done) {
+	done(now, nil)
+}
+func (*rigGuest) PrepareIn(_ context.Context, now time.Time, _ StateReader, done Done) {
+	done(now, nil)
+}
+func (*rigGuest) Stay(time.Time) {}
+
+func (g *rigGuest) Restore(_ context.Context, now time.Time, state StateReader, done Done) {
+	state.Collect(now, func(now time.Time, state []byte) {
+		g.state = state
+		done(now, nil)
+	})
+}
+
+func (g *rigGuest) Resume(now time.Time, done Done) {
+	g.running = true
+	done(now, nil)
+}
+
 func (g *rigGuest) Stop(_ time.Time, why StopReason) { g.running, g.stopped = false, why }
 
 func (g *rigGuest) Deliver(_ time.Time, _ addr.ID, _ uint32, payload []byte) {
@@ -206,7 +257,8 @@ func (g *rigGuest) Deliver(_ time.Time, _ addr.ID, _ uint32, payload []byte) {
 	g.state = append(g.state, payload...)
 }
 
-func (g *rigGuest) Freeze(now time.Time, done func(time.Time, []byte, error)) {
+func (g *rigGuest) Freeze(_ context.Context, now time.Time, state StateWriter, done Done) {
 	g.running = false
-	done(now, bytes.Clone(g.state), nil)
+	state.Put(now, g.state)
+	done(now, nil)
 }

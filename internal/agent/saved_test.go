@@ -3,6 +3,7 @@ package agent
 import (
 	"bytes"
 	"errors"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 type rigJournal struct {
 	state  []byte
 	floor  addr.Revision
+	marks  Marks
 	writes int
 	dieAt  int
+	room   *int // if set, how many more states fit
 }
 
 func (j *rigJournal) write(f func()) error {
@@ -28,7 +31,15 @@ func (j *rigJournal) write(f func()) error {
 
 func (j *rigJournal) dead() bool { return j.dieAt > 0 && j.writes >= j.dieAt }
 
-func (j *rigJournal) SaveState(b []byte) error { return j.write(func() { j.state = bytes.Clone(b) }) }
+func (j *rigJournal) SaveState(b []byte) error {
+	if j.room != nil {
+		*j.room--
+		if *j.room < 0 {
+			return errors.New("no space")
+		}
+	}
+	return j.write(func() { j.state = bytes.Clone(b) })
+}
 
 func (j *rigJournal) SaveFloor(r addr.Revision) error { return j.write(func() { j.floor = r }) }
 
@@ -42,11 +53,14 @@ func (h *rigHost) Adopt(_ time.Time, port *Port, _ string, _ bool) (Guest, error
 }
 
 func (r *rig) journal(host addr.Locator) *rigJournal {
-	h, j := r.hosts[host], &rigJournal{floor: peer.Version}
-	h.cfg.Journal, h.saved.floor = j, j.floor
-	h.save()
+	r.hosts[host].Tick(r.now)
+	j := r.hosts[host].journal
 	j.writes = 0
 	return j
+}
+
+func (h *rigHost) config(j *rigJournal) Config {
+	return Config{Self: h.self, Floor: j.floor, Marks: &j.marks, Sender: h, Runtime: h, Rand: rand.New(rand.NewPCG(3, 4)), Journal: j}
 }
 
 func (r *rig) restart(host addr.Locator, j *rigJournal) {
@@ -56,7 +70,7 @@ func (r *rig) restart(host addr.Locator, j *rigJournal) {
 	}
 	j.dieAt = 0
 	var err error
-	if h.Agent, err = Recover(r.now, Config{Self: host, Floor: j.floor, Sender: h, Runtime: h, Rand: h.cfg.Rand, Journal: j}, j.state); err != nil {
+	if h.Agent, err = Recover(r.now, h.config(j), j.state); err != nil {
 		r.t.Fatal(err)
 	}
 }
@@ -136,14 +150,14 @@ func FuzzRecover(f *testing.F) {
 	r.begin()
 	for range 8 {
 		r.run(latency)
-		f.Add(r.hosts[hostA].appendState(nil))
-		f.Add(r.hosts[hostB].appendState(nil))
+		f.Add(r.journal(hostA).state)
+		f.Add(r.journal(hostB).state)
 	}
 	f.Fuzz(func(t *testing.T, state []byte) {
 		r := newRig(t)
 		h := r.hosts[hostA]
-		if a, err := Recover(r.now, h.cfg, state); err == nil {
-			a.cfg.Sender = muted{}
+		h.sender = senderFunc(func() {})
+		if a, err := Recover(r.now, h.config(h.journal), state); err == nil {
 			a.Tick(r.now.Add(time.Second))
 			a.Shutdown(r.now)
 		}

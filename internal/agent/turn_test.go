@@ -2,12 +2,15 @@ package agent
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
 )
+
+const largeState, firstTurn = 64 * wire.MaxChunk, 20 * time.Millisecond
 
 // drainA starts n tasks with states of one size on A, and orders them all to B at once.
 func drainA(r *rig, n, size int) (ids []addr.ID) {
@@ -37,14 +40,28 @@ func countTasks(r *rig, ids []addr.ID) (frozen, arrived int) {
 	return frozen, arrived
 }
 
-func TestTasksWithLargeStatesFreezeOneAtATime(t *testing.T) {
+// longestFreeze runs the rig, and returns the longest time for which one of the tasks ran nowhere.
+func longestFreeze(r *rig, ids []addr.ID, d time.Duration) (longest time.Duration) {
+	ran := map[addr.ID]time.Time{}
+	for start := r.now; r.now.Sub(start) < d; r.run(latency) {
+		for _, id := range ids {
+			if frozen, _ := countTasks(r, []addr.ID{id}); frozen == 0 || ran[id].IsZero() {
+				ran[id] = r.now
+			}
+			longest = max(longest, r.now.Sub(ran[id]))
+		}
+	}
+	return longest
+}
+
+func TestTasksWithLargeStatesDoNotShareTheLink(t *testing.T) {
 	const size = 4 * largeState
 	r := newRig(t)
+	r.perChunk = 100 * time.Microsecond
 	ids := drainA(r, 8, size)
-	for end := r.now.Add(time.Second); r.now.Before(end); r.run(latency) {
-		if frozen, _ := countTasks(r, ids); frozen > 1 {
-			t.Fatalf("%d tasks are frozen at once", frozen)
-		}
+	longest := longestFreeze(r, ids, time.Second)
+	if alone := size / wire.MaxChunk * r.perChunk; longest > alone*5/4 {
+		t.Errorf("a task was frozen for %v, and its state takes %v", longest, alone)
 	}
 	for i, id := range ids {
 		if g := r.hosts[hostB].guests[id]; g == nil || !g.running || !bytes.Equal(g.state, bytes.Repeat([]byte{byte(i)}, size)) {
@@ -55,10 +72,41 @@ func TestTasksWithLargeStatesFreezeOneAtATime(t *testing.T) {
 
 func TestTasksWithSmallStatesDoNotWaitForEachOther(t *testing.T) {
 	r := newRig(t)
-	ids := drainA(r, 50, largeState)
+	ids := drainA(r, 50, largeState-64) // with room for what the path carries
 	r.run(10 * latency)
 	if _, arrived := countTasks(r, ids); arrived != len(ids) {
 		t.Errorf("%d of %d tasks have arrived after five round trips", arrived, len(ids))
+	}
+}
+
+func TestASourceSaysWhileMovesWaitForTheirTurn(t *testing.T) {
+	r := newRig(t)
+	r.perChunk = 100 * time.Microsecond
+	drainA(r, 8, 4*largeState)
+	var said []bool
+	r.run(time.Second)
+	for _, d := range r.outside {
+		if m, ok := d.m.(*wire.Report); ok && d.from == hostA {
+			said = append(said, m.Queued)
+		}
+	}
+	if said = slices.Compact(said); !slices.Equal(said[max(len(said)-2, 0):], []bool{true, false}) {
+		t.Errorf("it said %v", said)
+	}
+}
+
+func TestATargetReportsItsRoundTripOnce(t *testing.T) {
+	r := newRig(t)
+	drainA(r, 1, 100)
+	r.run(5 * time.Second)
+	var trips []time.Duration
+	for _, d := range r.outside {
+		if m, ok := d.m.(*wire.Report); ok && m.Trip != 0 {
+			trips = append(trips, m.Trip)
+		}
+	}
+	if len(trips) != 1 || trips[0].Round(latency) != 2*latency {
+		t.Errorf("it reported %v", trips)
 	}
 }
 
@@ -74,9 +122,10 @@ func TestATargetThatDiesWhileAMoveWaitsCostsNoFreeze(t *testing.T) {
 			}
 		}
 	}
-	for _, mv := range r.hosts[hostA].moves {
-		if mv.word != wire.Kept || mv.task.state != running {
-			t.Errorf("move %d has the word %v, and its task the state %d", mv.id, mv.word, mv.task.state)
+	r.word(hostA)
+	for i, mv := range r.outside[len(r.outside)-1].m.(*wire.Report).Moves {
+		if mv.State != wire.Kept || !r.hosts[hostA].guests[ids[i]].running {
+			t.Errorf("move %d has the word %v, or its task does not run", mv.Move, mv.State)
 		}
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/backup"
-	"perch.example/perch/internal/vfs"
 )
 
 const censusPoll = 100 * time.Millisecond
@@ -72,7 +72,7 @@ func readBackup(path string) (*backup.Backup, error) {
 	return b, nil
 }
 
-// createFile makes a private file that is whole or absent.
+// createFile makes a private file that is never partly written.
 func createFile(path string, content []byte) error {
 	f, err := os.CreateTemp(filepath.Dir(path), ".perch-partial-")
 	if err != nil {
@@ -83,10 +83,15 @@ func createFile(path string, content []byte) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Link(f.Name(), path); errors.Is(err, fs.ErrExist) {
+	// Not all storage has hard links, or a rename that refuses to replace. So an empty file claims the name first.
+	claim, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and a backup never replaces a file", path)
 	} else if err != nil {
 		return err
+	}
+	if err := errors.Join(claim.Close(), os.Rename(f.Name(), path)); err != nil {
+		return errors.Join(err, os.Remove(path))
 	}
 	return vfs.Dir(filepath.Dir(path)).Sync()
 }
@@ -143,14 +148,16 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 		Use:   "reconcile [IP:PORT...]",
 		Short: "Wait for a restored store to find out what it has lost",
 		Long: "A store that was restored or vouched for asks every host and router what has happened, and\n" +
-			"takes no requests until all have answered. This waits for that, and exits 1 if it takes too\n" +
-			"long. The arguments are further hosts or routers to ask.",
+			"holds back what it cannot know until all have answered. This waits for that, and exits 1 if it\n" +
+			"takes too long. The arguments are further hosts or routers to ask.",
 		Args: func(_ *cobra.Command, args []string) (err error) {
 			request.Ask, err = parseLocators(args)
 			return err
 		},
 	}
 	cmd.Flags().BoolVar(&request.GiveUp, "give-up-silent", false, "state that the hosts which stay silent are switched off; their tasks are lost")
+	cmd.Flags().BoolVar(&request.AcceptOtherHistory, "accept-other-history", false, "go on although the backup comes from another init than the fleet")
+	cmd.Flags().BoolVar(&request.TakeOver, "take-over", false, "state that the fleet's last store, on other machines, is stopped for good; never in a drill")
 	wait := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		for end := time.Now().Add(*wait); ; time.Sleep(censusPoll) {
@@ -160,8 +167,11 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case census == nil:
-				return a.result(committed, "The store is whole. Tasks that no host runs are in `perch task list --state lost`.")
-			case time.Now().After(end):
+				if err := a.result(committed, "The store is whole. Tasks that no host runs are in `perch task list --state lost`."); err != nil || a.json {
+					return err
+				}
+				return a.say("Hosts that may have been drained are cordoned for the reason \"restored\"; see `perch host list`.")
+			case time.Now().After(end), census.Rival != 0, census.OtherHistory:
 				return errors.New(describeCensus(census))
 			}
 		}
@@ -190,6 +200,15 @@ func joinLocators(all []addr.Locator) string {
 func describeCensus(c *client.Census) string {
 	const lost = "the store has lost part of its history and takes no requests"
 	switch {
+	case c.Serving:
+		return fmt.Sprintf("since it was restored the store waits for %s, among them %s, whose tasks cannot change meanwhile; "+
+			"bring each back, or state that it is off with `perch host off`", count(c.SilentCount, "host"), joinLocators(c.Silent[:min(len(c.Silent), 10)]))
+	case c.OtherHistory:
+		return "the backup comes from another `perch store init` than the running fleet, so the store takes no requests; restore another, " +
+			"or run `perch store reconcile --accept-other-history`, which stops any task whose address the backup has as deleted"
+	case c.Rival != 0:
+		return fmt.Sprintf("another store, with a replica at %v, was serving the fleet, so this one has left it alone and takes no requests; "+
+			"to replace that store, stop it for good and run `perch store reconcile --take-over`", c.Rival)
 	case c.Halted:
 		return "a router is ahead of the store, so " + lost + "; if no other store is running for this cluster, run `perch store reconcile`"
 	case c.SilentCount > 0:

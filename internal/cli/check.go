@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -19,7 +20,7 @@ import (
 	"perch.example/perch/cluster"
 )
 
-var certificates = map[string]cluster.Role{"store": cluster.Replica, "router": cluster.Router, "host": cluster.Host}
+var certificates = map[string]cluster.Role{"store": cluster.Replica, "router": cluster.Router, "host": cluster.Host, "gateway": cluster.Host}
 
 // checkNode reports all that would keep a node from starting. It changes nothing and leaves the node's port
 // alone, so it is safe beside a node that runs.
@@ -29,6 +30,8 @@ func (a *app) checkNode(cmd *cobra.Command, n node, checkRole func(node) error) 
 	if n.cluster, err = a.loadCluster(); err == nil {
 		if role := certificates[cmd.Name()]; !n.cluster.Has(role) {
 			problems = append(problems, fmt.Errorf("the cluster directory has no %s.pem", role))
+		} else if end := n.cluster.Expires(role); cluster.Expiring(end) {
+			problems = append(problems, fmt.Errorf("%s.pem stops working at %s; %s", role, end.Format(time.RFC3339), expiryAdvice))
 		}
 		_, err = n.cluster.DatagramKeys()
 		problems = append(problems, checkRole(n))

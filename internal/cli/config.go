@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"perch.example/perch/internal/yamlfile"
+	"perch.example/perch/internal/base/yamlfile"
 )
 
 const maxConfigBytes = 64 << 10
@@ -77,11 +77,8 @@ func explain(flag *pflag.Flag, err error) error {
 	if flag.Name == "log-level" {
 		return errors.New("want debug, info, warn or error")
 	}
-	switch flag.Value.Type() {
-	case "bool":
+	if flag.Value.Type() == "bool" {
 		return errors.New("want true or false")
-	case "int":
-		return errors.New("want a whole number, in digits alone")
 	}
 	return err
 }

@@ -51,6 +51,21 @@ func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 	}
 }
 
+func TestNumbersHaveTheirPlainMeaning(t *testing.T) {
+	writeCluster(t)
+	for text, want := range map[string]string{
+		"010": "cache-entries 10 FILE", "16_384": "cache-entries 16384 FILE",
+		"0x10": "in digits alone", "1.9": "in digits alone", "99999999999999999999": "out of range",
+	} {
+		if _, out := withFile(t, "listen: "+ownAddress+"\nrack: r\ncache-entries: "+text, "host --check"); !strings.Contains(out, want) {
+			t.Errorf("%s: %q is not in: %s", text, want, out)
+		}
+	}
+	if _, out := withFile(t, "listen: "+ownAddress+"\nrack: r", "host --check --cache-entries 010"); !strings.Contains(out, "cache-entries 10 flag") {
+		t.Errorf("as a flag: %s", out)
+	}
+}
+
 func TestABadFileIsNamedByLine(t *testing.T) {
 	writeCluster(t)
 	for text, want := range map[string]string{
@@ -100,6 +115,7 @@ func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
 		{"host", "listen: 127.0.0.1:7420\nrack: r", "no host.pem"},
 		{"host", "listen: 127.0.0.1:7420\nrack: \"\\e[2J\"", "printable"},
 		{"host", "listen: 127.0.0.1:7420\nrack: r\nmove-program: x", "need --namespaces"},
+		{"host", "listen: 127.0.0.1:7420\nrack: r\nnamespaces: true\nmove-program: /no/such/program", "/no/such/program\": stat"},
 	} {
 		if code, out := withFile(t, c.text, c.role+" --check"); code == exitOK || !strings.Contains(out, c.want) || strings.Contains(out, "is valid") {
 			t.Errorf("%s with %q: exit %d, %s", c.role, c.text, code, out)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/local"
+	"perch.example/perch/internal/cli/local"
 )
 
 func (a *app) namedCluster() string { return cmp.Or(a.clusterDir, os.Getenv("PERCH_CLUSTER")) }
@@ -50,6 +51,15 @@ var operatorRoles = []cluster.Role{cluster.Admin, cluster.Scheduler, cluster.Rea
 
 // withStore makes cmd a command that calls the store.
 func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
+	return a.withRoles(cmd, operatorRoles, run)
+}
+
+// asHost is withStore for a command that needs no more than a host may do.
+func (a *app) asHost(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
+	return a.withRoles(cmd, append(slices.Clip(operatorRoles), cluster.Host), run)
+}
+
+func (a *app) withRoles(cmd *cobra.Command, roles []cluster.Role, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	patience := cmd.Flags().Duration("patience", 3*time.Second, "how long to retry while no leader with a majority is in reach")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *patience <= 0 {
@@ -62,7 +72,7 @@ func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s sess
 		if err != nil {
 			return err
 		}
-		for _, role := range operatorRoles {
+		for _, role := range roles {
 			if !c.Has(role) {
 				continue
 			}
@@ -71,7 +81,12 @@ func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s sess
 				return err
 			}
 			defer api.Close()
+			term, _ := cmd.Flags().GetUint64(termFlag) // zero for a command that has none
+			api.UseTerm(term)
 			return run(cmd.Context(), session{api, c, role, *patience}, args)
+		}
+		if slices.Contains(roles, cluster.Host) {
+			return errors.New("the cluster directory has no host.pem")
 		}
 		return errors.New("the cluster directory has none of admin.pem, scheduler.pem and reader.pem")
 	}
@@ -93,6 +108,7 @@ func refuseBlanks(flags *pflag.FlagSet) (err error) {
 
 func requestIDFlag(cmd *cobra.Command, id *string) {
 	cmd.Flags().StringVar(id, "request-id", "", "repeat the request with this `id`; it takes effect only once")
+	cmd.Flags().Uint64(termFlag, 0, "refuse unless this scheduler's `term` is in force")
 }
 
 func expectVersionFlag(cmd *cobra.Command, version *addr.Revision) {
@@ -127,26 +143,6 @@ func require(cmd *cobra.Command, names ...string) {
 		}
 	}
 }
-
-// addresses checks the number of a command's arguments, and that the first n (or
-// all, if n is negative) are task addresses, which it stores in ids.
-func addresses(number cobra.PositionalArgs, n int, ids *[]addr.ID) cobra.PositionalArgs {
-	return cobra.MatchAll(number, func(_ *cobra.Command, args []string) error {
-		if n >= 0 {
-			args = args[:n]
-		}
-		for _, arg := range args {
-			id, err := addr.ParseID(arg)
-			if err != nil {
-				return err
-			}
-			*ids = append(*ids, id)
-		}
-		return nil
-	})
-}
-
-const allArguments = -1
 
 // outcomeJSON opens the JSON of a write that committed.
 type outcomeJSON struct {

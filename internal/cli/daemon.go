@@ -10,12 +10,13 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/metrics"
+	"perch.example/perch/internal/node/metrics"
 )
 
 // A daemon is a running replica, router or host.
@@ -29,7 +30,9 @@ type daemon interface {
 type node struct {
 	cluster *cluster.Cluster
 	listen  addr.Locator
+	log     *logQueue
 	logger  *slog.Logger
+	waiting func(error) // shows why the start is taking long; may be nil
 }
 
 // asDaemon makes cmd a command that runs a node until it is interrupted or fails. check looks for what
@@ -51,10 +54,16 @@ func (a *app) asDaemon(cmd *cobra.Command, check func(node) error, start func(co
 		if *checkOnly {
 			return a.checkNode(cmd, n, check)
 		}
+		n.log = newLogQueue(a.stderr)
+		defer n.log.flush()
+		a.stderr = n.log
 		n.logger = a.newLogger(level).With("role", cmd.Name(), "node", n.listen)
 		err := a.runNode(cmd, n, metricsAt, start)
-		if _, misused := errors.AsType[usageError](err); err == nil || misused || !a.json {
-			return err
+		if err == nil {
+			return nil
+		}
+		if _, misused := errors.AsType[usageError](err); misused || !a.json {
+			return exitStatus(a.reportError(cmd, err))
 		}
 		n.logger.Error("failed", "error", err) // the line that matters most must parse like the rest
 		return exitStatus(exitFailed)
@@ -72,9 +81,14 @@ func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, star
 	// First, so that a taken port fails a host before it replaces its last incarnation.
 	var monitor *metrics.Server
 	if metricsAt != "" {
-		if monitor, err = metrics.Serve(metrics.Config{Listen: string(metricsAt), Role: cmd.Name(), Version: version, Logger: n.logger}); err != nil {
+		monitor, err = metrics.Serve(metrics.Config{
+			Listen: string(metricsAt), Role: cmd.Name(), Version: version, Logger: n.logger, LostLines: n.log.lost.Load,
+			Expires: func() time.Time { return n.cluster.Expires(certificates[cmd.Name()]) },
+		})
+		if err != nil {
 			return err
 		}
+		n.waiting = monitor.Waiting
 		defer func() { _ = monitor.Close() }()
 	}
 	d, err := start(ctx, n)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +21,7 @@ func (a *app) drainCommand() *cobra.Command {
 		Use:   "drain {--rack RACK | HOST...}",
 		Short: "Move every task off a rack or some hosts",
 		Long: "Cordon the hosts, move their tasks away, and say when each is safe to switch off.\n" +
-			"The hosts stay cordoned until `perch uncordon`.",
+			"The hosts stay cordoned until `perch uncordon`. The drain goes on without this command; see `perch drains`.",
 		Example: "  perch drain --rack rack-0\n  perch drain host-0 host-1 --to host-4,host-5 --over 30s",
 	}
 	hostsArguments(cmd, &request.Rack, &request.Hosts)
@@ -29,30 +30,56 @@ func (a *app) drainCommand() *cobra.Command {
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	flags.DurationVar(&request.Over, "over", 0, "spread the moves over this long (default: as fast as possible)")
 	flags.IntVar(&request.Parallel, "parallel", 0, "the most moves open at once (default: the store chooses)")
+	plan := planFlag(cmd)
+	flags.StringVar((*string)(&request.Mode), "mode", "all", "which tasks to move: all, planned, or wait to move none")
+	flags.StringVar(&request.Reason, "reason", "", "the reason for its cordon")
+	flags.BoolVar(&request.Paused, "paused", false, "begin it paused")
+	detach := flags.Bool("detach", false, "print the drain's id and exit at once, when no host is safe yet")
 	requestIDFlag(cmd, &request.RequestID)
-	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) (err error) {
 		if request.Over < 0 || request.Parallel < 0 {
 			return usagef("--over and --parallel cannot be negative")
 		}
-		began := time.Now()
-		view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr)}
-		drained, err := s.Drain(ctx, request, view.show)
-		view.eraseBar()
+		if !slices.Contains([]client.DrainMode{client.MoveAll, client.MovePlanned, client.MoveNone}, request.Mode) {
+			return usagef("--mode must be all, planned or wait")
+		}
+		if request.Plan, err = readPlan(*plan); err != nil {
+			return err
+		}
+		if !*detach {
+			return a.showDrain(func(report func(client.DrainEvent)) (client.Drained, error) { return s.Drain(ctx, request, report) })
+		}
+		id, err := s.StartDrain(ctx, request)
 		if err != nil {
 			return err
 		}
-		err = a.result(struct {
-			Event string `json:"event"`
+		return a.result(struct {
 			outcomeJSON
-			Moved int `json:"moved"`
-			Lost  int `json:"lost"`
-		}{"done", committed, drained.Moved, drained.Lost},
-			"Drained in %v: %s moved, %d lost.", since(began), count(drained.Moved, "task"), drained.Lost)
-		if err = errors.Join(view.err, err); err == nil && drained.Lost > 0 {
-			return exitStatus(exitLost)
-		}
-		return err
+			ID string `json:"id"`
+		}{committed, id}, "%s", id)
 	})
+}
+
+// showDrain shows a drain to its end.
+func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drained, error)) error {
+	began := time.Now()
+	view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr)}
+	drained, err := follow(view.show)
+	view.eraseBar()
+	if err != nil {
+		return err
+	}
+	err = a.result(struct {
+		Event string `json:"event"`
+		outcomeJSON
+		Moved int `json:"moved"`
+		Lost  int `json:"lost"`
+	}{"done", committed, drained.Moved, drained.Lost},
+		"Drained in %v: %s moved, %d lost.", since(began), count(drained.Moved, "task"), drained.Lost)
+	if err = errors.Join(view.err, err); err == nil && drained.Lost > 0 {
+		return exitStatus(exitLost)
+	}
+	return err
 }
 
 // A drainView shows a drain as it goes.
@@ -71,6 +98,7 @@ type drainEventJSON struct {
 	Tasks   *int           `json:"tasks,omitempty"`
 	Host    string         `json:"host,omitempty"`
 	Address addr.ID        `json:"address,omitzero"`
+	Name    string         `json:"name,omitempty"`
 	MoveID  addr.Revision  `json:"move_id,omitzero"`
 	From    string         `json:"from,omitempty"`
 	To      string         `json:"to,omitempty"`
@@ -78,6 +106,9 @@ type drainEventJSON struct {
 	Outcome client.Outcome `json:"outcome,omitempty"`
 	Reason  client.Reason  `json:"reason,omitempty"`
 	Detail  string         `json:"detail,omitempty"`
+	Cause   client.Cause   `json:"cause,omitempty"`
+	ID      string         `json:"id,omitempty"`
+	Waits   []waitRow      `json:"waits,omitempty"`
 }
 
 func (v *drainView) show(event client.DrainEvent) {
@@ -88,7 +119,9 @@ func (v *drainView) show(event client.DrainEvent) {
 		err = v.app.printJSON(record)
 	case line != "":
 		v.eraseBar()
-		err = v.app.say("%s", line)
+		for one := range strings.SplitSeq(line, "\n") {
+			err = cmp.Or(err, v.app.say("%s", one))
+		}
 	}
 	v.err = cmp.Or(v.err, err)
 	v.drawBar()
@@ -99,29 +132,43 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 	switch e := event.(type) {
 	case client.DrainPlan:
 		v.tasks, v.hosts = e.Tasks, len(e.Hosts)
-		record = drainEventJSON{Event: "plan", Tasks: &e.Tasks}
+		record = drainEventJSON{Event: "plan", ID: e.ID, Tasks: &e.Tasks}
 		for _, h := range e.Hosts {
 			record.Hosts = append(record.Hosts, newHostRow(h))
 		}
 		line = fmt.Sprintf("Draining %s from %s.", count(v.tasks, "task"), count(v.hosts, "host"))
 	case client.MoveStarted:
-		record = drainEventJSON{Event: "move_started", Address: e.ID, MoveID: e.MoveID, From: e.From, To: e.To}
+		record = drainEventJSON{Event: "move_started", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To}
 	case client.MoveEnded:
 		record = drainEventJSON{
-			Event: "move_ended", Address: e.ID, MoveID: e.MoveID, From: e.From, To: e.To,
-			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail,
+			Event: "move_ended", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To,
+			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail,
 		}
 		if e.Outcome == client.Committed || e.Outcome == client.Lost {
 			v.ended++
 		}
 		if e.Outcome != client.Committed {
-			line = fmt.Sprintf("%v on %s: %v", e.ID, e.From, &client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail})
+			line = fmt.Sprintf("%v on %s: %v", cmp.Or(e.Name, e.ID.String()), e.From, &client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail})
 		}
 	case client.HostEmptied:
 		record = drainEventJSON{Event: "host_emptied", Host: e.Host}
 	case client.HostSafe:
 		v.safe++
 		record, line = drainEventJSON{Event: "host_safe", Host: e.Host}, e.Host+" is safe to switch off."
+	case client.HostJoined:
+		v.hosts++
+		record, line = drainEventJSON{Event: "host_joined", Host: e.Host}, e.Host+" has joined the rack, and is cordoned."
+	case client.HostWithdrawn:
+		record, line = drainEventJSON{Event: "host_withdrawn", Host: e.Host}, e.Host+" was uncordoned: do not switch it off."
+	case client.TaskUnmovable:
+		record = drainEventJSON{Event: "task_unmovable", Address: e.ID, Name: e.Name, Host: e.Host, Cause: e.Cause, Detail: e.Detail}
+	case client.DrainWaiting:
+		record = drainEventJSON{Event: "waiting", Waits: waitRows(e.Waits)}
+		var lines []string
+		for _, w := range record.Waits {
+			lines = append(lines, plain(w.String()))
+		}
+		line = strings.Join(lines, "\n")
 	}
 	return record, line
 }

@@ -41,6 +41,7 @@ func (s exitStatus) ExitCode() int { return int(s) }
 type errorJSON struct {
 	Outcome   client.Outcome `json:"outcome,omitempty"`
 	Reason    client.Reason  `json:"reason,omitempty"`
+	Cause     client.Cause   `json:"cause,omitempty"`
 	RequestID string         `json:"request_id,omitempty"`
 	Error     string         `json:"error"`
 }
@@ -57,7 +58,7 @@ func (a *app) reportError(cmd *cobra.Command, err error) int {
 		lines = append(lines, fmt.Sprintf("Run `%s --help` for usage.", cmd.CommandPath()))
 	} else if e, ok := errors.AsType[*client.Error](err); ok {
 		code, lines = outcomeCodes[e.Outcome], []string{report.Error}
-		report.Outcome, report.Reason, report.RequestID = e.Outcome, e.Reason, e.RequestID
+		report.Outcome, report.Reason, report.Cause, report.RequestID = e.Outcome, e.Reason, e.Cause, e.RequestID
 		if e.Outcome == client.Unknown && cmd.Flags().Lookup("request-id") != nil {
 			lines = append(lines, "It may yet take effect. To find out, or to resume it, repeat the command with --request-id "+e.RequestID)
 		}

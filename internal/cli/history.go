@@ -8,36 +8,50 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"perch.example/perch/addr"
+	"perch.example/perch/client"
 )
 
 type changeRow struct {
 	eventJSON
-	Host string    `json:"host,omitempty"`
-	Time time.Time `json:"time,omitzero"`
+	Host      string       `json:"host,omitempty"`
+	Time      time.Time    `json:"time,omitzero"`
+	Caller    string       `json:"caller,omitempty"`
+	RequestID string       `json:"request_id,omitempty"`
+	Term      uint64       `json:"term,omitempty"`
+	Drain     string       `json:"drain,omitempty"`
+	Cause     client.Cause `json:"cause,omitempty"`
+	Detail    string       `json:"detail,omitempty"`
+	FrozenUs  int64        `json:"frozen_us,omitempty"`
 }
 
 func (r changeRow) cells() []any {
-	var when, epoch string
+	var when, epoch, frozen string
 	if !r.Time.IsZero() {
 		when = r.Time.Format(time.RFC3339)
 	}
 	if r.Epoch != 0 {
 		epoch = fmt.Sprint(r.Epoch)
 	}
-	return []any{when, r.Revision, strings.ReplaceAll(string(r.Type), "_", " "), r.Host, r.Locator, epoch}
+	if r.FrozenUs != 0 {
+		frozen = fmt.Sprint(time.Duration(r.FrozenUs) * time.Microsecond)
+	}
+	request := r.RequestID
+	if r.Drain != "" {
+		request = "drain " + r.Drain
+	}
+	return []any{when, r.Revision, strings.ReplaceAll(string(r.Type), "_", " "), r.Host, r.Locator, epoch, r.Caller, request, frozen, r.Detail, r.Name}
 }
 
 func (a *app) taskHistoryCommand() *cobra.Command {
-	var ids []addr.ID
+	var refs []client.TaskRef
 	cmd := &cobra.Command{
-		Use:   "history ADDRESS",
+		Use:   "history TASK",
 		Short: "List a task's recent moves",
 		Long:  "List a task's recent moves and other changes, oldest first. It works without a majority.",
-		Args:  addresses(cobra.ExactArgs(1), 1, &ids),
+		Args:  tasks(cobra.ExactArgs(1), &refs),
 	}
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		h, err := s.TaskHistory(ctx, ids[0])
+		h, err := s.FindHistory(ctx, refText(refs[0]))
 		if err != nil {
 			return err
 		}
@@ -49,8 +63,8 @@ func (a *app) taskHistoryCommand() *cobra.Command {
 		}
 		rows := make([]changeRow, len(h.Changes))
 		for i, c := range h.Changes {
-			rows[i] = changeRow{eventJSON(c.Event), c.Host, c.Time.UTC()}
+			rows[i] = changeRow{newEventJSON(c.Event), c.Host, c.Time.UTC(), c.Caller, c.RequestID, c.Term, c.Drain, c.Cause, c.Detail, c.Frozen.Microseconds()}
 		}
-		return printSlice(a, []string{"TIME", "REVISION", "EVENT", "HOST", "LOCATOR", "EPOCH"}, rows...)
+		return printSlice(a, []string{"TIME", "REVISION", "EVENT", "HOST", "LOCATOR", "EPOCH", "CALLER", "REQUEST", "FROZEN", "CAUSE", "NAME"}, rows...)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"perch.example/perch/client"
 )
 
-var hostHeader = []string{"NAME", "RACK", "STATE", "LOCATOR", "TASKS", "INCARNATION", "KINDS"}
+var hostHeader = []string{"NAME", "RACK", "STATE", "LOCATOR", "TASKS", "INCARNATION", "KINDS", "REASONS"}
 
 type hostRow struct {
 	Name        string           `json:"name"`
@@ -21,12 +21,24 @@ type hostRow struct {
 	State       client.HostState `json:"state"`
 	Tasks       int              `json:"tasks"`
 	Kinds       []string         `json:"kinds,omitempty"`
+	Unreachable bool             `json:"unreachable,omitempty"`
+	ID          uint32           `json:"id"`
+	Incoming    int              `json:"incoming"`
+	Safe        bool             `json:"safe"`
+	Cordons     []string         `json:"cordons,omitempty"`
 }
 
 func newHostRow(h client.Host) hostRow { return hostRow(h) }
 
 func (r hostRow) cells() []any {
-	return []any{r.Name, r.Rack, r.State, r.Locator, r.Tasks, r.Incarnation, strings.Join(r.Kinds, ",")}
+	state := string(r.State)
+	if r.Unreachable {
+		state += ",unreachable"
+	}
+	if r.Safe {
+		state += ",safe"
+	}
+	return []any{r.Name, r.Rack, state, r.Locator, r.Tasks, r.Incarnation, strings.Join(r.Kinds, ","), strings.Trim(strings.Join(r.Cordons, ","), ",")}
 }
 
 func (a *app) hostListCommand() *cobra.Command {
@@ -36,32 +48,8 @@ func (a *app) hostListCommand() *cobra.Command {
 	cmd.Flags().StringVar(&filter.Name, "name", "", "only the host with this name")
 	stateFlag(cmd, &filter.State, client.HostActive, client.HostCordoned, client.HostOff)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		filter.Warn = a.warn
 		return printRows(a, hostHeader, s.ListHosts(ctx, filter), newHostRow)
-	})
-}
-
-func (a *app) hostOffCommand() *cobra.Command {
-	var request client.SwitchOffRequest
-	cmd := &cobra.Command{
-		Use:   "off HOST",
-		Short: "State that a host is switched off",
-		Long: "State that a host is switched off. Perch never concludes that from silence.\n" +
-			"Tasks that are still on it become lost, and can then be restarted. If the host is\n" +
-			"running after all, it is fenced, which ends those tasks.",
-		Args: cobra.ExactArgs(1),
-	}
-	cmd.Flags().Uint64Var(&request.ExpectedIncarnation, "expect-incarnation", 0, "refuse unless the host has this `incarnation`")
-	requestIDFlag(cmd, &request.RequestID)
-	return a.withStore(cmd, func(ctx context.Context, s session, args []string) error {
-		request.Host = args[0]
-		lost, err := s.SwitchOff(ctx, request)
-		if err != nil {
-			return err
-		}
-		return a.result(struct {
-			outcomeJSON
-			Lost int `json:"lost"`
-		}{committed, lost}, "%s is off; %s lost.", request.Host, count(lost, "task"))
 	})
 }
 
@@ -74,28 +62,4 @@ func hostsArguments(cmd *cobra.Command, rack *string, hosts *[]string) {
 		}
 		return nil
 	}
-}
-
-func (a *app) cordonCommand() *cobra.Command {
-	return a.changeCordon("cordon", "Stop hosts from taking new tasks", "Cordoned", (*client.Client).Cordon)
-}
-
-func (a *app) uncordonCommand() *cobra.Command {
-	return a.changeCordon("uncordon", "Let hosts take tasks again", "Uncordoned", (*client.Client).Uncordon)
-}
-
-func (a *app) changeCordon(name, short, done string, change func(*client.Client, context.Context, client.CordonRequest) error) *cobra.Command {
-	var request client.CordonRequest
-	cmd := &cobra.Command{Use: name + " {--rack RACK | HOST...}", Short: short}
-	hostsArguments(cmd, &request.Rack, &request.Hosts)
-	requestIDFlag(cmd, &request.RequestID)
-	return a.withStore(cmd, func(ctx context.Context, s session, names []string) error {
-		if err := change(s.Client, ctx, request); err != nil {
-			return err
-		}
-		if request.Rack != "" {
-			names = []string{"rack " + request.Rack}
-		}
-		return a.result(committed, "%s %s.", done, strings.Join(names, ", "))
-	})
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,10 +16,12 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/keycheck"
+	"perch.example/perch/internal/cli/keycheck"
 )
 
 const nextSteps = "Copy the files to every machine, send each node SIGHUP, and run `perch keys check`."
+
+const expiryAdvice = "see `perch keys renew`, or replace the authority"
 
 func (a *app) keysCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -89,7 +92,7 @@ func (a *app) keysCheckCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Check that every node has loaded this directory's keys",
-		Long:  "Ask every replica, router and host which keys it has loaded. List those that are silent or\ndiffer from this directory, and exit 1 if there are any.",
+		Long:  "Ask every replica, router and host which keys it has loaded. List those that are silent, that\ndiffer from this directory, or whose certificates end within 30 days, and exit 1 if there are any.",
 		Args:  cobra.NoArgs,
 	}
 	locatorFlag(cmd, &listen, "listen", "the `IP:PORT` that nodes reply to (default: a free port on the route to the leader)")
@@ -123,8 +126,11 @@ func (a *app) keysCheckCommand() *cobra.Command {
 				Current int `json:"current"`
 			}{len(nodes)}, "All %d nodes have this directory's keys.", len(nodes))
 		}
-		return errors.Join(printSlice(a, []string{"NODE", "ROLE", "NAME", "KEYS"}, behind...),
-			fmt.Errorf("%d of %d nodes have not confirmed this directory's keys; do not go on to the next stage", len(behind), len(nodes)))
+		err = fmt.Errorf("%d of %d nodes have not confirmed this directory's keys; do not go on to the next stage", len(behind), len(nodes))
+		if !slices.ContainsFunc(behind, func(n keyRow) bool { return n.State != keycheck.Expiring }) {
+			err = fmt.Errorf("every node has this directory's keys, so the next stage is safe, but the certificates of %d end within 30 days; %s", len(behind), expiryAdvice)
+		}
+		return errors.Join(printSlice(a, []string{"NODE", "ROLE", "NAME", "KEYS"}, behind...), err)
 	})
 }
 

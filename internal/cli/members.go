@@ -64,13 +64,6 @@ func (a *app) changeReplicas(use, short string, n int, change func([]addr.Locato
 	})
 }
 
-func (a *app) hostRetireCommand() *cobra.Command {
-	cmd := a.changeCordon("retire", "Take hosts that have no tasks out of the fleet", "Retired", (*client.Client).RetireHosts)
-	cmd.Long = "Take hosts out of the fleet. It is refused unless all of them are empty, so drain them\n" +
-		"first. An agent that is still running stops."
-	return cmd
-}
-
 // memberStatuses asks each member of the store for its status. It starts from
 // cluster.yaml, which may be out of date.
 func memberStatuses(ctx context.Context, s session) []client.Status {

@@ -6,7 +6,10 @@ import (
 	"strings"
 
 	"perch.example/perch/host"
-	"perch.example/perch/internal/metrics"
+	"perch.example/perch/internal/node/metrics"
+	"perch.example/perch/internal/node/metrics/hostnode"
+	"perch.example/perch/internal/node/metrics/routernode"
+	"perch.example/perch/internal/node/metrics/storenode"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
 )
@@ -32,9 +35,9 @@ func (m *metricsAddress) Set(text string) error {
 func metricsOf(d daemon) metrics.Node {
 	switch d := d.(type) {
 	case *store.Store:
-		return metrics.Replica(d)
+		return storenode.New(d)
 	case *router.Router:
-		return metrics.Router(d)
+		return routernode.New(d)
 	}
-	return metrics.Host(d.(*host.Agent))
+	return hostnode.New(d.(*host.Agent))
 }

@@ -13,20 +13,30 @@ import (
 func (a *app) moveCommand() *cobra.Command {
 	var (
 		request = client.MoveRequest{CheckRacks: true}
-		ids     []addr.ID
+		refs    []client.TaskRef
 	)
 	cmd := &cobra.Command{
-		Use:     "move ADDRESS",
+		Use:     "move TASK",
 		Short:   "Move a task to another host, with its streams open",
 		Example: "  perch move fd70:6572:6368::1 --to host-3",
-		Args:    addresses(cobra.ExactArgs(1), 1, &ids),
+		Args:    tasks(cobra.ExactArgs(1), &refs),
 	}
 	cmd.Flags().StringVar(&request.To, "to", "", "the target `host` (default: the store chooses)")
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	expectVersionFlag(cmd, &request.ExpectedVersion)
+	cancel := cmd.Flags().Bool("cancel", false, "cancel the task's open move instead")
+	for _, other := range []string{"to", "exclude-rack", "expect-version"} {
+		cmd.MarkFlagsMutuallyExclusive("cancel", other)
+	}
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		request.ID = ids[0]
+		request.ID, request.Name = refs[0].ID, refs[0].Name
+		if *cancel {
+			if err := s.CancelMove(ctx, client.CancelMoveRequest{RequestID: request.RequestID, ID: request.ID, Name: request.Name}); err != nil {
+				return err
+			}
+			return a.result(committed, "Cancelled the move of %v.", refText(refs[0]))
+		}
 		began := time.Now()
 		moved, err := s.Move(ctx, request)
 		if err != nil {
@@ -39,7 +49,7 @@ func (a *app) moveCommand() *cobra.Command {
 			To     string        `json:"to"`
 			Task   taskRow       `json:"task"`
 		}{committed, moved.MoveID, moved.From, moved.To, newTaskRow(moved.Task)},
-			"Moved %v from %s to %s in %v (version %d).", request.ID, moved.From, moved.To, since(began), moved.Task.Version)
+			"Moved %v from %s to %s in %v (version %d).", refText(refs[0]), moved.From, moved.To, since(began), moved.Task.Version)
 	})
 }
 

@@ -3,17 +3,20 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/client"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/heap"
+	"perch.example/perch/internal/node/heap"
+	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/internal/router"
-	"perch.example/perch/internal/sched"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/netns"
 )
 
 func storeFlags(cmd *cobra.Command, cfg *store.Config) {
@@ -116,6 +119,8 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "while moves keep coming, wake each host about this often (default and least: 60ms)")
+	cmd.Flags().Var((*dnsValue)(&cfg.DNS), "dns", "answer outside clients' DNS questions at this `IP[:PORT]`")
+	upstreamsFlag(cmd, &cfg.DNSUpstreams)
 	cmd.AddCommand(a.routerRemoveCommand())
 	check := func(n node) error {
 		cfg.Cluster, cfg.Listen = n.cluster, n.listen
@@ -151,19 +156,23 @@ func (a *app) hostCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the machine's)")
 	flags.StringVar(&cfg.Rack, "rack", "", "the host's rack")
+	flags.StringVar(&cfg.Cordon, "cordon", "", "join cordoned for this `reason`, if the host is new to the fleet")
 	require(cmd, "rack")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
 	var namespaces host.Namespaces
 	withNamespaces := flags.Bool("namespaces", false, "also run programs and containers, in network namespaces that outlive the agent (needs root)")
 	namespaceDirFlag(cmd, &namespaces.Dir)
 	flags.StringVar(&namespaces.MoveProgram, "move-program", "", "the `program` that checkpoints and restores a namespace's processes between machines")
+	flags.BoolVar(&namespaces.MachineAddress, "machine-address", false, "give the machine an address of its own, so that its programs and tasks reach each other")
+	var moving moverOptions
+	moving.addFlags(flags)
 	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand(), a.hostRetireCommand())
-	check := func(n node) (err error) {
+	prepare := func(n node) (err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if *withNamespaces {
 			cfg.Namespaces = &namespaces
-		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") {
-			return usagef("--namespace-dir and --move-program need --namespaces")
+		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") || flags.Changed("mover") || namespaces.MachineAddress {
+			return usagef("--namespace-dir, --mover, --move-program and --machine-address need --namespaces")
 		}
 		if cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
@@ -174,15 +183,42 @@ func (a *app) hostCommand() *cobra.Command {
 			return usagef("cache-entries cannot be %d", cfg.CacheEntries)
 		}
 		// What the store would refuse to register.
-		_, err = state.NewCommand(state.Key{}, &state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen})
+		_, err = state.NewCommand(state.Key{}, &state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen, Cordon: cfg.Cordon})
 		return err
 	}
+	// A start leaves the names to the store, which passes those that it already has.
+	check := func(n node) error {
+		if err := prepare(n); err != nil {
+			return err
+		}
+		warn := func(text string) { fmt.Fprintln(a.stderr, "perch: warning:", text) }
+		return errors.Join((&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil), moving.check(cmd.Context(), namespaces, warn))
+	}
 	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
-		if err := check(n); err != nil {
+		if err := prepare(n); err != nil {
 			return nil, err
 		}
+		err := moving.check(ctx, namespaces, func(text string) { n.logger.Warn(text) })
+		if err != nil {
+			return nil, err
+		}
+		if namespaces.Mover, err = moving.open(n, namespaces.Dir); err != nil {
+			return nil, err
+		}
+		heap.Govern()
 		if err := sched.Prompt(); err != nil {
 			n.logger.Warn("packets may wait longer for a busy core", "error", err)
+		}
+		cfg.Waiting = n.waiting
+		if !*withNamespaces && os.Geteuid() == 0 { // the setting may have been dropped by mistake
+			newcomer := netns.Newcomer{
+				Cluster: n.cluster.ID(), Name: cfg.Name, At: n.listen,
+				CallStore: func(f func(*client.Client) error) error { return netns.CallStore(n.cluster, n.listen, f) },
+				Failed:    func(err error) { n.logger.Warn("cannot ask the store about this machine's tasks yet", "error", err) },
+			}
+			if err := newcomer.CheckNoneLive(ctx); err != nil {
+				return nil, err
+			}
 		}
 		return host.Start(ctx, cfg)
 	})

@@ -1,19 +1,24 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/local"
-	"perch.example/perch/internal/netns"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/supervisor"
+	"perch.example/perch/mover"
 )
 
 const (
@@ -30,7 +35,8 @@ func namespaceDirFlag(cmd *cobra.Command, dir *string) {
 
 type runOptions struct {
 	dir, host string
-	id        addr.ID
+	name      string
+	task      client.TaskRef // an existing one
 }
 
 func (a *app) runCommand() *cobra.Command {
@@ -41,20 +47,23 @@ func (a *app) runCommand() *cobra.Command {
 		Long: "Run a program in a network namespace whose only address, $PERCH_ADDRESS, is a task's. Its TCP\n" +
 			"connections last through moves. It needs root, and an agent on this machine with --namespaces.\n\n" +
 			"A task that is created for the program ends with it. The program is stopped if its task is\n" +
-			"deleted, fenced or moved to another machine. The exit code is the program's.",
-		Example: "  perch run -- iperf3 --server\n  perch run -- iperf3 --client fd70:6572:6368::1",
+			"deleted or fenced. Signals are passed on. The exit code is the program's, or 0 once the task\n" +
+			"has moved to another machine.",
+		Example: "  perch run --name perf -- iperf3 --server\n  perch run -- iperf3 --client perf",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := cmd.Flags()
 	flags.SetInterspersed(false)
 	flags.StringVar(&o.host, "host", "", "which of this machine's hosts runs the new task (default: the first)")
-	flags.Func("address", "use this existing task's `address`; it is cut off until the task is on this machine", func(text string) (err error) {
-		o.id, err = addr.ParseID(text)
+	flags.Func("address", "use this existing task's `address` or name; it is cut off until the task is on this machine", func(text string) (err error) {
+		o.task.ID, o.task.Name, err = addr.ParseTask(text)
 		return err
 	})
+	nameFlag(cmd, &o.name)
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
+	cmd.MarkFlagsMutuallyExclusive("name", "address")
 	namespaceDirFlag(cmd, &o.dir)
-	return a.withStore(cmd, func(ctx context.Context, s session, args []string) error { return a.runProgram(ctx, s, o, args) })
+	return a.asHost(cmd, func(ctx context.Context, s session, args []string) error { return a.runProgram(ctx, s, o, args) })
 }
 
 func (a *app) openMachine(s session, dir string) (*netns.Machine, error) {
@@ -76,20 +85,31 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	if _, err := exec.LookPath(args[0]); err != nil {
 		return err
 	}
+	signals := make(chan os.Signal, len(supervisor.Forwarded))
+	supervisor.Notify(signals)
+	defer signal.Stop(signals)
 	machine, err := a.openMachine(s, o.dir)
 	if err != nil {
 		return err
+	}
+	id := o.task.ID
+	if o.task.Name != "" {
+		task, err := s.FindTask(ctx, o.task.Name)
+		if err != nil {
+			return err
+		}
+		id = task.ID
 	}
 	namespace, err := netns.NewPrivate()
 	if err != nil {
 		return err
 	}
 	defer namespace.Close()
-	attachment := netns.Attachment{ID: o.id, Namespace: namespace.Path, Device: "perch0"}
-	if o.id != 0 {
-		attachment, err = machine.Attach(attachment)
+	attachment := netns.Attachment{ID: id, Name: o.name, Namespace: namespace.Path, Device: "perch0"}
+	if id != 0 {
+		attachment, err = machine.Claim(ctx, s.cluster, attachment)
 	} else {
-		attachment, err = machine.Allocate(ctx, s.Client, o.host, attachment)
+		attachment, err = machine.Allocate(ctx, s.cluster, o.host, attachment)
 	}
 	if err != nil {
 		return err
@@ -98,44 +118,75 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), detachPatience)
 		defer cancel()
 		// The program's exit code matters more.
-		if err := machine.Detach(ctx, s.Client, attachment); err != nil {
+		if err := machine.Detach(ctx, s.cluster, attachment); err != nil {
 			fmt.Fprintf(a.stderr, "perch: %s; delete it with `perch task delete`\n", plain(errors.Join(err, machine.Unplug(attachment)).Error()))
 		}
 	}()
-	if o.id == 0 {
+	if id == 0 {
 		fmt.Fprintf(a.stderr, "perch: running as %v\n", attachment.ID)
 	}
-	return a.supervise(ctx, namespace, attachment, args)
-}
-
-// supervise runs a program until it ends, is interrupted, or loses its task.
-func (a *app) supervise(ctx context.Context, namespace *netns.Private, attachment netns.Attachment, args []string) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	errGone := fmt.Errorf("task %v was deleted, fenced or moved to another machine, so its program was stopped", attachment.ID)
-	go func() {
-		if attachment.WaitRemoved(ctx) == nil {
-			stop(errGone)
-		}
-	}()
-	program := exec.CommandContext(ctx, args[0], args[1:]...)
-	program.Env = append(os.Environ(), "PERCH_ADDRESS="+attachment.ID.String())
-	program.Stdin, program.Stdout, program.Stderr = a.stdin, a.stdout, a.stderr
-	program.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	program.Cancel, program.WaitDelay = func() error { return program.Process.Signal(syscall.SIGTERM) }, stopGrace
-	if err := namespace.Do(program.Start); err != nil {
+	var program *supervisor.Process
+	task := mover.Task{ID: attachment.ID, Dir: machine.Dir(), Namespace: attachment.Namespace}
+	err = namespace.Do(func() (err error) {
+		program, err = supervisor.Start(task, args, a.stdin, a.stdout, a.stderr)
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	err := program.Wait()
-	switch state := program.ProcessState; {
-	case errors.Is(context.Cause(ctx), errGone):
-		return errGone
-	case state == nil:
+	return a.follow(ctx, program, signals, machine, attachment)
+}
+
+// follow waits for a program to end, and ends it if this command is interrupted or the task is no longer here.
+func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <-chan os.Signal, machine *netns.Machine, attachment netns.Attachment) error {
+	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopWatching()
+	removed := make(chan struct{})
+	go func() {
+		if attachment.WaitRemoved(watching) == nil {
+			close(removed)
+		}
+	}()
+	var kill <-chan time.Time
+	for interrupted, gone, ended := ctx.Done(), removed, false; !ended; {
+		select {
+		case sig := <-signals:
+			program.Signal(sig.(syscall.Signal))
+		case <-interrupted:
+			interrupted, kill = nil, time.After(stopGrace)
+			program.Signal(syscall.SIGTERM)
+		case <-gone:
+			gone, kill = nil, time.After(stopGrace)
+			program.Signal(syscall.SIGTERM)
+		case <-kill:
+			program.Signal(syscall.SIGKILL)
+		case <-program.Ended():
+			ended = true
+		}
+	}
+	code, err := program.Result()
+	if err != nil {
 		return err
-	case state.Sys().(syscall.WaitStatus).Signaled():
-		return exitStatus(128 + state.Sys().(syscall.WaitStatus).Signal())
-	default:
-		attachment.Linger(ctx)
-		return exitStatus(state.ExitCode())
+	}
+	switch fate, err := machine.Fate(attachment); {
+	case err != nil:
+		return err
+	case fate == netns.Moved:
+		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)
+		return nil
+	case fate == netns.Removed:
+		return fmt.Errorf("task %v was deleted or fenced, so its program was stopped", attachment.ID)
+	}
+	attachment.Linger(ctx)
+	return exitStatus(code)
+}
+
+func superviseCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: supervisor.Command, Hidden: true, DisableFlagParsing: true, Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			code, err := supervisor.Main(args)
+			return cmp.Or[error](err, exitStatus(code))
+		},
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/cluster"
 )
 
 // Beyond these, status asks for attention. They leave room for a drain in progress.
@@ -18,6 +20,9 @@ const (
 	worryingLag  = 10_000 // revisions
 	worryingMove = 30 * time.Second
 )
+
+// namedHosts is the most hosts that one problem names.
+const namedHosts = 10
 
 const unreachable client.ReplicaRole = "unreachable"
 
@@ -68,18 +73,23 @@ func (r moveRow) cells() []any       { return []any{r.MoveID, r.Address, r.From,
 
 // A health is the whole cluster's state, pieced together from each replica's.
 type health struct {
-	OK            bool         `json:"ok"`
-	Problems      []string     `json:"problems"`
-	Leader        addr.Locator `json:"leader,omitzero"`
-	Replicas      []replicaRow `json:"replicas"`
-	Routers       []routerRow  `json:"routers"`
-	Moves         []moveRow    `json:"moves"`
-	OpenMoves     int          `json:"open_moves"`
-	Tasks         int          `json:"tasks"`
-	LostTasks     int          `json:"lost_tasks"`
-	Hosts         int          `json:"hosts"`
-	CordonedHosts int          `json:"cordoned_hosts"`
-	OffHosts      int          `json:"off_hosts"`
+	OK               bool         `json:"ok"`
+	ServersOK        bool         `json:"servers_ok"`
+	Problems         []string     `json:"problems"`
+	Notes            []string     `json:"notes,omitempty"`
+	OpenDrains       int          `json:"open_drains"`
+	Leader           addr.Locator `json:"leader,omitzero"`
+	Replicas         []replicaRow `json:"replicas"`
+	Routers          []routerRow  `json:"routers"`
+	Gateways         []gatewayRow `json:"gateways,omitempty"`
+	Moves            []moveRow    `json:"moves"`
+	OpenMoves        int          `json:"open_moves"`
+	Tasks            int          `json:"tasks"`
+	LostTasks        int          `json:"lost_tasks"`
+	Hosts            int          `json:"hosts"`
+	CordonedHosts    int          `json:"cordoned_hosts"`
+	OffHosts         int          `json:"off_hosts"`
+	UnreachableHosts int          `json:"unreachable_hosts"`
 
 	Census *client.Census `json:"census,omitempty"`
 }
@@ -91,9 +101,13 @@ func (a *app) statusCommand() *cobra.Command {
 		Long:  "Show the replicas, routers and open moves, and exit 1 if something needs attention.\nIt asks each replica, so it works without a majority.",
 		Args:  cobra.NoArgs,
 	}
+	servers := cmd.Flags().Bool("servers", false, "let only the replicas and routers decide the exit code, as between the steps of a rolling restart")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		h := assess(memberStatuses(ctx, s))
-		if err := a.printHealth(h); err != nil || h.OK {
+		if h.Leader != 0 && h.Census == nil {
+			h.addGateways(ctx, s)
+		}
+		if err := a.printHealth(h); err != nil || h.OK || *servers && h.ServersOK {
 			return err
 		}
 		return exitStatus(exitFailed)
@@ -112,7 +126,7 @@ func assess(statuses []client.Status) health {
 	h := health{
 		Problems: []string{}, Routers: []routerRow{}, Moves: []moveRow{},
 		OpenMoves: best.OpenMoves, Tasks: best.Tasks, LostTasks: best.LostTasks,
-		Hosts: best.Hosts, CordonedHosts: best.CordonedHosts, OffHosts: best.OffHosts,
+		Hosts: best.Hosts, CordonedHosts: best.CordonedHosts, OffHosts: best.OffHosts, UnreachableHosts: best.UnreachableHosts,
 	}
 	if best.Replica.Role == client.Leader {
 		h.Leader = best.Replica.Locator
@@ -133,17 +147,36 @@ func assess(statuses []client.Status) health {
 	for _, at := range slices.Compact(diverged) {
 		h.problem("the state of replica %v differs from the majority's; empty its data directory and start it again", at)
 	}
-	if h.Leader != 0 || len(best.Routers) > 0 {
-		h.addRouters(best.Routers)
+	witness := best // of the routers, which a replica whose own datagrams are blocked would blame
+	if i := slices.IndexFunc(statuses, func(s client.Status) bool { return !s.Replica.DatagramsBlocked && len(s.Routers) > 0 }); i >= 0 && best.Replica.DatagramsBlocked {
+		witness = statuses[i]
+	}
+	if (h.Leader != 0 || len(witness.Routers) > 0) && !witness.Replica.DatagramsBlocked {
+		h.addRouters(witness.Routers)
+	}
+	h.ServersOK = len(h.Problems) == 0
+	if h.UnreachableHosts > 0 {
+		names := best.Unreachable[:min(len(best.Unreachable), namedHosts)]
+		more := ""
+		if len(names) < h.UnreachableHosts {
+			more = " and more"
+		}
+		h.problem("%s unreachable, and given no work: %s%s; see each one's /readyz, or if it is switched off, say so with `perch host off`",
+			count(h.UnreachableHosts, "host"), strings.Join(names, ", "), more)
 	}
 	for _, m := range best.Moves {
 		h.Moves = append(h.Moves, moveRow{m.MoveID, m.ID, m.From, m.To, m.Age.Milliseconds()})
 	}
 	if len(h.Moves) > 0 && h.Moves[0].age() > worryingMove {
 		m := h.Moves[0]
-		h.problem("the move of %v from %s to %s has been open for %v; if either host is switched off, say so with `perch host off`",
-			m.Address, m.From, m.To, m.age().Round(time.Second))
+		silent := slices.DeleteFunc([]string{m.From, m.To}, func(name string) bool { return !slices.Contains(best.Unreachable, name) })
+		advice := "if either host is switched off, say so with `perch host off`"
+		if len(silent) > 0 {
+			advice = "there is no answer from " + strings.Join(silent, " or ") + "; if that is switched off, say so with `perch host off`"
+		}
+		h.problem("the move of %v from %s to %s has been open for %v; %s", m.Address, m.From, m.To, m.age().Round(time.Second), advice)
 	}
+	h.addDrains(best.DrainStatus)
 	if h.LostTasks > 0 {
 		h.problem("%s lost; see `perch task list --state lost`, then restart or delete them", count(h.LostTasks, "task"))
 	}
@@ -164,7 +197,12 @@ func (h *health) problem(format string, args ...any) {
 
 func (h *health) addReplica(r, best client.ReplicaStatus) {
 	h.Replicas = append(h.Replicas, replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor})
+	if cluster.Expiring(r.CertificateEnd) {
+		h.problem("the certificate of replica %v ends at %s; %s", r.Locator, r.CertificateEnd.UTC().Format(time.RFC3339), expiryAdvice)
+	}
 	switch {
+	case r.DatagramsBlocked:
+		h.problem("no node answers the datagrams of replica %v; check its firewall and its keys.yaml", r.Locator)
 	case r.WaitingFor != "":
 		h.problem("replica %v is %s: %s", r.Locator, r.Role, r.WaitingFor)
 	case r.Role != client.Leader && r.Role != client.Follower:
@@ -186,7 +224,7 @@ func (h *health) addRouters(routers []client.RouterStatus) {
 		h.Routers = append(h.Routers, routerRow(r))
 		switch {
 		case !r.Reachable:
-			h.problem("router %v is unreachable from the store; start it, or run `perch router remove %[1]v`", r.Locator)
+			h.problem("router %v is unreachable from the store; start it, check its firewall and its keys.yaml, or run `perch router remove %[1]v`", r.Locator)
 		case r.Lag > worryingLag:
 			h.problem("router %v is %d revisions behind", r.Locator, r.Lag)
 		case !r.Serving:
@@ -203,6 +241,9 @@ func (a *app) printHealth(h health) error {
 	if len(h.Routers) > 0 {
 		errs = append(errs, printSlice(a, []string{"ROUTER", "STATE", "REVISION", "LAG"}, h.Routers...), a.say(""))
 	}
+	if len(h.Gateways) > 0 {
+		errs = append(errs, printSlice(a, []string{"GATEWAY", "ADDRESS", "STATE"}, h.Gateways...), a.say(""))
+	}
 	if len(h.Moves) > 0 {
 		const shown = 10
 		errs = append(errs, printSlice(a, []string{"MOVE", "ADDRESS", "FROM", "TO", "AGE"}, h.Moves[:min(shown, len(h.Moves))]...), a.say(""))
@@ -210,6 +251,9 @@ func (a *app) printHealth(h health) error {
 	if h.Leader != 0 || h.Hosts > 0 { // else nobody may have been able to count
 		errs = append(errs, a.say("%s (%d cordoned, %d off), %s (%d lost), %s.",
 			count(h.Hosts, "host"), h.CordonedHosts, h.OffHosts, count(h.Tasks, "task"), h.LostTasks, count(h.OpenMoves, "open move")))
+	}
+	for _, note := range h.Notes {
+		errs = append(errs, a.say("Note: %s", note))
 	}
 	if h.OK {
 		errs = append(errs, a.say("Healthy."))

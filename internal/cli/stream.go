@@ -23,28 +23,28 @@ const transientRack = "transient"
 
 func (a *app) streamCommand() *cobra.Command {
 	var (
-		ids    []addr.ID
+		refs   []client.TaskRef
 		listen addr.Locator
 		raw    bool
 		wait   time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:   "stream ADDRESS",
+		Use:   "stream TASK",
 		Short: "Send lines to a task and print its replies",
 		Long: "Open a stream to a task, send each line of the input as a message, and print each reply\n" +
 			"as a line. The stream stays open while the task moves. The command joins the cluster as\n" +
-			"a short-lived host, so it needs keys.yaml, host.pem and scheduler.pem.",
+			"a short-lived host, so it needs keys.yaml and host.pem.",
 		Example: "  echo hello | perch stream fd70:6572:6368::1",
-		Args:    addresses(cobra.ExactArgs(1), 1, &ids),
+		Args:    tasks(cobra.ExactArgs(1), &refs),
 	}
 	locatorFlag(cmd, &listen, "listen", "the `IP:PORT` that hosts reply to (default: a free port on the route to the task)")
 	cmd.Flags().BoolVar(&raw, "raw", false, "print replies as they are, control characters included")
 	cmd.Flags().DurationVar(&wait, "wait", 10*time.Second, "how long to wait for the task to answer at first, and for each reply once the input has ended")
-	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) (err error) {
+	return a.asHost(cmd, func(ctx context.Context, s session, _ []string) (err error) {
 		if wait <= 0 {
 			return usagef("--wait must be more than zero")
 		}
-		task, err := s.GetTask(ctx, ids[0])
+		task, err := s.FindTask(ctx, refText(refs[0]))
 		if err != nil {
 			return err
 		}

@@ -12,10 +12,11 @@ import (
 	"perch.example/perch/client"
 )
 
-var taskHeader = []string{"ADDRESS", "KIND", "STATE", "HOST", "LOCATOR", "VERSION", "EPOCH"}
+var taskHeader = []string{"ADDRESS", "KIND", "STATE", "HOST", "LOCATOR", "VERSION", "EPOCH", "NAME"}
 
 type taskRow struct {
 	Address  addr.ID          `json:"address"`
+	Name     string           `json:"name,omitempty"`
 	Kind     string           `json:"kind"`
 	State    client.TaskState `json:"state"`
 	Host     string           `json:"host,omitempty"`
@@ -26,7 +27,7 @@ type taskRow struct {
 }
 
 func newTaskRow(t client.Task) taskRow {
-	r := taskRow{Address: t.ID, Kind: t.Kind, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
+	r := taskRow{Address: t.ID, Name: t.Name, Kind: t.Kind, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
 	if t.Move != nil {
 		r.MovingTo = t.Move.To
 	}
@@ -37,12 +38,12 @@ func (r taskRow) cells() []any {
 	if r.MovingTo != "" {
 		r.Host += " -> " + r.MovingTo
 	}
-	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch}
+	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch, r.Name}
 }
 
 func (a *app) taskCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "task", Short: "Create, show, list, delete and restart tasks"}
-	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
+	cmd := &cobra.Command{Use: "task", Short: "Create, show, list, name, delete and restart tasks"}
+	cmd.AddCommand(a.taskCreateCommand(), a.taskGetCommand(), a.taskListCommand(), a.taskNameCommand(), a.taskHistoryCommand(), a.taskDeleteCommand(), a.taskRestartCommand())
 	return cmd
 }
 
@@ -65,6 +66,7 @@ func (a *app) taskCreateCommand() *cobra.Command {
 	flags.IntVarP(&group.Count, "count", "n", 1, "how many tasks")
 	flags.StringVar(&group.Host, "host", "", "the host to run on (default: spread over the active hosts)")
 	flags.StringVar(&group.Rack, "rack", "", "spread over this rack only")
+	nameFlag(cmd, &group.Name)
 	cmd.MarkFlagsMutuallyExclusive("host", "rack")
 	quietFlag(cmd, &quiet)
 	requestIDFlag(cmd, &request.RequestID)
@@ -102,12 +104,12 @@ func (a *app) printTasks(tasks iter.Seq2[client.Task, error], quiet bool) error 
 }
 
 func (a *app) taskGetCommand() *cobra.Command {
-	var ids []addr.ID
-	cmd := &cobra.Command{Use: "get ADDRESS...", Short: "Show where tasks are", Args: addresses(cobra.MinimumNArgs(1), allArguments, &ids)}
+	var refs []client.TaskRef
+	cmd := &cobra.Command{Use: "get TASK...", Short: "Show where tasks are", Args: tasks(cobra.MinimumNArgs(1), &refs)}
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		return a.printTasks(func(yield func(client.Task, error) bool) {
-			for _, id := range ids {
-				if !yield(s.GetTask(ctx, id)) {
+			for _, r := range refs {
+				if !yield(s.FindTask(ctx, refText(r))) {
 					return
 				}
 			}
@@ -128,28 +130,12 @@ func (a *app) taskListCommand() *cobra.Command {
 	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost)
 	quietFlag(cmd, &quiet)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		if err := a.printTasks(s.ListTasks(ctx, filter), quiet); err != nil {
-			return err
-		}
-		if err := a.warnIfAbsent(ctx, s, "host", filter.Host, client.HostFilter{Name: filter.Host}); err != nil {
-			return err
-		}
-		return a.warnIfAbsent(ctx, s, "rack", filter.Rack, client.HostFilter{Rack: filter.Rack})
+		filter.Warn = a.warn
+		return a.printTasks(s.ListTasks(ctx, filter), quiet)
 	})
 }
 
-// warnIfAbsent keeps a mistyped host or rack from passing for an empty one. It is no error, since a script may
-// list one that has been retired.
-func (a *app) warnIfAbsent(ctx context.Context, s session, noun, name string, hosts client.HostFilter) error {
-	if name == "" {
-		return nil
-	}
-	for _, err := range s.ListHosts(ctx, hosts) {
-		return err
-	}
-	fmt.Fprintf(a.stderr, "perch: there is no %s %q\n", noun, name)
-	return nil
-}
+func (a *app) warn(text string) { fmt.Fprintln(a.stderr, "perch: warning:", plain(text)) }
 
 func stateFlag[State ~string](cmd *cobra.Command, state *State, choices ...State) {
 	cmd.Flags().Func("state", fmt.Sprintf("only those in this `state`, one of %v", choices), func(text string) error {
@@ -165,15 +151,17 @@ func (a *app) taskDeleteCommand() *cobra.Command {
 		request client.DeleteRequest
 		version addr.Revision
 	)
-	cmd := &cobra.Command{Use: "delete ADDRESS...", Short: "Delete tasks, all or none", Args: addresses(cobra.MinimumNArgs(1), allArguments, &request.IDs)}
+	cmd := &cobra.Command{Use: "delete TASK...", Short: "Delete tasks, all or none", Args: tasks(cobra.MinimumNArgs(1), &request.Tasks)}
 	expectVersionFlag(cmd, &version)
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		if version != 0 {
-			if len(request.IDs) > 1 {
+			if len(request.Tasks) > 1 {
 				return usagef("--expect-version takes one address, since no two tasks share a version")
 			}
-			request.Tasks, request.IDs = []client.TaskRef{{ID: request.IDs[0], Version: version}}, nil
+			request.Tasks[0].Version = version
+		} else if ids, names := splitRefs(request.Tasks); len(names) == 0 {
+			request.IDs, request.Tasks = ids, nil // far smaller
 		}
 		n, err := s.DeleteTasks(ctx, request)
 		if err != nil {
@@ -189,20 +177,44 @@ func (a *app) taskDeleteCommand() *cobra.Command {
 func (a *app) taskRestartCommand() *cobra.Command {
 	var (
 		request client.RestartRequest
-		ids     []addr.ID
+		refs    []client.TaskRef
 		args    string
 	)
-	cmd := &cobra.Command{Use: "restart ADDRESS", Short: "Start a lost task afresh under its old address", Args: addresses(cobra.ExactArgs(1), 1, &ids)}
+	cmd := &cobra.Command{Use: "restart TASK...", Short: "Start lost tasks afresh under their old addresses, all or none", Args: tasks(cobra.MinimumNArgs(1), &refs)}
 	cmd.Flags().StringVar(&request.Host, "host", "", "the host to run on (default: the store chooses)")
 	cmd.Flags().StringVar(&args, "args", "", "text for the kind's constructor")
+	cmd.Flags().StringVar(&request.Kind, "kind", "", "the kind to run, if a restore has left the task's unknown")
 	expectVersionFlag(cmd, &request.ExpectedVersion)
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		request.ID, request.Args = ids[0], []byte(args)
+		request.ID, request.Name, request.Args = refs[0].ID, refs[0].Name, []byte(args)
+		if len(refs) > 1 {
+			return a.restartMany(ctx, s, request, refs)
+		}
 		task, err := s.RestartTask(ctx, request)
 		if err != nil {
 			return err
 		}
 		return printSlice(a, taskHeader, newTaskRow(task))
 	})
+}
+
+// restartMany restarts each task as the request would one.
+func (a *app) restartMany(ctx context.Context, s session, each client.RestartRequest, refs []client.TaskRef) error {
+	if each.ExpectedVersion != 0 {
+		return usagef("--expect-version needs exactly one address")
+	}
+	request := client.RestartManyRequest{RequestID: each.RequestID}
+	for _, r := range refs {
+		each.ID, each.Name = r.ID, r.Name
+		request.Tasks = append(request.Tasks, each)
+	}
+	hosts, err := s.RestartTasks(ctx, request)
+	if err != nil {
+		return err
+	}
+	return a.result(struct {
+		outcomeJSON
+		Hosts []string `json:"hosts"`
+	}{committed, hosts}, "Restarted %s.", count(len(hosts), "task"))
 }

@@ -4,32 +4,50 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/trace"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/node/trace"
 )
 
 func (a *app) traceCommand() *cobra.Command {
 	var (
-		ids []addr.ID
-		via addr.Locator
+		refs    []client.TaskRef
+		via     addr.Locator
+		outside netip.Addr
 	)
 	cmd := &cobra.Command{
 		Use:   "trace FROM TO",
 		Short: "Find out why one task cannot reach another",
 		Long: "Compare what the replicas, the routers, the sender's cache and the task's host know, send real\n" +
 			"probes both ways, and name what is wrong. It exits 1 if the probes do not get through.\n" +
-			"It works without a majority, and the tasks see nothing of it.",
+			"It works without a majority, and the tasks see nothing of it.\n" +
+			"One end may be an address outside, and the trace is then to the gateway that is chosen for it.",
 		Example: "  perch trace fd70:6572:6368::1 fd70:6572:6368::2",
-		Args:    addresses(cobra.ExactArgs(2), allArguments, &ids),
+		Args: cobra.MatchAll(cobra.ExactArgs(2), func(cmd *cobra.Command, args []string) error {
+			args = slices.Clone(args)
+			for i, text := range args {
+				if a, ok := trace.Outside(text); ok && !outside.IsValid() {
+					outside, args[i] = a, args[1-i]
+				}
+			}
+			return tasks(cobra.ExactArgs(2), &refs)(cmd, args)
+		}),
 	}
 	locatorFlag(cmd, &via, "via", "the `IP:PORT` of the replica or router to trace from (default: a replica in reach)")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		report, via, err := trace.Run(ctx, trace.Request{Cluster: s.cluster, Role: s.role, From: ids[0], To: ids[1], Via: via, Patience: s.patience})
+		from, fromErr := s.identify(ctx, refs[0])
+		to, toErr := s.identify(ctx, refs[1])
+		if err := cmp.Or(fromErr, toErr); err != nil {
+			return err
+		}
+		report, via, err := trace.Run(ctx, trace.Request{Cluster: s.cluster, Role: s.role, From: from, To: to, Outside: outside, Via: via, Patience: s.patience})
 		if err != nil {
 			return err
 		}

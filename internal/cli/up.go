@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/local"
+	"perch.example/perch/internal/cli/local"
 )
 
 type nodeRow struct {
@@ -34,6 +35,7 @@ type upReport struct {
 	PID     int       `json:"pid"`
 	Cluster string    `json:"cluster"`
 	Logs    string    `json:"logs"`
+	DNS     []string  `json:"dns"`
 	Nodes   []nodeRow `json:"nodes"`
 }
 
@@ -53,6 +55,8 @@ func (a *app) upCommand() *cobra.Command {
 	flags.IntVar(&cfg.Racks, "racks", 2, "how many racks")
 	flags.IntVar(&cfg.HostsPerRack, "hosts-per-rack", 3, "how many hosts in each rack")
 	flags.BoolVar(&cfg.Namespaces, "namespaces", false, "let the hosts run programs in network namespaces (needs root)")
+	flags.BoolVar(&cfg.Gateway, "gateway", false, "run a gateway too, which adds a device and a route by which this machine and namespaces reach each other (needs root)")
+	upstreamsFlag(cmd, &cfg.DNSUpstreams)
 	detach := flags.BoolP("detach", "d", false, "return once the cluster is ready, and leave it running")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		// Otherwise the next command would go to that cluster instead of this one.
@@ -86,6 +90,9 @@ func (a *app) up(ctx context.Context, cfg local.Config) error {
 	for _, n := range c.Nodes() {
 		report.Nodes = append(report.Nodes, nodeRow{n.Name, n.Role, n.Rack, n.Locator, n.PID(), n.Command})
 	}
+	for _, n := range c.Routers {
+		report.DNS = append(report.DNS, n.DNS().String())
+	}
 	if err = a.printUp(report, "Ctrl-C"); err == nil {
 		<-ctx.Done()
 	}
@@ -97,6 +104,8 @@ func (a *app) upDetached(ctx context.Context, cfg local.Config) error {
 	child := exec.Command(cfg.Binary, "up", "--json",
 		fmt.Sprint("--replicas=", cfg.Replicas), fmt.Sprint("--routers=", cfg.Routers),
 		fmt.Sprint("--racks=", cfg.Racks), fmt.Sprint("--hosts-per-rack=", cfg.HostsPerRack), fmt.Sprint("--namespaces=", cfg.Namespaces))
+	child.Args = append(child.Args, fmt.Sprint("--gateway=", cfg.Gateway))
+	child.Args = append(child.Args, cfg.DNSFlags()...)
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	out, err := child.StdoutPipe()
 	if err != nil {
@@ -130,6 +139,7 @@ func (a *app) printUp(report upReport, stop string) error {
 		a.say(""),
 		a.say("Keys: %s", report.Cluster),
 		a.say("Logs: %s", report.Logs),
+		a.say("DNS:  %s", strings.Join(report.DNS, " ")),
 		a.say("Ready. Try `perch status` and `perch task create`; stop it with %s.", stop),
 	)
 }

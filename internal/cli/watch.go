@@ -16,17 +16,30 @@ type eventJSON struct {
 	ID       addr.ID          `json:"address,omitzero"`
 	Locator  addr.Locator     `json:"locator,omitzero"`
 	Epoch    uint32           `json:"epoch,omitzero"`
+	Host     *hostRow         `json:"host,omitempty"`
+	Kind     string           `json:"kind,omitempty"`
+	Name     string           `json:"name,omitempty"`
+}
+
+func newEventJSON(e client.Event) eventJSON {
+	row := eventJSON{Revision: e.Revision, Type: e.Type, ID: e.ID, Locator: e.Locator, Epoch: e.Epoch, Kind: e.Kind, Name: e.Name}
+	if e.Host != nil {
+		row.Host = new(newHostRow(*e.Host))
+	}
+	return row
 }
 
 func (a *app) watchCommand() *cobra.Command {
 	var request client.WatchRequest
+	var refs []client.TaskRef
 	cmd := &cobra.Command{
-		Use:   "watch [ADDRESS...]",
+		Use:   "watch [TASK...]",
 		Short: "Print changes as they commit",
-		Args:  addresses(cobra.ArbitraryArgs, allArguments, &request.IDs),
+		Args:  tasks(cobra.ArbitraryArgs, &refs),
 	}
 	after := cmd.Flags().Uint64("after", 0, "start after this `revision` (default: the current one)")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
+		request.IDs, request.Names = splitRefs(refs)
 		if cmd.Flags().Changed("after") {
 			request.After = new(addr.Revision(*after))
 		}
@@ -37,14 +50,20 @@ func (a *app) watchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			task, place := "-", "-"
+			subject, place := "-", "-"
 			if e.ID != 0 {
-				task = e.ID.String()
+				subject = e.ID.String()
+			}
+			if e.Host != nil && e.Host.Name != "" {
+				subject = e.Host.Name
 			}
 			if e.Locator != 0 {
 				place = e.Locator.String()
 			}
-			if err := a.result(eventJSON(e), "%-8d %-16s %-24s %s", e.Revision, strings.ReplaceAll(string(e.Type), "_", " "), task, place); err != nil {
+			if e.Name != "" {
+				place += " " + e.Name
+			}
+			if err := a.result(newEventJSON(e), "%-8d %-16s %-24s %s", e.Revision, strings.ReplaceAll(string(e.Type), "_", " "), subject, place); err != nil {
 				return err
 			}
 		}

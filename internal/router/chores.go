@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/wait"
+	"perch.example/perch/internal/base/wait"
 )
 
 const (

@@ -1,8 +1,3 @@
-// Package router owns the fallback routers, which hold every mapping, forward the packets that hosts
-// cannot place, and correct the hosts' caches.
-//
-// Core is the protocol logic, with no clock, socket or goroutine of its own. Router is the runtime that
-// gives it those, and a disk.
 package router
 
 import (
@@ -12,10 +7,10 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/bulletin"
-	"perch.example/perch/internal/census"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/timer"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/router/bulletin"
 	"perch.example/perch/internal/wire"
 )
 
@@ -38,8 +33,10 @@ type CoreConfig struct {
 	BulletinLap time.Duration
 	// Traced, if set, is given the answers to the traces that this router runs.
 	Traced func(from addr.Locator, m wire.Message)
-	Rand   *rand.Rand
-	Logger *slog.Logger // nil discards
+	// Forward, if set, is given tasks' DNS questions about outside names, which are otherwise refused.
+	Forward Forward
+	Rand    *rand.Rand
+	Logger  *slog.Logger // nil discards
 }
 
 // Core is one router's logic. It is a wire.Node and a feed.Source. Calls may not overlap, except that
@@ -58,16 +55,18 @@ type Core struct {
 	bulletins *bulletin.Publisher
 	peers     peerSet
 	freshness freshness
+	prober    presence.Prober
 	calls     calls
 	detour    detour
+	gateways  gateways
 	relays    []addr.Locator // routers that can take packets while this one is not serving
 
 	membersAt addr.Revision // of the leader that last named the replicas
-	sheet     *census.Sheet // nil outside a census
+	sheet     *sheet        // nil outside a census
+	lead      lead
 
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
-	ping     wire.Ping         // scratch
 	serving  []addr.Locator    // scratch
 }
 
@@ -82,7 +81,10 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 		peers:     newPeerSet(cfg.Self, cfg.Replicas),
 		freshness: newFreshness(now),
 		nextBeat:  now,
+		gateways:  gateways{since: now},
+		lead:      lead{at: now},
 	}
+	c.forward = cfg.Forward
 	c.lane = c.NewLane(cfg.Sender)
 	c.bulletins = bulletin.NewPublisher(bulletin.Config{Self: cfg.Self, Sender: cfg.Sender, Rand: cfg.Rand, Lap: cfg.BulletinLap}, c.state.Revision())
 	c.peers.list(now, c.state.Routers())
@@ -101,19 +103,18 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.admit(now, m)
 	case *wire.Lookup:
 		c.freshness.learn(m.Floor)
+		c.detour.caller = from
 		c.lane.answer(now, from, m)
 	case *wire.Ping:
-		if p := c.peers.find(from); p == nil {
-			c.detour.caller = from
-		} else if m.Reply && !m.Old {
+		if p := c.peers.find(from); p != nil && m.Reply && !m.Old {
 			p.ponged = now
 			c.review(now)
 		}
-		// With no table it forwards nothing, and must not draw hosts away from a stranded router that has one.
-		if mode := c.modeAt(now); !m.Reply && (mode == Serving || mode == Stranded && c.state.Revision() > 0) {
-			c.ping = wire.Ping{Reply: true, Stranded: mode == Stranded}
-			c.sender.Send(from, &c.ping)
+		if !m.Reply && c.modeAt(now) == Serving {
+			c.sender.Send(from, pong)
 		}
+	case *wire.Hello:
+		c.hello(now, from, m)
 	case *wire.Query:
 		c.sender.Send(from, c.state.Account(m, standings[c.modeAt(now)]))
 	case *wire.Account, *wire.Sighting:
@@ -124,15 +125,22 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if !m.Old { // or replays could spend the budget
 			c.bulletins.Resend(now, from, m.After)
 		}
+	case *wire.Gateway:
+		c.gateways.hear(now, from, m)
+	case *wire.GatewayQuery:
+		c.gateways.answer(now, c.sender, from)
 	case *wire.Detour:
 		c.receiveDetour(now, from, m)
 	case *wire.Subscribe:
 		c.bulletins.Subscribe(now, from, m, c.state)
 	case *wire.Census:
-		c.answerCensus(from, m)
+		c.answerCensus(now, from, m)
 	case *wire.StoreStatus:
 		if m.Old {
 			return
+		}
+		if m.Leader && m.Applied >= c.membersAt {
+			c.lead = lead{from, now, m.Founded}
 		}
 		c.hearMembers(from, m)
 		if p := c.peers.find(from); p != nil && p.replica {
@@ -181,7 +189,9 @@ func (c *Core) Tick(now time.Time) {
 
 // tell sends the router's status. The leader gets each change at once, because moves wait for it.
 func (c *Core) tell(everyone bool) {
-	status := wire.RouterStatus{Applied: c.state.Revision(), Announced: c.bulletins.Announced(), Ready: c.mode == Serving}
+	sent := c.bulletins.Progress()
+	status := wire.RouterStatus{Applied: c.state.Revision(), Announced: sent.Announced, Prompt: sent.Prompt, Room: sent.Room, Ready: c.ready()}
+	status.Replicas = uint32(len(c.bulletins.Replicas()))
 	if everyone = everyone || status.Ready != c.told.Ready; !everyone && status == c.told {
 		return
 	}
@@ -208,6 +218,8 @@ func (c *Core) beat(now time.Time) {
 	c.nextBeat = now.Add(beatEvery)
 	c.freshness.beat(now, c.peers.hasRouters())
 	c.peers.list(now, c.state.Routers())
+	c.probe(now)
+	c.gateways.expire(now)
 	c.watchCalls(now)
 	c.steer(now)
 	c.askAround(now)
@@ -238,7 +250,7 @@ func (c *Core) review(now time.Time) {
 func (c *Core) shareHosts(now time.Time) {
 	c.serving = c.serving[:0]
 	for _, l := range c.state.Routers() {
-		if p := c.peers.find(l); l == c.self && c.mode == Serving || p != nil && p.current && p.inReach(now) {
+		if p := c.peers.find(l); l == c.self && c.ready() || p != nil && p.current && p.inReach(now) && c.prober.Reaches(l) {
 			c.serving = append(c.serving, l)
 		}
 	}

@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
-const (
-	// hostStride is a prime above the most hosts that a store has. It visits them all, and not rack by rack.
-	hostStride = 2654435761
-	// vouchFor is how long a stranded router gives leads after a source has said that it lacks nothing.
-	vouchFor = time.Second
-)
+// vouchFor is how long a stranded router gives leads after a source has said that it lacks nothing.
+const vouchFor = time.Second
 
 // A detour is the feed by way of hosts. Without it, routers that are cut off from the store would not hear of a move
 // whose source then dies, or of a task that is restarted, though the hosts that need them do reach the store.
@@ -35,7 +31,7 @@ func (c *Core) askAround(now time.Time) {
 	d, hosts := &c.detour, c.state.Hosts()
 	via := d.caller
 	if d.turn, d.caller = d.turn+1, 0; len(hosts) > 0 && (via == 0 || d.turn%2 == 0) {
-		via = hosts[d.turn/2*hostStride%uint64(len(hosts))]
+		via = feed.DetourHost(hosts, d.turn/2)
 	}
 	for _, p := range c.peers.all {
 		if via != 0 && (!p.inReach(now) || p.applied > applied || c.mode == Stranded) {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/feed"
 )
 
 // The file is the cluster's ID and then a feed snapshot, which has its own format version and checksum.

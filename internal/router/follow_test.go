@@ -9,7 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -51,7 +51,8 @@ func TestReportsAChangeToTheLeaderWithoutWaitingForABeat(t *testing.T) {
 	seeds(t, func(w *world) {
 		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true}
 		w.run(ms)
-		want.Announced = w.routers[r0].bulletins.Announced()
+		told := w.routers[r0].bulletins.Progress()
+		want.Announced, want.Prompt, want.Room = told.Announced, told.Prompt, told.Room
 		if !slices.ContainsFunc(w.flying, func(d sent) bool { return reflect.DeepEqual(d, sent{r0, w.leader, &want}) }) {
 			t.Error("the leader was not told")
 		}
@@ -353,7 +354,7 @@ func TestForgetsARouterThatWasRemoved(t *testing.T) {
 	}
 }
 
-// Whatever happens, hints are true (the world checks each), no packet is duplicated, no table goes back
+// Whatever happens, hints are true (the world checks each), a packet takes at most two ways, no table goes back
 // within a life, and every router is current soon after the faults end.
 func TestAnyFaultsThenHeal(t *testing.T) {
 	everyone := slices.Concat(replicaNames, routerNames)
@@ -369,7 +370,7 @@ func TestAnyFaultsThenHeal(t *testing.T) {
 			}
 		}
 		reached := make(map[*Core]addr.Revision)
-		delivered, packets := make(map[string]bool), 0
+		delivered, packets := make(map[string]int), 0
 		t.Repeat(map[string]func(*rapid.T){
 			"commit":        func(*rapid.T) { w.move(1, hostA+addr.Locator(w.truth.Revision()%3)) },
 			"outrun":        func(*rapid.T) { w.outrun() },
@@ -390,10 +391,10 @@ func TestAnyFaultsThenHeal(t *testing.T) {
 				for i, p := range o.packets {
 					m := o.data(i)
 					before := addr.Revision(m.Payload[2]) | addr.Revision(m.Payload[3])<<8
-					if delivered[string(m.Payload)] || m.Stamp <= before || w.history[m.Stamp-1].Locator != p.to {
+					if delivered[string(m.Payload)] == 2 || m.Stamp <= before || w.history[m.Stamp-1].Locator != p.to {
 						t.Fatalf("%+v went to %d", m, p.to)
 					}
-					delivered[string(m.Payload)] = true
+					delivered[string(m.Payload)]++
 				}
 				for _, l := range routerNames {
 					c := w.routers[l]

@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/fixture"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/testkit/fixture"
 )
 
 func TestSavedTablesOfEveryReleaseOpen(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/hint"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/internal/wire/hint"
 )
 
 func TestForwardsAMissAndRedirectsItsOrigin(t *testing.T) {

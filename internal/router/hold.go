@@ -114,6 +114,10 @@ func (c *Core) place(now time.Time, m *wire.Data, r *route) bool {
 		m.Flags |= wire.FlagRouted
 		c.sender.Send(c.relays[uint64(m.Dst)%uint64(len(c.relays))], m)
 		c.lane.counters.Relayed++
+		// That router may reach no host, and this one's table may be as good. The task is given only one copy.
+		if r.mode == Stranded && (r.verdict == deliver || r.verdict == moving || r.verdict == overtaken) {
+			c.lane.finish(now, m, r)
+		}
 	case r.mode == Stranded && r.verdict == overtaken, r.mode != CatchingUp && !r.verdict.waits():
 		c.lane.finish(now, m, r)
 	default:

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/hint"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/internal/wire/hint"
 )
 
 const (
@@ -54,6 +54,9 @@ func (l *Lane) Handle(now time.Time, from addr.Locator, m wire.Message) bool {
 			l.answer(now, from, m)
 		}
 		return !ahead
+	case *wire.DNS:
+		l.answerDNS(now, from, m)
+		return true
 	default:
 		return false
 	}
@@ -142,7 +145,7 @@ func (l *Lane) hint(now time.Time, to addr.Locator, kind wire.HintKind, m addr.M
 	case l.full >= busyBatches && l.hinted >= busyHints:
 		l.counters.HintsShed++
 	default:
-		l.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: r.asOf})
+		l.hints.Add(now, to, kind, wire.Hint{Mapping: m, AsOf: r.asOf}, r.number)
 		l.hinted++
 	}
 }
@@ -202,6 +205,7 @@ type route struct {
 	target   addr.Locator // of the open move, if dst has one
 	move     addr.Revision
 	asOf     addr.Revision
+	number   uint64 // the packet's
 	mode     Mode
 	vouched  bool // stranded, but caught up
 	verdict  verdict
@@ -220,7 +224,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	if move, open := v.state.Move(m.Dst); open {
 		r.target, r.move = move.Target, move.ID
 	}
-	r.asOf, r.mode = v.state.Revision(), v.modeAt(now)
+	r.asOf, r.mode, r.number = v.state.Revision(), v.modeAt(now), m.Number
 	r.vouched = r.mode == Stranded && now.Before(v.vouched)
 
 	ahead := m.Stamp > r.asOf

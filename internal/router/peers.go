@@ -101,7 +101,7 @@ func (s *peerSet) anyAhead(now time.Time, applied addr.Revision) bool {
 	return slices.ContainsFunc(s.all, func(p *peer) bool { return p.applied > applied && p.inReach(now) })
 }
 
-var ping = new(wire.Ping)
+var ping, pong = &wire.Ping{}, &wire.Ping{Reply: true}
 
 // relays appends the serving routers that are not behind the given revision, and that answer the pings which it sends
 // them. Their statuses alone would not show a one-way cut, which would swallow every packet.

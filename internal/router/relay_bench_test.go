@@ -8,7 +8,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/relay"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	mathrand "math/rand/v2"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,12 +19,13 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/feed/feednet"
-	"perch.example/perch/internal/loop"
-	"perch.example/perch/internal/rpc"
-	"perch.example/perch/internal/trace"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/feed/feednet"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/node/trace"
+	"perch.example/perch/internal/router/zone"
 	"perch.example/perch/transport"
 )
 
@@ -51,6 +53,11 @@ type Config struct {
 	// BulletinLap is how often each host is sent a bulletin while moves keep coming, and so how long their commits
 	// wait. It has no effect below the default.
 	BulletinLap time.Duration
+	// DNS, if set, is where outside clients may look up tasks' names, by UDP and TCP.
+	DNS netip.AddrPort
+	// DNSUpstreams are recursive resolvers for tasks' questions about outside names. There are none by default, since
+	// questions can carry data out of a cluster that has no other way out. Set them with a gateway; see journal/names.md.
+	DNSUpstreams []netip.AddrPort
 }
 
 // Stats describes a running router.
@@ -60,6 +67,7 @@ type Stats struct {
 	Feed         feednet.Stats // as a source for other routers
 	Control      rpc.Stats     // the connections that carry it
 	SaveFailures uint64
+	DNS          DNSStats
 }
 
 // Router runs a Core on real sockets.
@@ -74,6 +82,9 @@ type Router struct {
 	lanes   []*Lane
 	source  *feednet.Server
 	control *rpc.Server
+
+	dns       *zone.Server    // nil unless outside clients are served
+	forwarder *zone.Forwarder // nil with no upstream
 
 	// Guarded by the first loop.
 	serving, excused bool // excused: the store could not take the registration
@@ -117,6 +128,8 @@ func (cfg *Config) Check() error {
 		return fmt.Errorf("%v is a replica's address", cfg.Listen)
 	case cfg.BulletinLap < 0 || cfg.BulletinLap > time.Minute:
 		return fmt.Errorf("the bulletin lap must be from 0 to a minute, not %v", cfg.BulletinLap)
+	case slices.Contains(cfg.DNSUpstreams, cfg.DNS):
+		return fmt.Errorf("%v cannot be its own DNS upstream", cfg.DNS)
 	case cfg.Shards < 0 || cfg.Shards > MaxShards:
 		return fmt.Errorf("shards must be from 1 to %d, not %d", MaxShards, cfg.Shards)
 	}
@@ -142,16 +155,19 @@ func (r *Router) open(ctx context.Context) error {
 	}
 	var seed [32]byte
 	_, _ = rand.Read(seed[:]) // documented never to fail
-	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas})
+	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas, Find: r.findTask})
 	r.core = NewCore(time.Now(), CoreConfig{
-		BulletinLap: cfg.BulletinLap,
-		Self:        cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
+		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx),
+		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
 			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
 			do: r.do, replicas: func() []addr.Locator { return r.core.Replicas() }, open: make(map[Call]context.CancelFunc),
 		},
 	})
+	if err := r.serveDNS(); err != nil {
+		return err
+	}
 	r.revision = r.core.Revision()
 	r.source = feednet.NewServer(r.core, feednet.Limits{})
 	r.source.SetCatchingUp(true)
@@ -214,6 +230,9 @@ func (r *Router) closeSockets() (err error) {
 	for _, l := range r.loops {
 		err = errors.Join(err, l.Close())
 	}
+	if r.dns != nil {
+		err = errors.Join(err, r.dns.Close())
+	}
 	if r.control != nil {
 		r.source.Close()
 		err = errors.Join(err, r.control.Close())
@@ -243,7 +262,7 @@ func (r *Router) WaitReady(ctx context.Context) error {
 
 // Stats returns the counters and the router's present state.
 func (r *Router) Stats() Stats {
-	s := Stats{Feed: r.source.Stats(), Control: r.control.Stats()}
+	s := Stats{Feed: r.source.Stats(), Control: r.control.Stats(), DNS: r.dnsStats()}
 	r.loops[0].Read(func() { s.CoreStats, s.SaveFailures = r.core.Stats(), r.saveFailures })
 	for i, lane := range r.lanes {
 		r.loops[i+1].Read(func() { s.add(lane.Counters()) })

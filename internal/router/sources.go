@@ -8,9 +8,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/feed/feednet"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/feed/feednet"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/transport"
 )
 

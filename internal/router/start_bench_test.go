@@ -16,9 +16,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/harness/relay"
-	"perch.example/perch/internal/loop"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/internal/wire"
 )
 
@@ -26,18 +25,20 @@ import (
 // store of five replica processes and 2 million tasks that commits one write after another throughout.
 func BenchmarkStart(b *testing.B) {
 	f := newFleet(b)
-	for _, c := range []struct {
-		routers int
-		disk    string
-	}{{1, "empty"}, {1, "intact"}, {8, "empty"}, {8, "intact"}} {
-		b.Run(fmt.Sprintf("routers=%d/disk=%s", c.routers, c.disk), func(b *testing.B) {
-			routers, disks := testnet.Locators(c.routers), b.TempDir()
+	f.timeStarts(b, 1)
+	f.timeStarts(b, 8)
+}
+
+func (f *fleet) timeStarts(b *testing.B, count int) {
+	for _, disk := range []string{"empty", "intact"} {
+		b.Run(fmt.Sprintf("routers=%d/disk=%s", count, disk), func(b *testing.B) {
+			routers, disks := testnet.Locators(count), b.TempDir()
 			f.stop(f.startRouters(b, routers, disks)) // registers them, and fills their disks
 			var quiet, starting []time.Duration
 			var rss float64
 			for b.Loop() {
 				b.StopTimer()
-				if c.disk == "empty" {
+				if disk == "empty" {
 					disks = b.TempDir()
 				}
 				quiet = append(quiet, f.commitDuring(b, func() { time.Sleep(300 * time.Millisecond) })...)
@@ -80,14 +81,26 @@ func reportCommits(b *testing.B, when string, times []time.Duration) {
 	}
 }
 
-// A fleet is a store of real processes. Its hosts are registered, but are only sockets.
+// A fleet is a store of real processes. Its hosts are registered, but only confirm their orders.
 type fleet struct {
 	binary, dir string
 	cluster     *cluster.Cluster
 	store       *client.Client
 }
 
-func newFleet(b *testing.B) *fleet {
+// A confirmer stands in for a host, since the store gives no task to one that is silent.
+type confirmer struct{ wire.Sender }
+
+func (c confirmer) Receive(_ time.Time, from addr.Locator, m wire.Message) {
+	if o, ok := m.(*wire.Orders); ok {
+		c.Send(from, &wire.Report{Incarnation: o.Incarnation, Applied: o.First + uint64(len(o.Orders)) - 1})
+	}
+}
+
+func (confirmer) Tick(time.Time)      {}
+func (confirmer) Deadline() time.Time { return time.Time{} }
+
+func newEmptyFleet(b *testing.B) *fleet {
 	root := b.TempDir()
 	f := &fleet{binary: filepath.Join(root, "perch"), dir: filepath.Join(root, "cluster")}
 	if out, err := exec.Command("go", "build", "-o", f.binary, "perch.example/perch/cmd/perch").CombinedOutput(); err != nil {
@@ -106,9 +119,17 @@ func newFleet(b *testing.B) *fleet {
 	}
 	f.store = must(client.New(client.Config{Cluster: f.cluster, Role: cluster.Admin, Patience: 30 * time.Second}))
 	b.Cleanup(f.store.Close)
-	for i, l := range relay.Sinks(b, 200) {
+	for i, l := range testnet.Locators(200) {
+		socket := must(loop.Listen(nil, l, must(f.cluster.DatagramKeys())))
+		socket.Start(confirmer{socket})
+		b.Cleanup(func() { _ = socket.Close() })
 		must(f.store.RegisterHost(b.Context(), client.RegisterHostRequest{Name: fmt.Sprint("host-", i), Rack: "rack", Locator: l, Kinds: []string{"idle"}}))
 	}
+	return f
+}
+
+func newFleet(b *testing.B) *fleet {
+	f := newEmptyFleet(b)
 	const batch = 50_000
 	for range fleetTasks / batch {
 		must(f.store.CreateTasks(b.Context(), client.CreateRequest{Groups: []client.TaskGroup{{Kind: "idle", Count: batch}}}))

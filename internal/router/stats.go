@@ -2,7 +2,7 @@ package router
 
 import (
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/bulletin"
+	"perch.example/perch/internal/router/bulletin"
 )
 
 // Counters counts a router's work since it started.
@@ -48,10 +48,13 @@ type CoreStats struct {
 	Counters
 	Bulletins bulletin.Stats
 	Mode      Mode
-	Ready     bool          // Mode is Serving
+	Ready     bool          // Mode is Serving, and it is not isolated
+	Isolated  bool          // no replica or router answers its datagrams
 	Applied   addr.Revision // the revision of its table
 	Lag       addr.Revision // how many later revisions it knows of
 	Mappings  int
+	Gateways  int // that it hears
+	Names     int
 	Holding   int          // data packets
 	Source    addr.Locator // whom it chiefly follows, or zero
 }
@@ -59,9 +62,9 @@ type CoreStats struct {
 // Stats returns the core's state, and its counters with those of its own lane.
 func (c *Core) Stats() CoreStats {
 	s := CoreStats{
-		Counters: c.lane.Counters(), Mode: c.mode, Ready: c.mode == Serving,
+		Counters: c.lane.Counters(), Mode: c.mode, Ready: c.ready(), Isolated: c.prober.Isolated(),
 		Applied: c.state.Revision(), Lag: c.freshness.lag(c.state.Revision()),
-		Mappings: c.state.Table().Len(), Holding: c.held.size, Bulletins: c.bulletins.Stats(),
+		Mappings: c.state.Table().Len(), Names: c.state.Names().Len(), Gateways: len(c.gateways.heard), Holding: c.held.size, Bulletins: c.bulletins.Stats(),
 	}
 	if call := c.calls.open[primary]; call.answered {
 		s.Source = call.peer.locator

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 )
 
 // A view is what the core shares with its lanes and its followers. Only the core writes to it, so the
@@ -19,6 +19,10 @@ type view struct {
 	until time.Time // when mode lapses, unless the core has run again
 	// vouched is until when a source stands behind the table, by way of a host.
 	vouched time.Time
+
+	// These need no lock.
+	forward   Forward
+	questions dnsCounts
 }
 
 func newView(state *feed.State, logSize int) *view {

@@ -8,8 +8,8 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/feed/feednet"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/feed/feednet"
 	"perch.example/perch/internal/wire"
 )
 
@@ -350,9 +350,7 @@ func (w *world) send(to addr.Locator, d time.Duration, messages ...wire.Message)
 			}
 			o.hints = append(o.hints, m.Hints...)
 		case *wire.Ping:
-			if !m.Stranded {
-				o.pongs++
-			}
+			o.pongs++
 		}
 	}
 	w.hosts = nil

@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 // maxBatched bounds the writes that are open inside batches, which the limit on calls counts as one each.

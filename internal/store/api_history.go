@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,69 +11,46 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/store/state"
 )
 
-const (
-	// MaxHistory is the most changes that TaskHistory lists.
-	MaxHistory = 1000
-	// maxSpans busy seconds take 3 MiB. At least half are kept, which is 18 hours.
-	maxSpans = 1 << 17
-)
+// MaxHistory is the most changes that TaskHistory lists.
+const MaxHistory = 1000
 
-// A timeline says in which second this process applied each revision. The log itself has no wall time.
-type timeline []span
-
-type span struct {
-	after, through addr.Revision
-	second         int64
-}
-
-func (t *timeline) note(now time.Time, after, through addr.Revision) {
-	n := len(*t)
-	if n > 0 && (*t)[n-1].through > after { // the log was replaced by a shorter one
-		*t, n = nil, 0
-	}
-	if n > 0 && (*t)[n-1].second == now.Unix() && (*t)[n-1].through == after {
-		(*t)[n-1].through = through
-		return
-	}
-	if n == maxSpans {
-		*t = slices.Delete(*t, 0, n/2)
-	}
-	*t = append(*t, span{after, through, now.Unix()})
-}
-
-// second returns zero for a revision that was not noted.
-func (t timeline) second(r addr.Revision) int64 {
-	i, _ := slices.BinarySearchFunc(t, r, func(s span, r addr.Revision) int { return cmp.Compare(s.through, r) })
-	if i == len(t) || t[i].after >= r {
-		return 0
-	}
-	return t[i].second
-}
+var errCatchingUp = connect.NewError(connect.CodeUnavailable, errors.New("the replica has not caught up"))
 
 // TaskHistory searches the feed's log a page at a time, so it needs no index and never holds up a commit.
 func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.TaskHistoryRequest]) (*connect.Response[perchv1.TaskHistoryResponse], error) {
-	ref, err := parseRef(call.Msg.Address, 0)
+	sought, err := parseTask(call.Msg.Address)
 	if err != nil {
 		return nil, err
 	}
 	res := new(perchv1.TaskHistoryResponse)
 	var first, last addr.Revision
+	var id addr.ID
+	// Only a leader that a majority confirms knows that nothing is missing. Any other says what it has.
+	res.Leading = s.read(ctx, func(time.Time, *state.Machine) error { return nil }) == nil
 	err = s.inspect(ctx, func(time.Time) error {
-		m, state := s.core.Machine, s.core.Replica.State()
+		m := s.core.Machine
 		if m.Rewound() {
 			return errNotWhole
 		}
-		if !state.Serving {
-			return connect.NewError(connect.CodeUnavailable, errors.New("the replica has not caught up"))
+		if !s.core.Replica.State().Serving {
+			return errCatchingUp
 		}
-		if _, status := m.Feed().Table().Get(ref.ID); status == table.Unissued && state.Leading {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", ref.ID))
+		var err error
+		if id, err = sought.find(m); err != nil && !res.Leading { // it may only be behind
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the replica knows no task named %q", sought.name))
+		} else if err != nil {
+			return err
 		}
-		first, last, res.Leading = m.Log().Base(), m.Log().Last(), state.Leading
+		res.Address, res.Name = id.String(), m.Name(id)
+		if _, status := m.Feed().Table().Get(id); status == table.Unissued && res.Leading {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", id))
+		}
+		first, last = m.Log().Base(), m.Log().Last()
 		return nil
 	})
 	if err != nil {
@@ -89,7 +65,7 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 			continue
 		}
 		after += addr.Revision(len(page))
-		found = append(found, slices.DeleteFunc(page, func(c feed.Change) bool { return c.ID != ref.ID })...)
+		found = append(found, slices.DeleteFunc(page, func(c feed.Change) bool { return c.ID != id })...)
 	}
 	if extra := len(found) - MaxHistory; extra > 0 {
 		first, found = found[extra-1].Revision, found[extra:]
@@ -99,10 +75,16 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 	for i, c := range found {
 		places[i] = c.Locator
 	}
-	names := s.hostNames(ctx, places)
 	return respond(res, s.inspect(ctx, func(time.Time) error {
-		for i, e := range watchEvents(found, nil) {
-			res.Changes = append(res.Changes, &perchv1.TaskChange{Event: e, Host: names[places[i]], AppliedAt: s.timeline.second(found[i].Revision)})
+		m := s.core.Machine
+		tenant := m.Tenants(places)
+		for i, e := range watchEvents(found) {
+			change := &perchv1.TaskChange{Event: e, Host: tenant(places[i], found[i].Revision)}
+			if at := m.TimeOf(found[i].Revision); !at.IsZero() {
+				change.AppliedAt = at.Unix()
+			}
+			explainChange(change, m.Why(found[i].Revision))
+			res.Changes = append(res.Changes, change)
 		}
 		return nil
 	}))

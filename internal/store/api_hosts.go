@@ -2,13 +2,18 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
 	"sort"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -20,8 +25,12 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 		return nil, err
 	}
 	res := new(perchv1.RegisterHostResponse)
-	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds, Previous: req.PreviousIncarnation}
-	cmd, err := command(req.RequestId, op)
+	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds, Previous: req.PreviousIncarnation, Cordon: req.Cordon}
+	if len(req.Machine) > 0 {
+		sum := sha256.Sum256(req.Machine)
+		op.Machine = string(sum[:16])
+	}
+	cmd, err := command(ctx, req, op)
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +51,7 @@ func (s service) RegisterRouter(ctx context.Context, call *connect.Request[perch
 		return nil, err
 	}
 	res := new(perchv1.RegisterRouterResponse)
-	res.Result, err = s.write(ctx, req.RequestId, &state.SetRouter{Locator: l}, func(m *state.Machine, _ state.Outcome) {
+	res.Result, err = s.write(ctx, req, &state.SetRouter{Locator: l}, func(m *state.Machine, _ state.Outcome) {
 		res.Routers = locatorTexts(m.Feed().Routers())
 	})
 	return respond(res, err)
@@ -54,28 +63,8 @@ func (s service) RemoveRouter(ctx context.Context, call *connect.Request[perchv1
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.write(ctx, req.RequestId, &state.SetRouter{Locator: l, Remove: true}, nil)
+	r, err := s.write(ctx, req, &state.SetRouter{Locator: l, Remove: true}, nil)
 	return respond(&perchv1.RemoveRouterResponse{Result: r}, err)
-}
-
-func (s service) Cordon(ctx context.Context, call *connect.Request[perchv1.CordonRequest]) (*connect.Response[perchv1.CordonResponse], error) {
-	req := call.Msg
-	r, err := s.write(ctx, req.RequestId, &state.Cordon{Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts}}, nil)
-	return respond(&perchv1.CordonResponse{Result: r}, err)
-}
-
-func (s service) Uncordon(ctx context.Context, call *connect.Request[perchv1.UncordonRequest]) (*connect.Response[perchv1.UncordonResponse], error) {
-	req := call.Msg
-	r, err := s.write(ctx, req.RequestId, &state.Cordon{Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts}, Undo: true}, nil)
-	return respond(&perchv1.UncordonResponse{Result: r}, err)
-}
-
-func (s service) SwitchOff(ctx context.Context, call *connect.Request[perchv1.SwitchOffRequest]) (*connect.Response[perchv1.SwitchOffResponse], error) {
-	req := call.Msg
-	var lost uint32
-	r, err := s.write(ctx, req.RequestId, &state.SwitchOff{Host: req.Host, Incarnation: req.ExpectedIncarnation},
-		func(_ *state.Machine, o state.Outcome) { lost = o.Count })
-	return respond(&perchv1.SwitchOffResponse{Result: r, LostTasks: lost}, err)
 }
 
 func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.ListHostsRequest]) (*connect.Response[perchv1.ListHostsResponse], error) {
@@ -84,9 +73,12 @@ func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.Li
 	if err != nil {
 		return nil, err
 	}
+	if _, isHost := rpc.HostCaller(ctx); isHost && req.Name == "" {
+		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("a host may look a host up by its name, and not list them"))
+	}
 	res := new(perchv1.ListHostsResponse)
 	return respond(res, s.read(ctx, func(_ time.Time, m *state.Machine) error {
-		res.Revision = m.Revision()
+		res.Revision, res.Warning = m.Revision(), absence(m, req.Name, req.Rack)
 		hosts := m.Hosts()
 		if h := m.HostNamed(req.Name); h != nil {
 			hosts = []*state.Host{h}
@@ -107,4 +99,17 @@ func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.Li
 		}
 		return nil
 	}))
+}
+
+// absence keeps a mistyped host or rack from passing for an empty one. It is no error, since a caller may list one
+// that has been retired.
+func absence(m *state.Machine, host, rack string) string {
+	present := func(h *state.Host) bool { return h != nil && !h.Retired }
+	switch {
+	case host != "" && !present(m.HostNamed(host)):
+		return fmt.Sprintf("there is no host %q", host)
+	case rack != "" && !slices.ContainsFunc(m.Rack(rack), present):
+		return fmt.Sprintf("there is no rack %q", rack)
+	}
+	return ""
 }

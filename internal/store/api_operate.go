@@ -12,8 +12,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/replica"
 	"perch.example/perch/internal/store/backup"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -26,7 +26,7 @@ var errNotWhole = connect.NewError(connect.CodeUnavailable, errors.New(state.Not
 
 func (s service) RetireHosts(ctx context.Context, call *connect.Request[perchv1.RetireHostsRequest]) (*connect.Response[perchv1.RetireHostsResponse], error) {
 	req := call.Msg
-	r, err := s.write(ctx, req.RequestId, &state.Retire{Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts}}, nil)
+	r, err := s.write(ctx, req, &state.Retire{Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts}}, nil)
 	return respond(&perchv1.RetireHostsResponse{Result: r}, err)
 }
 
@@ -75,6 +75,10 @@ func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.Re
 	}
 	res := new(perchv1.ReconcileResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
+		if call.Msg.AcceptOtherHistory {
+			s.core.AcceptOtherHistory()
+		}
+		s.core.TakeOver(call.Msg.TakeOver)
 		err := s.core.Reconcile(now, ask, call.Msg.GiveUp)
 		res.Census = s.census()
 		return err
@@ -83,13 +87,18 @@ func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.Re
 
 func (s service) census() *perchv1.Census {
 	p := s.core.Progress()
-	if p.History == state.Whole {
+	if p.History == state.Whole && len(p.Silent) == 0 {
 		return nil
 	}
-	return &perchv1.Census{
+	c := &perchv1.Census{
 		Halted: p.History == state.Doubted, Answered: uint32(p.Answered), Blind: p.Blind,
+		OtherHistory: p.Foreign, Serving: p.History == state.Whole,
 		SilentCount: uint32(len(p.Silent)), Silent: locatorTexts(p.Silent[:min(len(p.Silent), listedSilent)]),
 	}
+	if p.Rival != 0 {
+		c.Rival = p.Rival.String()
+	}
+	return c
 }
 
 func (s service) ChangeReplicas(ctx context.Context, call *connect.Request[perchv1.ChangeReplicasRequest]) (*connect.Response[perchv1.ChangeReplicasResponse], error) {

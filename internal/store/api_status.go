@@ -8,10 +8,12 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/replica"
 )
 
-const listedMoves = 100
+const listedMoves, listedHosts = 100, 100
 
 var roles = map[string]perchv1.ReplicaRole{
 	replica.RoleLeader.String():    perchv1.ReplicaRole_REPLICA_ROLE_LEADER,
@@ -24,6 +26,9 @@ var roles = map[string]perchv1.ReplicaRole{
 
 func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.GetLeaderRequest]) (*connect.Response[perchv1.GetLeaderResponse], error) {
 	req := call.Msg
+	if req.Date {
+		return s.requestDate(ctx)
+	}
 	wait := time.NewTimer(min(time.Duration(req.WaitMs)*time.Millisecond, maxWait))
 	defer wait.Stop()
 	for {
@@ -48,11 +53,24 @@ func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.Ge
 	}
 }
 
+// requestDate answers a caller that is about to make request ids. A deposed leader's clock is only behind, which is safe.
+func (s service) requestDate(ctx context.Context) (*connect.Response[perchv1.GetLeaderResponse], error) {
+	v := s.view.Load()
+	if !v.Leading {
+		return nil, s.notLeader()
+	}
+	res := &perchv1.GetLeaderResponse{Leader: locatorText(v.Leader), Term: v.Term}
+	return respond(res, s.inspect(ctx, func(time.Time) error {
+		res.RequestDate = rpc.Date(s.core.Machine.Clock())
+		return nil
+	}))
+}
+
 func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
 	res := new(perchv1.StatusResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
 		st, m := s.core.Replica.Status(), s.core.Machine
-		res.Replica, res.Replicas, res.Census = replicaStatus(st), locatorTexts(s.members()), s.census()
+		res.Replica, res.Replicas, res.Census = s.replicaStatus(st), locatorTexts(s.members()), s.census()
 		for _, p := range st.Peers {
 			if p.Diverged {
 				res.Diverged = append(res.Diverged, p.Address.String())
@@ -64,9 +82,18 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 		n := m.Counts()
 		res.Tasks, res.LostTasks, res.OpenMoves = uint64(n.Tasks), uint64(n.LostTasks), uint32(n.Moves)
 		res.Hosts, res.CordonedHosts, res.OffHosts = uint32(n.Hosts), uint32(n.CordonedHosts), uint32(n.OffHosts)
+		res.UnreachableHosts = uint32(n.UnreachableHosts)
+		for _, h := range m.Hosts() {
+			if len(res.Unreachable) == min(n.UnreachableHosts, listedHosts) {
+				break
+			} else if h.Unreachable {
+				res.Unreachable = append(res.Unreachable, h.Name)
+			}
+		}
 		for _, mv := range m.Moves()[:min(n.Moves, listedMoves)] {
 			res.Moves = append(res.Moves, s.openMove(now, mv))
 		}
+		s.describeDrains(now, res)
 		for _, r := range s.core.Routers(now) {
 			res.Routers = append(res.Routers, &perchv1.RouterStatus{
 				Locator: r.Locator.String(), Reachable: r.Reachable, Serving: r.Serving, Revision: uint64(r.Applied),
@@ -83,14 +110,16 @@ func (s service) Vouch(ctx context.Context, _ *connect.Request[perchv1.VouchRequ
 		if err := s.core.Replica.Vouch(now); err != nil {
 			return connect.NewError(connect.CodeFailedPrecondition, err)
 		}
-		res.Replica = replicaStatus(s.core.Replica.Status())
+		res.Replica = s.replicaStatus(s.core.Replica.Status())
 		return nil
 	}))
 }
 
-func replicaStatus(st replica.Status) *perchv1.ReplicaStatus {
+// replicaStatus gives the table's digest, which follows from the revision. The whole state's also changes between revisions.
+func (s service) replicaStatus(st replica.Status) *perchv1.ReplicaStatus {
 	return &perchv1.ReplicaStatus{
 		Locator: st.Self.String(), Role: roles[st.Role], Leader: locatorText(st.Leader), Term: st.Term,
-		Revision: st.Revision, Digest: fmt.Sprintf("%016x", st.Digest), WaitingFor: st.Waiting, AppliedIndex: st.Applied,
+		Revision: st.Revision, Digest: fmt.Sprintf("%016x", s.core.Machine.Feed().Digest()), WaitingFor: st.Waiting, AppliedIndex: st.Applied,
+		CertificateEnd: s.cfg.Cluster.Expires(cluster.Replica).Unix(), DatagramsBlocked: s.blocked(),
 	}
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,8 +11,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/table"
 )
 
 // listedCreations is the most new tasks that a response spells out.
@@ -21,11 +23,18 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 	req := call.Msg
 	op := &state.Create{Groups: make([]state.Group, len(req.Groups))}
 	for i, g := range req.Groups {
-		op.Groups[i] = state.Group{Kind: g.Kind, Args: string(g.Args), Count: max(g.Count, 1), Host: g.Host, Rack: g.Rack}
+		if g.Count != nil && *g.Count == 0 {
+			return nil, invalid(errors.New("a group's count is zero; leave it out for one task, or leave the group out for none"))
+		}
+		name, err := parseName(g.Name)
+		if err != nil {
+			return nil, err
+		}
+		op.Groups[i] = state.Group{Kind: g.Kind, Args: string(g.Args), Count: max(g.GetCount(), 1), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: name}
 	}
 	var created state.Outcome
 	var names []string
-	r, err := s.write(ctx, req.RequestId, op, func(m *state.Machine, o state.Outcome) {
+	r, err := s.write(ctx, req, op, func(m *state.Machine, o state.Outcome) {
 		created, names = o, make([]string, len(o.Placements))
 		for i, p := range o.Placements {
 			names[i] = hostName(m, p.Host)
@@ -42,7 +51,7 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 			continue
 		}
 		for next.Locator = p.Locator; p.Count > 0; p.Count-- {
-			res.Tasks = append(res.Tasks, taskRow{Mapping: next, state: state.TaskRunning, host: names[i], kind: groups[0].Kind}.message())
+			res.Tasks = append(res.Tasks, taskRow{Mapping: next, state: state.TaskRunning, host: names[i], kind: groups[0].Kind, name: groups[0].Name}.message())
 			next.ID, next.Version = next.ID+1, next.Version+1
 			if groups[0].Count--; groups[0].Count == 0 {
 				groups = groups[1:]
@@ -55,8 +64,9 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 func (s service) DeleteTasks(ctx context.Context, call *connect.Request[perchv1.DeleteTasksRequest]) (*connect.Response[perchv1.DeleteTasksResponse], error) {
 	req := call.Msg
 	op := &state.Delete{Tasks: make([]state.Ref, 0, len(req.Tasks)+len(req.Ids))}
+	var names nameList
 	for _, t := range req.Tasks {
-		ref, err := parseRef(t.Address, t.ExpectedVersion)
+		ref, err := names.parseRef(t.Address, t.ExpectedVersion)
 		if err != nil {
 			return nil, err
 		}
@@ -67,39 +77,55 @@ func (s service) DeleteTasks(ctx context.Context, call *connect.Request[perchv1.
 	}
 	res := new(perchv1.DeleteTasksResponse)
 	var err error
-	res.Result, err = s.write(ctx, req.RequestId, op, func(_ *state.Machine, o state.Outcome) { res.Count = o.Count })
+	res.Result, err = s.write(ctx, req, op, func(_ *state.Machine, o state.Outcome) { res.Count = o.Count }, names...)
 	return respond(res, err)
 }
 
 func (s service) RestartTask(ctx context.Context, call *connect.Request[perchv1.RestartTaskRequest]) (*connect.Response[perchv1.RestartTaskResponse], error) {
 	req := call.Msg
-	ref, err := parseRef(req.Address, req.ExpectedVersion)
+	var names nameList
+	ref, err := names.parseRef(req.Address, req.ExpectedVersion)
 	if err != nil {
 		return nil, err
 	}
 	res := new(perchv1.RestartTaskResponse)
-	res.Result, err = s.write(ctx, req.RequestId, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args)},
-		func(m *state.Machine, o state.Outcome) { res.Task = outcomeRow(m, o).message() })
+	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind},
+		func(m *state.Machine, o state.Outcome) { res.Task = outcomeRow(m, o).message() }, names...)
 	return respond(res, err)
 }
 
 func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetTaskRequest]) (*connect.Response[perchv1.GetTaskResponse], error) {
 	req := call.Msg
-	ref, err := parseRef(req.Address, 0)
+	sought, err := parseTask(req.Address)
 	if err != nil {
 		return nil, err
 	}
 	res := new(perchv1.GetTaskResponse)
 	return respond(res, s.read(ctx, func(now time.Time, m *state.Machine) error {
-		switch t, status := m.Feed().Table().Get(ref.ID); status {
+		id, err := sought.find(m)
+		if err != nil {
+			return err
+		}
+		switch t, status := m.Feed().Table().Get(id); status {
 		case table.Unissued:
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", ref.ID))
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", id))
 		case table.Deleted:
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
 		case table.Present:
 			res.Task = s.row(now, t).message()
 		}
 		res.Revision = m.Revision()
+		return nil
+	}))
+}
+
+func (s service) ListOwnedTasks(ctx context.Context, _ *connect.Request[perchv1.ListOwnedTasksRequest]) (*connect.Response[perchv1.ListOwnedTasksResponse], error) {
+	from, _ := rpc.HostCaller(ctx)
+	res := new(perchv1.ListOwnedTasksResponse)
+	return respond(res, s.read(ctx, func(_ time.Time, m *state.Machine) error {
+		for _, t := range (hostScope{from}).owned(m) {
+			res.Tasks = append(res.Tasks, &perchv1.OwnedTask{Address: t.ID.String(), Version: uint64(t.Version), Owner: t.Owner, Lost: t.Locator == 0})
+		}
 		return nil
 	}))
 }
@@ -122,6 +148,7 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	res := new(perchv1.ListTasksResponse)
 	var rows []taskRow
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+		res.Warning = absence(m, req.Host, req.Rack)
 		room := min(limit, m.Counts().Tasks)
 		var each func(addr.Mapping)
 		if req.Compact && !req.Columns {

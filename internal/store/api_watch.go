@@ -3,13 +3,15 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -17,41 +19,60 @@ const (
 	// MaxWatched is the most addresses that one watch may name.
 	MaxWatched = 10_000
 
-	watchPage = 2048
-	// watchProgress is how often a watch whose tasks do not change is told the revision, so that it
-	// can still resume.
-	watchProgress = time.Second
+	watchPage = 256
+	// watchStride is the most changes that a watch passes over without being told the revision.
+	watchStride = 32 * watchPage
+	// watchBeat is the longest that a watch is silent. Each beat has the revision, so that a watch whose
+	// tasks do not change can still resume, and its client can tell a quiet leader from a paused one.
+	watchBeat = time.Second
 )
 
 var eventTypes = map[feed.Kind]perchv1.EventType{
-	feed.TaskCreated:    perchv1.EventType_EVENT_TYPE_TASK_CREATED,
-	feed.TaskMoved:      perchv1.EventType_EVENT_TYPE_TASK_MOVED,
-	feed.TaskLost:       perchv1.EventType_EVENT_TYPE_TASK_LOST,
-	feed.TaskRestarted:  perchv1.EventType_EVENT_TYPE_TASK_RESTARTED,
-	feed.TaskDeleted:    perchv1.EventType_EVENT_TYPE_TASK_DELETED,
-	feed.MoveBegun:      perchv1.EventType_EVENT_TYPE_MOVE_BEGUN,
-	feed.MoveAborted:    perchv1.EventType_EVENT_TYPE_MOVE_ABORTED,
-	feed.HostRegistered: perchv1.EventType_EVENT_TYPE_HOST_REGISTERED,
-	feed.HostOff:        perchv1.EventType_EVENT_TYPE_HOST_OFF,
-	feed.RouterAdded:    perchv1.EventType_EVENT_TYPE_ROUTER_ADDED,
-	feed.RouterRemoved:  perchv1.EventType_EVENT_TYPE_ROUTER_REMOVED,
+	feed.TaskCreated:     perchv1.EventType_EVENT_TYPE_TASK_CREATED,
+	feed.TaskMoved:       perchv1.EventType_EVENT_TYPE_TASK_MOVED,
+	feed.TaskLost:        perchv1.EventType_EVENT_TYPE_TASK_LOST,
+	feed.TaskRestarted:   perchv1.EventType_EVENT_TYPE_TASK_RESTARTED,
+	feed.TaskDeleted:     perchv1.EventType_EVENT_TYPE_TASK_DELETED,
+	feed.MoveBegun:       perchv1.EventType_EVENT_TYPE_MOVE_BEGUN,
+	feed.MoveAborted:     perchv1.EventType_EVENT_TYPE_MOVE_ABORTED,
+	feed.HostRegistered:  perchv1.EventType_EVENT_TYPE_HOST_REGISTERED,
+	feed.HostOff:         perchv1.EventType_EVENT_TYPE_HOST_OFF,
+	feed.RouterAdded:     perchv1.EventType_EVENT_TYPE_ROUTER_ADDED,
+	feed.RouterRemoved:   perchv1.EventType_EVENT_TYPE_ROUTER_REMOVED,
+	feed.HostCordoned:    perchv1.EventType_EVENT_TYPE_HOST_CORDONED,
+	feed.HostUncordoned:  perchv1.EventType_EVENT_TYPE_HOST_UNCORDONED,
+	feed.HostUnreachable: perchv1.EventType_EVENT_TYPE_HOST_UNREACHABLE,
+	feed.HostReachable:   perchv1.EventType_EVENT_TYPE_HOST_REACHABLE,
+	feed.HostRetired:     perchv1.EventType_EVENT_TYPE_HOST_RETIRED,
+	feed.HostChanged:     perchv1.EventType_EVENT_TYPE_HOST_CHANGED,
+	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 }
 
 // Watch keeps no queue. A watcher reads the feed's log at its own pace, and is ended if it falls
 // off the end, so a slow one costs a goroutine and one page.
 func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchRequest], stream *connect.ServerStream[perchv1.WatchResponse]) error {
 	req := call.Msg
-	only, err := parseWatched(req.Addresses)
+	sought, err := parseWatched(req.Addresses)
 	if err != nil {
 		return err
 	}
-	leave, err := s.admit()
-	if err != nil {
-		return err
-	}
-	defer leave()
 	var after addr.Revision
-	if err := s.read(ctx, func(_ time.Time, m *state.Machine) error { after = m.Feed().Revision(); return nil }); err != nil {
+	var pinned []string
+	only := make(map[addr.ID]bool, len(sought))
+	err = s.read(ctx, func(_ time.Time, m *state.Machine) error {
+		after = m.Feed().Revision()
+		for _, t := range sought {
+			id, err := t.find(m)
+			if err != nil {
+				return err
+			}
+			if only[id] = true; t.name != "" {
+				pinned = append(pinned, id.String())
+			}
+		}
+		return nil
+	})
+	if err != nil {
 		return err
 	}
 	if req.AfterRevision != nil {
@@ -61,8 +82,10 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after = addr.Revision(*req.AfterRevision)
 	}
 	var changes []feed.Change
-	var sent time.Time
-	for {
+	var told addr.Revision
+	beat := time.NewTimer(watchBeat)
+	defer beat.Stop()
+	for due := true; ; {
 		view, advanced := s.view.Load(), *s.advanced.Load()
 		if !view.Leading {
 			return s.notLeader()
@@ -72,18 +95,27 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 			return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the store no longer holds the changes after revision %d", after))
 		}
 		after += addr.Revision(len(changes))
-		events := watchEvents(changes, only)
-		if len(events) > 0 || sent.IsZero() || len(changes) > 0 && time.Since(sent) > watchProgress {
-			if err := stream.Send(&perchv1.WatchResponse{Events: events, Revision: uint64(after)}); err != nil {
+		full := len(changes) == watchPage
+		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
+		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
+		if len(changes) > 0 || due || after-told >= watchStride {
+			events, err := s.describeChanges(ctx, changes)
+			if err != nil {
 				return err
 			}
-			sent = time.Now()
+			if err := stream.Send(&perchv1.WatchResponse{Events: events, Revision: uint64(after), Named: pinned}); err != nil {
+				return err
+			}
+			due, told, pinned = false, after, nil
+			beat.Reset(watchBeat)
 		}
-		if len(changes) == watchPage {
+		if full {
 			continue
 		}
 		select {
 		case <-advanced:
+		case <-beat.C:
+			due = true
 		case <-view.changed:
 		case <-s.stopped:
 			return errStopped
@@ -93,31 +125,55 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 	}
 }
 
-func parseWatched(addresses []string) (map[addr.ID]bool, error) {
+func parseWatched(addresses []string) ([]soughtTask, error) {
 	if len(addresses) > MaxWatched {
 		return nil, invalid(fmt.Errorf("a watch may name %d addresses, not %d", MaxWatched, len(addresses)))
 	}
-	only := make(map[addr.ID]bool, len(addresses))
-	for _, a := range addresses {
-		ref, err := parseRef(a, 0)
-		if err != nil {
+	sought := make([]soughtTask, len(addresses))
+	for i, a := range addresses {
+		var err error
+		if sought[i], err = parseTask(a); err != nil {
 			return nil, err
 		}
-		only[ref.ID] = true
 	}
-	return only, nil
+	return sought, nil
 }
 
-func watchEvents(changes []feed.Change, only map[addr.ID]bool) (events []*perchv1.WatchEvent) {
-	for _, c := range changes {
-		if len(only) > 0 && !only[c.ID] {
-			continue
-		}
-		e := &perchv1.WatchEvent{Revision: uint64(c.Revision), Type: eventTypes[c.Kind], Locator: locatorText(c.Locator), Epoch: c.Epoch}
+func watchEvents(changes []feed.Change) []*perchv1.WatchEvent {
+	events := make([]*perchv1.WatchEvent, len(changes))
+	for i, c := range changes {
+		e := &perchv1.WatchEvent{Revision: uint64(c.Revision), Type: eventTypes[c.Kind], Locator: locatorText(c.Locator), Name: c.Name}
 		if c.ID != 0 {
-			e.Address = c.ID.String()
+			mapping, _ := c.Mapping()
+			e.Address, e.Epoch = c.ID.String(), mapping.Epoch
 		}
-		events = append(events, e)
+		events[i] = e
 	}
 	return events
+}
+
+// describeChanges adds what a mirror needs and the feed leaves out: hosts' records, new tasks' kinds, and names.
+func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]*perchv1.WatchEvent, error) {
+	events := watchEvents(changes)
+	if len(changes) == 0 {
+		return events, nil
+	}
+	return events, s.inspect(ctx, func(time.Time) error {
+		m := s.core.Machine
+		for i, c := range changes {
+			switch h := m.Host(state.HostID(c.Host())); {
+			case h != nil:
+				events[i].Host = hostMessage(h)
+			case c.Host() != 0:
+				events[i].Host = &perchv1.Host{Id: c.Host(), State: perchv1.HostState_HOST_STATE_RETIRED}
+			case c.Kind == feed.TaskCreated:
+				if _, status := m.Feed().Table().Get(c.ID); status == table.Present {
+					events[i].Kind = m.Kind(c.ID)
+				}
+			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted:
+				events[i].Name = m.Name(c.ID)
+			}
+		}
+		return nil
+	})
 }

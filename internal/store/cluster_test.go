@@ -13,7 +13,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 // A testCluster is real replicas, a router and hosts in one process. Host i is "h<i>" in rack "r<i/2>".

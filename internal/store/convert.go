@@ -26,6 +26,8 @@ var reasons = map[state.Reason]perchv1.Reason{
 	state.Moving:          perchv1.Reason_REASON_MOVING,
 	state.NoTarget:        perchv1.Reason_REASON_NO_TARGET,
 	state.WrongState:      perchv1.Reason_REASON_WRONG_STATE,
+	state.Forgotten:       perchv1.Reason_REASON_FORGOTTEN,
+	state.StaleTerm:       perchv1.Reason_REASON_STALE_TERM,
 	state.Conflict:        perchv1.Reason_REASON_CONFLICT,
 }
 
@@ -37,7 +39,7 @@ var taskStates = [...]perchv1.TaskState{
 }
 
 func result(o state.Outcome) *perchv1.Result {
-	return &perchv1.Result{Outcome: outcomes[o.Status], Reason: reasons[o.Reason], Detail: o.Detail, Revision: uint64(o.Revision)}
+	return &perchv1.Result{Outcome: outcomes[o.Status], Reason: reasons[o.Reason], Cause: causes[o.Cause], Detail: o.Detail, Revision: uint64(o.Revision)}
 }
 
 func locatorText(l addr.Locator) string {
@@ -64,6 +66,8 @@ func hostName(m *state.Machine, id state.HostID) string {
 
 func hostState(h *state.Host) perchv1.HostState {
 	switch {
+	case h.Retired:
+		return perchv1.HostState_HOST_STATE_RETIRED
 	case h.Off:
 		return perchv1.HostState_HOST_STATE_OFF
 	case h.Cordoned:
@@ -75,7 +79,8 @@ func hostState(h *state.Host) perchv1.HostState {
 func hostMessage(h *state.Host) *perchv1.Host {
 	return &perchv1.Host{
 		Name: h.Name, Rack: h.Rack, Locator: h.Locator.String(), Incarnation: h.Incarnation,
-		State: hostState(h), Tasks: uint32(h.Tasks()), Kinds: h.Kinds,
+		State: hostState(h), Tasks: uint32(h.Tasks() + h.Incoming()), Kinds: h.Kinds, Unreachable: h.Unreachable, Id: uint32(h.ID),
+		Incoming: uint32(h.Incoming()), Safe: h.Safe, Cordons: h.CordonReasons(),
 	}
 }
 
@@ -84,13 +89,14 @@ type taskRow struct {
 	addr.Mapping
 	state      state.TaskState
 	host, kind string
+	name       string
 	move       *perchv1.OpenMove
 }
 
 func (s service) row(now time.Time, t addr.Mapping) taskRow {
 	m := s.core.Machine
 	taskState, h, mv := m.Describe(t)
-	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID)}
+	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID)}
 	if h != nil {
 		r.host = h.Name
 	}
@@ -102,7 +108,7 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 
 // outcomeRow returns the task as a move or a restart left it.
 func outcomeRow(m *state.Machine, o state.Outcome) taskRow {
-	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind}
+	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID)}
 	switch o.Status {
 	case state.Committed:
 		r.host = hostName(m, o.To)
@@ -117,7 +123,7 @@ func outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 func (r taskRow) message() *perchv1.Task {
 	return &perchv1.Task{
 		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
-		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move,
+		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name,
 	}
 }
 
@@ -143,6 +149,12 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 	}
 	for i, r := range rows {
 		addMapping(mappings, r.Mapping)
+		if r.name != "" {
+			if d.TaskNames == nil {
+				d.TaskNames = make([]string, len(rows))
+			}
+			d.TaskNames[i] = r.name
+		}
 		if d.Hosts[i], d.Kinds[i] = place(r.host), place(r.kind); r.move != nil {
 			d.Moves = append(d.Moves, r.move)
 		}
@@ -154,16 +166,8 @@ func (s service) openMove(now time.Time, mv *state.Move) *perchv1.OpenMove {
 	m := s.core.Machine
 	return &perchv1.OpenMove{
 		Id: uint64(mv.ID), Address: mv.Task.ID.String(), From: hostName(m, mv.From), To: hostName(m, mv.To),
-		AgeMs: uint64(s.core.Age(now, mv).Milliseconds()),
+		AgeMs: uint64(s.core.Machine.Since(mv.Begun).Milliseconds()),
 	}
-}
-
-func parseRef(address string, version uint64) (state.Ref, error) {
-	id, err := addr.ParseID(address)
-	if err != nil {
-		return state.Ref{}, invalid(err)
-	}
-	return state.Ref{ID: id, Version: addr.Revision(version)}, nil
 }
 
 func parseLocator(text string) (addr.Locator, error) {

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -55,7 +55,7 @@ func NewCore(now time.Time, cfg CoreConfig, env replica.Env) (*Core, error) {
 func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
 	c := &Core{Machine: state.New(feed.DefaultLogSize), sender: cfg.Sender}
 	c.Driver = driver.New(now, driver.Config{
-		Machine: c.Machine, Log: coreLog{c}, Sender: cfg.Sender, Logger: cfg.Logger,
+		Self: cfg.Self, Machine: c.Machine, Log: coreLog{c}, Sender: cfg.Sender, Logger: cfg.Logger,
 		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())),
 	})
 	logConfig := cfg.CoreConfig
@@ -127,6 +127,8 @@ func (l coreLog) ProposeAtOnce(now time.Time, command []byte, done func(time.Tim
 
 func (l coreLog) Witness(revision uint64) { l.c.Replica.Witness(revision) }
 
+func (l coreLog) WitnessMembers(n int) { l.c.Replica.WitnessMembers(n) }
+
 func (l coreLog) Members() []addr.Locator { return l.c.Replica.Members() }
 
 // lockedMachine holds the Core's lock around whatever writes to the feed.
@@ -139,6 +141,12 @@ func (m lockedMachine) Apply(index uint64, command []byte) any {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.Machine.Apply(index, command)
+}
+
+func (m lockedMachine) Prepare(command []byte) func() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Machine.Prepare(command)
 }
 
 func (m lockedMachine) Rewind() {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/loop"
-	"perch.example/perch/internal/testcluster"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/testkit/testcluster"
 	"perch.example/perch/internal/wire"
 )
 

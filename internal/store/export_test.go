@@ -3,7 +3,7 @@ package store
 import (
 	"time"
 
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
-	"perch.example/perch/internal/fixture"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store/backup"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/testkit/fixture"
 	"perch.example/perch/internal/wire"
 )
 
@@ -107,12 +107,17 @@ func (r *loneReplica) until(t *testing.T, ok func() bool) {
 	t.Fatalf("the replica is stuck: %+v", r.Status())
 }
 
-func openLone(t *testing.T, dir string) *loneReplica {
+func startLone(dir string, seed uint64) *loneReplica {
 	r := &loneReplica{machine: state.New(0), now: time.Unix(1.8e9, 0)}
 	r.Core = must(replica.NewCore(r.now, replica.CoreConfig{
-		Self: loneAddress, Machine: r.machine, Boot: "boot", Rand: rand.New(rand.NewPCG(1, uint64(len(t.Name())))),
+		Self: loneAddress, Machine: r.machine, Boot: "boot", Rand: rand.New(rand.NewPCG(1, seed)),
 		Data: vfs.Dir(filepath.Join(dir, "data")), Runtime: vfs.Dir(filepath.Join(dir, "run")),
 	}, r))
+	return r
+}
+
+func openLone(t *testing.T, dir string) *loneReplica {
+	r := startLone(dir, uint64(len(t.Name())))
 	r.until(t, func() bool { return r.State().Leading })
 	return r
 }

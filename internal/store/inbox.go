@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/node/trace"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/trace"
 	"perch.example/perch/internal/wire"
 )
 
@@ -33,6 +33,7 @@ type letter struct {
 	report   wire.Report
 	status   wire.RouterStatus
 	query    wire.Query
+	hello    wire.Hello
 	holdings wire.Holdings
 	detour   wire.Detour
 }
@@ -59,6 +60,10 @@ func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if l := in.add(from, m); l != nil {
 			l.status, l.at = *m, now
 			in.note(from, *m)
+		}
+	case *wire.Hello:
+		if l := in.add(from, m); l != nil {
+			l.hello = *m
 		}
 	case *wire.Query:
 		if l := in.add(from, m); l != nil {
@@ -119,6 +124,8 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 		switch l := &in.letters[i]; l.kind {
 		case wire.TypeReport:
 			node.Receive(now, l.from, &l.report)
+		case wire.TypeHello:
+			node.Receive(now, l.from, &l.hello)
 		case wire.TypeQuery:
 			node.Receive(now, l.from, &l.query)
 		case wire.TypeDetour:

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/replica"
 )
 
 // handOverPatience is several times what a handover takes, and about what an election would.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -12,7 +13,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -48,6 +49,12 @@ func (s service) relayHandler() (string, http.Handler) {
 }
 
 func (s service) RegisterHost(ctx context.Context, call *registration) (*registered, error) {
+	if from, isHost := rpc.HostCaller(ctx); isHost { // the leader would see only this replica
+		l, err := parseLocator(call.Msg.Locator)
+		if err := cmp.Or(err, hostScope{from}.permitLocator(l)); err != nil {
+			return nil, err
+		}
+	}
 	select {
 	case s.registering <- struct{}{}:
 		defer func() { <-s.registering }()
@@ -75,11 +82,11 @@ func (s service) RegisterHost(ctx context.Context, call *registration) (*registe
 	}
 }
 
-// unproposed reports whether a relayed call surely did not reach the log. A leader of an earlier release has no relay.
+// unproposed reports whether a relayed call surely did not reach the log.
 func unproposed(err error) bool {
 	_, undialed := errors.AsType[*rpc.DialError](err)
 	code := connect.CodeOf(err)
-	return undialed || rpc.AsNotLeader(err) != nil || rpc.IsMismatch(err) || code == connect.CodeUnimplemented || code == connect.CodeInvalidArgument
+	return undialed || rpc.AsNotLeader(err) != nil || rpc.IsMismatch(err) || code == connect.CodeInvalidArgument
 }
 
 // linkToLeader returns nil unless another replica is known to lead.

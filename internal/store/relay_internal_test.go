@@ -12,8 +12,8 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/transport"
 )
 

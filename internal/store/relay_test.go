@@ -15,9 +15,9 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 	"perch.example/perch/transport"
 )
 
@@ -37,7 +37,7 @@ func (n *countingNetwork) Dial(ctx context.Context, l addr.Locator) (net.Conn, e
 // register starts a host that knows of one replica.
 func (c *testCluster) register(replica int, name string, at addr.Locator) (client.Registration, error) {
 	host := must(client.New(client.Config{
-		Cluster: c.cluster.WithReplicas(c.cluster.Replicas[replica:][:1]), Role: cluster.Host, Patience: client.Forever, Network: c.configs[replica].Network,
+		Cluster: c.cluster.WithReplicas(c.cluster.Replicas[replica:][:1]), Role: cluster.Host, From: at, Patience: client.Forever, Network: c.configs[replica].Network,
 	}))
 	defer host.Close()
 	return host.RegisterHost(c.ctx, client.RegisterHostRequest{Name: name, Locator: at})
@@ -113,9 +113,10 @@ func TestAFollowerRejectsAMalformedRegistration(t *testing.T) {
 
 func TestOnlyReplicasPassRegistrationsOnAndOnlyForHostsAndAdmins(t *testing.T) {
 	c := newCluster(t, 3, 0)
-	leader, request := c.followedLeader(), &perchv1.RegisterHostRequest{Name: "h", Locator: testnet.Locators(1)[0].String()}
+	at := testnet.Locators(1)[0]
+	leader, request := c.followedLeader(), &perchv1.RegisterHostRequest{Name: "h", Locator: at.String()}
 	denied := func(role cluster.Role, replica int, path string) bool {
-		conn := must(rpc.NewClient(rpc.ClientConfig{Cluster: c.cluster, As: role, To: cluster.Replica, Server: c.cluster.Replicas[replica]}))
+		conn := must(rpc.NewClient(rpc.ClientConfig{Cluster: c.cluster, As: role, From: at, To: cluster.Replica, Server: c.cluster.Replicas[replica]}))
 		defer conn.Close()
 		_, err := connect.NewClient[perchv1.RegisterHostRequest, perchv1.RegisterHostResponse](conn, conn.URL()+path).CallUnary(c.ctx, connect.NewRequest(request))
 		if err != nil && connect.CodeOf(err) != connect.CodePermissionDenied {

@@ -4,16 +4,16 @@ import (
 	"fmt"
 	"time"
 
-	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/replica/wal"
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/store/backup"
-	"perch.example/perch/internal/vfs"
+	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/replica/wal"
 )
 
 // Restore is Init for a cluster that carries on from a backup, and takes the backup over. The store that
 // starts from it asks the hosts and routers what has happened since, before it takes any request.
 func Restore(cfg Config, b *backup.Backup) error {
-	if err := cfg.check(); err != nil {
+	if err := cfg.Check(); err != nil {
 		return err
 	}
 	if b.Cluster != cfg.Cluster.ID() {

@@ -10,16 +10,14 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
 // The API's own limits. Package state has those on what a request may ask for.
 const (
 	MaxRequestID = 128
-	// MaxStreams is the most watches and drain streams that a replica serves at once.
-	MaxStreams = 2048
 
 	// maxWait is how long a write may wait, for a move that stays open, before it is unknown.
 	maxWait = time.Minute
@@ -97,24 +95,35 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 	})
 }
 
-func command(requestID string, op state.Op) (state.Command, error) {
+// A writeRequest may also have a term.
+type writeRequest interface{ GetRequestId() string }
+
+func command(ctx context.Context, req writeRequest, op state.Op, names ...string) (state.Command, error) {
+	requestID, since, dated := rpc.CutDate(req.GetRequestId())
 	if len(requestID) > MaxRequestID {
 		return state.Command{}, invalid(fmt.Errorf("the request id takes %d bytes, and the limit is %d", len(requestID), MaxRequestID))
 	}
 	if requestID == "" {
 		requestID = rand.Text()
 	}
-	cmd, err := state.NewCommand(state.KeyOf(requestID), op)
+	origin := state.Origin{Caller: rpc.Caller(ctx), RequestID: requestID}
+	if fenced, ok := req.(interface{ GetTerm() uint64 }); ok {
+		origin.Term = fenced.GetTerm()
+	}
+	cmd, err := origin.Command(state.KeyOf(requestID), op, names...)
 	if err != nil {
 		return cmd, invalid(err)
+	}
+	if dated {
+		cmd = cmd.Dated(since)
 	}
 	return cmd, nil
 }
 
 // write carries out a request. If it took effect, then is called on the log's thread with the
 // outcome; it may be nil.
-func (s service) write(ctx context.Context, requestID string, op state.Op, then func(*state.Machine, state.Outcome)) (*perchv1.Result, error) {
-	cmd, err := command(requestID, op)
+func (s service) write(ctx context.Context, req writeRequest, op state.Op, then func(*state.Machine, state.Outcome), names ...string) (*perchv1.Result, error) {
+	cmd, err := command(ctx, req, op, names...)
 	if err != nil {
 		return nil, err
 	}
@@ -130,6 +139,10 @@ func (s service) submit(ctx context.Context, cmd state.Command, then func(*state
 	defer cancel()
 	var outcome state.Outcome
 	err := s.await(ctx, func(now time.Time, done func(error)) func() {
+		if err := s.permit(ctx, cmd.Op()); err != nil {
+			done(err)
+			return func() {}
+		}
 		return s.core.Submit(now, cmd, func(_ time.Time, o state.Outcome, err error) {
 			if outcome = o; err == nil && then != nil && o.Status != state.Refused && o.Status != state.Unknown {
 				then(s.core.Machine, o)
@@ -150,14 +163,4 @@ func respond[T any](response *T, err error) (*connect.Response[T], error) {
 		return nil, err
 	}
 	return connect.NewResponse(response), nil
-}
-
-// admit takes one of the MaxStreams places, which the caller must give back.
-func (s service) admit() (leave func(), err error) {
-	select {
-	case s.streams <- struct{}{}:
-		return func() { <-s.streams }, nil
-	default:
-		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("already serving %d watches and drains", MaxStreams))
-	}
 }

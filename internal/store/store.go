@@ -11,23 +11,24 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
-	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"connectrpc.com/grpchealth"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/feed/feednet"
-	"perch.example/perch/internal/loop"
-	"perch.example/perch/internal/replica"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/mapping/feed/feednet"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/node/trace"
 	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/trace"
-	"perch.example/perch/internal/vfs"
 	"perch.example/perch/transport"
 )
 
@@ -82,15 +83,14 @@ type Store struct {
 	view        atomic.Pointer[view]
 	advanced    atomic.Pointer[signal] // fires when the revision has risen
 	revision    uint64                 // as of the last signal
-	timeline    timeline               // only on the log's thread
-	streams     chan struct{}          // a semaphore
-	registering chan struct{}          // likewise
+	registering chan struct{}          // a semaphore
 	requests    atomic.Uint64
 	batched     atomic.Int64 // writes that are open inside batches
 
 	rewound        bool           // as the feed was last told
 	published      []addr.Locator // the members in replicasHeader
 	replicasHeader atomic.Pointer[string]
+	yieldAt        time.Time // when a blocked leader may next hand over
 	backingUp      sync.Mutex
 
 	mu    sync.Mutex
@@ -125,18 +125,11 @@ func (cfg *Config) Check() error {
 	return nil
 }
 
-func (cfg *Config) check() error {
-	if err := cfg.Check(); err != nil {
-		return err
-	}
-	return os.MkdirAll(cfg.DataDir, 0o700)
-}
-
 // Init prepares one replica's data directory for a new cluster, and must be run for each. It
 // returns replica.ErrExists if the directory holds data. Nothing else ever creates a cluster: a
 // replica that starts with an empty directory takes itself to have lost its disk.
 func Init(cfg Config) error {
-	if err := cfg.check(); err != nil {
+	if err := cfg.Check(); err != nil {
 		return err
 	}
 	return replica.Init(replica.InitConfig{Members: cfg.Cluster.Replicas, Data: vfs.Dir(cfg.DataDir)})
@@ -144,27 +137,24 @@ func Init(cfg Config) error {
 
 // Start runs a replica. It returns once the replica listens, without waiting for the others.
 func Start(ctx context.Context, cfg Config) (*Store, error) {
-	if err := errors.Join(ctx.Err(), cfg.check()); err != nil {
+	if err := errors.Join(ctx.Err(), cfg.Check()); err != nil {
 		return nil, err
 	}
 	if cfg.RuntimeDir == "" {
 		return nil, errors.New("store: no runtime directory is configured")
 	}
-	if err := os.MkdirAll(cfg.RuntimeDir, 0o700); err != nil {
-		return nil, err
-	}
 	keys, err := cfg.Cluster.DatagramKeys()
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{cfg: cfg, inbox: newInbox(), streams: make(chan struct{}, MaxStreams), registering: make(chan struct{}, registeringPerCore*runtime.GOMAXPROCS(0)),
+	s := &Store{cfg: cfg, inbox: newInbox(), registering: make(chan struct{}, registeringPerCore*runtime.GOMAXPROCS(0)),
 		stop: make(chan struct{}), stopped: make(chan struct{}), done: make(chan struct{})}
 	s.view.Store(&view{changed: make(signal)})
 	s.advanced.Store(new(make(signal)))
 	if s.udp, err = loop.Listen(outboxNetwork{transport.Or(cfg.Network)}, cfg.Listen, keys); err != nil {
 		return nil, err
 	}
-	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: service{s}.liveMembers, Names: service{s}.hostNames})
+	s.inbox.tracer = trace.New(trace.Config{Loop: s.udp, Self: cfg.Listen, Replicas: service{s}.liveMembers, Names: service{s}.hostNames, Find: service{s}.findTask})
 	s.udp.Follow(cfg.Cluster, cluster.Replica, cfg.Logger)
 	if err := s.openLog(); err != nil {
 		return nil, errors.Join(err, s.udp.Close())
@@ -213,6 +203,7 @@ func (s *Store) serve() (err error) {
 	mux.Handle(s.replica.Handler())
 	mux.Handle(service{s}.relayHandler())
 	mux.Handle(s.inbox.tracer.Handler())
+	mux.Handle(grpchealth.NewHandler(healthService{s}, rpc.HandlerOptions()))
 	mux.Handle(s.feed.Handler(rpc.HandlerOptions()))
 	path, api := perchv1.NewStoreServiceHandler(service{s}, rpc.HandlerOptions())
 	mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
@@ -220,7 +211,9 @@ func (s *Store) serve() (err error) {
 		if list := s.replicasHeader.Load(); list != nil {
 			w.Header().Set(rpc.ReplicasHeader, *list)
 		}
-		api.ServeHTTP(w, r)
+		if !refusePlainStream(w, r) {
+			api.ServeHTTP(w, r)
+		}
 	})
 	s.server, err = rpc.Serve(rpc.ServerConfig{
 		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, Listen: s.cfg.Listen, Handler: mux, Logger: s.cfg.Logger,
@@ -261,13 +254,11 @@ func (s *Store) run() {
 func (s *Store) tick(now time.Time) time.Time {
 	c := s.core
 	s.publishMembers()
+	s.yieldIfBlocked(now)
 	if c.Machine.Rewound() != s.rewound {
 		s.changed(now, c.Replica.State())
 	}
 	if revision := c.Machine.Revision(); revision != s.revision {
-		if v := s.view.Load(); v.Serving && v.Leader != 0 {
-			s.timeline.note(now, addr.Revision(s.revision), addr.Revision(revision))
-		}
 		s.revision = revision
 		s.feed.Notify()
 		close(*s.advanced.Swap(new(make(signal))))

@@ -13,9 +13,9 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -95,9 +95,14 @@ func TestAWatchThatIsTooFarBehindIsEnded(t *testing.T) {
 	c := newCluster(t, 1, 0)
 	// A host that is only registered keeps this cheap.
 	must(c.RegisterHost(c.ctx, client.RegisterHostRequest{Name: "h", Locator: c.configs[0].Listen + 1, Kinds: []string{host.EchoKind}}))
-	for range feed.DefaultLogSize/state.MaxBulk + 1 {
-		c.create(state.MaxBulk, "")
+	// It never answers, so it is soon given no more tasks. Each of these changes three times instead.
+	ids := make([]addr.ID, feed.DefaultLogSize/3+1)
+	first := c.create(len(ids), "")
+	for i := range ids {
+		ids[i] = first + addr.ID(i)
 	}
+	must(c.SwitchOff(c.ctx, client.SwitchOffRequest{Host: "h"}))
+	must(c.DeleteTasks(c.ctx, client.DeleteRequest{IDs: ids}))
 	for _, err := range c.Watch(c.ctx, client.WatchRequest{After: new(addr.Revision(1))}) {
 		if client.ReasonOf(err) != client.OutOfRange {
 			t.Fatalf("got %v", err)

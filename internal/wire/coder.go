@@ -58,6 +58,20 @@ func u32[T ~uint32](c *coder, v *T) {
 	}
 }
 
+// u48 codes a number that is known to be under 2^48.
+func u48[T ~uint64](c *coder, v *T) {
+	if !c.reading {
+		c.buf = binary.BigEndian.AppendUint16(c.buf, uint16(*v>>32))
+		c.buf = binary.BigEndian.AppendUint32(c.buf, uint32(*v))
+		c.bad = c.bad || *v>>48 != 0
+	} else if b := c.take(6); b != nil {
+		*v = T(binary.BigEndian.Uint16(b))<<32 | T(binary.BigEndian.Uint32(b[2:]))
+	}
+}
+
+// locator codes an IPv4 address and a port, in six bytes.
+func locator(c *coder, v *addr.Locator) { u48(c, v) }
+
 func u64[T ~uint64 | ~int64](c *coder, v *T) {
 	if !c.reading {
 		c.buf = binary.BigEndian.AppendUint64(c.buf, uint64(*v))
@@ -102,6 +116,15 @@ func blob(c *coder, v *[]byte) {
 	n := length(c, len(*v))
 	if c.reading {
 		*v = c.take(uint64(n))
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
+}
+
+// rest codes bytes that last to the end of the message, which can therefore never gain a field.
+func rest(c *coder, v *[]byte) {
+	if c.reading {
+		*v = c.take(uint64(len(c.buf)))
 	} else {
 		c.buf = append(c.buf, *v...)
 	}

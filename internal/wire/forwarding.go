@@ -16,10 +16,18 @@ const (
 	FlagTwin
 	// FlagProbe marks a trace's packet. It travels like any other, but no task is given it.
 	FlagProbe
-	// FlagUnheard marks a packet to a host that its sender has found silent. It lasts for one hop. That host learns that
-	// the sender may not hear it, which its own pings would not show while the sender's packets kept coming.
-	FlagUnheard
+	// FlagAsk asks the task's host to echo the packet's Number soon.
+	FlagAsk
+	// FlagRetry marks a packet that is sent again, because it drew no echo.
+	FlagRetry
+	// FlagBare marks a message that only carries an echo. No task is given it.
+	FlagBare
+	// FlagRelayed qualifies the echo: of late, Dst's packets have come only by way of routers.
+	FlagRelayed
 )
+
+// MaxEchoPayload is the longest payload that leaves room for an echo.
+const MaxEchoPayload = MaxPayload - 8
 
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
 // the address.
@@ -32,25 +40,64 @@ type Data struct {
 	// differs from Origin between a handoff and its commit.
 	Src addr.Mapping
 	Dst addr.ID
-	// Stamp is the mapping version or move id that chose the latest host, or zero after a cache miss.
+	// Stamp is the mapping version or move id that chose the latest host, or zero if none did.
 	Stamp addr.Revision
-	// Epoch is Dst's epoch under that stamp, or zero after a cache miss.
-	Epoch   uint32
-	Payload []byte
+	// Epoch is Dst's epoch under that stamp, or zero.
+	Epoch uint32
+	// Number tells the packet from all others between the same two tasks. It rises, and follows the origin's clock in
+	// nanoseconds. Every copy of a packet has the same.
+	Number uint64
+	// Echo is the highest Number that has come from Dst to Src, or zero for none.
+	Echo uint64
+	// EchoOfRetry means that the first copy of that packet to come was a retry.
+	EchoOfRetry bool
+	Payload     []byte
+
+	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
+	Port uint8
 }
 
 // Type implements Message.
 func (*Data) Type() Type { return TypeData }
 
+// marks says how the network should carry a packet: to which bucket's socket, with which IP class, and how far from
+// that bucket's source port, to get round a bad path.
+func (m *Data) marks() (bucket int, class, shift uint8) {
+	if IsPooled(m) {
+		return NodeBucket(m.Origin), 0, m.Port
+	}
+	return Partner(Bucket(m.Dst)), m.class(), m.Port
+}
+
 func (m *Data) code(c *coder) {
+	if c.reading {
+		m.Echo, m.EchoOfRetry, m.Port = 0, false, 0
+	}
 	u8(c, &m.Flags)
-	u64(c, &m.Origin)
-	mapping(c, &m.Src)
+	locator(c, &m.Origin)
+	u48(c, &m.Src.ID) // an identifier that was issued
+	locator(c, &m.Src.Locator)
+	u64(c, &m.Src.Version)
+	u32(c, &m.Src.Epoch)
 	u64(c, &m.Dst)
 	u64(c, &m.Stamp)
 	u32(c, &m.Epoch)
-	blob(c, &m.Payload)
-	c.bad = c.bad || len(m.Payload) > MaxPayload
+	u64(c, &m.Number)
+	var echo uint8 // none, of an original, or of a retry
+	switch {
+	case m.Echo != 0 && m.EchoOfRetry:
+		echo = 2
+	case m.Echo != 0:
+		echo = 1
+	}
+	u8(c, &echo)
+	room := MaxPayload
+	if echo != 0 {
+		u64(c, &m.Echo)
+		m.EchoOfRetry, room, c.bad = echo == 2, MaxEchoPayload, c.bad || m.Echo == 0 || echo > 2
+	}
+	rest(c, &m.Payload)
+	c.bad = c.bad || len(m.Payload) > room
 }
 
 // Hint says that at revision AsOf, this was the mapping. Hosts copy AsOf and never raise it.
@@ -75,8 +122,6 @@ const (
 	Answer
 	// Stale is a host's word that it knows a newer mapping.
 	Stale
-	// Doubt is a host's word that the task is not there. Only ID and Version, the packet's stamp, are set.
-	Doubt
 	// Lead is where a router that keeps up only by Detours sent a packet. It is never cached.
 	Lead
 	// Moving is a lead to the target of an open move. Version is the move's id.
@@ -84,13 +129,15 @@ const (
 )
 
 // MaxHints is the most hints that fit one datagram.
-const MaxHints = (MaxBody - 3) / (mappingSize + 8)
+const MaxHints = (MaxBody - 11) / (mappingSize + 8)
 
 // Hints corrects a host's cache.
 type Hints struct {
 	Age
-	Kind  HintKind
-	Hints []Hint
+	Kind HintKind
+	// Number is the highest among the packets that drew the hints, or zero. It tells their origin an answer from a replay.
+	Number uint64
+	Hints  []Hint
 }
 
 // Type implements Message.
@@ -98,6 +145,7 @@ func (*Hints) Type() Type { return TypeHints }
 
 func (m *Hints) code(c *coder) {
 	enum(c, &m.Kind, Moving)
+	u64(c, &m.Number)
 	list(c, &m.Hints, hint)
 }
 
@@ -118,26 +166,13 @@ func (m *Lookup) code(c *coder) {
 	c.bad = c.bad || len(m.IDs) > MaxHints
 }
 
-// Ping asks a host or a router that has been silent whether it is alive. The answer has Reply set.
+// Ping asks a router whether it serves. The answer has Reply set.
 type Ping struct {
 	Age
 	Reply bool
-	// Stranded marks the reply of a router that forwards but sends no hints. One that is catching up does
-	// not answer.
-	Stranded bool
 }
 
 // Type implements Message.
 func (*Ping) Type() Type { return TypePing }
 
-func (m *Ping) code(c *coder) {
-	var kind uint8
-	if m.Stranded {
-		kind = 2
-	} else if m.Reply {
-		kind = 1
-	}
-	if u8(c, &kind); c.reading {
-		m.Reply, m.Stranded, c.bad = kind > 0, kind == 2, c.bad || kind > 2
-	}
-}
+func (m *Ping) code(c *coder) { flag(c, &m.Reply) }

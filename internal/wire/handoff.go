@@ -1,50 +1,92 @@
 package wire
 
-import "perch.example/perch/addr"
+import (
+	"time"
+
+	"perch.example/perch/addr"
+)
 
 // Step is one message of the exchange between a move's source and its target.
 type Step uint8
 
-// The source sends Prepare, Chunk and Release. The target answers each with the step after it.
+// The source sends Prepare, Preface, Chunk and Release. The target answers any of them with how far it has got.
 const (
-	// StepPrepare asks whether the target expects the move.
+	// StepPrepare has the target prepare, or say how far it has got. One that a source sends to itself sets Serial.
 	StepPrepare Step = iota + 1
-	// StepReady says that it does, and holds packets for the task.
+	// StepReady says that the target is prepared, and holds packets for the task.
 	StepReady
-	// StepChunk carries the bytes at Offset of a state of Total bytes.
+	// StepChunk carries chunk number Index of the state in Data. Serial counts the source's transmissions, and Total
+	// the bytes so far. Once the state has ended, every chunk sets Final and Trailer.
 	StepChunk
-	// StepReceived says that the target has every byte below Offset.
+	// StepReceived says that the target has every chunk below Index, and chunk Index+i for each bit i of Data. It has
+	// room for those below Limit. Serial is the highest that it has seen. It sets Progress.
 	StepReceived
 	// StepRestored says that the target has rebuilt the task and will run it on release.
 	StepRestored
-	// StepRelease says that the source has given the task up.
+	// StepRelease says that the source has given the task up. It sets Frozen.
 	StepRelease
-	// StepRunning says that the target has run the task.
+	// StepRunning says that the target has had the release.
 	StepRunning
-	// StepRefuse says that the target has not run the task and never will.
+	// StepRefuse says that the target will not run the task. It sets Cause, and the detail in Data.
 	StepRefuse
+	// StepPreparing says that the target expects the move and is not ready yet. It is a StepReceived for the preface.
+	StepPreparing
+	// StepPreface is a StepChunk of what the source sends ahead of the freeze.
+	StepPreface
+	// StepOrdered says that the target has its order, and will prepare when it is asked.
+	StepOrdered
 )
 
-// MaxChunk is the most state that one datagram carries.
-const MaxChunk = MaxBody - 19
+// MaxChunk is the size of every chunk of a state but the last, which is shorter and may be empty.
+const MaxChunk = MaxBody - 36
 
-// Handoff passes a task from one host to another.
+// Handoff passes a task from one host to another. Its Step says which other fields it carries.
 type Handoff struct {
 	Age
-	Move   addr.Revision
-	Step   Step
-	Offset uint32
-	Total  uint32
-	Chunk  []byte
+	Move addr.Revision
+	Step Step
+
+	Index, Limit uint64
+	Serial       uint32
+	Final        bool
+	Total        uint64 // bytes in all the chunks
+	Trailer      uint32 // how many of them, at the end, are the packet path's and not the task's
+	Progress     uint32 // changes whenever the target's runtime gets on
+	Frozen       time.Duration
+	Cause        Cause
+	Data         []byte
 }
 
 // Type implements Message.
 func (*Handoff) Type() Type { return TypeHandoff }
 
 func (m *Handoff) code(c *coder) {
+	if c.reading {
+		*m = Handoff{Age: m.Age}
+	}
 	u64(c, &m.Move)
-	enum(c, &m.Step, StepRefuse)
-	u32(c, &m.Offset)
-	u32(c, &m.Total)
-	blob(c, &m.Chunk)
+	enum(c, &m.Step, StepOrdered)
+	switch m.Step {
+	case StepPrepare:
+		u32(c, &m.Serial)
+	case StepChunk, StepPreface:
+		u64(c, &m.Index)
+		u32(c, &m.Serial)
+		flag(c, &m.Final)
+		u64(c, &m.Total)
+		u32(c, &m.Trailer)
+		blob(c, &m.Data)
+	case StepReceived, StepPreparing:
+		u64(c, &m.Index)
+		u32(c, &m.Serial)
+		u64(c, &m.Limit)
+		u32(c, &m.Progress)
+		blob(c, &m.Data)
+	case StepRelease:
+		u64(c, &m.Frozen)
+	case StepRefuse:
+		u8(c, &m.Cause)
+		blob(c, &m.Data)
+	case StepOrdered, StepReady, StepRestored, StepRunning:
+	}
 }

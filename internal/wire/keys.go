@@ -5,6 +5,8 @@ type KeyCheck struct {
 	Reply bool
 	// Fingerprint is set in a reply. It gives nothing of a secret away.
 	Fingerprint uint64
+	// Expires is when its certificate stops working, in Unix seconds. It too is set in a reply.
+	Expires uint64
 }
 
 // Type implements Message.
@@ -13,4 +15,5 @@ func (*KeyCheck) Type() Type { return TypeKeyCheck }
 func (m *KeyCheck) code(c *coder) {
 	flag(c, &m.Reply)
 	u64(c, &m.Fingerprint)
+	u64(c, &m.Expires)
 }

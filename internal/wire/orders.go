@@ -36,6 +36,11 @@ const (
 	// OpRebase ends a census. It closes every move, and the copies that are left are mapped to the host
 	// at Task.Version.
 	OpRebase
+	// OpRun tells the target of Move that the source has released the task. It sets Move and Task.
+	OpRun
+	// OpCancel asks either host of Move to give it up. A source does unless it has released the task, and a target
+	// unless it has restored it. It sets Move and Task.
+	OpCancel
 )
 
 // Order is one instruction from the store to one incarnation of a host.
@@ -52,7 +57,7 @@ type Order struct {
 func (o *Order) Size() int { return 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args) }
 
 func order(c *coder, o *Order) {
-	enum(c, &o.Op, OpRebase)
+	enum(c, &o.Op, OpCancel)
 	mapping(c, &o.Task)
 	u64(c, &o.Move)
 	u64(c, &o.Peer)
@@ -92,24 +97,80 @@ const (
 	Released
 	// Running is the target's word that it has run the task.
 	Running
-	// Refused is the target's word that it has not run the task and never will.
+	// Refused is the target's word that it has not restored the task and never will, so the source cannot release it.
 	Refused
+	// Discarded is the target's word that it had restored the task, and that this copy is gone. The source may have
+	// released it, and has if the cause is CauseResumeFailed.
+	Discarded
 )
+
+// Cause says why a move did not happen.
+type Cause uint8
+
+// The causes. Zero means none.
+const (
+	CauseCancelled        Cause = iota + 1 // the store ordered it
+	CauseAgentRestarted                    // either host's agent lost the move's progress
+	CauseTargetSilent                      // the target did not answer the source
+	CauseTargetSlow                        // it answered, and made no progress
+	CausePrepareFailed                     // it could not prepare for the task
+	CauseRestoreFailed                     // it could not rebuild the task
+	CauseResumeFailed                      // it was given the task, and could not make it run
+	CauseCheckpointFailed                  // the source could not prepare or save the task, or not in time
+	CauseTaskGone                          // the source no longer has a live task
+)
+
+func (c Cause) String() string {
+	names := [...]string{
+		"no cause was given", "the move was cancelled", "an agent restarted", "the target does not answer", "the target is too slow",
+		"the target could not prepare", "the restore failed", "the task could not be resumed", "the checkpoint failed",
+		"the task has ended on its source",
+	}
+	if int(c) >= len(names) {
+		return "a cause that this build does not know"
+	}
+	return names[c]
+}
+
+// MaxDetail is the longest text that goes with a Cause.
+const MaxDetail = 300
 
 // MoveReport is the settled side of one open move.
 type MoveReport struct {
 	Move  addr.Revision
 	State MoveState
+	// Cause and Detail go with Kept, Refused and Discarded. A source that was refused repeats the target's. Detail is
+	// the runtime's own error, which may quote a user's program.
+	Cause  Cause
+	Detail string
+	// Frozen is how long the task did not run for this move, as far as the host knows.
+	Frozen time.Duration
 }
 
-// The most that one Report lists. A host with more to say sends several.
+// Size returns the bytes that the report takes of MovesRoom.
+func (r *MoveReport) Size() int { return 8 + 1 + 1 + 2 + len(r.Detail) + 8 }
+
+func moveReport(c *coder, r *MoveReport) {
+	u64(c, &r.Move)
+	enum(c, &r.State, Discarded)
+	u8(c, &r.Cause)
+	detail := []byte(r.Detail)
+	blob(c, &detail)
+	if c.reading {
+		r.Detail, c.bad = string(detail), c.bad || len(detail) > MaxDetail
+	}
+	u64(c, &r.Frozen)
+}
+
+// What one Report has room for. A host with more to say sends several.
 const (
-	MaxMoveReports = 100
-	MaxFailed      = 12
+	MaxFailed = 12
+	MovesRoom = MaxBody - 37 - MaxFailed*mappingSize
 )
 
 // Report is a host's answer to Orders. The host also sends one unasked, to the replica that last sent
-// it Orders, when a move becomes Kept or Running, and to every replica while Failed is not empty.
+// it Orders, when it has a word on a move (Released only if the target is slow to confirm it) or
+// Queued changes, and to every replica while Failed is not empty.
 type Report struct {
 	Age
 	Incarnation uint64
@@ -117,6 +178,10 @@ type Report struct {
 	Applied uint64
 	// Quiet is how long ago the host last passed on a packet for a task that is not there.
 	Quiet time.Duration
+	// Queued says that a move off the host waits for its turn to prepare, so another would only wait too.
+	Queued bool
+	// Trip is a round trip to the source of a task that has arrived since the last Report, or else zero.
+	Trip  time.Duration
 	Moves []MoveReport
 	// Failed lists tasks that ended by themselves or could not start, until the store stops them.
 	Failed []addr.Mapping
@@ -129,9 +194,8 @@ func (m *Report) code(c *coder) {
 	u64(c, &m.Incarnation)
 	u64(c, &m.Applied)
 	u64(c, &m.Quiet)
-	list(c, &m.Moves, func(c *coder, r *MoveReport) {
-		u64(c, &r.Move)
-		enum(c, &r.State, Refused)
-	})
+	flag(c, &m.Queued)
+	u64(c, &m.Trip)
+	list(c, &m.Moves, moveReport)
 	list(c, &m.Failed, mapping)
 }

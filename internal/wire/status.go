@@ -7,10 +7,14 @@ type RouterStatus struct {
 	Age
 	// Applied is the revision of its table.
 	Applied addr.Revision
-	// Announced is how far all its hosts have been sent the news.
-	Announced addr.Revision
+	// Announced is how far all its hosts have been sent the news, and Prompt how far all but that of drains' moves.
+	Announced, Prompt addr.Revision
+	// Room is how many moves may have begun that it has yet to announce.
+	Room uint32
 	// Ready is false until it has caught up after a start, while it sends no hints.
 	Ready bool
+	// Replicas is how many a leader last said that the store has, or 0.
+	Replicas uint32
 }
 
 // Type implements Message.
@@ -19,7 +23,10 @@ func (*RouterStatus) Type() Type { return TypeRouterStatus }
 func (m *RouterStatus) code(c *coder) {
 	u64(c, &m.Applied)
 	u64(c, &m.Announced)
+	u64(c, &m.Prompt)
+	u32(c, &m.Room)
 	flag(c, &m.Ready)
+	u32(c, &m.Replicas)
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.
@@ -29,6 +36,8 @@ type StoreStatus struct {
 	Leader  bool
 	// Replicas are the members, which only a leader lists.
 	Replicas []addr.Locator
+	// Founded is when its history began, in Unix seconds, which a router tells a restored store.
+	Founded int64
 }
 
 // Type implements Message.
@@ -38,4 +47,5 @@ func (m *StoreStatus) code(c *coder) {
 	u64(c, &m.Applied)
 	flag(c, &m.Leader)
 	list(c, &m.Replicas, u64)
+	u64(c, &m.Founded)
 }

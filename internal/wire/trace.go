@@ -53,12 +53,12 @@ type Account struct {
 	// Deleted tells a deleted task from a lost one, and Target is that of its open move. Hosts set neither.
 	Deleted bool
 	Target  addr.Locator
-	// Suspect says that a host doubts Known, or finds its locator silent.
+	// Suspect says that a host doubts Known, or draws no echo from its locator.
 	Suspect  bool
 	Presence Presence
 	// Copy is the committed mapping of the host's own copy of the task.
 	Copy addr.Mapping
-	// Routers are all those registered. A host leaves out those that it finds silent.
+	// Routers are all those registered. A host gives none if it last found them all silent.
 	Routers []addr.Locator
 }
 
@@ -83,7 +83,7 @@ const (
 	// have had it u8. Carrying all that lets a host take part in a trace without keeping anything.
 	ProbePayload = 17
 	// MaxData is the datagram that carries a full payload.
-	MaxData = MaxDatagram - MaxBody + 59 + MaxPayload
+	MaxData = MaxDatagram - MaxBody + 60 + MaxPayload
 )
 
 // Probe asks a host to send a packet as one of its tasks would, marked with FlagProbe. Every host that

@@ -1,17 +1,7 @@
-// Package wire owns every datagram that Perch nodes exchange, and the two interfaces through which
-// pure protocol logic meets the network. It does no I/O and imports only addr.
-//
-// A datagram is, with integers big-endian:
-//
-//	version u8 | type u8 | key id u8 | nonce 12 B | sealed(sender u64 | body) | tag 16 B
-//
-// The seal is AES-256-GCM. Its associated data is the first three bytes and the receiver's locator,
-// so a datagram cannot be replayed to another node, and a replay to the same node shows in its Age. Each
-// message's code method is its layout.
 package wire
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
 	"perch.example/perch/addr"
@@ -19,113 +9,76 @@ import (
 
 const (
 	// Version is the format that this build speaks.
-	Version = 1
+	Version = 2
 
 	// MaxDatagram fits a 1,400-byte MTU, so that one tunnelled link in a 1,500-byte network does not
 	// make large packets vanish.
 	MaxDatagram = 1372
 
 	// MaxBody is the most that a message may take.
-	MaxBody = MaxDatagram - headerSize - senderSize - tagSize
+	MaxBody = MaxDatagram - Overhead - recordHead
 
 	// MaxPayload is the most that a task may put in one packet.
 	MaxPayload = 1270
 
-	clearSize  = 3
-	nonceSize  = 12
-	headerSize = clearSize + nonceSize
-	senderSize = 8
-	tagSize    = 16
+	// Overhead is what a datagram takes beside its records.
+	Overhead = HeaderSize + TagSize
+	// HeaderSize is the length of the part in the clear.
+	HeaderSize = numberAt + 4
+	// TagSize is the length of the authentication tag.
+	TagSize = 16
+
+	// SteerAt is the offset of the [Steer] byte.
+	SteerAt = 1
+	// SaltAt is the offset of the salt, which is random and the same in all that one Sealer sends for a long time.
+	SaltAt = senderAt + 6
+
+	keyAt      = 2
+	senderAt   = 3
+	saltSize   = 10
+	numberAt   = SaltAt + saltSize
+	recordHead = 3
 )
 
-// Type tells messages apart. It travels in the clear, authenticated.
+// Type tells messages apart. Its numbers are part of the format, and run from 1 to 127.
 type Type uint8
 
-// The message types. Their numbers are part of the format.
-const (
-	TypeData Type = iota + 1
-	TypeHints
-	TypeLookup
-	TypePing
-	TypeHandoff
-	TypeOrders
-	TypeReport
-	TypeRouterStatus
-	TypeStoreStatus
-	TypeBulletin
-	TypeResend
-	TypeQuery
-	TypeAccount
-	TypeProbe
-	TypeSighting
-	TypeCensus
-	TypeHoldings
-	TypeKeyCheck
-	TypeDetour
-	TypeSubscribe
-	TypeReceipt
-	typeEnd
-)
+const typeEnd Type = 128
 
-// Message is the content of one datagram.
+// Message is the content of one record.
 type Message interface {
 	Type() Type
 	code(*coder)
 }
 
-func newMessage(t Type) Message {
-	switch t {
-	case TypeData:
-		return new(Data)
-	case TypeHints:
-		return new(Hints)
-	case TypeLookup:
-		return new(Lookup)
-	case TypePing:
-		return new(Ping)
-	case TypeHandoff:
-		return new(Handoff)
-	case TypeOrders:
-		return new(Orders)
-	case TypeReport:
-		return new(Report)
-	case TypeRouterStatus:
-		return new(RouterStatus)
-	case TypeStoreStatus:
-		return new(StoreStatus)
-	case TypeBulletin:
-		return new(Bulletin)
-	case TypeResend:
-		return new(Resend)
-	case TypeQuery:
-		return new(Query)
-	case TypeAccount:
-		return new(Account)
-	case TypeProbe:
-		return new(Probe)
-	case TypeSighting:
-		return new(Sighting)
-	case TypeCensus:
-		return new(Census)
-	case TypeHoldings:
-		return new(Holdings)
-	case TypeKeyCheck:
-		return new(KeyCheck)
-	case TypeDetour:
-		return new(Detour)
-	case TypeSubscribe:
-		return new(Subscribe)
-	case TypeReceipt:
-		return new(Receipt)
-	default:
-		return nil
+// makers has a constructor for each type that this build knows.
+var makers [typeEnd]func() Message
+
+// register makes a type of message readable. Call it beside the type, as
+//
+//	var _ = register[Ping]()
+func register[T any, P interface {
+	*T
+	Message
+}]() Type {
+	t := P(new(T)).Type()
+	if t == 0 || t >= typeEnd || makers[t] != nil {
+		panic(fmt.Sprintf("wire: %T cannot have type %d", P(nil), t))
 	}
+	makers[t] = func() Message { return P(new(T)) }
+	return t
 }
 
-// IsHint reports whether a sealed datagram exists only to correct caches.
-func IsHint(datagram []byte) bool {
-	return len(datagram) > 1 && slices.Contains([]Type{TypeHints, TypeBulletin, TypeReceipt}, Type(datagram[1]))
+// Age is part of each message whose arrival is itself taken as news. It is not sent: [Reader] sets it.
+type Age struct {
+	// Old means that a later datagram of the same series came first. What the message says was true once, but may
+	// have been superseded, and it is no sign that the sender lives.
+	Old bool
 }
+
+func (a *Age) age() *Age { return a }
+
+type aged interface{ age() *Age }
 
 // Sender sends datagrams, which may be lost, delayed, reordered or duplicated.
 type Sender interface {

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"encoding/hex"
 	"errors"
-	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
@@ -23,156 +24,69 @@ var (
 
 const someMappingHex = "0000000000000001" + "0000000000000002" + "0000000000000003" + "00000004"
 
-// layouts pins the body of each type of message.
-var layouts = []struct {
+// A layout is a message and its body in hex.
+type layout struct {
 	message Message
 	body    string
-}{
-	{
-		&Data{Flags: FlagRouted, Origin: 5, Src: someMapping, Dst: 6, Stamp: 7, Epoch: 8, Payload: []byte("hi")},
-		"02" + "0000000000000005" + someMappingHex + "0000000000000006" + "0000000000000007" + "00000008" + "00026869",
-	},
-	{&Hints{Kind: Stale, Hints: []Hint{{someMapping, 9}}}, "03" + "0001" + someMappingHex + "0000000000000009"},
-	{&Lookup{Floor: 1, IDs: []addr.ID{2}}, "0000000000000001" + "0001" + "0000000000000002"},
-	{&Ping{Reply: true, Stranded: true}, "02"},
-	{
-		&Handoff{Move: 1, Step: StepChunk, Offset: 2, Total: 3, Chunk: []byte{4}},
-		"0000000000000001" + "03" + "00000002" + "00000003" + "000104",
-	},
-	{
-		&Orders{Incarnation: 1, First: 2, Orders: []Order{{Op: OpMoveIn, Task: someMapping, Move: 5, Peer: 6, Kind: []byte("k")}}},
-		"0000000000000001" + "0000000000000002" + "0001" + "04" + someMappingHex + "0000000000000005" + "0000000000000006" + "00016b" + "0000",
-	},
-	{
-		&Report{Incarnation: 1, Applied: 2, Quiet: 3 * time.Nanosecond, Moves: []MoveReport{{4, Running}}, Failed: []addr.Mapping{someMapping}},
-		"0000000000000001" + "0000000000000002" + "0000000000000003" + "0001" + "0000000000000004" + "03" + "0001" + someMappingHex,
-	},
-	{&RouterStatus{Applied: 2, Announced: 1, Ready: true}, "0000000000000002" + "0000000000000001" + "01"},
-	{
-		&Bulletin{After: 1, Through: 300, Routers: []addr.Locator{7}, Replicas: []addr.Locator{8}, News: []News{
-			{Mapped, someMapping}, {Begun, addr.Mapping{ID: 1, Locator: 9, Version: 4}}, {Aborted, addr.Mapping{ID: 1, Version: 6}},
-		}},
-		"01" + "ac02" + "0003" + "09010204" + "060109" + "0b01" + "0001" + "0000000000000007" + "0001" + "0000000000000008",
-	},
-	{&Query{Nonce: 1, Task: 2}, "0000000000000001" + "0000000000000002"},
-	{
-		&Account{Nonce: 1, Standing: Alone, Revision: 5, Known: someMapping, Deleted: true, Target: 6, Presence: TaskFrozen, Copy: someMapping, Routers: []addr.Locator{7}},
-		"0000000000000001" + "03" + "0000000000000005" + someMappingHex + "01" + "0000000000000006" + "00" + "04" + someMappingHex + "0001" + "0000000000000007",
-	},
-	{&Probe{Nonce: 1, Src: 2, Dst: 3, Large: true}, "0000000000000001" + "0000000000000002" + "0000000000000003" + "01"},
-	{
-		&Sighting{Nonce: 1, Hop: 2, Fate: Held, From: 4, To: 5, Stamp: 6},
-		"0000000000000001" + "02" + "03" + "0000000000000004" + "0000000000000005" + "0000000000000006",
-	},
-	{&Subscribe{Ticket: 1, Serial: 2, Stage: Complete, Interests: []Interest{{300, 4}}}, "00000001" + "00000002" + "02" + "0001" + "ac0204"},
-	{&Receipt{Ticket: 1, Serial: 2, Taken: 3, News: []News{{Mapped, someMapping}}}, "00000001" + "00000002" + "00000003" + "0001" + "0d010204"},
-	{&Resend{After: 1}, "0000000000000001"},
-	{&StoreStatus{Applied: 1, Leader: true, Replicas: []addr.Locator{2}}, "0000000000000001" + "01" + "0001" + "0000000000000002"},
-	{&Census{Base: 1, Offset: 2}, "0000000000000001" + "00000002"},
-	{&Holdings{Base: 1, Sum: 2, Offset: 3, Total: 4, Chunk: []byte{5}}, "0000000000000001" + "00000002" + "00000003" + "00000004" + "000105"},
-	{&KeyCheck{Reply: true, Fingerprint: 1}, "01" + "0000000000000001"},
-	{
-		&Detour{Router: 1, Source: 2, Reply: true, Revision: 3, Changes: []byte{4}},
-		"0000000000000001" + "0000000000000002" + "01" + "0000000000000003" + "000104",
-	},
+}
+
+var (
+	layouts []layout
+	largest []Message
+)
+
+// pin gives TestLayouts the bytes of some messages. Each type needs one.
+func pin(some []layout) bool {
+	layouts = append(layouts, some...)
+	return true
+}
+
+// mustFit gives TestTheLargestMessagesFit some.
+func mustFit(some ...Message) bool {
+	largest = append(largest, some...)
+	return true
 }
 
 func newCodec(t testing.TB, self addr.Locator, keys ...Key) *Codec {
 	t.Helper()
-	c, err := NewCodec(self, keys, bytes.NewReader(make([]byte, nonceSize)))
+	c, err := NewCodec(self, keys, rand.NewChaCha8([32]byte{}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return c
 }
 
-func plain(from addr.Locator, m Message) []byte {
+func body(m Message) []byte {
 	var c coder
-	u64(&c, &from)
 	m.code(&c)
 	return c.buf
 }
 
+func record(t Type, body []byte) []byte {
+	return append([]byte{byte(t), byte(len(body) >> 8), byte(len(body))}, body...)
+}
+
 func TestLayouts(t *testing.T) {
 	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
-	if len(layouts) != int(typeEnd)-1 {
-		t.Errorf("%d of %d types are pinned", len(layouts), typeEnd-1)
+	for typ, maker := range makers {
+		if maker != nil && !slices.ContainsFunc(layouts, func(l layout) bool { return l.message.Type() == Type(typ) }) {
+			t.Errorf("%T is not pinned", maker())
+		}
 	}
 	for _, l := range layouts {
-		if got := hex.EncodeToString(plain(alice, l.message)[senderSize:]); got != l.body {
+		if got := hex.EncodeToString(body(l.message)); got != l.body {
 			t.Errorf("%T is\n%s, want\n%s", l.message, got, l.body)
 		}
 		from, got, err := receiver.Open(sender.Seal(nil, bob, l.message))
-		if diff := cmp.Diff(l.message, got, cmpopts.EquateEmpty()); from != alice || err != nil || diff != "" {
+		if diff := cmp.Diff(l.message, got, cmpopts.EquateEmpty(), cmpopts.EquateComparable(netip.Prefix{}, netip.Addr{})); from != alice || err != nil || diff != "" {
 			t.Errorf("%T from %v: %v\n%s", l.message, from, err, diff)
 		}
 	}
 }
 
-func TestATicketEndsABulletin(t *testing.T) {
-	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
-	if got := hex.EncodeToString(plain(alice, &Bulletin{Through: 1, Ticket: 2})[senderSize:]); got != "0001"+"000000000000"+"00000002" {
-		t.Errorf("the bulletin is %s", got)
-	}
-	for _, ticket := range []Ticket{2, 0} {
-		if _, m, err := receiver.Open(sender.Seal(nil, bob, &Bulletin{Ticket: ticket})); err != nil || m.(*Bulletin).Ticket != ticket {
-			t.Errorf("ticket %d opens as %+v, with error %v", ticket, m, err)
-		}
-	}
-}
-
-func TestSealIsPinned(t *testing.T) {
-	const want = "010401000000000000000000000001a961b2b25c2a1532264282ef6ca5d7df622c6740d652288ab6"
-	if got := hex.EncodeToString(newCodec(t, alice, oldKey).Seal(nil, bob, &Ping{})); got != want {
-		t.Errorf("a ping is\n%s, want\n%s", got, want)
-	}
-}
-
-func TestEveryChangedOrMissingByteIsNoticed(t *testing.T) {
-	receiver := newCodec(t, bob, oldKey)
-	sealed := newCodec(t, alice, oldKey).Seal(nil, bob, layouts[0].message)
-	for i := range sealed {
-		changed := bytes.Clone(sealed)
-		changed[i] ^= 4
-		if _, _, err := receiver.Open(changed); err == nil || (i == 0) != errors.Is(err, ErrVersion) {
-			t.Errorf("a change to byte %d gives %v", i, err)
-		}
-		if _, _, err := receiver.Open(bytes.Clone(sealed[:i])); err == nil {
-			t.Errorf("the first %d bytes were accepted", i)
-		}
-	}
-	if _, _, err := newCodec(t, 0xc, oldKey).Open(sealed); !errors.Is(err, ErrUnauthenticated) {
-		t.Errorf("a replay to another node gives %v", err)
-	}
-}
-
-func TestKeysOverlapWhileTheyAreReplaced(t *testing.T) {
-	before, during, after := newCodec(t, bob, oldKey, newKey), newCodec(t, bob, newKey, oldKey), newCodec(t, bob, newKey)
-	for i, c := range []struct {
-		from, to *Codec
-		want     error
-	}{{before, during, nil}, {during, before, nil}, {during, after, nil}, {before, after, ErrUnauthenticated}} {
-		if _, _, err := c.to.Open(c.from.Seal(nil, bob, &Ping{})); !errors.Is(err, c.want) {
-			t.Errorf("case %d: %v, want %v", i, err, c.want)
-		}
-	}
-}
-
 func TestTheLargestMessagesFit(t *testing.T) {
-	order := Order{Op: OpStart, Kind: make([]byte, MaxKind), Args: make([]byte, MaxArgs)}
-	report := &Report{Moves: make([]MoveReport, MaxMoveReports), Failed: make([]addr.Mapping, MaxFailed)}
-	for _, m := range []Message{
-		&Data{Payload: make([]byte, MaxPayload)},
-		&Hints{Hints: make([]Hint, MaxHints)},
-		&Handoff{Chunk: make([]byte, MaxChunk)},
-		&Orders{Orders: []Order{order}},
-		report,
-		&Account{Routers: make([]addr.Locator, MaxRouters)},
-		&Detour{Changes: make([]byte, MaxDetour)},
-		&Holdings{Chunk: make([]byte, MaxHoldings)},
-		&Bulletin{After: 1 << 62, Through: 1 << 62, Routers: make([]addr.Locator, MaxRouters), Replicas: make([]addr.Locator, 18)},
-	} {
-		if size := len(plain(alice, m)) - senderSize; size > MaxBody {
+	for _, m := range largest {
+		if size := len(body(m)); size > MaxBody {
 			t.Errorf("%T takes %d bytes of %d", m, size, MaxBody)
 		}
 	}
@@ -184,30 +98,274 @@ func TestMaxDataIsTheSizeOfAFullPacket(t *testing.T) {
 	}
 }
 
-func TestPacketsDoNotAllocate(t *testing.T) {
-	c, buf := newCodec(t, bob, oldKey), make([]byte, 0, MaxDatagram)
-	allocs := testing.AllocsPerRun(100, func() {
-		if _, _, err := c.Open(c.Seal(buf, bob, layouts[0].message)); err != nil {
-			t.Fatal(err)
+func TestATicketEndsABulletin(t *testing.T) {
+	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
+	for _, ticket := range []Ticket{2, 0} {
+		if _, m, err := receiver.Open(sender.Seal(nil, bob, &Bulletin{Ticket: ticket})); err != nil || m.(*Bulletin).Ticket != ticket {
+			t.Errorf("ticket %d opens as %+v, with error %v", ticket, m, err)
 		}
-	})
-	if allocs != 0 {
-		t.Errorf("a packet takes %v allocations", allocs)
 	}
 }
 
-// FuzzDecode starts behind the seal, which no fuzzer would get through. Each message has one encoding.
+func TestSealIsPinned(t *testing.T) {
+	const want = "020b0100000000000ad9877ece6d368aac1a6f000000018370c84902b7bd420380e28d80939926edb4fd2c1b55de1c5dae49"
+	if got := hex.EncodeToString(newCodec(t, alice, oldKey).Seal(nil, bob, &Resend{After: 1})); got != want {
+		t.Errorf("the datagram is\n%s, want\n%s", got, want)
+	}
+}
+
+func TestALaterReleaseMayAddTypesAndFields(t *testing.T) {
+	var r Reader
+	r.Reset(&Opened{records: slices.Concat(
+		record(typeEnd-1, []byte("a new type")),
+		record(TypeResend, append(body(&Resend{After: 7}), "a new field"...)),
+		record(TypeResend, []byte{1}),
+		record(TypeResend, body(&Resend{After: 8})),
+		make([]byte, 2),
+	)}, false)
+	var got []any
+	for r.More() {
+		if m, err := r.Next(); err != nil {
+			got = append(got, err)
+		} else {
+			got = append(got, m.(*Resend).After)
+		}
+	}
+	if want := []any{ErrUnknownType, addr.Revision(7), ErrMalformed, addr.Revision(8)}; !slices.Equal(got, want) {
+		t.Errorf("read %v, want %v", got, want)
+	}
+}
+
+func TestEveryChangedOrMissingByteIsNoticed(t *testing.T) {
+	receiver := newCodec(t, bob, oldKey)
+	sealed := newCodec(t, alice, oldKey).Seal(nil, bob, &Data{Payload: []byte("hi")})
+	for i := range sealed {
+		changed := bytes.Clone(sealed)
+		changed[i] ^= 4
+		if _, _, err := receiver.Open(changed); err == nil || (i == 0) != errors.Is(err, ErrVersion) {
+			t.Errorf("a change to byte %d gives %v", i, err)
+		}
+		if _, _, err := receiver.Open(bytes.Clone(sealed[:i])); err == nil {
+			t.Errorf("the first %d bytes were accepted", i)
+		}
+	}
+	if n := receiver.opener.derived.young.Len(); n != 0 {
+		t.Errorf("damaged datagrams left %d keys behind", n)
+	}
+	if _, _, err := newCodec(t, 0xc, oldKey).Open(sealed); !errors.Is(err, ErrUnauthenticated) {
+		t.Errorf("a replay to another node gives %v", err)
+	}
+}
+
+func TestKeysOverlapWhileTheyAreReplaced(t *testing.T) {
+	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
+	for i, c := range []struct {
+		from, to []Key
+		want     error
+	}{
+		{[]Key{oldKey}, []Key{newKey, oldKey}, nil},
+		{[]Key{oldKey, newKey}, []Key{newKey}, ErrUnauthenticated}, // though its derived key was known
+		{[]Key{newKey, oldKey}, []Key{oldKey, newKey}, nil},
+		{[]Key{newKey, oldKey}, []Key{newKey}, nil},
+	} {
+		receiver.opener.SetKeys(c.to)
+		if err := sender.sealer.SetKeys(c.from); err != nil {
+			t.Fatal(err)
+		}
+		if _, _, err := receiver.Open(sender.Seal(nil, bob, &Resend{})); !errors.Is(err, c.want) {
+			t.Errorf("case %d: %v, want %v", i, err, c.want)
+		}
+	}
+}
+
+// With one key and nonce, equal messages would have equal ciphertexts.
+func TestNoTwoDatagramsShareAKeyAndNonce(t *testing.T) {
+	seen := map[string]bool{}
+	for _, self := range []addr.Locator{alice, bob} { // which draw the same salts
+		s := newCodec(t, self, oldKey).sealer
+		s.left = 20
+		for i := range 200 {
+			ch := Channel{To: addr.Locator(i % 3), Steer: Steer(i % 2), Class: uint8(i % 5 * 40)}
+			sealed := string(s.Seal(nil, ch, make([]byte, 16))[HeaderSize:][:16])
+			if seen[sealed] {
+				t.Fatalf("datagram %d of %v repeats a key stream", i, self)
+			}
+			seen[sealed] = true
+		}
+	}
+}
+
+func TestASenderChangesItsKeyByItself(t *testing.T) {
+	sender, receiver := newCodec(t, alice, oldKey), newCodec(t, bob, oldKey)
+	sender.sealer.left = 1
+	before, after := sender.Seal(nil, bob, &Resend{}), sender.Seal(nil, bob, &Resend{})
+	if bytes.Equal(before[SaltAt:numberAt], after[SaltAt:numberAt]) {
+		t.Error("a worn key was used again")
+	}
+	for _, datagram := range [][]byte{after, before} {
+		if _, _, err := receiver.Open(datagram); err != nil {
+			t.Error(err)
+		}
+	}
+	for to := range addr.Locator(maxChannels + 1) {
+		sender.Seal(after[:0], to, &Resend{})
+	}
+	if n := sender.sealer.counts.Len(); n > maxChannels {
+		t.Errorf("it counts for %d channels", n)
+	}
+}
+
+func TestEachDatagramIsAdmittedOnce(t *testing.T) {
+	receiver, sender := newCodec(t, bob, oldKey), newCodec(t, alice, oldKey)
+	restarted, err := NewCodec(alice, []Key{oldKey}, rand.NewChaCha8([32]byte{7}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	status := sender.Seal(nil, bob, &RouterStatus{})
+	first, second := sender.Seal(nil, bob, &Resend{}), sender.Seal(nil, bob, &Resend{})
+	for range 2 * Reordering {
+		sender.Seal(nil, 0xc, &Resend{})
+	}
+	third := sender.Seal(nil, bob, &Resend{})
+	for _, c := range []struct {
+		what     string
+		datagram []byte
+		old      bool
+		err      error
+	}{
+		{"the first", first, false, nil},
+		{"its duplicate", first, false, ErrReplayed},
+		{"one past a gap", third, false, nil},
+		{"one that was overtaken", second, true, nil},
+		{"its duplicate", second, false, ErrReplayed},
+		{"one overtaken by another type", status, false, nil},
+		{"another sender's", newCodec(t, 0xc, oldKey).Seal(nil, bob, &Resend{}), false, nil},
+		{"the first after a restart", restarted.Seal(nil, bob, &Resend{}), false, nil},
+		{"a replay from before it", third, false, ErrReplayed},
+	} {
+		if _, m, err := receiver.Open(bytes.Clone(c.datagram)); !errors.Is(err, c.err) || err == nil && m.(aged).age().Old != c.old {
+			t.Errorf("%s opens as %+v, with error %v", c.what, m, err)
+		}
+	}
+}
+
+func TestAWindowAgreesWithASet(t *testing.T) {
+	for seed := range uint64(200) {
+		random, seen := rand.New(rand.NewPCG(seed, 0)), map[uint32]bool{}
+		var w window
+		var highest uint32
+		for range 2000 {
+			reach := 1 << random.IntN(11)
+			n := uint32(max(1, int(highest)+random.IntN(2*reach)-reach))
+			want := !seen[n] && n+Reordering >= highest
+			if w.admit(n) != want {
+				t.Fatalf("seed %d: admitting %d after %d is not %v", seed, n, highest, want)
+			}
+			seen[n], highest = true, max(highest, n)
+		}
+	}
+}
+
+func TestOnlySeriesThatFellSilentAreForgotten(t *testing.T) {
+	var f Filter
+	for i := range uint64(3 * keptSeries) {
+		_, fresh := f.Admit(&Opened{series: i, count: 1})
+		if _, replay := f.Admit(&Opened{series: 0, count: 1}); fresh != nil || replay == nil {
+			t.Fatalf("after %d series, a new one gives %v and a replay %v", i, fresh, replay)
+		}
+	}
+	if n := f.series.young.Len() + f.series.old.Len(); n > 2*keptSeries {
+		t.Errorf("%d series are kept", n)
+	}
+}
+
+func TestAnOutboxPacksEachChannelInOrder(t *testing.T) {
+	sender, outbox := newCodec(t, alice, oldKey), new(Outbox)
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		sent, got := map[Channel][]string{}, map[Channel][]string{}
+		hosts, longest := 1+random.IntN(6), 1+random.IntN(MaxPayload)
+		for i := range random.IntN(200) {
+			to := bob + addr.Locator(random.IntN(hosts))
+			m := &Data{Dst: addr.ID(random.IntN(4)), Payload: bytes.Repeat([]byte{byte(i)}, random.IntN(longest+1))}
+			outbox.Send(to, m)
+			sent[ChannelOf(to, m)] = append(sent[ChannelOf(to, m)], string(m.Payload))
+		}
+		outbox.Flush(sender.sealer, func(ch Channel, datagram []byte) {
+			receiver := newCodec(t, ch.To, oldKey)
+			for _, m, err := receiver.Open(bytes.Clone(datagram)); ; m, err = receiver.reader.Next() {
+				if err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+				got[ch] = append(got[ch], string(m.(*Data).Payload))
+				if !receiver.reader.More() {
+					return
+				}
+			}
+		})
+		if diff := cmp.Diff(sent, got); diff != "" {
+			t.Fatalf("seed %d:\n%s", seed, diff)
+		}
+	}
+}
+
+func TestAnOutboxMakesARunOfUnequalPackets(t *testing.T) {
+	var outbox Outbox
+	for _, size := range []int{500, 500, 1100, 300, 300, 300, 1200, 100} {
+		outbox.Send(bob, &Data{Payload: make([]byte, size)})
+	}
+	var sizes []int
+	outbox.Flush(newCodec(t, alice, oldKey).sealer, func(_ Channel, datagram []byte) { sizes = append(sizes, len(datagram)) })
+	if len(sizes) != 5 || slices.Min(sizes[:4]) != slices.Max(sizes) {
+		t.Errorf("the datagrams take %v bytes", sizes)
+	}
+}
+
+func TestRunsAndStridesOfTasksSpreadOverTheBuckets(t *testing.T) {
+	for _, stride := range []addr.ID{1, 2, 8, 60, 64, 1000, 40_000} {
+		var tasks [Buckets]int
+		for i := range addr.ID(10 * Buckets) {
+			tasks[Bucket(1+i*stride)]++
+		}
+		if slices.Max(tasks[:]) > 20 {
+			t.Errorf("a stride of %d gives %v", stride, tasks)
+		}
+	}
+}
+
+func TestPacketsDoNotAllocate(t *testing.T) {
+	c, outbox, m := newCodec(t, bob, oldKey), new(Outbox), &Data{Payload: []byte("hi")}
+	allocs := testing.AllocsPerRun(100, func() {
+		for m.Dst = range addr.ID(100) {
+			outbox.Send(bob, m)
+		}
+		outbox.Flush(c.sealer, func(_ Channel, datagram []byte) {
+			if _, _, err := c.Open(datagram); err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
+	if allocs != 0 {
+		t.Errorf("a batch takes %v allocations", allocs)
+	}
+}
+
+// FuzzDecode starts behind the seal, which no fuzzer would get through. What was read writes as it came, but for
+// fields that this release does not know.
 func FuzzDecode(f *testing.F) {
 	for _, l := range layouts {
-		f.Add(uint8(l.message.Type()), plain(alice, l.message))
+		f.Add(record(l.message.Type(), body(l.message)))
 	}
 	c := newCodec(f, bob, oldKey)
-	f.Fuzz(func(t *testing.T, typ uint8, input []byte) {
+	f.Fuzz(func(t *testing.T, input []byte) {
 		if _, _, err := c.Open(bytes.Clone(input)); err == nil {
 			t.Fatal("opened a datagram that was never sealed")
 		}
-		if from, m, err := c.decode(Type(typ), input); err == nil && !bytes.Equal(plain(from, m), input) {
-			t.Fatalf("%x reads as %+v, which writes as %x", input, m, plain(from, m))
+		for c.reader.Reset(&Opened{records: input}, false); c.reader.More(); {
+			at := c.reader.records
+			if m, err := c.reader.Next(); err == nil && !bytes.HasPrefix(at[recordHead:], body(m)) {
+				t.Fatalf("%x reads as %+v, which writes as %x", at, m, body(m))
+			}
 		}
 	})
 }
@@ -222,42 +380,29 @@ func BenchmarkSealAndOpen(b *testing.B) {
 	}
 }
 
-func TestOnlyTheNewestOfASeriesIsFresh(t *testing.T) {
-	receiver, sender := newCodec(t, bob, oldKey), newCodec(t, alice, oldKey)
-	restarted, err := NewCodec(alice, []Key{oldKey}, bytes.NewReader(bytes.Repeat([]byte{7}, nonceSize)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	pong := sender.Seal(nil, bob, &Ping{Reply: true})
-	first, second, third := sender.Seal(nil, bob, &Data{}), sender.Seal(nil, bob, &Data{}), sender.Seal(nil, bob, &Data{})
-	sender.nonceLo |= math.MaxUint32
-	for _, c := range []struct {
-		what     string
-		datagram []byte
-		old      bool
-	}{
-		{"the first", first, false},
-		{"its duplicate", first, true},
-		{"one past a gap", third, false},
-		{"one that was overtaken", second, true},
-		{"one overtaken by another type", pong, false},
-		{"another sender's, with a lower nonce", newCodec(t, 0xc, oldKey).Seal(nil, bob, &Data{}), false},
-		{"one whose low bits have wrapped", sender.Seal(nil, bob, &Data{}), false},
-		{"the first after a restart", restarted.Seal(nil, bob, &Data{}), false},
-		{"a replay from before it", third, true},
-	} {
-		if _, m, err := receiver.Open(bytes.Clone(c.datagram)); err != nil || m.(aged).age().Old != c.old {
-			t.Errorf("%s opens as %+v, with error %v", c.what, m, err)
+// BenchmarkOpenFromAStranger is the cost of a datagram whose sender's key is not kept.
+func BenchmarkOpenFromAStranger(b *testing.B) {
+	sealed := newCodec(b, alice, oldKey).Seal(nil, bob, &Data{Payload: make([]byte, 200)})
+	o, buf := NewOpener(bob, []Key{oldKey}), make([]byte, len(sealed))
+	for b.Loop() {
+		o.derived = recent[derivedKey]{}
+		copy(buf, sealed)
+		if _, err := o.Open(buf); err != nil {
+			b.Fatal(err)
 		}
 	}
 }
 
-func TestOnlyTheEarliestSeriesAreForgotten(t *testing.T) {
-	n, nonce := &newCodec(t, bob, oldKey).newest, make([]byte, nonceSize)
-	for from := range addr.Locator(maxSeries + 2) {
-		n.advance(from, TypeData, nonce)
-	}
-	if len(n.index) != maxSeries || n.advance(2, TypeData, nonce) || n.advance(maxSeries+1, TypeData, nonce) || !n.advance(1, TypeData, nonce) {
-		t.Errorf("the wrong ones are among the %d that are kept", len(n.index))
+func TestShortFieldsRoundTrip(t *testing.T) {
+	at, tail := addr.Locator(1<<48-2), []byte("tail")
+	var w coder
+	locator(&w, &at)
+	rest(&w, &tail)
+	at, tail = 0, nil
+	r := coder{buf: w.buf, reading: true}
+	locator(&r, &at)
+	rest(&r, &tail)
+	if len(w.buf) != 10 || r.bad || at != 1<<48-2 || string(tail) != "tail" {
+		t.Errorf("%x reads as %v and %q", w.buf, at, tail)
 	}
 }

@@ -1,4 +1,4 @@
-# docs/metrics.md says what to do about each. They expect the jobs perch-store, perch-router and perch-host,
+# docs/monitoring.md says what to do about each. They expect the jobs perch-store, perch-router, perch-gateway and perch-host,
 # and keep clusters apart by a label "cluster" if there is one. None fires once for each host.
 groups:
   - name: perch-store
@@ -8,6 +8,15 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "The store has no leader, so moves are refused."}
+      - alert: PerchStoreRefusing
+        expr: max by (cluster) (perch_ready{role="store"}) == 0 and max by (cluster) (perch_store_leader) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The store has a leader, but serves nothing."}
+      - alert: PerchLeaderFlapping
+        expr: max by (cluster) (perch_store_term) - max by (cluster) (min_over_time((perch_store_term > 0)[10m:15s])) > 15
+        labels: {severity: critical}
+        annotations: {summary: "The store has had over 15 elections in 10 minutes."}
       - alert: PerchNoSpareReplica
         expr: max by (cluster) (perch_store_majority_margin and perch_store_voters > 2) == 0
         for: 5m
@@ -26,13 +35,22 @@ groups:
         expr: max by (cluster) (perch_store_oldest_move_seconds and perch_store_leader == 1) > 60
         labels: {severity: warning}
         annotations: {summary: "A move has been open for over a minute."}
+      - alert: PerchDrainBlocked
+        expr: max by (cluster) (perch_store_blocked_drains) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Drains that a fault holds up: {{ $value }}."}
       - alert: PerchTasksLost
         expr: max by (cluster) (perch_store_tasks{state="lost"} and ignoring (state) perch_store_leader == 1) > 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Lost tasks: {{ $value }}."}
+      - alert: PerchTasksKeepBeingLost
+        expr: max by (cluster) (changes(perch_store_task_losses_total[15m])) >= 3
+        labels: {severity: warning}
+        annotations: {summary: "Tasks have been lost at least three times in 15 minutes."}
       - alert: PerchServerNotReady
-        expr: up{job=~"perch-store|perch-router"} == 0 or max without (role) (perch_ready{role!="host"}) == 0
+        expr: up{job=~"perch-store|perch-router|perch-gateway"} == 0 or max without (role) (perch_ready{role!="host"}) == 0
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is down or not ready."}
@@ -49,8 +67,15 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Router {{ $labels.router }} is over 1,000 revisions behind."}
+      - alert: PerchNoGateway
+        expr: max by (cluster) (perch_router_gateways) == 0 and max by (cluster) (max_over_time(perch_router_gateways[1d])) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No gateway is left, so tasks are cut off from outside."}
       - alert: PerchHostsDown
-        expr: count by (cluster) (up{job="perch-host"} == 0 or perch_ready{role="host"} == 0)
+        expr: |
+          count by (cluster) (up{job="perch-host"} == 0 or perch_ready{role="host"} == 0)
+            - (max by (cluster) (perch_store_hosts{state="off"}) or 0 * count by (cluster) (up)) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Hosts that are down or unregistered: {{ $value }}."}
@@ -77,3 +102,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Datagrams are dropped as {{ $labels.reason }}."}
+      - alert: PerchHostsUnreachable
+        expr: max by (cluster) (perch_store_unreachable_hosts and perch_store_leader == 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "Hosts that do not answer the store's datagrams: {{ $value }}."}
+      - alert: PerchCertificatesExpiring
+        expr: count by (cluster) (perch_certificate_end_timestamp_seconds - time() < 30 * 86400)
+        labels: {severity: critical}
+        annotations: {summary: "Nodes whose certificates end within 30 days: {{ $value }}."}

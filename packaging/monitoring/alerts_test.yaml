@@ -66,6 +66,16 @@ tests:
       - alertname: PerchMoveStuck
         eval_time: 59m
         exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A move has been open for over a minute."}}]
+  - name: "PerchDrainBlocked: across a change of leader"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_blocked_drains{instance="a"}', values: 0x29 1x1 0x28}
+      - {series: 'perch_store_blocked_drains{instance="b"}', values: 0x31 1x28}
+    alert_rule_test:
+      - {alertname: PerchDrainBlocked, eval_time: 29m}
+      - alertname: PerchDrainBlocked
+        eval_time: 33m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Drains that a fault holds up: 1."}}]
   - name: "PerchTasksLost: by the leader's count"
     interval: 1m
     input_series:
@@ -78,6 +88,42 @@ tests:
       - alertname: PerchTasksLost
         eval_time: 59m
         exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Lost tasks: 2."}}]
+  - name: "PerchTasksKeepBeingLost: a host crashes in a loop, and its tasks are restarted at once"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_task_losses_total{instance="a"}', values: 0x19 50x9 100+50x30}
+    alert_rule_test:
+      - {alertname: PerchTasksKeepBeingLost, eval_time: 29m}
+      - alertname: PerchTasksKeepBeingLost
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Tasks have been lost at least three times in 15 minutes."}}]
+  - name: "PerchLeaderFlapping: a rolling restart and a replaced disk do not count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_term{instance="a"}', values: 90x19 91+1x4 95x4 98+3x30}
+      - {series: 'perch_store_term{instance="b"}', values: 90x19 0 1 93+1x2 95x4 98+3x30}
+    alert_rule_test:
+      - {alertname: PerchLeaderFlapping, eval_time: 29m}
+      - alertname: PerchLeaderFlapping
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has had over 15 elections in 10 minutes."}}]
+  - name: "PerchStoreRefusing: it was restored, and waits for its census"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_leader{instance="a"}', values: 1x60}
+      - {series: 'perch_ready{role="store",instance="a"}', values: 1x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchStoreRefusing, eval_time: 29m}
+      - alertname: PerchStoreRefusing
+        eval_time: 32m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has a leader, but serves nothing."}}]
+  - name: "PerchHostsDown: not for hosts that are stated to be off"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_store_hosts{state="off",instance="s"}', values: 0x29 1x30}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 59m}
   - name: "PerchServerNotReady: it is down"
     interval: 1m
     input_series:
@@ -179,3 +225,33 @@ tests:
       - alertname: PerchDatagramsDropped
         eval_time: 59m
         exp_alerts: [{exp_labels: {severity: warning, reason: unauthenticated}, exp_annotations: {summary: "Datagrams are dropped as unauthenticated."}}]
+  - name: "PerchHostsUnreachable"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_unreachable_hosts{instance="a"}', values: 0x29 2x30}
+      - {series: 'perch_store_leader{instance="a"}', values: 1x59}
+    alert_rule_test:
+      - {alertname: PerchHostsUnreachable, eval_time: 29m}
+      - alertname: PerchHostsUnreachable
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that do not answer the store's datagrams: 2."}}]
+  - name: "PerchCertificatesExpiring: one node missed the renewal"
+    interval: 1m
+    input_series:
+      - {series: 'perch_certificate_end_timestamp_seconds{instance="a"}', values: 2593800x59}
+      - {series: 'perch_certificate_end_timestamp_seconds{instance="b"}', values: 2593800x19 315360000x40}
+    alert_rule_test:
+      - {alertname: PerchCertificatesExpiring, eval_time: 29m}
+      - alertname: PerchCertificatesExpiring
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "Nodes whose certificates end within 30 days: 1."}}]
+  - name: "PerchNoGateway: a cluster that never had one does not count"
+    interval: 1m
+    input_series:
+      - {series: 'perch_router_gateways{cluster="open"}', values: 2x29 0x30}
+      - {series: 'perch_router_gateways{cluster="closed"}', values: 0x29 0x30}
+    alert_rule_test:
+      - {alertname: PerchNoGateway, eval_time: 29m}
+      - alertname: PerchNoGateway
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: critical, cluster: open}, exp_annotations: {summary: "No gateway is left, so tasks are cut off from outside."}}]

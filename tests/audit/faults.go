@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -14,6 +15,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/tests/audit/actor"
 	"perch.example/perch/tests/audit/lab"
 	"perch.example/perch/tests/audit/record"
 )
@@ -26,7 +29,7 @@ const (
 
 var badDisks = []string{record.OldDisk, record.EmptyDisk, record.DamagedDisk}
 
-// strike plays every fault once. Those of the store, the routers and the hosts go on side by side,
+// strike plays every fault once. Those of the store, the routers, the hosts and the gateways go on side by side,
 // each in an order drawn from the seed.
 func (f *fleet) strike(seed uint64, only *regexp.Regexp) {
 	f.sleep(time.Second)
@@ -40,7 +43,7 @@ func (f *fleet) strike(seed uint64, only *regexp.Regexp) {
 		f.copyDisk(n)
 	}
 	var tracks sync.WaitGroup
-	for i, faults := range []func(*rand.Rand) []fault{f.storeFaults, f.routerFaults, f.hostFaults} {
+	for i, faults := range []func(*rand.Rand) []fault{f.storeFaults, f.routerFaults, f.hostFaults, f.gatewayFaults} {
 		r := rand.New(rand.NewPCG(seed, uint64(i)))
 		list := faults(r)
 		if only != nil {
@@ -103,6 +106,7 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 	return []fault{
 		on("the leader is killed", func(rs []*node) { f.hold(brief, f.kill(rs[0])) }),
 		on("the leader is paused", func(rs []*node) { f.hold(brief, f.pause(rs[0])) }),
+		on("the leader is starved", func(rs []*node) { f.hold(long, f.slow(rs[0])) }),
 		on("the leader is cut off one way", func(rs []*node) { f.hold(brief, f.cut(pick(r, lab.In, lab.Out), rs[0])) }),
 		on("a minority with the leader loses power, and returns with bad disks", func(rs []*node) {
 			undo := f.powerOff(rs[:minority]...)
@@ -129,6 +133,11 @@ func (f *fleet) storeFaults(r *rand.Rand) []fault {
 			undo := f.powerOff(rs...)
 			f.swapDisk(rs[0], pick(r, badDisks...))
 			outage(undo)
+		}),
+		on("the whole store loses power, and returns at once", func(rs []*node) {
+			start := f.powerOff(rs...)
+			f.hold(100*time.Millisecond, f.note(record.NoMajority))
+			start()
 		}),
 		on("every router is cut off from the store, and a move's source loses power", func([]*node) {
 			f.onHosts.Lock()
@@ -178,12 +187,14 @@ func (f *fleet) routerFaults(r *rand.Rand) []fault {
 	return []fault{
 		on("a router is killed", func(n *node) func() { return f.kill(n) }),
 		on("a router is paused", func(n *node) func() { return f.pause(n) }),
+		on("a router is starved", f.slow),
 		on("a router hears nothing", func(n *node) func() { return f.cut(lab.In, n) }),
 		on("a router is not heard", func(n *node) func() { return f.cut(lab.Out, n) }),
 		on("a router is cut off from the store and its peers", func(n *node) func() { return f.part([]*node{n}, slices.Concat(f.replicas, f.routers)) }),
 		on("a router is cut off from half of the hosts", func(n *node) func() { return f.part([]*node{n}, f.hosts[:len(f.hosts)/2]) }),
 		on("a router returns with an old disk", reboot(record.OldDisk)),
 		on("a router returns with an empty disk", reboot(record.EmptyDisk)),
+		{"a copy of the store is restored beside it, and calls the routers", 2 * time.Second, f.rehearse},
 	}
 }
 
@@ -208,7 +219,25 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			}
 		}}
 	}
-	return []fault{
+	var agents []fault
+	if f.tasks != streamTasks {
+		agents = []fault{
+			on("an agent is killed, and its tasks wait for the next", func(n *node) { f.hold(long, f.killAgent(n)) }),
+			on("one agent after another is killed, and started at once", func(*node) {
+				for range 6 {
+					f.killAgent(f.busyHost(r))()
+					f.sleep(time.Duration(r.Int64N(int64(time.Second))))
+				}
+			}),
+			on("a host whose agent is down is stated to be off", func(n *node) {
+				f.agentUp(n, n.started) // one that never heard that it had registered has nothing to be fenced for
+				end := f.note(record.AgentDown, n)
+				n.process.Signal(actor.KillAgent)
+				f.fence(n, brief, func() { n.process.Signal(actor.StartAgent); end() })
+			}),
+		}
+	}
+	return append(agents,
 		reuse("a drained host is switched off, and later reused", record.Safe),
 		reuse("a host loses power at the last commit of its drain", record.Emptied),
 		on("a host is paused", func(n *node) { f.hold(brief, f.pause(n)) }),
@@ -217,8 +246,12 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			f.kill(n)()
 			f.registered(n)
 		}),
-		on("a host that is only cut off is stated to be off", func(n *node) { f.fence(n, f.cut(lab.Both, n)) }),
-		on("a host that is only paused is stated to be off", func(n *node) { f.fence(n, f.pause(n)) }),
+		on("a host that is only cut off is stated to be off", func(n *node) { f.fence(n, brief, f.cut(lab.Both, n)) }),
+		on("a host that is stated to be off returns after the store has stopped calling it", func(n *node) { f.fence(n, 13*time.Second, f.cut(lab.Both, n)) }),
+		on("an agent at another address claims a host's name", f.impersonate),
+		on("a host is starved", func(n *node) { f.hold(long, f.slow(n)) }),
+		on("a host shares one core with four busy programs", func(n *node) { f.hold(long, f.crowd(n)) }),
+		on("a host that is only paused is stated to be off", func(n *node) { f.fence(n, brief, f.pause(n)) }),
 		on("datagrams are reordered by up to 250 ms", func(*node) {
 			f.net.Jitter(250 * time.Millisecond)
 			f.hold(long, func() { f.net.Jitter(0) })
@@ -227,26 +260,84 @@ func (f *fleet) hostFaults(r *rand.Rand) []fault {
 			f.net.Lose(0.01)
 			f.hold(long, func() { f.net.Lose(0) })
 		}),
+	)
+}
+
+func (f *fleet) gatewayFaults(r *rand.Rand) (faults []fault) {
+	if f.outside == nil {
+		return nil
 	}
+	starts := 2
+	for _, down := range []time.Duration{0, 0, brief, long, long, long} {
+		faults = append(faults, fault{"a gateway is killed", 5*time.Second + time.Duration(r.Int64N(int64(5*time.Second))), func() {
+			end := f.note(record.Killed, &node{name: "gateway"})
+			f.outside.process.Signal(actor.KillGateway)
+			f.sleep(down)
+			f.outside.process.Signal(actor.StartGateway)
+			starts++
+			f.gatewaysStarted(starts)
+			end()
+		}})
+	}
+	return faults
+}
+
+// gatewaysStarted waits until gateways have started so many times in all.
+func (f *fleet) gatewaysStarted(times int) {
+	tail := record.Tail{Dir: f.dir}
+	f.eventually("a gateway to start", func() bool {
+		events, err := tail.Next(f.outside.name)
+		f.must(err)
+		for _, e := range events {
+			if e.Kind == record.Passing {
+				times--
+			}
+		}
+		return times <= 0
+	})
 }
 
 // fence lets a host's tasks be restarted elsewhere while it still runs them. It must then stop by itself.
-func (f *fleet) fence(n *node, heal func()) {
+func (f *fleet) fence(n *node, away time.Duration, heal func()) {
 	end := f.note(record.StatedOff, n)
 	f.expectExit(n)
 	f.operate("host", "off", n.name, "--request-id", client.NewRequestID())
-	f.hold(brief, heal)
-	f.eventually(n.name+" to be fenced", func() bool {
-		select {
-		case <-n.process.Exited:
-			return true
-		default:
-			return false
-		}
-	})
+	f.hold(away, heal)
+	f.eventually(n.name+" to be fenced", n.exited)
 	end()
 	f.start(n)
 	f.registered(n)
+}
+
+// impersonate starts a clone of a host, which must be refused.
+func (f *fleet) impersonate(n *node) {
+	rack := n.argv[slices.Index(n.argv, "--rack")+1]
+	f.clone.argv = []string{f.perch, "host", "--cluster", f.keys(), "--name", n.name, "--rack", rack, "--listen", f.clone.locator()}
+	if f.start(f.clone); f.ctx.Err() == nil {
+		f.eventually("a clone of "+n.name+" to be refused", f.clone.exited)
+	}
+}
+
+// rehearse restores a backup onto a machine of its own. That store runs on through the later faults, and must leave the fleet alone.
+func (f *fleet) rehearse() {
+	n := f.drill
+	if n.process != nil {
+		f.kill(n)
+	}
+	dir, err := os.MkdirTemp(f.dir, n.name)
+	if f.must(err); err != nil {
+		return
+	}
+	backup, keys := filepath.Join(dir, "backup"), filepath.Join(dir, "keys")
+	f.operate("backup", "save", backup)
+	at, err := addr.ParseLocator(n.locator())
+	f.onOperator.Lock() // its commands rewrite cluster.yaml
+	f.must(errors.Join(err, os.CopyFS(keys, os.DirFS(f.keys())), cluster.SaveReplicas(keys, []addr.Locator{at})))
+	f.onOperator.Unlock()
+	flags := []string{"--cluster", keys, "--listen", n.locator(), "--data-dir", filepath.Join(dir, "data"), "--runtime-dir", filepath.Join(dir, "run")}
+	f.setUp(append([]string{"store", "restore", backup}, flags...)...)
+	n.argv = append([]string{f.perch, "store"}, flags...)
+	f.start(n)
 }
 
 // rejoin changes the store's members twice.
@@ -304,7 +395,13 @@ func (f *fleet) operate(args ...string) {
 
 func (f *fleet) note(what string, nodes ...*node) (end func()) {
 	start := record.Now()
+	if what == record.NoMajority {
+		f.headless.Store(true)
+	}
 	return func() {
+		if what == record.NoMajority {
+			f.headless.Store(false)
+		}
 		if len(nodes) == 0 {
 			f.out.Write(record.Event{Kind: record.Faulted, What: what, Start: start})
 		}
@@ -331,18 +428,73 @@ func (f *fleet) kill(nodes ...*node) func() {
 	return f.each(record.Killed, nodes, func(n *node) { f.expectExit(n); n.process.Kill() }, f.start)
 }
 
-// powerOff closes no connection, and loses what does not outlive a boot. It cannot lose unsynced writes.
+// powerOff closes no connection, and loses what does not outlive a boot. Only a disk of its own loses unsynced writes.
 func (f *fleet) powerOff(nodes ...*node) func() {
 	return f.each(record.PoweredOff, nodes, func(n *node) {
+		for _, other := range nodes { // all stop at one instant
+			other.process.SignalAll(syscall.SIGSTOP)
+		}
 		f.net.Unplug(n.ip)
 		f.expectExit(n)
 		n.process.Kill()
 		f.must(os.RemoveAll(f.path(n, "run")))
+		if n.disk != "" {
+			f.must(n.disk.Reboot())
+		}
 	}, f.start)
 }
 
 func (f *fleet) pause(nodes ...*node) func() {
-	return f.each(record.Paused, nodes, func(n *node) { n.process.Signal(syscall.SIGSTOP) }, func(n *node) { n.process.Signal(syscall.SIGCONT) })
+	return f.each(record.Paused, nodes, func(n *node) { n.process.SignalAll(syscall.SIGSTOP) }, func(n *node) { n.process.SignalAll(syscall.SIGCONT) })
+}
+
+// slow lets a node run for 20 ms in every 100, as a CPU quota does.
+func (f *fleet) slow(n *node) func() {
+	end, over := f.note(record.Slowed, n), make(chan struct{})
+	go func() {
+		for {
+			n.process.SignalAll(syscall.SIGSTOP)
+			time.Sleep(80 * time.Millisecond)
+			n.process.SignalAll(syscall.SIGCONT)
+			select {
+			case over <- struct{}{}:
+				return
+			case <-time.After(20 * time.Millisecond):
+			}
+		}
+	}()
+	return func() {
+		<-over
+		end()
+	}
+}
+
+func (f *fleet) crowd(n *node) func() {
+	end := f.note(record.Slowed, n)
+	undo, err := n.process.Crowd(4)
+	f.must(err)
+	return func() {
+		undo()
+		end()
+	}
+}
+
+// killAgent leaves a host's tasks running. Its undoing waits for the next agent to be up.
+func (f *fleet) killAgent(n *node) func() {
+	return f.each(record.AgentDown, []*node{n}, func(n *node) { n.process.Signal(actor.KillAgent) }, func(n *node) {
+		since := record.Now()
+		n.process.Signal(actor.StartAgent)
+		f.agentUp(n, since)
+	})
+}
+
+func (f *fleet) agentUp(n *node, since int64) {
+	tail := record.Tail{Dir: f.dir}
+	f.eventually(n.name+"'s agent to be up", func() bool {
+		events, err := tail.Next(n.name)
+		f.must(err)
+		return slices.ContainsFunc(events, func(e record.Event) bool { return e.Kind == record.Up && e.At > since })
+	})
 }
 
 func (f *fleet) cut(d lab.Direction, nodes ...*node) func() {
@@ -375,6 +527,9 @@ func (f *fleet) copyDisk(n *node) {
 
 func (f *fleet) swapDisk(n *node, disk string) {
 	f.note(disk, n)()
+	if n.disk != "" {
+		defer func() { f.must(n.disk.Sync()) }()
+	}
 	if disk == record.DamagedDisk {
 		f.must(damage(f.path(n, "data")))
 		return

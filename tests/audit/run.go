@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -21,13 +22,23 @@ import (
 	"perch.example/perch/tests/audit/record"
 )
 
-// patience is how long the cluster gets to recover from a fault before that is a failure.
+// patience is how long the cluster gets to recover from a fault before that is a failure. Time in which another fault
+// keeps the store from having a majority is not counted.
 const patience = 20 * time.Second
+
+// The kinds of task that a run may have.
+const (
+	streamTasks = "streams"
+	socketTasks = "sockets"
+	criuTasks   = "criu"
+)
 
 type options struct {
 	seed        uint64
 	perch, keep string
 	only        *regexp.Regexp
+	tasks       string
+	disks       bool
 }
 
 // A node is a machine of the lab.
@@ -36,9 +47,22 @@ type node struct {
 	ip      netip.Addr
 	argv    []string
 	process *lab.Process
+	started int64
+	disk    lab.Disk // if it has one of its own
 }
 
 func (n *node) locator() string { return netip.AddrPortFrom(n.ip, 7400).String() }
+
+func (n *node) nameServer() string { return netip.AddrPortFrom(n.ip, 53).String() }
+
+func (n *node) exited() bool {
+	select {
+	case <-n.process.Exited:
+		return true
+	default:
+		return false
+	}
+}
 
 // A fleet is the cluster under audit.
 type fleet struct {
@@ -47,10 +71,14 @@ type fleet struct {
 	dir, perch string
 	net        *lab.Switch
 	out        *record.Writer
+	tasks      string
+	headless   atomic.Bool // a fault has taken the store's majority
 
 	replicas, routers, hosts []*node
 	scheduler, operator      *node
 	spare                    *node // a replica that is no member, and off
+	outside                  *node // two gateways and the outsiders, unless the tasks are streams
+	drill, clone             *node // a restored copy of the store, and a second claimant of a host's name
 
 	onRouters, onHosts sync.Mutex // held while a fault strikes them
 	onOperator         sync.Mutex
@@ -62,6 +90,9 @@ type fleet struct {
 }
 
 func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
+	if o.tasks != streamTasks && os.Geteuid() != 0 {
+		return 0, fmt.Errorf("-tasks %s needs root", o.tasks)
+	}
 	dir := o.keep
 	if dir != "" {
 		err = os.Mkdir(dir, 0o700)
@@ -73,6 +104,10 @@ func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
 	}
 	defer func() {
 		if o.keep == "" && (err == nil && verdict == check.Held || ctx.Err() != nil) {
+			disks, _ := filepath.Glob(filepath.Join(dir, "*.disk"))
+			for _, disk := range disks {
+				_ = syscall.Unmount(disk, syscall.MNT_DETACH)
+			}
 			_ = os.RemoveAll(dir)
 		} else {
 			fmt.Println("The record and logs are in", dir)
@@ -90,6 +125,7 @@ func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
 		}
 	}
 	f := &fleet{dir: dir, perch: o.perch, net: lab.NewSwitch(o.seed), processes: map[*lab.Process]bool{}, tail: record.Tail{Dir: dir}}
+	f.tasks, f.net.Root = o.tasks, o.tasks != streamTasks
 	if f.out, err = record.NewWriter(dir, "lab"); err != nil {
 		return 0, err
 	}
@@ -104,9 +140,13 @@ func run(ctx context.Context, o options) (verdict check.Verdict, err error) {
 }
 
 func (f *fleet) play(o options) {
-	f.build(o.seed)
+	f.build(o.seed, o.disks)
 	if !f.await("the first move", 0, committedMove) {
 		return
+	}
+	if f.outside != nil {
+		f.start(f.outside)
+		f.gatewaysStarted(2)
 	}
 	f.strike(o.seed, o.only)
 	f.recovered()
@@ -122,16 +162,24 @@ func (f *fleet) play(o options) {
 }
 
 // build starts three replicas for an even seed and five for an odd one, three routers, and six hosts in three racks.
-func (f *fleet) build(seed uint64) {
+func (f *fleet) build(seed uint64, disks bool) {
 	self, err := os.Executable()
 	f.must(err)
-	keys, last := filepath.Join(f.dir, "keys"), byte(0)
+	keys, last := f.keys(), byte(0)
 	add := func(name string, argv ...string) *node {
 		last++
 		return &node{name: name, ip: netip.AddrFrom4([4]byte{192, 0, 2, last}), argv: append(argv, "--cluster", keys)}
 	}
+	addServer := func(name string, args ...string) *node {
+		n := add(name, append([]string{f.perch}, args...)...)
+		if disks {
+			n.disk = lab.Disk(f.path(n, "disk"))
+			f.must(n.disk.Format())
+		}
+		return n
+	}
 	addReplica := func(name string) *node {
-		n := add(name, f.perch, "store")
+		n := addServer(name, "store")
 		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--runtime-dir", f.path(n, "run"))
 		return n
 	}
@@ -141,28 +189,41 @@ func (f *fleet) build(seed uint64) {
 		f.replicas, replicas = append(f.replicas, n), append(replicas, n.locator())
 	}
 	for i := range 3 {
-		n := add(fmt.Sprint("router", i), f.perch, "router", "--shards", "1")
-		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"))
+		n := addServer(fmt.Sprint("router", i), "router", "--shards", "1")
+		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--dns", n.nameServer())
 		f.routers = append(f.routers, n)
 	}
 	for i := range 6 {
 		// Every other host has a cache so small that it keeps evicting.
 		n := add(fmt.Sprint("host", i), self, "host", "--record", f.dir, "--rack", fmt.Sprint("rack", i/2), "--cache-entries", strconv.Itoa(i%2*8))
 		n.argv = append(n.argv, "--name", n.name, "--listen", n.locator())
+		if f.tasks != streamTasks {
+			n.argv[1], n.argv = "machine", append(n.argv, "--run-dir", f.dir)
+		}
+		if f.tasks == criuTasks {
+			n.argv = append(n.argv, "--criu-by", f.perch)
+		}
 		f.hosts = append(f.hosts, n)
 	}
 	f.scheduler = add("scheduler", self, "scheduler", "--record", f.dir, "--hosts", strconv.Itoa(len(f.hosts)), "--seed", fmt.Sprint(seed))
+	if f.tasks == criuTasks { // each move takes much of a core
+		f.scheduler.argv = append(f.scheduler.argv, "--move-every", "500ms")
+	}
+	for _, n := range f.routers {
+		f.scheduler.argv = append(f.scheduler.argv, "--dns", n.nameServer())
+	}
 	f.operator, f.spare = add("operator"), addReplica("spare")
+	f.drill, f.clone = add("drill"), add("clone")
+	if f.tasks != streamTasks {
+		n := add("outside", self, "outside", "--record", f.dir, "--perch", f.perch)
+		n.argv = append(n.argv, "--gateway", n.locator(), "--gateway", netip.AddrPortFrom(n.ip, 7410).String())
+		f.outside = n
+	}
 	fmt.Printf("Seed %d: %d replicas, %d routers, %d hosts\n", seed, len(f.replicas), len(f.routers), len(f.hosts))
 
-	setUp := func(args ...string) {
-		if text, err := exec.CommandContext(f.ctx, f.perch, args...).CombinedOutput(); err != nil {
-			f.must(fmt.Errorf("perch %s: %w\n%s", args[0], err, text))
-		}
-	}
-	setUp("keygen", keys, "--replicas", strings.Join(replicas, ","))
+	f.setUp("keygen", keys, "--replicas", strings.Join(replicas, ","))
 	for _, n := range f.replicas {
-		setUp(append([]string{"store", "init"}, n.argv[2:]...)...)
+		f.setUp(append([]string{"store", "init"}, n.argv[2:]...)...)
 	}
 	for _, group := range [][]*node{f.replicas, f.routers, f.hosts, {f.scheduler}} {
 		for _, n := range group {
@@ -171,7 +232,21 @@ func (f *fleet) build(seed uint64) {
 	}
 }
 
-func (f *fleet) path(n *node, name string) string { return filepath.Join(f.dir, n.name+"."+name) }
+// setUp runs a perch command that needs no network.
+func (f *fleet) setUp(args ...string) {
+	if text, err := exec.CommandContext(f.ctx, f.perch, args...).CombinedOutput(); err != nil {
+		f.must(fmt.Errorf("perch %s: %w\n%s", args[0], err, text))
+	}
+}
+
+func (f *fleet) keys() string { return filepath.Join(f.dir, "keys") }
+
+func (f *fleet) path(n *node, name string) string {
+	if n.disk != "" && name == "data" {
+		return filepath.Join(string(n.disk), name)
+	}
+	return filepath.Join(f.dir, n.name+"."+name)
+}
 
 // must ends the run if the lab itself has failed. What is left of it then passes without waiting.
 func (f *fleet) must(err error) {
@@ -189,13 +264,14 @@ func (f *fleet) start(n *node) {
 		return
 	}
 	defer func() { _ = log.Close() }()
-	p, err := f.net.Start(n.ip, log, n.argv...)
+	n.started = record.Now()
+	p, err := f.net.Start(n.name, n.ip, log, n.argv...)
 	if f.must(err); err != nil {
 		return
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	n.process, f.processes[p] = p, n == f.operator
+	n.process, f.processes[p] = p, n == f.operator || n == f.clone
 	go func() {
 		<-p.Exited
 		f.mu.Lock()
@@ -217,7 +293,7 @@ func (f *fleet) killAll() {
 	f.mu.Lock()
 	for p := range f.processes {
 		f.processes[p] = true
-		p.Signal(syscall.SIGKILL)
+		p.SignalAll(syscall.SIGKILL)
 		all = append(all, p)
 	}
 	f.mu.Unlock()
@@ -245,9 +321,14 @@ func (f *fleet) await(what string, since int64, match func(record.Event) bool) b
 
 // eventually waits for something that must happen, and ends the run if it does not.
 func (f *fleet) eventually(what string, done func() bool) bool {
-	for start := record.Now(); !done(); {
-		if record.Now()-start > int64(patience) {
-			f.out.Write(record.Event{Kind: record.Trouble, Start: start, What: fmt.Sprintf("waited %v for %s", patience, what)})
+	start := record.Now()
+	for last, waited := start, int64(0); !done(); {
+		now := record.Now()
+		if !f.headless.Load() {
+			waited += now - last
+		}
+		if last = now; waited > int64(patience) {
+			f.out.Write(record.Event{Kind: record.Trouble, Start: start, What: fmt.Sprintf("waited %v, with a majority, for %s", patience, what)})
 			f.fail(errStuck)
 		}
 		if !f.sleep(20 * time.Millisecond) {

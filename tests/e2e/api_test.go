@@ -69,10 +69,20 @@ func TestJSON(t *testing.T) {
 	s.contains(call("reader", leader, "GetTask", `{"address": "fd70:6572:6368::9"}`), "404 ")
 	s.contains(call("scheduler", leader, "Move", `{"address": "192.0.2.1"}`), "400 ", "not a task address")
 	s.contains(call("scheduler", leader, "Move", `{"adress": "fd70:6572:6368::1"}`), "400 ", "adress")
+	s.contains(call("scheduler", leader, "CreateTasks", `{"groups": [{"kind": "echo", "count": 0}]}`), "400 ", "count is zero")
+	s.contains(call("reader", leader, "ListTasks", `{"rack": "rack0"}`), "200 ", `"warning":"there is no rack`)
+	s.contains(s.exits(0, "task", "list", "--host", "host0").stderr, `there is no host "host0"`)
+	s.contains(s.exits(0, "host", "list", "--rack", "rack0").stderr, `there is no rack "rack0"`)
+	health := func(n node, service string) string {
+		return post(s.httpAs("reader", false), "https://"+n.Locator+"/grpc.health.v1.Health/Check", strings.NewReader(`{"service": "`+service+`"}`))
+	}
+	s.contains(health(leader, "perch.v1.StoreService"), "STATUS_SERVING")
 	s.contains(call("host", leader, "Cordon", `{"rack": "rack-0"}`), "403 ")
 	for _, n := range s.Nodes {
 		if n.Role == "replica" && n.Name != leader.Name {
 			s.contains(call("scheduler", n, "Move", move), "503 ", leader.Locator)
+			s.contains(health(n, ""), "STATUS_SERVING")
+			s.contains(health(n, "perch.v1.StoreService"), "STATUS_NOT_SERVING")
 		}
 	}
 }
@@ -112,7 +122,7 @@ func (s *site) grpc(n node, method string, request proto.Message) (messages [][]
 func TestGRPC(t *testing.T) {
 	s := up(t)
 	leader := s.leader()
-	messages, status := s.grpc(leader, "CreateTasks", &perchv1.CreateTasksRequest{Groups: []*perchv1.TaskGroup{{Kind: "echo", Count: 5, Rack: "rack-0"}}})
+	messages, status := s.grpc(leader, "CreateTasks", &perchv1.CreateTasksRequest{Groups: []*perchv1.TaskGroup{{Kind: "echo", Count: new(uint32(5)), Rack: "rack-0"}}})
 	var created perchv1.CreateTasksResponse
 	if status != "0" || proto.Unmarshal(messages[0], &created) != nil || created.Count != 5 {
 		t.Fatalf("status %q, %v", status, &created)

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"testing"
 
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 func TestStreamSurvivesMovesAndADrain(t *testing.T) {
@@ -113,6 +113,7 @@ func TestLostTaskIsReportedAndRestarted(t *testing.T) {
 	s.exits(exitAborted, "move", other, "--to", "host-0")
 	s.contains(s.run("host", "off", "host-0"), "1 task lost")
 	s.contains(s.exits(exitFailed, "status").stdout, "Attention: 1 task lost")
+	s.contains(s.run("status", "--servers"), "Attention: 1 task lost")
 	if r := s.records(0, "task", "restart", task)[0]; r.Address != task || r.Epoch != 2 || r.State != "running" {
 		t.Fatalf("restarted as %+v", r)
 	}

@@ -17,7 +17,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 // A busySite has numbered streams running to its tasks, from a host in the test's process. That host and

@@ -180,6 +180,7 @@ type site struct {
 	up     *process
 
 	Cluster string
+	DNS     []string
 	Nodes   []node
 }
 

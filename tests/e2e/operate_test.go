@@ -210,7 +210,7 @@ func TestEachRoleIsHeldToItsCalls(t *testing.T) {
 		name, roles string
 		call        func(*client.Client) error
 	}{
-		{"get", reading, func(c *client.Client) error { return second(c.GetTask(s.ctx, task)) }},
+		{"get", reading + " host", func(c *client.Client) error { return second(c.GetTask(s.ctx, task)) }},
 		{"move", scheduling, func(c *client.Client) error { return second(c.Move(s.ctx, client.MoveRequest{ID: task})) }},
 		{"drain", scheduling, func(c *client.Client) error {
 			return second(c.Drain(s.ctx, client.DrainRequest{Rack: "no-such-rack"}, nil))
@@ -231,7 +231,7 @@ func TestEachRoleIsHeldToItsCalls(t *testing.T) {
 	}
 	for _, role := range cluster.Roles() {
 		keys := must(cluster.Load(s.copyDir(s.Cluster, "cluster.yaml", "ca.crt", string(role)+".pem")))
-		c := must(client.New(client.Config{Cluster: keys, Role: role, Patience: time.Minute}))
+		c := must(client.New(client.Config{Cluster: keys, Role: role, From: nowhere, Patience: time.Minute}))
 		for _, k := range calls {
 			err := k.call(c)
 			if denied := client.ReasonOf(err) == client.Denied; denied == slices.Contains(strings.Fields(k.roles), string(role)) {
@@ -249,7 +249,7 @@ func TestEveryRoleIsRestartedInMidDrain(t *testing.T) {
 	draining, staying := s.create(400, "host-0"), s.create(4, "host-2")
 	s.talkTo(slices.Concat(draining[:4], draining[200:204], draining[396:], staying)...)
 	// Two tasks a second outlast the restarts, and the rest then go at full speed.
-	drain := s.start("drain", "host-0", "--over", "200s", "--json", "--patience", "1m")
+	drain := s.start("drain", "host-0", "--over", "200s", "--request-id", "slow", "--json", "--patience", "1m")
 	progress := func() {
 		left := len(s.records(0, "task", "list", "--host", "host-0", "--patience", "1m"))
 		s.eventually("the drain goes on", func() bool { return len(s.records(0, "task", "list", "--host", "host-0", "--patience", "1m")) < left })
@@ -267,6 +267,7 @@ func TestEveryRoleIsRestartedInMidDrain(t *testing.T) {
 		s.run("uncordon", name)
 		progress()
 	}
+	s.run("drains", "update", "slow", "--over", "0")
 	s.run("drain", "host-0")
 	moved := make(map[string]bool)
 	for line := drain.line(); !strings.Contains(line, `"moved":`); line = drain.line() {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,7 +12,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/testnet"
+	"perch.example/perch/internal/testkit/testnet"
 )
 
 // A lostHistory is what happened after a backup, and the store is about to forget.
@@ -33,6 +34,9 @@ func (s *busySite) diverge(old []addr.ID) lostHistory {
 	s.talkTo(created[0], created[99])
 	h := lostHistory{deleted: []addr.ID{old[100], s.create(1, "host-1")[0]}}
 	must(s.api.DeleteTasks(s.ctx, client.DeleteRequest{IDs: h.deleted}))
+	for i, id := range slices.Concat(old[:100], created) { // more than one page of a router's account
+		must(s.api.NameTask(s.ctx, client.NameRequest{ID: id, NewName: fmt.Sprintf("n%d-%x.since", i, uint64(i)*0x9e3779b97f4a7c15)}))
+	}
 	s.restartHost("host-3")
 	h.tasks, h.lastID = s.tasks(), h.deleted[1]
 	h.revision = must(s.api.Status(s.ctx, must(s.api.Leader(s.ctx)))).Replica.Revision
@@ -59,7 +63,7 @@ func (s *busySite) expectWhole(h lostHistory) {
 	s.awaitHealth()
 	now := s.tasks()
 	for id, was := range h.tasks {
-		if is := now[id]; is.Host != was.Host || is.Epoch != was.Epoch || is.Kind != was.Kind || is.Version <= h.revision {
+		if is := now[id]; is.Host != was.Host || is.Epoch != was.Epoch || is.Kind != was.Kind || is.Name != was.Name || is.Version <= h.revision {
 			s.Fatalf("before the loss, at revision %d: %+v\nafter it: %+v", h.revision, was, is)
 		}
 	}
@@ -120,7 +124,7 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	replicas := s.loseStore()
 	s.streamsFlow()
 	s.restore(file, replicas)
-	s.run("store", "reconcile", "--wait", "1m")
+	s.contains(s.exits(0, "store", "reconcile", "--wait", "1m").stdout, "--state lost`.\nHosts")
 	s.expectWhole(h)
 
 	// The same backup again, which now lacks a whole recovery too.
@@ -129,6 +133,11 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 		h.lastID, h.revision = max(h.lastID, id), max(h.revision, task.Version)
 	}
 	s.restore(file, s.loseStore())
+	s.run("store", "reconcile", "--wait", "1m")
+	s.exits(exitRefused, "task", "create", "--host", "host-new") // it was drained
+	for _, rack := range []string{"rack-0", "rack-1", "rack-2"} {
+		s.run("uncordon", "--rack", rack, "--all")
+	}
 	s.expectWhole(h)
 }
 
@@ -172,13 +181,18 @@ func TestRestoreOntoNewMachinesInMidDrainWithASilentHost(t *testing.T) {
 	s.loseStore()
 
 	s.restore(file, s.moveStore())
-	s.awaitStatus("waits for 1 node, among them " + silent.Locator)
-	s.exits(exitRefused, "task", "create", "--patience", "200ms")
-	s.exits(exitRefused, "task", "get", moving[0].String(), "--patience", "200ms") // it would give a place that the task has left
+	s.awaitStatus("--take-over")
+	s.exits(exitFailed, "store", "reconcile", "--take-over", "--wait", "1s") // it waits for the host
+	s.awaitStatus("among them " + silent.Locator)
 	s.contains(s.exits(exitFailed, "store", "reconcile", "--wait", "200ms").stderr, silent.Locator)
 	s.streamsFlow()
+	early := s.try("", "task", "get", moving[0].String(), "--json", "--patience", "200ms")
 
 	s.run("store", "reconcile", "--give-up-silent", "--wait", "1m")
+	// The backup has it on a host that it has left. Nothing has moved since the restore.
+	if now := s.records(0, "task", "get", moving[0].String())[0]; now.Host == "host-0" || early.code != exitRefused && parseRecord(s.shell, early.stdout).Host != now.Host {
+		t.Fatalf("the task is on %s, and while a host was silent the store said %+v", now.Host, early)
+	}
 	lost := s.records(0, "task", "list", "--state", "lost")
 	if len(lost) != 1 || lost[0].Address != stranded.String() || lost[0].Epoch <= int(epoch)+1 {
 		t.Fatalf("want only %v lost, at an epoch that it cannot have had: %+v", stranded, lost)
@@ -223,6 +237,7 @@ func TestAnOldStoreThatTurnsUpAfterARestoreHalts(t *testing.T) {
 		s.end(n, syscall.SIGKILL)
 	}
 	s.restore(file, s.moveStore())
+	s.run("store", "reconcile", "--take-over", "--wait", "1m")
 	s.awaitHealth()
 
 	for _, n := range old {
@@ -234,4 +249,46 @@ func TestAnOldStoreThatTurnsUpAfterARestoreHalts(t *testing.T) {
 	s.exits(exitRefused, "task", "create", "--cluster", oldCluster, "--patience", "200ms")
 	s.run("drain", "host-0")
 	s.streamsFlow()
+}
+
+func TestARestoreDrillLeavesTheLiveClusterAlone(t *testing.T) {
+	s := upBusy(t)
+	task := s.create(1, "host-0")[0]
+	s.talkTo(task)
+	file, drill := filepath.Join(t.TempDir(), "backup"), s.copyDir(s.Cluster)
+	s.run("backup", "save", file)
+	spare := testnet.Locators(1)
+	s.check(cluster.SaveReplicas(drill, spare))
+	flags := []string{"--cluster", drill, "--listen", spare[0].String(), "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir()}
+	s.run(append([]string{"store", "restore", file}, flags...)...)
+	s.start(append([]string{"store"}, flags...)...)
+	s.contains(s.exits(exitFailed, "store", "reconcile", "--give-up-silent", "--cluster", drill).stderr, "was serving the fleet")
+	s.contains(s.exits(exitFailed, "store", "reconcile", "--take-over", "--cluster", drill).stderr, "was serving the fleet")
+	s.move("host-1", task)
+	s.streamsFlow()
+	s.awaitHealth()
+}
+
+func TestAfterARestoreAPausedHostKeepsItsTasksAndStopsNoOthers(t *testing.T) {
+	s := upBusy(t)
+	file := filepath.Join(t.TempDir(), "backup")
+	s.run("backup", "save", file)
+	held, free := s.create(3, "host-3"), s.create(1, "host-0")[0]
+	s.talkTo(held[0], free)
+	before, paused := s.tasks()[held[0]], s.node("host-3")
+	s.signal(paused, syscall.SIGSTOP)
+	defer func() { _ = syscall.Kill(paused.PID, syscall.SIGCONT) }()
+	s.restore(file, s.loseStore())
+	s.awaitStatus("whose tasks cannot change")
+	s.move("host-1", free)
+	s.contains(s.exits(exitRefused, "task", "delete", held[0].String()).stderr, "has not answered since the store was restored")
+
+	s.signal(paused, syscall.SIGCONT)
+	s.run("store", "reconcile", "--wait", "1m")
+	if after := s.tasks()[held[0]]; after.Host != before.Host || after.Epoch != before.Epoch || after.Kind != before.Kind {
+		t.Fatalf("%+v became %+v", before, after)
+	}
+	s.run("drain", "host-3")
+	s.streamsFlow()
+	s.awaitHealth()
 }

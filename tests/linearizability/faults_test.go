@@ -23,7 +23,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/local"
+	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/tests/internal/binary"
 )
 

@@ -14,7 +14,7 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
-	"perch.example/perch/internal/rpc"
+	"perch.example/perch/internal/node/rpc"
 )
 
 const (

@@ -21,7 +21,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/tests/internal/binary"
 )
 
@@ -98,7 +99,7 @@ func TestCNI(t *testing.T) {
 	if _, err := r.AddNetworkList(s.ctx, r.network, server.conf); err == nil {
 		t.Error("a second ADD of one interface succeeded")
 	}
-	for _, bad := range [][]string{{"10.0.0.1/24"}, {server.id.String()}, {"fd70:6572:6368::77", "fd70:6572:6368::78"}} {
+	for _, bad := range [][]string{{"10.0.0.1/24"}, {server.id.String()}, {(peer.id + 1).String()}, {"fd70:6572:6368::77", "fd70:6572:6368::78"}} {
 		if _, err := r.tryAdd("bad", bad...); err == nil {
 			t.Errorf("ADD of %v succeeded", bad)
 		}
@@ -131,6 +132,12 @@ func TestCNI(t *testing.T) {
 		}
 	}
 
+	spareTask := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind}}})).First
+	s.eventually("an agent has the task", func() bool {
+		return slices.ContainsFunc(s.Hosts, func(h *local.Node) bool {
+			return must(s.machines[0].Call(h.Locator, netns.Request{Op: netns.OpHello, ID: spareTask})).HasTask
+		})
+	})
 	for _, replica := range s.Replicas {
 		replica.Kill()
 	}
@@ -140,12 +147,12 @@ func TestCNI(t *testing.T) {
 	if err := r.DelNetworkList(s.ctx, r.network, peer.conf); cniCode(err) != types.ErrTryAgainLater {
 		t.Errorf("without the store DEL gave %v", err)
 	}
-	// A named address needs no store, here under an older version and by CNI_ARGS.
+	// The address of a task that runs here needs no store, here under an older version and by CNI_ARGS.
 	old, spare := s.containerRuntime(0), must(netns.NewPrivate())
 	defer spare.Close()
 	old.network.CNIVersion = "0.4.0"
-	named := &libcni.RuntimeConf{ContainerID: "named", NetNS: spare.Path, IfName: "eth0", Args: [][2]string{{"K8S_POD_NAME", "p"}, {"IP", "fd70:6572:6368::77"}}}
-	if got := must(current.GetResult(must(old.AddNetworkList(s.ctx, old.network, named)))).IPs[0].Address.String(); got != "fd70:6572:6368::77/64" {
+	named := &libcni.RuntimeConf{ContainerID: "named", NetNS: spare.Path, IfName: "eth0", Args: [][2]string{{"K8S_POD_NAME", "p"}, {"IP", spareTask.String()}}}
+	if got := must(current.GetResult(must(old.AddNetworkList(s.ctx, old.network, named)))).IPs[0].Address.String(); got != spareTask.String()+"/64" {
 		t.Errorf("ADD gave %v", got)
 	}
 	s.check(old.CheckNetworkList(s.ctx, old.network, named))
@@ -225,13 +232,17 @@ func TestField02CNIOwnershipFollowsTheMove(t *testing.T) {
 	}
 }
 
-// plugin calls the plugin as a runtime without libcni would. extra is more of the configuration's keys.
-func (s *site) plugin(verb, namespace, extra string) (output string, code uint) {
+// pluginCommand calls the plugin as a runtime without libcni would. extra is more of the configuration's keys.
+func (s *site) pluginCommand(verb, namespace, extra string) *exec.Cmd {
 	cmd := exec.Command(binary.Path)
 	cmd.Env = []string{"CNI_COMMAND=" + verb, "CNI_CONTAINERID=c", "CNI_NETNS=" + namespace, "CNI_IFNAME=eth0", "CNI_PATH=/"}
 	cmd.Stdin = strings.NewReader(fmt.Sprintf(`{"cniVersion": "1.1.0", "name": "tasks", "type": "perch", "cluster": %q, "namespaceDir": %q%s}`,
 		s.home.ClusterDir(), s.machines[0].Dir(), extra))
-	out, err := cmd.Output()
+	return cmd
+}
+
+func (s *site) plugin(verb, namespace, extra string) (output string, code uint) {
+	out, err := s.pluginCommand(verb, namespace, extra).Output()
 	var failure types.Error
 	if err != nil {
 		s.check(json.Unmarshal(out, &failure))
@@ -280,12 +291,17 @@ func TestCNIFollowsTheSpecification(t *testing.T) {
 	expect(0, "DEL", ns.Path, previous)
 	expect(types.ErrInternal, "CHECK", ns.Path, previous)
 
-	// A machine that cannot create tasks is ready without the store.
-	for _, replica := range s.Replicas {
-		replica.Kill()
-	}
+	// The host's certificate is enough, and STATUS fails when ADD must.
 	s.check(os.Remove(filepath.Join(s.home.ClusterDir(), "scheduler.pem")))
 	expect(0, "STATUS", "", "")
+	expect(0, "ADD", ns.Path, "")
+	s.check(s.store.Cordon(s.ctx, client.CordonRequest{Hosts: []string{s.Hosts[0].Name}}))
+	expect(types.ErrPluginNotAvailable, "STATUS", "", "")
+	expect(0, "DEL", ns.Path, "")
+	expect(types.ErrInternal, "ADD", ns.Path, "")
+	if left := must(s.machines[0].Intents()); len(left) > 0 {
+		t.Errorf("a refused ADD left %v", left)
+	}
 }
 
 // An open device keeps its namespace alive, with whatever is left in it.

@@ -74,7 +74,7 @@ func TestField02SocketsCrossMachinesAndComeBack(t *testing.T) {
 			flows()
 		}
 	}
-	s.exits(server.process, 1)
+	s.exits(server.process, 0)
 	s.eventually("each old copy is discarded", func() bool { return c.calls("discard") == trips })
 	if left := must(s.machines[1].Attachments()); len(left) > 0 {
 		t.Errorf("the task left %v behind", left)
@@ -148,7 +148,7 @@ func TestField02LateTeardownSparesANewerNamespace(t *testing.T) {
 	signalStore(syscall.SIGSTOP)
 	c.after("resume", "")
 	flows()
-	s.exits(server.process, 1)
+	s.exits(server.process, 0)
 	s.Hosts[0].Kill()
 	signalStore(syscall.SIGCONT)
 	s.check(<-ended)

@@ -24,8 +24,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/local"
-	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/tests/internal/binary"
 )
 
@@ -73,6 +73,7 @@ type site struct {
 	home     local.Home
 	store    *client.Client
 	machines []*netns.Machine // by host
+	moreKeys []string         // for `perch run`
 }
 
 // newSite puts host i on machine layout[i].
@@ -85,7 +86,7 @@ func newSiteWithAgents(t *testing.T, agent, moveProgram string, layout ...int) *
 	s := &site{T: t, ctx: t.Context(), home: local.Home(filepath.Join(dir, "local"))}
 	s.Cluster = must(local.Start(s.ctx, local.Config{
 		Shape: local.Shape{Replicas: 3, Routers: 2, Racks: 1, HostsPerRack: len(layout)},
-		Home:  s.home, Binary: binary.Path,
+		Home:  s.home, Binary: binary.Path, NoDNS: binary.Path == os.Getenv("PERCH_UPGRADE_FROM"),
 	}))
 	s.store = must(client.New(client.Config{Cluster: s.Keys, Patience: hung}))
 	t.Cleanup(func() {
@@ -231,8 +232,12 @@ func (s *site) exits(p *process, code int) {
 }
 
 func (s *site) perchRun(host int, args ...string) *process {
+	keys := s.TempDir() // no more than a host is given
+	for _, name := range append([]string{"cluster.yaml", "ca.crt", "host.pem"}, s.moreKeys...) {
+		s.check(os.Symlink(filepath.Join(s.home.ClusterDir(), name), filepath.Join(keys, name)))
+	}
 	return s.start(exec.Command(binary.Path,
-		append([]string{"run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[host].Dir()}, args...)...))
+		append([]string{"run", "--cluster", keys, "--namespace-dir", s.machines[host].Dir()}, args...)...))
 }
 
 // A task is an address, and the namespace that it began in.

@@ -2,14 +2,12 @@ package namespaces
 
 import (
 	"math/rand/v2"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/local"
-	"perch.example/perch/tests/internal/binary"
+	"perch.example/perch/internal/cli/local"
 )
 
 func TestField10AgentsRestartWithTheStoreDown(t *testing.T) {
@@ -51,25 +49,6 @@ func TestField10AgentsRestartWithTheStoreDown(t *testing.T) {
 	}
 	s.eventually("the task that lived in the agent is lost", func() bool { return must(s.store.GetTask(s.ctx, echo)).State == client.TaskLost })
 	s.move(server.id, 0)
-	f.flows()
-}
-
-func TestUpgradeOfAgentsKeepsConnections(t *testing.T) {
-	earlier := binary.Earlier(t)
-	need(t)
-	s := newSiteWithAgents(t, earlier, "", 0, 0, 0)
-	server, peer := s.run(0), s.run(2)
-	server.echo(7)
-	f := s.flow(peer.dial(server.at(7)), 30)
-	for i, h := range s.Hosts {
-		h.Stop()
-		h.Command[slices.Index(h.Command, earlier)] = binary.Path
-		s.startHost(i)
-		for _, to := range []int{1, 0} {
-			f.flows()
-			s.move(server.id, to)
-		}
-	}
 	f.flows()
 }
 

@@ -16,7 +16,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/netns"
+	"perch.example/perch/internal/task/netns"
 )
 
 func (t *task) udp(at netip.AddrPort) *net.UDPConn {

@@ -31,6 +31,8 @@ type Ports struct {
 type Layout struct {
 	Fleet  scenario.Fleet
 	Spares int
+	// TCP gives each host a node of the role scenario.Tasks, which has its index and machine, and no number.
+	TCP bool
 
 	// Loopback addresses a run on one machine. It is unused if there are Workers.
 	Loopback faultnet.Loopback
@@ -49,6 +51,10 @@ func (l *Layout) Count(role scenario.Role) int {
 		return l.Fleet.Routers
 	case scenario.Host:
 		return l.Fleet.Hosts + l.Spares
+	case scenario.Tasks:
+		if l.TCP {
+			return l.Count(scenario.Host)
+		}
 	}
 	return 0
 }
@@ -109,6 +115,9 @@ func (l *Layout) Sharing(n scenario.Node) int {
 
 // Machine returns the index of the machine that runs n.
 func (l *Layout) Machine(n scenario.Node) int {
+	if n.Role == scenario.Tasks {
+		n.Role = scenario.Host
+	}
 	machines, place := max(len(l.Workers), 1), int(l.Number(l.Process(n)))-1
 	switch {
 	case l.Dedicated == 0:
@@ -149,6 +158,11 @@ func Name(n scenario.Node) string { return string(n.Role) + "-" + strconv.Itoa(n
 
 // Host returns the node of the host with this index.
 func Host(index int) scenario.Node { return scenario.Node{Role: scenario.Host, Index: index} }
+
+// TasksOf returns the node of a host's tasks.
+func TasksOf(host scenario.Node) scenario.Node {
+	return scenario.Node{Role: scenario.Tasks, Index: host.Index}
+}
 
 // HostIndex undoes Name. It returns -1 for anything but a host's name.
 func HostIndex(name string) int {

@@ -2,6 +2,8 @@ package machine
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -9,7 +11,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -20,84 +21,88 @@ import (
 )
 
 const (
-	janitorEnv = "PERCH_BENCH_JANITOR"
 	dirPattern = "perch-bench-"
 
 	// minSharedMemory passes over a container's small /dev/shm: a journal that fills it ends in SIGBUS.
 	minSharedMemory = 1 << 30
 )
 
-// RunChild runs this program as one of a run's processes and exits, if it was started as one. Otherwise it
-// returns. Any program that runs a machine must call it first.
-func RunChild() {
-	node.Main()
-	if os.Getenv(janitorEnv) == "" {
-		return
+// janitor makes a directory under each parent, prints its path, and removes them all once in ends. It removes nothing
+// that it did not make.
+func janitor(parents []string, in io.Reader, out io.Writer) (err error) {
+	var made []string
+	defer func() { err = errors.Join(err, sweep(made)) }()
+	for _, parent := range parents {
+		dir, err := os.MkdirTemp(parent, dirPattern)
+		if err != nil {
+			return err
+		}
+		made = append(made, dir)
 	}
-	_, _ = io.Copy(io.Discard, os.Stdin) // ends with the parent, however that dies
-	os.Exit(sweep(os.Args[2:]))
+	if err := json.NewEncoder(out).Encode(made); err != nil {
+		return err
+	}
+	_, err = io.Copy(io.Discard, in) // ends with the parent, however that dies
+	return err
 }
 
 // sweep tries more than once, since dying nodes may still be creating files.
-func sweep(dirs []string) (exitCode int) {
+func sweep(dirs []string) (err error) {
 	for range 20 {
-		var err error
+		err = nil
 		for _, dir := range dirs {
 			err = errors.Join(err, os.RemoveAll(dir))
 		}
 		if err == nil {
-			return 0
+			return nil
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
-	return 1
+	return err
 }
 
 // workspace is a run's directories, and a janitor process that removes them even after a SIGKILL.
 type workspace struct {
 	node.Dirs
-	janitor *exec.Cmd
-	leash   io.Closer
+	janitor   *exec.Cmd
+	leash     io.Closer
+	complaint bytes.Buffer // the janitor's
 }
 
 // newWorkspace makes the directories. Unless keep is empty, the one on disk is made there and stays.
-func newWorkspace(keep string) (w *workspace, err error) {
-	w = &workspace{}
-	var temporary []string
-	defer func() {
-		if err != nil {
-			sweep(temporary)
-		}
-	}()
-	if w.Disk = keep; keep == "" {
-		if w.Disk, err = os.MkdirTemp(diskRoot(), dirPattern); err != nil {
-			return nil, err
-		}
-		temporary = append(temporary, w.Disk)
+func newWorkspace(keep string) (*workspace, error) {
+	parents := []string{memoryRoot()}
+	if keep == "" {
+		parents = append(parents, diskRoot())
 	}
-	if w.Memory, err = os.MkdirTemp(memoryRoot(), dirPattern); err != nil {
+	w := &workspace{janitor: child(1, append([]string{"janitor", "--"}, parents...)...)}
+	w.janitor.SysProcAttr.Pdeathsig, w.janitor.Stderr = 0, &w.complaint // it has to outlive this process
+	out, err := w.janitor.StdoutPipe()
+	if err != nil {
 		return nil, err
-	}
-	temporary = append(temporary, w.Memory)
-	for _, dir := range []string{w.Cluster(), w.Journals(), filepath.Join(w.Disk, "logs")} {
-		if err := os.MkdirAll(dir, 0o700); err != nil {
-			return nil, err
-		}
-	}
-	w.janitor = &exec.Cmd{
-		Path: self, Args: append([]string{"perch-bench", "janitor"}, temporary...),
-		Env:         append(os.Environ(), janitorEnv+"=1", "GOMAXPROCS=1"),
-		SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
 	}
 	if w.leash, err = w.janitor.StdinPipe(); err != nil {
 		return nil, err
 	}
-	return w, w.janitor.Start()
+	if err := w.janitor.Start(); err != nil {
+		return nil, err
+	}
+	var made []string
+	if err := json.NewDecoder(out).Decode(&made); err != nil {
+		return nil, cmp.Or(w.close(), err)
+	}
+	w.Memory, w.Disk = made[0], cmp.Or(keep, made[len(made)-1])
+	for _, dir := range []string{w.Cluster(), w.Journals(), filepath.Join(w.Disk, "logs")} {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return nil, errors.Join(err, w.close())
+		}
+	}
+	return w, nil
 }
 
 func (w *workspace) close() error {
 	if err := errors.Join(w.leash.Close(), w.janitor.Wait()); err != nil {
-		return fmt.Errorf("remove %s and %s: %w", w.Disk, w.Memory, err)
+		return fmt.Errorf("the run's directories: %s (%w)", bytes.TrimSpace(w.complaint.Bytes()), err)
 	}
 	return nil
 }
@@ -184,7 +189,7 @@ func (w *workspace) reset(n scenario.Node, disk scenario.Disk, reboot bool) (err
 	case scenario.DiskOld:
 		err = replaceDir(w.Data(n), w.oldDisk(n))
 	}
-	if reboot {
+	if reboot || n.Role == scenario.Host { // its tasks died with it, as on a machine that was switched off
 		err = errors.Join(err, os.RemoveAll(w.Runtime(n)))
 	}
 	return err

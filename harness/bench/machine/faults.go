@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/scenario"
 )
@@ -27,9 +28,11 @@ type Killing struct {
 func (m *Machine) Kill(k Killing, _ *None) error {
 	return m.strike(k.Nodes, "Discard", func(r *run, p *process) {
 		p.doomed.Store(true)
-		if p.name.Role == scenario.Host {
+		if p.name.Role == scenario.Host || p.name.Role == scenario.Tasks {
 			p.sample(lastCall)
-			p.giveWay()
+			if !r.Layout.TCP { // closing a device takes a lock that the living need, so it must not wait for a core
+				p.giveWay()
+			}
 			if k.Final {
 				p.signal(syscall.SIGSTOP)
 				r.teardown.Lock()
@@ -61,10 +64,11 @@ func (m *Machine) Continue(nodes []scenario.Node, _ *None) error {
 	})
 }
 
-// strike acts on the whole process of a node that has one to itself, and calls a method for the others.
+// strike acts on the whole process of a node that has one to itself, and calls a method for the others. A host's
+// tasks share its fate.
 func (m *Machine) strike(nodes []scenario.Node, method string, alone func(*run, *process)) error {
 	return m.with(nodes, func(r *run) error {
-		return inParallel(nodes, func(n scenario.Node) error {
+		return inParallel(r.withTasks(nodes), func(n scenario.Node) error {
 			p, err := r.processOf(n)
 			if err != nil {
 				return err
@@ -91,20 +95,40 @@ func (m *Machine) Damage(d Damage, _ *None) error {
 func (m *Machine) Restart(nodes []scenario.Node, _ *None) error {
 	return m.with(nodes, func(r *run) error {
 		return inParallel(nodes, func(n scenario.Node) error {
-			find := r.spawn
-			if r.Layout.Sharing(n) > 1 {
-				find = r.processOf
+			for _, part := range r.withTasks([]scenario.Node{n}) {
+				if err := r.restart(part); err != nil {
+					return err
+				}
 			}
-			p, err := find(n)
-			if err != nil {
-				return err
-			}
-			r.mu.Lock()
-			clock := r.clock
-			r.mu.Unlock()
-			return r.call(p, "Start", node.Launch{Nodes: []scenario.Node{n}, Clock: clock}, nil)
+			return nil
 		})
 	})
+}
+
+func (r *run) restart(n scenario.Node) error {
+	find := r.spawn
+	if r.Layout.Sharing(n) > 1 {
+		find = r.processOf
+	}
+	p, err := find(n)
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	clock := r.clock
+	r.mu.Unlock()
+	return r.call(p, "Start", node.Launch{Nodes: []scenario.Node{n}, Clock: clock}, nil)
+}
+
+// withTasks puts before each host the node of its tasks, if it has one.
+func (r *run) withTasks(nodes []scenario.Node) (all []scenario.Node) {
+	for _, n := range nodes {
+		if n.Role == scenario.Host && r.Layout.TCP {
+			all = append(all, layout.TasksOf(n))
+		}
+		all = append(all, n)
+	}
+	return all
 }
 
 func (r *run) processOf(n scenario.Node) (*process, error) {

@@ -18,10 +18,11 @@ import (
 	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
+	"perch.example/perch/harness/tcpload"
 )
 
 var (
-	roles = []scenario.Role{scenario.Replica, scenario.Router, scenario.Host}
+	roles = []scenario.Role{scenario.Replica, scenario.Router, scenario.Host, scenario.Tasks}
 
 	errNoRun = errors.New("no run is set up")
 )
@@ -100,7 +101,7 @@ func (m *Machine) Prepare(s Setup, _ *None) (err error) {
 	r := &run{
 		Setup: s, ctx: m.ctx, stop: m.stop,
 		logs: map[scenario.Role]*os.File{}, processes: map[scenario.Node]*process{},
-		usage: Usage{RouterPackets: map[int][]uint64{}},
+		usage: Usage{Nice: node.Nice, RouterPackets: map[int][]uint64{}},
 	}
 	if r.board, err = NewBoard(&r.Layout); err != nil {
 		return err
@@ -125,6 +126,9 @@ func (m *Machine) check(s Setup) error {
 	}
 	if m.ports.Count > 0 && (s.Index < 0 || s.Index >= len(l.Workers) || l.Workers[s.Index] != m.ports) {
 		return errors.New("the layout does not use the ports that this worker offers")
+	}
+	if l.TCP && os.Geteuid() != 0 {
+		return errors.New("transport: tcp needs root")
 	}
 	_, err := l.Addresses()
 	return err
@@ -156,8 +160,15 @@ func (m *Machine) WarmRouters(w node.Warmup, _ *None) error {
 // WarmHosts returns once the hosts run their tasks and have resolved their peers.
 func (m *Machine) WarmHosts(w node.Warmup, _ *None) error { return m.callAll("Warm", w, scenario.Host) }
 
+// WarmTasks returns once the tasks that use TCP have their namespaces, and listen.
+func (m *Machine) WarmTasks(_ None, _ *None) error {
+	return m.callAll("Warm", node.Warmup{}, scenario.Tasks)
+}
+
 // Open returns once the streams that this machine's tasks send on are open.
-func (m *Machine) Open(_ None, _ *None) error { return m.callAll("Open", None{}, scenario.Host) }
+func (m *Machine) Open(_ None, _ *None) error {
+	return m.callAll("Open", None{}, scenario.Host, scenario.Tasks)
+}
 
 func (m *Machine) callAll(method string, args any, of ...scenario.Role) error {
 	return m.with(nil, func(r *run) error {
@@ -249,12 +260,18 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 		_ = p.reap()
 		return nil, fmt.Errorf("%v is running already, or the run has ended", first)
 	}
-	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Batch: r.Batch}
+	config := node.Config{Scenario: r.Scenario, Layout: r.Layout, Dirs: r.dirs.Dirs, Batch: r.Batch, Round: r.Round, Favoured: !r.crowded() && first.Role != scenario.Tasks}
 	if first.Role != scenario.Host {
-		config.Batch = 0
+		config.Batch, config.Round = 0, 0
 	}
-	if err := r.call(p, "Configure", config, nil); err != nil {
+	var nice int
+	if err := r.call(p, "Configure", config, &nice); err != nil {
 		return nil, err
+	}
+	if first.Role != scenario.Tasks {
+		r.mu.Lock()
+		r.usage.Nice = max(r.usage.Nice, nice)
+		r.mu.Unlock()
 	}
 	go func() {
 		if err := r.call(p, "Watch", None{}, nil); !p.doomed.Load() {
@@ -267,18 +284,24 @@ func (r *run) spawn(first scenario.Node) (*process, error) {
 // cores sizes a process, or returns 0 to leave that to Go. Go's idle threads spin after every packet, and
 // many processes with cores to spare take the machine from each other.
 func (r *run) cores(first scenario.Node) int {
-	const hostsPerCore, most = 50, 4
-	crowded := r.Batch > 0 && r.Index >= r.Layout.Dedicated
+	const hostsPerCore, most, smallFleet = 50, 4, 100
+	crowded := r.crowded()
 	switch {
 	case crowded && first.Role == scenario.Replica:
 		return 2
 	case crowded:
 		return 1
+	case first.Role == scenario.Tasks:
+		return min(tcpload.Threads, runtime.GOMAXPROCS(0))
+	case r.Layout.Fleet.Hosts <= smallFleet && r.Layout.Sharing(first) == 1:
+		return 0
 	case first.Role == scenario.Host:
 		return min(1+r.Layout.Sharing(first)/hostsPerCore, most, runtime.GOMAXPROCS(0))
 	}
 	return 0
 }
+
+func (r *run) crowded() bool { return r.Batch > 0 && r.Index >= r.Layout.Dedicated }
 
 // call explains a process that died by its log.
 func (r *run) call(p *process, method string, args, reply any) error {

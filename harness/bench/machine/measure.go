@@ -92,7 +92,7 @@ func survey(processes []*process, over time.Duration, f func(*process, node.Samp
 // Pending returns how many streams still wait to send or for an echo.
 func (m *Machine) Pending(_ None, n *int) error {
 	return m.with(nil, func(r *run) error {
-		survey(r.living(scenario.Host), 0, func(_ *process, s node.Sample) { *n += s.Pending })
+		survey(r.living(scenario.Host, scenario.Tasks), 0, func(_ *process, s node.Sample) { *n += s.Pending })
 		return nil
 	})
 }
@@ -137,7 +137,7 @@ func (m *Machine) Measure(_ None, u *Usage) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		*u = Usage{
-			Roles: map[scenario.Role]RoleUsage{}, CacheEntries: r.usage.CacheEntries,
+			Roles: map[scenario.Role]RoleUsage{}, CacheEntries: r.usage.CacheEntries, Nice: r.usage.Nice,
 			StoreRequests: slices.Clone(r.usage.StoreRequests), RouterPackets: map[int][]uint64{},
 		}
 		for router, series := range r.usage.RouterPackets {
@@ -154,7 +154,7 @@ func (m *Machine) Measure(_ None, u *Usage) error {
 
 // Plus returns the usage of two sets of processes together.
 func (u RoleUsage) Plus(v RoleUsage) RoleUsage {
-	return RoleUsage{u.Counters.Plus(v.Counters), u.Depths.Max(v.Depths), u.CPU + v.CPU, max(u.PeakRSS, v.PeakRSS)}
+	return RoleUsage{u.Counters.Plus(v.Counters), u.Depths.Max(v.Depths), u.Drops.Plus(v.Drops), u.CPU + v.CPU, max(u.PeakRSS, v.PeakRSS)}
 }
 
 func (r *run) startProfiles() error {

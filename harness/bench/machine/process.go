@@ -8,8 +8,6 @@ import (
 	"net/rpc"
 	"os"
 	"os/exec"
-	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -19,11 +17,8 @@ import (
 
 	"perch.example/perch/harness/bench/node"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/sched"
+	"perch.example/perch/internal/node/sched"
 )
-
-// self stays valid even if the program's file is replaced in mid-run.
-const self = "/proc/self/exe"
 
 // A process is one life of a node process.
 type process struct {
@@ -40,21 +35,6 @@ type process struct {
 	last     node.Sample
 }
 
-// spawns feeds goroutines that keep their threads for good. The kernel sends a child its parent-death
-// signal when the thread that forked it ends, and that signal is what ends even a stopped child.
-var spawns = sync.OnceValue(func() chan<- func() {
-	jobs := make(chan func())
-	for range min(runtime.NumCPU(), 8) {
-		go func() {
-			runtime.LockOSThread()
-			for job := range jobs {
-				job()
-			}
-		}()
-	}
-	return jobs
-})
-
 // spawn starts a node process on this many cores; 0 leaves that to Go.
 func spawn(name scenario.Node, title string, cores int, board, log *os.File) (*process, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -67,19 +47,9 @@ func spawn(name scenario.Node, title string, cores int, board, log *os.File) (*p
 	if err != nil {
 		return nil, err
 	}
-	cmd := &exec.Cmd{
-		Path: self, Args: []string{"perch-bench", title},
-		Env:    append(os.Environ(), node.Env+"=1"),
-		Stdout: log, Stderr: log, ExtraFiles: []*os.File{theirs, board},
-		// A group of its own keeps the terminal's Ctrl-C for the coordinator.
-		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true},
-	}
-	if cores > 0 {
-		cmd.Env = append(cmd.Env, "GOMAXPROCS="+strconv.Itoa(cores))
-	}
-	started := make(chan error)
-	spawns() <- func() { started <- cmd.Start() }
-	if err := <-started; err != nil {
+	cmd := child(cores, "node", title)
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs, board}
+	if err := startChild(cmd); err != nil {
 		return nil, errors.Join(fmt.Errorf("start a process for %v: %w", name, err), conn.Close())
 	}
 	p := &process{name: name, cmd: cmd, client: rpc.NewClient(conn)}
@@ -138,7 +108,7 @@ func (p *process) restartCPU() {
 func (p *process) measure() RoleUsage {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.usage.Counters = p.last.Counters
+	p.usage.Counters, p.usage.Drops = p.last.Counters, p.last.Drops
 	p.usage.CPU = max(p.usage.CPU, p.cpu()-p.cpuSince)
 	p.usage.PeakRSS = max(p.usage.PeakRSS, p.memory("VmHWM"))
 	return p.usage

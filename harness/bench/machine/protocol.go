@@ -13,7 +13,7 @@ import (
 )
 
 // protocolVersion changes with the operations or the plan's draws.
-const protocolVersion = 3
+const protocolVersion = 4
 
 // None is an empty argument or reply.
 type None = node.None
@@ -28,12 +28,12 @@ type Greeting struct {
 
 // Setup describes a run.
 type Setup struct {
-	Scenario *scenario.Scenario
-	Layout   layout.Layout
-	Index    int               // of this machine
-	Cluster  map[string][]byte // the files of the cluster directory
-	Profile  bool
-	Batch    time.Duration // as in node.Config
+	Scenario     *scenario.Scenario
+	Layout       layout.Layout
+	Index        int               // of this machine
+	Cluster      map[string][]byte // the files of the cluster directory
+	Profile      bool
+	Batch, Round time.Duration // as in node.Config
 }
 
 // Change is one step on a fault board. Every machine of a run, and the coordinator, makes the same ones.
@@ -64,6 +64,7 @@ const Tick = 200 * time.Millisecond
 type RoleUsage struct {
 	Counters node.Counters
 	Depths   node.Depths // the greatest that were sampled
+	Drops    node.Drops
 	CPU      time.Duration
 	PeakRSS  uint64 // bytes, of the largest process, warm-up included
 }
@@ -71,6 +72,7 @@ type RoleUsage struct {
 // Usage is what a machine measured.
 type Usage struct {
 	Roles        map[scenario.Role]RoleUsage
+	Nice         int // of its least favoured node
 	CacheEntries int // in all its hosts, once warm
 	// StoreRequests has the requests of each Tick, and RouterPackets the packets, by router.
 	StoreRequests []uint64

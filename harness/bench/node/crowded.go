@@ -10,7 +10,7 @@ import (
 
 	"perch.example/perch/harness/faultnet"
 	"perch.example/perch/harness/poller"
-	"perch.example/perch/internal/loop"
+	"perch.example/perch/internal/node/loop"
 )
 
 // polledNetwork is a host's network whose socket and alarm are served by its process's poller.

@@ -53,6 +53,8 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 	if p.poller != nil {
 		h.lane = p.poller.NewLane()
 		sockets = polled(network, h.lane)
+	} else if p.lodging != nil {
+		sockets = lodgedNetwork{network, p.lodging}
 	}
 	p.add(n, h)
 	register := func() error {
@@ -65,6 +67,7 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 			Network:      sockets,
 			CacheEntries: p.plan.Fleet.CacheEntries,
 			Kinds:        map[string]host.Kind{load.KindName: h.load.Kind()},
+			Namespaces:   p.namespaces(n),
 			Observer:     h.load,
 			Logger:       logger(n, slog.LevelWarn),
 		})
@@ -113,6 +116,15 @@ func (h *hostMember) warm(ctx context.Context, w Warmup) error {
 	return h.agent.Resolve(ctx, ids)
 }
 
+func (h *hostMember) open(ctx context.Context) error {
+	if h.plan.Traffic.Transport == scenario.TCP {
+		return nil
+	}
+	return h.load.Open(ctx, h.index)
+}
+
+func (h *hostMember) start() error { return h.load.Start() }
+
 func (h *hostMember) sample() Sample {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -128,9 +140,11 @@ func (h *hostMember) refresh() {
 		return
 	}
 	s := h.agent.Stats()
-	h.last = Sample{Pending: h.load.Outstanding(), CacheEntries: s.CacheEntries, Depths: Depths{Held: s.HeldBytesPeak}, Counters: Counters{
+	h.last = Sample{Pending: h.load.Outstanding(), CacheEntries: s.CacheEntries, Drops: s.Drops, Depths: Depths{Held: s.HeldBytesPeak}, Counters: Counters{
 		ViaRouter:     s.ViaRouter,
 		DataPackets:   s.DataPackets,
+		Echoes:        s.Echoes,
+		Retries:       s.Retries,
 		ControlBytes:  s.ControlBytesIn + s.ControlBytesOut,
 		Retransmitted: s.Streams.Retransmitted,
 	}}

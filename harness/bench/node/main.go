@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"io"
 	"net"
 	"net/rpc"
@@ -10,18 +9,8 @@ import (
 	"perch.example/perch/harness/faultnet"
 )
 
-// Main runs this program as a node process and exits, if it was started as one. Otherwise it returns.
-func Main() {
-	if os.Getenv(Env) == "" {
-		return
-	}
-	if err := serve(); err != nil {
-		fmt.Fprintln(os.Stderr, "node process:", err)
-		os.Exit(2)
-	}
-}
-
-func serve() error {
+// Serve runs this program as a node process, on the descriptors that its parent gave it, until the parent ends.
+func Serve() error {
 	board, err := faultnet.OpenBoard(os.NewFile(boardFD, "board"))
 	if err != nil {
 		return err

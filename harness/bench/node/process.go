@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/cluster"
 	"perch.example/perch/harness/bench/layout"
@@ -23,7 +24,8 @@ import (
 	"perch.example/perch/harness/load"
 	"perch.example/perch/harness/poller"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/sched"
+	"perch.example/perch/internal/node/heap"
+	"perch.example/perch/internal/node/sched"
 )
 
 // hostsAtOnce bounds how many hosts of one process register or resolve together.
@@ -37,6 +39,14 @@ type member interface {
 	sample() Sample
 }
 
+// A loaded member runs tasks.
+type loaded interface {
+	// open returns once the streams that its tasks send on are open.
+	open(ctx context.Context) error
+	// start sets the tasks going, once the clock is set.
+	start() error
+}
+
 // Process is the service that a node process offers its parent, in the form that net/rpc wants.
 type Process struct {
 	board  *faultnet.Board
@@ -47,6 +57,7 @@ type Process struct {
 	plan      *scenario.Plan
 	script    *load.Script
 	poller    *poller.Poller // only on a crowded machine
+	lodging   *lodging       // nil unless config has a Round
 	cluster   *cluster.Cluster
 	addresses faultnet.Addresses
 
@@ -60,11 +71,24 @@ func newProcess(board *faultnet.Board) *Process {
 	return &Process{board: board, failed: make(chan error, 1), members: map[scenario.Node]member{}}
 }
 
-// Configure must be the first call.
-func (p *Process) Configure(c Config, _ *None) (err error) {
+// Configure must be the first call. It returns the nice value that the process has from then on.
+func (p *Process) Configure(c Config, nice *int) (err error) {
+	if c.Favoured {
+		_ = sched.Change(os.Getpid(), func(a *unix.SchedAttr) { a.Nice = Nice }) // needs CAP_SYS_NICE
+	}
+	attr, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return err
+	}
+	*nice = int(attr.Nice)
 	p.config, p.plan = c, scenario.NewPlan(c.Scenario)
 	p.script = load.NewScript(p.plan)
 	p.script.SetTasks(layout.ID)
+	if c.Round > 0 {
+		if p.lodging, err = newLodging(c.Round); err != nil {
+			return err
+		}
+	}
 	if c.Batch > 0 {
 		if p.poller, err = poller.New(); err != nil {
 			return err
@@ -84,6 +108,7 @@ func (p *Process) Start(l Launch, _ *None) error {
 	p.setClock(l.Clock)
 	if len(l.Nodes) > 0 && l.Nodes[0].Role == scenario.Host && p.config.Batch == 0 {
 		_ = sched.Prompt() // as `perch host` does
+		heap.Govern()
 	}
 	var g errgroup.Group
 	g.SetLimit(hostsAtOnce)
@@ -96,6 +121,8 @@ func (p *Process) Start(l Launch, _ *None) error {
 				err = p.startRouter(n, l.Clock == 0)
 			case scenario.Host:
 				err = p.startHost(n, l.Clock == 0)
+			case scenario.Tasks:
+				err = p.startTasks(n)
 			}
 			return blame(n, err)
 		})
@@ -111,8 +138,8 @@ func (p *Process) Warm(w Warmup, _ *None) error {
 // Open opens the streams of the hosts' tasks.
 func (p *Process) Open(_ None, _ *None) error {
 	return p.each(hostsAtOnce, func(m member) error {
-		if h, ok := m.(*hostMember); ok {
-			return h.load.Open(context.Background(), h.index)
+		if l, ok := m.(loaded); ok {
+			return l.open(context.Background())
 		}
 		return nil
 	})
@@ -135,8 +162,8 @@ func (p *Process) Begin(clock history.Time, before *Sample) error {
 	p.past = p.past.Minus(before.Counters)
 	p.mu.Unlock()
 	return p.each(1, func(m member) error {
-		if h, ok := m.(*hostMember); ok {
-			return h.load.Start()
+		if l, ok := m.(loaded); ok {
+			return l.start()
 		}
 		return nil
 	})
@@ -164,6 +191,7 @@ func (p *Process) sample() Sample {
 		s := m.sample()
 		total.Counters = total.Counters.Plus(s.Counters)
 		total.Depths = total.Depths.Max(s.Depths)
+		total.Drops = total.Drops.Plus(s.Drops)
 		total.Unsubscribed += s.Unsubscribed
 		total.Pending += s.Pending
 		total.CacheEntries += s.CacheEntries

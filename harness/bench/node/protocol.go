@@ -1,4 +1,4 @@
-// Package node is one process of a run: a replica, a router, or some hosts. It runs the product's own
+// Package node is one process of a run: a replica, a router, some hosts, or one host's tasks on TCP. It runs the product's own
 // runtimes behind the fault network, and does nothing else unless its parent calls.
 package node
 
@@ -12,10 +12,11 @@ import (
 	"perch.example/perch/harness/scenario"
 )
 
-// A program becomes a node process if Env is set. It inherits two descriptors.
-const (
-	Env = "PERCH_BENCH_NODE"
+// Nice is the priority that the package's units give to nodes.
+const Nice = -20
 
+// A node process inherits two descriptors.
+const (
 	controlFD = 3 // a socket on which the parent calls Process's methods
 	boardFD   = 4 // the fault board
 )
@@ -30,6 +31,10 @@ type Config struct {
 	Dirs     Dirs
 	// Batch, unless zero, is the least time between a host process's looks at its sockets and timers.
 	Batch time.Duration
+	// Round, unless zero, is the longest that a host lets packets wait for company while the machine is short of cores.
+	Round time.Duration
+	// Favoured asks for the package's priority. On a crowded machine that would only starve the coordinator.
+	Favoured bool
 }
 
 // Dirs says where a run keeps its files on one machine.
@@ -46,6 +51,12 @@ func (d Dirs) Data(n scenario.Node) string { return filepath.Join(d.Disk, "data"
 
 // Runtime returns the directory that a node loses at a reboot.
 func (d Dirs) Runtime(n scenario.Node) string { return filepath.Join(d.Memory, "run", layout.Name(n)) }
+
+// Namespaces returns a host's directory for namespaces. No two share one, so each counts as a machine.
+func (d Dirs) Namespaces(host int) string { return d.Runtime(layout.Host(host)) }
+
+// Mover returns the socket of a host's mover.
+func (d Dirs) Mover(host int) string { return filepath.Join(d.Namespaces(host), "mover") }
 
 // Journals returns the directory of all nodes' journals.
 func (d Dirs) Journals() string { return filepath.Join(d.Memory, "journals") }
@@ -74,6 +85,8 @@ type Counters struct {
 	Packets       uint64 // that routers received
 	ViaRouter     uint64 // that routers forwarded, or hosts sent to them
 	DataPackets   uint64 // hosts, as are the rest
+	Echoes        uint64
+	Retries       uint64
 	ControlBytes  uint64
 	Retransmitted uint64
 }
@@ -93,6 +106,8 @@ func (c Counters) combine(d Counters, sign uint64) Counters {
 		c.Packets + sign*d.Packets,
 		c.ViaRouter + sign*d.ViaRouter,
 		c.DataPackets + sign*d.DataPackets,
+		c.Echoes + sign*d.Echoes,
+		c.Retries + sign*d.Retries,
 		c.ControlBytes + sign*d.ControlBytes,
 		c.Retransmitted + sign*d.Retransmitted,
 	}
@@ -112,10 +127,27 @@ func (d Depths) Max(e Depths) Depths {
 	return Depths{max(d.SocketBytes, e.SocketBytes), max(d.Goroutines, e.Goroutines), max(d.Held, e.Held), max(d.Restart, e.Restart)}
 }
 
+// Drops counts the packets that living hosts have discarded since they started, by reason.
+type Drops map[string]uint64
+
+// Plus returns d+e, without the reasons that are at zero.
+func (d Drops) Plus(e Drops) Drops {
+	sum := Drops{}
+	for _, part := range []Drops{d, e} {
+		for reason, n := range part {
+			if n > 0 {
+				sum[reason] += n
+			}
+		}
+	}
+	return sum
+}
+
 // Sample is a process's state at one moment.
 type Sample struct {
 	Counters     Counters
 	Depths       Depths
+	Drops        Drops
 	Pending      int // messages that wait for an echo
 	CacheEntries int
 	Unsubscribed int // hosts

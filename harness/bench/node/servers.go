@@ -9,10 +9,10 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/harness/history"
 	"perch.example/perch/harness/scenario"
-	"perch.example/perch/internal/heap"
+	"perch.example/perch/internal/base/vfs"
+	"perch.example/perch/internal/node/heap"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
-	"perch.example/perch/internal/vfs"
 )
 
 type replicaMember struct {

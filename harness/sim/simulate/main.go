@@ -1,7 +1,3 @@
-// Simulate plays seeds of the deterministic simulation, and exits 1 if any breaks a rule.
-//
-//	go run ./harness/sim/simulate -count 10000
-//	go run ./harness/sim/simulate -seed 42 -trace
 package main
 
 import (
@@ -15,7 +11,7 @@ import (
 	"time"
 
 	"perch.example/perch/harness/sim"
-	"perch.example/perch/internal/feed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -23,8 +19,10 @@ func main() {
 	var (
 		first    = flag.Uint64("seed", 1, "the first seed")
 		count    = flag.Int("count", 1, "how many seeds to play")
+		biased   = flag.Bool("biased", false, "count from the first seed that is biased toward stalls")
 		trace    = flag.Bool("trace", false, "print what happens in one seed")
 		parallel = flag.Int("parallel", runtime.GOMAXPROCS(0), "how many seeds to play at once")
+		slow     = flag.Duration("slow", 2*time.Second, "name the seeds in which a stream waits longer than this")
 		stopAt   = flag.Int("failures", 10, "stop after this many failures")
 	)
 	flag.Parse()
@@ -32,11 +30,14 @@ func main() {
 		fmt.Fprintln(os.Stderr, "simulate takes only flags; counts start at 1, and -trace is for one seed")
 		os.Exit(2)
 	}
+	if *biased {
+		*first += sim.FirstBiased
+	}
 	// The live heap is a few megabytes, so the default would collect all the time.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(int64(128+32*(*parallel)) << 20)
 
-	t := tally{began: time.Now()}
+	t := tally{began: time.Now(), slow: *slow}
 	if *trace {
 		out := bufio.NewWriter(os.Stdout)
 		result := sim.Run(*first, out)
@@ -57,7 +58,9 @@ func main() {
 type tally struct {
 	sim.Stats
 	began         time.Time
+	slow          time.Duration
 	seeds, failed int
+	waits         [4]int // seeds, by their longest wait in half seconds
 	slowest       uint64 // the seed with the longest wait
 }
 
@@ -66,9 +69,13 @@ func (t *tally) add(r sim.Result) {
 		t.slowest = r.Seed
 	}
 	t.Add(r.Stats)
-	if t.seeds++; r.Violation != nil {
+	t.waits[min(int(r.Stats.LongestWait/(500*time.Millisecond)), len(t.waits)-1)]++
+	t.seeds++
+	if r.Violation != nil {
 		t.failed++
 		fmt.Printf("seed %d: %v\n    %s\n", r.Seed, r.Violation, r.Replay())
+	} else if r.Stats.LongestWait > t.slow {
+		fmt.Printf("seed %d: a stream waited %v\n", r.Seed, r.Stats.LongestWait)
 	}
 }
 
@@ -82,4 +89,5 @@ func (t *tally) write(w io.Writer) {
 		t.Outcomes[state.Refused], t.Outcomes[state.Unknown], t.Fenced, t.Recoveries, t.BadDisks)
 	fmt.Fprintf(w, "streams: %d messages echoed; longest unexcused wait %v (seed %d)\n",
 		t.Echoes, t.LongestWait.Round(time.Millisecond), t.slowest)
+	fmt.Fprintf(w, "seeds with a wait of 0.5 s or more: %d; 1 s: %d; 1.5 s: %d\n", t.waits[1]+t.waits[2]+t.waits[3], t.waits[2]+t.waits[3], t.waits[3])
 }

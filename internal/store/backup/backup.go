@@ -14,7 +14,7 @@ import (
 	"math"
 	"time"
 
-	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/store/state"
 )
 

@@ -3,25 +3,17 @@ package driver
 import (
 	"time"
 
-	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 )
 
-const (
-	// maxUnannounced of callers' moves may have begun that routers have yet to tell their hosts of. It is a
-	// window and not a rate, so moves slow down by as much as bulletins do, whatever the reason.
-	maxUnannounced = 512
-	// admitPatience is how long a move waits to begin before it is refused as overloaded.
-	admitPatience = 2 * time.Second
-)
+// admitPatience is how long a move waits to begin before it is refused as overloaded.
+const admitPatience = 2 * time.Second
 
-// admission keeps single moves from beginning faster than hosts can be told of them. Drains pace themselves.
+// admission holds single moves until the window has room for them, and a router serves.
 type admission struct {
-	held        []heldMove      // oldest first
-	beginning   int             // on their way through the log
-	unannounced []addr.Revision // in order
-	recheck     timer.Timer
+	held    []heldMove // oldest first
+	recheck timer.Timer
 }
 
 type heldMove struct {
@@ -40,12 +32,10 @@ func (l *leader) admit(now time.Time) {
 	if len(l.held) == 0 {
 		return
 	}
-	for announced := l.announced(now); len(l.unannounced) > 0 && l.unannounced[0] <= announced; {
-		l.unannounced = l.unannounced[1:]
-	}
+	routed := l.mayMove(now)
 	for len(l.held) > 0 {
 		h := l.held[0]
-		room := l.beginning+len(l.unannounced) < maxUnannounced
+		room := routed && l.admits(now, single)
 		if !room && h.place != nil && now.Before(h.giveUp) {
 			l.wakeAt(&l.recheck, now.Add(routerPoll))
 			return
@@ -57,19 +47,19 @@ func (l *leader) admit(now time.Time) {
 		case known: // another copy of the request went ahead
 			l.answer(now, h.call, o)
 		case room:
-			l.begin(h.call)
+			l.begin(now, h.call)
+		case !routed:
+			l.finish(now, h.call, state.Refusal(state.Overloaded, "no router serves, so a move would stall the task's connections"), nil)
 		default:
-			l.finish(now, h.call, state.Refusal(state.Overloaded, "moves are being asked for faster than routers can announce them"), nil)
+			l.finish(now, h.call, state.Refusal(state.Overloaded, "moves are being asked for faster than hosts and routers keep up with"), nil)
 		}
 	}
 }
 
-func (l *leader) begin(c *call) {
-	l.beginning++
+func (l *leader) begin(now time.Time, c *call) {
+	logged := l.depart(now, single)
 	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) {
-		if l.beginning--; err == nil && o.Status == state.Open && o.Move != 0 {
-			l.unannounced = append(l.unannounced, o.Move)
-		}
+		logged(now, o, err)
 		l.applied(now, c, o, err)
 	}})
 }

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 )
 
 const (
@@ -20,6 +20,7 @@ const (
 // the store may lose its majority the moment a caller is answered and nothing is hidden.
 type announcer struct {
 	forRouters []*announcement // in the order in which their hosts confirmed them
+	unrouted   []unroutedCall  // oldest first
 	fresh      bool            // forRouters has grown since release ran
 	poll       timer.Timer
 }
@@ -30,12 +31,16 @@ type announcement struct {
 	timer    timer.Timer
 	giveUp   time.Time // on the routers; zero while it waits for hosts
 	done     func(now time.Time)
+	answer   bool // a caller waits for it
 }
 
 // announce calls done, from a later Tick, once the hosts have the orders given to them so far and
 // the routers have the revision.
 func (l *leader) announce(now time.Time, revision addr.Revision, hosts []state.HostID, done func(now time.Time)) {
-	a := &announcement{revision: revision, done: done}
+	l.await(now, &announcement{revision: revision, done: done, answer: true}, hosts...)
+}
+
+func (l *leader) await(now time.Time, a *announcement, hosts ...state.HostID) {
 	for _, id := range hosts {
 		h := l.m.Host(id)
 		if h == nil || h.Off || h.Acked == h.LastOrder() {
@@ -51,7 +56,7 @@ func (l *leader) announce(now time.Time, revision addr.Revision, hosts []state.H
 		return
 	}
 	a.timer.Fire = func(now time.Time) {
-		l.stats.Unconfirmed++
+		l.unconfirmed(a)
 		l.toRouters(now, a)
 	}
 	l.timers.Set(&a.timer, now.Add(hostPatience))
@@ -80,7 +85,47 @@ func (l *leader) toRouters(now time.Time, a *announcement) {
 	l.forRouters, l.fresh = append(l.forRouters, a), true
 }
 
+// An unroutedCall has changed names, and no router in reach has the change yet.
+type unroutedCall struct {
+	*call
+	outcome state.Outcome
+	giveUp  time.Time
+}
+
+var noRouterKnows = state.Outcome{Status: state.Unknown, Detail: "no router has the change, so DNS may not show it; ask again with the same request id"}
+
+// finishAnnounced answers a call, but confirms a change of names only once it is routable, as the gate does a move.
+// DNS answers without the store, so it would otherwise give the previous holder for as long as the store is away.
+func (l *leader) finishAnnounced(now time.Time, c *call, o state.Outcome) {
+	if o.Revision <= l.routable(now) || !l.m.ChangedNames(c.cmd, o) {
+		l.finish(now, c, o, nil)
+		return
+	}
+	l.unrouted = append(l.unrouted, unroutedCall{c, o, now.Add(routerPatience)})
+	l.wakeAt(&l.poll, now.Add(routerPoll))
+}
+
+func (l *leader) releaseUnrouted(now time.Time) {
+	if len(l.unrouted) == 0 {
+		return
+	}
+	routable := l.routable(now)
+	for len(l.unrouted) > 0 {
+		u := l.unrouted[0]
+		if u.outcome.Revision > routable {
+			if now.Before(u.giveUp) {
+				l.wakeAt(&l.poll, now.Add(routerPoll))
+				return
+			}
+			u.outcome = noRouterKnows
+		}
+		l.unrouted[0], l.unrouted = unroutedCall{}, l.unrouted[1:]
+		l.finish(now, u.call, u.outcome, nil)
+	}
+}
+
 func (l *leader) release(now time.Time) {
+	l.releaseUnrouted(now)
 	if len(l.forRouters) == 0 {
 		return
 	}
@@ -92,10 +137,16 @@ func (l *leader) release(now time.Time) {
 				l.wakeAt(&l.poll, now.Add(routerPoll))
 				break
 			}
-			l.stats.Unconfirmed++
+			l.unconfirmed(a)
 		}
 		l.forRouters[0], l.forRouters = nil, l.forRouters[1:]
 		a.done(now)
 	}
 	l.fresh = false
+}
+
+func (l *leader) unconfirmed(a *announcement) {
+	if a.answer {
+		l.stats.Unconfirmed++
+	}
 }

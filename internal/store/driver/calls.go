@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -43,8 +43,11 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
 	case known:
 		l.answer(now, c, o)
+	case d.m.MayHaveForgotten(cmd):
+		l.finish(now, c, state.TooLate, nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
+	case !l.vet(now, c):
 	case cmd.BeginsMove():
 		l.hold(now, c)
 	default:
@@ -56,6 +59,7 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 func (l *leader) applied(now time.Time, c *call, o state.Outcome, err error) {
 	switch {
 	case err == nil:
+		l.logDestruction(now, c.cmd, o)
 		if o.Status == state.Open {
 			o, _ = l.m.Recall(c.cmd) // it may have closed since
 		}
@@ -90,7 +94,7 @@ func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
 		for _, p := range o.Placements {
 			hosts = append(hosts, p.Host)
 		}
-		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finish(now, c, o, nil) })
+		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finishAnnounced(now, c, o) })
 	default:
 		l.finish(now, c, o, nil)
 	}

@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -18,24 +18,37 @@ const (
 	// back. One that an operator has given up is asked lastTries times, which takes 3 s.
 	strayTries = 6
 	lastTries  = 9
-	maxAccount = 64 << 20
+	// A router must name a rival for so long, which the last words of a store that was just stopped do not.
+	rivalFor   = time.Second
+	haltFor    = time.Second
+	maxAccount = 64<<20 + 2*state.MaxNameBytes
 	pieceBytes = 4 << 20
 )
 
 // A counter takes a census: it asks every router and host what the store has forgotten, and commits what
-// they say. A new leader takes it afresh, and is given the same accounts.
+// they say. Hosts stop obeying any other store as they answer, so they are only greeted until the routers have said
+// that none is serving. Silence does not show that a store is gone: this one must have its addresses, or an operator's word.
+//
+// A new leader takes it afresh, and is given the same accounts.
 type counter struct {
 	*leader
-	base     uint64
-	nodes    map[addr.Locator]*node
-	all      []*node // in the order met
-	turns    []*node
-	turn     timer.Timer
-	poll     timer.Timer
-	latest   *census.Router // of the router that got furthest, unless the store got further
-	accepted bool           // an operator has given up those that stay silent
-	busy     bool           // a command is with the log, or the findings are being staged
-	progress Progress
+	base         uint64
+	nodes        map[addr.Locator]*node
+	all          []*node // in the order met
+	turns        []*node
+	turn         timer.Timer
+	poll         timer.Timer
+	latest       *census.Router // of the router that got furthest, unless the store got further
+	accepted     bool           // an operator has given up those that stay silent
+	otherHistory bool           // an operator has accepted that the backup is of one
+	takeOver     bool           // an operator has said that the fleet's store is stopped for good
+	served       bool           // it last halted because a router still heard that store
+	source       addr.Locator   // the router that gave latest
+	hearsay      *hearsay
+	halted       time.Time
+	vacant       bool // the routers have answered
+	busy         bool // a command is with the log, or the findings are being staged
+	progress     Progress
 }
 
 type node struct {
@@ -47,10 +60,29 @@ type node struct {
 	queued  bool
 	timer   timer.Timer
 
+	incarnation uint64    // as a host gave it when greeted
+	rivalSince  time.Time // when a router first named one
+	pages                 // once done, kept only for a host
+	done        bool
+	highest     census.Highest
+}
+
+// pages is an account that is being read.
+type pages struct {
 	sum     uint32
-	account []byte // so far; once done, kept only for a host
-	done    bool
-	highest census.Highest
+	account []byte
+}
+
+// add reports whether a page was the next one, and whether it was the last.
+func (p *pages) add(m *wire.Holdings) (next, last bool) {
+	if m.Sum != p.sum {
+		*p = pages{sum: m.Sum}
+	}
+	if int(m.Offset) != len(p.account) || len(m.Chunk) == 0 || m.Total > maxAccount {
+		return false, false
+	}
+	p.account = append(p.account, m.Chunk...)
+	return true, len(p.account) >= int(m.Total)
 }
 
 // Progress is how far the store is with finding out what it has lost.
@@ -61,15 +93,27 @@ type Progress struct {
 	Silent []addr.Locator
 	// Blind says that no router can tell which hosts the lost history added.
 	Blind bool
+	// Rival is a replica of the store that had the fleet when the census halted.
+	Rival addr.Locator
+	// Foreign says that it halted because the fleet has another history.
+	Foreign bool
 }
 
 // Progress returns how far the census is. Only a leader knows more than History.
 func (d *Driver) Progress() Progress {
-	var p Progress
-	if l := d.leader; l != nil && l.counter != nil {
-		p = l.counter.progress
+	l := d.leader
+	if !d.m.Rewound() {
+		var p Progress
+		for _, h := range d.m.Uncounted() {
+			p.Silent = append(p.Silent, h.Locator)
+		}
+		return p
 	}
-	p.History = d.m.History()
+	if l == nil || l.counter == nil || d.m.History() == state.Doubted && !l.counter.busy {
+		return Progress{History: d.m.History(), Rival: d.m.Rival(), Foreign: d.m.Foreign()}
+	}
+	p := l.counter.progress
+	p.History = state.Rewound // or about to be
 	return p
 }
 
@@ -83,11 +127,33 @@ func (d *Driver) Reconcile(now time.Time, ask []addr.Locator, giveUp bool) error
 		for _, l := range ask {
 			c.meet(now, l).needed = true
 		}
-		if c.accepted = c.accepted || giveUp; d.m.CensusBase() == 0 {
+		c.accepted = c.accepted || giveUp
+		// Callers repeat this until the end, and must hear of a rival rather than try again at once.
+		if d.m.CensusBase() == 0 && !now.Before(c.halted.Add(haltFor)) {
 			c.raise(now, 0)
 		}
+	} else if giveUp {
+		d.leader.giveUpStragglers()
 	}
 	return nil
+}
+
+// TakeOver is an operator's word, or the lack of it, that the store which the fleet obeys is stopped for good. It
+// comes before each Reconcile, and does not outlast the attempt that it is given for.
+func (d *Driver) TakeOver(said bool) {
+	if l := d.leader; l != nil && l.counter != nil {
+		c := l.counter
+		if c.takeOver = said || c.takeOver && d.m.CensusBase() != 0; said && !c.served {
+			c.halted = time.Time{}
+		}
+	}
+}
+
+// AcceptOtherHistory is an operator's word that a census may go on although the fleet comes from another init.
+func (d *Driver) AcceptOtherHistory() {
+	if l := d.leader; l != nil && l.counter != nil {
+		l.counter.otherHistory, l.counter.halted = true, time.Time{}
+	}
 }
 
 // Restarted notes that a host is registering. It holds the socket and has no tasks, so a census need not
@@ -146,15 +212,23 @@ func (c *counter) askInTurn(now time.Time) {
 	batch := c.turns[:min(len(c.turns), paceDatagrams)]
 	c.turns, c.refill = c.turns[len(batch):], now.Add(paceInterval)
 	for _, n := range batch {
-		if n.queued = false; !n.done {
-			c.sender.Send(n.locator, &wire.Census{Base: c.base, Offset: uint32(len(n.account))})
-			c.timers.Set(&n.timer, now.Add(c.jitter(min(firstRetry<<min(n.tries, 8), idleRetry))))
-			n.tries++
+		if n.queued = false; !n.done && c.base != 0 {
+			c.ask(now, n)
 		}
 	}
 	if len(c.turns) > 0 {
 		c.timers.Set(&c.turn, c.refill)
 	}
+}
+
+func (c *counter) ask(now time.Time, n *node) {
+	ask := &wire.Census{Base: c.base, Offset: uint32(len(n.account))}
+	if c.vacant {
+		ask.Incarnation = n.incarnation
+	}
+	c.sender.Send(n.locator, ask)
+	c.timers.Set(&n.timer, now.Add(c.jitter(min(firstRetry<<min(n.tries, 8), idleRetry))))
+	n.tries++
 }
 
 // raise begins the census under a base that is at least as high as some node demands.
@@ -169,29 +243,83 @@ func (c *counter) raise(now time.Time, least uint64) {
 	}
 }
 
+// incumbent returns a replica of the store that a node obeys, unless this store has so many of those addresses
+// that the rest make no majority.
+func (c *counter) incumbent(obeyed []addr.Locator) addr.Locator {
+	members := c.log.Members()
+	others := slices.DeleteFunc(slices.Clone(obeyed), func(at addr.Locator) bool { return slices.Contains(members, at) })
+	if c.takeOver || len(others) <= len(obeyed)/2 {
+		return 0
+	}
+	return others[0]
+}
+
+func (c *counter) halt(now time.Time, rival addr.Locator) {
+	if c.busy {
+		return // the node says so again when it is next asked
+	}
+	if rival != 0 {
+		c.logger.Error("the fleet has another store, so this one leaves it alone and takes no requests", "its_replica", rival)
+	} else {
+		c.logger.Error("the backup is of another history than the fleet's, so the store leaves the fleet alone and takes no requests")
+	}
+	op := &state.Halt{Base: c.base, Rival: rival}
+	c.busy, c.base, c.vacant, c.accepted, c.halted = true, 0, false, false, now
+	c.propose(op, func(time.Time, state.Outcome, error) { c.busy = false })
+}
+
 func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
-	n := c.nodes[from]
+	n, incumbent := c.nodes[from], c.incumbent(m.Replicas)
 	switch {
-	case n == nil || n.done || c.base == 0 || m.Base < c.base || m.Total > maxAccount:
+	case c.hearsay != nil && from == c.source && m.Base == c.base:
+		c.receiveHearsay(m)
+		return
+	case n == nil || n.done || c.base == 0 || m.Base < c.base:
 		return
 	case m.Base > c.base:
 		n.needed, n.tries = true, 0
 		c.raise(now, m.Base)
 		return
-	case m.Sum != n.sum:
-		n.sum, n.account = m.Sum, nil
-	}
-	if n.needed, n.tries = true, 0; int(m.Offset) != len(n.account) || len(m.Chunk) == 0 {
+	case m.Rival != 0:
+		if n.needed, n.tries = true, 0; n.rivalSince.IsZero() {
+			n.rivalSince = now
+		}
+		if now.Sub(n.rivalSince) >= rivalFor {
+			c.served = true
+			c.halt(now, m.Rival)
+		}
+		return
+	case incumbent != 0:
+		n.needed, n.tries, c.served = true, 0, false
+		c.halt(now, incumbent)
+		return
+	case m.Incarnation != 0:
+		news := m.Incarnation != n.incarnation
+		if n.incarnation, n.needed, n.tries = m.Incarnation, true, 0; !c.vacant {
+			c.timers.Stop(&n.timer)
+		} else if news {
+			c.enqueue(now, n)
+		}
 		return
 	}
-	if n.account = append(n.account, m.Chunk...); len(n.account) < int(m.Total) {
-		c.enqueue(now, n)
+	n.needed, n.tries = true, 0
+	if next, last := n.add(m); !last {
+		if next && n.router { // routers are few, and with names their accounts have thousands of pages
+			c.ask(now, n)
+		} else if next {
+			c.enqueue(now, n)
+		}
 		return
 	}
 	host, router, err := census.Parse(n.account)
 	if err != nil {
 		n.account = nil
 		c.logger.Error("a node's account cannot be read", "node", from, "error", err)
+		return
+	}
+	if own := c.m.Founded(); router != nil && own != 0 && router.Founded != 0 && router.Founded != own && !c.otherHistory {
+		n.account = nil
+		c.halt(now, 0)
 		return
 	}
 	n.done, n.router = true, router != nil
@@ -202,7 +330,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	}
 	n.highest, n.account = router.Highest, nil
 	if router.Revision >= c.m.Feed().Revision() && (c.latest == nil || router.Revision > c.latest.Revision) {
-		c.latest = router
+		c.latest, c.source = router, from
 	}
 	c.meetRouters(now, router.Routers)
 	for _, at := range router.Hosts {
@@ -220,9 +348,9 @@ func (c *counter) review(now time.Time) {
 		c.raise(now, 0)
 		return
 	case base != c.base:
-		c.base, c.latest = base, nil
+		c.base, c.latest, c.vacant, c.hearsay = base, nil, false, nil
 		for _, n := range c.all {
-			n.done, n.account, n.tries = false, nil, 0
+			n.done, n.account, n.tries, n.rivalSince = false, nil, 0, time.Time{}
 			c.enqueue(now, n)
 		}
 	}
@@ -233,7 +361,7 @@ func (c *counter) review(now time.Time) {
 	if c.latest != nil {
 		hosts, routers = c.latest.Hosts, c.latest.Routers
 	}
-	p, asking := Progress{}, false
+	p, asking, askingRouters, mayAnswer := Progress{}, false, false, false
 	var silentHosts []addr.Locator
 	for _, n := range c.all {
 		_, isHost := slices.BinarySearch(hosts, n.locator)
@@ -242,28 +370,48 @@ func (c *counter) review(now time.Time) {
 		case n.done:
 			p.Answered++
 		case !n.gone && (n.needed || isHost || slices.Contains(routers, n.locator)):
-			p.Silent, asking = append(p.Silent, n.locator), asking || !c.accepted || n.tries < lastTries
+			waits := !c.accepted || n.tries < lastTries
+			asking, askingRouters = asking || waits, askingRouters || waits && n.router && !isHost && n.incarnation == 0
+			mayAnswer = mayAnswer || n.tries < lastTries
+			if n.incarnation != 0 && !c.vacant {
+				continue // it is there, and has yet to be asked
+			}
+			p.Silent = append(p.Silent, n.locator)
 			if isHost || !n.router {
 				silentHosts = append(silentHosts, n.locator)
 			}
 		default:
-			asking = asking || n.tries < strayTries
+			asking, mayAnswer = asking || n.tries < strayTries, mayAnswer || n.tries < strayTries
 		}
 	}
-	if c.progress = p; !asking && (!p.Blind || c.accepted) {
-		c.conclude(silentHosts)
+	if !c.vacant && !askingRouters {
+		c.vacant = true
+		for _, n := range c.all {
+			if n.incarnation != 0 {
+				c.enqueue(now, n)
+			}
+		}
+	}
+	slices.Sort(silentHosts)
+	switch c.progress = p; {
+	case !asking && (!p.Blind || c.accepted):
+		c.conclude(census.Findings{Silent: silentHosts})
+	case c.vacant && !mayAnswer && !c.accepted:
+		if uncounted := c.vouchedFor(silentHosts); uncounted != nil {
+			c.conclude(census.Findings{Uncounted: uncounted})
+		}
 	}
 }
 
-func (c *counter) conclude(silent []addr.Locator) {
-	slices.Sort(silent)
-	f, hosts := census.Findings{Router: c.latest, Silent: silent}, make(map[addr.Locator][]byte)
+func (c *counter) conclude(f census.Findings) {
+	hosts := make(map[addr.Locator][]byte)
+	f.Router = c.latest
 	for _, n := range c.all {
 		if f.Merge(n.highest); n.done && n.account != nil {
 			hosts[n.locator] = n.account
 		}
 	}
-	c.logger.Info("the census is over", "hosts", len(hosts), "given_up", len(silent))
+	c.logger.Info("the census is over", "hosts", len(hosts), "given_up", len(f.Silent), "awaited", len(f.Uncounted))
 	c.busy = true
 	c.stage(f.AppendWith(nil, hosts), 0)
 }

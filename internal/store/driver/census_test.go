@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -18,12 +19,16 @@ type censusRig struct {
 	*rig
 	accounts map[addr.Locator][]byte
 	least    map[addr.Locator]uint64 // the base that a node demands
+	routed   *feed.State             // what the router has on silent hosts
+	rival    addr.Locator            // the leader that the router hears
+	obeyed   []addr.Locator          // the replicas that every node names
 }
 
 const tasksEach = 300 // several pages
 
 func newCensusRig(t *testing.T, hosts int) *censusRig {
-	r := &censusRig{newRig(t, hosts, 10), make(map[addr.Locator][]byte), make(map[addr.Locator]uint64)}
+	r := &censusRig{rig: newRig(t, hosts, 10), accounts: make(map[addr.Locator][]byte), least: make(map[addr.Locator]uint64)}
+	r.routed = feed.NewState()
 	r.do(&state.SetRouter{Locator: someRouter})
 	r.accounts[someRouter] = census.RouterOf(r.m.Feed()).Append(nil)
 	for i, h := range r.hosts {
@@ -38,11 +43,23 @@ func newCensusRig(t *testing.T, hosts int) *censusRig {
 			return
 		}
 		answer := &wire.Holdings{Base: r.least[to]}
-		if m.Base >= r.least[to] {
+		switch h := r.at[to]; {
+		case m.Base < r.least[to]:
+		case h != nil && m.Incarnation != h.incarnation:
+			answer = &wire.Holdings{Base: m.Base, Incarnation: h.incarnation}
+		case len(m.About) > 0:
+			answer = census.NewSheet(m.Base, census.Hearsay(r.routed, m.About).Append(nil)).Page(m.Offset)
+		case to == someRouter && r.rival != 0:
+			answer = &wire.Holdings{Base: m.Base, Rival: r.rival}
+		default:
 			answer = census.NewSheet(m.Base, r.accounts[to]).Page(m.Offset)
-			if h := r.at[to]; h != nil {
+			if h != nil {
 				h.applied = m.Base
 			}
+		}
+		answer.Replicas = r.obeyed
+		if answer.Rival != 0 {
+			answer.Replicas = nil
 		}
 		r.after(2*latency, func() { r.Receive(r.now, to, answer) })
 	}
@@ -134,4 +151,138 @@ func TestACensusOfAWholeFleet(t *testing.T) {
 	r := newCensusRig(t, 3000) // so that the findings take several pieces
 	r.m.Rewind()
 	r.expectWhole(3000)
+}
+
+func TestACensusLeavesAFleetThatIsServedAlone(t *testing.T) {
+	r := newCensusRig(t, 3)
+	r.rival = 77
+	r.m.Rewind()
+	r.run(2 * time.Second)
+	r.rival = 0 // the other store has an outage
+	r.elect()
+	if p := r.expectWaiting(); p.Rival != 77 || slices.ContainsFunc(r.hosts, func(h *fakeHost) bool { return h.applied > 1<<30 }) {
+		t.Fatalf("a host was counted, or the progress is %+v", p)
+	}
+	r.reconcile(false)
+	r.expectWhole(3)
+}
+
+func TestOnlyItsAddressesOrAnOperatorsWordGiveAStoreTheFleet(t *testing.T) {
+	for _, withRouter := range []bool{true, false} {
+		r := newCensusRig(t, 3)
+		if !withRouter {
+			r.do(&state.SetRouter{Locator: someRouter, Remove: true})
+		}
+		r.members, r.obeyed = []addr.Locator{1, 4, 5}, []addr.Locator{1, 2, 3}
+		r.m.Rewind()
+		r.run(time.Minute)
+		r.reconcile(true)
+		if p := r.expectWaiting(); p.Rival != 2 || slices.ContainsFunc(r.hosts, func(h *fakeHost) bool { return h.applied > 1<<30 }) {
+			t.Fatalf("a host was counted, or the progress is %+v", p)
+		}
+		r.TakeOver(true)
+		r.reconcile(false)
+		r.expectWhole(3)
+	}
+	r := newCensusRig(t, 3)
+	r.members, r.obeyed = []addr.Locator{1, 2, 4}, []addr.Locator{1, 2, 3}
+	r.m.Rewind()
+	r.expectWhole(3)
+}
+
+func TestAWordThatFoundTheStoreServingIsNotKeptForItsOutage(t *testing.T) {
+	r := newCensusRig(t, 3)
+	r.members, r.obeyed, r.rival = []addr.Locator{4}, []addr.Locator{1}, 1
+	r.m.Rewind()
+	r.run(time.Second)
+	r.TakeOver(true)
+	r.reconcile(false)
+	r.expectWaiting()
+	r.rival = 0
+	r.TakeOver(false)
+	r.reconcile(false)
+	r.expectWaiting()
+}
+
+func TestNoHostIsCountedWhileARouterIsSilent(t *testing.T) {
+	r := newCensusRig(t, 3)
+	delete(r.accounts, someRouter)
+	r.m.Rewind()
+	if p := r.expectWaiting(); !slices.Equal(p.Silent, []addr.Locator{someRouter}) || p.Answered > 0 {
+		t.Fatalf("the progress is %+v", p)
+	}
+	r.reconcile(true)
+	r.expectWhole(3)
+}
+
+func TestTheLastWordsOfAStoppedStoreHaltNoCensus(t *testing.T) {
+	r := newCensusRig(t, 3)
+	r.rival = 77
+	r.m.Rewind()
+	r.run(400 * ms)
+	r.rival = 0
+	r.expectWhole(3)
+}
+
+// silentAfterACensus ends a census without the first of two hosts, which has three tasks by
+// the router's word, and returns the account that it has yet to give.
+func silentAfterACensus(t *testing.T) (r *censusRig, late *state.Host, account census.Host) {
+	r = newCensusRig(t, 2)
+	silent, other := r.hosts[0], r.hosts[1]
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 3, Host: silent.name}}})
+	r.routed = r.m.Feed().Clone()
+	r.accounts[someRouter] = census.RouterOf(r.routed).Append(nil)
+	highest := census.RouterOf(r.routed).Highest
+	r.accounts[other.locator] = (&census.Host{Highest: highest, Name: other.name, Kinds: []string{kind}, Incarnation: other.incarnation}).Append(nil)
+	delete(r.accounts, silent.locator)
+	r.m.Rewind()
+	r.until(time.Minute, func() bool { return !r.m.Rewound() })
+	r.elect()
+	r.run(time.Minute)
+	late = r.m.HostAt(silent.locator)
+	if p := r.Progress(); late == nil || late.Tasks() != 3 || silent.fenced || !slices.Equal(p.Silent, []addr.Locator{silent.locator}) {
+		t.Fatalf("the silent host is %+v, and the progress %+v", late, p)
+	}
+	return r, late, census.Host{Highest: highest, Name: silent.name, Kinds: []string{kind}, Incarnation: silent.incarnation}
+}
+
+func TestASilentHostHoldsUpOnlyItsOwnTasks(t *testing.T) {
+	r, late, account := silentAfterACensus(t)
+	ids := r.m.TasksOn(late)
+	for _, op := range []state.Op{&state.Delete{Tasks: []state.Ref{{ID: ids[0]}}}, &state.StartDrain{Selection: state.Selection{Hosts: []string{late.Name}}}} {
+		r.await(r.ask(op), state.Refused)
+	}
+	for _, id := range ids[1:] { // the first has ended meanwhile
+		account.Copies = append(account.Copies, census.Copy{ID: id, Version: 1, Epoch: 1, Kind: kind, Stage: census.Running})
+	}
+	r.accounts[late.Locator], r.least[late.Locator] = account.Append(nil), 1<<58
+	r.until(time.Minute, func() bool { return late.Acked > 1<<58 && late.Uncounted == 0 && late.LastOrder() == late.Acked })
+	if !slices.Equal(r.m.TasksOn(late), ids[1:]) || r.m.Counts().LostTasks != 1 || late.Unreachable || len(r.Progress().Silent) > 0 {
+		t.Errorf("the host is %+v, among %+v", late, r.m.Counts())
+	}
+}
+
+func TestAHostThatWasNeverCountedCanBeGivenUp(t *testing.T) {
+	r, late, _ := silentAfterACensus(t)
+	r.reconcile(true)
+	r.until(time.Minute, func() bool { return r.hosts[0].fenced })
+	if !late.Off || r.m.Counts().LostTasks != 3 || len(r.Progress().Silent) > 0 {
+		t.Errorf("the host is %+v, among %+v", late, r.m.Counts())
+	}
+}
+
+func TestABackupOfAnotherHistoryWaitsForAnOperator(t *testing.T) {
+	r := newCensusRig(t, 2)
+	router := census.RouterOf(r.m.Feed())
+	router.Founded = r.m.Founded() + 60
+	r.accounts[someRouter] = router.Append(nil)
+	r.m.Rewind()
+	r.run(time.Minute)
+	r.reconcile(true)
+	if p := r.expectWaiting(); !p.Foreign || slices.ContainsFunc(r.hosts, func(h *fakeHost) bool { return h.applied > 1<<30 }) {
+		t.Fatalf("a host was counted, or the progress is %+v", p)
+	}
+	r.AcceptOtherHistory()
+	r.reconcile(false)
+	r.expectWhole(2)
 }

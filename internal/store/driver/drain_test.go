@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -76,7 +76,7 @@ func (d *watchedDrain) of(t state.EventType) (events []timedEvent) {
 }
 
 func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
-	for over, span := range map[time.Duration]time.Duration{0: 1200 * ms, 6 * time.Second: 6 * time.Second} {
+	for over, span := range map[time.Duration]time.Duration{0: spread, 6 * time.Second: 6 * time.Second} {
 		r := newRig(t, 360, 60)
 		r.create(360*50, "")
 		d := r.drain(state.StartDrain{Over: over})
@@ -93,6 +93,19 @@ func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
 			if h.Tasks() != 60 {
 				t.Fatalf("%s has %d tasks", h.Name, h.Tasks())
 			}
+		}
+	}
+}
+
+func TestADrainOfFewHostsSpacesEachOnesMoves(t *testing.T) {
+	r := newRig(t, 20, 2)
+	r.create(20*50, "")
+	d := r.drain(state.StartDrain{})
+	began := r.now
+	d.finish(100)
+	for i, e := range d.of(state.MoveStarted) {
+		if at, due := r.when(e.Move).Sub(began), sourceGap*time.Duration(i)/2; (at - due).Abs() > 5*ms {
+			t.Fatalf("move %d started at %v", i, at)
 		}
 	}
 }

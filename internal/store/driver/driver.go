@@ -1,9 +1,3 @@
-// Package driver is what a replica does about its state. Every replica tells the routers how far
-// it is. The leader also proposes requests, delivers orders to hosts, closes moves on their word,
-// paces drains, and holds each answer back until those who act on it have it.
-//
-// It is pure: time, randomness, the log and the network are inputs. Nothing here needs to survive,
-// since a new leader finds all open work in the state.
 package driver
 
 import (
@@ -13,10 +7,11 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/histogram"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/node/histogram"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -25,11 +20,13 @@ type Log interface {
 	Propose(now time.Time, command []byte, done func(now time.Time, result any, err error))
 	ProposeAtOnce(now time.Time, command []byte, done func(now time.Time, result any, err error))
 	Witness(revision uint64)
+	WitnessMembers(n int)
 	Members() []addr.Locator
 }
 
 // Config configures a Driver.
 type Config struct {
+	Self    addr.Locator
 	Machine *state.Machine
 	Log     Log
 	// Sender is called only from Receive and Tick.
@@ -42,7 +39,7 @@ type Config struct {
 type Stats struct {
 	Committed, Aborted, Lost uint64 // moves that closed while this replica led
 	OrderDatagrams, Resends  uint64
-	Fenced                   uint64 // reports from incarnations that are gone
+	Fenced                   uint64 // datagrams from incarnations that are gone
 	// Unconfirmed counts answers that were given although a host or router had yet to confirm them.
 	Unconfirmed uint64
 	// CommitTimes run from proposing an entry to applying it, and MoveTimes from a move's begin to its commit.
@@ -52,20 +49,23 @@ type Stats struct {
 // A Driver is a wire.Node. All its methods run on the log's thread, and Tick must follow each batch
 // of them, and whatever makes Pending true.
 type Driver struct {
+	self   addr.Locator
 	m      *state.Machine
 	log    Log
 	sender wire.Sender
 	rand   *rand.Rand
 	logger *slog.Logger
 
-	state   replica.State
-	leader  *leader // nil unless leading
-	routers []*router
-	beat    time.Time // when the routers are next told
-	now     time.Time // of the latest Tick
-	clock   time.Duration
-	clockAt time.Time // when the machine's clock was first seen at that value
-	stats   Stats
+	state       replica.State
+	leader      *leader // nil unless leading
+	routers     []*router
+	prober      presence.Prober
+	fleetMissed int       // the prober's rounds since a router or a host answered
+	beat        time.Time // when the routers are next told
+	offerAt     time.Time // when the silent ones are next sought
+	offers      uint64    // rounds of that so far
+	now         time.Time // of the latest Tick
+	stats       Stats
 }
 
 // leader holds all that is dropped when leadership ends.
@@ -75,20 +75,28 @@ type leader struct {
 	timers  timer.Heap
 	effects state.Effects
 
+	deletions deletions
+	window    moveWindow
+	rota
 	admission
 	proposer
 	announcer
 	gate
 	courier
+	roll
 	// counter is set if the state has lost history. The leader then does nothing else.
-	counter  *counter
-	doubting bool
-	calls    map[state.Key][]*call // waiting for an open move
-	words    map[addr.Revision]bool
-	failed   map[addr.ID]bool
-	ghosts   map[state.HostID]*ghost
-	drains   map[*state.Drain]*drainer
-	pending  list.List // of every *call that has yet to be answered
+	counter    *counter
+	stragglers map[addr.Locator]*straggler
+	doubting   bool
+	calls      map[state.Key][]*call // waiting for an open move
+	words      map[addr.Revision]bool
+	// noting and cancelling hold the moves for which such a command is on its way through the log.
+	noting, cancelling map[addr.Revision]bool
+	failing            map[state.HostID]*FailingTarget
+	failed             map[addr.ID]bool
+	claims             map[state.HostID]*claims
+	drains             map[*state.Drain]*drainer
+	pending            list.List // of every *call that has yet to be answered
 }
 
 // New returns the driver of a replica that does not yet serve.
@@ -96,7 +104,7 @@ func New(now time.Time, cfg Config) *Driver {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Driver{m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger, now: now, clockAt: now}
+	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger, now: now}
 }
 
 // SetState must be given every change of the replica's state.
@@ -126,26 +134,31 @@ func (d *Driver) settle(now time.Time) {
 	}
 }
 
-// lead picks up whatever the last leader left open. It is the only pass over all hosts.
+// lead picks up whatever the last leader left open.
 func (d *Driver) lead(now time.Time) {
 	l := &leader{
-		Driver: d,
-		calls:  make(map[state.Key][]*call),
-		words:  make(map[addr.Revision]bool),
-		failed: make(map[addr.ID]bool),
-		ghosts: make(map[state.HostID]*ghost),
-		drains: make(map[*state.Drain]*drainer),
+		Driver:     d,
+		calls:      make(map[state.Key][]*call),
+		words:      make(map[addr.Revision]bool),
+		noting:     make(map[addr.Revision]bool),
+		cancelling: make(map[addr.Revision]bool),
+		failing:    make(map[state.HostID]*FailingTarget),
+		failed:     make(map[addr.ID]bool),
+		claims:     make(map[state.HostID]*claims),
+		roll:       roll{began: now, fencing: make(map[state.Ghost]bool)},
+		drains:     make(map[*state.Drain]*drainer),
 	}
-	l.links = make(map[state.HostID]*link)
 	l.stamped = now
+	l.window = newMoveWindow()
 	d.leader = l
 	if d.m.Rewound() {
 		l.startCensus(now)
 		return
 	}
 	d.m.Track(&l.effects)
+	l.awaitStragglers(now)
 	for _, h := range d.m.Hosts() {
-		l.haunt(now, h, inheritedGhostAge)
+		l.inheritFence(now, h)
 		if h.LastOrder() > h.Acked || len(h.Moves()) > 0 || h.Suspect {
 			l.contact(now, h)
 		}
@@ -165,13 +178,20 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if !m.Old {
 			d.hearRouter(now, from, m)
 		}
+	case *wire.Hello:
+		d.hello(now, from, m)
 	case *wire.Query:
 		d.sender.Send(from, d.account(m))
 	case *wire.Holdings:
 		if l := d.leader; l != nil && l.counter != nil {
 			l.counter.receive(now, from, m)
+		} else if l != nil {
+			l.hearStraggler(from, m)
 		}
 	case *wire.Report:
+		if h := d.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
+			return
+		}
 		if l := d.leader; l != nil && l.counter == nil {
 			l.absorb(now)
 			l.report(now, from, m)
@@ -195,13 +215,12 @@ func (d *Driver) account(q *wire.Query) *wire.Account {
 func (d *Driver) Tick(now time.Time) {
 	d.now = now
 	d.settle(now)
-	if clock := d.m.Clock(); clock != d.clock {
-		d.clock, d.clockAt = clock, now
-	}
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
 		d.beat = now.Add(beatInterval + beatSlack/2)
 		d.tellRouters(now)
+		d.seekRouters(now)
+		d.probe(now)
 	}
 	if l := d.leader; l != nil {
 		l.absorb(now)
@@ -210,6 +229,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.openGate(now)
 		l.release(now)
 		l.admit(now)
+		l.keepTime(now)
 		l.flush(now)
 	}
 }
@@ -238,11 +258,6 @@ func (d *Driver) Deadline() time.Time {
 // Stats returns the counters so far.
 func (d *Driver) Stats() Stats { return d.stats }
 
-// Age returns about how long a move has been open.
-func (d *Driver) Age(now time.Time, mv *state.Move) time.Duration {
-	return max(d.clock-mv.Begun+now.Sub(d.clockAt), 0)
-}
-
 func (l *leader) affected() bool {
 	e := &l.effects
 	return len(e.Hosts)+len(e.Closed)+len(e.Drains)+len(e.Settled) > 0
@@ -257,11 +272,16 @@ func (l *leader) absorb(now time.Time) {
 	l.effects = state.Effects{}
 	for _, id := range e.Hosts {
 		h := l.m.Host(id)
-		l.haunt(now, h, 0)
+		l.changed(now, h)
 		l.ordered(now, h)
 	}
 	for _, mv := range e.Closed {
 		l.closed(now, mv)
+	}
+	for _, p := range e.Replans {
+		if r := l.drains[p.Drain]; r != nil {
+			r.replan(now, p.Tasks)
+		}
 	}
 	for _, drain := range e.Drains {
 		l.drainChanged(now, drain)

@@ -3,22 +3,24 @@ package driver
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
 
-func TestOrdersArriveUnderLossAndThenHostsCostNothing(t *testing.T) {
+func TestOrdersArriveUnderLossAndThenHostsCostOnlyTheRollCall(t *testing.T) {
 	r := newRig(t, 50, 10)
 	r.loss = 0.2
 	r.create(20_000, "")
 	r.run(100 * ms)
 	r.elect()
-	r.until(time.Minute, func() bool { return len(r.leader.links) == 0 })
+	r.until(time.Minute, func() bool { return !slices.ContainsFunc(r.leader.links, func(k *link) bool { return k != nil }) })
 	for _, h := range r.hosts {
 		stored := r.m.HostNamed(h.name)
 		tasks := r.m.TasksOn(stored)
@@ -31,9 +33,11 @@ func TestOrdersArriveUnderLossAndThenHostsCostNothing(t *testing.T) {
 			}
 		}
 	}
+	r.loss = 0
+	r.run(presence.RollCall)
 	datagrams, digest := r.datagrams, r.m.Digest()
-	r.run(time.Minute)
-	if r.datagrams != datagrams || r.m.Digest() != digest {
+	r.run(6 * presence.RollCall)
+	if r.datagrams-datagrams != 6*len(r.hosts) || r.m.Digest() != digest {
 		t.Fatalf("an idle fleet was sent %d datagrams, or the log grew", r.datagrams-datagrams)
 	}
 }
@@ -42,8 +46,8 @@ func TestOrdersToAFleetArePaced(t *testing.T) {
 	const hosts = 10 * paceDatagrams
 	r := newRig(t, hosts, 60)
 	a := r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: hosts}}})
-	if took := r.await(a, state.Committed); took < 9*paceInterval || r.datagrams != hosts {
-		t.Fatalf("%d datagrams took %v", r.datagrams, took)
+	if took := r.await(a, state.Committed); took < 9*paceInterval || r.datagrams-r.probes != hosts {
+		t.Fatalf("%d datagrams of orders took %v", r.datagrams-r.probes, took)
 	}
 }
 
@@ -143,7 +147,7 @@ func TestASilentSourceLeavesTheMoveOpenUntilItIsGone(t *testing.T) {
 	if r.run(time.Hour); a.given || r.m.Counts().Moves != 1 {
 		t.Fatalf("silence ended the move as %+v", a.Outcome)
 	}
-	if age := r.Age(r.now, r.m.MoveOf(task)); age < 59*time.Minute || age > time.Hour {
+	if age := r.m.Since(r.m.MoveOf(task).Begun); age < 59*time.Minute || age > time.Hour {
 		t.Errorf("its age is %v", age)
 	}
 	r.do(&state.SwitchOff{Host: "h0"})
@@ -276,21 +280,21 @@ func TestSingleMovesWaitForBulletins(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 20, 10)
-			first, router := r.create(maxUnannounced+extra+1, ""), r.addRouter()
+			first, router := r.create(routerRoom+extra+1, ""), r.addRouter()
 			router.unannounced = true
 			var moves []*answer
-			for i := range addr.ID(maxUnannounced + extra + 1) {
+			for i := range addr.ID(routerRoom + extra + 1) {
 				moves = append(moves, r.move(first+i, ""))
 			}
-			moves[maxUnannounced+extra].cancel()
+			moves[routerRoom+extra].cancel()
 			r.run(time.Second)
-			if r.create(1, ""); r.Stats().Committed != maxUnannounced || r.m.Counts().Moves != 0 {
+			if r.create(1, ""); r.Stats().Committed != routerRoom || r.m.Counts().Moves != 0 {
 				t.Fatalf("%d moves committed and %d are open", r.Stats().Committed, r.m.Counts().Moves)
 			}
 			status, err := relieve(r, router)
 			r.run(admitPatience)
-			want := uint64(maxUnannounced)
-			for _, a := range moves[maxUnannounced:][:extra] {
+			want := uint64(routerRoom)
+			for _, a := range moves[routerRoom:][:extra] {
 				if !a.given || a.Status != status || !errors.Is(a.err, err) || status == state.Refused && a.Reason != state.Overloaded {
 					t.Fatalf("a move that was held ended as %+v (%v)", a.Outcome, a.err)
 				}
@@ -303,4 +307,21 @@ func TestSingleMovesWaitForBulletins(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The leader has come to ask the host only rarely, and its first datagram about the move is lost.
+func TestATargetThatWasSilentGetsItsOrderBeforeTheSourceGivesUp(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task, target := r.create(1, "h0"), r.hosts[1]
+	target.down = true
+	r.await(r.move(task, "h1"), state.Aborted)
+	r.run(time.Second)
+	sent := r.datagrams
+	r.until(time.Second, func() bool { return r.datagrams > sent })
+	a := r.move(task, "h1")
+	if r.run(10 * ms); a.given {
+		t.Fatalf("the move ended as %+v", a.Outcome)
+	}
+	target.down = false
+	r.until(giveUp*3/4, func() bool { return len(target.got) > 0 })
 }

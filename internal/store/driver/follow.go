@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -18,7 +18,7 @@ var ErrForgotten = errors.New("the store no longer has those events")
 
 // A Page is some consecutive events of a drain.
 type Page struct {
-	Events []state.Event // read-only, and valid for good
+	Events []state.Event // read-only; they call a host safe only if it is as the page is made
 	First  uint64        // the sequence number of Events[0]
 	// End is set when no event will follow, with the drain's totals.
 	End         *state.Outcome
@@ -76,9 +76,9 @@ func (d *Driver) Follow(now time.Time, key state.Key, after uint64, done func(no
 func (l *leader) page(drain *state.Drain, after, upTo uint64, ended bool) Page {
 	after = max(min(after, upTo), drain.Dropped)
 	last := max(min(upTo, after+pageEvents), after)
-	p := Page{Events: drain.Events[after-drain.Dropped : last-drain.Dropped], First: after + 1}
+	p := Page{Events: l.m.AsOfNow(drain.Events[after-drain.Dropped : last-drain.Dropped]), First: after + 1}
 	if ended && last == upTo {
-		o, _ := l.m.Outcome(drain.Key())
+		o := l.m.DrainOutcome(drain)
 		p.End, p.Moved, p.Lost = &o, drain.Moved, drain.Lost
 	}
 	return p

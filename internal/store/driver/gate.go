@@ -6,12 +6,15 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 )
 
-// gatePatience bounds the wait for bulletins, which only save time.
-const gatePatience = 300 * time.Millisecond
+// These bound the wait for bulletins, which only save time. Those of a drain's moves go out in longer laps.
+const (
+	gatePatience      = 300 * time.Millisecond
+	drainGatePatience = time.Second
+)
 
 // gate keeps a move open until every host has been told that it began. From then on senders reach the
 // target directly, so the source may die the instant the move commits without losing a packet. No stream
@@ -20,13 +23,14 @@ const gatePatience = 300 * time.Millisecond
 // The wait for one router to know of the move has no bound. If none did, and the source were switched off,
 // nobody could tell a sender where the task is.
 type gate struct {
-	gated []gatedWord // by move
+	gated [classes][]gatedWord // by move
 	wake  timer.Timer
 }
 
 type gatedWord struct {
 	*state.Word
 	giveUp time.Time
+	by     *drainer // nil unless a drain that is still open began the move
 }
 
 // closeMove proposes a word that settles its move.
@@ -36,51 +40,58 @@ func (l *leader) closeMove(now time.Time, w *state.Word) {
 		l.proposeWord(now, w)
 		return
 	}
-	i, _ := slices.BinarySearchFunc(l.gated, w.Move, func(g gatedWord, id addr.Revision) int { return cmp.Compare(g.Move, id) })
-	l.gated = slices.Insert(l.gated, i, gatedWord{w, now.Add(gatePatience)})
+	c, word := single, gatedWord{Word: w, giveUp: now.Add(gatePatience)}
+	if key := l.m.Move(w.Move).Drain; key != (state.Key{}) {
+		c, word.giveUp, word.by = drained, now.Add(drainGatePatience), l.drains[l.m.Drain(key)]
+	}
+	if word.by != nil {
+		word.by.arrived++
+	}
+	i, _ := slices.BinarySearchFunc(l.gated[c], w.Move, func(g gatedWord, id addr.Revision) int { return cmp.Compare(g.Move, id) })
+	l.gated[c] = slices.Insert(l.gated[c], i, word)
 }
 
 func (l *leader) proposeWord(now time.Time, w *state.Word) {
-	// If it does not commit, the next probe of the host brings the same word again.
-	done := func(time.Time, state.Outcome, error) { delete(l.words, w.Move) }
+	done := func(now time.Time, _ state.Outcome, _ error) {
+		delete(l.words, w.Move)
+		if mv := l.m.Move(w.Move); mv != nil { // it closed nothing, so the hosts must speak again
+			l.reviewSoon(now, mv.From, mv.To)
+		}
+	}
 	// The verdict may have changed while the word waited at the gate.
-	if w.Verdict(l.m) == state.Committed && l.drainStartsSoon(now) { // an abort may have a frozen task waiting
+	// An abort may have a frozen task waiting, and a single move has a caller.
+	if w.Verdict(l.m) == state.Committed && l.m.Move(w.Move).Drain != (state.Key{}) && l.drainStartsSoon(now) {
 		l.proposeBy(now.Add(rideDelay), w, done)
 	} else {
 		l.propose(w, done)
 	}
 }
 
-// drainStartsSoon reports whether a drain is about to need a round of the log, which commits can share.
-func (l *leader) drainStartsSoon(now time.Time) bool {
-	for _, r := range l.drains {
-		if r.timer.Pending() && r.next.Sub(now) < groupFor {
-			return true
+func (l *leader) openGate(now time.Time) {
+	for c, gated := range l.gated {
+		if len(gated) == 0 {
+			continue
+		}
+		announced, routable := l.announced(now, class(c)), l.routable(now)
+		for len(gated) > 0 && gated[0].Move <= routable && (gated[0].Move <= announced || !now.Before(gated[0].giveUp)) {
+			l.proposeWord(now, gated[0].Word)
+			if r := gated[0].by; r != nil {
+				r.arrived--
+			}
+			gated = gated[1:]
+		}
+		if l.gated[c] = gated; len(gated) > 0 {
+			l.wakeAt(&l.wake, now.Add(routerPoll))
 		}
 	}
-	return false
 }
 
-func (l *leader) openGate(now time.Time) {
-	if len(l.gated) == 0 {
-		return
-	}
-	announced, routable := l.announced(now), l.routable(now)
-	for len(l.gated) > 0 && l.gated[0].Move <= routable && (l.gated[0].Move <= announced || !now.Before(l.gated[0].giveUp)) {
-		l.proposeWord(now, l.gated[0].Word)
-		l.gated = l.gated[1:]
-	}
-	if len(l.gated) > 0 {
-		l.wakeAt(&l.wake, now.Add(routerPoll))
-	}
-}
-
-// announced returns the revision up to which the routers in reach have sent their hosts the news.
-func (d *Driver) announced(now time.Time) addr.Revision {
+// announced is told, but for the routers in reach only: a commit does not wait for the hosts of one that has died.
+func (d *Driver) announced(now time.Time, c class) addr.Revision {
 	all := d.m.Feed().Revision()
 	for _, r := range d.routers {
 		if r.inReach(now) {
-			all = min(all, r.Announced)
+			all = min(all, r.sent(c))
 		}
 	}
 	return all

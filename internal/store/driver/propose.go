@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 )
 
 const (
@@ -15,7 +15,7 @@ const (
 	maxInFlight    = 8
 	batchBytes     = 1 << 20
 	maxQueuedBytes = 64 << 20
-	// Bookkeeping waits lazyDelay for a batch that is going anyway, and a commit waits rideDelay for a drain's.
+	// Bookkeeping waits lazyDelay for a batch that is going anyway, and a drain's commit rideDelay for its next starts.
 	lazyDelay = 100 * time.Millisecond
 	rideDelay = 10 * time.Millisecond
 )
@@ -69,7 +69,7 @@ func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight 
 
 func (l *leader) flush(now time.Time) {
 	for l.flushable() {
-		entry, n := state.NewBatch(now.Sub(l.stamped)), 0
+		entry, n := state.NewBatchAt(now, now.Sub(l.stamped)), 0
 		l.stamped = now
 		for ; n < len(l.queue) && len(entry) < batchBytes; n++ {
 			entry = l.queue[n].cmd.AppendTo(entry)
@@ -77,7 +77,7 @@ func (l *leader) flush(now time.Time) {
 		}
 		batch := l.queue[:n]
 		if l.queue = l.queue[n:]; len(l.queue) == 0 {
-			l.queue, l.urgent = nil, false
+			l.queue, l.urgent = make([]proposal, 0, n), false
 			l.timers.Stop(&l.lazy)
 		}
 		l.inFlight++

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/replica"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -26,7 +26,7 @@ const (
 // exchange of orders and reports. The simulation in the harness has the real ones.
 type rig struct {
 	*Driver
-	t      *testing.T
+	t      testing.TB
 	now    time.Time
 	events timer.Heap
 	rng    *rand.Rand
@@ -34,13 +34,28 @@ type rig struct {
 	hosts  []*fakeHost
 	at     map[addr.Locator]*fakeHost
 
-	loss      float64
-	freeze    time.Duration
-	logErr    error // fails proposals
-	logCommit bool  // and yet commits them
-	requests  int
-	datagrams int // to hosts
-	applied   []appliedEntry
+	members []addr.Locator
+
+	loss   float64
+	freeze time.Duration
+	// A source takes up one move in each turn, and the rest queue.
+	turn time.Duration
+	// Handoffs share one link, and each takes perHandoff of it.
+	perHandoff time.Duration
+	linkBusyTo time.Time
+	// Orders take distance more to arrive, and the hosts share one core, of which each new order takes perOrder,
+	// and each datagram a twentieth of that.
+	distance, perOrder time.Duration
+	busyTo             time.Time
+	spared             func(*fakeHost) bool // if set, picks hosts that have cores of their own
+	logErr             error                // fails proposals
+	logCommit          bool                 // and yet commits them
+	requests           int
+	datagrams          int // to hosts
+	probes             int // of those, with no order
+	applied            []appliedEntry
+	// spoil, if set, says why a move fails after its freeze. Zero lets it succeed.
+	spoil func(task addr.ID, to *fakeHost) wire.Cause
 	// asked, if set, is given each Census.
 	asked func(to addr.Locator, m wire.Census)
 }
@@ -61,15 +76,19 @@ type fakeHost struct {
 	locator     addr.Locator
 	incarnation uint64
 	applied     uint64
+	charged     uint64 // the last order that has taken its time
 	got         []wire.Order
 	words       []wire.MoveReport
 	failed      []addr.Mapping
 	forwarded   time.Time
 	down        bool
 	fenced      bool
+	trip        time.Duration
+	queued      int
+	turnAt      time.Time
 }
 
-func newRig(t *testing.T, hosts, perRack int) *rig {
+func newRig(t testing.TB, hosts, perRack int) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 2)), at: make(map[addr.Locator]*fakeHost)}
 	r.Driver = New(r.now, Config{Machine: state.New(0), Log: r, Sender: r, Rand: r.rng})
 	r.elect()
@@ -93,6 +112,8 @@ func (r *rig) after(d time.Duration, f func()) {
 }
 
 func (r *rig) Witness(uint64) {}
+
+func (r *rig) WitnessMembers(int) {}
 
 func (r *rig) ProposeAtOnce(now time.Time, entry []byte, done func(time.Time, any, error)) {
 	r.Propose(now, entry, done)
@@ -119,10 +140,19 @@ func (r *rig) Send(to addr.Locator, m wire.Message) {
 		return
 	}
 	r.datagrams++
+	if len(orders.Orders) == 0 {
+		r.probes++
+	}
 	copied := *orders
 	copied.Orders = slices.Clone(orders.Orders)
-	if h := r.at[to]; r.rng.Float64() >= r.loss {
-		r.after(latency, func() { h.receive(copied) })
+	if h := r.at[to]; h != nil && r.rng.Float64() >= r.loss {
+		if r.spared != nil && r.spared(h) {
+			r.after(latency+r.distance, func() { h.receive(copied) })
+			return
+		}
+		last := max(h.charged, copied.First+uint64(len(copied.Orders))-1)
+		r.busyTo, h.charged = latest(r.busyTo, r.now).Add(time.Duration(last-h.charged)*r.perOrder+r.perOrder/20), last
+		r.after(latency+r.distance+r.busyTo.Sub(r.now), func() { h.receive(copied) })
 	}
 }
 
@@ -226,35 +256,61 @@ func (h *fakeHost) receive(m wire.Orders) {
 func (h *fakeHost) obey(o wire.Order) {
 	switch peer := h.at[o.Peer]; o.Op {
 	case wire.OpMoveOut:
-		if peer.down {
-			h.after(giveUp, func() { h.say(o.Move, wire.Kept) })
-		} else {
-			h.after(h.freeze+latency, func() { peer.say(o.Move, wire.Running) })
+		if wait := h.turnAt.Sub(h.now); h.turn > 0 {
+			h.turnAt = latest(h.turnAt, h.now).Add(h.turn)
+			h.queued++
+			h.after(max(wait, 0), func() {
+				h.queued--
+				h.report()
+				h.after(h.freeze, func() { peer.say(o.Move, wire.Running) })
+			})
+			return
+		}
+		var cause wire.Cause
+		if h.spoil != nil {
+			cause = h.spoil(o.Task.ID, peer)
+		}
+		switch {
+		case peer.down:
+			h.after(giveUp, func() { h.tell(wire.MoveReport{Move: o.Move, State: wire.Kept, Cause: wire.CauseTargetSilent}) })
+		case cause != 0:
+			h.after(h.freeze+latency, func() { h.tell(wire.MoveReport{Move: o.Move, State: wire.Kept, Cause: cause, Detail: "no such file"}) })
+		default:
+			h.linkBusyTo = latest(h.linkBusyTo, h.now).Add(h.perHandoff)
+			trip := latency + h.linkBusyTo.Sub(h.now)
+			h.after(h.freeze+trip, func() { peer.trip = trip; peer.say(o.Move, wire.Running) })
 		}
 	case wire.OpCommit, wire.OpAbort:
 		h.words = slices.DeleteFunc(h.words, func(w wire.MoveReport) bool { return w.Move == o.Move })
-	case wire.OpPeerGone:
-		if !slices.ContainsFunc(h.words, func(w wire.MoveReport) bool { return w.Move == o.Move }) {
-			h.say(o.Move, wire.Refused)
-		}
+	case wire.OpPeerGone, wire.OpCancel:
+		h.say(o.Move, wire.Refused) // which the store ignores from a source
 	case wire.OpStop:
 		h.failed = nil
 	case wire.OpStart, wire.OpMoveIn:
 	}
 }
 
-// say speaks once, so that only the driver's probes make up for a loss.
 func (h *fakeHost) say(move addr.Revision, s wire.MoveState) {
-	h.words = append(h.words, wire.MoveReport{Move: move, State: s})
-	h.report()
+	h.tell(wire.MoveReport{Move: move, State: s})
+}
+
+// tell speaks once, so that only the driver's probes make up for a loss. A host's first word on a move stands.
+func (h *fakeHost) tell(word wire.MoveReport) {
+	if !slices.ContainsFunc(h.words, func(w wire.MoveReport) bool { return w.Move == word.Move }) {
+		h.words = append(h.words, word)
+		h.report()
+	}
 }
 
 func (h *fakeHost) report() {
-	m := &wire.Report{Incarnation: h.incarnation, Applied: h.applied, Quiet: max(h.now.Sub(h.forwarded), 0), Moves: slices.Clone(h.words), Failed: h.failed}
+	m := &wire.Report{Incarnation: h.incarnation, Applied: h.applied, Quiet: max(h.now.Sub(h.forwarded), 0), Queued: h.queued > 0, Trip: h.trip, Moves: slices.Clone(h.words), Failed: h.failed}
+	h.trip = 0
 	if !h.down && h.rng.Float64() >= h.loss {
 		h.after(latency, func() { h.Receive(h.now, h.locator, m) })
 	}
 }
+
+const routerRoom = 512
 
 // A fakeRouter reports every 5 ms.
 type fakeRouter struct {
@@ -272,9 +328,9 @@ func (r *rig) addRouter() *fakeRouter {
 			r.after(f.lag, func() { f.applied = max(f.applied, revision) })
 		}
 		if !f.silent {
-			status := &wire.RouterStatus{Applied: f.applied, Ready: true}
+			status := &wire.RouterStatus{Applied: f.applied, Room: routerRoom, Ready: true}
 			if !f.unannounced {
-				status.Announced = r.m.Feed().Revision()
+				status.Announced, status.Prompt = r.m.Feed().Revision(), r.m.Feed().Revision()
 			}
 			r.Receive(r.now, 1, status)
 		}
@@ -285,4 +341,4 @@ func (r *rig) addRouter() *fakeRouter {
 	return f
 }
 
-func (*rig) Members() []addr.Locator { return nil }
+func (r *rig) Members() []addr.Locator { return r.members }

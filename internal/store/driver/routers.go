@@ -1,10 +1,12 @@
 package driver
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -17,6 +19,10 @@ const (
 	routerSilence = 100 * time.Millisecond
 	routerStall   = 200 * time.Millisecond
 	routerMemory  = time.Second // for one that is not registered
+	// offerEvery is how often a router that has been silent for routerMemory is sought by way of a host.
+	offerEvery = 100 * time.Millisecond
+	// handover is how long after a router last served its hosts may still be waiting for another to tell them the news.
+	handover = 500 * time.Millisecond
 )
 
 type router struct {
@@ -24,6 +30,10 @@ type router struct {
 	wire.RouterStatus
 	heard time.Time
 	moved time.Time // when it last advanced, or had nothing to apply
+
+	// Its last word while it was in reach.
+	served   wire.RouterStatus
+	servedAt time.Time
 }
 
 func (r *router) inReach(now time.Time) bool {
@@ -39,6 +49,7 @@ func (d *Driver) router(l addr.Locator) *router {
 
 func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStatus) {
 	d.log.Witness(uint64(s.Applied))
+	d.log.WitnessMembers(int(s.Replicas))
 	if d.leader != nil {
 		d.leader.doubt(now, s.Applied)
 	}
@@ -54,6 +65,38 @@ func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStat
 		r.moved = now
 	}
 	r.RouterStatus, r.heard = *s, now
+	if r.inReach(now) {
+		r.served, r.servedAt = *s, now
+	}
+}
+
+// answerable yields the routers on which hosts depend for news. One that falters under load stays among them, or
+// moves would speed up, and hosts be called safe, just when the routers are overloaded.
+func (d *Driver) answerable(now time.Time) iter.Seq[*router] {
+	return func(yield func(*router) bool) {
+		for _, r := range d.routers {
+			if now.Sub(r.servedAt) < handover && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// told returns the revision up to which every host has been sent the news of a class of move.
+func (d *Driver) told(now time.Time, c class) addr.Revision {
+	all := d.routable(now)
+	for r := range d.answerable(now) {
+		all = min(all, r.sent(c))
+	}
+	return all
+}
+
+// sent returns how far the router's hosts have been sent the news of a class of move.
+func (r *router) sent(c class) addr.Revision {
+	if c == single {
+		return r.served.Prompt
+	}
+	return r.served.Announced
 }
 
 // tellRouters sends the replica's revision to the registered routers and to those about to be.
@@ -62,7 +105,7 @@ func (d *Driver) tellRouters(now time.Time) {
 		return
 	}
 	registered := d.m.Feed().Routers()
-	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Leader: d.state.Leading}
+	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Founded: d.m.Founded(), Leader: d.state.Leading}
 	if status.Leader {
 		status.Replicas = d.log.Members()
 	}
@@ -75,6 +118,21 @@ func (d *Driver) tellRouters(now time.Time) {
 	for _, r := range d.routers {
 		if !slices.Contains(registered, r.locator) {
 			d.sender.Send(r.locator, &status)
+		}
+	}
+}
+
+// seekRouters is for a router that has restarted with no table while cut off from the store, and whose callers are too.
+func (d *Driver) seekRouters(now time.Time) {
+	table := d.m.Feed()
+	if now.Before(d.offerAt) || d.m.Rewound() || len(table.Hosts()) == 0 {
+		return
+	}
+	d.offerAt = now.Add(offerEvery)
+	d.offers++
+	for _, l := range table.Routers() {
+		if r := d.router(l); r == nil || now.Sub(r.heard) > routerMemory {
+			feed.OfferDetour(d.m.Log(), table.Revision(), d.sender, d.self, feed.DetourHost(table.Hosts(), d.offers), l)
 		}
 	}
 }
@@ -104,7 +162,7 @@ func (d *Driver) Routers(now time.Time) []RouterInfo {
 	for _, l := range d.m.Feed().Routers() {
 		info := RouterInfo{Locator: l}
 		if r := d.router(l); r != nil {
-			info.Reachable, info.Serving, info.Applied = now.Sub(r.heard) < routerMemory, r.Ready, r.Applied
+			info.Reachable, info.Serving, info.Applied = now.Sub(r.heard) < routerMemory && d.prober.Reaches(l), r.Ready, r.Applied
 		}
 		all = append(all, info)
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/base/packed"
 )
 
 // A codec reads values from in, or appends them to out if in is nil. Each type describes its
@@ -16,7 +16,12 @@ type codec struct {
 	in   *packed.Reader
 	out  []byte
 	sink *summingWriter // set while writing a snapshot, which is too large to hold
+	// edition is that of the entry or snapshot, or else bare.
+	edition edition
 }
+
+// bare is the form in which values are hashed. It leaves out added fields that are zero.
+const bare edition = 0
 
 // spill passes on what has been written, once that is at least so many bytes.
 func (c *codec) spill(least int) {

@@ -1,31 +1,31 @@
 package state
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/wire"
 )
 
 // A log entry is a batch, with integers as varints:
 //
-//	batch   = format elapsed command...
+//	batch   = edition elapsed unix-seconds command...
 //	command = opcode hasKey [key] length body
 //
-// The log supplies the checksum. Each Op's code method is the layout of its body.
-const batchFormat = 1
+// Edition 1 has no time. The log supplies the checksum. A body is laid out by its Op's code method, and ends with its Origin,
+// and then the names that stand for its tasks, if any do.
 
 // An Op is one thing that the machine can be asked to do.
 type Op interface {
 	opcode() opcode
 	code(*codec)
-	// check rejects what is wrong whatever the state.
+	// check rejects what is wrong whatever the state. It runs when a command is made, and never at replay.
 	check() error
 	// apply changes nothing if it refuses.
 	apply(*Machine, request) Outcome
@@ -54,6 +54,17 @@ const (
 	opBeginCensus
 	opStageFindings
 	opReconcile
+	opForgetHosts
+	opHalt
+	opCancel
+	opUpdateDrain
+	opCancelDrain
+	opBeginTerm
+	opSetPlacement
+	opRestartMany
+	opRecount
+	opNoteClone
+	opSetName
 )
 
 var newOp = [...]func() Op{
@@ -76,6 +87,17 @@ var newOp = [...]func() Op{
 	opBeginCensus:   func() Op { return new(BeginCensus) },
 	opStageFindings: func() Op { return new(StageFindings) },
 	opReconcile:     func() Op { return new(Reconcile) },
+	opForgetHosts:   func() Op { return new(ForgetHosts) },
+	opHalt:          func() Op { return new(Halt) },
+	opCancel:        func() Op { return new(Cancel) },
+	opUpdateDrain:   func() Op { return new(UpdateDrain) },
+	opCancelDrain:   func() Op { return new(CancelDrain) },
+	opBeginTerm:     func() Op { return new(BeginTerm) },
+	opSetPlacement:  func() Op { return new(SetPlacement) },
+	opRestartMany:   func() Op { return new(RestartMany) },
+	opRecount:       func() Op { return new(Recount) },
+	opNoteClone:     func() Op { return new(NoteClone) },
+	opSetName:       func() Op { return new(SetName) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are
@@ -94,8 +116,16 @@ type request struct {
 	content uint64 // a hash of the operation, to catch an id that is used twice
 }
 
-func newRequest(key Key, code opcode, body []byte) request {
-	return request{key, xxhash.Sum64(body) + uint64(code)}
+// newRequest gives an operation the same content in every edition, so a retry is known across an upgrade.
+func newRequest(key Key, op Op, names []string) request {
+	if key == (Key{}) {
+		return request{}
+	}
+	c := codec{out: make([]byte, 0, 64)}
+	if op.code(&c); len(names) > 0 {
+		texts(&c, &names)
+	}
+	return request{key, xxhash.Sum64(c.out) + uint64(op.opcode())}
 }
 
 func codeRequest(c *codec, r *request) {
@@ -107,26 +137,47 @@ func codeRequest(c *codec, r *request) {
 type Command struct {
 	request
 	encoded []byte
+	op      Op
+	names   []string
+	origin  Origin
+	date    date
 }
 
 // NewCommand returns an error, for people, if op is malformed or over a limit.
-func NewCommand(key Key, op Op) (Command, error) {
-	if err := op.check(); err != nil {
+func NewCommand(key Key, op Op) (Command, error) { return Origin{}.Command(key, op) }
+
+// Command is NewCommand for a request whose origin is known. Names stand, in order, for those of the
+// operation's tasks whose identifiers are zero, and are looked up as it is applied.
+func (o Origin) Command(key Key, op Op, names ...string) (Command, error) {
+	if err := cmp.Or(op.check(), checkBlanks(op, names)); err != nil {
 		return Command{}, err
 	}
-	body := codec{out: make([]byte, 0, 64)}
+	body := codec{out: make([]byte, 0, 64), edition: latestEdition}
 	op.code(&body)
+	added(&body, edition2, func() { codeOrigin(&body, &o) })
+	if len(names) > 0 {
+		texts(&body, &names)
+	}
 	if len(body.out) > MaxCommandBytes {
 		return Command{}, fmt.Errorf("the request takes %d bytes, and the limit is %d", len(body.out), MaxCommandBytes)
 	}
 	c := codec{out: append(make([]byte, 0, len(body.out)+24), byte(op.opcode()))}
 	codeOptionalKey(&c, &key)
 	length(&c, len(body.out))
-	return Command{newRequest(key, op.opcode(), body.out), append(c.out, body.out...)}, nil
+	return Command{request: newRequest(key, op, names), names: names, encoded: append(c.out, body.out...), op: op, origin: o}, nil
 }
 
 // Key returns the key that the command was made with.
 func (c Command) Key() Key { return c.key }
+
+// Op returns the operation that the command was made from. It must not be changed.
+func (c Command) Op() Op { return c.op }
+
+// Names returns the names that stand for the operation's tasks.
+func (c Command) Names() []string { return c.names }
+
+// Origin returns who asked for the command.
+func (c Command) Origin() Origin { return c.origin }
 
 // BeginsMove reports whether the command was made from a Begin.
 func (c Command) BeginsMove() bool { return opcode(c.encoded[0]) == opBegin }
@@ -141,9 +192,12 @@ func codeOptionalKey(c *codec, k *Key) {
 	}
 }
 
-// NewBatch starts a log entry that advances the machine's clock by elapsed.
-func NewBatch(elapsed time.Duration) []byte {
-	return binary.AppendUvarint([]byte{batchFormat}, uint64(min(max(elapsed, 0), maxElapsed)))
+// NewBatch starts a log entry that advances the machine's clock by elapsed, and has no date.
+func NewBatch(elapsed time.Duration) []byte { return NewBatchAt(time.Unix(0, 0), elapsed) }
+
+// NewBatchAt is NewBatch with the time that tasks' histories will show.
+func NewBatchAt(now time.Time, elapsed time.Duration) []byte {
+	return packed.AppendUints([]byte{byte(latestEdition)}, uint64(min(max(elapsed, 0), maxElapsed)), uint64(max(now.Unix(), 0)))
 }
 
 // AppendTo adds the command to a batch.
@@ -151,43 +205,63 @@ func (c Command) AppendTo(batch []byte) []byte { return append(batch, c.encoded.
 
 type decoded struct {
 	request
-	op Op
+	op     Op
+	origin Origin
+	names  []string
 }
 
-func decodeBatch(entry []byte) (elapsed time.Duration, commands []decoded, err error) {
+type batch struct {
+	edition  edition
+	elapsed  time.Duration
+	unix     int64
+	commands []decoded
+}
+
+func decodeBatch(entry []byte) (batch, error) {
 	c := reader(entry)
-	if format := c.in.Uint(); format != batchFormat {
-		c.in.Failf("format %d, where this build reads %d", format, batchFormat)
+	format := c.in.Uint()
+	if format < uint64(edition1) || format > uint64(latestEdition) {
+		return batch{}, fmt.Errorf("it has format %d, and this build reads %d to %d", format, edition1, latestEdition)
 	}
-	elapsed = time.Duration(c.in.UpTo(uint64(maxElapsed)))
+	b := batch{edition: edition(format), elapsed: time.Duration(c.in.UpTo(uint64(maxElapsed)))}
+	if b.edition >= edition2 {
+		number(c, &b.unix)
+	}
 	for c.in.Len() > 0 {
 		var key Key
-		code := opcode(c.in.UpTo(uint64(len(newOp) - 1)))
+		code := c.in.Uint()
 		codeOptionalKey(c, &key)
-		body := c.in.Bytes(c.in.Count(1))
-		if code == 0 {
-			c.in.Failf("no operation")
+		body := reader(c.in.Blob())
+		if code >= uint64(len(newOp)) || newOp[code] == nil {
+			c.in.Failf("command %d has operation %d, which this build does not know", len(b.commands), code)
 			break
 		}
-		op, b := newOp[code](), reader(body)
-		op.code(b)
-		if err := errors.Join(b.in.Finish(), op.check()); err != nil {
-			c.in.Failf("command %d: %v", len(commands), err)
+		op := newOp[code]()
+		body.edition = b.edition
+		op.code(body)
+		var origin Origin
+		added(body, edition2, func() { codeOrigin(body, &origin) })
+		var names []string
+		if b.edition >= edition2 && body.in.Len() > 0 {
+			texts(body, &names)
 		}
-		commands = append(commands, decoded{newRequest(key, code, body), op})
+		if err := body.in.Finish(); err != nil {
+			c.in.Failf("command %d: %v", len(b.commands), err)
+		}
+		b.commands = append(b.commands, decoded{newRequest(key, op, names), op, origin, names})
 	}
 	if err := c.in.Err(); err != nil {
-		return 0, nil, fmt.Errorf("state: log entry: %w", err)
+		return batch{}, err
 	}
-	return elapsed, commands, nil
+	return b, nil
 }
 
 // Commits returns the ids of the moves that a log entry commits, provided that they are still
 // open when it is applied.
 func Commits(entry []byte) []addr.Revision {
-	_, commands, _ := decodeBatch(entry) // a damaged entry commits nothing
+	b, _ := decodeBatch(entry) // a damaged entry commits nothing
 	var moves []addr.Revision
-	for _, c := range commands {
+	for _, c := range b.commands {
 		if w, ok := c.op.(*Word); ok && w.State == wire.Running {
 			moves = append(moves, w.Move)
 		}

@@ -3,17 +3,20 @@ package state
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
 var errNoLocator = errors.New("a locator is needed")
 
-// RegisterHost starts a new incarnation of a host, so the last one is gone. A cordon stays.
+// RegisterHost starts a new incarnation of a host, so the last one is gone. A cordon stays. It is refused
+// while a host is in its way; see InTheWay.
 type RegisterHost struct {
 	Name, Rack string
 	Locator    addr.Locator
@@ -21,6 +24,10 @@ type RegisterHost struct {
 	// Previous must be the host's latest incarnation, or 0 for a new name. Otherwise a delayed request
 	// from a process that has died could replace its live successor.
 	Previous uint64
+	// Cordon, if set, is the reason for which a host is cordoned if it is new to the fleet.
+	Cordon string
+	// Machine is the hash of a secret that the machine keeps across reboots, or empty.
+	Machine string
 }
 
 func (*RegisterHost) opcode() opcode { return opRegisterHost }
@@ -31,13 +38,17 @@ func (op *RegisterHost) code(c *codec) {
 	number(c, &op.Locator)
 	texts(c, &op.Kinds)
 	number(c, &op.Previous)
+	added(c, edition2, func() {
+		text(c, &op.Cordon)
+		text(c, &op.Machine)
+	})
 }
 
 func (op *RegisterHost) check() error {
 	if op.Locator == 0 {
 		return errNoLocator
 	}
-	return cmp.Or(checkText("a host name", op.Name, MaxName), checkOptional("a rack", op.Rack),
+	return cmp.Or(checkText("a host name", op.Name, MaxName), checkOptional("a rack", op.Rack), checkOptional("a reason", op.Cordon),
 		checkTexts("a kind", op.Kinds, MaxKinds, wire.MaxKind))
 }
 
@@ -56,47 +67,122 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 		return Refusal(Conflict, "%v belongs to host %q; switch that host off first", op.Locator, other.Name)
 	case slices.Contains(m.feed.Routers(), op.Locator):
 		return Refusal(Conflict, "%v belongs to a router", op.Locator)
-	case h == nil && len(m.hosts) >= MaxHosts:
+	case m.edition >= edition2 && h != nil && !h.Off && h.Locator != op.Locator:
+		return Refusal(Conflict, "host %q is registered at %v; give this machine a name of its own, or switch that host off first", h.Name, h.Locator)
+	case m.fleetFull(h):
 		return Refusal(Overloaded, "the store already has %d hosts", MaxHosts)
 	}
 	var lost uint32
+	newcomer := h == nil || h.Retired
+	joinsRack := newcomer || h.Rack != op.Rack
 	if h == nil {
 		h = &Host{Name: op.Name, Rack: op.Rack, Off: true}
 		m.addHost(h)
 	} else if !h.Off {
 		lost = m.gone(h)
 		if h.Locator != op.Locator {
-			m.change(feed.HostOff, 0, h.Locator, 0)
+			m.changeHost(feed.HostOff, h, h.Locator)
 		}
 	}
-	incarnation := m.change(feed.HostRegistered, 0, op.Locator, 0).Version
+	incarnation := m.changeHost(feed.HostRegistered, h, op.Locator)
 	m.edit(h, func() {
 		m.setRack(h, op.Rack)
-		h.Locator, h.Incarnation, h.Off, h.Retired = op.Locator, uint64(incarnation), false, false
-		h.Kinds = slices.Compact(slices.Sorted(slices.Values(op.Kinds)))
+		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt = op.Locator, uint64(incarnation), false, false, 0
+		h.Kinds, h.machine, h.Clones = slices.Compact(slices.Sorted(slices.Values(op.Kinds))), op.Machine, nil
 		if h.Ghost.Locator == h.Locator {
 			h.Ghost = Ghost{}
 		}
 	})
+	if newcomer && op.Cordon != "" {
+		m.cordon("", []*Host{h}, CordonEntry{Reason: op.Cordon})
+	}
+	if joinsRack {
+		m.joined(h)
+	}
+	m.touched(h)
 	return Outcome{Status: Committed, Incarnation: h.Incarnation, Count: lost}
+}
+
+// InTheWay returns the hosts that alone keep the registration from committing: the one that has its name at
+// another address and, if the name is known, the one that has its address. Either may have rebooted, or may be
+// running, and only the leader can find out which. It returns none if the name is another machine's, or if the caller
+// is a known clone of a host with tasks: no silence makes up for that.
+func (op *RegisterHost) InTheWay(m *Machine) (hosts []*Host) {
+	h := m.byName[op.Name]
+	if h == nil || h.Incarnation != op.Previous || slices.Contains(m.feed.Routers(), op.Locator) {
+		return nil
+	}
+	if !h.Off && h.Locator != op.Locator {
+		cloned := slices.Contains(h.Clones, op.Locator) || len(h.Clones) >= maxClones
+		if h.machine != "" && h.machine != op.Machine || cloned && h.Tasks()+len(h.moves) > 0 {
+			return nil
+		}
+		hosts = append(hosts, h)
+	}
+	if other := m.byLocator[op.Locator]; other != nil && other != h {
+		hosts = append(hosts, other)
+	}
+	return hosts
+}
+
+// maxClones are remembered for one host. After that every other address counts as one.
+const maxClones = 64
+
+// NoteClone is the leader's finding that a host answered after its name was asked for from another address. A clone
+// keeps trying, and must not win at the host's next pause, whoever leads by then.
+type NoteClone struct {
+	Host        HostID
+	Incarnation uint64
+	At          addr.Locator
+}
+
+func (*NoteClone) opcode() opcode { return opNoteClone }
+func (*NoteClone) check() error   { return nil }
+
+func (op *NoteClone) code(c *codec) {
+	number(c, &op.Host)
+	number(c, &op.Incarnation)
+	number(c, &op.At)
+}
+
+func (op *NoteClone) apply(m *Machine, _ request) Outcome {
+	h := m.current(op.Host, op.Incarnation)
+	if h == nil || slices.Contains(h.Clones, op.At) || len(h.Clones) >= maxClones {
+		return outdated
+	}
+	m.edit(h, func() { h.Clones = append(slices.Clip(h.Clones), op.At) })
+	return Outcome{Status: Committed}
+}
+
+// fleetFull reports whether there is no room for a host, which is nil for a new name.
+func (m *Machine) fleetFull(h *Host) bool {
+	if m.edition < edition2 {
+		return h == nil && len(m.hosts) >= MaxHosts
+	}
+	return (h == nil || h.Retired) && len(m.hosts)-m.retired >= MaxHosts || h == nil && m.lastHost == math.MaxUint32
 }
 
 // gone ends a host's incarnation, and returns how many tasks are lost with it so far. A task in
 // mid-move is left to the word of the other host.
 func (m *Machine) gone(h *Host) uint32 {
+	defer m.because(Why{Origin: m.why.Origin, Cause: HostGone, Detail: fmt.Sprintf("host %q is gone", h.Name)})()
 	lostBefore := m.counts.LostTasks
-	tasks, moves := m.TasksOn(h), h.moves
+	tasks, pinned, moves := m.TasksOn(h), h.pinned, h.moves
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {
 		h.Off, h.Suspect, h.Acked, h.Ghost = true, false, 0, Ghost{h.Locator, h.Incarnation}
-		h.tasks, h.count, h.moves, h.incoming = idList{}, 0, nil, 0
+		h.tasks, h.count, h.pinned, h.moves, h.incoming, h.Unreachable = idList{}, 0, nil, nil, 0, false
 	})
-	for _, id := range tasks {
-		if _, moving := m.feed.Move(id); !moving {
+	m.keepOwners(h, func() {
+		for _, id := range tasks {
 			t, _ := m.feed.Table().Get(id)
-			m.lostOn(h, m.lose(t))
+			if slices.Contains(pinned, id) {
+				m.deleteTask(t)
+			} else if _, moving := m.feed.Move(id); !moving {
+				m.lostOn(h, m.lose(t))
+			}
 		}
-	}
+	})
 	for _, mv := range moves {
 		m.peerGone(mv, h)
 	}
@@ -105,107 +191,11 @@ func (m *Machine) gone(h *Host) uint32 {
 	return uint32(m.counts.LostTasks - lostBefore)
 }
 
-// SwitchOff is the scheduler's statement that a host is switched off.
-type SwitchOff struct {
-	Host        string
-	Incarnation uint64 // zero matches any
-}
-
-func (*SwitchOff) opcode() opcode { return opSwitchOff }
-
-func (op *SwitchOff) code(c *codec) {
-	text(c, &op.Host)
-	number(c, &op.Incarnation)
-}
-
-func (op *SwitchOff) check() error { return checkText("a host name", op.Host, MaxName) }
-
-func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
-	h := m.byName[op.Host]
-	switch {
-	case h == nil:
-		return noHost(op.Host)
-	case op.Incarnation != 0 && op.Incarnation != h.Incarnation:
-		return otherIncarnation(h.Name, h.Incarnation, op.Incarnation)
-	case h.Off:
-		return Outcome{Status: Committed}
-	}
-	m.change(feed.HostOff, 0, h.Locator, 0)
-	return Outcome{Status: Committed, Count: m.gone(h)}
-}
-
 func otherIncarnation(name string, is, expected uint64) Outcome {
 	return Refusal(VersionMismatch, "host %q is at incarnation %d, not %d", name, is, expected)
 }
 
 func noHost(name string) Outcome { return Refusal(NotFound, "there is no host %q", name) }
-
-// A Selection names a rack, some hosts, or both.
-type Selection struct {
-	Rack  string
-	Hosts []string
-}
-
-func (s *Selection) code(c *codec) {
-	text(c, &s.Rack)
-	texts(c, &s.Hosts)
-}
-
-func (s *Selection) check() error {
-	if s.Rack == "" && len(s.Hosts) == 0 {
-		return errors.New("name a rack or some hosts")
-	}
-	return cmp.Or(checkOptional("a rack", s.Rack), checkTexts("a host name", s.Hosts, MaxBulk, MaxName))
-}
-
-// resolve returns the hosts by id, each once, or else nil and a refusal.
-func (s *Selection) resolve(m *Machine) ([]*Host, Outcome) {
-	var hosts []*Host
-	if s.Rack != "" {
-		if hosts = slices.Clone(m.racks[s.Rack]); hosts == nil {
-			return nil, noRack(s.Rack)
-		}
-	}
-	for _, name := range s.Hosts {
-		h := m.byName[name]
-		if h == nil || h.Retired {
-			return nil, noHost(name)
-		}
-		hosts = append(hosts, h)
-	}
-	slices.SortFunc(hosts, byID)
-	return slices.Compact(hosts), Outcome{}
-}
-
-func noRack(name string) Outcome { return Refusal(NotFound, "there is no rack %q", name) }
-
-// Cordon stops hosts from taking new tasks, or with Undo lets them again. That also aborts any
-// drain that has yet to empty one of them.
-type Cordon struct {
-	Selection
-	Undo bool
-}
-
-func (*Cordon) opcode() opcode { return opCordon }
-
-func (op *Cordon) code(c *codec) {
-	op.Selection.code(c)
-	flag(c, &op.Undo)
-}
-
-func (op *Cordon) apply(m *Machine, _ request) Outcome {
-	hosts, refusal := op.resolve(m)
-	if hosts == nil {
-		return refusal
-	}
-	for _, h := range hosts {
-		m.edit(h, func() { h.Cordoned = !op.Undo })
-		if op.Undo {
-			m.undrain(h)
-		}
-	}
-	return Outcome{Status: Committed}
-}
 
 // SetRouter adds a router, or removes it.
 type SetRouter struct {

@@ -1,12 +1,15 @@
 package state
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 )
 
-// HostID numbers hosts from 1, in the order in which their names were first registered.
+// HostID numbers hosts from 1, in the order in which their names were first registered. No number is used twice.
 type HostID uint32
 
 // A Host is what the store knows under one host name.
@@ -17,15 +20,29 @@ type Host struct {
 	Locator    addr.Locator
 	// Incarnation is the revision of its latest registration.
 	Incarnation uint64
-	Cordoned    bool
-	Off         bool
-	// Retired hosts are off, in no rack, and shown to nobody. They keep their ids for old outcomes.
-	Retired bool
+	// Cordoned hosts have entries in Cordons, and are given no tasks. Safe ones may be switched off; see safe.go.
+	Cordoned, Safe bool
+	Cordons        []CordonEntry
+	Off            bool
+	// Retired hosts are off, in no rack, and shown to nobody. They are kept until ForgetHosts, for
+	// the outcomes that name them.
+	Retired   bool
+	RetiredAt time.Duration // on the machine's clock
 	// Suspect hosts have lately been silent or failed a move, and are chosen last.
 	Suspect bool
+	// Unreachable hosts have stopped answering the leader's datagrams. They keep their tasks and get no more.
+	Unreachable bool
+	// Uncounted is the version at which a census kept the tasks of this host without its word, or 0. Until it gives
+	// its account it is unreachable, its tasks cannot change, and its incarnation may be later than the one here.
+	Uncounted addr.Revision
 	// Ghost is the latest incarnation that is gone and yet may still be running, since no newer one
 	// has taken its socket.
 	Ghost Ghost
+	// Clones are the addresses from which the name was asked for while this incarnation answered.
+	Clones []addr.Locator
+	// machine is the hash of the secret that it registered with, if any.
+	machine string
+	owned   []ownership
 	// Acked is the number of the last order that the host is known to have applied.
 	Acked  uint64
 	orders []order // those after Acked
@@ -34,15 +51,16 @@ type Host struct {
 	tasks    idList // its tasks, among some that have left
 	tidy     bool   // tasks is sorted and exact
 	count    int
-	moves    []*Move // open ones that this incarnation is party to, by id
-	incoming int     // of those, the ones that it is the target of
-	outgoing int     // open moves off it, whichever its incarnation
+	pinned   []addr.ID // of those, the ones that stay; see pinned.go
+	moves    []*Move   // open ones that this incarnation is party to, by id
+	incoming int       // of those, the ones that it is the target of
+	outgoing int       // open moves off it, whichever its incarnation
 	seats    []*seat
 	drains   []*Drain // open ones that have yet to finish with it
 	sum      uint64   // its share of the digest, without the orders
 }
 
-// A Ghost is an incarnation that must be fenced if it turns up. The zero Ghost is none.
+// A Ghost is an incarnation that the store has given up, and where it listened. The zero Ghost is none.
 type Ghost struct {
 	Locator     addr.Locator
 	Incarnation uint64
@@ -61,10 +79,20 @@ func codeHost(c *codec, h *Host) {
 	number(c, &h.Ghost.Locator)
 	number(c, &h.Ghost.Incarnation)
 	number(c, &h.Acked)
+	added(c, edition2, func() {
+		flag(c, &h.Unreachable)
+		number(c, &h.RetiredAt)
+		flag(c, &h.Safe)
+		codeCordons(c, &h.Cordons)
+		number(c, &h.Uncounted)
+		list(c, &h.Clones, number)
+		text(c, &h.machine)
+		list(c, &h.owned, codeOwnership)
+	})
 }
 
-// Tasks returns how many tasks are mapped to the host.
-func (h *Host) Tasks() int { return h.count }
+// Tasks returns how many tasks are mapped to the host, without the pinned ones.
+func (h *Host) Tasks() int { return h.count - len(h.pinned) }
 
 // Moves returns the open moves that this incarnation is the source or target of.
 func (h *Host) Moves() []*Move { return h.moves }
@@ -72,16 +100,19 @@ func (h *Host) Moves() []*Move { return h.moves }
 // Outgoing returns how many moves off the host are open, those of earlier incarnations included.
 func (h *Host) Outgoing() int { return h.outgoing }
 
-func (h *Host) load() int { return h.count + h.incoming }
+func (h *Host) load() int { return h.Tasks() + h.incoming }
 
-func (h *Host) active() bool { return !h.Cordoned && !h.Off }
+func (h *Host) active() bool { return !h.Cordoned && !h.Off && !h.Unreachable }
 
-// Host returns a host, or nil.
+// Host returns a host, or nil. A host that an open move or a kept drain names is never nil.
 func (m *Machine) Host(id HostID) *Host {
-	if id == 0 || int(id) > len(m.hosts) {
-		return nil
+	if i := int(id) - 1; i >= 0 && i < len(m.hosts) && m.hosts[i].ID == id { // until a host has been forgotten
+		return m.hosts[i]
 	}
-	return m.hosts[id-1]
+	if i, ok := slices.BinarySearchFunc(m.hosts, id, func(h *Host, id HostID) int { return cmp.Compare(h.ID, id) }); ok {
+		return m.hosts[i]
+	}
+	return nil
 }
 
 // Hosts returns all hosts, by id.
@@ -104,11 +135,53 @@ func (m *Machine) current(id HostID, incarnation uint64) *Host {
 	return nil
 }
 
-// edit is the only way to change a host's stored fields, other than its rack and orders.
+// edit is the only way to change a host's stored fields, other than its rack and orders. It tells watchers
+// of what they would see differently in a list, except for the start and end of an incarnation.
 func (m *Machine) edit(h *Host, change func()) {
+	cordoned, unreachable, retired, incarnation := h.Cordoned, h.Unreachable, h.Retired, h.Incarnation
+	wasOff := h.Off
 	m.unindex(h)
-	change()
+	if change(); h.Off && !wasOff {
+		m.noteGone(h)
+		if h.Uncounted != 0 {
+			h.Ghost.Incarnation, h.Uncounted = uint64(h.Uncounted)-1, 0
+		}
+	}
+	h.Unreachable = h.Unreachable || h.Uncounted != 0
 	m.index(h)
+	if h.Retired && !retired {
+		m.announce(feed.HostRetired, h)
+		return
+	}
+	switch {
+	case h.Cordoned && !cordoned:
+		m.announce(feed.HostCordoned, h)
+	case !h.Cordoned && cordoned:
+		m.announce(feed.HostUncordoned, h)
+	}
+	switch {
+	case h.Off || h.Incarnation != incarnation:
+	case h.Unreachable && !unreachable:
+		m.announce(feed.HostUnreachable, h)
+	case !h.Unreachable && unreachable:
+		m.announce(feed.HostReachable, h)
+	}
+}
+
+// announce gives a change of a host its revision and its event. Edition 1 had none of these.
+func (m *Machine) announce(kind feed.Kind, h *Host) {
+	if m.edition >= edition2 {
+		m.changeHost(kind, h, h.Locator)
+	}
+}
+
+// changeHost commits the next revision, and returns it.
+func (m *Machine) changeHost(kind feed.Kind, h *Host, at addr.Locator) addr.Revision {
+	id := h.ID
+	if m.edition < edition2 {
+		id = 0
+	}
+	return m.change(kind, 0, at, uint32(id)).Version
 }
 
 func (m *Machine) index(h *Host) {
@@ -143,10 +216,15 @@ func (m *Machine) tally(h *Host, n int) {
 	case h.Cordoned:
 		m.counts.CordonedHosts += n
 	}
+	if h.Unreachable {
+		m.counts.UnreachableHosts += n
+	}
 }
 
+// addHost numbers the host if it has no number.
 func (m *Machine) addHost(h *Host) {
-	h.ID = HostID(len(m.hosts) + 1)
+	h.ID = cmp.Or(h.ID, m.lastHost+1)
+	m.lastHost = max(m.lastHost, h.ID)
 	m.hosts = append(m.hosts, h)
 	m.byName[h.Name] = h
 	m.racks[h.Rack] = append(m.racks[h.Rack], h)
@@ -202,8 +280,9 @@ func (m *Machine) arrive(h *Host, first addr.ID, n int) {
 
 // depart notes that a task is no longer mapped to h. The list is left until half of it is stale,
 // which makes a departure cost a constant amount on average however many tasks h has.
-func (m *Machine) depart(h *Host) {
+func (m *Machine) depart(h *Host, id addr.ID) {
 	h.count--
+	h.pinned = without(h.pinned, id)
 	h.tidy = false
 	if h.tasks.len > 2*h.count+8 {
 		m.TasksOn(h)

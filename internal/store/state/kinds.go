@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"slices"
 	"sort"
 
 	"perch.example/perch/addr"
@@ -25,8 +27,10 @@ func codeKindRun(c *codec, r *kindRun) {
 }
 
 // Kind returns the kind of a task that exists.
-func (m *Machine) Kind(id addr.ID) string {
-	runs := m.kinds.runs
+func (m *Machine) Kind(id addr.ID) string { return m.kinds.of(id) }
+
+func (k *kindIndex) of(id addr.ID) string {
+	runs := k.runs
 	if i := sort.Search(len(runs), func(i int) bool { return runs[i].first > id }); i > 0 {
 		return runs[i-1].kind
 	}
@@ -39,6 +43,27 @@ func (m *Machine) setKind(first addr.ID, kind string) {
 	if n := len(k.runs); n == 0 || k.runs[n-1].kind != kind {
 		k.runs = append(k.runs, kindRun{first, kind})
 		m.sum += hash(m, 0, &k.runs[n], codeKindRun)
+	}
+}
+
+// changeKinds gives single tasks other kinds, in order. It copies the runs, and is only for tasks that a restore
+// left without one.
+func (m *Machine) changeKinds(tasks ...kindRun) {
+	old := m.kinds.runs
+	changed := slices.Clone(old)
+	for _, t := range tasks {
+		changed = append(changed, kindRun{t.first + 1, m.Kind(t.first + 1)})
+	}
+	changed = append(changed, tasks...)
+	slices.SortStableFunc(changed, func(a, b kindRun) int { return cmp.Compare(a.first, b.first) })
+	for i := range old {
+		m.sum -= hash(m, 0, &old[i], codeKindRun)
+	}
+	m.kinds.runs = nil
+	for i, r := range changed {
+		if i+1 == len(changed) || changed[i+1].first != r.first {
+			m.setKind(r.first, r.kind)
+		}
 	}
 }
 

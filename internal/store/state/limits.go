@@ -13,7 +13,9 @@ import (
 const (
 	// MaxBulk is the most tasks created or deleted, or hosts named, at once. It keeps one command
 	// from holding up the replica's thread for more than about 100 ms.
-	MaxBulk         = 100_000
+	MaxBulk = 100_000
+	// MaxNamed is the same for tasks that are created with names, or given by them.
+	MaxNamed        = 10_000
 	MaxName         = 253
 	MaxKinds        = 32
 	MaxRacks        = 1024
@@ -40,6 +42,12 @@ const (
 	// of one bulk creation count as one.
 	MaxBacklog = 1 << 18
 	MaxDrains  = 1024
+	// MaxPlanned is how many tasks the plan of one drain may hold.
+	MaxPlanned = 2 * MaxBulk
+	// MaxNameBytes bounds the tasks' names, by names.Cost. A name past it is refused as WrongState, since waiting does not help.
+	MaxNameBytes = 256 << 20
+	// MaxReasons is how many a host or rack may be cordoned for.
+	MaxReasons = 16
 	// MaxEvents is how many of its latest events a drain keeps.
 	MaxEvents = 1 << 20
 

@@ -188,11 +188,11 @@ func TestUncordonDuringADrain(t *testing.T) {
 	if !w.host(1).Cordoned {
 		t.Fatal("registering again lifted the cordon")
 	}
-	w.must(&Cordon{Selection{Hosts: []string{"h1"}}, true}, Committed)
-	if d := w.Drain(key); d.Ended || d.Events[len(d.Events)-1].Type != HostSafe {
+	w.must(&Cordon{Selection: Selection{Hosts: []string{"h1"}}, Undo: true}, Committed)
+	if d := w.Drain(key); d.Ended || d.Events[len(d.Events)-1].Type != HostWithdrawn {
 		t.Fatalf("after an empty host left: %+v", d)
 	}
-	w.must(&Cordon{Selection{Hosts: []string{"h0"}}, true}, Committed)
+	w.must(&Cordon{Selection: Selection{Hosts: []string{"h0"}}, Undo: true}, Committed)
 	if o, _ := w.Outcome(key); o.Status != Aborted {
 		t.Fatalf("after a host with a task left: %+v", o)
 	}

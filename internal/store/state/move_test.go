@@ -160,9 +160,12 @@ func TestField03TwoMachinesClaimOneIdentity(t *testing.T) {
 	if clone.Reason != Conflict || clone.Detail != `10.0.0.1:7400 belongs to host "h1"; switch that host off first` {
 		t.Fatalf("a second host at one address: %+v", clone)
 	}
-	// The same name at another address supersedes the first, which is then to be fenced.
+	// The same name at another address must wait until the first is off, and that one is then to be fenced.
 	first := Ghost{locator(other), w.host(other).Incarnation}
-	w.must(&RegisterHost{Name: name(other), Locator: locator(9), Previous: first.Incarnation}, Committed)
+	second := &RegisterHost{Name: name(other), Locator: locator(9), Previous: first.Incarnation}
+	w.must(second, Refused)
+	w.must(&SwitchOff{Host: name(other)}, Committed)
+	w.must(second, Committed)
 	if got := w.host(other).Ghost; got != first || slices.Contains(w.Feed().Hosts(), first.Locator) {
 		t.Fatalf("ghost %+v, want %+v", got, first)
 	}

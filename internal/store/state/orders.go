@@ -102,6 +102,7 @@ type Progress struct {
 	Incarnation uint64
 	Applied     uint64
 	Suspect     bool
+	Unreachable bool
 }
 
 func (*Progress) opcode() opcode { return opProgress }
@@ -111,6 +112,7 @@ func (op *Progress) code(c *codec) {
 	number(c, &op.Incarnation)
 	number(c, &op.Applied)
 	flag(c, &op.Suspect)
+	added(c, edition2, func() { flag(c, &op.Unreachable) })
 }
 
 func (*Progress) check() error { return nil }
@@ -123,8 +125,8 @@ func (op *Progress) apply(m *Machine, _ request) Outcome {
 	if op.Applied > h.Acked && op.Applied <= h.LastOrder() {
 		m.dropOrders(h, op.Applied)
 	}
-	if h.Suspect != op.Suspect {
-		m.edit(h, func() { h.Suspect = op.Suspect })
+	if h.Suspect != op.Suspect || h.Unreachable != op.Unreachable {
+		m.edit(h, func() { h.Suspect, h.Unreachable = op.Suspect, op.Unreachable })
 	}
 	return Outcome{Status: Committed}
 }

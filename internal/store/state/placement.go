@@ -27,7 +27,7 @@ type seat struct {
 
 // rank is lower for a better place: not suspect, then less loaded, then older.
 func (h *Host) rank() uint64 {
-	rank := uint64(h.load())*MaxHosts + uint64(h.ID-1)
+	rank := uint64(h.load())<<32 | uint64(h.ID)
 	if h.Suspect {
 		rank |= 1 << 63
 	}
@@ -205,6 +205,8 @@ func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 	switch {
 	case w.rack != "" && m.racks[w.rack] == nil:
 		return nil, noRack(w.rack)
+	case name == "" && m.scheduler.ExplicitPlacement:
+		return nil, noPlacement
 	case name == "":
 		if h = m.choose(w); h == nil {
 			return nil, Refusal(NoTarget, "no host that qualifies is active and runs tasks of kind %q", w.kind)
@@ -215,6 +217,8 @@ func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 		return nil, Refusal(NoTarget, "host %q is switched off", name)
 	case h.Cordoned:
 		return nil, Refusal(NoTarget, "host %q is cordoned", name)
+	case h.Unreachable:
+		return nil, Refusal(NoTarget, "host %q is unreachable: it does not answer the store's datagrams at %v", name, h.Locator)
 	case !h.runs(w.kind):
 		return nil, Refusal(NoTarget, "host %q does not run tasks of kind %q", name, w.kind)
 	case w.rack != "" && h.Rack != w.rack:

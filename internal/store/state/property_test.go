@@ -13,7 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -33,6 +33,11 @@ func checkInvariants(t failer, m *Machine) {
 			on[h] = append(on[h], task.ID)
 		}
 	}
+	for id, name := range m.feed.Names().All() {
+		if _, _, ok := m.existing(Ref{ID: id}); !ok || m.feed.Names().Find(name) != id {
+			t.Fatalf("%q names %v, and finds %v", name, id, m.feed.Names().Find(name))
+		}
+	}
 	for _, h := range m.hosts {
 		copied := *h // TasksOn tidies, which would hide a fault in when that happens
 		if got := m.TasksOn(&copied); !slices.Equal(got, on[h]) || h.count != len(got) {
@@ -46,6 +51,9 @@ func checkInvariants(t failer, m *Machine) {
 		} else if h.Cordoned {
 			want.CordonedHosts++
 		}
+		if h.Cordoned != (len(h.Cordons) > 0) || h.Safe && (!h.Cordoned || len(on[h])+h.incoming+h.outgoing > 0) {
+			t.Fatalf("%s is safe: %v, with cordons %v and load %d", h.Name, h.Safe, h.Cordons, h.load())
+		}
 		for _, d := range h.drains {
 			if empty := h.load()+h.outgoing == 0; !h.Cordoned || empty != (*d.stage(h.ID) == Empty) {
 				t.Fatalf("%s is at stage %d with load %d", h.Name, *d.stage(h.ID), h.load())
@@ -56,6 +64,7 @@ func checkInvariants(t failer, m *Machine) {
 		if !d.Ended {
 			want.Drains++
 		}
+		checkDrain(t, m, d)
 	}
 	if m.Counts() != want {
 		t.Fatalf("counts %+v, want %+v", m.Counts(), want)
@@ -73,6 +82,61 @@ func checkInvariants(t failer, m *Machine) {
 	}
 }
 
+// checkDrain holds whatever a caller could be told of a drain to the present.
+func checkDrain(t failer, m *Machine, d *Drain) {
+	t.Helper()
+	safe := func(h *Host) bool { return h.Retired || h.Cordoned && h.load() == 0 }
+	for _, e := range m.AsOfNow(d.Events) {
+		if e.Type == HostSafe && !safe(m.Host(e.From)) {
+			t.Fatalf("an event calls %+v safe", m.Host(e.From))
+		}
+	}
+	moving := make(map[string]uint32)
+	for _, h := range m.hosts {
+		if m.DrainOutcome(d).Status == Committed && d.has(h) && !safe(h) {
+			t.Fatalf("a drain of %+v has succeeded", h)
+		}
+	}
+	for _, mv := range m.moves {
+		if !d.Ended && slices.Contains(m.Host(mv.From).drains, d) {
+			moving[d.Task(mv.Task.ID).Group]++
+		}
+	}
+	for _, g := range d.Limits {
+		if !d.Ended && d.moving[g.Name] != moving[g.Name] {
+			t.Fatalf("group %s has %d moves open, and counts %d", g.Name, moving[g.Name], d.moving[g.Name])
+		}
+	}
+}
+
+// randomDrainOp is the part of randomEntry that steers drains, cordons and moves.
+func randomDrainOp(intN func(int) int, drain *Drain, task addr.ID, host, rack string) Op {
+	one := func(all ...string) string { return all[intN(len(all))] }
+	plan := Plan{Groups: []GroupLimit{{"g", uint32(intN(3))}}}
+	for id := max(task, 4) - 3; id < task; id++ {
+		plan.Steps = append(plan.Steps, Step{Task: id, To: one("", "", host), Group: one("", "g")})
+	}
+	switch intN(10) {
+	case 0:
+		return &StartDrain{Selection: Selection{Rack: rack}, Plan: plan, Mode: DrainMode(intN(3)), Reason: one("", "x")}
+	case 1:
+		return &StartDrain{Selection: Selection{Rack: rack}}
+	case 2, 3:
+		return &UpdateDrain{ID: drain.ID(), Plan: plan, Unplan: []addr.ID{task}, Resume: intN(2) == 0, Parallel: new(uint32(intN(2)))}
+	case 4:
+		return &CancelDrain{ID: drain.ID(), Uncordon: intN(2) == 0}
+	case 5:
+		return &Cancel{Task: task}
+	case 6:
+		return &Cordon{Selection: Selection{Rack: rack}, Undo: intN(4) > 0, Reason: one("", "x")}
+	case 7:
+		return &SwitchOff{More: Selection{Rack: rack}, IfEmpty: intN(4) > 0}
+	case 8:
+		return &BeginTerm{Holder: host}
+	}
+	return &SetPlacement{Explicit: intN(8) == 0}
+}
+
 // randomEntry returns a command that is likely to make sense in m's state. intN(n) is in [0, n).
 func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	const hosts = 6
@@ -84,19 +148,33 @@ func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	if h == nil {
 		h = new(Host)
 	}
-	var drain Key
+	d := new(Drain)
 	if all := m.Drains(); len(all) > 0 {
-		drain = all[intN(len(all))].Key()
+		d = all[len(all)-1-intN(min(len(all), 3))]
 	}
+	drain := d.Key()
 	key := KeyOf(fmt.Sprint(intN(2000)))
 	var op Op
-	switch n := intN(24); {
+	var byName []string
+	taskName := []string{"web", "db", "db.prod", "a.db.prod", "cache"}[intN(5)]
+	switch n := intN(31); {
 	case n == 0 || h.ID == 0:
 		op = &RegisterHost{Name: host, Rack: rack, Locator: locator(intN(2 * hosts)), Kinds: kinds[:1+intN(2)], Previous: h.Incarnation}
+	case n == 27:
+		op = &Create{[]Group{{Kind: "a", Count: 1, Name: taskName}, {Kind: "a", Count: 2}}}
+	case n == 28 || n == 29:
+		op = &SetName{Task: task, Name: []string{"", taskName, taskName}[intN(3)], Take: intN(2) == 0}
+	case n == 30:
+		byName, op = []string{taskName}, []Op{
+			new(Begin), new(Cancel), new(Restart), new(SetName), &Delete{[]Ref{task, {}}}, &RestartMany{[]Restart{{}, {Task: task}}},
+			&UpdateDrain{ID: d.ID(), Plan: Plan{Steps: []Step{{}, {Task: task.ID}}}},
+		}[intN(7)]
+	case n >= 24:
+		op = randomDrainOp(intN, d, task.ID, host, rack)
 	case n == 1:
 		op = &SwitchOff{Host: host}
 	case n == 2:
-		op = &Cordon{Selection{Rack: maybe(rack), Hosts: []string{host}}, intN(4) > 0}
+		op = &Cordon{Selection: Selection{Rack: maybe(rack), Hosts: []string{host}}, Undo: intN(4) > 0}
 	case n == 3:
 		op = &SetRouter{Locator: locator(2*hosts - 1 + intN(2)), Remove: intN(2) == 0}
 	case n < 7:
@@ -118,9 +196,9 @@ func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	case n < 20 || len(h.moves) == 0:
 		key, op = Key{}, &Progress{Host: h.ID, Incarnation: h.Incarnation, Applied: h.Acked + uint64(intN(6)), Suspect: intN(4) == 0}
 	default:
-		key, op = Key{}, &Word{Move: h.moves[intN(len(h.moves))].ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.MoveState(1 + intN(4)), Applied: h.LastOrder()}
+		key, op = Key{}, &Word{Move: h.moves[intN(len(h.moves))].ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.MoveState(1 + intN(5)), Cause: Cause(intN(int(TaskFailed) + 1)), Applied: h.LastOrder()}
 	}
-	return entry(t, time.Duration(intN(20))*time.Second, key, op)
+	return entry(t, time.Duration(intN(20))*time.Second, key, op, byName...)
 }
 
 // A replica that keeps restoring snapshots must stay equal to one that never does, and a snapshot
@@ -219,6 +297,9 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		m := restore(t, start)
+		if read, _ := decodeBatch(b); slices.ContainsFunc(read.commands, func(c decoded) bool { return c.op.check() != nil }) {
+			return // no leader proposes it
+		}
 		if _, bad := m.Apply(0, b).(error); bad && m.Digest() != base.Digest() {
 			t.Fatal("a rejected entry changed the state")
 		}

@@ -6,7 +6,8 @@ import (
 	"perch.example/perch/addr"
 )
 
-// A Filter selects tasks that are not deleted. Empty fields match them all.
+// A Filter selects tasks that are not deleted. Empty fields match them all. A task that is
+// moving matches the host and rack at either end, since it may be running at either.
 type Filter struct {
 	Host, Rack, Kind string
 	State            TaskState
@@ -75,31 +76,37 @@ func (m *Machine) candidates(f Filter) (ids []addr.ID, ok bool) {
 	case f.State == TaskDeleted, f.State == TaskLost && m.counts.LostTasks == 0:
 	case f.Host != "":
 		if h := m.byName[f.Host]; h != nil {
-			ids = m.listedOn(h)
+			ids = m.ListedOn(h)
 		}
 	case f.Rack != "":
 		for _, h := range m.racks[f.Rack] {
 			if len(ids)+h.count > maxScan {
 				return nil, false
 			}
-			ids = append(ids, m.listedOn(h)...)
+			ids = append(ids, m.ListedOn(h)...)
 		}
 		slices.Sort(ids)
+		ids = slices.Compact(ids) // a move within the rack is listed at both ends
 	default:
 		return nil, false
 	}
 	return ids, true
 }
 
-// listedOn is TasksOn, with the tasks that an earlier incarnation left in mid-move.
-func (m *Machine) listedOn(h *Host) []addr.ID {
+// ListedOn is TasksOn, with the tasks that are on their way to the host, and those that an earlier
+// incarnation left in mid-move.
+func (m *Machine) ListedOn(h *Host) []addr.ID {
 	ids := m.TasksOn(h)
-	if h.outgoing == len(h.moves)-h.incoming {
-		return ids
+	for _, mv := range h.moves {
+		if mv.To == h.ID {
+			ids = append(ids, mv.Task.ID)
+		}
 	}
-	for _, open := range m.feed.Moves() {
-		if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
-			ids = append(ids, open.Task)
+	if h.outgoing > len(h.moves)-h.incoming {
+		for _, open := range m.feed.Moves() {
+			if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
+				ids = append(ids, open.Task)
+			}
 		}
 	}
 	slices.Sort(ids)
@@ -107,7 +114,8 @@ func (m *Machine) listedOn(h *Host) []addr.ID {
 }
 
 func (m *Machine) matches(f Filter, t addr.Mapping) bool {
-	s, h, _ := m.Describe(t)
+	s, h, mv := m.Describe(t)
+	wanted := func(h *Host) bool { return (f.Host == "" || h.Name == f.Host) && (f.Rack == "" || h.Rack == f.Rack) }
 	return (f.State == 0 || f.State == s) && (f.Kind == "" || f.Kind == m.Kind(t.ID)) &&
-		(f.Host == "" || h != nil && h.Name == f.Host) && (f.Rack == "" || h != nil && h.Rack == f.Rack)
+		(f.Host == "" && f.Rack == "" || h != nil && wanted(h) || mv != nil && !mv.TargetGone && wanted(m.Host(mv.To)))
 }

@@ -11,8 +11,11 @@ import (
 // rebuild works out the indexes and the digest afresh, and on the way checks what Apply and the
 // driver take for granted.
 func (im *image) rebuild(logSize int) (*Machine, error) {
+	if im.edition < edition1 || im.edition > latestEdition {
+		return nil, fmt.Errorf("there is no edition %d", im.edition)
+	}
 	m := newMachine(im.feed, logSize)
-	m.clock, m.kinds = im.clock, im.kinds
+	m.clock, m.kinds, m.edition = im.clock, im.kinds, im.edition
 	m.setRecovery(im.recovery)
 	for i := range m.kinds.runs {
 		m.sum += hash(m, 0, &m.kinds.runs[i], codeKindRun)
@@ -20,7 +23,7 @@ func (im *image) rebuild(logSize int) (*Machine, error) {
 	for _, l := range m.feed.Routers() {
 		m.sum += hashRouter(l)
 	}
-	for _, step := range []func(*Machine) error{im.addRecent, im.addHosts, im.addMoves, addTasks, im.addRecords, im.addDrains} {
+	for _, step := range []func(*Machine) error{im.addRecent, im.addHosts, im.addMoves, addTasks, im.addRecords, im.addDrains, im.addSections} {
 		if err := step(m); err != nil {
 			return nil, err
 		}
@@ -43,12 +46,16 @@ func (im *image) addRecent(m *Machine) error {
 }
 
 func (im *image) addHosts(m *Machine) error {
+	m.lastHost = im.lastHost
 	for i := range im.hosts {
 		h := &im.hosts[i]
 		if m.byName[h.Name] != nil || h.Locator == 0 || !h.Off && m.byLocator[h.Locator] != nil {
 			return fmt.Errorf("host %q has no name or locator of its own", h.Name)
 		}
 		m.addHost(h)
+		if i > 0 && h.ID <= im.hosts[i-1].ID {
+			return fmt.Errorf("host %q is out of order", h.Name)
+		}
 		for j, o := range h.orders {
 			if before := o.last - uint64(o.count); o.last <= h.Acked || j == 0 && before > h.Acked || j > 0 && before != h.orders[j-1].last {
 				return fmt.Errorf("the orders of host %q have a gap", h.Name)
@@ -106,15 +113,16 @@ func addTasks(m *Machine) error {
 		h.count, h.tidy = h.tasks.len, true
 		h.reseat()
 	}
+	m.findPinned()
 	return nil
 }
 
 func (im *image) addRecords(m *Machine) error {
 	for i := range im.records.len() {
-		r := im.records.at(i)
+		r := im.records.at(im.records.first + i)
 		o, err := r.decode()
-		if _, twice := m.recall(r.request); err != nil || twice || int(max(o.From, o.To)) > len(m.hosts) ||
-			slices.ContainsFunc(o.Placements, func(p Placement) bool { return m.Host(p.Host) == nil }) {
+		if _, twice := m.recall(r.request); err != nil || twice || max(o.From, o.To) > m.lastHost ||
+			slices.ContainsFunc(o.Placements, func(p Placement) bool { return p.Host == 0 || p.Host > m.lastHost }) {
 			return fmt.Errorf("outcome %d is impossible", i)
 		}
 		m.addRecord(*r)
@@ -136,7 +144,7 @@ func (im *image) addDrains(m *Machine) error {
 		_, open := m.open[d.Key()]
 		_, ended := m.recorded[d.Key()]
 		if open || ended != d.Ended || m.drains[d.Key()] != nil || !hostSet(d.Hosts) || !hostSet(d.Targets) || len(d.Stages) != len(d.Hosts) ||
-			slices.ContainsFunc(d.Events, func(e Event) bool { return d.stage(e.From) == nil || int(e.To) > len(m.hosts) }) {
+			slices.ContainsFunc(d.Events, func(e Event) bool { return d.stage(e.From) == nil || e.To != 0 && m.Host(e.To) == nil }) {
 			return fmt.Errorf("drain %d is impossible", i)
 		}
 		if m.addDrain(d); !d.Ended {

@@ -5,11 +5,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"unicode"
+	"unicode/utf8"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -42,16 +46,15 @@ func (op *Reconcile) code(c *codec) {
 	number(c, &op.Pieces)
 }
 
+func (op *Reconcile) current(m *Machine) bool {
+	return m.recovery.base != 0 && op.Base == m.recovery.base && op.Pieces == len(m.recovery.staged)
+}
+
 func (op *Reconcile) apply(m *Machine, _ request) Outcome {
-	r := m.recovery
-	if r.base == 0 || op.Base != r.base || op.Pieces != len(r.staged) {
+	if !op.current(m) {
 		return outdated
 	}
-	findings, err := census.ParseFindings([]byte(strings.Join(r.staged, "")))
-	if err != nil {
-		return Refusal(WrongState, "%v", err)
-	}
-	whole, err := newReconciler(m, findings).image().rebuild(m.logSize)
+	whole, err := m.freeze().reconcile(m.logSize)
 	if err != nil {
 		return Refusal(WrongState, "%v", err)
 	}
@@ -59,8 +62,97 @@ func (op *Reconcile) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
+// prepared is the machine that a Reconcile will make of the one with a digest.
+type prepared struct {
+	digest uint64
+	whole  atomic.Pointer[Machine]
+}
+
+// Prepare implements replica.Preparer, for an entry that ends a census, which takes time in proportion to the fleet.
+func (m *Machine) Prepare(entry []byte) (work func()) {
+	if !m.Rewound() || m.prepared != nil && m.prepared.digest == m.Digest() {
+		return nil
+	}
+	b, err := decodeBatch(entry)
+	if err != nil || !m.endsCensus(b) {
+		return nil
+	}
+	p, im, logSize := &prepared{digest: m.Digest()}, m.freeze(), m.logSize
+	m.prepared = p
+	return func() {
+		if whole, err := im.reconcile(logSize); err == nil { // or Apply meets the error again
+			p.whole.Store(whole)
+		}
+	}
+}
+
+func (m *Machine) endsCensus(b batch) bool {
+	if len(b.commands) != 1 || b.edition != m.edition {
+		return false
+	}
+	op, ok := b.commands[0].op.(*Reconcile)
+	return ok && op.current(m)
+}
+
+// takePrepared does the work of a batch's only command, if Prepare has. That may come before the batch advances the
+// clock, since a census neither reads the clock nor changes what the clock expires.
+func (m *Machine) takePrepared(b batch) bool {
+	if p := m.prepared; p != nil && p.digest == m.Digest() && p.whole.Load() != nil && m.endsCensus(b) {
+		*m = *p.whole.Load()
+		return true
+	}
+	return false
+}
+
+// reconcile uses the image up.
+func (im *image) reconcile(logSize int) (*Machine, error) {
+	r, size := im.recovery, 0
+	for _, piece := range r.staged {
+		size += len(piece)
+	}
+	encoded := make([]byte, 0, size)
+	for _, piece := range r.staged {
+		encoded = append(encoded, piece...)
+	}
+	findings, err := census.ParseFindings(encoded)
+	if err != nil {
+		return nil, err
+	}
+	named, err := im.latestNames(findings)
+	if err != nil {
+		return nil, err
+	}
+	backup := im.feed.Revision()
+	m, err := newReconciler(im, findings).image(im, named).rebuild(logSize)
+	if err == nil && m.edition >= edition2 {
+		m.keepCordons(findings, backup)
+		if findings.Router != nil {
+			m.setFounded(findings.Router.Founded)
+		}
+	}
+	return m, err
+}
+
+// keepCordons cordons the hosts that a router saw cordoned. Unless it saw all that followed the backup, any empty
+// host may have been drained.
+func (m *Machine) keepCordons(f *census.Findings, backup addr.Revision) {
+	sure := f.Router != nil && f.Router.Since <= backup && f.Router.Revision >= f.Revision
+	cordoned := func(h *Host) (found bool) {
+		if f.Router != nil {
+			_, found = slices.BinarySearch(f.Router.Cordoned, h.Locator)
+		}
+		return found
+	}
+	for _, h := range m.hosts {
+		if !h.Off && !h.Cordoned && cordoned(h) {
+			m.setCordons(h, []CordonEntry{{Reason: RestoredReason}})
+		}
+	}
+	m.cordonAfterCensus(func(h *Host) bool { return h.Off || !sure || cordoned(h) })
+}
+
 type reconciler struct {
-	old      *Machine
+	old      image
 	findings *census.Findings
 	// latest is the furthest that the lost history can be seen: a router's view, or else the machine's own.
 	latest *census.Router
@@ -69,26 +161,26 @@ type reconciler struct {
 	live map[addr.Locator]*census.Host
 }
 
-func newReconciler(m *Machine, f *census.Findings) *reconciler {
+func newReconciler(m *image, f *census.Findings) *reconciler {
 	own := census.RouterOf(m.feed)
 	f.Merge(own.Highest)
 	version := max(addr.Revision(m.recovery.base), f.Revision+revisionLeap)
 	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
-	return &reconciler{old: m, findings: f, latest: cmp.Or(f.Router, own), dead: addr.Mapping{
+	return &reconciler{old: *m, findings: f, latest: cmp.Or(f.Router, own), dead: addr.Mapping{
 		ID:      f.ID + IDLeap,
 		Version: version,
 		Epoch:   max(max(f.Epoch, m.recovery.leastEpoch)+epochLeap, byClock),
 	}}
 }
 
-func (r *reconciler) image() *image {
-	im := r.old.freeze()
+func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.recent, im.moves, im.recovery = nil, nil, recovery{leastEpoch: r.dead.Epoch}
 	im.drains = slices.DeleteFunc(im.drains, func(d Drain) bool { return !d.Ended })
 	r.chooseHosts()
-	tasks := r.tasks(im, r.chooseOwners())
+	r.keepUncounted()
+	tasks := r.table(im)
 	routers := slices.DeleteFunc(slices.Clone(r.latest.Routers), func(l addr.Locator) bool { return r.live[l] != nil })
-	im.feed = feed.Assemble(r.dead.Version, table.Build(tasks, r.dead), slices.Sorted(maps.Keys(r.live)), routers)
+	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
 	r.hosts(im)
 	return im
 }
@@ -102,7 +194,7 @@ func (r *reconciler) chooseHosts() {
 		_, listed := slices.BinarySearch(r.latest.Hosts, at)
 		rival := r.live[named[h.Name]]
 		if !listed && h.Incarnation <= uint64(r.latest.Revision) || rival != nil && rival.Incarnation > h.Incarnation ||
-			(&RegisterHost{Name: h.Name, Rack: h.Rack, Locator: at, Kinds: h.Kinds}).check() != nil {
+			at == 0 || !wellNamed(h) {
 			continue
 		}
 		delete(r.live, named[h.Name])
@@ -110,51 +202,99 @@ func (r *reconciler) chooseHosts() {
 	}
 }
 
-func (r *reconciler) deleted(id addr.ID) bool { return id <= r.latest.ID && !r.latest.Has(id) }
-
-// chooseOwners leaves out the copies whose hosts had yet to hear that they were deleted or lost.
-func (r *reconciler) chooseOwners() []census.Claim {
-	return slices.DeleteFunc(census.Owners(r.live), func(c census.Claim) bool {
-		t, status := r.old.feed.Table().Get(c.ID)
-		return r.deleted(c.ID) || status == table.Deleted || t.Epoch > c.Epoch
-	})
+// keepUncounted adds the silent hosts as the backup knew them, with the tasks that a router had there. One that it
+// did not know is named by its locator.
+func (r *reconciler) keepUncounted() {
+	taken := make(map[string]bool, len(r.live))
+	for _, h := range r.live {
+		taken[h.Name] = true
+	}
+	known := make(map[addr.Locator]*Host)
+	for i := range r.old.hosts {
+		if h := &r.old.hosts[i]; !h.Off && r.findings.Uncounted[h.Locator] != nil {
+			known[h.Locator] = h
+		}
+	}
+	for _, at := range slices.Sorted(maps.Keys(r.findings.Uncounted)) {
+		h := r.findings.Uncounted[at]
+		h.Name, h.Incarnation = at.String(), 1
+		if old := known[at]; old != nil && !taken[old.Name] {
+			h.Name, h.Rack, h.Kinds, h.Incarnation = old.Name, old.Rack, old.Kinds, old.Incarnation
+		}
+		for i, c := range h.Copies {
+			h.Copies[i].Kind = r.kindOf(c.ID)
+		}
+		if !taken[h.Name] {
+			r.live[at], taken[h.Name] = h, true
+		}
+	}
 }
 
-// tasks returns the new mappings in order, and sets their kinds.
-func (r *reconciler) tasks(im *image, owners []census.Claim) []addr.Mapping {
-	tasks := make([]addr.Mapping, 0, len(owners))
+func (r *reconciler) kindOf(id addr.ID) string {
+	if _, status := r.old.feed.Table().Get(id); status == table.Present {
+		return r.old.kinds.of(id)
+	}
+	return UnknownKind
+}
+
+// wellNamed is what edition 1 asked of a registration. It decides the outcome of stored entries, and hosts
+// that passed it still run, so it must not follow RegisterHost.check.
+func wellNamed(h *census.Host) bool {
+	fits := func(s string, least, most int) bool {
+		return len(s) >= least && len(s) <= most && !strings.ContainsFunc(s, func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) })
+	}
+	return fits(h.Name, 1, MaxName) && fits(h.Rack, 0, MaxName) && len(h.Kinds) <= MaxKinds &&
+		!slices.ContainsFunc(h.Kinds, func(kind string) bool { return !fits(kind, 1, wire.MaxKind) })
+}
+
+func (r *reconciler) deleted(id addr.ID) bool { return id <= r.latest.ID && !r.latest.Has(id) }
+
+// outlived reports whether a copy's host had yet to hear that it was deleted or lost.
+func (r *reconciler) outlived(c census.Claim) bool {
+	t, status := r.old.feed.Table().Get(c.ID)
+	return r.deleted(c.ID) || status == table.Deleted || t.Epoch > c.Epoch
+}
+
+// table returns the new mappings, and sets their kinds.
+func (r *reconciler) table(im *image) *table.Table {
 	im.kinds = kindIndex{}
-	add := func(id addr.ID) {
-		t, kind := addr.Mapping{ID: id, Version: r.dead.Version, Epoch: r.dead.Epoch}, UnknownKind
-		if len(owners) > 0 && owners[0].ID == id {
-			t.Locator, t.Epoch, kind = owners[0].At, owners[0].Epoch, owners[0].Kind
-			owners = owners[1:]
-		} else if _, status := r.old.feed.Table().Get(id); status == table.Present {
-			kind = r.old.Kind(id)
+	defer func() { im.kinds.pruned = len(im.kinds.runs) }()
+	return table.Build(func(yield func(addr.Mapping) bool) { // Build takes them all
+		add := func(id addr.ID, at addr.Locator, epoch uint32, kind string) {
+			if n := len(im.kinds.runs); n == 0 || im.kinds.runs[n-1].kind != kind {
+				im.kinds.runs = append(im.kinds.runs, kindRun{id, kind})
+			}
+			yield(addr.Mapping{ID: id, Locator: at, Version: r.dead.Version, Epoch: epoch})
 		}
-		if n := len(im.kinds.runs); n == 0 || im.kinds.runs[n-1].kind != kind {
-			im.kinds.runs = append(im.kinds.runs, kindRun{id, kind})
+		listed, next := r.latest.Tasks, addr.ID(0)
+		loseBelow := func(end addr.ID) {
+			for ; len(listed) > 0; listed = listed[1:] {
+				for next = max(next, listed[0].First); next <= listed[0].Last && next < end; next++ {
+					add(next, 0, r.dead.Epoch, r.kindOf(next))
+				}
+				if next <= listed[0].Last {
+					return
+				}
+			}
 		}
-		tasks = append(tasks, t)
-	}
-	for _, run := range r.latest.Tasks {
-		for id := run.First; id <= run.Last; id++ {
-			add(id)
+		for c := range census.Owners(r.live) {
+			if !r.outlived(c) { // so it is listed, or was created after the latest view
+				loseBelow(c.ID)
+				add(c.ID, c.At, c.Epoch, c.Kind)
+				next = c.ID + 1
+			}
 		}
-	}
-	for len(owners) > 0 { // created after the latest view, since chooseOwners left out those that it shows deleted
-		add(owners[0].ID)
-	}
-	im.kinds.pruned = len(im.kinds.runs)
-	return tasks
+		loseBelow(r.dead.ID)
+	}, r.dead)
 }
 
 // hosts switches every host off, and then takes back those that answered.
 func (r *reconciler) hosts(im *image) {
 	places, haunted := make(map[string]int), make(map[addr.Locator]bool)
 	for i, old := range im.hosts {
-		im.hosts[i] = Host{Name: old.Name, Rack: old.Rack, Kinds: old.Kinds, Locator: old.Locator,
-			Incarnation: old.Incarnation, Cordoned: old.Cordoned, Retired: old.Retired, Off: true}
+		im.hosts[i] = Host{ID: old.ID, RetiredAt: old.RetiredAt, Name: old.Name, Rack: old.Rack, Kinds: old.Kinds, Locator: old.Locator,
+			Incarnation: old.Incarnation, Cordoned: old.Cordoned, Cordons: old.Cordons, Retired: old.Retired, Off: true,
+			Clones: old.Clones, machine: old.machine, owned: r.ownerships(&old, im)}
 		places[old.Name] = i
 	}
 	named := func(name string) *Host {
@@ -166,12 +306,19 @@ func (r *reconciler) hosts(im *image) {
 	for _, at := range slices.Sorted(maps.Keys(r.live)) {
 		found := r.live[at]
 		h := named(found.Name)
+		if h.Incarnation != found.Incarnation { // another machine may have been given the name since
+			h.machine = ""
+		}
 		h.Rack, h.Kinds, h.Locator, h.Incarnation = found.Rack, slices.Compact(slices.Sorted(slices.Values(found.Kinds))), at, found.Incarnation
-		h.Off, h.Retired, h.Acked = false, false, r.old.recovery.base
+		h.Off, h.Retired, h.RetiredAt, h.Acked = false, false, 0, r.old.recovery.base
+		if r.findings.Uncounted[at] != nil {
+			h.Uncounted, h.Unreachable = r.dead.Version, true
+			continue
+		}
 		give := func(op wire.Op, t addr.Mapping) {
 			h.orders = append(h.orders, order{last: h.LastOrder() + 1, count: 1, op: op, task: t})
 		}
-		for _, c := range found.Copies {
+		for c := range found.All() {
 			if t, _ := im.feed.Table().Get(c.ID); t.Locator != at {
 				give(wire.OpDrop, t)
 			}

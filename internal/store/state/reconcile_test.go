@@ -1,12 +1,15 @@
 package state
 
 import (
+	"bytes"
+	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/census"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -15,6 +18,7 @@ const someBase = 1_800_000_000_000_000
 // find takes the census that a world's hosts, and a router that has kept up with it, would answer.
 func (w *world) find() *census.Findings {
 	f := &census.Findings{Router: census.RouterOf(w.Feed()), Hosts: make(map[addr.Locator]*census.Host)}
+	f.Router.Recall(w.Log())
 	for _, h := range w.Hosts() {
 		if h.Off {
 			continue
@@ -172,14 +176,119 @@ func TestRetire(t *testing.T) {
 func BenchmarkReconcile(b *testing.B) {
 	w := fleet(b)
 	f := w.find()
+	var held time.Duration
 	for b.Loop() {
 		b.StopTimer()
 		old := w.rewound()
-		op := old.stage(someBase, f)
+		last := entry(b, 0, Key{}, old.stage(someBase, f))
 		b.StartTimer()
-		if o := old.as(Key{}, op); o.Status != Committed {
+		began := time.Now()
+		work := old.Prepare(last)
+		held += time.Since(began)
+		work()
+		began = time.Now()
+		if o := old.Apply(0, last).([]Outcome)[0]; o.Status != Committed {
 			b.Fatal(o)
 		}
+		held += time.Since(began)
 	}
+	b.ReportMetric(held.Seconds()*1e3/float64(b.N), "ms-on-thread")
 	b.ReportMetric(float64(len(f.Append(nil)))/(1<<20), "MiB")
+}
+
+func TestAPreparedCensusEndsAsAnyOtherAndLeavesApplyNoWork(t *testing.T) {
+	w := newWorld(t, 4)
+	w.createOn(0, 5000)
+	w.must(&StartDrain{Selection: Selection{Hosts: []string{name(3)}}}, Open)
+	w.must(&Cordon{Selection: Selection{Rack: "r1"}, Reason: "work"}, Committed)
+	plain := w.rewound()
+	for plain.Clock() < Retention { // so that the last entry expires outcomes
+		plain.Apply(0, NewBatch(maxElapsed))
+	}
+	last := entry(t, maxElapsed, Key{}, plain.stage(someBase, w.find()))
+	m := restore(t, snapshot(t, plain.Machine))
+	before, work := snapshot(t, m), m.Prepare(last)
+	if work(); !bytes.Equal(snapshot(t, m), before) || m.Prepare(last) != nil {
+		t.Fatal("preparing changed the state, or never ends")
+	}
+	table := m.prepared.whole.Load().Feed().Table()
+	got, want := m.Apply(0, last).([]Outcome), plain.Apply(0, last).([]Outcome)
+	if !reflect.DeepEqual(got, want) || !bytes.Equal(snapshot(t, m), snapshot(t, plain.Machine)) || m.Digest() != plain.Digest() || m.Rewound() {
+		t.Errorf("the states differ, or the outcomes: %+v and %+v", got, want)
+	}
+	if m.Feed().Table() != table {
+		t.Error("the table was built again")
+	}
+}
+
+func TestATaskWhoseKindWasLostCanRunAgain(t *testing.T) {
+	w := newWorld(t, 2)
+	w.createOn(0, 1)
+	old := w.rewound()
+	lost := w.createOn(1, 3) + 1
+	w.must(&SwitchOff{Host: name(1)}, Committed)
+	old.reconcile(someBase, w.find())
+	old.must(&Restart{Task: Ref{ID: lost}}, Refused)
+	old.must(&Restart{Task: Ref{ID: lost}, Kind: kind}, Committed)
+	m := restore(t, snapshot(t, old.Machine))
+	if orders := old.orders(0); m.Digest() != old.Digest() || string(orders[len(orders)-1].Kind) != kind ||
+		m.Kind(lost-1) != UnknownKind || m.Kind(lost) != kind || m.Kind(lost+1) != UnknownKind {
+		t.Errorf("the kinds are %+v, and the orders %+v", m.kinds.runs, orders)
+	}
+	old.must(&SwitchOff{Host: name(0)}, Committed)
+	if o := old.must(&Restart{Task: Ref{ID: lost}, Kind: "other"}, Refused); o.Reason != WrongState {
+		t.Errorf("a change of a known kind ends as %+v", o)
+	}
+}
+
+func TestARestoreReopensNoCordonedHost(t *testing.T) {
+	for _, routerRestarted := range []bool{false, true} {
+		w := newWorld(t, 6)
+		w.createOn(2, 1)
+		w.createOn(3, 1)
+		old := w.rewound()
+		w.must(&StartDrain{Selection: Selection{Rack: "r0"}}, Open)
+		w.must(&Cordon{Selection: Selection{Hosts: []string{name(2), name(4)}}}, Committed)
+		w.must(&Cordon{Selection: Selection{Hosts: []string{name(4)}}, Undo: true}, Committed)
+		f, want := w.find(), []bool{true, true, true, false, false, false, true}
+		if routerRestarted { // so any empty host may have been drained
+			f.Router, want = census.RouterOf(w.Feed()), []bool{true, true, false, false, true, true, true}
+		}
+		old.reconcile(someBase, f)
+		old.must(&RegisterHost{Name: name(6), Rack: "r0", Locator: locator(6)}, Committed)
+		for i, cordoned := range want {
+			if old.host(i).Cordoned != cordoned {
+				t.Errorf("after a restart of the router: %v, host %d is cordoned: %v", routerRestarted, i, !cordoned)
+			}
+		}
+	}
+}
+
+func TestAHostThatTheBackupLacksIsCountedLate(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.rewound()
+	w.register(2)
+	first := w.createOn(2, 3)
+	f := w.find()
+	account := f.Hosts[locator(2)]
+	delete(f.Hosts, locator(2))
+	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(2)}).Uncounted
+	old.reconcile(someBase, f)
+	old.must(&Begin{Task: Ref{ID: first}}, Refused)
+	// It may stand in any rack, so none can be called safe.
+	if got := old.must(&StartDrain{Selection: Selection{Rack: old.host(0).Rack}}, Refused); got.Reason != WrongState {
+		t.Errorf("a rack's drain gave %+v", got)
+	}
+
+	account.Copies[1].Stage = census.Released
+	old.as(Key{}, &Recount{Host: old.HostAt(locator(2)).ID, Base: someBase, Account: string(account.Append(nil))})
+	h, orders := old.host(2), old.orders(2)
+	if !slices.Equal(old.TasksOn(h), []addr.ID{first, first + 2}) || h.Rack != "r1" || h.Incarnation != w.host(2).Incarnation ||
+		old.Kind(first) != kind || old.Kind(first+2) != kind || len(orders) != 2 || orders[0].Op != wire.OpDrop || orders[1].Op != wire.OpRebase {
+		t.Errorf("the host is %+v, with orders %+v", h, orders)
+	}
+	if checkInvariants(t, old.Machine); restore(t, snapshot(t, old.Machine)).Digest() != old.Digest() {
+		t.Error("the digest does not survive a snapshot")
+	}
+	old.begin(first, 0)
 }

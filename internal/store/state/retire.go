@@ -1,6 +1,10 @@
 package state
 
-import "perch.example/perch/internal/feed"
+import (
+	"slices"
+
+	"perch.example/perch/internal/mapping/feed"
+)
 
 // Retire takes empty hosts out of the fleet, all or none. They are switched off, and no longer listed or
 // counted. Their names may be registered again.
@@ -22,13 +26,65 @@ func (op *Retire) apply(m *Machine, _ request) Outcome {
 	}
 	for _, h := range hosts {
 		if !h.Off {
-			m.change(feed.HostOff, 0, h.Locator, 0)
+			m.changeHost(feed.HostOff, h, h.Locator)
 			m.gone(h)
 		}
+		rack := h.Rack
 		m.edit(h, func() {
 			m.setRack(h, "")
-			h.Retired, h.Cordoned, h.Kinds = true, false, nil
+			h.Retired, h.Cordoned, h.Cordons, h.Safe, h.Kinds = true, false, nil, false, nil
+			if m.edition >= edition2 {
+				h.RetiredAt = m.clock
+			}
 		})
+		m.retiredFrom(rack)
 	}
 	return Outcome{Status: Committed}
+}
+
+// RetiredHosts returns how many hosts are retired and not yet forgotten.
+func (m *Machine) RetiredHosts() int { return m.retired }
+
+// ForgetHosts drops the hosts that have been retired for as long as outcomes are remembered, unless an open
+// move or a kept drain names them. It passes over all hosts, so the leader proposes it seldom.
+type ForgetHosts struct{}
+
+func (*ForgetHosts) opcode() opcode { return opForgetHosts }
+func (*ForgetHosts) code(*codec)    {}
+func (*ForgetHosts) check() error   { return nil }
+
+func (*ForgetHosts) apply(m *Machine, _ request) Outcome {
+	due := make(map[HostID]bool)
+	for _, h := range m.hosts {
+		if h.Retired && m.clock-h.RetiredAt >= Retention+maxElapsed {
+			due[h.ID] = true
+		}
+	}
+	if len(due) == 0 {
+		return Outcome{Status: Committed}
+	}
+	for _, mv := range m.moves {
+		delete(due, mv.From)
+		delete(due, mv.To)
+	}
+	for _, d := range m.drains {
+		for _, id := range slices.Concat(d.Hosts, d.Targets) {
+			delete(due, id)
+		}
+		for _, e := range d.Events {
+			delete(due, e.To)
+		}
+	}
+	for id := range due {
+		h := m.Host(id)
+		m.unindex(h)
+		m.sum -= h.sum
+		delete(m.byName, h.Name)
+	}
+	forgotten := func(h *Host) bool { return due[h.ID] }
+	m.hosts, m.racks[""] = slices.DeleteFunc(m.hosts, forgotten), slices.DeleteFunc(m.racks[""], forgotten)
+	if len(m.racks[""]) == 0 {
+		delete(m.racks, "")
+	}
+	return Outcome{Status: Committed, Count: uint32(len(due))}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/table"
 )
 
 // History says whether the state can be believed.
@@ -16,7 +16,7 @@ type History uint8
 const (
 	// Whole is a state that holds every commit.
 	Whole History = iota
-	// Doubted is a state that turned out to be behind a router, unknown to any operator.
+	// Doubted is a state that turned out to be behind a router, or to have a rival. It waits for an operator.
 	Doubted
 	// Rewound is a state that was restored or vouched for. A census makes it whole again.
 	Rewound
@@ -30,6 +30,8 @@ type recovery struct {
 	staged  []string // the census's findings, in pieces; they never change, so snapshots share them
 	// leastEpoch is above every epoch that a lost history may have issued.
 	leastEpoch uint32
+	rival      addr.Locator // what made the history Doubted, if that was another store's replica
+	foreign    bool         // or else that the fleet has another history
 }
 
 func codeRecovery(c *codec, r *recovery) {
@@ -37,6 +39,10 @@ func codeRecovery(c *codec, r *recovery) {
 	number(c, &r.base)
 	texts(c, &r.staged)
 	number(c, &r.leastEpoch)
+	added(c, edition2, func() {
+		number(c, &r.rival)
+		flag(c, &r.foreign)
+	})
 }
 
 func (m *Machine) setRecovery(r recovery) {
@@ -51,6 +57,12 @@ func (m *Machine) setRecovery(r recovery) {
 
 // History says whether the state can be believed.
 func (m *Machine) History() History { return m.recovery.history }
+
+// Rival returns a replica of the store that had the fleet when a census was halted, or 0.
+func (m *Machine) Rival() addr.Locator { return m.recovery.rival }
+
+// Foreign reports whether a census was halted because the fleet comes from another init than this state.
+func (m *Machine) Foreign() bool { return m.recovery.foreign }
 
 // CensusBase returns the number that names the present census, or 0 if none has begun.
 func (m *Machine) CensusBase() uint64 { return m.recovery.base }
@@ -72,7 +84,7 @@ var NotWhole = Refusal(Overloaded, "the store has lost part of its history and i
 // recovers reports whether an operation may run while the history is not whole.
 func recovers(op Op) bool {
 	switch op.(type) {
-	case *BeginCensus, *StageFindings, *Reconcile:
+	case *Halt, *BeginCensus, *StageFindings, *Reconcile:
 		return true
 	}
 	return false
@@ -111,6 +123,29 @@ func (op *BeginCensus) apply(m *Machine, _ request) Outcome {
 }
 
 const maxBase = 1 << 61
+
+// Halt ends a census that found that the fleet has another store, or with no Rival, a fleet of another history. It is
+// committed so that a store which was restored only as a drill does not take the fleet at the other's next outage.
+type Halt struct {
+	Base  uint64
+	Rival addr.Locator
+}
+
+func (*Halt) opcode() opcode { return opHalt }
+func (*Halt) check() error   { return nil }
+
+func (op *Halt) code(c *codec) {
+	number(c, &op.Base)
+	number(c, &op.Rival)
+}
+
+func (op *Halt) apply(m *Machine, _ request) Outcome {
+	if m.recovery.base == 0 || op.Base != m.recovery.base {
+		return outdated
+	}
+	m.setRecovery(recovery{history: Doubted, leastEpoch: m.recovery.leastEpoch, rival: op.Rival, foreign: op.Rival == 0})
+	return Outcome{Status: Committed}
+}
 
 // StageFindings carries one piece of a census's findings, which are too large for one command. Piece 0
 // starts them afresh.

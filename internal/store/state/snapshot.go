@@ -5,18 +5,19 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 	"time"
 
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/packed"
+	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/mapping/feed"
 )
 
 // A snapshot is the magic, a format byte, the body that image.code lays out, and the CRC-32C of
 // all that in four big-endian bytes.
 const (
-	snapshotMagic  = "perchstore"
-	snapshotFormat = 3
+	snapshotMagic = "perchstore"
+	// formatLead is how far a snapshot's format is above the edition of its layouts.
+	formatLead     = 2
+	snapshotFormat = byte(latestEdition) + formatLead
 )
 
 // recentChanges go into each snapshot. Without them, a leader that was restored from one could not
@@ -30,10 +31,13 @@ type image struct {
 	clock    time.Duration
 	recovery recovery
 	hosts    []Host
+	lastHost HostID
 	kinds    kindIndex
 	moves    []Move
 	drains   []Drain
 	records  paged[record]
+	edition  edition // of the last entry, which may be older than the snapshot's layouts
+	sections []section
 }
 
 func (im *image) code(c *codec) {
@@ -43,6 +47,7 @@ func (im *image) code(c *codec) {
 	codeRecovery(c, &im.recovery)
 	list(c, &im.hosts, func(c *codec, h *Host) {
 		codeHost(c, h)
+		added(c, edition2, func() { number(c, &h.ID) }) // edition 1 numbered them in order
 		list(c, &h.orders, codeOrder)
 		c.spill(feed.SnapshotPart)
 	})
@@ -56,6 +61,11 @@ func (im *image) code(c *codec) {
 		}
 		codeRecord(c, im.records.at(im.records.first+i))
 		c.spill(feed.SnapshotPart)
+	}
+	if c.edition >= edition2 {
+		number(c, &im.edition)
+		number(c, &im.lastHost)
+		im.codeSections(c)
 	}
 }
 
@@ -94,7 +104,7 @@ func (m *Machine) Snapshot() func(io.Writer) error {
 	im := m.freeze()
 	return func(w io.Writer) error {
 		sink := &summingWriter{to: w}
-		c := codec{out: append([]byte(snapshotMagic), snapshotFormat), sink: sink}
+		c := codec{out: append([]byte(snapshotMagic), snapshotFormat), sink: sink, edition: latestEdition}
 		im.code(&c)
 		c.spill(0)
 		_, _ = sink.Write(binary.BigEndian.AppendUint32(nil, sink.sum))
@@ -126,6 +136,7 @@ func (n *byteCount) Write(b []byte) (int, error) {
 
 func (m *Machine) freeze() *image {
 	im := &image{feed: m.feed.Clone(), clock: m.clock, recovery: m.recovery, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
+	im.edition, im.sections, im.lastHost = m.edition, freezeSections(m), m.lastHost
 	im.recent, _ = m.log.Read(nil, m.log.Last()-min(m.log.Last()-m.log.Base(), recentChanges), recentChanges)
 	for i, h := range m.hosts {
 		im.hosts[i] = *h
@@ -133,9 +144,8 @@ func (m *Machine) freeze() *image {
 	for _, mv := range m.Moves() {
 		im.moves = append(im.moves, *mv)
 	}
-	for i, d := range m.Drains() {
-		im.drains = append(im.drains, *d)
-		im.drains[i].Stages = slices.Clone(d.Stages)
+	for _, d := range m.Drains() {
+		im.drains = append(im.drains, d.freeze())
 	}
 	return im
 }
@@ -146,12 +156,13 @@ func (m *Machine) Restore(r io.Reader) (install func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("state: read snapshot: %w", err)
 	}
-	body, err := packed.OpenSnapshot(b, snapshotMagic, snapshotFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, byte(edition1)+formatLead, snapshotFormat)
 	if err != nil {
 		return nil, fmt.Errorf("state: %w", err)
 	}
-	var im image
+	im := image{edition: edition1, sections: freezeSections(New(1))}
 	c := reader(body)
+	c.edition = edition(format - formatLead)
 	im.code(c)
 	if err := c.in.Finish(); err != nil {
 		return nil, fmt.Errorf("state: snapshot: %w", err)

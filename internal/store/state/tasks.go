@@ -2,12 +2,13 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/feed"
-	"perch.example/perch/internal/table"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -16,6 +17,8 @@ type Group struct {
 	Kind, Args string
 	Count      uint32
 	Host, Rack string // optional
+	Owner      uint64 // optional, for one task on a named host; see Machine.Owned
+	Name       string // optional, for one task
 }
 
 // Create creates every task of every group, or none.
@@ -31,18 +34,26 @@ func (op *Create) code(c *codec) {
 		text(c, &g.Host)
 		text(c, &g.Rack)
 	})
+	added(c, edition2, func() {
+		for i := range op.Groups {
+			number(c, &op.Groups[i].Owner)
+			text(c, &op.Groups[i].Name)
+		}
+	})
 }
 
 func (op *Create) check() error {
 	total := 0
 	for _, g := range op.Groups {
-		total += int(g.Count)
-		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)),
+		if total += int(g.Count); g.Owner != 0 && (g.Count != 1 || g.Host == "" || len(op.Groups) > 1) {
+			return errors.New("a request that names an owner must create one task, on a named host")
+		}
+		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)), g.checkPinned(len(op.Groups)),
 			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack)); err != nil {
 			return err
 		}
 	}
-	return checkBulk(total)
+	return cmp.Or(checkBulk(total), op.checkNames())
 }
 
 func checkBulk(n int) error {
@@ -53,9 +64,14 @@ func checkBulk(n int) error {
 }
 
 func (op *Create) apply(m *Machine, _ request) Outcome {
+	if refusal, ok := op.namesFree(m); !ok {
+		return refusal
+	}
 	for _, g := range op.Groups {
-		if h, refusal := m.place(g.Host, wish{kind: g.Kind, rack: g.Rack}); h == nil {
+		if h, refusal := g.place(m); h == nil {
 			return refusal
+		} else if g.Owner != 0 && len(h.owned) >= MaxOwned && len(m.ownerships(h)) >= MaxOwned {
+			return Refusal(Overloaded, "host %q already has %d tasks with an owner", h.Name, MaxOwned)
 		}
 	}
 	o := Outcome{Status: Committed}
@@ -76,14 +92,27 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 	return o
 }
 
+func (g Group) place(m *Machine) (*Host, Outcome) {
+	if pinnedKind(g.Kind) {
+		return m.placePinned(g)
+	}
+	return m.place(g.Host, wish{kind: g.Kind, rack: g.Rack})
+}
+
 // create puts n new tasks on h, and returns the first.
 func (m *Machine) create(h *Host, g Group, n uint32) addr.Mapping {
-	first := m.change(feed.TaskCreated, m.feed.Table().Last()+1, h.Locator, 1)
+	first := m.commit(feed.Change{Kind: feed.TaskCreated, ID: m.feed.Table().Last() + 1, Locator: h.Locator, Epoch: 1, Name: g.Name})
 	for i := addr.ID(1); i < addr.ID(n); i++ {
 		m.change(feed.TaskCreated, first.ID+i, h.Locator, 1)
 	}
 	m.setKind(first.ID, g.Kind)
+	for i := addr.ID(0); i < addr.ID(n) && pinnedKind(g.Kind); i++ {
+		h.pinned = append(h.pinned, first.ID+i)
+	}
 	m.arrive(h, first.ID, int(n))
+	if g.Owner != 0 {
+		m.own(h, first, g.Owner)
+	}
 	m.order(h, order{op: wire.OpStart, count: n, task: first, kind: g.Kind, args: g.Args})
 	return first
 }
@@ -99,19 +128,32 @@ func codeRef(c *codec, r *Ref) {
 	number(c, &r.Version)
 }
 
-// still returns a task that exists, is at the expected version and has no open move. For any other
-// it returns a refusal.
-func (m *Machine) still(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
+// existing returns a task that exists and is at the expected version. For any other it returns a refusal.
+func (m *Machine) existing(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
 	t, status := m.feed.Table().Get(r.ID)
-	switch mv, moving := m.feed.Move(r.ID); {
+	switch {
 	case status == table.Unissued:
 		refusal = Refusal(NotFound, "there is no task %v", r.ID)
 	case status == table.Deleted:
 		refusal = Refusal(NotFound, "task %v was deleted", r.ID)
 	case r.Version != 0 && r.Version != t.Version:
 		refusal = Refusal(VersionMismatch, "task %v is at version %d, not %d", r.ID, t.Version, r.Version)
+	default:
+		ok = true
+	}
+	return t, refusal, ok
+}
+
+// still returns a task that exists, is at the expected version and has no open move. For any other
+// it returns a refusal.
+func (m *Machine) still(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
+	t, refusal, exists := m.existing(r)
+	switch mv, moving := m.feed.Move(r.ID); {
+	case !exists:
 	case moving:
 		refusal = Refusal(Moving, "task %v has move %d open", r.ID, mv.ID)
+	case t.Locator != 0 && m.byLocator[t.Locator].Uncounted != 0:
+		refusal = uncounted(m.byLocator[t.Locator])
 	default:
 		ok = true
 	}
@@ -137,7 +179,7 @@ func (op *Delete) apply(m *Machine, _ request) Outcome {
 	ids = slices.Compact(ids)
 	for _, id := range ids {
 		t, _ := m.feed.Table().Get(id)
-		deleted := m.change(feed.TaskDeleted, id, 0, m.nextEpoch(t))
+		deleted := m.deleteTask(t)
 		if t.Locator == 0 {
 			m.counts.LostTasks--
 			continue
@@ -151,13 +193,16 @@ func (op *Delete) apply(m *Machine, _ request) Outcome {
 
 // stop tells a host that a task which was on it is now mapped nowhere.
 func (m *Machine) stop(h *Host, t addr.Mapping) {
-	m.depart(h)
+	m.depart(h, t.ID)
 	m.order(h, order{op: wire.OpStop, task: t})
 }
 
 // lose maps a task nowhere, under a new epoch, which fences any copy that is left.
 func (m *Machine) lose(t addr.Mapping) addr.Mapping {
 	m.counts.LostTasks++
+	if m.effects != nil {
+		m.losses++
+	}
 	return m.change(feed.TaskLost, t.ID, 0, m.nextEpoch(t))
 }
 
@@ -165,6 +210,8 @@ func (m *Machine) lose(t addr.Mapping) addr.Mapping {
 type Restart struct {
 	Task       Ref
 	Host, Args string // optional
+	// Kind is needed if the task's is UnknownKind, and must otherwise be empty or the task's own.
+	Kind string
 }
 
 func (*Restart) opcode() opcode { return opRestart }
@@ -173,24 +220,50 @@ func (op *Restart) code(c *codec) {
 	codeRef(c, &op.Task)
 	text(c, &op.Host)
 	text(c, &op.Args)
+	added(c, edition2, func() { text(c, &op.Kind) })
 }
 
 func (op *Restart) check() error {
-	return cmp.Or(checkOptional("a host name", op.Host), checkArgs(op.Args))
+	return cmp.Or(checkOptional("a host name", op.Host), checkOptional("a kind", op.Kind), checkArgs(op.Args))
 }
 
 func (op *Restart) apply(m *Machine, _ request) Outcome {
-	t, refusal, ok := m.still(op.Task)
-	if !ok {
-		return refusal
-	}
-	if t.Locator != 0 {
-		return Refusal(WrongState, "task %v is not lost: it is on host %q", t.ID, m.byLocator[t.Locator].Name)
-	}
-	kind := m.Kind(t.ID)
-	h, refusal := m.place(op.Host, wish{kind: kind})
+	h, refusal := op.place(m)
 	if h == nil {
 		return refusal
+	}
+	return op.start(m, h)
+}
+
+// place returns where the task may restart, or nil and a refusal.
+func (op *Restart) place(m *Machine) (*Host, Outcome) {
+	t, refusal, ok := m.still(op.Task)
+	if !ok {
+		return nil, refusal
+	}
+	if t.Locator != 0 {
+		return nil, Refusal(WrongState, "task %v is not lost: it is on host %q", t.ID, m.byLocator[t.Locator].Name)
+	}
+	known := m.Kind(t.ID)
+	kind := cmp.Or(op.Kind, known)
+	if kind != known && known != UnknownKind {
+		return nil, Refusal(WrongState, "task %v is of kind %q, not %q", t.ID, known, kind)
+	}
+	if pinnedKind(kind) {
+		return nil, Refusal(WrongState, "task %v is of kind %q, which only its host creates; delete it instead", t.ID, kind)
+	}
+	h, refusal := m.place(op.Host, wish{kind: kind})
+	if h == nil && kind == UnknownKind && m.edition >= edition2 {
+		return nil, Refusal(WrongState, "the kind of task %v was lost in a restore; name one to restart it", t.ID)
+	}
+	return h, refusal
+}
+
+func (op *Restart) start(m *Machine, h *Host) Outcome {
+	t, _ := m.feed.Table().Get(op.Task.ID)
+	kind := cmp.Or(op.Kind, m.Kind(t.ID))
+	if kind != m.Kind(t.ID) {
+		m.changeKinds(kindRun{t.ID, kind})
 	}
 	t = m.change(feed.TaskRestarted, t.ID, h.Locator, t.Epoch)
 	m.counts.LostTasks--
@@ -231,8 +304,9 @@ func (op *Failed) apply(m *Machine, _ request) Outcome {
 		return outdated
 	}
 	h := m.Host(op.Host)
+	defer m.because(Why{Cause: TaskFailed, Detail: TaskFailed.explain(h, nil)})()
 	t, _ := m.feed.Table().Get(op.Task)
-	t = m.lose(t)
+	m.keepOwners(h, func() { t = m.lose(t) })
 	m.stop(h, t)
 	m.lostOn(h, t)
 	m.noteEmpty(h)

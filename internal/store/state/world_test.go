@@ -36,26 +36,26 @@ func locator(i int) addr.Locator { return addr.Locator(0x0a000000+i)<<16 | 7400 
 
 func (w *world) host(i int) *Host { return w.HostNamed(name(i)) }
 
-func entry(t failer, elapsed time.Duration, key Key, op Op) []byte {
+func entry(t failer, elapsed time.Duration, key Key, op Op, names ...string) []byte {
 	t.Helper()
-	cmd, err := NewCommand(key, op)
+	cmd, err := Origin{}.Command(key, op, names...)
 	if err != nil {
 		t.Fatalf("%T: %v", op, err)
 	}
 	return cmd.AppendTo(NewBatch(elapsed))
 }
 
-func (w *world) as(key Key, op Op) Outcome {
+func (w *world) as(key Key, op Op, names ...string) Outcome {
 	w.t.Helper()
-	return w.Apply(0, entry(w.t, 0, key, op)).([]Outcome)[0]
+	return w.Apply(0, entry(w.t, 0, key, op, names...)).([]Outcome)[0]
 }
 
 func (w *world) lastKey() Key { return KeyOf(fmt.Sprint(w.requests)) }
 
-func (w *world) do(op Op) Outcome {
+func (w *world) do(op Op, names ...string) Outcome {
 	w.t.Helper()
 	w.requests++
-	return w.as(w.lastKey(), op)
+	return w.as(w.lastKey(), op, names...)
 }
 
 func (w *world) must(op Op, want Status) Outcome {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -44,19 +45,26 @@ func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
 	cfg.Kinds = map[string]host.Kind{probeKind: probes(out, sample)}
 	cfg.Observer, cfg.Logger = observer{out}, slog.Default()
 	agent, err := host.Start(ctx, cfg)
-	if err != nil {
+	if errors.Is(err, host.ErrReplaced) {
+		out.Write(record.Event{Kind: record.Fenced})
+		return nil
+	} else if err != nil {
 		return err
 	}
 	running.Store(agent)
 	out.Write(record.Event{Kind: record.Up, Mapping: record.Mapping{Locator: uint64(cfg.Listen)}})
+	slog.New(slog.NewTextHandler(os.Stderr, nil)).Info("started") // as `perch host` does
+	if cfg.Namespaces != nil {
+		go recordRoutes(ctx, agent, sample, out)
+	}
 
-	// The agent is never closed: the record ends where the process does.
+	// Unless it is fenced, the agent is not closed: the record ends where the process does.
 	for sleep(ctx, 100*time.Millisecond) {
 		select {
 		case <-agent.Done():
 			if errors.Is(agent.Err(), host.ErrReplaced) {
 				out.Write(record.Event{Kind: record.Fenced})
-				return nil
+				return agent.Close() // which waits for the mover to discard its tasks
 			}
 			out.Troublef("the agent stopped: %v", agent.Err())
 			return agent.Err()
@@ -65,6 +73,22 @@ func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
 		}
 	}
 	return nil
+}
+
+// recordRoutes records the host's entries on behalf of tasks that cannot see them.
+func recordRoutes(ctx context.Context, agent *host.Agent, sample func(addr.ID) addr.Mapping, out *record.Writer) {
+	routes := map[addr.ID]addr.Mapping{}
+	for sleep(ctx, 20*time.Millisecond) {
+		_ = agent.Do(func() { // it fails only once the agent has stopped
+			for id := addr.ID(1); id <= probeCount; id++ {
+				m := sample(id)
+				if last, ok := routes[id]; !ok || m != last {
+					routes[id] = m
+					out.Write(record.Event{Kind: record.Routed, Peer: id, Mapping: record.MappingOf(m)})
+				}
+			}
+		})
+	}
 }
 
 // askRouter looks up a task that is not cached, so the answer shows how fresh a router is.

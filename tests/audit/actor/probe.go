@@ -22,6 +22,32 @@ type flow struct {
 	Stream uint64 `json:",omitzero"`
 	Next   uint64 `json:",omitzero"`
 	Due    int64  `json:",omitzero"`
+	// A Bulk flow has one large message on its way at a time. A Brief one opens a connection for each message.
+	Bulk, Brief, Datagrams, Lookups bool `json:",omitzero"`
+}
+
+// streamFlows gives a probe a busy stream, and one that is idle for long enough to miss whole moves. A few also get a bulk one.
+func streamFlows(id addr.ID, r *rand.Rand) []flow {
+	flows := []flow{{Peer: peerOf(id, r), Every: 100 * time.Millisecond}, {Peer: peerOf(id, r), Every: 2 * time.Second}}
+	if id%8 == 3 {
+		flows = append(flows, flow{Peer: peerOf(id, r), Every: 100 * time.Millisecond, Bulk: true})
+	}
+	return flows
+}
+
+func peerOf(id addr.ID, r *rand.Rand) addr.ID {
+	return (id+addr.ID(r.IntN(probeCount-1)))%probeCount + 1
+}
+
+// schedule sets when the next message is due, and returns when this one was.
+func (f *flow) schedule(now int64) (due int64) {
+	due, f.Due = f.Due, now+int64(f.Every/2+rand.N(f.Every))
+	return due
+}
+
+func (f *flow) next(from addr.ID, epoch uint32) record.Message {
+	f.Next++
+	return record.Message{From: from, To: f.Peer, Epoch: epoch, Stream: f.Stream, Seq: f.Next - 1, Bulk: f.Bulk, Brief: f.Brief}
 }
 
 // probeState is both a probe's arguments and its checkpoint.
@@ -87,11 +113,9 @@ func (p *probe) tick() {
 	for i := range p.Flows {
 		f := &p.Flows[i]
 		if f.Due <= now {
-			due := f.Due
-			f.Due = now + int64(f.Every/2+rand.N(f.Every))
-			if s := p.streamOf(f); s != nil {
-				p.send(s, record.Message{From: p.env.ID(), To: f.Peer, Stream: f.Stream, Seq: f.Next}, due)
-				f.Next++
+			due := f.schedule(now)
+			if s := p.streamOf(f); s != nil && (!f.Bulk || s.Buffered() == 0) {
+				p.send(s, f.next(p.env.ID(), p.env.Epoch()), due)
 			}
 		}
 		next = min(next, f.Due)
@@ -125,13 +149,9 @@ func (p *probe) send(s *host.Stream, m record.Message, due int64) {
 }
 
 func (p *probe) Message(s *host.Stream, data []byte) {
-	m, whole := decode(data)
-	e := record.Event{Kind: record.Got, Peer: s.Peer(), Message: m}
-	if !whole {
-		e.What = record.Damaged
-	}
+	e := arrival(record.Got, s.Peer(), data)
 	p.step(e)
-	if whole && !m.Reply {
+	if m := e.Message; e.What != record.Damaged && !m.Reply {
 		s.Label = m.Stream
 		p.send(s, record.Message{From: p.env.ID(), To: s.Peer(), Stream: m.Stream, Reply: true, Seq: m.Seq}, 0)
 	}
@@ -170,10 +190,22 @@ func encode(m record.Message) []byte {
 	if words == 0 {
 		words = 500
 	}
+	if m.Bulk {
+		words = 16 << 10
+	}
 	for range words {
 		data = binary.BigEndian.AppendUint64(data, pad.Uint64())
 	}
 	return data
+}
+
+func arrival(kind record.Kind, from addr.ID, data []byte) record.Event {
+	m, whole := decode(data)
+	e := record.Event{Kind: kind, Peer: from, Message: m}
+	if !whole {
+		e.What = record.Damaged
+	}
+	return e
 }
 
 func decode(data []byte) (m record.Message, whole bool) {

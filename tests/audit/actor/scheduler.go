@@ -8,11 +8,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/host"
 	"perch.example/perch/tests/audit/record"
 )
 
@@ -28,7 +30,11 @@ type scheduler struct {
 	out    *record.Writer
 	seed   uint64
 	hosts  []client.Host
+	kind   string // of the probes
 	args   map[addr.ID][]byte
+	// nameServers are the routers' DNS addresses.
+	nameServers []string
+	churned     atomic.Uint64
 	// asking ends after the load does, so that unknown outcomes can still be asked for again.
 	asking context.Context
 	calls  sync.WaitGroup
@@ -39,7 +45,7 @@ type scheduler struct {
 
 // Scheduler waits for some hosts, and then creates, moves, drains, reads and deletes tasks until ctx ends.
 // It then reads the store's whole history back.
-func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, out *record.Writer) error {
+func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, moveEvery time.Duration, nameServers []string, out *record.Writer) error {
 	api, err := client.New(client.Config{Cluster: c, Patience: time.Second})
 	if err != nil {
 		return err
@@ -47,16 +53,21 @@ func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, 
 	defer api.Close()
 	asking, stop := context.WithCancel(context.Background())
 	defer stop()
-	s := &scheduler{client: api, out: out, seed: seed, asking: asking, args: map[addr.ID][]byte{}}
+	s := &scheduler{client: api, out: out, seed: seed, asking: asking, nameServers: nameServers, args: map[addr.ID][]byte{}}
 	watching, stopWatching := context.WithCancel(asking)
 	defer stopWatching()
 	go s.watch(watching, record.Watched, ^addr.Revision(0))
 	if err := s.populate(ctx, hosts); err != nil {
 		return err
 	}
-	s.every(ctx, 1, 100*time.Millisecond, s.move)
+	s.every(ctx, 1, moveEvery, s.move)
+	s.every(ctx, 4, 250*time.Millisecond, s.moveInVain)
 	s.every(ctx, 2, 50*time.Millisecond, s.read)
 	s.every(ctx, 3, 300*time.Millisecond, s.churn)
+	s.every(ctx, 5, 400*time.Millisecond, s.rename)
+	if len(nameServers) > 0 {
+		s.every(ctx, 6, 25*time.Millisecond, s.lookUp)
+	}
 	s.calls.Go(func() { s.drain(ctx) })
 	s.calls.Go(func() { s.restartLost(ctx) })
 	s.calls.Go(func() { s.survey(ctx, c.Replicas) })
@@ -64,6 +75,9 @@ func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, 
 	end := record.Now()
 	defer time.AfterFunc(settle, stop).Stop()
 	s.calls.Wait()
+	if asking.Err() != nil {
+		return errors.New("some calls never ended")
+	}
 	return s.readBack(end)
 }
 
@@ -74,18 +88,18 @@ func (s *scheduler) populate(ctx context.Context, hosts int) (err error) {
 		}
 		s.hosts, _ = collect(s.client.ListHosts(ctx, client.HostFilter{}))
 	}
+	s.kind = probeKind
+	if slices.Contains(s.hosts[0].Kinds, host.NamespaceKind) {
+		s.kind = host.NamespaceKind
+	}
 	r := rand.New(rand.NewPCG(s.seed, 0))
 	for id := addr.ID(1); id <= probeCount; id++ {
-		// One busy stream, and one that is idle for long enough to miss whole moves.
-		var state probeState
-		for _, every := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
-			peer := (id+addr.ID(r.IntN(probeCount-1)))%probeCount + 1
-			state.Flows = append(state.Flows, flow{Peer: peer, Every: every})
+		if s.kind == probeKind {
+			if s.args[id], err = json.Marshal(probeState{Flows: streamFlows(id, r)}); err != nil {
+				return err
+			}
 		}
-		if s.args[id], err = json.Marshal(state); err != nil {
-			return err
-		}
-		for s.create(probeKind, s.args[id]).Outcome != client.Committed {
+		for s.create(s.kind, probeName(id), s.args[id]).Outcome != client.Committed {
 			if !sleep(ctx, 100*time.Millisecond) {
 				return errors.New("could not create the probes")
 			}
@@ -164,6 +178,15 @@ func (s *scheduler) move(r *rand.Rand) {
 	}
 }
 
+// moveInVain expects a version that no task has, under no request id. So every outage has moves that must be refused.
+func (s *scheduler) moveInVain(r *rand.Rand) {
+	s.write(record.Call{Op: record.Move, Task: uint64(1 + r.IntN(probeCount)), Expect: 1}, func(ctx context.Context, c *record.Call) error {
+		moved, err := s.client.Move(ctx, client.MoveRequest{RequestID: c.Request, ID: addr.ID(c.Task), ExpectedVersion: 1})
+		c.MoveID, c.Result = uint64(moved.MoveID), record.MappingOf(moved.Task.Mapping)
+		return err
+	})
+}
+
 func (s *scheduler) read(r *rand.Rand) {
 	ctx, cancel := context.WithTimeout(s.asking, 3*time.Second)
 	defer cancel()
@@ -174,9 +197,9 @@ func (s *scheduler) read(r *rand.Rand) {
 	}})
 }
 
-func (s *scheduler) create(kind string, args []byte) record.Call {
-	return s.write(record.Call{Op: record.Create, Request: client.NewRequestID()}, func(ctx context.Context, c *record.Call) error {
-		created, err := s.client.CreateTasks(ctx, client.CreateRequest{RequestID: c.Request, Groups: []client.TaskGroup{{Kind: kind, Args: args}}})
+func (s *scheduler) create(kind, name string, args []byte) record.Call {
+	return s.write(record.Call{Op: record.Create, Name: name, Request: client.NewRequestID()}, func(ctx context.Context, c *record.Call) error {
+		created, err := s.client.CreateTasks(ctx, client.CreateRequest{RequestID: c.Request, Groups: []client.TaskGroup{{Kind: kind, Name: name, Args: args}}})
 		for task := range created.Tasks() {
 			c.Task, c.Result = uint64(task.ID), record.MappingOf(task.Mapping)
 		}
@@ -186,7 +209,11 @@ func (s *scheduler) create(kind string, args []byte) record.Call {
 
 // churn creates a task and deletes it, which would show an identifier being issued twice.
 func (s *scheduler) churn(*rand.Rand) {
-	if created := s.create("echo", nil); created.Outcome == client.Committed {
+	kind := host.EchoKind
+	if s.kind == host.NamespaceKind { // only those outlive an agent
+		kind = s.kind
+	}
+	if created := s.create(kind, briefName(s.churned.Add(1)), nil); created.Outcome == client.Committed {
 		s.write(record.Call{Op: record.Delete, Task: created.Task}, func(ctx context.Context, c *record.Call) error {
 			_, err := s.client.DeleteTasks(ctx, client.DeleteRequest{RequestID: c.Request, IDs: []addr.ID{addr.ID(c.Task)}})
 			return err
@@ -196,8 +223,11 @@ func (s *scheduler) churn(*rand.Rand) {
 
 func (s *scheduler) restartLost(ctx context.Context) {
 	for sleep(ctx, 200*time.Millisecond) {
-		lost, _ := collect(s.client.ListTasks(ctx, client.TaskFilter{Kind: probeKind, State: client.TaskLost}))
+		lost, _ := collect(s.client.ListTasks(ctx, client.TaskFilter{Kind: s.kind, State: client.TaskLost}))
 		for _, task := range lost {
+			if task.ID > probeCount {
+				continue
+			}
 			call := record.Call{Op: record.Restart, Task: uint64(task.ID), Expect: uint64(task.Version)}
 			s.write(call, func(ctx context.Context, c *record.Call) error {
 				restarted, err := s.client.RestartTask(ctx, client.RestartRequest{RequestID: c.Request, ID: task.ID, ExpectedVersion: task.Version, Args: s.args[task.ID]})
@@ -218,7 +248,7 @@ func (s *scheduler) drain(ctx context.Context) {
 	racks = slices.Compact(racks)
 	for i := 0; ctx.Err() == nil; i++ {
 		request := client.DrainRequest{RequestID: client.NewRequestID(), Rack: racks[i%len(racks)], Over: 3 * time.Second}
-		start, safe := record.Now(), map[string]bool{}
+		start, stopListing := record.Now(), s.listSafe(request.Rack)
 		err := s.insist("drain", func() error {
 			_, err := s.client.Drain(s.asking, request, func(e client.DrainEvent) {
 				switch e := e.(type) {
@@ -230,7 +260,6 @@ func (s *scheduler) drain(ctx context.Context) {
 				case client.HostEmptied:
 					s.out.Write(record.Event{Kind: record.Emptied, What: e.Host})
 				case client.HostSafe:
-					safe[e.Host] = true
 					s.out.Write(record.Event{Kind: record.Safe, What: e.Host})
 				}
 			})
@@ -240,12 +269,33 @@ func (s *scheduler) drain(ctx context.Context) {
 			s.out.Troublef("a drain that nobody cancelled: %v", err)
 		}
 		sleep(ctx, 500*time.Millisecond)
-		for name := range safe {
-			s.out.Write(record.Event{Kind: record.Uncordoned, What: name})
+		stopListing()
+		for _, h := range s.hosts {
+			if h.Rack == request.Rack {
+				s.out.Write(record.Event{Kind: record.Uncordoned, What: h.Name})
+			}
 		}
 		uncordon := client.CordonRequest{RequestID: client.NewRequestID(), Rack: request.Rack}
 		_ = s.insist("uncordon", func() error { return s.client.Uncordon(s.asking, uncordon) })
 	}
+}
+
+// listSafe records when the list of hosts first calls each of a rack's safe, which is the other way to be told.
+func (s *scheduler) listSafe(rack string) (stop func()) {
+	ctx, cancel := context.WithCancel(s.asking)
+	var listing sync.WaitGroup
+	listing.Go(func() {
+		for told := map[string]bool{}; sleep(ctx, 50*time.Millisecond); {
+			hosts, _ := collect(s.client.ListHosts(ctx, client.HostFilter{Rack: rack}))
+			for _, h := range hosts {
+				if h.Safe && !told[h.Name] {
+					told[h.Name] = true
+					s.out.Write(record.Event{Kind: record.Safe, What: h.Name})
+				}
+			}
+		}
+	})
+	return func() { cancel(); listing.Wait() }
 }
 
 // insist repeats a call until it has an outcome that is final.
@@ -301,7 +351,7 @@ func (s *scheduler) watch(ctx context.Context, kind record.Kind, last addr.Revis
 			} else if err != nil {
 				break
 			}
-			s.out.Write(record.Event{Kind: kind, Change: record.Change{Type: e.Type, Mapping: record.Mapping{
+			s.out.Write(record.Event{Kind: kind, Name: e.Name, Change: record.Change{Type: e.Type, Mapping: record.Mapping{
 				ID: uint64(e.ID), Locator: uint64(e.Locator), Version: uint64(e.Revision), Epoch: e.Epoch,
 			}}})
 			if after = e.Revision; after >= last {
@@ -328,7 +378,7 @@ func (s *scheduler) readBack(end int64) error {
 	}
 	// Streams get their 2 s and more. Then one last write marks the end of the history.
 	time.Sleep(time.Until(time.Unix(0, end).Add(3 * time.Second)))
-	last := s.create("echo", nil)
+	last := s.create("echo", "", nil)
 	if last.Outcome != client.Committed {
 		return fmt.Errorf("the last write was %s (%s)", last.Outcome, last.Reason)
 	}

@@ -42,8 +42,14 @@ var promises = []struct {
 	{"traffic flows without a majority", checkForwarding},
 	{"traffic flows through every other fault", checkFlow},
 	{"traffic reaches only its own task", checkAddressee},
+	{"no datagram arrives twice or damaged", checkDatagrams},
+	{"outside connections keep the same deadlines", checkOutside},
+	{"gateways pass only their prefix", checkPrefix},
+	{"DNS never names another task", checkAnswers},
+	{"DNS answers without a majority", checkLookups},
 	{"a task runs in one place, and keeps its state", checkOneCopy},
 	{"an old copy is not heard after a new one", checkFenced},
+	{"a copy that was given up stops", checkStopped},
 	{"a task is lost only with a host", checkLosses},
 	{"a drained host is empty", checkDrained},
 	{"a host's versions never go back", checkVersions},
@@ -67,6 +73,7 @@ type Result struct {
 	// Doubts are deadlines that were missed while the machine was starved.
 	Doubts []string
 	Note   string
+	moot   bool // the promise is not made to the kind of task that ran
 }
 
 // Verdict judges one promise.
@@ -119,7 +126,9 @@ func Judge(events []record.Event, skew time.Duration) Report {
 	}
 	for _, p := range promises {
 		r := Result{Promise: p.name}
-		p.check(h, &r)
+		if p.check(h, &r); r.moot {
+			continue
+		}
 		report.Results = append(report.Results, r)
 		if v := r.Verdict(); v != Held && report.Verdict != Broken {
 			report.Verdict = v

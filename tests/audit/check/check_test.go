@@ -129,10 +129,58 @@ func replies(seq uint64, epoch uint32, sent, got int64) edit {
 		record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, Step: 5 + seq, Peer: 2, At: ms(got), Message: m})
 }
 
+func datagram(m record.Message) edit {
+	return add(record.Event{Kind: record.Cast, Message: m}, record.Event{Kind: record.Caught, Node: "c", Task: 2, Epoch: 1, Step: 6, Peer: 1, At: ms(22_000), Message: m})
+}
+
 // lostInMidMove ends task 2's move in its loss, after a host has died and before the target ran it.
 func lostInMidMove(dead string) []edit {
 	return []edit{drop(record.Resumed, 2), drop(record.Got, 1), drop(record.Got, 1), add(faulted(record.Killed, dead, 10_003, 10_008)),
 		change(record.Replayed, 6, func(e *record.Event) { e.Change.Type = client.EventTaskLost })}
+}
+
+// slowFreeze has host b starved while task 2 is frozen for 2.1 s, of which b's mover takes some.
+func slowFreeze(mover int64) []edit {
+	return []edit{datagram(message(0)), change(record.Resumed, 2, func(e *record.Event) { e.At = ms(12_104) }), arrives(1, 12_105),
+		add(faulted(record.Slowed, "b", 10_000, 12_200), record.Event{Kind: record.Handled, Node: "b", Task: 2, Start: ms(10_006), At: ms(10_006 + mover)})}
+}
+
+// safeAfter has host d called safe at 25 s, after some changes from 22 s on. The first begins a move of task 1 to d.
+func safeAfter(changes ...record.Change) edit {
+	changes = slices.Concat([]record.Change{
+		{Type: client.EventHostRegistered, Mapping: mapping(0, 'd', 0, 0)}, {Type: client.EventMoveBegun, Mapping: mapping(1, 'd', 0, 1)},
+	}, changes, []record.Change{{Type: client.EventTaskCreated, Mapping: mapping(4, 'a', 0, 1)}})
+	es := events{{Kind: record.Up, Node: "d", Mapping: record.Mapping{Locator: 'd'}}, {Kind: record.Safe, What: "d", At: ms(25_000)}}
+	for i, c := range changes {
+		c.Version = uint64(9 + i)
+		es = append(es, record.Event{Kind: record.Replayed, At: ms(34_000), Change: c}, record.Event{Kind: record.Watched, At: ms(22_000), Change: c})
+	}
+	created := mapping(4, 'a', uint64(8+len(changes)), 1)
+	es = append(es, called(26_000, 26_010, record.Call{Op: record.Create, Request: "c4", Task: 4, Outcome: client.Committed, Result: created}))
+	return func(all events) events { // the run's own last creation would start the range too early
+		return append(slices.DeleteFunc(all, func(e record.Event) bool { return e.Call.Request == "c3" }), es...)
+	}
+}
+
+func TestAMoveToAHostThatIsOffIsNotOnItsWay(t *testing.T) {
+	off := func(host uint64) record.Change {
+		return record.Change{Type: client.EventHostOff, Mapping: mapping(0, host, 0, 0)}
+	}
+	for _, c := range []struct {
+		name    string
+		want    Verdict
+		changes []record.Change
+	}{
+		{"the move is open", Broken, nil},
+		{"its target is off", Held, []record.Change{off('d')}},
+		{"another host is off", Broken, []record.Change{off('b')}},
+		{"it commits all the same", Broken, []record.Change{off('d'), {Type: client.EventTaskMoved, Mapping: mapping(1, 'd', 0, 1)}}},
+	} {
+		report := judge(safeAfter(c.changes...))
+		if i := slices.IndexFunc(report.Results, func(r Result) bool { return strings.Contains(r.Promise, "drained") }); report.Results[i].Verdict() != c.want {
+			t.Errorf("%s: want %v:%v", c.name, c.want, report)
+		}
+	}
 }
 
 func judge(edits ...edit) Report {
@@ -167,6 +215,11 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"gap", "in order", []edit{drop(record.Got, 1)}},
 		{"damage", "in order", []edit{change(record.Got, 0, func(e *record.Event) { e.What = record.Damaged })}},
 		{"reset", "end only", []edit{add(record.Event{Kind: record.Broken, Task: 1, Peer: 2, At: ms(22_000), Message: message(0)})}},
+		{"reset of a stream that was opened while its peer was lost", "end only", append(lostInMidMove("b"), add(
+			record.Event{Kind: record.Sent, Task: 1, Epoch: 1, At: ms(10_500), Message: record.Message{From: 1, To: 2, Epoch: 1, Stream: 9}},
+			record.Event{Kind: record.Resumed, Task: 2, Epoch: 2, At: ms(11_000)},
+			record.Event{Kind: record.Got, Task: 2, Epoch: 2, At: ms(11_100), Message: record.Message{From: 1, To: 2, Epoch: 1, Stream: 9}},
+			record.Event{Kind: record.Broken, Task: 1, Peer: 2, At: ms(22_000), Message: record.Message{Stream: 9}}))},
 		{"slow", "resume within", []edit{arrives(1, 12_020)}},
 		{"old host is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_010, 15_000))}},
 		{"store is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Killed, "replica0", 10_010, 15_000))}},
@@ -177,6 +230,8 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"no entry is no excuse with a router", "flows without", []edit{arrives(2, 24_100), add(routed(10_011, record.Mapping{}))}},
 		{"a source that is cut off excuses only until the commit", "resume within", []edit{arrives(1, 12_020), add(faulted(record.CutOff, "b", 10_005, 15_000))}},
 		{"a dead source is no excuse with a majority", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_005, 15_000))}},
+		{"nor without one", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_005, 15_000), faulted(record.NoMajority, "lab", 10_000, 15_000)),
+			change(record.Watched, 6, func(e *record.Event) { e.At = ms(11_000) }), change(record.Called, 2, func(e *record.Event) { e.At = ms(11_000) })}},
 		{"a later death is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.PoweredOff, "b", 10_005, 15_000)),
 			replayed(7, func(c *record.Change) { c.Type, c.ID = client.EventTaskLost, 2 })}},
 		{"a pause is not starvation", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Paused, "b", 10_100, 12_000),
@@ -185,6 +240,22 @@ func TestEachCheckCanFail(t *testing.T) {
 		{"slow with no move", "every other fault", []edit{arrives(0, 3_100)}},
 		{"other task", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Message.To = 3 })}},
 		{"other sender", "its own task", []edit{change(record.Got, 2, func(e *record.Event) { e.Peer = 3 })}},
+		{"datagram twice", "no datagram", []edit{datagram(message(0)), datagram(message(0))}},
+		{"datagram damaged", "no datagram", []edit{datagram(message(0)), change(record.Caught, 0, func(e *record.Event) { e.What = record.Damaged })}},
+		{"datagram invented", "no datagram", []edit{datagram(message(0)), change(record.Caught, 0, func(e *record.Event) { e.Message.Seq++ })}},
+		{"datagram for another", "its own task", []edit{datagram(record.Message{From: 1, To: 3})}},
+		{"datagram of an old copy", "old copy", []edit{datagram(record.Message{From: 1, To: 2, Epoch: 2}), datagram(message(0))}},
+		{"a starved host is no excuse", "resume within", []edit{arrives(1, 12_020), add(faulted(record.Slowed, "c", 10_000, 12_000),
+			record.Event{Kind: record.Starved, Node: "c", Start: ms(10_100), At: ms(10_900)})}},
+		{"a starved mover excuses only its freeze", "resume within", []edit{datagram(message(0)), arrives(1, 12_020), add(faulted(record.Slowed, "b", 10_000, 12_000))}},
+		{"nor the agents' share of that", "resume within", slowFreeze(50)},
+		{"never fenced", "given up stops", []edit{replayed(6, func(c *record.Change) { c.Type = client.EventTaskLost }), add(faulted(record.CutOff, "c", 1_000, 18_000))}},
+		{"fenced late", "given up stops", []edit{replayed(6, func(c *record.Change) { c.Type, c.ID, c.Locator = client.EventHostOff, 0, 'b' }),
+			add(faulted(record.CutOff, "b", 1_000, 18_000), record.Event{Kind: record.Fenced, Node: "b", At: ms(20_100)})}},
+		{"the sender is not told of a loss", "every other fault", append(lostInMidMove("b"),
+			add(record.Event{Kind: record.Resumed, Node: "c", Task: 2, Epoch: 2, Step: 1, At: ms(11_000)}))},
+		{"safe with an idle task", "drained", []edit{change(record.Safe, 0, func(e *record.Event) { e.What = "c" })}},
+		{"opening delivered to two copies", "in order", []edit{add(record.Event{Kind: record.Got, Node: "c", Task: 2, Epoch: 2, Step: 1, Peer: 1, At: ms(25_000), Message: message(0)})}},
 		{"two copies", "one place", []edit{add(record.Event{Kind: record.Resumed, Node: "b", Task: 2, Epoch: 1, Step: 3, At: ms(10_500)})}},
 		{"old copy heard", "old copy", []edit{change(record.Got, 1, func(e *record.Event) { e.Message.Epoch = 2 })}},
 		{"old copy heard, and the new one said the same", "old copy", []edit{replies(0, 2, 1_001, 1_002), replies(1, 1, 10_007, 10_008),
@@ -196,12 +267,16 @@ func TestEachCheckCanFail(t *testing.T) {
 			add(faulted(record.PoweredOff, "b", 10_005, 15_000), faulted(record.NoRouter, "lab", 10_000, 15_000), routed(10_011, mapping(2, 'c', 7, 1)))}},
 		{"lost with a target that it was not released to", "lost only", append(lostInMidMove("c"), drop(record.Stopped, 0))},
 		{"opening delivered again to a copy that is not older", "in order", append(lostInMidMove("c"), replies(0, 1, 1_001, 1_002), add(
-			record.Event{Kind: record.Got, Node: "c", Task: 2, Epoch: 1, At: ms(25_000), Message: message(0)},
+			record.Event{Kind: record.Got, Node: "c", Task: 2, Epoch: 1, Step: 6, At: ms(25_000), Message: message(0)},
 			faulted(record.StatedOff, "c", 24_500, 26_000)))},
 		{"opening delivered again", "in order", []edit{add(
 			record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, At: ms(1_002), Message: record.Message{From: 2, To: 1, Stream: 7, Reply: true}},
 			record.Event{Kind: record.Got, Node: "b", Task: 2, Epoch: 2, At: ms(25_000), Message: message(0)},
 			faulted(record.StatedOff, "b", 24_500, 26_000))}},
+		{"late through a gateway that died", "outside", []edit{gateway, fromOutside(14_100), add(faulted(record.Killed, "gateway", 11_000, 15_000))}},
+		{"a stranger gets in", "prefix", []edit{gateway, add(record.Event{Kind: record.Caught, Task: 2, Peer: record.Stranger})}},
+		{"another task's address", "DNS never", []edit{named, answer(5_000, "db", 3)}},
+		{"no answer", "DNS answers", []edit{named, unanswered}},
 		{"lost for nothing", "lost only", []edit{replayed(6, func(c *record.Change) { c.Type = client.EventTaskLost })}},
 		{"safe too soon", "drained", []edit{change(record.Safe, 0, func(e *record.Event) { e.What = "a" })}},
 		{"version goes back", "never go back", []edit{add(record.Event{Kind: record.Cached, Node: "a", At: ms(11_000), Mapping: mapping(2, 'b', 5, 1)})}},
@@ -258,6 +333,7 @@ func TestVerdicts(t *testing.T) {
 		{"the task's host was cut off", Held, []edit{arrives(1, 13_900), add(faulted(record.CutOff, "c", 10_000, 12_000))}},
 		{"no entry and no router", Held, []edit{arrives(2, 24_100), add(faulted(record.NoRouter, "lab", 20_000, 24_000), routed(20_500, record.Mapping{}))}},
 		{"an old entry and no router", Held, []edit{arrives(2, 24_100), add(faulted(record.NoRouter, "lab", 20_000, 24_000), routed(1_001, mapping(2, 'b', 5, 1)))}},
+		{"a starved mover took the time", Held, slowFreeze(2_000)},
 		{"late while starved", Inconclusive, []edit{arrives(1, 12_020), starved(10_100, 10_500)}},
 		{"late, and starved at another time", Broken, []edit{arrives(1, 12_020), starved(5_000, 5_900)}},
 		{"lost while starved", Broken, []edit{drop(record.Got, 2), starved(21_000, 23_000)}},
@@ -266,6 +342,45 @@ func TestVerdicts(t *testing.T) {
 	} {
 		if report := judge(c.edits...); report.Verdict != c.want {
 			t.Errorf("%s: want %v:%v", c.name, c.want, report)
+		}
+	}
+}
+
+// Its stream was opened before it had a namespace, which counts as an earlier death.
+func TestOnlyALiveKernelMayHaveAcknowledgedAMessage(t *testing.T) {
+	for lastStep, broken := range map[int64]bool{10_002: false, 9_000: true} {
+		report := judge(append(lostInMidMove("b"), change(record.Sent, 0, func(e *record.Event) { e.At = ms(200) }), add(
+			record.Event{Kind: record.Cast, Node: "b", Task: 2, Epoch: 1, Step: 3, At: ms(lastStep)},
+			record.Event{Kind: record.Resumed, Node: "c", Task: 2, Epoch: 2, Step: 1, At: ms(11_000)}))...)
+		if i := slices.IndexFunc(report.Results, func(r Result) bool { return strings.Contains(r.Promise, "every other fault") }); (report.Results[i].Verdict() == Broken) != broken {
+			t.Errorf("with the last step at %d ms, broken should be %v:%v", lastStep, broken, report)
+		}
+	}
+}
+
+// The stream was opened before task 2 had a namespace, and the copy that had it ran on.
+func TestAnEarlierDeathExcusesNoMessageToALiveCopy(t *testing.T) {
+	edits := []edit{change(record.Sent, 0, func(e *record.Event) { e.At = ms(200) }), drop(record.Got, 2), datagram(message(0))}
+	diesLater := []edit{add(faulted(record.Killed, "c", 28_000, 28_005)), change(record.Replayed, 7, func(e *record.Event) {
+		e.Change.Type, e.Change.ID = client.EventTaskLost, 2
+	})}
+	for _, more := range [][]edit{nil, diesLater} {
+		report := judge(slices.Concat(edits, more)...)
+		if !strings.Contains(report.String(), "never arrived") {
+			t.Errorf("a lost message is excused:%v", report)
+		}
+	}
+}
+
+func TestOnlyADeletedTaskSharesATombstone(t *testing.T) {
+	deleted := func(id, version uint64) record.Event {
+		return record.Event{Kind: record.Replayed, Change: record.Change{Type: client.EventTaskDeleted, Mapping: mapping(id, 0, version, 2)}}
+	}
+	for m, want := range map[record.Mapping]Verdict{
+		mapping(2, 0, 10, 2): Held, mapping(1, 0, 10, 2): Broken, mapping(3, 0, 9, 2): Broken, mapping(2, 'c', 10, 2): Broken, mapping(2, 0, 11, 2): Broken,
+	} {
+		if report := judge(add(deleted(2, 9), deleted(3, 10), record.Event{Kind: record.Cached, Node: "b", Mapping: m})); result(report, "only committed").Verdict() != want {
+			t.Errorf("%+v: want %v:%v", m, want, report)
 		}
 	}
 }

@@ -45,6 +45,7 @@ type history struct {
 	// mappings is each task's part of the log, without the changes that leave its mapping alone.
 	mappings map[uint64][]record.Change
 	hostAt   map[uint64]string
+	named    map[uint64]string // by revision
 	steps    map[life][]record.Event
 	lost     map[life]bool
 	starved  []span
@@ -52,6 +53,10 @@ type history struct {
 	finished bool
 	end      int64
 
+	// sockets says that the tasks used the kernel's TCP and UDP. If opaque too, the record has no caches and no freezes.
+	sockets, opaque bool
+
+	stays      []stay
 	excuses    map[addr.ID][]excuse
 	unrouted   map[route][]span
 	deliveries []delivery
@@ -61,7 +66,7 @@ func newHistory(events []record.Event, skew int64) *history {
 	h := &history{
 		skew: skew, of: map[record.Kind][]record.Event{}, revision: map[uint64]record.Change{}, known: map[uint64]int64{},
 		mappings: map[uint64][]record.Change{}, hostAt: map[uint64]string{}, steps: map[life][]record.Event{}, lost: map[life]bool{},
-		excuses: map[addr.ID][]excuse{}, unrouted: map[route][]span{},
+		named: map[uint64]string{}, excuses: map[addr.ID][]excuse{}, unrouted: map[route][]span{},
 	}
 	for _, e := range events {
 		h.of[e.Kind] = append(h.of[e.Kind], e)
@@ -81,7 +86,7 @@ func newHistory(events []record.Event, skew int64) *history {
 		slices.SortStableFunc(steps, func(a, b record.Event) int { return cmp.Compare(a.Step, b.Step) })
 	}
 	for _, e := range h.of[record.Up] {
-		h.hostAt[e.Mapping.Locator] = e.Node
+		h.hostAt[e.Mapping.Locator], h.opaque = e.Node, e.What == record.Opaque
 	}
 	source := record.Watched
 	for _, e := range h.of[record.Finished] {
@@ -89,7 +94,7 @@ func newHistory(events []record.Event, skew int64) *history {
 	}
 	for _, e := range h.of[source] {
 		c := e.Change
-		h.log, h.revision[c.Version] = append(h.log, c), c
+		h.log, h.revision[c.Version], h.named[c.Version] = append(h.log, c), c, e.Name
 		if c.Type == client.EventTaskLost {
 			h.lost[life{addr.ID(c.ID), h.before(c.ID, c.Version).Epoch}] = true
 		}
@@ -97,6 +102,7 @@ func newHistory(events []record.Event, skew int64) *history {
 			h.mappings[c.ID] = append(h.mappings[c.ID], c)
 		}
 	}
+	h.sockets, h.stays = len(h.of[record.Cast]) > 0, h.findStays()
 	h.findStarvation()
 	h.findExcuses()
 	h.findUnrouted()
@@ -105,7 +111,7 @@ func newHistory(events []record.Event, skew int64) *history {
 }
 
 func remaps(c record.Change) bool {
-	return c.ID != 0 && c.Type != client.EventMoveBegun && c.Type != client.EventMoveAborted
+	return c.ID != 0 && c.Type != client.EventMoveBegun && c.Type != client.EventMoveAborted && c.Type != client.EventTaskNamed
 }
 
 // before returns a task's mapping just before a revision.
@@ -156,23 +162,26 @@ func (h *history) faults(what string) (spans []span) {
 	return spans
 }
 
-// findStarvation keeps the delays that no pause explains.
+// findStarvation keeps the delays that no fault explains.
 func (h *history) findStarvation() {
 	for _, e := range h.of[record.Starved] {
 		s := span{e.Start, e.At}
 		for _, f := range h.of[record.Faulted] {
-			if f.What == record.Paused && f.Node == e.Node && s.overlaps(span{f.Start, f.At}) {
+			if (f.What == record.Paused || f.What == record.Slowed) && f.Node == e.Node && s.overlaps(span{f.Start, f.At}) {
 				s.start = max(s.start, min(f.At, s.end))
 			}
 		}
 		h.starved = append(h.starved, s)
 	}
-	slices.SortFunc(h.starved, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 }
 
 // starvedFor returns for how much of s some process of the audit could not run.
-func (h *history) starvedFor(s span) (total int64) {
-	for _, t := range h.starved {
+func (h *history) starvedFor(s span) int64 { return covered(s, h.starved) }
+
+// covered returns how much of s lies in any of spans, which it sorts.
+func covered(s span, spans []span) (total int64) {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	for _, t := range spans {
 		if from, to := max(s.start, t.start), min(s.end, t.end); from < to {
 			total, s.start = total+to-from, to
 		}

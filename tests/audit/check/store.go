@@ -27,7 +27,7 @@ func checkDurable(h *history, r *Result) {
 	}
 	for _, e := range h.of[record.Called] {
 		switch c := e.Call; {
-		case c.Outcome != client.Committed || c.Op == record.Get:
+		case c.Outcome != client.Committed || c.Op == record.Get || c.Op == record.Rename:
 		case c.Op == record.Delete:
 			r.expect(h.before(c.Task, never).Type == client.EventTaskDeleted, e, "deleted %v, which is still there", addr.ID(c.Task))
 		default:
@@ -86,7 +86,7 @@ func checkRefused(h *history, r *Result) {
 			key = claim{client.EventMoveBegun, c.Task, c.MoveID}
 			end := h.endOf(c.Task, c.MoveID)
 			r.expect(end == c.Outcome, e, "%+v, and in the history that move is %q", c, end)
-		case c.Outcome != client.Committed || c.Op == record.Get:
+		case c.Outcome != client.Committed || c.Op == record.Get || c.Op == record.Rename:
 			continue
 		case c.Op == record.Delete:
 			key = claim{client.EventTaskDeleted, c.Task, h.before(c.Task, never).Version}
@@ -105,7 +105,8 @@ func checkRefused(h *history, r *Result) {
 		switch c := e.Change; c.Type {
 		case client.EventMoveBegun, client.EventTaskCreated, client.EventTaskRestarted, client.EventTaskDeleted:
 			requests, claimed := owners[claim{c.Type, c.ID, c.Version}]
-			r.expect(claimed && len(requests) <= 1, e, "%+v is in the answers to %d requests", c, len(requests))
+			own := c.Type == client.EventTaskCreated && h.isGateway(c.Locator) || c.Type == client.EventTaskDeleted && h.isGateway(h.before(c.ID, c.Version).Locator)
+			r.expect(claimed != own && len(requests) <= 1, e, "%+v is in the answers to %d requests", c, len(requests))
 		default:
 		}
 	}
@@ -117,7 +118,7 @@ func (h *history) endOf(task, move uint64) client.Outcome {
 		return ""
 	}
 	for _, c := range h.log {
-		if c.ID == task && c.Version > move {
+		if c.ID == task && c.Version > move && c.Type != client.EventTaskNamed {
 			return map[client.EventType]client.Outcome{
 				client.EventTaskMoved: client.Committed, client.EventMoveAborted: client.Aborted, client.EventTaskLost: client.Lost,
 			}[c.Type]
@@ -155,7 +156,7 @@ func checkLinear(h *history, r *Result) {
 		switch {
 		case c.Op == record.Get && c.Reason == client.NotFound:
 			r.expect(h.before(c.Task, seen+1).ID == 0, e, "%v was not found", addr.ID(c.Task))
-		case c.Outcome != client.Committed || c.Op == record.Delete:
+		case c.Outcome != client.Committed || c.Op == record.Delete || c.Op == record.Rename:
 		case c.Op == record.Get:
 			least := h.before(c.Task, seen+1).Version
 			r.expect(h.isMapping(c.Result) && c.Result.ID == c.Task && c.Result.Version >= least, e, "read %+v after version %d was known", c.Result, least)

@@ -28,14 +28,14 @@ type Process struct {
 }
 
 // Start runs argv at an address, in place of whatever was there. It dies with the caller.
-func (s *Switch) Start(ip netip.Addr, log *os.File, argv ...string) (*Process, error) {
+func (s *Switch) Start(name string, ip netip.Addr, log *os.File, argv ...string) (*Process, error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = unix.Close(pair[0]) }()
 	theirs := os.NewFile(uintptr(pair[1]), "boot")
-	cmd := exec.Command("/proc/self/exe", append([]string{BootCommand, ip.String()}, argv...)...)
+	cmd := exec.Command("/proc/self/exe", append([]string{BootCommand, name, ip.String()}, argv...)...)
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{theirs}
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	cmd.SysProcAttr = &syscall.SysProcAttr{
@@ -44,6 +44,10 @@ func (s *Switch) Start(ip netip.Addr, log *os.File, argv ...string) (*Process, e
 		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
 		Pdeathsig:   unix.SIGKILL,
 		Setpgid:     true, // Ctrl-C is for the caller
+	}
+	if s.Root {
+		cmd.SysProcAttr.Cloneflags, cmd.SysProcAttr.UidMappings, cmd.SysProcAttr.GidMappings = unix.CLONE_NEWNET|unix.CLONE_NEWPID|unix.CLONE_NEWUTS, nil, nil
+		cmd.SysProcAttr.Unshareflags = unix.CLONE_NEWNS // with private mounts
 	}
 	err = cmd.Start()
 	_ = theirs.Close()
@@ -68,9 +72,18 @@ func (s *Switch) Start(ip netip.Addr, log *os.File, argv ...string) (*Process, e
 // Signal sends a signal, unless the process has gone.
 func (p *Process) Signal(sig syscall.Signal) { _ = p.process.Signal(sig) }
 
-// Kill ends the process and waits for it. Its kernel lives on, and resets its connections.
+// SignalAll also signals the process's children.
+func (p *Process) SignalAll(sig syscall.Signal) {
+	select {
+	case <-p.Exited:
+	default:
+		_ = syscall.Kill(-p.process.Pid, sig)
+	}
+}
+
+// Kill ends the process and its children, and waits for it. Its kernel lives on, and resets its connections.
 func (p *Process) Kill() {
-	p.Signal(unix.SIGKILL)
+	p.SignalAll(unix.SIGKILL)
 	<-p.Exited
 }
 
@@ -97,8 +110,19 @@ func receiveDevice(socket int) (*os.File, error) {
 // Boot runs inside the new namespaces. It makes the device, hands it to the switch, and becomes the program.
 func Boot(args []string) error {
 	const parent, name = 3, "lab0"
-	if len(args) < 2 {
-		return errors.New("boot needs an address and a program")
+	if len(args) < 3 {
+		return errors.New("boot needs a name, an address and a program")
+	}
+	if os.Getpid() == 1 { // it must see only its own machine's processes
+		if err := unix.Mount("proc", "/proc", "proc", 0, ""); err != nil {
+			return fmt.Errorf("mount /proc: %w", err)
+		}
+		if err := unix.Mount("tmpfs", "/run", "tmpfs", 0, ""); err != nil {
+			return fmt.Errorf("mount /run: %w", err)
+		}
+		if err := unix.Sethostname([]byte(args[0])); err != nil {
+			return err
+		}
 	}
 	device, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
@@ -116,7 +140,7 @@ func Boot(args []string) error {
 		ip      []byte
 	}{
 		{device, name, unix.TUNSETIFF, unix.IFF_TUN | unix.IFF_NO_PI, nil},
-		{socket, name, unix.SIOCSIFADDR, 0, net.ParseIP(args[0]).To4()},
+		{socket, name, unix.SIOCSIFADDR, 0, net.ParseIP(args[1]).To4()},
 		{socket, name, unix.SIOCSIFNETMASK, 0, net.CIDRMask(24, 32)},
 		{socket, name, unix.SIOCSIFFLAGS, unix.IFF_UP, nil},
 		{socket, "lo", unix.SIOCSIFFLAGS, unix.IFF_UP, nil},
@@ -142,5 +166,5 @@ func Boot(args []string) error {
 	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0); err != nil {
 		return err
 	}
-	return unix.Exec(args[1], args[1:], os.Environ())
+	return unix.Exec(args[2], args[2:], os.Environ())
 }

@@ -32,6 +32,9 @@ const (
 
 // A Switch joins processes on one /24. It is safe for concurrent use.
 type Switch struct {
+	// Root lets processes keep the caller's privileges, and gives each its own processes and host name. Set it before the first Start.
+	Root bool
+
 	mu      sync.Mutex
 	rand    *rand.Rand
 	devices map[netip.Addr]*os.File
@@ -119,7 +122,7 @@ func (s *Switch) serve(from netip.Addr, device *os.File) {
 			if s.rand.IntN(replayOneIn) == 0 {
 				replay = time.Duration(s.rand.Int64N(int64(maxReplay)))
 			}
-			if s.rand.IntN(damageOneIn) == 0 {
+			if s.rand.IntN(damageOneIn) == 0 && !isDNS(packet) {
 				damaged = s.damage(packet)
 			}
 			lost = lost || s.rand.Float64() < s.loss
@@ -136,6 +139,12 @@ func (s *Switch) serve(from netip.Addr, device *os.File) {
 			s.deliver(from, to, packet, replay)
 		}
 	}
+}
+
+// isDNS picks the datagrams whose only guard is UDP's checksum, which damage removes.
+func isDNS(packet []byte) bool {
+	udp := packet[int(packet[0]&0xf)*4:]
+	return len(udp) >= 4 && (binary.BigEndian.Uint16(udp) == 53 || binary.BigEndian.Uint16(udp[2:]) == 53)
 }
 
 // damage returns a copy of a datagram that is cut short or has one bit flipped, and that the kernel will pass on.

@@ -27,8 +27,10 @@ const (
 	Stopped  Kind = "stopped"  // a copy ended; What is Moved if it went elsewhere
 	Sent     Kind = "sent"     // Step, Message; Start is when it was due, unless it is a reply
 	Got      Kind = "got"      // Step, Message, Peer as the stream names it; What is Damaged if it was
-	Broken   Kind = "broken"   // a stream ended; Step, Peer, What
-	Routed   Kind = "routed"   // the task's host now has Mapping for Peer, or no entry if that is zero
+	Cast     Kind = "cast"     // Sent, of a UDP datagram
+	Caught   Kind = "caught"   // Got, of one
+	Broken   Kind = "broken"   // a stream ended; Step, Peer, What; Start is when a TCP connection was made
+	Routed   Kind = "routed"   // the task's host now has Mapping for Peer, or no entry if that is zero; with no Task, it holds for all on the host
 )
 
 // What hosts record.
@@ -36,21 +38,31 @@ const (
 	Up       Kind = "up"       // the host has registered
 	Fenced   Kind = "fenced"   // the host stopped because the store gave it up
 	Cached   Kind = "cached"   // Mapping is in the host's cache
+	Handled  Kind = "handled"  // the host's mover checkpointed, restored or resumed Task, from Start
 	Resolved Kind = "resolved" // a router answered with Mapping, to a question asked at Start
 )
 
 // What the scheduler records.
 const (
 	Called     Kind = "called"     // Call ran from Start to At
-	Watched    Kind = "watched"    // Change, as it committed
+	Watched    Kind = "watched"    // Change, as it committed; Name is what it gave
 	Replayed   Kind = "replayed"   // Change, read again after the last fault
 	Listed     Kind = "listed"     // Mapping, in the table after the last fault
 	Leads      Kind = "leads"      // What is the leader's address
 	Whole      Kind = "whole"      // every replica said, since Start, that it leads, or follows and waits for nothing
 	Emptied    Kind = "emptied"    // a drain's last move off host What committed
-	Safe       Kind = "safe"       // a drain called host What safe to switch off
+	Safe       Kind = "safe"       // a drain or a listing called host What safe to switch off
 	Uncordoned Kind = "uncordoned" // the scheduler is about to uncordon host What
 	Finished   Kind = "finished"   // the scheduler stopped its load at Start, and has read everything back
+)
+
+// What is recorded of names and gateways.
+const (
+	Asked    Kind = "asked"     // a task put a question to its agent
+	Answered Kind = "answered"  // DNS paired Name with Peer, for a question asked at Start; What says which was asked, and the other is unset if there is none
+	LookedUp Kind = "looked up" // the routers were asked for Name or Peer, from Start; What is Unanswered if it was
+	Gateway  Kind = "gateway"   // gateway What is about to start, at Mapping's locator
+	Passing  Kind = "passing"   // it has started
 )
 
 // What anyone records.
@@ -62,12 +74,18 @@ const (
 
 // Values of Event.What.
 const (
-	Moved   = "moved"
-	Damaged = "damaged"
+	Moved      = "moved"
+	Damaged    = "damaged"
+	Forward    = "forward"
+	Reverse    = "reverse"
+	Unanswered = "unanswered"
+	Opaque     = "opaque" // the agent shows no cache, and its tasks do not see their freezes
 
 	Killed      = "killed"
 	PoweredOff  = "powered off"
 	Paused      = "paused"
+	Slowed      = "slowed"     // given a small share of a core, which excuses nothing
+	AgentDown   = "agent down" // the host's tasks outlive it
 	CutOff      = "cut off"
 	StatedOff   = "stated off"  // the store was told that a host is off, and it is in reach again at At
 	NoMajority  = "no majority" // too few replicas that are in reach of each other hold every commit
@@ -92,6 +110,9 @@ type Event struct {
 	Peer    addr.ID `json:",omitzero"`
 	Message Message `json:",omitzero"`
 
+	Name   string `json:",omitzero"`
+	Server string `json:",omitzero"` // the router that was asked, unless a task asked its agent
+
 	Mapping Mapping `json:",omitzero"`
 	Change  Change  `json:",omitzero"`
 	Call    Call    `json:",omitzero"`
@@ -100,9 +121,11 @@ type Event struct {
 // A Message is what its own bytes say of it.
 type Message struct {
 	From, To addr.ID
-	Epoch    uint32 // the sender's, since two copies of a task may each answer an opening
+	Epoch    uint32 // the sender's
 	Stream   uint64 // drawn by the dialer
 	Reply    bool   `json:",omitzero"`
+	Bulk     bool   `json:",omitzero"` // it is 128 KiB long
+	Brief    bool   `json:",omitzero"` // it has a connection to itself
 	Seq      uint64 // from 0, in each direction
 }
 
@@ -131,6 +154,7 @@ const (
 	Delete  = "delete"
 	Restart = "restart"
 	Get     = "get"
+	Rename  = "rename"
 )
 
 // A Call is one request to the store, and its answer.
@@ -141,14 +165,26 @@ type Call struct {
 	Task    uint64 `json:",omitzero"`
 	Expect  uint64 `json:",omitzero"` // the expected version
 	To      string `json:",omitzero"` // the host that was asked for
+	Name    string `json:",omitzero"` // to give the task
 	Outcome client.Outcome
 	Reason  client.Reason `json:",omitzero"`
 	MoveID  uint64        `json:",omitzero"`
 	Result  Mapping       `json:",omitzero"`
 }
 
-// Now reads the clock that events are stamped with.
-func Now() int64 { return time.Now().UnixNano() }
+var (
+	began      = time.Now()
+	correction time.Duration
+)
+
+// Now reads the clock that events are stamped with. It ignores steps of the machine's clock since the process began.
+func Now() int64 { return began.UnixNano() + int64(time.Since(began)-correction) }
+
+// CorrectClock takes a known error off Now. Call it before anything is recorded.
+func CorrectClock(ahead time.Duration) { correction = ahead }
+
+// FollowWallClock makes Now follow those steps. Call it before anything is recorded.
+func FollowWallClock() { began = began.Round(0) }
 
 // A Writer appends one process's events. It is safe for concurrent use.
 type Writer struct {

@@ -1,0 +1,67 @@
+package host_test
+
+import (
+	"errors"
+	"io"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/host"
+)
+
+// closedByPeer returns both ends of a stream whose sender has seen the receiver's close.
+func closedByPeer(t *testing.T, how func(*host.Conn) error) (c *testCluster, sender, receiver *host.Conn) {
+	c = newCluster(t)
+	a, b := c.startHost(host.Config{}), c.startHost(host.Config{})
+	listener := must(b.Listen(c.ctx))
+	sender = must(a.Dial(c.ctx, listener.ID()))
+	receiver = must(listener.Accept(c.ctx))
+	check(how(receiver))
+	if _, err := sender.Receive(c.ctx); !errors.Is(err, io.EOF) {
+		t.Fatalf("the peer's close came as %v", err)
+	}
+	return c, sender, receiver
+}
+
+func TestNoEOFForAMessageThatThePeerDropped(t *testing.T) {
+	t.Parallel()
+	c, sender, _ := closedByPeer(t, (*host.Conn).Close)
+	check(sender.Send(c.ctx, []byte("never read")))
+	check(sender.CloseSend())
+	if _, err := sender.Receive(c.ctx); !errors.Is(err, host.ErrReset) {
+		t.Fatalf("the peer dropped the message, and Receive gave %v", err)
+	}
+}
+
+func TestEOFAfterCloseSendMeansDelivered(t *testing.T) {
+	t.Parallel()
+	c, sender, receiver := closedByPeer(t, (*host.Conn).CloseSend)
+	check(sender.Send(c.ctx, make([]byte, host.MaxMessage/2)))
+	check(sender.CloseSend())
+	if _, err := sender.Receive(c.ctx); !errors.Is(err, io.EOF) {
+		t.Fatalf("Receive gave %v", err)
+	}
+	check(sender.Close())
+	if msg := must(receiver.Receive(c.ctx)); len(msg) != host.MaxMessage/2 {
+		t.Fatalf("the peer has %d bytes", len(msg))
+	}
+}
+
+func TestStreamsToADeletedTaskFailPromptly(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	a, b := c.startHost(host.Config{}), c.startHost(host.Config{})
+	echo := c.create(host.EchoKind, b)
+	used, idle := must(a.Dial(c.ctx, echo)), must(a.Dial(c.ctx, echo))
+	must(c.scheduler.DeleteTasks(c.ctx, client.DeleteRequest{IDs: []addr.ID{echo}}))
+	check(used.Send(c.ctx, []byte("anyone?")))
+	for _, conn := range []*host.Conn{used, idle} {
+		if _, err := conn.Receive(c.ctx); !errors.Is(err, host.ErrPeerGone) {
+			t.Errorf("an open stream gave %v", err)
+		}
+	}
+	if _, err := a.Dial(c.ctx, echo); !errors.Is(err, host.ErrPeerGone) {
+		t.Errorf("a new one gave %v", err)
+	}
+}

@@ -1,0 +1,130 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/task/netguest"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/wire"
+)
+
+// GatewayKind names the tasks that a gateway makes for itself. The store deletes them when it stops or restarts.
+const GatewayKind = wire.GatewayKind
+
+// Gateway makes a host join the tasks' prefix to an ordinary IPv6 network, and run nothing else. It needs CAP_NET_ADMIN.
+type Gateway struct {
+	// Prefixes are the outside addresses that may reach namespaces, and that those may reach.
+	Prefixes []netip.Prefix
+	// Device names the TUN device that it makes. The default is perchgw and a number.
+	Device string
+	// Namespace is the path of the network namespace for the device. The default is the process's own.
+	Namespace string
+	// Address, if set, is given to the device, for a machine that has no other in Prefixes.
+	Address netip.Addr
+}
+
+// GatewayStats counts what has passed a gateway: In is towards the tasks.
+type GatewayStats = netguest.GatewayStats
+
+// Check reports what is wrong with the settings.
+func (g Gateway) Check() error {
+	if len(g.Prefixes) == 0 || len(g.Prefixes) > wire.MaxGatewayPrefixes {
+		return fmt.Errorf("a gateway takes 1 to %d prefixes, not %d", wire.MaxGatewayPrefixes, len(g.Prefixes))
+	}
+	for _, p := range g.Prefixes {
+		switch {
+		case !p.IsValid() || !p.Addr().Is6() || p.Addr().Is4In6():
+			return fmt.Errorf("%v is not an IPv6 prefix", p)
+		case p != p.Masked():
+			return fmt.Errorf("%v has bits after its length; write %v, or %v/128", p, p.Masked(), p.Addr())
+		case p.Bits() >= addr.Prefix().Bits() && addr.Prefix().Overlaps(p):
+			return fmt.Errorf("%v holds only tasks; give the addresses outside", p)
+		}
+	}
+	if a := g.Address; a.IsValid() && (!addr.IsOutside(a) || !slices.ContainsFunc(g.Prefixes, func(p netip.Prefix) bool { return p.Contains(a) })) {
+		return fmt.Errorf("the address %v is not an outside one in the gateway's prefixes", a)
+	}
+	return nil
+}
+
+type gateway struct {
+	*netguest.Gateway
+	device  *netns.GatewayDevice
+	started chan addr.ID
+}
+
+// openGateway comes before the registration, so that a gateway that cannot work replaces none that does.
+func (a *Agent) openGateway(core *agent.Config) error {
+	cfg := *a.cfg.Gateway
+	if a.cfg.Namespaces != nil || len(a.cfg.Kinds) > 0 || a.cfg.Transient {
+		return errors.New("a gateway runs no other tasks")
+	}
+	if err := cfg.Check(); err != nil {
+		return err
+	}
+	device, err := netns.OpenGatewayDevice(cfg.Namespace, cmp.Or(cfg.Device, "perchgw%d"), min(runtime.GOMAXPROCS(0), wire.MostPinned(GatewayKind)))
+	if err != nil {
+		return err
+	}
+	g := &gateway{device: device, started: make(chan addr.ID, len(device.Queues))}
+	a.gateway = g
+	g.Gateway, err = netguest.NewGateway(netguest.GatewayConfig{
+		Queues: device.Queues, Prefixes: slices.Clone(cfg.Prefixes), Watch: a.loop.Watch, Failed: a.halt,
+		Started: func(id addr.ID) { g.started <- id },
+		Placed: func(id addr.ID) bool {
+			m, _ := a.core.Lookup(id)
+			return m.Locator != 0
+		},
+	})
+	core.Runtime, core.Kinds = g.Gateway, []string{GatewayKind}
+	return err
+}
+
+// serveGateway gets the gateway its tasks, and only then draws packets to it.
+func (a *Agent) serveGateway(ctx context.Context) error {
+	g, cfg := a.gateway, a.cfg.Gateway
+	err := a.callStore(client.Forever, func(c *client.Client) error {
+		group := client.TaskGroup{Kind: GatewayKind, Count: len(g.device.Queues), Host: a.cfg.Name}
+		if _, err := c.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}}); err != nil {
+			return fmt.Errorf("create the gateway's tasks: %w", err)
+		}
+		return nil
+	})
+	var tasks []addr.ID
+	for err == nil && len(tasks) < len(g.device.Queues) {
+		select {
+		case id := <-g.started:
+			tasks = append(tasks, id)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case <-a.Done():
+			err = cmp.Or(a.Err(), ErrClosed)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := g.device.Up(cfg.Address); err != nil {
+		return err
+	}
+	a.loop.Do(func(now time.Time) { a.core.Routes().Gateways.Announce(now, tasks, slices.Clone(cfg.Prefixes)) })
+	return nil
+}
+
+// close is for after the loop has stopped. It does nothing for a host that is no gateway.
+func (g *gateway) close() error {
+	if g == nil {
+		return nil
+	}
+	return g.device.Close()
+}

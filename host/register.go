@@ -1,0 +1,91 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/agent"
+)
+
+const (
+	// closePatience bounds how long Close spends telling the store what it no longer needs.
+	closePatience = 2 * time.Second
+	// A host that cannot register logs why after quietFor, which outlasts an election, and then each complainEvery.
+	quietFor      = 2 * time.Second
+	complainEvery = time.Minute
+)
+
+// complainer returns a function that is told of each failed attempt at the store.
+func (a *Agent) complainer(ctx context.Context) func(error) {
+	complainAt := time.Now().Add(quietFor)
+	return func(err error) {
+		if dates := a.cfg.Cluster.CheckDates(cluster.Host); dates != nil { // of which TLS 1.3 may show only a reset
+			err = fmt.Errorf("%w; %w", err, dates)
+		}
+		if a.cfg.Waiting != nil {
+			a.cfg.Waiting(err)
+		}
+		if a.cfg.Logger != nil && ctx.Err() == nil && time.Now().After(complainAt) {
+			complainAt = time.Now().Add(complainEvery)
+			a.cfg.Logger.Warn("cannot register with the store yet", "error", err)
+		}
+	}
+}
+
+// register starts a new incarnation, and fills it in.
+func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string) error {
+	failed := a.complainer(ctx)
+	return a.callStore(client.Forever, func(c *client.Client) error {
+		reg, err := c.RegisterHost(ctx, client.RegisterHostRequest{
+			Name: a.cfg.Name, Rack: a.cfg.Rack, Cordon: a.cfg.Cordon, Locator: a.cfg.Listen, Kinds: kinds, Machine: a.cfg.Cluster.MachineSecret(), Failed: failed,
+		})
+		if err != nil {
+			return fmt.Errorf("register: %w", err)
+		}
+		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
+		return nil
+	})
+}
+
+func (a *Agent) currentCluster() *cluster.Cluster {
+	store := a.cfg.Cluster
+	a.loop.Read(func() {
+		if a.core != nil && len(a.core.Replicas()) > 0 { // they may all have been replaced since the start
+			store = store.WithReplicas(a.core.Replicas())
+		}
+	})
+	return store
+}
+
+// callStore lends f a connection to the store, over which it may act on this host and its tasks.
+func (a *Agent) callStore(patience time.Duration, f func(*client.Client) error) error {
+	c, err := client.New(client.Config{Cluster: a.currentCluster(), Role: cluster.Host, From: a.cfg.Listen, Network: a.cfg.Network, Patience: patience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return f(c)
+}
+
+// withdraw removes from the store what existed only for this process.
+func (a *Agent) withdraw(programs []addr.ID) error {
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	return a.callStore(closePatience, func(c *client.Client) error {
+		if len(programs) > 0 {
+			if _, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: programs}); err != nil {
+				return fmt.Errorf("delete this program's tasks: %w", err)
+			}
+		}
+		if (a.cfg.Transient || a.gateway != nil) && a.Err() == nil {
+			if _, err := c.SwitchOff(ctx, client.SwitchOffRequest{Host: a.cfg.Name, ExpectedIncarnation: a.incarnation}); err != nil {
+				return fmt.Errorf("switch host %q off: %w", a.cfg.Name, err)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,118 @@
+package handoff
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/wire"
+)
+
+// count is what this host told a store that had lost part of its history, until that store has decided.
+type count struct {
+	sheet  *census.Sheet
+	epochs map[addr.ID]uint32 // of the copies in it that the store has not dropped
+}
+
+func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census) {
+	r := &k.reporter
+	if least := r.applied + census.Margin; m.Base != r.applied && m.Base < least {
+		k.cfg.Sender.Send(from, &wire.Holdings{Base: least})
+		return
+	}
+	if m.Incarnation != k.cfg.Incarnation {
+		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas})
+		return
+	}
+	if k.count == nil || k.count.sheet.Base != m.Base {
+		k.cfg.Logger.Warn("the store has lost part of its history, and asks what runs here", "tasks", len(k.tasks))
+		r.applied, r.leader = m.Base, from
+		for _, mv := range k.moves {
+			if mv.phase.leadsTo(kept) {
+				k.keep(now, mv, wire.CauseCancelled, "the store took a census")
+			}
+		}
+		r.failed = nil // the account says as much
+		if k.count = k.takeCount(m.Base); !k.save() {
+			return
+		}
+	}
+	k.cfg.Sender.Send(from, k.count.sheet.Page(m.Offset))
+}
+
+func (k *Keeper) takeCount(base uint64) *count {
+	h := census.Host{Name: k.cfg.Name, Rack: k.cfg.Rack, Kinds: k.cfg.Kinds, Incarnation: k.cfg.Incarnation}
+	h.Revision = addr.Revision(k.cfg.Incarnation)
+	h.Merge(k.cfg.Path.Highest())
+	epochs := make(map[addr.ID]uint32, len(k.tasks))
+	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
+		t := k.tasks[id]
+		c := census.Copy{ID: id, Version: t.mapping.Version, Epoch: t.port.epoch, Kind: t.kind, Stage: census.Running}
+		switch t.state {
+		case arriving:
+			c.Stage = census.Arriving
+		case departed:
+			c.Stage = census.Released
+		default:
+		}
+		if t.move != nil {
+			c.Move = t.move.id
+		}
+		h.Merge(census.Highest{Revision: max(c.Version, c.Move), ID: id, Epoch: c.Epoch})
+		h.Copies, epochs[id] = append(h.Copies, c), c.Epoch
+	}
+	return &count{census.NewSheet(base, h.Append(nil)), epochs}
+}
+
+// dropCopy ends a copy that the store has decided against. m is the task's mapping from now on.
+func (k *Keeper) dropCopy(now time.Time, m addr.Mapping) {
+	if t := k.tasks[m.ID]; t != nil {
+		k.remove(now, t, StopFenced)
+	}
+	if k.count != nil {
+		delete(k.count.epochs, m.ID)
+	}
+	k.reporter.failed = slices.DeleteFunc(k.reporter.failed, func(f addr.Mapping) bool { return f.ID == m.ID })
+	k.cfg.Path.Learn(now, m)
+}
+
+var errNeverArrived = errors.New("its state never arrived")
+
+// rebase ends a census. Each copy that was counted and not dropped is mapped here, at this version.
+func (k *Keeper) rebase(now time.Time, version addr.Revision) {
+	epochs := make(map[addr.ID]uint32)
+	if k.count != nil { // or the agent has restarted since
+		epochs = k.count.epochs
+	}
+	for _, f := range k.reporter.failed {
+		epochs[f.ID] = f.Epoch
+	}
+	for id, t := range k.tasks {
+		epochs[id] = t.port.epoch
+	}
+	for _, mv := range k.moves {
+		if mv.phase == restored { // its source has released it
+			k.admit(now, mv)
+		} else if mv.phase.leadsTo(refused) {
+			k.failed(now, mv.task, errNeverArrived)
+		}
+		k.forget(now, mv)
+	}
+	k.moves, k.count, k.reporter.failed = nil, nil, nil
+	for _, id := range slices.Sorted(maps.Keys(epochs)) {
+		m := addr.Mapping{ID: id, Locator: k.cfg.Self, Version: version, Epoch: epochs[id]}
+		if t := k.tasks[id]; t != nil {
+			t.remap(m)
+		} else {
+			k.reportFailure(m)
+		}
+		k.cfg.Path.Learn(now, m)
+	}
+	k.cfg.Path.Rebase(version)
+}
+
+// Replicas returns the store's members, as last heard.
+func (k *Keeper) Replicas() []addr.Locator { return k.cfg.Replicas }

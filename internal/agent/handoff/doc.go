@@ -1,0 +1,73 @@
+// Package handoff keeps a host's tasks: it obeys the store's orders, hands tasks to other hosts, and saves what
+// the next process must know. It is pure: a wire.Node with no socket, clock or goroutine. It sees no task's packets,
+// and reaches the path that carries them only through Path and Slot.
+//
+// # Steps
+//
+// The store opens and closes a move, but is never inside the freeze. The two hosts pass the task between them.
+//
+//   - Source: Pending its turn to prepare. Target: Ordered. It holds packets for the task.
+//   - Source: Asking. Its runtime prepares, and may send a preface of what can be copied ahead. The task runs.
+//     Target: Expecting, then ready. Its runtime prepares.
+//   - Source: Queued, then confirming that the target still lives.
+//   - Source: Copying. Freezes the task and streams its state. Holds arriving packets, and sends the target a copy
+//     of each. Target: Restoring, while the state arrives. Then restored.
+//   - Source: Released, for good. Forwards all that follows. Target: Starting the task, with the held packets. Once
+//     it runs, arrived.
+//   - Source: Or kept: the task is thawed. Target: Or refused, or after restored, discarded.
+//
+// A host whose tasks outlive it saves restored, released and starting before it acts on them. While it cannot save,
+// it forwards packets, takes part in no move and reports nothing.
+//
+// # When a move fails
+//
+// A source that has not released keeps the task, without asking the store, when:
+//
+//   - a step fails at either host. The caller gets that step's error.
+//   - the move is cancelled.
+//   - the target says nothing for 500 ms. The time counts only while the source is reading its socket, so a flooded
+//     host can still be drained.
+//   - neither host makes progress for 30 s. State that is written, sent or read is progress, so a state has no limit
+//     on size or time.
+//
+// The unfinished step is then cancelled, and the task resumes when that step returns. A host says that it has a task
+// only once the task runs again, so a failed resume at either end makes the move lost, and not aborted.
+//
+// A source that has released never thaws. If the target does not confirm within 30 ms, the source tells the store,
+// which orders the target to run the task. A restored copy is thrown away only if its source is gone and nobody
+// heard of a release, because the source may then have thawed the task and run on.
+//
+// # How many tasks freeze at once
+//
+// Tasks that are frozen together and share a CPU, a disk or a link each stay frozen for as long as all of them take.
+// So a source keeps its tasks running until it can finish their moves. There is no setting.
+//
+//   - It starts with one. The number doubles for as long as freezes do not slow each other.
+//   - When they do, it freezes as many as the bottleneck has room for. It works that number out from its last 64
+//     freezes, and tries more again as they age.
+//   - Short freezes do not wait. As many go together as would finish in 10 ms one after another.
+//   - A freeze that hangs holds up no other. One more is let in after 250 ms or the usual length of a freeze, and
+//     further ones ever more slowly.
+//   - Nothing freezes while a state waits for the link. Freezes also start as far apart as states have lately taken
+//     to send.
+//   - Sources that share an uplink back off. After a state that went at under half its best rate, a source rests for
+//     up to 250 ms.
+//
+// Preparations overlap for as long as they take little longer than the quickest, so few wait at targets that are
+// behind. They stay no more than two rounds of freezes ahead.
+//
+// A source learns from freezes that end. So its first few may take several times as long as they would alone, and
+// more of them do if their lengths vary widely and their sizes do not say why. "perch drain --parallel" sets an
+// upper bound.
+//
+// # Sending the state
+//
+// State travels in datagrams with selective acknowledgements. The window grows until it adds 1 ms to the round trip
+// or overflows a buffer, so a transfer fills the link and delays other tasks' packets by about that much. A source
+// whose timers usually fire over 4 ms late is starved of CPU, and its round trips say nothing of the link. It
+// excuses that delay, and its freezes do not wait for the link.
+//
+//   - State in flight: 2.6 MB, which is 10 Gbit/s over a round trip of 2 ms. Beyond it: The sender waits.
+//   - A streamed state in memory: About 4 MiB at each host. Beyond it: The writer waits.
+//   - Held packets: 16 MiB a task, 64 MiB a host. Beyond it: Packets are dropped, and their senders repeat them.
+package handoff

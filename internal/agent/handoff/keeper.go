@@ -1,0 +1,158 @@
+package handoff
+
+import (
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/pace"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/node/histogram"
+	"perch.example/perch/internal/wire"
+)
+
+// Config describes one incarnation of a host.
+type Config struct {
+	Self addr.Locator
+	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
+	Name, Rack string
+	Kinds      []string
+	// Incarnation, Floor, Routers and Replicas come from the host's registration.
+	Incarnation       uint64
+	Floor             addr.Revision
+	Routers, Replicas []addr.Locator
+
+	Path    Path
+	Sender  wire.Sender
+	Runtime Runtime
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+
+	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
+	Fenced func()
+	// Journal, if set, must hold Floor already.
+	Journal Journal
+}
+
+// Stats counts what a keeper holds and has done.
+type Stats struct {
+	Tasks, OpenMoves int
+	// IncomingBytes is the state that has arrived, and that no runtime has taken yet.
+	IncomingBytes int
+	// FreezeTimes run from freezing a task to releasing or thawing it.
+	FreezeTimes histogram.Histogram
+	// Unexpected counts messages that are malformed, or for another incarnation.
+	Unexpected uint64
+}
+
+// Keeper has one host's tasks and their moves.
+type Keeper struct {
+	cfg     Config
+	timers  timer.Heap
+	stats   Stats
+	stopped bool
+	saved   saved
+
+	tasks    map[addr.ID]*task
+	moves    []*move // the open ones, by id
+	turns    turns
+	lateness lateness
+	reporter reporter
+	count    *count // nil outside a census
+
+	handoff wire.Handoff // messages are built here, so that sending allocates nothing
+}
+
+// New returns a keeper with no tasks.
+func New(cfg Config) *Keeper {
+	k := &Keeper{cfg: cfg, tasks: map[addr.ID]*task{}, saved: saved{floor: cfg.Floor, due: true}}
+	k.reporter.retry.Fire = k.repeatReport
+	k.turns.timer.Fire, k.turns.limiter.Harmless = k.giveTurns, harmlessFreeze
+	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it
+	// compares its preparations with the quickest.
+	k.turns.preparing = pace.Limiter{Alike: true, Harmless: harmlessFreeze}
+	return k
+}
+
+// Receive implements wire.Node. It ignores the path's messages.
+func (k *Keeper) Receive(now time.Time, from addr.Locator, m wire.Message) {
+	if k.stopped {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Handoff:
+		k.receiveHandoff(now, from, m)
+	case *wire.Census:
+		k.receiveCensus(now, from, m)
+	case *wire.Orders:
+		k.receiveOrders(now, from, m)
+	}
+}
+
+// Tick implements wire.Node.
+func (k *Keeper) Tick(now time.Time) {
+	if k.stopped {
+		return
+	}
+	k.lateness.note(now, k.timers.Deadline())
+	k.timers.Run(now)
+	k.reportQueue()
+	k.saveAndReport(now)
+}
+
+// Deadline implements wire.Node.
+func (k *Keeper) Deadline() time.Time {
+	if k.stopped {
+		return time.Time{}
+	}
+	return k.timers.Deadline()
+}
+
+// Stats returns the counters so far.
+func (k *Keeper) Stats() Stats {
+	s := k.stats
+	s.Tasks, s.OpenMoves = len(k.tasks), len(k.moves)
+	for _, mv := range k.moves {
+		if mv.in != nil && mv.in.stream != nil {
+			s.IncomingBytes += mv.in.stream.Buffered()
+		}
+	}
+	return s
+}
+
+// Stopped reports whether the host has been shut down or fenced, or its journal has failed.
+func (k *Keeper) Stopped() bool { return k.stopped }
+
+// Fence ends this host's copy of a task, if its epoch is below the given one.
+func (k *Keeper) Fence(now time.Time, id addr.ID, epoch uint32) { k.fence(now, id, epoch, StopFenced) }
+
+// SetNodes takes the routers and, unless there are none, the store's members.
+func (k *Keeper) SetNodes(routers, replicas []addr.Locator) {
+	k.cfg.Routers, k.saved.due = routers, true
+	if len(replicas) > 0 && !slices.Equal(replicas, k.cfg.Replicas) {
+		k.cfg.Replicas = slices.Clone(replicas)
+	}
+}
+
+// Shutdown stops every task. The keeper does nothing afterwards.
+func (k *Keeper) Shutdown(now time.Time) {
+	if k.cfg.Journal != nil {
+		k.mute() // the next process answers for the open moves
+	}
+	k.stopAll(now, StopShutdown)
+}
+
+func (k *Keeper) stopAll(now time.Time, why StopReason) {
+	k.stopped = true
+	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
+		k.remove(now, k.tasks[id], why)
+	}
+}
+
+// jittered returns between a half and the whole of d.
+func (k *Keeper) jittered(d time.Duration) time.Duration {
+	return d/2 + time.Duration(k.cfg.Rand.Int64N(int64(d/2)+1))
+}

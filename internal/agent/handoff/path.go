@@ -1,0 +1,61 @@
+package handoff
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/census"
+)
+
+// Path is the packet path, as the keeper drives it. Each call has taken effect when it returns.
+type Path interface {
+	// Attach makes the slot of a task that has none. It holds the task's packets until Run.
+	Attach(m addr.Mapping) Slot
+	// Learn takes a committed mapping.
+	Learn(now time.Time, m addr.Mapping)
+	// Quiet returns how long it is since a packet came for a task that is not here.
+	Quiet(now time.Time) time.Duration
+	// Highest returns the highest numbers that the path has seen, for a census.
+	Highest() census.Highest
+	// Rebase follows a census, after which the store's revisions have leapt to version.
+	Rebase(version addr.Revision)
+	// Mute ends all sending, as if the process had been killed.
+	Mute()
+}
+
+// A Slot is one task's place on the path. Remap and Close may come in any state, and the rest in this order:
+//
+//	[Restored] Run { Freeze [Keep] Frozen [Keep] Run } Freeze Frozen Release
+//
+// A recovered agent may call Release straight after Attach.
+type Slot interface {
+	// Restored says that the task's source may release it at any time. carried is what Frozen returned there, or nil
+	// for a task that was adopted.
+	Restored(now time.Time, carried []byte) error
+	// Run lets the task send. Its packets, the held ones first, go to inbox, but not during this call.
+	Run(inbox Inbox)
+	// Freeze delivers what is still held. Later packets are held, and copied to the move's target.
+	Freeze(now time.Time, target addr.Locator, move addr.Revision)
+	// Frozen drops what the task sends from now on. It returns what must travel with the task.
+	Frozen(now time.Time) (carried []byte)
+	// Keep ends the copying, since the move will not happen.
+	Keep()
+	// Release drops the held packets, and sends later ones after the task.
+	Release(target addr.Locator, move addr.Revision)
+	// Remap gives the task's newly committed mapping.
+	Remap(m addr.Mapping)
+	// Close removes the slot.
+	Close()
+
+	// Send, AskDNS and Timers are the task's own, through its Port.
+	Send(now time.Time, to addr.ID, payload []byte)
+	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))
+	Timers() *timer.Heap
+}
+
+// An Inbox takes a running task's packets.
+type Inbox interface {
+	// Deliver hands a running task one packet, which is reused after the call.
+	Deliver(now time.Time, from addr.ID, fromEpoch uint32, payload []byte)
+}

@@ -1,0 +1,85 @@
+package handoff
+
+import (
+	"time"
+
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// targetPatience is how long a source listens to a silent target before it keeps the task.
+	targetPatience = 500 * time.Millisecond
+
+	// StepPatience is how long a move may make no progress at either host before its source keeps the task.
+	StepPatience  = 30 * time.Second
+	progressEvery = StepPatience / 30
+)
+
+// patience tells a target's silence from the source's own deafness. A host that is flooded or short of CPU, and so
+// most needs draining, reads its answers late or drops them. So a wait counts only for as long as it was meant to last,
+// and past the first few, only if a marker that the source sent to itself has come through the same queue.
+type patience struct {
+	heard    time.Time
+	silence  time.Duration
+	round    uint32 // tells the markers of this silence from earlier ones
+	listened bool   // a marker has come back since the last retry
+}
+
+func (p *patience) renew(now time.Time) { *p = patience{heard: now, round: p.round + 1} }
+
+func (p *patience) markerBack(m *wire.Handoff) { p.listened = p.listened || m.Serial == p.round }
+
+// outOfPatience is called as each wait for the target ends.
+func (k *Keeper) outOfPatience(now time.Time, mv *move) bool {
+	p := &mv.out.patience
+	if p.silence <= maxHandoffRetry || p.listened {
+		p.silence += min(mv.out.wait, now.Sub(p.heard))
+	}
+	p.listened = false
+	if p.silence > maxHandoffRetry {
+		k.handoff = wire.Handoff{Move: mv.id, Step: wire.StepPrepare, Serial: p.round}
+		k.cfg.Sender.Send(k.cfg.Self, &k.handoff)
+	}
+	return p.silence >= targetPatience || now.Sub(p.heard) >= StepPatience
+}
+
+// stall finds a move that has stopped getting on. A runtime that writes, reads or calls Port.Progress, at either host,
+// may take as long as it needs.
+type stall struct {
+	timer  timer.Timer
+	remote uint32 // the target's latest Progress
+	seen   uint64
+	since  time.Time
+}
+
+func (mv *move) progress() uint64 {
+	sum := uint64(mv.task.progress.Load()) + uint64(mv.out.stall.remote)
+	if mv.out.stream != nil {
+		sum += mv.out.stream.Progress()
+	}
+	return sum
+}
+
+func (k *Keeper) watchProgress(now time.Time, mv *move) {
+	s := &mv.out.stall
+	s.seen, s.since = mv.progress(), now
+	k.timers.Set(&s.timer, now.Add(progressEvery))
+}
+
+func (k *Keeper) checkProgress(now time.Time, mv *move) {
+	s, t := &mv.out.stall, mv.task
+	detail := "no progress for " + StepPatience.String()
+	switch {
+	case mv.progress() != s.seen:
+		k.watchProgress(now, mv)
+	case now.Sub(s.since) < StepPatience:
+		k.timers.Set(&s.timer, now.Add(progressEvery))
+	case t.state == prepared || t.state == frozen || mv.streaming() && mv.out.stream.Waiting():
+		k.keep(now, mv, wire.CauseTargetSlow, detail)
+	case mv.out.stream == nil:
+		k.keep(now, mv, wire.CauseCheckpointFailed, "a step of an earlier move has not ended")
+	default:
+		k.keep(now, mv, wire.CauseCheckpointFailed, detail)
+	}
+}

@@ -1,0 +1,340 @@
+package handoff
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff/transfer"
+	"perch.example/perch/internal/base/pace"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// The task is frozen while these run, so the first retry is early: a needless one costs a datagram.
+	firstHandoffRetry = 4 * time.Millisecond
+	maxHandoffRetry   = 100 * time.Millisecond
+
+	// A release that has gone unconfirmed until a retry this long is told to the store, which may reach the target.
+	unconfirmedRetry = 8 * firstHandoffRetry
+
+	// burst is how many chunks are sent before the host's packets get their turn. They fill two segmented sends, and
+	// are too few to make the loop seal them while the host waits.
+	burst = 92
+	// A starved host's turns are far apart, and a round trip takes several of them at each end.
+	starvedBurst, waitsPerTrip = 8 * burst, 16
+)
+
+// outgoing is the source's progress through a move.
+type outgoing struct {
+	heard       wire.Step        // while asking: the furthest that the target has said it has got
+	stream      *transfer.Sender // the preface while asking, and the state while copying
+	send        timer.Timer
+	preparation *pace.Job // while asking, unless the target is silent
+	job         *pace.Job // from its turn to freeze until it is settled
+	frozenAt    time.Time // zero if the task was not frozen, or an earlier agent froze it
+
+	linkTime  time.Duration // for which its state has waited for the link
+	backlogAt time.Time
+
+	wait     time.Duration // until the next retry
+	patience patience
+	stall    stall
+}
+
+func (out *outgoing) unconfirmed() bool { return out.wait >= unconfirmedRetry }
+
+func (k *Keeper) openOut(id addr.Revision, target addr.Locator) *move {
+	mv := k.openMove(id, target, pending)
+	mv.out = new(outgoing)
+	mv.timer.Fire = func(now time.Time) { k.retryHandoff(now, mv) }
+	mv.out.send.Fire = func(now time.Time) { k.sendChunks(now, mv) }
+	mv.out.stall.timer.Fire = func(now time.Time) { k.checkProgress(now, mv) }
+	return mv
+}
+
+func (k *Keeper) moveOut(now time.Time, o *wire.Order) {
+	mv, t := k.openOut(o.Move, o.Peer), k.tasks[o.Task.ID]
+	if t == nil || t.move != nil || t.port.epoch != o.Task.Epoch {
+		k.keep(now, mv, wire.CauseTaskGone, "")
+		return
+	}
+	mv.task, t.move = t, mv
+	k.turns.pending = append(k.turns.pending, mv)
+	k.startPreparing(now)
+}
+
+// prepare has both hosts prepare.
+func (k *Keeper) prepare(now time.Time, mv *move) {
+	mv.enter(asking)
+	k.watchProgress(now, mv)
+	k.ask(now, mv)
+	if mv.task.state == running { // or an earlier move's step has yet to end
+		k.prepareOut(now, mv)
+	}
+}
+
+// ask has the target say how far it has got.
+func (k *Keeper) ask(now time.Time, mv *move) {
+	k.tell(mv, wire.Handoff{Step: wire.StepPrepare})
+	k.awaitTarget(now, mv)
+}
+
+// awaitTarget restarts the wait for the target.
+func (k *Keeper) awaitTarget(now time.Time, mv *move) {
+	out := mv.out
+	out.patience.renew(now)
+	out.wait = firstHandoffRetry
+	if out.stream != nil {
+		out.wait = min(max(out.wait, out.stream.RoundTrip()), maxHandoffRetry)
+	}
+	k.timers.Set(&mv.timer, now.Add(out.wait))
+}
+
+func (k *Keeper) newSender(mv *move) *transfer.Sender {
+	out := mv.out
+	out.stream = transfer.NewSender(func(now time.Time) {
+		if out.stream != nil {
+			k.timers.Set(&out.send, now)
+		}
+	})
+	return out.stream
+}
+
+func (k *Keeper) prepareOut(now time.Time, mv *move) {
+	t, preface := mv.task, k.newSender(mv)
+	if mv.out.heard == wire.StepReady {
+		preface.Discard()
+	}
+	t.state = preparing
+	t.guest.PrepareOut(mv.ctx, now, preface, t.step(preparing, func(now time.Time, err error) {
+		t.state = prepared
+		switch {
+		case mv.phase == kept:
+			k.thaw(now, t)
+		case err != nil:
+			k.keep(now, mv, wire.CauseCheckpointFailed, err.Error())
+		default:
+			preface.Close(nil)
+			k.sendChunks(now, mv)
+			k.queueIfReady(now, mv)
+		}
+	}))
+}
+
+func (k *Keeper) queueIfReady(now time.Time, mv *move) {
+	if out := mv.out; out.heard == wire.StepReady && mv.task.state == prepared {
+		mv.enter(queued)
+		out.stream = nil
+		k.timers.Stop(&out.send)
+		k.timers.Stop(&out.stall.timer)
+		k.queue(now, mv)
+	}
+}
+
+func (k *Keeper) fromTarget(now time.Time, mv *move, m *wire.Handoff) {
+	out := mv.out
+	if !m.Old {
+		out.patience.renew(now)
+	}
+	switch {
+	case m.Step == wire.StepRefuse || m.Step == wire.StepRunning && mv.phase == released:
+		k.giveUp(now, mv, m.Cause, string(m.Data))
+	case m.Step == wire.StepOrdered && mv.phase == asking && out.heard == 0:
+		out.heard = m.Step
+		k.tell(mv, wire.Handoff{Step: wire.StepPrepare})
+	case m.Step == wire.StepPreparing && mv.phase == asking && out.heard != wire.StepReady:
+		out.heard = m.Step
+		k.chunksReceived(now, mv, m)
+	case m.Step == wire.StepReady && mv.phase == asking:
+		out.heard = m.Step
+		k.timers.Stop(&mv.timer)
+		if out.stream != nil {
+			out.stream.Discard()
+		}
+		k.queueIfReady(now, mv)
+	case m.Step == wire.StepReady && mv.phase == confirming:
+		k.freeze(now, mv)
+	case m.Step == wire.StepReceived && mv.phase == copying:
+		k.chunksReceived(now, mv, m)
+	case m.Step == wire.StepRestored && mv.phase == copying && mv.task.state == frozen:
+		k.release(now, mv)
+	}
+}
+
+func (k *Keeper) freeze(now time.Time, mv *move) {
+	if !k.movesSaved() {
+		k.keep(now, mv, wire.CauseCheckpointFailed, cannotSave)
+		return
+	}
+	mv.enter(copying)
+	t, state := mv.task, k.newSender(mv)
+	k.timers.Stop(&mv.timer)
+	k.watchProgress(now, mv)
+	t.slot.Freeze(now, mv.peer, mv.id)
+	t.state, mv.out.frozenAt = freezing, now
+	t.guest.Freeze(mv.ctx, now, state, t.step(freezing, func(now time.Time, err error) {
+		t.state = frozen
+		carried := t.slot.Frozen(now)
+		switch {
+		case mv.phase == kept:
+			k.thaw(now, t)
+		case err != nil:
+			k.keep(now, mv, wire.CauseCheckpointFailed, err.Error())
+		default:
+			state.Close(carried)
+			k.sendChunks(now, mv)
+		}
+	}))
+}
+
+// streaming reports whether the target takes chunks.
+func (mv *move) streaming() bool {
+	return mv.out.stream != nil && (mv.phase == copying || mv.out.heard == wire.StepPreparing)
+}
+
+func (k *Keeper) sendChunks(now time.Time, mv *move) {
+	if !mv.streaming() {
+		return
+	}
+	out, sent, most := mv.out, 0, burst
+	late := k.lateness.starved(now)
+	if late > 0 {
+		most = starvedBurst
+	}
+	out.stream.Excuse(waitsPerTrip * late)
+	for ; sent < most && out.stream.Next(now, &k.handoff); sent++ {
+		k.sendChunk(mv)
+	}
+	if sent == most {
+		k.timers.Set(&out.send, now.Add(1)) // not in this Tick
+	} else {
+		k.timers.Set(&out.send, out.stream.Deadline())
+	}
+	switch {
+	case mv.phase == copying && !out.stream.Waiting(): // the runtime has more to write, and the target nothing to say
+		k.timers.Stop(&mv.timer)
+	case !mv.timer.Pending():
+		k.awaitTarget(now, mv)
+	}
+	k.noteBacklog(now, mv)
+}
+
+// sendChunk sends the message that the move's stream has just filled in.
+func (k *Keeper) sendChunk(mv *move) {
+	k.handoff.Move = mv.id
+	if mv.phase == asking {
+		k.handoff.Step = wire.StepPreface
+	}
+	k.cfg.Sender.Send(mv.peer, &k.handoff)
+}
+
+func (k *Keeper) chunksReceived(now time.Time, mv *move, m *wire.Handoff) {
+	out := mv.out
+	if !m.Old {
+		out.stall.remote = m.Progress
+	}
+	if out.stream == nil {
+		return
+	}
+	if out.stream.Confirm(now, m) {
+		k.awaitTarget(now, mv)
+	}
+	k.timers.Set(&out.send, now)
+}
+
+// release gives the task up for good.
+func (k *Keeper) release(now time.Time, mv *move) {
+	if !k.saveAs(mv, released) {
+		k.keep(now, mv, wire.CauseCheckpointFailed, cannotSave)
+		return
+	}
+	k.turns.finish(now, mv)
+	k.settle(now, mv)
+	k.sendRelease(now, mv)
+}
+
+func (k *Keeper) sendRelease(now time.Time, mv *move) {
+	mv.task.slot.Release(mv.peer, mv.id)
+	k.stopGuest(now, mv.task, departed, StopMoved)
+	k.tell(mv, wire.Handoff{Step: wire.StepRelease, Frozen: mv.frozen})
+	k.awaitTarget(now, mv)
+}
+
+// confirm ends the repeats of a release.
+func (k *Keeper) confirm(mv *move) {
+	mv.enter(confirmed)
+	mv.out.wait = 0
+	k.timers.Stop(&mv.timer)
+}
+
+func (k *Keeper) retryHandoff(now time.Time, mv *move) {
+	out := mv.out
+	switch {
+	case mv.phase == released:
+		k.tell(mv, wire.Handoff{Step: wire.StepRelease, Frozen: mv.frozen})
+		if 2*out.wait == unconfirmedRetry {
+			k.reportNews()
+		}
+	case k.outOfPatience(now, mv):
+		k.keep(now, mv, wire.CauseTargetSilent, "")
+		return
+	case mv.streaming() && out.stream.Probe(now, &k.handoff):
+		k.sendChunk(mv)
+	default:
+		k.tell(mv, wire.Handoff{Step: wire.StepPrepare})
+	}
+	out.wait = min(2*out.wait, maxHandoffRetry)
+	if out.preparation != nil && now.Sub(out.patience.heard) >= unconfirmedRetry/2 && out.heard == 0 {
+		k.endPreparation(now, mv) // a dead target must not hold up moves to others
+	}
+	k.timers.Set(&mv.timer, now.Add(out.wait))
+}
+
+// keep thaws the task without waiting for the store, which may have no majority.
+func (k *Keeper) keep(now time.Time, mv *move, cause wire.Cause, detail string) {
+	mv.enter(kept)
+	k.settle(now, mv)
+	mv.blame(cause, detail)
+	mv.cancel()
+	k.reportNews()
+	t := mv.task
+	if t == nil {
+		return
+	}
+	if cause != wire.CauseCancelled {
+		k.cfg.Logger.Warn("move abandoned", "move", uint64(mv.id), "task", t.mapping.ID, "target", mv.peer, "reason", cause.String(), "detail", mv.detail)
+	}
+	k.thaw(now, t)
+}
+
+// thaw undoes what was done for a move that will not happen. If a step is unfinished, its end calls thaw again.
+func (k *Keeper) thaw(now time.Time, t *task) {
+	switch t.state {
+	case prepared:
+		t.state = running
+		t.guest.Stay(now)
+		if next := t.move; next != nil && next.phase == asking {
+			k.prepareOut(now, next)
+		}
+	case freezing:
+		t.slot.Keep()
+	case frozen:
+		k.resume(now, t)
+	default:
+	}
+}
+
+// settle ends the source's work on a move, either way.
+func (k *Keeper) settle(now time.Time, mv *move) {
+	out := mv.out
+	out.stream = nil
+	k.timers.Stop(&mv.timer)
+	k.timers.Stop(&out.send)
+	k.timers.Stop(&out.stall.timer)
+	k.endTurn(now, mv)
+	if !out.frozenAt.IsZero() {
+		mv.frozen = now.Sub(out.frozenAt)
+		k.stats.FreezeTimes.Observe(mv.frozen)
+	}
+}

@@ -1,0 +1,182 @@
+package handoff
+
+import (
+	"cmp"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff/transfer"
+	"perch.example/perch/internal/wire"
+)
+
+// incoming is the target's progress through a move.
+type incoming struct {
+	stream     *transfer.Receiver // the preface while expecting, the state while restoring, and otherwise nil
+	rebuilt    bool               // the guest has finished Restore, perhaps before the end of the stream
+	restoredAt time.Time          // zero if an earlier agent restored it
+	releasedAt time.Time
+}
+
+func (k *Keeper) openIn(id addr.Revision, source addr.Locator) *move {
+	mv := k.openMove(id, source, ordered)
+	mv.in = new(incoming)
+	mv.timer.Fire = func(time.Time) { k.answer(mv) }
+	return mv
+}
+
+func (k *Keeper) moveIn(now time.Time, o *wire.Order) {
+	mv, t := k.openIn(o.Move, o.Peer), k.newTask(now, o.Task, o.Kind, arriving)
+	mv.task, t.move = t, mv
+	k.answerSoon(now, mv) // the source's Prepare may have come before the order
+}
+
+func (k *Keeper) prepareIn(now time.Time, mv *move) {
+	mv.enter(expecting)
+	t := mv.task
+	guest, err := k.cfg.Runtime.Expect(now, &t.port, t.kind)
+	if err != nil {
+		k.failed(now, t, err)
+		return
+	}
+	t.guest = guest
+	guest.PrepareIn(mv.ctx, now, k.newReceiver(mv), t.step(arriving, func(now time.Time, err error) {
+		if err != nil {
+			k.failed(now, t, err)
+			return
+		}
+		mv.enter(ready)
+		mv.in.stream = nil
+		k.answer(mv)
+	}))
+}
+
+func (k *Keeper) newReceiver(mv *move) *transfer.Receiver {
+	mv.in.stream = transfer.NewReceiver(func(now time.Time) { k.answerSoon(now, mv) })
+	return mv.in.stream
+}
+
+// answerSoon lets one answer serve a whole batch of messages.
+func (k *Keeper) answerSoon(now time.Time, mv *move) { k.timers.Set(&mv.timer, now) }
+
+// answer tells the source how far the move has got, which is the reply to whatever it sent.
+func (k *Keeper) answer(mv *move) {
+	k.timers.Stop(&mv.timer)
+	var m wire.Handoff
+	switch mv.phase {
+	case ordered:
+		m.Step = wire.StepOrdered
+	case expecting, restoring:
+		mv.in.stream.Answer(&m)
+		m.Progress = mv.task.progress.Load() + uint32(mv.in.stream.Progress())
+		if mv.phase == expecting {
+			m.Step = wire.StepPreparing
+		}
+	case ready:
+		m.Step = wire.StepReady
+	case restored:
+		m.Step = wire.StepRestored
+	case starting, arrived:
+		m.Step = wire.StepRunning
+	default:
+		m.Step, m.Cause, m.Data = wire.StepRefuse, mv.cause, []byte(mv.detail)
+	}
+	k.tell(mv, m)
+}
+
+func (k *Keeper) fromSource(now time.Time, mv *move, m *wire.Handoff) {
+	k.answerSoon(now, mv)
+	switch {
+	case m.Step == wire.StepPrepare && mv.phase == ordered:
+		k.prepareIn(now, mv)
+	case m.Step == wire.StepPreface && mv.phase == expecting:
+		k.takeChunk(now, mv.in.stream, m)
+	case m.Step == wire.StepChunk && mv.phase == ready && !k.movesSaved():
+		k.giveUp(now, mv, wire.CauseRestoreFailed, cannotSave)
+	case m.Step == wire.StepChunk && mv.phase == ready:
+		if k.takeChunk(now, k.newReceiver(mv), m) {
+			k.restore(now, mv)
+		}
+	case m.Step == wire.StepChunk && mv.phase == restoring:
+		k.takeChunk(now, mv.in.stream, m)
+		k.finishRestore(now, mv)
+	case m.Step == wire.StepRelease && mv.phase == restored:
+		mv.frozen = m.Frozen
+		if !mv.in.restoredAt.IsZero() {
+			k.reporter.message.Trip = now.Sub(mv.in.restoredAt)
+		}
+		k.admit(now, mv)
+	}
+}
+
+func (k *Keeper) takeChunk(now time.Time, stream *transfer.Receiver, m *wire.Handoff) bool {
+	ok := stream.Take(now, m)
+	if !ok {
+		k.stats.Unexpected++
+	}
+	return ok
+}
+
+func (k *Keeper) restore(now time.Time, mv *move) {
+	mv.enter(restoring)
+	t, in := mv.task, mv.in
+	t.guest.Restore(mv.ctx, now, in.stream, t.step(arriving, func(now time.Time, err error) {
+		if err != nil {
+			k.failed(now, t, err)
+			return
+		}
+		in.rebuilt = true
+		in.stream.Discard()
+		k.answerSoon(now, mv)
+		k.finishRestore(now, mv)
+	}))
+}
+
+func (k *Keeper) finishRestore(now time.Time, mv *move) {
+	in := mv.in
+	if mv.phase != restoring || !in.rebuilt || !in.stream.Complete() {
+		return
+	}
+	if err := mv.task.slot.Restored(now, in.stream.Trailer()); err != nil {
+		k.failed(now, mv.task, err)
+		return
+	}
+	if !k.saveAs(mv, restored) {
+		k.giveUp(now, mv, wire.CauseRestoreFailed, cannotSave)
+		return
+	}
+	in.stream, in.restoredAt = nil, now
+	k.answer(mv)
+}
+
+// admit runs a task that its source has released, or leaves that to admitWaiting if the journal fails.
+func (k *Keeper) admit(now time.Time, mv *move) {
+	mv.in.releasedAt = cmp.Or(mv.in.releasedAt, now)
+	if k.saveAs(mv, starting) {
+		k.resume(now, mv.task)
+	}
+}
+
+func (k *Keeper) admitWaiting(now time.Time) {
+	for _, mv := range k.moves {
+		if mv.waitsForJournal() {
+			k.admit(now, mv)
+		}
+	}
+}
+
+// waitsForJournal reports whether a copy that has not run is known to be the only one.
+func (mv *move) waitsForJournal() bool { return mv.phase == restored && !mv.in.releasedAt.IsZero() }
+
+// refuse promises that the task will not run here.
+func (k *Keeper) refuse(now time.Time, mv *move, how phase, cause wire.Cause, detail string) {
+	mv.enter(how)
+	mv.blame(cause, detail)
+	mv.cancel()
+	mv.in.stream = nil
+	k.reportNews()
+	if t := mv.task; t.state != gone {
+		k.remove(now, t, StopAbandoned)
+	}
+	k.save()
+	k.answer(mv)
+}

@@ -1,0 +1,140 @@
+package handoff
+
+import (
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+type taskState uint8
+
+const (
+	arriving taskState = iota + 1 // a move is bringing it here
+	resuming                      // its guest has not finished Resume
+	running
+	preparing // it runs, and its guest has not finished PrepareOut
+	prepared  // it runs, and its guest expects Freeze or Stay
+	freezing  // its guest has not finished Freeze
+	frozen    // also when it is new or adopted
+	departed  // released; packets follow it until the move is closed
+	gone      // no longer in Keeper.tasks
+)
+
+// task is this host's copy of a task, or what it knows of one that is coming or going.
+type task struct {
+	keeper  *Keeper
+	slot    Slot
+	port    Port
+	mapping addr.Mapping // the latest committed one
+	kind    string
+	state   taskState
+	guest   Guest // nil once it has stopped
+	move    *move // the open one
+
+	progress atomic.Uint32 // calls of Port.Progress
+}
+
+func (k *Keeper) newTask(now time.Time, m addr.Mapping, kind []byte, state taskState) *task {
+	if old := k.tasks[m.ID]; old != nil {
+		k.remove(now, old, StopFenced)
+	}
+	t := &task{keeper: k, slot: k.cfg.Path.Attach(m), mapping: m, kind: string(kind), state: state}
+	t.port = Port{id: m.ID, epoch: m.Epoch, task: t}
+	k.tasks[m.ID] = t
+	return t
+}
+
+func (k *Keeper) start(now time.Time, o *wire.Order) {
+	t := k.newTask(now, o.Task, o.Kind, frozen)
+	guest, err := k.cfg.Runtime.Create(now, &t.port, o.Kind, o.Args)
+	if err != nil {
+		k.failed(now, t, err)
+		return
+	}
+	t.guest = guest
+	k.resume(now, t)
+}
+
+// resume lets a task run: it is new, has arrived, or stays after all.
+func (k *Keeper) resume(now time.Time, t *task) {
+	t.state = resuming
+	t.slot.Run(t.guest)
+	t.guest.Resume(now, t.step(resuming, func(now time.Time, err error) {
+		if err != nil {
+			k.failed(now, t, err)
+			return
+		}
+		t.state = running
+		if mv := t.move; mv != nil {
+			k.taskRuns(now, mv)
+		}
+	}))
+}
+
+// step returns the Done of a step that keeps a task in one state. Only Stop can end that state first.
+func (t *task) step(during taskState, done Done) Done {
+	called := false
+	return func(now time.Time, err error) {
+		if called {
+			panic("handoff: a guest finished one step twice")
+		}
+		called = true
+		if t.state == during && !t.keeper.stopped {
+			done(now, err)
+		}
+	}
+}
+
+func (t *task) remap(m addr.Mapping) {
+	t.mapping = m
+	t.slot.Remap(m)
+}
+
+// stopGuest ends this host's copy of a task, and leaves the task in the given state.
+func (k *Keeper) stopGuest(now time.Time, t *task, state taskState, why StopReason) {
+	guest := t.guest
+	t.state, t.guest = state, nil
+	if guest != nil {
+		guest.Stop(now, why)
+	}
+}
+
+// remove forgets a task. If it has an open move, this host will now neither release nor run it.
+func (k *Keeper) remove(now time.Time, t *task, why StopReason) { k.removeWith(now, t, why, "") }
+
+func (k *Keeper) removeWith(now time.Time, t *task, why StopReason, detail string) {
+	delete(k.tasks, t.mapping.ID)
+	k.saved.due = true
+	t.slot.Close()
+	k.stopGuest(now, t, gone, why)
+	if t.move != nil {
+		k.loseTask(now, t.move, detail)
+	}
+}
+
+// fail waits for the timers, because the guest is calling.
+func (k *Keeper) fail(now time.Time, t *task, err error) {
+	k.timers.Set(&timer.Timer{Fire: func(now time.Time) {
+		if t.state != gone && t.state != departed {
+			k.failed(now, t, err)
+		}
+	}}, now)
+}
+
+func (k *Keeper) failed(now time.Time, t *task, err error) {
+	k.cfg.Logger.Warn("task failed", "task", t.mapping.ID, "kind", t.kind, "error", err)
+	if t.state != arriving { // otherwise the source still has it
+		k.reportFailure(t.mapping)
+	}
+	k.removeWith(now, t, StopFailed, err.Error())
+}
+
+// fence stops this host's copy of a task if the store has since given it up.
+func (k *Keeper) fence(now time.Time, id addr.ID, epoch uint32, why StopReason) {
+	if t := k.tasks[id]; t != nil && t.port.epoch < epoch {
+		k.remove(now, t, why)
+	}
+}

@@ -1,0 +1,251 @@
+// Package transfer carries one task's state from a source to a target, as a stream of any length in bounded memory.
+// It is pure, but for the two blocking ends that it gives a runtime. The caller owns the socket and the timers.
+package transfer
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// maxWindow is how many chunks may be sent past the first that is missing: 10 Gbit/s over a round trip of 2 ms.
+	maxWindow = 2048
+	// maxBuffered is what each end holds for a runtime that streams. It is more than a window.
+	maxBuffered = 4 << 20
+	// A block is what passes between a runtime's goroutine and the loop at a time.
+	firstBlockSize, blockSize = 8 << 10, 256 << 10
+)
+
+// Sender is the source's end. Its methods belong to the loop.
+type Sender struct {
+	wake func(now time.Time)
+
+	blocks  []block // the bytes from the first unconfirmed chunk on
+	written uint64
+	final   bool
+	trailer uint32
+	discard bool
+	writer  *writer // nil unless the runtime streams
+
+	acked, next, limit uint64 // chunks: the first unconfirmed, the first unsent, and the first with no room
+	have               []bool // for those from acked to next
+	missing            int    // how many of those are false
+	lost               []uint64
+
+	flight     []transmission // those not yet known to have arrived or been lost; the last has the number serial
+	serial     uint32
+	echoed     uint32 // the highest serial that the target has seen
+	window     window
+	backlogged bool
+
+	scratch []byte // for a chunk that spans blocks
+}
+
+type block struct {
+	offset uint64
+	data   []byte
+}
+
+func (b block) end() uint64 { return b.offset + uint64(len(b.data)) }
+
+type transmission struct {
+	chunk uint64
+	at    time.Time
+}
+
+// NewSender returns an empty stream. It calls wake when Next may have something new to send.
+func NewSender(wake func(now time.Time)) *Sender {
+	return &Sender{wake: wake, limit: maxWindow, window: newWindow()}
+}
+
+// Put adds b to the stream without copying it.
+func (s *Sender) Put(now time.Time, b []byte) {
+	s.add(b)
+	s.wake(now)
+}
+
+func (s *Sender) add(b []byte) {
+	if len(b) > 0 && !s.discard {
+		s.blocks = append(s.blocks, block{s.written, b})
+		s.written += uint64(len(b))
+	}
+}
+
+// Close ends the stream with bytes that the Receiver keeps apart from the rest. Nobody may be writing.
+func (s *Sender) Close(trailer []byte) {
+	if s.writer != nil {
+		s.add(s.writer.tail)
+	}
+	s.add(trailer)
+	s.final, s.trailer = true, uint32(len(trailer))
+}
+
+// Discard is for when the target wants no more. The runtime may go on writing, and nothing is sent.
+func (s *Sender) Discard() {
+	s.discard, s.blocks = true, nil
+	if s.writer != nil {
+		signal(s.writer.room)
+	}
+}
+
+// Len returns the bytes that have been added.
+func (s *Sender) Len() uint64 { return s.written }
+
+// chunks returns how many can be sent so far.
+func (s *Sender) chunks() uint64 {
+	if s.final {
+		return s.written/wire.MaxChunk + 1
+	}
+	return s.written / wire.MaxChunk
+}
+
+// Progress returns a number that rises whenever the runtime writes or the target confirms.
+func (s *Sender) Progress() uint64 {
+	if s.writer != nil {
+		return s.acked + s.writer.offered.Load()
+	}
+	return s.acked + s.written
+}
+
+// Waiting reports whether the stream needs an answer from the target to go on.
+func (s *Sender) Waiting() bool { return s.final || s.acked < s.chunks() }
+
+// Backlogged reports whether chunks have had to wait for the link, and have not all arrived since.
+func (s *Sender) Backlogged() bool { return s.backlogged }
+
+func (s *Sender) sendable() bool { return s.next < min(s.chunks(), s.limit) }
+
+// Excuse says how much of a round trip may be spent waiting for the hosts, and not for the link.
+func (s *Sender) Excuse(wait time.Duration) { s.window.excused = wait }
+
+// RoundTrip returns how long an answer may take, or zero before the first.
+func (s *Sender) RoundTrip() time.Duration { return s.window.overdue() }
+
+// Next fills in m with a chunk that should be sent now, and reports whether there was one. m is valid until the next call.
+func (s *Sender) Next(now time.Time, m *wire.Handoff) bool {
+	s.findLosses(now)
+	switch {
+	case s.missing-len(s.lost) >= s.window.size:
+		if s.sendable() {
+			s.window.full, s.backlogged = true, true
+		}
+		return false
+	case len(s.lost) > 0:
+		s.transmit(now, s.lost[0], m)
+		s.lost = s.lost[1:]
+	case s.sendable():
+		s.have = append(s.have, false)
+		s.transmit(now, s.next, m)
+		s.next++
+		s.missing++
+	default:
+		s.backlogged = s.backlogged && s.acked < s.next
+		return false
+	}
+	return true
+}
+
+// Probe is Next for when the target has been quiet. Whatever the window, it repeats the first chunk that is
+// unconfirmed. The answer shows what else was lost.
+func (s *Sender) Probe(now time.Time, m *wire.Handoff) bool {
+	if s.acked == s.next {
+		return false
+	}
+	s.transmit(now, s.acked, m)
+	return true
+}
+
+func (s *Sender) transmit(now time.Time, chunk uint64, m *wire.Handoff) {
+	s.serial++
+	s.flight = append(s.flight, transmission{chunk, now})
+	*m = wire.Handoff{Step: wire.StepChunk, Index: chunk, Serial: s.serial, Data: s.bytes(chunk)}
+	m.Final, m.Total, m.Trailer = s.final, s.written, s.trailer
+}
+
+func (s *Sender) bytes(chunk uint64) []byte {
+	from := chunk * wire.MaxChunk
+	to := min(from+wire.MaxChunk, s.written)
+	s.scratch = s.scratch[:0]
+	for i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].end() > from }); from < to; i++ {
+		b := s.blocks[i]
+		part := b.data[from-b.offset : min(to, b.end())-b.offset]
+		if len(part) == wire.MaxChunk {
+			return part
+		}
+		s.scratch, from = append(s.scratch, part...), from+uint64(len(part))
+	}
+	return s.scratch
+}
+
+func (s *Sender) confirmed(chunk uint64) bool { return chunk < s.acked || s.have[chunk-s.acked] }
+
+func (s *Sender) confirm(chunk uint64) {
+	if !s.confirmed(chunk) {
+		s.have[chunk-s.acked] = true
+		s.missing--
+	}
+}
+
+// Confirm takes a StepReceived, in any order and any number of times. It reports whether that said anything new.
+func (s *Sender) Confirm(now time.Time, m *wire.Handoff) bool {
+	if m.Index > s.next {
+		return false
+	}
+	acked, echoed := s.acked, s.echoed
+	if m.Index > s.acked {
+		for chunk := s.acked; chunk < m.Index; chunk++ {
+			s.confirm(chunk)
+		}
+		s.have, s.acked = s.have[m.Index-s.acked:], m.Index
+	}
+	for i := range uint64(8 * len(m.Data)) {
+		if chunk := m.Index + i; m.Data[i/8]>>(i%8)&1 != 0 && s.acked <= chunk && chunk < s.next {
+			s.confirm(chunk)
+		}
+	}
+	s.lost = slices.DeleteFunc(s.lost, s.confirmed)
+	s.limit = max(s.limit, min(m.Limit, s.acked+maxWindow))
+	if later := s.serial - m.Serial; later < s.serial-s.echoed {
+		s.window.answered(now.Sub(s.flight[len(s.flight)-1-int(later)].at), int(m.Serial-s.echoed))
+		s.echoed = m.Serial
+	}
+	for len(s.blocks) > 0 && s.blocks[0].end() <= s.acked*wire.MaxChunk {
+		if s.writer != nil && !s.final { // the trailer is not ours
+			recycle(s.blocks[0].data)
+		}
+		s.blocks = slices.Delete(s.blocks, 0, 1)
+	}
+	if s.writer != nil && s.hasRoom() {
+		signal(s.writer.room)
+	}
+	return s.acked != acked || s.echoed != echoed
+}
+
+func (s *Sender) hasRoom() bool { return s.discard || s.written < s.acked*wire.MaxChunk+maxBuffered }
+
+// overtaken reports whether the target has seen a later transmission than the oldest in flight, or that one.
+func (s *Sender) overtaken() bool { return len(s.flight) > int(s.serial-s.echoed) }
+
+// findLosses goes by time and not by count, since a network may reorder a whole burst.
+func (s *Sender) findLosses(now time.Time) {
+	for ; s.overtaken(); s.flight = s.flight[1:] {
+		if t := s.flight[0]; !s.confirmed(t.chunk) {
+			if now.Before(s.Deadline()) {
+				return
+			}
+			s.lost = append(s.lost, t.chunk)
+			s.window.lost++
+		}
+	}
+}
+
+// Deadline returns when Next, which has just reported false, should be called again. Zero means after a Confirm or a wake.
+func (s *Sender) Deadline() time.Time {
+	if !s.overtaken() {
+		return time.Time{}
+	}
+	return s.flight[0].at.Add(s.window.overdue())
+}

@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+// sayOutside sends a packet from the peer to an outside address.
+func (r *rig) sayOutside(text string) {
+	header := append([]byte{4: wire.OutsideMark, 7: byte(wire.Outward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
+	r.hosts[hostC].guests[peer.ID].port.Send(r.now, wire.ToOutside, append(header, text...))
+}
+
+// withGateways has the mover and a third task play two gateways. heard tells which got a text.
+func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locator, times int)) {
+	t.Helper()
+	r = newRig(t)
+	r.order(hostB, wire.Order{Op: wire.OpStart, Task: third})
+	r.inject(router1, hostC, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: third, AsOf: 12}}})
+	heard = func(text string) (at addr.Locator, times int) {
+		for _, m := range []addr.Mapping{mover, third} {
+			if n := strings.Count(string(r.hosts[m.Locator].guests[m.ID].state), text); n > 0 {
+				at, times = m.Locator, times+n
+			}
+		}
+		return at, times
+	}
+	r.sayOutside("first")
+	if r.run(5 * time.Millisecond); len(sentOutside[*wire.GatewayQuery](r)) != 1 {
+		t.Fatal("it did not ask one router")
+	}
+	all := []netip.Prefix{netip.MustParsePrefix("::/0")}
+	r.inject(router1, hostC, &wire.Gateways{List: []wire.Gateway{
+		{At: hostA, Tasks: []addr.ID{mover.ID}, Prefixes: all}, {At: hostB, Tasks: []addr.ID{third.ID}, Prefixes: all},
+	}})
+	r.run(20 * time.Millisecond)
+	return r, heard
+}
+
+func TestPacketsWaitForTheGatewaysAndLeaveASilentOne(t *testing.T) {
+	r, heard := withGateways(t)
+	chosen, times := heard("first")
+	if times != 1 {
+		t.Fatalf("the packet that waited arrived %d times", times)
+	}
+
+	// Its echo is so recent that a task's would still be trusted.
+	r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == chosen })
+	r.sayOutside("second")
+	r.run(40 * time.Millisecond)
+	r.sayOutside("third")
+	r.run(time.Millisecond)
+	for _, text := range []string{"second", "third"} {
+		if at, times := heard(text); at == chosen || times != 1 {
+			t.Errorf("the %s packet arrived %d times, at host %d", text, times, at)
+		}
+	}
+	if n := r.hosts[hostC].Stats().Failovers; n != 1 {
+		t.Errorf("it counts %d failovers", n)
+	}
+}
+
+func TestASlowGatewayIsChosenBeforeADeadOne(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		if late := *m; to == hostC {
+			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, &late) }}, r.now.Add(100*time.Millisecond))
+		}
+		return to == dead || to == hostC
+	})
+	r.sayOutside("second") // which gets both shunned
+	r.run(300 * time.Millisecond)
+	r.sayOutside("third")
+	r.run(time.Millisecond)
+	if at, times := heard("third"); at == dead || times != 1 {
+		t.Errorf("the packet arrived %d times, at host %d", times, at)
+	}
+}

@@ -1,0 +1,55 @@
+// Package path carries a host's packets. It is pure, and follows one rule for routes:
+//
+//   - Echo. Each packet has a number. Only an echo of a recent one, from the task's host, shows that a way works.
+//     Echoes ride on replies, and a packet asks for one if there has been none lately.
+//   - Places. A packet goes to the newest place known and to any tentative one that is newer. A router gets it too
+//     if nothing is cached, or the last attempt drew no echo.
+//   - Retry. Only its origin keeps a packet that asked, and sends it again through the next routers, under one budget.
+//     It backs off while the ways that work are slow or lose packets.
+//
+// A task is given each number once, and its record of them moves with it. So copies cost only bandwidth.
+//
+// # The rules in full
+//
+// A host delivers a packet only to a running task with exactly its identifier, so a stale route is slow and never
+// wrong. No packet waits for a lookup.
+//
+//   - Echo: Each packet has a number, and carries the highest that has come the other way. Only the echo of a recent
+//     number shows that a way works, so a replay shows nothing. A packet asks for an echo unless it carries one that
+//     was asked for, or the peer has sent or asked for one in the last 125 ms. The echo rides on the reply, or goes
+//     alone after 4 ms.
+//   - Places: A packet goes to the newest place known: the cached one, or where the task was last heard from. A
+//     newer, tentative place gets a twin, which a host without the task drops. That is the target of an open move,
+//     or a lead from a router. A router gets the packet too if no place is known, or the last attempt drew no echo.
+//     It forwards the packet, and sends back a redirect.
+//   - Retry: The origin keeps a packet that asked. With no echo in 16 ms, or 8 ms through a router, or a round trip
+//     if that is longer (twice the last, if this peer was late), it sends it again from another source port, to its
+//     places and through the next routers. The waits and the number of routers double, for 800 ms at most, and the
+//     next three tries go only through routers. If only a router's copy gets there, packets stay with routers, and
+//     some try the direct way too.
+//
+// A host without the task passes the packet on if it knows a strictly higher stamp, and sends the origin a stale
+// notice. Otherwise it hands the packet to a router. Stamps only rise, so packets cannot loop. Each packet also
+// carries its sender's mapping, so a moved task corrects the peers that it speaks to. Bulletins correct the rest
+// beforehand.
+//
+// No packet is delivered twice. A task has a window of numbers for each peer, which moves with it. Numbers follow a
+// clock that leaps to the latest one it meets. When a task forgets a quiet peer, or its agent restarts, it keeps
+// only a floor under which it admits nothing. Peers may share a floor, so a host whose clock is seconds behind may
+// lose one packet. None can repeat one.
+//
+// A host backs off when a way works, but badly, since retries would keep a full link full. That is when a packet
+// takes over 62 ms to come, or the first place tried answers only a retry, or after 200 ms. A peer must then be
+// silent for 1 s before it is retried, once in 200 ms and through routers. A prompt echo ends that, and so do 1.4 to
+// 2 s without such a sign. A dead host or router causes no backoff.
+//
+// Past these limits too, a lost packet waits for its transport.
+//
+//   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task
+//     may use half. In the first second of a peer's silence, a host that has backed off has only the 1 in 32.
+//   - Packets kept: 512 in each lane, and 8 for each pair of tasks.
+//   - Packets that may overtake one: 4,096 of a busy pair's, or 64 of a slow one's, within 1 s.
+//
+// The file timing.go derives every wait from the promise of 2 s. No timer wakes an agent with no traffic, unless the
+// store's roll call stops.
+package path

@@ -1,0 +1,90 @@
+package path
+
+import (
+	"bytes"
+	"time"
+
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// maxParked bounds a task's packets that wait for a router to name the gateways.
+	maxParked = 256
+	parkPoll  = time.Millisecond / 4
+)
+
+// parked is those packets.
+type parked struct {
+	payloads [][]byte
+	since    time.Time
+	timer    timer.Timer
+}
+
+// sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
+func (t *slot) sendOutside(now time.Time, payload []byte) {
+	l := t.lane
+	if to, _ := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); to != 0 {
+		t.Send(now, to, payload) // it may overtake a parked one, but never waits for another address's
+		return
+	}
+	if t.parked == nil {
+		t.parked = &parked{since: now}
+		t.parked.timer.Fire = t.unpark
+		l.timers.Set(&t.parked.timer, now)
+	}
+	if len(t.parked.payloads) == maxParked {
+		l.drop(DropNoGateway)
+		return
+	}
+	t.parked.payloads = append(t.parked.payloads, bytes.Clone(payload))
+}
+
+func (t *slot) unpark(now time.Time) {
+	l, p := t.lane, t.parked
+	waited, left := now.Sub(p.since), p.payloads[:0]
+	for _, payload := range p.payloads {
+		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); {
+		case to != 0:
+			t.Send(now, to, payload)
+		case !final && waited < retryFor:
+			left = append(left, payload)
+		default:
+			l.drop(DropNoGateway)
+			// Silence from the routers does not show that there is no way.
+			if inbox, wants := t.inbox.(Refusable); wants && final && t.state == running {
+				inbox.Refused(now, wire.ToOutside, payload)
+			}
+		}
+	}
+	if p.payloads = left; len(left) == 0 {
+		t.parked = nil
+		return
+	}
+	l.timers.Set(&p.timer, now.Add(max(parkPoll, waited/4)))
+}
+
+// divert takes a flight that a gateway has not echoed to the next gateway, and reports whether any was left.
+// The first may only be slow, so outside a packet can arrive twice.
+func (l *Lane) divert(now time.Time, f *flight) bool {
+	t, gateways := f.peer.slot, &l.path.routes.Gateways
+	if len(f.packets) == 0 || t.state != running {
+		return false
+	}
+	gateways.Shun(now, f.peer.id)
+	if next, _ := gateways.Choose(now, l, t.mapping.ID, f.outsider); next == 0 || gateways.Silent(now, next) {
+		return false
+	}
+	var payloads [][]byte
+	for _, c := range f.packets {
+		if c.flags == 0 {
+			payloads = append(payloads, bytes.Clone(c.payload[:c.size]))
+		}
+	}
+	l.endFlight(f)
+	l.counters.Failovers++
+	for _, payload := range payloads {
+		t.sendOutside(now, payload)
+	}
+	return true
+}

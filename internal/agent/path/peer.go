@@ -1,0 +1,223 @@
+package path
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/routes"
+	"perch.example/perch/internal/base/flat"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// A task forgets no peer while it has fewer than fewPeers. Past maxPeers it forgets recent ones too.
+	fewPeers = 64
+	maxPeers = 1 << 17
+)
+
+// A mode is how packets travel to a peer.
+type mode uint8
+
+const (
+	direct    mode = iota // to its place, and to a router only if that is unknown or doubted
+	searching             // an attempt drew no echo, so to its place and a router both
+	relayed               // only a router's copy got there, so by a router, and directly too as the budget allows
+)
+
+// A peer is what one task knows of another that it sends to or hears from.
+type peer struct {
+	slot   *slot
+	id     addr.ID
+	active tick // when it was last used
+
+	// Sending.
+	sent       tick         // the last number
+	since      tick         // an echo below this says nothing of the present way
+	confirmed  tick         // when the way was last known to be open
+	lookedUp   tick         // when a router was last asked for it, since its own word could not be cached
+	unanswered tick         // the first packet that has asked for an echo since the last came, or zero
+	askedAt    addr.Locator // where that one went
+	late       lateness
+	backoff    backoff
+	down       bool // its last flight drew no echo at all
+	mode       mode
+	port       uint8
+	tried      addr.Locator // the place that searching last tried, and that relayed avoids
+	flight     *flight      // nil unless packets await an echo
+
+	// Receiving.
+	heard    routes.Place // where its packets come from
+	latest   tick         // the highest number that has come
+	straight tick         // when a packet last came that had crossed no router
+	routed   bool         // the last packet crossed a router, and so did all for trustFor before it
+	retried  bool         // that one came first as a retry
+	unechoed bool         // a packet has come since the last echo
+	asked    bool         // and one of those asked for an echo
+	epoch    uint32       // of the window, or zero before the first packet is admitted
+	window   window
+}
+
+// number returns the next packet's. Numbers are consecutive while they stay near the clock, which keeps windows small.
+func (p *peer) number(clock tick) tick {
+	n := p.sent + 1
+	if n+ticks(clockSlack) < clock || n <= p.slot.inherited {
+		n = max(clock, p.slot.sent+1)
+	}
+	if p.sent == 0 {
+		p.since = n
+	}
+	p.sent, p.slot.sent = n, max(p.slot.sent, n)
+	p.slot.mark(0, 0, n)
+	return n
+}
+
+// trusted reports whether a packet may go without asking for an echo. Evidence is as old as the packet that drew it,
+// so it counts for longer while round trips are long.
+func (p *peer) trusted(clock tick, roundTrip time.Duration) bool {
+	return p.mode != searching && p.flight == nil && clock < p.confirmed+ticks(trustFor+roundTrip)
+}
+
+// search follows a sign that packets to the peer are being lost. Only an echo of since or above ends it.
+func (p *peer) search(since tick) {
+	p.mode, p.since = searching, max(p.since, since)
+	p.port++
+}
+
+// hear takes what any copy of a packet says of its sender.
+func (p *peer) hear(m *wire.Data) {
+	at := routes.Place{Host: m.Origin, Stamp: m.Src.Version}
+	if m.Origin != m.Src.Locator { // it has moved, and the commit is on its way
+		at.Stamp++
+	}
+	if at.Stamp >= p.heard.Stamp {
+		p.heard = at
+	}
+	if m.Number > p.latest {
+		p.latest, p.retried = m.Number, m.Flags&wire.FlagRetry != 0
+	}
+	// A peer that asks will retry unless the echo gets there, so until it does, the way back is as good as confirmed.
+	if m.Flags&wire.FlagAsk != 0 {
+		p.confirmed = max(p.confirmed, m.Number)
+	}
+	p.unechoed = true
+	if m.Flags&wire.FlagRouted == 0 {
+		p.straight = p.active
+	}
+	p.routed = p.straight+ticks(trustFor) < p.active
+	if m.Flags&wire.FlagRetry != 0 { // the packet or its echo was lost, and neither end knows which
+		p.search(p.sent + 1)
+	}
+}
+
+// confirm takes an echo. It shows only that the way was open when that number was sent, so a replay shows nothing new.
+func (p *peer) confirm(m *wire.Data) {
+	if m.Echo >= p.unanswered {
+		p.unanswered = 0
+	}
+	if m.Echo < p.since {
+		return
+	}
+	p.confirmed, p.down = max(p.confirmed, m.Echo), false
+	if m.Flags&wire.FlagRelayed == 0 {
+		p.mode = direct
+	} else if p.mode == searching {
+		p.mode = relayed
+	}
+}
+
+// addEcho puts on a packet the echo of what has come since the last one, if there is room.
+func (p *peer) addEcho(m *wire.Data) {
+	if !p.unechoed || len(m.Payload) > wire.MaxEchoPayload {
+		return
+	}
+	m.Echo, m.EchoOfRetry = p.latest, p.retried
+	if p.routed {
+		m.Flags |= wire.FlagRelayed
+	}
+	p.unechoed, p.asked = false, false
+}
+
+// peers is one task's. It admits each packet at most once, through any number of peers: a window that it
+// forgets leaves a floor.
+type peers struct {
+	byID    flat.Map[addr.ID, *peer]
+	floors  *floors // nil until one is raised
+	sweepAt int     // a size
+}
+
+// find returns a task's peer, which is new if there was none.
+func (t *slot) find(id addr.ID, clock tick) *peer {
+	s := &t.peers
+	p := s.byID.Get(id)
+	if p == nil {
+		if s.byID.Len() >= s.sweepAt {
+			t.sweep(clock)
+		}
+		p = &peer{slot: t, id: id}
+		*s.byID.Add(id) = p
+	}
+	p.active = clock
+	return p
+}
+
+// sweep forgets the quiet peers. It runs each time that their number has doubled, so it needs no timer.
+func (t *slot) sweep(clock tick) {
+	s := &t.peers
+	if s.byID.Len() >= fewPeers {
+		t.forget(func(p *peer) bool { return p.active+ticks(forgetAfter) < clock })
+	}
+	if s.byID.Len() > maxPeers*3/4 {
+		t.forget(func(p *peer) bool { return p.flight == nil })
+	}
+	s.sweepAt = min(max(2*s.byID.Len(), fewPeers), maxPeers)
+}
+
+func (t *slot) forget(quiet func(*peer) bool) {
+	var gone []*peer
+	for _, p := range t.peers.byID.All() {
+		if quiet(p) {
+			gone = append(gone, p)
+		}
+	}
+	for _, p := range gone {
+		t.closeWindow(p)
+		t.peers.byID.Delete(p.id)
+	}
+}
+
+// admit reports whether a packet is the first copy, and from no earlier life of its sender than the last was.
+func (t *slot) admit(p *peer, epoch uint32, number tick) bool {
+	if epoch > p.epoch {
+		t.closeWindow(p)
+		p.epoch, p.window = epoch, window{floor: t.floor(p.id, epoch)}
+	}
+	if epoch < p.epoch || !p.window.admit(number) {
+		return false
+	}
+	t.mark(p.id, epoch, number)
+	return true
+}
+
+func (t *slot) closeWindow(p *peer) {
+	if p.epoch != 0 {
+		t.raiseFloor(floorOf(t.mapping.ID, p.id, p.epoch), p.window.top())
+	}
+}
+
+func (t *slot) mark(peer addr.ID, epoch uint32, n tick) {
+	t.lane.path.marks.raise(t.mapping.ID, floorOf(t.mapping.ID, peer, epoch), n)
+}
+
+func (t *slot) floor(peer addr.ID, epoch uint32) tick {
+	if t.peers.floors == nil {
+		return 0
+	}
+	return t.peers.floors[floorOf(t.mapping.ID, peer, epoch)]
+}
+
+func (t *slot) raiseFloor(i int, n tick) {
+	if t.peers.floors == nil {
+		t.peers.floors = new(floors)
+	}
+	t.peers.floors[i] = max(t.peers.floors[i], n)
+}

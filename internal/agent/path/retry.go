@@ -1,0 +1,307 @@
+package path
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/routes"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// A lane keeps at most maxKept packets, in about 700 KiB, of which one task has half, and one of its peers keptPerPeer.
+	maxKept     = 512
+	keptPerPeer = 8
+
+	// maxFanOut is the most routers that one attempt goes through.
+	maxFanOut = 8
+	// earlyTries may spend the whole budget. Later ones leave half, so that dead tasks cannot starve live ones.
+	earlyTries = 4
+)
+
+// A packet is a copy that its origin keeps until it is echoed.
+type packet struct {
+	flags   wire.Flags
+	number  tick
+	sent    time.Time
+	size    int
+	payload [wire.MaxPayload]byte
+}
+
+// A flight is the packets to one peer that await an echo. Only the oldest is retried. The rest follow it once
+// it has found the way.
+type flight struct {
+	peer    *peer
+	packets []*packet // oldest first; empty if the lane had no room
+	first   tick
+	began   time.Time // when its attempts did
+	latest  tick      // the packet that began them
+	timer   timer.Timer
+	// outsider is where its latest packet is going, if the peer is a gateway's task.
+	outsider netip.Addr
+
+	last    attempt
+	tries   int
+	visited int  // routers, in all attempts
+	resting bool // a router has answered, and named no other way
+}
+
+// answered reports whether a router has had the flight's packet, and said so since some time. A replay has an older number.
+func (f *flight) answered(a routes.Answer, since time.Time) bool {
+	return a.Number >= f.latest && !a.At.Before(since)
+}
+
+// An attempt is one sending of a packet: along a way, and through some routers from a rank on.
+type attempt struct {
+	at            time.Time
+	way           way
+	rank, routers int
+	routedOnly    bool // the way's host gets no copy, unless no router does
+}
+
+// The pools are shared, so that an idle agent keeps nothing.
+var (
+	packetPool = sync.Pool{New: func() any { return new(packet) }}
+	flightPool sync.Pool
+)
+
+func newFlight() *flight {
+	if f, ok := flightPool.Get().(*flight); ok {
+		return f
+	}
+	f := &flight{packets: make([]*packet, 0, keptPerPeer)}
+	f.timer.Fire = func(now time.Time) { f.peer.slot.lane.retry(now, f) }
+	return f
+}
+
+// keep adds a packet to its peer's flight, which it starts if there is none.
+func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answered routes.Answer) {
+	if p.unanswered == 0 {
+		p.unanswered, p.askedAt = m.Number, first.way.host
+	}
+	f := p.flight
+	if f == nil {
+		f = newFlight()
+		f.peer, f.first, p.flight = p, m.Number, f
+	}
+	if f.outsider = (netip.Addr{}); wire.WayOf(m.Payload) == wire.Outward {
+		f.outsider = wire.Outsider(m.Payload)
+	}
+	if now.Sub(f.began) >= maxWait && !l.widening(now, f, answered) { // a later packet deserves attempts of its own
+		f.began, f.latest, f.last, f.tries, f.visited = now, m.Number, first, 0, first.routers
+		f.resting = p.down && m.Number < answered.Number+ticks(promise)
+		l.timers.Advance(&f.timer, now.Add(l.firstWait(now, f))) // or a steady sender would put a long wait off for ever
+	}
+	if len(f.packets) == keptPerPeer && now.Sub(f.packets[0].sent) >= maxWait {
+		l.discard(f, 1)
+	}
+	if len(f.packets) < keptPerPeer && l.kept < maxKept && p.slot.kept < maxKept/2 {
+		c := packetPool.Get().(*packet)
+		c.flags, c.number, c.sent, c.size = m.Flags&wire.FlagProbe, m.Number, now, copy(c.payload[:], m.Payload)
+		f.packets = append(f.packets, c)
+		l.kept++
+		p.slot.kept++
+	}
+}
+
+// widening reports whether a flight that has backed off is part of the way through routers that do not answer. Its tries
+// are maxWait apart, so if later packets began it again, a steady sender would never get past the first few.
+func (l *Lane) widening(now time.Time, f *flight, answered routes.Answer) bool {
+	return f.tries > 0 && f.tries <= earlyTries && f.visited < len(l.path.routes.Routers.All()) &&
+		!f.answered(answered, f.began) && f.peer.backedOff(l.path.clock.read(now))
+}
+
+func (l *Lane) firstWait(now time.Time, f *flight) time.Duration {
+	wait := minWait
+	switch {
+	case f.resting:
+		wait = maxWait
+	case f.last.way.host != 0:
+		wait *= 2
+	}
+	return max(wait, l.roundTrip.timeout(now), f.peer.late.timeout(l.path.clock.read(now)))
+}
+
+// discard frees a flight's oldest packets.
+func (l *Lane) discard(f *flight, n int) {
+	for _, c := range f.packets[:n] {
+		packetPool.Put(c)
+	}
+	f.packets = slices.Delete(f.packets, 0, n)
+	l.kept -= n
+	f.peer.slot.kept -= n
+}
+
+func (l *Lane) endFlight(f *flight) {
+	l.discard(f, len(f.packets))
+	l.timers.Stop(&f.timer)
+	f.peer.flight = nil
+	*f = flight{packets: f.packets, timer: f.timer}
+	flightPool.Put(f)
+}
+
+// retry follows a wait that brought no echo.
+func (l *Lane) retry(now time.Time, f *flight) {
+	p, clock := f.peer, l.path.clock.read(now)
+	for len(f.packets) > 0 && now.Sub(f.packets[0].sent) >= retryFor {
+		l.discard(f, 1)
+	}
+	if len(f.packets) > 0 && p.slot.expected() { // they came with the task, which has yet to run
+		l.timers.Set(&f.timer, now.Add(minWait))
+		return
+	}
+	if p.mode != searching && p.slot.present() {
+		l.counters.Silences++
+	}
+	p.search(f.first)
+	if f.outsider.IsValid() && f.tries > 0 && l.divert(now, f) {
+		return
+	}
+	w, answered := l.way(now, p)
+	// A router has had the packet and knows no better, so the task is probably dead. One more attempt, after a
+	// rest, is for a router that lagged, or a host that was restarting. A peer that was down already gets none.
+	hopeless := f.last.routers > 0 && f.answered(answered, f.last.at) && w == f.last.way
+	if hopeless && !f.outsider.IsValid() && l.refuse(now, f) {
+		return
+	}
+	over := len(f.packets) == 0 || !p.slot.present() || hopeless && (p.down || f.last.at.Sub(f.began) >= maxWait)
+	if inbox, wants := p.slot.inbox.(Doubter); wants && (over || clock >= f.first+ticks(retryFor)) {
+		inbox.Unanswered(cmp.Or(f.outsider, p.id.Addr()))
+	}
+	switch {
+	case over:
+		p.down = p.down || !p.patient(clock) // or it has not been looked for
+		l.endFlight(f)
+	case hopeless && !f.resting:
+		f.resting = true
+		l.timers.Set(&f.timer, now.Add(maxWait))
+	case p.withheld(clock, 2): // which is no try, and may end at any time
+		l.timers.Set(&f.timer, now.Add(lateAfter))
+	default:
+		f.tries++
+		wait := max(min(minWait<<min(f.tries, 8), maxWait), l.roundTrip.timeout(now)/2)
+		if p.backedOff(clock) {
+			wait = maxWait
+		}
+		// A place that has had two copies is dead or behind a queue, which quick tries would only lengthen.
+		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.backedOff(clock))
+		l.tryAgain(now, f, attempt{at: now, way: w, routedOnly: routedOnly}, answered)
+		l.timers.Set(&f.timer, now.Add(wait))
+	}
+}
+
+// A Refusable inbox is given back its packets for a task that is deleted or lost, and with wire.ToOutside those that no gateway takes.
+type Refusable interface {
+	// Refused runs on the task's lane, and must not send.
+	Refused(now time.Time, peer addr.ID, payload []byte)
+}
+
+// A Doubter is an inbox that is told when retries do not reach a peer, so that its transport's tries stay frequent.
+type Doubter interface {
+	// Unanswered runs on the task's lane, and must not send.
+	Unanswered(peer netip.Addr)
+}
+
+// refuse ends a flight whose peer a router has just said is nowhere, if its sender wants to know.
+func (l *Lane) refuse(now time.Time, f *flight) bool {
+	t := f.peer.slot
+	inbox, wants := t.inbox.(Refusable)
+	w := f.last.way // a lead may name a later life than the cache has
+	if !wants || t.state != running || w.uncached || w.host != 0 || w.twins != [2]addr.Locator{} {
+		return false
+	}
+	for _, c := range f.packets {
+		if c.flags&wire.FlagProbe == 0 {
+			inbox.Refused(now, f.peer.id, c.payload[:c.size])
+		}
+	}
+	l.endFlight(f)
+	return true
+}
+
+// tryAgain sends a flight's oldest packet along a way and through the next routers, if the budget allows.
+func (l *Lane) tryAgain(now time.Time, f *flight, next attempt, answered routes.Answer) {
+	routers := &l.path.routes.Routers
+	all := len(routers.All())
+	next.rank, next.routers = f.last.rank+f.last.routers, min(1, all)
+	switch {
+	case f.visited == 0:
+		next.rank = routers.First(now)
+	case f.answered(answered, f.last.at):
+	case f.visited < all: // routers often die together
+		next.routers = min(2*f.last.routers, maxFanOut, all-f.visited)
+	case !f.answered(answered, f.began):
+		routers.NoteSilence()
+	}
+	reserve := 0
+	if f.tries > earlyTries {
+		reserve = budgetBurst / 2
+	}
+	if f.peer.spend(now, next.routers+1, reserve) {
+		f.last, f.visited = next, f.visited+next.routers
+		l.resend(f.peer, f.packets[0], wire.FlagAsk|wire.FlagRetry, next)
+	}
+}
+
+func (l *Lane) resend(p *peer, c *packet, flags wire.Flags, a attempt) {
+	l.counters.Retries++
+	l.data = wire.Data{Flags: c.flags | flags, Dst: p.id, Number: c.number, Payload: c.payload[:c.size]}
+	l.transmit(p, &l.data, a)
+}
+
+// takeEcho takes a peer's word on the highest number that it has had.
+func (l *Lane) takeEcho(now time.Time, p *peer, m *wire.Data) {
+	if m.Echo == 0 || m.Echo > p.sent { // or it is of a packet that an earlier host or process sent
+		return
+	}
+	searched, f := p.mode == searching, p.flight
+	if searched {
+		l.path.routes.Gateways.Echoed(p.id)
+	}
+	p.judgeEcho(p.active, m)
+	p.confirm(m)
+	switch {
+	case f != nil && m.Echo >= f.first:
+		l.land(now, f, m, searched)
+	case searched && m.Echo == p.since && !m.EchoOfRetry: // it took longer than its flight lasted
+		l.measure(now, p, m.Echo, maxFirstWait)
+	}
+}
+
+// measure takes the round trip of a packet whose first sending got there.
+func (l *Lane) measure(now time.Time, p *peer, number tick, took time.Duration) {
+	l.roundTrip.add(now, took)
+	p.late = lateness{took, number}
+}
+
+// land ends a flight that has been echoed.
+func (l *Lane) land(now time.Time, f *flight, m *wire.Data, searched bool) {
+	p, routers := f.peer, &l.path.routes.Routers
+	found := attempt{at: now, rank: f.last.rank}
+	found.way, _ = l.way(now, p)
+	if p.mode == relayed && f.last.routers > 0 {
+		routers.Prefer(now, routers.At(found.rank))
+		found.routers = 1
+	}
+	// Unless the first way was only slow, the packets that were not echoed may have gone wrong.
+	astray := p.slot.present() && (searched || found.way.host != f.last.way.host)
+	spend := p.spend
+	if m.Origin != p.askedAt { // they went to the wrong place, so no queue has them
+		spend = p.slot.spend
+	}
+	for _, c := range f.packets {
+		switch {
+		case c.number == m.Echo && !m.EchoOfRetry:
+			l.measure(now, p, m.Echo, now.Sub(c.sent))
+			astray = astray && found.way.host != f.last.way.host
+		case c.number != m.Echo && astray && spend(now, found.routers+1, 0):
+			l.resend(p, c, 0, found)
+		}
+	}
+	l.endFlight(f)
+}

@@ -1,0 +1,131 @@
+package path
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff"
+	"perch.example/perch/internal/agent/routes"
+	"perch.example/perch/internal/base/pace"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+type slotState uint8
+
+const (
+	arriving slotState = iota + 1 // it has yet to run here
+	restored                      // the same, and its source may have released it
+	running
+	freezing // its checkpoint is being taken, and it may still send
+	frozen
+	released // given up; packets follow it until the move is closed
+	gone     // no longer in Path.slots
+)
+
+// slot is all that a packet needs of a task.
+type slot struct {
+	// Only the methods of handoff.Slot write these, so any lane may read them.
+	lane    *Lane
+	mapping addr.Mapping // the latest committed one
+	epoch   uint32
+	state   slotState
+	inbox   handoff.Inbox
+	next    routes.Place // while it is frozen for a move that may succeed, and once it is released
+
+	// These are its lane's.
+	peers     peers
+	sent      tick // the highest number that it has given a packet
+	inherited tick // the same, before it came to this process
+	kept      int  // packets in flights
+	budget    budget
+	held      []heldPacket
+	heldLen   int
+	asked     pace.Allowance // of DNS questions
+	asking    int            // those that are open
+	parked    *parked        // nil unless packets wait for a gateway
+}
+
+// Attach implements handoff.Path.
+func (p *Path) Attach(m addr.Mapping) handoff.Slot {
+	t := &slot{lane: p.laneOf(m.ID), mapping: m, epoch: m.Epoch, state: arriving}
+	t.peers.floors = p.marks.inherited(m.ID)
+	t.sent, t.inherited = t.floor(0, 0), t.floor(0, 0)
+	*p.slots.Add(m.ID) = t
+	return t
+}
+
+// expected reports whether the task has yet to run here.
+func (t *slot) expected() bool { return t.state == arriving || t.state == restored }
+
+// present reports whether this host has the task's only copy that can run.
+func (t *slot) present() bool { return t.state == running || t.state == freezing || t.state == frozen }
+
+// takes reports whether a packet stays here. A twin need not until the state has been confirmed: its original
+// reaches the source ahead of the confirmation.
+func (t *slot) takes(m *wire.Data) bool {
+	return t.state != released && (t.state != arriving || m.Flags&wire.FlagTwin == 0)
+}
+
+func (t *slot) Restored(now time.Time, carried []byte) error {
+	if carried != nil {
+		if err := t.unpack(now, carried); err != nil {
+			return err
+		}
+	}
+	t.state = restored
+	return nil
+}
+
+func (t *slot) Run(inbox handoff.Inbox) {
+	t.state, t.inbox, t.next = running, inbox, routes.Place{}
+	t.lane.queueBacklog(t)
+}
+
+func (t *slot) Freeze(now time.Time, target addr.Locator, move addr.Revision) {
+	t.lane.deliverHeld(now, t, len(t.held))
+	t.state, t.next = freezing, routes.Place{Host: target, Stamp: move}
+}
+
+func (t *slot) Frozen(now time.Time) []byte {
+	t.state = frozen
+	return t.pack(now)
+}
+
+func (t *slot) Keep() { t.next = routes.Place{} }
+
+func (t *slot) Release(target addr.Locator, move addr.Revision) {
+	t.empty(released)
+	t.next = routes.Place{Host: target, Stamp: move}
+}
+
+func (t *slot) Remap(m addr.Mapping) { t.mapping = m }
+
+func (t *slot) Close() {
+	t.lane.path.slots.Delete(t.mapping.ID)
+	t.empty(gone)
+}
+
+// empty leaves the task's flights to end at their timers.
+func (t *slot) empty(state slotState) {
+	t.state, t.inbox, t.peers = state, nil, peers{}
+	t.lane.dropHeld(t)
+}
+
+func (t *slot) Send(now time.Time, to addr.ID, payload []byte) {
+	switch l := t.lane; {
+	case t.state != running && t.state != freezing:
+		l.drop(DropNotRunning)
+	case len(payload) > wire.MaxPayload:
+		l.drop(DropOversize)
+	case to == wire.ToOutside && wire.WayOf(payload) == wire.Outward:
+		t.sendOutside(now, payload)
+	default:
+		l.counters.DataPackets++
+		if l.send(now, t, to, 0, payload).routed {
+			l.counters.ViaRouter++
+		}
+	}
+}
+
+func (t *slot) Timers() *timer.Heap { return &t.lane.timers }

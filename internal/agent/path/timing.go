@@ -1,0 +1,41 @@
+package path
+
+import "time"
+
+// Every wait on the path derives from the promise that a stream resumes within 2 s. A stream that has backed off
+// sends once a second, so its next packet must find any way that is open within the other second.
+const (
+	promise       = 2 * time.Second
+	streamBackoff = time.Second
+	recovery      = promise - streamBackoff
+
+	// retryFor is how long a packet is sent again.
+	retryFor = recovery * 4 / 5
+	// trustFor is how long an echo vouches for a path. It is longer than a stream delays an acknowledgement, or the
+	// last packet of each exchange would cost an echo.
+	trustFor = recovery / 8
+
+	// The wait for an echo starts at minWait through a router and twice that otherwise, or at the round trip if that
+	// is longer, up to maxFirstWait. It doubles up to maxWait. Routers are tried in doubling numbers too, so that
+	// the last of 16 is reached in about 130 ms.
+	minWait      = recovery / 125
+	maxFirstWait = recovery / 4
+	maxWait      = recovery / 5
+	// roundTripHalfLife is how fast late echoes are forgotten once they stop.
+	roundTripHalfLife = recovery / 2
+	// A packet that takes lateAfter has been in a queue. A host that has backed off retries a peer only after patience.
+	lateAfter = recovery / 16
+	patience  = promise - recovery
+	// The end of any outage looks like congestion, so minBackoff leaves time to get round a fault that follows it. It
+	// covers the next packet of a stream that has backed off, and maxBackoff covers one that is slow to come.
+	minBackoff = streamBackoff + 2*maxWait
+	maxBackoff = promise
+	// echoDelay is how long an echo waits for a reply to ride on.
+	echoDelay = minWait / 2
+
+	// clockSlack is how far a packet's number may be from its host's clock, and that from the latest clock it has met.
+	clockSlack = recovery / 100
+	// forgetAfter is how long a task remembers a quiet peer at least. A new peer whose clock is further behind may
+	// lose one packet.
+	forgetAfter = 2 * promise
+)

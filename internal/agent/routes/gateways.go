@@ -1,0 +1,178 @@
+package routes
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	announceEvery = 100 * time.Millisecond
+	// While its tasks send outside, a host asks a router for the gateways each refreshEvery. It asks the next after
+	// askEvery if there is no answer, and each searchEvery while it has no gateway that is in good standing.
+	refreshEvery = time.Second
+	askEvery     = 16 * time.Millisecond
+	searchEvery  = 100 * time.Millisecond
+	// keepUnlisted outlasts a router that cannot hear a gateway which the others do.
+	keepUnlisted = 5 * time.Second
+	// shunFor outlasts the routers' memory of a dead gateway, and the refresh that follows.
+	shunFor = 3 * time.Second
+)
+
+// Gateways is what a host knows of them. It learns only when asked to choose, so an idle host has no timer.
+// Choose, Shun, Echoed and Silent may run in parallel.
+type Gateways struct {
+	table    *Table
+	began    time.Time
+	known    []*gateway
+	answered time.Time
+	before   time.Time // the answer before that
+
+	askAfter atomic.Int64 // since began
+	misses   atomic.Int64 // queries since the last answer
+	turn     int          // answers so far
+
+	own      wire.Gateway
+	announce timer.Timer
+}
+
+type gateway struct {
+	wire.Gateway
+	listed  time.Time
+	shunned atomic.Int64 // until when, since began
+	echoed  atomic.Bool  // since it was last shunned
+}
+
+// Choose returns the gateway's task that should get a task's packets for an address, or zero. That is final if two answers
+// in a row have lately had none, since one router may be cut off from a gateway. Otherwise a router has been asked.
+//
+// Gateways that answer come first, then those that answer late, then longer prefixes, then a rendezvous hash. So a loss moves only the lost one's flows.
+func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to netip.Addr) (task addr.ID, final bool) {
+	b, clock := to.As16(), int64(now.Sub(g.began))
+	flow := addr.Locator(uint64(from)*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(b[:8])*0xc2b2ae3d27d4eb4f ^ binary.BigEndian.Uint64(b[8:]))
+	const good, late, listed = 5 << 8, 2 << 8, 1 << 8
+	bestRank, bestWeight := -1, uint64(0)
+	for _, k := range g.known {
+		rank := k.longestMatch(to)
+		if rank < 0 {
+			continue
+		}
+		if clock >= k.shunned.Load() {
+			rank += good - listed
+		} else if k.echoed.Load() {
+			rank += late
+		}
+		if g.answered.Sub(k.listed) < refreshEvery/2 {
+			rank += listed
+		}
+		if weight := addr.Affinity(flow, k.At); rank > bestRank || rank == bestRank && weight > bestWeight {
+			bestRank, bestWeight, task = rank, weight, k.Tasks[uint32(weight)%uint32(len(k.Tasks))]
+		}
+	}
+	age, final := now.Sub(g.answered), task != 0 || now.Sub(g.before) < refreshEvery
+	if !final || g.Stale(now) || bestRank < good && age >= searchEvery {
+		g.ask(now, sender, task == 0)
+	}
+	return task, final
+}
+
+// Stale reports whether no router has named the gateways lately, as on an idle host.
+func (g *Gateways) Stale(now time.Time) bool { return now.Sub(g.answered) >= refreshEvery }
+
+func (k *gateway) longestMatch(a netip.Addr) int {
+	bits := -1
+	for _, p := range k.Prefixes {
+		if p.Bits() > bits && p.Contains(a) {
+			bits = p.Bits()
+		}
+	}
+	return bits
+}
+
+// ask passes over the router that answered last, if that knew of no way.
+func (g *Gateways) ask(now time.Time, sender wire.Sender, another bool) {
+	clock, after := int64(now.Sub(g.began)), g.askAfter.Load()
+	wait := min(askEvery<<min(g.misses.Load()/4, 6), refreshEvery)
+	if clock < after || !g.askAfter.CompareAndSwap(after, clock+int64(wait)) {
+		return
+	}
+	if another {
+		g.misses.CompareAndSwap(0, 1)
+	}
+	if router := g.table.Routers.At(g.turn + int(g.misses.Add(1)) - 1); router != 0 {
+		sender.Send(router, &wire.GatewayQuery{})
+	}
+}
+
+// Shun puts a task's gateway last for a while, since it has drawn no echo for about 32 ms.
+func (g *Gateways) Shun(now time.Time, task addr.ID) {
+	for _, k := range g.known {
+		if slices.Contains(k.Tasks, task) {
+			k.echoed.Store(false)
+			k.shunned.Store(int64(now.Sub(g.began) + shunFor))
+		}
+	}
+}
+
+// Echoed says that a task has answered after all. A slow network gets every gateway shunned, and this tells the live from the dead.
+func (g *Gateways) Echoed(task addr.ID) {
+	for _, k := range g.known {
+		if slices.Contains(k.Tasks, task) {
+			k.echoed.Store(true)
+		}
+	}
+}
+
+// Silent reports whether a task's gateway has been put last, and has not answered since.
+func (g *Gateways) Silent(now time.Time, task addr.ID) bool {
+	return slices.ContainsFunc(g.known, func(k *gateway) bool {
+		return slices.Contains(k.Tasks, task) && int64(now.Sub(g.began)) < k.shunned.Load() && !k.echoed.Load()
+	})
+}
+
+func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
+	if m.Old {
+		return
+	}
+	for _, heard := range m.List {
+		i := slices.IndexFunc(g.known, func(k *gateway) bool { return k.At == heard.At })
+		if i < 0 {
+			i, g.known = len(g.known), append(g.known, new(gateway))
+		}
+		k := g.known[i]
+		if k.listed = now; !slices.Equal(k.Tasks, heard.Tasks) { // it is new, or has restarted
+			k.Gateway = wire.Gateway{At: heard.At, Tasks: slices.Clone(heard.Tasks), Prefixes: slices.Clone(heard.Prefixes)}
+			k.shunned.Store(0)
+		}
+	}
+	if m.More {
+		return
+	}
+	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return now.Sub(k.listed) > keepUnlisted })
+	// A router that has missed one does not have the last word.
+	g.turn += max(int(g.misses.Swap(0))-1, 0)
+	if slices.ContainsFunc(g.known, func(k *gateway) bool { return now.Sub(k.listed) >= refreshEvery/2 }) {
+		g.turn++
+	}
+	g.before, g.answered = g.answered, now
+	g.askAfter.Store(0)
+}
+
+// Announce makes this host a gateway, for as long as it runs. It keeps the slices.
+func (g *Gateways) Announce(now time.Time, tasks []addr.ID, prefixes []netip.Prefix) {
+	t := g.table
+	g.own = wire.Gateway{At: t.cfg.Self, Tasks: tasks, Prefixes: prefixes}
+	g.announce.Fire = func(now time.Time) {
+		for _, router := range t.Routers.All() {
+			t.cfg.Sender.Send(router, &g.own)
+		}
+		t.timers.Set(&g.announce, now.Add(announceEvery))
+	}
+	g.announce.Fire(now)
+}

@@ -1,0 +1,111 @@
+package routes
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// askedRouters records where each message went.
+type askedRouters []addr.Locator
+
+func (a *askedRouters) Send(to addr.Locator, _ wire.Message) { *a = append(*a, to) }
+
+func gatewayOf(at addr.Locator, prefix string) wire.Gateway {
+	return wire.Gateway{At: at, Tasks: []addr.ID{addr.ID(at) * 10, addr.ID(at)*10 + 1}, Prefixes: []netip.Prefix{netip.MustParsePrefix(prefix)}}
+}
+
+func TestALostGatewayMovesOnlyItsOwnFlows(t *testing.T) {
+	now, asked, random := time.Unix(1e9, 0), new(askedRouters), rand.New(rand.NewPCG(1, 0))
+	table := New(now, Config{Routers: []addr.Locator{8, 9}})
+	g, to := &table.Gateways, netip.MustParseAddr("2001:db8::1")
+	table.Receive(now, 8, &wire.Gateways{More: true, List: []wire.Gateway{gatewayOf(1, "2001:db8::/32"), gatewayOf(2, "2001:db8::/32")}})
+	table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(3, "2001:db8::/32"), gatewayOf(4, "::/0"), gatewayOf(5, "2001:db9::/32")}})
+	before, shares := map[addr.ID]addr.ID{}, map[addr.ID]int{}
+	for range 6000 {
+		from := addr.ID(random.Uint32())
+		before[from], _ = g.Choose(now, asked, from, to)
+		shares[before[from]]++
+	}
+	for task, n := range shares {
+		if task/10 > 3 || n < 800 || n > 1200 {
+			t.Errorf("task %d has %d flows of 6000", task, n)
+		}
+	}
+	g.Shun(now, 21)
+	for from, was := range before {
+		if is, _ := g.Choose(now, asked, from, to); is/10 == 2 || is/10 > 3 || was/10 != 2 && is != was {
+			t.Fatalf("a flow went from %d to %d", was, is)
+		}
+	}
+	g.Shun(now, 10)
+	g.Shun(now, 30)
+	if is, _ := g.Choose(now, asked, 1, to); is/10 != 4 {
+		t.Errorf("with only the shorter prefix left, a flow goes to %d", is)
+	}
+	if is, _ := g.Choose(now.Add(shunFor), asked, 1, to); is/10 > 3 {
+		t.Errorf("later it goes to %d", is)
+	}
+}
+
+func TestGatewaysAreAskedForOnlyInUseAndOutlastTheRouters(t *testing.T) {
+	now, asked := time.Unix(1e9, 0), new(askedRouters)
+	table := New(now, Config{Routers: []addr.Locator{8, 9}})
+	expect := func(after time.Duration, gateway addr.ID, final bool, queries int) {
+		t.Helper()
+		now = now.Add(after)
+		task, sure := table.Gateways.Choose(now, asked, 1, netip.MustParseAddr("2001:db8::1"))
+		if task/10 != gateway || sure != final || len(*asked) != queries || !table.Deadline().IsZero() {
+			t.Fatalf("it chose %d, final %v, after %d queries, with the deadline %v", task, sure, len(*asked), table.Deadline())
+		}
+	}
+	expect(0, 0, false, 1)
+	expect(askEvery/2, 0, false, 1)
+	if expect(askEvery/2, 0, false, 2); (*asked)[0] == (*asked)[1] {
+		t.Error("it asked a silent router again")
+	}
+	table.Receive(now, 8, &wire.Gateways{})
+	expect(0, 0, false, 3)
+	table.Receive(now, 9, &wire.Gateways{})
+	expect(0, 0, true, 3)
+	expect(searchEvery, 0, true, 4)
+	table.Receive(now, 9, &wire.Gateways{List: []wire.Gateway{gatewayOf(1, "::/0")}})
+	expect(refreshEvery/2, 1, true, 4)
+	expect(refreshEvery/2, 1, true, 5)
+	table.Receive(now, 8, &wire.Gateways{}) // one router's word is not enough
+	expect(0, 1, true, 5)
+	expect(time.Hour, 1, true, 6)
+	table.Receive(now, 8, &wire.Gateways{})
+	expect(0, 0, false, 7)
+	table.Receive(now, 9, &wire.Gateways{})
+	expect(0, 0, true, 7)
+}
+
+// "No route" fails a connect, so a router that is new, or is cut off from a gateway, must not cause it.
+func TestARouterThatMissesAGatewayRefusesNothing(t *testing.T) {
+	to, other := netip.MustParseAddr("2001:db8::1"), gatewayOf(2, "2001:db9::/32")
+	for seed := range uint64(200) {
+		now, asked, random := time.Unix(1e9, 0), new(askedRouters), rand.New(rand.NewPCG(seed, 0))
+		routers := []addr.Locator{7, 8, 9}[random.IntN(2):]
+		table, deaf, others := New(now, Config{Routers: routers}), routers[random.IntN(len(routers))], random.IntN(2)
+		for range 50 {
+			now = now.Add(time.Duration(random.Int64N(int64(time.Millisecond << random.IntN(16)))))
+			task, final := table.Gateways.Choose(now, asked, 1, to)
+			if final && task == 0 {
+				t.Fatalf("seed %d: there is said to be no gateway", seed)
+			}
+			for _, router := range *asked {
+				list := []wire.Gateway{other}[:others]
+				if router != deaf {
+					list = append(list, gatewayOf(1, "2001:db8::/32"))
+				}
+				table.Receive(now, router, &wire.Gateways{List: list})
+			}
+			*asked = nil
+		}
+	}
+}

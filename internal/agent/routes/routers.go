@@ -1,0 +1,79 @@
+package routes
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// preferFor is how long a host stays with a router that has worked. It then tries its own again, so that
+// one which has come back gets its share.
+const preferFor = 10 * time.Second
+
+// Routers ranks the routers for one host, by rendezvous hashing. A rank may be any number from zero: they wrap.
+// Its methods may run in parallel.
+type Routers struct {
+	ranked []addr.Locator
+
+	mu        sync.Mutex // guards the rest; only packets that need a router take it
+	preferred int
+	until     time.Time
+	silent    bool
+}
+
+func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
+	ranked := slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
+		return cmp.Compare(addr.Affinity(self, y), addr.Affinity(self, x))
+	})
+	if !slices.Equal(ranked, r.ranked) {
+		r.ranked, r.preferred = ranked, 0
+	}
+}
+
+// All returns the routers in order of rank. The caller must not change them.
+func (r *Routers) All() []addr.Locator { return r.ranked }
+
+// At returns the router of a rank, or zero if there is none.
+func (r *Routers) At(rank int) addr.Locator {
+	if len(r.ranked) == 0 {
+		return 0
+	}
+	return r.ranked[rank%len(r.ranked)]
+}
+
+// First returns the rank to try first.
+func (r *Routers) First(now time.Time) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if now.Before(r.until) {
+		return r.preferred
+	}
+	return 0
+}
+
+// Prefer puts a router that has just worked first, for a while.
+func (r *Routers) Prefer(now time.Time, router addr.Locator) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent = false
+	if rank := slices.Index(r.ranked, router); rank >= 0 && (rank != r.preferred || !now.Before(r.until)) {
+		r.preferred, r.until = rank, now.Add(preferFor)
+	}
+}
+
+// NoteSilence records that a packet has been through every router, and none has answered.
+func (r *Routers) NoteSilence() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent = true
+}
+
+// Silent reports whether no router has worked since NoteSilence.
+func (r *Routers) Silent() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.silent
+}

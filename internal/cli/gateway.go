@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/host"
+	"perch.example/perch/internal/node/heap"
+	"perch.example/perch/internal/node/sched"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/netns"
+)
+
+// gatewayRack is where `perch status` finds them.
+const gatewayRack = "gateways"
+
+type gatewayRow struct {
+	Name    string       `json:"name"`
+	Locator addr.Locator `json:"locator"`
+	State   string       `json:"state"`
+}
+
+func (r gatewayRow) cells() []any { return []any{r.Name, r.Locator, r.State} }
+
+// addGateways needs a leader. An unreachable one is already a problem, as any host is.
+func (h *health) addGateways(ctx context.Context, s session) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	for g, err := range s.ListHosts(ctx, client.HostFilter{Rack: gatewayRack}) {
+		row := gatewayRow{g.Name, g.Locator, "serving"}
+		switch {
+		case err != nil:
+			h.Notes = append(h.Notes, "the gateways cannot be listed: "+err.Error())
+			return
+		case !slices.Contains(g.Kinds, host.GatewayKind):
+			continue
+		case g.State == client.HostOff:
+			row.State = "off"
+		case g.Unreachable:
+			row.State = "unreachable"
+		}
+		h.Gateways = append(h.Gateways, row)
+	}
+}
+
+func (a *app) gatewayCommand() *cobra.Command {
+	var (
+		gateway  host.Gateway
+		cfg      = host.Config{Gateway: &gateway, Rack: gatewayRack}
+		prefixes []string
+	)
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Run a gateway between the tasks and an ordinary IPv6 network",
+		Long: "Run a gateway. It makes a TUN device and routes the tasks' prefix to it, for as long as it\n" +
+			"runs. Only addresses in its prefixes reach tasks, or are reached by them. It needs CAP_NET_ADMIN.",
+		Example: "  perch gateway --listen 192.0.2.5:7403 --prefix 2001:db8::/32",
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&prefixes, "prefix", nil, "the outside IPv6 `prefixes` to pass, with commas between")
+	require(cmd, "prefix")
+	flags.StringVar(&cfg.Name, "name", "", "the gateway's name among the hosts (default: the machine's, and -gateway)")
+	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
+	flags.StringVar(&gateway.Device, "device", "", "the `name` of the device to make (default: perchgw and a number)")
+	flags.StringVar(&gateway.Namespace, "netns", "", "make the device in the network namespace at this `path`")
+	flags.TextVar(&gateway.Address, "address", netip.Addr{}, "give the device this `address`, if the machine has none in the prefixes")
+	check := func(n node) error {
+		cfg.Cluster, cfg.Listen, cfg.Logger, cfg.Waiting = n.cluster, n.listen, n.logger, n.waiting
+		gateway.Prefixes = nil
+		for _, text := range prefixes {
+			p, err := netip.ParsePrefix(text)
+			if err != nil {
+				return usagef("%q is not a prefix: want one such as 2001:db8::/32", text)
+			}
+			gateway.Prefixes = append(gateway.Prefixes, p)
+		}
+		if cfg.Name == "" {
+			machine, err := os.Hostname()
+			if err != nil {
+				return err
+			}
+			cfg.Name = machine + "-gateway"
+		}
+		if err := errors.Join(gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil)); err != nil {
+			return usageError{err}
+		}
+		return netns.CheckDriver()
+	}
+	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
+		if err := check(n); err != nil {
+			return nil, err
+		}
+		heap.Govern()
+		if err := sched.Prompt(); err != nil {
+			n.logger.Warn("packets may wait longer for a busy core", "error", err)
+		}
+		return host.Start(ctx, cfg)
+	})
+}

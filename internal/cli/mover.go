@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/pflag"
+
+	"perch.example/perch/host"
+	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/supervisor"
+	"perch.example/perch/mover"
+)
+
+// criuMover is the value of --mover that chooses the built-in one.
+const criuMover = "criu"
+
+// moverOptions say how a host's tasks change machines.
+type moverOptions struct{ mover, logDir string }
+
+func (o *moverOptions) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&o.mover, "mover", "", "what moves processes between machines: criu, or the `socket` of a resident mover")
+	flags.StringVar(&o.logDir, "task-log-dir", "/var/log/perch", "the `directory` for the output of tasks that CRIU has restored")
+}
+
+// check reports what would keep the mover from working, and warns of what would slow it. It changes nothing.
+func (o *moverOptions) check(ctx context.Context, namespaces host.Namespaces, warn func(string)) error {
+	if o.mover != "" {
+		namespaces.Mover = mover.Socket(o.mover)
+	}
+	if err := namespaces.Check(); err != nil {
+		return usagef("%v", err)
+	}
+	if o.mover != criuMover {
+		return nil
+	}
+	warning, err := criu.Check(ctx)
+	if warning != "" {
+		warn(warning)
+	}
+	return cmp.Or(err, checkDirectory("task-log-dir", o.logDir))
+}
+
+// open returns the mover, or nil if there is none.
+func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
+	switch o.mover {
+	case "":
+		return nil, nil
+	case criuMover:
+		m, err := supervisor.NewMover(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())), o.logDir, n.logger)
+		if err != nil {
+			return nil, fmt.Errorf("start the CRIU mover: %w", err)
+		}
+		return m, nil
+	default:
+		return mover.Socket(o.mover), nil
+	}
+}

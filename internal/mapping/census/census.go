@@ -1,0 +1,181 @@
+// Package census owns what hosts and routers tell a store that has lost part of its history, and the
+// rule that decides from it where each task runs. It is pure.
+package census
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/names"
+)
+
+// Margin is the least step from one numbering of a host's orders to the next. It is more than a leader
+// ever has in flight, so a delayed order from the lost history cannot fit the new sequence.
+const Margin = 1 << 24
+
+// Highest is the furthest that the lost history is known to have got.
+type Highest struct {
+	Revision addr.Revision
+	ID       addr.ID
+	Epoch    uint32
+}
+
+// Note takes in a mapping.
+func (h *Highest) Note(m addr.Mapping) { h.Merge(Highest{m.Version, m.ID, m.Epoch}) }
+
+// Merge takes in what another node knows.
+func (h *Highest) Merge(o Highest) {
+	*h = Highest{max(h.Revision, o.Revision), max(h.ID, o.ID), max(h.Epoch, o.Epoch)}
+}
+
+// A Stage says what a host may still do with its copy of a task.
+type Stage uint8
+
+const (
+	// Running is a copy that the host runs and will not release.
+	Running Stage = iota + 1
+	// Arriving is a copy that runs if its source releases it.
+	Arriving
+	// Released is a copy that the host has given up.
+	Released
+)
+
+// A Copy is one host's part in a task.
+type Copy struct {
+	ID      addr.ID
+	Version addr.Revision
+	Epoch   uint32
+	Kind    string
+	Stage   Stage
+	Move    addr.Revision // the open one, or 0
+}
+
+// A Host is a host's account of itself.
+type Host struct {
+	Highest
+	Name, Rack  string
+	Kinds       []string
+	Incarnation uint64
+	Copies      []Copy // in identifier order
+	// Packed is the copies as they were encoded, in place of Copies. That takes a fifth of the memory; see All.
+	Packed []byte
+}
+
+// A Router is a router's account of the store, as of Highest.Revision.
+type Router struct {
+	Highest
+	Hosts, Routers []addr.Locator // sorted
+	// Tasks are the identifiers that are not deleted, in order.
+	Tasks []Run
+	// Cordoned are the hosts that were cordoned after revision Since and still are, sorted. The router has
+	// no changes from before that.
+	Since    addr.Revision
+	Cordoned []addr.Locator
+	// Founded is what the last leader gave as the start of its history, or 0.
+	Founded int64
+	// Names are the tasks' names as package names encodes them, or nil. A leader only passes them on.
+	Names []byte
+}
+
+// TaskNames decodes Names.
+func (r *Router) TaskNames() (*names.Index, error) {
+	if len(r.Names) == 0 {
+		return new(names.Index), nil
+	}
+	in := packed.NewReader(r.Names)
+	x := names.Decode(in)
+	return x, in.Finish()
+}
+
+// A Run is the identifiers from First to Last.
+type Run struct{ First, Last addr.ID }
+
+// Has reports whether a task exists.
+func (r *Router) Has(id addr.ID) bool {
+	_, ok := slices.BinarySearchFunc(r.Tasks, id, func(run Run, id addr.ID) int {
+		switch {
+		case run.Last < id:
+			return -1
+		case run.First > id:
+			return 1
+		}
+		return 0
+	})
+	return ok
+}
+
+// Findings are a whole census.
+type Findings struct {
+	Highest
+	// Router is the account of the router that got furthest, unless the store itself got further.
+	Router *Router
+	Hosts  map[addr.Locator]*Host
+	// Silent are the hosts that may be running and gave no account, sorted.
+	Silent []addr.Locator
+	// Uncounted are more such hosts, whose tasks are kept until they answer. Each has the copies that
+	// Router had there, with no kinds.
+	Uncounted map[addr.Locator]*Host
+}
+
+// RouterOf returns the account of a router that holds a state.
+func RouterOf(s *feed.State) *Router {
+	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Since: s.Revision()}
+	for t := range s.Table().From(1) {
+		r.Note(t)
+		if n := len(r.Tasks); n > 0 && r.Tasks[n-1].Last+1 == t.ID {
+			r.Tasks[n-1].Last++
+		} else {
+			r.Tasks = append(r.Tasks, Run{t.ID, t.ID})
+		}
+	}
+	return r
+}
+
+// AddNames adds the names of the state that the account is of.
+func (r *Router) AddNames(s *feed.State) {
+	if s.Names().Len() > 0 {
+		r.Names = s.Names().Append(nil)
+	}
+}
+
+// Recall adds what the changes that led up to the account say of cordons.
+func (r *Router) Recall(log *feed.Log) {
+	changes, _ := log.Read(nil, log.Base(), math.MaxInt)
+	places := make(map[uint32]addr.Locator) // by host, since one that stays cordoned may register elsewhere
+	for _, c := range changes {
+		switch _, cordoned := places[c.Host()]; {
+		case c.Kind == feed.HostCordoned, c.Kind == feed.HostRegistered && cordoned:
+			places[c.Host()] = c.Locator
+		case c.Kind == feed.HostUncordoned, c.Kind == feed.HostRetired:
+			delete(places, c.Host())
+		}
+	}
+	r.Since, r.Cordoned = log.Base(), slices.Compact(slices.Sorted(maps.Values(places)))
+}
+
+// Hearsay returns what a state has on some hosts, as Findings.Uncounted. It leaves out those that are party to an
+// open move, of which only they know the end.
+func Hearsay(s *feed.State, hosts []addr.Locator) *Findings {
+	f := &Findings{Uncounted: make(map[addr.Locator]*Host, len(hosts))}
+	for _, at := range hosts {
+		if _, listed := slices.BinarySearch(s.Hosts(), at); listed {
+			f.Uncounted[at] = new(Host)
+		}
+	}
+	for _, move := range s.Moves() {
+		t, _ := s.Table().Get(move.Task)
+		delete(f.Uncounted, t.Locator)
+		delete(f.Uncounted, move.Target)
+	}
+	for t := range s.Table().From(1) {
+		if h := f.Uncounted[t.Locator]; h != nil {
+			h.Note(t)
+			h.Copies = append(h.Copies, Copy{ID: t.ID, Version: t.Version, Epoch: t.Epoch, Stage: Running})
+		}
+	}
+	return f
+}

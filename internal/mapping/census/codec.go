@@ -1,0 +1,284 @@
+package census
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/packed"
+)
+
+// The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
+//
+//	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
+//	router   = 4 highest hosts routers count (gap length)... since cordoned founded
+//	         | 6 the same, and then names
+//	findings = 5 highest silent hasRouter [router] count (locator host)... count (locator host)...
+//
+// Logs also hold layouts 2 and 3, which end before since and before the second count.
+const (
+	hostLayout = iota + 1
+	shortRouterLayout
+	shortFindingsLayout
+	routerLayout
+	findingsLayout
+	namedRouterLayout
+)
+
+// The limits leave room to count on from any number that is read.
+const (
+	maxRevision = 1 << 61
+	maxID       = 1 << 40
+	maxEpoch    = math.MaxUint32 - 1<<20
+)
+
+func (h Highest) append(b []byte) []byte {
+	return packed.AppendUints(b, uint64(h.Revision), uint64(h.ID), uint64(h.Epoch))
+}
+
+func readHighest(r *packed.Reader) Highest {
+	return Highest{addr.Revision(r.UpTo(maxRevision)), addr.ID(r.UpTo(maxID)), uint32(r.UpTo(maxEpoch))}
+}
+
+func appendText(b []byte, s string) []byte { return packed.AppendBlob(b, []byte(s)) }
+
+func appendLocators(b []byte, all []addr.Locator) []byte {
+	b = packed.AppendUints(b, uint64(len(all)))
+	for _, l := range all {
+		b = packed.AppendUints(b, uint64(l))
+	}
+	return b
+}
+
+func readLocators(r *packed.Reader) (all []addr.Locator) {
+	var last addr.Locator
+	for range r.Count(1) {
+		l := addr.Locator(r.Uint())
+		if l <= last {
+			r.Failf("locators out of order")
+			return nil
+		}
+		all, last = append(all, l), l
+	}
+	return all
+}
+
+// Append appends the account's encoding to b.
+func (h *Host) Append(b []byte) []byte {
+	b = appendText(appendText(h.append(append(b, hostLayout)), h.Name), h.Rack)
+	b = packed.AppendUints(b, uint64(len(h.Kinds)))
+	for _, kind := range h.Kinds {
+		b = appendText(b, kind)
+	}
+	copies := slices.Collect(h.All())
+	b = packed.AppendUints(b, h.Incarnation, uint64(len(copies)))
+	for _, c := range copies {
+		b = appendText(packed.AppendUints(b, uint64(c.ID), uint64(c.Version), uint64(c.Epoch)), c.Kind)
+		b = packed.AppendUints(b, uint64(c.Stage), uint64(c.Move))
+	}
+	return b
+}
+
+func readHost(r *packed.Reader) *Host {
+	h := &Host{Highest: readHighest(r), Name: string(r.Blob()), Rack: string(r.Blob())}
+	for range r.Count(1) {
+		h.Kinds = append(h.Kinds, string(r.Blob()))
+	}
+	h.Incarnation = r.UpTo(uint64(h.Revision))
+	var c Copy
+	copies, start := r.Count(6), *r
+	for ; copies > 0 && r.Err() == nil; copies-- {
+		last := c.ID
+		if c.read(r); c.ID <= last || c.ID > h.ID || c.Stage == 0 || max(c.Version, c.Move) > h.Revision || c.Epoch > h.Epoch {
+			r.Failf("impossible copy of task %d", uint64(c.ID))
+		}
+	}
+	if r.Err() == nil {
+		h.Packed = start.Bytes(start.Len() - r.Len())
+	}
+	return h
+}
+
+// read replaces the last copy with the next.
+func (c *Copy) read(r *packed.Reader) {
+	c.ID, c.Version, c.Epoch = addr.ID(r.Uint()), addr.Revision(r.Uint()), uint32(r.UpTo(maxEpoch))
+	if kind := r.Blob(); string(kind) != c.Kind { // most are alike, and share one string
+		c.Kind = string(kind)
+	}
+	c.Stage, c.Move = Stage(r.UpTo(uint64(Released))), addr.Revision(r.Uint())
+}
+
+// A cursor goes through a host's copies, in whichever form it has them.
+type cursor struct {
+	Copy
+	copies []Copy
+	packed packed.Reader
+}
+
+func (h *Host) cursor() *cursor {
+	return &cursor{copies: h.Copies, packed: *packed.NewReader(h.Packed)}
+}
+
+func (c *cursor) next() bool {
+	switch {
+	case len(c.copies) > 0:
+		c.Copy, c.copies = c.copies[0], c.copies[1:]
+	case c.packed.Len() > 0:
+		c.read(&c.packed) // readHost has checked it
+	default:
+		return false
+	}
+	return true
+}
+
+// All yields the host's copies.
+func (h *Host) All() iter.Seq[Copy] {
+	return func(yield func(Copy) bool) {
+		for c := h.cursor(); c.next() && yield(c.Copy); {
+		}
+	}
+}
+
+func (h *Host) unpack() *Host {
+	h.Copies, h.Packed = slices.Collect(h.All()), nil
+	return h
+}
+
+// Append appends the account's encoding to b.
+func (r *Router) Append(b []byte) []byte {
+	layout := byte(routerLayout)
+	if len(r.Names) > 0 {
+		layout = namedRouterLayout
+	}
+	b = appendLocators(appendLocators(r.append(append(b, layout)), r.Hosts), r.Routers)
+	b = packed.AppendUints(b, uint64(len(r.Tasks)))
+	var last addr.ID
+	for _, run := range r.Tasks {
+		b, last = packed.AppendUints(b, uint64(run.First-last-1), uint64(run.Last-run.First)), run.Last
+	}
+	b = packed.AppendUints(appendLocators(packed.AppendUints(b, uint64(r.Since)), r.Cordoned), uint64(r.Founded))
+	if layout == namedRouterLayout {
+		b = packed.AppendBlob(b, r.Names)
+	}
+	return b
+}
+
+func readRouter(in *packed.Reader, layout byte) *Router {
+	r := &Router{Highest: readHighest(in), Hosts: readLocators(in), Routers: readLocators(in)}
+	var run Run
+	for range in.Count(2) {
+		run.First = run.Last + 1 + addr.ID(in.UpTo(maxID))
+		if run.Last = run.First + addr.ID(in.UpTo(maxID)); run.Last > r.ID {
+			in.Failf("tasks past the last identifier")
+			break
+		}
+		r.Tasks = append(r.Tasks, run)
+	}
+	if layout != shortRouterLayout {
+		r.Since, r.Cordoned, r.Founded = addr.Revision(in.UpTo(maxRevision)), readLocators(in), int64(in.UpTo(math.MaxInt64))
+	}
+	if layout == namedRouterLayout {
+		if r.Names = in.Blob(); len(r.Names) == 0 {
+			in.Failf("no names")
+		}
+	}
+	return r
+}
+
+// Parse reads the account of a host or else of a router.
+func Parse(b []byte) (h *Host, r *Router, err error) {
+	in := packed.NewReader(b)
+	switch layout := in.Byte(); layout {
+	case hostLayout:
+		h = readHost(in).unpack()
+	case routerLayout, namedRouterLayout:
+		r = readRouter(in, layout)
+	default:
+		in.Failf("unknown layout %d", layout)
+	}
+	if err := in.Finish(); err != nil {
+		return nil, nil, fmt.Errorf("census: account: %w", err)
+	}
+	return h, r, nil
+}
+
+// Append appends the findings' encoding to b.
+func (f *Findings) Append(b []byte) []byte { return f.AppendWith(b, encodeHosts(f.Hosts)) }
+
+func encodeHosts(hosts map[addr.Locator]*Host) map[addr.Locator][]byte {
+	encoded := make(map[addr.Locator][]byte, len(hosts))
+	for at, h := range hosts {
+		encoded[at] = h.Append(nil)
+	}
+	return encoded
+}
+
+// AppendWith is Append with the hosts' accounts as they were sent, in place of Hosts. It only copies them,
+// so it does not keep a leader from its heartbeats.
+func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
+	b = appendLocators(f.append(append(b, findingsLayout)), f.Silent)
+	if b = packed.AppendBools(b, f.Router != nil); f.Router != nil {
+		b = f.Router.Append(b)
+	}
+	return appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
+}
+
+func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
+	size := 0
+	for _, account := range hosts {
+		size += binary.MaxVarintLen64 + len(account)
+	}
+	b = slices.Grow(packed.AppendUints(b, uint64(len(hosts))), size)
+	for _, at := range slices.Sorted(maps.Keys(hosts)) {
+		b = append(packed.AppendUints(b, uint64(at)), hosts[at]...)
+	}
+	return b
+}
+
+// ParseFindings reads what Findings.Append wrote. Highest covers every account in it. The copies of
+// Hosts stay Packed, in b.
+func ParseFindings(b []byte) (*Findings, error) {
+	in := packed.NewReader(b)
+	layout := readLayout(in, findingsLayout, shortFindingsLayout)
+	f := &Findings{Highest: readHighest(in), Silent: readLocators(in), Uncounted: map[addr.Locator]*Host{}}
+	if in.Bool() {
+		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout))
+		f.Merge(f.Router.Highest)
+	}
+	if f.Hosts = f.readHosts(in); layout == findingsLayout {
+		f.Uncounted = f.readHosts(in)
+		for _, h := range f.Uncounted {
+			h.unpack()
+		}
+	}
+	if err := in.Finish(); err != nil {
+		return nil, fmt.Errorf("census: findings: %w", err)
+	}
+	return f, nil
+}
+
+func readLayout(in *packed.Reader, allowed ...byte) byte {
+	layout := in.Byte()
+	if !slices.Contains(allowed, layout) {
+		in.Failf("layout %d, not %d", layout, allowed[0])
+	}
+	return layout
+}
+
+func (f *Findings) readHosts(in *packed.Reader) map[addr.Locator]*Host {
+	hosts := make(map[addr.Locator]*Host)
+	for range in.Count(8) {
+		at := addr.Locator(in.Uint())
+		if readLayout(in, hostLayout); at == 0 || hosts[at] != nil || f.Hosts[at] != nil {
+			in.Failf("a host has no locator of its own")
+			break
+		}
+		hosts[at] = readHost(in)
+		f.Merge(hosts[at].Highest)
+	}
+	return hosts
+}

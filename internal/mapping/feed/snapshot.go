@@ -1,0 +1,146 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/mapping/table"
+)
+
+// A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
+// of all that in four big-endian bytes:
+//
+//	body     = revision table hosts routers moves [names]
+//	hosts    = count locator...          (ascending; routers alike)
+//	moves    = count (id task target)... (ascending by task)
+//
+// Only a state with names has the second format, which ends in them.
+const (
+	snapshotMagic  = "perchfeed"
+	snapshotFormat = 1
+	namedFormat    = 2
+)
+
+// SnapshotPart is the most that WriteSnapshot writes at once.
+const SnapshotPart = 256 << 10
+
+// AppendSnapshot appends the state's encoding to b: about 11 bytes a task,
+// with its own format version and checksum.
+func (s *State) AppendSnapshot(b []byte) []byte {
+	buffer := bytes.NewBuffer(slices.Grow(b, s.SnapshotSize()))
+	_ = s.WriteSnapshot(buffer) // a Buffer takes every write
+	return buffer.Bytes()
+}
+
+// SnapshotSize estimates the length of the encoding, generously.
+func (s *State) SnapshotSize() int {
+	return (s.table.Len()+len(s.hosts))*table.TypicalEntryBytes + s.names.Bytes()
+}
+
+// WriteSnapshot writes what AppendSnapshot appends, without ever holding all
+// of it. No write is longer than SnapshotPart.
+func (s *State) WriteSnapshot(w io.Writer) (err error) {
+	var sum uint32
+	write := func(b []byte) {
+		for part := range slices.Chunk(b, SnapshotPart) {
+			if err == nil {
+				_, err = w.Write(part)
+			}
+		}
+	}
+	drain := func(b []byte) []byte {
+		if len(b) < SnapshotPart/2 {
+			return b
+		}
+		sum = crc32.Update(sum, packed.Castagnoli, b)
+		write(b)
+		return b[:0]
+	}
+	b := append([]byte(snapshotMagic), snapshotFormat)
+	if s.names.Len() > 0 {
+		b[len(b)-1] = namedFormat
+	}
+	b = binary.AppendUvarint(b, uint64(s.revision))
+	b = s.table.AppendParts(b, drain)
+	b = s.hosts.append(b)
+	b = s.routers.append(b)
+	b = binary.AppendUvarint(b, uint64(len(s.moves)))
+	for _, m := range s.moves {
+		b = binary.AppendUvarint(b, uint64(m.ID))
+		b = binary.AppendUvarint(b, uint64(m.Task))
+		b = binary.AppendUvarint(b, uint64(m.Target))
+	}
+	if s.names.Len() > 0 {
+		b = s.names.AppendParts(b, drain)
+	}
+	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
+	return err
+}
+
+// DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
+// appended. Damage is reported as packed.ErrCorrupt.
+func DecodeSnapshot(b []byte) (*State, error) {
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, namedFormat)
+	if err != nil {
+		return nil, fmt.Errorf("feed: %w", err)
+	}
+	r := packed.NewReader(body)
+	s := &State{revision: addr.Revision(r.UpTo(math.MaxInt64))}
+	s.table = table.Decode(r, s.revision)
+	s.hosts = decodeLocators(r)
+	s.routers = decodeLocators(r)
+	s.moves = decodeMoves(r, s.revision)
+	if s.names = new(names.Index); format == namedFormat && r.Err() == nil {
+		s.names = names.Decode(r)
+		for id := range s.names.All() {
+			if !s.exists(id) {
+				r.Failf("task %d has a name and does not exist", uint64(id))
+				break
+			}
+		}
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("feed: snapshot: %w", err)
+	}
+	return s, nil
+}
+
+func (s *locatorSet) append(b []byte) []byte {
+	b = binary.AppendUvarint(b, uint64(len(*s)))
+	for _, l := range *s {
+		b = binary.AppendUvarint(b, uint64(l))
+	}
+	return b
+}
+
+func decodeLocators(r *packed.Reader) locatorSet {
+	s := make(locatorSet, r.Count(1))
+	for i := range s {
+		s[i] = addr.Locator(r.Uint())
+		if i > 0 && s[i] <= s[i-1] {
+			r.Failf("locators out of order")
+			return nil
+		}
+	}
+	return s
+}
+
+func decodeMoves(r *packed.Reader, newest addr.Revision) []Move {
+	moves := make([]Move, r.Count(3))
+	for i := range moves {
+		moves[i] = Move{ID: addr.Revision(r.UpTo(uint64(newest))), Task: addr.ID(r.Uint()), Target: addr.Locator(r.Uint())}
+		if i > 0 && moves[i].Task <= moves[i-1].Task {
+			r.Failf("moves out of order")
+			return nil
+		}
+	}
+	return moves
+}

@@ -1,0 +1,209 @@
+package feed
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/mapping/table"
+)
+
+// ErrGap reports a change that is not for the next revision.
+var ErrGap = errors.New("change is not for the next revision")
+
+// A Move has begun, and has neither committed nor been aborted.
+type Move struct {
+	ID     addr.Revision // of its MoveBegun
+	Task   addr.ID
+	Target addr.Locator
+}
+
+// State is the result of applying every change up to a revision. Reads may run
+// concurrently with each other, but not with Apply or Clone. The table and
+// slices that it returns are read-only, and valid until the next Apply.
+type State struct {
+	revision addr.Revision
+	table    *table.Table
+	names    *names.Index
+	hosts    locatorSet
+	routers  locatorSet
+	moves    []Move // sorted by task
+}
+
+// NewState returns the state at revision 0.
+func NewState() *State { return &State{table: new(table.Table), names: new(names.Index)} }
+
+// Assemble returns a state with no open move that no changes lead to. It takes over its arguments, of
+// which hosts and routers are sorted.
+func Assemble(revision addr.Revision, t *table.Table, n *names.Index, hosts, routers []addr.Locator) *State {
+	return &State{revision: revision, table: t, names: n, hosts: hosts, routers: routers}
+}
+
+// Revision returns the revision of the last change applied.
+func (s *State) Revision() addr.Revision { return s.revision }
+
+// Table returns the mappings.
+func (s *State) Table() *table.Table { return s.table }
+
+// Names returns the names, each of a task that exists.
+func (s *State) Names() *names.Index { return s.names }
+
+// Hosts returns the locators of the hosts that are not switched off, sorted.
+func (s *State) Hosts() []addr.Locator { return s.hosts }
+
+// Routers returns the routers' locators, sorted.
+func (s *State) Routers() []addr.Locator { return s.routers }
+
+// Moves returns the open moves, sorted by task.
+func (s *State) Moves() []Move { return s.moves }
+
+// Move returns a task's open move.
+func (s *State) Move(task addr.ID) (Move, bool) {
+	if i, ok := s.findMove(task); ok {
+		return s.moves[i], true
+	}
+	return Move{}, false
+}
+
+// Apply advances the state by one revision. On an error it changes nothing.
+// Adding a host or router twice, or removing an absent one, is not an error.
+func (s *State) Apply(c Change) error {
+	if c.Revision != s.revision+1 {
+		return fmt.Errorf("feed: revision %d after %d: %w", c.Revision, s.revision, ErrGap)
+	}
+	if err := s.apply(c); err != nil {
+		return fmt.Errorf("feed: revision %d (%v): %w", c.Revision, c.Kind, err)
+	}
+	s.revision = c.Revision
+	return nil
+}
+
+func (s *State) apply(c Change) error {
+	if c.Name != "" {
+		if err := addr.CheckName(c.Name); err != nil {
+			return err
+		}
+	}
+	switch c.Kind {
+	case TaskCreated, TaskMoved, TaskLost, TaskRestarted, TaskDeleted:
+		return s.applyMapping(c)
+	case TaskNamed:
+		if !s.exists(c.ID) {
+			return fmt.Errorf("task %v does not exist", c.ID)
+		}
+		s.names.Set(c.ID, c.Name)
+	case MoveBegun:
+		return s.openMove(Move{ID: c.Revision, Task: c.ID, Target: c.Locator})
+	case MoveAborted:
+		s.closeMove(c.ID)
+	case HostRegistered:
+		s.hosts.add(c.Locator)
+	case HostOff:
+		s.hosts.remove(c.Locator)
+	case RouterAdded:
+		s.routers.add(c.Locator)
+	case RouterRemoved:
+		s.routers.remove(c.Locator)
+	case HostCordoned, HostUncordoned, HostUnreachable, HostReachable, HostRetired, HostChanged:
+	default:
+		return errors.New("unknown kind of change")
+	}
+	return nil
+}
+
+func (s *State) applyMapping(c Change) error {
+	if last := s.table.Last(); (c.Kind == TaskCreated) != (c.ID == last+1) {
+		return fmt.Errorf("identifier %d does not fit a table that ends at %d", uint64(c.ID), uint64(last))
+	}
+	var err error
+	if m, _ := c.Mapping(); c.Kind == TaskDeleted {
+		err = s.table.Delete(m.ID, m.Version, m.Epoch)
+	} else {
+		err = s.table.Put(m)
+	}
+	if err != nil {
+		return err
+	}
+	if s.closeMove(c.ID); c.Kind == TaskDeleted {
+		s.names.Set(c.ID, "")
+	} else if c.Kind == TaskCreated && c.Name != "" {
+		s.names.Set(c.ID, c.Name)
+	}
+	return nil
+}
+
+func (s *State) exists(task addr.ID) bool {
+	_, status := s.table.Get(task)
+	return status == table.Present
+}
+
+func (s *State) findMove(task addr.ID) (int, bool) {
+	return slices.BinarySearchFunc(s.moves, task, func(m Move, task addr.ID) int {
+		return cmp.Compare(m.Task, task)
+	})
+}
+
+func (s *State) openMove(m Move) error {
+	if !s.exists(m.Task) {
+		return fmt.Errorf("task %v does not exist", m.Task)
+	}
+	i, open := s.findMove(m.Task)
+	if open {
+		return fmt.Errorf("task %v already has move %d open", m.Task, s.moves[i].ID)
+	}
+	s.moves = slices.Insert(s.moves, i, m)
+	return nil
+}
+
+func (s *State) closeMove(task addr.ID) {
+	if i, open := s.findMove(task); open {
+		s.moves = slices.Delete(s.moves, i, i+1)
+	}
+}
+
+// Clone returns an independent copy that shares the table's memory until one
+// of the two is written. It counts as a write to s.
+func (s *State) Clone() *State {
+	return &State{
+		revision: s.revision,
+		table:    s.table.Clone(),
+		names:    s.names.Clone(),
+		hosts:    slices.Clone(s.hosts),
+		routers:  slices.Clone(s.routers),
+		moves:    slices.Clone(s.moves),
+	}
+}
+
+// Digest returns a checksum of the whole state, in time proportional to the
+// hosts and open moves. Table().Digest() takes constant time.
+func (s *State) Digest() uint64 {
+	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)
+	for _, l := range s.hosts {
+		sum += table.Hash(0, uint64(l), 0, uint64(HostRegistered))
+	}
+	for _, l := range s.routers {
+		sum += table.Hash(0, uint64(l), 0, uint64(RouterAdded))
+	}
+	for _, m := range s.moves {
+		sum += table.Hash(uint64(m.Task), uint64(m.Target), uint64(m.ID), ^uint64(MoveBegun))
+	}
+	return sum
+}
+
+// A locatorSet is sorted, so that its order never depends on its history.
+type locatorSet []addr.Locator
+
+func (s *locatorSet) add(l addr.Locator) {
+	if i, found := slices.BinarySearch(*s, l); !found {
+		*s = slices.Insert(*s, i, l)
+	}
+}
+
+func (s *locatorSet) remove(l addr.Locator) {
+	if i, found := slices.BinarySearch(*s, l); found {
+		*s = slices.Delete(*s, i, i+1)
+	}
+}

@@ -1,0 +1,124 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/miekg/dns"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/router/zone"
+	"perch.example/perch/internal/wire"
+)
+
+// dnsCounts are by result. Lanes and the server for outside clients share them.
+type dnsCounts [zone.Results]atomic.Uint64
+
+// A Forward takes a task's question about an outside name, and later sends the host ticket with the reply filled in.
+// It reports false if it has no room. It is called in parallel.
+type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg) bool
+
+// trusted reports whether the table is good enough for a hint, and so for a name. It needs the lock.
+func (v *view) trusted(now time.Time) bool {
+	mode := v.modeAt(now)
+	return mode == Serving || mode == Stranded && !now.After(v.vouched)
+}
+
+func (v *view) resolve(now time.Time, query *dns.Msg) (*dns.Msg, zone.Result) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	state := v.state
+	if !v.trusted(now) {
+		state = nil
+	}
+	reply, result := zone.Answer(query, state)
+	v.questions[result].Add(1)
+	return reply, result
+}
+
+func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
+	query := new(dns.Msg)
+	if m.Reply || query.Unpack(m.Message) != nil {
+		l.view.questions[zone.Rejected].Add(1)
+		return
+	}
+	ticket := wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true}
+	switch reply, result := l.view.resolve(now, query); {
+	case reply == nil, result == zone.Behind: // the host asks another router
+	case result == zone.Foreign && l.view.forward != nil:
+		if l.view.forward(from, ticket, query) {
+			l.sender.Send(from, &ticket)
+		}
+	default:
+		sendDNS(l.sender, from, ticket, query, reply)
+	}
+}
+
+func sendDNS(sender wire.Sender, host addr.Locator, ticket wire.DNS, query, reply *dns.Msg) {
+	var err error
+	if ticket.Message, err = zone.PackForTask(query, reply); err == nil { // or else the host gives the task a failure
+		sender.Send(host, &ticket)
+	}
+}
+
+// forwardDNS returns nil unless there is an upstream.
+func (r *Router) forwardDNS(ctx context.Context) Forward {
+	if len(r.cfg.DNSUpstreams) == 0 {
+		return nil
+	}
+	r.forwarder = zone.NewForwarder(r.cfg.DNSUpstreams)
+	return func(host addr.Locator, ticket wire.DNS, query *dns.Msg) bool {
+		if !r.forwarder.Admit(host) {
+			return false
+		}
+		r.running.Go(func() {
+			reply := r.forwarder.Ask(ctx, host, query)
+			r.loops[0].Do(func(time.Time) { sendDNS(r.loops[0], host, ticket, query, reply) })
+		})
+		return true
+	}
+}
+
+func (r *Router) serveDNS() (err error) {
+	if !r.cfg.DNS.IsValid() {
+		return nil
+	}
+	r.dns, err = zone.Serve(r.cfg.DNS, func(query *dns.Msg) *dns.Msg {
+		reply, _ := r.core.resolve(time.Now(), query)
+		return reply
+	}, func(err error) { r.logger.Error("no longer serving DNS to outside clients", "error", err) })
+	if err != nil {
+		return fmt.Errorf("serve DNS: %w", err)
+	}
+	return nil
+}
+
+func (r *Router) findTask(_ context.Context, name string) (addr.ID, error) {
+	r.core.mu.RLock()
+	defer r.core.mu.RUnlock()
+	if !r.core.trusted(time.Now()) {
+		return 0, connect.NewError(connect.CodeUnavailable, errors.New("the router may be behind, so give the task's address"))
+	}
+	return r.core.state.Names().Find(name), nil
+}
+
+// DNSStats counts DNS questions, from tasks and from outside.
+type DNSStats struct {
+	Questions        map[string]uint64 // by result
+	UpstreamFailures uint64
+}
+
+func (r *Router) dnsStats() DNSStats {
+	s := DNSStats{Questions: make(map[string]uint64)}
+	for result := range zone.Results {
+		s.Questions[result.String()] = r.core.questions[result].Load()
+	}
+	if r.forwarder != nil {
+		s.UpstreamFailures = r.forwarder.Failures()
+	}
+	return s
+}

@@ -1,0 +1,62 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// A gateway speaks ten times in gatewayLife. A router that has just started has heard them all by gatewayWarmUp.
+	gatewayLife   = time.Second
+	gatewayWarmUp = 250 * time.Millisecond
+	maxGateways   = 256
+)
+
+// gateways are those that a router has heard lately. Nothing stores them, so they need no majority.
+type gateways struct {
+	since time.Time
+	heard []heardGateway // in order of locator
+}
+
+type heardGateway struct {
+	wire.Gateway
+	at time.Time
+}
+
+func (g *gateways) expire(now time.Time) {
+	g.heard = slices.DeleteFunc(g.heard, func(h heardGateway) bool { return now.Sub(h.at) > gatewayLife })
+}
+
+func (g *gateways) hear(now time.Time, from addr.Locator, m *wire.Gateway) {
+	if m.Old || m.At != from {
+		return
+	}
+	h := heardGateway{wire.Gateway{At: from, Tasks: slices.Clone(m.Tasks), Prefixes: slices.Clone(m.Prefixes)}, now}
+	switch i, known := slices.BinarySearchFunc(g.heard, from, func(h heardGateway, l addr.Locator) int { return cmp.Compare(h.At, l) }); {
+	case known:
+		g.heard[i] = h
+	case len(g.heard) < maxGateways:
+		g.heard = slices.Insert(g.heard, i, h)
+	}
+}
+
+// answer says nothing while an empty list might only mean that the router is new.
+func (g *gateways) answer(now time.Time, sender wire.Sender, to addr.Locator) {
+	if len(g.heard) == 0 && now.Sub(g.since) < gatewayWarmUp {
+		return
+	}
+	m, size := &wire.Gateways{More: true}, 0
+	for _, h := range g.heard {
+		if size += h.Size(); size > wire.MaxGateways {
+			sender.Send(to, m)
+			m.List, size = nil, h.Size()
+		}
+		m.List = append(m.List, h.Gateway)
+	}
+	m.More = false
+	sender.Send(to, m)
+}

@@ -1,0 +1,183 @@
+// Package zone is a router's DNS: what it answers from tasks' names, the server for outside clients, and the
+// forwarder for tasks' questions about the rest of the world. Only the first is pure.
+package zone
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/miekg/dns"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
+)
+
+// TTL is for how many seconds an answer may be kept, whether or not it is negative. An address lasts
+// through moves, so this only bounds how long a name that changes hands is late.
+const TTL = 2
+
+const (
+	forward = addr.Zone + "."
+	// idNibbles are the labels of an address below the reverse zone.
+	idNibbles = 16
+)
+
+var reverse = func() string {
+	name, _ := dns.ReverseAddr(addr.Prefix().Addr().String()) // it is an address
+	return name[2*idNibbles:]
+}()
+
+// A Result says what became of a question.
+type Result uint8
+
+// The results.
+const (
+	Answered Result = iota // with records or with none
+	NoSuchName
+	Behind  // the table cannot be trusted
+	Foreign // the name is in neither zone
+	Rejected
+	Results // how many there are
+)
+
+func (r Result) String() string {
+	return [Results]string{"answered", "no_such_name", "behind", "foreign", "rejected"}[r]
+}
+
+// Answer replies to a query from a state, which is nil if it may be behind. The reply does not refer to the state.
+// It is nil if none is due.
+func Answer(query *dns.Msg, state *feed.State) (*dns.Msg, Result) {
+	if query.Response {
+		return nil, Rejected
+	}
+	reply := Failure(query, dns.RcodeSuccess)
+	if reply.Rcode = screen(query); reply.Rcode != dns.RcodeSuccess {
+		return reply, Rejected
+	}
+	q := query.Question[0]
+	apex, below, ok := cut(q.Name)
+	switch {
+	case !ok:
+		reply.Rcode = dns.RcodeRefused
+		return reply, Foreign
+	case state == nil:
+		reply.Rcode = dns.RcodeServerFailure
+		return reply, Behind
+	}
+	reply.Authoritative = true
+	records, exists := lookUp(state, q.Name, apex, below)
+	for _, rr := range records {
+		if q.Qtype == rr.Header().Rrtype || q.Qtype == dns.TypeANY {
+			reply.Answer = append(reply.Answer, rr)
+		}
+	}
+	if len(reply.Answer) == 0 {
+		reply.Ns = []dns.RR{soa(state, apex)}
+	}
+	if !exists {
+		reply.Rcode = dns.RcodeNameError
+		return reply, NoSuchName
+	}
+	return reply, Answered
+}
+
+// Failure returns a reply with no records.
+func Failure(query *dns.Msg, rcode int) *dns.Msg {
+	reply := new(dns.Msg).SetRcode(query, rcode)
+	if reply.Compress = true; query.IsEdns0() != nil {
+		reply.SetEdns0(wire.MaxDNS, query.IsEdns0().Do())
+	}
+	return reply
+}
+
+// screen returns the code for a query that is not served whatever its name.
+func screen(query *dns.Msg) int {
+	options := 0
+	for _, rr := range query.Extra {
+		if rr.Header().Rrtype == dns.TypeOPT {
+			options++
+		}
+	}
+	switch {
+	case query.Opcode != dns.OpcodeQuery:
+		return dns.RcodeNotImplemented
+	case len(query.Question) != 1 || options > 1:
+		return dns.RcodeFormatError
+	case options == 1 && query.IsEdns0().Version() != 0:
+		return dns.RcodeBadVers
+	}
+	if q := query.Question[0]; q.Qclass != dns.ClassINET || q.Qtype == dns.TypeAXFR || q.Qtype == dns.TypeIXFR {
+		return dns.RcodeRefused
+	}
+	return dns.RcodeSuccess
+}
+
+// cut finds a name's zone, and the labels before it.
+func cut(name string) (apex, below string, ok bool) {
+	name = strings.ToLower(name) // other than ASCII is escaped
+	for at, end := 0, false; !end; at, end = dns.NextLabel(name, at) {
+		if apex = name[at:]; apex == forward || apex == reverse {
+			return apex, name[:max(at-1, 0)], true
+		}
+	}
+	return "", "", false
+}
+
+// lookUp returns all the records of a name. One that has none exists if some name lies under it (RFC 8020).
+func lookUp(state *feed.State, owner, apex, below string) (records []dns.RR, exists bool) {
+	switch names := state.Names(); {
+	case below == "":
+		return []dns.RR{soa(state, apex), &dns.NS{Hdr: header(apex, dns.TypeNS), Ns: forward}}, true
+	case apex == forward:
+		if id := names.Find(below); id != 0 {
+			return []dns.RR{&dns.AAAA{Hdr: header(owner, dns.TypeAAAA), AAAA: id.Addr().AsSlice()}}, true
+		}
+		return nil, names.IsParent(below)
+	default:
+		id, nibbles := parseNibbles(below)
+		if name := names.Of(id); nibbles == idNibbles && name != "" {
+			return []dns.RR{&dns.PTR{Hdr: header(owner, dns.TypePTR), Ptr: name + "." + forward}}, true
+		}
+		return nil, nibbles > 0 && nibbles < idNibbles
+	}
+}
+
+// parseNibbles reads labels of one hex digit, lowest first. It finds none if any is not one.
+func parseNibbles(labels string) (id addr.ID, nibbles int) {
+	for label := range strings.SplitSeq(labels, ".") {
+		digit, err := strconv.ParseUint(label, 16, 4)
+		if err != nil || len(label) != 1 {
+			return 0, 0
+		}
+		id, nibbles = id|addr.ID(digit)<<(4*nibbles), nibbles+1
+	}
+	return id, nibbles
+}
+
+func header(owner string, kind uint16) dns.RR_Header {
+	return dns.RR_Header{Name: owner, Rrtype: kind, Class: dns.ClassINET, Ttl: TTL}
+}
+
+func soa(state *feed.State, apex string) dns.RR {
+	return &dns.SOA{ // nothing transfers the zone, so the three timers are only for show
+		Hdr: header(apex, dns.TypeSOA), Ns: forward, Mbox: "hostmaster." + forward, Serial: uint32(state.Revision()),
+		Refresh: 3600, Retry: 600, Expire: 86400, Minttl: TTL,
+	}
+}
+
+// PackForTask encodes a reply that a task's datagram can hold. An answer that does not fit becomes a failure that is
+// marked as truncated: a task cannot ask again over TCP, and a resolver that ignores the mark must not take a part for the whole.
+func PackForTask(query, reply *dns.Msg) ([]byte, error) {
+	size := dns.MinMsgSize
+	if opt := query.IsEdns0(); opt != nil {
+		size = min(max(size, int(opt.UDPSize())), wire.MaxDNS)
+	}
+	reply.RecursionAvailable = true // or some stub resolvers take an empty answer for a referral
+	answers := len(reply.Answer)
+	reply.Truncate(size)
+	if reply.Truncated = len(reply.Answer) < answers; reply.Truncated { // the other sections may be cut in silence
+		reply.Rcode, reply.Answer, reply.Ns = dns.RcodeServerFailure, nil, nil
+	}
+	return reply.Pack()
+}

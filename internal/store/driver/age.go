@@ -1,0 +1,13 @@
+package driver
+
+import "time"
+
+// Ages are read off the machine's clock, which every leader shares and which never goes back. Only entries advance it,
+// so while anything has an age, an idle log gets an empty one every clockTick.
+const clockTick = time.Second
+
+func (l *leader) keepTime(now time.Time) {
+	if l.counter == nil && l.m.Aging() && now.Sub(l.stamped) >= clockTick {
+		l.urgent = true
+	}
+}

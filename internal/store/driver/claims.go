@@ -1,0 +1,84 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+)
+
+const (
+	// A host gives way to a registration from elsewhere once it has been silent for so long since that first came.
+	// One with tasks gets longer than its agent takes to restart.
+	emptySilence = time.Second
+	busySilence  = 5 * time.Second
+	// maxClaimants are remembered for one host. Any more are refused.
+	maxClaimants = 64
+)
+
+// claims are the registrations that one incarnation is in the way of. The newcomer is either the same machine,
+// rebooted at another address, or a clone. An answer from the incarnation shows that it is a clone.
+type claims struct {
+	incarnation uint64
+	answered    time.Time
+	since       map[addr.Locator]time.Time
+}
+
+// vet refuses a call for now, and returns false, if its outcome hangs on whether a silent host answers.
+func (l *leader) vet(now time.Time, c *call) bool {
+	refusal, decided := l.askNamed(now, c.cmd.Op())
+	if op, registers := c.cmd.Op().(*state.RegisterHost); registers {
+		refusal, decided = l.clearWay(now, op)
+	}
+	if !decided {
+		l.finish(now, c, refusal, nil)
+	}
+	return decided
+}
+
+// clearWay decides what the log is to be asked for a registration. Hosts that are in its way and silent are switched off
+// ahead of it, and one that answers is left for the state to refuse it. While it cannot tell, it returns false and a
+// refusal, and the caller asks again.
+func (l *leader) clearWay(now time.Time, op *state.RegisterHost) (refusal state.Outcome, decided bool) {
+	hosts := op.InTheWay(l.m)
+	decided = true
+	for _, h := range hosts {
+		c := l.claims[h.ID]
+		if c == nil || c.incarnation != h.Incarnation {
+			c = &claims{incarnation: h.Incarnation, since: make(map[addr.Locator]time.Time)}
+			l.claims[h.ID] = c
+		}
+		since, known := c.since[op.Locator]
+		if !known {
+			since = now
+		}
+		silence := busySilence
+		if h.Tasks()+len(h.Moves()) == 0 {
+			silence = emptySilence
+		}
+		if c.answered.After(since) || !known && len(c.since) >= maxClaimants {
+			if silence == emptySilence { // an empty host has nothing to lose, so the next try starts afresh
+				delete(l.claims, h.ID)
+			}
+			if !slices.Contains(h.Clones, op.Locator) { // ahead of the registration, so no clone is refused and not remembered
+				l.propose(&state.NoteClone{Host: h.ID, Incarnation: h.Incarnation, At: op.Locator}, func(time.Time, state.Outcome, error) {})
+			}
+			return refusal, true
+		}
+		c.since[op.Locator] = since
+		if k := l.link(now, h); now.Sub(since) < silence || !l.silentFor(now, k, silence) {
+			k.wait = firstRetry
+			l.contact(now, h)
+			refusal, decided = state.Refusal(state.Overloaded, "the store is finding out whether host %q still runs at %v", h.Name, h.Locator), false
+		}
+	}
+	if !decided {
+		return refusal, false
+	}
+	for _, h := range hosts {
+		l.logger.Warn("a silent host gives way to a registration", "host", h.Name, "at", h.Locator, "tasks", h.Tasks(), "by", op.Name, "from", op.Locator)
+		l.propose(&state.SwitchOff{Host: h.Name, Incarnation: h.Incarnation}, func(time.Time, state.Outcome, error) {})
+	}
+	return refusal, true
+}

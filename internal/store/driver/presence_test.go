@@ -1,0 +1,161 @@
+package driver
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// claim registers a name at an address, and asks again as a host does until the store has decided.
+func (r *rig) claim(name string, at addr.Locator) state.Outcome {
+	op := &state.RegisterHost{Name: name, Locator: at, Kinds: []string{kind}}
+	if h := r.m.HostNamed(name); h != nil {
+		op.Previous = h.Incarnation
+	}
+	for a, end := r.ask(op), r.now.Add(10*time.Second); ; a = r.again(a.cmd) {
+		r.until(time.Second, func() bool { return a.given })
+		if a.Status == state.Committed {
+			r.at[at] = &fakeHost{rig: r, name: name, locator: at, incarnation: a.Incarnation}
+		}
+		if a.Reason != state.Overloaded || r.now.After(end) {
+			return a.Outcome
+		}
+		r.run(500 * ms)
+	}
+}
+
+func TestACloneDoesNotDisplaceALiveHost(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.create(3, "h0")
+	for _, name := range []string{"h0", "h1"} {
+		if o := r.claim(name, 2000); o.Reason != state.Conflict {
+			t.Fatalf("a clone of %s: %+v", name, o)
+		}
+	}
+	r.hosts[0].down = true // for an upgrade, while the clone's service keeps restarting it
+	for range 20 {
+		if o := r.claim("h0", 2000); o.Reason != state.Conflict {
+			t.Fatalf("with the host paused: %+v", o)
+		}
+		r.run(2 * time.Second)
+	}
+	r.do(&state.SwitchOff{Host: "h0"})
+	if o := r.claim("h0", 2000); o.Status != state.Committed {
+		t.Fatalf("once it is off: %+v", o)
+	}
+}
+
+func TestANewLeaderKnowsTheClonesOfASilentHost(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.create(3, "h0")
+	r.claim("h0", 2000)
+	r.hosts[0].down = true
+	r.elect()
+	if o := r.claim("h0", 2000); o.Reason != state.Conflict || r.m.Counts().LostTasks > 0 {
+		t.Fatalf("%+v, with %+v", o, r.m.Counts())
+	}
+}
+
+func TestRebootedHostsChangeAddressByThemselves(t *testing.T) {
+	r := newRig(t, 4, 1)
+	r.create(3, "h0")
+	r.create(3, "h2")
+	for _, h := range r.hosts {
+		h.down = true
+	}
+	for _, c := range []struct {
+		name   string
+		at     addr.Locator
+		within time.Duration
+	}{
+		{"h0", 2000, busySilence}, {"h1", 2001, emptySilence},
+		{"h2", r.hosts[3].locator, busySilence}, {"h3", r.hosts[2].locator, 0}, // they have swapped
+	} {
+		began := r.now
+		if o, took := r.claim(c.name, c.at), r.now.Sub(began); o.Status != state.Committed || took < c.within || took > c.within+time.Second {
+			t.Fatalf("%s, after %v: %+v", c.name, took, o)
+		}
+	}
+	if n := r.m.Counts(); n.LostTasks != 6 || n.OffHosts != 0 {
+		t.Fatalf("%+v", n)
+	}
+}
+
+func TestAHostThatAsksIsFencedWhateverHasChanged(t *testing.T) {
+	r := newRig(t, 2, 1)
+	old := r.hosts[0]
+	r.create(3, "h0")
+	old.down = true
+	r.claim("h0", 2000)
+	r.claim("h0", 2000)
+	r.do(&state.Retire{Selection: state.Selection{Hosts: []string{"h0"}}})
+	r.elect()
+	datagrams := r.datagrams
+	r.run(state.Retention + 2*time.Minute)
+	if calls := int((state.Retention + 2*time.Minute) / presence.RollCall); r.m.HostNamed("h0") != nil || r.datagrams-datagrams > calls {
+		t.Fatalf("the retired host is remembered, or cost some of %d datagrams", r.datagrams-datagrams)
+	}
+	old.down = false
+	r.Receive(r.now, old.locator, &wire.Hello{Incarnation: old.incarnation})
+	r.until(ms, func() bool { return old.fenced })
+}
+
+func TestANewLeaderCallsNoRetiredHost(t *testing.T) {
+	r := newRig(t, 500, 500)
+	r.do(&state.Retire{Selection: state.Selection{Rack: "r0"}})
+	r.elect()
+	datagrams := r.datagrams
+	if r.run(time.Minute); r.datagrams != datagrams {
+		t.Fatalf("%d datagrams", r.datagrams-datagrams)
+	}
+}
+
+func TestTheRollCallFindsAHostThatHasFallenSilent(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.run(time.Second)
+	silent := r.m.HostNamed("h1")
+	r.hosts[1].down = true
+	r.until(presence.RollCall+2*time.Second, func() bool { return silent.Unreachable })
+	r.elect()
+	r.run(2 * time.Minute)
+	datagrams := r.datagrams
+	r.run(time.Minute)
+	if n := r.m.Counts().UnreachableHosts; n != 1 || r.datagrams-datagrams > 3*7 {
+		t.Fatalf("%d hosts are unreachable, and a minute costs %d datagrams", n, r.datagrams-datagrams)
+	}
+	r.hosts[1].down = false
+	r.Receive(r.now, silent.Locator, &wire.Hello{Incarnation: silent.Incarnation})
+	r.until(10*ms, func() bool { return !silent.Unreachable })
+}
+
+func TestALeaderThatNobodyAnswersBlamesNoHost(t *testing.T) {
+	r := newRig(t, 3, 1)
+	r.do(&state.SetRouter{Locator: 1})
+	r.loss = 1
+	for i := range r.hosts {
+		r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Host: fmt.Sprint("h", i)}}})
+	}
+	if r.run(time.Minute); r.m.Counts().UnreachableHosts != 0 || !r.Isolated() {
+		t.Fatalf("%d hosts are unreachable; isolated: %v", r.m.Counts().UnreachableHosts, r.Isolated())
+	}
+}
+
+func TestARequestFindsOutWhetherTheHostThatItNamesIsBack(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.hosts[1].down = true
+	for _, want := range []state.Status{state.Refused, state.Committed} {
+		r.run(5 * time.Minute)
+		r.hosts[1].down = want == state.Refused
+		a := r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Host: "h1"}}})
+		r.run(recheckWait)
+		a = r.again(a.cmd)
+		if r.await(a, want); a.Reason == state.Overloaded {
+			t.Fatalf("%+v", a.Outcome)
+		}
+	}
+}

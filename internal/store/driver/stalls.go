@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"time"
+
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/store/state"
+)
+
+const (
+	// A host is hung once it has owed the leader an answer for hungAfter. A drain then works around it.
+	hungAfter = time.Second
+	// It cancels a move off that host that holds up no other task only after abandonAfter,
+	// since a flooded host may still carry them out.
+	abandonAfter = 10 * time.Second
+	// A drain takes back its moves once no router has served for unroutedAfter. Most have yet to freeze.
+	unroutedAfter = 500 * time.Millisecond
+	stallPoll     = 100 * time.Millisecond
+)
+
+// stalls keeps a hung host, or the lack of a router, from costing a drain more than it must.
+type stalls struct {
+	sweep  timer.Timer
+	routed time.Time // when a router was last seen to serve
+}
+
+// silent reports whether a host is known not to answer.
+func (l *leader) silent(h *state.Host) bool {
+	k := l.links.of(h.ID)
+	return h.Unreachable || k != nil && k.current() && k.silent
+}
+
+// silence returns how long a host has owed an answer.
+func (l *leader) silence(now time.Time, h *state.Host) time.Duration {
+	if k := l.links.of(h.ID); k != nil && k.current() && !k.asked.IsZero() {
+		return now.Sub(k.asked)
+	}
+	return 0
+}
+
+func (l *leader) hung(now time.Time, id state.HostID) bool {
+	h := l.m.Host(id)
+	return h.Unreachable || l.silence(now, h) >= hungAfter
+}
+
+func (r *drainer) watchStalls(now time.Time) {
+	r.routed = now
+	r.sweep.Fire = func(now time.Time) {
+		if !r.drain.Ended {
+			r.sweepStalls(now)
+			r.timers.Set(&r.sweep, now.Add(stallPoll))
+		}
+	}
+	r.timers.Set(&r.sweep, now.Add(stallPoll))
+}
+
+// sweepStalls cancels the moves that hold the drain up to no purpose: its own off a hung host, and anybody's from a
+// hung host to one of its hosts.
+func (r *drainer) sweepStalls(now time.Time) {
+	if r.mayMove(now) {
+		r.routed = now
+	}
+	r.stalled = 0
+	// A host is found silent before it is hung, and again at each probe. Without one, no move needs a look.
+	calm := r.routed.Equal(now) && now.Sub(r.silentAt) >= hungAfter && r.m.Counts().UnreachableHosts == 0
+	for _, s := range r.emptying() {
+		r.queue.wake(&s.limit) // it may answer again
+		if calm {
+			continue
+		}
+		for _, mv := range s.host.Moves() {
+			sourceHung := !mv.SourceGone && r.hung(now, mv.From)
+			if mv.From == s.host.ID && (sourceHung || !mv.TargetGone && r.hung(now, mv.To)) {
+				r.stalled++
+			}
+			own := mv.Drain == r.drain.Key()
+			holdsOthers := mv.To == s.host.ID || own && r.drain.Task(mv.Task.ID).Group != ""
+			switch {
+			case sourceHung && (holdsOthers || own && r.silence(now, s.host) >= abandonAfter):
+				r.cancelMove(mv, state.SourceSilent)
+			case own && now.Sub(r.routed) >= unroutedAfter:
+				r.cancelMove(mv, state.NoRouter)
+			}
+		}
+	}
+	r.kick(now)
+}
+
+func (l *leader) cancelMove(mv *state.Move, why state.Cause) {
+	if mv.Cancelled != 0 || mv.Released || l.words[mv.ID] || l.cancelling[mv.ID] {
+		return
+	}
+	l.cancelling[mv.ID] = true
+	l.propose(&state.Cancel{Task: mv.Task.ID, Move: mv.ID, Cause: why}, func(time.Time, state.Outcome, error) { delete(l.cancelling, mv.ID) })
+}

@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"perch.example/perch/internal/store/replica/roster"
+	"perch.example/perch/internal/store/replica/wal"
+)
+
+// When the member ids that are still in use make no majority, the replicas start a
+// new era:
+//
+//  1. Each sees that all are present, gives up its id for a fresh one, and stops.
+//  2. The one with the best log publishes a plan: an era and a term above any that
+//     were reported, and the fresh ids.
+//  3. Each saves that era and term, if it is still stopped under the id in the plan.
+//     So when all have, there was a moment at which all were stopped. No earlier
+//     era can commit again, and the logs were compared as they then were.
+//  4. The founder applies its whole log and writes a snapshot with the new roster.
+//  5. The others fetch it, and Raft starts on each as it arrives.
+
+const (
+	// stopAfter keeps a voter from giving up its id over one late report, even if the next true one is lost.
+	stopAfter = 2*reportEvery + 2*beat
+	// Raft can be stuck with a majority on paper, if ids are lost while replicas differ
+	// on the roster. After stuckAfter with all present and no leader, they stop too.
+	stuckAfter = 5 * time.Second
+	// witnessWait gives routers, and replicas that its disk does not know, time to reach a founder that has just started.
+	witnessWait = 8 * beat
+	vouchFor    = 10 * time.Second
+)
+
+// A plan proposes an era.
+type plan struct {
+	era, term uint64
+	// members holds all who must agree. Those with Voter set are seated in the era.
+	members roster.Roster
+}
+
+type recovery struct {
+	plan    plan   // this replica's own, if it has the best log
+	founder uint64 // the maker of the plan that saved.Promise agreed to, under the present id
+	covered bool   // that maker's log is of this replica's era, so it has every commit that this one has
+	// overrun: the state machine is past the commit index, so Raft cannot run until it is reloaded.
+	overrun      bool
+	witness      uint64
+	vouchedUntil time.Duration
+	// A router has been heard that knows of no other replica, and until othersUntil, one that does.
+	alone       bool
+	othersUntil time.Duration
+	// Since when the replica has had cause to stop, or 0.
+	hopeless, leaderless time.Duration
+}
+
+// Witness tells the replica of a revision that has been seen outside the store.
+// No era is founded on a log that ends before it, unless an operator vouches.
+func (c *Core) Witness(revision uint64) { c.recovery.witness = max(c.recovery.witness, revision) }
+
+// WitnessMembers tells the replica how many members a router last heard that the store has, which may be 0.
+func (c *Core) WitnessMembers(n int) {
+	if n > 1 {
+		c.recovery.othersUntil = c.clock + freshFor
+	} else {
+		c.recovery.alone = true
+	}
+}
+
+// mayHaveGrown reports whether a lone disk lacks the routers' word that it is still the whole store. No other
+// replica can tell it that it is old.
+func (c *Core) mayHaveGrown(v *survey) bool {
+	watched, ok := c.cfg.Machine.(Watched)
+	return ok && len(v.party) == 1 && (c.clock < c.recovery.othersUntil || !c.recovery.alone && watched.HasRouters())
+}
+
+// Vouch lets the store start again from the best log among the replicas that are
+// present, although committed commands may be missing from it. It holds for ten
+// seconds, and fails if the store is not waiting or a majority is not present.
+func (c *Core) Vouch(now time.Time) error {
+	c.advance(now)
+	if c.err != nil {
+		return c.err
+	}
+	switch v := c.survey(); {
+	case v.leader != nil || c.lead != raft.None:
+		return errors.New("the store has a leader, so there is nothing to vouch for")
+	case v.best.lastIndex == 0:
+		return errors.New("no replica in reach has any data to vouch for")
+	case !v.majorityPresent():
+		return fmt.Errorf("a majority must be running, with empty disks if need be; %s did not answer", list(v.absent))
+	case v.viable():
+		return errors.New("a majority of the replicas is proven, so there is nothing to vouch for")
+	}
+	c.logger.Warn("an operator has vouched for the disks")
+	c.recovery.vouchedUntil = c.clock + vouchFor
+	return nil
+}
+
+func (c *Core) recover() {
+	r := &c.recovery
+	leads := c.role == raft.StateLeader
+	if c.phase != running && c.phase != stopped || leads && !c.hearsOtherEra() {
+		r.hopeless, r.leaderless = 0, 0
+		return
+	}
+	v := c.survey()
+	switch {
+	case v.outvoted != nil:
+		c.yield(v.outvoted)
+		return
+	case leads && v.outgrown():
+		c.takeFreshID(running)
+		return
+	case leads:
+		return
+	case v.stranger != nil && c.lead == raft.None:
+		c.serving = false // it was removed
+	}
+	if v.leader != nil {
+		r.hopeless, r.leaderless, r.vouchedUntil = 0, 0, 0
+	}
+	if c.phase == running {
+		c.recoverRunning(v)
+		return
+	}
+	source := v.inEra(c.saved.Promise)
+	switch {
+	case source != nil && r.founder != 0:
+		c.startFetch(source.address)
+	case v.leader != nil && v.leader.era >= c.base.Era:
+		c.takeFreshID(running)
+	default:
+		c.makePlan(v)
+		c.agree(v)
+		c.found(v)
+	}
+}
+
+func (c *Core) recoverRunning(v *survey) {
+	if leader := v.leader; leader != nil {
+		switch {
+		case leader.era > c.base.Era && c.roster.Seated(c.saved.ID): // it was absent when an operator vouched
+			c.takeFreshID(running)
+		case leader.era > c.base.Era:
+			c.startFetch(leader.address)
+		case leader.era == c.base.Era && c.recovery.overrun:
+			c.reload()
+		case leader.era == c.base.Era && leader.applied > c.applied && !leader.roster.Seated(c.saved.ID):
+			c.serving = false // it was removed, and nobody sends it the entry that says so
+		}
+		return
+	}
+	r, ready := &c.recovery, v.gathered() && c.lead == raft.None
+	hopeless := c.lasted(&r.hopeless, ready && !v.viable())
+	stuck := c.lasted(&r.leaderless, ready && v.idsLost() && !v.copying())
+	if hopeless > stopAfter || hopeless > 0 && !c.roster.Seated(c.saved.ID) || stuck > stuckAfter {
+		c.logger.Info("stopping to start a new era: the proven replicas make no majority")
+		c.takeFreshID(stopped)
+	}
+}
+
+// reload takes the state machine back to the snapshot, when the era that this replica meant to end has gone on.
+func (c *Core) reload() {
+	base, entries := c.base, c.log.after(c.base.Index)
+	var install func()
+	c.abandonFetch()
+	c.phase = changing
+	c.background(func() (err error) {
+		install, err = c.decode(base)
+		return err
+	}, func(err error) {
+		if err == nil {
+			err = c.adopt(base, install)
+		}
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.log.entries, c.recovery.overrun = entries, false
+		c.startRaft()
+	})
+}
+
+// lasted returns for how long a condition has held, which is above 0 if it does.
+func (c *Core) lasted(since *time.Duration, holds bool) time.Duration {
+	if !holds {
+		*since = 0
+		return 0
+	}
+	if *since == 0 {
+		*since = c.clock
+	}
+	return c.clock - *since + 1
+}
+
+// takeFreshID gives up the member id for good. The log is kept.
+func (c *Core) takeFreshID(next phase) {
+	c.stopRaft()
+	c.abandonFetch()
+	r := &c.recovery
+	r.plan, r.founder, r.covered, r.hopeless, r.leaderless = plan{}, 0, false, 0, 0
+	c.saved.ID, c.saved.Reserved, c.disk.dirty = c.freshID(), next == stopped, true
+	c.phase, c.serving = changing, false
+	c.whenSaved(func() {
+		if c.phase = next; next == running {
+			c.startRaft()
+		}
+	})
+}
+
+// makePlan keeps a plan published for as long as this replica should found an era.
+func (c *Core) makePlan(v *survey) {
+	p := &c.recovery.plan
+	if v.best != v.self || v.obstacle() != "" {
+		*p = plan{}
+		return
+	}
+	var next plan
+	var above uint64
+	current := p.era != 0 && len(p.members) == len(v.party)
+	for _, s := range v.party {
+		_, seated := v.best.lastRoster.First(func(m roster.Member) bool { return m.Voter && m.Address == s.address })
+		next.members = append(next.members, roster.Member{ID: s.id, Address: s.address, Voter: seated})
+		above, next.term = max(above, s.era, s.promise), max(next.term, s.term+1)
+		_, listed := p.members.Find(s.id)
+		current = current && listed && (s.promise < p.era || s.promise == p.era && s.founder == c.saved.ID)
+	}
+	switch {
+	case current: // some may be busy saving it
+	case slices.ContainsFunc(v.party, func(s *sighting) bool { return s.phase != stopped }):
+		*p = plan{}
+	default:
+		next.era = c.nextEra(above, v.best)
+		*p = next
+	}
+}
+
+// agree saves the era and term of the best replica's plan.
+func (c *Core) agree(v *survey) {
+	p := v.best.plan
+	if v.best == v.self {
+		p = c.recovery.plan
+	}
+	if _, listed := p.members.Find(c.saved.ID); !listed || p.era <= c.saved.Promise {
+		return
+	}
+	c.abandonFetch()
+	c.saved.Promise, c.disk.dirty = p.era, true
+	if c.saved.Term < p.term {
+		c.saved.Term, c.saved.Vote = p.term, 0
+	}
+	c.phase, c.recovery.founder, c.recovery.covered = changing, v.best.id, v.best.era == c.base.Era
+	c.whenSaved(func() { c.phase = stopped })
+}
+
+// found starts the era of this replica's plan, once all have agreed to it.
+func (c *Core) found(v *survey) {
+	r := &c.recovery
+	p := r.plan
+	unsaved := func(s *sighting) bool { return s.phase != stopped || s.promise != p.era || s.founder != c.saved.ID }
+	if p.era == 0 || slices.ContainsFunc(v.party, unsaved) || (v.self.lastIndex > firstIndex || len(v.party) == 1) && c.clock < witnessWait {
+		return
+	}
+	if !r.overrun {
+		for _, e := range c.log.after(c.applied) {
+			c.apply(e)
+		}
+		c.compareDigests()
+		r.overrun = true
+	}
+	rewinder, _ := c.cfg.Machine.(Rewinder)
+	excused := v.vouched || rewinder != nil && rewinder.Rewound()
+	if c.phase == failed || (c.cfg.Machine.Revision() < v.witness || c.mayHaveGrown(v)) && !excused {
+		return
+	}
+	if v.vouched && rewinder != nil {
+		rewinder.Rewind()
+	}
+	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
+	if c.saved.Commit == c.base.Index { // the last era may never have left this disk
+		s.Adopted = slices.Concat(c.base.Adopted, s.Adopted)
+	}
+	for _, seat := range c.roster {
+		if !seat.Voter {
+			continue
+		}
+		m, present := p.members.First(func(m roster.Member) bool { return m.Address == seat.Address })
+		if !present { // its seat is kept, under an id that nobody has
+			m = roster.Member{ID: c.freshID(), Address: seat.Address, Voter: true}
+		}
+		s.Roster = append(s.Roster, m)
+	}
+	c.phase = founding
+	c.writeSnapshot(s, func(s wal.Snapshot, err error) {
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		c.logger.Info("founded an era", "era", s.Era, "index", s.Index, "vouched", v.vouched)
+		c.counters.Eras++
+		c.restartFrom(s, func() {})
+	})
+}

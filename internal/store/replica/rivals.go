@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/replica/roster"
+	"perch.example/perch/internal/store/replica/wal"
+)
+
+// A later era usually descends from an earlier one, since its founder had the agreement of that one's members.
+// Two things make a rival instead: a disk from when the store was smaller, which is a majority by its own lights,
+// and a disk from before a restore. Either may have the higher number, so numbers alone decide nothing.
+
+// An era's low bits are its origin, which is drawn at an init or a restore and passed on to the eras that follow.
+// The rest is the founder's clock in milliseconds, or more if that is needed to keep the order.
+const (
+	originBits = 20
+	originMask = 1<<originBits - 1
+	// eraSpread keeps two founders who start from one era, under slow clocks, from choosing one number.
+	eraSpread = 1 << 10
+)
+
+func eraAt(now time.Time, least, origin uint64) uint64 {
+	return max(uint64(max(now.UnixMilli(), 1)), least)<<originBits | origin&originMask
+}
+
+// nextEra returns an era above another, to be founded on a log.
+func (c *Core) nextEra(above uint64, on *sighting) uint64 {
+	origin := on.era
+	if on.lastIndex == firstIndex {
+		origin = c.cfg.Rand.Uint64()
+	}
+	return eraAt(c.now, above>>originBits+1+c.cfg.Rand.Uint64N(eraSpread), origin)
+}
+
+// restored reports whether a disk was made from a backup, and has been in no era since.
+func (r *report) restored() bool { return r.lastIndex == firstIndex && r.era != 0 }
+
+// origin names the init or restore that a replica has last agreed to go on from.
+func (r *report) origin() uint64 { return max(r.era, r.promise) & originMask }
+
+func byLog(a, b *sighting) int {
+	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.lastIndex, b.lastIndex))
+}
+
+func (r *report) lists(address addr.Locator) bool {
+	_, listed := r.lastRoster.First(func(m roster.Member) bool { return m.Address == address })
+	return listed
+}
+
+// outvoter returns the best log of a majority that had no part in a later replica's era, and overrules it.
+// It returns nil if there is none.
+func outvoter(all []*sighting, later *sighting) *sighting {
+	if later.lastIndex <= firstIndex {
+		return nil
+	}
+	// A report that does not show the era to be known may be from before its sender agreed to it.
+	apart := slices.DeleteFunc(slices.Clone(all), func(s *sighting) bool {
+		return s.era >= later.era || s.latestEra < later.era || s.suspect || s.lastIndex <= firstIndex && !s.restored()
+	})
+	slices.SortFunc(apart, func(a, b *sighting) int { return byLog(b, a) })
+	kin := func(s *sighting) bool { return s.origin() == later.era&originMask }
+	for _, best := range apart {
+		seats, rivalSeats := best.lastRoster.Seats(), later.lastRoster.Seats()
+		stands := func(at addr.Locator) bool {
+			return slices.ContainsFunc(apart, func(s *sighting) bool {
+				return s.address == at && (s.origin() == best.origin() || s.restored() && best.restored() && kin(s) == kin(best))
+			})
+		}
+		if !best.lastRoster.Majority(func(m roster.Member) bool { return stands(m.Address) }) ||
+			count(seats, stands) <= len(rivalSeats)-count(rivalSeats, stands) {
+			continue
+		}
+		// Kin have only fallen behind, unless the later era was founded by a minority of their members.
+		minority := len(rivalSeats) <= len(seats)/2 && !slices.ContainsFunc(rivalSeats, func(at addr.Locator) bool { return !slices.Contains(seats, at) })
+		if !kin(best) || minority {
+			return best
+		}
+		return nil // any other has less to say of who the members were
+	}
+	return nil
+}
+
+func count[T any](all []T, match func(T) bool) (n int) {
+	for _, v := range all {
+		if match(v) {
+			n++
+		}
+	}
+	return n
+}
+
+// dropRivals takes out of a survey the later eras that this replica must not follow: those that a majority
+// overrules, and those that have no place for it. It notes whether its own era is overruled.
+func (v *survey) dropRivals() {
+	self, all := v.self, v.all
+	if !slices.ContainsFunc(all, func(s *sighting) bool { return s.era != self.era }) {
+		return
+	}
+	if by := outvoter(all, self); by != nil && by.lists(self.address) {
+		v.outvoted = by
+	}
+	all = slices.DeleteFunc(slices.Clone(all), func(s *sighting) bool { return s != self && outvoter(v.all, s) != nil })
+	v.all = slices.DeleteFunc(slices.Clone(all), func(s *sighting) bool {
+		invites := func(o *sighting) bool { return o.era >= s.era && o.lists(self.address) }
+		if s.era <= self.era || s.era == self.promise || self.lastIndex == 0 || slices.ContainsFunc(all, invites) {
+			return false
+		}
+		if s.role == RoleLeader {
+			v.stranger = s
+		}
+		return true
+	})
+}
+
+// outgrown reports whether a later era has so many other members that this replica's could never overrule it.
+func (v *survey) outgrown() bool {
+	own := v.self.lastRoster.Seats()
+	other := func(at addr.Locator) bool { return !slices.Contains(own, at) }
+	return v.best.era > v.self.era && v.best.lastIndex > firstIndex && count(v.best.lastRoster.Seats(), other) >= len(own)
+}
+
+// yield sets the log aside, and leaves a replica that has lost its disk.
+func (c *Core) yield(to *sighting) {
+	c.logger.Error("a majority of the replicas has another history than this disk; setting it aside", "era", c.base.Era, "majority_era", to.era)
+	c.abandonFetch()
+	c.saved = wal.State{ID: c.freshID(), Suspect: true}
+	c.restartFrom(wal.Snapshot{}, func() {})
+}
+
+func (c *Core) hearsOtherEra() bool {
+	return slices.ContainsFunc(c.gossip.peers, func(p *peer) bool { return p.report != nil && p.report.era != c.base.Era })
+}
+
+// latestEra returns the highest era of any replica in reach.
+func (c *Core) latestEra() uint64 {
+	latest := c.base.Era
+	for _, p := range c.gossip.peers {
+		if r := c.fresh(p.address); r != nil {
+			latest = max(latest, r.era)
+		}
+	}
+	return latest
+}

@@ -1,0 +1,97 @@
+package state
+
+import "slices"
+
+// An edition is a set of layouts and of rules for commands. Each log entry names the one that it was
+// written under, and is read and applied under that for ever. So a release that changes what a command
+// does keeps the old rule behind a test of Machine.edition. Op.check is no such rule: it runs only when
+// a command is proposed, and may change freely.
+type edition uint8
+
+// The numbers are part of the stored format.
+const (
+	edition1 edition = iota + 1
+	edition2
+
+	latestEdition = edition2
+)
+
+// upgrades convert the state when the log enters an edition. That is one place in the log, so replicas
+// agree however they came by their state. A conversion in Restore would not be.
+var upgrades = [latestEdition + 1][]func(*Machine){
+	edition2: {upgradeCordons},
+}
+
+// enter brings the machine up to an edition.
+func (m *Machine) enter(e edition) {
+	for m.edition < e {
+		m.edition++
+		for _, upgrade := range upgrades[m.edition] {
+			upgrade(m)
+		}
+	}
+}
+
+// added codes the fields that a type gained in an edition. Data from before it leaves them zero. While
+// they are all zero they add nothing to a hash, so digests and the contents of requests stay as they were.
+// In an Outcome, which is kept in its hashed form, they must come last.
+func added(c *codec, in edition, fields func()) {
+	if c.in != nil {
+		if c.edition == bare && c.in.Len() > 0 || c.edition >= in {
+			if c.in.Bool() {
+				fields()
+			}
+		}
+		return
+	}
+	start, sink := len(c.out), c.sink
+	c.out, c.sink = append(c.out, 1), nil // no spilling, since the bytes may be taken back
+	fields()
+	c.sink = sink
+	if slices.ContainsFunc(c.out[start+1:], func(b byte) bool { return b != 0 }) {
+		return
+	}
+	c.out = c.out[:start]
+	if c.edition != bare {
+		c.out = append(c.out, 0)
+	}
+}
+
+// A section is a frozen part of the state that snapshots have gained since edition 1.
+type section interface {
+	code(*codec)
+	// install puts the section into a machine that has all else, checks it, and adds its share of the
+	// digest, which must be zero if it is empty. It is empty if the snapshot is older than it.
+	install(*Machine) error
+}
+
+// sections freeze one section each, in the stored order. A census carries them over unchanged.
+var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals}
+
+func freezeSections(m *Machine) []section {
+	frozen := make([]section, len(sections))
+	for i, freeze := range sections {
+		frozen[i] = freeze(m)
+	}
+	return frozen
+}
+
+func (im *image) codeSections(c *codec) {
+	n := len(im.sections)
+	if number(c, &n); n > len(im.sections) {
+		c.in.Failf("%d sections, where this build knows %d", n, len(im.sections))
+		return
+	}
+	for _, s := range im.sections[:n] {
+		s.code(c)
+	}
+}
+
+func (im *image) addSections(m *Machine) error {
+	for _, s := range im.sections {
+		if err := s.install(m); err != nil {
+			return err
+		}
+	}
+	return nil
+}

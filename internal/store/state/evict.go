@@ -1,0 +1,144 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// A drain stops trying a task that has spoiled so many moves, since each may have frozen it. Failures that
+// say nothing about the task or the target's ability to run it, such as silence, are not counted.
+const (
+	maxCheckpointFailures = 3
+	maxTargetFailures     = 8
+	maxFailuresAtOneHost  = 3
+	// provenAfter failures at targets, hosts that have no task come last. They are the emptiest, which is why
+	// they were chosen, and nothing shows that they work.
+	provenAfter = 2
+)
+
+// Setbacks is what has kept a drain from moving a task.
+type Setbacks struct {
+	Checkpoints uint32   // that failed
+	FailedAt    []HostID // one for each failure of a target; replaced and never changed
+	// Unmovable tasks are not tried again until the drain is resumed or they are planned anew.
+	Unmovable bool
+	NoTarget  bool   // at the last try
+	Detail    string // of the last setback; empty if there was none
+}
+
+func (s *Setbacks) code(c *codec) {
+	number(c, &s.Checkpoints)
+	list(c, &s.FailedAt, number)
+	flag(c, &s.Unmovable)
+	flag(c, &s.NoTarget)
+	text(c, &s.Detail)
+}
+
+// Failures returns how many moves have counted against the task.
+func (s Setbacks) Failures() int { return int(s.Checkpoints) + len(s.FailedAt) }
+
+func (s Setbacks) failuresAt(h *Host) (n int) {
+	for _, id := range s.FailedAt {
+		if id == h.ID {
+			n++
+		}
+	}
+	return n
+}
+
+// noteAbort counts an aborted move against its task, if the cause is likely to recur.
+func (m *Machine) noteAbort(mv *Move, e ending) {
+	d := m.openDrain(mv.Drain)
+	if d == nil {
+		return
+	}
+	t := d.Task(mv.Task.ID)
+	switch e.Cause {
+	case CheckpointFailed:
+		t.Checkpoints++
+	case TargetSlow, PrepareFailed, RestoreFailed:
+		t.FailedAt = append(slices.Clip(t.FailedAt), mv.To)
+	default:
+		return
+	}
+	t.Detail = e.Detail
+	t.Unmovable = t.Checkpoints >= maxCheckpointFailures || len(t.FailedAt) >= maxTargetFailures
+	m.setTask(d, t)
+	if t.Unmovable {
+		m.addEvent(d, m.Host(mv.From), Event{Type: TaskUnmovable, Cause: e.Cause, Detail: e.Detail, Task: mv.Task})
+	}
+}
+
+// Target returns where a drain would move a task now, or nil and a refusal.
+func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
+	mapping, _ := m.feed.Table().Get(t.Task)
+	w := d.wish()
+	var to *Host
+	var refusal Outcome
+	// The best host of those that have failed the task least often.
+	for allowed := 0; allowed < maxFailuresAtOneHost; allowed++ {
+		unfit := func(h *Host) bool { return d.has(h) || t.failuresAt(h) > allowed }
+		if len(t.FailedAt) >= provenAfter && t.To == "" {
+			w.except = func(h *Host) bool { return unfit(h) || h.Tasks() == 0 || h.Suspect }
+			if to, _ = m.target(mapping, "", w); to != nil {
+				return to, Outcome{}
+			}
+		}
+		w.except = unfit
+		to, refusal = m.target(mapping, t.To, w)
+		if to != nil || refusal.Reason == Overloaded || len(t.FailedAt) == 0 {
+			return to, refusal
+		}
+	}
+	if !t.NoTarget {
+		refusal.Detail = fmt.Sprintf("%s; the last move failed because %s", refusal.Detail, t.Detail)
+	}
+	return nil, refusal
+}
+
+// Evict begins a drain's move of one task. It is refused as outdated if the drain may not move the task now.
+type Evict struct {
+	Drain Key
+	Task  addr.ID
+}
+
+func (*Evict) opcode() opcode { return opEvict }
+
+func (op *Evict) code(c *codec) {
+	codeKey(c, &op.Drain)
+	number(c, &op.Task)
+}
+
+func (*Evict) check() error { return nil }
+
+func (op *Evict) apply(m *Machine, _ request) Outcome {
+	d := m.drains[op.Drain]
+	mapping, _, ok := m.still(Ref{ID: op.Task})
+	from := m.byLocator[mapping.Locator]
+	if !ok || from == nil || !slices.Contains(from.drains, d) {
+		return outdated
+	}
+	if m.edition < edition2 {
+		return m.evict1(d, from, op)
+	}
+	t := d.Task(op.Task)
+	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && d.Room(t.Group) <= 0 {
+		return outdated
+	}
+	to, refusal := m.Target(d, t)
+	if to == nil {
+		if refusal.Reason != Overloaded && !t.NoTarget {
+			t.NoTarget, t.Detail = true, refusal.Detail
+			m.setTask(d, t)
+			m.addEvent(d, from, Event{Type: MoveEnded, Status: Refused, Reason: NoTarget, Detail: t.Detail, Task: mapping})
+		}
+		return refusal
+	}
+	if t.NoTarget {
+		t.NoTarget = false
+		m.setTask(d, t)
+	}
+	return m.begin(&Move{Task: mapping, Drain: d.Key(), why: Why{Origin: d.Origin, Drain: d.ID()}}, to.Name, wish{})
+}

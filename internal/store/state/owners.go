@@ -1,0 +1,75 @@
+package state
+
+import (
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// MaxOwned bounds the tasks with an owner on one host, the lost ones included.
+const MaxOwned = 1 << 14
+
+// An ownership ties a task to what it was created for, such as a container, whose own records end with its machine.
+// It holds while the task has this version, so a move, a restart or a deletion ends it with no further work. A host's
+// list never changes in place, so snapshots share it.
+type ownership struct {
+	Ref
+	owner uint64
+}
+
+func codeOwnership(c *codec, o *ownership) {
+	codeRef(c, &o.Ref)
+	number(c, &o.owner)
+}
+
+// An OwnedTask is a task that has stayed on the host that it was created on for an owner, or was lost there.
+type OwnedTask struct {
+	addr.Mapping
+	Owner uint64
+}
+
+// Owned returns a host's owned tasks, in order.
+func (m *Machine) Owned(h *Host) (tasks []OwnedTask) {
+	for _, o := range m.ownerships(h) {
+		t, _ := m.feed.Table().Get(o.ID)
+		tasks = append(tasks, OwnedTask{t, o.owner})
+	}
+	return tasks
+}
+
+// ownerships returns a copy of those that still hold.
+func (m *Machine) ownerships(h *Host) []ownership {
+	return slices.DeleteFunc(slices.Clone(h.owned), func(o ownership) bool {
+		t, _ := m.feed.Table().Get(o.ID)
+		return t.Version != o.Version
+	})
+}
+
+func (m *Machine) own(h *Host, t addr.Mapping, owner uint64) {
+	m.edit(h, func() { h.owned = append(m.ownerships(h), ownership{Ref{t.ID, t.Version}, owner}) })
+}
+
+// keepOwners carries a host's ownerships through a change that loses some of its tasks.
+func (m *Machine) keepOwners(h *Host, lose func()) {
+	owned := m.ownerships(h)
+	if lose(); len(h.owned) == 0 {
+		return
+	}
+	for i, o := range owned {
+		t, _ := m.feed.Table().Get(o.ID)
+		owned[i].Version = t.Version
+	}
+	m.edit(h, func() { h.owned = owned })
+}
+
+// ownerships returns those of a host of the backup that still hold, as far as a census can tell.
+func (r *reconciler) ownerships(old *Host, im *image) (kept []ownership) {
+	for _, o := range old.owned {
+		was, _ := r.old.feed.Table().Get(o.ID)
+		// One that is lost now may have moved first, and be a scheduler's.
+		if is, _ := im.feed.Table().Get(o.ID); was.Version == o.Version && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch {
+			kept = append(kept, ownership{Ref{o.ID, is.Version}, o.owner})
+		}
+	}
+	return kept
+}

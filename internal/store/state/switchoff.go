@@ -1,0 +1,88 @@
+package state
+
+import (
+	"errors"
+
+	"perch.example/perch/internal/mapping/feed"
+)
+
+// SwitchOff is the scheduler's statement that a host is switched off, or all that More names. It is refused
+// whole unless each meets its conditions.
+type SwitchOff struct {
+	Host        string
+	Incarnation uint64 // zero matches any
+	More        Selection
+	// IfEmpty demands that no task be on the host or moving to it, and IfSilent that it be unreachable.
+	IfEmpty, IfSilent bool
+}
+
+func (*SwitchOff) opcode() opcode { return opSwitchOff }
+
+func (op *SwitchOff) code(c *codec) {
+	text(c, &op.Host)
+	number(c, &op.Incarnation)
+	added(c, edition2, func() {
+		op.More.code(c)
+		flag(c, &op.IfEmpty)
+		flag(c, &op.IfSilent)
+	})
+}
+
+func (op *SwitchOff) single() bool { return op.More.Rack == "" && len(op.More.Hosts) == 0 }
+
+func (op *SwitchOff) check() error {
+	switch {
+	case op.single():
+		return checkText("a host name", op.Host, MaxName)
+	case op.Host != "" || op.Incarnation != 0:
+		return errors.New("name either one host, perhaps with its incarnation, or a rack or several hosts")
+	}
+	return op.More.check()
+}
+
+func (op *SwitchOff) hosts(m *Machine) ([]*Host, Outcome) {
+	if !op.single() {
+		return op.More.resolve(m)
+	}
+	switch h := m.byName[op.Host]; {
+	case h == nil:
+		return nil, noHost(op.Host)
+	case op.Incarnation != 0 && op.Incarnation != h.Incarnation:
+		return nil, otherIncarnation(h.Name, h.Incarnation, op.Incarnation)
+	default:
+		return []*Host{h}, Outcome{}
+	}
+}
+
+func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
+	hosts, refusal := op.hosts(m)
+	if hosts == nil {
+		return refusal
+	}
+	moves := make(map[*Move]bool)
+	for _, h := range hosts {
+		switch {
+		case h.Off:
+		case op.IfEmpty && h.load() > 0:
+			return Refusal(WrongState, "host %q is not empty: it has %d tasks, and %d more are moving to it", h.Name, h.Tasks(), h.incoming)
+		case op.IfSilent && !h.Unreachable:
+			return Refusal(WrongState, "host %q is not known to be silent: it answered the store when last asked", h.Name)
+		}
+		for _, mv := range h.moves {
+			moves[mv] = true
+		}
+	}
+	o := Outcome{Status: Committed}
+	for _, h := range hosts {
+		if !h.Off {
+			m.changeHost(feed.HostOff, h, h.Locator)
+			o.Count += m.gone(h)
+		}
+	}
+	for mv := range moves {
+		if m.edition >= edition2 && m.moves[mv.ID] != nil {
+			o.Moving++
+		}
+	}
+	return o
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// Word is a host's final word on its side of a move.
+type Word struct {
+	Move        addr.Revision
+	Host        HostID
+	Incarnation uint64
+	State       wire.MoveState
+	Applied     uint64 // the last order that the host had applied when it spoke
+	Cause       Cause
+	Detail      string
+	Frozen      time.Duration
+}
+
+// NewWord returns what a host's report says of one move.
+func NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *Word {
+	printable := func(r rune) rune { // the detail may quote a user's program
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return ' '
+	}
+	return &Word{
+		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
+		Cause: hostCauses[mv.Cause], Detail: strings.TrimSpace(strings.Map(printable, mv.Detail)), Frozen: max(mv.Frozen, 0),
+	}
+}
+
+func (*Word) opcode() opcode { return opWord }
+
+func (op *Word) code(c *codec) {
+	number(c, &op.Move)
+	number(c, &op.Host)
+	number(c, &op.Incarnation)
+	number(c, &op.State)
+	number(c, &op.Applied)
+	added(c, edition2, func() {
+		number(c, &op.Cause)
+		text(c, &op.Detail)
+		number(c, &op.Frozen)
+	})
+}
+
+func (*Word) check() error { return nil }
+
+// speaker says which end of an open move gave the word. A later incarnation knows nothing of what the
+// one in the move did, and is neither.
+func (op *Word) speaker(m *Machine) (mv *Move, source, target bool) {
+	mv = m.moves[op.Move]
+	if mv == nil || m.current(op.Host, op.Incarnation) == nil {
+		return mv, false, false
+	}
+	return mv, op.Host == mv.From && !mv.SourceGone, op.Host == mv.To && !mv.TargetGone
+}
+
+func (op *Word) noCopy() bool { return op.State == wire.Refused || op.State == wire.Discarded }
+
+// Verdict returns how the word closes its move, or Open if it does not. This is the whole rule:
+// besides it, only both hosts being gone closes a move, and time never does.
+func (op *Word) Verdict(m *Machine) Status {
+	switch mv, source, target := op.speaker(m); {
+	case target && op.State == wire.Running:
+		return Committed
+	case target && op.noCopy() && (mv.SourceGone || op.Cause == ResumeFailed), source && op.State == wire.Kept && op.Cause == TaskFailed:
+		return Lost
+	case target && op.State == wire.Refused && !mv.Released, source && op.State == wire.Kept:
+		return Aborted
+	case source && op.State == wire.Released && (mv.TargetGone || mv.Discarded) && op.Applied >= mv.Told:
+		// Before it was told, the source might still have thawed the task on the target's refusal.
+		return Lost
+	}
+	return Open
+}
+
+// IsNews reports whether a word that leaves its move open is one that the other host must be told of.
+// The two may be cut off from each other.
+func (op *Word) IsNews(m *Machine) bool {
+	mv, source, target := op.speaker(m)
+	return source && op.State == wire.Released && !mv.Released && !mv.TargetGone && !mv.Discarded ||
+		target && op.noCopy() && !mv.Discarded
+}
+
+func (op *Word) apply(m *Machine, _ request) Outcome {
+	mv, status := m.moves[op.Move], op.Verdict(m)
+	switch {
+	case status != Open:
+		m.closeMove(mv, op.ending(m, mv, status))
+	case m.edition < edition2 || !op.IsNews(m):
+		return outdated
+	case op.State == wire.Released:
+		// The target's copy is now the only one. This order comes before any that says the source is gone.
+		m.editMove(mv, func() { mv.Released, mv.why.Frozen = true, op.Frozen })
+		m.order(m.Host(mv.To), order{op: wire.OpRun, move: mv.ID, task: mv.Task})
+	default:
+		// Only the source knows whether it still has the task.
+		m.editMove(mv, func() { mv.Discarded, mv.why.Cause, mv.why.Detail = true, op.Cause, op.Detail })
+		m.tellGone(mv, m.Host(mv.From))
+	}
+	return Outcome{Status: Committed}
+}
+
+func (op *Word) ending(m *Machine, mv *Move, status Status) ending {
+	e := ending{Status: status, Frozen: max(op.Frozen, mv.why.Frozen)}
+	if status == Committed {
+		return e
+	}
+	if m.edition < edition2 {
+		e.Detail = op.detail1(status)
+		return e
+	}
+	from, to := m.Host(mv.From), m.Host(mv.To)
+	cause, detail := op.Cause, op.Detail
+	if mv.Discarded && cause != TaskFailed {
+		cause, detail = mv.why.Cause, mv.why.Detail
+	}
+	byOrder := cause == 0 || cause == Cancelled // and the store knows why it gave the order
+	switch {
+	case mv.SourceGone && cause != ResumeFailed:
+		e.Cause, e.Detail = HostGone, fmt.Sprintf("host %q is gone, and host %q has no copy that may run", from.Name, to.Name)
+	case mv.TargetGone && byOrder:
+		e.Cause, e.Detail = HostGone, fmt.Sprintf("host %q is gone", to.Name)
+	case byOrder && mv.Cancelled != 0:
+		e.Cause, e.Detail = mv.Cancelled, mv.Cancelled.explain(from, to)+mv.cancelledBy.by()
+	default:
+		e.Cause, e.Detail = cause, cmp.Or(cause.explain(from, to), fmt.Sprintf("host %q did not take the task", to.Name))
+		if detail != "" {
+			e.Detail += ": " + detail
+		}
+	}
+	if op.State == wire.Released {
+		e.Detail = "the source gave the task up, and " + e.Detail
+	}
+	return e
+}

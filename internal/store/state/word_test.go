@@ -1,0 +1,48 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"perch.example/perch/internal/wire"
+)
+
+func TestAReleaseIsPassedOnBeforeTheSourceGoes(t *testing.T) {
+	w, task, move, _ := openMove(t)
+	w.say(source, move, wire.Released)
+	w.say(source, move, wire.Released)
+	w.must(&SwitchOff{Host: name(source)}, Committed)
+	var ops []wire.Op
+	for _, o := range w.orders(target) {
+		ops = append(ops, o.Op)
+	}
+	if !slices.Equal(ops, []wire.Op{wire.OpMoveIn, wire.OpRun, wire.OpPeerGone}) {
+		t.Fatalf("the target's orders are %v", ops)
+	}
+	if w.say(target, move, wire.Running); w.task(task).Locator != locator(target) {
+		t.Fatalf("the task is %+v", w.task(task))
+	}
+}
+
+// "Aborted" says that the task runs on its source, which only the source knows once the target has restored it.
+func TestADiscardedMoveEndsOnTheSourcesWord(t *testing.T) {
+	for word, want := range map[wire.MoveState]Status{wire.Kept: Aborted, wire.Released: Lost} {
+		w, _, move, key := openMove(t)
+		if w.say(target, move, wire.Discarded); w.Move(move) == nil {
+			t.Fatal("the move closed on the target's word")
+		}
+		w.say(source, move, word)
+		if o, _ := w.Outcome(key); o.Status != want {
+			t.Errorf("after word %d it ended as %+v", word, o)
+		}
+	}
+}
+
+func TestAMoveOfATaskThatHasEndedIsLost(t *testing.T) {
+	w, task, move, key := openMove(t)
+	h := w.host(source)
+	w.as(Key{}, &Word{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: wire.Kept, Cause: TaskFailed})
+	if o, _ := w.Outcome(key); o.Status != Lost || o.Cause != TaskFailed || w.task(task).Locator != 0 {
+		t.Fatalf("it ended as %+v", o)
+	}
+}

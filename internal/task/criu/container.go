@@ -1,0 +1,264 @@
+package criu
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"perch.example/perch/mover"
+)
+
+const (
+	maxBundle = 1 << 20
+	// settings are those of the recipe that runc has no flag for.
+	settings = "skip-in-flight\nnetwork-lock skip\n"
+)
+
+// A Container is one of runc's, which was attached through CNI under its own id. Its configuration travels with it.
+// Its root file system does not: that must be at the same path on the target, with the same content. If Podman started
+// it, only its image must be there.
+//
+// It implements mover.Mover.
+type Container struct {
+	stdio  Stdio
+	bundle scratch
+	images scratch
+	disk   scratch // what a container of Podman's writes, once it has been restored here
+	layout *layout // nil unless it is Podman's
+	note   string
+	// id is empty until the container is the task's. Before that, one with the arriving id is another's.
+	id, arriving string
+	known        bool // a move of it began or ended in this process, so paused is right
+	paused       bool // by a checkpoint
+	stopped      bool // by a restore
+	root         atomic.Int64
+}
+
+// bundle is a container's preface.
+type bundle struct {
+	ID     string         `json:"id"`
+	Config map[string]any `json:"config"`
+	Layout *layout        `json:"layout,omitempty"`
+}
+
+// NewContainer returns the container with an id, or one that is yet to be restored if that is empty. It owns dir and disk.
+// A restored container outlives its supervisor, so until it is discarded its id is in a file at note.
+func NewContainer(dir, disk, note, id string, stdio Stdio) *Container {
+	return &Container{stdio: stdio, id: id, note: note, disk: scratch(disk), bundle: scratch(dir), images: scratch(filepath.Join(dir, "images"))}
+}
+
+// Root returns the id of the container's first process if it was restored here, and otherwise zero.
+func (c *Container) Root() int { return int(c.root.Load()) }
+
+// command returns a call of runc, whose complaints go to a file because a restored container keeps its output.
+func (c *Container) command(args ...string) *exec.Cmd {
+	cmd := exec.Command("runc", append([]string{"--log", c.bundle.path("runc.log"), "--log-format", "json"}, args...)...)
+	cmd.Env = append(os.Environ(), "CRIU_CONFIG_FILE="+c.bundle.path("criu.conf"))
+	return cmd
+}
+
+func (c *Container) call(cmd *exec.Cmd) error {
+	if err := os.WriteFile(c.bundle.path("runc.log"), nil, 0o600); err != nil {
+		return err
+	}
+	err := cmd.Run()
+	if err == nil {
+		return nil
+	}
+	text, _ := os.ReadFile(c.bundle.path("runc.log")) // err stands without it
+	for line := range bytes.Lines(text) {
+		var entry struct{ Level, Msg string }
+		if json.Unmarshal(line, &entry) == nil && entry.Level == "error" {
+			err = errors.New(entry.Msg)
+		}
+	}
+	return fmt.Errorf("runc: %w", err)
+}
+
+// ask reads the answer of a call.
+func (c *Container) ask(answer any, args ...string) error {
+	out, err := os.Create(c.bundle.path("answer"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = out.Close() }()
+	cmd := c.command(args...)
+	cmd.Stdout = out
+	if err := c.call(cmd); err != nil {
+		return err
+	}
+	return json.NewDecoder(io.NewSectionReader(out, 0, maxBundle)).Decode(answer)
+}
+
+func (c *Container) prepare(settings string) error {
+	return errors.Join(c.images.clear(), os.WriteFile(c.bundle.path("criu.conf"), []byte(settings), 0o600))
+}
+
+// PrepareCheckpoint implements mover.Mover.
+func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface io.Writer) error {
+	c.known = true
+	var state struct{ Bundle, Rootfs string }
+	if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
+		return err
+	}
+	config, err := os.Open(filepath.Join(state.Bundle, "config.json"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = config.Close() }()
+	b := bundle{ID: c.id}
+	if err := decodeExactly(config, &b.Config); err != nil {
+		return fmt.Errorf("%s: %w", config.Name(), err)
+	}
+	root, ok := b.Config["root"].(map[string]any)
+	if !ok {
+		return fmt.Errorf("%s names no root", config.Name())
+	}
+	root["path"] = state.Rootfs // which is absolute
+	if isPodmans(b.Config) {
+		if b.Layout, err = findLayout(b, state.Rootfs, c.bundle); err != nil {
+			return err
+		}
+	}
+	c.layout = b.Layout
+	return json.NewEncoder(preface).Encode(b)
+}
+
+// decodeExactly keeps numbers as they are written, since limits take all 64 bits.
+func decodeExactly(r io.Reader, v any) error {
+	decoder := json.NewDecoder(io.LimitReader(r, maxBundle))
+	decoder.UseNumber()
+	return decoder.Decode(v)
+}
+
+func (c *Container) imageFlags() []string {
+	return []string{"--image-path", string(c.images), "--work-path", string(c.bundle), "--tcp-established", "--file-locks", "--manage-cgroups-mode", "soft"}
+}
+
+// Checkpoint implements mover.Mover.
+func (c *Container) Checkpoint(_ context.Context, t mover.Task, state io.Writer) error {
+	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
+	// process in the cgroup that it has frozen.
+	if err := c.call(c.command("pause", "--", c.id)); err != nil {
+		return err
+	}
+	c.paused = true
+	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
+	if err := mover.Enter(t.Namespace, func() error { return c.call(dump) }); err != nil {
+		return explain(err, c.bundle.path("dump.log"))
+	}
+	if c.layout != nil {
+		if err := c.layout.pack(c.images); err != nil {
+			return err
+		}
+	}
+	return sendImages(state, c.images, struct{}{})
+}
+
+// PrepareRestore implements mover.Mover. The supervisor is in the task's new network namespace.
+func (c *Container) PrepareRestore(_ context.Context, _ mover.Task, preface io.Reader) error {
+	var b bundle
+	if err := errors.Join(decodeExactly(preface, &b), discardPreface(preface)); err != nil {
+		return fmt.Errorf("read the container's configuration: %w", err)
+	}
+	if c.layout = b.Layout; c.layout != nil {
+		if err := c.layout.adopt(&b, c.bundle); err != nil {
+			return err
+		}
+	}
+	root, _ := b.Config["root"].(map[string]any)
+	if _, err := os.Stat(fmt.Sprint(root["path"])); err != nil {
+		return fmt.Errorf("this machine lacks the container's root file system: %w", err)
+	}
+	linux, _ := b.Config["linux"].(map[string]any)
+	namespaces, _ := linux["namespaces"].([]any)
+	for _, entry := range namespaces {
+		if namespace, _ := entry.(map[string]any); namespace["type"] == "network" {
+			namespace["path"] = fmt.Sprintf("/proc/%d/ns/net", os.Getpid())
+		}
+	}
+	config, err := json.Marshal(b.Config)
+	if err != nil {
+		return err
+	}
+	c.arriving = b.ID
+	return errors.Join(os.WriteFile(c.bundle.path("config.json"), config, 0o600), c.prepare(settings+"leave-stopped\n"))
+}
+
+// Restore implements mover.Mover.
+func (c *Container) Restore(_ context.Context, _ mover.Task, images io.Reader) error {
+	if err := receiveImages(images, c.images, new(struct{})); err != nil {
+		return err
+	}
+	if c.layout != nil {
+		if err := c.layout.unpack(c.images, c.bundle, c.disk); err != nil {
+			return err
+		}
+	}
+	files, err := c.stdio.Pipes()
+	if err != nil {
+		return err
+	}
+	defer closeAll(files)
+	cmd := c.command(slices.Concat([]string{"restore", "--detach", "--bundle", string(c.bundle), "--pid-file", c.bundle.path("pid")}, c.imageFlags(), []string{"--", c.arriving})...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
+	if err := c.call(cmd); err != nil {
+		return explain(err, c.bundle.path("restore.log"))
+	}
+	c.id, c.known = c.arriving, true
+	if err := os.WriteFile(c.note, []byte(c.id), 0o600); err != nil {
+		return err
+	}
+	text, err := os.ReadFile(c.bundle.path("pid"))
+	if err != nil {
+		return err
+	}
+	pid, err := strconv.Atoi(string(text))
+	c.root.Store(int64(pid))
+	c.stopped = err == nil
+	return err
+}
+
+// Resume implements mover.Mover.
+func (c *Container) Resume(_ context.Context, t mover.Task) error {
+	if !c.known && !t.Untouched { // the last supervisor died in a checkpoint
+		var state struct{ Status string }
+		if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
+			return err
+		}
+		c.known, c.paused = true, state.Status == "paused"
+	}
+	if c.stopped {
+		err := continueTree(c.Root())
+		c.stopped = err != nil
+		return err
+	}
+	if !c.paused {
+		return nil
+	}
+	err := c.call(c.command("resume", "--", c.id))
+	c.paused = err != nil
+	return err
+}
+
+// Tidy frees what the last move held. It is for after Resume, which packets wait for.
+func (c *Container) Tidy() error { return c.images.clear() }
+
+// Discard implements mover.Mover.
+func (c *Container) Discard(context.Context, mover.Task) error {
+	if c.id != "" {
+		if err := c.call(c.command("delete", "--force", "--", c.id)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(os.RemoveAll(string(c.disk)), os.RemoveAll(c.note))
+}

@@ -1,0 +1,63 @@
+package criu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"perch.example/perch/mover"
+)
+
+type nullStdio struct{}
+
+func (nullStdio) Pipes() (files [3]*os.File, err error) {
+	for i := 0; i < len(files) && err == nil; i++ {
+		files[i], err = os.Open(os.DevNull)
+	}
+	return files, err
+}
+
+// A target may have a container of its own under the id that arrives.
+func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
+	state := sample(t)
+	for name, c := range map[string]struct {
+		state          []byte // nil if Restore never comes
+		exit           int    // of runc restore
+		wantedDeletion bool
+	}{
+		"aborted before the freeze": {},
+		"state cut short":           {state: state[:len(state)/2]},
+		"id in use":                 {state: state, exit: 1},
+		"restored":                  {state: state, wantedDeletion: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bin, dir := t.TempDir(), t.TempDir()
+			script := fmt.Sprintf("#!/bin/sh\ncase $5 in\nrestore) printf 77 >%q/pid; exit %d;;\ndelete) : >%q/deleted;;\nesac\n", dir, c.exit, dir)
+			if err := os.WriteFile(filepath.Join(bin, "runc"), []byte(script), 0o700); err != nil {
+				t.Fatal(err)
+			}
+			t.Setenv("PATH", bin)
+
+			container, preface := NewContainer(dir, filepath.Join(dir, "disk"), filepath.Join(bin, "note"), "", nullStdio{}), `{"id": "web", "config": {"root": {"path": "/"}}}`
+			if err := container.PrepareRestore(t.Context(), mover.Task{}, strings.NewReader(preface)); err != nil {
+				t.Fatal(err)
+			}
+			if c.state != nil {
+				if err := container.Restore(t.Context(), mover.Task{}, bytes.NewReader(c.state)); (err == nil) != c.wantedDeletion {
+					t.Fatalf("Restore: %v", err)
+				}
+			}
+			if err := container.Discard(t.Context(), mover.Task{}); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := os.Stat(filepath.Join(dir, "deleted")); errors.Is(err, fs.ErrNotExist) == c.wantedDeletion {
+				t.Errorf("deleted: %v, want %v", err == nil, c.wantedDeletion)
+			}
+		})
+	}
+}

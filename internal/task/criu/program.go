@@ -1,0 +1,282 @@
+package criu
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+
+	gocriu "github.com/checkpoint-restore/go-criu/v8"
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover"
+)
+
+const (
+	// lastPID belongs to the caller's PID namespace.
+	lastPID = "/proc/sys/kernel/ns_last_pid"
+	// reservedPIDs are left to the supervisor's threads and to CRIU. The kernel does not return to them when it wraps.
+	reservedPIDs = 300
+)
+
+// A Program is a tree of processes under a supervisor that is process 1 of the task's own PID namespace. CRIU runs
+// in there too. So the checkpoint holds no namespace and nothing of Perch, and its process ids are free at any target.
+//
+// It implements mover.Mover. The supervisor collects every process that ends.
+type Program struct {
+	stdio  Stdio
+	images scratch
+	root   atomic.Int64
+	pipes  [3]string // CRIU's names for the program's input and output
+
+	criu *gocriu.Criu // started ahead of its step, or nil
+
+	dumping chan error // gives the end of a dump whose images are complete, or is nil
+}
+
+type programManifest struct {
+	Root    int       `json:"root"`
+	LastPID int       `json:"last_pid"`
+	Pipes   [3]string `json:"pipes"`
+}
+
+// NewProgram returns a program that is yet to be started or restored. It keeps images in dir, which it owns.
+func NewProgram(dir string, stdio Stdio) *Program {
+	return &Program{stdio: stdio, images: scratch(dir)}
+}
+
+// Root returns the id of the process whose end is the program's, or zero if there is none yet.
+func (p *Program) Root() int { return int(p.root.Load()) }
+
+// Start runs a command as the program, in a session of its own.
+func (p *Program) Start(cmd *exec.Cmd) error {
+	files, err := p.openPipes()
+	if err != nil {
+		return err
+	}
+	defer closeAll(files)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if err := setLastPID(reservedPIDs); err != nil {
+		return err
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p.root.Store(int64(cmd.Process.Pid))
+	return cmd.Process.Release()
+}
+
+func (p *Program) openPipes() ([3]*os.File, error) {
+	files, err := p.stdio.Pipes()
+	for i := 0; i < len(files) && err == nil; i++ {
+		p.pipes[i], err = os.Readlink("/proc/self/fd/" + strconv.Itoa(int(files[i].Fd())))
+	}
+	return files, err
+}
+
+func setLastPID(pid int) error { return os.WriteFile(lastPID, []byte(strconv.Itoa(pid)), 0) }
+
+func (p *Program) options() *rpc.CriuOpts {
+	return &rpc.CriuOpts{
+		ImagesDirFd: new(int32(-1)), ImagesDir: new(string(p.images)), LogFile: new(logName),
+		TcpEstablished: new(true), TcpSkipInFlight: new(true), NetworkLock: new(rpc.CriuNetworkLockMethod_SKIP),
+		FileLocks: new(true), GhostLimit: new(uint32(ghostLimit)), ManageCgroupsMode: new(rpc.CriuCgMode_IGNORE),
+	}
+}
+
+// startCRIU has a process ready for the next dump or restore.
+func (p *Program) startCRIU(inherited []*os.File) error {
+	if err := errors.Join(p.settle(), p.images.clear()); err != nil {
+		return err
+	}
+	c := gocriu.MakeCriu()
+	for i, f := range inherited {
+		c.AddInheritFd(strconv.Itoa(i), f) // the keys only set the order
+	}
+	if err := c.Prepare(); err != nil {
+		return fmt.Errorf("start CRIU: %w", err)
+	}
+	p.criu = c
+	return nil
+}
+
+// settle waits until no CRIU process is left, and returns the failure of a dump that was still ending.
+func (p *Program) settle() (err error) {
+	if p.dumping != nil {
+		err = explain(<-p.dumping, p.images.path(logName))
+	}
+	if p.criu != nil {
+		_ = p.criu.Cleanup() // its exit code says nothing more, and the supervisor may have collected it
+	}
+	p.criu, p.dumping = nil, nil
+	return err
+}
+
+// PrepareCheckpoint implements mover.Mover.
+func (p *Program) PrepareCheckpoint(context.Context, mover.Task, io.Writer) error {
+	return p.startCRIU(nil)
+}
+
+// afterDump runs a function once the images are complete, while CRIU still holds the processes.
+type afterDump struct {
+	gocriu.NoNotify
+	run func() error
+}
+
+func (a afterDump) PostDump() error { return a.run() }
+
+// Checkpoint implements mover.Mover. A dump is never interrupted: that would leave sockets in repair mode.
+func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) error {
+	if p.criu == nil || p.dumping != nil {
+		return errors.New("the checkpoint was not prepared")
+	}
+	options := p.options()
+	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
+	complete, ended := make(chan error, 1), make(chan error, 1)
+	go func(c *gocriu.Criu) {
+		ended <- c.Dump(options, afterDump{run: func() error {
+			complete <- cmp.Or(stopHeld(), checkNoSystemV())
+			return nil // a refusal here would leave CRIU waiting, with the processes held
+		}})
+	}(p.criu)
+	var err error
+	select {
+	case err = <-complete:
+		p.dumping = ended
+	case err = <-ended:
+		select {
+		case stopping := <-complete:
+			err = cmp.Or(stopping, err)
+		default:
+		}
+		err = explain(err, p.images.path(logName))
+	}
+	if err != nil {
+		return err
+	}
+	last, err := os.ReadFile(lastPID)
+	if err != nil {
+		return err
+	}
+	m := programManifest{Root: p.Root(), Pipes: p.pipes}
+	if m.LastPID, err = strconv.Atoi(string(bytes.TrimSpace(last))); err != nil {
+		return err
+	}
+	// The copy overlaps CRIU's letting go. The sockets are whole again only after that.
+	return errors.Join(sendImages(state, p.images, m), p.settle())
+}
+
+// stopHeld sends SIGSTOP to the processes that CRIU holds, so that they run nothing once it lets go. It fails if any
+// other is left in the namespace, since the move would lose that one.
+func stopHeld() error {
+	entries, err := os.ReadDir("/proc")
+	if err != nil {
+		return err
+	}
+	tracer, free := 0, map[int]string{}
+	for _, e := range entries {
+		pid, err := strconv.Atoi(e.Name())
+		if err != nil || pid == 1 {
+			continue
+		}
+		s, err := readStatus(pid)
+		switch {
+		case err != nil:
+			return err
+		case s.ended:
+		case s.tracer == 0:
+			free[pid] = s.name
+		default:
+			tracer = s.tracer
+			if err := unix.Kill(pid, unix.SIGSTOP); err != nil {
+				return os.NewSyscallError("kill", err)
+			}
+		}
+	}
+	delete(free, tracer)
+	for _, name := range free {
+		return fmt.Errorf("process %q has detached itself from the program, and would be left behind; run it in the foreground", name)
+	}
+	return nil
+}
+
+// checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
+// complain only of memory that is mapped.
+func checkNoSystemV() error {
+	for kind, name := range map[string]string{"msg": "message queue", "sem": "semaphore", "shm": "shared memory segment"} {
+		table, err := os.ReadFile("/proc/sysvipc/" + kind)
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
+			return err
+		}
+		if bytes.Count(table, []byte("\n")) > 1 {
+			return fmt.Errorf("the program has a System V %s, which would be left behind", name)
+		}
+	}
+	return nil
+}
+
+// PrepareRestore implements mover.Mover.
+func (p *Program) PrepareRestore(_ context.Context, _ mover.Task, preface io.Reader) error {
+	files, err := p.openPipes()
+	if err != nil {
+		return err
+	}
+	defer closeAll(files)
+	return errors.Join(discardPreface(preface), p.startCRIU(files[:]))
+}
+
+// Restore implements mover.Mover.
+func (p *Program) Restore(_ context.Context, _ mover.Task, state io.Reader) error {
+	if p.criu == nil || p.Root() != 0 {
+		return errors.New("the restore was not prepared")
+	}
+	var m programManifest
+	if err := receiveImages(state, p.images, &m); err != nil {
+		return err
+	}
+	options := p.options()
+	options.LeaveStopped = new(true)
+	const firstInherited = 3
+	for i, name := range m.Pipes {
+		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
+	}
+	if err := p.criu.Restore(options, nil); err != nil {
+		return explain(err, p.images.path(logName))
+	}
+	p.root.Store(int64(m.Root))
+	return setLastPID(max(m.LastPID, reservedPIDs))
+}
+
+// Resume implements mover.Mover.
+func (p *Program) Resume(context.Context, mover.Task) error {
+	if p.dumping != nil {
+		_ = p.settle() // Checkpoint has failed already
+	}
+	if p.Root() == 0 {
+		return errors.New("no program has been restored")
+	}
+	if err := unix.Kill(-1, unix.SIGCONT); err != nil {
+		return fmt.Errorf("continue the program: %w", err)
+	}
+	return nil
+}
+
+// Tidy frees what the last move held. It is for after Resume, which packets wait for.
+func (p *Program) Tidy() error { return errors.Join(p.settle(), p.images.clear()) }
+
+// Discard implements mover.Mover.
+func (p *Program) Discard(context.Context, mover.Task) error {
+	if err := unix.Kill(-1, unix.SIGKILL); !errors.Is(err, unix.ESRCH) {
+		return err
+	}
+	return nil
+}

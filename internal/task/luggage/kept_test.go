@@ -1,0 +1,47 @@
+package luggage
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/segment"
+)
+
+// A repeat of a SYN can leave the device after its answer has come. It acknowledges nothing, whatever that field holds.
+func TestDataIsNeverResentUnderASYNsHeader(t *testing.T) {
+	for _, ack := range []uint32{1 << 30, 3 << 30} {
+		w, f, out := NewWatch(1), flow{addr.ID(2).Addr(), port, port}, flow{addr.ID(1).Addr(), port, port}
+		w.Attach(new(stack))
+		w.tending = new(time.Timer)
+		syn := out.toward(2, segment.SYN, 0, 0).Build().Packet
+		w.Sent(syn)
+		w.Sent(out.toward(2, segment.ACK, 1, ack).Build(1).Packet)
+		w.Sent(syn)
+		packets := w.kept[f].again()
+		if s, _ := segment.Parse(packets[len(packets)-1]); len(s.Data()) != 1 || s.Ack() != ack {
+			t.Errorf("%d bytes are resent with the acknowledgement %d, and not %d", len(s.Data()), s.Ack(), ack)
+		}
+	}
+}
+
+func TestUnacceptedConnectionMovesThoughItsLastPacketWasRefused(t *testing.T) {
+	t.Parallel()
+	client, server := newTasks(t, 1)
+	c := client.dial(server)
+	eventually(t, "it connects", func() bool {
+		exchange(client, server)
+		return info(c).State == stateEstablished
+	})
+	must(unix.Write(*c, noise[:100]))
+	client.emit()
+	sent, _ := segment.Parse(client.wire[len(client.wire)-1])
+	stray := segment.Header{From: sent.From(), To: sent.To(), Flags: segment.ACK, Seq: sent.End(), Ack: sent.Ack() + 1<<30, Window: 1000}
+	client.wire = append(client.wire, stray.Build().Packet)
+	client.deliver(server, len(client.wire))
+	if server.move(); server.aborted > 0 {
+		t.Fatal("the move aborted")
+	}
+}

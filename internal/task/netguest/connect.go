@@ -1,0 +1,202 @@
+package netguest
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
+)
+
+// connect opens the device of the task's attachment, and returns that, or nil if there is none. It runs off the loop.
+//
+// An open device is better evidence than any record, so a record that is missing or damaged is written again.
+func (g *guest) connect() (*netns.Attachment, error) { return g.connectWith(netns.Offer{}) }
+
+func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
+	g.connecting.Lock()
+	defer g.connecting.Unlock()
+	r, epoch := g.runtime, g.port.Epoch()
+	machine := r.cfg.Machine
+	var (
+		wanted, newcomer bool
+		open             *device
+		dropped          string
+	)
+	r.cfg.Enter(func(time.Time) {
+		wanted, open, newcomer, dropped = !g.stopped && !g.unclaimed, g.device, g.newcomer, g.dropped
+	})
+	if !wanted {
+		return nil, nil
+	}
+	a, err := machine.Find(g.port.ID())
+	if missing := errors.Is(err, netns.ErrNotAttached); (missing || errors.Is(err, netns.ErrCorrupt)) && open != nil && open.exists() {
+		a = open.Attachment
+		a.Epoch, a.Agent = epoch, r.cfg.Self
+		if failed := machine.Rewrite(a); missing {
+			err = failed
+		}
+	}
+	switch {
+	case errors.Is(err, netns.ErrNotAttached):
+		return nil, g.disconnect("")
+	case err != nil:
+		return nil, err
+	case a.Epoch > epoch || a.Token == dropped || r.reserved(a, epoch):
+		return nil, nil
+	}
+	isOpen := open != nil && open.Token == a.Token
+	if !isOpen && a.Epoch != 0 && (a.Epoch < epoch || newcomer) { // an old copy's, whose agent did not live to remove it
+		return nil, machine.Unplug(a)
+	}
+	r.cfg.Enter(func(now time.Time) {
+		if g.attached = a; a.Ended != "" && g.running && g.way != carried { // in a move, the mover has the word
+			g.port.Fail(now, errors.New(a.Ended))
+		}
+	})
+	fd := -1
+	if !isOpen {
+		if fd, err = machine.OpenDevice(&a, r.cfg.Cluster, offer); errors.Is(err, netns.ErrNotAttached) {
+			return nil, nil // its record stays, for a DEL to find
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	used := a.Epoch != 0
+	if !used || a.Agent != r.cfg.Self {
+		a.Epoch, a.Agent = epoch, r.cfg.Self
+		err = machine.Update(a, func(now *netns.Attachment) { now.Epoch, now.Agent = a.Epoch, a.Agent })
+	}
+	switch {
+	case isOpen:
+		return &a, err
+	case err != nil:
+		return nil, errors.Join(err, unix.Close(fd))
+	}
+	if err = g.install(a, fd); err != nil {
+		return &a, err
+	}
+	if g.introduce(g.peers); used {
+		if err := g.tap.Rouse(); err != nil {
+			r.cfg.Logger.Warn("cannot wake the task's connections, which wait for their timers", "task", a.ID, "error", err)
+		}
+	}
+	return &a, nil
+}
+
+// detach closes the device of an attachment that is about to be removed. It runs off the loop.
+func (g *guest) detach(token string) error {
+	var pack func() error
+	g.runtime.cfg.Enter(func(time.Time) {
+		if gather := g.pack; gather != nil && g.device != nil && g.device.Token == token {
+			pack = func() error { _, err := gather(); return err }
+		}
+	})
+	if pack != nil { // a runtime may take the network down as the end of its checkpoint
+		_ = pack() // the checkpoint gets the same error
+	}
+	g.connecting.Lock()
+	defer g.connecting.Unlock()
+	return g.disconnect(token)
+}
+
+// disconnect closes the device, if it has the token or that is empty. It runs off the loop.
+func (g *guest) disconnect(token string) error {
+	var d *device
+	g.runtime.cfg.Enter(func(time.Time) {
+		if token != "" {
+			g.dropped = token
+		}
+		if token == "" || token == g.attached.Token {
+			g.attached = netns.Attachment{}
+		}
+		if g.device != nil && (token == "" || g.device.Token == token) {
+			d = g.device
+			g.setDevice(nil)
+		}
+	})
+	if d == nil {
+		return nil
+	}
+	return d.close()
+}
+
+// install makes an open device the task's. It runs off the loop.
+func (g *guest) install(a netns.Attachment, fd int) error {
+	spare, err := newDevice(owner{g.runtime, g.port, &g.tap, g.removed}, a, fd)
+	if err != nil {
+		return err
+	}
+	g.runtime.cfg.Enter(func(now time.Time) {
+		if old := g.device; !g.stopped {
+			g.setDevice(spare)
+			spare, g.newcomer = old, false
+			g.flow(now)
+		}
+	})
+	if spare != nil {
+		return spare.close()
+	}
+	return nil
+}
+
+func (g *guest) setDevice(d *device) {
+	if g.device = d; d == nil {
+		g.tap.Attach(nil)
+	} else {
+		g.tap.Attach(kernel{d})
+	}
+}
+
+func (g *guest) removed(d *device) {
+	if g.device == d {
+		g.setDevice(nil)
+	}
+}
+
+// borrow takes the source's descriptor. Opening the device again would lose the packets queued in it.
+func (g *guest) borrow() error {
+	g.connecting.Lock()
+	defer g.connecting.Unlock()
+	cfg := g.runtime.cfg
+	var request netns.Request
+	source := cfg.Self
+	cfg.Enter(func(time.Time) {
+		source, request = g.peer, netns.Request{Op: netns.OpLend, ID: g.port.ID(), From: cfg.Self}
+	})
+	reply, err := cfg.Machine.Call(source, request)
+	defer func() { _ = reply.Device.Close() }()
+	if err != nil || reply.Attachment == nil {
+		return err
+	}
+	if reply.Device == nil {
+		return errors.New("the source's descriptor did not arrive")
+	}
+	fd, err := netns.Duplicate(reply.Device)
+	if err != nil {
+		return err
+	}
+	return g.install(*reply.Attachment, fd)
+}
+
+// lend answers borrow, off the loop.
+func (g *guest) lend(request netns.Request) (*netns.Attachment, *os.File, error) {
+	var d *device
+	err := fmt.Errorf("%v is not frozen for a move to %v", request.ID, request.From)
+	g.runtime.cfg.Enter(func(time.Time) {
+		if !g.running && !g.stopped && g.peer == request.From {
+			d, err = g.device, nil
+		}
+	})
+	if d == nil {
+		return nil, nil, err
+	}
+	fd, err := d.descriptor()
+	if err != nil {
+		return nil, nil, err
+	}
+	return &d.Attachment, os.NewFile(uintptr(fd), "tun"), nil
+}

@@ -1,0 +1,225 @@
+package netguest
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
+)
+
+const (
+	// endingPatience bounds one call of Resume or Discard.
+	endingPatience = 25 * time.Second
+	// A failed Resume loses the task, so it is tried again: a few times, or for as long as a mover may take to restart.
+	resumeTries, resumePause, restartPatience = 3, 100 * time.Millisecond, time.Minute
+)
+
+// An ending is the Resume or Discard that a mover is owed. It is saved before the first step of a move, and until the
+// mover has had it, so that the agent's next process can give it.
+type ending struct {
+	Task       mover.Task        `json:"task"`
+	Epoch      uint32            `json:"epoch"`
+	Attachment *netns.Attachment `json:"attachment,omitempty"`
+	// Arriving says that the copy has not run here.
+	Arriving bool `json:"arriving,omitempty"`
+	// Moved says that the task carries on at another machine.
+	Moved bool `json:"moved,omitempty"`
+	// Spontaneous says that no step began: the task was deleted or fenced.
+	Spontaneous bool `json:"-"`
+
+	refused bool // Checkpoint failed of its own accord
+}
+
+func (e *ending) name() string { return fmt.Sprintf("%x-%d", uint64(e.Task.ID), e.Epoch) }
+
+// attach ignores nil, so that an ending has its variables even if the namespace has gone.
+func (e *ending) attach(a *netns.Attachment) {
+	if a != nil {
+		e.Attachment, e.Task.Namespace, e.Task.Container = a, a.Namespace, a.Container
+	}
+}
+
+func (r *Runtime) taskFor(id addr.ID, peer addr.Locator) mover.Task {
+	return mover.Task{ID: id, Dir: r.cfg.Machine.Dir(), Agent: r.cfg.Self, Peer: peer}
+}
+
+func (r *Runtime) saveEnding(e *ending) error {
+	saved := *e
+	saved.Task.Untouched = false // the next process cannot know
+	if err := r.endings.Save(e.name(), saved); err != nil {
+		return fmt.Errorf("save the move's step: %w", err)
+	}
+	return nil
+}
+
+// noteArrival reserves a task's unused disposable namespace for the move that may be making it, until its ending.
+func (r *Runtime) noteArrival(e *ending) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if e.Arriving {
+		r.arrivals[e.Task.ID] = e.Epoch
+	}
+}
+
+// reserved reports whether an attachment belongs to the move of another copy than the one with an epoch.
+func (r *Runtime) reserved(a netns.Attachment, epoch uint32) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	arriving, open := r.arrivals[a.ID]
+	return open && arriving != epoch && a.Disposable && a.Epoch == 0
+}
+
+func (r *Runtime) forgetEnding(e *ending) {
+	r.mu.Lock()
+	if r.arrivals[e.Task.ID] == e.Epoch {
+		delete(r.arrivals, e.Task.ID)
+	}
+	r.mu.Unlock()
+	if err := r.endings.Remove(e.name()); err != nil {
+		r.cfg.Logger.Warn("cannot remove the record of a move's step", "task", e.Task.ID, "error", err)
+	}
+}
+
+// openEnding comes before a move's first step, in a chore.
+func (g *guest) openEnding(task mover.Task, a *netns.Attachment) error {
+	r := g.runtime
+	if r.discardOwed(task.ID) {
+		return fmt.Errorf("an earlier copy has yet to be discarded: %w", mover.ErrUnreachable)
+	}
+	e := &ending{Task: task, Epoch: g.port.Epoch(), Arriving: a == nil}
+	e.Task.Untouched = true
+	e.attach(a)
+	if err := r.saveEnding(e); err != nil {
+		return err
+	}
+	g.ending = e
+	r.noteArrival(e)
+	return nil
+}
+
+// closeEnding follows resumeProcesses, in a chore.
+func (g *guest) closeEnding() {
+	if g.ending != nil {
+		g.runtime.forgetEnding(g.ending)
+		g.ending = nil
+	}
+}
+
+// end gives the mover an ending. The agent's shutdown waits for it.
+func end(step func(context.Context, mover.Task) error, task mover.Task) error {
+	ctx, cancel := context.WithTimeout(context.Background(), endingPatience)
+	defer cancel()
+	return step(ctx, task)
+}
+
+// resumeProcesses runs in a chore, and returns an error if the task is lost.
+func (g *guest) resumeProcesses() error {
+	r, e := g.runtime, g.ending
+	if e == nil {
+		return nil
+	} else if r.cfg.Mover == nil {
+		r.cfg.Logger.Error("the task may have been left stopped, and this agent has no mover to resume it", "task", e.Task.ID)
+		return nil
+	}
+	for tries, began := 0, time.Now(); ; {
+		err := end(r.cfg.Mover.Resume, e.Task)
+		var stopped bool
+		if err != nil {
+			r.cfg.Enter(func(time.Time) { stopped = g.stopped })
+		}
+		// A mover that is down has lost its preparations, and a copy that has stopped is discarded next.
+		if err == nil || stopped || e.Task.Untouched && errors.Is(err, mover.ErrUnreachable) {
+			return nil
+		}
+		if !errors.Is(err, mover.ErrUnreachable) || time.Since(began) > restartPatience {
+			tries++
+		}
+		if tries < resumeTries && !errors.Is(err, context.DeadlineExceeded) && wait.For(r.ctx, resumePause) {
+			continue
+		}
+		r.cfg.Logger.Warn("the mover did not resume the task", "task", e.Task.ID, "error", err)
+		if e.refused || e.Task.Untouched { // a mover that cannot handle a task has not stopped it either
+			return nil
+		}
+		return err
+	}
+}
+
+// discard ends a copy whose device is closed. It runs in a chore.
+func (r *Runtime) discard(e *ending) {
+	if e.Attachment == nil {
+		a, err := r.cfg.Machine.Find(e.Task.ID)
+		if err != nil && !errors.Is(err, netns.ErrNotAttached) {
+			r.cfg.Logger.Warn("cannot find the task's device, to remove it", "task", e.Task.ID, "error", err)
+		} else if err == nil && a.Agent == r.cfg.Self && a.Epoch == e.Epoch { // or else it is a later copy's
+			e.attach(&a)
+		}
+	}
+	if a := e.Attachment; a != nil {
+		if err := r.cutOff(*a, e); err != nil {
+			r.cfg.Logger.Warn("cannot remove the task's device", "task", a.ID, "error", err)
+		}
+		if a.Machine { // a mover would end every process on the machine
+			r.forgetEnding(e)
+			return
+		}
+	} else if e.Spontaneous {
+		return
+	}
+	r.giveDiscard(e)
+}
+
+// cutOff comes first, so that no reset or FIN from the dying processes can ever leave.
+func (r *Runtime) cutOff(a netns.Attachment, e *ending) error {
+	machine := r.cfg.Machine
+	switch {
+	case a.Disposable:
+		return machine.Forget(a)
+	case e.Task.Untouched && e.Arriving: // a runtime has attached it, for the next try too
+		return machine.Unbind(a)
+	case e.Moved:
+		return errors.Join(machine.MarkMoved(a), machine.Unplug(a))
+	}
+	return machine.Unplug(a)
+}
+
+// giveDiscard reports false if the mover is down, and is still owed the ending.
+func (r *Runtime) giveDiscard(e *ending) bool {
+	var err error
+	if r.cfg.Mover != nil {
+		err = end(r.cfg.Mover.Discard, e.Task)
+	}
+	if errors.Is(err, mover.ErrUnreachable) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.owed[e.Task.ID] = append(r.owed[e.Task.ID], e)
+		return false
+	} else if err != nil {
+		r.cfg.Logger.Warn("the mover did not discard the task", "task", e.Task.ID, "error", err)
+	}
+	// A step that was cancelled may have attached one at any time until now.
+	if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && e.Arriving && a.Disposable && a.Epoch == 0 {
+		if err := r.cfg.Machine.Forget(a); err != nil {
+			r.cfg.Logger.Warn("cannot remove the task's device", "task", a.ID, "error", err)
+		}
+	}
+	r.forgetEnding(e)
+	return true
+}
+
+// discardOwed tries again to give a task's Discards, in a chore, and reports whether any is still owed.
+func (r *Runtime) discardOwed(id addr.ID) (owed bool) {
+	r.mu.Lock()
+	endings := r.owed[id]
+	delete(r.owed, id)
+	r.mu.Unlock()
+	for _, e := range endings {
+		owed = !r.giveDiscard(e) || owed
+	}
+	return owed
+}

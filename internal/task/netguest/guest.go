@@ -1,0 +1,223 @@
+package netguest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/path"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/task/luggage"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// A device that is busy is about to be closed by the other agent of a move.
+	firstReconnect = 5 * time.Millisecond
+	maxReconnect   = time.Second
+
+	// maxWaiting bounds the bytes that wait while a task wakes.
+	maxWaiting = path.MaxHeldPerTask
+)
+
+// guest is one copy of a task. Its fields belong to the loop, but where they say otherwise.
+type guest struct {
+	runtime *Runtime
+	port    *agent.Port
+	device  *device // nil while it has no namespace
+	tap     tap
+	// attached is the record as connect last read it, even if the device has gone.
+	attached netns.Attachment
+
+	running, stopped bool
+	peer             addr.Locator // the other host of its latest move
+	way              way          // how that move takes it
+	unclaimed        bool         // it has not run, and no namespace here is its own yet
+	newcomer         bool         // it came from another machine, so a used namespace here is one that it left behind
+	dropped          string       // the token of an attachment that is being removed
+
+	cancel context.CancelFunc // ends the latest step of a move
+	// pack gathers the luggage, once. It is set while the task is frozen for another machine.
+	pack func() (*luggage.Luggage, error)
+
+	// While it wakes, packets wait here: the kernel would answer those for a missing socket with a reset.
+	waking     bool
+	waiting    []waitingPacket
+	waitingLen int
+
+	reconnect  timer.Timer
+	wait       time.Duration
+	connecting sync.Mutex // held off the loop, by connect
+	// peers are for any namespace that is attached before its sockets have been restored. connecting guards them.
+	peers luggage.Peers
+
+	// These belong to its chores.
+	isMachine bool // it is the machine's own address
+
+	ending *ending  // nil unless the mover is owed one
+	outbox [][]byte // to send before the device is read again
+}
+
+type waitingPacket struct {
+	from    addr.ID
+	payload []byte
+}
+
+func (r *Runtime) newGuest(port *agent.Port) *guest {
+	g := &guest{runtime: r, port: port, tap: tap{luggage.NewWatch(port.ID())}, cancel: func() {}}
+	g.reconnect.Fire = func(time.Time) { g.wake() }
+	r.guests[port.ID()] = g
+	return g
+}
+
+// Resume implements agent.Guest.
+func (g *guest) Resume(now time.Time, done agent.Done) {
+	r := g.runtime
+	g.running, g.unclaimed, g.pack, g.wait = true, false, nil, firstReconnect
+	if g.way != carried {
+		g.waking = g.device == nil
+		g.flow(now)
+		g.wake()
+		done(now, nil)
+		return
+	}
+	g.waking = true
+	adopted := g.device == nil
+	var err error
+	r.later(g.port.ID(), func() {
+		if adopted {
+			_, _ = g.connect() // wake tries again
+			g.mend()
+		}
+		err = g.resumeProcesses()
+	}, func(now time.Time) {
+		if g.stopped {
+			return
+		}
+		if err == nil {
+			g.tap.Thaw()
+			g.way, g.waking = 0, g.device == nil
+			for _, packet := range luggage.Unheard(g.outbox, g.waitingHeaders) {
+				if g.device != nil {
+					g.device.send(now, packet)
+				}
+			}
+			g.outbox = nil
+			g.flow(now)
+			r.later(g.port.ID(), g.closeEnding, nil)
+			g.wake()
+		}
+		done(now, err)
+	})
+}
+
+// waitingHeaders yields the start of each waiting packet.
+func (g *guest) waitingHeaders(yield func([]byte) bool) {
+	const longest = wire.OutsideHeader + 60
+	var packet []byte
+	for _, p := range g.waiting {
+		if packet = appendUnpacked(packet[:0], p.from, g.port.ID(), p.payload[:min(len(p.payload), longest)]); !yield(packet) {
+			return
+		}
+	}
+}
+
+// flow lets packets pass, the waiting ones first, if the task is awake.
+func (g *guest) flow(now time.Time) {
+	if !g.running || g.waking {
+		return
+	}
+	for _, p := range g.waiting {
+		g.Deliver(now, p.from, 0, p.payload)
+	}
+	if g.waiting, g.waitingLen = nil, 0; g.device != nil {
+		g.device.start()
+	}
+}
+
+// wake brings the task's device in line with its attachment, and keeps trying.
+func (g *guest) wake() {
+	r := g.runtime
+	var err error
+	r.later(g.port.ID(), func() { _, err = g.connect() }, func(now time.Time) {
+		if !g.running || g.pack != nil || g.waking && g.way == carried { // a move has overtaken it
+			return
+		}
+		if err != nil {
+			if g.wait < maxReconnect && 2*g.wait >= maxReconnect {
+				r.cfg.Logger.Warn("cannot open the task's device; still trying", "task", g.port.ID(), "error", err)
+			}
+			g.wait = min(2*g.wait, maxReconnect)
+			g.port.Timers().Set(&g.reconnect, now.Add(g.wait))
+		}
+		g.waking = g.device == nil && errors.Is(err, netns.ErrBusy)
+		g.flow(now)
+	})
+}
+
+// Deliver implements agent.Guest.
+func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
+	switch r := g.runtime; {
+	case !isPacket(payload) || wire.WayOf(payload) == wire.Outward:
+		r.drop(DropNotIPv6)
+	case g.isMachine && wire.WayOf(payload) == wire.Inward: // or a gateway would lead round the machine's firewall
+		r.drop(DropForeignSource)
+	case g.waking && g.waitingLen < maxWaiting:
+		g.waiting = append(g.waiting, waitingPacket{from, bytes.Clone(payload)})
+		g.waitingLen += len(payload) + 64 // small ones count too
+	case g.waking || g.device == nil:
+		r.drop(DropDetached)
+	default:
+		g.device.deliver(now, from, payload)
+	}
+}
+
+// Stop implements agent.Guest.
+func (g *guest) Stop(_ time.Time, why agent.StopReason) {
+	r, d, id := g.runtime, g.device, g.port.ID()
+	g.running, g.stopped, g.waiting, g.pack = false, true, nil, nil
+	g.cancel()
+	g.port.Timers().Stop(&g.reconnect)
+	if r.guests[id] == g {
+		delete(r.guests, id)
+	}
+	if d != nil {
+		d.pause()
+	}
+	g.setDevice(nil)
+	livesOn := why == agent.StopShutdown || g.unclaimed || why == agent.StopMoved && g.way == lent
+	last := &ending{Task: r.taskFor(id, g.peer), Epoch: g.port.Epoch(), Moved: why == agent.StopMoved}
+	if d != nil {
+		last.attach(&d.Attachment)
+	}
+	if d != nil && !livesOn && (g.way != carried || last.Moved) {
+		// The keeper is about to forget the task, so only this would tell the next process that it has ended, and how.
+		_ = r.saveEnding(last)
+	}
+	r.later(id, func() {
+		waits := g.ending != nil && g.ending.Arriving && g.ending.Task.Untouched // its namespace is for the next try too
+		if d != nil && !livesOn && !waits && !d.Machine && (last.Moved || d.Network == "") {
+			_ = netns.Abandon(d.namespace) // its sockets time out by themselves too
+		}
+		if d != nil {
+			_ = d.close() // nothing is buffered
+		}
+		if why == agent.StopShutdown || livesOn && g.ending == nil {
+			return
+		}
+		if e := g.ending; e != nil {
+			if e.Attachment == nil { // the record has the newer path
+				e.attach(last.Attachment)
+			}
+			e.Moved, last = last.Moved, e
+		} else {
+			last.Spontaneous = true
+		}
+		r.discard(last)
+	}, nil)
+}

@@ -1,0 +1,294 @@
+package netguest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/task/luggage"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
+)
+
+// A way is how a move takes a task.
+type way uint8
+
+const (
+	bare    way = iota + 1 // it has no namespace
+	lent                   // the target is on this machine, and asks the source for the device
+	carried                // the mover takes its processes to another machine
+)
+
+// A preface is this version, the way, and for carried the task's peers and the mover's preface. Only for carried is
+// there a checkpoint: the peers that it has gained since, the mover's state in chunks, and then the luggage.
+const prefaceVersion = 4
+
+var errNoMover = errors.New("the other host is on another machine, and this agent has no mover")
+
+// begin returns the context of a step, which Stop ends.
+func (g *guest) begin(ctx context.Context) context.Context {
+	g.cancel()
+	ctx, g.cancel = context.WithCancel(ctx)
+	return ctx
+}
+
+// PrepareOut implements agent.Guest.
+func (g *guest) PrepareOut(ctx context.Context, _ time.Time, preface agent.StateWriter, done agent.Done) {
+	r, peer := g.runtime, g.port.Peer()
+	ctx, g.peer = g.begin(ctx), peer
+	w := preface.Writer(ctx, r.cfg.Enter)
+	var err error
+	r.later(g.port.ID(), func() { err = g.prepareOut(ctx, r.taskFor(g.port.ID(), peer), w) }, func(now time.Time) { done(now, err) })
+}
+
+func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writer) error {
+	r, how := g.runtime, carried
+	a, err := g.connect()
+	local, unknown := r.cfg.Machine.Has(task.Peer)
+	switch {
+	case unknown != nil:
+		return unknown
+	case local && (err == nil || errors.Is(err, netns.ErrBusy)):
+		how = lent
+	case err != nil:
+		return err
+	case a == nil:
+		how = bare
+	case r.cfg.Mover == nil:
+		return errNoMover
+	}
+	r.cfg.Enter(func(time.Time) { g.way = how })
+	if _, err := preface.Write([]byte{prefaceVersion, byte(how)}); err != nil || how != carried {
+		return err
+	}
+	if err := cmp.Or(g.openEnding(task, a), g.tap.Prepare(ctx)); err != nil {
+		return err
+	}
+	if _, err := preface.Write(g.tap.NewPeers().Append(nil)); err != nil {
+		return err
+	}
+	return r.cfg.Mover.PrepareCheckpoint(ctx, g.ending.Task, preface)
+}
+
+// Stay implements agent.Guest.
+func (g *guest) Stay(time.Time) {
+	if g.way == carried {
+		g.tap.Stay()
+		g.runtime.later(g.port.ID(), func() {
+			_ = g.resumeProcesses() // it has logged a failure, and they never stopped
+			g.closeEnding()
+		}, nil)
+	}
+	g.way = 0
+	g.wake()
+}
+
+// Freeze implements agent.Guest. From here on the kernel gets no packet for the task, and what it sends stays
+// queued in the device, until the luggage takes that along.
+func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {
+	r, d := g.runtime, g.device
+	g.running = false
+	g.port.Timers().Stop(&g.reconnect)
+	if d != nil {
+		d.pause()
+	}
+	if g.way != lent && (d != nil) != (g.way == carried) {
+		done(now, errors.New("the task's namespace has come or gone since the move began"))
+		return
+	} else if g.way != carried {
+		done(now, nil)
+		return
+	}
+	g.tap.Freeze()
+	ctx = g.begin(ctx)
+	var packed atomic.Pointer[luggage.Luggage]
+	pack := sync.OnceValues(func() (*luggage.Luggage, error) {
+		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
+		if packed.Store(l); err != nil && d.exists() {
+			return nil, fmt.Errorf("gather the connections: %w", err)
+		}
+		return l, nil
+	})
+	g.pack = pack
+	w := state.Writer(ctx, r.cfg.Enter)
+	var err error
+	r.later(g.port.ID(), func() {
+		err = g.checkpoint(ctx, w, pack)
+		if l := packed.Load(); l != nil {
+			g.outbox = l.Tail()
+		}
+	}, func(now time.Time) { done(now, err) })
+}
+
+// closingLog is a task's luggage.Journal.
+func (r *Runtime) closingLog(id addr.ID) *netns.Log {
+	return netns.LogOf(r.cfg.Machine, r.cfg.Self, fmt.Sprintf("closing-%x", uint64(id)))
+}
+
+// mend undoes what the last process did to closed connections, if it died while it gathered them. It runs in a chore.
+func (g *guest) mend() {
+	journal, err := g.runtime.closingLog(g.port.ID()).Take()
+	if len(journal) > 0 {
+		g.outbox, err = g.tap.Mend(journal)
+	}
+	if err != nil {
+		g.runtime.cfg.Logger.Warn("cannot put back the task's closed connections", "task", g.port.ID(), "error", err)
+	}
+}
+
+func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*luggage.Luggage, error)) error {
+	if _, err := w.Write(g.tap.NewPeers().Append(nil)); err != nil {
+		return err
+	}
+	e := g.ending
+	e.Task.Untouched = false
+	if err := g.runtime.cfg.Mover.Checkpoint(ctx, e.Task, chunkWriter{w}); err != nil {
+		e.refused = ctx.Err() == nil && !errors.Is(err, mover.ErrUnreachable)
+		return err
+	}
+	l, err := pack()
+	if err == nil {
+		_, err = w.Write(l.Append(lastChunk()))
+	}
+	return err
+}
+
+// Expect implements agent.Runtime.
+func (r *Runtime) Expect(_ time.Time, port *agent.Port, _ string) (agent.Guest, error) {
+	g := r.newGuest(port)
+	g.unclaimed = true
+	return g, nil
+}
+
+// PrepareIn implements agent.Guest.
+func (g *guest) PrepareIn(ctx context.Context, _ time.Time, preface agent.StateReader, done agent.Done) {
+	r, peer := g.runtime, g.port.Peer()
+	ctx, g.peer = g.begin(ctx), peer
+	in := preface.Reader(ctx, r.cfg.Enter)
+	var err error
+	r.later(g.port.ID(), func() { err = g.prepareIn(ctx, r.taskFor(g.port.ID(), peer), in) }, func(now time.Time) { done(now, err) })
+}
+
+// prepareIn opens the device as soon as a namespace is attached, so that what the new sockets send is queued. It is
+// not read before the release.
+func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reader) error {
+	r := g.runtime
+	var head [2]byte
+	if _, err := io.ReadFull(preface, head[:]); err != nil {
+		return err
+	}
+	how := way(head[1])
+	switch {
+	case head[0] != prefaceVersion || how < bare || how > carried:
+		return errors.New("the source's checkpoint is not in a format that this build reads")
+	case how == carried && r.cfg.Mover == nil:
+		return errNoMover
+	case how == carried:
+		if err := g.openEnding(task, nil); err != nil {
+			return err
+		}
+	}
+	r.cfg.Enter(func(time.Time) { g.way, g.unclaimed, g.newcomer = how, how != carried, how != lent })
+	if how != carried {
+		return nil
+	}
+	if err := cmp.Or(g.learnAttachment(), g.learnPeers(preface)); err != nil {
+		return err
+	}
+	if err := r.cfg.Mover.PrepareRestore(ctx, g.ending.Task, preface); err != nil {
+		return err
+	}
+	return g.learnAttachment()
+}
+
+// learnAttachment connects, and gives the result to the steps that follow.
+func (g *guest) learnAttachment() error {
+	a, err := g.connect()
+	if e := g.ending; a != nil && (e.Attachment == nil || *e.Attachment != *a) {
+		e.attach(a)
+		return cmp.Or(err, g.runtime.saveEnding(e))
+	}
+	return err
+}
+
+// learnPeers reads some of an arriving task's peers, and introduces them to its kernel if it has one yet.
+func (g *guest) learnPeers(from io.Reader) error {
+	peers, err := luggage.ReadPeers(from)
+	if err != nil || len(peers) == 0 {
+		return err
+	}
+	g.connecting.Lock()
+	defer g.connecting.Unlock()
+	g.peers = append(g.peers, peers...)
+	g.introduce(peers)
+	return nil
+}
+
+func (g *guest) introduce(peers luggage.Peers) {
+	if err := g.tap.Introduce(peers); err != nil {
+		g.runtime.cfg.Logger.Warn("the task's connections will start with timeouts of 3 s", "task", g.port.ID(), "error", err)
+	}
+}
+
+// Restore implements agent.Guest.
+func (g *guest) Restore(ctx context.Context, _ time.Time, state agent.StateReader, done agent.Done) {
+	r, how := g.runtime, g.way
+	ctx = g.begin(ctx)
+	in := state.Reader(ctx, r.cfg.Enter)
+	var err error
+	r.later(g.port.ID(), func() {
+		if how == carried {
+			err = g.restore(ctx, in)
+		} else if _, err = io.Copy(io.Discard, in); err == nil && how == lent { // its end says that the task is frozen
+			err = g.borrow()
+		}
+	}, func(now time.Time) { done(now, err) })
+}
+
+func (g *guest) restore(ctx context.Context, in io.Reader) error {
+	e, state := g.ending, &chunkReader{from: in}
+	prepared := e.Attachment != nil
+	if !prepared {
+		if err := g.learnAttachment(); err != nil {
+			return err
+		}
+	}
+	if err := g.learnPeers(in); err != nil {
+		return err
+	}
+	e.Task.Untouched = false
+	if err := g.runtime.cfg.Mover.Restore(ctx, e.Task, state); err != nil {
+		return err
+	}
+	g.connecting.Lock()
+	g.peers = nil
+	g.connecting.Unlock()
+	var open bool
+	g.runtime.cfg.Enter(func(time.Time) { open = prepared && g.device != nil && g.device.Token == e.Attachment.Token })
+	if !open {
+		if err := g.learnAttachment(); err != nil {
+			return err
+		} else if e.Attachment == nil {
+			return fmt.Errorf("the mover attached no namespace to %v", g.port.ID())
+		}
+	}
+	encoded, err := state.rest()
+	if err != nil {
+		return err
+	}
+	l, err := luggage.Parse(encoded)
+	if err == nil {
+		g.outbox, err = g.tap.Unpack(l)
+	}
+	if err != nil {
+		return fmt.Errorf("unpack the connections: %w", err)
+	}
+	return nil
+}

@@ -1,0 +1,260 @@
+// Package netguest runs tasks that are network namespaces: it carries a TUN device's IPv6 packets through
+// an agent, and takes the device through a move. The programs in the namespace are not its business, but
+// for calling the mover when a move leaves the machine.
+package netguest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/wire"
+	"perch.example/perch/mover"
+)
+
+// tendEvery is how often the runtime looks at its directory, and tries a mover that was down.
+const tendEvery = time.Second
+
+// Config describes the runtime of one host.
+type Config struct {
+	Machine *netns.Machine
+	Self    addr.Locator
+	Host    string
+	Cluster string // its id
+	// Mover carries a task's processes between machines. Without one, such moves abort.
+	Mover mover.Mover
+	// MachineAddress gives the agent's own namespace an address.
+	MachineAddress bool
+	// Enter runs f on the agent's loop and waits for it, or reports false if the loop has stopped.
+	Enter func(f func(now time.Time)) bool
+	// Watch has a task's lane read a descriptor.
+	Watch func(task addr.ID, fd int, turn loop.Turn) (*loop.Watch, error)
+	// Keys returns the cluster, with its replicas of today.
+	Keys func() *cluster.Cluster
+	// Resave writes the agent's saved state again, after the directory has lost it.
+	Resave func() error
+	Logger *slog.Logger
+}
+
+// Runtime implements agent.Runtime and agent.Adopter.
+type Runtime struct {
+	cfg     Config
+	endings netns.Notes[ending]
+	server  *netns.Server
+	working sync.WaitGroup
+	ctx     context.Context // ends with Close
+	stop    context.CancelFunc
+	packetPath
+
+	// These belong to the loop.
+	guests         map[addr.ID]*guest
+	machineAddress *guest             // the latest of wire.MachineKind, if any
+	inherited      map[string]*ending // by name: the last process's, which no task has claimed
+
+	mu       sync.Mutex
+	chores   map[addr.ID]chan struct{} // closed when the task's latest chore is done
+	owed     map[addr.ID][]*ending     // Discards, for a mover that is down
+	arrivals map[addr.ID]uint32        // the epoch of each arriving copy that has yet to get its ending
+}
+
+// NewRuntime returns a runtime without tasks.
+func NewRuntime(cfg Config) *Runtime {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	r := &Runtime{
+		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, "endings"),
+		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{}, owed: map[addr.ID][]*ending{},
+		arrivals: map[addr.ID]uint32{},
+	}
+	r.ctx, r.stop = context.WithCancel(context.Background())
+	return r
+}
+
+// Recover reads the steps that the last process left open. It comes before any Adopt.
+func (r *Runtime) Recover() (err error) {
+	r.inherited, err = r.endings.Load()
+	for _, e := range r.inherited {
+		r.noteArrival(e)
+	}
+	return err
+}
+
+// Serve starts to answer the machine's other processes. It comes after every Adopt.
+func (r *Runtime) Serve() (err error) {
+	if r.server, err = r.cfg.Machine.Serve(r.cfg.Self, r.answer); err != nil {
+		return err
+	}
+	for _, e := range r.inherited {
+		r.later(e.Task.ID, func() { r.discard(e) }, nil)
+	}
+	r.inherited = nil
+	r.working.Go(r.keepMachineAddress)
+	r.working.Go(func() {
+		for wait.For(r.ctx, tendEvery) {
+			r.reapAbandoned()
+		}
+	})
+	r.working.Go(func() {
+		for wait.For(r.ctx, tendEvery) {
+			r.tend()
+		}
+		_ = r.server.Close() // nothing is buffered
+	})
+	return nil
+}
+
+func (r *Runtime) tend() {
+	r.mu.Lock()
+	owed := slices.Collect(maps.Keys(r.owed))
+	r.mu.Unlock()
+	for _, id := range owed {
+		r.later(id, func() { r.discardOwed(id) }, nil)
+	}
+	if !r.server.Reachable() {
+		if err := r.mendDirectory(); err != nil {
+			r.cfg.Logger.Error("the agent's directory has gone, and cannot be made again", "error", err)
+		}
+	}
+}
+
+// mendDirectory writes everything again, after the directory was removed or covered.
+func (r *Runtime) mendDirectory() error {
+	if err := cmp.Or(r.cfg.Machine.Remake(r.cfg.Self), r.cfg.Resave()); err != nil {
+		return err
+	}
+	var guests []*guest
+	r.cfg.Enter(func(time.Time) { guests = slices.Collect(maps.Values(r.guests)) })
+	for _, g := range guests {
+		if _, err := g.connect(); err != nil {
+			r.cfg.Logger.Warn("cannot write the task's record again", "task", g.port.ID(), "error", err)
+		}
+	}
+	server, err := r.cfg.Machine.Serve(r.cfg.Self, r.answer)
+	if err != nil {
+		return err
+	}
+	r.cfg.Logger.Warn("the agent's directory had gone, and was written again", "directory", r.cfg.Machine.Dir())
+	r.server, server = server, r.server
+	return server.Close()
+}
+
+// Close waits until every step has ended and every device is closed. The agent must have shut down, and its loop stopped.
+func (r *Runtime) Close() {
+	r.stop()
+	r.working.Wait()
+}
+
+// Create implements agent.Runtime. The task has no namespace until one is attached.
+func (r *Runtime) Create(_ time.Time, port *agent.Port, kind, args []byte) (agent.Guest, error) {
+	if port.Epoch() == 1 {
+		if err := r.claimNew(port.ID(), string(args)); err != nil {
+			return nil, err
+		}
+	}
+	g := r.newGuest(port)
+	if string(kind) == wire.MachineKind {
+		r.machineAddress, g.isMachine = g, true
+	}
+	return g, nil
+}
+
+// Adopt implements agent.Adopter.
+func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving bool) (agent.Guest, error) {
+	g, id := r.newGuest(port), port.ID()
+	if kind == wire.MachineKind {
+		r.machineAddress, g.isMachine = g, true
+		return g, nil
+	}
+	g.peer, g.unclaimed = port.Peer(), arriving
+	name := (&ending{Task: mover.Task{ID: id}, Epoch: port.Epoch()}).name()
+	if e := r.inherited[name]; e != nil {
+		delete(r.inherited, name)
+		g.ending, g.peer, g.way, g.unclaimed = e, e.Task.Peer, carried, false
+		return g, nil
+	}
+	if g.peer != 0 {
+		if local, err := r.cfg.Machine.Has(g.peer); local || err != nil { // in doubt, nothing is destroyed
+			g.way = lent
+		}
+	}
+	if r.cfg.Mover != nil && !arriving {
+		r.later(id, g.resumeUnasked, nil)
+	}
+	return g, nil
+}
+
+// resumeUnasked covers a step whose record was lost, or never kept. Nothing says that there was one, so a failure
+// loses nothing.
+func (g *guest) resumeUnasked() {
+	r := g.runtime
+	e := ending{Task: r.taskFor(g.port.ID(), 0)}
+	a, _ := g.connect() // wake tries again
+	running := false
+	r.cfg.Enter(func(time.Time) { running, e.Task.Peer = g.running, g.peer })
+	if e.attach(a); running {
+		if err := end(r.cfg.Mover.Resume, e.Task); err != nil {
+			r.cfg.Logger.Warn("the mover did not resume the task", "task", e.Task.ID, "error", err)
+		}
+	}
+}
+
+// later runs work off the loop and then done on it, after the task's earlier chores. Those of an earlier
+// copy count too, so a task that comes straight back never meets its own teardown.
+func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) {
+	finished := make(chan struct{})
+	r.mu.Lock()
+	before := r.chores[id]
+	r.chores[id] = finished
+	r.mu.Unlock()
+	r.working.Go(func() {
+		if before != nil {
+			<-before
+		}
+		if work(); done != nil {
+			r.cfg.Enter(done)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if close(finished); r.chores[id] == finished {
+			delete(r.chores, id)
+		}
+	})
+}
+
+func (r *Runtime) answer(request netns.Request) netns.Reply {
+	reply := netns.Reply{Host: r.cfg.Host}
+	var g *guest
+	if !r.cfg.Enter(func(time.Time) { g = r.guests[request.ID] }) {
+		return netns.Reply{Error: "the agent has stopped"}
+	}
+	var err error
+	switch reply.HasTask = g != nil; {
+	case request.Op == netns.OpHello:
+	case request.Op == netns.OpLend && g == nil:
+		err = fmt.Errorf("%v is not on this host", request.ID)
+	case request.Op == netns.OpLend:
+		reply.Attachment, reply.Device, err = g.lend(request)
+	case request.Op != netns.OpConnect && request.Op != netns.OpDetach:
+		err = errors.New("unknown request")
+	case g == nil:
+	case request.Op == netns.OpConnect:
+		reply.Attachment, err = g.connectWith(request.Offer)
+	default:
+		err = g.detach(request.Token)
+	}
+	if err != nil {
+		reply.Error = err.Error()
+	}
+	return reply
+}

@@ -1,0 +1,115 @@
+package netns
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"perch.example/perch/addr"
+)
+
+// An intent is an attachment whose task is being created. Its maker may die before it learns the address, so the
+// task has the token as its argument, and the agent that starts it adds the address to the intent's name:
+//
+//	intended/TOKEN, and then intended/TOKEN-ID
+//
+// That is one rename, and withdrawing is one removal. Whichever comes second sees to it that the task is deleted.
+
+func (m *Machine) intentPath(token string, id addr.ID) string {
+	if id != 0 {
+		token = fmt.Sprintf("%s-%x", token, uint64(id))
+	}
+	return m.path("intended", token)
+}
+
+func (m *Machine) intend(a Attachment) error {
+	body, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return writeFile(m.intentPath(a.Token, 0), body)
+}
+
+// Created tells the intent that a new task's argument names, if any, of the task's address. It reports whether the
+// intent has been withdrawn, so that nobody else will delete the task.
+func (m *Machine) Created(id addr.ID, argument string) (orphan bool, err error) {
+	if !strings.HasPrefix(argument, tokenPrefix) || len(argument) != len(Attachment{}.fresh().Token) || strings.Contains(argument, "/") {
+		return false, nil
+	}
+	if err := os.Rename(m.intentPath(argument, 0), m.intentPath(argument, id)); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	// The last process may have got this far, and its maker further.
+	if _, err := os.Stat(m.intentPath(argument, id)); !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if _, err := m.Find(id); !errors.Is(err, ErrNotAttached) {
+		return false, err
+	}
+	return true, nil
+}
+
+// withdraw removes an intent that has no address yet. It returns the address of one that has.
+func (m *Machine) withdraw(token string) (addr.ID, error) {
+	if err := removeFile(m.intentPath(token, 0)); err != nil {
+		return 0, err
+	}
+	entries, err := os.ReadDir(m.path("intended"))
+	for _, e := range entries {
+		if text, ok := strings.CutPrefix(e.Name(), token+"-"); ok {
+			id, err := strconv.ParseUint(text, 16, 64)
+			return addr.ID(id), err
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) { // the directory went with its cluster
+		return 0, nil
+	}
+	return 0, err
+}
+
+func (m *Machine) forgetIntent(a Attachment) error { return removeFile(m.intentPath(a.Token, a.ID)) }
+
+// Intents returns the attachments whose Allocate has not ended, without their addresses, and an error if any cannot
+// be read.
+func (m *Machine) Intents() (all []Attachment, err error) {
+	entries, err := os.ReadDir(m.path("intended"))
+	for _, e := range entries {
+		if filepath.Ext(e.Name()) == unfinished {
+			continue
+		}
+		body, failed := readFile(m.path("intended", e.Name()))
+		if errors.Is(failed, fs.ErrNotExist) { // it has ended, or has been given its address
+			return m.Intents()
+		}
+		var a Attachment
+		if failed == nil {
+			failed = json.Unmarshal(body, &a)
+		}
+		if err = errors.Join(err, failed); failed == nil {
+			all = append(all, a)
+		}
+	}
+	return all, err
+}
+
+// Abandoned reports whether an attachment's task was created by a `perch run` that has died, with all its processes.
+func (a Attachment) Abandoned() bool {
+	if !a.Allocated || a.Network != "" || a.Sight != sight() {
+		return false
+	}
+	if _, err := os.Stat(a.Namespace); !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	occupied, err := Occupied()
+	for _, a.Namespace = range occupied[a.ID] {
+		if a.exists() {
+			return false
+		}
+	}
+	return err == nil
+}

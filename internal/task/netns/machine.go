@@ -1,0 +1,305 @@
+// Package netns owns what one machine knows about its tasks' network namespaces: the TUN device in each,
+// the record that says whose it is, and the sockets by which the machine's agents are reached. It is
+// shared by the agents, `perch run` and the CNI plugin, and all of it needs root.
+//
+// A namespace is attached to the machine, not to an agent. Attaching gives it an address and nothing more:
+// its packets go nowhere until an agent that runs the task opens the device.
+//
+// An agent saves in the machine's directory before it acts: the highest version before it is used, a step of a move
+// before the other host or the store is told, and its tasks and last order before the store is told. If the directory is
+// removed, the agent writes it again within a second. If it is full, the agent saves to room that it has reserved. If a
+// namespace's path leads nowhere, the agent looks for a process in it, and failing that keeps the task and tries again.
+package netns
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+// Kind is the kind of task that is a network namespace.
+const Kind = wire.NamespaceKind
+
+// ErrNotAttached says that a task has no namespace on this machine.
+var ErrNotAttached = errors.New("the task has no namespace on this machine")
+
+// A Machine is the directory that one cluster's agents on one machine share:
+//
+//	attached/ID           an Attachment
+//	intended/TOKEN        one whose task is being created
+//	moved/TOKEN           a mark that an attachment ended because its task moved away
+//	lock                  whose byte number ID guards that attachment
+//	agents/IP:PORT/       one agent's socket and saved state
+//
+// It should outlive processes but not the boot, as namespaces do.
+type Machine struct{ dir string }
+
+// DefaultDir returns the usual directory for a cluster.
+func DefaultDir(clusterID string) string { return filepath.Join("/run/perch", clusterID) }
+
+// Open returns the machine in dir, which it creates if need be.
+func Open(dir string) (*Machine, error) {
+	if os.Geteuid() != 0 {
+		return nil, errors.New("tasks in network namespaces need root")
+	}
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	m := &Machine{dir}
+	return m, m.make()
+}
+
+// Remake makes the directory again, with an agent's, after it has gone.
+func (m *Machine) Remake(agent addr.Locator) error {
+	if err := m.make(); err != nil {
+		return err
+	}
+	return os.MkdirAll(m.AgentDir(agent), 0o700)
+}
+
+func (m *Machine) make() error {
+	dir := m.dir
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	// Whoever can write here can take any of the machine's tasks.
+	info, err := os.Stat(dir)
+	if err != nil {
+		return err
+	}
+	if info.Mode().Perm()&0o022 != 0 || info.Sys().(*syscall.Stat_t).Uid != 0 {
+		return fmt.Errorf("%s must belong to root, and nobody else may write to it", dir)
+	}
+	return errors.Join(os.MkdirAll(m.path("attached"), 0o700), os.MkdirAll(m.path("intended"), 0o700), os.MkdirAll(m.path("agents"), 0o700))
+}
+
+// Dir returns the machine's directory.
+func (m *Machine) Dir() string { return m.dir }
+
+func (m *Machine) path(parts ...string) string {
+	return filepath.Join(append([]string{m.dir}, parts...)...)
+}
+
+// An Attachment joins a task to a namespace.
+type Attachment struct {
+	ID addr.ID `json:"address,omitzero"` // zero in an intent
+	// Epoch is that of the copy which has used the namespace, or zero if none has yet.
+	Epoch uint32 `json:"epoch"`
+	// Agent is the one that last ran the task in it, or restored it there.
+	Agent     addr.Locator `json:"agent,omitzero"`
+	Namespace string       `json:"namespace"` // a path
+	Device    string       `json:"device"`
+	// Token is unique to this attachment, and is also the device's alias. A late teardown of an earlier
+	// attachment therefore cannot touch this one.
+	Token string `json:"token"`
+	// Network and Container are a container runtime's names for it.
+	Network   string `json:"network,omitempty"`
+	Container string `json:"container,omitempty"`
+	// Name is what Allocate names the task. It is not kept, since the store may rename it.
+	Name string `json:"-"`
+	// Allocated says that the task was created for this attachment, and is deleted with it.
+	Allocated bool `json:"allocated,omitempty"`
+	// Disposable says that a mover made the namespace and will let go of it, which removes the device for free.
+	Disposable bool `json:"disposable,omitempty"`
+	// Machine says that the namespace is the machine's own, whose processes and settings are not the task's.
+	Machine bool `json:"machine,omitempty"`
+	// Sight names the PID namespace of the process that attached it, from which its processes can be seen.
+	Sight string `json:"sight,omitempty"`
+	// Ended says why the task's processes have died, if they have.
+	Ended string `json:"ended,omitempty"`
+}
+
+func (m *Machine) recordPath(id addr.ID) string {
+	return m.path("attached", strconv.FormatUint(uint64(id), 16))
+}
+
+// Find returns a task's attachment, or ErrNotAttached.
+func (m *Machine) Find(id addr.ID) (a Attachment, err error) {
+	body, err := readFile(m.recordPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return a, ErrNotAttached
+	} else if err != nil {
+		return a, err
+	}
+	return a, json.Unmarshal(body, &a)
+}
+
+// Attachments returns all that can be read, and an error if any cannot.
+func (m *Machine) Attachments() ([]Attachment, error) {
+	entries, failed := os.ReadDir(m.path("attached"))
+	var all []Attachment
+	for _, e := range entries {
+		id, err := strconv.ParseUint(e.Name(), 16, 64)
+		if err != nil {
+			continue // a record that is being written
+		}
+		if a, err := m.Find(addr.ID(id)); err == nil {
+			all = append(all, a)
+		} else if !errors.Is(err, ErrNotAttached) {
+			failed = errors.Join(failed, err)
+		}
+	}
+	return all, failed
+}
+
+func (m *Machine) record(a Attachment) error {
+	body, err := json.Marshal(a)
+	if err != nil {
+		return err
+	}
+	return writeFile(m.recordPath(a.ID), body)
+}
+
+// locked runs f while no other process changes a task's record.
+func (m *Machine) locked(id addr.ID, f func() error) error {
+	lock, err := os.OpenFile(m.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	place := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(id % (1 << 62)), Len: 1}
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLKW, &place)
+	}
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", lock.Name(), err)
+	}
+	// A child that is being started shares the descriptor until its exec.
+	defer func() {
+		place.Type = unix.F_UNLCK
+		_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &place)
+	}()
+	return f()
+}
+
+// plug gives a namespace its device and records it, in the place of an attachment whose device has gone. The caller
+// must close the result.
+func (m *Machine) plug(a Attachment) (device *os.File, err error) {
+	err = m.locked(a.ID, func() error {
+		if old, err := m.Find(a.ID); err == nil && old.exists() {
+			return fmt.Errorf("%v is already attached to %s on this machine", a.ID, old.Namespace)
+		} else if err != nil && !errors.Is(err, ErrNotAttached) {
+			return err
+		}
+		if device, err = a.createDevice(); err != nil {
+			return fmt.Errorf("create device %s in %s: %w", a.Device, a.Namespace, err)
+		}
+		if err := m.record(a); err != nil {
+			return errors.Join(err, device.Close(), a.removeDevice())
+		}
+		return nil
+	})
+	return device, err
+}
+
+// Update edits an attachment's record, or returns ErrNotAttached if it has been removed or replaced.
+func (m *Machine) Update(a Attachment, edit func(*Attachment)) error {
+	return m.locked(a.ID, func() error {
+		now, err := m.Find(a.ID)
+		if err != nil {
+			return err
+		} else if now.Token != a.Token {
+			return ErrNotAttached
+		}
+		edit(&now)
+		return m.record(now)
+	})
+}
+
+// Rewrite records an attachment whose device is there, and whose record is missing or corrupt.
+func (m *Machine) Rewrite(a Attachment) error {
+	return m.locked(a.ID, func() error {
+		if _, err := m.Find(a.ID); !errors.Is(err, ErrNotAttached) && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		return m.record(a)
+	})
+}
+
+// Unbind makes an attachment as it was before any copy used it.
+func (m *Machine) Unbind(a Attachment) error {
+	if err := m.Update(a, func(a *Attachment) { a.Epoch, a.Agent = 0, 0 }); !errors.Is(err, ErrNotAttached) {
+		return err
+	}
+	return nil
+}
+
+// MarkMoved notes that an attachment is about to be removed because its task has moved, for the `perch run` that made it.
+func (m *Machine) MarkMoved(a Attachment) error {
+	if a.Network != "" {
+		return nil
+	}
+	if err := os.MkdirAll(m.path("moved"), 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(m.path("moved", a.Token), nil, 0o600)
+}
+
+// A Fate is what has become of an attachment.
+type Fate uint8
+
+// The fates.
+const (
+	Attached Fate = iota + 1
+	Moved         // its task has gone on at another machine
+	Removed       // for any other reason
+)
+
+// Fate is settled before the device is removed and the processes are discarded, and holds until Detach.
+func (m *Machine) Fate(a Attachment) (Fate, error) {
+	now, err := m.Find(a.ID) // first, since the mark is made before the record goes
+	if _, mark := os.Stat(m.path("moved", a.Token)); mark == nil {
+		return Moved, nil
+	} else if !errors.Is(mark, fs.ErrNotExist) {
+		return 0, mark
+	}
+	switch {
+	case err == nil && now.Token == a.Token:
+		return Attached, nil
+	case err == nil || errors.Is(err, ErrNotAttached):
+		return Removed, nil
+	}
+	return 0, err
+}
+
+// Forget removes an attachment's record, if it is still there.
+func (m *Machine) Forget(a Attachment) error {
+	err := m.locked(a.ID, func() error {
+		now, err := m.Find(a.ID)
+		if err == nil && now.Token == a.Token || errors.Is(err, ErrCorrupt) && a.exists() {
+			return os.Remove(m.recordPath(a.ID))
+		}
+		return err
+	})
+	if errors.Is(err, ErrNotAttached) || errors.Is(err, fs.ErrNotExist) { // the directory may have gone with its cluster
+		return nil
+	}
+	return err
+}
+
+// Unplug removes an attachment's record and device, if they are still there.
+func (m *Machine) Unplug(a Attachment) error { return errors.Join(m.Forget(a), a.removeDevice()) }
+
+// CheckRoom fails if no namespace could be attached, for want of TUN devices or of room for its record.
+func (m *Machine) CheckRoom() error {
+	probe := m.intentPath(Attachment{}.fresh().Token, 0) + unfinished
+	if err := errors.Join(os.WriteFile(probe, []byte{0}, 0o600), removeFile(probe)); err != nil {
+		return err
+	}
+	tun, err := os.OpenFile(tunPath, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return tun.Close()
+}

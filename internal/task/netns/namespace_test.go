@@ -1,0 +1,40 @@
+package netns
+
+import (
+	"os"
+	"testing"
+)
+
+func TestANewNamespaceHasItsOwnTableAndTheUsualLimit(t *testing.T) {
+	namespace, err := Create()
+	if err != nil {
+		t.Skip("it needs root: ", err)
+	}
+	defer namespace.Close()
+	for name, want := range map[string]string{"ehash_entries": tableEntries, "max_tw_buckets": timeWaits} {
+		var got []byte
+		err := Inside(namespace, func() (err error) {
+			got, err = os.ReadFile("/proc/sys/net/ipv4/tcp_" + name)
+			return err
+		})
+		if os.IsNotExist(err) {
+			t.Skip("this kernel has one table for all namespaces")
+		} else if err != nil || string(got) != want+"\n" {
+			t.Errorf("%s is %q, want %s: %v", name, got, want, err)
+		}
+	}
+}
+
+func TestTwoDevicesOfANamespaceMayHaveOneAddress(t *testing.T) {
+	namespace, err := Create()
+	if err != nil {
+		t.Skip("it needs root: ", err)
+	}
+	defer namespace.Close()
+	for _, device := range []string{"old", "new"} {
+		made, err := Attachment{ID: 1, Namespace: PathOf(namespace), Device: device, Token: device}.createDevice()
+		if _ = made.Close(); err != nil {
+			t.Errorf("%s: %v", device, err)
+		}
+	}
+}

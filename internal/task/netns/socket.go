@@ -1,0 +1,226 @@
+package netns
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+)
+
+const (
+	// callPatience bounds one exchange, so that a paused process holds nobody up for long.
+	callPatience = 5 * time.Second
+	maxMessage   = 16 << 10
+	maxCalls     = 64
+)
+
+// An Op is what a caller wants of an agent.
+type Op string
+
+const (
+	// OpHello asks for the host's name, and whether it has a task.
+	OpHello Op = "hello"
+	// OpConnect says that a task's attachment has changed.
+	OpConnect Op = "connect"
+	// OpDetach says that an attachment is about to be removed.
+	OpDetach Op = "detach"
+	// OpLend asks for the device of a task that is frozen for a move to the caller.
+	OpLend Op = "lend"
+)
+
+// A Request is one call to an agent.
+type Request struct {
+	Op   Op           `json:"op"`
+	ID   addr.ID      `json:"address,omitzero"`
+	From addr.Locator `json:"from,omitzero"` // the borrower
+	Offer
+}
+
+// An Offer names an attachment, and may come with its new device. To close that and open it again would wait twice
+// for RCU, while holding a lock that the whole machine's networking shares.
+type Offer struct {
+	Token  string   `json:"token,omitempty"`
+	Device *os.File `json:"-"`
+}
+
+// A Reply answers a Request.
+type Reply struct {
+	Host string `json:"host"`
+	// HasTask says that the task runs on the host, or is coming.
+	HasTask bool `json:"hasTask,omitempty"`
+	// Attachment is the one whose device the agent has open for the task, if any.
+	Attachment *Attachment `json:"attachment,omitempty"`
+	Error      string      `json:"error,omitempty"`
+	// Device answers OpLend. Whoever is given the Reply must close it.
+	Device *os.File `json:"-"`
+}
+
+// AgentDir returns the directory of one of the machine's agents.
+func (m *Machine) AgentDir(agent addr.Locator) string { return m.path("agents", agent.String()) }
+
+// Has reports whether an agent belongs to this machine, even if it is not running now.
+func (m *Machine) Has(agent addr.Locator) (bool, error) {
+	_, err := os.Stat(m.AgentDir(agent))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Agents returns the machine's agents, whether they run or not.
+func (m *Machine) Agents() (agents []addr.Locator, err error) {
+	entries, err := os.ReadDir(m.path("agents"))
+	for _, e := range entries {
+		if agent, err := addr.ParseLocator(e.Name()); err == nil {
+			agents = append(agents, agent)
+		}
+	}
+	return agents, err
+}
+
+// atSocket gives f the address of an agent's socket, by a path that is short enough whatever the directory.
+func (m *Machine) atSocket(agent addr.Locator, f func(*net.UnixAddr) error) error {
+	dir, err := os.Open(m.AgentDir(agent))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = dir.Close() }()
+	return f(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/socket", dir.Fd())})
+}
+
+// Call asks one of the machine's agents.
+func (m *Machine) Call(agent addr.Locator, request Request) (reply Reply, err error) {
+	err = m.atSocket(agent, func(at *net.UnixAddr) error {
+		conn, err := net.DialUnix(at.Net, nil, at)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = conn.Close() }()
+		if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), Send(conn, request, request.Device)); err != nil {
+			return err
+		}
+		if reply.Device, err = Receive(conn, &reply); err == nil && reply.Error != "" {
+			return errors.New(reply.Error)
+		}
+		return err
+	})
+	if err != nil {
+		err = fmt.Errorf("agent %v: %w", agent, err)
+	}
+	return reply, err
+}
+
+// A Server answers the calls to one agent.
+type Server struct {
+	listener *net.UnixListener
+	running  sync.WaitGroup
+	path     string
+	file     os.FileInfo
+}
+
+// Serve answers calls with handle, until Close. The caller must have bound the agent's locator, which
+// shows that a socket found in the way is a dead agent's.
+func (m *Machine) Serve(agent addr.Locator, handle func(Request) Reply) (*Server, error) {
+	if err := os.MkdirAll(m.AgentDir(agent), 0o700); err != nil {
+		return nil, err
+	}
+	s := &Server{path: filepath.Join(m.AgentDir(agent), "socket")}
+	err := m.atSocket(agent, func(at *net.UnixAddr) (err error) {
+		if err := os.Remove(at.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		s.listener, err = net.ListenUnix(at.Net, at)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("listen in %s: %w", m.AgentDir(agent), err)
+	}
+	s.file, _ = os.Stat(s.path)        // or else it is not Reachable
+	s.listener.SetUnlinkOnClose(false) // its path has ceased to mean anything
+	s.running.Go(func() {
+		slots := make(chan struct{}, maxCalls)
+		for {
+			conn, err := s.listener.AcceptUnix()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			} else if err != nil {
+				time.Sleep(10 * time.Millisecond) // out of descriptors
+				continue
+			}
+			slots <- struct{}{}
+			s.running.Go(func() {
+				answer(conn, handle)
+				<-slots
+			})
+		}
+	})
+	return s, nil
+}
+
+// answer leaves failures to the caller, who sees the connection close.
+func answer(conn *net.UnixConn, handle func(Request) Reply) {
+	defer func() { _ = conn.Close() }()
+	_ = conn.SetDeadline(time.Now().Add(callPatience))
+	var request Request
+	offered, err := Receive(conn, &request)
+	if request.Device = offered; err == nil {
+		reply := handle(request)
+		_ = offered.Close()
+		_ = Send(conn, reply, reply.Device)
+		_ = reply.Device.Close()
+	}
+}
+
+// Reachable reports whether the server's socket is still where callers look.
+func (s *Server) Reachable() bool {
+	now, err := os.Stat(s.path)
+	return err == nil && os.SameFile(now, s.file)
+}
+
+// Close stops the server, and waits for the calls in progress.
+func (s *Server) Close() error {
+	defer s.running.Wait()
+	return s.listener.Close()
+}
+
+// Send writes one message to a SOCK_SEQPACKET socket, with a file unless that is nil.
+func Send(conn *net.UnixConn, v any, file *os.File) error {
+	body, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	var rights []byte
+	if file != nil {
+		rights = unix.UnixRights(int(file.Fd()))
+	}
+	_, _, err = conn.WriteMsgUnix(body, rights, nil)
+	return err
+}
+
+// Receive reads what Send wrote. The caller must close the file.
+func Receive(conn *net.UnixConn, v any) (file *os.File, err error) {
+	body, control := make([]byte, maxMessage), make([]byte, unix.CmsgLen(4))
+	n, controlLen, _, _, err := conn.ReadMsgUnix(body, control)
+	if err != nil {
+		return nil, err
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:controlLen]); len(messages) > 0 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) > 0 {
+			file = os.NewFile(uintptr(fds[0]), "passed")
+		}
+	}
+	if err := json.Unmarshal(body[:n], v); err != nil {
+		_ = file.Close()
+		return nil, err
+	}
+	return file, nil
+}

@@ -1,0 +1,172 @@
+package netns
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/base/wait"
+)
+
+// connectPatience is how long a new task's agent may take to hear of it.
+const connectPatience = 5 * time.Second
+
+// CallStore lends f a connection over which it may act as a host at an agent's IP address. Reading needs no agent.
+func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client) error) error {
+	store, err := client.New(client.Config{Cluster: keys, Role: cluster.Host, From: agent})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return f(store)
+}
+
+// Claim is Attach for an address that a user gave. It refuses one that no task has, since the namespace would later
+// answer for whichever task got it. It asks the store only if no agent here has the task.
+func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment) (Attachment, error) {
+	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
+	if err == nil && !slices.ContainsFunc(hosts, func(h Host) bool { return h.HasTask }) {
+		err = CallStore(keys, 0, func(store *client.Client) error {
+			task, err := store.GetTask(ctx, a.ID)
+			if err == nil && task.State == client.TaskDeleted {
+				return errors.New("its task has been deleted")
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
+	}
+	return m.Attach(a)
+}
+
+// Allocate creates a task, attaches a namespace to it, and waits until its packets flow. An empty host
+// means the first on this machine that takes the task.
+func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host string, a Attachment) (Attachment, error) {
+	hosts, err := m.Hosts(host)
+	if err != nil {
+		return a, err
+	}
+	a = a.fresh()
+	a.Allocated = true
+	if err := m.intend(a); err != nil {
+		return a, err
+	}
+	for _, h := range hosts {
+		err = CallStore(keys, h.Agent, func(store *client.Client) error {
+			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name}}})
+			a.ID = created.First
+			return err
+		})
+		if client.OutcomeOf(err) != client.Refused || client.ReasonOf(err) == client.NoMajority {
+			break
+		}
+	}
+	var device *os.File
+	if err == nil {
+		device, err = m.plug(a)
+	}
+	if err == nil {
+		err = m.awaitConnection(ctx, a, device)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), connectPatience)
+		defer cancel()
+		return a, errors.Join(err, m.Detach(ctx, keys, a))
+	}
+	return a, m.forgetIntent(a)
+}
+
+func (m *Machine) awaitConnection(ctx context.Context, a Attachment, device *os.File) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, connectPatience, fmt.Errorf("the agent has not started task %v", a.ID))
+	defer cancel()
+	for ; ; device = nil {
+		if connected, err := m.connect(a, device); connected || err != nil {
+			return err
+		}
+		if !wait.For(ctx, 10*time.Millisecond) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Detach removes an attachment, or an intent. It deletes the task too if that was created for it, unless the task
+// has left the machine or is moving. If that fails, the attachment stays, so that Detach can be repeated.
+func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
+	intended, err := m.withdraw(a.Token)
+	if a.ID = cmp.Or(a.ID, intended); err != nil || a.ID == 0 {
+		return err
+	}
+	now, err := m.Find(a.ID)
+	recorded := err == nil && now.Token == a.Token
+	switch {
+	case err != nil && !errors.Is(err, ErrNotAttached):
+		return err
+	case recorded:
+		a = now
+	}
+	if a.Allocated && (recorded || intended != 0) {
+		if err := m.Release(ctx, keys, a); err != nil {
+			return fmt.Errorf("release %v: %w", a.ID, err)
+		}
+	}
+	if err := cmp.Or(m.Remove(a), m.forgetIntent(a)); err != nil {
+		return err
+	}
+	return removeFile(m.path("moved", a.Token))
+}
+
+// overtaken are the reasons for which a deletion is refused when another caller has come first.
+var overtaken = []client.Reason{client.VersionMismatch, client.Moving, client.NotFound, client.Denied}
+
+// Release deletes an attachment's task, unless it has become a scheduler's by leaving or moving, or by being lost
+// with no container to own it.
+func (m *Machine) Release(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
+	var tried addr.Mapping
+	for from, settled := a.Agent, false; !settled; {
+		err := CallStore(keys, from, func(store *client.Client) error {
+			task, err := store.GetTask(ctx, a.ID)
+			if settled = true; client.ReasonOf(err) == client.NotFound { // the store was restored from before it
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if task.State == client.TaskLost && a.Owner() != 0 {
+				return releaseOwned(ctx, store, func(o Owner, _ bool) bool { return o == a.Owner() })
+			}
+			here, err := m.Has(task.Locator)
+			if !here || task.State != client.TaskRunning || task.Epoch != max(a.Epoch, 1) {
+				return err
+			}
+			if task.Locator.AddrPort().Addr() != from.AddrPort().Addr() {
+				from, settled = task.Locator, false
+				return nil
+			}
+			_, err = store.DeleteTasks(ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: a.ID, Version: task.Version}}})
+			if slices.Contains(overtaken, client.ReasonOf(err)) && task.Mapping != tried {
+				tried = task.Mapping
+				settled, err = false, nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

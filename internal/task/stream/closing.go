@@ -1,0 +1,73 @@
+package stream
+
+// "No such stream" never stands for an acknowledgement, since a peer whose reset was lost says the same. So the end
+// that finishes first stays, and repeats done until the other is gone. By then it has nothing left to learn, and no
+// way of ending is an error to it.
+
+// delivered reports whether this end has closed, and the peer has acknowledged all of it.
+func (s *Stream) delivered() bool {
+	return s.is(finQueued) && (s.flight == nil || s.flight.out.len() == 0)
+}
+
+// finished reports whether both ends have closed, and this one has read everything and had everything acknowledged.
+func (s *Stream) finished() bool { return s.is(finDelivered) && s.delivered() }
+
+// noteDelivered tells the task if the stream has become delivered.
+func (s *Stream) noteDelivered(before bool) {
+	if !before && s.delivered() && s.usable() {
+		s.ep.link.Delivered(s)
+	}
+}
+
+// onDone takes the peer's last acknowledgement.
+func (s *Stream) onDone() {
+	f := s.flight
+	if !s.is(finQueued) || !s.is(finReceived) || f.sent != f.out.len() {
+		s.abort(ErrProtocol)
+		return
+	}
+	delivered := s.delivered()
+	s.onAck(&packet{ack: s.acked + uint64(f.sent), repairs: s.peerRepairs})
+	s.ep.signal(s.key, s.peerEpoch, kindGone)
+	s.noteDelivered(delivered)
+	if s.usable() && s.finished() {
+		s.end(nil)
+	}
+}
+
+// onPeerEnded handles word that the peer no longer has the stream.
+func (s *Stream) onPeerEnded(err error) {
+	if s.delivered() && s.is(finReceived) && !s.is(finDelivered) {
+		return // all has arrived, and the task may still read it
+	}
+	s.end(err)
+}
+
+// farewell tells the peer that this end is giving the stream up.
+func (s *Stream) farewell() {
+	switch {
+	case s.finished():
+		s.ep.signal(s.key, s.peerEpoch, kindDone)
+	case s.bound():
+		s.ep.signal(s.key, s.peerEpoch, kindReset)
+	}
+}
+
+// abort is Reset on the stream's own initiative.
+func (s *Stream) abort(err error) {
+	s.farewell()
+	s.end(err)
+}
+
+// end takes the stream out of its task, and tells the task if there is an error. The buffers go back
+// at the next flush, since a message that the task is reading may lie in one.
+func (s *Stream) end(err error) {
+	failed := err != nil && !s.finished()
+	s.state |= dead
+	s.touch()
+	s.ep.remove(s)
+	if failed && s.ep.running {
+		s.ep.host.Stats.Failed++
+		s.ep.link.Closed(s, err)
+	}
+}

@@ -1,0 +1,70 @@
+package stream
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// An idle stream has no timer, so it would outlive a peer that is deleted, lost or restarted. Instead each new stream
+// pays for a look at the next few old ones, and probes those that have been quiet. Dead streams then go as fast as
+// new ones come, and a task that does nothing sends nothing.
+const (
+	lookAhead = 2
+	// quietFor is TCP's least keepalive, more or less. A task that is half full cannot wait that long.
+	quietFor        = 10 * time.Minute
+	crowdedQuietFor = minTimeout
+)
+
+// probeQuiet looks at the next streams in turn.
+func (e *Endpoint) probeQuiet() {
+	quiet := quietFor
+	if e.streams.len >= MaxStreams/2 {
+		quiet = crowdedQuietFor
+	}
+	if e.clock < quiet {
+		return
+	}
+	c := e.streams.from(e.unprobed)
+	for range lookAhead {
+		if !c.more() {
+			e.unprobed = key{}
+			return
+		}
+		s := c.pop().value
+		e.unprobed = s.key.next()
+		if s.flight == nil && e.clock-s.quietSince >= quiet {
+			s.quietSince = e.clock
+			s.touch()
+			s.sendAck(flagProbe)
+		}
+	}
+}
+
+// A refusal is a packet that the host gave back.
+type refusal struct {
+	key   key
+	epoch uint32
+}
+
+// Refused takes back a packet whose peer is deleted or lost. The streams end at the next Tick, so it sends nothing.
+func (e *Endpoint) Refused(peer addr.ID, payload []byte) {
+	var p packet
+	if e.running && p.parse(payload) {
+		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch})
+	}
+}
+
+// endRefused ends every stream to a copy that is gone. A refused hello names no copy, and ends only its own.
+func (e *Endpoint) endRefused() {
+	for _, r := range e.refusals {
+		for next := e.streams.ceiling(peerKey(r.key.peer)); next != nil && e.running; {
+			s := next.value
+			if s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key {
+				s.onPeerEnded(ErrGone)
+			}
+			next = e.streams.ceiling(s.key.next())
+		}
+	}
+	e.refusals = nil
+}

@@ -1,0 +1,166 @@
+package stream
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+// A dialer first sends a hello, which leaves no trace at the peer. The challenge that answers it binds the stream to
+// one epoch, and only then does data leave. Sent sooner, it could reach a task and also the task's restarted copy.
+//
+// The acceptor tells a new opening from a replay by a floor for each dialer. Whenever it forgets floors it changes
+// its cookie, and challenges older openings again, which only a dialer that is still opening that stream takes up.
+const (
+	// forgetAt peers without a stream are forgotten together.
+	forgetAt = 4096
+	// sweepEvery new peers, the task looks for that many.
+	sweepEvery = 1024
+	maxPeers   = 2 * MaxStreams
+
+	// A dialer that never heard of its stream's acceptance would take up a challenge, and open the stream
+	// twice. So it is remembered for holdUnsure, and takes up none after half of that.
+	holdUnsure = time.Hour
+)
+
+// peer is what a task knows of another.
+type peer struct {
+	floor     uint64 // none of its streams below this is new; those above are in Endpoint.seen
+	holdUntil time.Duration
+	epoch     uint32 // the highest heard, or zero
+	streams   uint32
+}
+
+func peerKey(id addr.ID) key { return key{peer: id} }
+
+// oldestOpening returns the lowest number among the streams to a peer that are still opening.
+func (e *Endpoint) oldestOpening(id addr.ID) uint64 {
+	return e.opening.ceiling(peerKey(id)).key.number()
+}
+
+// addPeer returns the record of a peer, which it makes if need be, or nil if there is no room.
+func (e *Endpoint) addPeer(id addr.ID) *peer {
+	if r := e.peers.find(peerKey(id)); r != nil {
+		return r
+	}
+	if e.unswept++; e.unswept >= sweepEvery {
+		e.unswept = 0
+		e.sweep()
+	}
+	if e.peers.len >= maxPeers {
+		return nil
+	}
+	return e.peers.insert(peerKey(id), peer{holdUntil: e.clock})
+}
+
+func (e *Endpoint) sweep() {
+	idle := func(r entry[peer]) bool { return r.value.streams == 0 && r.value.holdUntil <= e.clock }
+	n := 0
+	for c := e.peers.from(key{}); c.more(); {
+		if idle(*c.pop()) {
+			n++
+		}
+	}
+	if n < forgetAt && (n == 0 || e.peers.len < maxPeers) {
+		return
+	}
+	e.cookie++
+	e.peers.filter(idle)
+	e.seen.filter(func(s entry[struct{}]) bool { return e.peers.find(peerKey(s.key.peer)) == nil })
+}
+
+// admitEpoch reports whether a packet from this epoch of a peer is current. A higher epoch than was
+// known ends the streams of the one before.
+func (e *Endpoint) admitEpoch(id addr.ID, epoch uint32) bool {
+	r := e.peers.find(peerKey(id))
+	if r == nil || epoch == r.epoch {
+		return true
+	}
+	if epoch < r.epoch {
+		return false
+	}
+	r.epoch, r.floor = epoch, 0
+	for old := e.seen.ceiling(peerKey(id)); old != nil; old = e.seen.ceiling(peerKey(id)) {
+		e.seen.remove(old.key)
+	}
+	for old := e.streams.ceiling(peerKey(id)); old != nil; {
+		s := old.value
+		if s.bound() {
+			s.end(ErrRestarted)
+		}
+		old = e.streams.ceiling(s.key.next())
+	}
+	return e.running
+}
+
+// accept makes the stream that p opens, or answers p and returns nil.
+func (e *Endpoint) accept(k key, epoch uint32, p *packet) *Stream {
+	if r := e.peers.find(peerKey(k.peer)); r != nil && (p.number < r.floor || e.seen.find(k) != nil) {
+		e.host.Stats.Stale++
+		e.signal(k, epoch, kindGone)
+		return nil
+	}
+	if p.cookie != e.cookie {
+		e.host.Stats.Challenged++
+		e.challenge(k, epoch)
+		return nil
+	}
+	e.probeQuiet()
+	var r *peer
+	if e.streams.len < MaxStreams && (e.seen.len < maxPeers || p.oldest == p.number) {
+		r = e.addPeer(k.peer)
+	}
+	if r == nil {
+		e.host.Stats.Refused++
+		e.signal(k, epoch, kindReset)
+		return nil
+	}
+	r.epoch = epoch
+	e.remember(r, k, p.oldest)
+	s := e.add(r, k)
+	s.peerEpoch = epoch
+	e.host.Stats.Accepted++
+	return s
+}
+
+// remember records that stream k has been opened, and that none below oldest ever will be.
+func (e *Endpoint) remember(r *peer, k key, oldest uint64) {
+	if r.floor = max(r.floor, oldest); r.floor == k.number() {
+		r.floor++
+	} else {
+		e.seen.insert(k, struct{}{})
+	}
+	for {
+		low := e.seen.ceiling(peerKey(k.peer))
+		if low == nil || low.key.number() > r.floor {
+			return
+		}
+		r.floor = max(r.floor, low.key.number()+1)
+		e.seen.remove(low.key)
+	}
+}
+
+func (e *Endpoint) challenge(k key, epoch uint32) {
+	e.send(k, epoch, &packet{kind: kindChallenge, cookie: e.cookie})
+}
+
+// onChallenge lets the opening go, or sends it again. Nothing was lost, so this is no retransmission.
+func (s *Stream) onChallenge(epoch, cookie uint32) {
+	f := s.touch()
+	switch {
+	case !s.bound():
+		s.peerEpoch, s.quietSince = epoch, s.ep.clock
+	case !s.opening() || cookie <= f.cookie:
+		return
+	case s.ep.clock-s.quietSince > holdUnsure/2:
+		s.abort(ErrTimeout)
+		return
+	}
+	f.cookie, f.recovery, s.cwnd, s.threshold = cookie, recovery{}, initialWindow, window
+	f.inPipe, f.lost, f.retries, f.silence, f.retryAt = f.sent, 0, 0, 0, never
+	// The segments stay sent, so that nothing is added to them: their first copies may yet arrive.
+	for i := range f.sent {
+		f.out.at(i).marks &= final
+		s.sendSegment(i)
+	}
+}

@@ -1,0 +1,152 @@
+// Package supervisor gives a task's processes a parent of their own: a copy of this binary, which outlives the agent.
+// It passes signals on, ends the processes if `perch run` is killed, and reports a death that nobody else would see.
+// For a task that can move it also runs CRIU, so a step of a move is finished whatever happens to the agent.
+package supervisor
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/mover"
+)
+
+// Command is the hidden subcommand that runs Main. Its one argument is a spec.
+const Command = "supervise"
+
+// The descriptors that a supervisor inherits.
+const (
+	listenerFD = 3 // takes the steps of moves
+	lifelineFD = 4 // carries signals from `perch run`, one byte each, and ends with it
+)
+
+// A kind says what is supervised.
+type kind string
+
+const (
+	fixedKind     kind = "fixed"     // a program that no checkpoint of ours can move
+	programKind   kind = "program"   // one in namespaces of its own
+	containerKind kind = "container" // one of runc's
+)
+
+type spec struct {
+	Kind kind       `json:"kind"`
+	Task mover.Task `json:"task"`
+	// Disk is a directory for the files that a container brings.
+	Disk string `json:"disk,omitempty"`
+	// Args are the program to start. Without them or a container, the supervisor waits for a restore.
+	Args []string `json:"-"`
+}
+
+// socketDir is in a machine's directory. It exists once an agent has the CRIU mover.
+func socketDir(dir string) string { return filepath.Join(dir, "criu") }
+
+func socketPath(dir string, id addr.ID) string {
+	return filepath.Join(socketDir(dir), strconv.FormatUint(uint64(id), 16))
+}
+
+// containerNote is the file that has the id of a container that was restored here.
+func containerNote(t mover.Task) string { return socketPath(t.Dir, t.ID) + ".container" }
+
+// command returns the command that starts a supervisor. Its ExtraFiles are the caller's to close.
+func (s spec) command() (*exec.Cmd, error) {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command("/proc/self/exe", append([]string{Command, string(text)}, s.Args...)...)
+	cmd.Args[0], cmd.SysProcAttr, cmd.ExtraFiles = "perch", new(syscall.SysProcAttr), make([]*os.File, 2)
+	cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
+	if s.Kind == fixedKind {
+		return cmd, nil
+	}
+	if s.Kind == programKind {
+		cmd.SysProcAttr.Cloneflags |= syscall.CLONE_NEWPID | syscall.CLONE_NEWIPC
+	}
+	// The socket is made here, so it takes calls before the supervisor has begun.
+	listener, err := mover.Listen(socketPath(s.Task.Dir, s.Task.ID))
+	if err != nil {
+		return nil, fmt.Errorf("listen for task %v's moves: %w", s.Task.ID, err)
+	}
+	listener.SetUnlinkOnClose(false)
+	defer func() { _ = listener.Close() }()
+	cmd.ExtraFiles[listenerFD-3], err = listener.File()
+	return cmd, err
+}
+
+func start(cmd *exec.Cmd) error {
+	err := cmd.Start()
+	for _, f := range cmd.ExtraFiles {
+		_ = f.Close()
+	}
+	return err
+}
+
+// A Process is a supervisor that lasts no longer than this process.
+type Process struct {
+	lifeline *os.File
+	ended    chan struct{}
+	code     int // set, with err, before ended is closed
+	err      error
+}
+
+// Start runs a program as a task, in the calling thread's network namespace. The program can move if one of the
+// machine's agents has the CRIU mover.
+func Start(t mover.Task, args []string, stdin io.Reader, stdout, stderr io.Writer) (*Process, error) {
+	s := spec{Kind: programKind, Task: t, Args: args}
+	if _, err := os.Stat(socketDir(t.Dir)); errors.Is(err, fs.ErrNotExist) {
+		s.Kind = fixedKind
+	} else if err != nil {
+		return nil, err
+	}
+	cmd, err := s.command()
+	if err != nil {
+		return nil, err
+	}
+	p := &Process{ended: make(chan struct{})}
+	if cmd.ExtraFiles[lifelineFD-3], p.lifeline, err = os.Pipe(); err != nil {
+		return nil, err
+	}
+	cmd.Env = append(os.Environ(), "PERCH_ADDRESS="+t.ID.String())
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
+	if err := start(cmd); err != nil {
+		return nil, errors.Join(err, p.lifeline.Close())
+	}
+	go func() {
+		defer close(p.ended)
+		if err := cmd.Wait(); cmd.ProcessState == nil {
+			p.err = err
+		} else {
+			p.code = exitCode(cmd.ProcessState.Sys().(syscall.WaitStatus))
+		}
+		_ = p.lifeline.Close()
+	}()
+	return p, nil
+}
+
+// Signal passes a signal to the program, unless that has ended.
+func (p *Process) Signal(sig syscall.Signal) { _, _ = p.lifeline.Write([]byte{byte(sig)}) }
+
+// Ended is closed once the program has ended.
+func (p *Process) Ended() <-chan struct{} { return p.ended }
+
+// Result waits for the program's exit code, which for a signal is 128 and its number.
+func (p *Process) Result() (code int, err error) {
+	<-p.ended
+	return p.code, p.err
+}
+
+func exitCode(status syscall.WaitStatus) int {
+	if status.Signaled() {
+		return 128 + int(status.Signal())
+	}
+	return status.ExitStatus()
+}

@@ -1,0 +1,214 @@
+package supervisor
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
+)
+
+// A Mover is the CRIU mover as an agent sees it. It passes each step to the task's supervisor, and starts one where a
+// task is to arrive. It keeps nothing that its next process needs.
+type Mover struct {
+	logDir string
+	logger *slog.Logger
+
+	mu      sync.Mutex
+	watches map[addr.ID]net.Conn // each ends when a restored task's supervisor does
+}
+
+// NewMover returns the mover of the machine whose directory is dir. Restored tasks write their output in logDir.
+func NewMover(dir, logDir string, logger *slog.Logger) (*Mover, error) {
+	machine, err := netns.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(os.MkdirAll(socketDir(dir), 0o700), os.MkdirAll(logDir, 0o750)); err != nil {
+		return nil, err
+	}
+	m := &Mover{logDir: logDir, logger: logger, watches: map[addr.ID]net.Conn{}}
+	all, err := machine.Attachments()
+	if err != nil {
+		logger.Error("cannot watch every restored task", "err", err)
+	}
+	for _, a := range all {
+		if _, err := os.Lstat(socketPath(dir, a.ID)); err == nil && a.Disposable {
+			m.watch(mover.Task{ID: a.ID, Dir: machine.Dir(), Namespace: a.Namespace})
+		}
+	}
+	return m, nil
+}
+
+// watch reports a task as lost if its supervisor is killed, which ends its processes or leaves them unwatched.
+func (m *Mover) watch(t mover.Task) {
+	report := func() {
+		if err := mover.Ended(t, "its supervisor has gone"); err != nil {
+			m.logger.Error("cannot report that a task has ended", "task", t.ID, "err", err)
+		}
+	}
+	conn, err := net.Dial("unixpacket", socketPath(t.Dir, t.ID))
+	if absent(err) {
+		report()
+		return
+	} else if err != nil {
+		m.logger.Error("cannot watch a restored task", "task", t.ID, "err", err)
+		return
+	}
+	m.unwatch(t.ID, conn)
+	go func() {
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+			report()
+		}
+	}()
+}
+
+// unwatch ends a task's watch, and keeps next in its place if that is not nil.
+func (m *Mover) unwatch(id addr.ID, next net.Conn) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if conn := m.watches[id]; conn != nil {
+		_ = conn.Close()
+	}
+	delete(m.watches, id)
+	if next != nil {
+		m.watches[id] = next
+	}
+}
+
+// absent reports whether a call failed because the task has no supervisor.
+func absent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) }
+
+func supervisorOf(t mover.Task) mover.Mover { return mover.Socket(socketPath(t.Dir, t.ID)) }
+
+// call runs a step at the task's supervisor. A container that runc started here gets one for the length of a move.
+func (m *Mover) call(t mover.Task, step func(mover.Mover) error) error {
+	err := step(supervisorOf(t))
+	if !absent(err) || t.Container == "" {
+		return err
+	}
+	if _, err := m.launch(spec{Kind: containerKind, Task: t}, onGoroutine, nil); err != nil {
+		return err
+	}
+	return step(supervisorOf(t))
+}
+
+func onGoroutine(f func() error) error {
+	result := make(chan error)
+	go func() { result <- f() }()
+	return <-result
+}
+
+// launch starts a supervisor that outlives the agent, from the thread that enter chooses.
+func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) (pid int, err error) {
+	// Machines that share a disk may share logDir too.
+	s.Disk = filepath.Join(m.logDir, fmt.Sprintf("%x-%08x.files", uint64(s.Task.ID), crc32.ChecksumIEEE([]byte(s.Task.Dir))))
+	cmd, err := s.command()
+	if err != nil {
+		return 0, err
+	}
+	cmd.Dir, cmd.SysProcAttr.Setsid = "/", true
+	if output != nil {
+		cmd.Stdout, cmd.Stderr = output, output
+	}
+	if err := enter(func() error { return startOrdinary(cmd) }); err != nil {
+		return 0, fmt.Errorf("start a supervisor: %w", err)
+	}
+	go func() { _ = cmd.Wait() }() // what matters of its end, it reports itself
+	return cmd.Process.Pid, nil
+}
+
+// PrepareCheckpoint implements mover.Mover.
+func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
+	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(ctx, t, preface) })
+	if absent(err) {
+		return errors.New("CRIU moves runc containers, and programs that `perch run` started once the machine had this mover")
+	}
+	return err
+}
+
+// Checkpoint implements mover.Mover.
+func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
+	return supervisorOf(t).Checkpoint(ctx, t, state)
+}
+
+// PrepareRestore implements mover.Mover.
+func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
+	rest := bufio.NewReader(preface)
+	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
+	s := spec{Kind: kind(strings.TrimSpace(string(line))), Task: mover.Task{ID: t.ID, Dir: t.Dir}}
+	if s.Kind != programKind && s.Kind != containerKind {
+		return fmt.Errorf("the source sent %.20q, so it does not have the CRIU mover", s.Kind)
+	}
+	output, err := os.OpenFile(filepath.Join(m.logDir, t.ID.String()+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = output.Close() }()
+	namespace, err := mover.NewNamespace(t.Dir, t.ID)
+	if err != nil {
+		return err
+	}
+	pid, err := m.launch(s, namespace.Do, output)
+	if err == nil {
+		err = namespace.HandTo(pid)
+	}
+	if err != nil {
+		return errors.Join(err, namespace.Close())
+	}
+	t.Namespace = namespace.Path()
+	return supervisorOf(t).PrepareRestore(ctx, t, rest)
+}
+
+// Restore implements mover.Mover.
+func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
+	if err := supervisorOf(t).Restore(ctx, t, state); err != nil {
+		return err
+	}
+	m.watch(t)
+	return nil
+}
+
+// Resume implements mover.Mover.
+func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
+	resume := func(s mover.Mover) error { return s.Resume(ctx, t) }
+	err := resume(supervisorOf(t))
+	// Only a supervisor that died leaves its socket, and it may have left its container paused.
+	if errors.Is(err, unix.ECONNREFUSED) {
+		err = m.call(t, resume)
+	}
+	if absent(err) { // nothing of ours has stopped the task, or else watch reports it
+		return nil
+	}
+	return err
+}
+
+// Discard implements mover.Mover.
+func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
+	m.unwatch(t.ID, nil)
+	restored, err := os.ReadFile(containerNote(t))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	t.Container = cmp.Or(t.Container, string(restored)) // for a new supervisor, if its own has died
+	err = m.call(t, func(s mover.Mover) error { return s.Discard(ctx, t) })
+	if absent(err) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,90 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+)
+
+const resolvConf, nsswitchConf = "/etc/resolv.conf", "/etc/nsswitch.conf"
+
+// A question that is open when its task moves is lost, so the timeout is short. Five tries outlast a slow upstream.
+var resolverSettings = fmt.Sprintf("nameserver %v\nsearch %s\noptions timeout:1 attempts:5 edns0\n", addr.Resolver, addr.Zone)
+
+// viaResolved finds a setting that sends lookups to the machine's systemd-resolved, which ignores resolv.conf.
+// The other sources must stay, since the machine's own name may resolve only through one of them.
+var viaResolved = regexp.MustCompile(`(?m)^(hosts:[^#\n]*)\bresolve\b(?:[ \t]*\[[^]\n]*\])?`)
+
+// useResolver points programs at the tasks' resolver, in this process's own mount namespace. A checkpoint holds no
+// mount, and the supervisor that restores one has done the same.
+func useResolver(machineDir string) error {
+	dir := filepath.Join(machineDir, "etc")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := unix.Mount("perch", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "size=1m"); err != nil {
+		return os.NewSyscallError("mount", err)
+	}
+	contents := map[string][]byte{resolvConf: []byte(resolverSettings)}
+	if nss, err := os.ReadFile(nsswitchConf); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	} else if viaResolved.Match(nss) {
+		contents[nsswitchConf] = viaResolved.ReplaceAll(nss, []byte("${1}dns"))
+	}
+	covers := make(map[string]string)
+	for path, content := range contents {
+		covers[path] = filepath.Join(dir, filepath.Base(path))
+		if err := errors.Join(os.WriteFile(covers[path], content, 0o600), os.Chmod(covers[path], 0o644)); err != nil { // whatever the umask
+			return err
+		}
+	}
+	mounts, err := unix.Open("/proc/self/mounts", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.NewSyscallError("open /proc/self/mounts", err)
+	}
+	if err := cover(covers); errors.Is(err, fs.ErrNotExist) {
+		fmt.Fprintf(os.Stderr, "perch: warning: names will not resolve, since there is no file to cover: %v\n", err)
+	} else if err != nil {
+		return err
+	}
+	go keepCovered(mounts, covers)
+	return nil
+}
+
+// cover mounts a file over each path that does not already show it.
+func cover(covers map[string]string) error {
+	for path, with := range covers {
+		shown, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		if ours, err := os.Stat(with); err != nil {
+			return err
+		} else if !os.SameFile(shown, ours) {
+			if err := unix.Mount(with, path, "", unix.MS_BIND, ""); err != nil {
+				return fmt.Errorf("cover %s: %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+// keepCovered puts back the mounts that the kernel drops when the machine replaces a file, as DHCP clients do.
+func keepCovered(mounts int, covers map[string]string) {
+	const retryMs = 1000
+	for timeout := 0; ; {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(mounts), Events: unix.POLLPRI}}, timeout); err != nil && !errors.Is(err, unix.EINTR) {
+			return
+		}
+		if timeout = -1; cover(covers) != nil {
+			timeout = retryMs
+		}
+	}
+}

@@ -1,0 +1,271 @@
+package supervisor
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
+)
+
+// Forwarded are the signals that reach a program through `perch run` as they are.
+var Forwarded = []os.Signal{unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGWINCH}
+
+// Notify catches the Forwarded signals. One that is ignored, as under nohup, stays so for the program to inherit.
+func Notify(signals chan<- os.Signal) {
+	for _, sig := range Forwarded {
+		if !signal.Ignored(sig) {
+			signal.Notify(signals, sig)
+		}
+	}
+}
+
+// A workload is the processes of a task that can move.
+type workload interface {
+	mover.Mover
+	Root() int
+	Tidy() error
+}
+
+// A supervisor is the state of Main.
+type supervisor struct {
+	spec
+	relay relay
+	// mu is held for each step of a move, and to collect processes. So a step's own children are its to wait for.
+	mu        sync.Mutex
+	workload  workload // nil for a fixed program
+	fixed     int      // its id
+	discarded chan struct{}
+	discard   sync.Once
+}
+
+// Main supervises a task until it ends or leaves, and returns its program's exit code.
+func Main(args []string) (code int, err error) {
+	runtime.GOMAXPROCS(2)  // few threads, since they take process ids
+	runtime.LockOSThread() // the end of this thread is a signal to a fixed program
+	s := &supervisor{discarded: make(chan struct{})}
+	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
+		return 0, fmt.Errorf("only Perch itself runs this command: %w", err)
+	}
+	s.Args = args[1:]
+	ended, signals := make(chan os.Signal, 1), make(chan os.Signal, 16)
+	signal.Notify(ended, unix.SIGCHLD)
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
+	abandoned := s.listenForSignals(signals)
+	if err := s.begin(); err != nil {
+		return 0, err
+	}
+	stopServing, err := s.serve()
+	if err != nil {
+		return 0, err
+	}
+	defer stopServing()
+	for cause := ""; ; {
+		select {
+		case sig := <-signals:
+			s.signal(sig.(syscall.Signal))
+		case <-abandoned:
+			cause, abandoned = "perch run was killed", nil
+			s.signal(unix.SIGKILL)
+		case <-s.discarded:
+			return 128 + int(unix.SIGKILL), nil
+		case <-ended:
+			if status, ok := s.collect(); ok {
+				return exitCode(status), s.end(status, cause)
+			}
+		}
+	}
+}
+
+// listenForSignals takes them from `perch run` if that is the parent, since a terminal sends its own to both.
+// The channel closes when that parent has gone.
+func (s *supervisor) listenForSignals(signals chan os.Signal) <-chan struct{} {
+	caught := signals
+	if len(s.Args) > 0 {
+		caught = make(chan os.Signal, 1) // and never read
+	}
+	Notify(caught)
+	signal.Notify(caught, unix.SIGINT, unix.SIGTERM)
+	if len(s.Args) == 0 {
+		return nil
+	}
+	unix.CloseOnExec(lifelineFD)
+	abandoned, lifeline := make(chan struct{}), os.NewFile(lifelineFD, "lifeline")
+	go func() {
+		defer close(abandoned)
+		for b := make([]byte, 1); ; signals <- syscall.Signal(b[0]) {
+			if _, err := io.ReadFull(lifeline, b); err != nil {
+				return
+			}
+		}
+	}()
+	return abandoned
+}
+
+// begin sets up the namespaces, and starts the program if there is one.
+func (s *supervisor) begin() error {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+		return fmt.Errorf("set up the task's mounts: %w", err)
+	}
+	if s.Kind != containerKind { // which has its runtime's settings
+		if err := useResolver(s.Task.Dir); err != nil {
+			return fmt.Errorf("set up the task's resolver: %w", err)
+		}
+	}
+	if s.Kind == fixedKind {
+		return s.startFixed()
+	}
+	// No descriptor but its pipes may reach a workload, since no other could be restored.
+	if err := unix.CloseRange(listenerFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
+		return os.NewSyscallError("close_range", err)
+	}
+	if len(s.Args) == 0 {
+		// Only the new process can give up the agent's protection from the OOM killer before it has children.
+		if err := os.WriteFile("/proc/self/oom_score_adj", []byte("0"), 0); err != nil && !errors.Is(err, os.ErrPermission) {
+			return err // without permission, the score is higher already
+		}
+	}
+	scratch, err := s.mount()
+	if err != nil {
+		return fmt.Errorf("set up the task's mounts: %w", err)
+	}
+	if s.Kind == containerKind {
+		s.workload = criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay)
+		return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+	}
+	program := criu.NewProgram(filepath.Join(scratch, "images"), &s.relay)
+	s.workload = program
+	if len(s.Args) == 0 {
+		return nil
+	}
+	return program.Start(exec.Command(s.Args[0], s.Args[1:]...))
+}
+
+func (s *supervisor) startFixed() error {
+	cmd := exec.Command(s.Args[0], s.Args[1:]...)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	s.fixed = cmd.Process.Pid
+	return cmd.Process.Release()
+}
+
+// mount gives a program the /proc of its PID namespace, and returns a directory in memory that no other
+// process sees and that ends with this one.
+func (s *supervisor) mount() (scratch string, err error) {
+	if s.Kind == programKind {
+		if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+			return "", err
+		}
+	}
+	scratch = filepath.Join(socketDir(s.Task.Dir), "scratch")
+	if err := os.MkdirAll(scratch, 0o700); err != nil {
+		return "", err
+	}
+	return scratch, unix.Mount("perch", scratch, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=0700,size=90%")
+}
+
+// serve takes the steps of moves. Stopping waits until the last one has been answered.
+func (s *supervisor) serve() (stop func(), err error) {
+	if s.workload == nil {
+		return func() {}, nil
+	}
+	file := os.NewFile(listenerFD, "listener")
+	listener, err := net.FileListener(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() { mover.Serve(ctx, listener.(*net.UnixListener), steps{s}) })
+	return func() {
+		cancel()
+		serving.Wait()
+	}, nil
+}
+
+func (s *supervisor) root() int {
+	if s.workload == nil {
+		return s.fixed
+	}
+	return s.workload.Root()
+}
+
+func (s *supervisor) signal(sig syscall.Signal) {
+	if root := s.root(); root != 0 {
+		_ = unix.Kill(root, sig) // only this goroutine collects it, so its id is not another's yet
+	}
+}
+
+// collect takes the processes that have ended, orphans included, and reports whether the root was one.
+func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		var got syscall.WaitStatus
+		pid, err := syscall.Wait4(-1, &got, syscall.WNOHANG, nil)
+		switch {
+		case errors.Is(err, syscall.EINTR):
+		case pid <= 0:
+			return status, ended
+		case pid == s.root():
+			status, ended = got, true
+		}
+	}
+}
+
+// end clears up after the root has ended. The task is reported lost unless `perch run` is there to delete it.
+func (s *supervisor) end(status syscall.WaitStatus, cause string) error {
+	select {
+	case <-s.discarded:
+		return nil
+	default:
+	}
+	if s.workload != nil {
+		s.mu.Lock()
+		err := s.workload.Discard(context.Background(), s.Task) // whatever is left
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		s.relay.wait()
+	}
+	if cause == "" && len(s.Args) > 0 {
+		return nil
+	}
+	machine, err := netns.Open(s.Task.Dir)
+	if err != nil {
+		return err
+	}
+	a, err := machine.Find(s.Task.ID)
+	if errors.Is(err, netns.ErrNotAttached) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if cause == "" {
+		cause = fmt.Sprint("exit code ", exitCode(status))
+		a.Namespace = "/proc/self/ns/net"
+		a.Linger(context.Background())
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return mover.Ended(s.Task, cause)
+}

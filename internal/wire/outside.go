@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"net/netip"
+
+	"perch.example/perch/addr"
+)
+
+// An IP payload between a task and a gateway has OutsideMark in the place of its next header, and a longer header:
+//
+//	as in any IP payload 4 B | OutsideMark u8 | hop limit u8 | next header u8 | way u8 | outside address 16 B
+//
+// Agents write all of it, and only a gateway's writes Inward. So no task can pose as an outsider.
+const (
+	// OutsideMark is a protocol number that IANA reserves.
+	OutsideMark = 255
+	// OutsideHeader is the length of that header.
+	OutsideHeader = 24
+
+	markAt, wayAt, outsiderAt = 4, 7, 8
+)
+
+// ToOutside stands for a gateway's identifier, where the path is to choose one.
+const ToOutside addr.ID = 0
+
+// MaxID is the highest identifier that can be issued, since Data has 48 bits for its sender's.
+const MaxID addr.ID = 1<<48 - 1
+
+// A Way says which end of a packet is outside.
+type Way uint8
+
+// The ways. Between is for any payload but a gateway's.
+const (
+	Between Way = iota
+	Outward
+	Inward
+)
+
+// WayOf returns a payload's way, which a damaged one may have out of range.
+func WayOf(payload []byte) Way {
+	if len(payload) < OutsideHeader || payload[markAt] != OutsideMark || !IsIP(payload) {
+		return Between
+	}
+	return Way(payload[wayAt])
+}
+
+// Outsider returns the outside address of a payload that is Outward or Inward.
+func Outsider(payload []byte) netip.Addr { return netip.AddrFrom16([16]byte(payload[outsiderAt:])) }

@@ -1,0 +1,112 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	pipeSize = 1 << 20
+	// strayPatience is how long a pipe may stay open and silent after its step has ended.
+	strayPatience = time.Second
+)
+
+var copyBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// A statePipe carries a state to or from another process. A nil one is for a step that has no state.
+type statePipe struct {
+	ours, theirs *os.File
+	in           io.Reader
+	out          io.Writer
+	ended        context.Context // ends with the step
+	end          context.CancelFunc
+	copied       chan error
+}
+
+// newStatePipe starts to copy from in or to out, whichever is set. If that fails it calls cancel, and only then
+// closes the pipe, so that the step has been told by the time that it finds its state cut short.
+func newStatePipe(in io.Reader, out io.Writer, cancel func(error)) (*statePipe, error) {
+	if in == nil && out == nil {
+		return nil, nil
+	}
+	var fds [2]int
+	if err := unix.Pipe2(fds[:], unix.O_CLOEXEC); err != nil {
+		return nil, os.NewSyscallError("pipe", err)
+	}
+	if in != nil {
+		fds[0], fds[1] = fds[1], fds[0]
+	}
+	_, _ = unix.FcntlInt(uintptr(fds[0]), unix.F_SETPIPE_SZ, pipeSize) // a smaller one is only slower
+	_ = unix.SetNonblock(fds[0], true)                                 // cannot fail on a new pipe
+	p := &statePipe{
+		ours: os.NewFile(uintptr(fds[0]), "state"), theirs: os.NewFile(uintptr(fds[1]), "state"),
+		in: in, out: out, copied: make(chan error, 1),
+	}
+	p.ended, p.end = context.WithCancel(context.Background())
+	go func() {
+		err := p.copy(cancel)
+		_ = p.ours.Close()
+		p.copied <- err
+	}()
+	return p, nil
+}
+
+// file returns the other process's end.
+func (p *statePipe) file() *os.File {
+	if p == nil {
+		return nil
+	}
+	return p.theirs
+}
+
+func (p *statePipe) copy(cancel func(error)) (err error) {
+	buf := copyBuffers.Get().(*[256 << 10]byte)
+	defer copyBuffers.Put(buf)
+	if p.in != nil {
+		// A step need not read all of its state.
+		if _, err = io.CopyBuffer(struct{ io.Writer }{p.ours}, struct{ io.Reader }{p.in}, buf[:]); errors.Is(err, unix.EPIPE) || errors.Is(err, os.ErrClosed) {
+			return nil
+		} else if err != nil {
+			cancel(err)
+		}
+		return err
+	}
+	if _, err = io.CopyBuffer(struct{ io.Writer }{p.out}, p, buf[:]); err != nil {
+		cancel(err)
+		_, _ = io.Copy(io.Discard, p) // so that the step may finish
+	}
+	return err
+}
+
+// Read gives up on a pipe that stays open after its step.
+func (p *statePipe) Read(b []byte) (int, error) {
+	if p.ended.Err() != nil {
+		_ = p.ours.SetReadDeadline(time.Now().Add(strayPatience))
+	}
+	n, err := p.ours.Read(b)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = errors.New("a process that the step started still has its output open")
+	}
+	return n, err
+}
+
+// finish is called once the step has ended, and waits for the copy.
+func (p *statePipe) finish() error {
+	if p == nil {
+		return nil
+	}
+	p.end()
+	_ = p.theirs.Close()
+	if p.in != nil {
+		_ = p.ours.Close()
+	} else {
+		_ = p.ours.SetReadDeadline(time.Now().Add(strayPatience))
+	}
+	return <-p.copied
+}

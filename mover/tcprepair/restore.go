@@ -1,0 +1,220 @@
+package tcprepair
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/segment"
+)
+
+// Restore makes the connection in the calling thread's namespace, without a handshake, and returns a working,
+// non-blocking descriptor. Restore listeners first, or give them SO_REUSEADDR.
+func (s *Socket) Restore() (fd int, err error) { return s.RestoreBy(sendToSelf) }
+
+// RestoreBy is Restore with another way to give the namespace's kernel an IPv6 packet. Only a packet can tell a
+// socket what its peer has closed.
+func (s *Socket) RestoreBy(give func(packet []byte) error) (fd int, err error) {
+	b, err := NewBlank()
+	if err == nil {
+		err = s.restore(b, give)
+	}
+	if err != nil {
+		return -1, err
+	}
+	return b.FD, nil
+}
+
+// A Blank is a socket for [Socket.RestoreInto].
+type Blank struct {
+	FD int
+	// Its settings, which a restore need not make again.
+	congestion    string
+	receiveBuffer int
+}
+
+// NewBlank makes one in the calling thread's namespace. That is a quarter of a restore's work and needs no state, so a
+// mover can do it before the freeze.
+func NewBlank() (Blank, error) {
+	fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return Blank{FD: -1}, os.NewSyscallError("socket", err)
+	}
+	c := calls{fd: fd}
+	b := Blank{fd, c.congestion(), c.get(unix.SOL_SOCKET, unix.SO_RCVBUF)}
+	c.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)
+	if c.choose(receiveQueue); c.err != nil {
+		return Blank{FD: -1}, errors.Join(c.err, unix.Close(fd))
+	}
+	return b, nil
+}
+
+// RestoreInto is Restore with a socket that is already made, which it closes if it fails. The calling thread need be in
+// that socket's namespace only if s is [Socket.Ending].
+func (s *Socket) RestoreInto(b Blank) error { return s.restore(b, sendToSelf) }
+
+// Ending reports whether the peer has closed, reset or finished the connection, of which only a packet can tell a socket.
+func (s *Socket) Ending() bool { return s.PeerClosed || s.Reset || s.Finished }
+
+func (s *Socket) restore(b Blank, give func([]byte) error) error {
+	c, sized := &calls{fd: b.FD}, !s.fits(b)
+	if s.open(c, b, sized); !s.Connecting {
+		s.setHandshake(c)
+		s.fill(c, give)
+	}
+	if s.Interactive {
+		c.set(unix.SOL_TCP, unix.TCP_QUICKACK, 0)
+	}
+	if sized {
+		s.setBuffers(c)
+	}
+	if s.setOptions(c); c.err != nil {
+		return errors.Join(c.err, Drop(b.FD))
+	}
+	return nil
+}
+
+// fits reports whether a blank's buffers will do, as for most idle connections. A send buffer that the kernel sizes grows
+// with the congestion window, which starts again too.
+func (s *Socket) fits(b Blank) bool {
+	o := s.Options
+	return o == nil || o.BufferLocks == 0 && o.ReceiveBuffer == b.receiveBuffer && len(s.Unread)+len(s.Unacked) == 0
+}
+
+func sockaddr(a netip.AddrPort) unix.Sockaddr {
+	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+}
+
+func (s *Socket) open(c *calls, b Blank, sized bool) {
+	if o := s.Options; o != nil && o.Congestion != b.congestion {
+		c.setBytes(unix.SOL_TCP, unix.TCP_CONGESTION, unsafe.Pointer(unsafe.StringData(o.Congestion)), uintptr(len(o.Congestion)))
+		if errors.Is(c.err, unix.ENOENT) { // this machine lacks it, and the connection works without
+			c.err = nil
+		}
+	}
+	c.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(s.ReceiveSeq))
+	c.choose(sendQueue)
+	c.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(s.SendSeq))
+	c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local)) })
+	if s.Connecting {
+		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
+	} else {
+		// Both are read by connect, and never again.
+		c.set(unix.SOL_TCP, unix.TCP_MAXSEG, int(min(s.MSS, math.MaxInt16)))
+		if sized {
+			c.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, s.Options.ReceiveBuffer/2) // the kernel doubles it
+		}
+	}
+	c.do("connect", func() error {
+		if err := unix.Connect(c.fd, sockaddr(s.Remote)); !errors.Is(err, unix.EINPROGRESS) {
+			return err
+		}
+		return nil
+	})
+}
+
+func (s *Socket) setHandshake(c *calls) {
+	options := append(make([]unix.TCPRepairOpt, 0, 3), unix.TCPRepairOpt{Code: optionWindowScale, Val: uint32(s.SendScale) | uint32(s.ReceiveScale)<<16})
+	if s.SACK {
+		options = append(options, unix.TCPRepairOpt{Code: optionSACK})
+	}
+	if s.Timestamps {
+		options = append(options, unix.TCPRepairOpt{Code: optionTimestamps})
+		c.set(unix.SOL_TCP, unix.TCP_TIMESTAMP, int(s.Clock+2)) // its lowest bit is a flag, so it was rounded down
+	}
+	c.setBytes(unix.SOL_TCP, unix.TCP_REPAIR_OPTIONS, unsafe.Pointer(&options[0]), uintptr(len(options))*unsafe.Sizeof(options[0]))
+}
+
+// fill restores the queues, the windows and the closing, and ends repair mode.
+func (s *Socket) fill(c *calls, give func([]byte) error) {
+	const roomy = math.MaxInt32 / 4
+	if len(s.Unread) > 0 {
+		c.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, roomy)
+		c.choose(receiveQueue)
+		c.write(s.Unread)
+		c.choose(sendQueue)
+	}
+	if len(s.Unacked) > 0 {
+		c.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, roomy)
+	}
+	next, w := s.ReceiveSeq+uint32(len(s.Unread)), s.Window
+	owesAck := w.ReceiveFrom != next
+	if segment.Before(next, w.ReceiveFrom) { // it has acknowledged a FIN that has yet to be given
+		w.ReceiveFrom, w.Receive = next, w.Receive+1
+	}
+	if segment.Before(next, w.UpdateSeq) {
+		w.UpdateSeq = next
+	}
+	c.setBytes(unix.SOL_TCP, unix.TCP_REPAIR_WINDOW, unsafe.Pointer(&w), unsafe.Sizeof(w))
+	fromPeer := func(flags segment.Flags, acked uint32) {
+		h := segment.Header{From: s.Remote, To: s.Local, Flags: flags, Seq: next, Ack: s.SendSeq + acked, Window: uint16(min(w.Send>>s.SendScale, math.MaxUint16))}
+		c.do("give a packet", func() error { return give(h.Build().Packet) })
+	}
+	shutdown := func() { c.do("shutdown", func() error { return unix.Shutdown(c.fd, unix.SHUT_WR) }) }
+
+	// The peer may acknowledge all that was sent, and a socket ignores an acknowledgement of more than it has sent.
+	sent := min(int(s.Sent), len(s.Unacked))
+	c.write(s.Unacked[:sent])
+	if s.PeerClosed && !s.Finished {
+		fromPeer(segment.FIN|segment.ACK, 0)
+	}
+	finSent := s.Closed && int(s.Sent) > sent
+	if finSent {
+		shutdown()
+	}
+	if owesAck && !s.Reset {
+		c.leaveRepair(unix.TCP_REPAIR_OFF, s.Options) // whose window probe makes the agent send one
+	} else {
+		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
+	}
+	c.write(s.Unacked[sent:])
+	switch {
+	case s.Reset:
+		fromPeer(segment.RST, 0)
+	case s.Finished && s.PeerClosed:
+		fromPeer(segment.FIN|segment.ACK, s.Sent)
+	case s.Finished:
+		fromPeer(segment.ACK, s.Sent)
+	case s.Closed && !finSent:
+		shutdown()
+	}
+}
+
+func (s *Socket) setBuffers(c *calls) {
+	c.set(unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, s.Options.SendBuffer/2)
+	c.set(unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, s.Options.ReceiveBuffer/2)
+	c.set(unix.SOL_SOCKET, unix.SO_BUF_LOCK, s.Options.BufferLocks)
+}
+
+func (s *Socket) setOptions(c *calls) {
+	o := s.Options
+	if o == nil {
+		return
+	}
+	if o.NoDelay {
+		c.set(unix.SOL_TCP, unix.TCP_NODELAY, 1)
+	}
+	if o.UserTimeout != 0 {
+		c.set(unix.SOL_TCP, unix.TCP_USER_TIMEOUT, o.UserTimeout)
+	}
+	if o.KeepAlive != [3]int{} {
+		for i, option := range keepAliveOptions {
+			c.set(unix.SOL_TCP, option, o.KeepAlive[i])
+		}
+		c.set(unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+	}
+}
+
+// sendToSelf needs the namespace's loopback device to be up. The socket keeps the route that the packet took for as
+// long as it lives, and one to the task's own address would keep the task's device from being deleted.
+func sendToSelf(packet []byte) error {
+	raw, err := unix.Socket(unix.AF_INET6, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Sendto(raw, packet, 0, &unix.SockaddrInet6{Addr: netip.IPv6Loopback().As16()}), unix.Close(raw))
+}
