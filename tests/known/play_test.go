@@ -1,0 +1,156 @@
+//go:build known
+
+package known
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/tests/internal/binary"
+)
+
+var (
+	chosen = flag.String("scripts", "ci", "the scripts to play: ci, open, fixed, all, or names with commas between them")
+	perch  = flag.String("perch", "", "the absolute path of the binary to play them on (default: a build of this checkout)")
+)
+
+const (
+	// ciLimit is for all of CI's scripts together, and leaves the rest of five minutes for the build.
+	ciLimit     = 4 * time.Minute
+	scriptLimit = 15 * time.Minute
+	// coresEach are a script's own, since a starved machine breaks the 2 s bound by itself.
+	coresEach = 4
+)
+
+// A script's exit codes. Any other means that it has shown nothing.
+const (
+	holds = 0
+	fails = 1
+)
+
+func TestMain(m *testing.M) { os.Exit(binary.Main(m)) }
+
+// TestScripts expects the scripts of open bugs to fail, and all others to hold. Scripts depend on timing, so no outcome of
+// an open bug's script fails the test: one that holds, or shows nothing, is reported as skipped.
+func TestScripts(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the scripts need root")
+	}
+	bugOf := map[string]string{}
+	var ci []string
+	for _, b := range openBugs(t) {
+		ci = append(ci, b.CI...)
+		for _, script := range b.scripts() {
+			bugOf[script] = b.Name
+		}
+	}
+	ctx, names := t.Context(), allScripts(t)
+	switch *chosen {
+	case "all":
+	case "open", "fixed":
+		names = slices.DeleteFunc(names, func(name string) bool { return (bugOf[name] != "") != (*chosen == "open") })
+	case "ci":
+		names = ci
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, ciLimit)
+		defer cancel()
+	default:
+		names = strings.Split(*chosen, ",")
+	}
+
+	var wg sync.WaitGroup
+	free := coreSets(t)
+	for _, name := range names {
+		cores := <-free
+		wg.Go(func() {
+			defer func() { free <- cores }()
+			t.Run(name, func(t *testing.T) {
+				code, output := play(ctx, t, name, cores)
+				last := output[strings.LastIndexByte(output, '\n')+1:]
+				switch bug := bugOf[name]; {
+				case bug == "" && code == holds:
+					t.Log(last)
+				case bug == "":
+					t.Errorf("exit %d, from a script of no open bug:\n%s", code, output)
+				case code == fails:
+					t.Logf("the open bug %s shows, as expected: %s", bug, last)
+				case code == holds:
+					t.Skipf("UNEXPECTED PASS: the open bug %s did not show: %s", bug, last)
+				default:
+					t.Skipf("NOT PLAYED: exit %d:\n%s", code, output)
+				}
+			})
+		})
+	}
+	wg.Wait()
+}
+
+// coreSets divides the cores that this process may use into lists for taskset.
+func coreSets(t *testing.T) chan string {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	sets := make(chan string, len(cores))
+	for set := range slices.Chunk(cores, coresEach) {
+		if len(set) == coresEach || len(sets) == 0 {
+			sets <- strings.Join(set, ",")
+		}
+	}
+	return sets
+}
+
+// play runs a script in a PID namespace, so that every process of it ends with it, however it ends.
+func play(ctx context.Context, t *testing.T, name, cores string) (code int, output string) {
+	checkout, err := filepath.Abs(root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// t.TempDir is too long for the sockets that go under it, and closed to the scripts' other users.
+	tmp, err := os.MkdirTemp("", "known")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(tmp) //nolint:errcheck // A leftover says nothing of the bug.
+	if err := os.Chmod(tmp, 0o1777); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, scriptLimit)
+	defer cancel()
+	// The shell stays as process 1, so that the script gets signals as usual.
+	cmd := exec.CommandContext(ctx, "taskset", "-c", cores, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child",
+		"sh", "-c", `"$@"; exit $?`, "sh", filepath.Join(checkout, "tests/known/testdata", name), cmp.Or(*perch, binary.Path))
+	cmd.Dir = checkout
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp, "OLD_BACKUPS="+cmp.Or(os.Getenv("OLD_BACKUPS"), filepath.Join(os.TempDir(), "perch-old-backups")))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.WaitDelay = 2 * time.Second
+	out, err := cmd.CombinedOutput()
+	output = strings.TrimSpace(string(out))
+	switch {
+	case ctx.Err() != nil:
+		return -1, output + "\nout of time"
+	case cmd.ProcessState == nil || strings.HasPrefix(output, "unshare: "): // its exit code of 1 is no verdict
+		return -1, fmt.Sprintf("%s\n%v", output, err)
+	}
+	return cmd.ProcessState.ExitCode(), output
+}
