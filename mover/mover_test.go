@@ -236,3 +236,24 @@ func TestProgramsAreOrdinary(t *testing.T) {
 		t.Errorf("the program has the OOM score %s and a slice of %d ns", read(task, "score"), theirs.Runtime)
 	}
 }
+
+// The kernel hangs up on a stopped process whose group is orphaned by an exit, unless the group was an orphan all along.
+func TestStoppedProcessOutlivesItsStep(t *testing.T) {
+	if os.Getenv("PERCH_TEST_AGENT") == "" { // whoever inherits the process must be in another session, as under systemd
+		agent := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		agent.Env, agent.SysProcAttr = append(os.Environ(), "PERCH_TEST_AGENT=1"), &syscall.SysProcAttr{Setsid: true}
+		if out, err := agent.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+		return
+	}
+	m, task := script(t, `sleep 60 </dev/null >/dev/null & echo $! >pid; kill -STOP $!
+until grep -q '^State:.T' /proc/$!/status; do sleep 0.01; done`)
+	must(0, m.Restore(t.Context(), task, strings.NewReader("")))
+	var pid int
+	must(fmt.Sscan(read(task, "pid"), &pid))
+	defer func() { _ = unix.Kill(pid, unix.SIGKILL) }()
+	if status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid)); !bytes.Contains(status, []byte("State:\tT")) {
+		t.Errorf("the process is no longer stopped: %v %.60q", err, status)
+	}
+}

@@ -79,7 +79,8 @@ func runProgram(ctx context.Context, path string, s step, t Task, in io.Reader, 
 
 	cmd := exec.Command("/bin/sh", "-c", ordinary, path, string(s))
 	cmd.Env, cmd.Stderr = t.environment(), complaint
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+	// In the agent's session, the program's exit would bring SIGHUP and SIGCONT to any process that it had left stopped.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGTERM}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	told := make(chan struct{})
