@@ -60,11 +60,7 @@ func TestEveryStepGetsItsEnding(t *testing.T) {
 	s := newSite(t, r.script, 0, 1)
 	here, there := s.containerRuntime(0), s.containerRuntime(1)
 	first := here.add("first")
-	move := func() chan error {
-		ended := make(chan error, 1)
-		go func() { ended <- s.tryMove(first.id, 1) }()
-		return ended
-	}
+	move := func() <-chan error { return s.beginMove(first.id, 1) }
 
 	r.after("restore", "echo no room >&2; exit 1") // before it has attached anything
 	s.aborts(<-move(), "no room")

@@ -150,6 +150,27 @@ func (g *guest) resumeProcesses() error {
 	}
 }
 
+// checkAttached follows resumeProcesses. It fails if the namespace was taken away during the move and the mover has
+// attached no other, since the task's processes then run nowhere.
+func (g *guest) checkAttached() error {
+	r, e := g.runtime, g.ending
+	if e == nil || e.Attachment == nil || e.Task.Untouched {
+		return nil
+	}
+	var open bool
+	if r.cfg.Enter(func(time.Time) { open = g.device != nil || g.stopped }); open {
+		return nil
+	}
+	if a, err := g.connect(); a != nil || err != nil {
+		return nil // wake tries again
+	}
+	lost := errors.New("its namespace was detached during a move, and no other copy is left")
+	if e.refused { // its processes had ended, so the deletion that came with that may go ahead
+		return lost
+	}
+	return errors.Join(lost, r.cfg.Machine.Disown(*e.Attachment))
+}
+
 // discard ends a copy whose device is closed. It runs in a chore.
 func (r *Runtime) discard(e *ending) {
 	if e.Attachment == nil {
@@ -183,7 +204,7 @@ func (r *Runtime) cutOff(a netns.Attachment, e *ending) error {
 	case e.Task.Untouched && e.Arriving: // a runtime has attached it, for the next try too
 		return machine.Unbind(a)
 	case e.Moved:
-		return errors.Join(machine.MarkMoved(a), machine.Unplug(a))
+		return errors.Join(machine.MarkMoved(a), machine.Unplug(a), machine.Disown(a))
 	}
 	return machine.Unplug(a)
 }

@@ -94,7 +94,9 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 			_, _ = g.connect() // wake tries again
 			g.mend()
 		}
-		err = g.resumeProcesses()
+		if err = g.resumeProcesses(); err == nil {
+			err = g.checkAttached()
+		}
 	}, func(now time.Time) {
 		if g.stopped {
 			return

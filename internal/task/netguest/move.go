@@ -60,6 +60,9 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	case err != nil:
 		return err
 	case a == nil:
+		if err := r.cfg.Machine.CheckSettled(task.ID); err != nil {
+			return err
+		}
 		how = bare
 	case r.cfg.Mover == nil:
 		return errNoMover

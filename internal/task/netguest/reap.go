@@ -2,6 +2,7 @@ package netguest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -26,10 +27,18 @@ func (r *Runtime) claimNew(id addr.ID, argument string) error {
 	return err
 }
 
-// reapAbandoned deletes the tasks of each `perch run` that died with its processes. A runtime's have a DEL or a GC.
+// reapAbandoned deletes the tasks of each `perch run` that died with its processes, and those that were
+// detached during a move that left them here. A runtime's others have a DEL or a GC.
 func (r *Runtime) reapAbandoned() {
 	all, _ := r.cfg.Machine.Intents() // the next round reads the rest
 	r.cfg.Enter(func(time.Time) {
+		// Until its ending, a mover may yet attach another namespace, or the task turn out to be lost.
+		all = slices.DeleteFunc(all, func(a netns.Attachment) bool {
+			if g := r.guests[a.ID]; g != nil {
+				return a.Detached && (!g.running || g.way == carried)
+			}
+			return a.Detached && a.Agent != 0 && a.Agent != r.cfg.Self
+		})
 		for _, g := range r.guests {
 			if a := g.attached; g.running && g.port.Peer() == 0 && a.Allocated {
 				all = append(all, a)
@@ -37,7 +46,7 @@ func (r *Runtime) reapAbandoned() {
 		}
 	})
 	for _, a := range all {
-		if a.Abandoned() {
+		if a.Detached || a.Abandoned() {
 			r.reap(a, r.cfg.Machine.Detach)
 		}
 	}

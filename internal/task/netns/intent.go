@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"perch.example/perch/addr"
 )
@@ -19,6 +21,12 @@ import (
 //	intended/TOKEN, and then intended/TOKEN-ID
 //
 // That is one rename, and withdrawing is one removal. Whichever comes second sees to it that the task is deleted.
+//
+// An attachment that is detached while its task is moving becomes an intent again, since only the move's end shows
+// whether the task is still its own to delete.
+
+// allocateLimit is the age at which an intent's maker is taken to have died.
+const allocateLimit = time.Minute
 
 func (m *Machine) intentPath(token string, id addr.ID) string {
 	if id != 0 {
@@ -32,7 +40,67 @@ func (m *Machine) intend(a Attachment) error {
 	if err != nil {
 		return err
 	}
-	return writeFile(m.intentPath(a.Token, 0), body)
+	return writeFile(m.intentPath(a.Token, a.ID), body)
+}
+
+// owns reports whether an attachment is still its task's latest on this machine, and the task has not left since.
+func (m *Machine) owns(a Attachment) (bool, error) {
+	if now, err := m.Find(a.ID); !errors.Is(err, ErrNotAttached) {
+		return err == nil && now.Token == a.Token, err
+	}
+	_, err := os.Stat(m.intentPath(a.Token, a.ID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// deleteAfterMove leaves the deletion of a moving task to its agent. It reports false if the task has left already.
+func (m *Machine) deleteAfterMove(a Attachment) (owns bool, err error) {
+	err = m.locked(a.ID, func() (err error) {
+		if owns, err = m.owns(a); owns {
+			a.Detached = true
+			return m.intend(a)
+		}
+		return err
+	})
+	return owns, err
+}
+
+// Disown makes sure that no Detach of an attachment, past or future, deletes its task. Its record must have gone.
+func (m *Machine) Disown(a Attachment) error {
+	return m.locked(a.ID, func() error { return m.forgetIntent(a) })
+}
+
+// CheckSettled fails for a task that must not move without a namespace, since it is about to get one or to be deleted.
+func (m *Machine) CheckSettled(id addr.ID) error {
+	entries, err := os.ReadDir(m.path("intended"))
+	for _, e := range entries {
+		if !strings.HasSuffix(e.Name(), fmt.Sprintf("-%x", uint64(id))) {
+			continue
+		}
+		info, err := e.Info()
+		a, unread := m.readIntent(e.Name())
+		switch err = cmp.Or(err, unread); {
+		case errors.Is(err, fs.ErrNotExist):
+			return m.CheckSettled(id)
+		case err != nil:
+			return err
+		case a.Detached:
+			return errors.New("its namespace has been detached, and it is about to be deleted")
+		case time.Since(info.ModTime()) < allocateLimit:
+			return errors.New("its namespace is still being attached")
+		}
+	}
+	return err
+}
+
+func (m *Machine) readIntent(name string) (a Attachment, err error) {
+	body, err := readFile(m.path("intended", name))
+	if err != nil {
+		return a, err
+	}
+	return a, json.Unmarshal(body, &a)
 }
 
 // Created tells the intent that a new task's argument names, if any, of the task's address. It reports whether the
@@ -74,21 +142,17 @@ func (m *Machine) withdraw(token string) (addr.ID, error) {
 
 func (m *Machine) forgetIntent(a Attachment) error { return removeFile(m.intentPath(a.Token, a.ID)) }
 
-// Intents returns the attachments whose Allocate has not ended, without their addresses, and an error if any cannot
-// be read.
+// Intents returns the attachments whose Allocate has not ended, without their addresses, and those that are Detached.
+// It returns an error too if any cannot be read.
 func (m *Machine) Intents() (all []Attachment, err error) {
 	entries, err := os.ReadDir(m.path("intended"))
 	for _, e := range entries {
 		if filepath.Ext(e.Name()) == unfinished {
 			continue
 		}
-		body, failed := readFile(m.path("intended", e.Name()))
+		a, failed := m.readIntent(e.Name())
 		if errors.Is(failed, fs.ErrNotExist) { // it has ended, or has been given its address
 			return m.Intents()
-		}
-		var a Attachment
-		if failed == nil {
-			failed = json.Unmarshal(body, &a)
 		}
 		if err = errors.Join(err, failed); failed == nil {
 			all = append(all, a)

@@ -99,7 +99,8 @@ func (m *Machine) awaitConnection(ctx context.Context, a Attachment, device *os.
 }
 
 // Detach removes an attachment, or an intent. It deletes the task too if that was created for it, unless the task
-// has left the machine or is moving. If that fails, the attachment stays, so that Detach can be repeated.
+// has left the machine. If that fails, the attachment stays, so that Detach can be repeated. A task that is moving
+// is deleted by its agent, if it turns out to stay.
 func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
 	intended, err := m.withdraw(a.Token)
 	if a.ID = cmp.Or(a.ID, intended); err != nil || a.ID == 0 {
@@ -113,12 +114,19 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 	case recorded:
 		a = now
 	}
+	owed := false
 	if a.Allocated && (recorded || intended != 0) {
-		if err := m.Release(ctx, keys, a); err != nil {
+		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errMoving) {
+			owed, err = m.deleteAfterMove(a)
+		}
+		if err != nil {
 			return fmt.Errorf("release %v: %w", a.ID, err)
 		}
 	}
-	if err := cmp.Or(m.Remove(a), m.forgetIntent(a)); err != nil {
+	if err = m.Remove(a); err == nil && !owed {
+		err = m.forgetIntent(a)
+	}
+	if err != nil {
 		return err
 	}
 	return removeFile(m.path("moved", a.Token))
@@ -127,9 +135,17 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 // overtaken are the reasons for which a deletion is refused when another caller has come first.
 var overtaken = []client.Reason{client.VersionMismatch, client.Moving, client.NotFound, client.Denied}
 
-// Release deletes an attachment's task, unless it has become a scheduler's by leaving or moving, or by being lost
-// with no container to own it.
+var errMoving = errors.New("the task is moving")
+
+// Release deletes a task that never had a namespace, unless it has become a scheduler's by leaving or being lost.
+// It fails while the task is moving.
 func (m *Machine) Release(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
+	return m.release(ctx, keys, a, func() (bool, error) { return true, nil })
+}
+
+// release deletes an attachment's task, unless it has left, or is lost with no container to own it. It asks owns after
+// reading the version that guards the deletion, so a task that has come back meanwhile is safe.
+func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachment, owns func() (bool, error)) error {
 	var tried addr.Mapping
 	for from, settled := a.Agent, false; !settled; {
 		err := CallStore(keys, from, func(store *client.Client) error {
@@ -143,15 +159,22 @@ func (m *Machine) Release(ctx context.Context, keys *cluster.Cluster, a Attachme
 				return releaseOwned(ctx, store, func(o Owner, _ bool) bool { return o == a.Owner() })
 			}
 			here, err := m.Has(task.Locator)
-			if !here || task.State != client.TaskRunning || task.Epoch != max(a.Epoch, 1) {
+			if !here || task.Epoch != max(a.Epoch, 1) {
 				return err
+			}
+			if ours, err := owns(); !ours {
+				return err
+			} else if task.State == client.TaskMoving {
+				return errMoving
 			}
 			if task.Locator.AddrPort().Addr() != from.AddrPort().Addr() {
 				from, settled = task.Locator, false
 				return nil
 			}
 			_, err = store.DeleteTasks(ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: a.ID, Version: task.Version}}})
-			if slices.Contains(overtaken, client.ReasonOf(err)) && task.Mapping != tried {
+			if client.ReasonOf(err) == client.Moving {
+				return errMoving
+			} else if slices.Contains(overtaken, client.ReasonOf(err)) && task.Mapping != tried {
 				tried = task.Mapping
 				settled, err = false, nil
 			}
