@@ -11,6 +11,7 @@ import (
 
 func TestOnlyDataThatThePeerHasAcknowledgedIsLeftOut(t *testing.T) {
 	client, server := newTasks(t, 1)
+	client.stopTimers()
 	c, s := connection(client, server)
 	other, _ := connection(client, server)
 	must(0, client.watch.Prepare(t.Context()))

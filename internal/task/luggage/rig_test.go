@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -72,6 +73,7 @@ type task struct {
 	id             addr.ID
 	watch          *Watch
 	backlog        int
+	timeless       bool // see stopTimers
 	listener       int
 	moved, aborted int
 	sockets        []*int
@@ -101,8 +103,24 @@ func (k *task) start() {
 	a := must(must(netns.Open(k.t.TempDir())).Attach(netns.Attachment{ID: k.id, Namespace: netns.PathOf(namespace), Device: netns.DefaultDevice}))
 	k.stack, k.watch = &stack{Attachment: a, namespace: namespace, tun: must(a.OpenDevice())}, NewWatch(k.id)
 	k.watch.Attach(k.stack)
+	if k.timeless {
+		k.stopTimers()
+	}
 	k.listener = k.socket()
 	must(0, errors.Join(unix.SetNonblock(k.tun, true), unix.Bind(k.listener, &unix.SockaddrInet6{Port: port}), unix.Listen(k.listener, k.backlog)))
+}
+
+// stopTimers keeps the kernel from repeating a segment by itself, here and after each move. Its probe for a lost tail
+// comes within milliseconds, so a test that counts segments would race it.
+func (k *task) stopTimers() {
+	k.timeless = true
+	must(0, k.Inside(func() error {
+		for _, route := range must(netlink.RouteList(must(netlink.LinkByName(k.Device)), netlink.FAMILY_V6)) {
+			route.RtoMin, route.RtoMinLock = int(time.Minute.Milliseconds()), true
+			must(0, netlink.RouteReplace(&route))
+		}
+		return os.WriteFile("/proc/sys/net/ipv4/tcp_early_retrans", []byte("0"), 0)
+	}))
 }
 
 func (k *task) end() {
