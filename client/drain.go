@@ -15,14 +15,14 @@ import (
 
 // A DrainRequest cordons a rack, some hosts, or both, and moves every task off them.
 type DrainRequest struct {
-	RequestID    string // see MoveRequest; the same request again resumes the drain
-	Rack         string
-	Hosts        []string
-	Targets      []string // the hosts to move to; empty means any active host
-	ExcludeRacks []string
-	Over         time.Duration // spreads the starts of the moves; zero is as fast as possible
-	Parallel     int           // the most moves open at once; zero is the store's default
-	CheckRacks   bool          // see MoveRequest
+	RequestID       string // see MoveRequest; the same request again resumes the drain
+	Rack            string
+	Hosts           []string
+	Targets         []string // the hosts to move to; empty means any active host
+	ExcludeRacks    []string
+	Over            time.Duration // spreads the starts of the moves; zero is as fast as possible
+	Parallel        int           // the most moves open at once; zero is the store's default
+	AllowEmptyRacks bool          // see MoveRequest
 	Plan
 	Mode   DrainMode // empty is MoveAll
 	Paused bool
@@ -72,7 +72,7 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 		return nil, invalid(fmt.Sprintf("a drain has no mode %q", r.Mode))
 	}
 	m := &perchv1.DrainRequest{
-		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: r.CheckRacks,
+		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
 		OverMs: uint64(r.Over.Milliseconds()), Parallel: count("the number of parallel moves", r.Parallel),
 		Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
 		Plan: each(r.Steps, func(s Step) *perchv1.PlanStep {

@@ -18,10 +18,10 @@ type MoveRequest struct {
 	Name            string        // in place of ID
 	ExpectedVersion addr.Revision // zero matches any
 	To              string        // a host's name; empty lets the store choose
-	ExcludeRacks    []string      // racks that the store must not choose from
-	// CheckRacks makes an excluded rack that has no host a NotFound error. Without it, a list
-	// may name racks that have been retired or are yet to be filled, and so may hide a typing mistake.
-	CheckRacks bool
+	ExcludeRacks    []string      // racks that the task must not go to
+	// AllowEmptyRacks lets ExcludeRacks name racks that have been retired or are yet to be filled.
+	// Without it those are a NotFound error, since they may be typing mistakes.
+	AllowEmptyRacks bool
 }
 
 // Moved describes a move that has ended.
@@ -37,7 +37,7 @@ func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
 		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
-		ExcludeRacks: r.ExcludeRacks, CheckRacks: r.CheckRacks,
+		ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
 	})
 	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
 }

@@ -157,11 +157,11 @@ type MoveRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// The target host's name. Empty lets the store choose.
 	To string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
-	// Racks that the store must not choose from.
+	// Racks that the task must not go to.
 	ExcludeRacks []string `protobuf:"bytes,5,rep,name=exclude_racks,json=excludeRacks,proto3" json:"exclude_racks,omitempty"`
-	// Fail with NOT_FOUND if an excluded rack has no host, as when it is mistyped.
-	// It is no part of the request's identity.
-	CheckRacks bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	// Unless this is false, an excluded rack that has no host, as when it is mistyped,
+	// fails the call with NOT_FOUND. It is no part of the request's identity.
+	CheckRacks *bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3,oneof" json:"check_racks,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -234,8 +234,8 @@ func (x *MoveRequest) GetExcludeRacks() []string {
 }
 
 func (x *MoveRequest) GetCheckRacks() bool {
-	if x != nil {
-		return x.CheckRacks
+	if x != nil && x.CheckRacks != nil {
+		return *x.CheckRacks
 	}
 	return false
 }
@@ -458,7 +458,7 @@ type DrainRequest struct {
 	// When resuming, the last sequence number seen. It is no part of the request's identity.
 	AfterSequence uint64 `protobuf:"varint,8,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	// As in MoveRequest.
-	CheckRacks bool        `protobuf:"varint,9,opt,name=check_racks,json=checkRacks,proto3" json:"check_racks,omitempty"`
+	CheckRacks *bool       `protobuf:"varint,9,opt,name=check_racks,json=checkRacks,proto3,oneof" json:"check_racks,omitempty"`
 	Plan       []*PlanStep `protobuf:"bytes,10,rep,name=plan,proto3" json:"plan,omitempty"`
 	// The most tasks of each group that may have a move open. Zero holds them all back.
 	GroupLimits map[string]uint32 `protobuf:"bytes,11,rep,name=group_limits,json=groupLimits,proto3" json:"group_limits,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -560,8 +560,8 @@ func (x *DrainRequest) GetAfterSequence() uint64 {
 }
 
 func (x *DrainRequest) GetCheckRacks() bool {
-	if x != nil {
-		return x.CheckRacks
+	if x != nil && x.CheckRacks != nil {
+		return *x.CheckRacks
 	}
 	return false
 }
@@ -1644,17 +1644,18 @@ var File_perch_v1_moves_proto protoreflect.FileDescriptor
 
 const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xdb\x01\n" +
+	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xf0\x01\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12#\n" +
-	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x1f\n" +
-	"\vcheck_racks\x18\x06 \x01(\bR\n" +
-	"checkRacks\x12\x12\n" +
-	"\x04term\x18\x14 \x01(\x04R\x04term\"\x99\x01\n" +
+	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12$\n" +
+	"\vcheck_racks\x18\x06 \x01(\bH\x00R\n" +
+	"checkRacks\x88\x01\x01\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04termB\x0e\n" +
+	"\f_check_racks\"\x99\x01\n" +
 	"\fMoveResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x17\n" +
 	"\amove_id\x18\x02 \x01(\x04R\x06moveId\x12\"\n" +
@@ -1668,7 +1669,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\">\n" +
 	"\x12CancelMoveResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xb4\x04\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xc9\x04\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1678,9 +1679,9 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12\x17\n" +
 	"\aover_ms\x18\x06 \x01(\x04R\x06overMs\x12\x1a\n" +
 	"\bparallel\x18\a \x01(\rR\bparallel\x12%\n" +
-	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\x12\x1f\n" +
-	"\vcheck_racks\x18\t \x01(\bR\n" +
-	"checkRacks\x12&\n" +
+	"\x0eafter_sequence\x18\b \x01(\x04R\rafterSequence\x12$\n" +
+	"\vcheck_racks\x18\t \x01(\bH\x00R\n" +
+	"checkRacks\x88\x01\x01\x12&\n" +
 	"\x04plan\x18\n" +
 	" \x03(\v2\x12.perch.v1.PlanStepR\x04plan\x12J\n" +
 	"\fgroup_limits\x18\v \x03(\v2'.perch.v1.DrainRequest.GroupLimitsEntryR\vgroupLimits\x12'\n" +
@@ -1690,7 +1691,8 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01B\x0e\n" +
+	"\f_check_racks\"`\n" +
 	"\bPlanStep\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -1857,6 +1859,8 @@ func file_perch_v1_moves_proto_init() {
 		return
 	}
 	file_perch_v1_types_proto_init()
+	file_perch_v1_moves_proto_msgTypes[0].OneofWrappers = []any{}
+	file_perch_v1_moves_proto_msgTypes[4].OneofWrappers = []any{}
 	file_perch_v1_moves_proto_msgTypes[7].OneofWrappers = []any{
 		(*DrainEvent_Plan)(nil),
 		(*DrainEvent_MoveStarted)(nil),

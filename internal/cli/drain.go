@@ -16,7 +16,7 @@ import (
 )
 
 func (a *app) drainCommand() *cobra.Command {
-	request := client.DrainRequest{CheckRacks: true}
+	var request client.DrainRequest
 	cmd := &cobra.Command{
 		Use:   "drain {--rack RACK | HOST...}",
 		Short: "Move every task off a rack or some hosts",
@@ -66,7 +66,9 @@ func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drai
 	view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr)}
 	drained, err := follow(view.show)
 	view.eraseBar()
-	if err != nil {
+	if client.OutcomeOf(err) == client.Aborted && drained.Lost > 0 { // "aborted" would say that every task still runs
+		return abortedAfterLosses(err, drained)
+	} else if err != nil {
 		return err
 	}
 	err = a.result(struct {
@@ -80,6 +82,14 @@ func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drai
 		return exitStatus(exitLost)
 	}
 	return err
+}
+
+func abortedAfterLosses(aborted error, drained client.Drained) error {
+	e, _ := errors.AsType[*client.Error](aborted)
+	lost := *e
+	lost.Outcome = client.Lost
+	lost.Detail = fmt.Sprintf("%s moved and %d lost before the drain ended: %s", count(drained.Moved, "task"), drained.Lost, e.Detail)
+	return &lost
 }
 
 // A drainView shows a drain as it goes.

@@ -12,7 +12,7 @@ import (
 
 func (a *app) moveCommand() *cobra.Command {
 	var (
-		request = client.MoveRequest{CheckRacks: true}
+		request client.MoveRequest
 		refs    []client.TaskRef
 	)
 	cmd := &cobra.Command{

@@ -72,8 +72,8 @@ func (s service) startDrain(ctx context.Context, req *perchv1.DrainRequest, foun
 		Targets:   req.Targets, ExcludeRacks: req.ExcludeRacks, Over: parseOver(req.OverMs), Parallel: req.Parallel,
 		Plan: plan, Mode: state.DrainMode(mode), Paused: req.Paused, Reason: req.Reason,
 	}, names...)
-	if err == nil && req.CheckRacks {
-		err = s.checkRacks(ctx, cmd, req.ExcludeRacks)
+	if err == nil {
+		err = s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
 	}
 	if err != nil {
 		return state.Outcome{}, err

@@ -20,8 +20,8 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 		return nil, err
 	}
 	cmd, err := command(ctx, req, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks}, names...)
-	if err == nil && req.CheckRacks {
-		err = s.checkRacks(ctx, cmd, req.ExcludeRacks)
+	if err == nil {
+		err = s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
 	}
 	if err != nil {
 		return nil, err
@@ -34,10 +34,10 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	return respond(res, err)
 }
 
-// checkRacks fails if a new request excludes a rack that has no host. The state machine cannot refuse that,
-// since entries that are already in logs must apply as they did.
-func (s service) checkRacks(ctx context.Context, cmd state.Command, racks []string) error {
-	if len(racks) == 0 {
+// checkRacks fails if a new request excludes a rack that has no host, unless it has asked for no check. The state
+// machine cannot refuse that, since entries that are already in logs must apply as they did.
+func (s service) checkRacks(ctx context.Context, cmd state.Command, racks []string, wanted *bool) error {
+	if len(racks) == 0 || wanted != nil && !*wanted {
 		return nil
 	}
 	check := func(_ time.Time, m *state.Machine) error {

@@ -3,13 +3,16 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/replica"
 )
 
@@ -29,8 +32,8 @@ func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.Ge
 	if req.Date {
 		return s.requestDate(ctx)
 	}
-	wait := time.NewTimer(min(time.Duration(req.WaitMs)*time.Millisecond, maxWait))
-	defer wait.Stop()
+	timeout := time.NewTimer(min(time.Duration(req.WaitMs)*time.Millisecond, maxWait))
+	defer timeout.Stop()
 	for {
 		v := s.view.Load()
 		res := &perchv1.GetLeaderResponse{Term: v.Term}
@@ -43,7 +46,7 @@ func (s service) GetLeader(ctx context.Context, call *connect.Request[perchv1.Ge
 		}
 		select {
 		case <-v.changed:
-		case <-wait.C:
+		case <-timeout.C:
 			return connect.NewResponse(res), nil
 		case <-s.stopped:
 			return nil, errStopped
@@ -66,7 +69,29 @@ func (s service) requestDate(ctx context.Context) (*connect.Response[perchv1.Get
 	}))
 }
 
+// awaitRouters waits until each router has spoken since the call, or counts as unreachable. A rolling restart asks
+// just after it has stopped one, and must not be given that one's last word.
+func (s service) awaitRouters(ctx context.Context) error {
+	called := time.Now()
+	for {
+		var awaited bool
+		err := s.inspect(ctx, func(now time.Time) error {
+			awaited = slices.ContainsFunc(s.core.Routers(now), func(r driver.RouterInfo) bool { return r.Reachable && r.Heard.Before(called) })
+			return nil
+		})
+		if err != nil || !awaited {
+			return err
+		}
+		if !wait.For(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
 func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
+	if err := s.awaitRouters(ctx); err != nil {
+		return nil, err
+	}
 	res := new(perchv1.StatusResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
 		st, m := s.core.Replica.Status(), s.core.Machine

@@ -234,8 +234,8 @@ func TestAnUnknownExcludedRackIsNamed(t *testing.T) {
 	c := newCluster(t, 3, 5)
 	id := c.create(1, "h0")
 	mistyped := []string{"r0", "rl"}
-	_, moveErr := c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: mistyped, CheckRacks: true})
-	_, drainErr := c.Drain(c.ctx, client.DrainRequest{Rack: "r0", ExcludeRacks: mistyped, CheckRacks: true}, nil)
+	_, moveErr := c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: mistyped})
+	_, drainErr := c.Drain(c.ctx, client.DrainRequest{Rack: "r0", ExcludeRacks: mistyped}, nil)
 	for _, err := range []error{moveErr, drainErr} {
 		if client.OutcomeOf(err) != client.Refused || client.ReasonOf(err) != client.NotFound || !strings.Contains(err.Error(), `"rl"`) {
 			t.Fatal(err)
@@ -245,11 +245,24 @@ func TestAnUnknownExcludedRackIsNamed(t *testing.T) {
 		t.Fatalf("the refusals left %+v", h)
 	}
 
-	request := client.MoveRequest{RequestID: "once", ID: id, ExcludeRacks: []string{"r0", "r2"}, CheckRacks: true}
+	request := client.MoveRequest{RequestID: "once", ID: id, ExcludeRacks: []string{"r0", "r2"}}
 	first := must(c.Move(c.ctx, request))
 	check(t, c.RetireHosts(c.ctx, client.CordonRequest{Rack: "r2"}))
 	if again := must(c.Move(c.ctx, request)); again.MoveID != first.MoveID {
 		t.Errorf("once its rack was retired, the request gave %+v, not %+v", again, first)
 	}
-	must(c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: []string{"r2"}})) // unchecked, a list may name it still
+	must(c.Move(c.ctx, client.MoveRequest{ID: id, ExcludeRacks: []string{"r2"}, AllowEmptyRacks: true}))
+}
+
+func TestStatusNeverRepeatsAStoppedRoutersLastWord(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	reachable := func() bool {
+		routers := must(c.Status(c.ctx, c.configs[0].Listen)).Routers
+		return len(routers) == 1 && routers[0].Reachable
+	}
+	c.eventually(reachable)
+	check(t, c.router.Close())
+	if reachable() {
+		t.Fatal("the router has stopped, and is called reachable")
+	}
 }

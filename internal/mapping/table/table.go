@@ -150,10 +150,12 @@ func (t *Table) From(first addr.ID) iter.Seq[addr.Mapping] {
 		if first > t.last {
 			return
 		}
-		start, _ := split(max(first, 1))
-		for index := start; index < len(t.chunks); index++ {
-			for _, e := range t.chunks[index].entries {
-				if id := join(index, e.slot); !e.deleted && id >= first && !yield(e.mapping(id)) {
+		index, slot := split(max(first, 1))
+		for ; index < len(t.chunks); index, slot = index+1, 0 {
+			c := &t.chunks[index]
+			start, _ := c.find(slot)
+			for _, e := range c.entries[start:] {
+				if !e.deleted && !yield(e.mapping(join(index, e.slot))) {
 					return
 				}
 			}

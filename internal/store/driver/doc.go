@@ -94,7 +94,7 @@
 //   - retries: After 10 ms, doubling to 2 s, and 500 ms more for each failure that may have frozen the task. The
 //     task goes next to a host that has not failed it, and after two such failures to one that already runs tasks.
 //     No host gets more than three tries.
-//   - giving up: After 3 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
+//   - giving up: After 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
 //     the drain is resumed or the task is planned anew.
 //   - a hung host: One that has not answered for 1 s delays only its own tasks. Its moves count towards no parallel,
 //     and are cancelled after 10 s, or at once if they hold up a group or a target that is being drained.

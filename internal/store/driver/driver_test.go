@@ -325,3 +325,33 @@ func TestATargetThatWasSilentGetsItsOrderBeforeTheSourceGivesUp(t *testing.T) {
 	target.down = false
 	r.until(giveUp*3/4, func() bool { return len(target.got) > 0 })
 }
+
+func TestARemovedRouterLetsNoMoveCommit(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(1, "h0")
+	r.addRouter()
+	r.do(&state.SetRouter{Locator: 1})
+	r.do(&state.SetRouter{Locator: 2}) // which is dead
+	r.freeze = 100 * ms
+	move := r.move(task, "h1")
+	r.run(10 * ms)
+	r.do(&state.SetRouter{Locator: 1, Remove: true})
+	if r.run(time.Minute); move.Status == state.Committed {
+		t.Fatal("the move committed, though no router that hosts ask knows of it")
+	}
+}
+
+func TestBulkRequestsGoThroughTheLogOneAtATime(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.hosts[0].down = true
+	var last *answer
+	for range 3 {
+		last = r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: state.MaxBulk}}})
+	}
+	for had := 0; had < 3*state.MaxBulk; had += state.MaxBulk {
+		if r.until(time.Second, func() bool { return r.m.Counts().Tasks > had }); r.m.Counts().Tasks != had+state.MaxBulk {
+			t.Fatalf("one turn took the store from %d tasks to %d", had, r.m.Counts().Tasks)
+		}
+	}
+	r.await(last, state.Committed)
+}

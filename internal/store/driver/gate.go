@@ -97,13 +97,14 @@ func (d *Driver) announced(now time.Time, c class) addr.Revision {
 	return all
 }
 
-// routable returns the highest revision that a router in reach has. The others catch up from that one.
+// routable returns the highest revision that a router in reach has. The others catch up from that one. One that was
+// removed does not count, though it runs, since hosts no longer ask it.
 func (d *Driver) routable(now time.Time) (best addr.Revision) {
 	if len(d.m.Feed().Routers()) == 0 {
 		return d.m.Feed().Revision()
 	}
 	for _, r := range d.routers {
-		if r.inReach(now) {
+		if r.inReach(now) && slices.Contains(d.m.Feed().Routers(), r.locator) {
 			best = max(best, r.Applied)
 		}
 	}

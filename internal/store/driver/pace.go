@@ -106,7 +106,15 @@ func (r *drainer) kick(now time.Time) {
 	if !r.inRota {
 		r.inRota, r.turns = true, append(r.turns, r)
 	}
-	r.groupBy(latest(r.next.Add(groupFor), now))
+	r.groupBy(latest(r.due(now).Add(groupFor), now))
+}
+
+// due returns when the next start may be made, given that there is one. A retry has waited out its back-off instead.
+func (r *drainer) due(now time.Time) time.Time {
+	if r.queue.ready[0].again {
+		return now
+	}
+	return r.next
 }
 
 func (l *leader) groupBy(at time.Time) {
@@ -149,7 +157,7 @@ func (l *leader) startGroup(now time.Time) {
 		switch {
 		case !r.mayStart():
 			r.inRota = false
-		case r.next.After(now):
+		case r.due(now).After(now):
 			early = append(early, r)
 		case !l.admits(now, drained):
 			l.turns, l.fullTo = append(l.turns, early...), now.Add(groupFor)

@@ -15,6 +15,8 @@ const (
 	maxInFlight    = 8
 	batchBytes     = 1 << 20
 	maxQueuedBytes = 64 << 20
+	// maxWork bounds those batches by Command.Work, since the log's thread may apply them all in one turn.
+	maxWork = state.MaxBulk
 	// Bookkeeping waits lazyDelay for a batch that is going anyway, and a drain's commit rideDelay for its next starts.
 	lazyDelay = 100 * time.Millisecond
 	rideDelay = 10 * time.Millisecond
@@ -26,6 +28,7 @@ type proposer struct {
 	queuedBytes int
 	urgent      bool // the queue should not wait
 	inFlight    int
+	work        int       // of the batches in flight
 	stamped     time.Time // up to which time has been added to the machine's clock
 	lazy        timer.Timer
 }
@@ -65,13 +68,14 @@ func (l *leader) proposeBy(deadline time.Time, op state.Op, done func(now time.T
 	l.timers.Advance(&l.lazy, deadline)
 }
 
-func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight }
+func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight && l.work < maxWork }
 
 func (l *leader) flush(now time.Time) {
 	for l.flushable() {
-		entry, n := state.NewBatchAt(now, now.Sub(l.stamped)), 0
+		entry, n, work := state.NewBatchAt(now, now.Sub(l.stamped)), 0, 0
 		l.stamped = now
-		for ; n < len(l.queue) && len(entry) < batchBytes; n++ {
+		for ; n < len(l.queue) && len(entry) < batchBytes && l.work+work < maxWork; n++ {
+			work += l.queue[n].cmd.Work()
 			entry = l.queue[n].cmd.AppendTo(entry)
 			l.queuedBytes -= l.queue[n].cmd.Size()
 		}
@@ -81,12 +85,14 @@ func (l *leader) flush(now time.Time) {
 			l.timers.Stop(&l.lazy)
 		}
 		l.inFlight++
+		l.work += work
 		proposed := now
 		propose := l.log.ProposeAtOnce
 		if slices.ContainsFunc(batch, func(p proposal) bool { return p.call != nil }) {
 			propose = l.log.Propose // a caller must be refused if there is no majority
 		}
 		propose(now, entry, func(now time.Time, result any, err error) {
+			l.work -= work
 			if l.inFlight--; err == nil {
 				l.stats.CommitTimes.Observe(now.Sub(proposed))
 			}

@@ -16,6 +16,7 @@ type candidate struct {
 	order  uint32
 	host   state.HostID // the source's, so that comparing follows no pointer
 	round  int          // the turn of its source in which it starts
+	again  bool         // a move of it was aborted, and has used its share of the drain's Over
 	void   bool         // a later candidate stands for the task
 }
 
@@ -28,6 +29,9 @@ func (q *line) Push(x any)   { *q = append(*q, x.(*candidate)) }
 
 func (q line) Less(i, j int) bool {
 	a, b := q[i], q[j]
+	if a.again != b.again {
+		return a.again
+	}
 	return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.round, b.round), cmp.Compare(a.host, b.host), cmp.Compare(a.task, b.task)) < 0
 }
 

@@ -154,6 +154,7 @@ type RouterInfo struct {
 	Reachable bool
 	Serving   bool // by its last word, it trusts its table and sends hints
 	Applied   addr.Revision
+	Heard     time.Time
 }
 
 // Routers returns the registered routers.
@@ -163,6 +164,7 @@ func (d *Driver) Routers(now time.Time) []RouterInfo {
 		info := RouterInfo{Locator: l}
 		if r := d.router(l); r != nil {
 			info.Reachable, info.Serving, info.Applied = now.Sub(r.heard) < routerMemory && d.prober.Reaches(l), r.Ready, r.Applied
+			info.Heard = r.heard
 		}
 		all = append(all, info)
 	}

@@ -68,7 +68,7 @@ func TestATargetThatKeepsFailingIsLeftAloneForLonger(t *testing.T) {
 }
 
 func TestAnUnmovableTaskIsNamedAndLeftInPeace(t *testing.T) {
-	for cause, tries := range map[wire.Cause]int{wire.CauseCheckpointFailed: 3, wire.CauseRestoreFailed: 8} {
+	for cause, tries := range map[wire.Cause]int{wire.CauseCheckpointFailed: 5, wire.CauseRestoreFailed: 8} {
 		r := newRig(t, 20, 1)
 		bad := r.create(10, "h0")
 		r.spoil = func(task addr.ID, _ *fakeHost) wire.Cause {
@@ -168,4 +168,22 @@ func TestADrainTakesItsMovesBackWhenNoRouterServes(t *testing.T) {
 	}
 	router.silent, r.freeze = false, 0
 	d.finish(100)
+}
+
+func TestARetryDoesNotWaitForAShareOfTheSpread(t *testing.T) {
+	r := newRig(t, 2, 1)
+	bad, failures := r.create(2, "h0"), 2
+	r.spoil = func(task addr.ID, _ *fakeHost) wire.Cause {
+		if task == bad && failures > 0 {
+			failures--
+			return wire.CauseCheckpointFailed
+		}
+		return 0
+	}
+	d := r.drain(state.StartDrain{Over: time.Minute})
+	d.finish(2)
+	starts := d.of(state.MoveStarted)
+	if len(starts) != 4 || starts[2].Task.ID != bad || starts[2].at > 3*time.Second || starts[3].at.Round(time.Second) != 30*time.Second {
+		t.Fatalf("the moves began as %+v", starts)
+	}
 }

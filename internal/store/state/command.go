@@ -185,6 +185,14 @@ func (c Command) BeginsMove() bool { return opcode(c.encoded[0]) == opBegin }
 // Size returns the bytes that the command adds to a batch.
 func (c Command) Size() int { return len(c.encoded) }
 
+// Work returns how many tasks the command names or creates, and at least 1. Its size says little of that.
+func (c Command) Work() int {
+	if bulk, ok := c.op.(interface{ tasks() int }); ok {
+		return bulk.tasks()
+	}
+	return 1
+}
+
 func codeOptionalKey(c *codec, k *Key) {
 	has := *k != Key{}
 	if flag(c, &has); has {

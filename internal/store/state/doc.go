@@ -65,8 +65,8 @@
 // answered for 250 ms, and after it has spoiled a move: for 2 s, doubling to 5 minutes while it keeps failing.
 // "perch status" names such hosts. "perch scheduler placement explicit" forbids the store to choose at all.
 //
-// A move or drain may list exclude_racks, which the store does not choose from. With check_racks, which the command
-// always sets, a listed rack that has no host fails the call with NOT_FOUND. Set it unless your list may hold racks
+// A move or drain may list exclude_racks, which the store does not choose from. A listed rack that has no host
+// fails the call with NOT_FOUND, unless check_racks is false, as it must be for a list that may hold racks
 // that are retired or not yet filled. That error is not remembered under the request id, and a request that has
 // begun is not checked again.
 //
@@ -94,7 +94,9 @@
 //   - open moves: 65,536, and 512 for each host. Past it: overloaded.
 //   - unconfirmed orders for each host: 262,144. Past it: overloaded.
 //   - tasks in a plan; reasons for one cordon: 200,000; 16. Past it: refused.
-//   - open drains; routers; hosts: 1,024; 128; 1,048,576. Past it: overloaded.
+//   - tasks: 3 million, or 256 for each host if that is more, up to 128 million. Past it: overloaded.
+//   - events that all open and remembered drains have or will have: 4,194,304. Past it: overloaded.
+//   - open drains; routers; hosts: 1,024, and 16 for each host; 128; 1,048,576. Past it: overloaded.
 //   - remembered outcomes, for a creation or deletion: 896 MiB, which is about 7 million, or 11,000 requests a
 //     second without end. Past it: overloaded.
 //   - the same, for moves and all else: 1 GiB, so 1,700 a second still fit under a flood of creations. Past it:

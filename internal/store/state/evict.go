@@ -10,7 +10,7 @@ import (
 // A drain stops trying a task that has spoiled so many moves, since each may have frozen it. Failures that
 // say nothing about the task or the target's ability to run it, such as silence, are not counted.
 const (
-	maxCheckpointFailures = 3
+	maxCheckpointFailures = 5
 	maxTargetFailures     = 8
 	maxFailuresAtOneHost  = 3
 	// provenAfter failures at targets, hosts that have no task come last. They are the emptiest, which is why

@@ -73,10 +73,9 @@ func (m *Machine) pruneKinds() {
 	if len(old) < 2*m.kinds.pruned+64 {
 		return
 	}
-	m.kinds.runs = nil
+	kept := make([]kindRun, 0, len(old))
 	var next addr.ID // the first task at or after the run's start
 	for i, r := range old {
-		m.sum -= hash(m, 0, &old[i], codeKindRun)
 		if next < r.first {
 			next = ^addr.ID(0)
 			for t := range m.feed.Table().From(r.first) {
@@ -84,9 +83,11 @@ func (m *Machine) pruneKinds() {
 				break
 			}
 		}
-		if i+1 == len(old) || next < old[i+1].first {
-			m.setKind(r.first, r.kind)
+		if used := i+1 == len(old) || next < old[i+1].first; used && (len(kept) == 0 || kept[len(kept)-1].kind != r.kind) {
+			kept = append(kept, r)
+		} else {
+			m.sum -= hash(m, 0, &old[i], codeKindRun)
 		}
 	}
-	m.kinds.pruned = len(m.kinds.runs)
+	m.kinds.runs, m.kinds.pruned = kept, len(kept)
 }

@@ -42,6 +42,10 @@ const (
 	// of one bulk creation count as one.
 	MaxBacklog = 1 << 18
 	MaxDrains  = 1024
+	// MaxHostDrains is how many of those may name one host. Each keeps its own copy of that host's events.
+	MaxHostDrains = 16
+	// MaxKeptEvents bounds the memory of the drains that are open or remembered, by Drain.weight.
+	MaxKeptEvents = 4 * MaxEvents
 	// MaxPlanned is how many tasks the plan of one drain may hold.
 	MaxPlanned = 2 * MaxBulk
 	// MaxNameBytes bounds the tasks' names, by names.Cost. A name past it is refused as WrongState, since waiting does not help.
@@ -54,6 +58,10 @@ const (
 	// maxElapsed keeps a leader whose clock jumps from expiring every outcome at once.
 	maxElapsed = 30 * time.Second
 )
+
+// maxTasks returns how many tasks a fleet of so many hosts may have. Replicas' memory is sized by the fleet, so a
+// runaway scheduler is refused before it fills them. The ceiling keeps a snapshot within its 2 GiB.
+func maxTasks(hosts int) int { return min(max(hosts*256, 3_000_000), 128_000_000) }
 
 func checkText(what, s string, limit int) error {
 	if s == "" || len(s) > limit {

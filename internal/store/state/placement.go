@@ -11,7 +11,13 @@ import (
 // which differs between a replica that restored a snapshot and one that did not.
 type pool []ranked
 
-type poolKey struct{ kind, rack string }
+type poolKey struct {
+	kind, rack string
+	anyRack    bool
+}
+
+// pool returns the pool of one rack, or with none named that of the whole fleet. It is nil if it would be empty.
+func (m *Machine) pool(kind, rack string) *pool { return m.pools[poolKey{kind, rack, rack == ""}] }
 
 // ranked keeps a copy of the host's rank in the heap, so that comparing touches no host.
 type ranked struct {
@@ -60,9 +66,7 @@ func (p *pool) Pop() any {
 func (h *Host) poolKeys() []poolKey {
 	keys := make([]poolKey, 0, 2*len(h.Kinds))
 	for _, kind := range h.Kinds {
-		if keys = append(keys, poolKey{kind, ""}); h.Rack != "" {
-			keys = append(keys, poolKey{kind, h.Rack})
-		}
+		keys = append(keys, poolKey{kind: kind, anyRack: true}, poolKey{kind: kind, rack: h.Rack})
 	}
 	return keys
 }
@@ -128,22 +132,35 @@ func (h *Host) runs(kind string) bool { return slices.Contains(h.Kinds, kind) }
 
 // choose returns the least loaded host that meets the wish, or nil.
 func (m *Machine) choose(w wish) *Host {
-	p := m.pools[poolKey{w.kind, w.rack}]
+	p := m.pool(w.kind, w.rack)
 	if p == nil {
 		return nil
 	}
+	excluded, excludedHosts := make(map[string]bool, len(w.excludeRacks)), 0
+	for _, rack := range w.excludeRacks {
+		excluded[rack] = true
+		excludedHosts += len(m.racks[rack])
+	}
 	ok := func(h *Host) bool {
 		_, named := slices.BinarySearch(w.only, h.ID)
-		return (named || len(w.only) == 0) && !slices.Contains(w.excludeRacks, h.Rack) && (w.except == nil || !w.except(h))
-	}
-	if len(w.only) == 0 || len(w.only) > scanTargets {
-		return p.search(0, nil, ok)
+		return (named || len(w.only) == 0) && !excluded[h.Rack] && (w.except == nil || !w.except(h))
 	}
 	var best *Host
-	for _, id := range w.only {
-		if h := m.Host(id); (best == nil || better(h, best)) && h.active() && h.runs(w.kind) && ok(h) {
-			best = h
+	switch {
+	case len(w.only) > 0 && len(w.only) <= scanTargets:
+		for _, id := range w.only {
+			if h := m.Host(id); (best == nil || better(h, best)) && h.active() && h.runs(w.kind) && ok(h) {
+				best = h
+			}
 		}
+	case w.rack == "" && excludedHosts > len(m.racks): // hosts that are kept clear of rise to the top of the fleet's pool
+		for rack := range m.racks {
+			if p := m.pools[poolKey{kind: w.kind, rack: rack}]; p != nil && !excluded[rack] {
+				best = p.search(0, best, ok)
+			}
+		}
+	default:
+		best = p.search(0, nil, ok)
 	}
 	return best
 }

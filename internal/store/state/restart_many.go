@@ -14,6 +14,8 @@ func (*RestartMany) opcode() opcode { return opRestartMany }
 
 func (op *RestartMany) code(c *codec) { list(c, &op.Tasks, func(c *codec, r *Restart) { r.code(c) }) }
 
+func (op *RestartMany) tasks() int { return len(op.Tasks) }
+
 func (op *RestartMany) check() error {
 	seen := make(map[addr.ID]bool, len(op.Tasks))
 	for _, r := range op.Tasks {

@@ -43,9 +43,8 @@ func (op *Create) code(c *codec) {
 }
 
 func (op *Create) check() error {
-	total := 0
 	for _, g := range op.Groups {
-		if total += int(g.Count); g.Owner != 0 && (g.Count != 1 || g.Host == "" || len(op.Groups) > 1) {
+		if g.Owner != 0 && (g.Count != 1 || g.Host == "" || len(op.Groups) > 1) {
 			return errors.New("a request that names an owner must create one task, on a named host")
 		}
 		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)), g.checkPinned(len(op.Groups)),
@@ -53,7 +52,7 @@ func (op *Create) check() error {
 			return err
 		}
 	}
-	return cmp.Or(checkBulk(total), op.checkNames())
+	return cmp.Or(checkBulk(op.tasks()), op.checkNames())
 }
 
 func checkBulk(n int) error {
@@ -63,7 +62,17 @@ func checkBulk(n int) error {
 	return nil
 }
 
+func (op *Create) tasks() (n int) {
+	for _, g := range op.Groups {
+		n += int(g.Count)
+	}
+	return n
+}
+
 func (op *Create) apply(m *Machine, _ request) Outcome {
+	if c := m.Counts(); m.edition >= edition2 && c.Tasks+op.tasks() > maxTasks(c.Hosts) {
+		return Refusal(Overloaded, "there are %d tasks, and the limit for %d hosts is %d", c.Tasks, c.Hosts, maxTasks(c.Hosts))
+	}
 	if refusal, ok := op.namesFree(m); !ok {
 		return refusal
 	}
@@ -80,7 +89,7 @@ func (op *Create) apply(m *Machine, _ request) Outcome {
 		if g.Host != "" {
 			shares = []Placement{m.byName[g.Host].placement(int(g.Count))}
 		} else {
-			shares = m.pools[poolKey{g.Kind, g.Rack}].spread(int(g.Count))
+			shares = m.pool(g.Kind, g.Rack).spread(int(g.Count))
 		}
 		for _, share := range shares {
 			o.Task = cmp.Or(o.Task, m.create(m.Host(share.Host), g, share.Count))
@@ -165,6 +174,7 @@ type Delete struct{ Tasks []Ref }
 
 func (*Delete) opcode() opcode   { return opDelete }
 func (op *Delete) code(c *codec) { list(c, &op.Tasks, codeRef) }
+func (op *Delete) tasks() int    { return len(op.Tasks) }
 func (op *Delete) check() error  { return checkBulk(len(op.Tasks)) }
 
 func (op *Delete) apply(m *Machine, _ request) Outcome {
