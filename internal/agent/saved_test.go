@@ -120,6 +120,23 @@ func TestTrapReleaseAndRefusalSurviveTheAgent(t *testing.T) {
 	}
 }
 
+func TestAStartIsSavedBeforeItRuns(t *testing.T) {
+	r := newRig(t)
+	h, j := r.hosts[hostB], r.journal(hostB)
+	kept, deleted := addr.Mapping{ID: 3, Locator: hostB, Version: 12, Epoch: 1}, addr.Mapping{ID: 4, Locator: hostB, Version: 13, Epoch: 1}
+	j.room = new(0)
+	r.order(hostB, wire.Order{Op: wire.OpStart, Task: kept})
+	r.order(hostB, wire.Order{Op: wire.OpStart, Task: deleted})
+	r.order(hostB, wire.Order{Op: wire.OpStop, Task: addr.Mapping{ID: deleted.ID, Version: 14, Epoch: 2}})
+	if r.run(time.Second); h.guests[kept.ID].running {
+		t.Fatal("a task runs that the next agent would start again")
+	}
+	j.room = nil
+	if r.run(time.Second); !h.guests[kept.ID].running || h.guests[deleted.ID].running {
+		t.Fatalf("with room again, the task runs: %v, and the deleted one: %v", h.guests[kept.ID].running, h.guests[deleted.ID].running)
+	}
+}
+
 func TestTrapFloorIsSavedBeforeUseByAnAgentThatIsRecovered(t *testing.T) {
 	r := newRig(t)
 	j := r.journal(hostC)

@@ -99,6 +99,7 @@ func (k *Keeper) Tick(now time.Time) {
 	}
 	k.lateness.note(now, k.timers.Deadline())
 	k.timers.Run(now)
+	k.runSaved(now)
 	k.reportQueue()
 	k.saveAndReport(now)
 }

@@ -46,6 +46,8 @@ type saved struct {
 	held bool
 	due  bool
 
+	starts []*task // those that wait to be saved
+
 	err     error // the last from SaveState
 	failing bool  // and that has been logged
 }

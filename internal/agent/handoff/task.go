@@ -13,12 +13,13 @@ type taskState uint8
 
 const (
 	arriving taskState = iota + 1 // a move is bringing it here
+	unsaved                       // it is new, and the journal does not have it yet
 	resuming                      // its guest has not finished Resume
 	running
 	preparing // it runs, and its guest has not finished PrepareOut
 	prepared  // it runs, and its guest expects Freeze or Stay
 	freezing  // its guest has not finished Freeze
-	frozen    // also when it is new or adopted
+	frozen    // also when it is adopted
 	departed  // released; packets follow it until the move is closed
 	gone      // no longer in Keeper.tasks
 )
@@ -48,14 +49,33 @@ func (k *Keeper) newTask(now time.Time, m addr.Mapping, kind []byte, state taskS
 }
 
 func (k *Keeper) start(now time.Time, o *wire.Order) {
-	t := k.newTask(now, o.Task, o.Kind, frozen)
+	t := k.newTask(now, o.Task, o.Kind, unsaved)
 	guest, err := k.cfg.Runtime.Create(now, &t.port, o.Kind, o.Args)
 	if err != nil {
 		k.failed(now, t, err)
 		return
 	}
 	t.guest = guest
-	k.resume(now, t)
+	if k.cfg.Journal == nil {
+		k.resume(now, t)
+	} else {
+		k.saved.starts = append(k.saved.starts, t)
+	}
+}
+
+// runSaved lets new tasks run once the next process would know of them. If it did not, it would obey their orders
+// again, and peers would take two copies for one.
+func (k *Keeper) runSaved(now time.Time) {
+	starts := k.saved.starts
+	if len(starts) == 0 || !k.save() {
+		return
+	}
+	k.saved.starts = nil
+	for _, t := range starts {
+		if t.state == unsaved {
+			k.resume(now, t)
+		}
+	}
 }
 
 // resume lets a task run: it is new, has arrived, or stays after all.
