@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/stream"
 )
 
 // A Conn stops reading its stream once inboxBytes wait for Receive. Each message counts for
@@ -126,17 +127,16 @@ func (c *Conn) CloseSend() error {
 	})
 }
 
-// Close is CloseSend, and drops what has not been received. What was sent still arrives while the agent
-// runs, unless the peer sends more, which resets the stream. To know that the peer has had everything,
-// call CloseSend and receive until io.EOF.
+// Close is CloseSend, and drops what has not been received. What was sent still arrives while the agent runs. A peer
+// that sends more is reset once it has read that, or has stopped reading for 10 s. To know that the peer has had
+// everything, call CloseSend and receive until io.EOF.
 func (c *Conn) Close() error {
-	c.update(func() { c.closed, c.inbox, c.err = true, nil, ErrStreamClosed })
-	_ = c.listener.do(func() { // the stream ends with its task too
-		c.stream.Close()
-		c.stream.Unpause()
-	})
+	_ = c.listener.do(func() { stream.Abandon(c.stream); c.drop() }) // the stream ends with its task too
+	c.drop()
 	return nil
 }
+
+func (c *Conn) drop() { c.update(func() { c.closed, c.inbox, c.err = true, nil, ErrStreamClosed }) }
 
 // await calls check, under the lock, after each change until it is done or fails.
 func (c *Conn) await(ctx context.Context, check func() (done bool, err error)) error {
@@ -173,7 +173,6 @@ func (c *Conn) update(change func()) {
 func (c *Conn) arrived(msg []byte) {
 	c.update(func() {
 		if c.closed {
-			c.stream.Reset()
 			return
 		}
 		c.inbox = append(c.inbox, bytes.Clone(msg))

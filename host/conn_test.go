@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -63,5 +64,33 @@ func TestStreamsToADeletedTaskFailPromptly(t *testing.T) {
 	}
 	if _, err := a.Dial(c.ctx, echo); !errors.Is(err, host.ErrPeerGone) {
 		t.Errorf("a new one gave %v", err)
+	}
+}
+
+func TestCloseDeliversTheReplyToAnUnreadUpload(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	a, b := c.startHost(host.Config{}), c.startHost(host.Config{})
+	listener := must(b.Listen(c.ctx))
+	// The first fits in the receiver's window. Of the second, some is still to come at the close.
+	for _, kib := range []int{1500, 3000} {
+		uploader := must(a.Dial(c.ctx, listener.ID()))
+		before := b.Stats().Streams.PacketsReceived
+		for range kib {
+			check(uploader.Send(c.ctx, make([]byte, 1024)))
+		}
+		check(uploader.CloseSend())
+		for b.Stats().Streams.PacketsReceived < before+1200 {
+			check(c.ctx.Err())
+			time.Sleep(time.Millisecond)
+		}
+		server := must(listener.Accept(c.ctx))
+		check(errors.Join(server.Send(c.ctx, make([]byte, 100_000)), server.Close()))
+		if reply, err := uploader.Receive(c.ctx); len(reply) != 100_000 {
+			t.Fatalf("after %d KiB the reply had %d bytes: %v", kib, len(reply), err)
+		}
+		if _, err := uploader.Receive(c.ctx); kib == 3000 && !errors.Is(err, host.ErrReset) {
+			t.Errorf("an upload that never all arrived ended with %v", err)
+		}
 	}
 }

@@ -126,7 +126,7 @@ func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
 func TestPackagedFilesWorkWithEveryExampleSwitchedOn(t *testing.T) {
 	writeCluster(t)
 	for role, flags := range map[string]string{
-		"store": "--listen " + ownAddress + " --data-dir " + t.TempDir(), "router": "--listen 127.0.0.1:7410 --data-dir=", "host": "--listen 127.0.0.1:7420",
+		"store": "--listen " + ownAddress + " --data-dir " + t.TempDir(), "router": "--listen 127.0.0.1:7410 --data-dir " + t.TempDir(), "host": "--listen 127.0.0.1:7420",
 	} {
 		text, err := os.ReadFile("../../packaging/etc/" + role + ".yaml")
 		if err != nil {

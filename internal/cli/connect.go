@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -65,9 +63,6 @@ func (a *app) withRoles(cmd *cobra.Command, roles []cluster.Role, run func(ctx c
 		if *patience <= 0 {
 			return usagef("--patience must be more than zero")
 		}
-		if err := refuseBlanks(cmd.Flags()); err != nil {
-			return err
-		}
 		c, err := a.loadCluster()
 		if err != nil {
 			return err
@@ -91,19 +86,6 @@ func (a *app) withRoles(cmd *cobra.Command, roles []cluster.Role, run func(ctx c
 		return errors.New("the cluster directory has none of admin.pem, scheduler.pem and reader.pem")
 	}
 	return cmd
-}
-
-// refuseBlanks catches a script's unset variable. The store takes a blank for "any", so it would widen the request.
-func refuseBlanks(flags *pflag.FlagSet) (err error) {
-	flags.Visit(func(f *pflag.Flag) {
-		switch value := f.Value.String(); {
-		case strings.HasPrefix(f.Value.Type(), "string") && (value == "" || value == "[]") && f.Name != "args":
-			err = usagef("--%s cannot be empty", f.Name)
-		case value == "0" && strings.HasPrefix(f.Name, "expect-"):
-			err = usagef("--%s must be at least 1", f.Name)
-		}
-	})
-	return err
 }
 
 func requestIDFlag(cmd *cobra.Command, id *string) {

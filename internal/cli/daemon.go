@@ -49,7 +49,7 @@ func (a *app) asDaemon(cmd *cobra.Command, check func(node) error, start func(co
 	cmd.Flags().Var(&metricsAt, "metrics-listen", "serve /metrics, /livez and /readyz over plain HTTP on this `IP:PORT` (default: none)")
 	checkOnly := cmd.Flags().Bool("check", false, "check the settings, print where each came from, and exit")
 	a.configurable(cmd, func() *cobra.Command { return cmd })
-	cmd.Args = cobra.NoArgs
+	cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{layered: "yes"}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *checkOnly {
 			return a.checkNode(cmd, n, check)

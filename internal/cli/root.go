@@ -35,7 +35,7 @@ func Main(extra ...*cobra.Command) int {
 }
 
 func (a *app) run(ctx context.Context, args []string, extra ...*cobra.Command) int {
-	root := a.rootCommand(extra)
+	root := a.rootCommand(args, extra)
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -47,7 +47,7 @@ func (a *app) run(ctx context.Context, args []string, extra ...*cobra.Command) i
 	return a.reportError(cmd, err)
 }
 
-func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
+func (a *app) rootCommand(line []string, extra []*cobra.Command) *cobra.Command {
 	root := &cobra.Command{
 		Use:   "perch",
 		Short: "Permanent addresses for tasks that move between machines",
@@ -56,6 +56,8 @@ func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 			"4 unknown (repeat with --request-id), 5 move aborted, 6 task lost.",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return checkFlags(cmd, line) },
 	}
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
@@ -68,7 +70,7 @@ func (a *app) rootCommand(extra []*cobra.Command) *cobra.Command {
 			if flags.Changed("cluster") || flags.Changed("json") {
 				return fmt.Errorf("%s takes neither --cluster nor --json", cmd.Name())
 			}
-			return nil
+			return checkFlags(cmd, line)
 		}
 	}
 	group := func(title string, commands ...*cobra.Command) {

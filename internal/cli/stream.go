@@ -2,12 +2,16 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -21,6 +25,8 @@ import (
 // transientRack holds the hosts of `perch stream`, which take no other tasks.
 const transientRack = "transient"
 
+var errInterrupted = errors.New("interrupted; the task may not have had every line")
+
 func (a *app) streamCommand() *cobra.Command {
 	var (
 		refs   []client.TaskRef
@@ -32,8 +38,9 @@ func (a *app) streamCommand() *cobra.Command {
 		Use:   "stream TASK",
 		Short: "Send lines to a task and print its replies",
 		Long: "Open a stream to a task, send each line of the input as a message, and print each reply\n" +
-			"as a line. The stream stays open while the task moves. The command joins the cluster as\n" +
-			"a short-lived host, so it needs keys.yaml and host.pem.",
+			"as a line. The stream stays open while the task moves. It exits 0 only once the task has\n" +
+			"acknowledged every line, and closed the stream. The command joins the cluster as a\n" +
+			"short-lived host, so it needs keys.yaml and host.pem.",
 		Example: "  echo hello | perch stream fd70:6572:6368::1",
 		Args:    tasks(cobra.ExactArgs(1), &refs),
 	}
@@ -44,6 +51,8 @@ func (a *app) streamCommand() *cobra.Command {
 		if wait <= 0 {
 			return usagef("--wait must be more than zero")
 		}
+		ctx, stop := outliveTerminal(ctx)
+		defer stop()
 		task, err := s.FindTask(ctx, refText(refs[0]))
 		if err != nil {
 			return err
@@ -75,6 +84,16 @@ func (a *app) streamCommand() *cobra.Command {
 	})
 }
 
+// outliveTerminal keeps a closed terminal or pipe from ending the process before it has left the cluster. A hangup
+// ends the context instead, and a write gets an error.
+func outliveTerminal(ctx context.Context) (context.Context, func()) {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) { // as under nohup
+		return ctx, func() {}
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
 // freeLocator returns an unused port on the address by which this machine reaches a node.
 func freeLocator(toward addr.Locator) (addr.Locator, error) {
 	probe, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(toward.AddrPort())) // sends nothing
@@ -92,39 +111,38 @@ type messageConn interface {
 	CloseSend() error
 }
 
-// converse sends the input and prints the replies, until the task closes the stream.
+// converse sends the input and prints the replies. It returns nil only once the task has acknowledged every line,
+// and closed the stream.
 func (a *app) converse(interrupt context.Context, conn messageConn, wait time.Duration, raw bool) error {
 	sending, inputEnded := context.WithCancel(interrupt)
 	defer inputEnded()
 	var inputErr error
-	sent := make(chan struct{})
 	go func() { // may outlive the call, blocked on the input
 		inputErr = sendLines(sending, a.stdin, conn)
-		close(sent)
-		_ = conn.CloseSend() // if the stream has failed, Receive says why
+		inputErr = cmp.Or(inputErr, conn.CloseSend())
 		inputEnded()
 	}()
 	for {
-		reply, err := conn.Receive(sending)
-		if err != nil && sending.Err() != nil && !errors.Is(err, io.EOF) {
-			ctx, cancel := context.WithTimeoutCause(interrupt, wait, fmt.Errorf("the task neither replied nor closed the stream in %v", wait))
-			reply, err = conn.Receive(ctx)
-			cancel()
+		ctx, cancel, ended := sending, func() {}, sending.Err() != nil
+		if interrupt.Err() != nil {
+			return errInterrupted
+		} else if ended {
+			ctx, cancel = context.WithTimeoutCause(interrupt, wait, fmt.Errorf("the task neither replied nor closed the stream in %v", wait))
 		}
+		reply, err := conn.Receive(ctx)
+		cancel()
 		switch {
-		case interrupt.Err() != nil:
-			return nil
-		case errors.Is(err, io.EOF):
-			select {
-			case <-sent:
-				return inputErr
-			default:
-				return nil
-			}
 		case err == nil:
-			err = a.printReply(reply, raw)
-		}
-		if err != nil {
+			if err := a.printReply(reply, raw); errors.Is(err, syscall.EPIPE) {
+				return exitStatus(128 + syscall.SIGPIPE) // as a shell reports it
+			} else if err != nil {
+				return err
+			}
+		case errors.Is(err, io.EOF) && ended:
+			return inputErr
+		case errors.Is(err, io.EOF): // the task has no more to say, and may still be reading
+			<-sending.Done()
+		case interrupt.Err() == nil && (ended || sending.Err() == nil):
 			return err
 		}
 	}

@@ -1,5 +1,7 @@
 package stream
 
+import "time"
+
 // "No such stream" never stands for an acknowledgement, since a peer whose reset was lost says the same. So the end
 // that finishes first stays, and repeats done until the other is gone. By then it has nothing left to learn, and no
 // way of ending is an error to it.
@@ -69,5 +71,26 @@ func (s *Stream) end(err error) {
 	if failed && s.ep.running {
 		s.ep.host.Stats.Failed++
 		s.ep.link.Closed(s, err)
+	}
+}
+
+// linger is how long an abandoned stream waits for a peer that goes on sending, and does not read. It may be
+// waiting to send before it reads.
+const linger = 10 * time.Second
+
+// Abandon closes s for a task that will ignore its messages, and never moves. What has arrived is delivered. Nothing
+// later is acknowledged, and it resets the stream once the peer has read what was sent, which a reset would drop.
+func Abandon(s *Stream) {
+	s.Close()
+	s.Unpause()
+	s.state |= abandoned
+	s.quietSince = s.ep.clock
+}
+
+// spurn handles new data on an abandoned stream. The peer repeats it, with news of what it has read.
+func (s *Stream) spurn() {
+	caughtUp := s.limit == s.acked+window
+	if caughtUp && s.delivered() || !caughtUp && s.ep.clock-s.quietSince > linger {
+		s.abort(nil)
 	}
 }

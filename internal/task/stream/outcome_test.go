@@ -95,3 +95,23 @@ func TestNewStreamsFreeThoseOfPeersThatHaveGone(t *testing.T) {
 		t.Errorf("%d streams are left", server.ep.streams.len)
 	}
 }
+
+func TestAbandonedStreamWaitsForItsPeerToRead(t *testing.T) {
+	for pause, want := range map[time.Duration][]string{linger / 2: {"reply"}, 2 * linger: nil} {
+		n, a, b, ea, eb := opened(t)
+		ea.messages, eb.messages = nil, nil
+		a.with(ea, (*Stream).Pause)
+		b.with(eb, func(s *Stream) {
+			b.queue(s, []string{"reply"})
+			Abandon(s)
+		})
+		a.with(ea, func(s *Stream) { a.queue(s, []string{"more"}) })
+		if n.run(pause); ea.err == nil {
+			a.with(ea, (*Stream).Unpause)
+		}
+		n.run(2 * time.Second)
+		if len(ea.messages) != len(want) || len(eb.messages) != 0 || !errors.Is(ea.err, ErrReset) {
+			t.Errorf("after a pause of %v the peer has %q and %v, and the closed end %q", pause, ea.messages, ea.err, eb.messages)
+		}
+	}
+}

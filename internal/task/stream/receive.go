@@ -74,6 +74,10 @@ func (s *Stream) onSegment(p *packet, ackWait time.Duration) {
 		e.host.Stats.Duplicate++
 		return
 	}
+	if s.is(abandoned) && len(p.data) > 0 {
+		s.spurn()
+		return
+	}
 	if p.seq-s.received >= uint64(window-f.unread) || !inOrder && e.segments > taskSegments {
 		e.host.Stats.OverWindow++
 		return

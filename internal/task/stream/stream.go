@@ -59,6 +59,7 @@ const (
 	finReceived // the peer's last segment and all before it are here
 	finDelivered
 	dead
+	abandoned
 
 	savedStates = dead - 1
 )

@@ -1,0 +1,16 @@
+# A repeated or blank flag was dropped in silence
+
+**Found by** independent tests of the clients and of the operator's tools, in the release.
+
+**How it showed.** `drain --rack A --rack B` drained B into A, and exited 0. `--exclude-rack "" --exclude-rack B` dropped the blank. `keys add --only ""` replaced every key.
+
+**Cause.** pflag keeps a flag's last value. The check for blanks saw only the joined result, and only in commands that call the store.
+
+**Fix.** `checkFlags` goes over the command line a second time, for every command, and sees each value as it was given.
+Wrapping each flag's value was the other way, but it would hide the types from the help text, and catch values from configuration files too.
+
+A node's own command still lets a later flag override an earlier one, as it lets a flag override the environment and the file. Wrapper scripts rely on that, and `--check` shows the result.
+
+**Test.** `TestBlankAndRepeatedFlagsAreBadUsage`.
+
+**Cost.** A script that overrides a command's flag by repeating it now exits 2. A blank can no longer clear a setting of a node's file.
