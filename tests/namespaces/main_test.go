@@ -110,7 +110,10 @@ func newSiteWithAgents(t *testing.T, agent, moveProgram string, layout ...int) *
 		h.Stop()
 		h.Command = slices.Concat(
 			[]string{"env", "PERCH_CLUSTER=" + s.home.ClusterDir(), "PATH=" + filepath.Dir(binary.Path) + ":" + os.Getenv("PATH")},
-			[]string{agent}, h.Command[1:], []string{"--namespaces", "--namespace-dir", s.machines[i].Dir(), "--move-program=" + moveProgram})
+			[]string{agent}, h.Command[1:], []string{"--namespaces", "--namespace-dir", s.machines[i].Dir()})
+		if moveProgram != "" {
+			h.Command = append(h.Command, "--move-program", moveProgram)
+		}
 		s.startHost(i)
 	}
 	return s
