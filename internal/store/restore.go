@@ -23,7 +23,8 @@ func Restore(cfg Config, b *backup.Backup) error {
 	now := time.Now()
 	// Clients follow the highest term, and no cluster holds an election each second.
 	err := replica.Init(replica.InitConfig{
-		Members: cfg.Cluster.Replicas, Data: vfs.Dir(cfg.DataDir), Snapshot: b.Machine.Snapshot(), Restored: now, Term: uint64(now.Unix()),
+		ClusterID: cfg.Cluster.ID(), Members: cfg.Cluster.Replicas, Data: vfs.Dir(cfg.DataDir),
+		Snapshot: b.Machine.Snapshot(), Restored: now, Term: uint64(now.Unix()),
 	})
 	if err != nil || cfg.RuntimeDir == "" {
 		return err

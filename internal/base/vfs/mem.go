@@ -111,6 +111,9 @@ func (m *Mem) Open(name string) (File, error) {
 	return f, nil
 }
 
+// Identify implements FS.
+func (m *Mem) Identify(name string) (FileID, error) { return m.Open(name) }
+
 // Rename implements FS.
 func (m *Mem) Rename(from, to string) error {
 	return m.change(func() error {

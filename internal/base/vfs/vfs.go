@@ -19,6 +19,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens a file for reading. The error for a missing one is fs.ErrNotExist.
 	Open(name string) (File, error)
+	// Identify returns what tells the file of a name from any other that exists. It takes no descriptor.
+	Identify(name string) (FileID, error)
 	Rename(from, to string) error
 	Remove(name string) error
 	// List returns the names in order.
@@ -27,6 +29,9 @@ type FS interface {
 	// Lock creates the directory if need be, and keeps other processes out of it.
 	Lock() (io.Closer, error)
 }
+
+// A FileID is comparable, and stays with a file through a rename.
+type FileID any
 
 // File is an open file. Writes are durable only after Sync.
 type File interface {
@@ -73,6 +78,15 @@ func (d Dir) Create(name string) (File, error) {
 
 // Open implements FS.
 func (d Dir) Open(name string) (File, error) { return d.open(name, os.O_RDONLY) }
+
+// Identify implements FS.
+func (d Dir) Identify(name string) (FileID, error) {
+	var stat unix.Stat_t
+	if err := unix.Stat(d.path(name), &stat); err != nil {
+		return nil, &os.PathError{Op: "stat", Path: d.path(name), Err: err}
+	}
+	return [2]uint64{stat.Dev, stat.Ino}, nil
+}
 
 // Rename implements FS.
 func (d Dir) Rename(from, to string) error { return os.Rename(d.path(from), d.path(to)) }

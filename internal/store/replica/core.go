@@ -104,11 +104,11 @@ func NewCore(now time.Time, cfg CoreConfig, env Env) (*Core, error) {
 	}
 	c := &Core{cfg: cfg, env: env, logger: cfg.Logger, now: now}
 	c.run = c.freshID()
-	writer, found, err := wal.Open(cfg.Data, cfg.Runtime, cfg.Boot)
+	writer, found, err := wal.Open(cfg.Data, cfg.Runtime, cfg.Boot, cfg.ClusterID)
 	if err != nil {
 		return nil, fmt.Errorf("open the replica's log: %w", err)
 	}
-	c.disk = diskQueue{writer: writer, follows: found.Snapshot}
+	c.disk = diskQueue{writer: writer, follows: found.Snapshot, unusable: found.Unusable}
 	if err := c.load(found); err != nil {
 		return nil, errors.Join(err, writer.Close())
 	}
@@ -129,6 +129,14 @@ func (c *Core) load(found wal.Found) error {
 	if !found.Proven || c.saved.Reserved {
 		c.saved.ID, c.saved.Reserved = c.freshID(), false
 		c.saved.Suspect = c.saved.Suspect || found.Behind || found.Damage != nil || found.Snapshot == 0
+	}
+	if found.Snapshot == 0 {
+		c.saved.Cluster = c.cfg.ClusterID
+	}
+	if found.Unusable != nil {
+		// The keys may be the wrong ones, or the error pass. So nothing is written until others offer a history.
+		c.logger.Error("starting as an empty replica; the files will be set aside if it joins others", "error", found.Unusable)
+		return nil
 	}
 	last, _ := c.log.last()
 	c.logger.Info("opened the log", "proven", found.Proven, "behind_mark", found.Behind, "last_index", last)
@@ -238,6 +246,9 @@ func (c *Core) State() State { return c.state }
 
 func (c *Core) announce() {
 	c.serving = c.roster.Seated(c.saved.ID) && (c.serving || c.caughtUp())
+	if c.serving && c.saved.Cluster != c.cfg.ClusterID { // a log that names none has been borne out by a majority
+		c.saved.Cluster, c.disk.renew = c.cfg.ClusterID, true
+	}
 	s := State{Serving: c.serving, Leading: c.serving && c.established(), Leader: c.addressOf(c.lead), Term: c.saved.Term}
 	if s == c.state {
 		return

@@ -25,9 +25,12 @@ type diskQueue struct {
 	busy    bool
 	since   time.Duration // when the running write began
 	probe   diskProbe
+	// unusable says why the files that were found are not in use, until the first write sets them aside.
+	unusable error
 
 	dirty   bool // Core.saved or the entries must be written
 	rewrite bool // Core.base has changed
+	renew   bool // the log's header has changed
 	// setAside: the log that the rewrite replaces must be kept.
 	setAside bool
 	entries  []*pb.Entry
@@ -46,7 +49,13 @@ func (c *Core) probeDisk() {
 		return
 	}
 	p.busy, p.since = true, c.clock
-	c.background(func() error { return wal.Probe(c.cfg.Data) }, func(err error) { p.busy, p.err = false, err })
+	// A write that finds the files gone stops the replica. It is not left to the next commit to find that out.
+	follows := c.disk.follows
+	var missing bool
+	c.background(func() error {
+		missing = follows != 0 && wal.Missing(c.cfg.Data, follows)
+		return wal.Probe(c.cfg.Data)
+	}, func(err error) { p.busy, p.err, c.disk.dirty = false, err, c.disk.dirty || missing })
 }
 
 // diskTrouble says why the disk could not take a commit now, or returns "".
@@ -64,7 +73,7 @@ func (c *Core) diskTrouble() string {
 func (c *Core) whenSaved(f func()) { c.disk.waiting = append(c.disk.waiting, f) }
 
 func (d *diskQueue) ready() bool {
-	return !d.busy && (d.dirty || d.rewrite || len(d.waiting) > 0)
+	return !d.busy && (d.dirty || d.rewrite || d.renew || len(d.waiting) > 0)
 }
 
 func (c *Core) flushDisk() {
@@ -77,7 +86,7 @@ func (c *Core) flushDisk() {
 	}
 	writer, base, state, entries, waiting := d.writer, c.base, c.saved, d.entries, d.waiting
 	write := func() error { return writer.Append(state, entries) }
-	if d.rewrite {
+	if d.rewrite || d.renew || d.unusable != nil {
 		entries = c.log.after(base.Index)
 		setAside, old := d.setAside, d.follows
 		write = func() error {
@@ -89,13 +98,13 @@ func (c *Core) flushDisk() {
 			return writer.Rewrite(base, state, entries)
 		}
 	}
-	idle := !d.dirty && !d.rewrite
-	d.dirty, d.rewrite, d.setAside, d.entries, d.waiting = false, false, false, nil, nil
+	idle := !d.dirty && !d.rewrite && !d.renew
+	d.dirty, d.rewrite, d.renew, d.setAside, d.entries, d.waiting = false, false, false, false, nil, nil
 	if idle {
 		c.runSaved(waiting)
 		return
 	}
-	d.busy, d.since = true, c.clock
+	d.busy, d.since, d.unusable = true, c.clock, nil
 	c.background(write, func(err error) {
 		d.busy = false
 		if err != nil {

@@ -24,8 +24,8 @@
 //     at that address, or a vouch.
 //   - More than f disks are visibly bad, or a router has seen a revision that no log has: It waits, and "perch
 //     status" says which. This needs a better disk, or a vouch.
-//   - A write or sync of the log fails, or takes a minute: That replica acknowledges nothing more, and exits. This
-//     needs a restart once the disk works.
+//   - A write or sync of the log fails or takes a minute, or its files are gone: That replica acknowledges nothing
+//     more, and exits. This needs a restart once the disk works.
 //   - Its disk has not answered for 2 s; an idle one is probed: It is not ready and says why. A leader with a write
 //     waiting hands over. This needs the disk back.
 //   - A log entry cannot be read, as after going back to an earlier release: That replica exits and names the entry.
@@ -63,6 +63,10 @@
 // Files that fail their checksums are kept as damaged.*, and the replica goes on with the part of the log that is
 // whole. Remove them once it has caught up. A file in a later format stops the start.
 //
+// The log names its cluster. If that is another, or the disk gives a read error, the replica starts as an empty one,
+// and leaves the files as they are until it has something to save. A log of version 1 names none, and gains the name
+// when its replica first serves.
+//
 // A log that another history replaces is kept as superseded.snapshot-ID.log, beside superseded.snapshot-ID. Perch
 // never removes them. To open them, copy them to an empty directory as log and snapshot-ID.
 //
@@ -89,13 +93,19 @@
 // Raft messages carry their era and are ignored in any other. A command whose outcome was unknown commits if the
 // best log has it.
 //
-// A disk from before a restore, or from when the store was smaller, can have a higher era that does not descend from
-// the present one. So an era's number is not enough, whatever the clocks say:
+// A disk from when the store was smaller can have a higher era that does not descend from the present one. So an
+// era's number is not enough, whatever the clocks say:
 //
 //   - A replica that has data follows a later era only if that era lists it as a member.
-//   - A majority that had no part in a later era overrules it, if that era comes from another init or restore, or
-//     has only a minority of their members. The replica that is overruled sets its log aside and rejoins as an empty
-//     one.
+//   - A majority that had no part in a later era overrules it, if that era has only a minority of their members. The
+//     replica that is overruled sets its log aside and rejoins as an empty one.
+//
+// # Histories
+//
+// Each init or restore begins a history, which its eras carry on. Histories have no order, and a replica counts those
+// of other histories as absent. It sets its log aside for one only if that has a majority, lists it as a member, and
+// has also taken a majority of the seats in its own log. A replica without data goes with the history that has a
+// majority, or that an operator has vouched for.
 //
 // # Requests
 //

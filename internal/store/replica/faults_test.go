@@ -280,3 +280,31 @@ func TestAFrozenDiskIsReportedWithOrWithoutWork(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaWhoseFilesAreGoneAcknowledgesNothing(t *testing.T) {
+	for name, spoil := range map[string]func(n *node) error{
+		"log removed":      func(n *node) error { return n.data.Remove("log") },
+		"snapshot removed": func(n *node) error { return n.data.Remove(n.base.ID.String()) },
+		"log rotated": func(n *node) error {
+			_, err := n.data.Create("log")
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, _, followers := runningWorld(t, 3)
+			for _, n := range followers {
+				must(t, spoil(n))
+			}
+			w.wantNoCommit()
+		})
+	}
+}
+
+func TestAnIdleReplicaNoticesThatItsFilesAreGone(t *testing.T) {
+	w, leader, _ := runningWorld(t, 3)
+	must(t, leader.data.Remove("log"))
+	if w.run(2 * probeEvery); leader.Err() == nil {
+		w.fatalf("it carries on")
+	}
+	w.commit()
+}

@@ -214,7 +214,7 @@ func (c *Core) wants(s wal.Snapshot) bool {
 	case c.phase != running:
 		return false
 	case s.Era != c.base.Era || c.base.ID == 0:
-		return s.Era > c.base.Era
+		return s.Era > c.base.Era && (c.base.Index <= firstIndex || s.Era&originMask == c.base.Era&originMask)
 	}
 	return !c.holds(s.Index, s.Term)
 }

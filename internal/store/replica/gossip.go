@@ -114,7 +114,7 @@ func (c *Core) ownReport() *report {
 		run: c.run, id: c.saved.ID, phase: c.phase, role: c.ownRole(), term: c.saved.Term,
 		era: c.base.Era, lastRoster: c.lastRoster(), suspect: c.saved.Suspect, roster: c.roster,
 		promise: c.saved.Promise, founder: c.recovery.founder, plan: c.recovery.plan, witness: c.recovery.witness,
-		vouched: c.clock < c.recovery.vouchedUntil, fetching: c.fetching(), latestEra: c.latestEra(),
+		vouched: c.clock < c.recovery.vouchedUntil, fetching: c.fetching(), eras: c.erasInReach(),
 	}
 	r.lastIndex, r.lastTerm = c.log.last()
 	if !c.recovery.overrun {

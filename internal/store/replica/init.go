@@ -21,13 +21,14 @@ var ErrExists = wal.ErrExists
 
 // InitConfig configures Init.
 type InitConfig struct {
-	Members []addr.Locator
-	Data    vfs.FS
+	ClusterID string
+	Members   []addr.Locator
+	Data      vfs.FS
 	// Snapshot writes the state to begin with, as StateMachine.Snapshot would. Nil
 	// means a state machine that has applied nothing.
 	Snapshot func(io.Writer) error
 	// Restored is the present time, if this replaces a cluster that had the same
-	// keys. A majority of such disks overrules any old one that turns up.
+	// keys. It takes a majority of such disks, and old ones that turn up are not heeded.
 	Restored time.Time
 	// Term, if set, is below every term of the new cluster.
 	Term uint64
@@ -44,9 +45,10 @@ func Init(cfg InitConfig) error {
 	base := wal.Snapshot{ID: 1, Index: firstIndex, Term: max(cfg.Term, 1)}
 	if !cfg.Restored.IsZero() {
 		base.Era = eraAt(cfg.Restored, 0, 0)
+		base.ID = wal.SnapshotID(base.Era) // or it could take the name of one that was set aside
 	}
 	for i, address := range members {
 		base.Roster = append(base.Roster, roster.Member{ID: uint64(i + 1), Address: address, Voter: true})
 	}
-	return wal.Create(cfg.Data, base, cfg.Snapshot)
+	return wal.Create(cfg.Data, cfg.ClusterID, base, cfg.Snapshot)
 }

@@ -104,6 +104,9 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 	next := c.roster
 	if joining != 0 {
 		r := c.fresh(joining)
+		if c.survey().isForeign(joining) {
+			return refuse("the disk of %v comes from another init or restore; empty its data directory first", joining)
+		}
 		if r == nil || r.phase == failed || r.era > c.base.Era {
 			return refuse("no replica that could join is running at %v", joining)
 		}

@@ -117,9 +117,9 @@ type report struct {
 	applied, appliedTerm, digest, revision uint64
 	roster                                 roster.Roster
 
-	promise, founder  uint64 // the plan that it has agreed to, and the id that made it
-	plan              plan   // its own
-	latestEra         uint64 // among those that it hears
+	promise, founder  uint64   // the plan that it has agreed to, and the id that made it
+	plan              plan     // its own
+	eras              []uint64 // its own, and those that it hears
 	witness           uint64
 	vouched, fetching bool
 	waiting           string
@@ -128,7 +128,8 @@ type report struct {
 func (r *report) append(b []byte) []byte {
 	b = packed.AppendUints(append(b, kindReport), r.run, r.serial, r.id, uint64(r.phase), uint64(r.role), r.term,
 		r.era, r.lastTerm, r.lastIndex, r.applied, r.appliedTerm, r.digest, r.revision,
-		r.promise, r.founder, r.latestEra, r.witness, r.plan.era, r.plan.term)
+		r.promise, r.founder, r.witness, r.plan.era, r.plan.term, uint64(len(r.eras)))
+	b = packed.AppendUints(b, r.eras...)
 	b = r.plan.members.Append(r.roster.Append(r.lastRoster.Append(b)))
 	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching)
 	return packed.AppendBlob(b, []byte(r.waiting[:min(len(r.waiting), maxReason)]))
@@ -137,7 +138,10 @@ func (r *report) append(b []byte) []byte {
 func readReport(in *packed.Reader) *report {
 	r := &report{run: in.Uint(), serial: in.Uint(), id: in.Uint(), phase: phase(in.UpTo(uint64(failed))), role: Role(in.UpTo(uint64(RoleFailed))), term: in.Uint(),
 		era: in.Uint(), lastTerm: in.Uint(), lastIndex: in.Uint(), applied: in.Uint(), appliedTerm: in.Uint(), digest: in.Uint(), revision: in.Uint(),
-		promise: in.Uint(), founder: in.Uint(), latestEra: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}}
+		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}}
+	for range in.UpTo(maxPeers + 1) {
+		r.eras = append(r.eras, in.Uint())
+	}
 	r.lastRoster, r.roster, r.plan.members = roster.Read(in), roster.Read(in), roster.Read(in)
 	r.suspect, r.vouched, r.fetching = in.Bool(), in.Bool(), in.Bool()
 	r.waiting = string(in.Blob())

@@ -90,6 +90,8 @@ func (c *Core) Vouch(now time.Time) error {
 		return errors.New("the store has a leader, so there is nothing to vouch for")
 	case v.best.lastIndex == 0:
 		return errors.New("no replica in reach has any data to vouch for")
+	case len(v.foreign) > 0 && historyOf(v.self.report, nil) == noHistory:
+		return errors.New("the disks in reach come from different inits or restores; vouch at a replica whose disk is wanted")
 	case !v.majorityPresent():
 		return fmt.Errorf("a majority must be running, with empty disks if need be; %s did not answer", list(v.absent))
 	case v.viable():
@@ -109,8 +111,11 @@ func (c *Core) recover() {
 	}
 	v := c.survey()
 	switch {
+	case v.outvoted != nil && v.self.restored():
+		c.yield("a majority of the replicas was not restored, so this restore has no effect")
+		return
 	case v.outvoted != nil:
-		c.yield(v.outvoted)
+		c.yield("a majority of the replicas has another history than this disk")
 		return
 	case leads && v.outgrown():
 		c.takeFreshID(running)

@@ -188,27 +188,30 @@ func TestOnlyInitCreatesACluster(t *testing.T) {
 	w.settle()
 }
 
-func TestRestoreOutranksOldDisks(t *testing.T) {
+func TestARestoreTakesAMajority(t *testing.T) {
 	w, leader, _ := runningWorld(t, 3)
 	backup, kept, term := leader.machine.Snapshot(), len(w.history), leader.State().Term
-	w.commit()
-	w.settle()
-	powerOff(w.nodes...)
-	restore := func(n *node) {
-		n.data = &vfs.Mem{}
-		must(t, Init(InitConfig{Members: w.peers, Data: n.data, Snapshot: backup, Restored: w.now, Term: term + 10}))
+	restore := func(nodes ...*node) {
+		powerOff(w.nodes...)
+		for _, n := range nodes {
+			n.data = &vfs.Mem{}
+			must(t, Init(InitConfig{Members: w.peers, Data: n.data, Snapshot: backup, Restored: w.now, Term: term + 10}))
+		}
+		start(w.nodes...)
 	}
-	restore(w.nodes[2])
-	start(w.nodes...)
-	w.wantNoCommit() // one restored disk does not roll back two others
-
-	powerOff(w.nodes...)
-	restore(w.nodes[1])
-	w.history, w.acked = w.history[:kept], kept
-	start(w.nodes...)
 	w.commit()
 	w.settle()
-	if len(w.history) != kept+1 || w.leader().State().Term <= term+10 {
+	restore(w.nodes[2])
+	w.commit()
+	if w.settle(); len(w.history) != kept+2 || len(w.nodes[2].setAside()) != 2 {
+		w.fatalf("history %v after one restored disk, which keeps %v", w.history, w.nodes[2].setAside())
+	}
+
+	w.history, w.acked = w.history[:kept], kept
+	restore(w.nodes[1:]...)
+	w.commit()
+	w.settle()
+	if len(w.history) != kept+1 || w.leader().State().Term <= term+10 || len(w.nodes[0].setAside()) != 2 {
 		w.fatalf("history %v after a restore of %d commands", w.history, kept)
 	}
 }

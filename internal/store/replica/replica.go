@@ -66,6 +66,8 @@ type Env interface {
 // CoreConfig configures a Core.
 type CoreConfig struct {
 	Self addr.Locator
+	// ClusterID names the cluster in the log. A log that names another is not used.
+	ClusterID string
 	// Peers says where to look for the other replicas; it may include Self. Who is
 	// a member is recorded in the log.
 	Peers   []addr.Locator

@@ -11,8 +11,8 @@ import (
 )
 
 // A later era usually descends from an earlier one, since its founder had the agreement of that one's members.
-// Two things make a rival instead: a disk from when the store was smaller, which is a majority by its own lights,
-// and a disk from before a restore. Either may have the higher number, so numbers alone decide nothing.
+// A disk from when the store was smaller is a majority by its own lights, and can found a rival instead. It may have
+// the higher number, so numbers alone decide nothing. histories.go deals with eras that have no ancestor in common.
 
 // An era's low bits are its origin, which is drawn at an init or a restore and passed on to the eras that follow.
 // The rest is the founder's clock in milliseconds, or more if that is needed to keep the order.
@@ -36,12 +36,6 @@ func (c *Core) nextEra(above uint64, on *sighting) uint64 {
 	return eraAt(c.now, above>>originBits+1+c.cfg.Rand.Uint64N(eraSpread), origin)
 }
 
-// restored reports whether a disk was made from a backup, and has been in no era since.
-func (r *report) restored() bool { return r.lastIndex == firstIndex && r.era != 0 }
-
-// origin names the init or restore that a replica has last agreed to go on from.
-func (r *report) origin() uint64 { return max(r.era, r.promise) & originMask }
-
 func byLog(a, b *sighting) int {
 	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.lastIndex, b.lastIndex))
 }
@@ -52,36 +46,45 @@ func (r *report) lists(address addr.Locator) bool {
 }
 
 // outvoter returns the best log of a majority that had no part in a later replica's era, and overrules it.
-// It returns nil if there is none.
+// It returns nil if there is none. All must be of one history.
 func outvoter(all []*sighting, later *sighting) *sighting {
 	if later.lastIndex <= firstIndex {
 		return nil
 	}
-	// A report that does not show the era to be known may be from before its sender agreed to it.
 	apart := slices.DeleteFunc(slices.Clone(all), func(s *sighting) bool {
-		return s.era >= later.era || s.latestEra < later.era || s.suspect || s.lastIndex <= firstIndex && !s.restored()
+		return s.era >= later.era || !s.opposes(later) || s.lastIndex <= firstIndex
 	})
 	slices.SortFunc(apart, func(a, b *sighting) int { return byLog(b, a) })
-	kin := func(s *sighting) bool { return s.origin() == later.era&originMask }
+	stands := occupiedBy(apart)
 	for _, best := range apart {
 		seats, rivalSeats := best.lastRoster.Seats(), later.lastRoster.Seats()
-		stands := func(at addr.Locator) bool {
-			return slices.ContainsFunc(apart, func(s *sighting) bool {
-				return s.address == at && (s.origin() == best.origin() || s.restored() && best.restored() && kin(s) == kin(best))
-			})
-		}
-		if !best.lastRoster.Majority(func(m roster.Member) bool { return stands(m.Address) }) ||
-			count(seats, stands) <= len(rivalSeats)-count(rivalSeats, stands) {
+		if !best.majorityAt(stands) || count(seats, stands) <= len(rivalSeats)-count(rivalSeats, stands) {
 			continue
 		}
-		// Kin have only fallen behind, unless the later era was founded by a minority of their members.
-		minority := len(rivalSeats) <= len(seats)/2 && !slices.ContainsFunc(rivalSeats, func(at addr.Locator) bool { return !slices.Contains(seats, at) })
-		if !kin(best) || minority {
+		// They have only fallen behind, unless the later era was founded by a minority of their members.
+		if len(rivalSeats) <= len(seats)/2 && !slices.ContainsFunc(rivalSeats, func(at addr.Locator) bool { return !slices.Contains(seats, at) }) {
 			return best
 		}
 		return nil // any other has less to say of who the members were
 	}
 	return nil
+}
+
+// opposes reports whether a replica may be counted against another's log. A report that does not show that log's era
+// to be known may be from before its sender agreed to it, or was given its disk.
+func (r *report) opposes(other *sighting) bool {
+	return !r.suspect && slices.Contains(r.eras, other.era)
+}
+
+// majorityAt reports whether some addresses have a majority of the seats in a replica's log.
+func (r *report) majorityAt(match func(addr.Locator) bool) bool {
+	return r.lastRoster.Majority(func(m roster.Member) bool { return match(m.Address) })
+}
+
+func occupiedBy(group []*sighting) func(addr.Locator) bool {
+	return func(at addr.Locator) bool {
+		return slices.ContainsFunc(group, func(s *sighting) bool { return s.address == at })
+	}
 }
 
 func count[T any](all []T, match func(T) bool) (n int) {
@@ -124,10 +127,10 @@ func (v *survey) outgrown() bool {
 }
 
 // yield sets the log aside, and leaves a replica that has lost its disk.
-func (c *Core) yield(to *sighting) {
-	c.logger.Error("a majority of the replicas has another history than this disk; setting it aside", "era", c.base.Era, "majority_era", to.era)
+func (c *Core) yield(why string) {
+	c.logger.Error(why+"; setting the log aside, to rejoin as an empty replica", "era", c.base.Era)
 	c.abandonFetch()
-	c.saved = wal.State{ID: c.freshID(), Suspect: true}
+	c.saved, c.disk.setAside = wal.State{Cluster: c.cfg.ClusterID, ID: c.freshID(), Suspect: true}, true
 	c.restartFrom(wal.Snapshot{}, func() {})
 }
 
@@ -135,13 +138,13 @@ func (c *Core) hearsOtherEra() bool {
 	return slices.ContainsFunc(c.gossip.peers, func(p *peer) bool { return p.report != nil && p.report.era != c.base.Era })
 }
 
-// latestEra returns the highest era of any replica in reach.
-func (c *Core) latestEra() uint64 {
-	latest := c.base.Era
+// erasInReach returns the eras of this replica and of those that it hears.
+func (c *Core) erasInReach() []uint64 {
+	eras := []uint64{c.base.Era}
 	for _, p := range c.gossip.peers {
-		if r := c.fresh(p.address); r != nil {
-			latest = max(latest, r.era)
+		if r := c.fresh(p.address); r != nil && !slices.Contains(eras, r.era) {
+			eras = append(eras, r.era)
 		}
 	}
-	return latest
+	return eras
 }

@@ -68,6 +68,7 @@ func Start(cfg Config) (*Replica, error) {
 		_, _ = crand.Read(seed[:]) // documented never to fail
 		cfg.Rand = rand.New(rand.NewChaCha8(seed))
 	}
+	cfg.ClusterID = cfg.Cluster.ID()
 	if cfg.Peers == nil {
 		cfg.Peers = cfg.Cluster.Replicas
 	}

@@ -56,7 +56,7 @@ func TestOneSeedGivesOneTrace(t *testing.T) {
 // Each store has a past that has left a rival disk behind, which may turn up at any time.
 func TestSimulationWithRivalDisks(t *testing.T) {
 	t.Parallel()
-	for i, past := range []func(*testing.T, uint64) *chaos{grownChaos, restoredChaos} {
+	for i, past := range []func(*testing.T, uint64) *chaos{grownChaos, restoredChaos, strayRestoreChaos, twinChaos} {
 		for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
 			t.Run(fmt.Sprint(i, "/", seed), func(t *testing.T) {
 				t.Parallel()
@@ -98,6 +98,37 @@ func restoredChaos(t *testing.T, seed uint64) *chaos {
 	for _, n := range w.nodes {
 		storm.rivals[n], n.data = n.data, &vfs.Mem{}
 		must(t, Init(InitConfig{Members: w.peers, Data: n.data, Snapshot: backup, Restored: w.now}))
+	}
+	return storm
+}
+
+// Any one replica may be given a backup in place of its disk.
+func strayRestoreChaos(t *testing.T, seed uint64) *chaos {
+	w := newWorld(t, seed, 3+2*int(seed%2))
+	start(w.nodes...)
+	w.commit()
+	backup := w.leader().machine.Snapshot()
+	w.commit()
+	w.settle()
+	crash(w.nodes...)
+	storm := newChaos(w)
+	for _, n := range w.nodes {
+		storm.rivals[n] = &vfs.Mem{}
+		must(t, Init(InitConfig{Members: w.peers, Data: storm.rivals[n], Snapshot: backup, Restored: w.now.Add(w.upTo(96*time.Hour) - 48*time.Hour)}))
+	}
+	return storm
+}
+
+// Another store had the same addresses, and its disks do not name it.
+func twinChaos(t *testing.T, seed uint64) *chaos {
+	w := newWorld(t, seed, 3+2*int(seed%2))
+	start(w.nodes...)
+	w.commit()
+	w.settle()
+	crash(w.nodes...)
+	storm := newChaos(w)
+	for i, disk := range twinDisks(t, seed, len(w.nodes), "", w.upTo(96*time.Hour)-48*time.Hour) {
+		storm.rivals[w.nodes[i]] = disk
 	}
 	return storm
 }

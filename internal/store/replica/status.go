@@ -80,6 +80,9 @@ func (c *Core) Status() Status {
 			peer.Phase, peer.Role, peer.Waiting = r.phase.String(), r.role.String(), r.waiting
 			peer.Applied, peer.Revision, peer.Digest = r.applied, r.revision, r.digest
 		}
+		if v.isForeign(p.address) { // whatever part it has in its own store
+			peer.Role, peer.Waiting = RoleUnproven.String(), "its disk comes from another init or restore"
+		}
 		s.Peers = append(s.Peers, peer)
 	}
 	return s
@@ -108,6 +111,9 @@ func (c *Core) waiting() string {
 	if c.err != nil {
 		return c.err.Error()
 	}
+	if c.disk.unusable != nil && c.fetch == nil {
+		return fmt.Sprintf("%v; waiting for other replicas to offer their log in its place", c.disk.unusable)
+	}
 	if trouble := c.diskTrouble(); trouble != "" {
 		return trouble
 	}
@@ -120,6 +126,9 @@ func (c *Core) waiting() string {
 	}
 	if v.stranger != nil {
 		return notMember
+	}
+	if i := slices.IndexFunc(v.foreign, func(s *sighting) bool { return s.role == RoleLeader }); i >= 0 && v.self.lastIndex > 0 && !v.majorityPresent() {
+		return fmt.Sprintf("this disk comes from another init or restore than that of the leader %v; empty it to join", v.foreign[i].address)
 	}
 	if c.recovery.overrun && c.cfg.Machine.Revision() < v.witness {
 		return fmt.Sprintf("a router has seen revision %d, but the best log ends at %d; waiting for a better disk, or for an operator to vouch for these",

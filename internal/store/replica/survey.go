@@ -18,7 +18,8 @@ type sighting struct {
 
 // A survey is the store as one replica sees it now.
 type survey struct {
-	all          []*sighting // in order of address; none has failed, or is a rival
+	all          []*sighting // in order of address; none has failed, or is foreign or a rival
+	foreign      []*sighting // those of other histories
 	self, leader *sighting   // leader may be nil
 	best         *sighting   // has the best log
 	// Those whose agreement an era needs: the best log's voters, and its holder.
@@ -41,6 +42,7 @@ func (c *Core) survey() *survey {
 		}
 	}
 	slices.SortFunc(v.all, func(a, b *sighting) int { return cmp.Compare(a.address, b.address) })
+	v.dropForeign(c.cfg.Peers, c.applied == v.self.lastIndex && c.cfg.Machine.Revision() == 0)
 	v.dropRivals()
 	v.best = slices.MaxFunc(v.all, byLog)
 	v.absent = v.best.lastRoster.Seats()
@@ -127,6 +129,10 @@ func (v *survey) obstacle() string {
 	if v.best.lastIndex == 0 {
 		return "no replica in reach has any data; only an explicit init creates a cluster"
 	}
+	if foreign := slices.DeleteFunc(slices.Clone(v.absent), func(at addr.Locator) bool { return !v.isForeign(at) }); len(foreign) > 0 && !v.gathered() {
+		return fmt.Sprintf("the disks of %s come from another init or restore than this one, and neither side has a majority; "+
+			"waiting for more replicas; or empty the data directories that are not wanted, and vouch for the rest", list(foreign))
+	}
 	if !v.majorityPresent() { // most likely a partition, and a vouch would be refused
 		return fmt.Sprintf("no majority is in reach; waiting for %s to be started or reconnected", list(v.absent))
 	}
@@ -138,7 +144,7 @@ func (v *survey) obstacle() string {
 		return fmt.Sprintf("cluster.yaml lists %s, so this disk may be from before they were added; "+
 			"waiting for them to return, or to be taken out of that file", list(v.unheard))
 	}
-	if slices.ContainsFunc(v.party, func(s *sighting) bool { return s.latestEra < v.best.era }) {
+	if slices.ContainsFunc(v.party, func(s *sighting) bool { return !slices.Contains(s.eras, v.best.era) }) {
 		return "the replicas have yet to hear of the best log"
 	}
 	var spoiled []addr.Locator

@@ -52,8 +52,11 @@ type node struct {
 	address       addr.Locator
 	data, runtime *vfs.Mem
 	boots         int
-	*process           // nil while it is down
-	cut           bool // from everyone
+	clusterID     string
+	unreadable    string // a file
+	replaced      bool   // it is of a store that has been restored elsewhere, and is given no calls
+	*process             // nil while it is down
+	cut           bool   // from everyone
 	saved         map[uint64]bool
 	// rate, if set, is the bytes a second at which bulk messages reach it. They queue until linkFree.
 	rate, received int
@@ -185,9 +188,9 @@ func start(nodes ...*node) {
 func (n *node) start() (err error) {
 	w := n.w
 	p := &process{node: n, machine: &ledger{weight: w.weight, ballast: w.ballast}}
-	cfg := CoreConfig{Self: n.address, Peers: w.peers, Machine: p.machine, Runtime: n.runtime, Boot: strconv.Itoa(n.boots),
+	cfg := CoreConfig{Self: n.address, ClusterID: n.clusterID, Peers: w.peers, Machine: p.machine, Runtime: n.runtime, Boot: strconv.Itoa(n.boots),
 		SnapshotBytes: w.snapshotBytes, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-		Data: Observe(n.data, func(entries []Entry) {
+		Data: Observe(unreadable{n.data, n.unreadable}, func(entries []Entry) {
 			for _, e := range entries {
 				n.saved[valueOf(e.Command)] = true
 			}
@@ -273,7 +276,9 @@ func (p *process) tickAt(next time.Time) {
 	}
 }
 
-func (p *process) excused() bool { return p.node.w.aloneIsExcused && len(p.Members()) == 1 }
+func (p *process) excused() bool {
+	return p.node.replaced || p.node.w.aloneIsExcused && len(p.Members()) == 1
+}
 
 func (p *process) check() {
 	w := p.node.w

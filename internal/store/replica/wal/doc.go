@@ -6,9 +6,9 @@
 //
 // Numbers are unsigned varints unless a size is given. A frame is the payload's length, its CRC-32C and a CRC-32C of
 // those eight bytes (4 bytes each, little-endian), and then the payload. Each file's first frame starts with "perch
-// log", "perch snapshot" or "perch mark", and a version byte. Versions 1 and 2 have one layout.
+// log", "perch snapshot" or "perch mark", and a version byte.
 //
-//   - log: A frame with the snapshot's id and index. Then a frame for each sync: serial, member id, term, vote,
+//   - log: A frame with the snapshot's id and index, and from version 2 the cluster's id. Then a frame for each sync: serial, member id, term, vote,
 //     commit index, promised era, two flags, and entries (index, term, type, data), which replace any at or after
 //     their index.
 //   - snapshot-ID: A frame with era, index, term, digest, members, and the entries that a founder took over

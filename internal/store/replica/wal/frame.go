@@ -13,7 +13,7 @@ import (
 var ErrDamaged = errors.New("damaged")
 
 const (
-	// Version 2 has the layout of version 1. It keeps out the release that skipped entries which it could not read.
+	// Version 2 adds to the first frames. It also keeps out the release that skipped entries which it could not read.
 	version = 2
 	// A frame is its payload's length and checksum, a checksum of those two, and
 	// the payload. The second checksum makes it cheap to look for frames after a hole.

@@ -19,6 +19,9 @@ const (
 
 // State is what a replica must remember besides its entries.
 type State struct {
+	// Cluster is "" in a log of version 1. Only a Rewrite saves it.
+	Cluster string
+
 	ID                 uint64 // the member id that this log belongs to
 	Term, Vote, Commit uint64
 	Promise            uint64 // the highest era that the replica has agreed to
@@ -108,6 +111,9 @@ func parseLog(data []byte) (Log, error) {
 	}
 	in := packed.NewReader(head)
 	log := Log{Snapshot: SnapshotID(in.Uint()), After: in.UpTo(1 << 62)}
+	if in.Len() > 0 {
+		log.State.Cluster = string(in.Blob())
+	}
 	if err := in.Finish(); err != nil {
 		return Log{Damage: fmt.Errorf("%w: log header: %w", ErrDamaged, err)}, nil
 	}
@@ -163,6 +169,7 @@ func (log *Log) replay(payload []byte) error {
 	for _, e := range w.entries {
 		log.Entries = append(log.Entries[:e.GetIndex()-log.After-1], e)
 	}
+	w.state.Cluster = log.State.Cluster
 	log.State, log.Serial = w.state, w.serial
 	return nil
 }

@@ -64,8 +64,8 @@ var (
 
 // sample fills directories with a snapshot and four writes, and leaves them open.
 func sample(t failer, data, runtime vfs.FS) *Writer {
-	must(t, Create(data, sampleBase, func(w io.Writer) error { _, err := io.WriteString(w, "machine"); return err }))
-	w, found, err := Open(data, runtime, "boot")
+	must(t, Create(data, "", sampleBase, func(w io.Writer) error { _, err := io.WriteString(w, "machine"); return err }))
+	w, found, err := Open(data, runtime, "boot", "")
 	must(t, err)
 	must(t, w.Rewrite(found.Base, sampleState, nil))
 	must(t, w.Append(sampleState, []*pb.Entry{sampleEntries[0], entry(12, 2, "b")}))
@@ -75,7 +75,7 @@ func sample(t failer, data, runtime vfs.FS) *Writer {
 }
 
 func open(t failer, data, runtime *vfs.Mem, boot string) Found {
-	_, found, err := Open(data.Clone(), runtime.Clone(), boot)
+	_, found, err := Open(data.Clone(), runtime.Clone(), boot, "")
 	must(t, err)
 	return found
 }
@@ -188,10 +188,10 @@ func TestDamagedFilesAreSetAside(t *testing.T) {
 	sample(t, data, &vfs.Mem{})
 	snapshot := get(t, data, sampleBase.ID.String())
 	put(t, data, logFile, []byte("rubbish"))
-	if err := Create(data, sampleBase, nil); !errors.Is(err, ErrExists) {
+	if err := Create(data, "", sampleBase, nil); !errors.Is(err, ErrExists) {
 		t.Fatalf("Create over a damaged log gives %v", err)
 	}
-	w, found, err := Open(data, &vfs.Mem{}, "boot")
+	w, found, err := Open(data, &vfs.Mem{}, "boot", "")
 	must(t, err)
 	must(t, w.Rewrite(found.Base, State{ID: 2}, nil))
 	if string(get(t, data, "damaged.log")) != "rubbish" || !bytes.Equal(get(t, data, damagedPrefix+sampleBase.ID.String()), snapshot) {
@@ -199,11 +199,42 @@ func TestDamagedFilesAreSetAside(t *testing.T) {
 	}
 }
 
+func TestOnlySnapshotsAreRemoved(t *testing.T) {
+	data := &vfs.Mem{}
+	sample(t, data, &vfs.Mem{})
+	snapshot, want := get(t, data, sampleBase.ID.String()), []string{logFile, sampleBase.ID.String()}
+	for i, size := range []int{0, frameHeader + 3, len(snapshot)} {
+		put(t, data, SnapshotID(100+i).String(), snapshot[:size])
+	}
+	backup := []byte("perchbackup\x01\x0cthe cluster, and more")
+	for name, content := range map[string][]byte{
+		"snapshot-monday.db": backup, "snapshot-2027010612000000": backup, "snapshot-1": snapshot, sampleBase.ID.String() + ".copy": snapshot,
+	} {
+		put(t, data, name, content)
+		want = append(want, name)
+	}
+	_, _, err := Open(data, &vfs.Mem{}, "boot", "")
+	must(t, err)
+	if got, _ := data.List(); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
+		t.Fatalf("the directory has %v", got)
+	}
+}
+
+func TestAWriteToALogThatWasEmptiedFails(t *testing.T) {
+	data := vfs.Dir(t.TempDir())
+	w := sample(t, data, &vfs.Mem{})
+	defer func() { must(t, w.Close()) }()
+	put(t, data, logFile, nil)
+	if w.Append(sampleState, nil) == nil {
+		t.Fatal("it succeeded")
+	}
+}
+
 func TestLaterVersionIsLeftAlone(t *testing.T) {
 	data := &vfs.Mem{}
 	later := appendFrame(nil, func(b []byte) []byte { return append(append(b, logMagic...), version+1) })
 	put(t, data, logFile, later)
-	if _, _, err := Open(data, &vfs.Mem{}, "boot"); err == nil || !strings.Contains(err.Error(), "version 2") || !bytes.Equal(get(t, data, logFile), later) {
+	if _, _, err := Open(data, &vfs.Mem{}, "boot", ""); err == nil || !strings.Contains(err.Error(), "version 2") || !bytes.Equal(get(t, data, logFile), later) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -236,7 +267,7 @@ func TestMarkRejectsAFork(t *testing.T) {
 	w := sample(t, data, runtime)
 	before, markBefore := data.Clone(), runtime.Clone()
 	must(t, w.Append(sampleState, []*pb.Entry{entry(14, 3, "never acknowledged")}))
-	w, found, err := Open(before, markBefore, "boot")
+	w, found, err := Open(before, markBefore, "boot", "")
 	if must(t, err); !found.Proven {
 		t.Fatal("the disk that matches its mark is not proven")
 	}

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"strings"
+	"syscall"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -14,12 +13,8 @@ import (
 )
 
 const (
-	// What was damaged is set aside under this prefix, in case no replica has better.
-	damagedPrefix = "damaged."
-	// A log that another history has replaced is kept under this prefix, with its snapshot.
-	supersededPrefix = "superseded."
-	probeFile        = "probe"
-	rewriteFrame     = 1 << 20
+	probeFile    = "probe"
+	rewriteFrame = 1 << 20
 	// A log of padFrom bytes or more grows by an eighth at a time, up to maxPad, and is padded with zeros.
 	// A sync that leaves the file's size alone does without the file system's journal, and takes half as long.
 	padFrom = 16 << 10
@@ -34,6 +29,9 @@ type Found struct {
 	Proven bool
 	// Behind: the mark shows that it does not.
 	Behind bool
+	// Unusable says why the files cannot be used: they are another cluster's, or the disk cannot read them. All
+	// else is then zero, and they stay as they are until the first Rewrite sets them aside.
+	Unusable error
 }
 
 // A Writer writes the log. When a call returns nil, its write is synced and the
@@ -41,6 +39,9 @@ type Found struct {
 type Writer struct {
 	data     vfs.FS
 	file     vfs.File
+	fileID   vfs.FileID
+	follows  SnapshotID
+	unusable bool  // the first Rewrite sets the log aside
 	size     int64 // of the frames
 	padded   int64 // of the file, as last padded
 	mark     mark
@@ -51,16 +52,16 @@ type Writer struct {
 
 // Open locks and reads both directories. The first write must be a Rewrite: what
 // was read may have been in the page cache only, or end in a torn write.
-func Open(data, runtime vfs.FS, boot string) (*Writer, Found, error) {
+func Open(data, runtime vfs.FS, boot, cluster string) (*Writer, Found, error) {
 	w := &Writer{data: data}
-	found, err := w.open(runtime, boot)
+	found, err := w.open(runtime, boot, cluster)
 	if err != nil {
 		return nil, Found{}, errors.Join(err, w.Close())
 	}
 	return w, found, nil
 }
 
-func (w *Writer) open(runtime vfs.FS, boot string) (found Found, err error) {
+func (w *Writer) open(runtime vfs.FS, boot, cluster string) (found Found, err error) {
 	for _, dir := range []vfs.FS{w.data, runtime} {
 		lock, err := dir.Lock()
 		if err != nil {
@@ -68,27 +69,14 @@ func (w *Writer) open(runtime vfs.FS, boot string) (found Found, err error) {
 		}
 		w.locks = append(w.locks, lock)
 	}
-	if found.Log, err = ReadLog(w.data); err != nil {
-		return found, err
+	switch found, err = read(w.data, cluster); {
+	case errors.Is(err, errOtherCluster), errors.Is(err, syscall.EIO):
+		w.unusable, w.follows = true, found.Snapshot
+		found, err = Found{Unusable: err}, nil
+	case err == nil:
+		err = tidy(w.data, &found)
 	}
-	if found.Snapshot != 0 {
-		found.Base, err = CheckSnapshot(w.data, found.Snapshot)
-		if err == nil && found.Base.Index != found.After {
-			err = fmt.Errorf("%w: %v is not the snapshot that the log follows", ErrDamaged, found.Snapshot)
-		}
-		if errors.Is(err, ErrDamaged) {
-			found.State.Commit = 0
-			found = Found{Log: Log{State: found.State, Serial: found.Serial, Damage: err}}
-		} else if err != nil {
-			return found, err
-		}
-	}
-	// The last process may have died between renaming the log and syncing that. The old log's snapshot
-	// must not be removed until the old log cannot come back.
-	if err := w.data.Sync(); err != nil {
-		return found, err
-	}
-	if err := w.tidy(&found); err != nil {
+	if err != nil {
 		return found, err
 	}
 	if w.mark, err = readMark(runtime, boot); err != nil {
@@ -101,52 +89,24 @@ func (w *Writer) open(runtime vfs.FS, boot string) (found Found, err error) {
 	return found, err
 }
 
-// tidy removes the snapshots that the log does not follow, or sets them aside if
-// it is not clear what the log follows.
-func (w *Writer) tidy(found *Found) error {
-	names, err := w.data.List()
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		switch {
-		case name == logFile && found.Damage != nil:
-			err = copyFile(w.data, name, damagedPrefix+name)
-		case !strings.HasPrefix(name, snapshotPrefix) || name == found.Snapshot.String():
-		case found.Snapshot == 0 && (found.Damage != nil || found.Serial == 0):
-			err = w.data.Rename(name, damagedPrefix+name)
-		default:
-			err = dropSnapshot(w.data, name)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
+var errOtherCluster = errors.New("the data directory is another cluster's")
 
-// SetAside keeps a copy of the log, which follows a snapshot. That is then kept too.
-func SetAside(dir vfs.FS, follows SnapshotID) error {
-	if err := copyFile(dir, logFile, supersededLog(follows.String())); err != nil {
-		return err
+func read(data vfs.FS, cluster string) (found Found, err error) {
+	if found.Log, err = ReadLog(data); err != nil || found.Snapshot == 0 {
+		return found, err
 	}
-	return dir.Sync()
-}
-
-func supersededLog(snapshot string) string { return supersededPrefix + snapshot + "." + logFile }
-
-// DropSnapshot removes a snapshot that the log no longer follows, unless one that was set aside does.
-func DropSnapshot(dir vfs.FS, id SnapshotID) error { return dropSnapshot(dir, id.String()) }
-
-func dropSnapshot(dir vfs.FS, name string) error {
-	log, err := dir.Open(supersededLog(name))
-	if errors.Is(err, fs.ErrNotExist) {
-		return dir.Remove(name)
+	if owner := found.State.Cluster; owner != "" && owner != cluster {
+		return found, fmt.Errorf("%w: it belongs to %s, and these are the keys of %s", errOtherCluster, owner, cluster)
 	}
-	if err != nil {
-		return err
+	found.Base, err = CheckSnapshot(data, found.Snapshot)
+	if err == nil && found.Base.Index != found.After {
+		err = fmt.Errorf("%w: %v is not the snapshot that the log follows", ErrDamaged, found.Snapshot)
 	}
-	return errors.Join(log.Close(), dir.Rename(name, supersededPrefix+name))
+	if errors.Is(err, ErrDamaged) {
+		found.State.Commit = 0
+		return Found{Log: Log{State: found.State, Serial: found.Serial, Damage: err}}, nil
+	}
+	return found, err
 }
 
 func copyFile(dir vfs.FS, from, to string) error {
@@ -169,12 +129,19 @@ func writeFile(dir vfs.FS, name string, data []byte) error {
 // Probe syncs one byte to a file of its own. It may overlap a Writer's calls.
 func Probe(dir vfs.FS) error { return writeFile(dir, probeFile, []byte{0}) }
 
+// Missing reports whether the log, or a snapshot, cannot be found. It may overlap a Writer's calls.
+func Missing(dir vfs.FS, id SnapshotID) bool {
+	_, noLog := dir.Identify(logFile)
+	_, noSnapshot := dir.Identify(id.String())
+	return noLog != nil || noSnapshot != nil
+}
+
 // ErrExists means that Create was given a directory that holds a replica's data.
 var ErrExists = errors.New("the data directory already holds a store")
 
 // Create gives a directory without data a snapshot and an empty log. It leaves no
 // mark, so that a replica which was wiped and created anew cannot pass for proven.
-func Create(data vfs.FS, base Snapshot, machine func(io.Writer) error) (err error) {
+func Create(data vfs.FS, cluster string, base Snapshot, machine func(io.Writer) error) (err error) {
 	lock, err := data.Lock()
 	if err != nil {
 		return err
@@ -192,7 +159,7 @@ func Create(data vfs.FS, base Snapshot, machine func(io.Writer) error) (err erro
 		return err
 	}
 	w.mark.issued = old.Serial
-	return w.Rewrite(base, State{Term: base.Term, Commit: base.Index}, nil)
+	return w.Rewrite(base, State{Cluster: cluster, Term: base.Term, Commit: base.Index}, nil)
 }
 
 // Append adds to the log.
@@ -209,7 +176,7 @@ func (w *Writer) Append(state State, entries []*pb.Entry) error {
 	if err := w.file.Sync(); err != nil {
 		return err
 	}
-	return w.writeMark(state)
+	return w.confirm(state)
 }
 
 // Rewrite replaces the log, in one step, with one that follows a synced snapshot.
@@ -223,7 +190,9 @@ func (w *Writer) Rewrite(base Snapshot, state State, entries []*pb.Entry) error 
 	}
 	w.file, w.size, w.padded = f, 0, 0
 	w.mark.issued++
-	b := appendHead(w.buffer, logMagic, func(b []byte) []byte { return packed.AppendUints(b, uint64(base.ID), base.Index) })
+	b := appendHead(w.buffer, logMagic, func(b []byte) []byte {
+		return packed.AppendBlob(packed.AppendUints(b, uint64(base.ID), base.Index), []byte(state.Cluster))
+	})
 	for last := false; !last; b = w.buffer {
 		n := 0
 		for size := 0; n < len(entries) && size < rewriteFrame; n++ {
@@ -240,13 +209,22 @@ func (w *Writer) Rewrite(base Snapshot, state State, entries []*pb.Entry) error 
 	if err := f.Sync(); err != nil {
 		return err
 	}
+	if w.unusable {
+		if err := shelve(w.data, w.follows, base.ID); err != nil {
+			return err
+		}
+	}
+	w.unusable, w.follows = false, base.ID
+	if w.fileID, err = w.data.Identify(newLogFile); err != nil {
+		return err
+	}
 	if err := w.data.Rename(newLogFile, logFile); err != nil {
 		return err
 	}
 	if err := w.data.Sync(); err != nil {
 		return err
 	}
-	return w.writeMark(state)
+	return w.confirm(state)
 }
 
 func (w *Writer) write(b []byte) error {
@@ -258,9 +236,27 @@ func (w *Writer) write(b []byte) error {
 	return err
 }
 
-func (w *Writer) writeMark(state State) error {
-	if w.markFile == nil {
-		return nil
+// check returns an error if a start would not find what has been written. A write to a file that has been removed,
+// replaced or emptied succeeds all the same.
+func (w *Writer) check() error {
+	id, err := w.data.Identify(logFile)
+	if err != nil {
+		return err
+	}
+	head, err := readAt(w.file, 0, frameHeader)
+	if _, whole := frameSize(head); !whole || id != w.fileID {
+		return errors.Join(errors.New("something else has replaced or emptied the log"), err)
+	}
+	if w.follows != 0 {
+		_, err = w.data.Identify(w.follows.String())
+	}
+	return err
+}
+
+// confirm ends a write that has been synced.
+func (w *Writer) confirm(state State) error {
+	if err := w.check(); err != nil || w.markFile == nil {
+		return err
 	}
 	w.mark.id, w.mark.need = state.ID, w.mark.issued
 	_, err := w.markFile.WriteAt(w.mark.encode(), 0)
