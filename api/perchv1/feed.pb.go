@@ -72,7 +72,9 @@ type FollowResponse struct {
 	// Consecutive changes. Empty in a heartbeat.
 	Changes []byte `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The server has restarted and not yet caught up, so its head may be far behind.
-	CatchingUp    bool `protobuf:"varint,3,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	CatchingUp bool `protobuf:"varint,3,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	// Whose history the server has. Each `perch store init` begins another.
+	Store         uint64 `protobuf:"fixed64,4,opt,name=store,proto3" json:"store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *FollowResponse) GetCatchingUp() bool {
 		return x.CatchingUp
 	}
 	return false
+}
+
+func (x *FollowResponse) GetStore() uint64 {
+	if x != nil {
+		return x.Store
+	}
+	return 0
 }
 
 type SnapshotRequest struct {
@@ -223,12 +232,13 @@ const file_perch_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x13perch/v1/feed.proto\x12\bperch.v1\"%\n" +
 	"\rFollowRequest\x12\x14\n" +
-	"\x05after\x18\x01 \x01(\x04R\x05after\"_\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\"u\n" +
 	"\x0eFollowResponse\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\x04R\x04head\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\fR\achanges\x12\x1f\n" +
 	"\vcatching_up\x18\x03 \x01(\bR\n" +
-	"catchingUp\"\x11\n" +
+	"catchingUp\x12\x14\n" +
+	"\x05store\x18\x04 \x01(\x06R\x05store\"\x11\n" +
 	"\x0fSnapshotRequest\":\n" +
 	"\x10SnapshotResponse\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12\x12\n" +

@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/wire"
 )
 
@@ -17,4 +20,24 @@ func TestALateCensusIsIgnoredByTheNextIncarnation(t *testing.T) {
 		s.run(100 * ms)
 		s.moves(s.start(s.a), s.b)
 	})
+}
+
+func TestARouterDropsTheTableOfAnEarlierStore(t *testing.T) {
+	for name, revisions := range map[string]addr.Revision{"behind": 3, "ahead": 500} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				x, r, trial := s.start(s.a), s.routers[1], feed.NewState()
+				trial.SetStore(2)
+				for i := range revisions {
+					must(trial.Apply(feed.Change{Revision: i + 1, Kind: feed.TaskCreated, ID: addr.ID(i + 1), Locator: s.d.locator, Epoch: 1}))
+				}
+				r.crash(emptyDisk)
+				r.saved, r.foreign = [][]byte{trial.AppendSnapshot(nil)}, true
+				r.start()
+				s.run(time.Second)
+				s.expect(r.core.Mode() == router.Serving && r.core.Snapshot().Digest() == s.truth.Digest(), "the router has another table")
+				s.moves(x, s.b)
+			})
+		})
+	}
 }

@@ -47,7 +47,7 @@ func (s *feedServer) send(c *feedCall) bool {
 	changes, err := feed.DecodeChanges(nil, feed.AppendChanges(nil, changes))
 	must(err)
 	c.after += addr.Revision(len(changes))
-	batch := feed.Batch{Changes: changes, Head: head, CatchingUp: s.catchingUp}
+	batch := feed.Batch{Store: s.source.StoreID(), Changes: changes, Head: head, CatchingUp: s.catchingUp}
 	c.down.send(func(now time.Time) { c.core.Batch(now, c.id, batch) })
 	return true
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -158,7 +159,7 @@ func (w *world) exploreRestore() {
 
 	odd := pick(w, w.stores...)
 	oldDisk := odd.data.Clone()
-	w.restoreStore(backup.Bytes())
+	w.restoreStore(aged(backup.Bytes(), pick(w, 0, state.Retention+25*time.Second)))
 	w.keepDoing(2*time.Second, []func(*world){func(*world) { odd.returnWith(oldDisk) }})
 	w.run(w.spread(time.Second, 8*time.Second))
 	w.endFaults()
@@ -173,7 +174,61 @@ func (w *world) exploreRestore() {
 	for _, h := range w.hosts {
 		w.await(w.ask(w.scheduler, &state.Cordon{Selection: state.Selection{Rack: h.rack}, Undo: true, All: true}, forever))
 	}
+	w.reviveReplaced(backup.Bytes())
 	w.heal()
+}
+
+// aged returns a snapshot of the same store so much later, with more outcomes to forget than fit one page.
+func aged(snapshot []byte, by time.Duration) []byte {
+	if by == 0 {
+		return snapshot
+	}
+	m, entry := machineOf(snapshot), state.NewBatch(0)
+	for i := range 1100 {
+		cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint("old", i)), &state.Delete{Tasks: []state.Ref{{ID: 1 << 30}}})
+		must(err)
+		entry = cmd.AppendTo(entry)
+	}
+	for m.Apply(0, entry); by > 0; by -= 5 * time.Second {
+		m.Apply(0, state.NewBatch(5*time.Second))
+	}
+	m.Apply(0, state.NewBatch(5*time.Second-ms))
+	var out bytes.Buffer
+	must(m.Snapshot()(&out))
+	return out.Bytes()
+}
+
+func machineOf(snapshot []byte) *state.Machine {
+	m := state.New(0)
+	install, err := m.Restore(bytes.NewReader(snapshot))
+	must(err)
+	install()
+	return m
+}
+
+// reviveReplaced starts the store that a restored one has replaced, where no router hears it, and has it give
+// up a host and create a task as soon as it leads.
+func (w *world) reviveReplaced(snapshot []byte) {
+	old := &storeNode{node: w.addNode("replaced", 5, 0), data: new(vfs.Mem), runtime: new(vfs.Mem), saved: map[addr.Revision]uint64{}, replaced: true}
+	old.peers = []addr.Locator{old.locator}
+	must(replica.Init(replica.InitConfig{Members: old.peers, Data: old.data, Snapshot: machineOf(snapshot).Snapshot()}))
+	defer w.part([]*node{old.node}, nodesOf(w.routers...))()
+	old.start()
+	old.core.Replica.WitnessMembers(1) // as a router of its own would
+	w.demand(recoverWithin, "the replaced store to lead", old.leads)
+	for i, op := range []state.Op{&state.SwitchOff{Host: w.hosts[0].name}, &state.Create{Groups: []state.Group{{Kind: kindName, Count: 1}}}} {
+		cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint("replaced", i)), op)
+		must(err)
+		old.do(func(now time.Time) {
+			old.core.Submit(now, cmd, func(_ time.Time, o state.Outcome, err error) {
+				if err == nil && decided(o) {
+					w.fail(OneStore, "%T is %s", op, statusNames[o.Status])
+				}
+			})
+		})
+	}
+	w.demand(recoverWithin, "the replaced store to halt", old.core.Machine.Rewound)
+	old.crash(true, goodDisk)
 }
 
 // restoreStore replaces every replica with one that is made from a snapshot.
@@ -193,10 +248,7 @@ func (w *world) restoreStore(snapshot []byte) {
 }
 
 func (s *storeNode) restoreDisk(snapshot []byte, members []addr.Locator) {
-	m := state.New(0)
-	install, err := m.Restore(bytes.NewReader(snapshot))
-	must(err)
-	install()
+	m := machineOf(snapshot)
 	m.Rewind()
 	s.data, s.runtime, s.backups, s.spoiled = new(vfs.Mem), new(vfs.Mem), nil, false
 	s.saved, s.snapshotted = map[addr.Revision]uint64{}, 0

@@ -24,6 +24,8 @@ type routerNode struct {
 	registered bool
 	// removed is set once an operator has taken it off the list. Hosts may never hear that it is back.
 	removed bool
+	// foreign is set while it has a table that another store left.
+	foreign bool
 }
 
 func (r *routerNode) start() {
@@ -57,6 +59,11 @@ func (r *routerNode) save(time.Time) {
 func (r *routerNode) review() {
 	serving := r.core.Mode() == router.Serving
 	r.feed.catchingUp = !serving
+	if r.foreign && r.core.Revision() == 0 {
+		r.foreign, r.seen = false, 0
+	} else if r.foreign && serving {
+		r.w.fail(TrueHints, "%v serves another store's table", r)
+	}
 	if r.core.Revision() != r.seen {
 		if r.core.Revision() < r.seen {
 			r.w.fail(CommitsSurvive, "%v goes back from revision %d to %d", r, r.seen, r.core.Revision())

@@ -24,6 +24,7 @@ const (
 	CommitsSurvive Rule = "what was committed stays"
 	RefusalsHold   Rule = "what was refused never happens"
 	OneCopy        Rule = "a task runs in one place, from its latest state"
+	OneStore       Rule = "a store that was replaced confirms nothing"
 	TrueHints      Rule = "hints say only what was committed"
 	NoLoops        Rule = "packets do not loop"
 	Bounded        Rule = "memory is bounded"

@@ -33,6 +33,8 @@ type storeNode struct {
 	spoiled bool
 	// peers, if set, are the replicas of another store than the world's.
 	peers []addr.Locator
+	// replaced is set for one whose history is no longer the world's.
+	replaced bool
 
 	// What has ever been durable here: the commits of moves, with their places in the log, and snapshots.
 	saved       map[addr.Revision]uint64
@@ -99,6 +101,9 @@ func (s *storeNode) synced(entries []replica.Entry) {
 }
 
 func (s *storeNode) review() {
+	if s.replaced {
+		return
+	}
 	w, serving, revision := s.w, s.core.Replica.State().Serving, s.core.Machine.Feed().Revision()
 	if s.core.Machine.Rewound() {
 		serving = false // it shows nothing

@@ -129,3 +129,17 @@ func TestATaskThatEndsWithItsAgentDuringACensusIsReportedAfterIt(t *testing.T) {
 		t.Errorf("the host reports %v", failed)
 	}
 }
+
+func TestAHostThatWasCountedObeysNoEarlierStoreEvenAfterARestart(t *testing.T) {
+	r := newRig(t)
+	j := r.journal(hostA)
+	r.countAt(hostA)
+	r.restart(hostA, j)
+	r.inject(store, hostA, wire.Fence(5, base-1))
+	if said := sentOutside[*wire.Superseded](r); r.hosts[hostA].Stopped() || len(said) != 1 || said[0].m.(*wire.Superseded).Token != base {
+		t.Fatalf("the host said %v, and has stopped: %v", said, r.hosts[hostA].Stopped())
+	}
+	if r.inject(store, hostA, wire.Fence(5, base)); !r.hosts[hostA].Stopped() {
+		t.Error("the store that counted the host cannot fence it")
+	}
+}

@@ -127,6 +127,9 @@ func (h link) Send(to addr.Locator, m wire.Message) {
 }
 
 func (r *rig) inject(from, to addr.Locator, m wire.Message) {
+	if orders, ok := m.(*wire.Orders); ok && orders.Token == 0 { // the rig's store is the present one
+		orders.Token = 1 << 60
+	}
 	if h := r.hosts[to]; h != nil {
 		h.Receive(r.now, from, m)
 		h.Tick(r.now)

@@ -210,7 +210,7 @@ func describeCensus(c *client.Census) string {
 		return fmt.Sprintf("another store, with a replica at %v, was serving the fleet, so this one has left it alone and takes no requests; "+
 			"to replace that store, stop it for good and run `perch store reconcile --take-over`", c.Rival)
 	case c.Halted:
-		return "a router is ahead of the store, so " + lost + "; if no other store is running for this cluster, run `perch store reconcile`"
+		return "a host or a router is ahead of the store, so " + lost + "; if no other store is running for this cluster, run `perch store reconcile`"
 	case c.SilentCount > 0:
 		return fmt.Sprintf("%s; it waits for %s, among them %s; if they are off, run `perch store reconcile --give-up-silent`",
 			lost, count(c.SilentCount, "node"), joinLocators(c.Silent[:min(len(c.Silent), 10)]))

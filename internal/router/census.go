@@ -18,9 +18,9 @@ const (
 
 // lead is the last word from a leader of the store. At first it has only the time of the router's start.
 type lead struct {
-	by      addr.Locator
-	at      time.Time
-	founded int64
+	by    addr.Locator
+	at    time.Time
+	store wire.StoreID
 }
 
 // A sheet is the last answer to a census, and the hosts that it was about.
@@ -56,7 +56,7 @@ func (c *Core) answerCensus(now time.Time, from addr.Locator, m *wire.Census) {
 		account := census.RouterOf(c.state)
 		account.Recall(c.log)
 		account.AddNames(c.state)
-		account.Founded = c.lead.founded
+		account.Unproven = !c.identity.proven
 		c.sheet = &sheet{Sheet: census.NewSheet(m.Base, account.Append(nil))}
 	}
 	page := c.sheet.Page(m.Offset)

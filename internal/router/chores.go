@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -20,11 +21,19 @@ const (
 )
 
 // register has the store list the router. It waits for the router to catch up, so that hosts never hear
-// of one that cannot serve, and it acts once, so that an operator's removal stands until the next start.
+// of one that cannot serve, and it acts once for each store, so that an operator's removal stands until the next start.
 func (r *Router) register(ctx context.Context) {
-	if !r.caughtUp.wait(ctx) {
-		return
+	for {
+		select {
+		case <-r.caughtUp:
+			r.registerUntilListed(ctx)
+		case <-ctx.Done():
+			return
+		}
 	}
+}
+
+func (r *Router) registerUntilListed(ctx context.Context) {
 	for warned := false; ; warned = true {
 		var listed bool
 		r.loops[0].Read(func() { listed = r.core.Listed() })
@@ -56,11 +65,11 @@ func (r *Router) registerOnce(ctx context.Context) error {
 }
 
 // keepSaved writes the table to disk now and then, and once more when the router stops.
-func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
+func (r *Router) keepSaved(ctx context.Context, saved addr.Revision, of wire.StoreID) {
 	for rest, running := saveEvery, true; running; {
 		running = wait.For(ctx, rest)
 		start, state := time.Now(), r.core.Snapshot()
-		if state.Revision() == saved {
+		if state.Revision() == saved && state.Store() == of {
 			rest = saveEvery
 			continue
 		}
@@ -68,7 +77,7 @@ func (r *Router) keepSaved(ctx context.Context, saved addr.Revision) {
 			r.logger.Warn("the saved table is growing old", "revision", saved, "error", err)
 			r.do(func(time.Time, *Core) { r.saveFailures++ })
 		} else {
-			saved = state.Revision()
+			saved, of = state.Revision(), state.Store()
 		}
 		rest = saveEvery + saveRest*time.Since(start)
 	}

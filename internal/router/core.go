@@ -64,6 +64,7 @@ type Core struct {
 	membersAt addr.Revision // of the leader that last named the replicas
 	sheet     *sheet        // nil outside a census
 	lead      lead
+	identity  identity
 
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
@@ -135,24 +136,21 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		c.bulletins.Subscribe(now, from, m, c.state)
 	case *wire.Census:
 		c.answerCensus(now, from, m)
+	case *wire.Superseded: // the host's store will not list this router
 	case *wire.StoreStatus:
-		if m.Old {
-			return
-		}
-		if m.Leader && m.Applied >= c.membersAt {
-			c.lead = lead{from, now, m.Founded}
-		}
-		c.hearMembers(from, m)
-		if p := c.peers.find(from); p != nil && p.replica {
-			p.leader = m.Leader
-			c.hear(now, p, m.Applied, true)
+		if !m.Old {
+			c.hearStore(now, from, m)
 		}
 	case *wire.RouterStatus:
 		if m.Old {
 			return
 		}
-		if p := c.peers.meet(from); p != nil && !p.replica {
+		switch p := c.peers.meet(from); {
+		case p == nil || p.replica:
+		case c.kin(p, m.Store, m.Applied):
 			c.hear(now, p, m.Applied, m.Ready)
+		case m.Applied == 0:
+			c.hear(now, p, 0, false)
 		}
 	default:
 		c.lane.counters.Dropped.Unexpected++
@@ -192,6 +190,7 @@ func (c *Core) tell(everyone bool) {
 	sent := c.bulletins.Progress()
 	status := wire.RouterStatus{Applied: c.state.Revision(), Announced: sent.Announced, Prompt: sent.Prompt, Room: sent.Room, Ready: c.ready()}
 	status.Replicas = uint32(len(c.bulletins.Replicas()))
+	status.Store, status.Unproven = c.state.Store(), !c.identity.proven
 	if everyone = everyone || status.Ready != c.told.Ready; !everyone && status == c.told {
 		return
 	}

@@ -49,6 +49,9 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		feed.AnswerDetour(c, c.modeAt(now) == Serving, c.sender, host, m)
 		return
 	}
+	if !c.kin(c.peers.find(m.Source), m.Store, m.Revision) {
+		return
+	}
 	before := c.state.Revision()
 	if c.freshness.learn(m.Revision); m.Revision <= before && len(m.Changes) == 0 && !m.Old {
 		c.vouch(now.Add(vouchFor))
@@ -57,7 +60,7 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 	if err != nil || len(changes) == 0 || changes[0].Revision > before+1 { // an earlier process may have asked
 		return
 	}
-	if err := c.applyNew(now, changes); err != nil { // a feed will meet the same change, and fetch a snapshot
+	if err := c.applyNew(now, m.Store, changes); err != nil { // a feed will meet the same change, and fetch a snapshot
 		c.lane.counters.Misfits++
 	}
 	if c.state.Revision() == before {

@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
 // Call names one request to a Feed.
@@ -32,12 +33,21 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 		return
 	}
 	p, before := call.peer, c.state.Revision()
+	kin := c.kin(p, batch.Store, batch.Head)
+	if !kin && batch.Head > 0 {
+		c.Failed(now, id, errForeign)
+		return
+	}
 	c.calls.answer(now, call, silentAfter)
-	err := c.applyNew(now, batch.Changes)
+	err := c.applyNew(now, batch.Store, batch.Changes)
 	if err == nil {
 		p.failures = 0
 	}
-	c.hear(now, p, batch.Head, !batch.CatchingUp)
+	current := kin && !batch.CatchingUp
+	if current {
+		c.prove()
+	}
+	c.hear(now, p, batch.Head, current)
 	if c.freshness.confirm(now, p); c.state.Revision() > before {
 		c.applied(now)
 	} else if c.mode != Serving {
@@ -52,7 +62,10 @@ func (c *Core) Batch(now time.Time, id Call, batch feed.Batch) {
 	}
 }
 
-func (c *Core) applyNew(now time.Time, changes []feed.Change) error {
+func (c *Core) applyNew(now time.Time, store wire.StoreID, changes []feed.Change) error {
+	if c.state.Revision() == 0 && len(changes) > 0 {
+		c.adopt(store)
+	}
 	for _, change := range changes {
 		if change.Revision <= c.state.Revision() {
 			continue
@@ -80,6 +93,10 @@ func (c *Core) Restore(now time.Time, id Call, state *feed.State) {
 	}
 	if state.Revision() <= c.state.Revision() {
 		c.Failed(now, id, errors.New("the snapshot is no newer than the router's table"))
+		return
+	}
+	if !c.kin(call.peer, state.Store(), state.Revision()) {
+		c.Failed(now, id, errForeign)
 		return
 	}
 	c.logger.Info("restored a snapshot", "source", call.peer.locator, "revision", state.Revision(), "mappings", state.Table().Len())

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"time"
 
 	"perch.example/perch/addr"
@@ -25,11 +24,18 @@ func (n coreNode) Tick(now time.Time) {
 		r.serving = serving
 		r.source.SetCatchingUp(!serving)
 	}
-	if r.serving && !r.ready.isOpen() {
-		r.caughtUp.open()
-		if r.excused || n.Listed() {
-			r.ready.open()
+	if store := n.state.Store(); store != r.store {
+		r.store, r.enrolled = store, r.enrolled && r.store == 0
+	}
+	if r.serving && !r.enrolled {
+		r.enrolled = true
+		select {
+		case r.caughtUp <- struct{}{}:
+		default:
 		}
+	}
+	if r.serving && !r.ready.isOpen() && (r.excused || n.Listed()) {
+		r.ready.open()
 	}
 }
 
@@ -64,15 +70,5 @@ func (l latch) isOpen() bool {
 func (l latch) open() {
 	if !l.isOpen() {
 		close(l)
-	}
-}
-
-// wait reports false if the context ended first.
-func (l latch) wait(ctx context.Context) bool {
-	select {
-	case <-l:
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

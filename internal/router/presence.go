@@ -31,7 +31,7 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	case m.Verdict != 0:
 		c.prober.Answered(from, m)
 	case m.Incarnation != 0 && !listed && m.Incarnation <= uint64(c.state.Revision()) && c.modeAt(now) == Serving:
-		c.sender.Send(from, wire.Fence(m.Incarnation))
+		c.sender.Send(from, wire.Fence(m.Incarnation, c.state.Revision()))
 	default:
 		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict})
 	}

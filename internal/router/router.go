@@ -26,6 +26,7 @@ import (
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/node/trace"
 	"perch.example/perch/internal/router/zone"
+	"perch.example/perch/internal/wire"
 	"perch.example/perch/transport"
 )
 
@@ -88,14 +89,17 @@ type Router struct {
 
 	// Guarded by the first loop.
 	serving, excused bool // excused: the store could not take the registration
+	enrolled         bool // caughtUp has been sent to, for this table
+	store            wire.StoreID
 	revision         addr.Revision
 	saveFailures     uint64
 
-	caughtUp, ready latch
-	cancel          context.CancelFunc
-	running         sync.WaitGroup
-	done            chan struct{}
-	err             error // set before done is closed
+	caughtUp chan struct{} // is sent to each time that the router first serves a store
+	ready    latch
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	done     chan struct{}
+	err      error // set before done is closed
 }
 
 // Start returns once the router's sockets are open, which needs no store. The router then catches up and
@@ -106,7 +110,7 @@ func Start(ctx context.Context, cfg Config) (*Router, error) {
 	}
 	r := &Router{
 		cfg: cfg, logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		caughtUp: make(latch), ready: make(latch), done: make(chan struct{}),
+		caughtUp: make(chan struct{}, 1), ready: make(latch), done: make(chan struct{}),
 	}
 	ctx, r.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if err := r.open(ctx); err != nil {
@@ -196,7 +200,7 @@ func (r *Router) load() (state *feed.State, err error) {
 }
 
 func (r *Router) run(ctx context.Context) {
-	saved := r.revision
+	saved, store := r.revision, r.core.StoreID()
 	r.loops[0].Start(&batcher{Node: coreNode{r.core, r}, lane: r.core.lane})
 	for _, l := range r.loops[1:] {
 		lane := r.core.NewLane(l)
@@ -211,7 +215,7 @@ func (r *Router) run(ctx context.Context) {
 	}
 	r.running.Go(func() { r.register(ctx) })
 	if r.dir != nil {
-		r.running.Go(func() { r.keepSaved(ctx, saved) })
+		r.running.Go(func() { r.keepSaved(ctx, saved, store) })
 	}
 	go func() {
 		<-ctx.Done()

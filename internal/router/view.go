@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
 // A view is what the core shares with its lanes and its followers. Only the core writes to it, so the
@@ -45,6 +46,19 @@ func (v *view) Snapshot() *feed.State {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.state.Clone()
+}
+
+// StoreID implements feed.Source.
+func (v *view) StoreID() wire.StoreID {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.state.Store()
+}
+
+func (v *view) adopt(store wire.StoreID) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.state.SetStore(store)
 }
 
 func (v *view) advance(change feed.Change) error {

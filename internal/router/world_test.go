@@ -316,7 +316,7 @@ func (w *world) stepStream(s *stream) {
 		s.core.Failed(w.now, s.call, feed.ErrBehind)
 	} else if len(changes) > 0 || !w.now.Before(s.beatAt) {
 		s.after, s.beatAt = s.after+addr.Revision(len(changes)), w.now.Add(feednet.Heartbeat)
-		s.core.Batch(w.now, s.call, feed.Batch{Changes: changes, Head: head, CatchingUp: catchingUp})
+		s.core.Batch(w.now, s.call, feed.Batch{Store: source.StoreID(), Changes: changes, Head: head, CatchingUp: catchingUp})
 	}
 }
 

@@ -92,12 +92,21 @@ func (c *Core) Tick(now time.Time) {
 // Deadline implements wire.Node.
 func (c *Core) Deadline() time.Time { return timer.Earliest(c.next, c.Driver.Deadline()) }
 
-// Changes implements feed.Source. A replica that does not serve shows nothing, since it may hold
-// commands that never commit. Nor does one that has lost history.
+// hidden is whether the replica shows nothing. One that does not serve may hold commands that never commit.
+func (c *Core) hidden() bool { return !c.serving || c.Machine.Rewound() || c.Machine.LacksID() }
+
+// StoreID implements feed.Source.
+func (c *Core) StoreID() wire.StoreID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.Machine.StoreID()
+}
+
+// Changes implements feed.Source.
 func (c *Core) Changes(dst []feed.Change, after addr.Revision, limit int) ([]feed.Change, addr.Revision, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.serving || c.Machine.Rewound() {
+	if c.hidden() {
 		return dst, 0, true
 	}
 	dst, ok := c.Machine.Log().Read(dst, after, limit)
@@ -108,7 +117,7 @@ func (c *Core) Changes(dst []feed.Change, after addr.Revision, limit int) ([]fee
 func (c *Core) Snapshot() *feed.State {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.serving || c.Machine.Rewound() {
+	if c.hidden() {
 		return feed.NewState()
 	}
 	return c.Machine.Feed().Clone()

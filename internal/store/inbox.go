@@ -27,15 +27,16 @@ type inbox struct {
 
 // A letter holds one message, of the type that it names. Its slices are reused.
 type letter struct {
-	from     addr.Locator
-	kind     wire.Type
-	at       time.Time // when a status arrived
-	report   wire.Report
-	status   wire.RouterStatus
-	query    wire.Query
-	hello    wire.Hello
-	holdings wire.Holdings
-	detour   wire.Detour
+	from       addr.Locator
+	kind       wire.Type
+	at         time.Time // when a status arrived
+	report     wire.Report
+	status     wire.RouterStatus
+	query      wire.Query
+	hello      wire.Hello
+	holdings   wire.Holdings
+	detour     wire.Detour
+	superseded wire.Superseded
 }
 
 func newInbox() *inbox {
@@ -54,7 +55,11 @@ func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Holdings:
 		if l := in.add(from, m); l != nil {
 			l.holdings = *m
-			l.holdings.Chunk = slices.Clone(m.Chunk)
+			l.holdings.Chunk, l.holdings.Replicas = slices.Clone(m.Chunk), slices.Clone(m.Replicas)
+		}
+	case *wire.Superseded:
+		if l := in.add(from, m); l != nil {
+			l.superseded = *m
 		}
 	case *wire.RouterStatus:
 		if l := in.add(from, m); l != nil {
@@ -130,6 +135,8 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 			node.Receive(now, l.from, &l.query)
 		case wire.TypeDetour:
 			node.Receive(now, l.from, &l.detour)
+		case wire.TypeSuperseded:
+			node.Receive(now, l.from, &l.superseded)
 		case wire.TypeHoldings:
 			node.Receive(now, l.from, &l.holdings)
 			l.holdings.Chunk = nil

@@ -80,7 +80,7 @@ func (s service) inspect(ctx context.Context, look func(now time.Time) error) er
 func (s service) read(ctx context.Context, look func(now time.Time, m *state.Machine) error) error {
 	return s.await(ctx, func(now time.Time, done func(error)) func() {
 		cancelled := false
-		s.core.Replica.Read(now, func(now time.Time, err error) {
+		answer := func(now time.Time, err error) {
 			if cancelled {
 				return
 			}
@@ -90,6 +90,13 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 				err = look(now, s.core.Machine)
 			}
 			done(err)
+		}
+		s.core.Replica.Read(now, func(now time.Time, err error) {
+			if err != nil {
+				answer(now, err)
+			} else {
+				s.core.Confirm(now, answer)
+			}
 		})
 		return func() { cancelled = true }
 	})

@@ -3,7 +3,7 @@ package wire
 import "perch.example/perch/addr"
 
 // MaxDetour is the space for changes in a Detour.
-const MaxDetour = MaxBody - 27
+const MaxDetour = MaxBody - 35
 
 // Detour carries the feed to a router that is cut off from its sources. The router sends it to a host, which passes
 // it on to Source, and at revision zero also to one other host. The reply comes back by the last host.
@@ -11,7 +11,8 @@ type Detour struct {
 	Age
 	Router, Source addr.Locator
 	Reply          bool
-	// Revision is how far its author has got.
+	// Revision is how far its author has got, in the history of Store if it is a reply.
+	Store    StoreID
 	Revision addr.Revision
 	// Changes, in a reply, are the first that the router lacks, as package feed encodes them. There are
 	// none if it needs a snapshot, or has caught up with a source that serves.
@@ -25,6 +26,7 @@ func (m *Detour) code(c *coder) {
 	u64(c, &m.Router)
 	u64(c, &m.Source)
 	flag(c, &m.Reply)
+	u64(c, &m.Store)
 	u64(c, &m.Revision)
 	blob(c, &m.Changes)
 }

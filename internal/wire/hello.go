@@ -1,5 +1,7 @@
 package wire
 
+import "perch.example/perch/addr"
+
 // TypeHello is the type of a Hello.
 const TypeHello Type = 64
 
@@ -35,5 +37,7 @@ func (m *Hello) code(c *coder) {
 }
 
 // Fence returns the message that stops an incarnation, by naming a higher one. A successor at the same locator is
-// at least that high, so it ignores the message or takes it for a probe.
-func Fence(incarnation uint64) *Orders { return &Orders{Incarnation: incarnation + 1, First: 1} }
+// at least that high, so it ignores the message or takes it for a probe. The revision is the sender's own.
+func Fence(incarnation uint64, revision addr.Revision) *Orders {
+	return &Orders{Incarnation: incarnation + 1, Token: uint64(revision), First: 1}
+}

@@ -66,7 +66,7 @@ func order(c *coder, o *Order) {
 }
 
 // OrdersRoom is the space for orders in one datagram.
-const OrdersRoom = MaxBody - 18
+const OrdersRoom = MaxBody - 26
 
 // Orders carries committed orders, numbered from 1 within the incarnation. The host applies each
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
@@ -74,8 +74,11 @@ const OrdersRoom = MaxBody - 18
 type Orders struct {
 	Age
 	Incarnation uint64
-	First       uint64
-	Orders      []Order
+	// Token is how far the sender's history has got. A host obeys none below its incarnation or its last census,
+	// and answers those with Superseded.
+	Token  uint64
+	First  uint64
+	Orders []Order
 }
 
 // Type implements Message.
@@ -83,9 +86,26 @@ func (*Orders) Type() Type { return TypeOrders }
 
 func (m *Orders) code(c *coder) {
 	u64(c, &m.Incarnation)
+	u64(c, &m.Token)
 	u64(c, &m.First)
 	list(c, &m.Orders, order)
 }
+
+// TypeSuperseded is the type of a Superseded.
+const TypeSuperseded Type = 65
+
+var _ = register[Superseded]()
+
+// Superseded is a host's answer to the Orders of a store that a restored one has replaced, or of a deposed leader.
+type Superseded struct {
+	// Token is the least that the host obeys.
+	Token uint64
+}
+
+// Type implements Message.
+func (*Superseded) Type() Type { return TypeSuperseded }
+
+func (m *Superseded) code(c *coder) { u64(c, &m.Token) }
 
 // MoveState is a host's final word on its side of a move. It never changes once given.
 type MoveState uint8

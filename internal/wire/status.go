@@ -2,6 +2,10 @@ package wire
 
 import "perch.example/perch/addr"
 
+// A StoreID tells the history that began with one init from any other under the same keys. Backups keep it. It is zero
+// before a store's first entry, and in files that are older than it.
+type StoreID uint64
+
 // RouterStatus is what a router tells the replicas and the other routers.
 type RouterStatus struct {
 	Age
@@ -15,6 +19,9 @@ type RouterStatus struct {
 	Ready bool
 	// Replicas is how many a leader last said that the store has, or 0.
 	Replicas uint32
+	// Store is whose table it has. Unproven says that it has not heard that store since it started.
+	Store    StoreID
+	Unproven bool
 }
 
 // Type implements Message.
@@ -27,6 +34,8 @@ func (m *RouterStatus) code(c *coder) {
 	u32(c, &m.Room)
 	flag(c, &m.Ready)
 	u32(c, &m.Replicas)
+	u64(c, &m.Store)
+	flag(c, &m.Unproven)
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.
@@ -36,8 +45,7 @@ type StoreStatus struct {
 	Leader  bool
 	// Replicas are the members, which only a leader lists.
 	Replicas []addr.Locator
-	// Founded is when its history began, in Unix seconds, which a router tells a restored store.
-	Founded int64
+	Store    StoreID
 }
 
 // Type implements Message.
@@ -47,5 +55,5 @@ func (m *StoreStatus) code(c *coder) {
 	u64(c, &m.Applied)
 	flag(c, &m.Leader)
 	list(c, &m.Replicas, u64)
-	u64(c, &m.Founded)
+	u64(c, &m.Store)
 }

@@ -19,7 +19,7 @@ type count struct {
 
 func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census) {
 	r := &k.reporter
-	if least := r.applied + census.Margin; m.Base != r.applied && m.Base < least {
+	if least := max(r.applied, k.token()) + census.Margin; m.Base != r.applied && m.Base < least {
 		k.cfg.Sender.Send(from, &wire.Holdings{Base: least})
 		return
 	}
@@ -29,7 +29,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 	}
 	if k.count == nil || k.count.sheet.Base != m.Base {
 		k.cfg.Logger.Warn("the store has lost part of its history, and asks what runs here", "tasks", len(k.tasks))
-		r.applied, r.leader = m.Base, from
+		r.applied, r.counted, r.leader = m.Base, m.Base, from
 		for _, mv := range k.moves {
 			if mv.phase.leadsTo(kept) {
 				k.keep(now, mv, wire.CauseCancelled, "the store took a census")
@@ -101,7 +101,7 @@ func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 		}
 		k.forget(now, mv)
 	}
-	k.moves, k.count, k.reporter.failed = nil, nil, nil
+	k.moves, k.count, k.reporter.failed, k.reporter.counted = nil, nil, nil, uint64(version)
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {
 		m := addr.Mapping{ID: id, Locator: k.cfg.Self, Version: version, Epoch: epochs[id]}
 		if t := k.tasks[id]; t != nil {

@@ -20,6 +20,7 @@ const (
 // reporter tells the store how far this host has got.
 type reporter struct {
 	applied uint64       // the number of the last order
+	counted uint64       // the base of the last census, and once that has ended, its revision
 	leader  addr.Locator // the replica that last sent orders
 	failed  []addr.Mapping
 
@@ -29,8 +30,14 @@ type reporter struct {
 	message wire.Report
 }
 
+// token is a revision that the store which owns this host has reached, and that no store which it replaced has.
+func (k *Keeper) token() uint64 { return max(k.cfg.Incarnation, k.reporter.counted) }
+
 func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders) {
 	switch {
+	case m.Token < k.token():
+		k.cfg.Sender.Send(from, &wire.Superseded{Token: k.token()})
+		return
 	case m.Incarnation < k.cfg.Incarnation:
 		k.stats.Unexpected++
 		return

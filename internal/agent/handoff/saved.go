@@ -153,6 +153,9 @@ func (k *Keeper) appendState(b []byte) []byte {
 		}
 		b = packed.AppendUints(packed.AppendBlob(appendMapping(b, t.mapping), []byte(t.kind)), uint64(moveID))
 	}
+	if k.reporter.counted != 0 {
+		b = packed.AppendUints(b, k.reporter.counted)
+	}
 	return b
 }
 
@@ -180,6 +183,7 @@ type Saved struct {
 	Routers, Replicas []addr.Locator
 
 	applied uint64
+	counted uint64
 	failed  []addr.Mapping
 	moves   []savedMove
 	tasks   []savedTask
@@ -231,6 +235,9 @@ func ParseSaved(state []byte) (*Saved, error) {
 			r.Failf("move %d has no task", mv.id)
 		}
 	}
+	if r.Len() > 0 {
+		s.counted = r.Uint()
+	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("the saved state: %w", err)
 	}
@@ -239,7 +246,7 @@ func ParseSaved(state []byte) (*Saved, error) {
 
 // Recover has a new keeper carry on from a saved state. Tasks that the runtime cannot adopt are reported as failed.
 func (k *Keeper) Recover(now time.Time, s *Saved) {
-	k.reporter.applied, k.reporter.failed = s.applied, s.failed
+	k.reporter.applied, k.reporter.counted, k.reporter.failed = s.applied, s.counted, s.failed
 	for _, mv := range s.moves {
 		k.reopenMove(mv)
 	}

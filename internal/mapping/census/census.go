@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/wire"
 )
 
 // Margin is the least step from one numbering of a host's orders to the next. It is more than a leader
@@ -75,8 +76,9 @@ type Router struct {
 	// no changes from before that.
 	Since    addr.Revision
 	Cordoned []addr.Locator
-	// Founded is what the last leader gave as the start of its history, or 0.
-	Founded int64
+	// Store and Unproven are as in wire.RouterStatus.
+	Store    wire.StoreID
+	Unproven bool
 	// Names are the tasks' names as package names encodes them, or nil. A leader only passes them on.
 	Names []byte
 }
@@ -111,6 +113,11 @@ func (r *Router) Has(id addr.ID) bool {
 // Findings are a whole census.
 type Findings struct {
 	Highest
+	// Store is the id that the store goes on under, or 0 for a new one.
+	Store wire.StoreID
+	// Unclaimed says that no node of the fleet answered, and that no operator said that its store is gone. That store
+	// may be serving behind a firewall.
+	Unclaimed bool
 	// Router is the account of the router that got furthest, unless the store itself got further.
 	Router *Router
 	Hosts  map[addr.Locator]*Host
@@ -123,7 +130,7 @@ type Findings struct {
 
 // RouterOf returns the account of a router that holds a state.
 func RouterOf(s *feed.State) *Router {
-	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Since: s.Revision()}
+	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Since: s.Revision(), Store: s.Store()}
 	for t := range s.Table().From(1) {
 		r.Note(t)
 		if n := len(r.Tasks); n > 0 && r.Tasks[n-1].Last+1 == t.ID {

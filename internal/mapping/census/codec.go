@@ -10,14 +10,15 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/wire"
 )
 
 // The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
 //
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
-//	router   = 4 highest hosts routers count (gap length)... since cordoned founded
+//	router   = 4 highest hosts routers count (gap length)... since cordoned store unproven
 //	         | 6 the same, and then names
-//	findings = 5 highest silent hasRouter [router] count (locator host)... count (locator host)...
+//	findings = 5 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed
 //
 // Logs also hold layouts 2 and 3, which end before since and before the second count.
 const (
@@ -160,7 +161,8 @@ func (r *Router) Append(b []byte) []byte {
 	for _, run := range r.Tasks {
 		b, last = packed.AppendUints(b, uint64(run.First-last-1), uint64(run.Last-run.First)), run.Last
 	}
-	b = packed.AppendUints(appendLocators(packed.AppendUints(b, uint64(r.Since)), r.Cordoned), uint64(r.Founded))
+	b = packed.AppendUints(appendLocators(packed.AppendUints(b, uint64(r.Since)), r.Cordoned), uint64(r.Store))
+	b = packed.AppendBools(b, r.Unproven)
 	if layout == namedRouterLayout {
 		b = packed.AppendBlob(b, r.Names)
 	}
@@ -179,7 +181,7 @@ func readRouter(in *packed.Reader, layout byte) *Router {
 		r.Tasks = append(r.Tasks, run)
 	}
 	if layout != shortRouterLayout {
-		r.Since, r.Cordoned, r.Founded = addr.Revision(in.UpTo(maxRevision)), readLocators(in), int64(in.UpTo(math.MaxInt64))
+		r.Since, r.Cordoned, r.Store, r.Unproven = addr.Revision(in.UpTo(maxRevision)), readLocators(in), wire.StoreID(in.Uint()), in.Bool()
 	}
 	if layout == namedRouterLayout {
 		if r.Names = in.Blob(); len(r.Names) == 0 {
@@ -224,7 +226,8 @@ func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 	if b = packed.AppendBools(b, f.Router != nil); f.Router != nil {
 		b = f.Router.Append(b)
 	}
-	return appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
+	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
+	return packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed)
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -254,6 +257,7 @@ func ParseFindings(b []byte) (*Findings, error) {
 		for _, h := range f.Uncounted {
 			h.unpack()
 		}
+		f.Store, f.Unclaimed = wire.StoreID(in.Uint()), in.Bool()
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

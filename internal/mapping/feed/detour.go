@@ -18,9 +18,9 @@ func DetourHost(hosts []addr.Locator, turn uint64) addr.Locator {
 
 // OfferDetour sends a router the first changes of all by way of a host, if the log still has them. A router with no table
 // knows no host to ask through. With these it does.
-func OfferDetour(log *Log, head addr.Revision, sender wire.Sender, source, host, router addr.Locator) {
+func OfferDetour(log *Log, s *State, sender wire.Sender, source, host, router addr.Locator) {
 	if changes, kept := log.Read(nil, 0, detourChanges); kept && len(changes) > 0 {
-		sender.Send(host, &wire.Detour{Router: router, Source: source, Reply: true, Revision: head, Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour))})
+		sender.Send(host, &wire.Detour{Router: router, Source: source, Reply: true, Store: s.store, Revision: s.revision, Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour))})
 	}
 }
 
@@ -31,6 +31,6 @@ func AnswerDetour(s Source, serving bool, sender wire.Sender, host addr.Locator,
 		return
 	}
 	if changes, head, _ := s.Changes(nil, ask.Revision, detourChanges); head > ask.Revision || serving && head > 0 {
-		sender.Send(host, &wire.Detour{Router: ask.Router, Source: ask.Source, Reply: true, Revision: head, Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour))})
+		sender.Send(host, &wire.Detour{Router: ask.Router, Source: ask.Source, Reply: true, Store: s.StoreID(), Revision: head, Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour))})
 	}
 }

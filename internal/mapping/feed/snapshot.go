@@ -13,20 +13,22 @@ import (
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/mapping/names"
 	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/wire"
 )
 
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names]
+//	body     = revision table hosts routers moves [names [store]]
 //	hosts    = count locator...          (ascending; routers alike)
 //	moves    = count (id task target)... (ascending by task)
 //
-// Only a state with names has the second format, which ends in them.
+// Each format adds one of the last two, and a state is written in the first that holds it.
 const (
 	snapshotMagic  = "perchfeed"
 	snapshotFormat = 1
 	namedFormat    = 2
+	storeFormat    = 3
 )
 
 // SnapshotPart is the most that WriteSnapshot writes at once.
@@ -64,10 +66,13 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		write(b)
 		return b[:0]
 	}
-	b := append([]byte(snapshotMagic), snapshotFormat)
-	if s.names.Len() > 0 {
-		b[len(b)-1] = namedFormat
+	format := byte(snapshotFormat)
+	if s.store != 0 {
+		format = storeFormat
+	} else if s.names.Len() > 0 {
+		format = namedFormat
 	}
+	b := append([]byte(snapshotMagic), format)
 	b = binary.AppendUvarint(b, uint64(s.revision))
 	b = s.table.AppendParts(b, drain)
 	b = s.hosts.append(b)
@@ -78,8 +83,11 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		b = binary.AppendUvarint(b, uint64(m.Task))
 		b = binary.AppendUvarint(b, uint64(m.Target))
 	}
-	if s.names.Len() > 0 {
+	if format >= namedFormat {
 		b = s.names.AppendParts(b, drain)
+	}
+	if format >= storeFormat {
+		b = binary.AppendUvarint(b, uint64(s.store))
 	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
@@ -88,7 +96,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, namedFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, storeFormat)
 	if err != nil {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
@@ -98,7 +106,7 @@ func DecodeSnapshot(b []byte) (*State, error) {
 	s.hosts = decodeLocators(r)
 	s.routers = decodeLocators(r)
 	s.moves = decodeMoves(r, s.revision)
-	if s.names = new(names.Index); format == namedFormat && r.Err() == nil {
+	if s.names = new(names.Index); format >= namedFormat && r.Err() == nil {
 		s.names = names.Decode(r)
 		for id := range s.names.All() {
 			if !s.exists(id) {
@@ -106,6 +114,9 @@ func DecodeSnapshot(b []byte) (*State, error) {
 				break
 			}
 		}
+	}
+	if format >= storeFormat {
+		s.store = wire.StoreID(r.Uint())
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
 )
 
 // ErrBehind means that a source no longer keeps the next change, so its
@@ -18,10 +19,13 @@ type Source interface {
 	Changes(dst []Change, after addr.Revision, limit int) (changes []Change, head addr.Revision, ok bool)
 	// Snapshot is State.Clone.
 	Snapshot() *State
+	// StoreID is State.Store.
+	StoreID() wire.StoreID
 }
 
 // A Batch is one message from a source to its follower.
 type Batch struct {
+	Store      wire.StoreID
 	Changes    []Change      // consecutive; none in a heartbeat
 	Head       addr.Revision // the source's own revision
 	CatchingUp bool          // the source has restarted, and Head may be far behind

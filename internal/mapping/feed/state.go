@@ -9,6 +9,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/names"
 	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/wire"
 )
 
 // ErrGap reports a change that is not for the next revision.
@@ -25,6 +26,7 @@ type Move struct {
 // concurrently with each other, but not with Apply or Clone. The table and
 // slices that it returns are read-only, and valid until the next Apply.
 type State struct {
+	store    wire.StoreID
 	revision addr.Revision
 	table    *table.Table
 	names    *names.Index
@@ -44,6 +46,12 @@ func Assemble(revision addr.Revision, t *table.Table, n *names.Index, hosts, rou
 
 // Revision returns the revision of the last change applied.
 func (s *State) Revision() addr.Revision { return s.revision }
+
+// Store returns whose history the state is of. Revisions of two stores cannot be compared.
+func (s *State) Store() wire.StoreID { return s.store }
+
+// SetStore counts as a write.
+func (s *State) SetStore(id wire.StoreID) { s.store = id }
 
 // Table returns the mappings.
 func (s *State) Table() *table.Table { return s.table }
@@ -168,6 +176,7 @@ func (s *State) closeMove(task addr.ID) {
 // of the two is written. It counts as a write to s.
 func (s *State) Clone() *State {
 	return &State{
+		store:    s.store,
 		revision: s.revision,
 		table:    s.table.Clone(),
 		names:    s.names.Clone(),
@@ -177,7 +186,7 @@ func (s *State) Clone() *State {
 	}
 }
 
-// Digest returns a checksum of the whole state, in time proportional to the
+// Digest returns a checksum of all but Store, in time proportional to the
 // hosts and open moves. Table().Digest() takes constant time.
 func (s *State) Digest() uint64 {
 	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)

@@ -36,14 +36,29 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 	}
 	c := &call{cmd: cmd, done: done}
 	c.place = l.pending.PushBack(c)
-	switch o, known := d.m.Recall(cmd); {
+	switch {
 	case l.counter != nil:
 		l.finish(now, c, state.NotWhole, nil)
 	case l.pending.Len() > maxCalls:
 		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
+	default:
+		d.Confirm(now, func(now time.Time, err error) {
+			if err != nil {
+				l.finish(now, c, state.Outcome{}, err)
+			} else if c.place != nil {
+				l.start(now, c)
+			}
+		})
+	}
+	return func() { l.forget(c) }
+}
+
+func (l *leader) start(now time.Time, c *call) {
+	cmd := c.cmd
+	switch o, known := l.m.Recall(cmd); {
 	case known:
 		l.answer(now, c, o)
-	case d.m.MayHaveForgotten(cmd):
+	case l.m.MayHaveForgotten(cmd):
 		l.finish(now, c, state.TooLate, nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
@@ -53,7 +68,6 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 	default:
 		l.enqueue(proposal{cmd: cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
 	}
-	return func() { l.forget(c) }
 }
 
 func (l *leader) applied(now time.Time, c *call, o state.Outcome, err error) {

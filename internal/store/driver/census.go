@@ -44,6 +44,8 @@ type counter struct {
 	takeOver     bool           // an operator has said that the fleet's store is stopped for good
 	served       bool           // it last halted because a router still heard that store
 	source       addr.Locator   // the router that gave latest
+	standing     standing       // the best of any router
+	store        wire.StoreID   // of the fleet
 	hearsay      *hearsay
 	halted       time.Time
 	vacant       bool // the routers have answered
@@ -161,14 +163,8 @@ func (d *Driver) AcceptOtherHistory() {
 func (d *Driver) Restarted(now time.Time, host addr.Locator) {
 	if l := d.leader; l != nil && l.counter != nil {
 		l.counter.meet(now, host).gone = true
-	}
-}
-
-// doubt checks whether a router is ahead because this replica is deposed, or because commits are missing.
-func (l *leader) doubt(now time.Time, seen addr.Revision) {
-	if seen > l.m.Feed().Revision() && !l.doubting && l.counter == nil {
-		l.doubting = true
-		l.proposeBy(now.Add(lazyDelay), &state.Doubt{Seen: seen}, func(time.Time, state.Outcome, error) { l.doubting = false })
+	} else if l != nil {
+		delete(l.inquiry.awaited, host)
 	}
 }
 
@@ -317,11 +313,6 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		c.logger.Error("a node's account cannot be read", "node", from, "error", err)
 		return
 	}
-	if own := c.m.Founded(); router != nil && own != 0 && router.Founded != 0 && router.Founded != own && !c.otherHistory {
-		n.account = nil
-		c.halt(now, 0)
-		return
-	}
 	n.done, n.router = true, router != nil
 	c.timers.Stop(&n.timer)
 	if host != nil {
@@ -329,13 +320,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		return
 	}
 	n.highest, n.account = router.Highest, nil
-	if router.Revision >= c.m.Feed().Revision() && (c.latest == nil || router.Revision > c.latest.Revision) {
-		c.latest, c.source = router, from
-	}
-	c.meetRouters(now, router.Routers)
-	for _, at := range router.Hosts {
-		c.meet(now, at)
-	}
+	c.takeRouter(now, n, router)
 }
 
 // review begins the census, or ends it if nobody is left to wait for.
@@ -349,6 +334,7 @@ func (c *counter) review(now time.Time) {
 		return
 	case base != c.base:
 		c.base, c.latest, c.vacant, c.hearsay = base, nil, false, nil
+		c.standing, c.store = blank, c.history()
 		for _, n := range c.all {
 			n.done, n.account, n.tries, n.rivalSince = false, nil, 0, time.Time{}
 			c.enqueue(now, n)
@@ -384,6 +370,10 @@ func (c *counter) review(now time.Time) {
 			asking, mayAnswer = asking || n.tries < strayTries, mayAnswer || n.tries < strayTries
 		}
 	}
+	if !askingRouters && c.foreign() && !c.otherHistory {
+		c.halt(now, 0)
+		return
+	}
 	if !c.vacant && !askingRouters {
 		c.vacant = true
 		for _, n := range c.all {
@@ -405,7 +395,10 @@ func (c *counter) review(now time.Time) {
 
 func (c *counter) conclude(f census.Findings) {
 	hosts := make(map[addr.Locator][]byte)
-	f.Router = c.latest
+	f.Router, f.Store = c.latest, c.store
+	if c.latest != nil && c.standing != blank {
+		f.Store = c.latest.Store
+	}
 	for _, n := range c.all {
 		if f.Merge(n.highest); n.done && n.account != nil {
 			hosts[n.locator] = n.account

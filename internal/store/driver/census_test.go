@@ -139,7 +139,7 @@ func TestACensusWithNoRouterThatRemembersNeedsAnOperator(t *testing.T) {
 
 func TestAStoreThatIsBehindARouterHalts(t *testing.T) {
 	r := newCensusRig(t, 2)
-	r.Receive(r.now, someRouter, &wire.RouterStatus{Applied: r.m.Feed().Revision() + 1})
+	r.Receive(r.now, someRouter, &wire.RouterStatus{Applied: r.m.Feed().Revision() + 1, Store: r.m.StoreID()})
 	if p := r.expectWaiting(); p.History != state.Doubted || p.Answered > 0 {
 		t.Fatalf("the progress is %+v", p)
 	}
@@ -274,7 +274,7 @@ func TestAHostThatWasNeverCountedCanBeGivenUp(t *testing.T) {
 func TestABackupOfAnotherHistoryWaitsForAnOperator(t *testing.T) {
 	r := newCensusRig(t, 2)
 	router := census.RouterOf(r.m.Feed())
-	router.Founded = r.m.Founded() + 60
+	router.Store++
 	r.accounts[someRouter] = router.Append(nil)
 	r.m.Rewind()
 	r.run(time.Minute)
@@ -285,4 +285,34 @@ func TestABackupOfAnotherHistoryWaitsForAnOperator(t *testing.T) {
 	r.AcceptOtherHistory()
 	r.reconcile(false)
 	r.expectWhole(2)
+}
+
+func TestAnotherStoresTableIsNoWitness(t *testing.T) {
+	r := newCensusRig(t, 2)
+	const stray addr.Locator = 501
+	ahead := census.Router{Highest: census.Highest{Revision: 1 << 31, ID: 1 << 20}, Store: r.m.StoreID() + 2, Unproven: true}
+	r.accounts[stray] = ahead.Append(nil) // by which every task is deleted, and every host given up
+	speak := func() {
+		r.Receive(r.now, stray, &wire.RouterStatus{Applied: ahead.Revision, Store: ahead.Store, Unproven: true})
+	}
+	speak()
+	if r.run(time.Second); r.m.Rewound() {
+		t.Fatal("the store halted")
+	}
+	id := r.m.StoreID()
+	r.m.Rewind()
+	speak()
+	if r.expectWhole(2); r.m.StoreID() != id {
+		t.Errorf("the store's id went from %d to %d", id, r.m.StoreID())
+	}
+}
+
+func TestOnlyARunningRouterHaltsAStoreThatWasMadeAnew(t *testing.T) {
+	for _, unproven := range []bool{true, false} {
+		r := newRig(t, 0, 1)
+		r.Receive(r.now, someRouter, &wire.RouterStatus{Applied: 9, Store: 7, Unproven: unproven})
+		if r.run(time.Second); r.m.Rewound() == unproven {
+			t.Errorf("with a table that is unproven: %v, the store halted: %v", unproven, r.m.Rewound())
+		}
+	}
 }

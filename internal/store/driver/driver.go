@@ -60,6 +60,7 @@ type Driver struct {
 	leader      *leader // nil unless leading
 	routers     []*router
 	prober      presence.Prober
+	absence     absence
 	fleetMissed int       // the prober's rounds since a router or a host answered
 	beat        time.Time // when the routers are next told
 	offerAt     time.Time // when the silent ones are next sought
@@ -87,7 +88,7 @@ type leader struct {
 	// counter is set if the state has lost history. The leader then does nothing else.
 	counter    *counter
 	stragglers map[addr.Locator]*straggler
-	doubting   bool
+	inquiry    inquiry
 	calls      map[state.Key][]*call // waiting for an open move
 	words      map[addr.Revision]bool
 	// noting and cancelling hold the moves for which such a command is on its way through the log.
@@ -123,6 +124,7 @@ func (d *Driver) resign(now time.Time) {
 	l := d.leader
 	d.leader, l.ended = nil, true
 	d.m.Track(nil)
+	l.endInquiry(now)
 	l.abandon(now)
 }
 
@@ -132,6 +134,7 @@ func (d *Driver) settle(now time.Time) {
 		d.resign(now)
 		d.lead(now)
 	}
+	d.watchAbsence(now)
 }
 
 // lead picks up whatever the last leader left open.
@@ -176,7 +179,14 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.RouterStatus:
 		if !m.Old {
-			d.hearRouter(now, from, m)
+			d.hearRouter(now, from, d.testimony(m))
+			if l := d.leader; l != nil {
+				delete(l.inquiry.awaited, from)
+			}
+		}
+	case *wire.Superseded:
+		if l := d.leader; l != nil {
+			l.superseded(from, addr.Revision(m.Token))
 		}
 	case *wire.Hello:
 		d.hello(now, from, m)
@@ -218,13 +228,16 @@ func (d *Driver) Tick(now time.Time) {
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
 		d.beat = now.Add(beatInterval + beatSlack/2)
-		d.tellRouters(now)
-		d.seekRouters(now)
+		if !d.m.LacksID() {
+			d.tellRouters(now)
+			d.seekRouters(now)
+		}
 		d.probe(now)
 	}
 	if l := d.leader; l != nil {
 		l.absorb(now)
 		l.timers.Run(now)
+		l.endInquiry(now)
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
@@ -237,7 +250,7 @@ func (d *Driver) Tick(now time.Time) {
 // Pending reports whether there is work that Tick would do at once.
 func (d *Driver) Pending() bool {
 	l := d.leader
-	return l != nil && (l.affected() || l.flushable() || l.unsent || l.fresh)
+	return l != nil && (l.affected() || l.flushable() || l.unsent || l.fresh || len(l.inquiry.callers) > 0 && !l.unsure())
 }
 
 // Deadline implements wire.Node.

@@ -83,7 +83,7 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	case m.Incarnation == 0 || !d.state.Serving || d.m.Rewound():
 	case d.givenUp(from, m.Incarnation):
 		d.stats.Fenced++
-		d.sender.Send(from, wire.Fence(m.Incarnation))
+		d.sender.Send(from, wire.Fence(m.Incarnation, d.m.Feed().Revision()))
 		return
 	case h == nil || h.Incarnation != m.Incarnation || d.state.Leader == 0 && !d.state.Leading:
 	case h.Unreachable:
@@ -215,7 +215,7 @@ func (l *leader) fence(g state.Ghost) bool {
 	if g == (state.Ghost{}) || l.m.HostAt(g.Locator) != nil {
 		return false
 	}
-	l.sender.Send(g.Locator, wire.Fence(g.Incarnation))
+	l.sender.Send(g.Locator, wire.Fence(g.Incarnation, l.m.Feed().Revision()))
 	return true
 }
 

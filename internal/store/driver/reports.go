@@ -13,11 +13,12 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 	if h == nil || h.Incarnation != r.Incarnation {
 		if l.givenUp(from, r.Incarnation) {
 			l.stats.Fenced++
-			l.sender.Send(from, wire.Fence(r.Incarnation))
+			l.sender.Send(from, wire.Fence(r.Incarnation, l.m.Feed().Revision()))
 		}
 		return
 	}
 	if !r.Old { // which would pass for the host's present quiet
+		l.accounted(now, from)
 		l.heard(now, l.link(now, h), r)
 		l.window.hearTrip(r.Trip)
 	}

@@ -328,7 +328,7 @@ func (r *rig) addRouter() *fakeRouter {
 			r.after(f.lag, func() { f.applied = max(f.applied, revision) })
 		}
 		if !f.silent {
-			status := &wire.RouterStatus{Applied: f.applied, Room: routerRoom, Ready: true}
+			status := &wire.RouterStatus{Applied: f.applied, Room: routerRoom, Ready: true, Store: r.m.StoreID()}
 			if !f.unannounced {
 				status.Announced, status.Prompt = r.m.Feed().Revision(), r.m.Feed().Revision()
 			}

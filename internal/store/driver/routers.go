@@ -105,7 +105,7 @@ func (d *Driver) tellRouters(now time.Time) {
 		return
 	}
 	registered := d.m.Feed().Routers()
-	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Founded: d.m.Founded(), Leader: d.state.Leading}
+	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Store: d.m.StoreID(), Leader: d.state.Leading}
 	if status.Leader {
 		status.Replicas = d.log.Members()
 	}
@@ -132,7 +132,7 @@ func (d *Driver) seekRouters(now time.Time) {
 	d.offers++
 	for _, l := range table.Routers() {
 		if r := d.router(l); r == nil || now.Sub(r.heard) > routerMemory {
-			feed.OfferDetour(d.m.Log(), table.Revision(), d.sender, d.self, feed.DetourHost(table.Hosts(), d.offers), l)
+			feed.OfferDetour(d.m.Log(), table, d.sender, d.self, feed.DetourHost(table.Hosts(), d.offers), l)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type lapRouter struct {
 
 func (r *rig) addLapRouter(at addr.Locator, lap time.Duration, room uint32) *lapRouter {
 	r.do(&state.SetRouter{Locator: at})
-	f := &lapRouter{lap: lap, status: wire.RouterStatus{Room: room, Ready: true}}
+	f := &lapRouter{lap: lap, status: wire.RouterStatus{Room: room, Ready: true, Store: r.m.StoreID()}}
 	var beat func()
 	beat = func() {
 		s, revision := &f.status, r.m.Feed().Revision()

@@ -15,7 +15,6 @@ const maxAnnals = 1 << 16
 // annals are what a task's history needs beside the feed's changes, which have no times and no names.
 // No rule depends on them. Their items never change, so snapshots share them.
 type annals struct {
-	founded   int64 // the time of the first dated entry, which tells one history from another
 	seconds   []second
 	tenancies []tenancy
 }
@@ -46,11 +45,10 @@ func codeTenancy(c *codec, t *tenancy) {
 }
 
 func freezeAnnals(m *Machine) section {
-	return &annals{m.annals.founded, slices.Clip(m.annals.seconds), slices.Clip(m.annals.tenancies)}
+	return &annals{slices.Clip(m.annals.seconds), slices.Clip(m.annals.tenancies)}
 }
 
 func (a *annals) code(c *codec) {
-	number(c, &a.founded)
 	list(c, &a.seconds, codeSecond)
 	list(c, &a.tenancies, codeTenancy)
 }
@@ -59,7 +57,6 @@ func (a *annals) install(m *Machine) error {
 	if !slices.IsSortedFunc(a.seconds, func(a, b second) int { return cmp.Compare(a.first, b.first) }) {
 		return errors.New("the times of changes are out of order")
 	}
-	m.setFounded(a.founded)
 	for _, s := range a.seconds {
 		chronicle(m, &m.annals.seconds, s, codeSecond)
 	}
@@ -78,22 +75,8 @@ func chronicle[T any](m *Machine, all *[]T, item T, layout func(*codec, *T)) {
 	}
 }
 
-// setFounded does nothing once that is known.
-func (m *Machine) setFounded(unix int64) {
-	if m.annals.founded == 0 {
-		m.annals.founded = unix
-		m.sum += uint64(unix)
-	}
-}
-
-// Founded returns when this history began, in Unix seconds, or 0 if it has no dated entry.
-func (m *Machine) Founded() int64 { return m.annals.founded }
-
 // noteTime dates the revisions after a given one.
 func (m *Machine) noteTime(after addr.Revision, unix int64) {
-	if !m.Rewound() {
-		m.setFounded(unix)
-	}
 	if m.feed.Revision() > after && unix != m.secondOf(after+1) {
 		chronicle(m, &m.annals.seconds, second{after + 1, unix}, codeSecond)
 	}

@@ -126,9 +126,7 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	m, err := newReconciler(im, findings).image(im, named).rebuild(logSize)
 	if err == nil && m.edition >= edition2 {
 		m.keepCordons(findings, backup)
-		if findings.Router != nil {
-			m.setFounded(findings.Router.Founded)
-		}
+		m.feed.SetStore(findings.Store)
 	}
 	return m, err
 }

@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
 // MaxSnapshotBytes is the largest snapshot accepted: about 150 million tasks.
@@ -40,7 +41,7 @@ func (c *Client) Follow(ctx context.Context, after addr.Revision, handle func(fe
 	var batch feed.Batch
 	for stream.Receive() {
 		message := stream.Msg()
-		batch.Head, batch.CatchingUp = addr.Revision(message.GetHead()), message.GetCatchingUp()
+		batch.Store, batch.Head, batch.CatchingUp = wire.StoreID(message.GetStore()), addr.Revision(message.GetHead()), message.GetCatchingUp()
 		if batch.Changes, err = feed.DecodeChanges(batch.Changes[:0], message.GetChanges()); err != nil {
 			return err
 		}

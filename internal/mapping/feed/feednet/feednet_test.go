@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
 // A fixture is a source, its server and a client of it.
@@ -45,6 +46,8 @@ func (f *fixture) Changes(dst []feed.Change, after addr.Revision, limit int) ([]
 	changes, ok := f.log.Read(dst, after, limit)
 	return changes, f.log.Last(), ok
 }
+
+func (*fixture) StoreID() wire.StoreID { return 0 }
 
 func (f *fixture) Snapshot() *feed.State {
 	f.mu.Lock()

@@ -168,12 +168,16 @@ func (s service) Follow(ctx context.Context, req *connect.Request[perchv1.Follow
 		// Both are read before the source, so that no change is slept through
 		// and no head from before catching up is passed off as current.
 		changed, catchingUp := *s.changed.Load(), s.catchingUp.Load()
+		store := s.source.StoreID()
 		batch, head, ok := s.source.Changes(changes[:0], after, changesPerMessage)
+		if s.source.StoreID() != store { // the changes may be of either
+			continue
+		}
 		if !ok {
 			return connect.NewError(connect.CodeOutOfRange, fmt.Errorf("the change after revision %d is no longer kept", after))
 		}
 		if changes = feed.Fit(batch, maxMessageBytes/2); due || len(changes) > 0 {
-			message.Head, message.CatchingUp = uint64(head), catchingUp
+			message.Store, message.Head, message.CatchingUp = uint64(store), uint64(head), catchingUp
 			message.Changes = feed.AppendChanges(message.Changes[:0], changes)
 			if err := send(ctx, s.Server, stream, &message, len(message.Changes)); err != nil {
 				return err

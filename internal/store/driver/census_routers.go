@@ -1,0 +1,67 @@
+package driver
+
+import (
+	"time"
+
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/wire"
+)
+
+// A standing says how far a router's table is believed. Those of a lower one than the best are ignored.
+type standing int
+
+const (
+	blank     standing = iota // it has no table
+	leftOver                  // it loaded one that another store may have left
+	following                 // it followed a store, which this one cannot tell from itself, or which is another
+	kindred                   // it has this store's
+)
+
+// history returns the id that a router's table must have, or 0 if this store cannot tell.
+func (c *counter) history() wire.StoreID {
+	if c.m.Revision() == 0 {
+		return 0
+	}
+	return c.m.StoreID()
+}
+
+func (c *counter) standingOf(r *census.Router) standing {
+	switch own := c.history(); {
+	case r.Revision == 0:
+		return blank
+	case own != 0 && r.Store == own:
+		return kindred
+	case !r.Unproven:
+		return following
+	case own != 0 && r.Store == 0: // it was saved before this store had an id, so it is behind at best
+		return blank
+	}
+	return leftOver
+}
+
+// foreign reports whether every table in the fleet is of another history than this store.
+func (c *counter) foreign() bool {
+	return c.history() != 0 && (c.standing == leftOver || c.standing == following)
+}
+
+// takeRouter keeps the account that goes furthest, among those of the best standing.
+func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
+	s := c.standingOf(r)
+	if s > c.standing {
+		c.standing, c.store, c.latest, c.hearsay = s, c.history(), nil, nil
+	}
+	// A table that merely was on a disk never overrules the hosts and a backup that both are of another history.
+	if s < c.standing || s == leftOver && c.history() != 0 || s == blank && r.Revision > 0 {
+		return
+	}
+	if s != blank {
+		c.store = r.Store
+	}
+	if r.Revision >= c.m.Feed().Revision() && (c.latest == nil || r.Revision > c.latest.Revision) {
+		c.latest, c.source = r, n.locator
+	}
+	c.meetRouters(now, r.Routers)
+	for _, at := range r.Hosts {
+		c.meet(now, at)
+	}
+}

@@ -1,0 +1,21 @@
+package state
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"perch.example/perch/internal/wire"
+)
+
+// StoreID returns the id of this history, or 0 if it has none yet.
+func (m *Machine) StoreID() wire.StoreID { return m.feed.Store() }
+
+// LacksID reports whether the state has changes from edition 1 and no id. Any entry gives it one.
+func (m *Machine) LacksID() bool { return m.feed.Store() == 0 && m.feed.Revision() > 0 }
+
+// identify names a history after its first entry, which holds the time, the nanoseconds since its leader's election,
+// and mostly a random request id. A restored state waits for its census, which may find the fleet's.
+func (m *Machine) identify(entry []byte) {
+	if m.feed.Store() == 0 && m.edition >= edition2 && !m.Rewound() {
+		m.feed.SetStore(wire.StoreID(xxhash.Sum64(entry) | 1))
+	}
+}

@@ -1,0 +1,33 @@
+# A replaced store came back and confirmed writes
+
+**Found by** an independent test of the operator's tools.
+
+**How it showed.** The store was restored on other machines, and the old machines then booted, with their routers. The old store said
+Healthy, confirmed 3 creations that never happened, and called a host with 20 tasks safe to switch off. With the routers still running
+it did halt, but only after it had told 3 of 3 readers where a task used to be.
+
+**Cause.** Nothing said which store owns the fleet. Hosts ignored the old store's numbered orders, but answered its probes, and obeyed its
+fences. Only a router could tell it that it was behind, and it served callers while it waited to hear.
+
+**Fix.**
+
+- A host has a token: the greater of its incarnation and its last census. It is saved with the agent's state. Every `Orders`, fences included,
+  says how far its sender's history has got. Below the token the host only answers `Superseded`.
+- A leader that hears this proposes `Doubt` at once, and holds callers until the log has settled it. A deposed leader hears the same, and its proposal fails.
+- After a start, a pause, or 1.5 s with no leader, the leader holds reads and writes until the routers and a sample of 64 hosts have answered.
+  It waits 1 s for the first host, and 250 ms more for the rest. An ordinary failover does not wait.
+- A census's base must exceed the host's token too.
+
+**Tests.** Each restore in the simulation's `TestOperations` ends by starting the replaced store where no router hears it, and fails if it decides
+anything. `TestAHostThatWasCountedObeysNoEarlierStoreEvenAfterARestart` holds the host's side. The scripts `old-store-confirms-writes` and
+`old-store-confirms-a-write` pass, given `--take-over`, and fail on the code before.
+
+**Cost.** `Orders` grew by 8 bytes, and the agent's saved state by a number. After an outage of the store, the first calls wait up to 250 ms if a router or
+a sampled host is dead, and 1 s if all sampled hosts are.
+
+**What went wrong.** The simulation passed while the real programs still failed: the store's inbox copies datagrams by type, and dropped the new one.
+That inbox also kept `Holdings.Replicas` in the decoder's buffer, where the next datagram could overwrite it. Both have a test now.
+Deriving the token from the number of the host's last order, to save no new field, was dropped on paper: orders can outnumber revisions.
+
+**What cannot be fixed.** A replaced store that reaches no node of the later census looks exactly like one whose fleet is down, and that one must
+take `host off`. It serves until first contact.
