@@ -15,18 +15,15 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
 
-const (
-	// stopGrace is how long a program has between SIGTERM and SIGKILL.
-	stopGrace = 10 * time.Second
-	// detachPatience bounds the clean-up after a program, which an interrupt does not cut short.
-	detachPatience = 10 * time.Second
-)
+// detachPatience bounds the clean-up after a program, which an interrupt does not cut short.
+const detachPatience = 10 * time.Second
 
 func namespaceDirFlag(cmd *cobra.Command, dir *string) {
 	cmd.Flags().StringVar(dir, "namespace-dir", os.Getenv("PERCH_NAMESPACE_DIR"),
@@ -143,9 +140,13 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	defer stopWatching()
 	removed := make(chan struct{})
 	go func() {
-		if attachment.WaitRemoved(watching) == nil {
-			close(removed)
+		// A burst of notices overflows the watch. A program that was no longer watched would outlive its fencing.
+		for attachment.WaitRemoved(watching) != nil {
+			if !wait.For(watching, 100*time.Millisecond) {
+				return
+			}
 		}
+		close(removed)
 	}()
 	var kill <-chan time.Time
 	for interrupted, gone, ended := ctx.Done(), removed, false; !ended; {
@@ -153,10 +154,10 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 		case sig := <-signals:
 			program.Signal(sig.(syscall.Signal))
 		case <-interrupted:
-			interrupted, kill = nil, time.After(stopGrace)
+			interrupted, kill = nil, time.After(supervisor.StopGrace)
 			program.Signal(syscall.SIGTERM)
 		case <-gone:
-			gone, kill = nil, time.After(stopGrace)
+			gone, kill = nil, time.After(supervisor.StopGrace)
 			program.Signal(syscall.SIGTERM)
 		case <-kill:
 			program.Signal(syscall.SIGKILL)
@@ -177,7 +178,13 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	case fate == netns.Removed:
 		return fmt.Errorf("task %v was deleted or fenced, so its program was stopped", attachment.ID)
 	}
-	attachment.Linger(ctx)
+	// The interrupt that ended the program must not cut off its last words, but a further one may.
+	lingering, stop := signal.NotifyContext(context.WithoutCancel(ctx), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := attachment.Linger(lingering); err != nil {
+		fmt.Fprintf(a.stderr, "perch: %s\n", plain(err.Error()))
+		code = cmp.Or(code, exitFailed)
+	}
 	return exitStatus(code)
 }
 

@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -49,7 +50,8 @@ type supervisor struct {
 	// mu is held for each step of a move, and to collect processes. So a step's own children are its to wait for.
 	mu        sync.Mutex
 	workload  workload // nil for a fixed program
-	fixed     int      // its id
+	fixed     int      // its id, until it has ended
+	orphans   orphans
 	discarded chan struct{}
 	discard   sync.Once
 }
@@ -75,6 +77,8 @@ func Main(args []string) (code int, err error) {
 		return 0, err
 	}
 	defer stopServing()
+	var status *syscall.WaitStatus // of the root
+	var overdue <-chan time.Time
 	for cause := ""; ; {
 		select {
 		case sig := <-signals:
@@ -84,10 +88,22 @@ func Main(args []string) (code int, err error) {
 			s.signal(unix.SIGKILL)
 		case <-s.discarded:
 			return 128 + int(unix.SIGKILL), nil
+		case <-overdue:
+			s.signal(unix.SIGKILL)
 		case <-ended:
-			if status, ok := s.collect(); ok {
-				return exitCode(status), s.end(status, cause)
+			if got, ok := s.collect(); ok {
+				status, overdue, s.fixed = &got, time.After(StopGrace), 0
 			}
+		}
+		if status == nil {
+			continue
+		}
+		left := false
+		if s.Kind == fixedKind { // a workload ends its own
+			left, err = s.orphans.end()
+		}
+		if !left {
+			return exitCode(*status), errors.Join(err, s.end(*status, cause))
 		}
 	}
 }
@@ -157,6 +173,9 @@ func (s *supervisor) begin() error {
 }
 
 func (s *supervisor) startFixed() error {
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("prctl", err)
+	}
 	cmd := exec.Command(s.Args[0], s.Args[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -209,6 +228,7 @@ func (s *supervisor) root() int {
 }
 
 func (s *supervisor) signal(sig syscall.Signal) {
+	s.orphans.kill = s.orphans.kill || sig == unix.SIGKILL
 	if root := s.root(); root != 0 {
 		_ = unix.Kill(root, sig) // only this goroutine collects it, so its id is not another's yet
 	}
@@ -263,7 +283,9 @@ func (s *supervisor) end(status syscall.WaitStatus, cause string) error {
 	if cause == "" {
 		cause = fmt.Sprint("exit code ", exitCode(status))
 		a.Namespace = "/proc/self/ns/net"
-		a.Linger(context.Background())
+		if err := a.Linger(context.Background()); err != nil {
+			cause += "; " + err.Error()
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,105 @@
+package namespaces
+
+import (
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+func TestEveryProcessEndsWithItsTask(t *testing.T) {
+	t.Parallel()
+	need(t, "setsid")
+	s := newSite(t, "", 0)
+	// The wrapper passes nothing on, and the daemon's shell ignores SIGTERM.
+	service := s.run(0, "sh", "-c", `(setsid sh -c 'trap "" TERM; sleep 100 & echo $!; wait' &); sleep 100 & echo $!; wait`)
+	s.eventually("both have begun", func() bool { return strings.Count(service.stdout.String(), "\n") == 2 })
+	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
+	s.exits(service.process, 1)
+	for pid := range strings.FieldsSeq(service.stdout.String()) {
+		if syscall.Kill(must(strconv.Atoi(pid)), 0) == nil {
+			t.Errorf("process %s outlived its task", pid)
+		}
+	}
+}
+
+func TestAProgramIsStillStoppedAfterABurstOfLinkEvents(t *testing.T) {
+	t.Parallel()
+	need(t, "ip")
+	s := newSite(t, "", 0)
+	service := s.run(0, "sh", "-c", "echo ready; exec sleep 3600")
+	s.prints(service.process, "ready")
+	time.Sleep(200 * time.Millisecond) // for the watch to begin, or there is nothing to overflow
+	s.check(service.Process.Signal(syscall.SIGSTOP))
+	service.sh("sh", "-c", `for i in $(seq 2000); do echo "link set lo txqueuelen $i"; done | ip -batch -`)
+	s.check(service.Process.Signal(syscall.SIGCONT))
+	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
+	s.exits(service.process, 1)
+}
+
+const lastWords = 1 << 20
+
+// speakAndExit stops a program that answers SIGTERM with more than its peer has room for, and returns the peer's end.
+func speakAndExit(s *site, before func(speaker *task)) (*task, net.Conn) {
+	peer := s.run(0, "sleep", "3600")
+	listener, done := peer.listen(7), filepath.Join(s.TempDir(), "done")
+	speaker := s.run(1, "bash", "-c", `
+		echo 4096 4194304 4194304 >/proc/sys/net/ipv4/tcp_wmem
+		exec 3<>/dev/tcp/$0/7
+		trap 'head -c 1048576 /dev/zero >&3; : >$1; exit' TERM
+		echo ready; while :; do sleep 0.01; done`, peer.id.String(), done)
+	conn := must(listener.Accept())
+	s.Cleanup(func() { conn.Close() })
+	s.prints(speaker.process, "ready")
+	before(speaker)
+	s.check(speaker.Process.Signal(syscall.SIGTERM))
+	s.eventually("the program has exited", func() bool {
+		_, err := os.Stat(done)
+		return err == nil && descendant(speaker.Process.Pid, "bash") == 0
+	})
+	return speaker, conn
+}
+
+func TestAStoppedProgramsLastWordsReachASlowReader(t *testing.T) {
+	t.Parallel()
+	need(t, "bash")
+	s := newSite(t, "", 0, 1)
+	speaker, conn := speakAndExit(s, func(*task) {})
+	time.Sleep(6 * time.Second) // longer than a connection with no data is waited for
+	s.check(conn.SetDeadline(time.Now().Add(hung)))
+	if n, err := io.Copy(io.Discard, conn); n != lastWords || err != nil {
+		t.Errorf("the peer got %d bytes, and then %v", n, err)
+	}
+	s.exits(speaker.process, 0)
+}
+
+func TestRunSaysWhenLastWordsAreLost(t *testing.T) {
+	t.Parallel()
+	need(t, "bash")
+	s := newSite(t, "", 0, 1)
+	fails := func(speaker *task, why string) {
+		if s.exits(speaker.process, 1); !strings.Contains(speaker.stderr.String(), why) {
+			t.Errorf("it said %q", speaker.stderr.String())
+		}
+	}
+	speaker, _ := speakAndExit(s, func(*task) {})
+	s.eventually("a further interrupt ends the wait", func() bool {
+		_ = speaker.Process.Signal(syscall.SIGTERM)
+		return speaker.ended()
+	})
+	fails(speaker, "yet to deliver")
+
+	speaker, _ = speakAndExit(s, func(speaker *task) {
+		speaker.sh("sh", "-c", "echo 2 >/proc/sys/net/ipv4/tcp_orphan_retries")
+		s.Hosts[0].Stop()
+	})
+	fails(speaker, "the kernel gave its connection up")
+}
