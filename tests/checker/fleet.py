@@ -1,0 +1,162 @@
+"""The judge of a round with restores, vouches, containers and programs.
+
+Its history has gaps, so it cannot be replayed. The judge pieces each task's mappings together from all that anybody saw, and demands a
+cause, among the faults and the calls, for every task that ends and every connection that breaks."""
+import bisect
+from collections import defaultdict as dd
+from history import INF, S, Judge, check, counts, ident, longest, num, outcome, row, word
+
+class Fleet(Judge):
+    def steps(s): return s.gather, s.clock, s.journals, s.answers, s.endings, s.streams, s.names, s.terms, s.containers, s.programs, s.nodes
+
+    def gather(s):
+        s.recoveries = [f for f in s.R["fault"] if f["what"] in ("restore", "vouch")]
+        s.seen, s.kind, s.moves, s.mappings, events, s.lists = {}, {}, {}, {}, {}, []
+        s.task, s.host, states = dd(lambda: ([0], [None])), dd(lambda: ([0], [None])), dd(dict)
+        def see(id, t):
+            check("F3 R8", s.committed(id, t[3], t[4], t[2]), "one version has two mappings", id, t)
+            states[id][t[3]] = ("running" if t[2] else t[0], s.name.get(t[2], ""), *t[2:5], 0)
+        for r in s.R["watch"]:
+            if "err" in r: check("R8 S12", any(f["t0"] < r["t"] for f in s.recoveries), "a watch ended", r)
+            for e in r.get("res", {}).get("events", []):
+                rev = num(e, "revision")
+                e = (word(e, "type", "EVENT_TYPE_"), ident(e["address"]) if "address" in e else 0, e.get("locator", ""), num(e, "epoch"))
+                check("S12 R8", events.setdefault(rev, e) == e, "one revision has two changes", rev, e)
+                s.seen[rev] = min(s.seen.get(rev, INF), r["t"])
+        for c in s.R["call"]:
+            res = c["res"] or {}
+            if c["m"] == "ListTasks" and res and set(c["req"]) <= {"pageSize"} and "nextPageToken" not in res: s.lists.append(c)
+            for t in [res["task"]] if "task" in res else res.get("tasks", []) if c["m"] != "Status" else []:
+                if t.get("kind", "unknown") != "unknown": check("R6 R8", s.kind.setdefault(ident(t["address"]), t["kind"]) == t["kind"], "a task changed its kind", t)
+                if row(t)[0] != "deleted": see(ident(t["address"]), row(t))
+            for h in res.get("hosts", []) if c["m"] == "ListHosts" else []: events.setdefault(num(h, "incarnation"), ("host_registered", 0, h["locator"], 0))
+        for rev, (kind, id, at, epoch) in sorted(events.items()):
+            if kind in ("task_created", "task_moved", "task_restarted", "task_lost", "task_deleted"): see(id, (kind[5:], "", at, rev, epoch))
+            elif kind == "host_registered": s.host[s.name[at]][0].append(rev)
+            elif kind == "move_begun": s.moves[rev] = {"id": id, "to": s.name[at]}
+        for rev, mv in s.moves.items():
+            if before := [r for r in states[mv["id"]] if r < rev]: states[mv["id"]][rev] = (*states[mv["id"]][max(before)][:5], rev)
+        for id, all in states.items():
+            revs = sorted(all)
+            s.task[id] = ([0] + revs, [None] + [all[r] for r in revs])
+            for a, b in zip(revs, revs[1:]): check("R8", all[a][4] <= all[b][4] or s.forgettable(s.seen.get(a, 0)), "a task's epoch went back", id, all[a], all[b])
+        s.top = max([*s.seen, s.R["end"][0]["revision"]]) + 1
+        s.last = {ident(t["address"]): t for t in s.lists[-1]["res"]["tasks"]}
+        s.deletions, s.offs = dd(lambda: INF), dd(list)
+        for c in s.R["call"]:
+            if c["m"] == "DeleteTasks":
+                for id, _ in s.refs(c["req"]): s.deletions[id] = min(s.deletions[id], c["t0"])
+            if c["m"] == "SwitchOff": s.offs[c["req"]["host"]].append(c["t0"])
+
+    def committed(s, id, version, epoch, at):
+        place = at and (at, epoch)  # deleted tasks share an epoch, which rises
+        return s.mappings.setdefault((id, version), place) == place
+
+    def died(s, key):
+        life = s.lives.get(key)  # the watches may have missed its end
+        return min(super().died(key), life[-1][2] if life else s.deletions[key[0]])
+
+    def forgettable(s, t):
+        """When a recovery began that may have forgotten what was confirmed at t, because no router had it; or else None."""
+        routers = {r["node"] for r in s.R["start"] if r["role"] == "router"}
+        for r in s.recoveries:
+            struck = [f for f in s.R["fault"] if f["nodes"][0] in routers and f["t0"] < r["t1"] and f["t1"] > r["t0"]]
+            if t < r["t1"] and (t > r["t0"] - S // 2 or any(f["what"].startswith("all-") for f in struck) or {f["nodes"][0] for f in struck} == routers): return r["t0"]
+
+    def answers(s):
+        owner, deleted = {}, {}
+        for c in s.R["call"]:
+            q, res = c["req"], c["res"]
+            if res and c["m"] in ("GetTask", "ListTasks", "ListHosts"): check("S6 R5 R8", c["rev"] >= s.floor(c["t0"]), "a stale read", s.floor(c["t0"]), c)
+            if outcome(res) != "committed": continue
+            if c["m"] == "Move": check("M1 R8", res["task"]["host"] == res["to"] == q.get("to", res["to"]), "a move's answer", c)
+            if c["m"] == "DeleteTasks": deleted.update({id: c["t"] for id, _ in s.refs(q) if id not in deleted})
+            for id in range(num(res, "firstId"), num(res, "firstId") + num(res, "count")) if c["m"] == "CreateTasks" else []:
+                check("R8 S9 B4", owner.setdefault(id, q["requestId"]) == q["requestId"], "an address was given to two callers", id, c)
+                check("B11 R6", id in s.last or s.deletions[id] < INF or s.forgettable(c["t"]), "a confirmed task is gone", id, s.when(c["t"]), s.around(c["t"], s.end))
+        for id, t in deleted.items(): check("R7", id not in s.last or s.forgettable(t), "a deleted task came back", id, s.when(t), s.last.get(id))
+        for r in s.R["safe"]:
+            there = [(key, a) for key, all in s.lives.items() for a in all if s.rack[a[4].split(".")[0]] == r["rack"] and a[0] < r["t"] and a[2] > r["t0"]]
+            there = [(key, a) for key, a in there if not s.fenced.get(a[4]) or a[0] > r["t0"]]  # an old copy may wait to be fenced
+            check("M13 Safe", not there or s.forgettable(r["t0"]) and any(a[0] > r["t0"] for _, a in there), "a safe rack ran a task", r["rack"], s.when(r["t0"]), there[:2], s.around(r["t0"], r["t"]))
+
+    def endings(s):
+        """Every copy that was stopped, and every host that was fenced, needs a cause."""
+        outlived = lambda run, t: s.ended.get(run, INF) > t + S
+        for run, fenced in s.fenced.items():
+            h, t = run.split(".")[0], s.ended.get(run, s.end)
+            twin = any(r != run and r.split(".")[0] == h and s.began[r] < t and s.ended.get(r, INF) > s.began[run] for r in s.began)
+            stated = any(s.began[run] - 5 * S < x < t for x in s.offs[h]) or any(g["t0"] < t and a < g["t"] and b > g["t0"] for g in s.R["gaveup"] for a, b, _ in s.faults[h])
+            if fenced: check("B11 R6 G8", twin or stated, "a host was fenced for nothing", run, s.when(t), s.around(t - 5 * S, t))
+        for key, all in s.lives.items():
+            if key in s.failed: continue
+            _, _, end, saved, run = all[-1]
+            stops = [x for x in s.homes[key] if x[0] >= end]
+            if saved is None:
+                for t, why, at, _ in stops:
+                    if at == run and outlived(run, t): check("B11 R6 M2", s.deletions[key[0]] < t, "a running task was stopped for nothing", key, run, why, s.when(t), s.around(t - 5 * S, t))
+            else:
+                holders = [run] + [r for r, lines in s.J.items() for f in lines if f[1] == "RESTORE" and (int(f[2]), int(f[3])) == key and int(f[0]) > end]
+                dropped = [r for r in holders if any(at == r and outlived(r, t) for t, _, at, _ in stops)]
+                check("B11 R6 M2 M7", dropped != holders or s.deletions[key[0]] < INF, "a move was lost though its hosts lived", key, stops, s.when(end), s.around(end - S, end + 5 * S))
+        for id in {*s.last, *s.running}:
+            t = s.last.get(id, {})
+            if id in s.running or t["kind"] in ("w", "v"):
+                check("M2 M10 R6 S18", s.running.get(id, []) == ([(num(t, "epoch"), t["host"])] if "host" in t else []), "at rest, the copies that run are not those listed", id, t, s.running.get(id))
+        for t in s.last.values(): check("S18", "move" not in t, "a move never closed", t)
+
+    def containers(s):
+        for r in s.R["container"]:
+            lost = [r for r, t in zip(*s.task[r["id"]]) if t and t[0] != "running"]
+            check("N8 R6 B11", not lost and r["id"] in s.last, "a container was lost", r["id"], *[(s.when(t := s.time_of(x)), s.around(t - 5 * S, t)) for x in lost[:1]])
+        excused = [(f["t0"], f["t1"]) for f in s.R["fault"] if f["nodes"][0][0] == "b" or f["what"] == "all-restart"]
+        for name, lines in s.R["ends"][0].items():
+            if not name.startswith("client"): continue
+            begun, writes, reads, datagrams = {}, dd(list), dd(list), set()
+            for f in lines:
+                t, what = int(f[0]), f[1]
+                if what == "CONNECT": begun[f[2]] = (s.when(t), *f[3:])
+                elif what == "WRITE": writes[f[2]].append((int(f[3]), t))
+                elif what == "READ": reads[f[2]].append((int(f[3]), t))
+                elif what == "OVER":
+                    sent, got, right = map(int, f[3:6]); about = (name, f, begun.pop(f[2]), s.when(t), s.around(t - 3 * S, t))
+                    check("N1 B2", right == got, "a TCP connection carried wrong bytes", *about)
+                    if check("N1 B1", f[6] == "EOF", "a TCP connection broke", *about): check("N1 B2", sent == got, "a TCP connection ended early", *about)
+                elif what == "DATAGRAM":
+                    check("Once", f[4] not in datagrams, "a datagram arrived twice", name, f, s.when(t), s.around(t - 3 * S, t)); datagrams.add(f[4])
+                    check("B4 N3", ident(f[2]) == int(f[3]) and f[5] == f[6], "a datagram reached another task", name, f)
+            check("N1 S18", not begun, "a TCP connection hangs", name, begun)
+            for nonce, all in writes.items():
+                last = 0
+                for offset, t in all:
+                    if (i := bisect.bisect_right(reads[nonce], (offset, INF))) == len(reads[nonce]): break
+                    a, last = max(t, last), reads[nonce][i][1]
+                    counts["B3"] += 1
+                    if last - a > 2 * S: check("B3", longest(a, last, excused) <= 2.2 * S, "a TCP connection stalled with no excuse", name, nonce, s.when(a), s.when(last), s.around(a, last))
+
+    def programs(s):
+        calls, closing, listeners = dd(lambda: dd(list)), {}, {}
+        for run, lines in s.R["ends"][0].items():
+            if run.startswith("client"): continue
+            closing[run] = min([s.ended.get(run, INF)] + [int(f[0]) for f in lines if f[1] == "CLOSING"])
+            for f in lines:
+                if f[1] == "LISTEN": listeners[int(f[2])] = run
+                elif f[1] == "CLOSING": check("G8 R6", f[2] == "<nil>" or s.R["gaveup"], "a program's agent stopped by itself", run, f, s.around(int(f[0]) - 5 * S, int(f[0])))
+                elif f[1] in ("CALL", "OFFER", "SENT", "HUNGUP", "HEARD", "ANSWERED") and f[2] != "0": calls[f[2]][f[1]].append((int(f[0]), run, *f[3:]))
+        for nonce, c in calls.items():
+            if not check("B4", c["CALL"], "a stream that nobody dialed", nonce): continue
+            t0, run, me, peer = c["CALL"][0]
+            offers, sent = [x[2:4] for x in c["OFFER"]], c["SENT"][0][2:4] if c["SENT"] else None
+            heard = [x[2:4] for x in c["HEARD"]]
+            check("G10 B2", heard == offers[:len(heard)], "a listener's messages are not those sent", nonce)
+            for x in c["HEARD"]: check("B4", x[4:] == (me, peer), "a message reached another listener", nonce, x)
+            for t, _, *got, how in c["ANSWERED"]:
+                if how == "EOF": check("G10 F7", tuple(got) == sent, "a listener's stream ended early", nonce, got, sent)
+            for t, _, *got, how in c["HUNGUP"]:
+                check("G10 B2", tuple(got) in offers + [("0", "0")], "an echo is not what was sent", nonce, got)
+                if how == "EOF":
+                    check("G10 G11 F7", not sent or tuple(got) == sent and (int(peer) not in listeners or heard[-1:] == [sent]), "io.EOF before all was delivered", nonce, got, sent, s.when(t), s.around(t0, t))
+                    continue
+                if int(peer) in listeners: died = closing[listeners[int(peer)]] < t + S
+                else: died = len({(x[0], x[4]) for r in (s.floor(t0 - 3 * S), s.ceiling(t + 10 * S)) if (x := s.at(s.task, int(peer), r))} - {None}) > 1 or s.at(s.task, int(peer), s.ceiling(t))[0] == "lost"
+                check("F8 B1 R4", died or closing[run] < t + S, "a program's stream broke while both ends lived", nonce, run, peer, how, s.when(t0), s.when(t), s.around(t0, t))
