@@ -81,6 +81,9 @@ func (c *Cluster) DatagramKeys() ([]Key, error) {
 	return keys, nil
 }
 
+// RetiredKeys returns the last few datagram keys that have been replaced. They prove nothing any more.
+func (c *Cluster) RetiredKeys() []Key { return c.keyring.Load().retired }
+
 func checkReplicas(replicas []addr.Locator) error {
 	if n := len(replicas); n < 1 || n > MaxReplicas {
 		return fmt.Errorf("a cluster needs 1 to %d replicas, not %d", MaxReplicas, n)

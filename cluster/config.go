@@ -26,6 +26,7 @@ type configDocument struct {
 type keysDocument struct {
 	Version yamlfile.Whole `yaml:"version"`
 	Keys    []*keyEntry    `yaml:"keys"`
+	Retired []*keyEntry    `yaml:"retired"`
 }
 
 type keyEntry struct {
@@ -55,9 +56,12 @@ func formatConfig(replicas []addr.Locator) []byte {
 	return text
 }
 
-func formatKeys(keys []Key) []byte {
+func formatKeys(keys []Key, retired ...Key) []byte {
 	text := fmt.Appendf(nil, "# Nodes send with the first key and accept them all.\nversion: %d\nkeys:\n", formatVersion)
-	for _, key := range keys {
+	for i, key := range slices.Concat(keys, retired) {
+		if i == len(keys) {
+			text = append(text, "# Routers use these only to fence a host that was away while they were replaced.\nretired:\n"...)
+		}
 		text = fmt.Appendf(text, "  - {id: %d, secret: \"%x\"}\n", key.ID, key.Secret)
 	}
 	return text
@@ -81,29 +85,28 @@ func parseConfig(text []byte) ([]addr.Locator, error) {
 // secretLike matches what the YAML parser may quote of a secret near a typing mistake.
 var secretLike = regexp.MustCompile(`[[:xdigit:]]{7,}`)
 
-func parseKeys(text []byte) ([]Key, error) {
+func parseKeys(text []byte) (keys, retired []Key, err error) {
 	var doc keysDocument
 	if err := decode(text, &doc, &doc.Version); err != nil {
-		return nil, errors.New(secretLike.ReplaceAllString(err.Error(), "..."))
+		return nil, nil, errors.New(secretLike.ReplaceAllString(err.Error(), "..."))
 	}
 	if len(doc.Keys) == 0 {
-		return nil, errors.New("no keys are listed")
+		return nil, nil, errors.New("no keys are listed")
 	}
-	var keys []Key
-	for _, entry := range doc.Keys {
+	for _, entry := range slices.Concat(doc.Keys, doc.Retired) {
 		if entry == nil || entry.ID == 0 {
-			return nil, errors.New("each key needs an id from 1 to 255")
+			return nil, nil, errors.New("each key needs an id from 1 to 255")
 		}
 		secret, err := hex.DecodeString(entry.Secret)
 		if err != nil || len(secret) != KeySize {
-			return nil, fmt.Errorf("key %d: the secret must be %d hexadecimal digits", entry.ID, 2*KeySize)
+			return nil, nil, fmt.Errorf("key %d: the secret must be %d hexadecimal digits", entry.ID, 2*KeySize)
 		}
 		if slices.ContainsFunc(keys, func(k Key) bool { return k.ID == uint8(entry.ID) }) {
-			return nil, fmt.Errorf("key %d is listed twice", entry.ID)
+			return nil, nil, fmt.Errorf("key %d is listed twice", entry.ID)
 		}
 		keys = append(keys, Key{ID: uint8(entry.ID), Secret: [KeySize]byte(secret)})
 	}
-	return keys, nil
+	return slices.Clip(keys[:len(doc.Keys)]), keys[len(doc.Keys):], nil
 }
 
 // decode reads exactly one document with no unknown keys into doc, which holds version.

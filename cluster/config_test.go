@@ -52,7 +52,7 @@ func TestBadKeys(t *testing.T) {
 		"[" + key + "," + key + "]":           "twice",
 		"[{id: 1, secret:" + secret + "}]":    "line 2", // no space after the colon
 	} {
-		_, err := parseKeys([]byte("version: 1\nkeys: " + keys))
+		_, _, err := parseKeys([]byte("version: 1\nkeys: " + keys))
 		wantError(t, err, want)
 		if err != nil && strings.Contains(err.Error(), secret[:16]) {
 			t.Errorf("the error shows the secret: %v", err)
@@ -77,11 +77,11 @@ func FuzzParseConfig(f *testing.F) {
 func FuzzParseKeys(f *testing.F) {
 	f.Add(formatKeys([]Key{{ID: 1}, {ID: 255, Secret: [KeySize]byte{1, 2}}}))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		first, err := parseKeys(text)
+		first, retired, err := parseKeys(text)
 		if err != nil {
 			return
 		}
-		if again, err := parseKeys(formatKeys(first)); err != nil || !slices.Equal(first, again) {
+		if again, stillRetired, err := parseKeys(formatKeys(first, retired...)); err != nil || !slices.Equal(retired, stillRetired) || !slices.Equal(first, again) {
 			t.Fatalf("%v came back as %v, %v", first, again, err)
 		}
 	})

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -47,26 +48,38 @@ func loadCredentials(dir string) (*credentials, error) {
 		return nil, err
 	}
 	err := parseFile(dir, keysFile, func(text []byte) (err error) {
-		c.keys, err = parseKeys(text)
+		c.keys, c.retired, err = parseKeys(text)
 		return err
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	for _, role := range Roles() {
-		err := parseFile(dir, roleFile(role), func(text []byte) error { return c.parseRole(role, text) })
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	ofNode := false
+	for _, role := range []Role{Host, Router, Replica, Admin, Scheduler, Reader} {
+		node := role == Host || role.serves()
+		switch err := parseFile(dir, roleFile(role), func(text []byte) error { return c.parseRole(role, text) }); {
+		case err == nil:
+			ofNode = ofNode || node
+		case errors.Is(err, fs.ErrNotExist):
+		case errors.Is(err, errForeign) && ofNode && !node:
+			// A rotation brings a node only its own files, and one that it has no use for must not stop it.
+		default:
 			return nil, err
 		}
 	}
 	return c, nil
 }
 
+var errForeign = errors.New("the certificate was not issued by " + caFile + ", so it is from before a rotation, or belongs to another cluster")
+
 func parseFile(dir, name string, parse func([]byte) error) error {
 	path := filepath.Join(dir, name)
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return err
+	}
+	if filepath.Ext(name) != ".yaml" { // a byte order mark would hide the PEM block that follows it
+		text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)
 	}
 	if err := parse(text); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -84,6 +97,8 @@ func (c *credentials) parseCA(text []byte) error {
 	}
 	if len(c.authorities) == 0 {
 		return errors.New("not a PEM certificate")
+	} else if len(c.authorities) < bytes.Count(text, []byte("-----BEGIN")) {
+		return errors.New("one of its certificates is damaged or cut short")
 	}
 	return nil
 }
@@ -97,7 +112,7 @@ func (c *credentials) parseRole(role Role, text []byte) error {
 		return fmt.Errorf("the certificate is for the role %q", name)
 	}
 	if c.issuer(cert.Leaf) == nil {
-		return fmt.Errorf("the certificate was not issued by %s, so it belongs to another cluster", caFile)
+		return errForeign
 	}
 	c.certs[role] = cert
 	return nil
@@ -154,7 +169,7 @@ func (c *Cluster) files() ([]file, error) {
 		files = append(files, file{caKeyFile, secret, key})
 	}
 	if len(now.keys) > 0 {
-		files = append(files, file{keysFile, secret, formatKeys(now.keys)})
+		files = append(files, file{keysFile, secret, formatKeys(now.keys, now.retired...)})
 	}
 	for _, role := range Roles() {
 		if cert, ok := now.certs[role]; ok {

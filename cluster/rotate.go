@@ -8,9 +8,11 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"perch.example/perch/addr"
@@ -39,13 +41,13 @@ func RotateKey(dir string, stage Stage) error {
 	if err != nil {
 		return err
 	}
-	// Ids count up and wrap, so of two the newer is the one just ahead.
-	promoted := len(keys) == 2 && int8(keys[0].ID-keys[1].ID) > 0
+	promoted, retired := c.KeyStage() == Promote, c.RetiredKeys()
 	switch {
 	case len(keys) > 2:
 		return fmt.Errorf("%s lists %d keys, and a rotation needs one or two", keysFile, len(keys))
 	case stage == Add && len(keys) == 1:
 		keys = []Key{keys[0], newKey(keys[0].ID%255 + 1)}
+		retired = slices.DeleteFunc(retired, func(k Key) bool { return k.ID == keys[1].ID })
 	case stage == Add && promoted:
 		return errors.New("the last rotation of the datagram key is unfinished; retire the old key first")
 	case stage == Promote && len(keys) == 1:
@@ -55,9 +57,37 @@ func RotateKey(dir string, stage Stage) error {
 	case stage == Retire && len(keys) == 2 && !promoted:
 		return errors.New("the old datagram key is still in use; promote the new one first")
 	case stage == Retire:
-		keys = keys[:1]
+		keys, retired = keys[:1], slices.Concat(keys[1:], retired)
 	}
-	return replace(dir, file{keysFile, secret, formatKeys(keys)})
+	return replace(dir, file{keysFile, secret, formatKeys(keys, retired[:min(len(retired), keptRetired)]...)})
+}
+
+// keptRetired is how many replacements of the datagram key a host can miss, and still be fenced.
+const keptRetired = 16
+
+// KeyStage returns the last stage that the datagram key was taken to.
+func (c *Cluster) KeyStage() Stage {
+	switch keys := c.keyring.Load().keys; {
+	case len(keys) < 2:
+		return Retire
+	case int8(keys[0].ID-keys[1].ID) > 0: // ids count up and wrap, so of two the newer is the one just ahead
+		return Promote
+	}
+	return Add
+}
+
+// AuthorityStage returns the last stage that the authority was taken to in full.
+func (c *Cluster) AuthorityStage() Stage {
+	now := c.keyring.Load()
+	if len(now.authorities) < 2 {
+		return Retire
+	}
+	for _, cert := range now.certs {
+		if now.issuer(cert.Leaf) != now.authorities[len(now.authorities)-1] {
+			return Add
+		}
+	}
+	return Promote
 }
 
 func newKey(id uint8) Key {
@@ -187,6 +217,21 @@ func (c *Cluster) reissue(dir string, ca tls.Certificate) error {
 	return replace(dir, files...)
 }
 
+// keepAccess gives a file the owner and mode of the one that it replaces, so that whoever could read that still can.
+func keepAccess(old, fresh string) error {
+	info, err := os.Stat(old)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	owner := info.Sys().(*syscall.Stat_t)
+	if err := os.Chown(fresh, int(owner.Uid), int(owner.Gid)); err != nil {
+		return fmt.Errorf("keep the owner of %s: %w", old, err)
+	}
+	return os.Chmod(fresh, info.Mode().Perm())
+}
+
 // replace puts each file in place whole, and durably before the next.
 func replace(dir string, files ...file) error {
 	for _, f := range files {
@@ -194,6 +239,9 @@ func replace(dir string, files ...file) error {
 		f.name += ".new"
 		_ = os.Remove(path + ".new") // left by a crash
 		if err := f.create(dir); err != nil {
+			return err
+		}
+		if err := keepAccess(path, path+".new"); err != nil {
 			return err
 		}
 		if err := os.Rename(path+".new", path); err != nil {

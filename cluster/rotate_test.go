@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"perch.example/perch/internal/testkit/fixture"
@@ -136,4 +138,58 @@ func TestClusterDirectoriesOfEveryReleaseOpen(t *testing.T) {
 			t.Error("the cluster's ID changed")
 		}
 	})
+}
+
+func TestANodeIsNotStoppedByAClientsOldCertificate(t *testing.T) {
+	_, dir := written(t)
+	path := filepath.Join(dir, roleFile(Scheduler))
+	old, err := os.ReadFile(path)
+	check(t, err)
+	running := load(t, dir)
+	for _, stage := range []Stage{Add, Promote, Retire} {
+		check(t, os.Remove(path)) // which the operator's own directory would have had anew
+		rotate(t, dir, stage)
+		check(t, os.WriteFile(path, old, secret))
+		check(t, running.Reload())
+	}
+	if c := load(t, dir); !c.Has(Host) || c.Has(Scheduler) {
+		t.Fatal("the old certificate was not left out")
+	}
+	for _, role := range []Role{Host, Router, Replica} {
+		check(t, os.Remove(filepath.Join(dir, roleFile(role))))
+	}
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "before a rotation") {
+		t.Fatalf("a client's own directory gives %v", err)
+	}
+}
+
+func TestARewrittenFileKeepsItsOwnerAndMode(t *testing.T) {
+	c, dir := written(t)
+	path, owner := filepath.Join(dir, configFile), os.Getuid()
+	if owner == 0 {
+		owner = 65534
+	}
+	check(t, errors.Join(os.Chown(path, owner, -1), os.Chmod(path, 0o664)))
+	check(t, SaveReplicas(dir, c.Replicas))
+	info, err := os.Stat(path)
+	if check(t, err); info.Mode() != 0o664 || int(info.Sys().(*syscall.Stat_t).Uid) != owner {
+		t.Fatalf("it has the mode %v and %+v", info.Mode(), info.Sys())
+	}
+}
+
+func TestAuthoritiesAreReadWholeOrNotAtAll(t *testing.T) {
+	_, dir := written(t)
+	rotate(t, dir, Add)
+	path := filepath.Join(dir, caFile)
+	both, err := os.ReadFile(path)
+	check(t, err)
+	want := load(t, dir).Fingerprint(Host)
+	check(t, os.WriteFile(path, append([]byte("\ufeff"), both...), public))
+	if load(t, dir).Fingerprint(Host) != want {
+		t.Error("a byte order mark hides an authority")
+	}
+	check(t, os.WriteFile(path, both[:len(both)-40], public))
+	if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), "cut short") {
+		t.Errorf("a file that is cut short gives %v", err)
+	}
 }

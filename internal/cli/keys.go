@@ -33,7 +33,7 @@ func (a *app) keysCommand() *cobra.Command {
 	renew := &cobra.Command{
 		Use: "renew", Short: "Issue every role's certificate afresh under the same authority", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			return a.changeKeys("Renewed the certificates.", cluster.Renew)
+			return a.changeKeys("Renewed the certificates.", func(c *cluster.Cluster) error { return cluster.Renew(c.Dir()) })
 		},
 	}
 	cmd.AddCommand(
@@ -45,14 +45,35 @@ func (a *app) keysCommand() *cobra.Command {
 	return cmd
 }
 
+var stageBefore = map[cluster.Stage]cluster.Stage{cluster.Promote: cluster.Add, cluster.Retire: cluster.Promote}
+
 func (a *app) rotateCommand(stage cluster.Stage, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: string(stage), Short: short, Args: cobra.NoArgs}
 	only := cmd.Flags().String("only", "", "replace only the `datagram` key, or only the authority")
-	cmd.RunE = func(*cobra.Command, []string) error {
+	before, follows := stageBefore[stage]
+	var force bool
+	var confirm func(*cobra.Command, []string) error
+	if follows {
+		cmd.Flags().BoolVar(&force, "force", false, "do not ask the nodes, because `perch keys check` has passed on another machine")
+		confirm = a.confirmKeys(cmd, func(nodes, behind []keyRow) error {
+			if slices.ContainsFunc(behind, keyRow.unconfirmed) {
+				return a.listBehind(nodes, behind)
+			}
+			return nil
+		}).RunE
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *only != "" && *only != "datagram" && *only != "authority" {
 			return usagef("--only takes datagram or authority, not %q", *only)
 		}
-		return a.changeKeys(fmt.Sprintf("The directory is at the stage %q.", stage), func(dir string) (err error) {
+		return a.changeKeys(fmt.Sprintf("The directory is at the stage %q.", stage), func(c *cluster.Cluster) (err error) {
+			// A stage overwrites the files of the one before, so a node that lacks those could never be given them.
+			if follows && !force && (*only != "datagram" && c.AuthorityStage() == before || *only != "authority" && c.KeyStage() == before) {
+				if err := confirm(cmd, args); err != nil {
+					return fmt.Errorf("nothing was changed, since every node must first have loaded the stage %q: %w", before, err)
+				}
+			}
+			dir := c.Dir()
 			if *only != "datagram" {
 				err = cluster.RotateAuthority(dir, stage)
 			}
@@ -65,12 +86,12 @@ func (a *app) rotateCommand(stage cluster.Stage, short string) *cobra.Command {
 	return cmd
 }
 
-func (a *app) changeKeys(done string, change func(dir string) error) error {
+func (a *app) changeKeys(done string, change func(*cluster.Cluster) error) error {
 	c, err := a.loadCluster()
 	if err != nil {
 		return err
 	}
-	if err := change(c.Dir()); err != nil {
+	if err := change(c); err != nil {
 		return err
 	}
 	return a.result(struct {
@@ -87,14 +108,38 @@ type keyRow struct {
 
 func (r keyRow) cells() []any { return []any{r.Locator, r.Role, r.Name, r.State} }
 
+func (r keyRow) unconfirmed() bool {
+	return r.State != keycheck.Expiring && r.State != keycheck.Current
+}
+
 func (a *app) keysCheckCommand() *cobra.Command {
-	var listen addr.Locator
 	cmd := &cobra.Command{
 		Use:   "check",
 		Short: "Check that every node has loaded this directory's keys",
 		Long:  "Ask every replica, router and host which keys it has loaded. List those that are silent, that\ndiffer from this directory, or whose certificates end within 30 days, and exit 1 if there are any.",
 		Args:  cobra.NoArgs,
 	}
+	return a.confirmKeys(cmd, func(nodes, behind []keyRow) error {
+		if len(behind) > 0 {
+			return a.listBehind(nodes, behind)
+		}
+		return a.result(struct {
+			Current int `json:"current"`
+		}{len(nodes)}, "All %d nodes have this directory's keys.", len(nodes))
+	})
+}
+
+func (a *app) listBehind(nodes, behind []keyRow) error {
+	err := fmt.Errorf("%d of %d nodes have not confirmed this directory's keys; do not go on to the next stage", len(behind), len(nodes))
+	if !slices.ContainsFunc(behind, keyRow.unconfirmed) {
+		err = fmt.Errorf("every node has this directory's keys, so the next stage is safe, but the certificates of %d end within 30 days; %s", len(behind), expiryAdvice)
+	}
+	return errors.Join(printSlice(a, []string{"NODE", "ROLE", "NAME", "KEYS"}, behind...), err)
+}
+
+// confirmKeys has a command ask every node which keys it has, and give judge those that are not current.
+func (a *app) confirmKeys(cmd *cobra.Command, judge func(nodes, behind []keyRow) error) *cobra.Command {
+	var listen addr.Locator
 	locatorFlag(cmd, &listen, "listen", "the `IP:PORT` that nodes reply to (default: a free port on the route to the leader)")
 	wait := cmd.Flags().Duration("wait", 5*time.Second, "how long to keep asking the nodes that are silent or differ")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
@@ -121,16 +166,7 @@ func (a *app) keysCheckCommand() *cobra.Command {
 				behind = append(behind, n)
 			}
 		}
-		if len(behind) == 0 {
-			return a.result(struct {
-				Current int `json:"current"`
-			}{len(nodes)}, "All %d nodes have this directory's keys.", len(nodes))
-		}
-		err = fmt.Errorf("%d of %d nodes have not confirmed this directory's keys; do not go on to the next stage", len(behind), len(nodes))
-		if !slices.ContainsFunc(behind, func(n keyRow) bool { return n.State != keycheck.Expiring }) {
-			err = fmt.Errorf("every node has this directory's keys, so the next stage is safe, but the certificates of %d end within 30 days; %s", len(behind), expiryAdvice)
-		}
-		return errors.Join(printSlice(a, []string{"NODE", "ROLE", "NAME", "KEYS"}, behind...), err)
+		return judge(nodes, behind)
 	})
 }
 

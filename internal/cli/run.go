@@ -114,8 +114,13 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), detachPatience)
 		defer cancel()
+		// The authority may have been replaced while the program ran.
+		keys, err := a.loadCluster()
+		if err != nil { // as in the middle of a stage's copying, when the old files still work
+			keys = s.cluster
+		}
 		// The program's exit code matters more.
-		if err := machine.Detach(ctx, s.cluster, attachment); err != nil {
+		if err := machine.Detach(ctx, keys, attachment); err != nil {
 			fmt.Fprintf(a.stderr, "perch: %s; delete it with `perch task delete`\n", plain(errors.Join(err, machine.Unplug(attachment)).Error()))
 		}
 	}()

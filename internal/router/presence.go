@@ -23,16 +23,29 @@ func (c *Core) probe(now time.Time) {
 	c.prober.Ask(now, c.sender, peers)
 }
 
-// hello also fences a host that the store has given up, since that host may reach no replica, or know of none that
-// is left. Only a router that serves does so: another's table may be of a history that was lost.
+// hello also fences a host that the store has given up, since that host may reach no replica, or know of none that is left.
 func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
-	_, listed := slices.BinarySearch(c.state.Hosts(), from)
-	switch {
-	case m.Verdict != 0:
+	if m.Verdict != 0 {
 		c.prober.Answered(from, m)
-	case m.Incarnation != 0 && !listed && m.Incarnation <= uint64(c.state.Revision()) && c.modeAt(now) == Serving:
-		c.sender.Send(from, wire.Fence(m.Incarnation, c.state.Revision()))
-	default:
+	} else if fence := c.fence(now, from, m.Incarnation); fence != nil {
+		c.sender.Send(from, fence)
+	} else {
 		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict})
 	}
+}
+
+// fence returns nil unless the store has given an incarnation up. Only a router that serves can tell: another's
+// table may be of a history that was lost.
+func (c *Core) fence(now time.Time, at addr.Locator, incarnation uint64) *wire.Orders {
+	_, listed := slices.BinarySearch(c.state.Hosts(), at)
+	if incarnation == 0 || listed || incarnation > uint64(c.state.Revision()) || c.modeAt(now) != Serving {
+		return nil
+	}
+	return wire.Fence(incarnation, c.state.Revision())
+}
+
+// fence is a loop.Fencer.
+func (r *Router) fence(at addr.Locator, incarnation uint64) (fence *wire.Orders) {
+	r.do(func(now time.Time, c *Core) { fence = c.fence(now, at, incarnation) })
+	return fence
 }

@@ -208,6 +208,7 @@ func (r *Router) run(ctx context.Context) {
 		l.Start(&batcher{Node: laneNode{lane, r}, lane: lane})
 	}
 	for _, l := range r.loops {
+		l.FenceWith(r.fence)
 		r.running.Go(func() {
 			<-l.Done()
 			r.cancel()

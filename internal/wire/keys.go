@@ -7,6 +7,8 @@ type KeyCheck struct {
 	Fingerprint uint64
 	// Expires is when its certificate stops working, in Unix seconds. It too is set in a reply.
 	Expires uint64
+	// Certificate tells one issue of that from another.
+	Certificate uint64
 }
 
 // Type implements Message.
@@ -16,4 +18,8 @@ func (m *KeyCheck) code(c *coder) {
 	flag(c, &m.Reply)
 	u64(c, &m.Fingerprint)
 	u64(c, &m.Expires)
+	u64(c, &m.Certificate)
 }
+
+// KeyID returns the id of the key that a whole datagram claims to be sealed under.
+func KeyID(datagram []byte) uint8 { return datagram[keyAt] }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/tests/internal/binary"
 )
 
 func TestEveryProcessEndsWithItsTask(t *testing.T) {
@@ -102,4 +105,31 @@ func TestRunSaysWhenLastWordsAreLost(t *testing.T) {
 		s.Hosts[0].Stop()
 	})
 	fails(speaker, "the kernel gave its connection up")
+}
+
+func TestATaskEndsWithAProgramThatOutlivedTheAuthority(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	service := s.run(0, "sh", "-c", `trap "exit 0" TERM; echo ready; while :; do sleep 0.01; done`)
+	s.prints(service.process, "ready")
+	keys := func(args ...string) {
+		s.exits(s.start(exec.Command(binary.Path, append([]string{"--cluster", s.home.ClusterDir(), "keys"}, args...)...)), 0)
+	}
+	for _, stage := range []string{"add", "promote", "retire"} {
+		keys(stage)
+		for _, n := range s.Nodes() {
+			s.check(n.Signal(syscall.SIGHUP))
+		}
+		keys("check", "--wait", "50s")
+	}
+	s.check(service.Process.Signal(syscall.SIGTERM))
+	if s.exits(service.process, 0); strings.Count(service.stderr.String(), "\n") != 1 {
+		t.Errorf("it said %s", service.stderr.String())
+	}
+	store := must(client.New(client.Config{Cluster: must(cluster.Load(s.home.ClusterDir())), Patience: hung}))
+	defer store.Close()
+	if state := must(store.GetTask(s.ctx, service.id)).State; state != client.TaskDeleted {
+		t.Errorf("the task is %v", state)
+	}
 }

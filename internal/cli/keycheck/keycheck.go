@@ -40,10 +40,10 @@ func Run(ctx context.Context, c *cluster.Cluster, self addr.Locator, nodes map[a
 	if err != nil {
 		return nil, err
 	}
-	k := &checker{want: make(map[addr.Locator]uint64), verdicts: make(map[addr.Locator]Verdict)}
-	byRole := make(map[cluster.Role]uint64)
+	k := &checker{want: make(map[addr.Locator]wire.KeyCheck), verdicts: make(map[addr.Locator]Verdict)}
+	byRole := make(map[cluster.Role]wire.KeyCheck)
 	for _, role := range cluster.Roles() {
-		byRole[role] = c.Fingerprint(role)
+		byRole[role] = wire.KeyCheck{Fingerprint: c.Fingerprint(role), Certificate: c.CertificateSum(role)}
 	}
 	var left []addr.Locator
 	for at, role := range nodes {
@@ -74,17 +74,21 @@ func Run(ctx context.Context, c *cluster.Cluster, self addr.Locator, nodes map[a
 }
 
 type checker struct {
-	want     map[addr.Locator]uint64
+	want     map[addr.Locator]wire.KeyCheck
 	verdicts map[addr.Locator]Verdict
 }
 
 func (k *checker) Receive(_ time.Time, from addr.Locator, m wire.Message) {
 	answer, ok := m.(*wire.KeyCheck)
-	switch want, asked := k.want[from]; {
-	case !ok || !asked:
-	case answer.Fingerprint == want && cluster.Expiring(time.Unix(int64(answer.Expires), 0)):
+	want, asked := k.want[from]
+	if !ok || !asked {
+		return
+	}
+	// A directory that lacks the node's certificate cannot tell whether that was renewed.
+	switch same := answer.Fingerprint == want.Fingerprint && (want.Certificate == 0 || answer.Certificate == want.Certificate); {
+	case same && cluster.Expiring(time.Unix(int64(answer.Expires), 0)):
 		k.verdicts[from] = Expiring
-	case answer.Fingerprint == want:
+	case same:
 		k.verdicts[from] = Current
 	case k.verdicts[from] != Current:
 		k.verdicts[from] = Differs

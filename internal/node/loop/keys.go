@@ -23,7 +23,10 @@ func (l *Loop) Follow(c *cluster.Cluster, role cluster.Role, logger *slog.Logger
 		loading.Lock()
 		defer loading.Unlock()
 		keys, _ := c.DatagramKeys()
-		answer := wire.KeyCheck{Reply: true, Fingerprint: c.Fingerprint(role), Expires: uint64(max(c.Expires(role).Unix(), 0))}
+		answer := wire.KeyCheck{
+			Reply: true, Fingerprint: c.Fingerprint(role), Certificate: c.CertificateSum(role), Expires: uint64(max(c.Expires(role).Unix(), 0)),
+		}
+		l.retired.setKeys(l.self, c.RetiredKeys())
 		if l.SetKeys(keys) == nil { // a reload never takes the keys away
 			l.loaded.Store(&answer)
 		}
@@ -74,7 +77,7 @@ func (c *complaints) explain(datagram []byte, err error) {
 		c.log(&c.version, "wire format mismatch: dropping datagrams of another version; is a node running another release?",
 			"theirs", datagram[0], "ours", wire.Version)
 	case errors.Is(err, wire.ErrUnauthenticated):
-		c.log(&c.key, "dropping datagrams that no key here opens; see `perch keys check`", "key_id", datagram[2])
+		c.log(&c.key, "dropping datagrams that no key here opens; see `perch keys check`", "key_id", wire.KeyID(datagram))
 	case errors.Is(err, wire.ErrMalformed):
 		c.log(&c.form, "dropping datagrams of a length that no node sends", "bytes", len(datagram))
 	}

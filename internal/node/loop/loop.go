@@ -26,6 +26,7 @@ type Loop struct {
 	keys       atomic.Pointer[[]wire.Key]
 	loaded     atomic.Pointer[wire.KeyCheck]
 	complaints complaints
+	retired    retired
 	filter     filter // of control's datagrams
 
 	// Control holds the world for writing, and each running lane for reading.

@@ -61,6 +61,9 @@ func (s *station) open(batch [][]byte) []wire.Opened {
 		if err != nil {
 			s.stats.drop(err)
 			s.loop.complaints.explain(datagram, err)
+			if errors.Is(err, wire.ErrUnauthenticated) {
+				s.loop.fenceRetired(datagram)
+			}
 			continue
 		}
 		if d.Steer.Control() {
@@ -117,11 +120,13 @@ func (s *station) queue(to addr.Locator, m wire.Message) {
 
 func (s *station) flush() { s.send(&s.outbox) }
 
-func (s *station) send(box *wire.Outbox) {
+func (s *station) send(box *wire.Outbox) { s.sendWith(s.sealer, box) }
+
+func (s *station) sendWith(sealer *wire.Sealer, box *wire.Outbox) {
 	if box.Size() == 0 {
 		return
 	}
-	box.Flush(s.sealer, func(ch wire.Channel, datagram []byte) {
+	box.Flush(sealer, func(ch wire.Channel, datagram []byte) {
 		s.out = append(s.out, transport.Datagram{To: ch.To, Data: datagram, Class: ch.Class, Port: ch.Steer.Port()})
 		s.stats.PacketsOut++
 		s.stats.BytesOut += uint64(len(datagram))

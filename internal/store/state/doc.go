@@ -52,8 +52,8 @@
 // up, so the store keeps no record for the purpose.
 //
 // The copies stop within 2 s of the host's return, or 13 s of its going if that is later. A host that has missed a
-// whole replacement of the datagram key, or of every replica and router, must first be given the new files and
-// restarted.
+// replacement of the datagram key hears this only from routers. One that knows no node that is left must first be
+// given the new files and restarted.
 //
 // A registration names the incarnation that it replaces, so a delayed one from a dead process cannot replace its
 // successor. A cordon survives registration.

@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"net"
+	"syscall"
+	"testing"
+)
+
+// handOut has every node that runs load the directory's files.
+func (s *site) handOut(except string) {
+	s.Helper()
+	for _, n := range s.Nodes {
+		if n.Name != except {
+			s.signal(n, syscall.SIGHUP)
+		}
+	}
+	s.run("keys", "check", "--wait", "1m")
+}
+
+func TestAStageWaitsForTheNodesToHaveTheLast(t *testing.T) {
+	s := up(t)
+	s.run("keys", "add")
+	for _, stage := range []string{"promote", "retire"} {
+		s.contains(s.exits(exitFailed, "keys", stage, "--wait", "300ms").stderr, "nothing was changed")
+		s.handOut("")
+		s.run("keys", stage, "--wait", "1m")
+		s.run("keys", stage) // a repeat asks nobody
+	}
+	s.handOut("")
+
+	s.run("keys", "renew")
+	s.contains(s.exits(exitFailed, "keys", "check", "--wait", "1s").stdout, "differs")
+	s.handOut("")
+}
+
+func TestAHostThatMissedARotationIsStillFenced(t *testing.T) {
+	s := up(t)
+	s.run("task", "create", "--host", "host-0")
+	away := s.node("host-0")
+	s.signal(away, syscall.SIGSTOP)
+	defer func() { _ = syscall.Kill(away.PID, syscall.SIGCONT) }()
+	s.fillSocket(away) // a fence that waited there would not have crossed a cut
+	s.run("host", "off", "host-0")
+	s.run("keys", "add")
+	for _, stage := range []string{"promote", "retire"} {
+		s.handOut(away.Name)
+		s.run("keys", stage, "--wait", "1m")
+	}
+	s.handOut(away.Name)
+	s.signal(away, syscall.SIGCONT)
+	s.eventually("its agent stops", func() bool { return !away.alive() })
+}
+
+func (s *site) fillSocket(n node) {
+	conn := must(net.Dial("udp4", n.Locator))
+	defer conn.Close()
+	for _, size := range []int{1400, 1} {
+		for range 30_000 {
+			must(conn.Write(make([]byte, size)))
+		}
+	}
+}
