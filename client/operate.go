@@ -36,6 +36,7 @@ func (c *Client) ChangeReplicas(ctx context.Context, change ReplicaChange) (memb
 	k := c.newWrite("")
 	k.harmless = true
 	err = k.run(ctx, func(ctx context.Context, r *replica) error {
+		request.Resume = k.inDoubt
 		answer, err := changeReplicas.call(ctx, r, &request)
 		if err != nil {
 			return err

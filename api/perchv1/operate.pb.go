@@ -329,11 +329,14 @@ func (x *Census) GetServing() bool {
 }
 
 // Names a replica to add, one to remove, or both for a replacement. It takes no
-// request id: after UNKNOWN, ask again, and a refusal lists the members.
+// request id: after UNKNOWN, ask again with `resume`. The repeat of a change succeeds.
 type ChangeReplicasRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Add           string                 `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
-	Remove        string                 `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Add    string                 `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
+	Remove string                 `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	// An earlier attempt may have been taken. If the newcomer has been removed, this one is refused, so that it
+	// undoes no cancellation.
+	Resume        bool `protobuf:"varint,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -380,6 +383,13 @@ func (x *ChangeReplicasRequest) GetRemove() string {
 		return x.Remove
 	}
 	return ""
+}
+
+func (x *ChangeReplicasRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
 }
 
 type ChangeReplicasResponse struct {
@@ -572,10 +582,11 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x14\n" +
 	"\x05rival\x18\x06 \x01(\tR\x05rival\x12#\n" +
 	"\rother_history\x18\a \x01(\bR\fotherHistory\x12\x18\n" +
-	"\aserving\x18\b \x01(\bR\aserving\"A\n" +
+	"\aserving\x18\b \x01(\bR\aserving\"Y\n" +
 	"\x15ChangeReplicasRequest\x12\x10\n" +
 	"\x03add\x18\x01 \x01(\tR\x03add\x12\x16\n" +
-	"\x06remove\x18\x02 \x01(\tR\x06remove\"^\n" +
+	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x16\n" +
+	"\x06resume\x18\x03 \x01(\bR\x06resume\"^\n" +
 	"\x16ChangeReplicasResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"q\n" +

@@ -118,7 +118,11 @@ func (s service) ChangeReplicas(ctx context.Context, call *connect.Request[perch
 	res := new(perchv1.ChangeReplicasResponse)
 	return respond(res, s.await(ctx, func(now time.Time, done func(error)) func() {
 		cancelled := false
-		s.core.Replica.ChangeMembers(now, add, remove, func(_ time.Time, err error) {
+		change := s.core.Replica.ChangeMembers
+		if call.Msg.Resume {
+			change = s.core.Replica.ResumeChange
+		}
+		change(now, add, remove, func(_ time.Time, err error) {
 			switch {
 			case cancelled:
 			case errors.Is(err, replica.ErrNotLeader):

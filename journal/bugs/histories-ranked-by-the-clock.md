@@ -6,12 +6,11 @@
 backup that was restored on one replica of three stopped the store at the next reboot, and the vouch that it asked for replaced both good disks.
 
 **Cause.** The best log was the one with the highest era, and an era is its founder's clock. The first repair ([rival disks](../rival-disks.md)) let a majority overrule a
-later era of another origin, but otherwise still compared the two. That left four ways in:
+later era of another origin, but otherwise still compared the two. Tests showed three ways in that were left:
 
 - A restored disk that had founded nothing could not be overruled.
-- A restored store never came back from a power cut while the old one, with an earlier era, had a leader in reach.
-- A wiped replica of the restored store fetched the old store's snapshot, if that had the later era.
-- If the two stores shared an address, the replica there could follow the old one.
+- If the old and the restored store shared an address, the replica there could follow the old one.
+- One foreign disk and one empty one replaced a good one, with no vouch.
 
 **Fix.** Histories have no order (`histories.go`). A survey holds only the replica's own, and the others count as absent. A replica gives its log up only to a history that has
 a majority, lists it, and sits in a majority of the seats of its own log, so that its own could never gather one. Two exceptions lose nothing

@@ -83,5 +83,7 @@ func (c *Core) apply(e *pb.Entry) {
 			c.node.ApplyConfChange(change)
 		}
 		c.rosterApplied(next)
+	default: // Raft puts an empty entry in the place of a change that it will not make
+		c.change.proposing = false
 	}
 }

@@ -85,8 +85,8 @@ type Core struct {
 	digests   digests
 	recovery  recovery
 	change    memberChange
-	replaced  map[addr.Locator]addr.Locator // whose seat each member took, if that was since the last snapshot adopted
-	answers   []request                     // to orders, held until the roster is known
+	changes   roster.Changes // as of applied
+	answers   []request      // to orders, held until the roster is known
 	counters  Counters
 }
 
@@ -245,7 +245,11 @@ func (c *Core) hasWork() bool {
 func (c *Core) State() State { return c.state }
 
 func (c *Core) announce() {
-	c.serving = c.roster.Seated(c.saved.ID) && (c.serving || c.caughtUp())
+	disputed := c.disputer() != nil
+	if disputed && c.serving {
+		c.disownRequests()
+	}
+	c.serving = !disputed && c.roster.Seated(c.saved.ID) && (c.serving || c.caughtUp())
 	if c.serving && c.saved.Cluster != c.cfg.ClusterID { // a log that names none has been borne out by a majority
 		c.saved.Cluster, c.disk.renew = c.cfg.ClusterID, true
 	}

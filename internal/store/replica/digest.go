@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"perch.example/perch/internal/store/replica/roster"
 )
@@ -39,11 +40,15 @@ const (
 	unknown verdict = iota
 	same
 	differs
+	// forked: the two have committed different entries, so one majority was made with a disk that had gone back in
+	// time. Both sides may have confirmed commits, and no count says which is right.
+	forked
 )
 
 // comparison is how a peer's state compares with this replica's.
 type comparison struct {
 	verdict verdict
+	at      uint64 // the last index found to be the same, or the first found to differ
 	// The peer's digest at an index that this replica has yet to reach.
 	index, digest uint64
 }
@@ -55,6 +60,9 @@ func (c *Core) compareDigests() {
 	}
 	for _, p := range c.gossip.peers {
 		if r := p.report; r != nil && r.era == c.base.Era && r.applied > 0 {
+			if p.verdict == forked || c.forkedFrom(p, r) {
+				continue
+			}
 			c.compare(p, p.index, p.digest)
 			c.compare(p, r.applied, r.digest)
 			if p.index <= c.applied {
@@ -75,22 +83,45 @@ func (c *Core) compare(p *peer, index, digest uint64) {
 	own, known := c.digests.at(index, c.applied)
 	switch {
 	case known && own == digest:
-		p.verdict = same
-	case known:
-		if p.verdict != differs {
-			c.logger.Error("replicas' digests differ", "peer", p.address, "index", index)
-		}
-		p.verdict = differs
+		p.verdict, p.at = same, max(p.at, index)
+	case known && p.verdict != differs:
+		c.logger.Error("replicas' digests differ", "peer", p.address, "index", index)
+		p.verdict, p.at = differs, index
 	}
 }
 
+// forkedFrom notes a fork, which only the replica that has applied more can see.
+func (c *Core) forkedFrom(p *peer, r *report) bool {
+	term, err := c.log.Term(r.applied)
+	if err == nil && r.applied <= c.applied && term != r.appliedTerm || slices.Contains(r.forks, c.cfg.Self) {
+		c.logger.Error("another replica has committed other entries than this one", "peer", p.address)
+		p.verdict = forked
+	}
+	return p.verdict == forked
+}
+
+// disputer returns a member whose state differs from this one's, with no majority for this one since, or nil.
+func (c *Core) disputer() *peer {
+	for _, p := range c.gossip.peers {
+		if p.verdict < differs || !slices.Contains(c.roster.Seats(), p.address) {
+			continue
+		}
+		if p.verdict == forked || !c.majoritySince(same, p.at) {
+			return p
+		}
+	}
+	return nil
+}
+
 // majorityIs reports whether a majority compares with this replica in one way.
-func (c *Core) majorityIs(v verdict) bool {
+func (c *Core) majorityIs(v verdict) bool { return c.majoritySince(v, 0) }
+
+func (c *Core) majoritySince(v verdict, index uint64) bool {
 	return c.roster.Majority(func(m roster.Member) bool {
 		if m.Address == c.cfg.Self {
 			return v == same
 		}
 		i, known := c.findPeer(m.Address)
-		return known && c.gossip.peers[i].verdict == v
+		return known && c.gossip.peers[i].verdict == v && c.gossip.peers[i].at >= index
 	})
 }

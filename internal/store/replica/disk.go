@@ -16,6 +16,8 @@ const (
 	probeEvery = 2 * time.Second
 )
 
+var errDiskHung = fmt.Errorf("write the log: the disk has not answered for %v", diskTimeout)
+
 // diskQueue gathers what the next write will hold. One write runs at a time, so
 // all that arrives meanwhile shares one fsync.
 type diskQueue struct {
@@ -24,7 +26,9 @@ type diskQueue struct {
 	commit  uint64         // the commit index on disk
 	busy    bool
 	since   time.Duration // when the running write began
-	probe   diskProbe
+	// took is the time of the last write or probe. slowFor is that of the leader's last slow writes in a row.
+	took, slowFor time.Duration
+	probe         diskProbe
 	// unusable says why the files that were found are not in use, until the first write sets them aside.
 	unusable error
 
@@ -55,7 +59,10 @@ func (c *Core) probeDisk() {
 	c.background(func() error {
 		missing = follows != 0 && wal.Missing(c.cfg.Data, follows)
 		return wal.Probe(c.cfg.Data)
-	}, func(err error) { p.busy, p.err, c.disk.dirty = false, err, c.disk.dirty || missing })
+	}, func(err error) {
+		p.busy, p.err = false, err
+		c.disk.took, c.disk.dirty = c.clock-p.since, c.disk.dirty || missing
+	})
 }
 
 // diskTrouble says why the disk could not take a commit now, or returns "".
@@ -79,7 +86,7 @@ func (d *diskQueue) ready() bool {
 func (c *Core) flushDisk() {
 	d := &c.disk
 	if d.busy && c.clock-d.since >= diskTimeout {
-		c.fail(fmt.Errorf("write the log: the disk has not answered for %v", diskTimeout))
+		c.fail(errDiskHung)
 	}
 	if c.phase == failed || !d.ready() {
 		return
@@ -112,6 +119,7 @@ func (c *Core) flushDisk() {
 			c.fail(fmt.Errorf("write the log: %w", err))
 			return
 		}
+		c.noteWrite(c.clock - d.since)
 		d.commit = state.Commit
 		if d.follows != base.ID {
 			c.removeSnapshot(d.follows)

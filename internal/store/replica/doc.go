@@ -28,6 +28,10 @@
 //     more, and exits. This needs a restart once the disk works.
 //   - Its disk has not answered for 2 s; an idle one is probed: It is not ready and says why. A leader with a write
 //     waiting hands over. This needs the disk back.
+//   - It starts at another address than its id has: It draws a fresh id, and is then like one that rebooted there.
+//   - Its machine was reverted with its memory: It draws a fresh id once the others show that they have heard more
+//     from it. If it has made a majority with a replica that lagged, the store stops serving when one that has the lost
+//     commits is heard. This needs one side's data directories emptied.
 //   - A log entry cannot be read, as after going back to an earlier release: That replica exits and names the entry.
 //     This needs a release that reads it.
 //   - A replica's state differs from a majority's: It stops serving and exits, and the others name it. This needs
@@ -87,7 +91,7 @@
 //     reported, and the fresh ids.
 //  3. Each saves that era and term, if it is still stopped under the id in the plan.
 //  4. When all have, the founder applies its whole log, checks its revision against what routers have seen, and
-//     writes a snapshot with the new ids.
+//     writes a snapshot with the new ids. If its disk will not take that, it keeps it in memory for the others.
 //  5. The others fetch it. Each keeps its old log until the snapshot is synced, and then starts Raft.
 //
 // Raft messages carry their era and are ignored in any other. A command whose outcome was unknown commits if the
@@ -129,15 +133,15 @@
 //
 // Replicas report their applied index and digest to each other every 100 ms, and compare them with their own last
 // 16,384. A replica begins to serve only when a majority agrees with it. One that goes wrong while serving does so
-// until the next reports show it. If there is no majority either way, both sides log the difference, and neither
-// stops.
+// until the next reports show it. While there is no majority either way, neither side serves.
 //
 // # Changing the members
 //
 // The leader adds, removes and replaces replicas, one at a time. A newcomer starts with an empty directory and the
 // members' addresses, and votes only once it has caught up; one that it replaces keeps its seat until then. A change
 // is refused if the members that it leaves running would make no majority. Removing a newcomer that has not caught
-// up cancels its addition.
+// up cancels its addition, and a caller that resumes the addition is refused. Snapshots keep the last 32 changes, so
+// that the repeat of one succeeds and a mistyped address does not.
 //
 // A replica counts the new members from the moment that it applies the change. Three rules keep a leader's death
 // from leaving the others to wait for members that are gone:
@@ -155,7 +159,9 @@
 //   - A follower that hears no leader will vote: after 250 ms.
 //   - It campaigns, with PreVote: after 275 to 355 ms.
 //   - A leader that hears no majority steps down: after 300 to 600 ms.
-//   - A leader whose own write hangs hands over: after 2 s.
+//   - An election that has begun is given two to three times the write of the quickest majority, on top of these.
+//   - A leader whose writes hang, or are far slower than those of a majority, hands over: after 2 s.
+//   - A leader to which no other can open a new connection hands over: after 4 to 10 s.
 //   - A silent connection is dialed again: after 1 s, or at once when its peer restarts.
 //
 // Time in which a replica was not running counts for at most 50 ms, so a pause or a jump of the clock starts no

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 // Raft draws its election timeouts from a source that cannot be seeded. So only a
@@ -22,23 +21,34 @@ const (
 	maxDoublings  = 5
 	// A leader steps down when a majority has been silent for a whole period of quorumBeats.
 	quorumBeats = 12
-	// diskPatience is how long a leader waits for one write before it hands over.
-	diskPatience = 2 * time.Second
 )
 
 type election struct {
 	heard, due time.Duration
+	jitter     time.Duration // the random part of due
+	term       uint64        // of the last leader heard
 	failures   int
 	prompted   bool // the leader has been heard since the last Tick
 }
 
 func (c *Core) postponeCampaign(wait time.Duration) {
-	c.election.due = c.clock + wait + time.Duration(c.cfg.Rand.Int64N(int64(electionJitter)))
+	c.election.jitter = time.Duration(c.cfg.Rand.Int64N(int64(electionJitter)))
+	c.election.due = c.clock + wait + c.election.jitter
+}
+
+// campaignAt returns when to campaign. Votes are synced before they are sent, so an election that has begun is given
+// the time of two to three writes, or on slow disks each would be cut short by the next.
+func (c *Core) campaignAt() time.Duration {
+	e := &c.election
+	if c.saved.Term == e.term {
+		return e.due
+	}
+	return e.due + time.Duration(float64(c.majorityPace())*(2+float64(e.jitter)/float64(electionJitter)))
 }
 
 func (c *Core) heardLeader(term uint64) {
 	if term >= c.saved.Term {
-		c.election.heard, c.election.failures, c.election.prompted = c.clock, 0, true
+		c.election.heard, c.election.term, c.election.failures, c.election.prompted = c.clock, term, 0, true
 		c.postponeCampaign(electionTimeout)
 	}
 }
@@ -47,7 +57,7 @@ func (c *Core) untilCampaign() time.Duration {
 	if c.node == nil || c.role == raft.StateLeader {
 		return beat
 	}
-	return max(c.election.due-c.clock, 0)
+	return max(c.campaignAt()-c.clock, 0)
 }
 
 func (c *Core) campaign() {
@@ -57,7 +67,7 @@ func (c *Core) campaign() {
 	if c.lead != raft.None && c.clock-c.election.heard >= leaderLease {
 		_ = c.node.ForgetLeader() // never fails
 	}
-	if c.clock < c.election.due {
+	if c.clock < c.campaignAt() {
 		return
 	}
 	if c.disk.busy || !c.roster.Seated(c.saved.ID) {
@@ -102,37 +112,8 @@ func (c *Core) heartbeat() {
 		return
 	}
 	c.node.Tick()
-	if c.disk.busy && c.clock-c.disk.since >= diskPatience {
-		c.passLead(true)
-	}
+	c.yieldToFitter()
 }
-
-// passLead passes the lead to the follower whose disk has kept up best, if need be
-// only to one that is ahead. A leader applies only what it has saved, so one whose
-// disk hangs would stall the store.
-func (c *Core) passLead(onlyAhead bool) bool {
-	var best, match uint64
-	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == c.saved.ID {
-			if !onlyAhead {
-				return
-			}
-			p.Match++ // wins ties
-		}
-		if m, _ := c.roster.Find(id); m.Voter && c.alive(m) && p.Match > match {
-			best, match = id, p.Match
-		}
-	})
-	if best == raft.None || best == c.saved.ID {
-		return false
-	}
-	c.node.TransferLeader(best)
-	return true
-}
-
-// HandOver begins to pass the lead to the follower that is furthest on, and reports
-// whether there is one. It is for a leader that is about to stop.
-func (c *Core) HandOver() bool { return c.role == raft.StateLeader && c.passLead(false) }
 
 func (c *Core) steppedDown(noMajority bool) {
 	if noMajority {

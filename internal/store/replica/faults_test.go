@@ -308,3 +308,98 @@ func TestAnIdleReplicaNoticesThatItsFilesAreGone(t *testing.T) {
 	}
 	w.commit()
 }
+
+func TestReplicasThatDisagreeWithNoMajorityEitherWayStopServing(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	odd, absent := followers[0], followers[1]
+	crash(absent)
+	odd.machine.skew = w.next + 1
+	w.commit()
+	if w.run(3 * reportEvery); leader.State().Serving || odd.State().Serving {
+		w.fatalf("one against one, and they serve")
+	}
+	leader.wantWaiting("digest differs", odd.address.String())
+	start(absent)
+	w.commit()
+	w.await("the altered replica to stop", func() bool { return odd.Err() != nil })
+}
+
+// remember returns what reverts a machine to the present, with its memory.
+func (n *node) remember() (revert func()) {
+	data, runtime := n.data.Clone(), n.runtime.Clone()
+	return func() {
+		crash(n)
+		n.data, n.runtime = data, runtime
+		start(n)
+	}
+}
+
+func TestAMachineThatIsRevertedWithItsMemoryRejoins(t *testing.T) {
+	for _, election := range []bool{false, true} {
+		w, leader, followers := runningWorld(t, 3)
+		reverts := map[*node]func(){followers[0]: followers[0].remember(), followers[1]: followers[1].remember()}
+		if election {
+			crash(leader)
+			w.commit()
+			start(leader)
+		}
+		w.commit()
+		w.settle()
+		n := w.except(leader, w.leader())[0]
+		id := n.Core.saved.ID
+		reverts[n]()
+		if w.wantMembers(w.nodes...); n.Core.saved.ID == id {
+			w.fatalf("it has kept an id whose acknowledgements it had lost")
+		}
+	}
+}
+
+// The others take its reports for late ones, and no leader need be there to tell it.
+func TestAProcessThatRunsOnFromAnEarlierMomentRejoins(t *testing.T) {
+	w, leader, _ := runningWorld(t, 3)
+	id, serial := leader.Core.saved.ID, leader.gossip.serial
+	w.run(10 * time.Second)
+	leader.gossip.serial = serial
+	if w.run(2 * reportEvery); leader.Core.saved.ID == id {
+		w.fatalf("it has kept its id")
+	}
+	w.wantMembers(w.nodes...)
+}
+
+// The reverted replica and the one that lags cannot know what they lack, until the third returns.
+func TestTheStoreHaltsWhenAReplicaHasCommitsThatItLost(t *testing.T) {
+	for _, meanwhile := range []int{0, 10} {
+		w, leader, followers := runningWorld(t, 3)
+		crash(followers[1])
+		revert := followers[0].remember()
+		for range 5 {
+			w.commit()
+		}
+		w.run(time.Second)
+		whole := w.history
+		leader.cut, w.vouching, w.acked = true, true, 0
+		revert()
+		start(followers[1])
+		w.await("a leader without those commits", func() bool { return w.leader() != nil })
+		for range meanwhile {
+			w.commit()
+		}
+		leader.cut = false
+		w.run(time.Second)
+		w.wantNoCommit()
+		leader.wantWaiting("committed other entries")
+
+		for _, n := range followers {
+			n.wantWaiting("committed other entries", leader.address.String())
+			crash(n)
+			n.data = &vfs.Mem{}
+			start(n)
+		}
+		w.run(time.Second)
+		must(t, leader.Vouch(w.now))
+		w.commit()
+		if w.settle(); !slices.Equal(leader.machine.values[:len(whole)], whole) {
+			t.Fatalf("%v became %v", whole, leader.machine.values)
+		}
+	}
+}

@@ -100,7 +100,10 @@ func (c *Core) abandonFetch() {
 }
 
 func (c *Core) serveChunk(to addr.Locator, r *chunkRequest) {
-	s, base, offset := &c.snapshots, c.base, r.offset
+	s, base, dir, offset := &c.snapshots, c.base, c.cfg.Data, r.offset
+	if c.offering() {
+		base, dir = c.recovery.offer.Snapshot, c.recovery.offer.dir
+	}
 	if r.damaged {
 		s.damaged = s.damaged || r.file == base.ID
 		return
@@ -115,7 +118,7 @@ func (c *Core) serveChunk(to addr.Locator, r *chunkRequest) {
 	s.inUse = c.clock + fetchMemory
 	var data []byte
 	c.background(func() (err error) {
-		data, err = base.Chunk(c.cfg.Data, offset, chunkSize)
+		data, err = base.Chunk(dir, offset, chunkSize)
 		return err
 	}, func(err error) {
 		s.reading--
@@ -198,6 +201,7 @@ func (c *Core) writeChunks() {
 func (c *Core) fetchFailed(err error) {
 	f := c.fetch
 	c.logger.Warn("could not fetch a snapshot", "from", f.from, "error", err)
+	c.snapshots.fetchErr = err
 	if errors.Is(err, wal.ErrDamaged) {
 		c.send(f.from, &chunkRequest{file: f.remote, damaged: true})
 	}

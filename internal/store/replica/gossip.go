@@ -21,11 +21,12 @@ const (
 
 // A peer is another replica, as last heard.
 type peer struct {
-	address addr.Locator
-	raftID  uint64  // the sender of its last Raft message
-	report  *report // nil until it has sent one
-	heard   time.Duration
-	runs    [4]position // of the last processes heard there, the latest first
+	address    addr.Locator
+	raftID     uint64  // the sender of its last Raft message
+	report     *report // nil until it has sent one
+	heard      time.Duration
+	runs       [4]position // of the last processes heard there, the latest first
+	undialable bool
 	comparison
 }
 
@@ -77,6 +78,15 @@ func (c *Core) peer(address addr.Locator) *peer {
 	return c.gossip.peers[i]
 }
 
+func (c *Core) peersThat(match func(*peer) bool) (addresses []addr.Locator) {
+	for _, p := range c.gossip.peers {
+		if match(p) {
+			addresses = append(addresses, p.address)
+		}
+	}
+	return addresses
+}
+
 // fresh returns another replica's report, or nil if it has been silent.
 func (c *Core) fresh(address addr.Locator) *report {
 	if i, known := c.findPeer(address); known && c.clock-c.gossip.peers[i].heard < freshFor {
@@ -97,10 +107,14 @@ func (c *Core) receiveReport(from addr.Locator, r *report) {
 		return
 	}
 	if p.report == nil || p.report.run != r.run || p.report.era != r.era {
-		p.comparison = comparison{}
+		p.comparison, p.undialable = comparison{}, false
 		c.gossip.told = headline{} // it need not wait to hear from us
 	}
 	p.report, p.heard, c.gossip.heard = r, c.clock, true
+	sentLater := func(heard position) bool { return heard.run == c.run && heard.serial > c.gossip.serial }
+	if (c.phase == running || c.phase == stopped) && slices.ContainsFunc(r.heard, sentLater) {
+		c.rejoinReverted()
+	}
 	for _, m := range r.lastRoster {
 		if r.era >= c.base.Era && r.lastIndex > c.applied {
 			c.peer(m.Address)
@@ -115,6 +129,8 @@ func (c *Core) ownReport() *report {
 		era: c.base.Era, lastRoster: c.lastRoster(), suspect: c.saved.Suspect, roster: c.roster,
 		promise: c.saved.Promise, founder: c.recovery.founder, plan: c.recovery.plan, witness: c.recovery.witness,
 		vouched: c.clock < c.recovery.vouchedUntil, fetching: c.fetching(), eras: c.erasInReach(),
+		offers: c.offering(), pace: c.pace(),
+		undialable: c.peersThat(func(p *peer) bool { return p.undialable }), forks: c.peersThat(func(p *peer) bool { return p.verdict == forked }),
 	}
 	r.lastIndex, r.lastTerm = c.log.last()
 	if !c.recovery.overrun {
@@ -148,6 +164,9 @@ func (c *Core) sendReports(onBeat bool) {
 	g.serial++
 	r.serial, r.waiting = g.serial, c.waiting()
 	c.refreshPeers(r.lastRoster)
+	for _, p := range g.peers {
+		r.heard = append(r.heard, p.runs[0])
+	}
 	message := encodeMessage(r)
 	for _, p := range g.peers {
 		c.env.Send(p.address, message)

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +23,12 @@ type memberChange struct {
 	begun            bool
 	asked            time.Duration // on the Core's clock
 	done             func(now time.Time, result any, err error)
+	// cancels: leaving had no seat when the order came. cancelled answers the order to add it, if one was waiting.
+	cancels   bool
+	cancelled func(now time.Time, result any, err error)
 }
+
+var errCancelled = fmt.Errorf("%w: the newcomer was removed, so its addition is cancelled", ErrRefused)
 
 // Members returns the addresses of the replicas that vote.
 func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
@@ -33,42 +38,72 @@ func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
 // leaving cancels its addition. It is refused if those that are left and running would make no majority.
 //
 // By the time that it succeeds, a majority of the new members have saved that the change is committed. So any
-// majority of them can elect a leader. A replacement that is known to have been made succeeds again.
+// majority of them can elect a leader. The repeat of a change succeeds again.
 //
 // Only the leader can. As with Propose, an error is ErrUnknown or wraps ErrRefused.
 func (c *Core) ChangeMembers(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
+	c.changeMembers(now, roster.Change{Joining: joining, Leaving: leaving}, false, done)
+}
+
+// ResumeChange is ChangeMembers for a caller whose earlier call may have been taken. It is refused if the newcomer
+// has been removed, so that no retry undoes a cancellation.
+func (c *Core) ResumeChange(now time.Time, joining, leaving addr.Locator, done func(time.Time, error)) {
+	c.changeMembers(now, roster.Change{Joining: joining, Leaving: leaving}, true, done)
+}
+
+func (c *Core) changeMembers(now time.Time, asked roster.Change, resumed bool, done func(time.Time, error)) {
 	c.Read(now, func(now time.Time, err error) {
 		if err != nil {
 			done(now, err)
 			return
 		}
-		answer := func(now time.Time, _ any, err error) { done(now, err) }
-		if c.hasReplaced(joining, leaving) {
-			c.holdAnswer(answer, nil)
+		open := c.change
+		next := memberChange{proposing: open.proposing, joining: asked.Joining, leaving: asked.Leaving, asked: c.clock,
+			done: func(now time.Time, _ any, err error) { done(now, err) }}
+		switch underWay := c.underWay(); {
+		case asked.Joining == 0 && asked.Leaving != 0 && asked.Leaving == underWay.Joining && !c.roster.Joint():
+			if next.cancels, next.begun, next.cancelled = true, open.cancels && open.begun, open.cancelled; !open.cancels {
+				next.cancelled, c.change.done = open.done, nil
+			}
+			c.change.cancelled = nil
+		case asked == underWay && open.cancels:
+			c.holdAnswer(next.done, ErrBusy) // until the cancellation has an outcome
 			return
-		}
-		// A refusal waits too: a caller that asks again takes "a member already" to mean that its first call succeeded.
-		if err := c.checkOrder(joining, leaving); err != nil {
-			c.holdAnswer(answer, err)
+		case asked == underWay && asked != roster.Change{}:
+			next.begun = true
+		case slices.Contains(c.changes, asked):
+			c.holdAnswer(next.done, nil)
 			return
+		case resumed && asked.Joining != 0 && slices.Contains(c.changes, roster.Change{Leaving: asked.Joining}):
+			c.holdAnswer(next.done, errCancelled)
+			return
+		default:
+			// A refusal waits too: a caller that asks again takes "a member already" to mean that its first call succeeded.
+			if err := c.checkOrder(asked.Joining, asked.Leaving); err != nil {
+				c.holdAnswer(next.done, err)
+				return
+			}
 		}
-		c.endOrder(ErrUnknown) // the addition that this cancels or repeats
-		c.change = memberChange{proposing: c.change.proposing, joining: joining, leaving: leaving, asked: c.clock, done: answer}
+		c.endOrder(ErrUnknown) // the call that this repeats
+		c.change = next
 	})
 }
 
-// hasReplaced reports whether joining took the seat of leaving, which has none now. The roster alone cannot tell
-// that from a mistyped address.
-func (c *Core) hasReplaced(joining, leaving addr.Locator) bool {
-	return leaving != 0 && c.replaced[joining] == leaving && !slices.Contains(c.roster.Seats(), leaving)
-}
-
-func (c *Core) noteReplacements(next roster.Roster) {
-	seats := next.Seats()
-	maps.DeleteFunc(c.replaced, func(member, _ addr.Locator) bool { return !slices.Contains(seats, member) })
-	if m, ok := next.Promoted(); ok && m.Replaces != m.Address {
-		c.replaced[m.Address] = m.Replaces
+// underWay returns the change that has been asked for or begun, by this leader or an earlier one.
+func (c *Core) underWay() roster.Change {
+	seats := c.roster.Seats()
+	if m, ok := c.roster.First(func(m roster.Member) bool { return !slices.Contains(seats, m.Address) }); ok {
+		return roster.Change{Joining: m.Address, Leaving: m.Replaces}
 	}
+	if c.roster.Joint() {
+		if made := roster.Changes(nil).After(c.roster, c.roster.Settled()); len(made) > 0 {
+			return made[0]
+		}
+	}
+	if o := c.change; o.cancels {
+		return roster.Change{Joining: o.leaving}
+	}
+	return roster.Change{Joining: c.change.joining, Leaving: c.change.leaving}
 }
 
 func (c *Core) checkOrder(joining, leaving addr.Locator) error {
@@ -77,14 +112,7 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 	}
 	seats := c.roster.Seats()
 	newcomer, adding := c.roster.First(func(m roster.Member) bool { return !slices.Contains(seats, m.Address) })
-	if !adding {
-		newcomer, _ = c.roster.Promoted()
-	}
 	switch {
-	case adding && joining == 0 && leaving == newcomer.Address && !c.change.proposing:
-		return nil
-	case joining != 0 && joining != leaving && joining == newcomer.Address && leaving == newcomer.Replaces:
-		return nil // asked again, as after a change of leader
 	case adding:
 		return refuse("%v is still being added; wait for it, or remove it", newcomer.Address)
 	case c.change.done != nil || c.change.proposing || c.roster.Joint():
@@ -92,7 +120,7 @@ func (c *Core) checkOrder(joining, leaving addr.Locator) error {
 	case joining == 0 && leaving == 0:
 		return refuse("no replica was named")
 	case slices.Contains(seats, joining) && leaving != 0 && !slices.Contains(seats, leaving):
-		return refuse("%v is a member already and %v is not, but the leader has no record that one replaced the other; "+
+		return refuse("%v is a member already and %v is not, but there is no record that one replaced the other; "+
 			"nothing is left to do if the members should be %s", joining, leaving, list(seats))
 	case slices.Contains(seats, joining):
 		return refuse("%v is a member already", joining)
@@ -143,7 +171,7 @@ func (c *Core) nextRoster() roster.Roster {
 		switch {
 		case m.Voter:
 			// The old id keeps its seat, and so its part in the size of a majority.
-			if _, has := c.learnerAt(m.Address); r != nil && r.id != m.ID && !has {
+			if _, has := c.learnerAt(m.Address); r != nil && !c.hasID(r.id) && !has {
 				return c.roster.With(roster.Member{ID: r.id, Address: m.Address, Replaces: m.Address})
 			}
 		case m.Replaces != 0 && !slices.Contains(seats, m.Replaces), m.Address == c.cfg.Self, r != nil && r.id != m.ID:
@@ -161,6 +189,11 @@ func (c *Core) joinable(address addr.Locator) *report {
 		return r
 	}
 	return nil
+}
+
+func (c *Core) hasID(id uint64) bool {
+	_, listed := c.roster.Find(id)
+	return listed
 }
 
 func (c *Core) learnerAt(address addr.Locator) (roster.Member, bool) {
@@ -186,7 +219,12 @@ func (c *Core) followOrder() roster.Roster {
 	case o.joining == 0 && learning:
 		next = c.roster.Without(learner.ID)
 	case o.joining == 0 && !slices.Contains(seats, o.leaving), slices.Contains(seats, o.joining):
+		c.holdAnswer(o.cancelled, errCancelled)
 		c.completeOrder()
+	case o.cancels:
+		c.holdAnswer(o.cancelled, nil)
+		c.holdAnswer(o.done, fmt.Errorf("%w: %v has just been given its seat; remove it again if it is not wanted", ErrRefused, o.leaving))
+		*o = memberChange{}
 	case o.joining == 0 && c.keepsMajority(c.roster.Swap(0, o.leaving)):
 		// One that has just died still counts as alive, so wait to hear from those who stay.
 		if joint := c.roster.Swap(0, o.leaving); joint.Settled().Majority(func(m roster.Member) bool {
@@ -196,7 +234,7 @@ func (c *Core) followOrder() roster.Roster {
 		}
 	case o.joining == 0:
 		c.abandonChange(ErrNoMajority)
-	case learning:
+	case learning, r != nil && c.hasID(r.id): // it has changed its address, and will change its id
 	case r != nil && r.phase != failed && r.era <= c.base.Era: // one with data leaves its era only for a roster that lists it
 		next = c.roster.With(roster.Member{ID: r.id, Address: o.joining, Replaces: o.leaving})
 	case r == nil:
@@ -207,8 +245,8 @@ func (c *Core) followOrder() roster.Roster {
 }
 
 func (c *Core) rosterApplied(next roster.Roster) {
+	c.changes = c.changes.After(c.roster, next)
 	c.roster, c.rosterIndex, c.change.proposing = next, c.applied, false
-	c.noteReplacements(next)
 	c.gossip.heard, c.gossip.told = true, headline{}
 	c.releaseHeld(true) // until followers hear of this commit, they count the old members for a majority
 	// All that an earlier id here can have acknowledged comes before the entry that adds this one.
@@ -229,7 +267,9 @@ func (c *Core) completeOrder() {
 // holdAnswer keeps the answer to an order for releaseAnswers. It outlasts the lead, which a leader that removes
 // itself has lost by then.
 func (c *Core) holdAnswer(done func(time.Time, any, error), err error) {
-	c.answers, c.gossip.heard = append(c.answers, request{done: done, err: err, since: c.clock}), true
+	if done != nil {
+		c.answers, c.gossip.heard = append(c.answers, request{done: done, err: err, since: c.clock}), true
+	}
 }
 
 // releaseAnswers answers orders once a majority has applied the roster. Any other majority then includes one of
@@ -250,7 +290,7 @@ func (c *Core) releaseAnswers() {
 
 // abandonAnswer ends the oldest held answer with an error that says nothing of the members.
 func (c *Core) abandonAnswer() {
-	if r := pop(&c.answers); r.err == nil {
+	if r := pop(&c.answers); r.err == nil || errors.Is(r.err, errCancelled) {
 		c.end(r, ErrUnknown)
 	} else {
 		c.end(r, ErrNoMajority)
@@ -267,5 +307,6 @@ func (c *Core) abandonChange(refusal error) {
 
 func (c *Core) endOrder(err error) {
 	c.end(request{done: c.change.done}, err)
+	c.end(request{done: c.change.cancelled}, ErrUnknown)
 	c.change = memberChange{proposing: c.change.proposing}
 }

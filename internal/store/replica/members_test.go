@@ -82,7 +82,7 @@ func TestAdditionThatCannotFinishIsCancelled(t *testing.T) {
 	w.run(time.Second)
 	wantError(t, w.outcome(leader.order(nil, followers[1])), ErrRefused)
 	must(t, w.outcome(leader.order(nil, n)))
-	wantError(t, w.outcome(adding), ErrUnknown)
+	wantError(t, w.outcome(adding), errCancelled)
 	w.wantMembers(leader, followers[0], followers[1])
 }
 
@@ -397,4 +397,105 @@ func TestADeposedLeaderLearnsNoCommitFromALogThatDiffers(t *testing.T) {
 	}
 	w.drop = nil
 	w.settle()
+}
+
+func (p *process) retry(joining, leaving *node) *call {
+	c, end := p.begin()
+	p.do(0, func() { p.ResumeChange(p.node.w.now, joining.address, leaving.address, end) })
+	return c
+}
+
+func TestNoRetryUndoesACancellation(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	w.drop = func(_, to *node, m message) bool { return to == n && isRaft(m) }
+	leader.order(n, followers[0])
+	w.run(time.Second)
+	must(t, w.outcome(leader.order(nil, n)))
+	w.drop = nil
+	powerOff(w.nodes...) // so that only a snapshot has the record
+	start(w.nodes...)
+	w.commit()
+	w.run(time.Second)
+	wantError(t, w.outcome(w.leader().retry(n, followers[0])), errCancelled)
+	must(t, w.outcome(w.leader().order(nil, n)))
+	w.wantMembers(leader, followers[0], followers[1])
+	must(t, w.outcome(w.leader().order(n, followers[0])))
+}
+
+func TestACancellationAtAnyMomentAgreesWithWhatItCancels(t *testing.T) {
+	for delay := time.Duration(0); delay < 80*time.Millisecond; delay += time.Millisecond {
+		w, leader, followers := runningWorld(t, 3)
+		n := w.newcomer()
+		replacing := leader.order(n, followers[0])
+		w.run(delay)
+		cancelling := leader.order(nil, n)
+		replaced, removed := w.outcome(replacing), w.outcome(cancelling)
+		if errors.Is(replaced, ErrUnknown) || errors.Is(removed, ErrUnknown) {
+			t.Fatalf("after %v: %v, and %v", delay, replaced, removed)
+		}
+		want := []*node{leader, followers[1]}
+		if replaced != nil {
+			want = append(want, followers[0])
+		} else if removed != nil {
+			want = append(want, n)
+		}
+		w.run(time.Second)
+		w.wantMembers(want...)
+	}
+}
+
+func TestEveryChangeCanBeRepeatedAfterAPowerCut(t *testing.T) {
+	w, _, followers := runningWorld(t, 3)
+	a, b := w.newcomer(), w.newcomer()
+	changes := [][2]*node{{a, nil}, {b, followers[0]}, {nil, followers[1]}}
+	for _, c := range changes {
+		must(t, w.outcome(w.leader().order(c[0], c[1])))
+	}
+	powerOff(w.nodes...)
+	start(w.nodes...)
+	w.commit()
+	for _, c := range changes {
+		must(t, w.outcome(w.leader().order(c[0], c[1])))
+	}
+	w.wantMembers(w.except(followers...)...)
+}
+
+func TestARemovalCanBeRepeatedHalfWay(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	leader.order(nil, followers[0])
+	w.await("the joint roster", func() bool { return leader.roster.Joint() })
+	for _, f := range followers {
+		f.hungDisk = w.now.Add(4 * beat)
+	}
+	must(t, w.outcome(leader.order(nil, followers[0])))
+	w.wantMembers(leader, followers[1])
+}
+
+func swapDirectories(a, b *node) {
+	a.data, a.runtime, b.data, b.runtime = b.data, b.runtime, a.data, a.runtime
+	a.saved, b.saved = b.saved, a.saved
+}
+
+func TestAReplicaMayChangeItsAddress(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	moved := w.addNode()
+	crash(followers[0])
+	swapDirectories(followers[0], moved)
+	start(moved)
+	w.run(beat)
+	must(t, w.outcome(leader.order(moved, followers[0])))
+	powerOff(followers[1])
+	start(followers[1])
+	w.wantMembers(leader, followers[1], moved)
+}
+
+func TestReplicasMaySwapAddresses(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		w, _, followers := runningWorld(t, replicas)
+		crash(followers[:2]...)
+		swapDirectories(followers[0], followers[1])
+		start(followers[:2]...)
+		w.wantMembers(w.nodes...)
+	}
 }

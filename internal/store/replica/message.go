@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/store/replica/roster"
 	"perch.example/perch/internal/store/replica/wal"
@@ -122,33 +124,60 @@ type report struct {
 	eras              []uint64 // its own, and those that it hears
 	witness           uint64
 	vouched, fetching bool
-	waiting           string
+	// offers says that the snapshot of its plan's era can be fetched, though it could not save it.
+	offers  bool
+	waiting string
+
+	heard []position    // the last report of each of the others
+	pace  time.Duration // of its disk
+	// The replicas that it cannot open new connections to, and those whose commits contradict its own.
+	undialable, forks []addr.Locator
 }
 
 func (r *report) append(b []byte) []byte {
 	b = packed.AppendUints(append(b, kindReport), r.run, r.serial, r.id, uint64(r.phase), uint64(r.role), r.term,
 		r.era, r.lastTerm, r.lastIndex, r.applied, r.appliedTerm, r.digest, r.revision,
-		r.promise, r.founder, r.witness, r.plan.era, r.plan.term, uint64(len(r.eras)))
-	b = packed.AppendUints(b, r.eras...)
+		r.promise, r.founder, r.witness, r.plan.era, r.plan.term, uint64(r.pace))
+	b = appendList(appendList(appendList(b, r.eras), r.undialable), r.forks)
+	b = packed.AppendUints(b, uint64(len(r.heard)))
+	for _, last := range r.heard {
+		b = packed.AppendUints(b, last.run, last.serial)
+	}
 	b = r.plan.members.Append(r.roster.Append(r.lastRoster.Append(b)))
-	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching)
+	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching, r.offers)
 	return packed.AppendBlob(b, []byte(r.waiting[:min(len(r.waiting), maxReason)]))
 }
 
 func readReport(in *packed.Reader) *report {
 	r := &report{run: in.Uint(), serial: in.Uint(), id: in.Uint(), phase: phase(in.UpTo(uint64(failed))), role: Role(in.UpTo(uint64(RoleFailed))), term: in.Uint(),
 		era: in.Uint(), lastTerm: in.Uint(), lastIndex: in.Uint(), applied: in.Uint(), appliedTerm: in.Uint(), digest: in.Uint(), revision: in.Uint(),
-		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}}
-	for range in.UpTo(maxPeers + 1) {
-		r.eras = append(r.eras, in.Uint())
+		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}, pace: time.Duration(in.UpTo(math.MaxInt64 / 4))}
+	r.eras, r.undialable, r.forks = readList[uint64](in), readList[addr.Locator](in), readList[addr.Locator](in)
+	for range in.UpTo(maxPeers) {
+		r.heard = append(r.heard, position{in.Uint(), in.Uint()})
 	}
 	r.lastRoster, r.roster, r.plan.members = roster.Read(in), roster.Read(in), roster.Read(in)
-	r.suspect, r.vouched, r.fetching = in.Bool(), in.Bool(), in.Bool()
+	r.suspect, r.vouched, r.fetching, r.offers = in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	r.waiting = string(in.Blob())
 	if r.id == raft.None || raft.IsLocalMsgTarget(r.id) || len(r.waiting) > maxReason {
 		in.Failf("report with a bad id or reason")
 	}
 	return r
+}
+
+func appendList[T ~uint64](b []byte, list []T) []byte {
+	b = packed.AppendUints(b, uint64(len(list)))
+	for _, v := range list {
+		b = packed.AppendUints(b, uint64(v))
+	}
+	return b
+}
+
+func readList[T ~uint64](in *packed.Reader) (list []T) {
+	for range in.UpTo(maxPeers + 1) {
+		list = append(list, T(in.Uint()))
+	}
+	return list
 }
 
 // A chunkRequest asks for part of a snapshot. If the file is not the one that the

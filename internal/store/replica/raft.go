@@ -80,8 +80,15 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 			Index: at.Index, LogTerm: at.Term, Commit: at.Index})
 		return
 	case pb.MsgApp, pb.MsgHeartbeat:
+		if c.wentBack(m.Message) {
+			c.rejoinReverted()
+			return
+		}
 		c.heardLeader(m.GetTerm())
 	case pb.MsgAppResp:
+		if last, _ := c.log.last(); !m.GetReject() && m.GetIndex() > last && m.GetTerm() == c.saved.Term {
+			return // it has commits that this log lacks; see forked
+		}
 		if !m.GetReject() && m.GetTerm() == c.saved.Term {
 			c.thrift.acknowledged(m.GetFrom(), m.GetIndex())
 		}
@@ -94,6 +101,16 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 	if s := c.node.BasicStatus(); s.GetTerm() == m.GetTerm() && s.GetVote() == m.GetFrom() {
 		c.postponeCampaign(electionTimeout)
 	}
+}
+
+// wentBack reports whether a message shows that this id has saved more than the log has. A heartbeat's commit index
+// goes only as far as its receiver has acknowledged, in the leader's term.
+func (c *Core) wentBack(m *pb.Message) bool {
+	if m.GetType() != pb.MsgHeartbeat || m.GetCommit() == 0 {
+		return false
+	}
+	last, _ := c.log.last()
+	return m.GetTerm() > c.saved.Term || m.GetTerm() == c.saved.Term && m.GetCommit() > last
 }
 
 // holds reports whether the log has an entry, or a snapshot of it.
@@ -173,6 +190,8 @@ func (c *Core) deliver(m *pb.Message) {
 	case pb.MsgSnap:
 		// So that Raft goes on offering it until the follower says that it has it.
 		c.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure)
+	case pb.MsgVote: // the candidate's own sync may have used up its wait
+		c.postponeCampaign(electionRetry << c.election.failures)
 	case pb.MsgVoteResp:
 		if !m.GetReject() { // again, since a slow sync may have used up the wait that receiveRaft began
 			c.postponeCampaign(electionTimeout)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/store/replica/roster"
 	"perch.example/perch/internal/store/replica/wal"
 )
@@ -48,6 +50,7 @@ type recovery struct {
 	covered bool   // that maker's log is of this replica's era, so it has every commit that this one has
 	// overrun: the state machine is past the commit index, so Raft cannot run until it is reloaded.
 	overrun      bool
+	offer        offer
 	witness      uint64
 	vouchedUntil time.Duration
 	// A router has been heard that knows of no other replica, and until othersUntil, one that does.
@@ -55,6 +58,20 @@ type recovery struct {
 	othersUntil time.Duration
 	// Since when the replica has had cause to stop, or 0.
 	hopeless, leaderless time.Duration
+}
+
+// An offer is the first snapshot of an era, in memory, because its founder's disk would not take it. The others fetch
+// it from there and start without the founder, whose old log stays as it is.
+type offer struct {
+	wal.Snapshot
+	dir   vfs.FS
+	err   error         // the disk's
+	retry time.Duration // when to try the disk again
+}
+
+func (c *Core) offering() bool {
+	r := &c.recovery
+	return r.offer.dir != nil && r.offer.Era == r.plan.era
 }
 
 // Witness tells the replica of a revision that has been seen outside the store.
@@ -105,6 +122,10 @@ func (c *Core) Vouch(now time.Time) error {
 func (c *Core) recover() {
 	r := &c.recovery
 	leads := c.role == raft.StateLeader
+	if c.phase == running && c.misplaced() {
+		c.logger.Warn("this disk was a member at another address; rejoining under a new id")
+		c.takeFreshID(running)
+	}
 	if c.phase != running && c.phase != stopped || leads && !c.hearsOtherEra() {
 		r.hopeless, r.leaderless = 0, 0
 		return
@@ -132,7 +153,9 @@ func (c *Core) recover() {
 		c.recoverRunning(v)
 		return
 	}
-	source := v.inEra(c.saved.Promise)
+	source := cmp.Or(v.inEra(c.saved.Promise), v.first(func(s *sighting) bool {
+		return s != v.self && s.offers && s.plan.era == c.saved.Promise
+	}))
 	switch {
 	case source != nil && r.founder != 0:
 		c.startFetch(source.address)
@@ -143,6 +166,23 @@ func (c *Core) recover() {
 		c.agree(v)
 		c.found(v)
 	}
+}
+
+// rejoinReverted gives up an id that has promised more than the replica remembers. The mark cannot show that, since
+// it is reverted too.
+func (c *Core) rejoinReverted() {
+	c.logger.Error("other replicas have heard more from this one than it remembers, so its machine was reverted with its memory; rejoining under a new id")
+	c.run, c.saved.Suspect = c.freshID(), true
+	c.takeFreshID(running)
+}
+
+// misplaced reports whether a roster has this replica's id at another address. Messages for it would go there.
+func (c *Core) misplaced() bool {
+	elsewhere := func(r roster.Roster) bool {
+		m, listed := r.Find(c.saved.ID)
+		return listed && m.Address != c.cfg.Self
+	}
+	return elsewhere(c.roster) || slices.ContainsFunc(c.gossip.peers, func(p *peer) bool { return p.report != nil && elsewhere(p.report.lastRoster) })
 }
 
 func (c *Core) recoverRunning(v *survey) {
@@ -207,7 +247,7 @@ func (c *Core) takeFreshID(next phase) {
 	c.stopRaft()
 	c.abandonFetch()
 	r := &c.recovery
-	r.plan, r.founder, r.covered, r.hopeless, r.leaderless = plan{}, 0, false, 0, 0
+	r.plan, r.offer, r.founder, r.covered, r.hopeless, r.leaderless = plan{}, offer{}, 0, false, 0, 0
 	c.saved.ID, c.saved.Reserved, c.disk.dirty = c.freshID(), next == stopped, true
 	c.phase, c.serving = changing, false
 	c.whenSaved(func() {
@@ -270,6 +310,12 @@ func (c *Core) found(v *survey) {
 	if p.era == 0 || slices.ContainsFunc(v.party, unsaved) || (v.self.lastIndex > firstIndex || len(v.party) == 1) && c.clock < witnessWait {
 		return
 	}
+	if c.offering() {
+		if c.clock >= r.offer.retry {
+			c.saveEra(r.offer.Snapshot)
+		}
+		return
+	}
 	if !r.overrun {
 		for _, e := range c.log.after(c.applied) {
 			c.apply(e)
@@ -285,7 +331,7 @@ func (c *Core) found(v *survey) {
 	if v.vouched && rewinder != nil {
 		rewinder.Rewind()
 	}
-	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
+	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Changes: c.changes, Adopted: c.log.after(c.saved.Commit)}
 	if c.saved.Commit == c.base.Index { // the last era may never have left this disk
 		s.Adopted = slices.Concat(c.base.Adopted, s.Adopted)
 	}
@@ -299,14 +345,31 @@ func (c *Core) found(v *survey) {
 		}
 		s.Roster = append(s.Roster, m)
 	}
+	c.logger.Info("founding an era", "era", s.Era, "index", s.Index, "vouched", v.vouched)
+	c.saveEra(s)
+}
+
+// saveEra writes an era's first snapshot and starts from it, or else offers it to the others.
+func (c *Core) saveEra(first wal.Snapshot) {
+	r := &c.recovery
 	c.phase = founding
-	c.writeSnapshot(s, func(s wal.Snapshot, err error) {
-		if err != nil {
-			c.fail(err)
+	c.writeSnapshot(c.cfg.Data, first, func(s wal.Snapshot, diskErr error) {
+		if diskErr == nil {
+			c.logger.Info("founded an era", "era", s.Era, "index", s.Index)
+			c.counters.Eras++
+			c.restartFrom(s, func() {})
 			return
 		}
-		c.logger.Info("founded an era", "era", s.Era, "index", s.Index, "vouched", v.vouched)
-		c.counters.Eras++
-		c.restartFrom(s, func() {})
+		if c.offering() {
+			c.phase, r.offer.retry = stopped, c.clock+snapshotRetry
+			return
+		}
+		c.logger.Error("could not save the era's snapshot; offering it to the other replicas", "error", diskErr)
+		dir := &vfs.Mem{}
+		c.writeSnapshot(dir, first, func(s wal.Snapshot, err error) {
+			if c.phase, r.offer = stopped, (offer{s, dir, diskErr, c.clock + snapshotRetry}); err != nil {
+				c.fail(err)
+			}
+		})
 	})
 }

@@ -180,6 +180,13 @@ func (c *Core) abandonRequests(refusal error) {
 	c.abandonChange(refusal)
 }
 
+// disownRequests ends every open call at a replica that may go on leading, and so applying what it has proposed.
+func (c *Core) disownRequests() {
+	proposed := len(c.requests.proposed)
+	c.abandonRequests(ErrNoMajority)
+	c.requests.proposed = make([]request, proposed)
+}
+
 func pop(queue *[]request) request {
 	r := (*queue)[0]
 	(*queue)[0] = request{}

@@ -40,10 +40,7 @@ func byLog(a, b *sighting) int {
 	return cmp.Or(cmp.Compare(a.era, b.era), cmp.Compare(a.lastTerm, b.lastTerm), cmp.Compare(a.lastIndex, b.lastIndex))
 }
 
-func (r *report) lists(address addr.Locator) bool {
-	_, listed := r.lastRoster.First(func(m roster.Member) bool { return m.Address == address })
-	return listed
-}
+func (r *report) lists(address addr.Locator) bool { return r.lastRoster.Lists(address) }
 
 // outvoter returns the best log of a majority that had no part in a later replica's era, and overrules it.
 // It returns nil if there is none. All must be of one history.

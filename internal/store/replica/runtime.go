@@ -83,7 +83,7 @@ func Start(cfg Config) (*Replica, error) {
 		return nil, err
 	}
 	r.mesh = mesh.New(mesh.Config{Self: cfg.Self, Network: transport.Or(cfg.Network), TLS: tlsConfig,
-		MaxMessage: maxMessage, Bulk: isBulk, Receive: r.receive, Logger: r.core.logger})
+		MaxMessage: maxMessage, Bulk: isBulk, Receive: r.receive, Dialable: r.dialable, Logger: r.core.logger})
 	return r, nil
 }
 
@@ -135,7 +135,8 @@ func (r *Replica) Err() error {
 	return nil
 }
 
-// Close ends open calls, waits for the disk and unlocks the directories.
+// Close ends open calls, waits for the disk and unlocks the directories. If the replica has stopped because the disk
+// hung, it does not wait, and they stay locked until the process ends.
 func (r *Replica) Close() error {
 	r.stop.Do(func() { close(r.closing) })
 	r.run.Do(r.shutDown)
@@ -144,8 +145,16 @@ func (r *Replica) Close() error {
 }
 
 func (r *Replica) receive(from addr.Locator, message []byte) {
+	r.post(func(now time.Time) { r.core.Receive(now, from, message) })
+}
+
+func (r *Replica) dialable(to addr.Locator, dialable bool) {
+	r.post(func(time.Time) { r.core.SetDialable(to, dialable) })
+}
+
+func (r *Replica) post(event func(time.Time)) {
 	select {
-	case r.events <- func(now time.Time) { r.core.Receive(now, from, message) }:
+	case r.events <- event:
 	case <-r.closing:
 	}
 }
@@ -208,7 +217,7 @@ func (r *Replica) shutDown() {
 		(<-r.calls)(time.Now(), r.core)
 	}
 	r.core.Close(time.Now())
-	for r.core.jobs > 0 {
+	for r.core.jobs > 0 && !errors.Is(r.core.Err(), errDiskHung) {
 		(<-r.events)(time.Now())
 	}
 	r.noteFailure()

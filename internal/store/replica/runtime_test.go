@@ -338,3 +338,22 @@ func reportTimes(b *testing.B, took []time.Duration) {
 	b.ReportMetric(took[len(took)*99/100].Seconds()*1e3, "p99-ms")
 	b.ReportMetric(took[len(took)-1].Seconds()*1e3, "max-ms")
 }
+
+func TestCloseDoesNotWaitForADiskThatHangs(t *testing.T) {
+	n := newRig(t, 1, 0).nodes[0]
+	hung := make(chan struct{})
+	defer close(hung)
+	n.Do(func(_ time.Time, c *Core) {
+		c.background(func() error { <-hung; return nil }, func(error) {})
+		c.fail(errDiskHung)
+	})
+	<-n.Done()
+	closed := make(chan error, 1)
+	go func() { closed <- n.Close() }()
+	select {
+	case err := <-closed:
+		must(t, err)
+	case <-time.After(time.Minute):
+		t.Fatal("Close waits")
+	}
+}

@@ -8,7 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/store/replica/wal"
 )
 
@@ -29,6 +29,7 @@ type snapshots struct {
 	inUse     time.Duration // until then, another replica is taken to be fetching
 	reading   int           // jobs that read chunks
 	nextFetch time.Duration
+	fetchErr  error // of the last fetch, if none has succeeded since
 }
 
 // maybeSnapshot takes a snapshot when the log has grown by half the size of the last one.
@@ -44,7 +45,7 @@ func (c *Core) maybeSnapshot() {
 	}
 	growth := s.growth
 	s.writing, s.growth = true, 0
-	c.writeSnapshot(wal.Snapshot{Era: c.base.Era, Index: c.applied, Term: c.appliedTerm, Roster: c.roster}, func(next wal.Snapshot, err error) {
+	c.writeSnapshot(c.cfg.Data, wal.Snapshot{Era: c.base.Era, Index: c.applied, Term: c.appliedTerm, Roster: c.roster, Changes: c.changes}, func(next wal.Snapshot, err error) {
 		s.writing = false
 		switch {
 		case err != nil:
@@ -82,11 +83,11 @@ func (c *Core) owed(s wal.Snapshot) (most int64) {
 }
 
 // writeSnapshot saves the state machine as it is now.
-func (c *Core) writeSnapshot(s wal.Snapshot, done func(wal.Snapshot, error)) {
+func (c *Core) writeSnapshot(dir vfs.FS, s wal.Snapshot, done func(wal.Snapshot, error)) {
 	s.ID, s.Digest = wal.SnapshotID(c.freshID()), c.cfg.Machine.Digest()
 	write := c.cfg.Machine.Snapshot()
 	c.background(func() (err error) {
-		s, err = wal.WriteSnapshot(c.cfg.Data, s, func(w io.Writer) error { return write(untilClosed{w, c}) })
+		s, err = wal.WriteSnapshot(dir, s, func(w io.Writer) error { return write(untilClosed{w, c}) })
 		return err
 	}, func(err error) { done(s, err) })
 }
@@ -144,9 +145,9 @@ func (c *Core) adopt(s wal.Snapshot, install func()) error {
 	}
 	c.base, c.log = s, memLog{prevIndex: s.Index, prevTerm: s.Term}
 	c.applied, c.appliedTerm, c.roster, c.rosterIndex = s.Index, s.Term, s.Roster, s.Index
-	c.replaced = map[addr.Locator]addr.Locator{}
+	c.changes = s.Changes
 	c.digests.reset(s.Index, digest)
-	c.snapshots.growth = 0
+	c.snapshots.growth, c.snapshots.fetchErr = 0, nil
 	return nil
 }
 

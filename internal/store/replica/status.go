@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/store/replica/roster"
 )
 
 // Role is a replica's part in the store.
@@ -117,10 +116,20 @@ func (c *Core) waiting() string {
 	if trouble := c.diskTrouble(); trouble != "" {
 		return trouble
 	}
+	if c.shut(c.cfg.Self) {
+		return "the other replicas cannot open new connections to this one; check its firewall and the MTU of its links"
+	}
 	if c.serving && c.lead != raft.None {
 		return ""
 	}
+	if p := c.disputer(); p != nil && p.verdict == forked {
+		return fmt.Sprintf("%v has committed other entries than this replica, so a machine was reverted with its memory; "+
+			"waiting for the data directories of the side that is not wanted to be emptied", p.address)
+	}
 	v := c.survey()
+	if err := c.snapshots.fetchErr; err != nil && v.best.era > c.base.Era {
+		return fmt.Sprintf("could not copy the snapshot: %v", err)
+	}
 	if v.leader != nil {
 		return c.waitingToJoin(v.leader)
 	}
@@ -136,6 +145,9 @@ func (c *Core) waiting() string {
 	}
 	if c.recovery.overrun && c.mayHaveGrown(v) {
 		return "this disk may be from before other replicas were added; waiting for those, or for a router that knows of none"
+	}
+	if c.offering() {
+		return fmt.Sprintf("the other replicas are copying the best log, which this disk could not save: %v", c.recovery.offer.err)
 	}
 	switch obstacle := v.obstacle(); {
 	case v.viable() && v.copying():
@@ -154,7 +166,7 @@ func (c *Core) waitingToJoin(leader *sighting) string {
 	if leader.era < c.base.Era {
 		return fmt.Sprintf("this disk is from a later era than the leader %v; empty it to join", leader.address)
 	}
-	if _, listed := leader.roster.First(func(m roster.Member) bool { return m.Address == c.cfg.Self }); !listed {
+	if !leader.roster.Lists(c.cfg.Self) {
 		return notMember
 	}
 	for _, p := range c.gossip.peers {

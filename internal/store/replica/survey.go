@@ -88,7 +88,7 @@ func (v *survey) newest() roster.Roster {
 // inUse reports whether a member votes under its id, or will once it has its era's snapshot.
 func (v *survey) inUse(m roster.Member) bool {
 	return nil != v.first(func(s *sighting) bool {
-		return s.id == m.ID && (s.era == v.best.era || s.promise == v.best.era)
+		return s.id == m.ID && s.address == m.Address && (s.era == v.best.era || s.promise == v.best.era)
 	})
 }
 
@@ -132,6 +132,9 @@ func (v *survey) obstacle() string {
 	if foreign := slices.DeleteFunc(slices.Clone(v.absent), func(at addr.Locator) bool { return !v.isForeign(at) }); len(foreign) > 0 && !v.gathered() {
 		return fmt.Sprintf("the disks of %s come from another init or restore than this one, and neither side has a majority; "+
 			"waiting for more replicas; or empty the data directories that are not wanted, and vouch for the rest", list(foreign))
+	}
+	if !v.gathered() && v.best == v.self && !v.self.lists(v.self.address) {
+		return fmt.Sprintf("the members on this disk are %s, and this replica is not at one of those addresses; waiting for them", list(v.self.lastRoster.Seats()))
 	}
 	if !v.majorityPresent() { // most likely a partition, and a vouch would be refused
 		return fmt.Sprintf("no majority is in reach; waiting for %s to be started or reconnected", list(v.absent))

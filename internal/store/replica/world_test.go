@@ -53,10 +53,12 @@ type node struct {
 	data, runtime *vfs.Mem
 	boots         int
 	clusterID     string
-	unreadable    string // a file
-	replaced      bool   // it is of a store that has been restored elsewhere, and is given no calls
-	*process             // nil while it is down
-	cut           bool   // from everyone
+	full          bool          // see cramped
+	syncTime      time.Duration // added to each job
+	unreadable    string        // a file
+	replaced      bool          // it is of a store that has been restored elsewhere, and is given no calls
+	*process                    // nil while it is down
+	cut           bool          // from everyone
 	saved         map[uint64]bool
 	// rate, if set, is the bytes a second at which bulk messages reach it. They queue until linkFree.
 	rate, received int
@@ -190,7 +192,7 @@ func (n *node) start() (err error) {
 	p := &process{node: n, machine: &ledger{weight: w.weight, ballast: w.ballast}}
 	cfg := CoreConfig{Self: n.address, ClusterID: n.clusterID, Peers: w.peers, Machine: p.machine, Runtime: n.runtime, Boot: strconv.Itoa(n.boots),
 		SnapshotBytes: w.snapshotBytes, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-		Data: Observe(unreadable{n.data, n.unreadable}, func(entries []Entry) {
+		Data: Observe(cramped{unreadable{n.data, n.unreadable}, &n.full}, func(entries []Entry) {
 			for _, e := range entries {
 				n.saved[valueOf(e.Command)] = true
 			}
@@ -353,7 +355,7 @@ func (n *node) receive(delay time.Duration, from *node, b []byte) {
 func (p *process) Go(work func(), done func(time.Time)) {
 	w := p.node.w
 	p.work = append(p.work, &work)
-	w.after(w.upTo(w.diskTime)+max(p.hungDisk.Sub(w.now), 0), func() {
+	w.after(w.upTo(w.diskTime)+p.node.syncTime+max(p.hungDisk.Sub(w.now), 0), func() {
 		if p.node.process == p {
 			p.work = slices.DeleteFunc(p.work, func(f *func()) bool { return f == &work })
 			work()

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/wait"
 )
 
 const (
@@ -20,6 +21,11 @@ const (
 	maxQueueBytes = 32 << 20
 	dialTimeout   = time.Second
 	redialAfter   = 50 * time.Millisecond
+	// A replica is not dialable once probeFailures handshakes in a row have failed. They have long enough for a
+	// replica that is merely busy.
+	probeEvery    = 2 * time.Second
+	probeTimeout  = 3 * time.Second
+	probeFailures = 2
 )
 
 var (
@@ -160,6 +166,9 @@ func (m *Mesh) connect(ctx context.Context, l *link) error {
 			}
 		}
 	})
+	if !l.bulk && m.cfg.Dialable != nil {
+		m.wg.Go(func() { m.probe(ctx, l.to) })
+	}
 	out := bufio.NewWriterSize(conn, bufferSize)
 	keepOpen := time.NewTicker(idleTimeout / 4)
 	defer keepOpen.Stop()
@@ -186,6 +195,35 @@ func (m *Mesh) connect(ctx context.Context, l *link) error {
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// probe finds out what a new caller would meet. An open connection with small messages outlasts a closed firewall or
+// a path that drops large packets.
+func (m *Mesh) probe(ctx context.Context, to addr.Locator) {
+	for failures := 0; ; {
+		m.cfg.Dialable(to, failures < probeFailures)
+		if !wait.For(ctx, probeEvery) {
+			return
+		}
+		if failures++; m.handshake(ctx, to) == nil {
+			failures = 0
+		}
+	}
+}
+
+func (m *Mesh) handshake(ctx context.Context, to addr.Locator) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	tlsConfig, err := m.cfg.TLS()
+	if err != nil {
+		return err
+	}
+	raw, err := m.cfg.Network.Dial(ctx, to)
+	if err != nil {
+		return err
+	}
+	defer hangUp(raw)
+	return tls.Client(raw, tlsConfig).HandshakeContext(ctx)
 }
 
 func (m *Mesh) upgrade(conn net.Conn, in *bufio.Reader, l *link) error {

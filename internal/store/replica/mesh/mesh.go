@@ -53,7 +53,10 @@ type Config struct {
 	// Receive is called on each connection's goroutine, and may keep the message.
 	// It may block, but not once Close has been called.
 	Receive func(from addr.Locator, message []byte)
-	Logger  *slog.Logger
+	// Dialable, if set, is told now and then whether a replica that is connected takes new connections too. It may
+	// block as Receive may.
+	Dialable func(to addr.Locator, dialable bool)
+	Logger   *slog.Logger
 }
 
 // Stats counts messages' bytes, without TLS. Those that arrive are also counted by the server.

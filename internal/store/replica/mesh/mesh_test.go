@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 type severable struct {
 	transport.Network
 	generation atomic.Int64
+	closed     atomic.Bool                   // to new connections
 	jam        atomic.Pointer[chan struct{}] // if set, large writes wait for it
 }
 
@@ -31,6 +33,9 @@ type severableConn struct {
 }
 
 func (n *severable) Dial(ctx context.Context, to addr.Locator) (net.Conn, error) {
+	if n.closed.Load() {
+		return nil, syscall.ECONNREFUSED
+	}
 	conn, err := n.Network.Dial(ctx, to)
 	return severableConn{conn, n, n.generation.Load()}, err
 }
@@ -55,8 +60,9 @@ func (c severableConn) Read(p []byte) (int, error) {
 
 type end struct {
 	*Mesh
-	network  *severable
-	received chan []byte
+	network    *severable
+	received   chan []byte
+	undialable atomic.Bool
 }
 
 const testLimit = 1 << 20
@@ -75,8 +81,9 @@ func newPair(t *testing.T) (a, b *end) {
 	start := func(self addr.Locator) *end {
 		e := &end{network: &severable{Network: transport.OS}, received: make(chan []byte, 1<<14)}
 		e.Mesh = New(Config{Self: self, Network: e.network, TLS: func() (*tls.Config, error) { return config, nil }, MaxMessage: testLimit, Logger: slog.New(slog.DiscardHandler),
-			Bulk:    func(message []byte) bool { return len(message) > 100 },
-			Receive: func(_ addr.Locator, message []byte) { e.received <- message }})
+			Bulk:     func(message []byte) bool { return len(message) > 100 },
+			Dialable: func(_ addr.Locator, dialable bool) { e.undialable.Store(!dialable) },
+			Receive:  func(_ addr.Locator, message []byte) { e.received <- message }})
 		server, err := rpc.Serve(rpc.ServerConfig{Cluster: c, Role: cluster.Replica, Listen: self, Handler: e})
 		check(err)
 		t.Cleanup(func() { e.Close(); _ = server.Close() })
@@ -124,6 +131,20 @@ func TestASmallMessagePassesABulkOne(t *testing.T) {
 	a.network.jam.Store(&jam)
 	a.Send(b.cfg.Self, make([]byte, testLimit))
 	deliver(t, a, b, []byte("heartbeat"))
+}
+
+func TestAReplicaThatTakesNoNewConnectionsIsNoticed(t *testing.T) {
+	t.Parallel()
+	a, b := newPair(t)
+	for _, closed := range []bool{true, false} {
+		deliver(t, a, b, []byte("on the connection that is open"))
+		a.network.closed.Store(closed)
+		for deadline := time.Now().Add(time.Minute); a.undialable.Load() != closed; time.Sleep(10 * time.Millisecond) {
+			if a.Send(b.cfg.Self, []byte("heartbeat")); time.Now().After(deadline) {
+				t.Fatalf("with the port closed %t, nothing was noticed", closed)
+			}
+		}
+	}
 }
 
 func TestSizeLimit(t *testing.T) {

@@ -45,6 +45,11 @@ func (r Roster) First(match func(Member) bool) (Member, bool) {
 	return Member{}, false
 }
 
+// Lists reports whether any member, a learner included, is at an address.
+func (r Roster) Lists(address addr.Locator) bool {
+	return slices.ContainsFunc(r, func(m Member) bool { return m.Address == address })
+}
+
 // Seated reports whether the vote of an id counts.
 func (r Roster) Seated(id uint64) bool {
 	m, _ := r.Find(id)

@@ -36,6 +36,7 @@ type Snapshot struct {
 	Era, Index, Term uint64
 	Digest           uint64
 	Roster           roster.Roster
+	Changes          roster.Changes
 	// Adopted holds, in the first snapshot of an era, the entries that it includes
 	// though they were not known to be committed. They are a record, and never applied.
 	Adopted []*pb.Entry
@@ -48,7 +49,7 @@ type Snapshot struct {
 
 func (s Snapshot) header() []byte {
 	return appendHead(nil, snapshotMagic, func(b []byte) []byte {
-		return appendEntries(s.Roster.Append(packed.AppendUints(b, s.Era, s.Index, s.Term, s.Digest)), s.Adopted)
+		return s.Changes.Append(appendEntries(s.Roster.Append(packed.AppendUints(b, s.Era, s.Index, s.Term, s.Digest)), s.Adopted))
 	})
 }
 
@@ -60,6 +61,9 @@ func parseSnapshotHeader(data []byte) (Snapshot, error) {
 	in := packed.NewReader(payload)
 	s := Snapshot{Era: in.Uint(), Index: in.Uint(), Term: in.Uint(), Digest: in.Uint(),
 		Roster: roster.Read(in), Adopted: readEntries(in), start: int64(len(data) - len(rest))}
+	if in.Len() > 0 {
+		s.Changes = roster.ReadChanges(in)
+	}
 	if err := in.Finish(); err != nil {
 		return Snapshot{}, fmt.Errorf("%w: snapshot header: %w", ErrDamaged, err)
 	}

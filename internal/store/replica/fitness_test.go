@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/base/vfs"
+)
+
+func TestAMajorityOfAnySteadySpeedElects(t *testing.T) {
+	for _, sync := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
+		for _, fault := range []string{"all slow", "one slow", "power cut"} {
+			t.Run(fmt.Sprint(sync, " ", fault), func(t *testing.T) {
+				w, leader, followers := runningWorld(t, 3)
+				for _, n := range w.nodes {
+					if fault != "one slow" || n == followers[0] {
+						n.syncTime = sync
+					}
+				}
+				if crash(leader); fault == "power cut" {
+					powerOff(w.nodes...)
+					start(w.nodes...)
+				}
+				if !w.tryCommit(20 * sync) {
+					w.fatalf("nothing commits")
+				}
+				term := w.leader().State().Term
+				for range 5 {
+					if !w.tryCommit(3 * sync) {
+						w.fatalf("nothing more commits")
+					}
+				}
+				if w.leader().State().Term > term+1 {
+					w.fatalf("the lead goes round")
+				}
+			})
+		}
+	}
+}
+
+func TestEveryLeaderWhoseOneWriteHangsHandsOver(t *testing.T) {
+	w, _, _ := runningWorld(t, 3)
+	for range 6 {
+		leader := w.leader()
+		leader.hungDisk = w.now.Add(2 * diskPatience)
+		leader.propose()
+		if w.run(diskPatience + 500*time.Millisecond); w.leader() == leader || w.leader() == nil {
+			w.fatalf("%v has not handed over", leader.address)
+		}
+		w.run(3 * diskPatience)
+	}
+}
+
+func TestASlowLeaderHandsOverAndOneSlowWriteDoesNot(t *testing.T) {
+	w, leader, _ := runningWorld(t, 3)
+	for range 5 {
+		leader.hungDisk = w.now.Add(time.Second)
+		w.commit()
+		w.commit()
+	}
+	if w.leader() != leader {
+		w.fatalf("the lead has passed")
+	}
+	leader.syncTime = 300 * time.Millisecond
+	for end := w.now.Add(diskPatience + time.Second); w.now.Before(end); {
+		w.commit()
+	}
+	if !w.tryCommit(50 * time.Millisecond) {
+		w.fatalf("the slow disk sets the pace")
+	}
+}
+
+func TestALeaderThatTakesNoConnectionsHandsOver(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	followers[0].SetDialable(leader.address, false)
+	if w.run(time.Second); w.leader() != leader {
+		w.fatalf("one replica's word has moved the lead")
+	}
+	followers[1].SetDialable(leader.address, false)
+	w.run(time.Second)
+	next := w.leader()
+	if leader.wantWaiting("new connections"); next == leader || next == nil {
+		w.fatalf("it has not handed over")
+	}
+
+	for _, n := range w.nodes {
+		for _, other := range w.except(n) {
+			n.SetDialable(other.address, false)
+		}
+	}
+	w.run(time.Second)
+	term := w.leader().State().Term
+	if w.run(5 * time.Second); w.leader().State().Term != term {
+		w.fatalf("the lead goes round")
+	}
+}
+
+// cramped is a disk with room for the log, and for no further snapshot.
+type cramped struct {
+	vfs.FS
+	full *bool
+}
+
+func (c cramped) Create(name string) (vfs.File, error) {
+	if *c.full && len(name) > len("log.new") {
+		return nil, syscall.ENOSPC
+	}
+	return c.FS.Create(name)
+}
+
+func TestAFounderWithoutRoomKeepsNobodyWaiting(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	followers[0].cut = true
+	w.commit()
+	powerOff(w.nodes...)
+	// It alone has the last commit.
+	followers[0].cut, followers[1].data, leader.full = false, &vfs.Mem{}, true
+	start(w.nodes...)
+	w.commit()
+	w.run(time.Second)
+	leader.wantWaiting("no space")
+	leader.full = false
+	w.wantMembers(w.nodes...)
+}
+
+func TestALoneFounderWaitsForRoom(t *testing.T) {
+	w, lone, _ := runningWorld(t, 1)
+	powerOff(lone)
+	lone.full = true
+	start(lone)
+	w.wantNoCommit()
+	lone.wantWaiting("no space")
+	lone.full = false
+	w.wantMembers(lone)
+}
