@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A group is the process group of one call of a move program. What is meant to outlive the call has left it.
+// A group is the process group of one call of a move program.
 type group int
 
 // process is a line of /proc/PID/stat.
@@ -56,10 +56,20 @@ func (g group) alive() (bool, error) {
 	return false, err
 }
 
-// await waits for the processes of a cancelled step, and kills those that outstay their grace.
-func (g group) await() error {
+func (g group) leaderAlive() (bool, error) {
+	p, err := readProcess(strconv.Itoa(int(g)))
+	return !p.dead, err
+}
+
+// await waits for the processes of a step, and kills those that outstay their grace. What resume leaves behind is
+// the task itself, so then only the program counts.
+func (g group) await(s step) error {
+	running := g.alive
+	if s == resume {
+		running = g.leaderAlive
+	}
 	for deadline := time.Now().Add(grace); ; time.Sleep(5 * time.Millisecond) {
-		if alive, err := g.alive(); err == nil && !alive {
+		if alive, err := running(); err == nil && !alive {
 			return nil
 		}
 		if time.Now().After(deadline) {
@@ -79,12 +89,12 @@ func groupRecordOf(t Task) groupRecord {
 	return groupRecord(filepath.Join(t.Dir, fmt.Sprintf("step-%x-%v", uint64(t.ID), t.Agent)))
 }
 
-func (r groupRecord) write(pid int) error {
+func (r groupRecord) write(pid int, s step) error {
 	p, err := readProcess(strconv.Itoa(pid))
 	if err != nil {
 		return err
 	}
-	return os.Symlink(fmt.Sprint(pid, " ", p.started), string(r))
+	return os.Symlink(fmt.Sprintf("%d %s %s", pid, p.started, s), string(r))
 }
 
 // remove may fail: settle then finds a group that has gone.
@@ -98,14 +108,15 @@ func (r groupRecord) settle() error {
 	} else if err != nil {
 		return err
 	}
-	pid, started, _ := strings.Cut(text, " ")
+	pid, rest, _ := strings.Cut(text, " ")
+	started, name, _ := strings.Cut(rest, " ")
 	number, err := strconv.Atoi(pid)
 	if err != nil || number < 2 {
 		return fmt.Errorf("%s names no process", r)
 	}
 	leader, err := readProcess(pid)
 	if err == nil && (leader.started == "" || leader.started == started) { // or else the number has been reused
-		err = group(number).await()
+		err = group(number).await(step(name))
 	}
 	if err == nil {
 		r.remove()

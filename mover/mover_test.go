@@ -257,3 +257,20 @@ until grep -q '^State:.T' /proc/$!/status; do sleep 0.01; done`)
 		t.Errorf("the process is no longer stopped: %v %.60q", err, status)
 	}
 }
+
+// The agent died during resume, which then started the task's server and ended.
+func TestNextStepSparesWhatResumeStarted(t *testing.T) {
+	m, task := script(t, "")
+	last := exec.Command("sh", "-c", "sleep 600 >/dev/null & echo $!; read -r _")
+	last.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	in, out := must(last.StdinPipe()), must(last.StdoutPipe())
+	must(0, last.Start())
+	var server string
+	must(fmt.Fscan(out, &server))
+	defer func() { _ = unix.Kill(-last.Process.Pid, unix.SIGKILL) }()
+	must(0, errors.Join(groupRecordOf(task).write(last.Process.Pid, resume), in.Close()))
+	_ = last.Wait()
+	if err := m.Resume(t.Context(), task); err != nil || must(readProcess(server)).dead {
+		t.Errorf("the next resume gave %v, and the server is %+v", err, must(readProcess(server)))
+	}
+}

@@ -48,7 +48,7 @@ func (t Task) environment() []string {
 	if t.Peer != 0 {
 		env = append(env, "PERCH_PEER="+t.Peer.String())
 	}
-	if t.Namespace != "" {
+	if t.Namespace != "" || t.Container != "" {
 		env = append(env, "PERCH_NETNS="+t.Namespace, "PERCH_CONTAINER="+t.Container)
 	}
 	return env
@@ -105,7 +105,7 @@ func runProgram(ctx context.Context, path string, s step, t Task, in io.Reader, 
 	}
 	_ = state.file().Close()
 	// An ending goes ahead even in a full directory.
-	if err := record.write(cmd.Process.Pid); err != nil && s != resume && s != discard {
+	if err := record.write(cmd.Process.Pid, s); err != nil && s != resume && s != discard {
 		cancel(err)
 	}
 	exited := make(chan error, 1)
@@ -116,7 +116,7 @@ func runProgram(ctx context.Context, path string, s step, t Task, in io.Reader, 
 	case <-ctx.Done():
 		_ = cmd.Process.Signal(syscall.SIGTERM) // fails if it has just ended
 		close(told)
-		err = errors.Join(context.Cause(ctx), group(cmd.Process.Pid).await(), <-exited)
+		err = errors.Join(context.Cause(ctx), group(cmd.Process.Pid).await(s), <-exited)
 	}
 	record.remove()
 	if err != nil {

@@ -296,3 +296,52 @@ func TestRunHearsOfAMoveAfterItsAgentDied(t *testing.T) {
 	s.exits(server.process, 0)
 	flows()
 }
+
+// A crowdedMover counts the endings that run at once. Each takes a moment, so that a crowd would overlap.
+type crowdedMover struct {
+	mover.Mover
+	mu               sync.Mutex
+	open, most, done int
+}
+
+func (m *crowdedMover) Resume(context.Context, mover.Task) error {
+	m.mu.Lock()
+	m.open++
+	m.most = max(m.most, m.open)
+	m.mu.Unlock()
+	time.Sleep(100 * time.Millisecond)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.open, m.done = m.open-1, m.done+1
+	return nil
+}
+
+func (m *crowdedMover) Discard(ctx context.Context, t mover.Task) error { return m.Resume(ctx, t) }
+
+func TestEndingsForAWholeHostTakeTurns(t *testing.T) {
+	t.Parallel()
+	need(t)
+	const tasks = 40
+	s, m := newSite(t, "", 0), new(crowdedMover)
+	go mover.Serve(s.ctx, must(mover.Listen(s.useMover())), m)
+	here := s.containerRuntime(0)
+	for i := range tasks {
+		here.add(fmt.Sprint("c", i))
+	}
+	await := func(done, most int) {
+		t.Helper()
+		s.eventually("every task has had its call", func() bool {
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			if m.most > most {
+				t.Fatalf("%d calls ran at once", m.most)
+			}
+			return m.done == done
+		})
+	}
+	s.Hosts[0].Kill()
+	s.startHost(0)
+	await(tasks, 4)
+	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[0].Name}))
+	await(2*tasks, 16)
+}

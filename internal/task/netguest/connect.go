@@ -45,7 +45,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 		return nil, g.disconnect("")
 	case err != nil:
 		return nil, err
-	case a.Epoch > epoch || a.Token == dropped || r.reserved(a, epoch):
+	case max(a.Epoch, a.LeastEpoch) > epoch || a.Token == dropped || r.reserved(a, epoch):
 		return nil, nil
 	}
 	isOpen := open != nil && open.Token == a.Token
@@ -57,7 +57,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 			g.port.Fail(now, errors.New(a.Ended))
 		}
 	})
-	fd := -1
+	fd, recorded := -1, a.Identity
 	if !isOpen {
 		if fd, err = machine.OpenDevice(&a, r.cfg.Cluster, offer); errors.Is(err, netns.ErrNotAttached) {
 			return nil, nil // its record stays, for a DEL to find
@@ -66,9 +66,9 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 		}
 	}
 	used := a.Epoch != 0
-	if !used || a.Agent != r.cfg.Self {
+	if !used || a.Agent != r.cfg.Self || a.Identity != recorded {
 		a.Epoch, a.Agent = epoch, r.cfg.Self
-		err = machine.Update(a, func(now *netns.Attachment) { now.Epoch, now.Agent = a.Epoch, a.Agent })
+		err = machine.Update(a, func(now *netns.Attachment) { now.Epoch, now.Agent, now.Identity = a.Epoch, a.Agent, a.Identity })
 	}
 	switch {
 	case isOpen:

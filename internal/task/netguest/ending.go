@@ -17,7 +17,18 @@ const (
 	endingPatience = 25 * time.Second
 	// A failed Resume loses the task, so it is tried again: a few times, or for as long as a mover may take to restart.
 	resumeTries, resumePause, restartPatience = 3, 100 * time.Millisecond, time.Minute
+	// endingsAtOnce keeps a crowd of calls from using up their patience while they wait for each other in the mover.
+	endingsAtOnce = 16
 )
+
+// turns limits how many calls run at once.
+type turns chan struct{}
+
+func (t turns) do(call func()) {
+	t <- struct{}{}
+	defer func() { <-t }()
+	call()
+}
 
 // An ending is the Resume or Discard that a mover is owed. It is saved before the first step of a move, and until the
 // mover has had it, so that the agent's next process can give it.
@@ -32,7 +43,8 @@ type ending struct {
 	// Spontaneous says that no step began: the task was deleted or fenced.
 	Spontaneous bool `json:"-"`
 
-	refused bool // Checkpoint failed of its own accord
+	refused   bool // Checkpoint failed of its own accord
+	inherited bool // from the agent's last process
 }
 
 func (e *ending) name() string { return fmt.Sprintf("%x-%d", uint64(e.Task.ID), e.Epoch) }
@@ -110,8 +122,34 @@ func (g *guest) closeEnding() {
 	}
 }
 
-// end gives the mover an ending. The agent's shutdown waits for it.
-func end(step func(context.Context, mover.Task) error, task mover.Task) error {
+// task returns the task as the mover is told of it, without a path that now leads to another's namespace.
+func (e *ending) task() (mover.Task, error) {
+	task := e.Task
+	if e.Attachment == nil {
+		return task, nil
+	}
+	reused, err := e.Attachment.PathReused()
+	if reused {
+		task.Namespace = ""
+	}
+	return task, err
+}
+
+// run gives the mover a step.
+func run[S any](ctx context.Context, e *ending, step func(context.Context, mover.Task, S) error, state S) error {
+	task, err := e.task()
+	if err != nil {
+		return err
+	}
+	return step(ctx, task, state)
+}
+
+// give gives the mover an ending. The agent's shutdown waits for it.
+func (e *ending) give(step func(context.Context, mover.Task) error) error {
+	task, err := e.task()
+	if err != nil { // so it is tried again, as for a mover that is down
+		return fmt.Errorf("%w: look at the namespace: %w", mover.ErrUnreachable, err)
+	}
 	ctx, cancel := context.WithTimeout(context.Background(), endingPatience)
 	defer cancel()
 	return step(ctx, task)
@@ -127,7 +165,12 @@ func (g *guest) resumeProcesses() error {
 		return nil
 	}
 	for tries, began := 0, time.Now(); ; {
-		err := end(r.cfg.Mover.Resume, e.Task)
+		var err error
+		if resume := func() { err = e.give(r.cfg.Mover.Resume) }; e.inherited {
+			r.recovering.do(resume)
+		} else {
+			resume()
+		}
 		var stopped bool
 		if err != nil {
 			r.cfg.Enter(func(time.Time) { stopped = g.stopped })
@@ -213,7 +256,7 @@ func (r *Runtime) cutOff(a netns.Attachment, e *ending) error {
 func (r *Runtime) giveDiscard(e *ending) bool {
 	var err error
 	if r.cfg.Mover != nil {
-		err = end(r.cfg.Mover.Discard, e.Task)
+		r.discarding.do(func() { err = e.give(r.cfg.Mover.Discard) })
 	}
 	if errors.Is(err, mover.ErrUnreachable) {
 		r.mu.Lock()

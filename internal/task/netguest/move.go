@@ -77,7 +77,7 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	if _, err := preface.Write(g.tap.NewPeers().Append(nil)); err != nil {
 		return err
 	}
-	return r.cfg.Mover.PrepareCheckpoint(ctx, g.ending.Task, preface)
+	return run(ctx, g.ending, r.cfg.Mover.PrepareCheckpoint, preface)
 }
 
 // Stay implements agent.Guest.
@@ -152,7 +152,7 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*lugga
 	}
 	e := g.ending
 	e.Task.Untouched = false
-	if err := g.runtime.cfg.Mover.Checkpoint(ctx, e.Task, chunkWriter{w}); err != nil {
+	if err := run(ctx, e, g.runtime.cfg.Mover.Checkpoint, io.Writer(chunkWriter{w})); err != nil {
 		e.refused = ctx.Err() == nil && !errors.Is(err, mover.ErrUnreachable)
 		return err
 	}
@@ -205,7 +205,7 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	if err := cmp.Or(g.learnAttachment(), g.learnPeers(preface)); err != nil {
 		return err
 	}
-	if err := r.cfg.Mover.PrepareRestore(ctx, g.ending.Task, preface); err != nil {
+	if err := run(ctx, g.ending, r.cfg.Mover.PrepareRestore, preface); err != nil {
 		return err
 	}
 	return g.learnAttachment()
@@ -267,7 +267,7 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 		return err
 	}
 	e.Task.Untouched = false
-	if err := g.runtime.cfg.Mover.Restore(ctx, e.Task, state); err != nil {
+	if err := run(ctx, e, g.runtime.cfg.Mover.Restore, io.Reader(state)); err != nil {
 		return err
 	}
 	g.connecting.Lock()

@@ -2,6 +2,7 @@ package netguest
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,8 +12,25 @@ import (
 	"perch.example/perch/internal/task/netns"
 )
 
-// reapPatience bounds one attempt to delete a task.
-const reapPatience = 10 * time.Second
+const (
+	// reapPatience bounds one attempt to delete a task.
+	reapPatience = 10 * time.Second
+	// outlivedEvery is how often the store is asked about each namespace that waits for its task.
+	outlivedEvery = 3 * time.Second
+)
+
+// removeOutlived removes the devices of namespaces that wait for a deleted task.
+func (r *Runtime) removeOutlived() {
+	var guests map[addr.ID]*guest
+	if !r.cfg.Enter(func(time.Time) { guests = maps.Clone(r.guests) }) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, reapPatience)
+	defer cancel()
+	if err := r.cfg.Machine.RemoveOutlived(ctx, r.cfg.Keys(), func(id addr.ID) bool { return guests[id] != nil }); err != nil {
+		r.cfg.Logger.Debug("cannot tell whether a waiting namespace's task was deleted; still trying", "error", err)
+	}
+}
 
 // claimNew links a new task to the ADD or `perch run` that asked for it, or deletes it if that has been withdrawn.
 // The link is made on the loop, so that it is there before the keeper saves the task.

@@ -58,6 +58,9 @@ type Runtime struct {
 	stop    context.CancelFunc
 	packetPath
 
+	// A restart or a fence owes an ending to every task at once. The Resumes that nothing says are needed come last.
+	recovering, unasked, discarding turns
+
 	// These belong to the loop.
 	guests         map[addr.ID]*guest
 	machineAddress *guest             // the latest of wire.MachineKind, if any
@@ -75,7 +78,8 @@ func NewRuntime(cfg Config) *Runtime {
 	r := &Runtime{
 		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, "endings"),
 		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{}, owed: map[addr.ID][]*ending{},
-		arrivals: map[addr.ID]uint32{},
+		arrivals:   map[addr.ID]uint32{},
+		recovering: make(turns, endingsAtOnce), unasked: make(turns, endingsAtOnce/4), discarding: make(turns, endingsAtOnce),
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r
@@ -106,6 +110,11 @@ func (r *Runtime) Serve() (err error) {
 		}
 	})
 	r.working.Go(func() {
+		for wait.For(r.ctx, outlivedEvery) {
+			r.removeOutlived()
+		}
+	})
+	r.working.Go(func() {
 		for wait.For(r.ctx, tendEvery) {
 			r.tend()
 		}
@@ -126,6 +135,30 @@ func (r *Runtime) tend() {
 			r.cfg.Logger.Error("the agent's directory has gone, and cannot be made again", "error", err)
 		}
 	}
+	r.connectUnannounced()
+}
+
+// connectUnannounced finds the namespaces that were attached while the agent took no calls, as when it was starting.
+func (r *Runtime) connectUnannounced() {
+	without := map[addr.ID]*guest{}
+	r.cfg.Enter(func(time.Time) {
+		for id, g := range r.guests {
+			if g.running && g.device == nil {
+				without[id] = g
+			}
+		}
+	})
+	if len(without) == 0 {
+		return
+	}
+	found, _ := r.cfg.Machine.AttachmentsBut(func(id addr.ID) bool { return without[id] == nil }) // the next round reads the rest
+	r.cfg.Enter(func(time.Time) {
+		for _, a := range found {
+			if g := without[a.ID]; g.running && g.way != carried && g.attached.Token != a.Token {
+				g.wake()
+			}
+		}
+	})
 }
 
 // mendDirectory writes everything again, after the directory was removed or covered.
@@ -180,6 +213,7 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 	name := (&ending{Task: mover.Task{ID: id}, Epoch: port.Epoch()}).name()
 	if e := r.inherited[name]; e != nil {
 		delete(r.inherited, name)
+		e.inherited = true
 		g.ending, g.peer, g.way, g.unclaimed = e, e.Task.Peer, carried, false
 		return g, nil
 	}
@@ -188,8 +222,17 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 			g.way = lent
 		}
 	}
-	if r.cfg.Mover != nil && !arriving {
-		r.later(id, g.resumeUnasked, nil)
+	if r.cfg.Mover != nil && g.peer != 0 && !arriving {
+		r.later(id, func() { r.recovering.do(g.resumeUnasked) }, nil)
+	} else if r.cfg.Mover != nil && !arriving {
+		// It waits outside its chores, so that a move need not wait for every other task's call.
+		r.working.Go(func() {
+			r.unasked.do(func() {
+				if r.ctx.Err() == nil {
+					<-r.later(id, g.resumeUnasked, nil)
+				}
+			})
+		})
 	}
 	return g, nil
 }
@@ -202,8 +245,8 @@ func (g *guest) resumeUnasked() {
 	a, _ := g.connect() // wake tries again
 	running := false
 	r.cfg.Enter(func(time.Time) { running, e.Task.Peer = g.running, g.peer })
-	if e.attach(a); running {
-		if err := end(r.cfg.Mover.Resume, e.Task); err != nil {
+	if e.attach(a); running && g.ending == nil {
+		if err := e.give(r.cfg.Mover.Resume); err != nil {
 			r.cfg.Logger.Warn("the mover did not resume the task", "task", e.Task.ID, "error", err)
 		}
 	}
@@ -211,7 +254,7 @@ func (g *guest) resumeUnasked() {
 
 // later runs work off the loop and then done on it, after the task's earlier chores. Those of an earlier
 // copy count too, so a task that comes straight back never meets its own teardown.
-func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) {
+func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) <-chan struct{} {
 	finished := make(chan struct{})
 	r.mu.Lock()
 	before := r.chores[id]
@@ -230,12 +273,16 @@ func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) {
 			delete(r.chores, id)
 		}
 	})
+	return finished
 }
 
 func (r *Runtime) answer(request netns.Request) netns.Reply {
 	reply := netns.Reply{Host: r.cfg.Host}
 	var g *guest
-	if !r.cfg.Enter(func(time.Time) { g = r.guests[request.ID] }) {
+	if !r.cfg.Enter(func(time.Time) {
+		g = r.guests[request.ID]
+		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
+	}) {
 		return netns.Reply{Error: "the agent has stopped"}
 	}
 	var err error

@@ -87,7 +87,7 @@ func (a Attachment) fresh() Attachment {
 // takes the task from nobody: the namespace is cut off unless the task runs on this machine, or until a move brings it.
 func (m *Machine) Attach(a Attachment) (Attachment, error) {
 	a = a.fresh()
-	device, err := m.plug(a)
+	device, err := m.plug(&a)
 	if err != nil {
 		return a, err
 	}

@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,10 +47,8 @@ var ErrBusy = errors.New("the device is open in another process")
 func (a Attachment) withLink(f func(netlink.Link) error) error {
 	found := false
 	err := InsidePath(a.Namespace, func() error {
-		link, err := netlink.LinkByName(a.Device)
-		if errors.As(err, new(netlink.LinkNotFoundError)) || err == nil && link.Attrs().Alias != a.Token {
-			return fs.ErrNotExist
-		} else if err != nil {
+		link, err := a.link()
+		if err != nil {
 			return err
 		}
 		found = true
@@ -102,7 +101,7 @@ func openTUN(name string, flags uint16) (int, error) {
 
 // createDevice makes a persistent device, so that the task keeps its address, and so its sockets, while no
 // agent has the device open. The caller must close the result.
-func (a Attachment) createDevice() (device *os.File, err error) {
+func (a *Attachment) createDevice() (device *os.File, err error) {
 	err = InsidePath(a.Namespace, func() error {
 		fd, err := openTUN(a.Device, unix.IFF_TUN_EXCL)
 		if errors.Is(err, unix.EBUSY) {
@@ -122,7 +121,7 @@ func (a Attachment) createDevice() (device *os.File, err error) {
 	return device, err
 }
 
-func (a Attachment) configure() error {
+func (a *Attachment) configure() error {
 	link, err := netlink.LinkByName(a.Device)
 	if err != nil {
 		return err
@@ -132,7 +131,57 @@ func (a Attachment) configure() error {
 		netlink.LinkSetUp(link),
 		addLocalAddress(link, netip.PrefixFrom(a.ID.Addr(), addr.Prefix().Bits())),
 		a.routeOutside(link),
+		a.identify(link),
+		a.fitContainer(link),
 	)
+}
+
+// fitContainer makes the address work in a namespace that a runtime has made.
+func (a Attachment) fitContainer(link netlink.Link) error {
+	if a.Network == "" {
+		return nil
+	}
+	// The container reaches its own address through the loopback device.
+	if err := netlink.LinkSetUp(loopback()); err != nil {
+		return err
+	}
+	if off, err := lacksIPv6("lo"); err != nil {
+		return err
+	} else if off {
+		if err := turnIPv6On("lo"); err != nil {
+			return err
+		}
+	}
+	return checkAlone(link)
+}
+
+func loopback() netlink.Link { return &netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}} }
+
+// checkAlone fails if another device has a task's address. Only one could have the route, and it would drop what
+// was sent from the other's.
+func checkAlone(link netlink.Link) error {
+	addresses, err := netlink.AddrList(nil, netlink.FAMILY_V6)
+	for _, have := range addresses {
+		ip, _ := netip.AddrFromSlice(have.IP)
+		if have.LinkIndex != link.Attrs().Index && addr.Prefix().Contains(ip) {
+			return fmt.Errorf("the namespace already has the task address %v, and can have only one", ip)
+		}
+	}
+	return err
+}
+
+func ipv6Switch(device string) string { return "/proc/sys/net/ipv6/conf/" + device + "/disable_ipv6" }
+
+func lacksIPv6(device string) (bool, error) {
+	text, err := os.ReadFile(ipv6Switch(device))
+	return string(text) != "0\n", err
+}
+
+func turnIPv6On(device string) error {
+	if err := os.WriteFile(ipv6Switch(device), []byte("0"), 0); err != nil {
+		return fmt.Errorf("turn IPv6 on: %w", err)
+	}
+	return nil
 }
 
 func addLocalAddress(link netlink.Link, p netip.Prefix) error {
@@ -169,8 +218,8 @@ func addAddress(link netlink.Link, address *netlink.Addr) error {
 	if err := netlink.AddrAdd(link, address); !errors.Is(err, unix.EACCES) {
 		return err
 	}
-	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+link.Attrs().Name+"/disable_ipv6", []byte("0"), 0); err != nil {
-		return fmt.Errorf("turn IPv6 on: %w", err)
+	if err := turnIPv6On(link.Attrs().Name); err != nil {
+		return err
 	}
 	return netlink.AddrAdd(link, address)
 }
@@ -211,7 +260,12 @@ func (a Attachment) Check() error {
 		if !slices.ContainsFunc(routes, func(r netlink.Route) bool { return r.Dst.String() == addr.Prefix().String() }) {
 			return fmt.Errorf("device %s lacks the route to %v", a.Device, addr.Prefix())
 		}
-		return a.checkAddress(link)
+		if off, err := lacksIPv6("lo"); err != nil {
+			return err
+		} else if off {
+			return errors.New("the loopback device has IPv6 off, so the container cannot reach its own address")
+		}
+		return cmp.Or(a.checkAddress(link), checkAlone(link))
 	})
 }
 
@@ -222,15 +276,19 @@ func (a Attachment) OpenDevice() (fd int, err error) { return a.openDevice(0, ni
 func groupOf(cluster string) uint32 { return crc32.ChecksumIEEE([]byte(cluster))>>1 | 1 }
 
 // openDevice puts the device in a group too, unless that is zero. offered is the device as its maker still has it, or nil.
-func (a Attachment) openDevice(group uint32, offered *os.File) (fd int, err error) {
+func (a *Attachment) openDevice(group uint32, offered *os.File) (fd int, err error) {
 	err = a.withLink(func(link netlink.Link) (err error) {
+		if err := a.identify(link); err != nil {
+			return err
+		}
+		name := link.Attrs().Name
 		if group != 0 && link.Attrs().Group != group {
 			if err := netlink.LinkSetGroup(link, int(group)); err != nil {
 				return err
 			}
 		}
 		// A task that takes its link down and up would lose its address. Only that needs the setting.
-		_ = setSysctl("ipv6/conf/"+a.Device+"/keep_addr_on_down", "1")
+		_ = setSysctl("ipv6/conf/"+name+"/keep_addr_on_down", "1")
 		if offered != nil {
 			fd, err = Duplicate(offered)
 			return err
@@ -238,11 +296,11 @@ func (a Attachment) openDevice(group uint32, offered *os.File) (fd int, err erro
 		if err := a.routeOutside(link); err != nil { // which a device of an earlier release lacks
 			return err
 		}
-		if fd, err = openTUN(a.Device, 0); errors.Is(err, unix.EBUSY) {
+		if fd, err = openTUN(name, 0); errors.Is(err, unix.EBUSY) {
 			return ErrBusy
 		} else if err == nil {
 			// Asking about the link makes the kernel act on its new carrier now, before a packet is lost.
-			_, _ = netlink.LinkByName(a.Device)
+			_, _ = netlink.LinkByName(name)
 		}
 		return err
 	})

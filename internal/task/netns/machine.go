@@ -96,10 +96,14 @@ type Attachment struct {
 	ID addr.ID `json:"address,omitzero"` // zero in an intent
 	// Epoch is that of the copy which has used the namespace, or zero if none has yet.
 	Epoch uint32 `json:"epoch"`
+	// LeastEpoch is the task's epoch when it was attached, if the store was asked. No older copy may use the namespace.
+	LeastEpoch uint32 `json:"leastEpoch,omitempty"`
 	// Agent is the one that last ran the task in it, or restored it there.
 	Agent     addr.Locator `json:"agent,omitzero"`
 	Namespace string       `json:"namespace"` // a path
 	Device    string       `json:"device"`
+	// Identity finds the device whatever it is renamed to, and tells the namespace from another at the same path.
+	Identity Identity `json:"identity,omitzero"`
 	// Token is unique to this attachment, and is also the device's alias. A late teardown of an earlier
 	// attachment therefore cannot touch this one.
 	Token string `json:"token"`
@@ -139,12 +143,17 @@ func (m *Machine) Find(id addr.ID) (a Attachment, err error) {
 
 // Attachments returns all that can be read, and an error if any cannot.
 func (m *Machine) Attachments() ([]Attachment, error) {
+	return m.AttachmentsBut(func(addr.ID) bool { return false })
+}
+
+// AttachmentsBut is Attachments without the cost of reading some tasks' records.
+func (m *Machine) AttachmentsBut(skip func(addr.ID) bool) ([]Attachment, error) {
 	entries, failed := os.ReadDir(m.path("attached"))
 	var all []Attachment
 	for _, e := range entries {
 		id, err := strconv.ParseUint(e.Name(), 16, 64)
-		if err != nil {
-			continue // a record that is being written
+		if err != nil || skip(addr.ID(id)) { // one that is being written has another name
+			continue
 		}
 		if a, err := m.Find(addr.ID(id)); err == nil {
 			all = append(all, a)
@@ -187,7 +196,7 @@ func (m *Machine) locked(id addr.ID, f func() error) error {
 
 // plug gives a namespace its device and records it, in the place of an attachment whose device has gone. The caller
 // must close the result.
-func (m *Machine) plug(a Attachment) (device *os.File, err error) {
+func (m *Machine) plug(a *Attachment) (device *os.File, err error) {
 	err = m.locked(a.ID, func() error {
 		if old, err := m.Find(a.ID); err == nil && old.exists() {
 			return fmt.Errorf("%v is already attached to %s on this machine", a.ID, old.Namespace)
@@ -197,7 +206,7 @@ func (m *Machine) plug(a Attachment) (device *os.File, err error) {
 		if device, err = a.createDevice(); err != nil {
 			return fmt.Errorf("create device %s in %s: %w", a.Device, a.Namespace, err)
 		}
-		if err := m.record(a); err != nil {
+		if err := m.record(*a); err != nil {
 			return errors.Join(err, device.Close(), a.removeDevice())
 		}
 		return nil

@@ -138,7 +138,7 @@ func unshare() error {
 	if err == nil {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			_ = setSysctl("ipv4/tcp_max_tw_buckets", timeWaits)
-			err = netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Index: 1}})
+			err = netlink.LinkSetUp(loopback())
 		}
 	}
 	if err != nil {

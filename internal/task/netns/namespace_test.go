@@ -32,7 +32,7 @@ func TestTwoDevicesOfANamespaceMayHaveOneAddress(t *testing.T) {
 	}
 	defer namespace.Close()
 	for _, device := range []string{"old", "new"} {
-		made, err := Attachment{ID: 1, Namespace: PathOf(namespace), Device: device, Token: device}.createDevice()
+		made, err := (&Attachment{ID: 1, Namespace: PathOf(namespace), Device: device, Token: device}).createDevice()
 		if _ = made.Close(); err != nil {
 			t.Errorf("%s: %v", device, err)
 		}

@@ -31,7 +31,8 @@ func (m *Machine) AttachOwn(id addr.ID) error {
 	if err := guardSource(id); err != nil {
 		return err
 	}
-	device, err := m.plug(a.fresh())
+	a = a.fresh()
+	device, err := m.plug(&a)
 	if err != nil {
 		return err
 	}

@@ -16,8 +16,12 @@ import (
 	"perch.example/perch/internal/base/wait"
 )
 
-// connectPatience is how long a new task's agent may take to hear of it.
-const connectPatience = 5 * time.Second
+const (
+	// connectPatience is how long a new task's agent may take to hear of it.
+	connectPatience = 5 * time.Second
+	// epochPatience is how long Claim waits for a store that it can do without.
+	epochPatience = 2 * time.Second
+)
 
 // CallStore lends f a connection over which it may act as a host at an agent's IP address. Reading needs no agent.
 func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client) error) error {
@@ -30,22 +34,52 @@ func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client)
 }
 
 // Claim is Attach for an address that a user gave. It refuses one that no task has, since the namespace would later
-// answer for whichever task got it. It asks the store only if no agent here has the task.
+// answer for whichever task got it. It also learns the task's epoch, since an agent here may have yet to hear that
+// its copy was given up. It can do without the store if an agent here has the task, and does for one that is arriving.
 func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment) (Attachment, error) {
 	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
-	if err == nil && !slices.ContainsFunc(hosts, func(h Host) bool { return h.HasTask }) {
-		err = CallStore(keys, 0, func(store *client.Client) error {
-			task, err := store.GetTask(ctx, a.ID)
-			if err == nil && task.State == client.TaskDeleted {
-				return errors.New("its task has been deleted")
-			}
+	here := slices.DeleteFunc(hosts, func(h Host) bool { return !h.HasTask })
+	if err == nil && (len(here) != 1 || !here[0].Awaited) {
+		if len(here) > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, epochPatience)
+			defer cancel()
+		}
+		var task client.Task
+		err = CallStore(keys, 0, func(store *client.Client) (err error) {
+			task, err = store.GetTask(ctx, a.ID)
 			return err
 		})
+		if a.LeastEpoch = task.Epoch; task.State == client.TaskDeleted {
+			err = errors.New("its task has been deleted")
+		} else if len(here) > 0 && client.ReasonOf(err) != client.NotFound {
+			err = nil
+		}
 	}
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
 	return m.Attach(a)
+}
+
+// RemoveOutlived removes the attachments that wait for a task which has been deleted, of which only its own host is told.
+// It passes over the tasks for which busy is true.
+func (m *Machine) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, busy func(addr.ID) bool) error {
+	all, err := m.AttachmentsBut(busy)
+	all = slices.DeleteFunc(all, func(a Attachment) bool { return a.Epoch != 0 || a.Allocated || a.Disposable || a.Machine })
+	if len(all) == 0 {
+		return err
+	}
+	return errors.Join(err, CallStore(keys, 0, func(store *client.Client) (failed error) {
+		for _, a := range all {
+			task, err := store.GetTask(ctx, a.ID)
+			if err == nil && task.State == client.TaskDeleted {
+				err = m.Remove(a)
+			}
+			failed = cmp.Or(failed, err)
+		}
+		return failed
+	}))
 }
 
 // Allocate creates a task, attaches a namespace to it, and waits until its packets flow. An empty host
@@ -72,7 +106,7 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 	}
 	var device *os.File
 	if err == nil {
-		device, err = m.plug(a)
+		device, err = m.plug(&a)
 	}
 	if err == nil {
 		err = m.awaitConnection(ctx, a, device)

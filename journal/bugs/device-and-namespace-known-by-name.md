@@ -1,0 +1,19 @@
+# A device was known by its name, and a namespace by its path
+
+**Found by** independent tests of containers and `perch run`.
+
+**How it showed.** A task renamed its device, or gave it a description. The agent's next start cut it off for good, and `host off` no longer stopped its program.
+And when a new container got the path of a dead one's namespace, the dead one's `discard` was given that path, and killed the new container.
+
+**Cause.** A record named its device by name and alias, which the task can change. The path went to the mover unchecked.
+
+**Fix.** A record holds the namespace's cookie (`SO_NETNS_COOKIE`) and the device's index, and every lookup goes by those. Before each step the agent looks where the path leads,
+and passes none if that is another namespace. `PERCH_CONTAINER` is still set. A path that leads nowhere is still passed, since programs clear up by its name.
+
+The namespace's inode number was considered first, but kernels reuse it. A bind mount would pin it, but would keep a dead container's namespace alive until a DEL.
+
+**Tests.** `TestRenamedDeviceIsStillTheTasks` and `TestMoverIsNotGivenAnotherNamespaceAtTheSamePath` in `tests/namespaces`. Both failed without the fix.
+
+**Cost.** Records gain a field, which the third release's get when an agent opens their devices. Each step enters the namespace once more.
+
+**What is left.** Before Linux 5.14 there is no cookie, so nothing changes there. A path can still be reused while a step is running.

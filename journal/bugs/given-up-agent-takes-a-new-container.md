@@ -1,0 +1,15 @@
+# An agent that had been given up took a new container
+
+**Found by** an independent test of the CNI plugin.
+
+**How it showed.** An agent was cut off and stated off. A new container was attached with its lost task's address, and the task restarted on a second agent of the machine.
+The first agent had bound the container to the old epoch, so the second took it for an old copy and removed its device. Every command exited 0.
+
+**Cause.** An unused attachment belonged to whichever agent had a task with its address.
+
+**Fix.** ADD and `perch run --address` record the task's epoch from the store, and an agent with an older copy leaves the attachment alone. Losing a task raises its epoch, so that
+covers an ADD before the restart too. The store is not asked for a task that is arriving, since that would lengthen the freeze.
+
+**Test.** `TestAgentThatWasGivenUpLeavesANewContainerAlone`, which failed without the fix.
+
+**Cost.** One read of the store. If it does not answer in 2 s and an agent on the machine has the task, ADD goes ahead as before, and the container belongs to that agent's copy.
