@@ -63,7 +63,11 @@ type namespaces struct {
 	machine *netns.Machine
 	saved   *netns.Saved
 	failed  func(error)
+
+	registered netns.Notes[string] // what the store was told
 }
+
+const rackNote, rackPatience = "rack", time.Second
 
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
 func (a *Agent) openNamespaces() error {
@@ -88,7 +92,7 @@ func (a *Agent) openNamespaces() error {
 			return err
 		},
 		Enter: a.loop.Do, Watch: a.loop.Watch, Logger: a.cfg.Logger,
-	})}
+	}), registered: netns.NotesOf[string](machine, a.cfg.Listen, "registered")}
 	return nil
 }
 
@@ -108,6 +112,9 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	}
 	core.Marks = (*agent.Marks)(marks)
 	state, floor, err := n.saved.Load()
+	if err == nil && state != nil {
+		err = a.checkRack(ctx)
+	}
 	switch {
 	case err == nil && state != nil:
 		core.Floor = floor
@@ -119,6 +126,33 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 		return err
 	}
 	return n.Serve()
+}
+
+// checkRack returns netns.ErrUnusable if the saved state is that of a host in another rack, since only registering
+// tells the store of a rack.
+func (a *Agent) checkRack(ctx context.Context) error {
+	notes, err := a.namespaces.registered.Load()
+	if err != nil {
+		return err
+	}
+	rack := notes[rackNote]
+	if rack == nil { // the third release kept none, and a directory that was written again has none
+		ctx, cancel := context.WithTimeout(ctx, rackPatience)
+		defer cancel()
+		_ = a.callStore(rackPatience, func(c *client.Client) error { // a restart needs no store, and the next asks again
+			for h, err := range c.ListHosts(ctx, client.HostFilter{Name: a.cfg.Name}) {
+				if err == nil && h.Locator == a.cfg.Listen {
+					rack = &h.Rack
+					return a.namespaces.registered.Save(rackNote, h.Rack)
+				}
+			}
+			return nil
+		})
+	}
+	if rack != nil && *rack != a.cfg.Rack {
+		return fmt.Errorf("%w: it is from rack %q, not %q", netns.ErrUnusable, *rack, a.cfg.Rack)
+	}
+	return nil
 }
 
 // startAfresh registers, unless that would lose tasks that live. What was saved stays until the store has agreed.
@@ -137,7 +171,7 @@ func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable err
 	if unusable != nil && core.Logger != nil {
 		core.Logger.Warn("started afresh, so the host's tasks are lost", "reason", unusable)
 	}
-	if err := cmp.Or(n.saved.Erase(), n.saved.SaveFloor(core.Floor)); err != nil {
+	if err := cmp.Or(n.saved.Erase(), n.saved.SaveFloor(core.Floor), n.registered.Save(rackNote, a.cfg.Rack)); err != nil {
 		return err
 	}
 	a.core = agent.New(time.Now(), core)

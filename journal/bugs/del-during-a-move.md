@@ -16,6 +16,7 @@
 - After `resume`, a task whose namespace went during the move is lost, unless the mover has attached another.
 - A DEL that meets a moving task leaves an intent. Once the move has had its ending, the agent deletes the task if it stayed. The intent is dropped if the task left,
   got another container, or lost a good checkpoint, so that such a loss stays in view. Meanwhile the task cannot move without a namespace. Nor can one whose ADD is under way.
+- A task that is lost in a move keeps its owner in the store, as any other lost task does. Without that, the first version of this fix left it `lost` after DEL and GC.
 - DEL checks that the attachment is still the task's latest *after* it has read the version that guards the deletion.
 
 **Tests.** `tests/namespaces/detach_test.go`. Those of the three faults failed without the fix. `TestResumeMayReplaceADeletedContainer` guards against the fix doing too much.

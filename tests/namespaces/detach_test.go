@@ -110,3 +110,21 @@ func TestLateDelSparesATaskThatCameBack(t *testing.T) {
 	}
 	s.check(here.CheckNetworkList(s.ctx, here.network, third.conf))
 }
+
+func TestContainerThatStopsInMidMoveTakesItsTaskAlong(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0, 1)
+	here := s.containerRuntime(0)
+	c, release := here.add("first"), r.hold("checkpoint", "exit 1")
+	ended := s.beginMove(c.id, 1)
+	r.expect(s, "checkpoint:0:first")
+	here.del(c)
+	release()
+	if <-ended == nil {
+		t.Fatal("the move committed")
+	}
+	s.becomes(c.id, client.TaskDeleted)
+	s.awaitNoIntents(0)
+}

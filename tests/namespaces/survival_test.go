@@ -39,6 +39,7 @@ func TestAgentWithOtherSettingsHarmsNothing(t *testing.T) {
 	ip := h.Locator.AddrPort().Addr().String()
 	for _, command := range [][]string{
 		append(slices.Clone(h.Command), "--name", "renamed"),
+		append(slices.Clone(h.Command), "--rack", "another"),
 		append(slices.Clone(h.Command), "--listen", ip+":7399"),
 		append(slices.Clone(h.Command), "--namespace-dir", filepath.Join(t.TempDir(), "other")),
 		h.Command[:slices.Index(h.Command, "--namespaces")],
@@ -243,4 +244,34 @@ func TestSocketThatHoldsTheDeviceDoesNotDelayDiscard(t *testing.T) {
 	defer func() { s.check(tcprepair.Drop(fd)) }()
 	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: c.id}}}))
 	r.expect(s, "discard:0:c")
+}
+
+func TestEmptyAgentChangesItsRack(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	h := s.Hosts[0]
+	for _, rack := range []string{"second", "third"} {
+		s.exits(s.perchRun(0, "true"), 0) // so that it has saved a state
+		if h.Stop(); rack == "third" {    // as the third release leaves it
+			s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered")))
+		}
+		h.Command = append(h.Command, "--rack", rack)
+		s.startHost(0)
+		for got, err := range s.store.ListHosts(s.ctx, client.HostFilter{Name: h.Name}) {
+			if err != nil || got.Rack != rack {
+				t.Fatalf("the host is in rack %q, want %q: %v", got.Rack, rack, err)
+			}
+		}
+	}
+}
+
+func TestMoveToAnAddressThatThisMachineOnceHad(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, newRecorder(t).script, 0, 1)
+	s.check(os.Mkdir(s.machines[0].AgentDir(s.Hosts[1].Locator), 0o700))
+	c := s.containerRuntime(0).add("first")
+	s.containerRuntime(1).add("second", c.id.String())
+	s.move(c.id, 1)
 }

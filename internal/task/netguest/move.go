@@ -51,7 +51,7 @@ func (g *guest) PrepareOut(ctx context.Context, _ time.Time, preface agent.State
 func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writer) error {
 	r, how := g.runtime, carried
 	a, err := g.connect()
-	local, unknown := r.cfg.Machine.Has(task.Peer)
+	local, unknown := r.cfg.Machine.Runs(task.Peer)
 	switch {
 	case unknown != nil:
 		return unknown
@@ -194,6 +194,10 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	case how == carried && r.cfg.Mover == nil:
 		return errNoMover
 	case how == carried:
+		// The source takes this agent for another machine's if it looked while this one was starting.
+		if a, err := r.cfg.Machine.Find(task.ID); err == nil && a.Agent == task.Peer && a.Epoch == g.port.Epoch() {
+			return errors.New("the source is on this machine, and did not find this agent")
+		}
 		if err := g.openEnding(task, nil); err != nil {
 			return err
 		}

@@ -129,9 +129,9 @@ func (n Newcomer) CheckNoneLive(ctx context.Context) error {
 				}
 				task, err = store.GetTask(ctx, id)
 			}
-			if task.State == client.TaskRunning && task.Kind == Kind && (task.Host == n.Name || task.Locator == n.At) {
+			if task.Kind == Kind && (task.Host == n.Name || task.Locator == n.At || task.Move != nil && task.Move.To == n.Name) {
 				return fmt.Errorf("task %v still has processes here, in %s, and starting afresh would lose it: start with --namespaces, "+
-					"the name %q, the address %v and the directory as before, or give the host's tasks up with `perch host off`",
+					"the name %q, the address %v, the rack and the directory as before, or give the host's tasks up with `perch host off`",
 					id, strings.Join(paths, " or "), task.Host, task.Locator)
 			}
 		}

@@ -78,6 +78,22 @@ func (m *Machine) Has(agent addr.Locator) (bool, error) {
 	return err == nil, err
 }
 
+// Runs reports whether an agent is running on this machine. One that has only left its directory may have passed its
+// address on to another machine.
+func (m *Machine) Runs(agent addr.Locator) (bool, error) {
+	err := m.atSocket(agent, func(at *net.UnixAddr) error {
+		conn, err := net.DialUnix(at.Net, nil, at)
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	})
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ECONNREFUSED) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Agents returns the machine's agents, whether they run or not.
 func (m *Machine) Agents() (agents []addr.Locator, err error) {
 	entries, err := os.ReadDir(m.path("agents"))
