@@ -19,7 +19,7 @@ type forgetfulStore struct {
 
 func newForgetfulStore(t *testing.T) *forgetfulStore {
 	f, s := newFakeStore(t), &forgetfulStore{Machine: state.New(0)}
-	f.date = func() string { return rpc.Date(s.Clock()) }
+	f.date = func() string { return rpc.Date(s.Date()) }
 	s.client = f.acquainted(patient)
 	_ = s.do("host", &state.RegisterHost{Name: "a", Locator: 2, Kinds: []string{"k"}})
 	return s
@@ -29,7 +29,7 @@ func (s *forgetfulStore) do(requestID string, op state.Op) error {
 	id, since, dated := rpc.CutDate(requestID)
 	cmd := must(state.NewCommand(state.KeyOf(id), op))
 	if dated {
-		cmd = cmd.Dated(since)
+		cmd = cmd.Dated(since.Clock, since.Census)
 	}
 	if _, known := s.Recall(cmd); !known && s.MayHaveForgotten(cmd) {
 		return resultError(&perchv1.Result{Outcome: perchv1.Outcome_OUTCOME_UNKNOWN, Reason: perchv1.Reason_REASON_FORGOTTEN})

@@ -143,3 +143,29 @@ func TestAHostThatWasCountedObeysNoEarlierStoreEvenAfterARestart(t *testing.T) {
 		t.Error("the store that counted the host cannot fence it")
 	}
 }
+
+func TestATargetsFinalAccountStaysTrue(t *testing.T) {
+	for _, releasedFirst := range []bool{true, false} {
+		r, held := newRig(t), true
+		r.lose = func(_, _ addr.Locator, m wire.Message) bool {
+			h, ok := m.(*wire.Handoff)
+			return ok && held && h.Step == wire.StepRelease
+		}
+		r.begin()
+		r.run(10 * time.Millisecond)
+		r.countAt(hostB)
+		held = !releasedFirst
+		r.run(time.Second)
+		r.inject(store, hostB, &wire.Census{Base: base, Incarnation: 5, Final: true})
+		pages := sentOutside[*wire.Holdings](r)
+		h, _, err := census.Parse(pages[len(pages)-1].m.(*wire.Holdings).Chunk)
+		if err != nil || len(h.Copies) != 1 {
+			t.Fatalf("the account is %+v, %v", h, err)
+		}
+		held = false
+		r.run(time.Second)
+		if said, runs := h.Copies[0].Stage == census.Running, r.word(hostB) == wire.Running; said != releasedFirst || runs != said {
+			t.Errorf("the target said that the task runs: %v, and it does: %v", said, runs)
+		}
+	}
+}

@@ -211,6 +211,9 @@ func describeCensus(c *client.Census) string {
 			"to replace that store, stop it for good and run `perch store reconcile --take-over`", c.Rival)
 	case c.Halted:
 		return "a host or a router is ahead of the store, so " + lost + "; if no other store is running for this cluster, run `perch store reconcile`"
+	case c.SilentCount > 0 && c.Blind:
+		return fmt.Sprintf("%s; it waits for %s, among them %s, and no router knows which hosts were added since; if those nodes are off, "+
+			"name the added hosts in `perch store reconcile --give-up-silent IP:PORT...`", lost, count(c.SilentCount, "node"), joinLocators(c.Silent[:min(len(c.Silent), 10)]))
 	case c.SilentCount > 0:
 		return fmt.Sprintf("%s; it waits for %s, among them %s; if they are off, run `perch store reconcile --give-up-silent`",
 			lost, count(c.SilentCount, "node"), joinLocators(c.Silent[:min(len(c.Silent), 10)]))

@@ -54,7 +54,6 @@ func (c *Core) answerCensus(now time.Time, from addr.Locator, m *wire.Census) {
 	default:
 		c.logger.Warn("the store has lost part of its history, and asks for this router's", "revision", c.state.Revision())
 		account := census.RouterOf(c.state)
-		account.Recall(c.log)
 		account.AddNames(c.state)
 		account.Unproven = !c.identity.proven
 		c.sheet = &sheet{Sheet: census.NewSheet(m.Base, account.Append(nil))}

@@ -64,7 +64,7 @@ func (s service) requestDate(ctx context.Context) (*connect.Response[perchv1.Get
 	}
 	res := &perchv1.GetLeaderResponse{Leader: locatorText(v.Leader), Term: v.Term}
 	return respond(res, s.inspect(ctx, func(time.Time) error {
-		res.RequestDate = rpc.Date(s.core.Machine.Clock())
+		res.RequestDate = rpc.Date(s.core.Machine.Date())
 		return nil
 	}))
 }

@@ -158,6 +158,12 @@ func (m lockedMachine) Prepare(command []byte) func() {
 	return m.Machine.Prepare(command)
 }
 
+func (m lockedMachine) Mark() func() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.Machine.Mark() // whose result leaves the feed alone
+}
+
 func (m lockedMachine) Rewind() {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -55,7 +55,7 @@ func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Holdings:
 		if l := in.add(from, m); l != nil {
 			l.holdings = *m
-			l.holdings.Chunk, l.holdings.Replicas = slices.Clone(m.Chunk), slices.Clone(m.Replicas)
+			l.holdings.Chunk, l.holdings.Replicas, l.holdings.Routers = slices.Clone(m.Chunk), slices.Clone(m.Replicas), slices.Clone(m.Routers)
 		}
 	case *wire.Superseded:
 		if l := in.add(from, m); l != nil {

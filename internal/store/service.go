@@ -122,7 +122,7 @@ func command(ctx context.Context, req writeRequest, op state.Op, names ...string
 		return cmd, invalid(err)
 	}
 	if dated {
-		cmd = cmd.Dated(since)
+		cmd = cmd.Dated(since.Clock, since.Census)
 	}
 	return cmd, nil
 }

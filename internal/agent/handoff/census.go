@@ -15,6 +15,7 @@ import (
 type count struct {
 	sheet  *census.Sheet
 	epochs map[addr.ID]uint32 // of the copies in it that the store has not dropped
+	saved  bool
 }
 
 func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census) {
@@ -24,24 +25,28 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 		return
 	}
 	if m.Incarnation != k.cfg.Incarnation {
-		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas})
+		k.cfg.Sender.Send(from, &wire.Holdings{Base: m.Base, Incarnation: k.cfg.Incarnation, Replicas: k.cfg.Replicas, Routers: k.cfg.Routers})
 		return
 	}
-	if k.count == nil || k.count.sheet.Base != m.Base {
+	if k.count == nil || k.count.sheet.Base != m.Base || m.Final && !k.count.sheet.Final {
 		k.cfg.Logger.Warn("the store has lost part of its history, and asks what runs here", "tasks", len(k.tasks))
 		r.applied, r.counted, r.leader = m.Base, m.Base, from
 		for _, mv := range k.moves {
-			if mv.phase.leadsTo(kept) {
-				k.keep(now, mv, wire.CauseCancelled, "the store took a census")
+			if mv.phase.leadsTo(kept) || mv.phase.leadsTo(refused) {
+				k.giveUp(now, mv, wire.CauseCancelled, "the store took a census")
 			}
 		}
 		r.failed = nil // the account says as much
-		if k.count = k.takeCount(m.Base); !k.save() {
-			return
-		}
+		k.count = k.takeCount(m.Base)
+		k.count.sheet.Final = m.Final
 	}
-	k.cfg.Sender.Send(from, k.count.sheet.Page(m.Offset))
+	if k.count.saved = k.count.saved || k.save(); k.count.saved {
+		k.cfg.Sender.Send(from, k.count.sheet.Page(m.Offset))
+	}
 }
+
+// awaitsVerdict reports whether the store is deciding by an account that a release would make untrue.
+func (k *Keeper) awaitsVerdict() bool { return k.count != nil && k.count.sheet.Final }
 
 func (k *Keeper) takeCount(base uint64) *count {
 	h := census.Host{Name: k.cfg.Name, Rack: k.cfg.Rack, Kinds: k.cfg.Kinds, Incarnation: k.cfg.Incarnation}
@@ -64,7 +69,7 @@ func (k *Keeper) takeCount(base uint64) *count {
 		h.Merge(census.Highest{Revision: max(c.Version, c.Move), ID: id, Epoch: c.Epoch})
 		h.Copies, epochs[id] = append(h.Copies, c), c.Epoch
 	}
-	return &count{census.NewSheet(base, h.Append(nil)), epochs}
+	return &count{sheet: census.NewSheet(base, h.Append(nil)), epochs: epochs}
 }
 
 // dropCopy ends a copy that the store has decided against. m is the task's mapping from now on.

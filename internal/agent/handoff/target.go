@@ -99,7 +99,7 @@ func (k *Keeper) fromSource(now time.Time, mv *move, m *wire.Handoff) {
 	case m.Step == wire.StepChunk && mv.phase == restoring:
 		k.takeChunk(now, mv.in.stream, m)
 		k.finishRestore(now, mv)
-	case m.Step == wire.StepRelease && mv.phase == restored:
+	case m.Step == wire.StepRelease && mv.phase == restored && !k.awaitsVerdict():
 		mv.frozen = m.Frozen
 		if !mv.in.restoredAt.IsZero() {
 			k.reporter.message.Trip = now.Sub(mv.in.restoredAt)

@@ -3,8 +3,6 @@
 package census
 
 import (
-	"maps"
-	"math"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -71,11 +69,8 @@ type Router struct {
 	Highest
 	Hosts, Routers []addr.Locator // sorted
 	// Tasks are the identifiers that are not deleted, in order.
-	Tasks []Run
-	// Cordoned are the hosts that were cordoned after revision Since and still are, sorted. The router has
-	// no changes from before that.
-	Since    addr.Revision
-	Cordoned []addr.Locator
+	Tasks    []Run
+	Cordoned []addr.Locator // sorted
 	// Store and Unproven are as in wire.RouterStatus.
 	Store    wire.StoreID
 	Unproven bool
@@ -130,7 +125,7 @@ type Findings struct {
 
 // RouterOf returns the account of a router that holds a state.
 func RouterOf(s *feed.State) *Router {
-	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Since: s.Revision(), Store: s.Store()}
+	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Cordoned: s.Cordoned(), Store: s.Store()}
 	for t := range s.Table().From(1) {
 		r.Note(t)
 		if n := len(r.Tasks); n > 0 && r.Tasks[n-1].Last+1 == t.ID {
@@ -147,42 +142,4 @@ func (r *Router) AddNames(s *feed.State) {
 	if s.Names().Len() > 0 {
 		r.Names = s.Names().Append(nil)
 	}
-}
-
-// Recall adds what the changes that led up to the account say of cordons.
-func (r *Router) Recall(log *feed.Log) {
-	changes, _ := log.Read(nil, log.Base(), math.MaxInt)
-	places := make(map[uint32]addr.Locator) // by host, since one that stays cordoned may register elsewhere
-	for _, c := range changes {
-		switch _, cordoned := places[c.Host()]; {
-		case c.Kind == feed.HostCordoned, c.Kind == feed.HostRegistered && cordoned:
-			places[c.Host()] = c.Locator
-		case c.Kind == feed.HostUncordoned, c.Kind == feed.HostRetired:
-			delete(places, c.Host())
-		}
-	}
-	r.Since, r.Cordoned = log.Base(), slices.Compact(slices.Sorted(maps.Values(places)))
-}
-
-// Hearsay returns what a state has on some hosts, as Findings.Uncounted. It leaves out those that are party to an
-// open move, of which only they know the end.
-func Hearsay(s *feed.State, hosts []addr.Locator) *Findings {
-	f := &Findings{Uncounted: make(map[addr.Locator]*Host, len(hosts))}
-	for _, at := range hosts {
-		if _, listed := slices.BinarySearch(s.Hosts(), at); listed {
-			f.Uncounted[at] = new(Host)
-		}
-	}
-	for _, move := range s.Moves() {
-		t, _ := s.Table().Get(move.Task)
-		delete(f.Uncounted, t.Locator)
-		delete(f.Uncounted, move.Target)
-	}
-	for t := range s.Table().From(1) {
-		if h := f.Uncounted[t.Locator]; h != nil {
-			h.Note(t)
-			h.Copies = append(h.Copies, Copy{ID: t.ID, Version: t.Version, Epoch: t.Epoch, Stage: Running})
-		}
-	}
-	return f
 }

@@ -16,11 +16,11 @@ import (
 // The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
 //
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
-//	router   = 4 highest hosts routers count (gap length)... since cordoned store unproven
+//	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	findings = 5 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed
 //
-// Logs also hold layouts 2 and 3, which end before since and before the second count.
+// Logs also hold layouts 2 and 3, which end before cordoned and before the second count.
 const (
 	hostLayout = iota + 1
 	shortRouterLayout
@@ -161,7 +161,7 @@ func (r *Router) Append(b []byte) []byte {
 	for _, run := range r.Tasks {
 		b, last = packed.AppendUints(b, uint64(run.First-last-1), uint64(run.Last-run.First)), run.Last
 	}
-	b = packed.AppendUints(appendLocators(packed.AppendUints(b, uint64(r.Since)), r.Cordoned), uint64(r.Store))
+	b = packed.AppendUints(appendLocators(b, r.Cordoned), uint64(r.Store))
 	b = packed.AppendBools(b, r.Unproven)
 	if layout == namedRouterLayout {
 		b = packed.AppendBlob(b, r.Names)
@@ -181,7 +181,7 @@ func readRouter(in *packed.Reader, layout byte) *Router {
 		r.Tasks = append(r.Tasks, run)
 	}
 	if layout != shortRouterLayout {
-		r.Since, r.Cordoned, r.Store, r.Unproven = addr.Revision(in.UpTo(maxRevision)), readLocators(in), wire.StoreID(in.Uint()), in.Bool()
+		r.Cordoned, r.Store, r.Unproven = readLocators(in), wire.StoreID(in.Uint()), in.Bool()
 	}
 	if layout == namedRouterLayout {
 		if r.Names = in.Blob(); len(r.Names) == 0 {

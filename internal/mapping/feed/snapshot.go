@@ -19,11 +19,12 @@ import (
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names [store]]
+//	body     = revision table hosts routers moves [names [store cordons]]
 //	hosts    = count locator...          (ascending; routers alike)
 //	moves    = count (id task target)... (ascending by task)
+//	cordons  = count (host locator)...
 //
-// Each format adds one of the last two, and a state is written in the first that holds it.
+// Each format adds one of the brackets, and a state is written in the first that holds it.
 const (
 	snapshotMagic  = "perchfeed"
 	snapshotFormat = 1
@@ -67,7 +68,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		return b[:0]
 	}
 	format := byte(snapshotFormat)
-	if s.store != 0 {
+	if s.store != 0 || len(s.cordons) > 0 {
 		format = storeFormat
 	} else if s.names.Len() > 0 {
 		format = namedFormat
@@ -87,7 +88,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		b = s.names.AppendParts(b, drain)
 	}
 	if format >= storeFormat {
-		b = binary.AppendUvarint(b, uint64(s.store))
+		b = s.cordons.append(binary.AppendUvarint(b, uint64(s.store)))
 	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
@@ -117,6 +118,7 @@ func DecodeSnapshot(b []byte) (*State, error) {
 	}
 	if format >= storeFormat {
 		s.store = wire.StoreID(r.Uint())
+		s.decodeCordons(r)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -32,6 +33,7 @@ type State struct {
 	names    *names.Index
 	hosts    locatorSet
 	routers  locatorSet
+	cordons  cordons
 	moves    []Move // sorted by task
 }
 
@@ -109,13 +111,16 @@ func (s *State) apply(c Change) error {
 		s.closeMove(c.ID)
 	case HostRegistered:
 		s.hosts.add(c.Locator)
+		s.applyCordon(c)
 	case HostOff:
 		s.hosts.remove(c.Locator)
 	case RouterAdded:
 		s.routers.add(c.Locator)
 	case RouterRemoved:
 		s.routers.remove(c.Locator)
-	case HostCordoned, HostUncordoned, HostUnreachable, HostReachable, HostRetired, HostChanged:
+	case HostCordoned, HostUncordoned, HostRetired:
+		s.applyCordon(c)
+	case HostUnreachable, HostReachable, HostChanged:
 	default:
 		return errors.New("unknown kind of change")
 	}
@@ -182,11 +187,12 @@ func (s *State) Clone() *State {
 		names:    s.names.Clone(),
 		hosts:    slices.Clone(s.hosts),
 		routers:  slices.Clone(s.routers),
+		cordons:  maps.Clone(s.cordons),
 		moves:    slices.Clone(s.moves),
 	}
 }
 
-// Digest returns a checksum of all but Store, in time proportional to the
+// Digest returns a checksum of all but Store and Cordoned, in time proportional to the
 // hosts and open moves. Table().Digest() takes constant time.
 func (s *State) Digest() uint64 {
 	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)

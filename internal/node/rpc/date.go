@@ -10,19 +10,36 @@ import (
 // part of the id so that it goes wherever a caller keeps or repeats that.
 const dateMark = "@since-"
 
-// Date returns the text that dates a request id.
-func Date(clock time.Duration) string { return dateMark + strconv.FormatInt(clock.Milliseconds(), 10) }
+// Date returns the text that dates a request id. A restore sets the clock back, so the date also names the store's last census.
+func Date(clock time.Duration, census uint32) string {
+	text := dateMark + strconv.FormatInt(clock.Milliseconds(), 10)
+	if census != 0 {
+		text += "-" + strconv.FormatUint(uint64(census), 10)
+	}
+	return text
+}
+
+// A Since is what Date was given.
+type Since struct {
+	Clock  time.Duration
+	Census uint32
+}
 
 // CutDate splits a request id from its date, if it has one.
-func CutDate(requestID string) (id string, clock time.Duration, dated bool) {
+func CutDate(requestID string) (id string, since Since, dated bool) {
 	i := strings.LastIndex(requestID, dateMark)
 	if i < 0 {
-		return requestID, 0, false
+		return requestID, since, false
 	}
 	const bits = 43 // of milliseconds that fit a Duration
-	ms, err := strconv.ParseUint(requestID[i+len(dateMark):], 10, bits)
-	if err != nil {
-		return requestID, 0, false
+	clock, rest, restored := strings.Cut(requestID[i+len(dateMark):], "-")
+	ms, err := strconv.ParseUint(clock, 10, bits)
+	var census uint64
+	if err == nil && restored {
+		census, err = strconv.ParseUint(rest, 10, 32)
 	}
-	return requestID[:i], time.Duration(ms) * time.Millisecond, true
+	if err != nil {
+		return requestID, since, false
+	}
+	return requestID[:i], Since{time.Duration(ms) * time.Millisecond, uint32(census)}, true
 }

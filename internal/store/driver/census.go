@@ -66,7 +66,10 @@ type node struct {
 	rivalSince  time.Time // when a router first named one
 	pages                 // once done, kept only for a host
 	done        bool
-	highest     census.Highest
+	// arriving says that its account has a copy which a release would start, and final that it has been asked again.
+	arriving, final bool
+	oversized       bool // and that has been logged
+	highest         census.Highest
 }
 
 // pages is an account that is being read.
@@ -129,7 +132,15 @@ func (d *Driver) Reconcile(now time.Time, ask []addr.Locator, giveUp bool) error
 		for _, l := range ask {
 			c.meet(now, l).needed = true
 		}
-		c.accepted = c.accepted || giveUp
+		if giveUp && !c.accepted { // only silence after the order counts
+			c.accepted = true
+			for _, n := range c.all {
+				if n.incarnation == 0 || c.vacant {
+					n.tries = 0
+					c.enqueue(now, n)
+				}
+			}
+		}
 		// Callers repeat this until the end, and must hear of a rival rather than try again at once.
 		if d.m.CensusBase() == 0 && !now.Before(c.halted.Add(haltFor)) {
 			c.raise(now, 0)
@@ -191,6 +202,13 @@ func (c *counter) meet(now time.Time, at addr.Locator) *node {
 	return n
 }
 
+// hearOf takes note of a host that has called the store, if no router can name the hosts.
+func (c *counter) hearOf(now time.Time, host addr.Locator) {
+	if c.vacant && c.latest == nil {
+		c.meet(now, host)
+	}
+}
+
 func (c *counter) meetRouters(now time.Time, routers []addr.Locator) {
 	for _, at := range routers {
 		c.meet(now, at).router = true
@@ -218,7 +236,7 @@ func (c *counter) askInTurn(now time.Time) {
 }
 
 func (c *counter) ask(now time.Time, n *node) {
-	ask := &wire.Census{Base: c.base, Offset: uint32(len(n.account))}
+	ask := &wire.Census{Base: c.base, Offset: uint32(len(n.account)), Final: n.final}
 	if c.vacant {
 		ask.Incarnation = n.incarnation
 	}
@@ -290,6 +308,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		c.halt(now, incumbent)
 		return
 	case m.Incarnation != 0:
+		c.meetRouters(now, m.Routers)
 		news := m.Incarnation != n.incarnation
 		if n.incarnation, n.needed, n.tries = m.Incarnation, true, 0; !c.vacant {
 			c.timers.Stop(&n.timer)
@@ -298,9 +317,15 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		}
 		return
 	}
-	n.needed, n.tries = true, 0
+	if n.needed, n.tries = true, 0; n.final && !m.Final {
+		return
+	}
+	if m.Total > maxAccount && !n.oversized {
+		n.oversized = true
+		c.logger.Error("a node's account is too large to read, so the census waits; stop that node and give it up", "node", from, "bytes", m.Total)
+	}
 	if next, last := n.add(m); !last {
-		if next && n.router { // routers are few, and with names their accounts have thousands of pages
+		if next && (n.router || len(c.turns) == 0) { // an account may have many thousands of pages
 			c.ask(now, n)
 		} else if next {
 			c.enqueue(now, n)
@@ -316,7 +341,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	n.done, n.router = true, router != nil
 	c.timers.Stop(&n.timer)
 	if host != nil {
-		n.highest = host.Highest
+		n.highest, n.arriving = host.Highest, slices.ContainsFunc(host.Copies, func(c census.Copy) bool { return c.Stage == census.Arriving })
 		return
 	}
 	n.highest, n.account = router.Highest, nil
@@ -336,7 +361,7 @@ func (c *counter) review(now time.Time) {
 		c.base, c.latest, c.vacant, c.hearsay = base, nil, false, nil
 		c.standing, c.store = blank, c.history()
 		for _, n := range c.all {
-			n.done, n.account, n.tries, n.rivalSince = false, nil, 0, time.Time{}
+			n.done, n.final, n.account, n.tries, n.rivalSince = false, false, nil, 0, time.Time{}
 			c.enqueue(now, n)
 		}
 	}
@@ -385,19 +410,36 @@ func (c *counter) review(now time.Time) {
 	slices.Sort(silentHosts)
 	switch c.progress = p; {
 	case !asking && (!p.Blind || c.accepted):
-		c.conclude(census.Findings{Silent: silentHosts})
+		c.conclude(now, census.Findings{Silent: silentHosts})
 	case c.vacant && !mayAnswer && !c.accepted:
 		if uncounted := c.vouchedFor(silentHosts); uncounted != nil {
-			c.conclude(census.Findings{Uncounted: uncounted})
+			c.conclude(now, census.Findings{Uncounted: uncounted})
 		}
 	}
 }
 
-func (c *counter) conclude(f census.Findings) {
+// askAgain reports whether some host must first say if its arriving copies have been released since it was counted.
+func (c *counter) askAgain(now time.Time) (asked bool) {
+	for _, n := range c.all {
+		if n.done && n.arriving && !n.final {
+			n.done, n.final, n.pages, asked = false, true, pages{}, true
+			c.enqueue(now, n)
+		}
+	}
+	return asked
+}
+
+func (c *counter) conclude(now time.Time, f census.Findings) {
+	if c.askAgain(now) {
+		return
+	}
 	hosts := make(map[addr.Locator][]byte)
 	f.Router, f.Store = c.latest, c.store
 	if c.latest != nil && c.standing != blank {
 		f.Store = c.latest.Store
+	}
+	if !c.takeOver && c.standing == blank && !slices.ContainsFunc(c.all, func(n *node) bool { return n.incarnation != 0 }) {
+		f.Unclaimed, f.Store = true, 0
 	}
 	for _, n := range c.all {
 		if f.Merge(n.highest); n.done && n.account != nil {

@@ -19,12 +19,16 @@ import (
 type hearsay struct {
 	about []addr.Locator
 	pages
-	answer map[addr.Locator]*census.Host // nil until it is whole
+	answer *census.Findings // nil until it is whole
 }
 
 // vouchedFor returns what a router has on the silent hosts, or nil if the census must go on waiting for them.
 func (c *counter) vouchedFor(silent []addr.Locator) map[addr.Locator]*census.Host {
-	if c.latest == nil || len(silent) == 0 || len(silent) > wire.MaxAbout || slices.ContainsFunc(c.all, c.outran) {
+	unlisted := func(at addr.Locator) bool {
+		_, listed := slices.BinarySearch(c.latest.Hosts, at)
+		return !listed
+	}
+	if c.latest == nil || len(silent) == 0 || len(silent) > wire.MaxAbout || slices.ContainsFunc(c.all, c.outran) || slices.ContainsFunc(silent, unlisted) {
 		return nil
 	}
 	if c.hearsay == nil || !slices.Equal(c.hearsay.about, silent) {
@@ -33,10 +37,18 @@ func (c *counter) vouchedFor(silent []addr.Locator) map[addr.Locator]*census.Hos
 	if c.hearsay.answer == nil {
 		c.askHearsay()
 	}
-	if len(c.hearsay.answer) != len(silent) {
-		return nil
+	if answer := c.hearsay.answer; answer != nil {
+		return answer.Settle(c.accountOf)
 	}
-	return c.hearsay.answer
+	return nil
+}
+
+// accountOf returns a host's account, or nil if it has given none.
+func (c *counter) accountOf(at addr.Locator) (h *census.Host) {
+	if n := c.nodes[at]; n != nil && n.done && n.account != nil {
+		h, _, _ = census.Parse(n.account) // as when it came
+	}
+	return h
 }
 
 // outran reports whether a host has heard of more than the best router, whose word on the others is then stale.
@@ -55,9 +67,8 @@ func (c *counter) receiveHearsay(m *wire.Holdings) {
 	case last:
 		f, err := census.ParseFindings(h.account)
 		// A late page may have answered an earlier question.
-		if h.account = nil; err == nil && f.Revision <= c.latest.Revision {
-			maps.DeleteFunc(f.Uncounted, func(at addr.Locator, _ *census.Host) bool { return !slices.Contains(h.about, at) })
-			h.answer = f.Uncounted
+		if h.account = nil; err == nil && f.Revision <= c.latest.Revision && slices.Equal(slices.Sorted(maps.Keys(f.Uncounted)), h.about) {
+			h.answer = f
 		}
 	case next:
 		c.askHearsay()
@@ -71,7 +82,9 @@ type straggler struct {
 	pages
 	incarnation   uint64
 	busy, givenUp bool // its account, or the word that it is off, is with the log
-	timer         timer.Timer
+	// lastCalls counts down once an operator has given up the silent hosts, and is 0 otherwise.
+	lastCalls int
+	timer     timer.Timer
 }
 
 func (l *leader) awaitStragglers(now time.Time) {
@@ -83,6 +96,11 @@ func (l *leader) awaitStragglers(now time.Time) {
 				delete(l.stragglers, at)
 				return
 			}
+			if s.lastCalls == 1 && !s.givenUp && !s.busy {
+				s.givenUp = true
+				l.propose(&state.SwitchOff{Host: h.Name, Incarnation: h.Incarnation}, func(time.Time, state.Outcome, error) { s.givenUp = false })
+			}
+			s.lastCalls = max(s.lastCalls-1, 0)
 			l.askStraggler(s)
 			l.timers.Set(&s.timer, now.Add(l.jitter(moveRetry)))
 		}
@@ -100,6 +118,9 @@ func (l *leader) askStraggler(s *straggler) {
 
 func (l *leader) hearStraggler(from addr.Locator, m *wire.Holdings) {
 	s := l.stragglers[from]
+	if s != nil {
+		s.lastCalls = 0
+	}
 	switch {
 	case s == nil || s.busy || s.host.Uncounted == 0 || m.Base < s.base:
 	case m.Base > s.base:
@@ -129,9 +150,8 @@ func (l *leader) recount(s *straggler, op *state.Recount) {
 
 func (l *leader) giveUpStragglers() {
 	for _, h := range l.m.Uncounted() {
-		if s := l.stragglers[h.Locator]; !s.givenUp {
-			s.givenUp = true
-			l.propose(&state.SwitchOff{Host: h.Name, Incarnation: h.Incarnation}, func(time.Time, state.Outcome, error) { s.givenUp = false })
+		if s := l.stragglers[h.Locator]; s.lastCalls == 0 {
+			s.lastCalls = int(3 * time.Second / moveRetry)
 		}
 	}
 }

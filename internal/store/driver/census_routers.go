@@ -57,7 +57,7 @@ func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
 	if s != blank {
 		c.store = r.Store
 	}
-	if r.Revision >= c.m.Feed().Revision() && (c.latest == nil || r.Revision > c.latest.Revision) {
+	if r.Revision >= c.m.Committed() && (c.latest == nil || r.Revision > c.latest.Revision) {
 		c.latest, c.source = r, n.locator
 	}
 	c.meetRouters(now, r.Routers)

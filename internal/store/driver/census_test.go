@@ -21,6 +21,8 @@ type censusRig struct {
 	least    map[addr.Locator]uint64 // the base that a node demands
 	routed   *feed.State             // what the router has on silent hosts
 	rival    addr.Locator            // the leader that the router hears
+	used     []addr.Locator          // the routers that every host names
+	finals   map[addr.Locator][]byte // hosts' accounts when they are asked again
 	obeyed   []addr.Locator          // the replicas that every node names
 }
 
@@ -46,7 +48,11 @@ func newCensusRig(t *testing.T, hosts int) *censusRig {
 		switch h := r.at[to]; {
 		case m.Base < r.least[to]:
 		case h != nil && m.Incarnation != h.incarnation:
-			answer = &wire.Holdings{Base: m.Base, Incarnation: h.incarnation}
+			answer = &wire.Holdings{Base: m.Base, Incarnation: h.incarnation, Routers: r.used}
+		case m.Final:
+			sheet := census.NewSheet(m.Base, r.finals[to])
+			sheet.Final = true
+			answer = sheet.Page(m.Offset)
 		case len(m.About) > 0:
 			answer = census.NewSheet(m.Base, census.Hearsay(r.routed, m.About).Append(nil)).Page(m.Offset)
 		case to == someRouter && r.rival != 0:
@@ -315,4 +321,120 @@ func TestOnlyARunningRouterHaltsAStoreThatWasMadeAnew(t *testing.T) {
 			t.Errorf("with a table that is unproven: %v, the store halted: %v", unproven, r.m.Rewound())
 		}
 	}
+}
+
+func TestOnlyANodeThatStaysSilentAfterTheOrderIsGivenUp(t *testing.T) {
+	r := newCensusRig(t, 2)
+	back := r.hosts[0].locator
+	account := r.accounts[back]
+	delete(r.accounts, back)
+	r.m.Rewind()
+	r.expectWaiting()
+	r.reconcile(true)
+	r.run(time.Second)
+	r.accounts[back] = account
+	r.expectWhole(2)
+
+	r, late, found := silentAfterACensus(t)
+	r.reconcile(true)
+	r.run(time.Second)
+	r.accounts[late.Locator] = found.Append(nil)
+	if r.run(time.Minute); late.Off || late.Uncounted != 0 {
+		t.Errorf("the host is %+v", late)
+	}
+}
+
+func TestHostsLeadACensusToRoutersThatTheBackupLacks(t *testing.T) {
+	r := newCensusRig(t, 2)
+	const router, added addr.Locator = 501, 2000
+	account := census.RouterOf(r.m.Feed())
+	account.Revision, account.Routers, account.Hosts = 100, []addr.Locator{router}, append(slices.Clone(account.Hosts), added)
+	r.accounts[router], r.used = account.Append(nil), account.Routers
+	r.accounts[added] = (&census.Host{Highest: census.Highest{Revision: 99}, Name: "added", Incarnation: 99}).Append(nil)
+	delete(r.accounts, someRouter)
+	r.m.Rewind()
+	if r.until(time.Minute, func() bool { return !r.m.Rewound() }); r.m.HostAt(added) == nil || !slices.Equal(r.m.Feed().Routers(), account.Routers) {
+		t.Errorf("found %+v, and the routers %v", r.m.Counts(), r.m.Feed().Routers())
+	}
+}
+
+// inMidMove returns a rewound store whose task was moving from the first host to the second, and a maker of accounts with one copy of it.
+func inMidMove(t *testing.T) (r *censusRig, id addr.ID, account func(host int, stage census.Stage) []byte) {
+	r = newCensusRig(t, 2)
+	id = r.create(1, r.hosts[0].name)
+	r.routed = r.m.Feed().Clone()
+	move := r.routed.Revision() + 1
+	if err := r.routed.Apply(feed.Change{Revision: move, Kind: feed.MoveBegun, ID: id, Locator: r.hosts[1].locator}); err != nil {
+		t.Fatal(err)
+	}
+	clear(r.accounts)
+	r.accounts[someRouter] = census.RouterOf(r.routed).Append(nil)
+	r.m.Rewind()
+	return r, id, func(host int, stage census.Stage) []byte {
+		h := &census.Host{Highest: census.RouterOf(r.routed).Highest, Name: r.hosts[host].name, Incarnation: r.hosts[host].incarnation}
+		if stage != 0 {
+			h.Copies = []census.Copy{{ID: id, Version: 1, Epoch: 1, Kind: kind, Stage: stage, Move: move}}
+		}
+		return h.Append(nil)
+	}
+}
+
+func TestATargetIsAskedAgainBeforeItsCopyIsDropped(t *testing.T) {
+	r, id, account := inMidMove(t)
+	target := r.hosts[1].locator
+	r.accounts[target], r.finals = account(1, census.Arriving), map[addr.Locator][]byte{target: account(1, census.Running)}
+	r.expectWaiting()
+	r.reconcile(true)
+	r.until(time.Minute, func() bool { return !r.m.Rewound() })
+	if m, _ := r.m.Feed().Table().Get(id); m.Locator != target {
+		t.Errorf("the task is %+v", m)
+	}
+}
+
+func TestASilentHostInMidMoveHoldsUpNoCensusIfTheOtherKnowsTheEnd(t *testing.T) {
+	for _, c := range []struct {
+		counted int
+		says    census.Stage
+		owner   int
+	}{{0, census.Running, 0}, {0, census.Released, 1}, {1, census.Running, 1}, {1, 0, 0}} {
+		r, id, account := inMidMove(t)
+		r.accounts[r.hosts[c.counted].locator] = account(c.counted, c.says)
+		r.until(time.Minute, func() bool { return !r.m.Rewound() })
+		if m, _ := r.m.Feed().Table().Get(id); m.Locator != r.hosts[c.owner].locator || len(r.m.Uncounted()) != 1 {
+			t.Errorf("%+v: the task is %+v", c, m)
+		}
+	}
+}
+
+func TestADrillThatEndsBehindAFirewallFencesNobodyLater(t *testing.T) {
+	r := newCensusRig(t, 2)
+	id := r.m.StoreID()
+	clear(r.accounts)
+	r.m.Rewind()
+	r.expectWaiting()
+	r.reconcile(true)
+	if r.run(time.Minute); r.m.Rewound() || r.hosts[0].fenced || r.m.StoreID() == id {
+		t.Errorf("the store is %+v with id %d, and was %d; a host is fenced: %v", r.Progress(), r.m.StoreID(), id, r.hosts[0].fenced)
+	}
+}
+
+func TestAVouchedLogThatIsAheadOfTheRoutersIsNotBlind(t *testing.T) {
+	r := newCensusRig(t, 2)
+	rewind := r.m.Mark()
+	r.do(&state.SetRouter{Locator: someRouter + 1})
+	rewind()
+	r.expectWhole(2)
+}
+
+func TestALargeAccountIsReadAsFastAsItComes(t *testing.T) {
+	r := newCensusRig(t, 1)
+	h := r.hosts[0]
+	account := census.Host{Highest: census.Highest{Revision: 1 << 30, ID: 1 << 20, Epoch: 1}, Name: h.name, Incarnation: h.incarnation}
+	for id := range addr.ID(100_000) {
+		account.Copies = append(account.Copies, census.Copy{ID: id + 1, Version: 1, Epoch: 1, Kind: kind, Stage: census.Running})
+	}
+	r.accounts[h.locator] = account.Append(nil)
+	r.m.Rewind()
+	pages := len(r.accounts[h.locator]) / wire.MaxHoldings
+	r.until(time.Duration(pages)*2*latency+4*censusPoll, func() bool { return !r.m.Rewound() })
 }

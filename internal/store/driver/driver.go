@@ -189,6 +189,9 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 			l.superseded(from, addr.Revision(m.Token))
 		}
 	case *wire.Hello:
+		if l := d.leader; l != nil && l.counter != nil && m.Verdict == 0 && m.Incarnation != 0 {
+			l.counter.hearOf(now, from)
+		}
 		d.hello(now, from, m)
 	case *wire.Query:
 		d.sender.Send(from, d.account(m))

@@ -4,8 +4,9 @@ import "time"
 
 // A date is a reading of the machine's clock from before a request was first sent. It is not logged.
 type date struct {
-	clock time.Duration
-	given bool
+	clock  time.Duration
+	census uint32
+	given  bool
 }
 
 // TooLate is the outcome of a request that the machine may have carried out and forgotten.
@@ -14,15 +15,18 @@ var TooLate = Outcome{
 	Detail: "the store can no longer tell whether this request took effect; look at its state before you send a new one",
 }
 
-// Dated returns the command of a request that was not sent before the machine's clock read since.
-func (c Command) Dated(since time.Duration) Command {
-	c.date = date{since, true}
+// Date returns the machine's clock, and a number that each census raises.
+func (m *Machine) Date() (clock time.Duration, census uint32) { return m.clock, m.recovery.leastEpoch }
+
+// Dated returns the command of a request that was not sent before Machine.Date gave these.
+func (c Command) Dated(since time.Duration, census uint32) Command {
+	c.date = date{since, census, true}
 	return c
 }
 
 // MayHaveForgotten reports whether a command that the machine does not recall may have taken effect all the
-// same. A date in the future comes from before a restore, which forgot every request since its backup.
+// same. One from before a census may have done so in the history that was lost.
 func (m *Machine) MayHaveForgotten(c Command) bool {
 	age := m.clock - c.date.clock
-	return c.date.given && (age < 0 || age >= Retention+maxElapsed)
+	return c.date.given && (c.date.census != m.recovery.leastEpoch || age < 0 || age >= Retention+maxElapsed)
 }

@@ -58,6 +58,10 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	if h != nil {
 		latest = h.Incarnation
 	}
+	if other := m.byLocator[op.Locator]; other != nil && other.nameless() && op.Previous == latest {
+		m.giveName(other, op.Name) // the caller has its socket
+		h = m.byName[op.Name]
+	}
 	switch other := m.byLocator[op.Locator]; {
 	case op.Previous != latest:
 		o := otherIncarnation(op.Name, latest, op.Previous)

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -122,19 +123,23 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	backup := im.feed.Revision()
-	m, err := newReconciler(im, findings).image(im, named).rebuild(logSize)
+	// A backup with no id is older than the cordons that routers keep.
+	routerKnows := findings.Router != nil && findings.Router.Revision >= findings.Revision && im.feed.Store() != 0
+	reconciler, err := newReconciler(im, findings)
+	if err != nil {
+		return nil, err
+	}
+	m, err := reconciler.image(im, named).rebuild(logSize)
 	if err == nil && m.edition >= edition2 {
-		m.keepCordons(findings, backup)
+		m.keepCordons(findings, routerKnows)
 		m.feed.SetStore(findings.Store)
 	}
 	return m, err
 }
 
-// keepCordons cordons the hosts that a router saw cordoned. Unless it saw all that followed the backup, any empty
+// keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
 // host may have been drained.
-func (m *Machine) keepCordons(f *census.Findings, backup addr.Revision) {
-	sure := f.Router != nil && f.Router.Since <= backup && f.Router.Revision >= f.Revision
+func (m *Machine) keepCordons(f *census.Findings, sure bool) {
 	cordoned := func(h *Host) (found bool) {
 		if f.Router != nil {
 			_, found = slices.BinarySearch(f.Router.Cordoned, h.Locator)
@@ -147,33 +152,49 @@ func (m *Machine) keepCordons(f *census.Findings, backup addr.Revision) {
 		}
 	}
 	m.cordonAfterCensus(func(h *Host) bool { return h.Off || !sure || cordoned(h) })
+	for _, h := range m.hosts {
+		if h.Cordoned {
+			m.feed.NoteCordon(uint32(h.ID), h.Locator)
+		}
+	}
 }
 
 type reconciler struct {
 	old      image
 	findings *census.Findings
-	// latest is the furthest that the lost history can be seen: a router's view, or else the machine's own.
+	// latest is the furthest that the lost history can be seen: a router's view, or else the machine's own, as far as that committed.
 	latest *census.Router
+	// own is the machine's view with the entries that may not have. They decide only about tasks that no host runs.
+	own       *census.Router
+	committed addr.Revision
 	// dead is the mapping of every identifier that is skipped or deleted, and holds the new counters.
 	dead addr.Mapping
 	live map[addr.Locator]*census.Host
 }
 
-func newReconciler(m *image, f *census.Findings) *reconciler {
+func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
 	own := census.RouterOf(m.feed)
+	sure := own
+	if account := m.recovery.sure.account; account != "" {
+		var err error
+		if _, sure, err = census.Parse([]byte(account)); sure == nil {
+			return nil, fmt.Errorf("the state before the vouch is unreadable: %w", err)
+		}
+	}
 	f.Merge(own.Highest)
 	version := max(addr.Revision(m.recovery.base), f.Revision+revisionLeap)
 	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
-	return &reconciler{old: *m, findings: f, latest: cmp.Or(f.Router, own), dead: addr.Mapping{
+	return &reconciler{old: *m, findings: f, latest: cmp.Or(f.Router, sure), own: own, committed: m.recovery.committed(m.feed), dead: addr.Mapping{
 		ID:      f.ID + IDLeap,
 		Version: version,
 		Epoch:   max(max(f.Epoch, m.recovery.leastEpoch)+epochLeap, byClock),
-	}}
+	}}, nil
 }
 
 func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.recent, im.moves, im.recovery = nil, nil, recovery{leastEpoch: r.dead.Epoch}
 	im.drains = slices.DeleteFunc(im.drains, func(d Drain) bool { return !d.Ended })
+	r.doubtOutcomes(im)
 	r.chooseHosts()
 	r.keepUncounted()
 	tasks := r.table(im)
@@ -181,6 +202,31 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
 	r.hosts(im)
 	return im
+}
+
+// doubtOutcomes makes those of the entries that may never have committed unknown. A drain's is judged when it is read.
+func (r *reconciler) doubtOutcomes(im *image) {
+	sure := r.old.recovery.sure
+	if sure.account == "" {
+		return
+	}
+	drains := make(map[Key]bool, len(im.drains))
+	for i := range im.drains {
+		drains[im.drains[i].Key()] = true
+	}
+	unknown, c := TooLate, codec{}
+	codeOutcome(&c, &unknown)
+	var records paged[record]
+	for i := im.records.first; i < im.records.end; i++ {
+		rec := *im.records.at(i)
+		if rec.at >= sure.clock && !drains[rec.key] {
+			if o, _ := rec.decode(); rec.at > sure.clock || o.Revision > sure.revision { // rebuild checks those that stay
+				rec.outcome = string(c.out)
+			}
+		}
+		records.push(rec)
+	}
+	im.records = records
 }
 
 // chooseHosts leaves out the incarnations that are known to have been given up.
@@ -250,7 +296,23 @@ func (r *reconciler) deleted(id addr.ID) bool { return id <= r.latest.ID && !r.l
 // outlived reports whether a copy's host had yet to hear that it was deleted or lost.
 func (r *reconciler) outlived(c census.Claim) bool {
 	t, status := r.old.feed.Table().Get(c.ID)
-	return r.deleted(c.ID) || status == table.Deleted || t.Epoch > c.Epoch
+	return r.deleted(c.ID) || (status == table.Deleted || t.Epoch > c.Epoch) && t.Version <= r.committed
+}
+
+// listed returns the tasks that exist, whether or not a host runs them.
+func (r *reconciler) listed() []census.Run {
+	runs := slices.Clone(r.latest.Tasks)
+	for _, run := range r.own.Tasks {
+		if run.Last > r.latest.ID && r.own.Revision > r.latest.Revision {
+			runs = append(runs, census.Run{First: max(run.First, r.latest.ID+1), Last: run.Last})
+		}
+	}
+	return runs
+}
+
+// deletedSince reports whether an entry that no router has deleted a task.
+func (r *reconciler) deletedSince(id addr.ID) bool {
+	return r.own.Revision > r.latest.Revision && id <= r.own.ID && !r.own.Has(id)
 }
 
 // table returns the new mappings, and sets their kinds.
@@ -264,11 +326,13 @@ func (r *reconciler) table(im *image) *table.Table {
 			}
 			yield(addr.Mapping{ID: id, Locator: at, Version: r.dead.Version, Epoch: epoch})
 		}
-		listed, next := r.latest.Tasks, addr.ID(0)
+		listed, next := r.listed(), addr.ID(0)
 		loseBelow := func(end addr.ID) {
 			for ; len(listed) > 0; listed = listed[1:] {
 				for next = max(next, listed[0].First); next <= listed[0].Last && next < end; next++ {
-					add(next, 0, r.dead.Epoch, r.kindOf(next))
+					if !r.deletedSince(next) {
+						add(next, 0, r.dead.Epoch, r.kindOf(next))
+					}
 				}
 				if next <= listed[0].Last {
 					return
@@ -324,6 +388,9 @@ func (r *reconciler) hosts(im *image) {
 		give(wire.OpRebase, addr.Mapping{Version: r.dead.Version})
 	}
 
+	if r.findings.Unclaimed { // those that were this store's will ask it
+		return
+	}
 	// Whatever runs at the other locators is fenced, whichever incarnation the lost history gave it.
 	haunt := func(h *Host) {
 		if h.Off && r.live[h.Locator] == nil && !haunted[h.Locator] {

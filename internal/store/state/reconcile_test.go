@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
@@ -17,8 +18,7 @@ const someBase = 1_800_000_000_000_000
 
 // find takes the census that a world's hosts, and a router that has kept up with it, would answer.
 func (w *world) find() *census.Findings {
-	f := &census.Findings{Router: census.RouterOf(w.Feed()), Hosts: make(map[addr.Locator]*census.Host)}
-	f.Router.Recall(w.Log())
+	f := &census.Findings{Store: w.StoreID(), Router: census.RouterOf(w.Feed()), Hosts: make(map[addr.Locator]*census.Host)}
 	for _, h := range w.Hosts() {
 		if h.Off {
 			continue
@@ -251,8 +251,12 @@ func TestARestoreReopensNoCordonedHost(t *testing.T) {
 		w.must(&Cordon{Selection: Selection{Hosts: []string{name(2), name(4)}}}, Committed)
 		w.must(&Cordon{Selection: Selection{Hosts: []string{name(4)}}, Undo: true}, Committed)
 		f, want := w.find(), []bool{true, true, true, false, false, false, true}
-		if routerRestarted { // so any empty host may have been drained
-			f.Router, want = census.RouterOf(w.Feed()), []bool{true, true, false, false, true, true, true}
+		if routerRestarted {
+			saved, err := feed.DecodeSnapshot(w.Feed().AppendSnapshot(nil))
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.Router = census.RouterOf(saved)
 		}
 		old.reconcile(someBase, f)
 		old.must(&RegisterHost{Name: name(6), Rack: "r0", Locator: locator(6)}, Committed)
@@ -291,4 +295,112 @@ func TestAHostThatTheBackupLacksIsCountedLate(t *testing.T) {
 		t.Error("the digest does not survive a snapshot")
 	}
 	old.begin(first, 0)
+}
+
+func TestAfterARestoreAnyEmptyHostIsCordonedIfNoRouterIsCurrent(t *testing.T) {
+	w := newWorld(t, 2)
+	w.createOn(0, 1)
+	old, f := w.rewound(), w.find()
+	f.Router = nil
+	if old.reconcile(someBase, f); old.host(0).Cordoned || !old.host(1).Cordoned || !slices.Equal(old.Feed().Cordoned(), []addr.Locator{locator(1)}) {
+		t.Errorf("the hosts are %+v and %+v, and routers are told of %v", old.host(0), old.host(1), old.Feed().Cordoned())
+	}
+}
+
+func TestAnEntryThatNeverCommittedOverrulesNobodyAfterAVouch(t *testing.T) {
+	for _, withRouter := range []bool{true, false} {
+		w := newWorld(t, 2)
+		moved, kept := w.createOn(0, 1), w.createOn(1, 1)
+		old := &world{Machine: restore(t, snapshot(t, w.Machine)), t: t, requests: 1 << 20}
+		rewind, mine := old.Mark(), KeyOf("mine")
+		old.as(mine, &Create{Groups: []Group{{Kind: kind, Count: 100, Host: name(1)}}})
+		old.must(&SwitchOff{Host: name(0)}, Committed)
+		old.must(&Delete{[]Ref{{ID: kept}}}, Committed)
+		rewind()
+
+		w.say(1, w.begin(moved, 1), wire.Running)
+		w.register(2)
+		theirs, f := w.createOn(2, 1), w.find()
+		if !withRouter {
+			f.Router = nil
+		}
+		old.reconcile(someBase, f)
+		for _, id := range []addr.ID{moved, kept, theirs} {
+			if got, want := old.task(id), w.task(id); got.Locator != want.Locator || got.Epoch != want.Epoch {
+				t.Errorf("found %+v, and the truth is %+v", got, want)
+			}
+		}
+		if o, _ := old.Outcome(mine); o.Status != Unknown || old.Counts().OffHosts > 0 {
+			t.Errorf("the creation is remembered as %+v, among %+v", o, old.Counts())
+		}
+	}
+}
+
+func TestWhatAVouchedLogMayHaveConfirmedIsKept(t *testing.T) {
+	w := newWorld(t, 2)
+	deleted, behind := w.createOn(0, 1), w.find().Router
+	rewind := w.Mark()
+	created := w.createOn(1, 1)
+	w.must(&Delete{[]Ref{{ID: deleted}}}, Committed)
+	f := w.find()
+	f.Router, f.Hosts[locator(1)].Copies = behind, nil
+	rewind()
+	w.reconcile(someBase, f)
+	if _, status := w.Feed().Table().Get(created); status != table.Present || w.Counts().Tasks != 1 {
+		t.Errorf("the new task has status %d, among %+v", status, w.Counts())
+	}
+}
+
+func TestARequestFromBeforeACensusIsNeverDecidedAgain(t *testing.T) {
+	w := newWorld(t, 1)
+	before, old := Command{}.Dated(w.Date()), w.rewound()
+	old.reconcile(someBase, w.find())
+	if after := (Command{}).Dated(old.Date()); !old.MayHaveForgotten(before) || old.MayHaveForgotten(after) {
+		t.Errorf("the dates %+v and %+v are misjudged", before.date, after.date)
+	}
+}
+
+// withoutItsWord returns a restored world in which host 1 has a task and is uncounted. The backup lacks it, or has it as off.
+func withoutItsWord(t *testing.T, wasOff bool) (old *world, account *census.Host) {
+	w := newWorld(t, 1)
+	if wasOff {
+		w.register(1)
+		w.must(&SwitchOff{Host: name(1)}, Committed)
+	}
+	old = w.rewound()
+	w.register(1)
+	w.createOn(1, 1)
+	f := w.find()
+	account, f.Uncounted = f.Hosts[locator(1)], census.Hearsay(w.Feed(), []addr.Locator{locator(1)}).Uncounted
+	delete(f.Hosts, locator(1))
+	old.reconcile(someBase, f)
+	return old, account
+}
+
+func TestAHostThatWasOffAtTheBackupGetsItsNameBack(t *testing.T) {
+	old, account := withoutItsWord(t, true)
+	old.must(&StartDrain{Selection: Selection{Hosts: []string{name(1)}}}, Refused)
+	old.as(Key{}, &Recount{Host: old.HostAt(locator(1)).ID, Base: someBase, Account: string(account.Append(nil))})
+	if h := old.host(1); h.Off || h.Tasks() != 1 || old.Counts().Hosts != 2 || restore(t, snapshot(t, old.Machine)).Digest() != old.Digest() {
+		t.Errorf("the host is %+v, among %+v", h, old.Counts())
+	}
+}
+
+func TestAnUncountedHostThatRebootsCanRegister(t *testing.T) {
+	for _, wasOff := range []bool{false, true} {
+		old, _ := withoutItsWord(t, wasOff)
+		old.register(1)
+		if n := old.Counts(); n.Hosts != 2 || n.OffHosts != 0 || n.LostTasks != 1 || len(old.Uncounted()) > 0 || restore(t, snapshot(t, old.Machine)).Digest() != old.Digest() {
+			t.Errorf("the counts are %+v", n)
+		}
+	}
+}
+
+func TestAStoreThatNoNodeAnsweredFencesNobody(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.rewound()
+	old.reconcile(someBase, &census.Findings{Silent: []addr.Locator{locator(0)}, Unclaimed: true})
+	if old.host(0).Ghost != (Ghost{}) || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
+		t.Errorf("the host is %+v, and the store's id went from %d to %d", old.host(0), w.StoreID(), old.StoreID())
+	}
 }

@@ -53,11 +53,8 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 		return outdated
 	}
 	version, rack := h.Uncounted, h.Rack
+	m.giveName(h, found.Name)
 	m.edit(h, func() {
-		if m.byName[found.Name] == nil { // it was added since the backup
-			delete(m.byName, h.Name)
-			h.Name, m.byName[found.Name] = found.Name, h
-		}
 		m.setRack(h, found.Rack)
 		h.Kinds, h.Incarnation = slices.Compact(slices.Sorted(slices.Values(found.Kinds))), found.Incarnation
 		h.Uncounted, h.Unreachable = 0, false
@@ -72,12 +69,46 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
+// nameless reports whether a census kept the host's tasks without knowing who it is.
+func (h *Host) nameless() bool { return h.Uncounted != 0 && h.Name == h.Locator.String() }
+
+// giveName tells an uncounted host who it is, unless one that has answered has that name. The backup's record of the name
+// is retired if it is off, and is nameless again if it is uncounted too.
+func (m *Machine) giveName(h *Host, name string) {
+	rename := func(h *Host, name string) {
+		m.edit(h, func() {
+			if m.byName[h.Name] == h {
+				delete(m.byName, h.Name)
+			}
+			h.Name, m.byName[name] = name, h
+		})
+	}
+	other := m.byName[name]
+	if other == nil {
+		rename(h, name)
+		return
+	}
+	spare := other.Locator.String()
+	if other.Off {
+		spare = h.Locator.String()
+	}
+	if holder := m.byName[spare]; other == h || !other.Off && other.Uncounted == 0 || holder != nil && holder != h {
+		return
+	}
+	rename(h, name)
+	if rename(other, spare); !other.Off {
+		m.edit(other, func() { m.setRack(other, "") })
+	} else if !other.Retired {
+		(&Retire{Selection{Hosts: []string{spare}}}).apply(m, request{}) // or it stays listed as off
+	}
+}
+
 // takeCopies loses the tasks that a host was thought to have and has not, and has it drop those that it should not have.
 func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
 	kept := make(map[addr.ID]bool, len(copies))
 	var kinds []kindRun
 	for _, c := range copies {
-		if t, _ := m.feed.Table().Get(c.ID); t.Locator == h.Locator && t.Epoch == c.Epoch && c.Stage == census.Running {
+		if t, _ := m.feed.Table().Get(c.ID); t.Locator == h.Locator && t.Epoch == c.Epoch && c.Stage != census.Released { // one that arrives is mapped here only if it was released
 			if kept[c.ID] = true; m.Kind(c.ID) != c.Kind {
 				kinds = append(kinds, kindRun{c.ID, c.Kind})
 			}

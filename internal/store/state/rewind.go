@@ -2,10 +2,13 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/table"
 )
 
@@ -32,6 +35,20 @@ type recovery struct {
 	leastEpoch uint32
 	rival      addr.Locator // what made the history Doubted, if that was another store's replica
 	foreign    bool         // or else that the fleet has another history
+	sure       certainty
+}
+
+// A certainty is the last point at which a state that was vouched for is known to have committed. The entries after it
+// are kept, since they may have been confirmed, but the lost history may have overwritten them. It is zero if there are none.
+type certainty struct {
+	revision addr.Revision
+	clock    time.Duration
+	account  string // of the state then, as a router would give it
+}
+
+// afresh returns what outlasts one attempt at a census.
+func (r recovery) afresh(history History) recovery {
+	return recovery{history: history, leastEpoch: r.leastEpoch, sure: r.sure}
 }
 
 func codeRecovery(c *codec, r *recovery) {
@@ -42,6 +59,9 @@ func codeRecovery(c *codec, r *recovery) {
 	added(c, edition2, func() {
 		number(c, &r.rival)
 		flag(c, &r.foreign)
+		number(c, &r.sure.revision)
+		number(c, &r.sure.clock)
+		text(c, &r.sure.account)
 	})
 }
 
@@ -67,9 +87,29 @@ func (m *Machine) Foreign() bool { return m.recovery.foreign }
 // CensusBase returns the number that names the present census, or 0 if none has begun.
 func (m *Machine) CensusBase() uint64 { return m.recovery.base }
 
-// Rewind implements replica.Rewinder.
-func (m *Machine) Rewind() {
-	m.setRecovery(recovery{history: Rewound, leastEpoch: m.recovery.leastEpoch})
+// Rewind says that commits may be missing.
+func (m *Machine) Rewind() { m.setRecovery(m.recovery.afresh(Rewound)) }
+
+// Mark implements replica.Rewinder.
+func (m *Machine) Mark() (rewind func()) {
+	then, clock, digest, earlier := m.feed.Clone(), m.clock, m.Digest(), m.recovery.sure
+	return func() {
+		r := m.recovery.afresh(Rewound)
+		if r.sure = earlier; earlier.account == "" && m.Digest() != digest {
+			r.sure = certainty{then.Revision(), clock, string(census.RouterOf(then).Append(nil))}
+		}
+		m.setRecovery(r)
+	}
+}
+
+// Committed returns the last revision that is known to have committed. Only a vouch leaves the state past it.
+func (m *Machine) Committed() addr.Revision { return m.recovery.committed(m.feed) }
+
+func (r recovery) committed(f *feed.State) addr.Revision {
+	if r.sure.account == "" {
+		return f.Revision()
+	}
+	return r.sure.revision
 }
 
 // Rewound implements replica.Rewinder.
@@ -102,7 +142,7 @@ func (op *Doubt) apply(m *Machine, _ request) Outcome {
 	if op.Seen <= m.feed.Revision() {
 		return outdated
 	}
-	m.setRecovery(recovery{history: Doubted, leastEpoch: m.recovery.leastEpoch})
+	m.setRecovery(m.recovery.afresh(Doubted))
 	return Outcome{Status: Committed}
 }
 
@@ -118,7 +158,9 @@ func (op *BeginCensus) apply(m *Machine, _ request) Outcome {
 	if !m.Rewound() || op.Base <= m.recovery.base || op.Base > maxBase {
 		return outdated
 	}
-	m.setRecovery(recovery{history: Rewound, base: op.Base, leastEpoch: m.recovery.leastEpoch})
+	r := m.recovery.afresh(Rewound)
+	r.base = op.Base
+	m.setRecovery(r)
 	return Outcome{Status: Committed}
 }
 
@@ -143,7 +185,9 @@ func (op *Halt) apply(m *Machine, _ request) Outcome {
 	if m.recovery.base == 0 || op.Base != m.recovery.base {
 		return outdated
 	}
-	m.setRecovery(recovery{history: Doubted, leastEpoch: m.recovery.leastEpoch, rival: op.Rival, foreign: op.Rival == 0})
+	r := m.recovery.afresh(Doubted)
+	r.rival, r.foreign = op.Rival, op.Rival == 0
+	m.setRecovery(r)
 	return Outcome{Status: Committed}
 }
 

@@ -1,0 +1,24 @@
+# One silent host in mid-move kept a restored store from serving
+
+**Found by** an independent test of the operator's tools, as any silent host. [The census](../lost-history.md) had come to go on without silent hosts, unless one was in an open move.
+
+**Cause.** A router knows that a move is open, and not how it ended. But the other party mostly does.
+
+**Fix.** The router's word on the silent hosts includes their moves, and the leader settles each by the account of the host that answered. A running copy there
+ends it. A release at the source puts the task on the silent target. A target with no copy leaves the task on the silent source, since a counted target refuses
+what it has not restored.
+
+**Test.** `TestASilentHostInMidMoveHoldsUpNoCensusIfTheOtherKnowsTheEnd`. The simulation's restores compare each census with where tasks really run.
+
+**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for a silent
+router, for over 200 silent hosts, and if a host has heard of more than any router.
+
+## A host that the backup lacks
+
+A second test of the operator's tools found two faults in the record that stands for such a host, which is named by its address.
+
+- If the backup had the true name as off, the host never got it back, and `drain` of that name said "safe" while it ran tasks.
+- If the host had rebooted, its registration was refused for ever, since its address "belonged" to that record.
+
+The record now takes the name from an account or from a registration at its address, and the backup's record is retired. Until then no host that is off can be drained.
+`TestAHostThatWasOffAtTheBackupGetsItsNameBack` and `TestAnUncountedHostThatRebootsCanRegister` hold these.

@@ -1,0 +1,16 @@
+# A restore that was only a drill took the fleet
+
+**Found by** an independent test of the operator's tools. [The census](../lost-history.md#a-restore-beside-a-live-store) had come to leave a fleet alone if any node names
+another store. A review of the causes pointed at what remained.
+
+**The bug.** A drill behind a firewall hears no such node, and ends with `--give-up-silent`. It then has the live store's id, a far higher revision, and a fence for every host.
+When the firewall opens, it stops every task, and routers follow it.
+
+**Fix.** A census that no host and no router with a table answered, and that had no `--take-over`, has no claim on the fleet. The store takes a new id, so routers
+ignore it, and it calls no host that it gave up. Hosts that really are its own call it, and are fenced then.
+
+**Tests.** `TestADrillThatEndsBehindAFirewallFencesNobodyLater` and `TestAStoreThatNoNodeAnsweredFencesNobody`. The simulation has two drills with no firewall, and the script is `restore-drill`.
+
+**Cost.** After such a restore, routers fetch their tables afresh. An empty host that was only cut off is not told to register again until it next asks.
+
+**Not built.** Demanding `--take-over` for such a census would teach drills to pass it.
