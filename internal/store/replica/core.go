@@ -73,6 +73,7 @@ type Core struct {
 	appliedTerm uint64
 	roster      roster.Roster // as of applied
 	rosterIndex uint64        // no lower than the entry that made it
+	seatedAt    uint64        // an index at which the voters had their addresses, as early as is known
 	serving     bool
 	state       State // as last announced
 

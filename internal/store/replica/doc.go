@@ -101,8 +101,9 @@
 // era's number is not enough, whatever the clocks say:
 //
 //   - A replica that has data follows a later era only if that era lists it as a member.
-//   - A majority that had no part in a later era overrules it, if that era has only a minority of their members. The
-//     replica that is overruled sets its log aside and rejoins as an empty one.
+//   - A majority that had no part in a later era overrules it, if that era has only a minority of their members, and
+//     its members were last changed at an earlier index than theirs. The replica that is overruled sets its log aside
+//     and rejoins as an empty one.
 //
 // # Histories
 //

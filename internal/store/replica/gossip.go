@@ -129,7 +129,7 @@ func (c *Core) ownReport() *report {
 		era: c.base.Era, lastRoster: c.lastRoster(), suspect: c.saved.Suspect, roster: c.roster,
 		promise: c.saved.Promise, founder: c.recovery.founder, plan: c.recovery.plan, witness: c.recovery.witness,
 		vouched: c.clock < c.recovery.vouchedUntil, fetching: c.fetching(), eras: c.erasInReach(),
-		offers: c.offering(), pace: c.pace(),
+		seatedAt: c.seatedAt, offers: c.offering(), pace: c.pace(),
 		undialable: c.peersThat(func(p *peer) bool { return p.undialable }), forks: c.peersThat(func(p *peer) bool { return p.verdict == forked }),
 	}
 	r.lastIndex, r.lastTerm = c.log.last()

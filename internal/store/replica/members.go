@@ -245,6 +245,9 @@ func (c *Core) followOrder() roster.Roster {
 }
 
 func (c *Core) rosterApplied(next roster.Roster) {
+	if !slices.Equal(c.roster.Settled().Seats(), next.Settled().Seats()) {
+		c.seatedAt = c.applied
+	}
 	c.changes = c.changes.After(c.roster, next)
 	c.roster, c.rosterIndex, c.change.proposing = next, c.applied, false
 	c.gossip.heard, c.gossip.told = true, headline{}

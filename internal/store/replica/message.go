@@ -118,6 +118,7 @@ type report struct {
 
 	applied, appliedTerm, digest, revision uint64
 	roster                                 roster.Roster
+	seatedAt                               uint64
 
 	promise, founder  uint64   // the plan that it has agreed to, and the id that made it
 	plan              plan     // its own
@@ -137,7 +138,7 @@ type report struct {
 func (r *report) append(b []byte) []byte {
 	b = packed.AppendUints(append(b, kindReport), r.run, r.serial, r.id, uint64(r.phase), uint64(r.role), r.term,
 		r.era, r.lastTerm, r.lastIndex, r.applied, r.appliedTerm, r.digest, r.revision,
-		r.promise, r.founder, r.witness, r.plan.era, r.plan.term, uint64(r.pace))
+		r.promise, r.founder, r.witness, r.plan.era, r.plan.term, uint64(r.pace), r.seatedAt)
 	b = appendList(appendList(appendList(b, r.eras), r.undialable), r.forks)
 	b = packed.AppendUints(b, uint64(len(r.heard)))
 	for _, last := range r.heard {
@@ -151,7 +152,7 @@ func (r *report) append(b []byte) []byte {
 func readReport(in *packed.Reader) *report {
 	r := &report{run: in.Uint(), serial: in.Uint(), id: in.Uint(), phase: phase(in.UpTo(uint64(failed))), role: Role(in.UpTo(uint64(RoleFailed))), term: in.Uint(),
 		era: in.Uint(), lastTerm: in.Uint(), lastIndex: in.Uint(), applied: in.Uint(), appliedTerm: in.Uint(), digest: in.Uint(), revision: in.Uint(),
-		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}, pace: time.Duration(in.UpTo(math.MaxInt64 / 4))}
+		promise: in.Uint(), founder: in.Uint(), witness: in.Uint(), plan: plan{era: in.Uint(), term: in.Uint()}, pace: time.Duration(in.UpTo(math.MaxInt64 / 4)), seatedAt: in.Uint()}
 	r.eras, r.undialable, r.forks = readList[uint64](in), readList[addr.Locator](in), readList[addr.Locator](in)
 	for range in.UpTo(maxPeers) {
 		r.heard = append(r.heard, position{in.Uint(), in.Uint()})

@@ -331,7 +331,7 @@ func (c *Core) found(v *survey) {
 	if v.vouched && rewinder != nil {
 		rewinder.Rewind()
 	}
-	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Changes: c.changes, Adopted: c.log.after(c.saved.Commit)}
+	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
 	if c.saved.Commit == c.base.Index { // the last era may never have left this disk
 		s.Adopted = slices.Concat(c.base.Adopted, s.Adopted)
 	}

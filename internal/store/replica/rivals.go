@@ -58,8 +58,9 @@ func outvoter(all []*sighting, later *sighting) *sighting {
 		if !best.majorityAt(stands) || count(seats, stands) <= len(rivalSeats)-count(rivalSeats, stands) {
 			continue
 		}
-		// They have only fallen behind, unless the later era was founded by a minority of their members.
-		if len(rivalSeats) <= len(seats)/2 && !slices.ContainsFunc(rivalSeats, func(at addr.Locator) bool { return !slices.Contains(seats, at) }) {
+		// They have only fallen behind, unless the later era was founded by a minority of their members, from before the
+		// rest were added. If its seats are the newer ones, the rest were removed and have not heard of it.
+		if best.seatedAt > later.seatedAt && len(rivalSeats) <= len(seats)/2 && !slices.ContainsFunc(rivalSeats, func(at addr.Locator) bool { return !slices.Contains(seats, at) }) {
 			return best
 		}
 		return nil // any other has less to say of who the members were

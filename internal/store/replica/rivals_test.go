@@ -212,3 +212,31 @@ func TestADamagedOldDiskLeavesNoLoyaltyBehind(t *testing.T) {
 	c.commit()
 	c.settle()
 }
+
+// They look like the majority of a store that has grown, and its members like old disks.
+func TestReplicasThatMissedTheirRemovalOverruleNobody(t *testing.T) {
+	for _, size := range [][2]int{{3, 1}, {4, 1}, {5, 2}} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			w, leader, followers := runningWorld(t, size[0])
+			kept, removed := append([]*node{leader}, followers[:size[1]-1]...), followers[size[1]-1:]
+			crash(removed[0])
+			for _, n := range removed {
+				w.run(time.Second)
+				must(t, w.outcome(leader.order(nil, n)))
+				crash(n)
+			}
+			for range 3 {
+				w.commit()
+				powerOff(w.nodes...)
+				start(w.nodes...)
+				w.run(2 * time.Second)
+				w.wantMembers(kept...)
+			}
+			for _, n := range w.nodes {
+				if len(n.setAside()) > 0 {
+					t.Errorf("%v has set its log aside", n.address)
+				}
+			}
+		})
+	}
+}

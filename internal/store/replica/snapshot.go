@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -45,7 +46,7 @@ func (c *Core) maybeSnapshot() {
 	}
 	growth := s.growth
 	s.writing, s.growth = true, 0
-	c.writeSnapshot(c.cfg.Data, wal.Snapshot{Era: c.base.Era, Index: c.applied, Term: c.appliedTerm, Roster: c.roster, Changes: c.changes}, func(next wal.Snapshot, err error) {
+	c.writeSnapshot(c.cfg.Data, wal.Snapshot{Era: c.base.Era, Index: c.applied, Term: c.appliedTerm, Roster: c.roster}, func(next wal.Snapshot, err error) {
 		s.writing = false
 		switch {
 		case err != nil:
@@ -85,6 +86,7 @@ func (c *Core) owed(s wal.Snapshot) (most int64) {
 // writeSnapshot saves the state machine as it is now.
 func (c *Core) writeSnapshot(dir vfs.FS, s wal.Snapshot, done func(wal.Snapshot, error)) {
 	s.ID, s.Digest = wal.SnapshotID(c.freshID()), c.cfg.Machine.Digest()
+	s.Changes, s.SeatedAt = c.changes, c.seatedAt
 	write := c.cfg.Machine.Snapshot()
 	c.background(func() (err error) {
 		s, err = wal.WriteSnapshot(dir, s, func(w io.Writer) error { return write(untilClosed{w, c}) })
@@ -145,7 +147,7 @@ func (c *Core) adopt(s wal.Snapshot, install func()) error {
 	}
 	c.base, c.log = s, memLog{prevIndex: s.Index, prevTerm: s.Term}
 	c.applied, c.appliedTerm, c.roster, c.rosterIndex = s.Index, s.Term, s.Roster, s.Index
-	c.changes = s.Changes
+	c.changes, c.seatedAt = s.Changes, cmp.Or(s.SeatedAt, s.Index)
 	c.digests.reset(s.Index, digest)
 	c.snapshots.growth, c.snapshots.fetchErr = 0, nil
 	return nil

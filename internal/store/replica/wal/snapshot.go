@@ -37,6 +37,8 @@ type Snapshot struct {
 	Digest           uint64
 	Roster           roster.Roster
 	Changes          roster.Changes
+	// SeatedAt is the index of the entry that last changed the voters' addresses, or 0 if that is not known.
+	SeatedAt uint64
 	// Adopted holds, in the first snapshot of an era, the entries that it includes
 	// though they were not known to be committed. They are a record, and never applied.
 	Adopted []*pb.Entry
@@ -49,7 +51,8 @@ type Snapshot struct {
 
 func (s Snapshot) header() []byte {
 	return appendHead(nil, snapshotMagic, func(b []byte) []byte {
-		return s.Changes.Append(appendEntries(s.Roster.Append(packed.AppendUints(b, s.Era, s.Index, s.Term, s.Digest)), s.Adopted))
+		b = appendEntries(s.Roster.Append(packed.AppendUints(b, s.Era, s.Index, s.Term, s.Digest)), s.Adopted)
+		return packed.AppendUints(s.Changes.Append(b), s.SeatedAt)
 	})
 }
 
@@ -62,7 +65,7 @@ func parseSnapshotHeader(data []byte) (Snapshot, error) {
 	s := Snapshot{Era: in.Uint(), Index: in.Uint(), Term: in.Uint(), Digest: in.Uint(),
 		Roster: roster.Read(in), Adopted: readEntries(in), start: int64(len(data) - len(rest))}
 	if in.Len() > 0 {
-		s.Changes = roster.ReadChanges(in)
+		s.Changes, s.SeatedAt = roster.ReadChanges(in), in.Uint()
 	}
 	if err := in.Finish(); err != nil {
 		return Snapshot{}, fmt.Errorf("%w: snapshot header: %w", ErrDamaged, err)
