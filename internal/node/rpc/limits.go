@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,6 +32,7 @@ const (
 // limits bound what callers of the public API can make a server hold.
 type limits struct {
 	connections int
+	files       func() uint64 // that the process may open
 	cores       int           // that hosts' handshakes get a share of
 	queue       time.Duration // that a host waits for its handshake
 	read        time.Duration // for a whole request
@@ -38,8 +41,24 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	connections: 65_536, cores: runtime.GOMAXPROCS(0), queue: longestQueue,
+	connections: 65_536, files: fileLimit, cores: runtime.GOMAXPROCS(0), queue: longestQueue,
 	read: 10 * time.Second, write: 10 * time.Second, allowances: defaultAllowances,
+}
+
+// spareFiles, or a quarter if that is less, are kept from callers for the node's own files and connections.
+const spareFiles = 1024
+
+// fileLimit is read each time, since an operator may change it under a running node.
+func fileLimit() uint64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // fails only for bad arguments
+	return limit.Cur
+}
+
+// fit scales a limit on connections down, if the process may open too few files for all of them.
+func (l *limits) fit(connections int64) int64 {
+	files, all := int64(min(l.files(), math.MaxInt32)), int64(l.connections)
+	return max(connections*min(files-min(files/4, spareFiles), all)/all, 1)
 }
 
 func busy(what string) error {

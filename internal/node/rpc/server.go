@@ -171,7 +171,7 @@ func (s *Server) countConnection(conn net.Conn, state http.ConnState) {
 	if open {
 		s.open[metered] = share
 	}
-	full := open && share.connected.Add(1) > share.connections
+	full := open && share.connected.Add(1) > s.gate.fit(share.connections)
 	s.mu.Unlock()
 	if full {
 		s.gate.turnedAway.Add(1)
@@ -224,7 +224,7 @@ func (l meteredListener) Accept() (net.Conn, error) {
 	conn := &meteredConn{Conn: raw, server: s}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil || len(s.open) >= s.gate.connections {
+	if s.open == nil || int64(len(s.open)) >= s.gate.fit(int64(s.gate.connections)) {
 		s.gate.turnedAway.Add(1)
 		_ = raw.Close()
 	} else {

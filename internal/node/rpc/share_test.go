@@ -45,6 +45,20 @@ func TestReadersUseUpOnlyTheirOwnShare(t *testing.T) {
 	}
 }
 
+func TestReadersCannotTakeTheLastFiles(t *testing.T) {
+	const files = 64
+	f := start(t, cluster.Replica, func(l *limits) { l.files = func() uint64 { return files } })
+	served := 0
+	for range files {
+		if reader, _ := f.connect(f.cluster, cluster.Reader); f.watch(reader) == nil {
+			served++
+		}
+	}
+	if err := f.watch(f.admin()); err != nil || served != 3 {
+		t.Errorf("%d readers were served, and then an admin got %v", served, err)
+	}
+}
+
 func TestLargeCallsWaitForMemoryAndSmallOnesDoNot(t *testing.T) {
 	f := start(t, cluster.Replica, func(l *limits) { l.allowances[writerClass].memory = 1 << 20 })
 	api := f.admin()
