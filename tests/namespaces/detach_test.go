@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -127,4 +128,19 @@ func TestContainerThatStopsInMidMoveTakesItsTaskAlong(t *testing.T) {
 	}
 	s.becomes(c.id, client.TaskDeleted)
 	s.awaitNoIntents(0)
+}
+
+func TestProgramThatEndsInMidMoveTakesItsTaskAlong(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0, 0)
+	job := s.run(0)
+	s.check(s.Hosts[0].Signal(syscall.SIGSTOP)) // so the move stays open
+	ended := s.beginMove(job.id, 1)
+	s.becomes(job.id, client.TaskMoving)
+	s.check(job.Process.Signal(syscall.SIGTERM))
+	s.eventually("the deletion is owed", func() bool { return len(must(s.machines[0].Intents())) > 0 })
+	s.check(s.Hosts[0].Signal(syscall.SIGCONT))
+	t.Log("the move gave ", <-ended)
+	s.becomes(job.id, client.TaskDeleted)
 }

@@ -64,6 +64,9 @@ func (r *Runtime) reapAbandoned() {
 		}
 	})
 	for _, a := range all {
+		if a.Detached { // a move may have brought it from an agent whose address this one cannot call from
+			a.Agent = r.cfg.Self
+		}
 		if a.Detached || a.Abandoned() {
 			r.reap(a, r.cfg.Machine.Detach)
 		}
