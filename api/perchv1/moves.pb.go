@@ -453,7 +453,8 @@ type DrainRequest struct {
 	ExcludeRacks []string `protobuf:"bytes,5,rep,name=exclude_racks,json=excludeRacks,proto3" json:"exclude_racks,omitempty"`
 	// Spread the starts of the moves over this long. Zero is as fast as possible.
 	OverMs uint64 `protobuf:"varint,6,opt,name=over_ms,json=overMs,proto3" json:"over_ms,omitempty"`
-	// The most moves open at once. Zero means the store's default.
+	// The most moves open at once, not counting those that wait for a hung host.
+	// Zero means the store's default.
 	Parallel uint32 `protobuf:"varint,7,opt,name=parallel,proto3" json:"parallel,omitempty"`
 	// When resuming, the last sequence number seen. It is no part of the request's identity.
 	AfterSequence uint64 `protobuf:"varint,8,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`

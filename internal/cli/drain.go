@@ -29,7 +29,7 @@ func (a *app) drainCommand() *cobra.Command {
 	flags.StringSliceVar(&request.Targets, "to", nil, "the `hosts` to move to (default: any active host)")
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	flags.DurationVar(&request.Over, "over", 0, "spread the moves over this long (default: as fast as possible)")
-	flags.IntVar(&request.Parallel, "parallel", 0, "the most moves open at once (default: the store chooses)")
+	flags.IntVar(&request.Parallel, "parallel", 0, "the most moves open at once, besides those that wait for a hung host (default: the store chooses)")
 	plan := planFlag(cmd)
 	flags.StringVar((*string)(&request.Mode), "mode", "all", "which tasks to move: all, planned, or wait to move none")
 	flags.StringVar(&request.Reason, "reason", "", "the reason for its cordon")

@@ -99,11 +99,14 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
 		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
 		if len(changes) > 0 || due || after-told >= watchStride {
-			events, err := s.describeChanges(ctx, changes)
+			err := watchTurns.take(ctx, len(changes), func() error {
+				events, err := s.describeChanges(ctx, changes)
+				if err != nil {
+					return err
+				}
+				return stream.Send(&perchv1.WatchResponse{Events: events, Revision: uint64(after), Named: pinned})
+			})
 			if err != nil {
-				return err
-			}
-			if err := stream.Send(&perchv1.WatchResponse{Events: events, Revision: uint64(after), Named: pinned}); err != nil {
 				return err
 			}
 			due, told, pinned = false, after, nil

@@ -51,9 +51,9 @@ type rota struct {
 type pacer struct {
 	next     time.Time // of the next start
 	inRota   bool
-	open     int // moves off its hosts
-	stalled  int // of those, the ones that wait for a hung host, and so count towards no limit of the drain's
-	arrived  int // of those, the ones that wait only for their bulletins, and cost their sources nothing
+	open     int                    // moves off its hosts
+	stalled  map[addr.Revision]bool // of those, the ones that wait for a hung host, and so count towards no limit of the drain's
+	arrived  int                    // of those, the ones that wait only for their bulletins, and cost their sources nothing
 	evicting int
 }
 
@@ -126,7 +126,7 @@ func (l *leader) groupBy(at time.Time) {
 
 func (r *drainer) mayStart() bool {
 	return len(r.queue.ready) > 0 && !r.drain.Paused && !r.drain.Ended &&
-		r.open-r.stalled+r.evicting < int(cmp.Or(r.drain.Parallel, DefaultParallel))
+		r.open-len(r.stalled)+r.evicting < int(cmp.Or(r.drain.Parallel, DefaultParallel))
 }
 
 // gap returns the least time from the start of a task's move to the drain's next. Zero is a task of any kind.

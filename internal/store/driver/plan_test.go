@@ -154,3 +154,25 @@ func TestASecondDrainDoesNotOverrideTheFirst(t *testing.T) {
 	first.ends(state.Aborted)
 	second.finish(9)
 }
+
+func TestAGroupsLimitBindsEveryMover(t *testing.T) {
+	r := newRig(t, 2, 1)
+	task := r.create(2, "h0")
+	hold := state.Plan{Steps: []state.Step{{Task: task, Group: "db"}}, Groups: []state.GroupLimit{{Name: "db"}}}
+	holder := r.drain(state.StartDrain{Mode: state.MoveNone, Plan: hold})
+	r.await(r.move(task, "h1"), state.Refused)
+	mover := r.drain(state.StartDrain{})
+	if r.run(10 * time.Second); r.hostOf(task) != "h0" || r.hostOf(task+1) != "h1" {
+		t.Fatalf("the held task is on %s, and the other on %s", r.hostOf(task), r.hostOf(task+1))
+	}
+	waiter := r.drain(state.StartDrain{})
+	for _, update := range []state.UpdateDrain{{Plan: hold}, {Pause: true}, {Parallel: new(uint32(1))}} {
+		update.ID = r.m.Drain(waiter.key).ID()
+		a := r.ask(&update)
+		if r.await(a, state.Refused); a.Reason != state.Conflict {
+			t.Fatalf("%+v was refused as %+v", update, a.Outcome)
+		}
+	}
+	holder.update(state.UpdateDrain{Plan: state.Plan{Groups: []state.GroupLimit{{Name: "db", Most: 1}}}})
+	r.until(10*time.Second, func() bool { return mover.last.End != nil })
+}

@@ -3,6 +3,7 @@ package driver
 import (
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
 )
@@ -44,7 +45,7 @@ func (l *leader) hung(now time.Time, id state.HostID) bool {
 }
 
 func (r *drainer) watchStalls(now time.Time) {
-	r.routed = now
+	r.routed, r.stalled = now, make(map[addr.Revision]bool)
 	r.sweep.Fire = func(now time.Time) {
 		if !r.drain.Ended {
 			r.sweepStalls(now)
@@ -60,7 +61,7 @@ func (r *drainer) sweepStalls(now time.Time) {
 	if r.mayMove(now) {
 		r.routed = now
 	}
-	r.stalled = 0
+	clear(r.stalled)
 	// A host is found silent before it is hung, and again at each probe. Without one, no move needs a look.
 	calm := r.routed.Equal(now) && now.Sub(r.silentAt) >= hungAfter && r.m.Counts().UnreachableHosts == 0
 	for _, s := range r.emptying() {
@@ -71,7 +72,7 @@ func (r *drainer) sweepStalls(now time.Time) {
 		for _, mv := range s.host.Moves() {
 			sourceHung := !mv.SourceGone && r.hung(now, mv.From)
 			if mv.From == s.host.ID && (sourceHung || !mv.TargetGone && r.hung(now, mv.To)) {
-				r.stalled++
+				r.stalled[mv.ID] = true
 			}
 			own := mv.Drain == r.drain.Key()
 			holdsOthers := mv.To == s.host.ID || own && r.drain.Task(mv.Task.ID).Group != ""

@@ -187,3 +187,26 @@ func TestARetryDoesNotWaitForAShareOfTheSpread(t *testing.T) {
 		t.Fatalf("the moves began as %+v", starts)
 	}
 }
+
+func TestHostsThatWakeDoNotWidenADrainsLimit(t *testing.T) {
+	r := newRig(t, 6, 5)
+	r.freeze = 10 * ms
+	for _, h := range r.hosts[:5] {
+		r.create(300, h.name)
+	}
+	for _, h := range r.hosts[:4] {
+		h.down = true
+	}
+	d := r.drain(state.StartDrain{Parallel: 1})
+	r.run(6 * time.Second)
+	woke := r.m.Feed().Revision()
+	for _, h := range r.hosts {
+		h.down = false
+	}
+	r.until(time.Minute, func() bool {
+		if fresh := slices.DeleteFunc(r.m.Moves(), func(mv *state.Move) bool { return mv.ID <= woke }); len(fresh) > 1 {
+			t.Fatalf("%d new moves are open", len(fresh))
+		}
+		return d.last.End != nil
+	})
+}

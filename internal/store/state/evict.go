@@ -74,6 +74,9 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 // Target returns where a drain would move a task now, or nil and a refusal.
 func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
 	mapping, _ := m.feed.Table().Get(t.Task)
+	if refusal, held := m.heldBack(mapping, d); held {
+		return nil, refusal
+	}
 	w := d.wish()
 	var to *Host
 	var refusal Outcome

@@ -168,6 +168,24 @@ func (d *Drain) Holds(group string) bool {
 	return most == 0
 }
 
+// heldBack refuses to move a task whose group has no room in some drain of its host, other than the one given.
+func (m *Machine) heldBack(t addr.Mapping, except *Drain) (refusal Outcome, held bool) {
+	from := m.byLocator[t.Locator]
+	if from == nil {
+		return Outcome{}, false
+	}
+	for _, d := range from.drains {
+		switch group := d.tasks[t.ID].Group; {
+		case d == except || group == "" || d.Room(group) > 0:
+		case d.Holds(group):
+			return Refusal(WrongState, "drain %s holds the group %q of task %v back", d.ID(), group, t.ID), true
+		default:
+			return Refusal(Overloaded, "the group %q of task %v has as many moves open as drain %s allows", group, t.ID, d.ID()), true
+		}
+	}
+	return Outcome{}, false
+}
+
 // Covers reports whether it is for the drain to move a task, and not for someone else.
 func (m *Machine) Covers(d *Drain, t DrainTask) bool {
 	return d.Mode != MoveNone && (t.Planned || d.Mode == MoveAll) && (t.To != "" || !m.scheduler.ExplicitPlacement)
@@ -259,12 +277,30 @@ func (op *UpdateDrain) check() error {
 	return cmp.Or(checkDrainID(op.ID), op.Plan.check(), checkOver(*cmp.Or(op.Over, new(time.Duration))))
 }
 
+// overruled refuses a change that would have no effect, because an earlier drain moves the tasks.
+func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool) {
+	for _, id := range d.Hosts {
+		h := m.Host(id)
+		first := h.MovedBy()
+		if d.Mode == MoveNone || first == d || !slices.Contains(h.drains, d) || h.empty() {
+			continue
+		}
+		if len(op.Steps) > 0 || op.Pause || op.Over != nil && *op.Over != first.Over || op.Parallel != nil && *op.Parallel != first.Parallel {
+			return Refusal(Conflict, "drain %s is emptying host %q, and this one waits for it; change or cancel that one", first.ID(), h.Name), true
+		}
+	}
+	return Outcome{}, false
+}
+
 func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	d, refusal := m.changeable(op.ID)
 	if d == nil {
 		return refusal
 	}
 	if refusal, ok := op.fits(m, d); !ok {
+		return refusal
+	}
+	if refusal, overruled := op.overruled(m, d); overruled {
 		return refusal
 	}
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume

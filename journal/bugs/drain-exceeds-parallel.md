@@ -1,0 +1,16 @@
+# A drain passed its limit when hung hosts woke
+
+**Found by** an independent check of clients' recorded requests.
+
+**Symptom.** Four hosts were paused during `drain --parallel 1`. When they woke, three to five new moves were open at once
+(`drain-exceeds-parallel`).
+
+**Cause.** Moves that wait for a hung host do not count. They were counted every 100 ms, while open moves are counted as they end, so
+a stalled move that ended freed two places.
+
+**Fix.** The stalled moves are a set, which each leaves as it ends.
+
+**Test.** `TestHostsThatWakeDoNotWidenADrainsLimit` fails without the fix. Its first version passed on the old code, because the sound
+host had run out of tasks before the others woke.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# A group that was held back moved anyway
+
+**Found by** an independent test of the clients and connectors.
+
+**Symptom.** A scheduler's drain waited behind an operator's. Its update that held a group back committed, and the first drain moved
+the group. A plain `Move` also ignored a limit (`held-group-moves-anyway`).
+
+**Cause.** Only the drain that moves a host's tasks looked at limits, and only at its own. `StartDrain` refused a plan that would be
+overruled, but `UpdateDrain` did not.
+
+**Fix.** Every move off a host is checked against the groups of all that host's drains. An update of a waiting drain that would have
+no effect is a conflict. The refusal alone would have missed a drain that only waits, and whose limits are its whole purpose.
+
+**Test.** `TestAGroupsLimitBindsEveryMover` fails without the fix. The script now holds.
+
+**Cost.** To move a held task by hand, raise its group's limit or take it out of the plan first.
