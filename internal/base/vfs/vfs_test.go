@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func must(t *testing.T, err error) {
@@ -39,6 +41,18 @@ func TestDirectoriesAgree(t *testing.T) {
 		if _, err := dir.Open("f"); !errors.Is(err, fs.ErrNotExist) || string(data) != "syncedlater" || !slices.Equal(names, []string{"f"}) {
 			t.Errorf("%T gives %q, %v and %v", dir, data, names, err)
 		}
+	}
+}
+
+// No test can cut the power, but only the kernel knows that a pipe cannot be synced.
+func TestSyncsReachTheKernel(t *testing.T) {
+	dir := Dir(t.TempDir())
+	must(t, unix.Mkfifo(dir.path("pipe"), 0o600))
+	f, err := dir.Create("pipe")
+	must(t, err)
+	defer func() { must(t, f.Close()) }()
+	if file, names := f.Sync(), Dir(dir.path("pipe")).Sync(); !errors.Is(file, unix.EINVAL) || !errors.Is(names, unix.EINVAL) {
+		t.Errorf("the sync of a file gives %v, and that of a directory %v", file, names)
 	}
 }
 
