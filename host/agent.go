@@ -56,7 +56,7 @@ type Config struct {
 	// Gateway, if set, makes the host a gateway.
 	Gateway *Gateway
 	// Transient is for a short-lived program that only dials and listens. The host does not offer EchoKind,
-	// and Close states that it is switched off.
+	// and Close fails if it cannot state that the host is switched off.
 	Transient bool
 	// Waiting, if set, is told why each attempt to register has failed.
 	Waiting  func(error)
@@ -82,20 +82,26 @@ type Agent struct {
 	core      *agent.Agent
 	runtime   *guest.Runtime
 	listeners map[string]*Listener // by the argument of their task
+	leaving   bool                 // Close has begun
 	afterLoop sync.Mutex
 
-	dialing chan struct{} // a lock on dialer that can be waited for with a context
+	dialing sync.Mutex // guards dialer
 	dialer  *Listener
+	shared  sharedClient
+	life    context.Context // of the listeners' calls to the store
+	endLife context.CancelFunc
 
-	closing sync.Once
-	halted  atomic.Pointer[error] // why it stopped by itself
+	closeOnce func() error
+	halted    atomic.Pointer[error] // why it stopped by itself
 }
 
 // Start registers a host with the store, and runs it until Close. It keeps trying the store until ctx
 // ends; ctx has no effect afterwards. The running agent holds no connection to the store.
 func Start(ctx context.Context, cfg Config) (*Agent, error) {
 	cfg.Name = cmp.Or(cfg.Name, cfg.Listen.String())
-	a := &Agent{cfg: cfg, dialing: make(chan struct{}, 1)}
+	a := &Agent{cfg: cfg, listeners: map[string]*Listener{}}
+	a.life, a.endLife = context.WithCancel(context.Background())
+	a.closeOnce = sync.OnceValue(a.close)
 	if err := a.start(ctx); err != nil {
 		return nil, fmt.Errorf("start host %q: %w", cfg.Name, err)
 	}
@@ -196,7 +202,7 @@ func (a *Agent) check() (map[string]Kind, error) {
 	case a.cfg.CacheEntries < 0:
 		return nil, fmt.Errorf("a cache cannot have %d entries", a.cfg.CacheEntries)
 	}
-	kinds := map[string]Kind{programKind: {New: a.newProgram, Inline: true, Parallel: true}}
+	kinds := map[string]Kind{wire.ProgramKind: {New: a.newProgram, Inline: true, Parallel: true}}
 	if !a.cfg.Transient {
 		kinds[EchoKind] = guest.Echo()
 	}
@@ -204,7 +210,7 @@ func (a *Agent) check() (map[string]Kind, error) {
 		switch {
 		case name == "" || len(name) > wire.MaxKind:
 			return nil, fmt.Errorf("the name of kind %q must have 1 to %d bytes", name, wire.MaxKind)
-		case name == programKind || name == EchoKind || name == GatewayKind || isNamespace(name):
+		case name == wire.ProgramKind || name == EchoKind || name == GatewayKind || isNamespace(name):
 			return nil, fmt.Errorf("kind %q is built in", name)
 		case kind.New == nil || kind.Restore == nil && kind.RestoreFrom == nil:
 			return nil, fmt.Errorf("kind %q needs both New and Restore", name)
@@ -302,25 +308,23 @@ func (a *Agent) Err() error {
 }
 
 // Close stops the agent and its tasks, which are lost unless the host was drained first or they are
-// namespaces. Only the streams of Dial and Listen tell their peers. It does not wait for a Checkpoint or Restore that is under way, nor
-// for the store unless Dial, Listen or Transient left something there. It returns what went wrong in
-// closing; Err says what went wrong before.
-func (a *Agent) Close() (err error) {
-	a.closing.Do(func() {
-		var programs []addr.ID
-		for _, l := range a.openListeners() {
-			l.resetAll()
-			programs = append(programs, l.ID())
-		}
-		a.enter(a.shutDown)
-		failed := a.Err() != nil
-		if err = a.loop.Close(); failed {
-			err = nil
-		}
-		err = errors.Join(err, a.namespaces.close(errors.Is(a.Err(), ErrReplaced)), a.gateway.close())
-		if len(programs) > 0 || a.cfg.Transient || a.gateway != nil && !failed {
-			err = errors.Join(err, a.withdraw(programs))
-		}
-	})
+// namespaces. Only the streams of Dial and Listen tell their peers. It deletes their addresses and, unless the host has
+// Namespaces, states that it is switched off; each waits up to 2 s for the store. It does not wait for a Checkpoint or
+// Restore that is under way. It returns what went wrong in closing; Err says what went wrong before.
+func (a *Agent) Close() error { return a.closeOnce() }
+
+func (a *Agent) close() error {
+	left := a.closeListeners()
+	a.enter(a.shutDown)
+	failed := a.Err() != nil
+	err := a.loop.Close()
+	if failed {
+		err = nil
+	}
+	replaced := errors.Is(a.Err(), ErrReplaced)
+	err = errors.Join(left, err, a.namespaces.close(replaced), a.gateway.close())
+	if !replaced && (a.namespaces == nil || a.cfg.Transient) {
+		err = errors.Join(err, a.switchOff())
+	}
 	return err
 }

@@ -6,17 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
-)
-
-const (
-	// programKind is the task that stands in for a blocking program.
-	programKind = "program"
-	// backlog streams may wait for Accept. More are reset.
-	backlog = 1024
+	"perch.example/perch/internal/task/stream"
+	"perch.example/perch/internal/wire"
 )
 
 var errPinned = errors.New("the task belongs to a running program, and cannot move")
@@ -24,110 +19,105 @@ var errPinned = errors.New("the task belongs to a running program, and cannot mo
 // A Listener is an address of this program's own: a task that stays on this host, since a goroutine cannot
 // be checkpointed. Its peers may move freely.
 type Listener struct {
-	agent    *Agent
-	token    string
-	env      *Env // set before started is closed
-	accepted chan *Conn
-	started  chan struct{}
-	stopped  chan struct{}
-	reason   error // set before stopped is closed
-	closed   bool  // belongs to the loop
+	agent   *Agent
+	token   string
+	accepts bool // or it only dials
+	env     *Env // set before started is closed
+	started chan struct{}
+	stopped chan struct{}
+	reason  error // set before stopped is closed
+	closed  bool  // belongs to the loop
+	lease
+
+	mu       sync.Mutex // guards backlog
+	backlog  []*Conn
+	nonEmpty chan struct{}
 }
 
-// Listen asks the store for a new address, and accepts the streams that are dialed to it.
-func (a *Agent) Listen(ctx context.Context) (*Listener, error) { return a.listen(ctx, backlog) }
+// Listen asks the store for a new address, and accepts the streams that are dialed to it. It keeps trying the store
+// until ctx ends.
+func (a *Agent) Listen(ctx context.Context) (*Listener, error) { return a.ListenAgain(ctx, 0) }
+
+// ListenAgain is Listen at the address of a listener that was lost on this machine, as when its program crashed.
+// With zero it is Listen.
+func (a *Agent) ListenAgain(ctx context.Context, id addr.ID) (*Listener, error) {
+	l, err := a.newListener(id, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.awaitStart(ctx); err != nil {
+		l.resetAll()
+		return nil, err
+	}
+	a.enter(func(time.Time) { l.keep = l.keep && l.closed })
+	return l, nil
+}
 
 // Dial opens a stream, and returns once the peer has answered. Nothing tells it that an address is unused,
 // so give ctx a deadline. The first call asks the store for an address to dial from, which later ones share.
 func (a *Agent) Dial(ctx context.Context, peer addr.ID) (*Conn, error) {
-	l, err := a.sharedDialer(ctx)
+	l, err := a.sharedDialer()
+	if err == nil {
+		err = l.awaitStart(ctx)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("dial %v: %w", peer, err)
 	}
 	return l.Dial(ctx, peer)
 }
 
-func (a *Agent) sharedDialer(ctx context.Context) (_ *Listener, err error) {
-	select {
-	case a.dialing <- struct{}{}:
-		defer func() { <-a.dialing }()
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
-	}
-	if a.dialer == nil || a.dialer.do(func() {}) != nil {
-		a.dialer, err = a.listen(ctx, 0)
+func (a *Agent) sharedDialer() (_ *Listener, err error) {
+	a.dialing.Lock()
+	defer a.dialing.Unlock()
+	if a.dialer == nil || a.dialer.isStopped() {
+		a.dialer, err = a.newListener(0, false)
 	}
 	return a.dialer, err
 }
 
-func (a *Agent) listen(ctx context.Context, backlog int) (*Listener, error) {
-	l := &Listener{agent: a, token: rand.Text(), started: make(chan struct{}), stopped: make(chan struct{})}
-	if backlog > 0 {
-		l.accepted = make(chan *Conn, backlog)
+// newListener begins to get the address id, or a new one.
+func (a *Agent) newListener(id addr.ID, accepts bool) (*Listener, error) {
+	l := &Listener{
+		agent: a, token: wire.ProgramToken + rand.Text(), accepts: accepts,
+		started: make(chan struct{}), stopped: make(chan struct{}), nonEmpty: make(chan struct{}, 1),
 	}
-	err := a.Do(func() {
-		if a.listeners == nil {
-			a.listeners = map[string]*Listener{}
+	l.keep, l.ended = id != 0, make(chan struct{})
+	err := ErrClosed
+	a.loop.Do(func(time.Time) {
+		if !a.leaving {
+			a.listeners[l.token], err = l, nil
 		}
-		a.listeners[l.token] = l
 	})
 	if err != nil {
 		return nil, err
 	}
-	var created client.Created
-	err = a.callStore(0, func(c *client.Client) (err error) {
-		created, err = c.CreateTasks(ctx, client.CreateRequest{
-			Groups: []client.TaskGroup{{Kind: programKind, Args: []byte(l.token), Host: a.cfg.Name}},
-		})
-		return err
-	})
-	if err == nil {
-		err = a.wait(ctx, l.started)
-	}
-	if err != nil {
-		// Without its token the task cannot start; if it has, it fails. Either way the store calls it lost.
-		var env *Env
-		a.enter(func(time.Time) { env = l.env; delete(a.listeners, l.token) })
-		if env != nil {
-			_ = env.Do(func() { env.Fail(err) }) // or it has stopped already
-		}
-		if created.First != 0 {
-			_ = a.deleteTask(created.First) // a lost task does no harm
-		}
-		return nil, fmt.Errorf("get an address: %w", err)
-	}
+	go l.hold(id)
 	return l, nil
 }
 
-func (a *Agent) deleteTask(id addr.ID) error {
-	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
-	defer cancel()
-	return a.callStore(closePatience, func(c *client.Client) error {
-		_, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: []addr.ID{id}})
-		return err
-	})
-}
-
-func (a *Agent) openListeners() (open []*Listener) {
-	a.enter(func(time.Time) {
-		for _, l := range a.listeners {
-			if l.env != nil {
-				open = append(open, l)
-			}
-		}
-	})
-	return open
+func (l *Listener) awaitStart(ctx context.Context) (err error) {
+	select {
+	case <-l.started:
+		return nil
+	case <-l.stopped:
+		err = l.reason
+	case <-l.agent.Done():
+		err = cmp.Or(l.agent.Err(), ErrClosed)
+	case <-ctx.Done():
+		err = l.withTrouble(context.Cause(ctx))
+	}
+	return fmt.Errorf("get an address: %w", err)
 }
 
 // ID returns the address that peers dial.
 func (l *Listener) ID() addr.ID { return l.env.ID() }
 
-// Accept returns the next stream that a peer has opened.
+// Accept returns the next stream that a peer has opened. As many may wait for it as a task may have.
 func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 	select {
-	case c := <-l.accepted:
+	case <-l.nonEmpty:
 		if !l.isStopped() {
-			return c, nil
+			return l.next(), nil
 		}
 	case <-l.stopped:
 	case <-l.agent.Done():
@@ -138,6 +128,16 @@ func (l *Listener) Accept(ctx context.Context) (*Conn, error) {
 		return nil, context.Cause(ctx)
 	}
 	return nil, l.reason
+}
+
+// next is for the caller that has taken nonEmpty's one token.
+func (l *Listener) next() (c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c, l.backlog[0], l.backlog = l.backlog[0], nil, l.backlog[1:]; len(l.backlog) > 0 {
+		l.nonEmpty <- struct{}{}
+	}
+	return c
 }
 
 func (l *Listener) isStopped() bool {
@@ -170,16 +170,13 @@ func (l *Listener) Dial(ctx context.Context, peer addr.ID) (*Conn, error) {
 	return c, nil
 }
 
-// Close resets the listener's streams, and deletes its address from the store.
+// Close resets the listener's streams, and returns nil once the store has deleted its address. If that takes over
+// 2 s it returns an error, and goes on trying until the agent is closed. Calling it again waits again.
 func (l *Listener) Close() error {
-	if !l.resetAll() {
-		return nil
-	}
-	if err := l.agent.deleteTask(l.ID()); err != nil {
-		return fmt.Errorf("delete %v: %w", l.ID(), err) // Agent.Close tries again
-	}
-	l.agent.enter(func(time.Time) { delete(l.agent.listeners, l.token) })
-	return nil
+	l.resetAll()
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	return l.awaitEnd(ctx)
 }
 
 func (l *Listener) do(f func()) (err error) {
@@ -195,15 +192,31 @@ func (l *Listener) do(f func()) (err error) {
 	return err
 }
 
-// resetAll ends every stream, and reports whether the listener was still open.
-func (l *Listener) resetAll() bool {
-	return l.do(func() {
-		for s := range l.env.Streams() {
+// resetAll ends every stream, and the listener.
+func (l *Listener) resetAll() {
+	var env *Env
+	l.agent.enter(func(time.Time) {
+		if !l.closed {
+			env = l.env
+		}
+		if env == nil {
+			l.end(ErrStopped)
+		}
+	})
+	if env == nil {
+		return
+	}
+	reset := func() {
+		for s := range env.Streams() {
 			s.Data.(*Conn).fail(ErrStreamClosed)
 			s.Reset()
 		}
 		l.end(ErrStopped)
-	}) == nil
+		l.giveBack()
+	}
+	if l.do(reset) != nil { // it has yet to run, or has stopped
+		l.agent.enter(func(time.Time) { l.end(ErrStopped) })
+	}
 }
 
 func (l *Listener) end(reason error) {
@@ -222,31 +235,35 @@ func (a *Agent) newProgram(env *Env, args []byte) (Task, error) {
 		return nil, errors.New("no program on this host is waiting for the task")
 	}
 	l.env = env
-	close(l.started)
 	return (*program)(l), nil
 }
 
-func (p *program) Accept(s *Stream) {
-	if p.closed {
-		s.Reset()
-		return
-	}
+func (p *program) Resume() {
+	(*Listener)(p).giveBack()
 	select {
-	case p.accepted <- (*Listener)(p).newConn(s):
+	case <-p.started: // after a move was refused
 	default:
+		close(p.started)
+	}
+}
+
+func (p *program) Accept(s *Stream) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.closed || !p.accepts || len(p.backlog) >= stream.MaxStreams {
 		s.Reset()
+	} else if p.backlog = append(p.backlog, (*Listener)(p).newConn(s)); len(p.backlog) == 1 {
+		p.nonEmpty <- struct{}{}
 	}
 }
 
 func (p *program) Stop(reason error) {
-	delete(p.agent.listeners, p.token)
 	(*Listener)(p).end(reason)
 	for s := range p.env.Streams() {
 		s.Data.(*Conn).fail(reason)
 	}
 }
 
-func (*program) Resume()                       {}
 func (*program) Suspend()                      {}
 func (*program) Checkpoint() ([]byte, error)   { return nil, errPinned }
 func (*program) Message(s *Stream, msg []byte) { s.Data.(*Conn).arrived(msg) }

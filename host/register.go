@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
@@ -61,9 +60,13 @@ func (a *Agent) currentCluster() *cluster.Cluster {
 	return store
 }
 
+func (a *Agent) newClient(patience time.Duration) (*client.Client, error) {
+	return client.New(client.Config{Cluster: a.currentCluster(), Role: cluster.Host, From: a.cfg.Listen, Network: a.cfg.Network, Patience: patience})
+}
+
 // callStore lends f a connection to the store, over which it may act on this host and its tasks.
 func (a *Agent) callStore(patience time.Duration, f func(*client.Client) error) error {
-	c, err := client.New(client.Config{Cluster: a.currentCluster(), Role: cluster.Host, From: a.cfg.Listen, Network: a.cfg.Network, Patience: patience})
+	c, err := a.newClient(patience)
 	if err != nil {
 		return err
 	}
@@ -71,21 +74,22 @@ func (a *Agent) callStore(patience time.Duration, f func(*client.Client) error) 
 	return f(c)
 }
 
-// withdraw removes from the store what existed only for this process.
-func (a *Agent) withdraw(programs []addr.ID) error {
+// switchOff tells the store that this incarnation has ended. Otherwise its tasks would be listed as running, and it
+// would be given more, which its successor would lose.
+func (a *Agent) switchOff() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
 	defer cancel()
-	return a.callStore(closePatience, func(c *client.Client) error {
-		if len(programs) > 0 {
-			if _, err := c.DeleteTasks(ctx, client.DeleteRequest{IDs: programs}); err != nil {
-				return fmt.Errorf("delete this program's tasks: %w", err)
-			}
-		}
-		if (a.cfg.Transient || a.gateway != nil) && a.Err() == nil {
-			if _, err := c.SwitchOff(ctx, client.SwitchOffRequest{Host: a.cfg.Name, ExpectedIncarnation: a.incarnation}); err != nil {
-				return fmt.Errorf("switch host %q off: %w", a.cfg.Name, err)
-			}
-		}
-		return nil
+	err := a.callStore(closePatience, func(c *client.Client) error {
+		_, err := c.SwitchOff(ctx, client.SwitchOffRequest{Host: a.cfg.Name, ExpectedIncarnation: a.incarnation})
+		return err
 	})
+	switch {
+	case err == nil || client.ReasonOf(err) == client.VersionMismatch:
+		return nil
+	case a.cfg.Transient || a.gateway != nil:
+		return fmt.Errorf("switch host %q off: %w", a.cfg.Name, err)
+	case a.cfg.Logger != nil: // as when the whole cluster stops; its next registration will say as much
+		a.cfg.Logger.Warn("could not tell the store that the host has stopped", "error", err)
+	}
+	return nil
 }

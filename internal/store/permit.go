@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -12,6 +13,7 @@ import (
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
 )
 
 // permit holds a write to what its caller may do in the present state. It runs on the log's thread, just
@@ -66,6 +68,12 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 		return nil
 	case *state.Delete:
 		return s.permitDelete(m, op.Tasks)
+	case *state.Restart:
+		listens := func(t state.OwnedTask) bool { return t.ID == op.Task.ID && m.Kind(t.ID) == wire.ProgramKind }
+		if !slices.ContainsFunc(s.owned(m), listens) {
+			return s.deny("the listener of task %v", op.Task.ID)
+		}
+		return s.permitHost(m, op.Host)
 	}
 	return connect.NewError(connect.CodePermissionDenied, errors.New("a host may not make this write"))
 }

@@ -10,6 +10,14 @@ const (
 	GatewayKind = "perch.example/gateway" // the way to and from an outside network
 )
 
+// A task of ProgramKind stands for a program that dials or listens. Its argument is ProgramToken and a secret of that
+// program's, so nobody else can start it. A listener's has ListenerOwner, which is no container's.
+const (
+	ProgramKind   = "program"
+	ProgramToken  = "token:"
+	ListenerOwner = 1
+)
+
 // MostPinned returns how many tasks of a pinned kind one host may have, or 0 for any other kind.
 func MostPinned(kind string) int {
 	switch kind {

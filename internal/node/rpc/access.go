@@ -46,7 +46,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceCreateTasksProcedure:    owners,
 	perchv1.StoreServiceDeleteTasksProcedure:    owners,
 	perchv1.StoreServiceBatchProcedure:          owners,
-	perchv1.StoreServiceRestartTaskProcedure:    schedulers,
+	perchv1.StoreServiceRestartTaskProcedure:    owners,
 	perchv1.StoreServiceNameTaskProcedure:       schedulers,
 	perchv1.StoreServiceMoveProcedure:           schedulers,
 	perchv1.StoreServiceDrainProcedure:          schedulers,

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
@@ -262,6 +263,9 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 	if pinnedKind(kind) {
 		return nil, Refusal(WrongState, "task %v is of kind %q, which only its host creates; delete it instead", t.ID, kind)
 	}
+	if m.edition >= edition2 && kind == wire.ProgramKind && !strings.HasPrefix(op.Args, wire.ProgramToken) {
+		return nil, Refusal(WrongState, "task %v is of kind %q, and only its program can bring it back, with Agent.ListenAgain; or else delete it", t.ID, kind)
+	}
 	h, refusal := m.place(op.Host, wish{kind: kind})
 	if h == nil && kind == UnknownKind && m.edition >= edition2 {
 		return nil, Refusal(WrongState, "the kind of task %v was lost in a restore; name one to restart it", t.ID)
@@ -278,6 +282,9 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 	t = m.change(feed.TaskRestarted, t.ID, h.Locator, t.Epoch)
 	m.counts.LostTasks--
 	m.arrive(h, t.ID, 1)
+	if m.edition >= edition2 && kind == wire.ProgramKind {
+		m.own(h, t, wire.ListenerOwner)
+	}
 	m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})
 	return Outcome{Status: Committed, Task: t, Kind: kind, To: h.ID}
 }

@@ -1,0 +1,205 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/wire"
+)
+
+// leaseRetry is the pause before the store is asked again.
+const leaseRetry = 10 * time.Millisecond
+
+// A lease is a listener's task in the store. One goroutine sees it from its creation to its deletion, so that no
+// caller's deadline leaves a write in doubt.
+type lease struct {
+	keep    bool                  // it is an old address that no caller has got back yet; belongs to the loop
+	trouble atomic.Pointer[error] // why the store has not done as asked so far
+	ended   chan struct{}
+	left    error // why the task is still in the store; set before ended is closed
+}
+
+func (l *Listener) hold(again addr.ID) {
+	a := l.agent
+	id, epoch, err := l.acquire(again)
+	if err != nil {
+		a.enter(func(time.Time) { l.end(err) })
+	}
+	select {
+	case <-l.stopped:
+	case <-a.Done():
+	}
+	var reason error
+	var keep bool
+	a.enter(func(time.Time) {
+		l.end(ErrClosed)
+		if reason, keep = l.reason, l.keep; l.env != nil {
+			id, epoch = l.env.ID(), l.env.Epoch()
+		}
+	})
+	switch {
+	case keep || errors.Is(reason, ErrDeleted) || id == 0 && client.OutcomeOf(err) == client.Refused:
+	case id == 0:
+		l.left = fmt.Errorf("a task may yet be created for this program: %w", err)
+	default:
+		if errors.Is(reason, ErrStopped) || err != nil {
+			reason = l.release(id, epoch)
+		}
+		if reason != nil {
+			l.left = fmt.Errorf("delete %v: %w", id, reason)
+		}
+	}
+	a.enter(func(time.Time) { delete(a.listeners, l.token) })
+	close(l.ended)
+}
+
+// giveBack leaves an old address lost, and not deleted, if its caller has stopped waiting for it. It is a callback.
+func (l *Listener) giveBack() {
+	if l.keep && l.closed {
+		l.env.Fail(errors.New("the program stopped waiting for the address"))
+	}
+}
+
+// acquire creates the listener's task, or restarts a lost one.
+func (l *Listener) acquire(again addr.ID) (id addr.ID, epoch uint32, err error) {
+	a, args := l.agent, []byte(l.token)
+	group := client.TaskGroup{Kind: wire.ProgramKind, Args: args, Host: a.cfg.Name}
+	if l.accepts {
+		group.Owner = wire.ListenerOwner
+	}
+	var request string // set once an attempt may have taken effect
+	err = l.persist(func(c *client.Client) (retry bool, err error) {
+		if again == 0 {
+			var created client.Created
+			created, err = c.CreateTasks(a.life, client.CreateRequest{RequestID: request, Groups: []client.TaskGroup{group}})
+			id, epoch = created.First, 1
+		} else {
+			var task client.Task
+			task, err = c.RestartTask(a.life, client.RestartRequest{RequestID: request, ID: again, Host: a.cfg.Name, Args: args})
+			id, epoch = task.ID, task.Epoch
+		}
+		if e, ok := errors.AsType[*client.Error](err); ok && e.Outcome == client.Unknown {
+			request = e.RequestID
+		}
+		return passing(err) && (request != "" || !l.isStopped()), err
+	})
+	return id, epoch, err
+}
+
+// release deletes the listener's task, unless it has been lost, and perhaps taken up by another program.
+func (l *Listener) release(id addr.ID, epoch uint32) error {
+	a := l.agent
+	return l.persist(func(c *client.Client) (retry bool, err error) {
+		task, err := c.GetTask(a.life, id)
+		switch {
+		case err != nil:
+			return passing(err), err
+		case task.State == client.TaskDeleted:
+			return false, nil
+		case task.Epoch != epoch:
+			return false, ErrFenced
+		}
+		_, err = c.DeleteTasks(a.life, client.DeleteRequest{Tasks: []client.TaskRef{{ID: id, Version: task.Version}}})
+		switch client.ReasonOf(err) {
+		case client.Moving, client.VersionMismatch, client.NotFound, client.Forgotten: // a drain's attempts all fail
+			return true, err
+		default:
+			return passing(err), err
+		}
+	})
+}
+
+func passing(err error) bool {
+	reason := client.ReasonOf(err)
+	return reason == client.NoMajority || reason == client.Overloaded || err != nil && reason == ""
+}
+
+// persist repeats a call for as long as it asks, and the agent lives.
+func (l *Listener) persist(call func(*client.Client) (retry bool, err error)) error {
+	a := l.agent
+	c, err := a.shared.borrow(a)
+	if err != nil {
+		return &client.Error{Outcome: client.Refused, Reason: client.Invalid, Err: err}
+	}
+	defer a.shared.giveBack()
+	for pause := leaseRetry; ; pause = min(2*pause, closePatience/8) {
+		retry, err := call(c)
+		if l.trouble.Store(&err); !retry || !wait.For(a.life, pause) {
+			return err
+		}
+	}
+}
+
+func (l *lease) withTrouble(err error) error {
+	if last := l.trouble.Load(); last != nil && *last != nil {
+		return fmt.Errorf("%w, after: %w", err, *last)
+	}
+	return err
+}
+
+func (l *Listener) awaitEnd(ctx context.Context) error {
+	select {
+	case <-l.ended:
+		return l.left
+	case <-ctx.Done():
+		return l.withTrouble(fmt.Errorf("the store has not deleted %v yet", l.ID()))
+	}
+}
+
+// closeListeners runs while the agent still does, since a task cannot be deleted until its open move has failed.
+func (a *Agent) closeListeners() (err error) {
+	var open []*Listener
+	a.enter(func(time.Time) {
+		a.leaving = true
+		for _, l := range a.listeners {
+			if !l.closed || errors.Is(l.reason, ErrStopped) {
+				open = append(open, l)
+			}
+		}
+	})
+	defer a.endLife()
+	defer time.AfterFunc(closePatience, a.endLife).Stop()
+	for _, l := range open {
+		l.resetAll()
+	}
+	for _, l := range open {
+		<-l.ended
+		err = errors.Join(err, l.left)
+	}
+	return err
+}
+
+// A sharedClient is open while any lease is calling the store.
+type sharedClient struct {
+	mu     sync.Mutex
+	client *client.Client
+	users  int
+}
+
+func (s *sharedClient) borrow(a *Agent) (_ *client.Client, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.users == 0 {
+		if s.client, err = a.newClient(0); err != nil {
+			return nil, err
+		}
+	}
+	s.users++
+	return s.client, nil
+}
+
+func (s *sharedClient) giveBack() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.users--; s.users == 0 {
+		s.client.Close()
+		s.client = nil
+	}
+}
