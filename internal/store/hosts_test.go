@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"maps"
+	"net"
 	"reflect"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +22,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/testkit/testnet"
+	"perch.example/perch/transport"
 )
 
 func errorOf[T any](_ T, err error) error { return err }
@@ -67,6 +71,19 @@ func TestAHostActsOnlyOnItselfAndItsTasks(t *testing.T) {
 	}
 }
 
+// A cuttable network makes no more connections once it is cut.
+type cuttable struct {
+	transport.Network
+	cut atomic.Bool
+}
+
+func (n *cuttable) Dial(ctx context.Context, to addr.Locator) (net.Conn, error) {
+	if n.cut.Load() {
+		return nil, net.ErrClosed
+	}
+	return n.Network.Dial(ctx, to)
+}
+
 func TestOnlyItsOwnMachineTakesTheNameOfASilentHost(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	places := testnet.Locators(3) // where nothing answers
@@ -86,8 +103,11 @@ func TestOnlyItsOwnMachineTakesTheNameOfASilentHost(t *testing.T) {
 	check(t, register(places[1], "another"))
 
 	if c.cluster.MachineSecret() != nil { // which an agent then registers with
-		check(t, c.hosts[0].Close())
-		h0 := client.RegisterHostRequest{Name: "h0", Locator: places[0], Machine: []byte("another")}
+		link := &cuttable{Network: transport.OS}
+		agent := must(host.Start(c.ctx, host.Config{Cluster: c.cluster, Name: "crashed", Listen: places[2], Network: link}))
+		link.cut.Store(true) // or it would say that it is off
+		check(t, agent.Close())
+		h0 := client.RegisterHostRequest{Name: "crashed", Locator: places[0], Machine: []byte("another")}
 		if err := errorOf(c.RegisterHost(c.ctx, h0)); client.ReasonOf(err) != client.Conflict {
 			t.Errorf("in place of an agent: %v", err)
 		}

@@ -257,7 +257,7 @@ func TestClusterByHand(t *testing.T) {
 
 	s.exits(exitUsage, "store", "vouch", at[0].String())
 	s.exits(exitRefused, "store", "vouch", at[0].String(), "--accept-data-loss") // it is not waiting
-	for _, p := range nodes {
+	for _, p := range slices.Backward(nodes) {                                   // the store first, or it would hear that the hosts are off
 		if code := p.stop(syscall.SIGTERM); code != 0 {
 			t.Errorf("%v exited %d: %s", p.Args, code, &p.stderr)
 		}
