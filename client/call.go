@@ -121,14 +121,19 @@ func (k *call) run(ctx context.Context, send attempt) error {
 			wait.For(pause, min(k.retry.next(), left))
 			done()
 		}
+		unanswered := k.route == nil && failure.Reason != Overloaded
 		switch {
 		case k.client.closed.Err() != nil:
 			return k.fail(failure.interrupted(net.ErrClosed))
 		case ctx.Err() != nil:
-			return k.fail(failure.interrupted(ctx.Err()))
-		case time.Since(k.stuckSince) >= k.client.patience:
-			return k.fail(failure)
+			failure = failure.interrupted(ctx.Err())
+		case time.Since(k.stuckSince) < k.client.patience:
+			continue
 		}
+		if unanswered {
+			leaders.linger()
+		}
+		return k.fail(failure)
 	}
 }
 
@@ -200,6 +205,9 @@ func (k *call) judge(err error) (failure *Error, settled bool) {
 	if hint := rpc.AsNotLeader(err); hint != nil {
 		k.client.leaders.observe(hint.Leader, hint.Term)
 		return failure, false
+	}
+	if detail, busy := rpc.AsOverloaded(err); busy {
+		return &Error{Outcome: Refused, Reason: Overloaded, Detail: detail, Err: err}, false
 	}
 	if rpc.IsMismatch(err) {
 		return rejected(err), true

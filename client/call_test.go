@@ -32,7 +32,7 @@ func (f *fakeStore) acquainted(patience time.Duration) *Client {
 	c := f.client("", patient)
 	must(c.NewRequestID(f.tb.Context())) // which finds the leader, and reads its clock
 	c.patience = patience
-	c.leaders.hearMembers(strings.Join(each(f.cluster.Replicas, addr.Locator.String), ",")) // as real replicas list them
+	c.leaders.hearMembers(f.cluster.Replicas[0], strings.Join(each(f.cluster.Replicas, addr.Locator.String), ",")) // as real replicas list them
 	return c
 }
 

@@ -46,8 +46,8 @@ type Config struct {
 	Patience time.Duration
 }
 
-// A Client is safe for concurrent use. It connects on first use, and sends
-// nothing but HTTP/2 pings between calls.
+// A Client is safe for concurrent use. It connects on first use, and sends nothing but HTTP/2 pings between calls,
+// unless the last one got no answer: then it looks for the leader for a little longer.
 type Client struct {
 	patience time.Duration
 	leaders  *tracker

@@ -27,7 +27,7 @@ type Reason string
 // The reasons.
 const (
 	NoMajority      Reason = "no_majority"      // no leader with a majority was reached
-	Overloaded      Reason = "overloaded"       // the leader's queue is full
+	Overloaded      Reason = "overloaded"       // the leader's queue is full, or it is not yet whole after a restore
 	NotFound        Reason = "not_found"        // no such task, host, rack or router
 	VersionMismatch Reason = "version_mismatch" // the expected version or incarnation is not current
 	Moving          Reason = "moving"           // the task has an open move

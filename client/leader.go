@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
@@ -19,6 +21,7 @@ import (
 const (
 	pollPaces    = 4  // a replica holds each poll for this long
 	silencePaces = 12 // a leader that nobody names for this long is given up
+	lingerPaces  = 20 // the polls outlive a call that got no answer for this long, which is enough for that
 	// One replica is polled alone for this long. No election is over sooner after a leader's death, and a pause
 	// of a live leader does not have every client shake hands with every replica.
 	witnessTime = 3 * schedulerPace / 2
@@ -54,27 +57,27 @@ type view struct {
 type tracker struct {
 	cfg  Config
 	pace time.Duration
+
+	mu sync.Mutex
 	// Polls start in a random order and staggered, so that most clients ask one replica.
 	configured []addr.Locator
-	stagger    time.Duration
-
-	mu       sync.Mutex
-	replicas map[addr.Locator]*replica // nil once closed
-	members  []addr.Locator            // as a replica last listed them, in a random order
-	listed   string
-	view     *view
-	led      *view     // the latest view that had a leader
-	named    time.Time // when a replica last named the view's leader
-	trouble  error     // why the last poll named no leader
-	watchers int
-	stop     context.CancelFunc // ends the polls; set while there are watchers
-	polls    sync.WaitGroup
+	replicas   map[addr.Locator]*replica // nil once closed
+	members    []addr.Locator            // as a replica last listed them, in a random order
+	listed     string
+	view       *view
+	led        *view     // the latest view that had a leader
+	named      time.Time // when a replica last named the view's leader
+	trouble    error     // why the last poll named no leader
+	watchers   int
+	lingering  *time.Timer        // holds a watch of its own while it is set
+	stop       context.CancelFunc // ends the polls; set while there are watchers
+	polls      sync.WaitGroup
 }
 
 func newTracker(cfg Config) (*tracker, error) {
-	t := &tracker{cfg: cfg, pace: schedulerPace, stagger: schedulerPace / 4, replicas: make(map[addr.Locator]*replica)}
+	t := &tracker{cfg: cfg, pace: schedulerPace, replicas: make(map[addr.Locator]*replica)}
 	if cfg.Role == cluster.Host {
-		t.pace, t.stagger = hostPace, hostPace
+		t.pace = hostPace
 	}
 	t.configured = shuffled(slices.Clone(cfg.Cluster.Replicas))
 	t.view = newView(nil, 0)
@@ -107,7 +110,7 @@ func (t *tracker) replica(at addr.Locator) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(listening{conn, t}, conn.URL(), rpc.ClientOptions())}, at, conn}
+	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(listening{conn, t, at}, conn.URL(), rpc.ClientOptions(), connect.WithCodec(codec{}))}, at, conn}
 	t.replicas[at] = r
 	return r, nil
 }
@@ -165,6 +168,21 @@ func (t *tracker) whyNoLeader() error {
 func (t *tracker) watch() (release func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.watchLocked()
+}
+
+// linger keeps the polls running for a while. Otherwise calls that are too short to find a leader never would.
+func (t *tracker) linger() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.lingering != nil && t.lingering.Stop() {
+		t.lingering.Reset(lingerPaces * t.pace)
+	} else {
+		t.lingering = time.AfterFunc(lingerPaces*t.pace, t.watchLocked())
+	}
+}
+
+func (t *tracker) watchLocked() (release func()) {
 	if t.replicas == nil {
 		return func() {}
 	}
@@ -187,14 +205,16 @@ func (t *tracker) watch() (release func()) {
 // startPolls adds one replica after another: in its turn, or as soon as the last one fails.
 func (t *tracker) startPolls(ctx context.Context) {
 	for polled := []addr.Locator(nil); ctx.Err() == nil; {
-		at, alone := t.unpolled(polled), t.stagger
+		at, alone := t.unpolled(polled), t.pace/4
 		if len(polled) == 0 {
 			if witness := t.witness(); witness != 0 {
 				at, alone = witness, max(alone, witnessTime)
 			}
 		}
-		if at == 0 { // until an answer lists a new member
-			wait.For(ctx, t.pace)
+		if at == 0 { // until an answer or the cluster's file lists a new member
+			if wait.For(ctx, t.pace) && t.current().leader == nil {
+				t.relist()
+			}
 			continue
 		}
 		polled = append(polled, at)
@@ -242,14 +262,12 @@ func (t *tracker) poll(ctx context.Context, r *replica, failed func()) {
 	}
 }
 
-// superviseLeader gives up a leader that has no successor to depose it, as when
-// it died together with the majority.
+// superviseLeader gives up a leader that has no successor to depose it: it died together with the majority, or a
+// vouch or a restore has set the terms back.
 func (t *tracker) superviseLeader(ctx context.Context) {
 	for wait.For(ctx, t.pace) {
 		t.mu.Lock()
-		if t.view.leader == nil || !t.view.leader.conn.Connected() {
-			t.named = time.Now() // no request waits on it, and a dial has its own deadline
-		} else if time.Since(t.named) > silencePaces*t.pace {
+		if t.view.leader != nil && time.Since(t.named) > silencePaces*t.pace {
 			t.replace(nil, 0, errSilent)
 		}
 		t.mu.Unlock()

@@ -29,25 +29,45 @@ func (c *Client) Replicas() []addr.Locator {
 type listening struct {
 	*rpc.Client
 	tracker *tracker
+	at      addr.Locator
 }
 
 func (l listening) Do(req *http.Request) (*http.Response, error) {
 	response, err := l.Client.Do(req)
 	if err == nil {
-		l.tracker.hearMembers(response.Header.Get(rpc.ReplicasHeader))
+		l.tracker.hearMembers(l.at, response.Header.Get(rpc.ReplicasHeader))
 	}
 	return response, err
 }
 
-func (t *tracker) hearMembers(list string) {
+func (t *tracker) hearMembers(from addr.Locator, list string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if list == "" || list == t.listed {
 		return
 	}
+	leads := t.view.leader != nil && t.view.leader.locator == from
+	if t.members != nil && !leads && !slices.Contains(t.members, from) {
+		return // it may never have heard that it was removed
+	}
 	members := each(strings.Split(list, ","), locatorFrom)
 	if len(members) <= 2*cluster.MaxReplicas && !slices.Contains(members, 0) {
 		t.listed, t.members = list, shuffled(members)
+	}
+}
+
+// relist takes up the replicas that the cluster's directory has come to list, as after a restore elsewhere.
+func (t *tracker) relist() {
+	listed, err := t.cfg.Cluster.NewlyListed()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil && t.trouble == nil {
+		t.trouble = err
+	}
+	for _, at := range shuffled(listed) {
+		if !slices.Contains(t.configured, at) {
+			t.configured = append(t.configured, at)
+		}
 	}
 }
 

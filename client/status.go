@@ -88,7 +88,9 @@ func (c *Client) Leader(ctx context.Context) (leader addr.Locator, err error) {
 // client's patience. It needs no majority.
 func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, error) {
 	s, err := direct(ctx, c, replica, perchv1.StoreServiceClient.Status, &perchv1.StatusRequest{})
-	if err != nil {
+	if OutcomeOf(err) == Unknown {
+		return Status{}, &Error{Outcome: Refused, Err: err} // as any read that fails
+	} else if err != nil {
 		return Status{}, err
 	}
 	return Status{
@@ -121,20 +123,24 @@ func direct[Request, Response any](ctx context.Context, c *Client, at addr.Locat
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.patience)
+	patient, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	response, err := m.call(ctx, r, request)
+	response, err := m.call(patient, r, request)
 	if err == nil {
 		return response, nil
 	}
 	if rejection := rejected(err); rejection != nil {
 		return nil, rejection
 	}
+	if unsendable, ok := errors.AsType[*Error](err); ok {
+		return nil, unsendable
+	}
 	if dial, ok := errors.AsType[*rpc.DialError](err); ok {
 		return nil, dial
 	}
-	if ctx.Err() != nil && r != c.leaders.current().leader {
-		r.conn.Reset() // the replica may have died silently
+	// The replica may have died silently. A caller that leaves shows no such thing, and others share the connection.
+	if patient.Err() != nil && ctx.Err() == nil && r != c.leaders.current().leader {
+		r.conn.Reset()
 	}
 	return nil, err
 }

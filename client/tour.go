@@ -36,6 +36,7 @@ func (t *tour) view() *view {
 	if t.at == nil {
 		next := t.tracker.unpolled(t.tried)
 		if next == 0 {
+			t.tracker.relist()
 			t.tried, next = nil, t.tracker.unpolled(nil)
 		}
 		t.moveTo(next, false)

@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/vfs"
 )
 
@@ -26,11 +28,7 @@ func roleFile(role Role) string { return string(role) + ".pem" }
 // Load reads a cluster directory. Keys and role certificates that are absent
 // are an error only when something needs them.
 func Load(dir string) (*Cluster, error) {
-	c := new(Cluster)
-	err := parseFile(dir, configFile, func(text []byte) (err error) {
-		c.Replicas, err = parseConfig(text)
-		return err
-	})
+	replicas, err := loadReplicas(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +36,27 @@ func Load(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.keyring = newKeyring(dir, loaded)
+	c := &Cluster{Replicas: replicas, keyring: newKeyring(dir, loaded)}
+	c.keyring.listed = slices.Clone(replicas)
 	return c, nil
+}
+
+func loadReplicas(dir string) (replicas []addr.Locator, err error) {
+	err = parseFile(dir, configFile, func(text []byte) (err error) {
+		replicas, err = parseConfig(text)
+		return err
+	})
+	return replicas, err
+}
+
+// NewlyListed returns the replicas that the cluster's directory lists now, and did not when it was loaded.
+func (c *Cluster) NewlyListed() ([]addr.Locator, error) {
+	k := c.keyring
+	if k.dir == "" {
+		return nil, nil
+	}
+	replicas, err := loadReplicas(k.dir)
+	return slices.DeleteFunc(replicas, func(at addr.Locator) bool { return slices.Contains(k.listed, at) }), err
 }
 
 func loadCredentials(dir string) (*credentials, error) {

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -79,7 +81,7 @@ func memberStatuses(ctx context.Context, s session) []client.Status {
 			asking.Go(func() {
 				var err error
 				if statuses[i], err = s.Status(ctx, at); err != nil {
-					statuses[i].Replica = client.ReplicaStatus{Locator: at, Role: unreachable, WaitingFor: err.Error()}
+					statuses[i].Replica = client.ReplicaStatus{Locator: at, Role: unreachable, WaitingFor: cmp.Or(errors.Unwrap(err), err).Error()}
 				}
 			})
 		}

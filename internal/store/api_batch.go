@@ -7,22 +7,28 @@ import (
 	"sync"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/node/rpc"
 )
 
-// maxBatched bounds the writes that are open inside batches, which the limit on calls counts as one each.
-const maxBatched = 1 << 16
+const (
+	// maxBatched bounds the unanswered writes inside batches, which the limit on calls counts as one each.
+	maxBatched = 1 << 16
+	// A message takes no more answers once it has answerBytes. gRPC's clients accept 4 MiB.
+	answerBytes = 1 << 20
+)
 
 func (s service) Batch(ctx context.Context, call *connect.Request[perchv1.BatchRequest], stream *connect.ServerStream[perchv1.BatchResponse]) error {
 	writes := call.Msg.Writes
 	if len(writes) > rpc.MaxBatchWrites {
 		return invalid(fmt.Errorf("a batch takes at most %d writes, not %d", rpc.MaxBatchWrites, len(writes)))
 	}
-	defer s.batched.Add(-int64(len(writes)))
-	if s.batched.Add(int64(len(writes))) > maxBatched {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("batches already hold %d writes", maxBatched))
+	left := len(writes)
+	defer func() { s.batched.Add(-int64(left)) }()
+	if s.batched.Add(int64(left)) > maxBatched {
+		return rpc.Overloaded(fmt.Sprintf("batches already hold %d writes", maxBatched))
 	}
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -32,17 +38,24 @@ func (s service) Batch(ctx context.Context, call *connect.Request[perchv1.BatchR
 	for i, w := range writes {
 		running.Go(func() { answers <- s.batchWrite(ctx, i, w) })
 	}
-	for left := len(writes); left > 0; {
-		res := &perchv1.BatchResponse{Answers: []*perchv1.BatchAnswer{<-answers}}
-		for range len(answers) {
-			res.Answers = append(res.Answers, <-answers)
-		}
+	for left > 0 {
+		res := &perchv1.BatchResponse{Answers: gather(answers)}
 		if err := stream.Send(res); err != nil {
 			return err
 		}
 		left -= len(res.Answers)
+		s.batched.Add(-int64(len(res.Answers)))
 	}
 	return nil
+}
+
+// gather waits for an answer, and returns it with as many others as are ready and fit in a message.
+func gather(answers <-chan *perchv1.BatchAnswer) (ready []*perchv1.BatchAnswer) {
+	for size := 0; ready == nil || len(answers) > 0 && size < answerBytes; {
+		answer := <-answers
+		ready, size = append(ready, answer), size+proto.Size(answer)
+	}
+	return ready
 }
 
 func (s service) batchWrite(ctx context.Context, index int, w *perchv1.BatchWrite) *perchv1.BatchAnswer {

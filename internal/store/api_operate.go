@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/backup"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
@@ -22,7 +23,7 @@ const (
 	listedSilent = 100
 )
 
-var errNotWhole = connect.NewError(connect.CodeUnavailable, errors.New(state.NotWhole.Detail))
+var errNotWhole = rpc.Overloaded(state.NotWhole.Detail)
 
 func (s service) RetireHosts(ctx context.Context, call *connect.Request[perchv1.RetireHostsRequest]) (*connect.Response[perchv1.RetireHostsResponse], error) {
 	req := call.Msg

@@ -44,6 +44,8 @@ func (s *Store) publishMembers() {
 	var members []addr.Locator
 	if s.core.Replica.State().Serving {
 		members = s.core.Replica.Members()
+	} else {
+		members = s.core.Replica.Successors()
 	}
 	if !slices.Equal(members, s.published) {
 		s.published = members

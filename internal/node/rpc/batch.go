@@ -27,7 +27,7 @@ func ToBatchError(err error) *perchv1.BatchError {
 func FromBatchError(packed *perchv1.BatchError) error {
 	err := connect.NewWireError(connect.Code(packed.Code), errors.New(packed.Message))
 	if packed.NotLeader != nil {
-		return withHint(err, packed.NotLeader)
+		return withDetail(err, packed.NotLeader)
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
@@ -17,10 +18,10 @@ func NotLeader(leader addr.Locator, term uint64) error {
 	if leader != 0 {
 		hint.Leader, cause = leader.String(), fmt.Errorf("this replica does not lead; call %v", leader)
 	}
-	return withHint(connect.NewError(connect.CodeUnavailable, cause), hint)
+	return withDetail(connect.NewError(connect.CodeUnavailable, cause), hint)
 }
 
-func withHint(err *connect.Error, hint *perchv1.NotLeader) error {
+func withDetail(err *connect.Error, hint proto.Message) error {
 	if detail, detailErr := connect.NewErrorDetail(hint); detailErr == nil {
 		err.AddDetail(detail)
 	}
@@ -28,16 +29,30 @@ func withHint(err *connect.Error, hint *perchv1.NotLeader) error {
 }
 
 // AsNotLeader returns the detail of an error made by NotLeader, or nil.
-func AsNotLeader(err error) *perchv1.NotLeader {
+func AsNotLeader(err error) *perchv1.NotLeader { return detailOf[*perchv1.NotLeader](err) }
+
+// Overloaded is the error of a replica that has done nothing for the call, and may take it later.
+func Overloaded(why string) error {
+	refusal := &perchv1.Result{Outcome: perchv1.Outcome_OUTCOME_REFUSED, Reason: perchv1.Reason_REASON_OVERLOADED, Detail: why}
+	return withDetail(connect.NewError(connect.CodeUnavailable, errors.New(why)), refusal)
+}
+
+// AsOverloaded returns the text of an error made by Overloaded.
+func AsOverloaded(err error) (why string, ok bool) {
+	refusal := detailOf[*perchv1.Result](err)
+	return refusal.GetDetail(), refusal.GetReason() == perchv1.Reason_REASON_OVERLOADED
+}
+
+func detailOf[M proto.Message](err error) (none M) {
 	connectErr, ok := errors.AsType[*connect.Error](err)
 	if !ok {
-		return nil
+		return none
 	}
 	for _, detail := range connectErr.Details() {
 		value, _ := detail.Value()
-		if hint, ok := value.(*perchv1.NotLeader); ok {
-			return hint
+		if m, ok := value.(M); ok {
+			return m
 		}
 	}
-	return nil
+	return none
 }
