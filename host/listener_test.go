@@ -47,8 +47,10 @@ func TestListenerCloseReturnsNilOnlyOnceItIsDeleted(t *testing.T) {
 	c, link := newCluster(t), newStoreLink()
 	l := must(c.startHost(host.Config{Network: link}).Listen(c.ctx))
 	link.cut.Store(true)
-	if l.Close() == nil || l.Close() == nil {
-		t.Fatal("Close returned nil without the store")
+	for range 2 {
+		if l.Close() == nil {
+			t.Fatal("Close returned nil without the store")
+		}
 	}
 	link.cut.Store(false)
 	for l.Close() != nil {
