@@ -65,6 +65,7 @@ type Core struct {
 	sheet     *sheet        // nil outside a census
 	lead      lead
 	identity  identity
+	witness   bool // it has been assured of the names since it started
 
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
@@ -148,7 +149,9 @@ func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		switch p := c.peers.meet(from); {
 		case p == nil || p.replica:
 		case c.kin(p, m.Store, m.Applied):
-			c.hear(now, p, m.Applied, m.Ready)
+			if c.hear(now, p, m.Applied, m.Ready); m.Witness {
+				c.back(now, p, m.Applied, backFor)
+			}
 		case m.Applied == 0:
 			c.hear(now, p, 0, false)
 		}
@@ -181,16 +184,17 @@ func (c *Core) Tick(now time.Time) {
 	}
 	c.expire(now)
 	c.bulletins.Tick(now, c.state)
-	c.tell(due)
+	c.tell(now, due)
 	c.lane.Flush()
 }
 
 // tell sends the router's status. The leader gets each change at once, because moves wait for it.
-func (c *Core) tell(everyone bool) {
+func (c *Core) tell(now time.Time, everyone bool) {
 	sent := c.bulletins.Progress()
 	status := wire.RouterStatus{Applied: c.state.Revision(), Announced: sent.Announced, Prompt: sent.Prompt, Room: sent.Room, Ready: c.ready()}
 	status.Replicas = uint32(len(c.bulletins.Replicas()))
 	status.Store, status.Unproven = c.state.Store(), !c.identity.proven
+	status.Witness, status.ReplicasHave = c.witness, c.peers.replicasHave(now)
 	if everyone = everyone || status.Ready != c.told.Ready; !everyone && status == c.told {
 		return
 	}
@@ -238,6 +242,7 @@ func (c *Core) review(now time.Time) {
 	if mode != c.mode {
 		c.logger.Info("router is "+mode.String(), "revision", applied, "lag", c.freshness.lag(applied))
 	}
+	c.reviewNames(now)
 	c.setMode(mode, now.Add(aloneAfter))
 	c.shareHosts(now)
 	if changed || !hadRelays && len(c.relays) > 0 {

@@ -49,8 +49,12 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		feed.AnswerDetour(c, c.modeAt(now) == Serving, c.sender, host, m)
 		return
 	}
-	if !c.kin(c.peers.find(m.Source), m.Store, m.Revision) {
+	source := c.peers.find(m.Source)
+	if !c.kin(source, m.Store, m.Revision) {
 		return
+	}
+	if source != nil && source.replica && !m.Old {
+		c.back(now, source, m.Revision, vouchFor)
 	}
 	before := c.state.Revision()
 	if c.freshness.learn(m.Revision); m.Revision <= before && len(m.Changes) == 0 && !m.Old {

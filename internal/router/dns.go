@@ -22,11 +22,9 @@ type dnsCounts [zone.Results]atomic.Uint64
 // It reports false if it has no room. It is called in parallel.
 type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg) bool
 
-// trusted reports whether the table is good enough for a hint, and so for a name. It needs the lock.
-func (v *view) trusted(now time.Time) bool {
-	mode := v.modeAt(now)
-	return mode == Serving || mode == Stranded && !now.After(v.vouched)
-}
+// trusted reports whether the table is good enough for a name. A stranded router may have heard of a revision that the
+// store took down with it, but nobody was shown a name that a quorum lacks. It needs the lock.
+func (v *view) trusted(now time.Time) bool { return v.assured && v.modeAt(now) != CatchingUp }
 
 func (v *view) resolve(now time.Time, query *dns.Msg) (*dns.Msg, zone.Result) {
 	v.mu.RLock()

@@ -49,10 +49,11 @@ func TestFollowsTheLeaderAndARouter(t *testing.T) {
 
 func TestReportsAChangeToTheLeaderWithoutWaitingForABeat(t *testing.T) {
 	seeds(t, func(w *world) {
-		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true}
+		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true, Witness: true}
 		w.run(ms)
 		told := w.routers[r0].bulletins.Progress()
 		want.Announced, want.Prompt, want.Room = told.Announced, told.Prompt, told.Room
+		want.ReplicasHave = w.routers[r0].peers.replicasHave(w.now)
 		if !slices.ContainsFunc(w.flying, func(d sent) bool { return reflect.DeepEqual(d, sent{r0, w.leader, &want}) }) {
 			t.Error("the leader was not told")
 		}

@@ -57,12 +57,13 @@ func (c *Core) hearRival(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	}
 	for _, p := range c.peers.all {
 		p.heard, p.applied, p.current, p.leader, p.failures, p.retryAt = time.Time{}, 0, false, false, 0, time.Time{}
+		p.backing = backing{}
 	}
 	c.replace(feed.NewState())
 	c.vouch(time.Time{})
 	c.bulletins.Reset(0)
 	c.identity, c.freshness, c.lead = identity{}, newFreshness(now), lead{from, now, m.Store}
-	c.sheet, c.membersAt, c.calls.behind = nil, 0, nil
+	c.sheet, c.membersAt, c.calls.behind, c.witness = nil, 0, nil, false
 	c.review(now)
 }
 
@@ -81,5 +82,6 @@ func (c *Core) hearStore(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	if p := c.peers.find(from); p != nil && p.replica {
 		p.leader = m.Leader
 		c.hear(now, p, m.Applied, true)
+		c.back(now, p, m.Applied, backFor)
 	}
 }

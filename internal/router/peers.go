@@ -29,6 +29,7 @@ type peer struct {
 	applied addr.Revision
 	current bool // it has caught up itself
 	leader  bool
+	backing backing
 
 	pinged, ponged time.Time // as a relay
 

@@ -20,6 +20,7 @@ type view struct {
 	until time.Time // when mode lapses, unless the core has run again
 	// vouched is until when a source stands behind the table, by way of a host.
 	vouched time.Time
+	assured bool // it lacks no name that the store has shown
 
 	// These need no lock.
 	forward   Forward
@@ -88,6 +89,12 @@ func (v *view) vouch(until time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.vouched = until
+}
+
+func (v *view) assure(assured bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.assured = assured
 }
 
 // modeAt keeps a router that was paused from answering the packets that waited in its socket, before any

@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -27,6 +28,19 @@ func (s service) NameTask(ctx context.Context, call *connect.Request[perchv1.Nam
 	res.Result, err = s.write(ctx, req, &state.SetName{Task: ref, Name: name, Take: req.Take},
 		func(_ *state.Machine, o state.Outcome) { res.Address = o.Task.ID.String() }, names...)
 	return respond(res, err)
+}
+
+// awaitNames follows a read that saw names, and fails it if DNS could still give their previous holders.
+func (s service) awaitNames(ctx context.Context) error {
+	return s.await(ctx, func(now time.Time, done func(error)) func() {
+		s.core.AwaitNames(now, func(_ time.Time, err error) {
+			if errors.Is(err, driver.ErrNamesUnsettled) {
+				err = connect.NewError(connect.CodeUnavailable, err)
+			}
+			done(err)
+		})
+		return func() {}
+	})
 }
 
 // parseName reads a name that is to be given, or none.

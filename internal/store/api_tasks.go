@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		return nil, err
 	}
 	res := new(perchv1.GetTaskResponse)
-	return respond(res, s.read(ctx, func(now time.Time, m *state.Machine) error {
+	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
 		id, err := sought.find(m)
 		if err != nil {
 			return err
@@ -116,7 +117,11 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		}
 		res.Revision = m.Revision()
 		return nil
-	}))
+	})
+	if res.Task.GetName() != "" || sought.name != "" && connect.CodeOf(err) == connect.CodeNotFound {
+		err = cmp.Or(s.awaitNames(ctx), err)
+	}
+	return respond(res, err)
 }
 
 func (s service) ListOwnedTasks(ctx context.Context, _ *connect.Request[perchv1.ListOwnedTasksRequest]) (*connect.Response[perchv1.ListOwnedTasksResponse], error) {
@@ -160,6 +165,9 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		res.NextPageToken, res.Revision = pageToken(uint64(m.List(filter, addr.ID(first), limit, each))), m.Revision()
 		return nil
 	})
+	if err == nil && slices.ContainsFunc(rows, func(r taskRow) bool { return r.name != "" }) {
+		err = s.awaitNames(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -22,6 +22,10 @@ type RouterStatus struct {
 	// Store is whose table it has. Unproven says that it has not heard that store since it started.
 	Store    StoreID
 	Unproven bool
+	// Witness says that it has every name that it may ever have reported, so that it counts towards a quorum for names.
+	Witness bool
+	// ReplicasHave is the revision that every replica has applied, or 0 if it does not hear them all.
+	ReplicasHave addr.Revision
 }
 
 // Type implements Message.
@@ -36,6 +40,8 @@ func (m *RouterStatus) code(c *coder) {
 	u32(c, &m.Replicas)
 	u64(c, &m.Store)
 	flag(c, &m.Unproven)
+	flag(c, &m.Witness)
+	u64(c, &m.ReplicasHave)
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.

@@ -7,51 +7,63 @@ import (
 	"perch.example/perch/internal/store/state"
 )
 
-// admitPatience is how long a move waits to begin before it is refused as overloaded.
+// admitPatience is how long a request waits to begin before it is refused as overloaded.
 const admitPatience = 2 * time.Second
 
-// admission holds single moves until the window has room for them, and a router serves.
+// admission holds single moves until the window has room for them and a router serves, and namings until they can spread.
 type admission struct {
-	held    []heldMove // oldest first
-	recheck timer.Timer
+	held, namings []heldCall // oldest first
+	recheck       timer.Timer
 }
 
-type heldMove struct {
+type heldCall struct {
 	*call
 	giveUp time.Time
 }
 
-func (l *leader) hold(now time.Time, c *call) {
-	l.held = append(l.held, heldMove{c, now.Add(admitPatience)})
+var (
+	noRouterServes = state.Refusal(state.Overloaded, "no router serves, so a move would stall the task's connections")
+	tooManyMoves   = state.Refusal(state.Overloaded, "moves are being asked for faster than hosts and routers keep up with")
+)
+
+func (l *leader) hold(now time.Time, queue *[]heldCall, c *call) {
+	*queue = append(*queue, heldCall{c, now.Add(admitPatience)})
 	l.queuedBytes += c.cmd.Size()
 	l.admit(now)
 }
 
-// admit proposes the moves that the window has room for.
+// admit proposes the requests that may begin.
 func (l *leader) admit(now time.Time) {
-	if len(l.held) == 0 {
-		return
+	if len(l.held) > 0 {
+		routed, refusal := l.mayMove(now), tooManyMoves
+		if !routed {
+			refusal = noRouterServes
+		}
+		l.admitFrom(now, &l.held, func() bool { return routed && l.admits(now, single) }, l.begin, refusal)
 	}
-	routed := l.mayMove(now)
-	for len(l.held) > 0 {
-		h := l.held[0]
-		room := routed && l.admits(now, single)
+	if len(l.namings) > 0 {
+		spreads := l.spread(now) > 0 || len(l.m.Feed().Routers()) == 0
+		l.admitFrom(now, &l.namings, func() bool { return spreads }, l.enqueueCall, tooFewRouters)
+	}
+}
+
+func (l *leader) admitFrom(now time.Time, queue *[]heldCall, hasRoom func() bool, begin func(time.Time, *call), refusal state.Outcome) {
+	for len(*queue) > 0 {
+		h, room := (*queue)[0], hasRoom()
 		if !room && h.place != nil && now.Before(h.giveUp) {
 			l.wakeAt(&l.recheck, now.Add(routerPoll))
 			return
 		}
-		l.held[0], l.held = heldMove{}, l.held[1:]
+		(*queue)[0], *queue = heldCall{}, (*queue)[1:]
 		l.queuedBytes -= h.cmd.Size()
 		switch o, known := l.m.Recall(h.cmd); {
 		case h.place == nil: // cancelled
 		case known: // another copy of the request went ahead
 			l.answer(now, h.call, o)
 		case room:
-			l.begin(now, h.call)
-		case !routed:
-			l.finish(now, h.call, state.Refusal(state.Overloaded, "no router serves, so a move would stall the task's connections"), nil)
+			begin(now, h.call)
 		default:
-			l.finish(now, h.call, state.Refusal(state.Overloaded, "moves are being asked for faster than hosts and routers keep up with"), nil)
+			l.finish(now, h.call, refusal, nil)
 		}
 	}
 }

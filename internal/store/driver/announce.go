@@ -20,7 +20,6 @@ const (
 // the store may lose its majority the moment a caller is answered and nothing is hidden.
 type announcer struct {
 	forRouters []*announcement // in the order in which their hosts confirmed them
-	unrouted   []unroutedCall  // oldest first
 	fresh      bool            // forRouters has grown since release ran
 	poll       timer.Timer
 }
@@ -85,47 +84,7 @@ func (l *leader) toRouters(now time.Time, a *announcement) {
 	l.forRouters, l.fresh = append(l.forRouters, a), true
 }
 
-// An unroutedCall has changed names, and no router in reach has the change yet.
-type unroutedCall struct {
-	*call
-	outcome state.Outcome
-	giveUp  time.Time
-}
-
-var noRouterKnows = state.Outcome{Status: state.Unknown, Detail: "no router has the change, so DNS may not show it; ask again with the same request id"}
-
-// finishAnnounced answers a call, but confirms a change of names only once it is routable, as the gate does a move.
-// DNS answers without the store, so it would otherwise give the previous holder for as long as the store is away.
-func (l *leader) finishAnnounced(now time.Time, c *call, o state.Outcome) {
-	if o.Revision <= l.routable(now) || !l.m.ChangedNames(c.cmd, o) {
-		l.finish(now, c, o, nil)
-		return
-	}
-	l.unrouted = append(l.unrouted, unroutedCall{c, o, now.Add(routerPatience)})
-	l.wakeAt(&l.poll, now.Add(routerPoll))
-}
-
-func (l *leader) releaseUnrouted(now time.Time) {
-	if len(l.unrouted) == 0 {
-		return
-	}
-	routable := l.routable(now)
-	for len(l.unrouted) > 0 {
-		u := l.unrouted[0]
-		if u.outcome.Revision > routable {
-			if now.Before(u.giveUp) {
-				l.wakeAt(&l.poll, now.Add(routerPoll))
-				return
-			}
-			u.outcome = noRouterKnows
-		}
-		l.unrouted[0], l.unrouted = unroutedCall{}, l.unrouted[1:]
-		l.finish(now, u.call, u.outcome, nil)
-	}
-}
-
 func (l *leader) release(now time.Time) {
-	l.releaseUnrouted(now)
 	if len(l.forRouters) == 0 {
 		return
 	}

@@ -64,10 +64,16 @@ func (l *leader) start(now time.Time, c *call) {
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
 	case !l.vet(now, c):
 	case cmd.BeginsMove():
-		l.hold(now, c)
+		l.hold(now, &l.held, c)
+	case cmd.GivesName():
+		l.hold(now, &l.namings, c)
 	default:
-		l.enqueue(proposal{cmd: cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
+		l.enqueueCall(now, c)
 	}
+}
+
+func (l *leader) enqueueCall(_ time.Time, c *call) {
+	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
 }
 
 func (l *leader) applied(now time.Time, c *call, o state.Outcome, err error) {
@@ -143,7 +149,7 @@ func (l *leader) abandon(now time.Time) {
 			l.finish(now, p.call, state.Outcome{}, replica.ErrNotLeader)
 		}
 	}
-	for _, h := range l.held {
+	for _, h := range slices.Concat(l.held, l.namings) {
 		l.finish(now, h.call, state.Outcome{}, replica.ErrNotLeader)
 	}
 	var waiting []*call

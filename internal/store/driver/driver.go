@@ -61,11 +61,12 @@ type Driver struct {
 	routers     []*router
 	prober      presence.Prober
 	absence     absence
-	fleetMissed int       // the prober's rounds since a router or a host answered
-	beat        time.Time // when the routers are next told
-	offerAt     time.Time // when the silent ones are next sought
-	offers      uint64    // rounds of that so far
-	now         time.Time // of the latest Tick
+	fleetMissed int           // the prober's rounds since a router or a host answered
+	beat        time.Time     // when the routers are next told
+	offerAt     time.Time     // when the silent ones are next sought
+	offers      uint64        // rounds of that so far
+	settled     addr.Revision // up to which names may be shown
+	now         time.Time     // of the latest Tick
 	stats       Stats
 }
 
@@ -82,6 +83,7 @@ type leader struct {
 	admission
 	proposer
 	announcer
+	namer
 	gate
 	courier
 	roll
@@ -111,7 +113,9 @@ func New(now time.Time, cfg Config) *Driver {
 // SetState must be given every change of the replica's state.
 func (d *Driver) SetState(now time.Time, s replica.State) {
 	old := d.state
-	d.state = s
+	if d.state = s; !old.Serving { // it has no record of what has spread, and reads must not need the routers
+		d.settled = d.m.Feed().Revision()
+	}
 	if l := d.leader; l != nil && (!s.Leading || s.Term != old.Term) {
 		d.resign(now)
 	}
@@ -126,12 +130,14 @@ func (d *Driver) resign(now time.Time) {
 	d.m.Track(nil)
 	l.endInquiry(now)
 	l.abandon(now)
+	l.releaseNames(now)
 }
 
 // settle starts the leader's work afresh when the state has lost its history, or got it back.
 func (d *Driver) settle(now time.Time) {
 	if l := d.leader; l != nil && (l.counter != nil) != d.m.Rewound() {
 		d.resign(now)
+		d.settled = d.m.Feed().Revision()
 		d.lead(now)
 	}
 	d.watchAbsence(now)
@@ -228,6 +234,7 @@ func (d *Driver) account(q *wire.Query) *wire.Account {
 func (d *Driver) Tick(now time.Time) {
 	d.now = now
 	d.settle(now)
+	d.settleNames(now)
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
 		d.beat = now.Add(beatInterval + beatSlack/2)
@@ -244,6 +251,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
+		l.releaseNames(now)
 		l.admit(now)
 		l.keepTime(now)
 		l.flush(now)

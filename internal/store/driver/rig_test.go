@@ -318,9 +318,12 @@ type fakeRouter struct {
 	lag           time.Duration
 	applied       addr.Revision
 	unannounced   bool // its hosts have been told nothing
+	missesReplica bool
 }
 
-func (r *rig) addRouter() *fakeRouter {
+func (r *rig) addRouter() *fakeRouter { return r.addRouterAt(1) }
+
+func (r *rig) addRouterAt(at addr.Locator) *fakeRouter {
 	f := new(fakeRouter)
 	var beat func()
 	beat = func() {
@@ -332,7 +335,10 @@ func (r *rig) addRouter() *fakeRouter {
 			if !f.unannounced {
 				status.Announced, status.Prompt = r.m.Feed().Revision(), r.m.Feed().Revision()
 			}
-			r.Receive(r.now, 1, status)
+			if !f.missesReplica {
+				status.ReplicasHave = r.m.Feed().Revision()
+			}
+			r.Receive(r.now, at, status)
 		}
 		r.after(5*ms, beat)
 	}

@@ -119,18 +119,27 @@ func (m *Machine) deleteTask(t addr.Mapping) addr.Mapping {
 	return m.commit(feed.Change{Kind: feed.TaskDeleted, ID: t.ID, Epoch: m.nextEpoch(t), Name: strings.Clone(m.Name(t.ID))})
 }
 
-// ChangedNames reports whether a command that committed may have given or freed a name.
-func (m *Machine) ChangedNames(c Command, o Outcome) bool {
+// LastNamed returns the revision of the last command applied here that GivesName, or zero if a snapshot came since.
+func (m *Machine) LastNamed() addr.Revision { return m.lastNamed }
+
+// GivesName reports whether a command would give or change the name of a task.
+func (c Command) GivesName() bool {
 	switch op := c.op.(type) {
 	case *SetName:
 		return true
 	case *Create:
 		return slices.ContainsFunc(op.Groups, func(g Group) bool { return g.Name != "" })
-	case *Delete:
+	}
+	return false
+}
+
+// ChangedNames reports whether a command that committed may have given or freed a name.
+func (m *Machine) ChangedNames(c Command, o Outcome) bool {
+	if _, deletes := c.op.(*Delete); deletes {
 		deletions, kept := m.log.Read(nil, o.Revision-addr.Revision(o.Count), int(o.Count))
 		return !kept || slices.ContainsFunc(deletions, func(c feed.Change) bool { return c.Name != "" })
 	}
-	return false
+	return c.GivesName()
 }
 
 // subjects returns where an operation holds the tasks that it acts on. No task may be twice among the first distinct.

@@ -1,0 +1,122 @@
+package driver
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/state"
+)
+
+// ErrNamesUnsettled means that an answer would show a name that DNS may yet give to its previous holder.
+var ErrNamesUnsettled = errors.New("a name was given that too few routers have yet; start the others, or remove those that are gone")
+
+var (
+	tooFewRouters = state.Refusal(state.Overloaded, "too few routers serve for DNS to follow a change of names; start the others, or remove those that are gone")
+	routersLack   = state.Outcome{Status: state.Unknown, Detail: "too few routers have the change, so DNS may not show it; ask again with the same request id"}
+)
+
+// namer keeps a name from everyone until no routers that lack it can answer for names. DNS answers without the store, so
+// they would otherwise give the previous holder for as long as they could not reach it.
+type namer struct {
+	awaiting []nameWait // oldest first
+	lookUp   timer.Timer
+}
+
+type nameWait struct {
+	revision addr.Revision
+	giveUp   time.Time
+	done     func(now time.Time, err error)
+}
+
+// spread returns the highest revision that no quorum lacks, going by the routers in reach.
+func (d *Driver) spread(now time.Time) addr.Revision {
+	registered := d.m.Feed().Routers()
+	if len(registered) == 0 {
+		return d.m.Feed().Revision()
+	}
+	var applied []addr.Revision
+	var replicas addr.Revision
+	for _, r := range d.routers {
+		if r.inReach(now) && slices.Contains(registered, r.locator) {
+			applied, replicas = append(applied, r.Applied), max(replicas, r.ReplicasHave)
+		}
+	}
+	slices.Sort(applied)
+	var best addr.Revision
+	for i, revision := range applied {
+		switch lacking := len(registered) - len(applied) + i; {
+		case !names.Quorum(lacking, len(registered), true):
+			best = revision
+		case !names.Quorum(lacking, len(registered), false):
+			best = max(best, min(revision, replicas))
+		}
+	}
+	return best
+}
+
+// settleNames runs on followers too, since one of them will lead next.
+func (d *Driver) settleNames(now time.Time) {
+	if d.m.LastNamed() > d.settled {
+		d.settled = max(d.settled, d.spread(now))
+	}
+}
+
+// AwaitNames calls done, possibly before it returns, once the names given so far may be shown. The errors are
+// ErrNamesUnsettled and replica.ErrNotLeader.
+func (d *Driver) AwaitNames(now time.Time, done func(now time.Time, err error)) {
+	switch d.settleNames(now); {
+	case d.m.LastNamed() <= d.settled:
+		done(now, nil)
+	case d.leader == nil:
+		done(now, replica.ErrNotLeader)
+	default:
+		d.leader.awaitSpread(now, d.m.LastNamed(), done)
+	}
+}
+
+// finishAnnounced answers a call, but confirms a change of names only once it has spread.
+func (l *leader) finishAnnounced(now time.Time, c *call, o state.Outcome) {
+	if !l.m.ChangedNames(c.cmd, o) || o.Revision <= l.spread(now) {
+		l.finish(now, c, o, nil)
+		return
+	}
+	l.awaitSpread(now, o.Revision, func(now time.Time, err error) {
+		if err != nil {
+			o = routersLack
+		}
+		l.finish(now, c, o, nil)
+	})
+}
+
+func (l *leader) awaitSpread(now time.Time, revision addr.Revision, done func(now time.Time, err error)) {
+	l.awaiting = append(l.awaiting, nameWait{revision, now.Add(routerPatience), done})
+	l.wakeAt(&l.lookUp, now.Add(routerPoll))
+}
+
+func (l *leader) releaseNames(now time.Time) {
+	if len(l.awaiting) == 0 {
+		return
+	}
+	spread := l.spread(now)
+	for len(l.awaiting) > 0 {
+		w := l.awaiting[0]
+		var err error
+		switch {
+		case w.revision <= spread:
+		case l.ended:
+			err = replica.ErrNotLeader
+		case now.Before(w.giveUp):
+			l.wakeAt(&l.lookUp, now.Add(routerPoll))
+			return
+		default:
+			err = ErrNamesUnsettled
+		}
+		l.awaiting[0], l.awaiting = nameWait{}, l.awaiting[1:]
+		w.done(now, err)
+	}
+}
