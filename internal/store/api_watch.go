@@ -97,6 +97,11 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after += addr.Revision(len(changes))
 		full := len(changes) == watchPage
 		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
+		if slices.ContainsFunc(changes, feed.Change.GivesName) {
+			if err := s.awaitNames(ctx); err != nil {
+				return err
+			}
+		}
 		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
 		if len(changes) > 0 || due || after-told >= watchStride {
 			err := watchTurns.take(ctx, len(changes), func() error {

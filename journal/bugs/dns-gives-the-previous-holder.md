@@ -17,7 +17,7 @@ The store admits a naming only while those out of reach are no quorum, and confi
 quorum lacks therefore holds no name that anyone has seen, which cures the third symptom. A restarted router does not count until others assure it, since its saved table may be old.
 
 **Tests.** `TestOnlyAQuorumGivesNamesWithoutALeader`, `TestNamesOutlastARevisionThatWentDownWithTheStore` and `TestARestartedRouterIsNoWitnessOfNames` for routers, and
-`TestNoNameIsGivenWhileAQuorumIsOutOfReach` and `TestNoReadShowsANameThatAQuorumLacks` for the store. The first and third scripts hold. The second cut off two routers of three, so its handover
+`TestNoNameIsGivenWhileAQuorumIsOutOfReach`, `TestNoReadShowsANameThatAQuorumLacks` and `TestReadsAndWatchesDoNotShowANameThatTheRoutersLack` for the store. The first and third scripts hold. The second cut off two routers of three, so its handover
 is now refused. With two of five it fails before the fix and holds after.
 
 **Cost.** Availability. A router cannot tell a dead store from a cut, so either it stops answering or the store stops naming, and the rule only chooses where.

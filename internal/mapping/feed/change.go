@@ -167,3 +167,6 @@ func DecodeChanges(dst []Change, b []byte) ([]Change, error) {
 	}
 	return dst, nil
 }
+
+// GivesName reports whether the change gives or changes the name of a task that then exists.
+func (c Change) GivesName() bool { return c.Kind == TaskNamed || c.Kind == TaskCreated && c.Name != "" }

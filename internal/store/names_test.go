@@ -1,0 +1,81 @@
+package store_test
+
+import (
+	"math"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/testkit/testnet"
+	"perch.example/perch/internal/wire"
+)
+
+// A stuckRouter says that it serves, and has the store's revision up to a limit.
+type stuckRouter struct {
+	sender wire.Sender
+	limit  atomic.Uint64
+}
+
+func (r *stuckRouter) Receive(_ time.Time, from addr.Locator, m wire.Message) {
+	if s, ok := m.(*wire.StoreStatus); ok {
+		r.sender.Send(from, &wire.RouterStatus{Applied: min(s.Applied, addr.Revision(r.limit.Load())), Ready: true, Store: s.Store})
+	}
+}
+
+func (*stuckRouter) Tick(time.Time) {}
+
+func (*stuckRouter) Deadline() time.Time { return time.Time{} }
+
+func TestReadsAndWatchesDoNotShowANameThatTheRoutersLack(t *testing.T) {
+	t.Parallel()
+	c, at := newCluster(t, 1, 1), testnet.Locators(1)[0]
+	node := must(loop.Listen(nil, at, must(c.cluster.DatagramKeys())))
+	defer node.Close()
+	stuck := &stuckRouter{sender: node}
+	stuck.limit.Store(math.MaxUint64)
+	node.Start(stuck)
+	id, plain := c.create(1, ""), c.create(1, "")
+	check(t, c.router.Close())
+	status := func() client.Status { return must(c.Status(c.ctx, c.cluster.Replicas[0])) }
+	check(t, c.RemoveRouter(c.ctx, status().Routers[0].Locator))
+	must(c.RegisterRouter(c.ctx, at))
+	before := status().Replica.Revision
+	stuck.limit.Store(uint64(before))
+	named := make(chan error, 1)
+	go func() {
+		_, err := c.NameTask(c.ctx, client.NameRequest{ID: id, NewName: "db"})
+		named <- err
+	}()
+	c.eventually(func() bool { return status().Replica.Revision > before })
+
+	reads := func(cl *client.Client) map[string]error {
+		errs := make(map[string]error)
+		_, errs["find"] = cl.FindTask(c.ctx, "db")
+		_, errs["get"] = cl.GetTask(c.ctx, id)
+		for _, errs["list"] = range cl.ListTasks(c.ctx, client.TaskFilter{}) {
+			break
+		}
+		for _, errs["watch"] = range cl.Watch(c.ctx, client.WatchRequest{After: &before}) {
+			break
+		}
+		return errs
+	}
+	for what, err := range reads(c.newClient(time.Second)) {
+		if err == nil {
+			t.Errorf("a %s shows the name", what)
+		} else if !strings.Contains(err.Error(), driver.ErrNamesUnsettled.Error()) {
+			t.Logf("a %s gives %v", what, err) // a slow machine can use up the patience first
+		}
+	}
+	must(c.GetTask(c.ctx, plain))
+	stuck.limit.Store(math.MaxUint64)
+	check(t, <-named)
+	for _, err := range reads(c.Client) {
+		check(t, err)
+	}
+}
