@@ -158,5 +158,5 @@ class Fleet(Judge):
                     check("G10 G11 F7", not sent or tuple(got) == sent and (int(peer) not in listeners or heard[-1:] == [sent]), "io.EOF before all was delivered", nonce, got, sent, s.when(t), s.around(t0, t))
                     continue
                 if int(peer) in listeners: died = closing[listeners[int(peer)]] < t + S
-                else: died = len({(x[0], x[4]) for r in (s.floor(t0 - 3 * S), s.ceiling(t + 10 * S)) if (x := s.at(s.task, int(peer), r))} - {None}) > 1 or s.at(s.task, int(peer), s.ceiling(t))[0] == "lost"
+                else: died = s.died((int(peer), (s.at(s.task, int(peer), s.floor(t0 - 3 * S)) or s.task[int(peer)][1][1])[4])) < t + S
                 check("F8 B1 R4", died or closing[run] < t + S, "a program's stream broke while both ends lived", nonce, run, peer, how, s.when(t0), s.when(t), s.around(t0, t))

@@ -500,7 +500,7 @@ class Judge:
         """Each copy's callbacks, and each task's one line of life."""
         lives, failed, s.lines, s.frozen, s.homes, highest, running = dd(list), set(), [], dd(list), dd(list), dd(dict), {}
         NEXT = {None: "NEW RESTORE", "NEW": "RESUME STOP", "RESTORE": "RESUME STOP", "RESUME": "SUSPEND STOP FAIL", "FAIL": "STOP", "SUSPEND": "CHECKPOINT STOP", "CHECKPOINT": "RESUME STOP", "STOP": ""}
-        s.fenced = {}
+        s.fenced, s.epochs = {}, dd(dict)  # when a host first heard of each epoch of a task
         for run in sorted(s.J, key=s.began.get):
             h, state, since, top, ran = run.split(".")[0], {}, {}, {}, {}
             over = any(r != run and r.split(".")[0] == h and s.began[r] < s.began[run] < s.ended.get(r, INF) for r in s.J)
@@ -509,7 +509,7 @@ class Judge:
                 if what == "I":
                     id, v, at = int(f[2]), int(f[3]), f[5].strip("-")
                     check("B5 G16", v >= top.get(id, 0) and (over or v >= highest[h].get(id, 0)), "a host's version went back", run, f)
-                    top[id] = v
+                    top[id], s.epochs[id][int(f[4])] = v, min(t, s.epochs[id].get(int(f[4]), INF))
                     check("F3 B6", s.committed(id, v, int(f[4]), at), "a host installed what was never committed", run, f)
                 elif what == "STATS": check("F4", int(f[4]) <= int(f[5]), "a cache is over its bound", run, f); rest = f
                 elif what == "DOWN": s.fenced[run] = f[2] == "true"; check("G8", f[2] == "true" or f[3] == "true", "an agent stopped by itself", run, f)
@@ -585,9 +585,10 @@ class Judge:
         revs, states = s.task.get(key[0], ([], []))
         r = next((r for r, t in zip(revs, states) if t and t[4] > key[1]), None)
         if r is None: return INF
-        if s.lives.get(key): return min(s.time_of(r), s.lives[key][-1][2])
+        heard = min([s.time_of(r)] + [t for epoch, t in s.epochs[key[0]].items() if epoch > key[1]])
+        if s.lives.get(key): return min(heard, s.lives[key][-1][2])
         last = s.at(s.task, key[0], r - 1)  # an echo task keeps no journal; it ended with its host's process
-        return min([s.time_of(r)] + [t for run, t in s.ended.items() if last and run.split(".")[0] == last[1] and t > s.time_of(last[3]) - S])
+        return min([heard] + [t for run, t in s.ended.items() if last and run.split(".")[0] == last[1] and t > s.time_of(last[3]) - S])
 
     def streams(s):
         s.lines.sort(key=lambda x: x[0])
@@ -731,7 +732,7 @@ class Judge:
         for r in s.R["whole"]: check("S2 S3 S18 B10", r["ok"] and r["t"] - r["t0"] < 20 * S, "the replicas did not all vote again in 20 s", r["after"], s.when(r["t0"]), s.when(r["t"]))
         for r in s.R["exit"]:
             if r["role"] != "host": check("B9 S4 F10 F12", r["expected"], "a node ended by itself", r)
-            elif not r["expected"]: check("G8 M10", r["code"] in (0, 1) and s.fenced.get(r["run"], True), "a host ended by itself", r)
+            elif not r["expected"]: check("G8 M10", r["code"] in (0, 1, 3) and s.fenced.get(r["run"], True), "a host ended by itself", r)  # 3: refused as a clone
 
     def service(s):
         reads = sorted(c["t"] for c in s.R["call"] if c["m"] == "GetTask" and c["res"] and c["t"] < s.R["calm"][0]["t"])
