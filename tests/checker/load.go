@@ -172,6 +172,9 @@ func final(res proto.Message) bool {
 		return false
 	}
 	r := o.GetResult()
+	if r.Reason == pb.Reason_REASON_FORGOTTEN { // it is from before a restore, and asking again will not help
+		return true
+	}
 	return r.Outcome != pb.Outcome_OUTCOME_UNKNOWN && r.Reason != pb.Reason_REASON_NO_MAJORITY && r.Reason != pb.Reason_REASON_OVERLOADED
 }
 
