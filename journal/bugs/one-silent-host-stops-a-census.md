@@ -10,8 +10,14 @@ what it has not restored.
 
 **Test.** `TestASilentHostInMidMoveHoldsUpNoCensusIfTheOtherKnowsTheEnd`. The simulation's restores compare each census with where tasks really run.
 
-**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for a silent
-router, for over 200 silent hosts, and if a host has heard of more than any router.
+**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for over 200
+silent hosts, and for any silent node if a host has heard of more than every router that answered. Leaving the move open between two uncounted hosts was worked out on paper and not built: stating
+the source off would then destroy a copy that had meanwhile begun to run on the target.
+
+## A silent router
+
+One dead router also stopped the census, and the only way on gave up every silent host with it. After 3 s it is now passed over, if another router has the store's table and no host has
+heard of more. `TestASilentRouterHoldsUpNoCensusIfAnotherIsCurrent` holds both sides of that.
 
 ## A host that the backup lacks
 
@@ -22,3 +28,6 @@ A second test of the operator's tools found two faults in the record that stands
 
 The record now takes the name from an account or from a registration at its address, and the backup's record is retired. Until then no host that is off can be drained.
 `TestAHostThatWasOffAtTheBackupGetsItsNameBack` and `TestAnUncountedHostThatRebootsCanRegister` hold these.
+
+A silent host also kept the backup's rack, though it might have registered in another since. Its rack now counts as unknown unless it still has a task from before the backup
+(`TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt`).

@@ -12,3 +12,9 @@ if no router is current, or if the backup is from the last release, whose cordon
 the scripts `restore-reopens-a-drained-rack` and `restore-lifts-a-cordon`.
 
 **Cost.** About 10 bytes for each cordoned host in the feed's snapshot.
+
+## And it cordoned too much
+
+The same test found that `perch stream` was refused after any restore. Its finished runs stay listed as off, in a rack of their own, and a census cordoned every rack whose
+hosts were all empty and cordoned or off. A rack now needs a host that is not off. `TestARackWhoseHostsAreAllOffTakesNewcomersAfterARestore` holds that.
+The hosts of a rack that was drained and stated off stay cordoned, but a new name in it is not.

@@ -33,7 +33,7 @@ const (
 // The limits leave room to count on from any number that is read.
 const (
 	maxRevision = 1 << 61
-	maxID       = 1 << 40
+	maxID       = uint64(wire.MaxID)
 	maxEpoch    = math.MaxUint32 - 1<<20
 )
 

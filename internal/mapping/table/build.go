@@ -8,19 +8,21 @@ import (
 )
 
 // Build returns a table that holds just these tasks, which are in order. Every other identifier up to
-// dead.ID, and on to the end of its chunk, is deleted as of dead's version and epoch.
-func Build(tasks iter.Seq[addr.Mapping], dead addr.Mapping) *Table {
-	t := &Table{chunks: make([]chunk, (dead.ID+chunkSize-1)/chunkSize)}
-	t.last = addr.ID(len(t.chunks)) * chunkSize
+// dead.ID, and on to the end of its chunk, is deleted as of dead's version and epoch. Those take memory unless
+// gaps are allowed, which change the digest.
+func Build(tasks iter.Seq[addr.Mapping], dead addr.Mapping, gaps bool) *Table {
+	t := &Table{last: (dead.ID + chunkSize - 1) / chunkSize * chunkSize}
 	open, entries := 0, make([]entry, 0, chunkSize)
 	closeUpTo := func(index int) {
-		for ; open < index; open, entries = open+1, entries[:0] {
-			c := &t.chunks[open]
-			if c.entries = slices.Clip(append([]entry{}, entries...)); len(entries) < chunkSize {
+		for end := 0; open < index; open, entries = end, entries[:0] {
+			c := chunk{entries: slices.Clip(append([]entry{}, entries...))}
+			if len(entries) < chunkSize {
 				c.tombstone = entry{version: dead.Version, epoch: dead.Epoch, deleted: true}
 			}
-			t.digest += c.digest(open)
-			t.present += len(entries)
+			if end = open + 1; gaps && len(entries) == 0 && index-open >= minGap {
+				end = index
+			}
+			t.push(c, open, end)
 		}
 	}
 	for m := range tasks {
@@ -31,6 +33,6 @@ func Build(tasks iter.Seq[addr.Mapping], dead addr.Mapping) *Table {
 		closeUpTo(index)
 		entries = append(entries, entry{locator: m.Locator, version: m.Version, epoch: m.Epoch, slot: slot})
 	}
-	closeUpTo(len(t.chunks))
+	closeUpTo(t.indexes())
 	return t
 }

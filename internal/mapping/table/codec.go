@@ -12,13 +12,11 @@ import (
 //
 //	table = last chunk...
 //	chunk = tombstoneVersion tombstoneEpoch count entry...
+//	      | tombstoneVersion tombstoneEpoch (chunkSize + the chunks in a gap)
 //	entry = (skippedSlots<<1 | deleted) locator versionDelta epoch
 //
 // The caller's envelope supplies the format version and the checksum.
 const (
-	minChunkBytes = 3
-	minEntryBytes = 4
-
 	// TypicalEntryBytes is a generous estimate, for sizing buffers.
 	TypicalEntryBytes = 13
 )
@@ -33,11 +31,16 @@ func (t *Table) Append(b []byte) []byte {
 func (t *Table) AppendParts(b []byte, drain func([]byte) []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(t.last))
 	var version addr.Revision
-	for i := range t.chunks {
-		c := &t.chunks[i]
+	for index, place, end := 0, 0, 0; index < t.indexes(); index = end {
+		place, end = t.locate(index)
+		c := &t.chunks[place]
 		b = binary.AppendUvarint(b, uint64(c.tombstone.version))
 		b = binary.AppendUvarint(b, uint64(c.tombstone.epoch))
-		b = binary.AppendUvarint(b, uint64(len(c.entries)))
+		count := len(c.entries)
+		if end > index+1 {
+			count = chunkSize + end - index
+		}
+		b = binary.AppendUvarint(b, uint64(count))
 		var next uint16
 		for _, e := range c.entries {
 			head := uint64(e.slot-next) << 1
@@ -58,14 +61,15 @@ func (t *Table) AppendParts(b []byte, drain func([]byte) []byte) []byte {
 // Decode reads a table that Append wrote, none of whose versions may be above
 // newest. The result is meaningless if r has failed.
 func Decode(r *packed.Reader, newest addr.Revision) *Table {
-	t := &Table{last: addr.ID(r.UpTo(uint64(r.Len()/minChunkBytes) * chunkSize))}
-	t.chunks = make([]chunk, (t.last+chunkSize-1)/chunkSize)
+	t := &Table{last: addr.ID(r.UpTo(1 << 62))}
 	d := decoder{r: r, newest: newest}
-	for index := 0; index < len(t.chunks) && r.Err() == nil; index++ {
-		c := d.chunk(t.issued(index))
-		t.chunks[index] = c
-		t.present += len(c.entries) - int(c.deleted)
-		t.digest += c.digest(index)
+	for index := 0; index < t.indexes() && r.Err() == nil; {
+		c, span := d.chunk(t.issued(index), int(t.last/chunkSize)-index)
+		t.push(c, index, index+span)
+		index += span
+	}
+	if r.Err() != nil { // callers may look at it before they look at r
+		return new(Table)
 	}
 	return t
 }
@@ -76,16 +80,19 @@ type decoder struct {
 	version addr.Revision // of the previous entry
 }
 
-func (d *decoder) chunk(issued int) chunk {
+// chunk reads one, or a gap of at most room.
+func (d *decoder) chunk(issued, room int) (c chunk, span int) {
 	r := d.r
-	var c chunk
 	c.tombstone.version = addr.Revision(r.UpTo(uint64(d.newest)))
 	c.tombstone.epoch = uint32(r.UpTo(math.MaxUint32))
 	c.tombstone.deleted = c.tombstone.version != 0
-	count := r.Count(minEntryBytes)
+	count := int(r.UpTo(uint64(chunkSize + room)))
+	if count > chunkSize+1 && c.tombstone.deleted {
+		return c, count - chunkSize
+	}
 	if compacted := count < issued; count > issued || compacted != c.tombstone.deleted || compacted && issued < chunkSize {
 		r.Failf("chunk has %d entries for %d identifiers", count, issued)
-		return c
+		return c, 1
 	}
 	c.entries = make([]entry, count)
 	next := 0
@@ -97,12 +104,12 @@ func (d *decoder) chunk(issued int) chunk {
 		e.version, e.epoch = d.version, uint32(r.UpTo(math.MaxUint32))
 		if slot >= issued || e.version == 0 || e.version > d.newest || e.deleted && e.locator != 0 {
 			r.Failf("impossible entry in slot %d at version %d", slot, e.version)
-			return c
+			return c, 1
 		}
 		if e.deleted {
 			c.deleted++
 		}
 		c.entries[i], next = e, slot+1
 	}
-	return c
+	return c, 1
 }

@@ -1,6 +1,6 @@
 // Package table holds every task's mapping in memory, for replicas and routers.
 //
-// Identifiers are dense and never reused, so the table is an array cut into
+// Identifiers are dense but for a few gaps, and never reused, so the table is an array cut into
 // chunks. Entries take 24 bytes and hold no pointers, which keeps them out of
 // the garbage collector's scans, and a clone shares chunks until one is written.
 //
@@ -40,6 +40,7 @@ const (
 // concurrently with each other, but not with Put, Delete or Clone.
 type Table struct {
 	chunks  []chunk
+	gaps    []gap
 	last    addr.ID
 	present int
 	digest  uint64 // wrapping sum of the chunks' digests
@@ -63,7 +64,7 @@ func (t *Table) Get(id addr.ID) (addr.Mapping, Status) {
 		return addr.Mapping{ID: id}, Unissued
 	}
 	index, slot := split(id)
-	c := &t.chunks[index]
+	c := t.chunk(index)
 	e := &c.tombstone
 	if i, ok := c.find(slot); ok {
 		e = &c.entries[i]
@@ -88,7 +89,7 @@ func (t *Table) Put(m addr.Mapping) error {
 		t.chunks = append(t.chunks, chunk{})
 	}
 	e.slot = slot
-	c := &t.chunks[index]
+	c := t.chunk(index)
 	c.own()
 	c.entries = append(c.entries, e)
 	t.last++
@@ -114,7 +115,7 @@ func (t *Table) replace(id addr.ID, e entry) error {
 	}
 	index, slot := split(id)
 	e.slot = slot
-	c := &t.chunks[index]
+	c := t.chunk(index)
 	c.own()
 	i, _ := c.find(slot)
 	t.digest += e.digest(index) - c.entries[i].digest(index)
@@ -130,7 +131,7 @@ func (t *Table) replace(id addr.ID, e entry) error {
 // reclaim compacts a fully issued chunk once half its entries are deletions,
 // which bounds it at twice the size of its surviving tasks.
 func (t *Table) reclaim(index int) {
-	c := &t.chunks[index]
+	c := t.chunk(index)
 	if t.issued(index) < chunkSize || 2*int(c.deleted) < len(c.entries) {
 		return
 	}
@@ -151,8 +152,9 @@ func (t *Table) From(first addr.ID) iter.Seq[addr.Mapping] {
 			return
 		}
 		index, slot := split(max(first, 1))
-		for ; index < len(t.chunks); index, slot = index+1, 0 {
-			c := &t.chunks[index]
+		for place, next := 0, 0; index < t.indexes(); index, slot = next, 0 {
+			place, next = t.locate(index)
+			c := &t.chunks[place]
 			start, _ := c.find(slot)
 			for _, e := range c.entries[start:] {
 				if !e.deleted && !yield(e.mapping(join(index, e.slot))) {

@@ -374,12 +374,15 @@ func (c *counter) review(now time.Time) {
 	}
 	p, asking, askingRouters, mayAnswer := Progress{}, false, false, false
 	var silentHosts []addr.Locator
+	// A silent router has nothing to add unless some host has heard of more than the best one.
+	covered := c.latest != nil && c.standing != blank && !slices.ContainsFunc(c.all, c.outran)
 	for _, n := range c.all {
 		_, isHost := slices.BinarySearch(hosts, n.locator)
 		p.Blind = p.Blind || n.router && c.latest == nil
 		switch {
 		case n.done:
 			p.Answered++
+		case covered && n.router && !isHost && n.incarnation == 0 && n.tries >= lastTries:
 		case !n.gone && (n.needed || isHost || slices.Contains(routers, n.locator)):
 			waits := !c.accepted || n.tries < lastTries
 			asking, askingRouters = asking || waits, askingRouters || waits && n.router && !isHost && n.incarnation == 0

@@ -438,3 +438,35 @@ func TestALargeAccountIsReadAsFastAsItComes(t *testing.T) {
 	pages := len(r.accounts[h.locator]) / wire.MaxHoldings
 	r.until(time.Duration(pages)*2*latency+4*censusPoll, func() bool { return !r.m.Rewound() })
 }
+
+func TestABlindCensusAsksAHostThatCallsTheStore(t *testing.T) {
+	r := newCensusRig(t, 1)
+	const added addr.Locator = 2000
+	r.accounts[someRouter] = new(census.Router).Append(nil)
+	r.accounts[added] = (&census.Host{Highest: census.Highest{Revision: 99}, Name: "added", Incarnation: 99}).Append(nil)
+	r.m.Rewind()
+	r.expectWaiting()
+	r.Receive(r.now, added, &wire.Hello{Incarnation: 99})
+	r.reconcile(true)
+	if r.until(time.Minute, func() bool { return !r.m.Rewound() }); r.m.HostAt(added) == nil {
+		t.Errorf("found %+v", r.m.Counts())
+	}
+}
+
+func TestASilentRouterHoldsUpNoCensusIfAnotherIsCurrent(t *testing.T) {
+	for _, current := range []bool{true, false} {
+		r := newCensusRig(t, 2)
+		r.do(&state.SetRouter{Locator: someRouter + 1})
+		account := census.RouterOf(r.m.Feed())
+		if current {
+			account.Revision = 1 << 30 // as the hosts have
+		}
+		r.accounts[someRouter] = account.Append(nil)
+		r.m.Rewind()
+		if current {
+			r.expectWhole(2)
+		} else if p := r.expectWaiting(); !slices.Equal(p.Silent, []addr.Locator{someRouter + 1}) {
+			t.Errorf("the progress is %+v", p)
+		}
+	}
+}

@@ -80,6 +80,8 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	}
 	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict}
 	switch h := d.m.HostAt(from); {
+	case m.Incarnation != 0 && d.m.Rewound() && !d.state.Leading && d.state.Leader != 0:
+		return // so the host asks them all, and the census hears of it
 	case m.Incarnation == 0 || !d.state.Serving || d.m.Rewound():
 	case d.givenUp(from, m.Incarnation):
 		d.stats.Fenced++

@@ -125,7 +125,8 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned func(*Host) bool) {
 		m.setCordons(h, standing(h.Cordons, drained(h)))
 	}
 	for rack, hosts := range m.racks {
-		empty := rack != "" && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
+		// Hosts that are off say nothing of their rack: short-lived programs leave nothing else in theirs.
+		empty := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
 		m.setRackCordons(rack, standing(m.rackCordons[rack], empty))
 	}
 }

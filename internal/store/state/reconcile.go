@@ -20,13 +20,14 @@ import (
 
 // The lost history may have gone further than anyone in reach remembers, so each counter leaps past the
 // highest that is known. Revisions also follow the census's base, which is the time in microseconds, and
-// epochs follow revisions, so both rise even if nobody remembers anything.
+// epochs and identifiers follow revisions, so all rise even if nobody remembers anything.
 const (
 	revisionLeap = 1 << 28
-	// IDLeap identifiers take about 1 MiB of each table.
-	IDLeap    = 1 << 24
-	epochLeap = 1 << 10
-	epochZero = 1_700_000_000 // the second at which epochs would have reached 0
+	idLeap       = 1 << 24
+	epochLeap    = 1 << 10
+	epochZero    = 1_700_000_000 // the second at which epochs would have reached 0
+	// An identifier every 16 µs is more than a store issues for long, and leaves half of them for 70 years.
+	idEvery = 16
 )
 
 // UnknownKind is the kind of a task that a router remembers and no host runs.
@@ -184,8 +185,12 @@ func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
 	f.Merge(own.Highest)
 	version := max(addr.Revision(m.recovery.base), f.Revision+revisionLeap)
 	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
+	id := f.ID + idLeap
+	if m.edition >= edition2 {
+		id = max(id, min(addr.ID(max(version, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2))
+	}
 	return &reconciler{old: *m, findings: f, latest: cmp.Or(f.Router, sure), own: own, committed: m.recovery.committed(m.feed), dead: addr.Mapping{
-		ID:      f.ID + IDLeap,
+		ID:      id,
 		Version: version,
 		Epoch:   max(max(f.Epoch, m.recovery.leastEpoch)+epochLeap, byClock),
 	}}, nil
@@ -264,6 +269,10 @@ func (r *reconciler) keepUncounted() {
 		h.Name, h.Incarnation = at.String(), 1
 		if old := known[at]; old != nil && !taken[old.Name] {
 			h.Name, h.Rack, h.Kinds, h.Incarnation = old.Name, old.Rack, old.Kinds, old.Incarnation
+			// Only a task that it had at the backup shows that it has not registered in another rack since.
+			if len(h.Copies) > 0 && !slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed }) {
+				h.Rack = ""
+			}
 		}
 		for i, c := range h.Copies {
 			h.Copies[i].Kind = r.kindOf(c.ID)
@@ -347,7 +356,7 @@ func (r *reconciler) table(im *image) *table.Table {
 			}
 		}
 		loseBelow(r.dead.ID)
-	}, r.dead)
+	}, r.dead, im.edition >= edition2)
 }
 
 // hosts switches every host off, and then takes back those that answered.

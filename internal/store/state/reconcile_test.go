@@ -130,7 +130,9 @@ func TestCountersRiseWhetherTheClockOrTheWitnessesFail(t *testing.T) {
 			t.Errorf("%+v and epoch %d follow revision %d and epoch %d", later.task(id), later.recovery.leastEpoch, first.Revision(), first.recovery.leastEpoch)
 		}
 	}
-	if second.createOn(0, 1) <= first.Feed().Table().Last() {
+	third.register(0)
+	third.must(&Cordon{Selection: Selection{Rack: "r0"}, Undo: true, All: true}, Committed)
+	if min(second.createOn(0, 1), third.createOn(0, 1)) <= first.Feed().Table().Last() {
 		t.Error("an identifier was issued twice")
 	}
 }
@@ -403,4 +405,26 @@ func TestAStoreThatNoNodeAnsweredFencesNobody(t *testing.T) {
 	if old.host(0).Ghost != (Ghost{}) || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
 		t.Errorf("the host is %+v, and the store's id went from %d to %d", old.host(0), w.StoreID(), old.StoreID())
 	}
+}
+
+func TestARackWhoseHostsAreAllOffTakesNewcomersAfterARestore(t *testing.T) {
+	w := newWorld(t, 1)
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	old := w.rewound()
+	old.reconcile(someBase, w.find())
+	if old.register(1); !old.host(0).Cordoned || old.host(1).Cordoned {
+		t.Errorf("the hosts are %+v and %+v", old.host(0), old.host(1))
+	}
+}
+
+func TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt(t *testing.T) {
+	w := newWorld(t, 3)
+	old := w.rewound()
+	w.must(&RegisterHost{Name: name(0), Rack: "r1", Locator: locator(0), Kinds: []string{kind}, Previous: w.host(0).Incarnation}, Committed)
+	w.createOn(0, 1)
+	f := w.find()
+	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(0)}).Uncounted
+	delete(f.Hosts, locator(0))
+	old.reconcile(someBase, f)
+	old.must(&StartDrain{Selection: Selection{Rack: "r1"}}, Refused)
 }
