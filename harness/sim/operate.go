@@ -158,9 +158,13 @@ func (w *world) exploreRestore() {
 	w.run(w.spread(200*ms, 3*time.Second))
 
 	odd := pick(w, w.stores...)
-	oldDisk := odd.data.Clone()
-	w.restoreStore(aged(backup.Bytes(), pick(w, 0, state.Retention+25*time.Second)))
-	w.keepDoing(2*time.Second, []func(*world){func(*world) { odd.returnWith(oldDisk) }})
+	if len(w.stores) > 1 && w.chance(0.4) {
+		w.vouchForStraggler()
+	} else {
+		oldDisk := odd.data.Clone()
+		w.restoreStore(aged(backup.Bytes(), pick(w, 0, state.Retention+25*time.Second)))
+		w.keepDoing(2*time.Second, []func(*world){func(*world) { odd.returnWith(oldDisk) }})
+	}
 	w.run(w.spread(time.Second, 8*time.Second))
 	w.endFaults()
 	w.every(time.Second, func() { // an operator who has found every machine running, for when no router remembers
@@ -231,14 +235,52 @@ func (w *world) reviveReplaced(snapshot []byte) {
 	old.crash(true, goodDisk)
 }
 
-// restoreStore replaces every replica with one that is made from a snapshot.
-func (w *world) restoreStore(snapshot []byte) {
-	w.note(nil, "THE STORE IS LOST, AND RESTORED")
+// vouchForStraggler cuts a leader off with entries that never commit, and lets the others go on. Then all disks are lost
+// but that one, as it was then, and an operator vouches for it.
+func (w *world) vouchForStraggler() {
+	survivor := cmp.Or(w.leader(), w.stores[0])
+	mend := w.part(nodesOf(survivor), w.others(survivor.node))
+	for i, op := range []state.Op{&state.SwitchOff{Host: pick(w, w.hosts...).name}, &state.Delete{Tasks: []state.Ref{{ID: 1}}}} {
+		cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint("tail", i)), op)
+		must(err)
+		survivor.do(func(now time.Time) {
+			survivor.core.Replica.ProposeAtOnce(now, cmd.AppendTo(state.NewBatch(ms)), func(time.Time, any, error) {})
+		})
+	}
+	w.run(50 * ms)
+	disk := survivor.data.Clone()
+	w.run(w.spread(500*ms, 2*time.Second))
+	w.loseHistory("THE STORE IS LOST, BUT FOR ONE OLD DISK")
+	for _, s := range w.stores {
+		s.crash(true, emptyDisk)
+		s.backups, s.saved, s.snapshotted = nil, map[addr.Revision]uint64{}, 0
+	}
+	survivor.data = disk
+	mend()
+	for _, s := range w.stores {
+		s.start()
+	}
+	w.every(200*ms, func() {
+		survivor.do(func(now time.Time) {
+			if w.leap == nil && !survivor.core.Machine.Rewound() {
+				_ = survivor.core.Replica.Vouch(now) // it is refused until a majority is there
+			}
+		})
+	})
+}
+
+func (w *world) loseHistory(how string) {
+	w.note(nil, "%s", how)
 	w.scheduler.life++
 	w.tentative, w.restore = nil, &restore{w.truth.Revision()}
 	for _, c := range w.calls {
 		c.Outcome = state.Outcome{Status: state.Unknown} // the backup may lack it
 	}
+}
+
+// restoreStore replaces every replica with one that is made from a snapshot.
+func (w *world) restoreStore(snapshot []byte) {
+	w.loseHistory("THE STORE IS LOST, AND RESTORED")
 	for _, s := range w.stores {
 		s.crash(true, goodDisk)
 		s.skew -= w.upTo(48 * time.Hour)

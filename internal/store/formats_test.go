@@ -71,7 +71,10 @@ func expectEveryOperation(t *testing.T, m *state.Machine) {
 	}
 	n, drain := m.Counts(), m.Drain(state.KeyOf("drain"))
 	fmt.Fprint(&got, n.Hosts, n.CordonedHosts, n.Moves, len(m.Feed().Routers()), drain.Sequence(), m.HostNamed("b").LastOrder())
-	const want = "1@1 v0 e1 k; 16778242@2 v11 e1 k; 16778243@2 v13 e100000000 k; 16778244@1 v8 e1 k; 3 2 1 1 3 4"
+	want := "1@1 v0 e1 k; 6250000000002@2 v11 e1 k; 6250000000003@2 v13 e100000000 k; 6250000000004@1 v8 e1 k; 3 2 1 1 3 4"
+	if m.LacksID() { // it is of the first edition, whose identifiers did not follow the clock
+		want = "1@1 v0 e1 k; 16778242@2 v11 e1 k; 16778243@2 v13 e100000000 k; 16778244@1 v8 e1 k; 3 2 1 1 3 4"
+	}
 	if got.String() != want {
 		t.Errorf("the state is\n%s, want\n%s", &got, want)
 	}

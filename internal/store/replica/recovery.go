@@ -50,6 +50,7 @@ type recovery struct {
 	covered bool   // that maker's log is of this replica's era, so it has every commit that this one has
 	// overrun: the state machine is past the commit index, so Raft cannot run until it is reloaded.
 	overrun      bool
+	rewind       func() // from Rewinder.Mark at the commit index, while overrun
 	offer        offer
 	witness      uint64
 	vouchedUntil time.Duration
@@ -225,7 +226,7 @@ func (c *Core) reload() {
 			c.fail(err)
 			return
 		}
-		c.log.entries, c.recovery.overrun = entries, false
+		c.log.entries, c.recovery.overrun, c.recovery.rewind = entries, false, nil
 		c.startRaft()
 	})
 }
@@ -316,20 +317,28 @@ func (c *Core) found(v *survey) {
 		}
 		return
 	}
+	rewinder, _ := c.cfg.Machine.(Rewinder)
 	if !r.overrun {
+		for _, e := range c.log.after(c.applied) {
+			if e.GetIndex() <= c.saved.Commit {
+				c.apply(e)
+			}
+		}
+		if rewinder != nil {
+			r.rewind = rewinder.Mark()
+		}
 		for _, e := range c.log.after(c.applied) {
 			c.apply(e)
 		}
 		c.compareDigests()
 		r.overrun = true
 	}
-	rewinder, _ := c.cfg.Machine.(Rewinder)
 	excused := v.vouched || rewinder != nil && rewinder.Rewound()
 	if c.phase == failed || (c.cfg.Machine.Revision() < v.witness || c.mayHaveGrown(v)) && !excused {
 		return
 	}
 	if v.vouched && rewinder != nil {
-		rewinder.Rewind()
+		r.rewind()
 	}
 	s := wal.Snapshot{Era: p.era, Index: c.applied + 1, Term: p.term, Adopted: c.log.after(c.saved.Commit)}
 	if c.saved.Commit == c.base.Index { // the last era may never have left this disk

@@ -36,9 +36,9 @@ type StateMachine interface {
 
 // A Rewinder is a StateMachine that can make up for commits that are missing from it.
 type Rewinder interface {
-	// Rewind says that commits may be missing. It is called on one replica, whose
-	// snapshot then founds an era, so it must show in snapshots.
-	Rewind()
+	// Mark changes nothing. The function that it returns says that commits may be missing, and that what has been applied
+	// since may never have committed. That is called on one replica, whose snapshot then founds an era, so it must show in snapshots.
+	Mark() (rewind func())
 	// Rewound reports whether the machine has yet to make up for that.
 	Rewound() bool
 }
