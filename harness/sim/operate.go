@@ -187,16 +187,20 @@ func aged(snapshot []byte, by time.Duration) []byte {
 	if by == 0 {
 		return snapshot
 	}
-	m, entry := machineOf(snapshot), state.NewBatch(0)
-	for i := range 1100 {
-		cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint("old", i)), &state.Delete{Tasks: []state.Ref{{ID: 1 << 30}}})
-		must(err)
-		entry = cmd.AppendTo(entry)
+	m := machineOf(snapshot)
+	refuse := func(requests int, after time.Duration) {
+		entry := state.NewBatch(after)
+		for i := range requests {
+			cmd, err := state.NewCommand(state.KeyOf(fmt.Sprint("old", m.Clock(), after, i)), &state.Delete{Tasks: []state.Ref{{ID: 1 << 30}}})
+			must(err)
+			entry = cmd.AppendTo(entry)
+		}
+		m.Apply(0, entry)
 	}
-	for m.Apply(0, entry); by > 0; by -= 5 * time.Second {
-		m.Apply(0, state.NewBatch(5*time.Second))
+	for refuse(1100, 0); by > 0; by -= 5 * time.Second {
+		refuse(1, 5*time.Second)
 	}
-	m.Apply(0, state.NewBatch(5*time.Second-ms))
+	refuse(1, 5*time.Second-ms)
 	var out bytes.Buffer
 	must(m.Snapshot()(&out))
 	return out.Bytes()

@@ -14,3 +14,6 @@ ignore it, and it calls no host that it gave up. Hosts that really are its own c
 **Cost.** After such a restore, routers fetch their tables afresh. An empty host that was only cut off is not told to register again until it next asks.
 
 **Not built.** Demanding `--take-over` for such a census would teach drills to pass it.
+
+**A false alarm.** One of 1,200 simulated restores halted with no rival. A router had restarted, and took two replays of the dead leader's statuses, a second apart, for a store that serves.
+A router must now name the rival without a break (`TestReplaysOfAStoppedStoreHaltNoCensus`).

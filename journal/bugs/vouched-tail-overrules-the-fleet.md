@@ -14,7 +14,8 @@
 **Fix.** The founder marks the state at its commit index before it applies the rest, and the rewound state keeps a router's account of that point. The census judges
 routers, hosts and running copies by it. The later entries raise the counters, and decide only about tasks that no host runs. Their outcomes become "unknown".
 
-**Tests.** `TestAnEntryThatNeverCommittedOverrulesNobodyAfterAVouch`, `TestWhatAVouchedLogMayHaveConfirmedIsKept` and `TestAVouchedLogThatIsAheadOfTheRoutersIsNotBlind`. The scripts are
+**Tests.** `TestAnEntryThatNeverCommittedOverrulesNobodyAfterAVouch`, `TestWhatAVouchedLogMayHaveConfirmedIsKept` and `TestAVouchedLogThatIsAheadOfTheRoutersIsNotBlind`. The simulation's `TestOperations` vouches for a leader that was cut off with such
+entries, and fails without the mark. The scripts are
 `vouch-revives-a-dead-host-off`, `vouch-gives-one-address-to-two-callers`, `vouched-tail-outranks-the-routers` and `vouch-stops-at-a-blind-census`.
 
 **Cost.** The saved commit index lags, so the last few writes before a vouch answer "unknown" when repeated, though they were confirmed. A creation that never

@@ -18,7 +18,7 @@ const (
 	// back. One that an operator has given up is asked lastTries times, which takes 3 s.
 	strayTries = 6
 	lastTries  = 9
-	// A router must name a rival for so long, which the last words of a store that was just stopped do not.
+	// A router must name a rival for so long without a break, which the last words of a store that was just stopped do not.
 	rivalFor   = time.Second
 	haltFor    = time.Second
 	maxAccount = 64<<20 + 2*state.MaxNameBytes
@@ -284,6 +284,9 @@ func (c *counter) halt(now time.Time, rival addr.Locator) {
 
 func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	n, incumbent := c.nodes[from], c.incumbent(m.Replicas)
+	if n != nil && m.Rival == 0 {
+		n.rivalSince = time.Time{}
+	}
 	switch {
 	case c.hearsay != nil && from == c.source && m.Base == c.base:
 		c.receiveHearsay(m)

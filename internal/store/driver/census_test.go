@@ -470,3 +470,16 @@ func TestASilentRouterHoldsUpNoCensusIfAnotherIsCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestReplaysOfAStoppedStoreHaltNoCensus(t *testing.T) {
+	r := newCensusRig(t, 1)
+	account := r.accounts[someRouter]
+	delete(r.accounts, someRouter)
+	r.m.Rewind()
+	for _, rival := range []addr.Locator{77, 0, 77} { // as from a new router, which cannot tell replays
+		r.run(rivalFor * 3 / 4)
+		r.Receive(r.now, someRouter, &wire.Holdings{Base: r.m.CensusBase(), Rival: rival})
+	}
+	r.accounts[someRouter] = account
+	r.expectWhole(1)
+}

@@ -67,7 +67,7 @@ func (r *reconciler) ownerships(old *Host, im *image) (kept []ownership) {
 	for _, o := range old.owned {
 		was, _ := r.old.feed.Table().Get(o.ID)
 		// One that is lost now may have moved first, and be a scheduler's.
-		if is, _ := im.feed.Table().Get(o.ID); was.Version == o.Version && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch {
+		if is, _ := im.feed.Table().Get(o.ID); was.Version == o.Version && was.Version <= r.committed && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch {
 			kept = append(kept, ownership{Ref{o.ID, is.Version}, o.owner})
 		}
 	}
