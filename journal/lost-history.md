@@ -67,7 +67,7 @@ A rack that had been called safe to switch off took 30 of 30 new tasks after a r
 | Option | Verdict |
 |---|---|
 | Cordon every empty host | Built as the fallback. Alone, it also shuts out spare hosts after a vouch that lost nothing. |
-| Keep cordons in the routers' tables | Not built. It changes their stored format and digest. |
+| Keep cordons in the routers' tables | [Built later](bugs/restore-lifts-cordons.md). It changes their stored format. |
 | Tell each host | Not built. A drained host is the one most likely to be off or restarted. |
 | Read them from the router's recent changes, if those reach back to the backup | Built. |
 
@@ -110,7 +110,7 @@ nodes last obeyed, so that the rest have no majority. Routers answer first, once
 and tasks exist. Only then does each host give up the moves that it has not released, stop obeying the old store, and list its tasks. One commit then replaces the table.
 
 A host that is silent for 3 s holds up only its own tasks. They stay mapped where a router last had them, and cannot be moved or deleted
-until it answers. If the backup lacks that host, its rack is unknown, so only drains that name their hosts are taken. The whole store waits instead if a router is silent or behind, or if silent hosts were in mid-move or number over 200.
+until it answers. If the backup lacks that host, its rack is unknown, so only drains that name their hosts are taken. [A later fix](bugs/one-silent-host-stops-a-census.md) narrowed when the whole store waits instead.
 
 [Operations](../docs/operations.md#the-census) says what becomes of each task and host. The counters leap past the highest that any node in reach remembers:
 
@@ -118,7 +118,7 @@ until it answers. If the backup lacks that host, its rack is unknown, so only dr
 |---|---|
 | Revisions, and so versions and hosts' incarnations | 2^28 above that, or the time in microseconds if that is more |
 | Epochs of tasks that are lost from now on | 1,024 above that, or the revision in seconds less 1.7 billion if that is more |
-| Identifiers | 2^24 above that, which takes about 1 MiB of each table |
+| Identifiers | 2^24 above that, or [one for every 16 µs](bugs/identifier-issued-twice.md) of the revision if that is more |
 
 ## Figures
 

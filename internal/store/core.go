@@ -164,12 +164,6 @@ func (m lockedMachine) Mark() func() {
 	return m.Machine.Mark() // whose result leaves the feed alone
 }
 
-func (m lockedMachine) Rewind() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.Machine.Rewind()
-}
-
 func (m lockedMachine) Snapshot() func(io.Writer) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

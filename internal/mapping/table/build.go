@@ -14,15 +14,17 @@ func Build(tasks iter.Seq[addr.Mapping], dead addr.Mapping, gaps bool) *Table {
 	t := &Table{last: (dead.ID + chunkSize - 1) / chunkSize * chunkSize}
 	open, entries := 0, make([]entry, 0, chunkSize)
 	closeUpTo := func(index int) {
-		for end := 0; open < index; open, entries = end, entries[:0] {
+		for open < index {
 			c := chunk{entries: slices.Clip(append([]entry{}, entries...))}
 			if len(entries) < chunkSize {
 				c.tombstone = entry{version: dead.Version, epoch: dead.Epoch, deleted: true}
 			}
-			if end = open + 1; gaps && len(entries) == 0 && index-open >= minGap {
+			end := open + 1
+			if gaps && len(entries) == 0 && index-open >= minGap {
 				end = index
 			}
 			t.push(c, open, end)
+			open, entries = end, entries[:0]
 		}
 	}
 	for m := range tasks {

@@ -31,8 +31,8 @@ func (t *Table) Append(b []byte) []byte {
 func (t *Table) AppendParts(b []byte, drain func([]byte) []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(t.last))
 	var version addr.Revision
-	for index, place, end := 0, 0, 0; index < t.indexes(); index = end {
-		place, end = t.locate(index)
+	for index := 0; index < t.indexes(); {
+		place, end := t.locate(index)
 		c := &t.chunks[place]
 		b = binary.AppendUvarint(b, uint64(c.tombstone.version))
 		b = binary.AppendUvarint(b, uint64(c.tombstone.epoch))
@@ -53,7 +53,7 @@ func (t *Table) AppendParts(b []byte, drain func([]byte) []byte) []byte {
 			b = binary.AppendUvarint(b, uint64(e.epoch))
 			next, version = e.slot+1, e.version
 		}
-		b = drain(b)
+		b, index = drain(b), end
 	}
 	return b
 }

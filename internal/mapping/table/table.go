@@ -152,8 +152,8 @@ func (t *Table) From(first addr.ID) iter.Seq[addr.Mapping] {
 			return
 		}
 		index, slot := split(max(first, 1))
-		for place, next := 0, 0; index < t.indexes(); index, slot = next, 0 {
-			place, next = t.locate(index)
+		for index < t.indexes() {
+			place, next := t.locate(index)
 			c := &t.chunks[place]
 			start, _ := c.find(slot)
 			for _, e := range c.entries[start:] {
@@ -161,6 +161,7 @@ func (t *Table) From(first addr.ID) iter.Seq[addr.Mapping] {
 					return
 				}
 			}
+			index, slot = next, 0
 		}
 	}
 }
