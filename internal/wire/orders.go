@@ -66,7 +66,7 @@ func order(c *coder, o *Order) {
 }
 
 // OrdersRoom is the space for orders in one datagram.
-const OrdersRoom = MaxBody - 26
+const OrdersRoom = MaxBody - 27
 
 // Orders carries committed orders, numbered from 1 within the incarnation. The host applies each
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
@@ -76,8 +76,11 @@ type Orders struct {
 	Incarnation uint64
 	// Token is how far the sender's history has got. A host obeys none below its incarnation or its last census,
 	// and answers those with Superseded.
-	Token  uint64
-	First  uint64
+	Token uint64
+	First uint64
+	// NoGap says that the host has reported all the orders before First as applied. One that finds a gap all the same
+	// has gone back in time, and stops as if fenced.
+	NoGap  bool
 	Orders []Order
 }
 
@@ -88,6 +91,7 @@ func (m *Orders) code(c *coder) {
 	u64(c, &m.Incarnation)
 	u64(c, &m.Token)
 	u64(c, &m.First)
+	flag(c, &m.NoGap)
 	list(c, &m.Orders, order)
 }
 

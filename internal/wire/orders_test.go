@@ -8,8 +8,8 @@ import (
 
 var _ = pin([]layout{
 	{
-		&Orders{Incarnation: 1, Token: 3, First: 2, Orders: []Order{{Op: OpMoveIn, Task: someMapping, Move: 5, Peer: 6, Kind: []byte("k")}}},
-		"0000000000000001" + "0000000000000003" + "0000000000000002" + "0001" + "04" + someMappingHex + "0000000000000005" + "0000000000000006" + "00016b" + "0000",
+		&Orders{Incarnation: 1, Token: 3, First: 2, NoGap: true, Orders: []Order{{Op: OpMoveIn, Task: someMapping, Move: 5, Peer: 6, Kind: []byte("k")}}},
+		"0000000000000001" + "0000000000000003" + "0000000000000002" + "01" + "0001" + "04" + someMappingHex + "0000000000000005" + "0000000000000006" + "00016b" + "0000",
 	},
 	{
 		&Report{Incarnation: 1, Applied: 2, Quiet: 3 * time.Nanosecond, Queued: true, Trip: 7, Moves: []MoveReport{{4, Kept, CauseTargetSlow, "x", 5}}, Failed: []addr.Mapping{someMapping}},

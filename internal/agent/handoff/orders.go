@@ -43,10 +43,11 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 		return
 	case m.Incarnation > k.cfg.Incarnation:
 		k.cfg.Logger.Error("fenced: the store has replaced this host", "incarnation", k.cfg.Incarnation, "by", m.Incarnation)
-		k.stopAll(now, StopFenced)
-		if k.cfg.Fenced != nil {
-			k.cfg.Fenced()
-		}
+		k.giveIn(now)
+		return
+	case m.NoGap && m.First > k.reporter.applied+1:
+		k.cfg.Logger.Error("fenced: this host has forgotten orders that it had obeyed, as after its machine is reverted with its memory")
+		k.giveIn(now)
 		return
 	}
 	r := &k.reporter
@@ -60,6 +61,14 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 			k.obey(now, &m.Orders[i])
 			k.saved.held = false
 		}
+	}
+}
+
+// giveIn ends the incarnation.
+func (k *Keeper) giveIn(now time.Time) {
+	k.stopAll(now, StopFenced)
+	if k.cfg.Fenced != nil {
+		k.cfg.Fenced()
 	}
 }
 

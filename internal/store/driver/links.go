@@ -179,7 +179,7 @@ func (l *leader) send(now time.Time, k *link) {
 	k.sent = max(k.sent, k.acked)
 	token := max(l.m.Revision(), h.Acked) // a host that was counted late may have had a base above the revision
 	for n := 0; n < burst && (k.probe || k.sent < min(h.LastOrder(), k.acked+window)); n++ {
-		*m = wire.Orders{Incarnation: k.incarnation, Token: token, First: k.sent + 1, Orders: m.Orders[:0]}
+		*m = wire.Orders{Incarnation: k.incarnation, Token: token, First: k.sent + 1, NoGap: k.sent == k.acked && h.Uncounted == 0, Orders: m.Orders[:0]}
 		room := wire.OrdersRoom
 		for o := range h.OrdersAfter(k.sent) {
 			if room -= o.Size(); room < 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -17,9 +18,19 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		}
 		return
 	}
+	counted := h.Uncounted == 0 && l.counter == nil
+	if counted && r.Applied > h.LastOrder() { // it has obeyed commits that this replica lacks
+		l.challenge(l.m.Feed().Revision() + census.Margin)
+		return
+	}
 	if !r.Old { // which would pass for the host's present quiet
+		k := l.link(now, h)
+		if counted && r.Applied < k.acked && k.asked.IsZero() { // it may have gone back in time; see Orders.NoGap
+			l.contact(now, h)
+			return
+		}
 		l.accounted(now, from)
-		l.heard(now, l.link(now, h), r)
+		l.heard(now, k, r)
 		l.window.hearTrip(r.Trip)
 	}
 	for _, mv := range r.Moves {
