@@ -8,6 +8,7 @@ require (
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/checkpoint-restore/go-criu/v8 v8.5.0
 	github.com/google/go-cmp v0.7.0
+	github.com/google/nftables v0.3.0
 	github.com/miekg/dns v1.1.75
 	github.com/prometheus/client_golang v1.25.0
 	github.com/spf13/cobra v1.10.2
@@ -21,7 +22,11 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require github.com/aperturerobotics/protobuf-go-lite v0.19.0 // indirect
+require (
+	github.com/aperturerobotics/protobuf-go-lite v0.19.0 // indirect
+	github.com/mdlayher/netlink v1.7.3-0.20250113171957-fbb4dce95f42 // indirect
+	github.com/mdlayher/socket v0.5.0 // indirect
+)
 
 require (
 	github.com/beorn7/perks v1.0.1 // indirect

@@ -154,6 +154,8 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 		close(removed)
 	}()
 	var kill <-chan time.Time
+	impatient := make(chan os.Signal, 1)
+	defer signal.Stop(impatient)
 	for interrupted, gone, ended := ctx.Done(), removed, false; !ended; {
 		select {
 		case sig := <-signals:
@@ -166,6 +168,10 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 			program.Signal(syscall.SIGTERM)
 		case <-kill:
 			program.Signal(syscall.SIGKILL)
+			signal.Notify(impatient, os.Interrupt, syscall.SIGTERM)
+		case <-impatient:
+			program.Abandon()
+			return errors.New("gave up on the program's last output, which its reader has not taken")
 		case <-program.Ended():
 			ended = true
 		}
@@ -177,6 +183,8 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	switch fate, err := machine.Fate(attachment); {
 	case err != nil:
 		return err
+	case fate == netns.Moved && ctx.Err() != nil: // too late to abort the move, and a host may not stop another's task
+		return fmt.Errorf("task %v left for another machine before its program could be stopped; stop it with `perch task delete`", attachment.ID)
 	case fate == netns.Moved:
 		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)
 		return nil

@@ -37,7 +37,7 @@ func Dump(fd int) (s Socket, err error) {
 	s.mark, info = c.mark()
 	s.Local, s.Remote = c.ends()
 	s.Options = c.options()
-	if c.err != nil {
+	if c.checkNoUrgent(s.mark.unread); c.err != nil {
 		return s, c.err
 	}
 	s.setState(c, info.State)
@@ -113,15 +113,7 @@ func (s *Socket) setState(c *calls, state uint8) {
 	case unix.BPF_TCP_LAST_ACK, unix.BPF_TCP_CLOSING:
 		s.Closed, s.PeerClosed = true, true
 	case unix.BPF_TCP_CLOSE:
-		// Reading the error would clear it.
-		events := []unix.PollFd{{Fd: int32(c.fd)}}
-		c.do("poll", func() (err error) {
-			for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-				_, err = unix.Poll(events, 0)
-			}
-			return err
-		})
-		if s.Reset = events[0].Revents&unix.POLLERR != 0; !s.Reset {
+		if s.Reset = c.failed(); !s.Reset {
 			s.Closed, s.Finished, s.PeerClosed = true, true, true
 		}
 	default:

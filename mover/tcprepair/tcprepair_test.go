@@ -233,3 +233,23 @@ func TestDropSendsNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestUrgentDataIsNotCutOut(t *testing.T) {
+	inNamespace(t, func() {
+		a, b := pair()
+		defer closeSocket(a)
+		defer closeSocket(b)
+		must(unix.Write(b, []byte("before")))
+		must(0, errors.Join(unix.Send(b, []byte("!"), unix.MSG_OOB), unix.Send(b, []byte("after"), 0), unix.Shutdown(b, unix.SHUT_WR)))
+		for events := []unix.PollFd{{Fd: int32(a), Events: unix.POLLRDHUP}}; events[0].Revents == 0; {
+			_, _ = unix.Poll(events, -1)
+		}
+		if _, err := Dump(a); !errors.Is(err, errUrgent) {
+			t.Errorf("the dump gave %v", err)
+		}
+		if got, err := readAll(a); err != nil || string(got) != "beforeafter" {
+			t.Errorf("the socket then gave %q, %v", got, err)
+		}
+		must(Dump(a))
+	})
+}

@@ -2,6 +2,7 @@ package criu
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,9 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/mover"
 )
@@ -40,6 +44,8 @@ type Container struct {
 	known        bool // a move of it began or ended in this process, so paused is right
 	paused       bool // by a checkpoint
 	stopped      bool // by a restore
+	loopback     bool // it may be held
+	first        int  // the id of its first process, for a checkpoint
 	root         atomic.Int64
 }
 
@@ -66,11 +72,18 @@ func (c *Container) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (c *Container) call(cmd *exec.Cmd) error {
+func (c *Container) call(cmd *exec.Cmd) error { return c.callAs(cmd, new(atomic.Int64)) }
+
+// callAs gives the id of runc's process while that runs.
+func (c *Container) callAs(cmd *exec.Cmd, pid *atomic.Int64) error {
 	if err := os.WriteFile(c.bundle.path("runc.log"), nil, 0o600); err != nil {
 		return err
 	}
-	err := cmd.Run()
+	err := cmd.Start()
+	if err == nil {
+		pid.Store(int64(cmd.Process.Pid))
+		err = cmd.Wait()
+	}
 	if err == nil {
 		return nil
 	}
@@ -106,7 +119,10 @@ func (c *Container) prepare(settings string) error {
 // PrepareCheckpoint implements mover.Mover.
 func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface io.Writer) error {
 	c.known = true
-	var state struct{ Bundle, Rootfs string }
+	var state struct {
+		Bundle, Rootfs string
+		Pid            int
+	}
 	if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
 		return err
 	}
@@ -129,7 +145,7 @@ func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface i
 			return err
 		}
 	}
-	c.layout = b.Layout
+	c.layout, c.first = b.Layout, state.Pid
 	return json.NewEncoder(preface).Encode(b)
 }
 
@@ -152,6 +168,16 @@ func (c *Container) Checkpoint(_ context.Context, t mover.Task, state io.Writer)
 		return err
 	}
 	c.paused = true
+	if err := mover.Enter(t.Namespace, func() (err error) {
+		c.loopback, err = holdBusyLoopback()
+		return err
+	}); err != nil {
+		return err
+	}
+	found, err := inspect(c.first, "")
+	if err := cmp.Or(err, found.save(c.images)); err != nil {
+		return err
+	}
 	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
 	if err := mover.Enter(t.Namespace, func() error { return c.call(dump) }); err != nil {
 		return explain(err, c.bundle.path("dump.log"))
@@ -195,7 +221,7 @@ func (c *Container) PrepareRestore(_ context.Context, _ mover.Task, preface io.R
 }
 
 // Restore implements mover.Mover.
-func (c *Container) Restore(_ context.Context, _ mover.Task, images io.Reader) error {
+func (c *Container) Restore(ctx context.Context, _ mover.Task, images io.Reader) error {
 	if err := receiveImages(images, c.images, new(struct{})); err != nil {
 		return err
 	}
@@ -204,6 +230,10 @@ func (c *Container) Restore(_ context.Context, _ mover.Task, images io.Reader) e
 			return err
 		}
 	}
+	found, err := loadSockets(c.images)
+	if err != nil {
+		return err
+	}
 	files, err := c.stdio.Pipes()
 	if err != nil {
 		return err
@@ -211,10 +241,16 @@ func (c *Container) Restore(_ context.Context, _ mover.Task, images io.Reader) e
 	defer closeAll(files)
 	cmd := c.command(slices.Concat([]string{"restore", "--detach", "--bundle", string(c.bundle), "--pid-file", c.bundle.path("pid")}, c.imageFlags(), []string{"--", c.arriving})...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
-	if err := c.call(cmd); err != nil {
-		return explain(err, c.bundle.path("restore.log"))
+	var runc atomic.Int64 // which clears up after a CRIU that is killed
+	if err := found.restore(ctx, func() int { return int(runc.Load()) }, func() error {
+		if err := c.callAs(cmd, &runc); err != nil {
+			return explain(err, c.bundle.path("restore.log"))
+		}
+		c.id, c.known = c.arriving, true
+		return nil
+	}); err != nil {
+		return err
 	}
-	c.id, c.known = c.arriving, true
 	if err := os.WriteFile(c.note, []byte(c.id), 0o600); err != nil {
 		return err
 	}
@@ -223,9 +259,12 @@ func (c *Container) Restore(_ context.Context, _ mover.Task, images io.Reader) e
 		return err
 	}
 	pid, err := strconv.Atoi(string(text))
+	if err != nil {
+		return err
+	}
 	c.root.Store(int64(pid))
-	c.stopped = err == nil
-	return err
+	c.stopped = true
+	return found.setOptions(pid)
 }
 
 // Resume implements mover.Mover.
@@ -236,9 +275,13 @@ func (c *Container) Resume(_ context.Context, t mover.Task) error {
 			return err
 		}
 		c.known, c.paused = true, state.Status == "paused"
+		c.loopback = c.paused
+	}
+	if err := c.releaseLoopback(t); err != nil {
+		return err
 	}
 	if c.stopped {
-		err := continueTree(c.Root())
+		err := continueTree(c.Root(), nil)
 		c.stopped = err != nil
 		return err
 	}
@@ -250,15 +293,46 @@ func (c *Container) Resume(_ context.Context, t mover.Task) error {
 	return err
 }
 
+func (c *Container) releaseLoopback(t mover.Task) error {
+	if c.loopback {
+		if err := mover.Enter(t.Namespace, releaseLoopback); err != nil && !gone(err) {
+			return err
+		}
+	}
+	c.loopback = false
+	return nil
+}
+
 // Tidy frees what the last move held. It is for after Resume, which packets wait for.
 func (c *Container) Tidy() error { return c.images.clear() }
 
+// Stop sends SIGTERM to a running container that another parent started, and waits some time for its end. Whatever
+// goes wrong, Discard deals with what is left.
+func (c *Container) Stop(grace time.Duration) {
+	var state struct {
+		Status string
+		Pid    int
+	}
+	if c.id == "" || c.ask(&state, "state", "--", c.id) != nil || state.Status != "running" {
+		return
+	}
+	process, err := unix.PidfdOpen(state.Pid, 0)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.Close(process) }()
+	_ = unix.PidfdSendSignal(process, unix.SIGTERM, nil, 0)
+	for deadline, err := time.Now().Add(grace), error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, max(0, int(time.Until(deadline).Milliseconds())))
+	}
+}
+
 // Discard implements mover.Mover.
-func (c *Container) Discard(context.Context, mover.Task) error {
+func (c *Container) Discard(_ context.Context, t mover.Task) error {
 	if c.id != "" {
 		if err := c.call(c.command("delete", "--force", "--", c.id)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(os.RemoveAll(string(c.disk)), os.RemoveAll(c.note))
+	return errors.Join(c.releaseLoopback(t), os.RemoveAll(string(c.disk)), os.RemoveAll(c.note))
 }

@@ -14,6 +14,7 @@ func sample(t testing.TB) (state []byte) {
 			t.Fatal(err)
 		}
 	}
+	must(0, sockets{}.save(dir))
 	var out bytes.Buffer
 	if err := sendImages(&out, dir, programManifest{Root: 301}); err != nil {
 		t.Fatal(err)
@@ -33,7 +34,7 @@ func TestStateIsTakenWholeOrNotAtAll(t *testing.T) {
 			continue
 		}
 		files, _ := os.ReadDir(string(dir))
-		if pages, _ := os.ReadFile(dir.path("pages-1.img")); len(pages) != 3000 || len(files) != 2 || m.Root != 301 {
+		if pages, _ := os.ReadFile(dir.path("pages-1.img")); len(pages) != 3000 || len(files) != 3 || m.Root != 301 {
 			t.Errorf("%d of %d bytes were taken for a state: %v, %+v", size, len(state), files, m)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	gocriu "github.com/checkpoint-restore/go-criu/v8"
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"golang.org/x/sys/unix"
+	"golang.org/x/term"
 
 	"perch.example/perch/mover"
 )
@@ -40,12 +41,17 @@ type Program struct {
 	criu *gocriu.Criu // started ahead of its step, or nil
 
 	dumping chan error // gives the end of a dump whose images are complete, or is nil
+
+	held     bool  // by a checkpoint or a restore
+	stopped  []int // the processes that were so before that, and stay so
+	loopback bool  // it is held too
 }
 
 type programManifest struct {
 	Root    int       `json:"root"`
 	LastPID int       `json:"last_pid"`
 	Pipes   [3]string `json:"pipes"`
+	Stopped []int     `json:"stopped,omitempty"`
 }
 
 // NewProgram returns a program that is yet to be started or restored. It keeps images in dir, which it owns.
@@ -139,6 +145,14 @@ func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) e
 	if p.criu == nil || p.dumping != nil {
 		return errors.New("the checkpoint was not prepared")
 	}
+	var err error
+	if p.stopped, err = stoppedIn(p.Root()); err != nil {
+		return err
+	}
+	if p.loopback, err = holdBusyLoopback(); err != nil {
+		return err
+	}
+	p.held = true
 	options := p.options()
 	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
 	complete, ended := make(chan error, 1), make(chan error, 1)
@@ -148,7 +162,6 @@ func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) e
 			return nil // a refusal here would leave CRIU waiting, with the processes held
 		}})
 	}(p.criu)
-	var err error
 	select {
 	case err = <-complete:
 		p.dumping = ended
@@ -163,11 +176,19 @@ func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) e
 	if err != nil {
 		return err
 	}
+	input := p.pipes[0]
+	if term.IsTerminal(unix.Stdin) { // whoever typed it sees that the program has left
+		input = ""
+	}
+	found, err := inspect(p.Root(), input)
+	if err := cmp.Or(err, found.save(p.images)); err != nil {
+		return err
+	}
 	last, err := os.ReadFile(lastPID)
 	if err != nil {
 		return err
 	}
-	m := programManifest{Root: p.Root(), Pipes: p.pipes}
+	m := programManifest{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
 	if m.LastPID, err = strconv.Atoi(string(bytes.TrimSpace(last))); err != nil {
 		return err
 	}
@@ -235,12 +256,16 @@ func (p *Program) PrepareRestore(_ context.Context, _ mover.Task, preface io.Rea
 }
 
 // Restore implements mover.Mover.
-func (p *Program) Restore(_ context.Context, _ mover.Task, state io.Reader) error {
+func (p *Program) Restore(ctx context.Context, _ mover.Task, state io.Reader) error {
 	if p.criu == nil || p.Root() != 0 {
 		return errors.New("the restore was not prepared")
 	}
 	var m programManifest
 	if err := receiveImages(state, p.images, &m); err != nil {
+		return err
+	}
+	found, err := loadSockets(p.images)
+	if err != nil {
 		return err
 	}
 	options := p.options()
@@ -249,11 +274,14 @@ func (p *Program) Restore(_ context.Context, _ mover.Task, state io.Reader) erro
 	for i, name := range m.Pipes {
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
-	if err := p.criu.Restore(options, nil); err != nil {
-		return explain(err, p.images.path(logName))
+	if err := found.restore(ctx, func() int { return 0 }, func() error {
+		return explain(p.criu.Restore(options, nil), p.images.path(logName))
+	}); err != nil {
+		return err
 	}
 	p.root.Store(int64(m.Root))
-	return setLastPID(max(m.LastPID, reservedPIDs))
+	p.held, p.stopped = true, m.Stopped
+	return cmp.Or(found.setOptions(m.Root), setLastPID(max(m.LastPID, reservedPIDs)))
 }
 
 // Resume implements mover.Mover.
@@ -264,8 +292,17 @@ func (p *Program) Resume(context.Context, mover.Task) error {
 	if p.Root() == 0 {
 		return errors.New("no program has been restored")
 	}
-	if err := unix.Kill(-1, unix.SIGCONT); err != nil {
-		return fmt.Errorf("continue the program: %w", err)
+	if p.loopback {
+		if err := releaseLoopback(); err != nil {
+			return err
+		}
+		p.loopback = false
+	}
+	if p.held {
+		if err := continueTree(p.Root(), p.stopped); err != nil {
+			return fmt.Errorf("continue the program: %w", err)
+		}
+		p.held = false
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,14 +15,18 @@ import (
 
 // status is what /proc says of a process.
 type status struct {
-	name   string
-	ended  bool
-	tracer int
+	name           string
+	ended, stopped bool
+	tracer         int
+	ownID          int // in its own PID namespace, which a restore keeps
 }
+
+// gone reports whether a call failed because its process, thread or descriptor no longer exists.
+func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
 func readStatus(pid int) (s status, err error) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
+	if gone(err) {
 		return status{ended: true}, nil
 	} else if err != nil {
 		return s, err
@@ -31,35 +36,81 @@ func readStatus(pid int) (s status, err error) {
 		case "Name":
 			s.name = value
 		case "State":
-			s.ended = strings.HasPrefix(value, "Z")
+			s.ended, s.stopped = strings.HasPrefix(value, "Z"), strings.HasPrefix(value, "T")
 		case "TracerPid":
-			s.tracer, err = strconv.Atoi(value)
+			if s.tracer, err = strconv.Atoi(value); err != nil {
+				return s, err
+			}
+		case "NSpid":
+			s.ownID, err = strconv.Atoi(value[strings.LastIndexByte(value, '\t')+1:])
 			return s, err
 		}
 	}
 	return s, fmt.Errorf("cannot read the status of process %d", pid)
 }
 
-// continueTree continues a stopped process and all below it. Children go first, so the tree holds still meanwhile.
-func continueTree(pid int) error {
+// tree lists a process and all below it, with children before their parents.
+func tree(pid int) (all []int, err error) {
 	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, thread := range threads {
 		children, err := os.ReadFile(thread)
-		if err != nil {
-			return err
+		if err != nil && !gone(err) {
+			return nil, err
 		}
 		for field := range strings.FieldsSeq(string(children)) {
 			child, err := strconv.Atoi(field)
-			if err == nil {
-				err = continueTree(child)
-			}
 			if err != nil {
-				return err
+				return nil, err
 			}
+			below, err := tree(child)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, below...)
 		}
 	}
-	return os.NewSyscallError("kill", unix.Kill(pid, unix.SIGCONT))
+	return append(all, pid), nil
+}
+
+// eachProcess visits the live processes of a tree.
+func eachProcess(root int, visit func(pid int, s status) error) error {
+	all, err := tree(root)
+	for _, pid := range all {
+		s, err := readStatus(pid)
+		if err == nil && !s.ended {
+			err = visit(pid, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+// stoppedIn lists the processes of a tree that job control has stopped.
+func stoppedIn(root int) (stopped []int, err error) {
+	err = eachProcess(root, func(pid int, s status) error {
+		if s.stopped {
+			stopped = append(stopped, pid)
+		}
+		return nil
+	})
+	return stopped, err
+}
+
+// continueTree continues a stopped process and all below it, but for some. Children go first, so no parent finds one stopped.
+func continueTree(root int, except []int) error {
+	all, err := tree(root)
+	for _, pid := range all {
+		if slices.Contains(except, pid) {
+			continue
+		}
+		if err := unix.Kill(pid, unix.SIGCONT); err != nil && (pid == root || !gone(err)) {
+			return os.NewSyscallError("kill", err)
+		}
+	}
+	return err
 }

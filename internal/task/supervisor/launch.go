@@ -92,6 +92,7 @@ func start(cmd *exec.Cmd) error {
 
 // A Process is a supervisor that lasts no longer than this process.
 type Process struct {
+	process  *os.Process
 	lifeline *os.File
 	ended    chan struct{}
 	code     int // set, with err, before ended is closed
@@ -120,6 +121,7 @@ func Start(t mover.Task, args []string, stdin io.Reader, stdout, stderr io.Write
 	if err := start(cmd); err != nil {
 		return nil, errors.Join(err, p.lifeline.Close())
 	}
+	p.process = cmd.Process
 	go func() {
 		defer close(p.ended)
 		if err := cmd.Wait(); cmd.ProcessState == nil {
@@ -134,6 +136,9 @@ func Start(t mover.Task, args []string, stdin io.Reader, stdout, stderr io.Write
 
 // Signal passes a signal to the program, unless that has ended.
 func (p *Process) Signal(sig syscall.Signal) { _, _ = p.lifeline.Write([]byte{byte(sig)}) }
+
+// Abandon kills the supervisor, and so gives up on any output that it has yet to pass on.
+func (p *Process) Abandon() { _ = p.process.Kill() }
 
 // Ended is closed once the program has ended.
 func (p *Process) Ended() <-chan struct{} { return p.ended }

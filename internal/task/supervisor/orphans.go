@@ -16,7 +16,7 @@ import (
 // StopGrace is how long a process has between SIGTERM and SIGKILL.
 const StopGrace = 10 * time.Second
 
-// orphans are what a fixed program leaves running, such as the server behind a wrapper script, or a daemon. The
+// orphans are what a program leaves running, such as the server behind a wrapper script, or a daemon. The
 // supervisor adopts each when its parent ends, so ending its own children again and again ends them all.
 type orphans struct {
 	told map[int]bool // of SIGTERM

@@ -2,12 +2,19 @@ package supervisor
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"time"
 
+	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/mover"
 )
+
+var errEnding = errors.New("the program is ending")
 
 // steps runs a workload's steps for the agent.
 type steps struct{ *supervisor }
@@ -23,7 +30,17 @@ func (s steps) do(t mover.Task, step func() error) error {
 
 func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	return s.do(t, func() error {
+		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
+			return errEnding
+		}
+		var err error
+		if s.network, err = s.readNetwork(t); err != nil {
+			return err
+		}
 		if _, err := fmt.Fprintln(preface, s.Kind); err != nil {
+			return err
+		}
+		if err := json.NewEncoder(preface).Encode(s.network); err != nil {
 			return err
 		}
 		return s.workload.PrepareCheckpoint(ctx, t, preface)
@@ -31,11 +48,50 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 }
 
 func (s steps) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return s.do(t, func() error { return s.workload.Checkpoint(ctx, t, state) })
+	return s.do(t, func() error {
+		if s.rootEnded {
+			return errEnding
+		} else if err := s.mail.obstacle(); err != nil {
+			return err
+		}
+		s.held = true
+		if err := s.workload.Checkpoint(ctx, t, state); err != nil {
+			return err
+		}
+		// These overlap the restore. No move commits unless this step succeeds.
+		if network, err := s.readNetwork(t); err != nil {
+			return err
+		} else if !maps.Equal(network, s.network) {
+			return errors.New("the task's network settings changed during the move")
+		}
+		return s.mail.obstacle()
+	})
+}
+
+func (s steps) readNetwork(t mover.Task) (network criu.Settings, err error) {
+	if s.Kind == programKind { // whose supervisor is in there
+		return criu.ReadNetwork(t.ID, false)
+	}
+	err = mover.Enter(t.Namespace, func() (err error) {
+		network, err = criu.ReadNetwork(t.ID, true)
+		return err
+	})
+	return network, err
 }
 
 func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
-	return s.do(t, func() error { return s.workload.PrepareRestore(ctx, t, preface) })
+	return s.do(t, func() error {
+		s.held = true
+		var network criu.Settings
+		decoder := json.NewDecoder(preface)
+		if err := decoder.Decode(&network); err != nil {
+			return fmt.Errorf("read the task's network settings: %w", err)
+		}
+		if err := network.Apply(); err != nil {
+			return err
+		}
+		return s.workload.PrepareRestore(ctx, t, io.MultiReader(decoder.Buffered(), preface))
+	})
 }
 
 func (s steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
@@ -45,6 +101,8 @@ func (s steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error
 func (s steps) Resume(ctx context.Context, t mover.Task) error {
 	s.mu.Lock()
 	err := s.workload.Resume(ctx, t)
+	s.held = s.held && err != nil
+	s.mail.wake()
 	if err == nil && s.workload.Root() == 0 { // a container that stays with its own parent
 		s.leave()
 	}
@@ -57,7 +115,25 @@ func (s steps) Resume(ctx context.Context, t mover.Task) error {
 	return err
 }
 
+// Discard kills a copy that a move holds, since another may be running. One that still runs has been deleted or fenced,
+// and gets time to save its work.
 func (s steps) Discard(ctx context.Context, t mover.Task) error {
+	s.mu.Lock()
+	running, ours := !s.held && !isClosed(s.discarded), s.workload.Root() != 0
+	if c, ok := s.workload.(*criu.Container); ok && running && !ours {
+		c.Stop(StopGrace)
+	}
+	s.mu.Unlock()
+	if running && ours {
+		select {
+		case s.stop <- struct{}{}:
+		default:
+		}
+		select {
+		case <-s.over:
+		case <-time.After(2 * StopGrace): // even SIGKILL waits for some calls
+		}
+	}
 	return s.do(t, func() error {
 		defer s.leave()
 		return s.workload.Discard(ctx, t)

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net"
 	"os"
@@ -24,18 +23,6 @@ import (
 	"perch.example/perch/mover"
 )
 
-// Forwarded are the signals that reach a program through `perch run` as they are.
-var Forwarded = []os.Signal{unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2, unix.SIGALRM, unix.SIGWINCH}
-
-// Notify catches the Forwarded signals. One that is ignored, as under nohup, stays so for the program to inherit.
-func Notify(signals chan<- os.Signal) {
-	for _, sig := range Forwarded {
-		if !signal.Ignored(sig) {
-			signal.Notify(signals, sig)
-		}
-	}
-}
-
 // A workload is the processes of a task that can move.
 type workload interface {
 	mover.Mover
@@ -47,11 +34,17 @@ type workload interface {
 type supervisor struct {
 	spec
 	relay relay
-	// mu is held for each step of a move, and to collect processes. So a step's own children are its to wait for.
+	mail  mailbox
+	// mu is held for each step of a move, and to collect or signal processes. So a step's own children are its to wait for.
 	mu        sync.Mutex
 	workload  workload // nil for a fixed program
-	fixed     int      // its id, until it has ended
+	fixed     int      // its id
+	held      bool     // a move may have stopped this copy, or has yet to start it
+	rootEnded bool
+	network   criu.Settings // as the target was given them
 	orphans   orphans
+	stop      chan struct{} // asks for a running program's end, and has room for one
+	over      chan struct{} // closed once all its processes have ended
 	discarded chan struct{}
 	discard   sync.Once
 }
@@ -60,15 +53,16 @@ type supervisor struct {
 func Main(args []string) (code int, err error) {
 	runtime.GOMAXPROCS(2)  // few threads, since they take process ids
 	runtime.LockOSThread() // the end of this thread is a signal to a fixed program
-	s := &supervisor{discarded: make(chan struct{})}
+	s := &supervisor{stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{})}
+	s.mail.posted = make(chan struct{}, 1)
 	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
 		return 0, fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
 	s.Args = args[1:]
-	ended, signals := make(chan os.Signal, 1), make(chan os.Signal, 16)
+	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, unix.SIGCHLD)
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
-	abandoned := s.listenForSignals(signals)
+	abandoned := s.listenForSignals()
 	if err := s.begin(); err != nil {
 		return 0, err
 	}
@@ -79,58 +73,38 @@ func Main(args []string) (code int, err error) {
 	defer stopServing()
 	var status *syscall.WaitStatus // of the root
 	var overdue <-chan time.Time
-	for cause := ""; ; {
+	startGrace := sync.OnceFunc(func() { overdue = time.After(StopGrace) })
+	for {
 		select {
-		case sig := <-signals:
-			s.signal(sig.(syscall.Signal))
-		case <-abandoned:
-			cause, abandoned = "perch run was killed", nil
-			s.signal(unix.SIGKILL)
+		case <-s.mail.posted:
+			s.deliver()
+		case <-s.stop:
+			s.mail.end(unix.SIGTERM)
+			startGrace()
 		case <-s.discarded:
+			s.reportMissed()
+			s.relay.wait()
 			return 128 + int(unix.SIGKILL), nil
 		case <-overdue:
-			s.signal(unix.SIGKILL)
+			s.mail.end(unix.SIGKILL)
 		case <-ended:
 			if got, ok := s.collect(); ok {
-				status, overdue, s.fixed = &got, time.After(StopGrace), 0
+				status = &got
+				startGrace()
 			}
 		}
 		if status == nil {
 			continue
 		}
 		left := false
-		if s.Kind == fixedKind { // a workload ends its own
+		if s.Kind != containerKind { // whose processes end with its first
 			left, err = s.orphans.end()
 		}
 		if !left {
-			return exitCode(*status), errors.Join(err, s.end(*status, cause))
+			close(s.over)
+			return exitCode(*status), errors.Join(err, s.end(*status, abandoned))
 		}
 	}
-}
-
-// listenForSignals takes them from `perch run` if that is the parent, since a terminal sends its own to both.
-// The channel closes when that parent has gone.
-func (s *supervisor) listenForSignals(signals chan os.Signal) <-chan struct{} {
-	caught := signals
-	if len(s.Args) > 0 {
-		caught = make(chan os.Signal, 1) // and never read
-	}
-	Notify(caught)
-	signal.Notify(caught, unix.SIGINT, unix.SIGTERM)
-	if len(s.Args) == 0 {
-		return nil
-	}
-	unix.CloseOnExec(lifelineFD)
-	abandoned, lifeline := make(chan struct{}), os.NewFile(lifelineFD, "lifeline")
-	go func() {
-		defer close(abandoned)
-		for b := make([]byte, 1); ; signals <- syscall.Signal(b[0]) {
-			if _, err := io.ReadFull(lifeline, b); err != nil {
-				return
-			}
-		}
-	}()
-	return abandoned
 }
 
 // begin sets up the namespaces, and starts the program if there is one.
@@ -227,13 +201,6 @@ func (s *supervisor) root() int {
 	return s.workload.Root()
 }
 
-func (s *supervisor) signal(sig syscall.Signal) {
-	s.orphans.kill = s.orphans.kill || sig == unix.SIGKILL
-	if root := s.root(); root != 0 {
-		_ = unix.Kill(root, sig) // only this goroutine collects it, so its id is not another's yet
-	}
-}
-
 // collect takes the processes that have ended, orphans included, and reports whether the root was one.
 func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
 	s.mu.Lock()
@@ -245,29 +212,32 @@ func (s *supervisor) collect() (status syscall.WaitStatus, ended bool) {
 		case errors.Is(err, syscall.EINTR):
 		case pid <= 0:
 			return status, ended
-		case pid == s.root():
-			status, ended = got, true
+		case pid == s.root() && !s.rootEnded:
+			status, ended, s.rootEnded = got, true, true
 		}
 	}
 }
 
 // end clears up after the root has ended. The task is reported lost unless `perch run` is there to delete it.
-func (s *supervisor) end(status syscall.WaitStatus, cause string) error {
-	select {
-	case <-s.discarded:
-		return nil
-	default:
+func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) error {
+	s.mu.Lock()
+	var err error
+	gone := isClosed(s.discarded)
+	if s.workload != nil && !gone {
+		err = s.workload.Discard(context.Background(), s.Task) // whatever is left
 	}
-	if s.workload != nil {
-		s.mu.Lock()
-		err := s.workload.Discard(context.Background(), s.Task) // whatever is left
-		s.mu.Unlock()
-		if err != nil {
-			return err
-		}
-		s.relay.wait()
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	} else if gone {
+		s.reportMissed()
 	}
-	if cause == "" && len(s.Args) > 0 {
+	s.relay.wait()
+	cause := ""
+	if isClosed(abandoned) {
+		cause = "perch run was killed"
+	}
+	if gone || cause == "" && len(s.Args) > 0 {
 		return nil
 	}
 	machine, err := netns.Open(s.Task.Dir)
@@ -290,4 +260,13 @@ func (s *supervisor) end(status syscall.WaitStatus, cause string) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return mover.Ended(s.Task, cause)
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
 }

@@ -1,0 +1,197 @@
+package criu
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover/tcprepair"
+)
+
+// socketsName is the file among the images that holds a sockets.
+const socketsName = "sockets.json"
+
+// sockets is what a restore needs to know of a task's sockets, and CRIU's images omit.
+type sockets struct {
+	// Loopback has the ports of the connections with both ends in the task.
+	Loopback []uint16 `json:"loopback,omitempty"`
+	Options  []option `json:"options,omitempty"`
+}
+
+// An option is set on one descriptor of the process that has an id in its own PID namespace.
+type option struct {
+	Process, FD, Level, Name, Value int
+}
+
+// omitted are options that are zero until a program sets them, and that CRIU would put back to zero.
+var omitted = []option{
+	{Level: unix.IPPROTO_TCP, Name: unix.TCP_USER_TIMEOUT},
+	{Level: unix.IPPROTO_TCP, Name: unix.TCP_NOTSENT_LOWAT},
+	{Level: unix.IPPROTO_IPV6, Name: unix.IPV6_TCLASS},
+}
+
+// borrow lends f a copy of another process's descriptor.
+func borrow(pid, theirs int, f func(fd int) error) error {
+	process, err := unix.PidfdOpen(pid, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	defer func() { _ = unix.Close(process) }()
+	fd, err := unix.PidfdGetfd(process, theirs, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_getfd", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	return f(fd)
+}
+
+// inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
+// input is the name of a pipe that stays behind, or empty.
+func inspect(root int, input string) (found sockets, err error) {
+	seen := map[string]bool{}
+	err = eachProcess(root, func(pid int, s status) error {
+		dir := fmt.Sprintf("/proc/%d/fd/", pid)
+		entries, err := os.ReadDir(dir)
+		for _, e := range entries {
+			name, err := os.Readlink(dir + e.Name())
+			if err != nil {
+				return err
+			} else if seen[name] || name != input && !strings.HasPrefix(name, "socket:") {
+				continue
+			}
+			seen[name] = true
+			theirs, err := strconv.Atoi(e.Name())
+			if err != nil {
+				return err
+			}
+			if err := borrow(pid, theirs, func(fd int) error {
+				if name == input {
+					return checkRead(fd)
+				}
+				return found.add(fd, s.ownID, theirs)
+			}); err != nil {
+				return fmt.Errorf("descriptor %d of %q: %w", theirs, s.name, err)
+			}
+		}
+		return err
+	})
+	return found, err
+}
+
+// checkRead fails if a pipe holds input, whose loss the program would take for its end.
+func checkRead(pipe int) error {
+	unread, err := unix.IoctlGetInt(pipe, unix.TIOCINQ)
+	if err == nil && unread > 0 {
+		return errors.New("its unread input would be left behind; give a program that reads none </dev/null")
+	}
+	return err
+}
+
+// add checks one socket, and notes what the restore needs.
+func (s *sockets) add(fd, process, theirs int) error {
+	kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
+	if err != nil {
+		return err
+	}
+	if kind == unix.SOCK_STREAM {
+		if err := checkStream(fd); err != nil {
+			return err
+		}
+		s.Loopback = append(s.Loopback, loopbackPorts(fd)...)
+	}
+	for _, o := range omitted {
+		o.Process, o.FD = process, theirs
+		o.Value, err = unix.GetsockoptInt(fd, o.Level, o.Name)
+		if err != nil && !errors.Is(err, unix.ENOPROTOOPT) && !errors.Is(err, unix.EOPNOTSUPP) { // which another kind of socket gives
+			return os.NewSyscallError("getsockopt", err)
+		} else if err == nil && o.Value != 0 {
+			s.Options = append(s.Options, o)
+		}
+	}
+	return nil
+}
+
+// checkStream leaves a socket as it was. Reading SO_ERROR would clear it, and polling does not.
+func checkStream(fd int) error {
+	events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}
+	var err error
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(events, 0)
+	}
+	switch {
+	case err != nil:
+		return os.NewSyscallError("poll", err)
+	case events[0].Revents&unix.POLLERR != 0:
+		return errors.New("the program has yet to learn of a connection's failure, which cannot be carried")
+	case events[0].Revents&unix.POLLPRI != 0:
+		return errors.New("a connection has urgent data that the program has yet to read")
+	}
+	// An urgent byte that has been read leaves its mark, at which CRIU would stop counting too.
+	if _, err := tcprepair.Unread(fd); !errors.Is(err, unix.EINVAL) { // which a listener gives
+		return err
+	}
+	return nil
+}
+
+// loopbackPorts returns both of a connection over loopback, and none for any other socket.
+func loopbackPorts(fd int) []uint16 {
+	own, _ := unix.Getsockname(fd)
+	peer, _ := unix.Getpeername(fd) // which fails unless it is connected
+	if own, peer := addressOf(own), addressOf(peer); loops(own.Addr(), peer.Addr()) {
+		return []uint16{own.Port(), peer.Port()}
+	}
+	return nil
+}
+
+func addressOf(a unix.Sockaddr) netip.AddrPort {
+	switch a := a.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6:
+		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr), uint16(a.Port))
+	}
+	return netip.AddrPort{}
+}
+
+func (s sockets) save(images scratch) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(images.path(socketsName), text, 0o600)
+}
+
+func loadSockets(images scratch) (s sockets, err error) {
+	text, err := os.ReadFile(images.path(socketsName))
+	if err != nil {
+		return s, err
+	}
+	err = json.Unmarshal(text, &s)
+	return s, err
+}
+
+// setOptions gives a restored tree's sockets their options.
+func (s sockets) setOptions(root int) error {
+	if len(s.Options) == 0 {
+		return nil
+	}
+	pids := map[int]int{}
+	if err := eachProcess(root, func(pid int, s status) error {
+		pids[s.ownID] = pid
+		return nil
+	}); err != nil {
+		return err
+	}
+	for _, o := range s.Options {
+		if err := borrow(pids[o.Process], o.FD, func(fd int) error { return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value) }); err != nil {
+			return fmt.Errorf("restore a socket's option: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package criu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func needRoot(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("looking into another process needs root")
+	}
+}
+
+// holder starts a process that has a file as its descriptor 3.
+func holder(t *testing.T, file *os.File) (pid int) {
+	needRoot(t)
+	cmd := exec.Command("sh", "-c", "echo; read -r _")
+	cmd.ExtraFiles = []*os.File{file}
+	must(cmd.StdinPipe())
+	ready := must(cmd.StdoutPipe())
+	must(0, cmd.Start())
+	must(ready.Read([]byte{0}))
+	t.Cleanup(func() {
+		_ = cmd.Process.Kill()
+		_ = cmd.Wait()
+	})
+	return cmd.Process.Pid
+}
+
+// connection returns one end of a connection, a process that has it too, and the other end.
+func connection(t *testing.T) (fd, pid int, peer *net.TCPConn) {
+	l := must(net.Listen("tcp4", "127.0.0.1:0"))
+	defer l.Close()
+	ours := must(net.Dial("tcp4", l.Addr().String())).(*net.TCPConn)
+	defer ours.Close()
+	file, peer := must(ours.File()), must(l.Accept()).(*net.TCPConn)
+	t.Cleanup(func() { _ = errors.Join(file.Close(), peer.Close()) })
+	return int(file.Fd()), holder(t, file), peer
+}
+
+func await(fd int, event int16) {
+	for events := []unix.PollFd{{Fd: int32(fd), Events: event}}; events[0].Revents == 0; {
+		_, _ = unix.Poll(events, -1)
+	}
+}
+
+func refuses(t *testing.T, pid int, input, why string) {
+	t.Helper()
+	if _, err := inspect(pid, input); err == nil || !strings.Contains(err.Error(), why) {
+		t.Errorf("want a refusal for %q: %v", why, err)
+	}
+}
+
+func TestAResetThatIsUnreadIsRefusedAndKept(t *testing.T) {
+	fd, pid, peer := connection(t)
+	must(0, errors.Join(peer.SetLinger(0), peer.Close()))
+	await(fd, 0)
+	refuses(t, pid, "", "failure")
+	if _, err := unix.Read(fd, []byte{0}); !errors.Is(err, unix.ECONNRESET) {
+		t.Errorf("a read then gave %v", err)
+	}
+	must(inspect(pid, ""))
+}
+
+func TestAnUrgentMarkIsRefusedUntilItIsPassed(t *testing.T) {
+	fd, pid, peer := connection(t)
+	theirs := must(peer.File())
+	defer theirs.Close()
+	must(0, errors.Join(unix.Send(int(theirs.Fd()), []byte("a!"), unix.MSG_OOB), unix.Send(int(theirs.Fd()), []byte("b"), 0), peer.CloseWrite()))
+	await(fd, unix.POLLRDHUP)
+	refuses(t, pid, "", "urgent")
+	_, _, err := unix.Recvfrom(fd, []byte{0}, unix.MSG_OOB)
+	must(0, err)
+	refuses(t, pid, "", "urgent")
+	for _, want := range "ab" {
+		if got := []byte{0}; must(unix.Read(fd, got)) != 1 || rune(got[0]) != want {
+			t.Errorf("read %q, want %q", got, want)
+		}
+	}
+	must(inspect(pid, ""))
+}
+
+func TestOmittedOptionsAreCarried(t *testing.T) {
+	fd, pid, _ := connection(t)
+	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 1234))
+	images := scratch(t.TempDir())
+	must(0, must(inspect(pid, "")).save(images))
+	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 0))
+	found := must(loadSockets(images))
+	must(0, found.setOptions(pid))
+	if got := must(unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT)); got != 1234 || len(found.Loopback) != 2 {
+		t.Errorf("the timeout is %d, from %+v", got, found)
+	}
+}
+
+func TestUnreadInputIsRefused(t *testing.T) {
+	from, to, err := os.Pipe()
+	must(0, err)
+	defer from.Close()
+	defer to.Close()
+	pid := holder(t, from)
+	name := must(os.Readlink(fmt.Sprintf("/proc/%d/fd/3", pid)))
+	must(inspect(pid, name))
+	must(to.WriteString("more"))
+	refuses(t, pid, name, "unread input")
+}
+
+func TestARestoreThatWouldWaitForEverIsEnded(t *testing.T) {
+	needRoot(t)
+	if _, err := exec.LookPath("flock"); err != nil {
+		t.Skip(err)
+	}
+	lock := must(os.Create(filepath.Join(t.TempDir(), "lock")))
+	defer lock.Close()
+	must(0, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
+	restore := func(ctx context.Context, args ...string) error {
+		return sockets{}.restore(ctx, func() int { return 0 }, exec.Command(args[0], args[1:]...).Run)
+	}
+	if err := restore(t.Context(), "flock", lock.Name(), "true"); err == nil || !strings.Contains(err.Error(), "lock on "+lock.Name()) {
+		t.Errorf("waiting for a lock gave %v", err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := restore(ctx, "sleep", "600"); !errors.Is(err, context.Canceled) {
+		t.Errorf("a cancelled restore gave %v", err)
+	}
+}

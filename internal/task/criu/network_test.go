@@ -1,0 +1,114 @@
+package criu
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/netns"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+const taskID addr.ID = 1
+
+// inTask runs f in a namespace whose device has a task's address.
+func inTask(t *testing.T, device string, f func()) {
+	ns, err := netns.Create()
+	if err != nil {
+		t.Skip("it needs root: ", err)
+	}
+	defer ns.Close()
+	for _, program := range []string{"ip", "tc", "nft"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	must(0, netns.Inside(ns, func() error {
+		shell(t, "ip tuntap add "+device+" mode tun; ip link set "+device+" up; ip address add "+taskID.String()+"/64 nodad dev "+device)
+		f()
+		return nil
+	}))
+}
+
+func shell(t *testing.T, script string) {
+	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+		t.Errorf("%s: %v: %s", script, err, out)
+	}
+}
+
+func TestWhatTheTargetWouldLackIsRefused(t *testing.T) {
+	for want, script := range map[string]string{
+		"a firewall":            "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; policy drop; }'",
+		"a route to 2001:db8::": "ip route add blackhole 2001:db8::/32",
+		"a routing rule":        "ip -6 rule add to 2001:db8::/32 prohibit",
+		"the address 192.0.2.1": "ip address add 192.0.2.1/32 dev lo",
+		"the interface other":   "ip tuntap add other mode tun; ip link set other up",
+		"discipline pfifo":      "tc qdisc add dev perch0 root pfifo",
+	} {
+		inTask(t, "perch0", func() {
+			must(ReadNetwork(taskID, false))
+			shell(t, script)
+			if _, err := ReadNetwork(taskID, false); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("after %q, want %q refused: %v", script, want, err)
+			}
+		})
+	}
+}
+
+func TestChangedSettingsAreCarried(t *testing.T) {
+	var carried Settings
+	inTask(t, "eth0", func() {
+		must(0, Settings{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"}.Apply())
+		carried = must(ReadNetwork(taskID, true))
+	})
+	inTask(t, "perch0", func() {
+		must(0, carried.Apply())
+		all := must(readSettings("all", "perch0"))
+		for name, want := range map[string]string{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/perch0/forwarding": "0", "ipv6/conf/perch0/hop_limit": "9"} {
+			if all[name] != want+"\n" {
+				t.Errorf("%s is %q, want %s", name, all[name], want)
+			}
+		}
+		if again := must(ReadNetwork(taskID, false)); !maps.Equal(again, carried) {
+			t.Errorf("the next move would carry %q, and not %q", again, carried)
+		}
+	})
+}
+
+func TestBusyLoopbackIsHeld(t *testing.T) {
+	inTask(t, "perch0", func() {
+		l := must(net.Listen("tcp4", "127.0.0.1:0"))
+		defer l.Close()
+		if must(holdBusyLoopback()) {
+			t.Error("a listener was taken for a connection")
+		}
+		a, b := must(net.Dial("tcp4", l.Addr().String())), must(l.Accept())
+		defer a.Close()
+		defer b.Close()
+		read := func(patience time.Duration) error {
+			_ = b.SetDeadline(time.Now().Add(patience))
+			_, err := b.Read([]byte{0})
+			return err
+		}
+		must(holdBusyLoopback())
+		must(a.Write([]byte{1}))
+		if err := read(50 * time.Millisecond); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("while it was held, a read gave %v", err)
+		}
+		must(0, must(net.Dial("tcp4", l.Addr().String())).Close())
+		must(ReadNetwork(taskID, false))
+		must(0, errors.Join(releaseLoopback(), releaseLoopback(), read(time.Minute)))
+	})
+}

@@ -1,0 +1,113 @@
+package criu
+
+import (
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
+)
+
+// settingsDir shows the namespace of the thread that looks.
+const settingsDir = "/proc/sys/net"
+
+// Settings are the sysctls in which a task's network namespace differs from a new one, by their paths below net.
+type Settings map[string]string
+
+// readSettings reads those that can be set. Of the ones for each interface it reads only the directories in interfaces.
+func readSettings(interfaces ...string) (Settings, error) {
+	all, root := Settings{}, os.DirFS(settingsDir)
+	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if entry.IsDir() {
+			if parent := path.Base(path.Dir(name)); parent == "neigh" || parent == "conf" && !slices.Contains(interfaces, entry.Name()) {
+				return fs.SkipDir
+			}
+			return nil
+		}
+		info, err := entry.Info()
+		// A runtime's disable_ipv6 would take the task's address away, and the key of Fast Open appears by itself.
+		if err != nil || info.Mode()&0o600 != 0o600 || entry.Name() == "disable_ipv6" || entry.Name() == "tcp_fastopen_key" {
+			return err
+		}
+		if value, err := fs.ReadFile(root, name); err == nil { // a secret that was never set cannot be read
+			all[name] = string(value)
+		}
+		return nil
+	})
+	return all, err
+}
+
+var newSettings = sync.OnceValues(func() (all Settings, err error) {
+	onSpareThread(func() {
+		if err = os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)); err == nil {
+			all, err = readSettings("all", "default", "lo")
+		}
+	})
+	return all, err
+})
+
+// onSpareThread runs f on a thread that then ends. That is never the first, whose namespace others take for the process's.
+func onSpareThread(f func()) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if runtime.LockOSThread(); unix.Gettid() != os.Getpid() {
+			f()
+			return
+		}
+		defer runtime.UnlockOSThread()
+		onSpareThread(f)
+	}()
+	<-done
+}
+
+// changedSettings names those of the task's device as the target will.
+func changedSettings(device string) (Settings, error) {
+	usual, err := newSettings()
+	if err != nil {
+		return nil, fmt.Errorf("read the usual network settings: %w", err)
+	}
+	all, err := readSettings("all", "default", "lo", device)
+	if err != nil {
+		return nil, fmt.Errorf("read the task's network settings: %w", err)
+	}
+	changed := Settings{}
+	for name, value := range all {
+		on := func(other string) string { return strings.Replace(name, "/conf/"+device+"/", "/conf/"+other+"/", 1) }
+		was, known := usual[on("default")]
+		// A device's setting may have to be put back after "all" or "default" has changed it.
+		overrides := on("all") != name && (all[on("all")] != usual[on("all")] || all[on("default")] != was)
+		if known && (value != was || overrides) {
+			changed[on(netns.DefaultDevice)] = value
+		}
+	}
+	return changed, nil
+}
+
+// Apply sets them in the calling thread's namespace. In this order, an interface's own come after those for all.
+func (s Settings) Apply() error {
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		if !fs.ValidPath(name) {
+			return fmt.Errorf("the source sent %.100q, which is no network setting", name)
+		}
+		file := path.Join(settingsDir, name)
+		value, err := os.ReadFile(file)
+		if string(value) != s[name] {
+			err = os.WriteFile(file, []byte(s[name]), 0)
+		}
+		if err != nil {
+			return fmt.Errorf("give the task its network setting: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package namespaces
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+func (s criuSite) logged(id addr.ID, text string) {
+	s.Helper()
+	s.eventually("the program logs "+text, func() bool { return strings.Contains(s.output(id), text) })
+}
+
+func TestCRIULetsAMovedProgramSaveAtItsDeletion(t *testing.T) {
+	s := newCRIUSite(t, 0, 1)
+	service := s.run(0, "sh", "-c", saver)
+	s.prints(service.process, "ready")
+	s.move(service.id, 1)
+	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
+	s.logged(service.id, "saved")
+	if strings.Contains(service.stdout.String(), "saved") {
+		t.Error("the copy that had left ran again")
+	}
+}
+
+func TestCRIUCarriesWhatItsImagesOmit(t *testing.T) {
+	need(t, "python3")
+	s := newCRIUSite(t, 0, 1, 2)
+	moved := filepath.Join(t.TempDir(), "moved")
+	service := s.run(0, "python3", "-uc", `
+import os, signal, socket, sys, time
+setting = "/proc/sys/net/core/somaxconn"
+with open(setting, "w") as f: f.write("77")
+if not (child := os.fork()): time.sleep(3600)
+os.kill(child, signal.SIGSTOP); os.waitpid(child, os.WUNTRACED)
+l = socket.create_server(("127.0.0.1", 9)); a = socket.create_connection(("127.0.0.1", 9)); b = l.accept()[0]
+half = socket.create_connection(("127.0.0.1", 9)); other = l.accept()[0]; half.shutdown(socket.SHUT_WR)
+a.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 123456); a.setblocking(False); sent = 0
+try:
+    while True: sent += a.send(bytes(1 << 16))
+except BlockingIOError: print("ready")
+while not os.path.exists(sys.argv[1]): time.sleep(.01)
+while sent: sent -= len(b.recv(sent))
+print("found", open(setting).read().strip(), a.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT), open(f"/proc/{child}/stat").read().split()[2], other.recv(1))
+`, moved)
+	s.prints(service.process, "ready")
+	s.move(service.id, 1)
+	s.move(service.id, 2)
+	s.check(os.WriteFile(moved, nil, 0o600))
+	s.logged(service.id, "\n")
+	if got, want := s.output(service.id), "found 77 123456 T b''\n"; got != want {
+		t.Errorf("it printed %q, want %q", got, want)
+	}
+}
+
+func TestCRIURefusesAFirewallOrASharedLock(t *testing.T) {
+	need(t, "nft", "flock")
+	s := newCRIUSite(t, 0, 1)
+	for cause, script := range map[string]string{
+		"a firewall": "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }'",
+		"lock on":    fmt.Sprintf("exec 9>%s/lock; flock 9", t.TempDir()),
+	} {
+		service := s.run(0, "sh", "-c", script+"; "+saver)
+		s.prints(service.process, "ready")
+		s.aborts(s.tryMove(service.id, 1), cause)
+		must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
+		s.prints(service.process, "saved")
+	}
+}
+
+func TestCRIUGivesAContainerItsLoopbackAndItsSIGTERM(t *testing.T) {
+	need(t, "runc", "busybox", "bash")
+	s := newCRIUSite(t, 0, 1)
+	runc := s.giveEachHostARunc()
+	const script = `busybox nc -l -p 9 -e busybox sleep 3600 & until busybox nc 127.0.0.1 9 </dev/zero; do :; done &
+		trap "echo saved; exit" TERM; echo ready; busybox sleep 3600 & wait`
+	for _, moves := range []bool{false, true} {
+		server := s.containerRuntime(0).add("server")
+		server.sh("busybox", "ip", "link", "set", "lo", "up")
+		started := s.start(exec.Command(runc[0], "run", "--bundle", s.bundle(server.namespace, "busybox", "sh", "-c", script), "server"))
+		s.prints(started, "ready")
+		s.eventually("it has connected", func() bool { return strings.Contains(server.proc("tcp"), ":0009 01 ") })
+		if moves {
+			s.move(server.id, 1)
+		}
+		must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{server.id}}))
+		s.eventually("the container saves", func() bool { return strings.Contains(started.stdout.String()+s.output(server.id), "saved") })
+		s.eventually("the first copy has ended", started.ended)
+		s.containerRuntime(0).del(server)
+	}
+}

@@ -1,0 +1,96 @@
+package namespaces
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"perch.example/perch/mover"
+	"perch.example/perch/tests/internal/binary"
+)
+
+// newMovableSite runs programs as if its machine had the CRIU mover. The test gives their supervisors the steps.
+func newMovableSite(t *testing.T) *site {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	s.check(os.Mkdir(filepath.Join(s.machines[0].Dir(), "criu"), 0o700))
+	return s
+}
+
+// steps returns the supervisor of the site's only task, and that.
+func (s *site) steps() (mover.Mover, mover.Task) {
+	t := must(mover.Tasks(s.machines[0].Dir()))[0]
+	return mover.Socket(filepath.Join(t.Dir, "criu", fmt.Sprintf("%x", uint64(t.ID)))), t
+}
+
+// holdCopy begins a checkpoint, which fails before it needs CRIU, and leaves its ending open.
+func (s *site) holdCopy() {
+	s.Helper()
+	if steps, task := s.steps(); steps.Checkpoint(s.ctx, task, io.Discard) == nil {
+		s.Fatal("a checkpoint succeeded with no preparation")
+	}
+}
+
+const saver = `trap "sleep 0.1; echo saved; exit" TERM; echo ready; while :; do sleep 0.01; done`
+
+func TestADeletedMovableProgramGetsToSave(t *testing.T) {
+	s := newMovableSite(t)
+	for name, program := range map[string][]string{"alone": {"sh", "-c", saver}, "behind a wrapper": {"sh", "-c", `sh -c "$0"; true`, saver}} {
+		service := s.run(0, program...)
+		s.prints(service.process, "ready")
+		steps, task := s.steps()
+		s.check(steps.Discard(s.ctx, task))
+		s.eventually("perch run ends", service.ended)
+		if !strings.Contains(service.stdout.String(), "saved") {
+			t.Errorf("%s, it printed %q", name, service.stdout.String())
+		}
+	}
+}
+
+func TestOutputOutlastsTheCopyThatWroteIt(t *testing.T) {
+	s := newMovableSite(t)
+	const size = 100_000 // more than the reader's pipe holds
+	written := filepath.Join(t.TempDir(), "written")
+	from, to, err := os.Pipe()
+	s.check(err)
+	defer from.Close()
+	cmd := exec.Command(binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(),
+		"sh", "-c", fmt.Sprintf("head -c %d /dev/zero; : >%s; exec sleep 3600", size, written))
+	cmd.Stdout = to
+	s.start(cmd)
+	s.check(to.Close())
+	s.eventually("the program has written", func() bool { return syscall.Access(written, 0) == nil })
+	s.holdCopy()
+	steps, task := s.steps()
+	s.check(steps.Discard(s.ctx, task))
+	time.Sleep(200 * time.Millisecond) // the reader is behind
+	if got := must(io.Copy(io.Discard, from)); got != size {
+		t.Errorf("%d bytes of %d arrived", got, size)
+	}
+}
+
+func TestSignalsWaitForAHeldCopyAndKeepItHere(t *testing.T) {
+	s := newMovableSite(t)
+	service := s.run(0, "sh", "-c", `trap "echo USR1" USR1; trap "echo TERM" TERM; echo ready; while :; do sleep 0.01; done`)
+	s.prints(service.process, "ready")
+	steps, task := s.steps()
+	s.holdCopy()
+	s.check(service.Process.Signal(syscall.SIGUSR1))
+	s.eventually("a checkpoint is refused", func() bool {
+		return strings.Contains(steps.Checkpoint(s.ctx, task, io.Discard).Error(), "was sent SIGUSR1")
+	})
+	s.check(steps.Resume(s.ctx, task))
+	s.prints(service.process, "USR1")
+	s.check(service.Process.Signal(syscall.SIGTERM))
+	s.prints(service.process, "TERM")
+	if err := steps.PrepareCheckpoint(s.ctx, task, io.Discard); err == nil || !strings.Contains(err.Error(), "is ending") {
+		t.Errorf("a program that is being stopped was prepared for a move: %v", err)
+	}
+}
