@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -11,9 +12,13 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// sayOutside sends a packet from the peer to an outside address.
-func (r *rig) sayOutside(text string) {
-	header := append([]byte{4: wire.OutsideMark, 7: byte(wire.Outward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
+const tcp, udp = 6, 17
+
+// sayOutside sends a TCP segment from the peer to an outside address.
+func (r *rig) sayOutside(text string) { r.sendOutside(tcp, text) }
+
+func (r *rig) sendOutside(protocol byte, text string) {
+	header := append([]byte{4: wire.OutsideMark, 6: protocol, 7: byte(wire.Outward)}, netip.MustParseAddr("2001:db8::1").AsSlice()...)
 	r.hosts[hostC].guests[peer.ID].port.Send(r.now, wire.ToOutside, append(header, text...))
 }
 
@@ -66,15 +71,55 @@ func TestPacketsWaitForTheGatewaysAndLeaveASilentOne(t *testing.T) {
 	}
 }
 
-func TestASlowGatewayIsChosenBeforeADeadOne(t *testing.T) {
-	r, heard := withGateways(t)
-	dead, _ := heard("first")
+// delayEchoes makes every gateway far away, and loses what goes to the dead one.
+func (r *rig) delayEchoes(by time.Duration, dead addr.Locator) {
 	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
 		if late := *m; to == hostC {
-			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, &late) }}, r.now.Add(100*time.Millisecond))
+			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, &late) }}, r.now.Add(by))
 		}
 		return to == dead || to == hostC
 	})
+}
+
+func TestADatagramLeavesOnceThroughSlowGateways(t *testing.T) {
+	for _, delay := range []int{40, 70, 300} {
+		r, heard := withGateways(t)
+		r.delayEchoes(time.Duration(delay)*time.Millisecond, 0)
+		const datagrams = 400
+		for i := range datagrams {
+			r.sendOutside(udp, fmt.Sprint("<", i, ">"))
+			r.run(time.Duration(i%40) * time.Millisecond)
+		}
+		r.run(time.Second)
+		for i := range datagrams {
+			if _, times := heard(fmt.Sprint("<", i, ">")); times != 1 {
+				t.Fatalf("at %d ms, datagram %d left %d times", delay, i, times)
+			}
+		}
+	}
+}
+
+func TestADatagramLeavesADeadGateway(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.delayEchoes(0, dead)
+	r.sendOutside(udp, "second")
+	r.run(40 * time.Millisecond)
+	r.sendOutside(udp, "third")
+	r.run(time.Millisecond)
+	if _, times := heard("third"); times != 1 {
+		t.Errorf("a later datagram left %d times", times)
+	}
+	r.run(600 * time.Millisecond)
+	if _, times := heard("second"); times != 1 {
+		t.Errorf("the datagram that found it dead left %d times", times)
+	}
+}
+
+func TestASlowGatewayIsChosenBeforeADeadOne(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.delayEchoes(100*time.Millisecond, dead)
 	r.sayOutside("second") // which gets both shunned
 	r.run(300 * time.Millisecond)
 	r.sayOutside("third")

@@ -44,9 +44,9 @@ func (g *gateways) hear(now time.Time, from addr.Locator, m *wire.Gateway) {
 	}
 }
 
-// answer says nothing while an empty list might only mean that the router is new.
+// answer says nothing while the router is new, since a host would send a missing gateway's packets by a shorter prefix.
 func (g *gateways) answer(now time.Time, sender wire.Sender, to addr.Locator) {
-	if len(g.heard) == 0 && now.Sub(g.since) < gatewayWarmUp {
+	if now.Sub(g.since) < gatewayWarmUp {
 		return
 	}
 	m, size := &wire.Gateways{More: true}, 0

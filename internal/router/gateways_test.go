@@ -36,6 +36,10 @@ func TestRouterListsTheGatewaysThatItHears(t *testing.T) {
 	for i := range addr.Locator(4 * maxGateways) {
 		g.hear(now, i/2, &wire.Gateway{At: i / 2, Tasks: make([]addr.ID, 8)})
 	}
+	if a := ask(); a.parts > 0 {
+		t.Error("a new router said that it has heard them all")
+	}
+	now = now.Add(gatewayWarmUp)
 	if a := ask(); a.listed != maxGateways || a.final != 1 || a.largest > wire.MaxGateways {
 		t.Errorf("it answered with %+v", a)
 	}

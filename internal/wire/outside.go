@@ -17,7 +17,7 @@ const (
 	// OutsideHeader is the length of that header.
 	OutsideHeader = 24
 
-	markAt, wayAt, outsiderAt = 4, 7, 8
+	markAt, protocolAt, wayAt, outsiderAt = 4, 6, 7, 8
 )
 
 // ToOutside stands for a gateway's identifier, where the path is to choose one.
@@ -42,6 +42,12 @@ func WayOf(payload []byte) Way {
 		return Between
 	}
 	return Way(payload[wayAt])
+}
+
+// OutsideTCP reports whether a payload that is Outward or Inward is a TCP segment.
+func OutsideTCP(payload []byte) bool {
+	const tcp = 6
+	return payload[protocolAt] == tcp
 }
 
 // Outsider returns the outside address of a payload that is Outward or Inward.

@@ -2,6 +2,7 @@ package path
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/base/timer"
@@ -65,13 +66,17 @@ func (t *slot) unpark(now time.Time) {
 }
 
 // divert takes a flight that a gateway has not echoed to the next gateway, and reports whether any was left.
-// The first may only be slow, so outside a packet can arrive twice.
+// The first may only be slow, and a packet would then arrive twice. TCP does not mind that. Other packets stay until
+// the first has surely failed, while later ones take the next.
 func (l *Lane) divert(now time.Time, f *flight) bool {
 	t, gateways := f.peer.slot, &l.path.routes.Gateways
 	if len(f.packets) == 0 || t.state != running {
 		return false
 	}
 	gateways.Shun(now, f.peer.id)
+	if now.Sub(f.packets[0].sent) < maxWait && slices.ContainsFunc(f.packets, (*packet).mindsRepeats) {
+		return false
+	}
 	if next, _ := gateways.Choose(now, l, t.mapping.ID, f.outsider); next == 0 || gateways.Silent(now, next) {
 		return false
 	}
@@ -88,3 +93,5 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 	}
 	return true
 }
+
+func (c *packet) mindsRepeats() bool { return c.flags == 0 && !wire.OutsideTCP(c.payload[:]) }

@@ -23,6 +23,8 @@ const (
 	keepUnlisted = 5 * time.Second
 	// shunFor outlasts the routers' memory of a dead gateway, and the refresh that follows.
 	shunFor = 3 * time.Second
+	// A gateway keeps its prefixes until goneAfter answers in a row have left it out.
+	goneAfter = 2
 )
 
 // Gateways is what a host knows of them. It learns only when asked to choose, so an idle host has no timer.
@@ -45,6 +47,7 @@ type Gateways struct {
 type gateway struct {
 	wire.Gateway
 	listed  time.Time
+	missed  int          // answers since then
 	shunned atomic.Int64 // until when, since began
 	echoed  atomic.Bool  // since it was last shunned
 }
@@ -52,23 +55,27 @@ type gateway struct {
 // Choose returns the gateway's task that should get a task's packets for an address, or zero. That is final if two answers
 // in a row have lately had none, since one router may be cut off from a gateway. Otherwise a router has been asked.
 //
-// Gateways that answer come first, then those that answer late, then longer prefixes, then a rendezvous hash. So a loss moves only the lost one's flows.
+// Longer prefixes come first, since a shorter one may lead to another network. Among equals, gateways that answer come first, then those that answer
+// late, and then a rendezvous hash decides. So a loss moves only the lost one's flows.
 func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to netip.Addr) (task addr.ID, final bool) {
 	b, clock := to.As16(), int64(now.Sub(g.began))
 	flow := addr.Locator(uint64(from)*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(b[:8])*0xc2b2ae3d27d4eb4f ^ binary.BigEndian.Uint64(b[8:]))
-	const good, late, listed = 5 << 8, 2 << 8, 1 << 8
+	const listed, late, good, perBit, present = 1, 2, 4, 8, 8 << 8
 	bestRank, bestWeight := -1, uint64(0)
 	for _, k := range g.known {
-		rank := k.longestMatch(to)
+		rank := k.longestMatch(to) * perBit
 		if rank < 0 {
 			continue
 		}
 		if clock >= k.shunned.Load() {
-			rank += good - listed
+			rank += good
 		} else if k.echoed.Load() {
 			rank += late
 		}
-		if g.answered.Sub(k.listed) < refreshEvery/2 {
+		if k.missed < goneAfter {
+			rank += present
+		}
+		if k.missed <= 0 {
 			rank += listed
 		}
 		if weight := addr.Affinity(flow, k.At); rank > bestRank || rank == bestRank && weight > bestWeight {
@@ -76,14 +83,16 @@ func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to ne
 		}
 	}
 	age, final := now.Sub(g.answered), task != 0 || now.Sub(g.before) < refreshEvery
-	if !final || g.Stale(now) || bestRank < good && age >= searchEvery {
+	if !final || age >= refreshEvery || (task == 0 || bestRank%perBit < good+listed) && age >= searchEvery {
 		g.ask(now, sender, task == 0)
 	}
 	return task, final
 }
 
-// Stale reports whether no router has named the gateways lately, as on an idle host.
-func (g *Gateways) Stale(now time.Time) bool { return now.Sub(g.answered) >= refreshEvery }
+// Stale reports whether no router has named the gateways lately, as on an idle host, or a second has yet to confirm that one is gone.
+func (g *Gateways) Stale(now time.Time) bool {
+	return now.Sub(g.answered) >= refreshEvery || slices.ContainsFunc(g.known, func(k *gateway) bool { return k.missed > 0 && k.missed < goneAfter })
+}
 
 func (k *gateway) longestMatch(a netip.Addr) int {
 	bits := -1
@@ -110,7 +119,7 @@ func (g *Gateways) ask(now time.Time, sender wire.Sender, another bool) {
 	}
 }
 
-// Shun puts a task's gateway last for a while, since it has drawn no echo for about 32 ms.
+// Shun puts a task's gateway last among its equals for a while, since it has drawn no echo for about 32 ms.
 func (g *Gateways) Shun(now time.Time, task addr.ID) {
 	for _, k := range g.known {
 		if slices.Contains(k.Tasks, task) {
@@ -146,7 +155,7 @@ func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
 			i, g.known = len(g.known), append(g.known, new(gateway))
 		}
 		k := g.known[i]
-		if k.listed = now; !slices.Equal(k.Tasks, heard.Tasks) { // it is new, or has restarted
+		if k.listed, k.missed = now, -1; !slices.Equal(k.Tasks, heard.Tasks) { // it is new, or has restarted
 			k.Gateway = wire.Gateway{At: heard.At, Tasks: slices.Clone(heard.Tasks), Prefixes: slices.Clone(heard.Prefixes)}
 			k.shunned.Store(0)
 		}
@@ -154,10 +163,13 @@ func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
 	if m.More {
 		return
 	}
-	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return now.Sub(k.listed) > keepUnlisted })
+	for _, k := range g.known {
+		k.missed++
+	}
+	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return k.missed >= goneAfter && now.Sub(k.listed) > keepUnlisted })
 	// A router that has missed one does not have the last word.
 	g.turn += max(int(g.misses.Swap(0))-1, 0)
-	if slices.ContainsFunc(g.known, func(k *gateway) bool { return now.Sub(k.listed) >= refreshEvery/2 }) {
+	if slices.ContainsFunc(g.known, func(k *gateway) bool { return k.missed > 0 }) {
 		g.turn++
 	}
 	g.before, g.answered = g.answered, now

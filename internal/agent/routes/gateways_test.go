@@ -44,9 +44,16 @@ func TestALostGatewayMovesOnlyItsOwnFlows(t *testing.T) {
 	}
 	g.Shun(now, 10)
 	g.Shun(now, 30)
+	for range goneAfter {
+		if is, _ := g.Choose(now, asked, 1, to); is/10 > 3 {
+			t.Errorf("while routers may still hear the longer prefix, a flow goes to %d", is)
+		}
+		table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(4, "::/0")}})
+	}
 	if is, _ := g.Choose(now, asked, 1, to); is/10 != 4 {
 		t.Errorf("with only the shorter prefix left, a flow goes to %d", is)
 	}
+	table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(3, "2001:db8::/32"), gatewayOf(4, "::/0")}})
 	if is, _ := g.Choose(now.Add(shunFor), asked, 1, to); is/10 > 3 {
 		t.Errorf("later it goes to %d", is)
 	}
@@ -108,4 +115,24 @@ func TestARouterThatMissesAGatewayRefusesNothing(t *testing.T) {
 			*asked = nil
 		}
 	}
+}
+
+func TestAPrefixStaysWithItsSoleGateway(t *testing.T) {
+	now, asked, to := time.Unix(1e9, 0), new(askedRouters), netip.MustParseAddr("2001:db8:1::2")
+	table := New(now, Config{Routers: []addr.Locator{8, 9}})
+	g, both := &table.Gateways, []wire.Gateway{gatewayOf(1, "2001:db8:1::/48"), gatewayOf(2, "2001:db8::/32")}
+	expect := func(when string) {
+		t.Helper()
+		if task, _ := g.Choose(now, asked, 1, to); task/10 != 1 {
+			t.Errorf("%s, a flow goes to %d", when, task)
+		}
+	}
+	table.Receive(now, 8, &wire.Gateways{List: both})
+	g.Shun(now, 10)
+	expect("while it is paused")
+	g.Echoed(10)
+	expect("once it is back")
+	now = now.Add(time.Hour)
+	table.Receive(now, 9, &wire.Gateways{List: both[1:]})
+	expect("after a router has left it out")
 }
