@@ -59,6 +59,7 @@ type following struct {
 	keptSize  int
 	silent    map[netip.Addr]time.Time // the peers that do not answer, and when that was last seen
 	rousing   map[flow]sleeper
+	overdue   map[flow]overdue // only just after a thaw, while keeping
 
 	roster *roster
 	early  [][]byte // what the kernel sent before Unpack, and Introduce had to read
@@ -104,6 +105,9 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	if sleeping, ok := w.rousing[f]; ok && time.Now().Before(sleeping.deafUntil) {
 		return false
 	}
+	if !w.passOverdue(f, s) {
+		return false
+	}
 	w.measure(f, s)
 	w.acknowledge(f, s)
 	if w.connecting[f] { // until the handshake ends, the kernel answers any echo from another clock with a reset
@@ -136,6 +140,9 @@ func (w *Watch) Sent(packet []byte) {
 	f := flowOf(s.From(), s.To())
 	w.mu.Lock()
 	defer w.unlock()
+	if _, late := w.overdue[f]; late { // after an abort, the socket still has a clock from before the freeze to echo
+		s.HideTimestamps()
+	}
 	if s.Bare() && !s.Has(segment.RST) {
 		w.kept[f].note(s)
 		w.undoBackoff(f, s)

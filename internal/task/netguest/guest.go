@@ -23,6 +23,9 @@ const (
 
 	// maxWaiting bounds the bytes that wait while a task wakes.
 	maxWaiting = path.MaxHeldPerTask
+
+	// After a longFreeze, the packets that were held get backlogWait to arrive, so that the tap can see whose senders have timed out.
+	longFreeze, backlogWait = time.Second, 100 * time.Millisecond
 )
 
 // guest is one copy of a task. Its fields belong to the loop, but where they say otherwise.
@@ -40,6 +43,8 @@ type guest struct {
 	unclaimed        bool         // it has not run, and no namespace here is its own yet
 	newcomer         bool         // it came from another machine, so a used namespace here is one that it left behind
 	dropped          string       // the token of an attachment that is being removed
+
+	frozenAt time.Time // in its latest move, as far as this process has seen
 
 	cancel context.CancelFunc // ends the latest step of a move
 	// pack gathers the luggage, once. It is set while the task is frozen for another machine.
@@ -87,7 +92,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		return
 	}
 	g.waking = true
-	adopted := g.device == nil
+	adopted, late := g.device == nil, !g.frozenAt.IsZero() && now.Sub(g.frozenAt) > longFreeze
 	var err error
 	r.later(g.port.ID(), func() {
 		if adopted {
@@ -97,11 +102,17 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		if err = g.resumeProcesses(); err == nil {
 			err = g.checkAttached()
 		}
+		if late {
+			time.Sleep(backlogWait - time.Since(now))
+		}
 	}, func(now time.Time) {
 		if g.stopped {
 			return
 		}
 		if err == nil {
+			if late {
+				g.tap.Late(g.waitingHeaders)
+			}
 			g.tap.Thaw()
 			g.way, g.waking = 0, g.device == nil
 			for _, packet := range luggage.Unheard(g.outbox, g.waitingHeaders) {
@@ -120,7 +131,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 
 // waitingHeaders yields the start of each waiting packet.
 func (g *guest) waitingHeaders(yield func([]byte) bool) {
-	const longest = wire.OutsideHeader + 60
+	const longest = wire.OutsideHeader + 61 // a TCP header, and enough to show that data follows
 	var packet []byte
 	for _, p := range g.waiting {
 		if packet = appendUnpacked(packet[:0], p.from, g.port.ID(), p.payload[:min(len(p.payload), longest)]); !yield(packet) {

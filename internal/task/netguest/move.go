@@ -110,7 +110,7 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 		return
 	}
 	g.tap.Freeze()
-	ctx = g.begin(ctx)
+	ctx, g.frozenAt = g.begin(ctx), now
 	var packed atomic.Pointer[luggage.Luggage]
 	pack := sync.OnceValues(func() (*luggage.Luggage, error) {
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
@@ -245,9 +245,9 @@ func (g *guest) introduce(peers luggage.Peers) {
 }
 
 // Restore implements agent.Guest.
-func (g *guest) Restore(ctx context.Context, _ time.Time, state agent.StateReader, done agent.Done) {
+func (g *guest) Restore(ctx context.Context, now time.Time, state agent.StateReader, done agent.Done) {
 	r, how := g.runtime, g.way
-	ctx = g.begin(ctx)
+	ctx, g.frozenAt = g.begin(ctx), now
 	in := state.Reader(ctx, r.cfg.Enter)
 	var err error
 	r.later(g.port.ID(), func() {

@@ -1,0 +1,19 @@
+# After a freeze of seconds, TCP senders slept for up to 48 s more
+
+**Found by** an independent test of CRIU moves over a path that lost 0.8% of packets.
+
+**How it showed.** Fifty connections uploaded to a server whose moves took 4 to 6 s. In each run, several messages waited 8 to 48 s after the commit. `ss` on the sender showed a timeout of 13 s beside a least round trip of 2 ms.
+
+**Cause.** The agents deliver what they held, and the task acknowledges it. The sender takes that for a round trip as long as the freeze, and sets its timeout to several times that. Its next loss then costs one such timeout, doubled at each try.
+
+**Fix.** Linux measures nothing from an acknowledgement of data that it has sent twice, unless its clock is echoed. So after a freeze of over a second, a connection whose sender has timed out gets only the last repeat of its oldest segment,
+and the answer has no timestamps. The sender resends the rest at once, and measures that. It works at the moved end, so clients beyond a gateway gain too.
+
+Two designs were reasoned through and not built. Merging the acknowledgements fails where a packet was lost, since the selective acknowledgement that follows is measured too. Giving the sender a fresh echo needs its clock, which only its own agent knows.
+
+**Test.** `TestPeerThatTimedOutMeasuresNoRoundTripAcrossTheFreeze`. The tester's script went from a worst wait of 14.8 s to under 0.4 s in three runs of three.
+
+**Cost.** A freeze of over a second lasts up to 100 ms longer, so that the held packets are there to be looked at. Those connections resend their window, and start slowly.
+
+**What is left.** When a long freeze ends in an *abort*, the acknowledgements that the task had queued before it still leave, and are measured. With the script changed to abort, 1 or 2 of 150 samples of sockets still had a timeout over a second,
+and one run of four had a message wait 4.9 s. Connections without timestamps are not helped.
