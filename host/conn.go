@@ -12,10 +12,11 @@ import (
 	"perch.example/perch/internal/task/stream"
 )
 
-// A Conn stops reading its stream once inboxBytes wait for Receive. Each message counts for
-// messageOverhead more, so that empty ones are bounded too.
+// A Conn stops reading its stream once inboxBytes wait for Receive, or at its next message once listenerBytes wait in
+// all of its listener's. Each message counts for messageOverhead more, so that empty ones are bounded too.
 const (
 	inboxBytes      = 1 << 20
+	listenerBytes   = 64 << 20
 	messageOverhead = 32
 )
 
@@ -97,7 +98,7 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 		switch {
 		case len(c.inbox) > 0:
 			msg, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
-			c.waiting -= len(msg) + messageOverhead
+			c.charge(-len(msg) - messageOverhead)
 			if resume = c.paused && c.waiting <= inboxBytes/2; resume {
 				c.paused = false
 			}
@@ -136,7 +137,18 @@ func (c *Conn) Close() error {
 	return nil
 }
 
-func (c *Conn) drop() { c.update(func() { c.closed, c.inbox, c.err = true, nil, ErrStreamClosed }) }
+func (c *Conn) drop() {
+	c.update(func() {
+		c.closed, c.inbox, c.err = true, nil, ErrStreamClosed
+		c.charge(-c.waiting)
+	})
+}
+
+// charge counts bytes into the inbox, and returns how many all of the listener's hold. The caller holds mu.
+func (c *Conn) charge(n int) int64 {
+	c.waiting += n
+	return c.listener.unread.Add(int64(n))
+}
 
 // await calls check, under the lock, after each change until it is done or fails.
 func (c *Conn) await(ctx context.Context, check func() (done bool, err error)) error {
@@ -176,7 +188,7 @@ func (c *Conn) arrived(msg []byte) {
 			return
 		}
 		c.inbox = append(c.inbox, bytes.Clone(msg))
-		if c.waiting += len(msg) + messageOverhead; c.waiting >= inboxBytes {
+		if c.charge(len(msg)+messageOverhead) >= listenerBytes || c.waiting >= inboxBytes {
 			c.paused = true
 			c.stream.Pause()
 		}

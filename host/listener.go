@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
@@ -25,8 +26,9 @@ type Listener struct {
 	env     *Env // set before started is closed
 	started chan struct{}
 	stopped chan struct{}
-	reason  error // set before stopped is closed
-	closed  bool  // belongs to the loop
+	reason  error        // set before stopped is closed
+	closed  bool         // belongs to the loop
+	unread  atomic.Int64 // bytes in its Conns' inboxes
 	lease
 
 	mu       sync.Mutex // guards backlog

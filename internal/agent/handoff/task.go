@@ -35,6 +35,8 @@ type task struct {
 	guest   Guest // nil once it has stopped
 	move    *move // the open one
 
+	unmapped bool // it is about to be stopped
+
 	progress atomic.Uint32 // calls of Port.Progress
 }
 

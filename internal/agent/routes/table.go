@@ -15,6 +15,8 @@ import (
 type Keeper interface {
 	// Fence ends this host's copy of a task, if its epoch is below the given one.
 	Fence(now time.Time, id addr.ID, epoch uint32)
+	// Unmapped is Fence for a task that is mapped nowhere, which may mean deleted or lost.
+	Unmapped(now time.Time, id addr.ID, epoch uint32)
 	// SaveFloor comes before a version is used.
 	SaveFloor(version addr.Revision)
 	// SetNodes passes on the routers and the replicas that a bulletin names.
@@ -134,7 +136,11 @@ func committed(m addr.Mapping) wire.Hint { return wire.Hint{Mapping: m, AsOf: m.
 
 // learn is the only way into the cache.
 func (t *Table) learn(now time.Time, h wire.Hint) {
-	t.cfg.Keeper.Fence(now, h.ID, h.Epoch)
+	if h.Locator == 0 {
+		t.cfg.Keeper.Unmapped(now, h.ID, h.Epoch)
+	} else {
+		t.cfg.Keeper.Fence(now, h.ID, h.Epoch)
+	}
 	e := t.cache.Peek(h.ID)
 	cached := e != nil
 	if cached && e.Unlisted() {

@@ -39,6 +39,9 @@ func (s *Stream) onDone() {
 
 // onPeerEnded handles word that the peer no longer has the stream.
 func (s *Stream) onPeerEnded(err error) {
+	if !s.Dialed() {
+		s.state |= established // it will not open the stream again
+	}
 	if s.delivered() && s.is(finReceived) && !s.is(finDelivered) {
 		return // all has arrived, and the task may still read it
 	}

@@ -11,12 +11,12 @@
 //     is left.
 //   - Segments that the receiving task has not read: 1,024, of up to 1,231 bytes. Past it: The sender waits.
 //   - Segments held by one task: 50,000, about 64 MiB. Past it: Each stream takes one message at a time, and
-//     segments that arrive out of order are dropped.
+//     segments that would wait behind a gap or an unread one are dropped.
 //   - Streams of one task: 131,072. Past it: Dial returns ErrTooManyStreams; a peer's opening is reset.
 //   - Silence while data is unacknowledged: 900 timeouts, about 15 minutes. Past it: ErrTimeout.
 //
 // The task's budget slows its streams and is not a hard cap: each stream may still hold one outgoing message, one
-// incomplete incoming message and, if paused, its window. An idle stream has no timer. Each new stream has the task
+// incomplete incoming message and, if paused, one segment. An idle stream has no timer. Each new stream has the task
 // look at two old ones, and probe them if they have been quiet for 10 minutes, or for 200 ms once it is half full.
 // So the streams of peers that have gone are freed as fast as new ones come.
 //
@@ -54,7 +54,8 @@
 // A dialer that may never have heard that its stream was accepted is remembered for an hour, and a dialer takes up
 // no challenge after half an hour. So for an opening to be accepted twice, all of these must hold: every answer is
 // lost, the acceptor ends the stream and then forgets the dialer, and the dialer spends over half an hour frozen for
-// moves meanwhile.
+// moves meanwhile. If 262,144 peers are remembered, all those without a stream are forgotten at once, and openings that
+// are on their way at that moment end with ErrReset.
 //
 // # Ending
 //

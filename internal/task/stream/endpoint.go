@@ -142,11 +142,7 @@ func (e *Endpoint) Dial(to addr.ID) (*Stream, error) {
 	if e.streams.len >= MaxStreams {
 		return nil, ErrTooMany
 	}
-	r := e.addPeer(to)
-	if r == nil {
-		return nil, ErrTooMany
-	}
-	s := e.add(r, makeKey(to, uint64(e.lastID+1), true)) // its number is its ID
+	s := e.add(e.addPeer(to), makeKey(to, uint64(e.lastID+1), true)) // its number is its ID
 	e.opening.insert(s.key, struct{}{})
 	s.touch()
 	s.tail(0)

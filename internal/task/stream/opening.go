@@ -21,6 +21,9 @@ const (
 	// A dialer that never heard of its stream's acceptance would take up a challenge, and open the stream
 	// twice. So it is remembered for holdUnsure, and takes up none after half of that.
 	holdUnsure = time.Hour
+	// If such dialers leave no room, they are forgotten all the same, and the cookie goes on to its next era. An
+	// opening that has been sent in an earlier era fails, since it may have been accepted.
+	cookieEra = 1 << 16
 )
 
 // peer is what a task knows of another.
@@ -38,17 +41,14 @@ func (e *Endpoint) oldestOpening(id addr.ID) uint64 {
 	return e.opening.ceiling(peerKey(id)).key.number()
 }
 
-// addPeer returns the record of a peer, which it makes if need be, or nil if there is no room.
+// addPeer returns the record of a peer, which it makes if need be.
 func (e *Endpoint) addPeer(id addr.ID) *peer {
 	if r := e.peers.find(peerKey(id)); r != nil {
 		return r
 	}
-	if e.unswept++; e.unswept >= sweepEvery {
+	if e.unswept++; e.unswept >= sweepEvery || e.peers.len >= maxPeers {
 		e.unswept = 0
 		e.sweep()
-	}
-	if e.peers.len >= maxPeers {
-		return nil
 	}
 	return e.peers.insert(peerKey(id), peer{holdUntil: e.clock})
 }
@@ -61,10 +61,15 @@ func (e *Endpoint) sweep() {
 			n++
 		}
 	}
-	if n < forgetAt && (n == 0 || e.peers.len < maxPeers) {
+	switch {
+	case n >= forgetAt:
+		e.cookie++
+	case e.peers.len >= maxPeers: // at most half of them have a stream
+		e.cookie = e.cookie - e.cookie%cookieEra + cookieEra
+		idle = func(r entry[peer]) bool { return r.value.streams == 0 }
+	default:
 		return
 	}
-	e.cookie++
 	e.peers.filter(idle)
 	e.seen.filter(func(s entry[struct{}]) bool { return e.peers.find(peerKey(s.key.peer)) == nil })
 }
@@ -106,15 +111,12 @@ func (e *Endpoint) accept(k key, epoch uint32, p *packet) *Stream {
 		return nil
 	}
 	e.probeQuiet()
-	var r *peer
-	if e.streams.len < MaxStreams && (e.seen.len < maxPeers || p.oldest == p.number) {
-		r = e.addPeer(k.peer)
-	}
-	if r == nil {
+	if e.streams.len >= MaxStreams || e.seen.len >= maxPeers && p.oldest != p.number {
 		e.host.Stats.Refused++
 		e.signal(k, epoch, kindReset)
 		return nil
 	}
+	r := e.addPeer(k.peer)
 	r.epoch = epoch
 	e.remember(r, k, p.oldest)
 	s := e.add(r, k)
@@ -151,6 +153,9 @@ func (s *Stream) onChallenge(epoch, cookie uint32) {
 	case !s.bound():
 		s.peerEpoch, s.quietSince = epoch, s.ep.clock
 	case !s.opening() || cookie <= f.cookie:
+		return
+	case cookie/cookieEra != f.cookie/cookieEra:
+		s.abort(ErrReset)
 		return
 	case s.ep.clock-s.quietSince > holdUnsure/2:
 		s.abort(ErrTimeout)

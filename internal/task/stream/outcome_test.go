@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -113,5 +114,61 @@ func TestAbandonedStreamWaitsForItsPeerToRead(t *testing.T) {
 		if len(ea.messages) != len(want) || len(eb.messages) != 0 || !errors.Is(ea.err, ErrReset) {
 			t.Errorf("after a pause of %v the peer has %q and %v, and the closed end %q", pause, ea.messages, ea.err, eb.messages)
 		}
+	}
+}
+
+func TestDialersThatResetLeaveNoRecord(t *testing.T) {
+	_, _, b := pair(t)
+	for i := range addr.ID(3 * forgetAt) {
+		open := packet{kind: kindOpen, flags: flagDialer | flagData, number: 1, epoch: 1, oldest: 1, cookie: b.ep.cookie}
+		for _, p := range []packet{open, {kind: kindReset, flags: flagDialer, number: 1, epoch: 1}} {
+			b.receive(datagram{from: 1000 + i, epoch: 1, payload: p.appendTo(nil)})
+		}
+	}
+	if b.ep.peers.len > forgetAt+sweepEvery {
+		t.Errorf("%d peers are remembered", b.ep.peers.len)
+	}
+}
+
+func TestAServerThatHasResetVeryManyServesAndAcceptsNoneTwice(t *testing.T) {
+	n, a, b := pair(t)
+	n.dropIf(func(d datagram) bool { return d.to == a.id && len(b.order) > 0 })
+	b.onMessage = func(s *Stream, _ []byte) { s.Reset() }
+	unsure := a.dial(b.id, "once")
+	n.run(time.Second)
+	for i := range addr.ID(maxPeers) {
+		b.ep.addPeer(1000 + i).holdUntil = b.ep.clock + holdUnsure // as a stream that the task resets leaves it
+	}
+	b.move()
+	n.heal()
+	if n.run(5 * time.Second); len(b.order) != 1 || !errors.Is(unsure.err, ErrReset) {
+		t.Fatalf("the opening was accepted %d times, and the dialer got %v", len(b.order), unsure.err)
+	}
+	b.echo()
+	fresh := a.dial(b.id, "new")
+	n.run(time.Second)
+	a.want(fresh, "new")
+}
+
+func TestPausedStreamsStayWithinTheTasksBudget(t *testing.T) {
+	n, a, b := pair(t)
+	b.onAccept = (*Stream).Pause
+	const streams = 2 * taskSegments / window
+	message := strings.Repeat("x", MaxMessage)
+	for range streams {
+		a.dial(b.id, message)
+		n.run(50 * ms)
+		n.log = nil
+		clear(a.segments)
+	}
+	if n.run(5 * time.Second); b.ep.segments > taskSegments+streams {
+		t.Fatalf("the task holds %d segments", b.ep.segments)
+	}
+	for _, e := range b.order {
+		b.with(e, (*Stream).Unpause)
+	}
+	n.run(5 * time.Second)
+	for _, e := range b.order {
+		b.want(e, message)
 	}
 }

@@ -19,7 +19,7 @@ const (
 	// window is the most segments that a receiver takes beyond those that its task has read.
 	window = 1024
 	// taskSegments, about 64 MiB, is a task's budget for segments. Past it each stream takes one message
-	// at a time, and segments that arrive out of order are dropped.
+	// at a time, and segments that would wait behind a gap or an unread one are dropped.
 	taskSegments = 50_000
 	// A task that is not sending in bulk holds no more segments than this.
 	usualSegments, usualPerStream = 64, 2
