@@ -94,3 +94,30 @@ func TestCloseDeliversTheReplyToAnUnreadUpload(t *testing.T) {
 		}
 	}
 }
+
+func TestAListenerHoldsLittleForStreamsThatNobodyReads(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	a, b := c.startHost(host.Config{}), c.startHost(host.Config{})
+	l := must(b.Listen(c.ctx))
+	const streams, each, size = 80, 16, 64 << 10 // 1 MiB on each
+	for range streams {
+		conn := must(a.Dial(c.ctx, l.ID()))
+		for range each {
+			check(conn.Send(c.ctx, make([]byte, size)))
+		}
+	}
+	for sent := uint64(0); sent != a.Stats().Streams.PacketsSent; time.Sleep(300 * time.Millisecond) {
+		sent = a.Stats().Streams.PacketsSent
+		check(c.ctx.Err())
+	}
+	if taken := b.Stats().Streams.MessagesReceived; taken > 64<<20/size+streams {
+		t.Errorf("%d messages wait for Receive", taken)
+	}
+	for range streams {
+		conn := must(l.Accept(c.ctx))
+		for range each {
+			must(conn.Receive(c.ctx))
+		}
+	}
+}

@@ -49,7 +49,10 @@ var operatorRoles = []cluster.Role{cluster.Admin, cluster.Scheduler, cluster.Rea
 
 // withStore makes cmd a command that calls the store.
 func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
-	return a.withRoles(cmd, operatorRoles, run)
+	return a.withRoles(cmd, operatorRoles, func(ctx context.Context, s session, args []string) error {
+		a.yieldOutput(ctx)
+		return run(ctx, s, args)
+	})
 }
 
 // asHost is withStore for a command that needs no more than a host may do.

@@ -53,6 +53,7 @@ func (a *app) streamCommand() *cobra.Command {
 		}
 		ctx, stop := outliveTerminal(ctx)
 		defer stop()
+		a.yieldOutput(ctx)
 		task, err := s.FindTask(ctx, refText(refs[0]))
 		if err != nil {
 			return err
