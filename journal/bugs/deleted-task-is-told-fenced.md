@@ -1,0 +1,16 @@
+# A deleted task was told that it was fenced
+
+**Found by** an independent test of Go tasks, in the release.
+
+**How it showed.** Of 24,000 deleted tasks, 234 got `Stop(ErrFenced)`, and could not tell that they should clean up for good.
+
+**Cause.** A hint that the task is mapped nowhere overtook the store's order. A hint does not say whether it was deleted or lost.
+
+**Fix.** Such a hint gives the order 2 s to arrive (`Keeper.Unmapped`). Word of another copy still stops the task at once.
+A bit in the hint was the other way, but hosts pass hints on from caches that have no room for it, and packets from peers carry none.
+
+**What is left.** A host that hears routers, and no leader for 2 s, still says "fenced".
+
+**Test.** `TestAHintThatOvertakesTheOrderDoesNotChangeWhyATaskStops`.
+
+**Cost.** A task that has been given up may run 2 s longer on a host that no order reaches, unless it hears of a new copy.
