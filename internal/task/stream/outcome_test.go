@@ -131,7 +131,8 @@ func TestDialersThatResetLeaveNoRecord(t *testing.T) {
 }
 
 func TestAServerThatHasResetVeryManyServesAndAcceptsNoneTwice(t *testing.T) {
-	n, a, b := pair(t)
+	n := newNetwork(t, 3)
+	a, b, stranger := n.nodes[0], n.nodes[1], n.nodes[2]
 	n.dropIf(func(d datagram) bool { return d.to == a.id && len(b.order) > 0 })
 	b.onMessage = func(s *Stream, _ []byte) { s.Reset() }
 	unsure := a.dial(b.id, "once")
@@ -145,9 +146,9 @@ func TestAServerThatHasResetVeryManyServesAndAcceptsNoneTwice(t *testing.T) {
 		t.Fatalf("the opening was accepted %d times, and the dialer got %v", len(b.order), unsure.err)
 	}
 	b.echo()
-	fresh := a.dial(b.id, "new")
+	fresh := stranger.dial(b.id, "new")
 	n.run(time.Second)
-	a.want(fresh, "new")
+	stranger.want(fresh, "new")
 }
 
 func TestPausedStreamsStayWithinTheTasksBudget(t *testing.T) {
