@@ -147,6 +147,7 @@ func TestAHostThatWasCountedObeysNoEarlierStoreEvenAfterARestart(t *testing.T) {
 func TestATargetsFinalAccountStaysTrue(t *testing.T) {
 	for _, releasedFirst := range []bool{true, false} {
 		r, held := newRig(t), true
+		j := r.journal(hostB)
 		r.lose = func(_, _ addr.Locator, m wire.Message) bool {
 			h, ok := m.(*wire.Handoff)
 			return ok && held && h.Step == wire.StepRelease
@@ -162,6 +163,7 @@ func TestATargetsFinalAccountStaysTrue(t *testing.T) {
 		if err != nil || len(h.Copies) != 1 {
 			t.Fatalf("the account is %+v, %v", h, err)
 		}
+		r.restart(hostB, j)
 		held = false
 		r.run(time.Second)
 		if said, runs := h.Copies[0].Stage == census.Running, r.word(hostB) == wire.Running; said != releasedFirst || runs != said {

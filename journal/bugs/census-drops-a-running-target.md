@@ -11,13 +11,11 @@ told to discard the only copy, which was running.
 
 - A target that is counted refuses every move that it has not restored, as a source already kept every task that it had not released.
 - A restored copy cannot be refused, since it may be the only one. So just before the census ends, the leader asks such hosts again, with `Final`. They
-  give a fresh account, and take no release until the store has decided.
+  give a fresh account, and take no release until the store has decided, even after a restart of the agent.
 
 **Tests.** `TestATargetsFinalAccountStaysTrue` for the agent, `TestATargetIsAskedAgainBeforeItsCopyIsDropped` for the leader, and the script `census-drops-a-running-target`.
 
-**Cost.** A flag in `Census` and `Holdings`. A census with such a copy takes one more round of 100 ms. Moves that are copying when the target is counted abort.
+**Cost.** A flag in `Census` and `Holdings`, and in the agent's saved state. A census with such a copy takes one more round of 100 ms. Moves that are copying when the target is counted abort.
 
 **Not built.** Ignoring releases from the first account on needs no second round. But a census may wait long for an operator, and the task would be frozen
 throughout and then lost, with its release on the wire.
-
-**What is left.** `Final` is not saved. An agent that restarts in the moment between that answer and the verdict can still take a release, and then be told to drop the copy.

@@ -30,6 +30,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 	}
 	if k.count == nil || k.count.sheet.Base != m.Base || m.Final && !k.count.sheet.Final {
 		k.cfg.Logger.Warn("the store has lost part of its history, and asks what runs here", "tasks", len(k.tasks))
+		r.final = m.Final || r.final && r.counted == m.Base
 		r.applied, r.counted, r.leader = m.Base, m.Base, from
 		for _, mv := range k.moves {
 			if mv.phase.leadsTo(kept) || mv.phase.leadsTo(refused) {
@@ -38,7 +39,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 		}
 		r.failed = nil // the account says as much
 		k.count = k.takeCount(m.Base)
-		k.count.sheet.Final = m.Final
+		k.count.sheet.Final = r.final
 	}
 	if k.count.saved = k.count.saved || k.save(); k.count.saved {
 		k.cfg.Sender.Send(from, k.count.sheet.Page(m.Offset))
@@ -46,7 +47,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 }
 
 // awaitsVerdict reports whether the store is deciding by an account that a release would make untrue.
-func (k *Keeper) awaitsVerdict() bool { return k.count != nil && k.count.sheet.Final }
+func (k *Keeper) awaitsVerdict() bool { return k.reporter.final }
 
 func (k *Keeper) takeCount(base uint64) *count {
 	h := census.Host{Name: k.cfg.Name, Rack: k.cfg.Rack, Kinds: k.cfg.Kinds, Incarnation: k.cfg.Incarnation}
@@ -106,7 +107,8 @@ func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 		}
 		k.forget(now, mv)
 	}
-	k.moves, k.count, k.reporter.failed, k.reporter.counted = nil, nil, nil, uint64(version)
+	k.moves, k.count, k.reporter.failed = nil, nil, nil
+	k.reporter.counted, k.reporter.final = uint64(version), false
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {
 		m := addr.Mapping{ID: id, Locator: k.cfg.Self, Version: version, Epoch: epochs[id]}
 		if t := k.tasks[id]; t != nil {

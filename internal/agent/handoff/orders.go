@@ -21,6 +21,7 @@ const (
 type reporter struct {
 	applied uint64       // the number of the last order
 	counted uint64       // the base of the last census, and once that has ended, its revision
+	final   bool         // that census has been given a final account, and has not ended
 	leader  addr.Locator // the replica that last sent orders
 	failed  []addr.Mapping
 

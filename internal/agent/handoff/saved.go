@@ -154,7 +154,7 @@ func (k *Keeper) appendState(b []byte) []byte {
 		b = packed.AppendUints(packed.AppendBlob(appendMapping(b, t.mapping), []byte(t.kind)), uint64(moveID))
 	}
 	if k.reporter.counted != 0 {
-		b = packed.AppendUints(b, k.reporter.counted)
+		b = packed.AppendBools(packed.AppendUints(b, k.reporter.counted), k.reporter.final)
 	}
 	return b
 }
@@ -184,6 +184,7 @@ type Saved struct {
 
 	applied uint64
 	counted uint64
+	final   bool
 	failed  []addr.Mapping
 	moves   []savedMove
 	tasks   []savedTask
@@ -236,7 +237,7 @@ func ParseSaved(state []byte) (*Saved, error) {
 		}
 	}
 	if r.Len() > 0 {
-		s.counted = r.Uint()
+		s.counted, s.final = r.Uint(), r.Bool()
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("the saved state: %w", err)
@@ -246,7 +247,7 @@ func ParseSaved(state []byte) (*Saved, error) {
 
 // Recover has a new keeper carry on from a saved state. Tasks that the runtime cannot adopt are reported as failed.
 func (k *Keeper) Recover(now time.Time, s *Saved) {
-	k.reporter.applied, k.reporter.counted, k.reporter.failed = s.applied, s.counted, s.failed
+	k.reporter.applied, k.reporter.counted, k.reporter.final, k.reporter.failed = s.applied, s.counted, s.final, s.failed
 	for _, mv := range s.moves {
 		k.reopenMove(mv)
 	}
