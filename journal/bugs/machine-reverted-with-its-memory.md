@@ -18,6 +18,9 @@ ignored a count of orders that went back, or ran ahead of its own.
 - Orders say whether the host has reported all earlier ones. A host that then finds a gap stops its tasks and registers again. Having the leader give the host up was not built: it cannot tell a
   count that went back from replayed datagrams, and the host can.
 
+**What went wrong.** At first the two sides of a fork still exchanged Raft's messages. Each rejected append brought the next, 1.6 million in 9 simulated seconds; the test passed, and only its running time showed it.
+They now ignore each other.
+
 **Tests.** `TestAMachineThatIsRevertedWithItsMemoryRejoins`, `TestAProcessThatRunsOnFromAnEarlierMomentRejoins`, `TestTheStoreHaltsWhenAReplicaHasCommitsThatItLost`,
 `TestAHostThatHasObeyedOrdersWhichTheStoreLacksHaltsIt`, `TestAHostThatHasForgottenOrdersIsToldAtOnce`, `TestAHostThatHasForgottenOrdersStopsItsTasks`.
 

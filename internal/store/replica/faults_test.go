@@ -386,8 +386,11 @@ func TestTheStoreHaltsWhenAReplicaHasCommitsThatItLost(t *testing.T) {
 		}
 		leader.cut = false
 		w.run(time.Second)
+		leader.received = 0
 		w.wantNoCommit()
-		leader.wantWaiting("committed other entries")
+		if leader.wantWaiting("committed other entries"); leader.received > 1<<20 {
+			w.fatalf("the two sides have exchanged %d bytes", leader.received)
+		}
 
 		for _, n := range followers {
 			n.wantWaiting("committed other entries", leader.address.String())

@@ -64,7 +64,9 @@ func (c *Core) receiveRaft(from addr.Locator, m *raftMessage) {
 		c.counters.Misdirected++
 		return
 	}
-	if p := c.peer(from); p != nil {
+	if p := c.peer(from); p != nil && p.verdict == forked {
+		return // Raft would look for a common entry for ever, or replace this log with a snapshot
+	} else if p != nil {
 		p.raftID = m.GetFrom()
 	}
 	switch m.GetType() {
