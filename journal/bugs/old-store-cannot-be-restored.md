@@ -10,7 +10,7 @@ moved once outcomes expire. No test's store was that old.
 **Fix.** It indexes from the queue's first position. That was already so when this was checked.
 
 **Tests.** Half of the restores in the simulation's `TestOperations` now use a backup that is aged so that over a page of outcomes expires during the census. With the old indexing
-put back, it fails. The scripts `restore-of-a-busy-store-crashes`, `restore-after-a-drain-never-ends` and `vouch-of-an-old-store-diverges` pass, with backups from the last release.
+put back, it fails, and so does `TestReplicasOfAnOldStoreStayEqualThroughAVouch`, on random histories. The scripts `restore-of-a-busy-store-crashes`, `restore-after-a-drain-never-ends` and `vouch-of-an-old-store-diverges` pass, with backups from the last release.
 
 **What went wrong.** The first aged backup let every outcome expire, so the faulty loop never ran, and the planted bug passed.
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -427,4 +428,25 @@ func TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt(t *testing.T) {
 	delete(f.Hosts, locator(0))
 	old.reconcile(someBase, f)
 	old.must(&StartDrain{Selection: Selection{Rack: "r1"}}, Refused)
+}
+
+// Two replicas of an old store differ in where their queue of outcomes starts, if one has been through a snapshot.
+func TestReplicasOfAnOldStoreStayEqualThroughAVouch(t *testing.T) {
+	for seed := range uint64(40) {
+		rng, w := rand.New(rand.NewPCG(seed, 0)), &world{Machine: New(0), t: t}
+		play := func(steps int) {
+			for range steps {
+				w.Apply(0, randomEntry(t, w.Machine, rng.IntN))
+				w.Apply(0, NewBatch(Retention/100))
+			}
+		}
+		play(200)
+		f, rewind := w.find(), w.Mark()
+		f.Router = census.RouterOf(w.Feed().Clone()) // which the next entries leave alone
+		play(rng.IntN(5))
+		if rewind(); w.records.first == 0 {
+			t.Fatalf("seed %d: no outcome has expired", seed)
+		}
+		w.reconcile(someBase, f)
+	}
 }
