@@ -1,9 +1,8 @@
-# Every router is cut off from the store as a drain begins, so its moves stay open. Then their sources die.
-# No move begins once the store has missed the routers, so the rack has no more tasks than start at once.
+# Every router is cut off from the store, so it reads and reports by way of hosts. A rack is drained, and then dies.
 name: routers-cut
 seed: 1
 duration: 14s
-fleet: {hosts: 24, hosts_per_rack: 6, tasks: 240, store_replicas: 3, routers: 3}
+fleet: {hosts: 24, hosts_per_rack: 6, tasks: 1200, store_replicas: 3, routers: 3}
 traffic:
   peers_per_host: 50
   zipf: 0
@@ -13,6 +12,6 @@ traffic:
 moves: {freeze: 0ms, state: 4096}
 network: {loss: 0.01, duplicate: 0.02, jitter: 2ms, hint_delay: 0ms..300ms}
 events:
-  - {at: 2s, cut: {nodes: "routers:all", from: "store:all", for: 7s}}
+  - {at: 1s, cut: {nodes: "routers:all", from: "store:all", for: 8s}}
   - {at: 2s, drain: {rack: 1}}
   - {at: 4s, kill: {nodes: "rack:1"}}

@@ -20,7 +20,24 @@ func TestRoutersCutFromTheStoreFindATaskWhoseSourceDied(t *testing.T) {
 		x := s.start(s.a)
 		f := s.connect(s.start(s.c), x)
 		mend := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		reports := s.withhold(from(s.b), is[*wire.Report])
 		s.strand(x, s.a, s.b)
+		s.say(f)
+		s.demand(time.Second, "the echo", func() bool { return f.echoed == len(f.sent) })
+		mend()
+		reports.stop()
+		s.a.start()
+	})
+}
+
+func TestMovesCommitWhileOnlyHostsReachTheRouters(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		f := s.connect(s.start(s.c), x)
+		mend := s.part(nodesOf(s.routers...), nodesOf(s.stores...))
+		s.run(3 * time.Second)
+		s.moves(x, s.b)
+		s.a.crash()
 		s.say(f)
 		s.demand(time.Second, "the echo", func() bool { return f.echoed == len(f.sent) })
 		mend()

@@ -106,7 +106,9 @@ func (a *Agent) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		return
 	}
 	a.presence.Receive(now, from, m)
-	if m.Type() != wire.TypeHello {
+	if hello, ok := m.(*wire.Hello); ok {
+		a.Routes().HearRouters(hello)
+	} else {
 		a.Path.Receive(now, from, m)
 		a.Keeper.Receive(now, from, m)
 	}

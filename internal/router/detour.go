@@ -41,7 +41,7 @@ func (c *Core) askAround(now time.Time) {
 }
 
 func (c *Core) askThrough(host, source addr.Locator) {
-	c.sender.Send(host, &wire.Detour{Router: c.self, Source: source, Revision: c.state.Revision()})
+	c.sender.Send(host, &wire.Detour{Router: c.self, Source: source, Revision: c.state.Revision(), Status: c.told})
 }
 
 func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {

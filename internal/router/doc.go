@@ -67,8 +67,8 @@
 // every 100 ms, for as long as it has kept them.
 //
 // So routers that are cut off from the store still learn of moves and restarts within tens of milliseconds, if hosts
-// reach both. Moves stay open until the leader hears a router directly, and their tasks run on their targets
-// meanwhile. A detour carries no snapshot: a router that is too far behind learns only that it lags, and stops
+// reach both. A request carries the router's status, so moves begin and commit as long as one of them serves.
+// A detour carries no snapshot: a router that is too far behind learns only that it lags, and stops
 // serving.
 //
 // # The feed

@@ -76,9 +76,8 @@ func newCore(now time.Time, cfg CoreConfig) (*Core, replica.CoreConfig) {
 func (c *Core) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	if ask, ok := m.(*wire.Detour); ok {
 		feed.AnswerDetour(c, c.Replica.State().Serving, c.sender, from, ask)
-	} else {
-		c.Driver.Receive(now, from, m)
 	}
+	c.Driver.Receive(now, from, m)
 }
 
 // Tick implements wire.Node.

@@ -17,6 +17,8 @@ type Detour struct {
 	// Changes, in a reply, are the first that the router lacks, as package feed encodes them. There are
 	// none if it needs a snapshot, or has caught up with a source that serves.
 	Changes []byte
+	// Status, in a request, is what the router would tell the source directly.
+	Status RouterStatus
 }
 
 // Type implements Message.
@@ -28,5 +30,7 @@ func (m *Detour) code(c *coder) {
 	flag(c, &m.Reply)
 	u64(c, &m.Store)
 	u64(c, &m.Revision)
-	blob(c, &m.Changes)
+	if blob(c, &m.Changes); !m.Reply {
+		m.Status.code(c)
+	}
 }

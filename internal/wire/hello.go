@@ -26,6 +26,9 @@ type Hello struct {
 	Incarnation uint64
 	// Verdict is zero in a question, and set in a reply.
 	Verdict Verdict
+	// Routers, with a verdict on a host, are those registered at Revision. The host may know of none that is left.
+	Revision addr.Revision
+	Routers  []addr.Locator
 }
 
 // Type implements Message.
@@ -34,6 +37,8 @@ func (*Hello) Type() Type { return TypeHello }
 func (m *Hello) code(c *coder) {
 	u64(c, &m.Incarnation)
 	varint(c, &m.Verdict)
+	u64(c, &m.Revision)
+	list(c, &m.Routers, u64)
 }
 
 // Fence returns the message that stops an incarnation, by naming a higher one. A successor at the same locator is

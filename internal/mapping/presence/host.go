@@ -17,9 +17,9 @@ const (
 	Overdue = RollCall + 2*time.Second
 
 	// A question that nobody answers is repeated after firstRetry, doubling up to lastRetry, which thus bounds how
-	// long a host that was cut off runs its old copies once it is back.
+	// long a host that was cut off runs its old copies once it is back, or asks routers that have been replaced.
 	firstRetry = 100 * time.Millisecond
-	lastRetry  = 1500 * time.Millisecond
+	lastRetry  = time.Second
 	// rest follows an answer with no verdict. The store is away, and a whole fleet is asking.
 	rest = 5 * time.Second
 	// routersAsked are enough that a few dead ones do not make a sound host look cut off.

@@ -185,11 +185,13 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.RouterStatus:
 		if !m.Old {
-			d.hearRouter(now, from, d.testimony(m))
+			d.hearRouter(now, from, d.testimony(m), true)
 			if l := d.leader; l != nil {
 				delete(l.inquiry.awaited, from)
 			}
 		}
+	case *wire.Detour:
+		d.hearDetour(now, m)
 	case *wire.Superseded:
 		if l := d.leader; l != nil {
 			l.superseded(from, addr.Revision(m.Token))

@@ -96,6 +96,9 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	default:
 		reply.Verdict = wire.Listed
 	}
+	if reply.Verdict != wire.NoVerdict {
+		reply.Revision, reply.Routers = d.m.Feed().Revision(), d.m.Feed().Routers()
+	}
 	d.sender.Send(from, &reply)
 }
 

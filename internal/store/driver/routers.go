@@ -28,8 +28,9 @@ const (
 type router struct {
 	locator addr.Locator
 	wire.RouterStatus
-	heard time.Time
-	moved time.Time // when it last advanced, or had nothing to apply
+	heard  time.Time
+	direct time.Time // when it was last heard but by way of a host
+	moved  time.Time // when it last advanced, or had nothing to apply
 
 	// Its last word while it was in reach.
 	served   wire.RouterStatus
@@ -47,7 +48,7 @@ func (d *Driver) router(l addr.Locator) *router {
 	return nil
 }
 
-func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStatus) {
+func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStatus, direct bool) {
 	d.log.Witness(uint64(s.Applied))
 	d.log.WitnessMembers(int(s.Replicas))
 	if d.leader != nil {
@@ -64,9 +65,20 @@ func (d *Driver) hearRouter(now time.Time, from addr.Locator, s *wire.RouterStat
 	if s.Applied > r.Applied || s.Applied >= d.m.Feed().Revision() {
 		r.moved = now
 	}
-	r.RouterStatus, r.heard = *s, now
+	if r.RouterStatus, r.heard = *s, now; direct {
+		r.direct = now
+	}
 	if r.inReach(now) {
 		r.served, r.servedAt = *s, now
+	}
+}
+
+// hearDetour counts a router that is cut off from the store, but which hosts reach. Moves stall no stream for want of it.
+func (d *Driver) hearDetour(now time.Time, m *wire.Detour) {
+	r := d.router(m.Router)
+	overtaken := r != nil && now.Sub(r.heard) < routerSilence && m.Status.Applied < r.Applied
+	if !m.Reply && !m.Old && m.Status.Ready && !overtaken {
+		d.hearRouter(now, m.Router, d.testimony(&m.Status), false)
 	}
 }
 
@@ -131,7 +143,7 @@ func (d *Driver) seekRouters(now time.Time) {
 	d.offerAt = now.Add(offerEvery)
 	d.offers++
 	for _, l := range table.Routers() {
-		if r := d.router(l); r == nil || now.Sub(r.heard) > routerMemory {
+		if r := d.router(l); r == nil || now.Sub(r.direct) > routerMemory {
 			feed.OfferDetour(d.m.Log(), table, d.sender, d.self, feed.DetourHost(table.Hosts(), d.offers), l)
 		}
 	}
@@ -163,8 +175,8 @@ func (d *Driver) Routers(now time.Time) []RouterInfo {
 	for _, l := range d.m.Feed().Routers() {
 		info := RouterInfo{Locator: l}
 		if r := d.router(l); r != nil {
-			info.Reachable, info.Serving, info.Applied = now.Sub(r.heard) < routerMemory && d.prober.Reaches(l), r.Ready, r.Applied
-			info.Heard = r.heard
+			info.Reachable, info.Serving, info.Applied = now.Sub(r.direct) < routerMemory && d.prober.Reaches(l), r.Ready, r.Applied
+			info.Heard = r.direct
 		}
 		all = append(all, info)
 	}
