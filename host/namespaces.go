@@ -174,6 +174,7 @@ func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable err
 	if err := cmp.Or(n.saved.Erase(), n.saved.SaveFloor(core.Floor), n.registered.Save(rackNote, a.cfg.Rack)); err != nil {
 		return err
 	}
+	clear(core.Marks[:]) // they may be of another store's tasks
 	a.core = agent.New(time.Now(), core)
 	return nil
 }

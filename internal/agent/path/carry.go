@@ -33,6 +33,13 @@ const (
 func (t *slot) pack(now time.Time) (b []byte) {
 	clock := t.lane.path.clock.read(now)
 	number := func(n tick) { b = binary.AppendVarint(b, int64(clock-n)) }
+	if t.lane.path.marks.earlier != nil { // it may have heard these under the agent's last process
+		for id, epoch := range t.lives().all() {
+			if p := t.find(id, clock); p.epoch < epoch {
+				t.openWindow(p, epoch)
+			}
+		}
+	}
 	t.sweep(clock)
 	ids := make([]addr.ID, 0, t.peers.byID.Len())
 	for id := range t.peers.byID.All() {
@@ -119,6 +126,7 @@ func (t *slot) unpack(now time.Time, b []byte) error {
 			p.window.last = max(p.window.last, p.window.blocks[i].first+blockSize)
 		}
 		t.mark(id, p.epoch, p.window.top())
+		t.lives().admit(id, p.epoch)
 	}
 	for range r.UpTo(carriedPackets) {
 		p := t.find(addr.ID(r.Uint()), clock)

@@ -8,8 +8,10 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// Marks is the length of Config.Marks, which takes 32 KiB.
-const Marks = wire.Buckets * len(floors{})
+// Marks is the length of Config.Marks: the floors, and then the lives.
+const Marks = floorWords + lifeWords
+
+const floorWords = wire.Buckets * len(floors{})
 
 // floors has, by hash, a number for each peer that none admitted from it is above. It is what is left of a window
 // that has been forgotten. Peers that share one may only be refused more, and only if their clocks disagree.
@@ -33,14 +35,15 @@ func (m *marks) open(memory *[Marks]tick, now tick) tick {
 		return 0
 	}
 	m.live = memory[:]
-	for i, n := range m.live {
+	all := m.live[:floorWords]
+	for i, n := range all {
 		if n > math.MaxInt64 {
-			m.live[i] = now
+			all[i] = now
 		}
 	}
-	highest := slices.Max(m.live)
+	highest := slices.Max(all)
 	if highest > 0 {
-		m.earlier = slices.Clone(m.live)
+		m.earlier = slices.Clone(all)
 	}
 	return highest
 }

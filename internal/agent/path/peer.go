@@ -160,11 +160,11 @@ func (t *slot) find(id addr.ID, clock tick) *peer {
 	return p
 }
 
-// sweep forgets the quiet peers. It runs each time that their number has doubled, so it needs no timer.
+// sweep forgets the quiet peers, but for those that may have an older copy. It runs each time that their number has doubled, so it needs no timer.
 func (t *slot) sweep(clock tick) {
 	s := &t.peers
 	if s.byID.Len() >= fewPeers {
-		t.forget(func(p *peer) bool { return p.active+ticks(forgetAfter) < clock })
+		t.forget(func(p *peer) bool { return p.epoch <= 1 && p.active+ticks(forgetAfter) < clock })
 	}
 	if s.byID.Len() > maxPeers*3/4 {
 		t.forget(func(p *peer) bool { return p.flight == nil })
@@ -188,14 +188,23 @@ func (t *slot) forget(quiet func(*peer) bool) {
 // admit reports whether a packet is the first copy, and from no earlier life of its sender than the last was.
 func (t *slot) admit(p *peer, epoch uint32, number tick) bool {
 	if epoch > p.epoch {
-		t.closeWindow(p)
-		p.epoch, p.window = epoch, window{floor: t.floor(p.id, epoch)}
+		if !t.lives().admit(p.id, epoch) {
+			return false
+		}
+		t.openWindow(p, epoch)
 	}
 	if epoch < p.epoch || !p.window.admit(number) {
 		return false
 	}
 	t.mark(p.id, epoch, number)
 	return true
+}
+
+func (t *slot) lives() lives { return t.lane.path.marks.lives(t.mapping.ID) }
+
+func (t *slot) openWindow(p *peer, epoch uint32) {
+	t.closeWindow(p)
+	p.epoch, p.window = epoch, window{floor: t.floor(p.id, epoch)}
 }
 
 func (t *slot) closeWindow(p *peer) {
