@@ -1,6 +1,6 @@
 # A deleted task was told that it was fenced
 
-**Found by** an independent test of Go tasks, in the release.
+**Found by** an independent test of moves and forwarding, and again by a check of clients' recorded requests, in the release.
 
 **How it showed.** Of 24,000 deleted tasks, 234 got `Stop(ErrFenced)`, and could not tell that they should clean up for good.
 

@@ -1,6 +1,6 @@
 # A server refused everyone for an hour
 
-**Found by** an independent test of streams under load, in the release.
+**Found by** a load test of the release, with many short-lived clients.
 
 **How it showed.** 264,000 short-lived clients each asked one question, and reset the stream. The server had no stream open, and reset every new client.
 

@@ -1,6 +1,6 @@
 # A restarted agent started Go tasks a second time
 
-**Found by** an independent test of moves and restarts, in the release.
+**Found by** an independent test of moves and forwarding, in the release.
 
 **How it showed.** An agent with `Namespaces` keeps its incarnation through a restart. Killed just after it had started Go tasks, it started them again under the same epoch.
 A peer's stream joined the two copies, and acknowledged a message that it never delivered.

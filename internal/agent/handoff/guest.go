@@ -149,5 +149,11 @@ func (p *Port) AskDNS(now time.Time, query []byte, answer func(now time.Time, re
 	p.task.slot.AskDNS(now, query, answer)
 }
 
+// Reserve counts packets that the guest holds against the host's limit on held ones, and reports whether they fit.
+func (p *Port) Reserve(bytes int) bool { return p.task.slot.Reserve(bytes) }
+
+// Unreserve undoes Reserve, also after the task has stopped.
+func (p *Port) Unreserve(bytes int) { p.task.slot.Unreserve(bytes) }
+
 // Fail reports that the task cannot go on. The agent stops it soon after, and the store marks it lost.
 func (p *Port) Fail(now time.Time, err error) { p.task.keeper.fail(now, p.task, err) }

@@ -48,7 +48,9 @@ type Slot interface {
 	// Close removes the slot.
 	Close()
 
-	// Send, AskDNS and Timers are the task's own, through its Port.
+	// The rest are the task's own, through its Port.
+	Reserve(bytes int) bool
+	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)
 	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))
 	Timers() *timer.Heap

@@ -46,6 +46,9 @@ func (h *heldBytes) reserve(size int64) bool {
 	return true
 }
 
+func (t *slot) Reserve(bytes int) bool { return t.lane.path.held.reserve(int64(bytes)) }
+func (t *slot) Unreserve(bytes int)    { t.lane.path.held.now.Add(-int64(bytes)) }
+
 // hold keeps duplicates too. Only the host that runs the task next can tell them.
 func (l *Lane) hold(t *slot, m *wire.Data) {
 	size := len(m.Payload) + heldOverhead

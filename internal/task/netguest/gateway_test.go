@@ -104,7 +104,7 @@ func TestEachEndTakesOnlyItsOwnWay(t *testing.T) {
 	if ways, strangers := q.gateway.drops[DropNotIPv6].Load(), q.gateway.drops[DropNotATask].Load(); ways != 2 || strangers != 1 {
 		t.Errorf("the gateway dropped %d packets for their way, and %d for their address", ways, strangers)
 	}
-	g := &guest{runtime: new(Runtime), waking: true}
+	g := &guest{runtime: new(Runtime), waking: true, room: new(fixedRoom(1 << 20))}
 	g.Deliver(time.Time{}, peer, 0, udpPayload(peer.Addr(), outsider, wire.Outward))
 	g.Deliver(time.Time{}, peer, 0, udpPayload(outsider, self.Addr(), wire.Inward))
 	if len(g.waiting) != 1 || wire.WayOf(g.waiting[0].payload) != wire.Inward {

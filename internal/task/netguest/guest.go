@@ -22,7 +22,8 @@ const (
 	maxReconnect   = time.Second
 
 	// maxWaiting bounds the bytes that wait while a task wakes.
-	maxWaiting = path.MaxHeldPerTask
+	maxWaiting      = path.MaxHeldPerTask
+	waitingOverhead = 64 // for each packet, so that small ones count too
 
 	// After a longFreeze, the packets that were held get backlogWait to arrive, so that the tap can see whose senders have timed out.
 	longFreeze, backlogWait = time.Second, 100 * time.Millisecond
@@ -54,6 +55,7 @@ type guest struct {
 	waking     bool
 	waiting    []waitingPacket
 	waitingLen int
+	room       room // the host's, which they count against
 
 	reconnect  timer.Timer
 	wait       time.Duration
@@ -73,8 +75,14 @@ type waitingPacket struct {
 	payload []byte
 }
 
+// room is the part of a port that bounds held packets.
+type room interface {
+	Reserve(bytes int) bool
+	Unreserve(bytes int)
+}
+
 func (r *Runtime) newGuest(port *agent.Port) *guest {
-	g := &guest{runtime: r, port: port, tap: tap{luggage.NewWatch(port.ID())}, cancel: func() {}}
+	g := &guest{runtime: r, port: port, room: port, tap: tap{luggage.NewWatch(port.ID())}, cancel: func() {}}
 	g.reconnect.Fire = func(time.Time) { g.wake() }
 	r.guests[port.ID()] = g
 	return g
@@ -148,9 +156,14 @@ func (g *guest) flow(now time.Time) {
 	for _, p := range g.waiting {
 		g.Deliver(now, p.from, 0, p.payload)
 	}
-	if g.waiting, g.waitingLen = nil, 0; g.device != nil {
+	if g.dropWaiting(); g.device != nil {
 		g.device.start()
 	}
+}
+
+func (g *guest) dropWaiting() {
+	g.room.Unreserve(g.waitingLen)
+	g.waiting, g.waitingLen = nil, 0
 }
 
 // wake brings the task's device in line with its attachment, and keeps trying.
@@ -180,9 +193,9 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 		r.drop(DropNotIPv6)
 	case g.isMachine && wire.WayOf(payload) == wire.Inward: // or a gateway would lead round the machine's firewall
 		r.drop(DropForeignSource)
-	case g.waking && g.waitingLen < maxWaiting:
+	case g.waking && g.waitingLen < maxWaiting && g.room.Reserve(len(payload)+waitingOverhead):
 		g.waiting = append(g.waiting, waitingPacket{from, bytes.Clone(payload)})
-		g.waitingLen += len(payload) + 64 // small ones count too
+		g.waitingLen += len(payload) + waitingOverhead
 	case g.waking || g.device == nil:
 		r.drop(DropDetached)
 	default:
@@ -193,7 +206,8 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 // Stop implements agent.Guest.
 func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	r, d, id := g.runtime, g.device, g.port.ID()
-	g.running, g.stopped, g.waiting, g.pack = false, true, nil, nil
+	g.running, g.stopped, g.pack = false, true, nil
+	g.dropWaiting()
 	g.cancel()
 	g.port.Timers().Stop(&g.reconnect)
 	if r.guests[id] == g {

@@ -1,0 +1,40 @@
+package netguest
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/wire"
+)
+
+// A fixedRoom is the bytes that are left.
+type fixedRoom int
+
+func (r *fixedRoom) Unreserve(bytes int) { *r += fixedRoom(bytes) }
+func (r *fixedRoom) Reserve(bytes int) bool {
+	fits := bytes <= int(*r)
+	if fits {
+		*r -= fixedRoom(bytes)
+	}
+	return fits
+}
+
+func TestWakingTasksShareTheHostsRoom(t *testing.T) {
+	payload := udpPayload(outsider, self.Addr(), wire.Inward)
+	whole := fixedRoom(3 * (len(payload) + waitingOverhead))
+	room, runtime := new(whole), new(Runtime)
+	first, second := &guest{runtime: runtime, waking: true, room: room}, &guest{runtime: runtime, waking: true, room: room}
+	for _, g := range []*guest{first, first, second, second} {
+		g.Deliver(time.Time{}, peer, 0, payload)
+	}
+	if len(first.waiting) != 2 || len(second.waiting) != 1 {
+		t.Fatalf("%d and %d packets wait, in room for 3", len(first.waiting), len(second.waiting))
+	}
+	for _, g := range []*guest{first, second} {
+		g.running, g.waking = true, false
+		g.flow(time.Time{})
+	}
+	if *room != whole {
+		t.Errorf("%d of %d bytes are free again", *room, whole)
+	}
+}
