@@ -11,3 +11,5 @@
 **Test.** `TestWakingTasksShareTheHostsRoom`.
 
 **Cost.** Past that, packets are dropped, and TCP resends them.
+
+**Checked** on the code from before restarts stopped calling `resume`, which removed the reproduction's trigger: 747 MiB without the fix, and 100 MiB with it.
