@@ -49,7 +49,7 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 	case "":
 		return nil, nil
 	case criuMover:
-		m, err := supervisor.NewMover(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())), o.logDir, n.logger)
+		m, err := supervisor.NewMover(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())), o.logDir, n.cluster.Dir(), n.logger)
 		if err != nil {
 			return nil, fmt.Errorf("start the CRIU mover: %w", err)
 		}

@@ -31,9 +31,10 @@ func namespaceDirFlag(cmd *cobra.Command, dir *string) {
 }
 
 type runOptions struct {
-	dir, host string
-	name      string
-	task      client.TaskRef // an existing one
+	dir, host  string
+	name       string
+	privileged bool
+	task       client.TaskRef // an existing one
 }
 
 func (a *app) runCommand() *cobra.Command {
@@ -45,7 +46,9 @@ func (a *app) runCommand() *cobra.Command {
 			"connections last through moves. It needs root, and an agent on this machine with --namespaces.\n\n" +
 			"A task that is created for the program ends with it. The program is stopped if its task is\n" +
 			"deleted or fenced. Signals are passed on. The exit code is the program's, or 0 once the task\n" +
-			"has moved to another machine.",
+			"has moved to another machine.\n\n" +
+			"Unless it is --privileged, the program cannot open the cluster's keys, mount, or enter other\n" +
+			"namespaces. It is still root in the machine's files, so drop that with setpriv if you distrust it.",
 		Example: "  perch run --name perf -- iperf3 --server\n  perch run -- iperf3 --client perf",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -56,6 +59,7 @@ func (a *app) runCommand() *cobra.Command {
 		o.task.ID, o.task.Name, err = addr.ParseTask(text)
 		return err
 	})
+	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
 	nameFlag(cmd, &o.name)
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
 	cmd.MarkFlagsMutuallyExclusive("name", "address")
@@ -87,6 +91,10 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	defer signal.Stop(signals)
 	machine, err := a.openMachine(s, o.dir)
 	if err != nil {
+		return err
+	}
+	confinement := supervisor.Confinement{Privileged: o.privileged, Cluster: s.cluster.Dir()}
+	if err := confinement.Check(machine.Dir()); err != nil {
 		return err
 	}
 	id := o.task.ID
@@ -130,7 +138,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	var program *supervisor.Process
 	task := mover.Task{ID: attachment.ID, Dir: machine.Dir(), Namespace: attachment.Namespace}
 	err = namespace.Do(func() (err error) {
-		program, err = supervisor.Start(task, args, a.stdin, a.stdout, a.stderr)
+		program, err = supervisor.Start(task, confinement, args, a.stdin, a.stdout, a.stderr)
 		return err
 	})
 	if err != nil {

@@ -40,11 +40,15 @@ const (
 type spec struct {
 	Kind kind       `json:"kind"`
 	Task mover.Task `json:"task"`
+	Confinement
 	// Disk is a directory for the files that a container brings.
 	Disk string `json:"disk,omitempty"`
 	// Args are the program to start. Without them or a container, the supervisor waits for a restore.
 	Args []string `json:"-"`
 }
+
+// privileged follows the kind in the first line of such a program's preface.
+const privileged = " privileged"
 
 // socketDir is in a machine's directory. It exists once an agent has the CRIU mover.
 func socketDir(dir string) string { return filepath.Join(dir, "criu") }
@@ -101,8 +105,8 @@ type Process struct {
 
 // Start runs a program as a task, in the calling thread's network namespace. The program can move if one of the
 // machine's agents has the CRIU mover.
-func Start(t mover.Task, args []string, stdin io.Reader, stdout, stderr io.Writer) (*Process, error) {
-	s := spec{Kind: programKind, Task: t, Args: args}
+func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, stderr io.Writer) (*Process, error) {
+	s := spec{Kind: programKind, Task: t, Confinement: c, Args: args}
 	if _, err := os.Stat(socketDir(t.Dir)); errors.Is(err, fs.ErrNotExist) {
 		s.Kind = fixedKind
 	} else if err != nil {

@@ -26,15 +26,17 @@ import (
 // A Mover is the CRIU mover as an agent sees it. It passes each step to the task's supervisor, and starts one where a
 // task is to arrive. It keeps nothing that its next process needs.
 type Mover struct {
-	logDir string
-	logger *slog.Logger
+	logDir  string
+	cluster string
+	logger  *slog.Logger
 
 	mu      sync.Mutex
 	watches map[addr.ID]net.Conn // each ends when a restored task's supervisor does
 }
 
 // NewMover returns the mover of the machine whose directory is dir. Restored tasks write their output in logDir.
-func NewMover(dir, logDir string, logger *slog.Logger) (*Mover, error) {
+// The keys in cluster are hidden from them.
+func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) {
 	machine, err := netns.Open(dir)
 	if err != nil {
 		return nil, err
@@ -42,7 +44,10 @@ func NewMover(dir, logDir string, logger *slog.Logger) (*Mover, error) {
 	if err := errors.Join(os.MkdirAll(socketDir(dir), 0o700), os.MkdirAll(logDir, 0o750)); err != nil {
 		return nil, err
 	}
-	m := &Mover{logDir: logDir, logger: logger, watches: map[addr.ID]net.Conn{}}
+	if cluster, err = filepath.Abs(cluster); err != nil {
+		return nil, err
+	}
+	m := &Mover{logDir: logDir, cluster: cluster, logger: logger, watches: map[addr.ID]net.Conn{}}
 	all, err := machine.Attachments()
 	if err != nil {
 		logger.Error("cannot watch every restored task", "err", err)
@@ -151,7 +156,8 @@ func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	rest := bufio.NewReader(preface)
 	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
-	s := spec{Kind: kind(strings.TrimSpace(string(line))), Task: mover.Task{ID: t.ID, Dir: t.Dir}}
+	name, all := strings.CutSuffix(strings.TrimSpace(string(line)), privileged)
+	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
 	if s.Kind != programKind && s.Kind != containerKind {
 		return fmt.Errorf("the source sent %.20q, so it does not have the CRIU mover", s.Kind)
 	}

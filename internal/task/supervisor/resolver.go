@@ -45,20 +45,26 @@ func useResolver(machineDir string) error {
 			return err
 		}
 	}
+	err := coverForGood(covers)
+	if errors.Is(err, fs.ErrNotExist) {
+		fmt.Fprintf(os.Stderr, "perch: warning: names will not resolve, since there is no file to cover: %v\n", err)
+		return nil
+	}
+	return err
+}
+
+// coverForGood covers some paths now, and again whenever one is replaced.
+func coverForGood(covers map[string]string) error {
 	mounts, err := unix.Open("/proc/self/mounts", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return os.NewSyscallError("open /proc/self/mounts", err)
 	}
-	if err := cover(covers); errors.Is(err, fs.ErrNotExist) {
-		fmt.Fprintf(os.Stderr, "perch: warning: names will not resolve, since there is no file to cover: %v\n", err)
-	} else if err != nil {
-		return err
-	}
+	err = cover(covers)
 	go keepCovered(mounts, covers)
-	return nil
+	return err
 }
 
-// cover mounts a file over each path that does not already show it.
+// cover mounts a file or directory over each path that does not already show it.
 func cover(covers map[string]string) error {
 	for path, with := range covers {
 		shown, err := os.Stat(path)

@@ -37,7 +37,11 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 		if s.network, err = s.readNetwork(t); err != nil {
 			return err
 		}
-		if _, err := fmt.Fprintln(preface, s.Kind); err != nil {
+		head := string(s.Kind)
+		if s.Privileged {
+			head += privileged
+		}
+		if _, err := fmt.Fprintln(preface, head); err != nil {
 			return err
 		}
 		if err := json.NewEncoder(preface).Encode(s.network); err != nil {

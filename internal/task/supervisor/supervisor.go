@@ -116,6 +116,14 @@ func (s *supervisor) begin() error {
 		if err := useResolver(s.Task.Dir); err != nil {
 			return fmt.Errorf("set up the task's resolver: %w", err)
 		}
+		if err := s.hideKeys(s.Task.Dir); err != nil {
+			return fmt.Errorf("hide the keys from the task: %w", err)
+		}
+	}
+	if len(s.Args) > 0 { // CRIU is started by other threads, and restores a program's limits
+		if err := s.limitChildren(); err != nil {
+			return fmt.Errorf("limit the task's capabilities: %w", err)
+		}
 	}
 	if s.Kind == fixedKind {
 		return s.startFixed()

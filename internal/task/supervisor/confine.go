@@ -1,0 +1,146 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// usualCluster is where the packages keep a machine's keys, whichever directory `perch run` was given.
+const usualCluster = "/etc/perch/cluster"
+
+// kept are the capabilities that a program has unless it is privileged. They are those that servers use on files, users
+// and their own network. With none of the others it can enter no namespace, undo no mount, and look into no process that
+// has more, such as an agent or its own supervisor.
+var kept = []int{
+	unix.CAP_CHOWN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_FSETID, unix.CAP_SETFCAP, unix.CAP_LEASE, unix.CAP_LINUX_IMMUTABLE,
+	unix.CAP_KILL, unix.CAP_SETGID, unix.CAP_SETUID, unix.CAP_SETPCAP, unix.CAP_SYS_CHROOT, unix.CAP_AUDIT_WRITE,
+	unix.CAP_NET_BIND_SERVICE, unix.CAP_NET_BROADCAST, unix.CAP_NET_ADMIN, unix.CAP_NET_RAW,
+	unix.CAP_IPC_LOCK, unix.CAP_IPC_OWNER, unix.CAP_SYS_NICE, unix.CAP_SYS_RESOURCE,
+}
+
+// A Confinement says what a program is kept from.
+type Confinement struct {
+	// Privileged leaves it all that its parent has.
+	Privileged bool `json:"privileged,omitempty"`
+	// Cluster is the directory of the keys.
+	Cluster string `json:"cluster,omitempty"`
+}
+
+// Check fails if a program could not be started so from the working directory, on the machine whose directory is dir.
+func (c Confinement) Check(dir string) error {
+	_, err := c.hidden(dir)
+	return err
+}
+
+// hidden returns the directories that hold keys. It fails if one also holds the working directory, which would lead past
+// its cover, or the machine's.
+func (c Confinement) hidden(machineDir string) (dirs []string, err error) {
+	if c.Privileged {
+		return nil, nil
+	}
+	for _, dir := range []string{c.Cluster, usualCluster} {
+		found, err := keyDirs(dir)
+		// What this user may not see, the program may not either.
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) {
+			return nil, err
+		}
+		dirs = append(dirs, found...)
+	}
+	slices.Sort(dirs)
+	var outermost []string
+	for _, dir := range dirs {
+		if !slices.ContainsFunc(outermost, func(outer string) bool { return within(dir, outer) }) {
+			outermost = append(outermost, dir)
+		}
+	}
+	for _, needed := range []string{".", machineDir} {
+		if needed, err = resolve(needed); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if i := slices.IndexFunc(outermost, func(dir string) bool { return within(needed, dir) }); i >= 0 {
+			return nil, fmt.Errorf("the program may not see %s, which holds keys, but needs %s; keep them apart, or pass --privileged", outermost[i], needed)
+		}
+	}
+	return outermost, nil
+}
+
+// keyDirs returns a cluster's directory, and those to which its secret files link.
+func keyDirs(cluster string) ([]string, error) {
+	cluster, err := resolve(cluster)
+	if err != nil {
+		return nil, err
+	}
+	dirs := []string{cluster}
+	entries, err := os.ReadDir(cluster)
+	for _, e := range entries {
+		if name := e.Name(); name == "keys.yaml" || filepath.Ext(name) == ".pem" || filepath.Ext(name) == ".key" {
+			if file, err := resolve(filepath.Join(cluster, name)); err == nil { // a broken link leads to no key
+				dirs = append(dirs, filepath.Dir(file))
+			}
+		}
+	}
+	return dirs, err
+}
+
+func resolve(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
+}
+
+func within(path, dir string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
+// hideKeys covers their directories in this process's own mount namespace. Whole directories are covered, since
+// replacing keys makes new files.
+func (c Confinement) hideKeys(machineDir string) error {
+	dirs, err := c.hidden(machineDir)
+	if err != nil || len(dirs) == 0 {
+		return err
+	}
+	empty := filepath.Join(machineDir, "etc", "empty") // in the resolver's mount
+	if err := os.MkdirAll(empty, 0o700); err != nil {
+		return err
+	}
+	if err := unix.Mount("perch", empty, "tmpfs", unix.MS_RDONLY, "mode=0555"); err != nil {
+		return os.NewSyscallError("mount", err)
+	}
+	covers := make(map[string]string)
+	for _, dir := range dirs {
+		covers[dir] = empty
+	}
+	return coverForGood(covers)
+}
+
+// limitChildren keeps all but the kept capabilities from the programs that the calling thread starts. The thread
+// itself loses none.
+func (c Confinement) limitChildren() error {
+	if c.Privileged {
+		return nil
+	}
+	header, sets := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	if err := unix.Capget(&header, &sets[0]); err != nil {
+		return os.NewSyscallError("capget", err)
+	}
+	for capability := range 64 {
+		if slices.Contains(kept, capability) {
+			continue
+		}
+		sets[capability/32].Inheritable &^= 1 << (capability % 32) // and with that the ambient one
+		// The kernel may know fewer, and only root's programs are given the bounding set.
+		if err := unix.Prctl(unix.PR_CAPBSET_DROP, uintptr(capability), 0, 0, 0); err != nil && !errors.Is(err, unix.EINVAL) && os.Geteuid() == 0 {
+			return os.NewSyscallError("prctl", err)
+		}
+	}
+	return os.NewSyscallError("capset", unix.Capset(&header, &sets[0]))
+}

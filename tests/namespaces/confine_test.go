@@ -1,0 +1,73 @@
+package namespaces
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"perch.example/perch/tests/internal/binary"
+)
+
+// abilities prints which of some things a program can do, each time that a file appears. It reads no key.
+func (s *site) abilities(again string) string {
+	return fmt.Sprintf(`keys=%s/keys.yaml again=%s
+		can() { what=$1; shift; if "$@" >/dev/null 2>&1; then printf "$what "; fi; }
+		while :; do
+			can keys sh -c ": <$keys"
+			can proc sh -c "for p in /proc/[0-9]*; do (: <\$p/root$keys) && exit; done; false"
+			can mount unshare --mount true
+			can enter nsenter --net=/proc/self/ns/net true
+			can link ip link set lo up
+			can sysctl sh -c "echo 99 >/proc/sys/net/core/somaxconn"
+			can write touch $again.written
+			can user setpriv --reuid 65534 --regid 65534 --clear-groups true
+			echo .
+			until [ -e $again ]; do sleep 0.01; done; rm $again
+		done`, s.home.ClusterDir(), again)
+}
+
+const confined = "link sysctl write user .\n"
+
+func TestAProgramHasTheKeysOnlyIfItIsPrivileged(t *testing.T) {
+	for name, newSite := range map[string]func(*testing.T) *site{
+		"fixed":   func(t *testing.T) *site { t.Parallel(); return newSite(t, "", 0) },
+		"movable": newMovableSite,
+	} {
+		t.Run(name, func(t *testing.T) {
+			need(t, "ip", "setpriv", "unshare")
+			s := newSite(t)
+			for flag, want := range map[string]string{"--privileged=false": confined, "--privileged": "keys proc mount enter " + confined} {
+				p := s.perchRun(0, flag, "sh", "-c", s.abilities(filepath.Join(t.TempDir(), "again")))
+				if s.prints(p, "."); p.stdout.String() != want {
+					t.Errorf("with %s it can use %q, want %q", flag, p.stdout.String(), want)
+				}
+			}
+			inside := exec.Command(binary.Path, "run", "--cluster", ".", "--namespace-dir", s.machines[0].Dir(), "true")
+			inside.Dir = s.home.ClusterDir()
+			p := s.start(inside)
+			if s.exits(p, 1); !strings.Contains(p.stderr.String(), "holds keys") {
+				t.Errorf("from among the keys, it said %q", p.stderr.String())
+			}
+		})
+	}
+}
+
+func TestCRIUKeepsAProgramConfinedOrPrivileged(t *testing.T) {
+	need(t, "ip", "setpriv", "unshare")
+	s := newCRIUSite(t, 0, 1)
+	for flag, want := range map[string]string{"--privileged=false": confined, "--privileged": "keys proc mount enter " + confined} {
+		again := filepath.Join(t.TempDir(), "again")
+		p := s.perchRun(0, flag, "sh", "-c", s.abilities(again))
+		s.prints(p, ".")
+		_, task := s.steps()
+		s.move(task.ID, 1)
+		s.exits(p, 0)
+		s.check(os.WriteFile(again, nil, 0o600))
+		if s.logged(task.ID, "."); s.output(task.ID) != want {
+			t.Errorf("with %s it can use %q after a move, want %q", flag, s.output(task.ID), want)
+		}
+	}
+}
