@@ -162,6 +162,7 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 		close(removed)
 	}()
 	var kill <-chan time.Time
+	stopping := false // it was interrupted before the task had left
 	impatient := make(chan os.Signal, 1)
 	defer signal.Stop(impatient)
 	for interrupted, gone, ended := ctx.Done(), removed, false; !ended; {
@@ -169,7 +170,8 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 		case sig := <-signals:
 			program.Signal(sig.(syscall.Signal))
 		case <-interrupted:
-			interrupted, kill = nil, time.After(supervisor.StopGrace)
+			fate, _ := machine.Fate(attachment) // it is asked again below
+			interrupted, kill, stopping = nil, time.After(supervisor.StopGrace), fate != netns.Moved
 			program.Signal(syscall.SIGTERM)
 		case <-gone:
 			gone, kill = nil, time.After(supervisor.StopGrace)
@@ -191,7 +193,7 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	switch fate, err := machine.Fate(attachment); {
 	case err != nil:
 		return err
-	case fate == netns.Moved && ctx.Err() != nil: // too late to abort the move, and a host may not stop another's task
+	case fate == netns.Moved && stopping: // too late to abort the move, and a host may not stop another's task
 		return fmt.Errorf("task %v left for another machine before its program could be stopped; stop it with `perch task delete`", attachment.ID)
 	case fate == netns.Moved:
 		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)

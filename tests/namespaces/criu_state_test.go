@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 )
@@ -94,4 +96,24 @@ func TestCRIUGivesAContainerItsLoopbackAndItsSIGTERM(t *testing.T) {
 		s.eventually("the first copy has ended", started.ended)
 		s.containerRuntime(0).del(server)
 	}
+}
+
+func TestCRIULeavesNothingOfAContainerThatWaitedForItsLock(t *testing.T) {
+	need(t, "runc", "busybox", "bash")
+	s := newCRIUSite(t, 0, 1)
+	runc := s.giveEachHostARunc()
+	server := s.containerRuntime(0).add("server")
+	bundle := s.bundle(server.namespace, "busybox", "sh", "-c", "exec 9</tmp/lock; echo ready; exec busybox sleep 3600")
+	s.check(os.WriteFile(filepath.Join(bundle, "rootfs/tmp/lock"), nil, 0o600))
+	started := s.start(exec.Command(runc[0], "run", "--bundle", bundle, "server"))
+	s.prints(started, "ready")
+	// Busybox may lack flock, so the test takes the lock through the container's descriptor.
+	process := must(unix.PidfdOpen(descendant(started.Process.Pid, "busybox"), 0))
+	lock := must(unix.PidfdGetfd(process, 9, 0))
+	defer unix.Close(process)
+	defer unix.Close(lock)
+	s.check(unix.Flock(lock, unix.LOCK_EX))
+	s.aborts(s.tryMove(server.id, 1), "lock on")
+	s.check(unix.Flock(lock, unix.LOCK_UN))
+	s.move(server.id, 1)
 }

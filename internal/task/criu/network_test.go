@@ -71,6 +71,7 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 	var carried Settings
 	inTask(t, "eth0", func() {
 		must(0, Settings{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"}.Apply())
+		must(0, Settings{"ipv4/ip_local_port_range": "100 200", "ipv4/ip_unprivileged_port_start": "0"}.Apply())
 		carried = must(ReadNetwork(taskID, true))
 	})
 	inTask(t, "perch0", func() {

@@ -96,6 +96,13 @@ func changedSettings(device string) (Settings, error) {
 
 // Apply sets them in the calling thread's namespace. In this order, an interface's own come after those for all.
 func (s Settings) Apply() error {
+	if s.applyEach() == nil {
+		return nil
+	}
+	return s.applyEach() // one may be refused until a later one has been set
+}
+
+func (s Settings) applyEach() (failed error) {
 	for _, name := range slices.Sorted(maps.Keys(s)) {
 		if !fs.ValidPath(name) {
 			return fmt.Errorf("the source sent %.100q, which is no network setting", name)
@@ -106,8 +113,8 @@ func (s Settings) Apply() error {
 			err = os.WriteFile(file, []byte(s[name]), 0)
 		}
 		if err != nil {
-			return fmt.Errorf("give the task its network setting: %w", err)
+			failed = fmt.Errorf("give the task its network setting: %w", err)
 		}
 	}
-	return nil
+	return failed
 }
