@@ -7,8 +7,12 @@
 **Cause.** The signal went to the source's stopped copy, which was then discarded. `perch run` forgot that it had been interrupted once the task had moved.
 
 **Fix.** Signals wait in the supervisor while a move holds its copy. A checkpoint fails if one is waiting at its start or its end, or if the program has been told to end. The move aborts, and the signal is delivered at `resume`.
+After the checkpoint, the supervisor asks the agent to keep the task, which it does until it has released it.
 
-**Test.** `TestSignalsWaitForAHeldCopyAndKeepItHere`.
+**Tests.** `TestSignalsWaitForAHeldCopyAndKeepItHere`, `TestAFrozenTaskIsKeptOnRequest` and `TestCRIUStopsAProgramThatIsBeingRestoredElsewhere`.
 
-**Left.** A signal that comes after the last byte of the checkpoint, while the target restores, cannot stop the move. The source has no say by then, and a host's certificate may neither cancel a move nor delete another host's task.
-`perch run` then says that the program runs on, and for a stop it exits 1.
+**Cost.** Any passed signal but SIGWINCH aborts a move in its freeze. Agents' local socket has one more request.
+
+**What failed.** Refusing only in the checkpoint passed the tester's script, and missed a signal that came while the target restored. A host's certificate may neither cancel a move nor delete another host's task, so the store could not help.
+
+**Left.** A signal that comes once the task has been released, in the moment before `perch run` exits, follows the move and misses the program. `perch run` says so.

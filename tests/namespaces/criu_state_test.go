@@ -5,8 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -110,10 +113,47 @@ func TestCRIULeavesNothingOfAContainerThatWaitedForItsLock(t *testing.T) {
 	// Busybox may lack flock, so the test takes the lock through the container's descriptor.
 	process := must(unix.PidfdOpen(descendant(started.Process.Pid, "busybox"), 0))
 	lock := must(unix.PidfdGetfd(process, 9, 0))
-	defer unix.Close(process)
-	defer unix.Close(lock)
+	defer func() { _, _ = unix.Close(process), unix.Close(lock) }()
 	s.check(unix.Flock(lock, unix.LOCK_EX))
 	s.aborts(s.tryMove(server.id, 1), "lock on")
 	s.check(unix.Flock(lock, unix.LOCK_UN))
 	s.move(server.id, 1)
+}
+
+func TestCRIUStopsAProgramThatIsBeingRestoredElsewhere(t *testing.T) {
+	for _, sig := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		s := newCRIUSite(t, 0, 1)
+		// The target's CRIU never begins, once the agent has checked it.
+		dir, target := t.TempDir(), s.Hosts[1]
+		script := fmt.Sprintf("#!/bin/sh\n[ ! -e %s/hang ] || exec sleep 3600\nexec %s \"$@\"\n", dir, must(exec.LookPath("criu")))
+		s.check(os.WriteFile(filepath.Join(dir, "criu"), []byte(script), 0o700))
+		target.Stop()
+		target.Command[slices.IndexFunc(target.Command, func(arg string) bool { return strings.HasPrefix(arg, "PATH=") })] = "PATH=" + dir + ":" + os.Getenv("PATH")
+		s.startHost(1)
+		s.check(os.WriteFile(filepath.Join(dir, "hang"), nil, 0o600))
+
+		service := s.run(0, "sh", "-c", saver)
+		s.prints(service.process, "ready")
+		ended := s.beginMove(service.id, 1)
+		s.eventually("the target has the checkpoint", func() bool {
+			a, err := s.machines[1].Find(service.id)
+			_, missing := os.Stat(filepath.Join(strings.TrimSuffix(a.Namespace, "ns/net"), "root", s.machines[1].Dir(), "criu/scratch/images/sockets.json"))
+			return err == nil && missing == nil
+		})
+		time.Sleep(200 * time.Millisecond) // for the source's step to end
+		s.check(service.Process.Signal(sig))
+		if err := <-ended; err == nil || strings.Contains(err.Error(), "no progress") {
+			t.Fatalf("%v did not end the move: %v", sig, err)
+		}
+		if sig == syscall.SIGKILL {
+			s.eventually("the task has ended", func() bool {
+				state := must(s.store.GetTask(s.ctx, service.id)).State
+				return state == client.TaskLost || state == client.TaskDeleted
+			})
+			continue
+		}
+		s.prints(service.process, "saved")
+		s.exits(service.process, 0)
+		s.awaitState(service.id, client.TaskDeleted)
+	}
 }

@@ -94,3 +94,19 @@ func TestSignalsWaitForAHeldCopyAndKeepItHere(t *testing.T) {
 		t.Errorf("a program that is being stopped was prepared for a move: %v", err)
 	}
 }
+
+func TestAFrozenTaskIsKeptOnRequest(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0, 1)
+	c, release := s.containerRuntime(0).add("first"), r.hold("restore", "")
+	defer release()
+	s.check(s.machines[0].Keep(c.id)) // which does nothing outside a freeze
+	ended := s.beginMove(c.id, 1)
+	r.expect(s, "checkpoint:0:first", "restore:1:")
+	s.check(s.machines[0].Keep(c.id))
+	s.aborts(<-ended, "signalled")
+	c.echo(7)
+	s.flow(s.run(1).dial(c.at(7)), 1).flows()
+}

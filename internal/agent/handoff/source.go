@@ -243,6 +243,13 @@ func (k *Keeper) chunksReceived(now time.Time, mv *move, m *wire.Handoff) {
 	k.timers.Set(&out.send, now)
 }
 
+// Keep aborts the move for which the task is frozen, unless this host has released it.
+func (p *Port) Keep(now time.Time, why string) {
+	if mv := p.task.move; mv != nil && mv.phase == copying {
+		p.task.keeper.keep(now, mv, wire.CauseCheckpointFailed, why)
+	}
+}
+
 // release gives the task up for good.
 func (k *Keeper) release(now time.Time, mv *move) {
 	if !k.saveAs(mv, released) {

@@ -279,15 +279,17 @@ func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) <-cha
 func (r *Runtime) answer(request netns.Request) netns.Reply {
 	reply := netns.Reply{Host: r.cfg.Host}
 	var g *guest
-	if !r.cfg.Enter(func(time.Time) {
-		g = r.guests[request.ID]
+	if !r.cfg.Enter(func(now time.Time) {
+		if g = r.guests[request.ID]; g != nil && request.Op == netns.OpKeep {
+			g.port.Keep(now, "its program was signalled as it was leaving")
+		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
 	}) {
 		return netns.Reply{Error: "the agent has stopped"}
 	}
 	var err error
 	switch reply.HasTask = g != nil; {
-	case request.Op == netns.OpHello:
+	case request.Op == netns.OpHello || request.Op == netns.OpKeep:
 	case request.Op == netns.OpLend && g == nil:
 		err = fmt.Errorf("%v is not on this host", request.ID)
 	case request.Op == netns.OpLend:

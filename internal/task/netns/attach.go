@@ -110,6 +110,12 @@ func (m *Machine) Remove(a Attachment) error {
 	return m.Unplug(a)
 }
 
+// Keep aborts the move for which a task is frozen here, if it is not too late.
+func (m *Machine) Keep(id addr.ID) error {
+	_, err := m.ask(Request{Op: OpKeep, ID: id})
+	return err
+}
+
 // End records that the processes in a task's namespace have died, and tells the agents that run.
 func (m *Machine) End(id addr.ID, namespace, cause string) error {
 	a, err := m.Find(id)

@@ -35,6 +35,8 @@ const (
 	OpDetach Op = "detach"
 	// OpLend asks for the device of a task that is frozen for a move to the caller.
 	OpLend Op = "lend"
+	// OpKeep says that a frozen task's program has been signalled, which its checkpoint does not show.
+	OpKeep Op = "keep"
 )
 
 // A Request is one call to an agent.

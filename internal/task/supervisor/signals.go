@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
 )
 
 // Forwarded are the signals that reach a program through `perch run` as they are.
@@ -25,7 +27,7 @@ func Notify(signals chan<- os.Signal) {
 }
 
 // A mailbox keeps the signals that the program has yet to get. A copy that a move has stopped may never run again, so
-// they wait here until it does, and a checkpoint that would leave one behind fails.
+// they wait here until it does, and a move that would leave one behind is aborted.
 type mailbox struct {
 	posted chan struct{} // has room for one
 
@@ -143,7 +145,24 @@ func (s *supervisor) deliver() {
 	}
 }
 
-// reportMissed names the signals that came after the checkpoint of a program that has left. `perch run` reports its own stop.
+// keepHere aborts a move whose checkpoint is complete, if it would leave a signal behind.
+func (s *supervisor) keepHere() {
+	s.mu.Lock()
+	held := s.held
+	s.mu.Unlock()
+	if !held || s.mail.obstacle() == nil {
+		return
+	}
+	machine, err := netns.Open(s.Task.Dir)
+	if err == nil {
+		err = machine.Keep(s.Task.ID)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "perch: cannot keep the task here for a signal:", err)
+	}
+}
+
+// reportMissed names the signals that came once the program had been released to another machine. `perch run` reports its own stop.
 func (s *supervisor) reportMissed() {
 	for _, sig := range s.mail.take(false) {
 		if sig != unix.SIGWINCH && sig != unix.SIGTERM && sig != unix.SIGKILL {

@@ -77,6 +77,7 @@ func Main(args []string) (code int, err error) {
 	for {
 		select {
 		case <-s.mail.posted:
+			s.keepHere()
 			s.deliver()
 		case <-s.stop:
 			s.mail.end(unix.SIGTERM)
@@ -101,6 +102,7 @@ func Main(args []string) (code int, err error) {
 			left, err = s.orphans.end()
 		}
 		if !left {
+			s.keepHere() // a SIGKILL may have overtaken its notice
 			close(s.over)
 			return exitCode(*status), errors.Join(err, s.end(*status, abandoned))
 		}
