@@ -59,6 +59,7 @@ func TestFailoverWithinHalfASecond(t *testing.T) {
 }
 
 func TestAVoterWhoseOwnCampaignIsDueDoesNotDeposeTheWinner(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(300) {
 		w := newWorld(t, seed, 5)
 		start(w.nodes...)

@@ -8,6 +8,7 @@ import (
 const tenMegabits = 1_250_000
 
 func TestAFetchRunsAtTheLinksSpeedAndResumesAfterACut(t *testing.T) {
+	t.Parallel()
 	for name, link := range map[string]struct {
 		rate       int
 		delay, cut time.Duration
@@ -54,6 +55,7 @@ func TestALargeEntryCrossesASlowLinkOnce(t *testing.T) {
 }
 
 func TestAFollowerThatIsBeingSentTheLogIsNotMadeToStartOver(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3)
 	w.ballast = 20 << 20
 	start(w.nodes...)

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAMajorityOfAnySteadySpeedElects(t *testing.T) {
+	t.Parallel()
 	for _, sync := range []time.Duration{time.Second, 3 * time.Second, 20 * time.Second} {
 		for _, fault := range []string{"all slow", "one slow", "power cut"} {
 			t.Run(fmt.Sprint(sync, " ", fault), func(t *testing.T) {

@@ -249,6 +249,7 @@ func TestTheLeaderMayDieAtAnyStepOfAChange(t *testing.T) {
 	t.Parallel()
 	for seed := range 10 * *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			w := newWorld(t, seed, 3+int(seed%3))
 			start(w.nodes...)
 			w.commit()
@@ -347,6 +348,7 @@ func TestAChangeThatNoFollowerHearsOfIsUnknown(t *testing.T) {
 
 // A caller whose first attempt was in doubt takes such a refusal, with the members that come with it, for success.
 func TestARefusalShowsNoMembersThatAMajorityHasYetToSave(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(150) {
 		w := newWorld(t, seed, 4)
 		w.batch = time.Millisecond
@@ -424,6 +426,7 @@ func TestNoRetryUndoesACancellation(t *testing.T) {
 }
 
 func TestACancellationAtAnyMomentAgreesWithWhatItCancels(t *testing.T) {
+	t.Parallel()
 	for delay := time.Duration(0); delay < 80*time.Millisecond; delay += time.Millisecond {
 		w, leader, followers := runningWorld(t, 3)
 		n := w.newcomer()
