@@ -315,6 +315,9 @@ func (a *Agent) Close() error { return a.closeOnce() }
 
 func (a *Agent) close() error {
 	left := a.closeListeners()
+	if a.namespaces != nil {
+		a.endGoTasks()
+	}
 	a.enter(a.shutDown)
 	failed := a.Err() != nil
 	err := a.loop.Close()

@@ -93,3 +93,13 @@ func (a *Agent) switchOff() error {
 	}
 	return nil
 }
+
+// endGoTasks is switchOff for a host whose incarnation lives on in its namespaces. If the store does not answer,
+// the next agent tells it.
+func (a *Agent) endGoTasks() {
+	noted := false
+	end := func(now time.Time) { noted = a.core.EndAllBut(now, isNamespace) }
+	for began := time.Now(); a.loop.Do(end) && !noted && time.Since(began) < closePatience; {
+		time.Sleep(leaseRetry)
+	}
+}

@@ -1,11 +1,14 @@
 package agent
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/tests/known"
 )
 
 func TestAHintThatOvertakesTheOrderDoesNotChangeWhyATaskStops(t *testing.T) {
@@ -28,4 +31,30 @@ func TestAHintThatOvertakesTheOrderDoesNotChangeWhyATaskStops(t *testing.T) {
 			t.Errorf("%s: the task was stopped as %v, want %v", name, r.hosts[hostA].guests[mover.ID].stopped, c.want)
 		}
 	}
+}
+
+func TestTasksThatEndWithTheAgentAreReportedFirst(t *testing.T) {
+	r := newRig(t)
+	h, lasting := r.hosts[hostA], addr.Mapping{ID: 3, Locator: hostA, Version: 12, Epoch: 1}
+	r.order(hostA, wire.Order{Op: wire.OpStart, Task: lasting, Kind: []byte("lasting")})
+	end := func() bool { return h.EndAllBut(r.now, func(kind string) bool { return kind == "lasting" }) }
+	if end() || !slices.Equal(r.failed(hostA), []addr.Mapping{mover}) || h.guests[mover.ID].stopped != StopShutdown || !h.guests[lasting.ID].running {
+		t.Fatalf("it reports %v, and has stopped the task as %v", r.failed(hostA), h.guests[mover.ID].stopped)
+	}
+	if r.order(hostA, wire.Order{Op: wire.OpStop, Task: addr.Mapping{ID: mover.ID, Version: 30, Epoch: 2}}); !end() {
+		t.Error("it still waits, after the store's order")
+	}
+}
+
+func TestADeletedTaskIsToldSoWithoutALeader(t *testing.T) {
+	r := newRig(t)
+	deleted := addr.Mapping{ID: mover.ID, Version: 30, Epoch: 2}
+	r.inject(router1, hostA, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: deleted, AsOf: deleted.Version}}})
+	r.run(3 * time.Second)
+	r.order(hostA, wire.Order{Op: wire.OpStop, Task: deleted})
+	var symptom error
+	if why := r.hosts[hostA].guests[mover.ID].stopped; why != StopDeleted {
+		symptom = fmt.Errorf("it was stopped as %v", why)
+	}
+	known.Fails(t, "deleted-task-is-told-fenced-without-a-leader", symptom)
 }

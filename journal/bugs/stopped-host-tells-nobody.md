@@ -9,9 +9,10 @@
 **Fix.** `Agent.Close` states that its own incarnation is switched off, as transient hosts and gateways already did. Its tasks are then lost at once, and it gets no more.
 The same run then lost 0 of 2,106 tasks in 30 restarts.
 
-**What is left.** An agent with `Namespaces` keeps its incarnation, so it says nothing. Its restart loses no new task, but its Go tasks are listed as running until it is back.
-An agent that is killed, or finds no majority for 2 s, says nothing either.
+An agent with `Namespaces` keeps its incarnation, so its restart loses no new task. It reports its Go tasks as failed before it stops.
 
-**Test.** `TestAHostThatStopsSaysSo`. Two tests relied on the silence. `TestClusterByHand` now stops the store first, and `TestOnlyItsOwnMachineTakesTheNameOfASilentHost` cuts its agent off before closing it.
+**What is left.** An agent that is killed, or finds no majority for 2 s, can tell nobody. It is given tasks until it is found unreachable.
+
+**Tests.** `TestAHostThatStopsSaysSo` and `TestTasksThatEndWithTheAgentAreReportedFirst`. Two tests relied on the silence. `TestClusterByHand` now stops the store first, and `TestOnlyItsOwnMachineTakesTheNameOfASilentHost` cuts its agent off before closing it.
 
 **Cost.** One call at each stop, and 2 s if the store is down. A stopped host is listed as off, so another machine may take its name.

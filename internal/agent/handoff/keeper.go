@@ -150,6 +150,18 @@ func (k *Keeper) SetNodes(routers, replicas []addr.Locator) {
 	}
 }
 
+// EndAllBut stops the tasks that would end with this process, and reports whether the store has taken note of them all.
+// One that is moving is left to the next process.
+func (k *Keeper) EndAllBut(now time.Time, livesOn func(kind string) bool) (noted bool) {
+	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
+		if t := k.tasks[id]; !livesOn(t.kind) && t.move == nil {
+			k.reportFailure(t.mapping)
+			k.remove(now, t, StopShutdown)
+		}
+	}
+	return len(k.reporter.failed) == 0 || k.stopped
+}
+
 // Shutdown stops every task. The keeper does nothing afterwards.
 func (k *Keeper) Shutdown(now time.Time) {
 	if k.cfg.Journal != nil {
