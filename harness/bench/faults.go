@@ -57,29 +57,27 @@ func (p *player) kill() {
 	k := p.Kill
 	nodes := p.selectNodes(k.Nodes)[0]
 	killed := time.Now()
-	healed := p.ledger.fault(history.Fault{Kind: history.Kill, Nodes: nodes})
+	heal := p.ledger.fault(history.Fault{Kind: history.Kill, Nodes: nodes})
 	ok := p.check(p.fleet.kill(p.faults, nodes, !k.Restart))
 	p.say("kill %s", describe(k.Nodes, nodes))
 	if !ok || !k.Restart {
 		return
 	}
 	wait.For(p.running, k.RestartAfter-time.Since(killed))
-	if p.check(p.fleet.restart(p.faults, nodes, k.Disk, k.Reboot)) {
-		healed()
+	if p.check(heal(func() error { return p.fleet.restart(p.faults, nodes, k.Disk, k.Reboot) })) {
 		p.say("%s %s, disk %s", map[bool]string{false: "restart", true: "reboot"}[k.Reboot], list(nodes), k.Disk)
 	}
 }
 
 func (p *player) pause() {
 	nodes := p.selectNodes(p.Pause.Nodes)[0]
-	healed := p.ledger.fault(history.Fault{Kind: history.Pause, Nodes: nodes})
+	heal := p.ledger.fault(history.Fault{Kind: history.Pause, Nodes: nodes})
 	if !p.check(p.fleet.pause(p.faults, nodes)) {
 		return
 	}
 	p.say("pause %s", describe(p.Pause.Nodes, nodes))
 	p.last(p.Pause.For)
-	if p.check(p.fleet.resume(p.faults, nodes)) {
-		healed()
+	if p.check(heal(func() error { return p.fleet.resume(p.faults, nodes) })) {
 		p.say("resume %s", list(nodes))
 	}
 }
@@ -101,14 +99,13 @@ func (p *player) cut() {
 	if cut.OneWay {
 		from += ", one way"
 	}
-	healed := p.ledger.fault(history.Fault{Kind: history.Cut, Nodes: cut.Nodes, From: cut.From, OneWay: cut.OneWay})
+	heal := p.ledger.fault(history.Fault{Kind: history.Cut, Nodes: cut.Nodes, From: cut.From, OneWay: cut.OneWay})
 	if !p.check(p.fleet.change(p.faults, machine.Change{Cut: cut})) {
 		return
 	}
 	p.say("cut %s from %s", describe(p.Cut.Nodes, cut.Nodes), from)
 	p.last(p.Cut.For)
-	if p.check(p.fleet.change(p.faults, machine.Change{Heal: []int{cut.ID}})) {
-		healed()
+	if p.check(heal(func() error { return p.fleet.change(p.faults, machine.Change{Heal: []int{cut.ID}}) })) {
 		p.say("heal the cut of %s", list(cut.Nodes))
 	}
 }
@@ -121,12 +118,11 @@ func (p *player) strike(host int, then scenario.Strike) {
 	nodes := []scenario.Node{layout.Host(host)}
 	p.work.Go(func() {
 		before := p.ledger.saw(0)
-		healed := p.ledger.fault(history.Fault{Kind: history.Strike, Nodes: nodes})
+		heal := p.ledger.fault(history.Fault{Kind: history.Strike, Nodes: nodes})
 		if !p.check(p.fleet.kill(p.faults, nodes, then != scenario.ThenReuse)) || then != scenario.ThenReuse {
 			return
 		}
-		if p.check(p.fleet.restart(p.faults, nodes, scenario.DiskEmpty, true)) {
-			healed()
+		if p.check(heal(func() error { return p.fleet.restart(p.faults, nodes, scenario.DiskEmpty, true) })) {
 			p.refill(layout.Name(nodes[0]), before)
 		}
 	})

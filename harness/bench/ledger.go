@@ -127,17 +127,22 @@ func (l *ledger) saw(r addr.Revision) addr.Revision {
 	return l.highest
 }
 
-// fault records one that starts now, and returns the function to call once it has healed.
-func (l *ledger) fault(f history.Fault) (healed func()) {
+// fault records one that starts now, and returns the function through which to undo it.
+func (l *ledger) fault(f history.Fault) (heal func(undo func() error) error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f.Start = history.Now()
 	l.faults = append(l.faults, f)
 	index := len(l.faults) - 1
-	return func() {
+	return func(undo func() error) error {
+		began := history.Now()
+		if err := undo(); err != nil {
+			return err
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		l.faults[index].Healed = history.Now()
+		l.faults[index].Healing, l.faults[index].Healed = began, history.Now()
+		return nil
 	}
 }
 

@@ -163,11 +163,11 @@ func (p *player) hopOnce(id addr.ID, hop, want int, rng *rand.Rand) bool {
 	}
 }
 
-// unasked records a move whose turn never came, so that it counts as unfinished.
+// unasked records a move whose turn never came, so that it counts as unfinished unless the judge finds that a kill
+// had ended its task.
 func (p *player) unasked(id addr.ID, hop int) {
-	if from, exists := p.ledger.locate(id); exists {
-		p.ledger.open(history.Move{Task: id, Event: p.index, Hop: hop, From: from, To: -1})
-	}
+	from, _ := p.ledger.locate(id)
+	p.ledger.open(history.Move{Task: id, Event: p.index, Hop: hop, From: from, To: -1})
 }
 
 // unusedTasks returns the tasks that churn may delete, in the order that it will.

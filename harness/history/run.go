@@ -83,13 +83,14 @@ const (
 )
 
 // Fault is something done to nodes. Start is taken just before it is applied, and Healed just after it is undone or
-// the node is started again; Healed is 0 if that never happened.
+// the node is started again; Healed is 0 if that never happened. Healing is taken just before, so the fault ended
+// between the two.
 type Fault struct {
-	Kind          FaultKind
-	Nodes         []scenario.Node
-	From          []scenario.Node // the other side of a cut; nil is everything else
-	OneWay        bool
-	Start, Healed Time
+	Kind                   FaultKind
+	Nodes                  []scenario.Node
+	From                   []scenario.Node // the other side of a cut; nil is everything else
+	OneWay                 bool
+	Start, Healing, Healed Time
 }
 
 // ReplicaLog is what one replica's disk held when it was read: at the end, or before the disk was replaced. A replica

@@ -150,7 +150,7 @@ const faultLag = 250 * time.Millisecond
 // forwarding is left to checkStreamsSurvive, for which a lost majority is no excuse.
 func checkNoMoveWithoutMajority(e *evidence, v *Verdict) {
 	for _, m := range e.moves {
-		for _, outage := range e.network.noMajority {
+		for _, outage := range e.network.surelyNone {
 			outage.from = outage.from.Add(faultLag)
 			acted := outage.contains(m.frozen) || outage.contains(m.committed)
 			if outage.contains(m.Asked) && acted && v.count(&v.Violations.MovedWithoutMajority) {

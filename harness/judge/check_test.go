@@ -101,6 +101,14 @@ func TestEachCheckerFailsOnABrokenHistory(t *testing.T) {
 		{"a task frozen with no majority", checkNoMoveWithoutMajority, func(w *world) {
 			w.fault(history.Pause, replicas(0, 1), nil, 4*sec, 5*sec+5*ms)
 		}, Violations{MovedWithoutMajority: 1}},
+		{"a task frozen just as the store wakes", checkNoMoveWithoutMajority, func(w *world) {
+			w.fault(history.Pause, replicas(0, 1), nil, 4*sec, 5*sec+5*ms)
+			w.run.Faults[0].Healing = at(5*sec + ms/2)
+		}, Violations{}},
+		{"a task frozen just before the store wakes", checkNoMoveWithoutMajority, func(w *world) {
+			w.fault(history.Pause, replicas(0, 1), nil, 4*sec, 5*sec+5*ms)
+			w.run.Faults[0].Healing = at(5*sec + 2*ms)
+		}, Violations{MovedWithoutMajority: 1}},
 		{"a move with a minority cut off", checkNoMoveWithoutMajority, func(w *world) {
 			w.fault(history.Cut, replicas(2), nil, 4*sec, 6*sec)
 		}, Violations{}},

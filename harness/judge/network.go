@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"perch.example/perch/harness/history"
@@ -35,7 +36,8 @@ type network struct {
 	isolated   map[int]spans          // when each host was paused, or cut off from everything
 	partial    []*fault               // the cuts that name their other side
 	routerless map[int]spans          // filled on demand
-	noMajority spans
+	noMajority spans                  // to the latest that it can have lasted, for excuses
+	surelyNone spans                  // the same to the earliest, for blame
 }
 
 func hostNode(index int) scenario.Node { return scenario.Node{Role: scenario.Host, Index: index} }
@@ -56,6 +58,7 @@ func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
 		fleet: s.Fleet, kills: map[int][]history.Time{}, strikes: map[int][]history.Time{}, troubles: map[int][]span{},
 		isolated: map[int]spans{}, routerless: map[int]spans{},
 	}
+	var sure []*fault
 	for _, given := range faults {
 		f := &fault{span{given.Start, orForever(given.Healed)}, given.Kind, nodeSet(given.Nodes), nodeSet(given.From)}
 		var hosts []int
@@ -70,7 +73,9 @@ func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
 			}
 		}
 		if f.kind == history.Cut || len(hosts) < len(given.Nodes) {
-			n.faults = append(n.faults, f)
+			short := *f
+			short.to = cmp.Or(given.Healing, f.to)
+			n.faults, sure = append(n.faults, f), append(sure, &short)
 		}
 		switch {
 		case f.kind == history.Kill:
@@ -85,7 +90,8 @@ func newNetwork(s *scenario.Scenario, faults []history.Fault) *network {
 			}
 		}
 	}
-	n.noMajority = n.when(func(active []*fault) bool { return !n.hasMajority(active) })
+	outage := func(active []*fault) bool { return !n.hasMajority(active) }
+	n.noMajority, n.surelyNone = when(n.faults, outage), when(sure, outage)
 	return n
 }
 
@@ -97,9 +103,9 @@ func noteDeaths(deaths map[int][]history.Time, hosts []int, at history.Time) {
 }
 
 // when returns the times at which the faults then in force satisfy holds.
-func (n *network) when(holds func(active []*fault) bool) spans {
+func when(faults []*fault, holds func(active []*fault) bool) spans {
 	var edges []history.Time
-	for _, f := range n.faults {
+	for _, f := range faults {
 		edges = append(edges, f.from, f.to)
 	}
 	slices.Sort(edges)
@@ -107,7 +113,7 @@ func (n *network) when(holds func(active []*fault) bool) spans {
 	var active []*fault
 	for i := 1; i < len(edges); i++ {
 		active = active[:0]
-		for _, f := range n.faults {
+		for _, f := range faults {
 			if f.contains(edges[i-1]) {
 				active = append(active, f)
 			}
@@ -152,7 +158,7 @@ func (n *network) hasMajority(active []*fault) bool {
 func (n *network) withoutRouter(host int) spans {
 	set, known := n.routerless[host]
 	if !known {
-		set = n.when(func(active []*fault) bool {
+		set = when(n.faults, func(active []*fault) bool {
 			return reached(active, hostNode(host), scenario.Router, n.fleet.Routers) == 0
 		})
 		n.routerless[host] = set

@@ -25,7 +25,10 @@ func (t *task) addSender(slot scenario.Slot, at Place, stream host.StreamID) *se
 	s := &sender{task: t, stream: stream}
 	s.Schedule = t.host.script.NewSchedule(slot, at, s)
 	s.timer = t.env.NewTimer(s.play)
-	t.senders = append(t.senders, s)
+	if t.bySlot == nil {
+		t.bySlot = map[int]*sender{}
+	}
+	t.senders, t.bySlot[slot.Index] = append(t.senders, s), s
 	t.sends.Store(true)
 	return s
 }

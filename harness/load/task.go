@@ -12,6 +12,7 @@ type task struct {
 	host    *Host
 	env     *host.Env
 	senders []*sender
+	bySlot  map[int]*sender
 	life    Life
 	sends   atomic.Bool // len(senders) > 0, for other goroutines
 }
@@ -108,11 +109,9 @@ func (t *task) senderOf(s *host.Stream) *sender {
 		return found
 	}
 	slot, _ := unlabel(s)
-	for _, candidate := range t.senders {
-		if candidate.Slot.Index == int(slot) {
-			s.Data = candidate
-			return candidate
-		}
+	if found := t.bySlot[int(slot)]; found != nil {
+		s.Data = found
+		return found
 	}
 	panic("load: a dialled stream belongs to none of its task's senders")
 }
