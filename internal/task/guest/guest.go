@@ -79,17 +79,19 @@ func (g *guest) begin(now time.Time) {
 	}
 }
 
-func (g *guest) finish() {
-	var next time.Time
+// finish returns when the task next needs a tick, or the zero time for never.
+func (g *guest) finish() (next time.Time) {
 	if g.streams != nil {
 		g.streams.Flush()
 		next = g.streams.Deadline()
 	}
 	if g.phase != running || g.alarm == nil && next.IsZero() {
-		return
+		return time.Time{}
 	}
 	a := g.alarms()
-	a.lane.Set(&a.next, timer.Earliest(next, g.nextTurn(g.now)))
+	next = timer.Earliest(next, g.nextTurn(g.now))
+	a.lane.Set(&a.next, next)
+	return next
 }
 
 // halt leaves the running phase.
@@ -167,8 +169,7 @@ func (g *guest) tick(now time.Time) {
 	if g.streams != nil {
 		g.streams.Tick()
 	}
-	g.finish()
-	if at := g.nextTurn(now); g.phase == running && !at.IsZero() && !at.After(now) {
+	if at := g.finish(); !at.IsZero() && !at.After(now) {
 		g.alarm.lane.Set(&g.alarm.next, now.Add(time.Nanosecond)) // after the lane's other work
 	}
 }

@@ -13,6 +13,7 @@
 //   - Segments held by one task: 50,000, about 64 MiB. Past it: Each stream takes one message at a time, and
 //     segments that would wait behind a gap or an unread one are dropped.
 //   - Streams of one task: 131,072. Past it: Dial returns ErrTooManyStreams; a peer's opening is reset.
+//   - Hellos that one task repeats: 500 a second, and two more for each that is answered. Past it: They take turns.
 //   - Silence while data is unacknowledged: 900 timeouts, about 15 minutes. Past it: ErrTimeout.
 //
 // The task's budget slows its streams and is not a hard cap: each stream may still hold one outgoing message, one

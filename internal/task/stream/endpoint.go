@@ -38,6 +38,7 @@ type Endpoint struct {
 	clock    time.Duration
 	thawedAt time.Duration
 	timers   timer.Heap
+	hellos   hellos
 	running  bool
 	ticking  bool
 
@@ -93,7 +94,7 @@ func (e *Endpoint) BackedUp() bool { return e.segments > usualSegments+usualPerS
 
 // Deadline returns when Tick next has work, or the zero time for never.
 func (e *Endpoint) Deadline() time.Time {
-	at := e.timers.Deadline()
+	at := timer.Earliest(e.timers.Deadline(), e.hellos.deadline())
 	if e.hurry.probing {
 		at = clockTime(e.clock + 1) // after the lane's other work
 	}
@@ -103,7 +104,7 @@ func (e *Endpoint) Deadline() time.Time {
 	return e.origin.Add(time.Duration(at.UnixNano()))
 }
 
-// Tick does the work that is due. A caller with a batch of packets delivers them all first, so that
+// Tick does a turn of the work that is due. A caller with a batch of packets delivers them all first, so that
 // they share acknowledgements.
 func (e *Endpoint) Tick() {
 	if e.running {
@@ -112,7 +113,7 @@ func (e *Endpoint) Tick() {
 		if e.hurry.probing {
 			e.probeUnacknowledged()
 		}
-		e.timers.Run(clockTime(e.clock))
+		e.fireTimers()
 		e.Flush()
 		e.ticking = false
 	}

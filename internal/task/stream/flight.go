@@ -26,9 +26,10 @@ type flight struct {
 	order    uint64 // transmissions so far
 	cookie   uint32
 	retryAt  time.Duration
-	retries  int // timeouts since the peer last took anything
-	silence  int // timeouts since the peer was last heard
-	credit   int // segments acknowledged toward the next step of the congestion window
+	retries  int           // timeouts since the peer last took anything
+	silence  int           // timeouts since the peer was last heard
+	waited   time.Duration // for the budget of hellos, and not yet counted in silence
+	credit   int           // segments acknowledged toward the next step of the congestion window
 	limited  bool
 	recovery recovery
 
@@ -108,9 +109,9 @@ func (s *Stream) service() {
 func (s *Stream) arm() {
 	f := s.flight
 	if at := min(f.retryAt, f.ackAt); at == never {
-		s.ep.timers.Stop(&f.timer)
+		s.heap().Stop(&f.timer)
 	} else {
-		s.ep.timers.Set(&f.timer, clockTime(at))
+		s.heap().Set(&f.timer, clockTime(at))
 	}
 }
 
@@ -118,7 +119,7 @@ func (s *Stream) arm() {
 func (s *Stream) land() {
 	e, f := s.ep, s.flight
 	s.flight = nil
-	e.timers.Stop(&f.timer)
+	s.heap().Stop(&f.timer)
 	e.truncate(&f.out, 0)
 	e.truncate(&f.in, 0)
 	e.host.putBuffer(f.partial)

@@ -151,6 +151,8 @@ func (s *Stream) onChallenge(epoch, cookie uint32) {
 	f := s.touch()
 	switch {
 	case !s.bound():
+		s.heap().Stop(&f.timer)
+		s.ep.hellos.answered()
 		s.peerEpoch, s.quietSince = epoch, s.ep.clock
 	case !s.opening() || cookie <= f.cookie:
 		return

@@ -89,9 +89,9 @@ func (f *flight) markLost(seg *segment) {
 
 func (s *Stream) timeout() {
 	f := s.flight
-	f.retryAt = never
-	f.retries = min(f.retries+1, maxSilence)
-	if f.silence++; f.silence > maxSilence {
+	f.silence += 1 + s.missedTimeouts()
+	f.retryAt, f.retries = never, min(f.retries+1, maxSilence)
+	if f.silence > maxSilence {
 		s.abort(ErrTimeout)
 		return
 	}
