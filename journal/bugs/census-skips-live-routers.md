@@ -8,7 +8,7 @@ had joined since, called its task deleted, and the running routers never heard o
 **Cause.** The census learnt of routers from the backup, from other routers, and from those that called its addresses. Every host knew the right ones, and none was asked.
 The message about silent nodes also hid the one about being blind.
 
-**Fix.** A host names its routers when it is greeted, which changes nothing on it. If no router can name the hosts, a host that calls the store is asked too.
+**Fix.** A host names its routers when it is greeted, which changes nothing on it. A host that calls the store is asked too.
 `store reconcile` and `status` say both things when both hold.
 
 **Tests.** `TestHostsLeadACensusToRoutersThatTheBackupLacks`, and the script `census-skips-live-routers` with `--take-over`.

@@ -10,14 +10,16 @@ what it has not restored.
 
 **Test.** `TestASilentHostInMidMoveHoldsUpNoCensusIfTheOtherKnowsTheEnd`. The simulation's restores compare each census with where tasks really run.
 
-**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for over 200
-silent hosts, and for any silent node if a host has heard of more than every router that answered. Leaving the move open between two uncounted hosts was worked out on paper and not built: stating
+**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for a silent router, for over 200
+silent hosts, and for any silent host if a host has heard of more than every router that answered. Leaving the move open between two uncounted hosts was worked out on paper and not built: stating
 the source off would then destroy a copy that had meanwhile begun to run on the target.
 
-## A silent router
+## A silent router: tried, and undone
 
-One dead router also stopped the census, and the only way on gave up every silent host with it. After 3 s it is now passed over, if another router has the store's table and no host has
-heard of more. `TestASilentRouterHoldsUpNoCensusIfAnotherIsCurrent` holds both sides of that.
+One dead router also stops the census, and the only way on gives up every silent host with it. For a while it was passed over after 3 s, if another router had the store's table and no host had
+heard of more. An independent test of the change broke that. A rack with a router and a host was cut off, another host joined, and the router that knew of it went down with the store. The only hosts
+asked were those that the stale router listed, so none knew more, and the new host's task was deleted. The census waits again, and now asks any host that calls the store, whatever the routers say.
+`TestACensusWaitsForASilentRouterThoughNoHostKnowsMore` holds both.
 
 ## A host that the backup lacks
 

@@ -202,13 +202,6 @@ func (c *counter) meet(now time.Time, at addr.Locator) *node {
 	return n
 }
 
-// hearOf takes note of a host that has called the store, if no router can name the hosts.
-func (c *counter) hearOf(now time.Time, host addr.Locator) {
-	if c.vacant && c.latest == nil {
-		c.meet(now, host)
-	}
-}
-
 func (c *counter) meetRouters(now time.Time, routers []addr.Locator) {
 	for _, at := range routers {
 		c.meet(now, at).router = true
@@ -377,15 +370,12 @@ func (c *counter) review(now time.Time) {
 	}
 	p, asking, askingRouters, mayAnswer := Progress{}, false, false, false
 	var silentHosts []addr.Locator
-	// A silent router has nothing to add unless some host has heard of more than the best one.
-	covered := c.latest != nil && c.standing != blank && !slices.ContainsFunc(c.all, c.outran)
 	for _, n := range c.all {
 		_, isHost := slices.BinarySearch(hosts, n.locator)
 		p.Blind = p.Blind || n.router && c.latest == nil
 		switch {
 		case n.done:
 			p.Answered++
-		case covered && n.router && !isHost && n.incarnation == 0 && n.tries >= lastTries:
 		case !n.gone && (n.needed || isHost || slices.Contains(routers, n.locator)):
 			waits := !c.accepted || n.tries < lastTries
 			asking, askingRouters = asking || waits, askingRouters || waits && n.router && !isHost && n.incarnation == 0

@@ -453,21 +453,23 @@ func TestABlindCensusAsksAHostThatCallsTheStore(t *testing.T) {
 	}
 }
 
-func TestASilentRouterHoldsUpNoCensusIfAnotherIsCurrent(t *testing.T) {
-	for _, current := range []bool{true, false} {
-		r := newCensusRig(t, 2)
-		r.do(&state.SetRouter{Locator: someRouter + 1})
-		account := census.RouterOf(r.m.Feed())
-		if current {
-			account.Revision = 1 << 30 // as the hosts have
-		}
-		r.accounts[someRouter] = account.Append(nil)
-		r.m.Rewind()
-		if current {
-			r.expectWhole(2)
-		} else if p := r.expectWaiting(); !slices.Equal(p.Silent, []addr.Locator{someRouter + 1}) {
-			t.Errorf("the progress is %+v", p)
-		}
+// The router that answers and the hosts that it lists may all have been cut off together.
+func TestACensusWaitsForASilentRouterThoughNoHostKnowsMore(t *testing.T) {
+	r := newCensusRig(t, 2)
+	r.do(&state.SetRouter{Locator: someRouter + 1})
+	account := census.RouterOf(r.m.Feed())
+	account.Revision = 1 << 30 // as the hosts have
+	const added addr.Locator = 2000
+	r.accounts[someRouter] = account.Append(nil)
+	r.accounts[added] = (&census.Host{Highest: census.Highest{Revision: 1 << 31}, Name: "added", Incarnation: 1 << 31}).Append(nil)
+	r.m.Rewind()
+	if p := r.expectWaiting(); !slices.Equal(p.Silent, []addr.Locator{someRouter + 1}) {
+		t.Fatalf("the progress is %+v", p)
+	}
+	r.Receive(r.now, added, &wire.Hello{Incarnation: 1 << 31})
+	r.reconcile(true)
+	if r.until(time.Minute, func() bool { return !r.m.Rewound() }); r.m.HostAt(added) == nil {
+		t.Errorf("a host that called the store was missed: %+v", r.m.Counts())
 	}
 }
 

@@ -198,7 +198,7 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Hello:
 		if l := d.leader; l != nil && l.counter != nil && m.Verdict == 0 && m.Incarnation != 0 {
-			l.counter.hearOf(now, from)
+			l.counter.meet(now, from) // the routers that answer may all be older than it
 		}
 		d.hello(now, from, m)
 	case *wire.Query:
