@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/host"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/node/heap"
 	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/internal/router"
@@ -100,6 +102,7 @@ func (a *app) storeVouchCommand() *cobra.Command {
 		Args: locatorArgument(&replica),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that committed moves may be lost")
+	limit := cmd.Flags().Duration("wait", 30*time.Second, "how long to wait for the store to start again")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		if !*accepted {
 			return usagef("vouching can lose committed moves; confirm it with --accept-data-loss")
@@ -108,8 +111,22 @@ func (a *app) storeVouchCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// A vouch is not saved, so only the store's return shows that it has had its effect.
+		for end := time.Now().Add(*limit); r.Leader == 0; {
+			if !wait.For(ctx, censusPoll) {
+				return ctx.Err()
+			}
+			status, err := s.Status(ctx, replica)
+			if r = status.Replica; err != nil {
+				r.WaitingFor = err.Error()
+			}
+			if err != nil || r.Leader == 0 && time.Now().After(end) {
+				return fmt.Errorf("the store has not been seen to start again (%s); a vouch is forgotten if its replica restarts, "+
+					"so repeat it if `perch status` still asks for one", r.WaitingFor)
+			}
+		}
 		return a.result(replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor},
-			"Vouched for the disks that %v can reach. Follow the store's return with `perch status`.", replica)
+			"Vouched for the disks that %v can reach, and the store has started again. Follow its census with `perch store reconcile`.", replica)
 	})
 }
 

@@ -12,7 +12,10 @@
 - The cancelled call is refused, once a majority has the cancellation. A cancellation that comes too late is refused instead.
 - A retry after an unknown outcome sets `resume`, and is refused if its newcomer has been removed. So a lost answer or a change of leader undoes nothing.
 
-**Tests.** `TestNoRetryUndoesACancellation`, `TestACancellationAtAnyMomentAgreesWithWhatItCancels`, `TestEveryChangeCanBeRepeatedAfterAPowerCut`, `TestARemovalCanBeRepeatedHalfWay`.
+**What went wrong.** A new era also ends a change that was half done, and at first left the record as it was. An earlier `add` of the replica that had just left then counted as made, and succeeded without doing anything.
+The whole-cluster simulation found it in about 1 of 500 runs that change members. The founder now records the change, and a repeat succeeds only if the roster agrees.
+
+**Tests.** `TestAChangeThatAnEraEndsIsOnRecord`, `TestNoRetryUndoesACancellation`, `TestACancellationAtAnyMomentAgreesWithWhatItCancels`, `TestEveryChangeCanBeRepeatedAfterAPowerCut`, `TestARemovalCanBeRepeatedHalfWay`.
 `TestAdditionThatCannotFinishIsCancelled` demanded "unknown", and now demands the refusal.
 
 **Cost.** A field in the request, and one in version 2 of a snapshot's header.

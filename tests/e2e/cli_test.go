@@ -288,7 +288,9 @@ func TestVouchRestartsAStoreThatWaits(t *testing.T) {
 	}
 	s.eventually("status asks for an operator's word", func() bool { return strings.Contains(s.try("", "status").stdout, "vouch") })
 	s.exits(exitRefused, "move", task, "--patience", "300ms")
-	s.run("store", "vouch", survivor.Locator, "--accept-data-loss")
+	if answer := s.run("store", "vouch", survivor.Locator, "--accept-data-loss", "--json"); !strings.Contains(answer, "leader") && !strings.Contains(answer, "follower") {
+		t.Errorf("the vouch returned before it had had its effect: %s", answer)
+	}
 	s.awaitHealth()
 	s.run("move", task)
 }

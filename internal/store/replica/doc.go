@@ -38,7 +38,7 @@
 //     its data directory emptied.
 //
 // To vouch is to tell the store to start from the best log among the replicas that are running, although commits may
-// be missing from it. A majority must be running, with empty disks if need be. The order holds for 10 s, and is
+// be missing from it. A majority must be running, with empty disks if need be. The order holds for 10 s and 8 writes, and is
 // refused if the store can carry on without it. A replica that was absent sets its own log aside when it returns.
 // The store then takes a census, as after a restore.
 //

@@ -71,7 +71,7 @@ func (c *Core) changeMembers(now time.Time, asked roster.Change, resumed bool, d
 			return
 		case asked == underWay && asked != roster.Change{}:
 			next.begun = true
-		case slices.Contains(c.changes, asked):
+		case slices.Contains(c.changes, asked) && (asked.Joining == 0 || c.roster.Lists(asked.Joining)) && !c.roster.Lists(asked.Leaving):
 			c.holdAnswer(next.done, nil)
 			return
 		case resumed && asked.Joining != 0 && slices.Contains(c.changes, roster.Change{Leaving: asked.Joining}):

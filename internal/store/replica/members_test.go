@@ -502,3 +502,21 @@ func TestReplicasMaySwapAddresses(t *testing.T) {
 		w.wantMembers(w.nodes...)
 	}
 }
+
+func TestAChangeThatAnEraEndsIsOnRecord(t *testing.T) {
+	w, leader, followers := runningWorld(t, 3)
+	n := w.newcomer()
+	must(t, w.outcome(leader.order(n, nil)))
+	leader.order(nil, n)
+	w.await("the joint roster", func() bool { return leader.roster.Joint() })
+	w.drop = func(_, _ *node, m message) bool { return isRaft(m) }
+	leader.data.Fail(0, errors.New("the power is going"))
+	powerOff(w.nodes...)
+	w.drop = nil
+	start(w.nodes...)
+	w.wantMembers(leader, followers[0], followers[1])
+	must(t, w.outcome(w.leader().order(nil, n)))
+	w.run(time.Second)
+	must(t, w.outcome(w.leader().order(n, nil)))
+	w.wantMembers(w.nodes...)
+}

@@ -34,7 +34,8 @@ const (
 	stuckAfter = 5 * time.Second
 	// witnessWait gives routers, and replicas that its disk does not know, time to reach a founder that has just started.
 	witnessWait = 8 * beat
-	vouchFor    = 10 * time.Second
+	// A vouch holds for vouchFor, and the time of the writes that come before an era is founded, with some to spare.
+	vouchFor, vouchWrites = 10 * time.Second, 8
 )
 
 // A plan proposes an era.
@@ -96,14 +97,15 @@ func (c *Core) mayHaveGrown(v *survey) bool {
 }
 
 // Vouch lets the store start again from the best log among the replicas that are
-// present, although committed commands may be missing from it. It holds for ten
-// seconds, and fails if the store is not waiting or a majority is not present.
+// present, although committed commands may be missing from it. It is kept in
+// memory for a while, and fails if the store is not waiting or a majority is not present.
 func (c *Core) Vouch(now time.Time) error {
 	c.advance(now)
 	if c.err != nil {
 		return c.err
 	}
-	switch v := c.survey(); {
+	v := c.survey()
+	switch {
 	case v.leader != nil || c.lead != raft.None:
 		return errors.New("the store has a leader, so there is nothing to vouch for")
 	case v.best.lastIndex == 0:
@@ -116,7 +118,8 @@ func (c *Core) Vouch(now time.Time) error {
 		return errors.New("a majority of the replicas is proven, so there is nothing to vouch for")
 	}
 	c.logger.Warn("an operator has vouched for the disks")
-	c.recovery.vouchedUntil = c.clock + vouchFor
+	slowest := slices.MaxFunc(v.party, func(a, b *sighting) int { return cmp.Compare(a.pace, b.pace) })
+	c.recovery.vouchedUntil = c.clock + vouchFor + vouchWrites*min(slowest.pace, diskTimeout)
 	return nil
 }
 
@@ -353,6 +356,9 @@ func (c *Core) found(v *survey) {
 			m = roster.Member{ID: c.freshID(), Address: seat.Address, Voter: true}
 		}
 		s.Roster = append(s.Roster, m)
+	}
+	if c.roster.Joint() { // the era ends the change
+		c.changes = c.changes.After(c.roster, c.roster.Settled())
 	}
 	c.logger.Info("founding an era", "era", s.Era, "index", s.Index, "vouched", v.vouched)
 	c.saveEra(s)

@@ -271,3 +271,17 @@ func TestLateReportsOfEarlierProcessesStopNobody(t *testing.T) {
 	w.drop = nil
 	w.commit()
 }
+
+func TestAVouchOutlastsSlowDisks(t *testing.T) {
+	w, _, followers := runningWorld(t, 3)
+	powerOff(w.nodes...)
+	for _, n := range w.nodes {
+		n.syncTime = 8 * time.Second
+	}
+	start(followers...)
+	w.run(15 * time.Second)
+	must(t, followers[0].Vouch(w.now))
+	if !w.tryCommit(3 * time.Minute) {
+		w.fatalf("the vouch has come to nothing")
+	}
+}
