@@ -51,7 +51,9 @@ type Data struct {
 	Echo uint64
 	// EchoOfRetry means that the first copy of that packet to come was a retry.
 	EchoOfRetry bool
-	Payload     []byte
+	// Jammed means that a long queue stands on the way to Origin, which copies would only keep full.
+	Jammed  bool
+	Payload []byte
 
 	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
 	Port uint8
@@ -83,14 +85,22 @@ func (m *Data) code(c *coder) {
 	u64(c, &m.Stamp)
 	u32(c, &m.Epoch)
 	u64(c, &m.Number)
-	var echo uint8 // none, of an original, or of a retry
+	const jammed = 4
+	var echo uint8 // none, of an original, or of a retry; and the bit jammed
 	switch {
 	case m.Echo != 0 && m.EchoOfRetry:
 		echo = 2
 	case m.Echo != 0:
 		echo = 1
 	}
+	if m.Jammed && !c.reading {
+		echo |= jammed
+	}
 	u8(c, &echo)
+	if c.reading {
+		m.Jammed = echo&jammed != 0
+	}
+	echo &^= jammed
 	room := MaxPayload
 	if echo != 0 {
 		u64(c, &m.Echo)

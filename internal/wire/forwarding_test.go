@@ -15,6 +15,8 @@ var _ = pin([]layout{
 
 var _ = mustFit(
 	&Data{Payload: make([]byte, MaxPayload)},
+	&Data{Jammed: true, Payload: make([]byte, MaxPayload)},
+	&Data{Jammed: true, Echo: 1, EchoOfRetry: true, Payload: []byte("hi")},
 	&Data{Echo: 1, Payload: make([]byte, MaxEchoPayload)},
 	&Hints{Kind: Stale, Hints: make([]Hint, MaxHints)},
 )

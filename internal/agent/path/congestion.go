@@ -42,19 +42,23 @@ func (p *peer) backOff(clock tick) {
 }
 
 func (p *peer) backedOff(clock tick) bool {
-	return p.backoff.holds(clock) || p.slot.lane.path.backoff.holds(clock)
+	return p.backoff.holds(clock) || p.slot.lane.path.backoff.holds(clock) || p.jammed(clock)
 }
 
-// patient reports whether the peer's silence is left to its transport. That ends in time to keep the promise.
+// patient reports whether the peer's silence is left to its transport. Outside a jam, that ends in time to keep the promise.
 func (p *peer) patient(clock tick) bool {
-	return p.backedOff(clock) && (p.unanswered == 0 || clock < p.unanswered+ticks(patience))
+	return p.backedOff(clock) && (p.unanswered == 0 || clock < p.unanswered+ticks(patience) || p.jammed(clock))
 }
 
 // judgePacket looks for a queue on the way here, before the peer hears a packet. Its number is a reading of the
 // fleet's clock. One from a stranger, or older than any queue, may be a replay or from a clock that is behind.
 func (p *peer) judgePacket(clock tick, m *wire.Data) {
+	if p.latest == 0 || m.Number <= p.latest || m.Flags&wire.FlagMissed != 0 {
+		return
+	}
+	p.slot.lane.path.jam.judge(clock, m)
 	late := clock > m.Number+ticks(lateAfter) && clock < m.Number+ticks(recovery)
-	if late && p.latest != 0 && m.Number > p.latest && m.Flags&(wire.FlagRetry|wire.FlagMissed|wire.FlagRouted) == 0 {
+	if late && m.Flags&(wire.FlagRetry|wire.FlagRouted) == 0 {
 		p.backOff(clock)
 	}
 }

@@ -43,6 +43,10 @@
 // silent for 1 s before it is retried, once in 200 ms and through routers. A prompt echo ends that, and so do 1.4 to
 // 2 s without such a sign. A dead host or router causes no backoff.
 //
+// A host is jammed once packets from two others have taken over 250 ms, at times 500 ms apart, with no prompt one
+// between. Its packets say so. It and its peers then spend only the 1 in 32 on each other, however long the silence.
+// A prompt packet ends that, and so do 4 s without a late one.
+//
 // Past these limits too, a lost packet waits for its transport.
 //
 //   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task

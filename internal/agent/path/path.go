@@ -50,6 +50,7 @@ type Path struct {
 	held    heldBytes
 	budget  hostBudget
 	backoff backoff
+	jam     jam
 
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old

@@ -31,19 +31,20 @@ type peer struct {
 	active tick // when it was last used
 
 	// Sending.
-	sent       tick         // the last number
-	since      tick         // an echo below this says nothing of the present way
-	confirmed  tick         // when the way was last known to be open
-	lookedUp   tick         // when a router was last asked for it, since its own word could not be cached
-	unanswered tick         // the first packet that has asked for an echo since the last came, or zero
-	askedAt    addr.Locator // where that one went
-	late       lateness
-	backoff    backoff
-	down       bool // its last flight drew no echo at all
-	mode       mode
-	port       uint8
-	tried      addr.Locator // the place that searching last tried, and that relayed avoids
-	flight     *flight      // nil unless packets await an echo
+	sent        tick         // the last number
+	since       tick         // an echo below this says nothing of the present way
+	confirmed   tick         // when the way was last known to be open
+	lookedUp    tick         // when a router was last asked for it, since its own word could not be cached
+	unanswered  tick         // the first packet that has asked for an echo since the last came, or zero
+	askedAt     addr.Locator // where that one went
+	late        lateness
+	backoff     backoff
+	jammedUntil tick // by its own word
+	down        bool // its last flight drew no echo at all
+	mode        mode
+	port        uint8
+	tried       addr.Locator // the place that searching last tried, and that relayed avoids
+	flight      *flight      // nil unless packets await an echo
 
 	// Receiving.
 	heard    routes.Place // where its packets come from
@@ -94,6 +95,7 @@ func (p *peer) hear(m *wire.Data) {
 	}
 	if m.Number > p.latest {
 		p.latest, p.retried = m.Number, m.Flags&wire.FlagRetry != 0
+		p.hearJam(m)
 	}
 	// A peer that asks will retry unless the echo gets there, so until it does, the way back is as good as confirmed.
 	if m.Flags&wire.FlagAsk != 0 {

@@ -30,6 +30,10 @@ const (
 	// covers the next packet of a stream that has backed off, and maxBackoff covers one that is slow to come.
 	minBackoff = streamBackoff + 2*maxWait
 	maxBackoff = promise
+	// A host is jammed once packets have taken over jamDelay at times jamAfter apart, and for jamLasts after the latest.
+	jamDelay = recovery / 4
+	jamAfter = recovery / 2
+	jamLasts = 2 * promise
 	// echoDelay is how long an echo waits for a reply to ride on.
 	echoDelay = minWait / 2
 
