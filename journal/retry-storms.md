@@ -53,7 +53,7 @@ Unless a column says otherwise, each host has two streams, and ordinary traffic 
 
 One wrong guess cost a round of trials. A packet echoes the last one that came the other way, however long ago, so "an echo came with no timeout" is no clean sample, and it ended each backoff as it began. The echoed number itself must be recent.
 
-**Not cured.** The first second is still expensive, since a quiet host must send a packet to learn anything. One rack's link with a queue of 1 s never recovers: its senders' flights are over before any echo comes, and their other peers are prompt.
+**Not cured.** The first second is still expensive, since a quiet host must send a packet to learn anything. One rack's link with a queue of 1 s never recovers: its senders' flights are over before any echo comes, and their other peers are prompt. ([It was cured later](bugs/retries-keep-a-link-full.md).)
 A host that has backed off takes 1 s, and not 16 ms, to get round a fault, unless it is busy enough to have a share.
 
 ## On real machines
