@@ -56,6 +56,8 @@ type Account struct {
 	// Suspect says that a host doubts Known, or draws no echo from its locator.
 	Suspect  bool
 	Presence Presence
+	// Vacant says that the task runs, but has no namespace to take its packets.
+	Vacant bool
 	// Copy is the committed mapping of the host's own copy of the task.
 	Copy addr.Mapping
 	// Routers are all those registered. A host gives none if it last found them all silent.
@@ -74,6 +76,7 @@ func (m *Account) code(c *coder) {
 	u64(c, &m.Target)
 	flag(c, &m.Suspect)
 	enum(c, &m.Presence, TaskReleased)
+	flag(c, &m.Vacant)
 	mapping(c, &m.Copy)
 	list(c, &m.Routers, u64)
 }

@@ -19,6 +19,12 @@ var presences = [...]wire.Presence{
 	freezing: wire.TaskFrozen, frozen: wire.TaskFrozen, released: wire.TaskReleased, gone: wire.TaskAbsent,
 }
 
+// A Vacatable inbox can run with nothing behind it.
+type Vacatable interface {
+	// Vacant reports whether it does so now.
+	Vacant() bool
+}
+
 // account says what this host knows of a task, and disturbs nothing by looking.
 func (p *Path) account(asker addr.Locator, q *wire.Query) {
 	m := &wire.Account{Nonce: q.Nonce, Standing: wire.Current, Presence: wire.TaskAbsent}
@@ -33,6 +39,9 @@ func (p *Path) account(asker addr.Locator, q *wire.Query) {
 	}
 	if t := p.slots.Get(q.Task); t != nil {
 		m.Presence, m.Copy = presences[t.state], t.mapping
+		if inbox, can := t.inbox.(Vacatable); can {
+			m.Vacant = inbox.Vacant()
+		}
 	}
 	control{p}.Send(asker, m)
 }

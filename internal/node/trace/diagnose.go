@@ -161,6 +161,14 @@ func (d *diagnosis) checkHost(of end) {
 		return
 	}
 	if w := d.holder(of); w != nil {
+		if w.of[of].Vacant {
+			report := d.block
+			if of == 0 { // an empty task will do as a place to trace from
+				report = d.note
+			}
+			report("not_attached", fmt.Sprintf("%v is on %s, but no namespace is attached to it", id, d.name(w.node)),
+				fmt.Sprintf("Start its program there with `perch run --address %v`, or its container.", id))
+		}
 		if len(homes) > 1 {
 			d.note("task_moving", fmt.Sprintf("%v is moving from %s to %s, and is %s on %s", id, d.name(homes[0]), d.name(homes[1]),
 				presences[w.of[of].Presence], d.name(w.node)), "Wait. Packets are held while it is frozen, and the commit needs a majority.")

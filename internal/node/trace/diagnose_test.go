@@ -60,6 +60,8 @@ func TestEachDisagreementIsNamed(t *testing.T) {
 		{"cache_differs", true, func(e *evidence) { e.hosts[0].of[1].Known.Version = 18 }},
 		{"no_router", true, func(e *evidence) { e.hosts[0].of[1].Routers = nil }},
 		{"task_absent", false, func(e *evidence) { e.hosts[1].of[1].Presence = wire.TaskAbsent }},
+		{"not_attached", false, func(e *evidence) { e.hosts[1].of[1].Vacant = true }},
+		{"not_attached", true, func(e *evidence) { e.hosts[0].of[0].Vacant = true }},
 		{"task_moving", true, func(e *evidence) {
 			e.replicas[0].of[1].Target, e.hosts[1].of[1].Presence = hostA, wire.TaskFrozen
 		}},

@@ -57,6 +57,8 @@ type guest struct {
 	waitingLen int
 	room       room // the host's, which they count against
 
+	knocks []waitingPacket // found it vacant
+
 	reconnect  timer.Timer
 	wait       time.Duration
 	connecting sync.Mutex // held off the loop, by connect
@@ -198,6 +200,7 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 		g.waitingLen += len(payload) + waitingOverhead
 	case g.waking || g.device == nil:
 		r.drop(DropDetached)
+		g.knock(from, payload)
 	default:
 		g.device.deliver(now, from, payload)
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
 
@@ -32,6 +33,7 @@ func TestWakingTasksShareTheHostsRoom(t *testing.T) {
 	}
 	for _, g := range []*guest{first, second} {
 		g.running, g.waking = true, false
+		new(timer.Heap).Set(&g.reconnect, time.Unix(1, 0)) // its device would not open, so it answers nothing
 		g.flow(time.Time{})
 	}
 	if *room != whole {
