@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,4 +41,16 @@ func TestARouterDropsTheTableOfAnEarlierStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEmptyRouterFollowsItsOwnReplicasAndNotAStoreThatCallsIt(t *testing.T) {
+	direct(t, small, func(s stage) {
+		r, stray := s.routers[1], addr.Locator(77)
+		r.crash(emptyDisk)
+		r.start()
+		r.do(func(now time.Time) {
+			r.core.Receive(now, stray, &wire.StoreStatus{Applied: 1 << 50, Leader: true, Replicas: []addr.Locator{stray}, Store: 2})
+		})
+		s.expect(!slices.Contains(r.core.Replicas(), stray), "the router follows the other store")
+	})
 }

@@ -75,6 +75,11 @@ func (c *Core) hearStore(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 		}
 		return
 	}
+	// An empty table cannot tell whose it is, so the router's own replicas come first.
+	own := func(at addr.Locator) bool { return slices.Contains(m.Replicas, at) || at == from }
+	if c.state.Revision() == 0 && now.Sub(c.lead.at) < vacantAfter && !slices.ContainsFunc(c.Replicas(), own) {
+		return
+	}
 	if c.prove(); m.Leader && m.Applied >= c.membersAt {
 		c.lead = lead{from, now, m.Store}
 	}

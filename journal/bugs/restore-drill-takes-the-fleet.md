@@ -17,3 +17,7 @@ ignore it, and it calls no host that it gave up. Hosts that really are its own c
 
 **A false alarm.** One of 1,200 simulated restores halted with no rival. A router had restarted, and took two replays of the dead leader's statuses, a second apart, for a store that serves.
 A router must now name the rival without a break (`TestReplaysOfAStoppedStoreHaltNoCensus`).
+
+**A hole in the fix.** An independent test of the change found that such a store still called the backup's routers, and that a router with no table has no id to refuse it by. One that restarted empty
+followed the drill, and hosts stopped programs that it called deleted. The store now lists no router until one registers. An empty router also ignores a store at other addresses than its replicas',
+unless it has heard no leader for 2 s, which is what a start under a wholly outdated `cluster.yaml` now costs (`TestAnEmptyRouterFollowsItsOwnReplicasAndNotAStoreThatCallsIt`).

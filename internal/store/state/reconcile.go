@@ -204,6 +204,9 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 	r.keepUncounted()
 	tasks := r.table(im)
 	routers := slices.DeleteFunc(slices.Clone(r.latest.Routers), func(l addr.Locator) bool { return r.live[l] != nil })
+	if r.findings.Unclaimed { // an empty one would follow whichever store called it, and this store's own will register
+		routers = nil
+	}
 	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
 	r.hosts(im)
 	return im

@@ -401,9 +401,10 @@ func TestAnUncountedHostThatRebootsCanRegister(t *testing.T) {
 
 func TestAStoreThatNoNodeAnsweredFencesNobody(t *testing.T) {
 	w := newWorld(t, 1)
+	w.must(&SetRouter{Locator: 9}, Committed)
 	old := w.rewound()
 	old.reconcile(someBase, &census.Findings{Silent: []addr.Locator{locator(0)}, Unclaimed: true})
-	if old.host(0).Ghost != (Ghost{}) || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
+	if old.host(0).Ghost != (Ghost{}) || old.HasRouters() || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
 		t.Errorf("the host is %+v, and the store's id went from %d to %d", old.host(0), w.StoreID(), old.StoreID())
 	}
 }
