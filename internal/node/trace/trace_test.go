@@ -91,7 +91,8 @@ func TestBrokenPaths(t *testing.T) {
 
 func TestTheRemediesForADeadHostWork(t *testing.T) {
 	s := newSite(t)
-	check(s.hosts[1].Close())
+	dead := s.hosts[1].Locator() // and not closed, which it would tell the store
+	s.drop(func(from addr.Locator, d transport.Datagram) bool { return from == dead || d.To == dead })
 	if r := s.expect(false, "host_silent"); !strings.Contains(r.Findings[0].Remedy, "perch host off h1") {
 		t.Error(r.Findings[0])
 	}
