@@ -129,7 +129,11 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		}
 		// The program's exit code matters more.
 		if err := machine.Detach(ctx, keys, attachment); err != nil {
-			fmt.Fprintf(a.stderr, "perch: %s; delete it with `perch task delete`\n", plain(errors.Join(err, machine.Unplug(attachment)).Error()))
+			next := "its agent will delete it"
+			if failed := machine.DetachLater(attachment); failed != nil {
+				err, next = errors.Join(err, failed), "delete it with `perch task delete`"
+			}
+			fmt.Fprintf(a.stderr, "perch: %s; %s\n", plain(err.Error()), next)
 		}
 	}()
 	if id == 0 {

@@ -11,6 +11,3 @@
 **Test.** `TestAgentFindsANamespaceThatItWasNotToldOf`, which failed without the fix.
 
 **Cost.** One listing of a directory each second, on a host with such tasks.
-
-**A second fault, from the same test.** A move within one machine was cut short with no majority, and the target kept the device that it had borrowed, so the restarted source could not open it.
-The tester's script for that already passed, with a stall of 0.2 s.

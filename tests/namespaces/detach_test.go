@@ -144,3 +144,19 @@ func TestProgramThatEndsInMidMoveTakesItsTaskAlong(t *testing.T) {
 	t.Log("the move gave ", <-ended)
 	s.becomes(job.id, client.TaskDeleted)
 }
+
+func TestTaskOfAProgramThatEndsWithoutTheStoreIsDeletedLater(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	job := s.run(0)
+	for _, replica := range s.Replicas {
+		replica.Kill()
+	}
+	s.check(job.Process.Signal(syscall.SIGTERM))
+	s.exits(job.process, 128+int(syscall.SIGTERM))
+	for _, replica := range s.Replicas {
+		s.check(replica.Start())
+	}
+	s.becomes(job.id, client.TaskDeleted)
+}

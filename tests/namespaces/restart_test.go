@@ -2,12 +2,15 @@ package namespaces
 
 import (
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/netns"
 )
 
 func TestField10AgentsRestartWithTheStoreDown(t *testing.T) {
@@ -106,4 +109,44 @@ func TestField03ReplacedAgentFencesItsNamespaces(t *testing.T) {
 	f.flows()
 	s.startHost(0)
 	s.run(0)
+}
+
+// The source dies just as it lends the device, and keeps the task when it returns. Only the store would tell the target.
+func TestSourceGetsItsDeviceBackWithoutTheStore(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0, 0, 1)
+	server, source, machine := s.run(0), s.Hosts[0], s.machines[0]
+	server.echo(7)
+	f := s.flow(s.run(2).dial(server.at(7)), 1)
+	aside := source.Locator + 1
+	s.check(os.Mkdir(machine.AgentDir(aside), 0o700))
+	for lent := false; !lent; { // the agent may replace its socket before the call comes
+		s.check(os.Rename(filepath.Join(machine.AgentDir(source.Locator), "socket"), filepath.Join(machine.AgentDir(aside), "socket")))
+		killed := make(chan struct{})
+		between, err := machine.Serve(source.Locator, func(request netns.Request) netns.Reply {
+			reply, _ := machine.Call(aside, request)
+			if reply.Device != nil {
+				for _, node := range append([]*local.Node{source}, s.Replicas...) {
+					node.Kill()
+				}
+				close(killed)
+			}
+			return reply
+		})
+		if err != nil {
+			continue
+		}
+		select {
+		case <-killed:
+			lent = true
+		case <-s.beginMove(server.id, 1):
+			if s.hostOf(server.id) == 1 {
+				s.move(server.id, 0)
+			}
+		}
+		s.check(between.Close())
+	}
+	s.startHost(0)
+	f.flows()
 }

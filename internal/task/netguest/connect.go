@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
 )
 
@@ -199,4 +200,30 @@ func (g *guest) lend(request netns.Request) (*netns.Attachment, *os.File, error)
 		return nil, nil, err
 	}
 	return &d.Attachment, os.NewFile(uintptr(fd), "tun"), nil
+}
+
+// askBack is for a source that has restarted and kept its task, while the target has the device. Only the store would
+// end that move at the target, and it may be away. It runs off the loop.
+func (g *guest) askBack() {
+	cfg := g.runtime.cfg
+	var target addr.Locator
+	cfg.Enter(func(time.Time) {
+		if g.running {
+			target = g.port.Peer()
+		}
+	})
+	if target != 0 {
+		_, _ = cfg.Machine.Call(target, netns.Request{Op: netns.OpReturn, ID: g.port.ID(), From: cfg.Self}) // wake comes again
+	}
+}
+
+// giveBack answers askBack, off the loop.
+func (g *guest) giveBack(source addr.Locator) error {
+	g.connecting.Lock()
+	defer g.connecting.Unlock()
+	var borrowed bool
+	if g.runtime.cfg.Enter(func(time.Time) { borrowed = g.unclaimed && g.peer == source }); !borrowed {
+		return nil
+	}
+	return g.disconnect("")
 }

@@ -172,7 +172,11 @@ func (g *guest) dropWaiting() {
 func (g *guest) wake() {
 	r := g.runtime
 	var err error
-	r.later(g.port.ID(), func() { _, err = g.connect() }, func(now time.Time) {
+	r.later(g.port.ID(), func() {
+		if _, err = g.connect(); errors.Is(err, netns.ErrBusy) {
+			g.askBack()
+		}
+	}, func(now time.Time) {
 		if !g.running || g.pack != nil || g.waking && g.way == carried { // a move has overtaken it
 			return
 		}

@@ -46,7 +46,7 @@ func (r *Runtime) claimNew(id addr.ID, argument string) error {
 }
 
 // reapAbandoned deletes the tasks of each `perch run` that died with its processes, and those that were
-// detached during a move that left them here. A runtime's others have a DEL or a GC.
+// detached without the store, or during a move that left them here. A runtime's others have a DEL or a GC.
 func (r *Runtime) reapAbandoned() {
 	all, _ := r.cfg.Machine.Intents() // the next round reads the rest
 	r.cfg.Enter(func(time.Time) {

@@ -294,9 +294,11 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 		err = fmt.Errorf("%v is not on this host", request.ID)
 	case request.Op == netns.OpLend:
 		reply.Attachment, reply.Device, err = g.lend(request)
-	case request.Op != netns.OpConnect && request.Op != netns.OpDetach:
+	case request.Op != netns.OpConnect && request.Op != netns.OpDetach && request.Op != netns.OpReturn:
 		err = errors.New("unknown request")
 	case g == nil:
+	case request.Op == netns.OpReturn:
+		err = g.giveBack(request.From)
 	case request.Op == netns.OpConnect:
 		reply.Attachment, err = g.connectWith(request.Offer)
 	default:

@@ -55,8 +55,8 @@ func (m *Machine) owns(a Attachment) (bool, error) {
 	return err == nil, err
 }
 
-// deleteAfterMove leaves the deletion of a moving task to its agent. It reports false if the task has left already.
-func (m *Machine) deleteAfterMove(a Attachment) (owns bool, err error) {
+// deleteLater leaves the deletion of a task to its agent. It reports false if the task has left already.
+func (m *Machine) deleteLater(a Attachment) (owns bool, err error) {
 	err = m.locked(a.ID, func() (err error) {
 		if owns, err = m.owns(a); owns {
 			a.Detached = true

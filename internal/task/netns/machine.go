@@ -36,7 +36,7 @@ var ErrNotAttached = errors.New("the task has no namespace on this machine")
 // A Machine is the directory that one cluster's agents on one machine share:
 //
 //	attached/ID           an Attachment
-//	intended/TOKEN        one whose task is being created, or is to be deleted after its move
+//	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
 //	lock                  whose byte number ID guards that attachment
 //	agents/IP:PORT/       one agent's socket and saved state
@@ -114,7 +114,7 @@ type Attachment struct {
 	Name string `json:"-"`
 	// Allocated says that the task was created for this attachment, and is deleted with it.
 	Allocated bool `json:"allocated,omitempty"`
-	// Detached says that it was removed while its task was moving, so that only its intent is left.
+	// Detached says that it was removed while its task could not be deleted, so that only its intent is left.
 	Detached bool `json:"detached,omitempty"`
 	// Disposable says that a mover made the namespace and will let go of it, which removes the device for free.
 	Disposable bool `json:"disposable,omitempty"`

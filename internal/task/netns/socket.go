@@ -35,6 +35,8 @@ const (
 	OpDetach Op = "detach"
 	// OpLend asks for the device of a task that is frozen for a move to the caller.
 	OpLend Op = "lend"
+	// OpReturn says that the caller has kept a task whose device it had lent.
+	OpReturn Op = "return"
 	// OpKeep says that a frozen task's program has been signalled, which its checkpoint does not show.
 	OpKeep Op = "keep"
 )
@@ -43,7 +45,7 @@ const (
 type Request struct {
 	Op   Op           `json:"op"`
 	ID   addr.ID      `json:"address,omitzero"`
-	From addr.Locator `json:"from,omitzero"` // the borrower
+	From addr.Locator `json:"from,omitzero"` // the caller, in a move
 	Offer
 }
 

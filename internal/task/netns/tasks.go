@@ -151,7 +151,7 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 	owed := false
 	if a.Allocated && (recorded || intended != 0) {
 		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errMoving) {
-			owed, err = m.deleteAfterMove(a)
+			owed, err = m.deleteLater(a)
 		}
 		if err != nil {
 			return fmt.Errorf("release %v: %w", a.ID, err)
@@ -164,6 +164,18 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 		return err
 	}
 	return removeFile(m.path("moved", a.Token))
+}
+
+// DetachLater is for an attachment that Detach has failed on, and that nobody will come back to. It removes it, and
+// leaves its task to the agent to delete.
+func (m *Machine) DetachLater(a Attachment) (err error) {
+	if now, _ := m.Find(a.ID); now.Token == a.Token { // deleteLater reports a failure
+		a = now
+	}
+	if a.Allocated {
+		_, err = m.deleteLater(a)
+	}
+	return errors.Join(err, m.Remove(a))
 }
 
 // overtaken are the reasons for which a deletion is refused when another caller has come first.
