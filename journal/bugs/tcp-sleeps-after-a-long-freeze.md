@@ -14,6 +14,8 @@ Two designs were reasoned through and not built. Merging the acknowledgements fa
 **Test.** `TestPeerThatTimedOutMeasuresNoRoundTripAcrossTheFreeze`. The tester's script went from a worst wait of 14.8 s to under 0.4 s in three runs of three.
 
 **Cost.** A freeze of over a second lasts up to 100 ms longer, so that the held packets are there to be looked at. Those connections resend their window, and start slowly.
+On four cores shared with twelve busy loops, a window of 2 MB took a median of 570 ms to come back after the commit, against 370 ms without the fix, and 1.2 s at worst either way.
+`TestField01ConnectionsResumeAfterLongFreezes` allows 2 s for that, and failed once, at 2.35 s, on an overloaded machine.
 
 **What is left.** When a long freeze ends in an *abort*, the acknowledgements that the task had queued before it still leave, and are measured. With the script changed to abort, 1 or 2 of 150 samples of sockets still had a timeout over a second,
 and one run of four had a message wait 4.9 s. Connections without timestamps are not helped.
