@@ -140,8 +140,8 @@ func TestSourceGetsItsDeviceBackWithoutTheStore(t *testing.T) {
 		select {
 		case <-killed:
 			lent = true
-		case <-s.beginMove(server.id, 1):
-			if s.hostOf(server.id) == 1 {
+		case err := <-s.beginMove(server.id, 1):
+			if err == nil {
 				s.move(server.id, 0)
 			}
 		}
