@@ -16,5 +16,10 @@ the scripts `restore-reopens-a-drained-rack` and `restore-lifts-a-cordon`.
 ## And it cordoned too much
 
 The same test found that `perch stream` was refused after any restore. Its finished runs stay listed as off, in a rack of their own, and a census cordoned every rack whose
-hosts were all empty and cordoned or off. A rack now needs a host that is not off. `TestARackWhoseHostsAreAllOffTakesNewcomersAfterARestore` holds that.
-The hosts of a rack that was drained and stated off stay cordoned, but a new name in it is not.
+hosts were all empty and cordoned or off. A rack now needs a host that is not off, or that a router saw cordoned. `TestARackWhoseHostsAreAllOffTakesNewcomersAfterARestore` holds that.
+
+## A drained host that was off
+
+The first form of that fix asked only for a host that is not off, and an independent test of the change showed that this reopened a rack under repair. It also found that a drained host which the backup lacks,
+and which is off, lost its cordon: routers know only its address. The census now keeps a record under that address, and the host that registers there inherits the cordon
+(`TestADrainedHostThatIsOffStaysCordonedThoughTheBackupLacksIt`). Cordons that a census puts on hosts only for being off are kept from the routers, or a second restore would shut out `perch stream` again.

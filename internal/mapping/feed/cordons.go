@@ -27,12 +27,15 @@ func (s *State) NoteCordon(host uint32, at addr.Locator) {
 	s.cordons[host] = at
 }
 
+// ForgetCordon undoes NoteCordon.
+func (s *State) ForgetCordon(host uint32) { delete(s.cordons, host) }
+
 func (s *State) applyCordon(c Change) {
 	switch _, cordoned := s.cordons[c.Host()]; {
 	case c.Kind == HostCordoned, c.Kind == HostRegistered && cordoned:
 		s.NoteCordon(c.Host(), c.Locator)
 	case c.Kind == HostUncordoned, c.Kind == HostRetired:
-		delete(s.cordons, c.Host())
+		s.ForgetCordon(c.Host())
 	}
 }
 

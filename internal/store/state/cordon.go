@@ -110,7 +110,7 @@ const RestoredReason = "restored"
 
 // cordonAfterCensus cordons the empty hosts that the lost history may have cordoned, and so called safe to switch
 // off, and the racks that have no others. The drains that were open are gone, and their cordons stand by themselves.
-func (m *Machine) cordonAfterCensus(perhapsCordoned func(*Host) bool) {
+func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bool) {
 	drained := func(h *Host) bool { return h.empty() && !h.Retired && perhapsCordoned(h) }
 	standing := func(all []CordonEntry, empty bool) (kept []CordonEntry) {
 		for _, reason := range reasons(all) {
@@ -125,8 +125,8 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned func(*Host) bool) {
 		m.setCordons(h, standing(h.Cordons, drained(h)))
 	}
 	for rack, hosts := range m.racks {
-		// Hosts that are off say nothing of their rack: short-lived programs leave nothing else in theirs.
-		empty := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
+		// Hosts that are merely off say nothing of their rack: short-lived programs leave nothing else in theirs.
+		empty := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off || seenCordoned(h) }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
 		m.setRackCordons(rack, standing(m.rackCordons[rack], empty))
 	}
 }

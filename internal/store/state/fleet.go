@@ -100,6 +100,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	if newcomer && op.Cordon != "" {
 		m.cordon("", []*Host{h}, CordonEntry{Reason: op.Cordon})
 	}
+	m.inheritCordon(h)
 	if joinsRack {
 		m.joined(h)
 	}

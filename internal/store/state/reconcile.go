@@ -152,9 +152,12 @@ func (m *Machine) keepCordons(f *census.Findings, sure bool) {
 			m.setCordons(h, []CordonEntry{{Reason: RestoredReason}})
 		}
 	}
-	m.cordonAfterCensus(func(h *Host) bool { return h.Off || !sure || cordoned(h) })
+	m.cordonAfterCensus(func(h *Host) bool { return h.Off || !sure || cordoned(h) }, cordoned)
 	for _, h := range m.hosts {
-		if h.Cordoned {
+		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
+		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
+			m.feed.ForgetCordon(uint32(h.ID))
+		} else if h.Cordoned {
 			m.feed.NoteCordon(uint32(h.ID), h.Locator)
 		}
 	}
@@ -412,7 +415,11 @@ func (r *reconciler) hosts(im *image) {
 	for i := range im.hosts {
 		haunt(&im.hosts[i])
 	}
-	for _, at := range slices.Concat(r.findings.Silent, slices.Sorted(maps.Keys(r.findings.Hosts))) {
+	var cordoned []addr.Locator // of which the backup may lack some, whose records then keep the cordon for them
+	if r.findings.Router != nil {
+		cordoned = r.findings.Router.Cordoned
+	}
+	for _, at := range slices.Concat(r.findings.Silent, slices.Sorted(maps.Keys(r.findings.Hosts)), cordoned) {
 		if _, taken := places[at.String()]; !taken && r.live[at] == nil && !haunted[at] {
 			h := named(at.String())
 			h.Locator = at

@@ -412,8 +412,9 @@ func TestAStoreThatNoNodeAnsweredFencesNobody(t *testing.T) {
 func TestARackWhoseHostsAreAllOffTakesNewcomersAfterARestore(t *testing.T) {
 	w := newWorld(t, 1)
 	w.must(&SwitchOff{Host: name(0)}, Committed)
-	old := w.rewound()
-	old.reconcile(someBase, w.find())
+	first, old := w.rewound(), w.rewound()
+	first.reconcile(someBase, w.find())
+	old.reconcile(2*someBase, first.find()) // the same backup, restored again
 	if old.register(1); !old.host(0).Cordoned || old.host(1).Cordoned {
 		t.Errorf("the hosts are %+v and %+v", old.host(0), old.host(1))
 	}
@@ -449,5 +450,20 @@ func TestReplicasOfAnOldStoreStayEqualThroughAVouch(t *testing.T) {
 			t.Fatalf("seed %d: no outcome has expired", seed)
 		}
 		w.reconcile(someBase, f)
+	}
+}
+
+func TestADrainedHostThatIsOffStaysCordonedThoughTheBackupLacksIt(t *testing.T) {
+	w := newWorld(t, 1)
+	old := w.rewound()
+	w.register(2)
+	w.must(&Cordon{Selection: Selection{Hosts: []string{name(0), name(2)}}}, Committed)
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	w.must(&SwitchOff{Host: name(2)}, Committed)
+	old.reconcile(someBase, w.find())
+	old.register(2)
+	old.register(1) // a newcomer to the rack that is all cordoned and off
+	if n := old.Counts(); !old.host(2).Cordoned || !old.host(1).Cordoned || n.Hosts != 3 || restore(t, snapshot(t, old.Machine)).Digest() != old.Digest() {
+		t.Errorf("the hosts are %+v and %+v, among %+v", old.host(2), old.host(1), n)
 	}
 }

@@ -103,6 +103,16 @@ func (m *Machine) giveName(h *Host, name string) {
 	}
 }
 
+// inheritCordon gives a host that has registered the cordon which a census kept under its address, for want of its name.
+func (m *Machine) inheritCordon(h *Host) {
+	kept := m.byName[h.Locator.String()]
+	if kept == nil || !kept.Off || kept.Incarnation > 1 || !slices.Contains(kept.CordonReasons(), RestoredReason) {
+		return
+	}
+	m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
+	(&Retire{Selection{Hosts: []string{kept.Name}}}).apply(m, request{}) // or it stays listed as off
+}
+
 // takeCopies loses the tasks that a host was thought to have and has not, and has it drop those that it should not have.
 func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
 	kept := make(map[addr.ID]bool, len(copies))
