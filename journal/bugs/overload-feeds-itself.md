@@ -18,4 +18,15 @@ While it lasts, its nodes at nice -20 starve everything else on those cores, so 
 2. Tell a stream that its peer is jammed, and let its timeout then double past 1 s. The cap serves the 2 s promise, which a jam has already broken. A spurious timeout alone will not do as the sign, since a peer's long freeze gives one too.
 3. Give the coordinator the nodes' priority, without passing it on to hogs and tasks.
 
-**A busy host's drain** (`busy-rack`, `bulk-rack`, `heavy-rack`) was not played again, for want of a quiet machine. Compare each with `--no-events` first: only a load that is carried with no drain owes the 2 s through one.
+## A busy host's drain
+
+`busy-rack` was played on four cores of a busy machine, with 1,000 streams each way and every process at nice 0. At 16,000, 32,000 and 64,000 messages a second the drain committed 100 of 100 moves, and every message was echoed.
+But streams stalled for over 2 s at each load with no drain too, so whether a load that is carried keeps the 2 s through a drain **is not shown**. `bulk-rack`, `heavy-rack` and the full `busy-rack` were not played.
+The next thing is to find, on a quiet machine, the highest load that holds with `--no-events`, and to drain at that.
+
+With no drain, builds without and with the rule for jams ran alternately. It helps past the limit, and is lost in the noise near it.
+
+| Messages a second | Stalled messages without it | With it |
+|---|---|---|
+| 16,000 | 5,055; 19,932; 0 | 8,082; 2,652; 0 |
+| 32,000 | 198,769; 102,279; 160,092 | 150,577; 60,126; 62,177 |
