@@ -41,26 +41,31 @@ func (e *Endpoint) probeQuiet() {
 	}
 }
 
+// routerLag is how long a router may go on saying that a task is lost, once its restart has committed.
+const routerLag = 2 * time.Second
+
 // A refusal is a packet that the host gave back.
 type refusal struct {
 	key   key
 	epoch uint32
+	at    time.Duration
 }
 
 // Refused takes back a packet whose peer is deleted or lost. The streams end at the next Tick, so it sends nothing.
 func (e *Endpoint) Refused(peer addr.ID, payload []byte) {
 	var p packet
 	if e.running && p.parse(payload) {
-		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch})
+		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch, e.clock})
 	}
 }
 
-// endRefused ends every stream to a copy that is gone. A refused hello names no copy, and ends only its own.
+// endRefused ends every stream to a copy that is gone. A refused hello names no copy, and ends only its own,
+// once the refusal must be newer than the dial.
 func (e *Endpoint) endRefused() {
 	for _, r := range e.refusals {
 		for next := e.streams.ceiling(peerKey(r.key.peer)); next != nil && e.running; {
 			s := next.value
-			if s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key {
+			if s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag {
 				s.onPeerEnded(ErrGone)
 			}
 			next = e.streams.ceiling(s.key.next())

@@ -173,3 +173,20 @@ func TestPausedStreamsStayWithinTheTasksBudget(t *testing.T) {
 		b.want(e, message)
 	}
 }
+
+func TestARouterThatLagsARestartFailsNoOpening(t *testing.T) {
+	for lag, want := range map[time.Duration]error{routerLag - ms: nil, time.Hour: ErrGone} {
+		n, a, b := pair(t)
+		b.restart(2)
+		n.dropIf(func(d datagram) bool {
+			if d.at < lag {
+				a.ep.Refused(d.to, d.payload)
+			}
+			return d.at < lag
+		})
+		ea := a.dial(b.id, "hello")
+		if n.run(routerLag + 2*maxTimeout); !errors.Is(ea.err, want) || (len(b.order) == 1) != (want == nil) {
+			t.Errorf("with a lag of %v the dialer got %v, and %d streams were accepted", lag, ea.err, len(b.order))
+		}
+	}
+}
