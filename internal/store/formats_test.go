@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -63,7 +64,7 @@ func everyOperation() (entries [][]byte) {
 	return entries
 }
 
-func expectEveryOperation(t *testing.T, m *state.Machine) {
+func expectEveryOperation(t *testing.T, m *state.Machine, firstEdition bool) {
 	t.Helper()
 	var got strings.Builder
 	for task := range m.Feed().Table().From(1) {
@@ -72,7 +73,7 @@ func expectEveryOperation(t *testing.T, m *state.Machine) {
 	n, drain := m.Counts(), m.Drain(state.KeyOf("drain"))
 	fmt.Fprint(&got, n.Hosts, n.CordonedHosts, n.Moves, len(m.Feed().Routers()), drain.Sequence(), m.HostNamed("b").LastOrder())
 	want := "1@1 v0 e1 k; 6250000000002@2 v11 e1 k; 6250000000003@2 v13 e100000000 k; 6250000000004@1 v8 e1 k; 3 2 1 1 3 4"
-	if m.LacksID() { // it is of the first edition, whose identifiers did not follow the clock
+	if firstEdition { // whose identifiers did not follow the clock
 		want = "1@1 v0 e1 k; 16778242@2 v11 e1 k; 16778243@2 v13 e100000000 k; 16778244@1 v8 e1 k; 3 2 1 1 3 4"
 	}
 	if got.String() != want {
@@ -143,7 +144,7 @@ func TestReplicaDirectoriesOfEveryReleaseOpen(t *testing.T) {
 	}, func(t *testing.T, dir string) {
 		r := openLone(t, dir)
 		defer r.close(t)
-		if expectEveryOperation(t, r.machine); r.Status().Eras != 0 {
+		if expectEveryOperation(t, r.machine, strings.HasSuffix(t.Name(), "/replica-1")); r.Status().Eras != 0 {
 			t.Error("the mark did not prove the log")
 		}
 	})
@@ -163,7 +164,7 @@ func TestBackupsOfEveryReleaseOpen(t *testing.T) {
 	fixture.CheckFile(t, "backup", func(t *testing.T) []byte { return backupOf(t, everyOperation()) }, func(t *testing.T, file []byte) {
 		b, err := backup.Read(file)
 		check(t, err)
-		if expectEveryOperation(t, b.Machine); b.Cluster != "abc" || b.Taken.Unix() != 1.8e9 {
+		if expectEveryOperation(t, b.Machine, strings.HasSuffix(t.Name(), "/backup-1")); b.Cluster != "abc" || b.Taken.Unix() != 1.8e9 {
 			t.Errorf("the backup is of %q at %v", b.Cluster, b.Taken)
 		}
 	})
@@ -183,4 +184,14 @@ func FuzzBackup(f *testing.F) {
 			t.Fatal("read a backup of nothing")
 		}
 	})
+}
+
+func TestEveryUpgradeOfOneHistoryGivesItTheSameID(t *testing.T) {
+	file := must(os.ReadFile(filepath.Join("testdata", "formats", "backup-1", "backup")))
+	for _, after := range []time.Duration{time.Second, 2 * time.Second} {
+		m := must(backup.Read(file)).Machine
+		if m.Apply(0, state.NewBatch(after)); m.StoreID() != state.UpgradedID {
+			t.Errorf("the id is %d", m.StoreID())
+		}
+	}
 }

@@ -25,3 +25,7 @@ have no id, so each router fetches the table once more after the upgrade.
 
 **Not built.** The time of the first entry, in seconds, already told backups apart, but two clusters that one script starts can share it. Comparing digests
 would find a wrong table that is behind, and say nothing of one that is ahead.
+
+**A regression.** An upgraded store first took the hash of its first new entry too. An independent test of the change booted the replicas on copies from before the upgrade: they drew a second id,
+the routers dropped the only record of later tasks, and an address was issued twice. Every history that began in the last release now has one fixed id
+(`TestEveryUpgradeOfOneHistoryGivesItTheSameID`). So two such clusters under the same keys, both upgraded, still cannot be told apart; nothing that they stored differs reliably.

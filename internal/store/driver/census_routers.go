@@ -1,9 +1,11 @@
 package driver
 
 import (
+	"cmp"
 	"time"
 
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
 
@@ -22,7 +24,7 @@ func (c *counter) history() wire.StoreID {
 	if c.m.Revision() == 0 {
 		return 0
 	}
-	return c.m.StoreID()
+	return cmp.Or(c.m.StoreID(), state.UpgradedID)
 }
 
 func (c *counter) standingOf(r *census.Router) standing {
@@ -46,6 +48,9 @@ func (c *counter) foreign() bool {
 
 // takeRouter keeps the account that goes furthest, among those of the best standing.
 func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
+	if r.Store == 0 && c.m.LacksID() { // both are from before the upgrade
+		r.Store = state.UpgradedID
+	}
 	s := c.standingOf(r)
 	if s > c.standing {
 		c.standing, c.store, c.latest, c.hearsay = s, c.history(), nil, nil

@@ -122,7 +122,7 @@ func (l *leader) endInquiry(now time.Time) {
 // changes still heeds a router that was running: its disks may have been made anew under a live fleet.
 func (d *Driver) testimony(s *wire.RouterStatus) *wire.RouterStatus {
 	own, blank := d.m.StoreID(), d.m.Revision() == 0
-	if s.Applied == 0 || own != 0 && s.Store == own || blank && !s.Unproven || d.m.LacksID() {
+	if s.Applied == 0 || own != 0 && s.Store == own || blank && !s.Unproven || d.m.LacksID() && (s.Store == 0 || s.Store == state.UpgradedID) {
 		return s
 	}
 	return new(wire.RouterStatus)

@@ -6,6 +6,10 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
+// UpgradedID is the id of every history that began in edition 1. Nothing in those tells one from another, and any copy of
+// one must get the same id, whenever it is upgraded.
+const UpgradedID wire.StoreID = 2
+
 // StoreID returns the id of this history, or 0 if it has none yet.
 func (m *Machine) StoreID() wire.StoreID { return m.feed.Store() }
 
@@ -14,8 +18,12 @@ func (m *Machine) LacksID() bool { return m.feed.Store() == 0 && m.feed.Revision
 
 // identify names a history after its first entry, which holds the time, the nanoseconds since its leader's election,
 // and mostly a random request id. A restored state waits for its census, which may find the fleet's.
-func (m *Machine) identify(entry []byte) {
-	if m.feed.Store() == 0 && m.edition >= edition2 && !m.Rewound() {
+func (m *Machine) identify(entry []byte, upgraded bool) {
+	switch {
+	case m.feed.Store() != 0 || m.edition < edition2 || m.Rewound():
+	case upgraded:
+		m.feed.SetStore(UpgradedID)
+	default:
 		m.feed.SetStore(wire.StoreID(xxhash.Sum64(entry) | 1))
 	}
 }

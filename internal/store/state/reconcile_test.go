@@ -301,12 +301,25 @@ func TestAHostThatTheBackupLacksIsCountedLate(t *testing.T) {
 }
 
 func TestAfterARestoreAnyEmptyHostIsCordonedIfNoRouterIsCurrent(t *testing.T) {
-	w := newWorld(t, 2)
-	w.createOn(0, 1)
-	old, f := w.rewound(), w.find()
-	f.Router = nil
-	if old.reconcile(someBase, f); old.host(0).Cordoned || !old.host(1).Cordoned || !slices.Equal(old.Feed().Cordoned(), []addr.Locator{locator(1)}) {
-		t.Errorf("the hosts are %+v and %+v, and routers are told of %v", old.host(0), old.host(1), old.Feed().Cordoned())
+	for _, answers := range []bool{true, false} {
+		w := newWorld(t, 6)
+		w.createOn(2, 1)
+		w.createOn(3, 1)
+		old, behind := w.rewound(), census.RouterOf(w.Feed().Clone())
+		w.must(&StartDrain{Selection: Selection{Rack: "r0"}}, Open)
+		w.must(&Cordon{Selection: Selection{Hosts: []string{name(2), name(4)}}}, Committed)
+		w.must(&Cordon{Selection: Selection{Hosts: []string{name(4)}}, Undo: true}, Committed)
+		f := w.find()
+		if f.Router = nil; answers {
+			f.Router = behind
+		}
+		old.reconcile(someBase, f)
+		old.must(&RegisterHost{Name: name(6), Rack: "r0", Locator: locator(6)}, Committed)
+		for i, cordoned := range []bool{true, true, false, false, true, true, true} {
+			if old.host(i).Cordoned != cordoned || slices.Contains(old.Feed().Cordoned(), locator(i)) != cordoned {
+				t.Errorf("with a router that answers: %v, host %d is %+v, and routers are told of %v", answers, i, old.host(i), old.Feed().Cordoned())
+			}
+		}
 	}
 }
 
