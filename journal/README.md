@@ -81,3 +81,5 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [third-release-at-scale](third-release-at-scale.md) | The same at 40,000 and 100,000 hosts, with growth and herds |
 | [third-release-beside-etcd](third-release-beside-etcd.md) | Its every run beside etcd, with the method |
 | [figures-along-the-way](figures-along-the-way.md) | The figures halfway through the work on real containers and busy hosts |
+| **Bugs** | |
+| [bugs/](bugs) | One file for each: who found it, how it showed, its cause, the fix, its test and its cost |

@@ -17,3 +17,8 @@ So it can neither undo the cover nor go round it by `/proc/PID/root` of a root p
 `docs/security.md` lists the ways, which come from reading and were not tried. Closing them means another user by default, which breaks most programs, or a user namespace that owns the network namespace and a root of the task's own, which is a container.
 
 **Not chosen.** Landlock would also keep it out of other users' processes, but it forbids mounts in a program's own user namespaces, and CRIU has no support for it that we know of.
+
+**A test that failed by chance.** `TestAProgramHasTheKeysOnlyIfItIsPrivileged` first looked for the keys under `/proc/PID/root` of every process on the
+machine. It failed whenever an unrelated one was open to the task, such as a node of the audit, which runs in a user namespace. The first guess, that only
+other clusters' tasks were open, was too narrow. That way in is real, belongs to what stays open, and is now in security.md. The test looks only into the processes
+that it starts, so it covers less than it did; it still fails if the task keeps `CAP_SYS_PTRACE`.

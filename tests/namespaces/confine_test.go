@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -13,11 +14,16 @@ import (
 
 // abilities prints which of some things a program can do, each time that a file appears. It reads no key.
 func (s *site) abilities(again string) string {
+	nodes := strconv.Itoa(os.Getpid())
+	for _, n := range s.Nodes() {
+		nodes += " " + strconv.Itoa(n.PID())
+	}
+	// It looks into the cluster's nodes, this test, itself, its supervisor and perch run, and not the machine's other processes.
 	return fmt.Sprintf(`keys=%s/keys.yaml again=%s
 		can() { what=$1; shift; if "$@" >/dev/null 2>&1; then printf "$what "; fi; }
 		while :; do
 			can keys sh -c ": <$keys"
-			can proc sh -c "for p in /proc/[0-9]*; do (: <\$p/root$keys) && exit; done; false"
+			can proc sh -c "for p in %s $$ $PPID $(cut -d ' ' -f 4 /proc/$PPID/stat); do (: </proc/\$p/root$keys) && exit; done; false"
 			can mount unshare --mount true
 			can enter nsenter --net=/proc/self/ns/net true
 			can link ip link set lo up
@@ -26,7 +32,7 @@ func (s *site) abilities(again string) string {
 			can user setpriv --reuid 65534 --regid 65534 --clear-groups true
 			echo .
 			until [ -e $again ]; do sleep 0.01; done; rm $again
-		done`, s.home.ClusterDir(), again)
+		done`, s.home.ClusterDir(), again, nodes)
 }
 
 const confined = "link sysctl write user .\n"
