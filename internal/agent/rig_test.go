@@ -64,11 +64,12 @@ type rigHost struct {
 
 // rigGuest's state is everything that it has been sent.
 type rigGuest struct {
-	port    *Port
-	state   []byte
-	running bool
-	refused bool // it has been given a packet back
-	stopped StopReason
+	port        *Port
+	state       []byte
+	running     bool
+	refused     bool // it has been given a packet back
+	peerDeleted bool
+	stopped     StopReason
 }
 
 func newRig(t testing.TB) *rig {

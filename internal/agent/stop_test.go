@@ -58,3 +58,22 @@ func TestADeletedTaskIsToldSoWithoutALeader(t *testing.T) {
 	}
 	known.Fails(t, "deleted-task-is-told-fenced-without-a-leader", symptom)
 }
+
+func TestASenderIsToldOfADeletionOnlyByARouterThatSaysSo(t *testing.T) {
+	for _, kind := range []wire.HintKind{wire.Redirect, wire.Deleted} {
+		r := newRig(t)
+		g := r.hosts[hostC].guests[peer.ID]
+		g.port.Send(r.now, 7, nil)
+		answer := lost(7, sentOutside[*wire.Data](r)[0].m.(*wire.Data).Number)
+		answer.Kind = kind
+		for range 100 {
+			r.inject(router1, hostC, answer)
+			r.run(time.Millisecond)
+		}
+		if !g.refused || g.peerDeleted != (kind == wire.Deleted) {
+			t.Errorf("after hints of kind %d, refused: %v, and deleted: %v", kind, g.refused, g.peerDeleted)
+		}
+	}
+}
+
+func (g *rigGuest) PeerDeleted(time.Time, addr.ID) { g.peerDeleted = true }

@@ -134,7 +134,11 @@ func (l *Lane) finish(now time.Time, m *wire.Data, r *route) {
 }
 
 func (l *Lane) redirect(now time.Time, to addr.Locator, m addr.Mapping, r *route) {
-	if r.mode == Serving {
+	switch {
+	case r.mode != Serving:
+	case r.verdict == nowhere && r.deleted:
+		l.hint(now, to, wire.Deleted, m, r)
+	default:
 		l.hint(now, to, wire.Redirect, m, r)
 	}
 }
@@ -208,6 +212,7 @@ type route struct {
 	number   uint64 // the packet's
 	mode     Mode
 	vouched  bool // stranded, but caught up
+	deleted  bool // dst is
 	verdict  verdict
 }
 
@@ -221,6 +226,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	var status table.Status
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
+	r.deleted = status == table.Deleted
 	if move, open := v.state.Move(m.Dst); open {
 		r.target, r.move = move.Target, move.ID
 	}
@@ -233,7 +239,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 		r.verdict = fenced
 	case status == table.Unissued:
 		r.verdict = unissued
-	case status == table.Deleted || r.dst.Locator == 0 && !ahead:
+	case r.deleted || r.dst.Locator == 0 && !ahead:
 		r.verdict = nowhere
 	case r.dst.Locator == 0 || m.Flags&wire.FlagMissed != 0 && r.dst.Version <= m.Stamp:
 		if r.verdict = missed; r.move > m.Stamp {

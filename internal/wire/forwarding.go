@@ -136,6 +136,8 @@ const (
 	Lead
 	// Moving is a lead to the target of an open move. Version is the move's id.
 	Moving
+	// Deleted is a Redirect for a task that is deleted. Unlike a loss, no later change undoes that.
+	Deleted
 )
 
 // MaxHints is the most hints that fit one datagram.
@@ -154,7 +156,7 @@ type Hints struct {
 func (*Hints) Type() Type { return TypeHints }
 
 func (m *Hints) code(c *coder) {
-	enum(c, &m.Kind, Moving)
+	enum(c, &m.Kind, Deleted)
 	u64(c, &m.Number)
 	list(c, &m.Hints, hint)
 }

@@ -8,9 +8,10 @@
 The first guess was the peer's cache, but a refusal already needs a router's answer to that very packet.
 
 **Fix.** A refused hello ends its stream only once the dial is 2 s old. Streams that are bound to a copy still end at once, since that copy never returns.
+That alone made a dial to a deleted task take 3 s too. Deletion is final, so a router now says which it is, with the hint kind `Deleted`, and such a dial fails at once.
 
 **What is left.** A router that lags by more can still cause it. A TCP connection in that moment is refused, as it is until the restarted server listens.
 
-**Test.** `TestARouterThatLagsARestartFailsNoOpening`, which failed before.
+**Tests.** `TestARouterThatLagsARestartFailsNoOpening`, which failed before, and `TestADialToADeletedTaskFailsAtItsFirstRefusal`.
 
-**Cost.** A dial to a deleted or lost task fails after about 3 s, where it took milliseconds.
+**Cost.** A dial to a lost task fails after about 3 s, where it took milliseconds. Wire format 2, which is unreleased, has one more kind of hint.

@@ -166,7 +166,7 @@ func (l *Lane) retry(now time.Time, f *flight) {
 	// A router has had the packet and knows no better, so the task is probably dead. One more attempt, after a
 	// rest, is for a router that lagged, or a host that was restarting. A peer that was down already gets none.
 	hopeless := f.last.routers > 0 && f.answered(answered, f.last.at) && w == f.last.way
-	if hopeless && !f.outsider.IsValid() && l.refuse(now, f) {
+	if hopeless && !f.outsider.IsValid() && l.refuse(now, f, answered.Deleted) {
 		return
 	}
 	over := len(f.packets) == 0 || !p.slot.present() || hopeless && (p.down || f.last.at.Sub(f.began) >= maxWait)
@@ -201,6 +201,12 @@ type Refusable interface {
 	Refused(now time.Time, peer addr.ID, payload []byte)
 }
 
+// A DeletionWatcher is a Refusable that is also told if the refusal is for good. A lost task may be restarted.
+type DeletionWatcher interface {
+	// PeerDeleted follows Refused, under the same rules.
+	PeerDeleted(now time.Time, peer addr.ID)
+}
+
 // A Doubter is an inbox that is told when retries do not reach a peer, so that its transport's tries stay frequent.
 type Doubter interface {
 	// Unanswered runs on the task's lane, and must not send.
@@ -208,7 +214,7 @@ type Doubter interface {
 }
 
 // refuse ends a flight whose peer a router has just said is nowhere, if its sender wants to know.
-func (l *Lane) refuse(now time.Time, f *flight) bool {
+func (l *Lane) refuse(now time.Time, f *flight, deleted bool) bool {
 	t := f.peer.slot
 	inbox, wants := t.inbox.(Refusable)
 	w := f.last.way // a lead may name a later life than the cache has
@@ -219,6 +225,9 @@ func (l *Lane) refuse(now time.Time, f *flight) bool {
 		if c.flags&wire.FlagProbe == 0 {
 			inbox.Refused(now, f.peer.id, c.payload[:c.size])
 		}
+	}
+	if inbox, wants := inbox.(DeletionWatcher); wants && deleted {
+		inbox.PeerDeleted(now, f.peer.id)
 	}
 	l.endFlight(f)
 	return true

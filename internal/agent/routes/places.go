@@ -45,6 +45,7 @@ func (n *note) update(now time.Time, p Place, life time.Duration) {
 type notes struct {
 	named, target note
 	number        uint64 // the highest that a router has answered
+	deleted       bool   // by the latest answer
 }
 
 // places keeps notes in two generations, so that it is bounded without a timer, and no busy task displaces the notes
@@ -68,14 +69,14 @@ func (s *places) find(id addr.ID) notes {
 func (s *places) fill(now time.Time, id addr.ID, r *Route) {
 	if now.Before(s.until) {
 		n := s.find(id)
-		r.Named, r.Target, r.Answered = n.named.current(now, namedFor), n.target.current(now, targetFor), Answer{n.named.at, n.number}
+		r.Named, r.Target, r.Answered = n.named.current(now, namedFor), n.target.current(now, targetFor), Answer{n.named.at, n.number, n.deleted}
 	}
 }
 
 // noteAnswer takes a router's word on where it sent a packet.
-func (s *places) noteAnswer(now time.Time, id addr.ID, p Place, number uint64) {
+func (s *places) noteAnswer(now time.Time, id addr.ID, p Place, number uint64, deleted bool) {
 	n := s.find(id)
-	n.number = max(n.number, number)
+	n.number, n.deleted = max(n.number, number), deleted
 	n.named.update(now, p, namedFor)
 	s.put(now, id, n, namedFor)
 }

@@ -213,6 +213,14 @@ func (g *guest) Refused(now time.Time, peer addr.ID, payload []byte) {
 	}
 }
 
+// PeerDeleted implements path.DeletionWatcher.
+func (g *guest) PeerDeleted(now time.Time, peer addr.ID) {
+	if g.phase == running && g.streams != nil {
+		g.streams.PeerDeleted(peer)
+		g.alarms().advance(now)
+	}
+}
+
 // Stop implements agent.Guest.
 func (g *guest) Stop(now time.Time, why agent.StopReason) {
 	if g.phase == stopped {

@@ -49,13 +49,21 @@ type refusal struct {
 	key   key
 	epoch uint32
 	at    time.Duration
+	final bool // for every copy
 }
 
 // Refused takes back a packet whose peer is deleted or lost. The streams end at the next Tick, so it sends nothing.
 func (e *Endpoint) Refused(peer addr.ID, payload []byte) {
 	var p packet
 	if e.running && p.parse(payload) {
-		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch, e.clock})
+		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch, e.clock, false})
+	}
+}
+
+// PeerDeleted is Refused for every stream to a peer, the newest too.
+func (e *Endpoint) PeerDeleted(peer addr.ID) {
+	if e.running {
+		e.refusals = append(e.refusals, refusal{key: peerKey(peer), final: true})
 	}
 }
 
@@ -65,7 +73,7 @@ func (e *Endpoint) endRefused() {
 	for _, r := range e.refusals {
 		for next := e.streams.ceiling(peerKey(r.key.peer)); next != nil && e.running; {
 			s := next.value
-			if s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag {
+			if r.final || s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag {
 				s.onPeerEnded(ErrGone)
 			}
 			next = e.streams.ceiling(s.key.next())

@@ -190,3 +190,14 @@ func TestARouterThatLagsARestartFailsNoOpening(t *testing.T) {
 		}
 	}
 }
+
+func TestADialToADeletedTaskFailsAtItsFirstRefusal(t *testing.T) {
+	n := newNetwork(t, 3)
+	a, deleted, other := n.nodes[0], n.nodes[1], n.nodes[2]
+	n.cut()
+	ea, kept := a.dial(deleted.id), a.dial(other.id)
+	a.ep.PeerDeleted(deleted.id)
+	if a.do(a.ep.Tick); !errors.Is(ea.err, ErrGone) || kept.err != nil {
+		t.Errorf("the dialer got %v, and on another stream %v", ea.err, kept.err)
+	}
+}
