@@ -12,11 +12,12 @@ import (
 	"perch.example/perch/internal/task/stream"
 )
 
-// A Conn stops reading its stream once inboxBytes wait for Receive, or at its next message once listenerBytes wait in
-// all of its listener's. Each message counts for messageOverhead more, so that empty ones are bounded too.
+// A Conn stops reading its stream once inboxBytes wait for Receive, or once spareBytes do and listenerBytes wait in all of
+// its listener's, so that streams which nobody reads do not slow one that is read. Each message counts for messageOverhead more, so that empty ones are bounded too.
 const (
 	inboxBytes      = 1 << 20
 	listenerBytes   = 64 << 20
+	spareBytes      = 256 << 10
 	messageOverhead = 32
 )
 
@@ -99,7 +100,7 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 		case len(c.inbox) > 0:
 			msg, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
 			c.charge(-len(msg) - messageOverhead)
-			if resume = c.paused && c.waiting <= inboxBytes/2; resume {
+			if resume = c.paused && c.waiting <= c.room()/2; resume {
 				c.paused = false
 			}
 			return true, nil
@@ -144,10 +145,18 @@ func (c *Conn) drop() {
 	})
 }
 
-// charge counts bytes into the inbox, and returns how many all of the listener's hold. The caller holds mu.
-func (c *Conn) charge(n int) int64 {
+// charge counts bytes into the inbox. The caller holds mu.
+func (c *Conn) charge(n int) {
 	c.waiting += n
-	return c.listener.unread.Add(int64(n))
+	c.listener.unread.Add(int64(n))
+}
+
+// room returns how much the inbox may hold.
+func (c *Conn) room() int {
+	if c.listener.unread.Load() >= listenerBytes {
+		return spareBytes
+	}
+	return inboxBytes
 }
 
 // await calls check, under the lock, after each change until it is done or fails.
@@ -188,7 +197,7 @@ func (c *Conn) arrived(msg []byte) {
 			return
 		}
 		c.inbox = append(c.inbox, bytes.Clone(msg))
-		if c.charge(len(msg)+messageOverhead) >= listenerBytes || c.waiting >= inboxBytes {
+		if c.charge(len(msg) + messageOverhead); c.waiting >= c.room() {
 			c.paused = true
 			c.stream.Pause()
 		}

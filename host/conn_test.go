@@ -100,7 +100,7 @@ func TestAListenerHoldsLittleForStreamsThatNobodyReads(t *testing.T) {
 	c := newCluster(t)
 	a, b := c.startHost(host.Config{}), c.startHost(host.Config{})
 	l := must(b.Listen(c.ctx))
-	const streams, each, size = 80, 16, 64 << 10 // 1 MiB on each
+	const streams, each, size = 128, 16, 64 << 10 // 1 MiB on each
 	for range streams {
 		conn := must(a.Dial(c.ctx, l.ID()))
 		for range each {
@@ -111,7 +111,7 @@ func TestAListenerHoldsLittleForStreamsThatNobodyReads(t *testing.T) {
 		sent = a.Stats().Streams.PacketsSent
 		check(c.ctx.Err())
 	}
-	if taken := b.Stats().Streams.MessagesReceived; taken > 64<<20/size+streams {
+	if taken := b.Stats().Streams.MessagesReceived; taken > (64<<20+streams*256<<10)/size+streams {
 		t.Errorf("%d messages wait for Receive", taken)
 	}
 	for range streams {

@@ -6,10 +6,14 @@
 
 **Cause.** The task's budget refused only segments that were out of order, so each paused stream took a whole window. Each `Conn` also had an inbox of 1 MiB, with no bound on their sum.
 
-**Fix.** Past the budget, a stream with an unread segment takes no more. A listener's inboxes share 64 MiB. The same run now holds 108 MiB.
+**Fix.** Past the budget, a stream with 64 unread segments takes no more. Past 64 MiB in a listener's inboxes, each holds 256 KiB.
+
+**The first fix caused a bug,** which an independent test of the change found. It allowed one segment and one message, so beside 100 stalled streams a healthy one paused at every message,
+lost the next, and waited for its timer: 10 KiB/s, where it had carried 79,525. With these allowances it carries 53,000 to 64,000. The slow client now leaves the agent holding 127 MiB.
+Shrinking the advertised window would avoid the loss altogether, but a window cannot be taken back, and starts whole. Not tried.
 
 **What is left.** Past the budget each stream may still hold one message each way, of up to 1 MiB. A hard cap must either make senders wait behind one that was cut off in mid-message, or reset that one's stream. Both break the first promise. Neither was built.
 
 **Tests.** `TestPausedStreamsStayWithinTheTasksBudget` and `TestAListenerHoldsLittleForStreamsThatNobodyReads`.
 
-**Cost.** Past the budget, a sender to a stream that is unpaused waits for its retransmission timer, up to 1 s.
+**Cost.** Past the budget, a sender whose reader falls further behind than that waits for its retransmission timer, up to 1 s.

@@ -162,9 +162,16 @@ func TestPausedStreamsStayWithinTheTasksBudget(t *testing.T) {
 		n.log = nil
 		clear(a.segments)
 	}
-	if n.run(5 * time.Second); b.ep.segments > taskSegments+streams {
+	if n.run(5 * time.Second); b.ep.segments > taskSegments+streams*spareWindow {
 		t.Fatalf("the task holds %d segments", b.ep.segments)
 	}
+	// One more stream, whose reader is only a moment behind, loses nothing to the others.
+	healthy := a.dial(b.id, strings.Repeat("x", 50_000))
+	n.run(minTimeout / 2)
+	if left := a.ep.Stream(healthy.id).Buffered(); left > 0 {
+		t.Fatalf("%d bytes wait for a timeout", left)
+	}
+	b.order = b.order[:streams]
 	for _, e := range b.order {
 		b.with(e, (*Stream).Unpause)
 	}

@@ -78,7 +78,7 @@ func (s *Stream) onSegment(p *packet, ackWait time.Duration) {
 		s.spurn()
 		return
 	}
-	if p.seq-s.received >= uint64(window-f.unread) || (!inOrder || f.unread > 0) && e.segments > taskSegments {
+	if p.seq-s.received >= uint64(window-f.unread) || (!inOrder || f.unread >= spareWindow) && e.segments > taskSegments {
 		e.host.Stats.OverWindow++
 		return
 	}

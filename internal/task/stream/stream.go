@@ -19,8 +19,10 @@ const (
 	// window is the most segments that a receiver takes beyond those that its task has read.
 	window = 1024
 	// taskSegments, about 64 MiB, is a task's budget for segments. Past it each stream takes one message
-	// at a time, and segments that would wait behind a gap or an unread one are dropped.
+	// at a time, and segments that would wait behind a gap, or behind spareWindow unread ones, are dropped.
 	taskSegments = 50_000
+	// spareWindow lets a stream that is being read pause for a moment without loss, though others hold the budget.
+	spareWindow = 64
 	// A task that is not sending in bulk holds no more segments than this.
 	usualSegments, usualPerStream = 64, 2
 	// maxPrefix is the longest length prefix of a message.
