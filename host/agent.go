@@ -309,7 +309,7 @@ func (a *Agent) Err() error {
 
 // Close stops the agent and its tasks, which are lost unless the host was drained first or they are
 // namespaces. Only the streams of Dial and Listen tell their peers. It deletes their addresses and, unless the host has
-// Namespaces, states that it is switched off; each waits up to 2 s for the store. It does not wait for a Checkpoint or
+// Namespaces, states that it is switched off; each waits until the store has been silent for 2 s. It does not wait for a Checkpoint or
 // Restore that is under way. It returns what went wrong in closing; Err says what went wrong before.
 func (a *Agent) Close() error { return a.closeOnce() }
 

@@ -28,7 +28,7 @@ type lease struct {
 
 func (l *Listener) hold(again addr.ID) {
 	a := l.agent
-	id, epoch, err := l.acquire(again)
+	task, err := l.acquire(again)
 	if err != nil {
 		a.enter(func(time.Time) { l.end(err) })
 	}
@@ -41,19 +41,19 @@ func (l *Listener) hold(again addr.ID) {
 	a.enter(func(time.Time) {
 		l.end(ErrClosed)
 		if reason, keep = l.reason, l.keep; l.env != nil {
-			id, epoch = l.env.ID(), l.env.Epoch()
+			task.ID, task.Epoch = l.env.ID(), l.env.Epoch()
 		}
 	})
 	switch {
-	case keep || errors.Is(reason, ErrDeleted) || id == 0 && client.OutcomeOf(err) == client.Refused:
-	case id == 0:
+	case keep || errors.Is(reason, ErrDeleted) || task.ID == 0 && client.OutcomeOf(err) == client.Refused:
+	case task.ID == 0:
 		l.left = fmt.Errorf("a task may yet be created for this program: %w", err)
 	default:
 		if errors.Is(reason, ErrStopped) || err != nil {
-			reason = l.release(id, epoch)
+			reason = l.release(task)
 		}
 		if reason != nil {
-			l.left = fmt.Errorf("delete %v: %w", id, reason)
+			l.left = fmt.Errorf("delete %v: %w", task.ID, reason)
 		}
 	}
 	a.enter(func(time.Time) { delete(a.listeners, l.token) })
@@ -68,7 +68,7 @@ func (l *Listener) giveBack() {
 }
 
 // acquire creates the listener's task, or restarts a lost one.
-func (l *Listener) acquire(again addr.ID) (id addr.ID, epoch uint32, err error) {
+func (l *Listener) acquire(again addr.ID) (got addr.Mapping, err error) {
 	a, args := l.agent, []byte(l.token)
 	group := client.TaskGroup{Kind: wire.ProgramKind, Args: args, Host: a.cfg.Name}
 	if l.accepts {
@@ -79,36 +79,42 @@ func (l *Listener) acquire(again addr.ID) (id addr.ID, epoch uint32, err error) 
 		if again == 0 {
 			var created client.Created
 			created, err = c.CreateTasks(a.life, client.CreateRequest{RequestID: request, Groups: []client.TaskGroup{group}})
-			id, epoch = created.First, 1
+			got = addr.Mapping{ID: created.First, Version: created.FirstVersion, Epoch: 1}
 		} else {
 			var task client.Task
 			task, err = c.RestartTask(a.life, client.RestartRequest{RequestID: request, ID: again, Host: a.cfg.Name, Args: args})
-			id, epoch = task.ID, task.Epoch
+			got = task.Mapping
 		}
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Outcome == client.Unknown {
 			request = e.RequestID
 		}
 		return passing(err) && (request != "" || !l.isStopped()), err
 	})
-	return id, epoch, err
+	return got, err
 }
 
 // release deletes the listener's task, unless it has been lost, and perhaps taken up by another program.
-func (l *Listener) release(id addr.ID, epoch uint32) error {
+func (l *Listener) release(own addr.Mapping) error {
 	a := l.agent
 	return l.persist(func(c *client.Client) (retry bool, err error) {
-		task, err := c.GetTask(a.life, id)
-		switch {
-		case err != nil:
-			return passing(err), err
-		case task.State == client.TaskDeleted:
-			return false, nil
-		case task.Epoch != epoch:
-			return false, ErrFenced
+		if own.Version == 0 { // otherwise many deletions share a batch, with no read for each
+			task, err := c.GetTask(a.life, own.ID)
+			switch {
+			case err != nil:
+				return passing(err), err
+			case task.State == client.TaskDeleted:
+				return false, nil
+			case task.Epoch != own.Epoch:
+				return false, ErrFenced
+			}
+			own.Version = task.Version
 		}
-		_, err = c.DeleteTasks(a.life, client.DeleteRequest{Tasks: []client.TaskRef{{ID: id, Version: task.Version}}})
+		_, err = c.DeleteTasks(a.life, client.DeleteRequest{Tasks: []client.TaskRef{{ID: own.ID, Version: own.Version}}})
 		switch client.ReasonOf(err) {
-		case client.Moving, client.VersionMismatch, client.NotFound, client.Forgotten: // a drain's attempts all fail
+		case client.VersionMismatch, client.NotFound:
+			own.Version = 0
+			return true, err
+		case client.Moving, client.Forgotten: // a drain's attempts all fail
 			return true, err
 		default:
 			return passing(err), err
@@ -154,7 +160,7 @@ func (l *Listener) awaitEnd(ctx context.Context) error {
 }
 
 // closeListeners runs while the agent still does, since a task cannot be deleted until its open move has failed.
-func (a *Agent) closeListeners() (err error) {
+func (a *Agent) closeListeners() error {
 	var open []*Listener
 	a.enter(func(time.Time) {
 		a.leaving = true
@@ -165,15 +171,19 @@ func (a *Agent) closeListeners() (err error) {
 		}
 	})
 	defer a.endLife()
-	defer time.AfterFunc(closePatience, a.endLife).Stop()
+	ended := make(chan error, len(open))
 	for _, l := range open {
 		l.resetAll()
+		go func() { <-l.ended; ended <- l.left }()
 	}
-	for _, l := range open {
-		<-l.ended
-		err = errors.Join(err, l.left)
+	patience := time.AfterFunc(closePatience, a.endLife)
+	defer patience.Stop()
+	left := make([]error, len(open))
+	for i := range left {
+		left[i] = <-ended
+		patience.Reset(closePatience) // many take longer than one
 	}
-	return err
+	return errors.Join(left...)
 }
 
 // A sharedClient is open while any lease is calling the store.

@@ -14,8 +14,11 @@
 All but the last made one attempt on the caller's time, and drew a conclusion from it.
 
 **Fix.** One goroutine sees each listener's task from its creation to its deletion (`host/lease.go`), for as long as the agent lives. Callers only wait for it.
-It deletes only its own epoch, at the version that it has read. `Agent.Close` waits for these before it stops the loop. The queue now holds as many streams as a task may have.
+It deletes only its own epoch, at the version that it knows. `Agent.Close` waits for these before it stops the loop. The queue now holds as many streams as a task may have.
+
+**The first fix caused a bug,** which an independent test of the change found. Each deletion began with a read, and all shared 2 s, so closing 15,000 listeners left 14,280.
+The read now comes only after a refusal, so deletions share batches, and the 2 s run from the last that ended. The same run then left none, in 1.2 s. No test in CI guards that.
 
 **Tests.** Those in `host/listener_test.go`.
 
-**Cost.** A deletion takes a read as well. `Agent.Close` returns its first result at every call. If the store is away for all of its 2 s, it says what is left.
+**Cost.** A deletion for each listener, where the agent made one for all. `Agent.Close` returns its first result at every call. If the store is away for all of its 2 s, it says what is left.
