@@ -15,3 +15,5 @@ was in that group. Now only the program is waited for.
 **Tests.** `TestEndingsForAWholeHostTakeTurns`, which failed without the fix, and `TestNextStepSparesWhatResumeStarted` in `mover`.
 
 **Cost.** With a slow `discard`, the last of a host's old copies ends later. Its device is removed at once all the same.
+
+The CRIU mover's `discard` takes no turns (`TestParallelMoversDiscardsTakeNoTurns`). A tester pointed out that each waits up to 10 s for its program, so a fenced host's programs would have ended 10 s later for each 16.

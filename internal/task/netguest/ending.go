@@ -21,12 +21,17 @@ const (
 	endingsAtOnce = 16
 )
 
-// turns limits how many calls run at once.
+// A Parallel mover's steps for different tasks never wait for each other, so its Discards need not take turns.
+type Parallel interface{ StepsRunInParallel() }
+
+// turns limits how many calls run at once, unless it is nil.
 type turns chan struct{}
 
 func (t turns) do(call func()) {
-	t <- struct{}{}
-	defer func() { <-t }()
+	if t != nil {
+		t <- struct{}{}
+		defer func() { <-t }()
+	}
 	call()
 }
 

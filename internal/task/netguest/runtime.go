@@ -81,6 +81,9 @@ func NewRuntime(cfg Config) *Runtime {
 		arrivals:   map[addr.ID]uint32{},
 		recovering: make(turns, endingsAtOnce), unasked: make(turns, endingsAtOnce/4), discarding: make(turns, endingsAtOnce),
 	}
+	if _, parallel := cfg.Mover.(Parallel); parallel {
+		r.discarding = nil
+	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	return r
 }

@@ -66,9 +66,18 @@ func openOwn() (*os.File, error) { return openNamespace(threadNamespace) }
 func openNamespace(path string) (*os.File, error) {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOCTTY|unix.O_CLOEXEC, 0)
 	if err != nil {
+		// A path under /proc/PID/fd may have passed to a socket, or to something else that cannot be opened.
+		var holder unix.Statfs_t
+		if errors.Is(err, unix.ENOTDIR) || unix.Statfs(path, &holder) == nil && holder.Type != unix.NSFS_MAGIC {
+			return nil, notNamespace(path)
+		}
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
 	return os.NewFile(uintptr(fd), path), nil
+}
+
+func notNamespace(path string) error {
+	return fmt.Errorf("%s is not a network namespace: %w", path, fs.ErrNotExist)
 }
 
 func enter(namespace *os.File) error {
@@ -79,7 +88,7 @@ func enter(namespace *os.File) error {
 	var failed error
 	err = raw.Control(func(fd uintptr) { failed = unix.Setns(int(fd), unix.CLONE_NEWNET) })
 	if errors.Is(failed, unix.EINVAL) {
-		return fmt.Errorf("%s is not a network namespace: %w", namespace.Name(), fs.ErrNotExist)
+		return notNamespace(namespace.Name())
 	}
 	return errors.Join(err, failed)
 }

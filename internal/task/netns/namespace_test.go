@@ -3,6 +3,8 @@ package netns
 import (
 	"os"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestANewNamespaceHasItsOwnTableAndTheUsualLimit(t *testing.T) {
@@ -36,5 +38,19 @@ func TestTwoDevicesOfANamespaceMayHaveOneAddress(t *testing.T) {
 		if _ = made.Close(); err != nil {
 			t.Errorf("%s: %v", device, err)
 		}
+	}
+}
+
+// A path under /proc/PID/fd outlives its namespace, and may then name anything.
+func TestPathOfASocketLeadsToNoNamespace(t *testing.T) {
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	socket := os.NewFile(uintptr(fd), "socket")
+	defer socket.Close()
+	a := Attachment{Namespace: PathOf(socket), Identity: Identity{Cookie: 1, Index: 2}}
+	if _, err := a.PathReused(); err != nil || a.exists() {
+		t.Errorf("looking gave %v, and the device exists: %v", err, a.exists())
 	}
 }

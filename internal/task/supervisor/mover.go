@@ -138,6 +138,10 @@ func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) 
 	return cmd.Process.Pid, nil
 }
 
+// StepsRunInParallel implements netguest.Parallel: each task has its own supervisor. In turns, a fenced host's programs
+// would each wait out the grace of those before them.
+func (*Mover) StepsRunInParallel() {}
+
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(ctx, t, preface) })
