@@ -29,11 +29,6 @@ bugs:
     readme: >-
       If a move's source dies before it has released the task, or its target dies after restoring it, the task is lost though the other host has its state. The survivor cannot know that the dead host did not run on. Restart the task with `perch task restart`.
     ci: [source-dies-before-its-release]
-  - name: pre-upgrade-disks-outrank-the-routers
-    kind: lost data
-    readme: >-
-      If every replica returns with a disk from before the upgrade to this release, routers drop their newer tables, so later tasks vanish and addresses are issued again. To go back, restore a backup with the routers running.
-    on_request: [disks-from-before-the-upgrade-outrank-the-routers]
   - name: killed-supervisor-leaves-children
     kind: wrong answer
     readme: >-
