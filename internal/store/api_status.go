@@ -70,16 +70,16 @@ func (s service) requestDate(ctx context.Context) (*connect.Response[perchv1.Get
 }
 
 // awaitRouters waits until each router has spoken since the call, or counts as unreachable. A rolling restart asks
-// just after it has stopped one, and must not be given that one's last word.
-func (s service) awaitRouters(ctx context.Context) error {
-	called := time.Now()
+// just after it has stopped one, and must not be given that one's last word. It leaves the caller half its time.
+func (s service) awaitRouters(ctx context.Context, called time.Time) error {
+	deadline, hurried := ctx.Deadline()
 	for {
 		var awaited bool
 		err := s.inspect(ctx, func(now time.Time) error {
 			awaited = slices.ContainsFunc(s.core.Routers(now), func(r driver.RouterInfo) bool { return r.Reachable && r.Heard.Before(called) })
 			return nil
 		})
-		if err != nil || !awaited {
+		if err != nil || !awaited || hurried && time.Since(called) > time.Until(deadline) {
 			return err
 		}
 		if !wait.For(ctx, 10*time.Millisecond) {
@@ -89,7 +89,8 @@ func (s service) awaitRouters(ctx context.Context) error {
 }
 
 func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRequest]) (*connect.Response[perchv1.StatusResponse], error) {
-	if err := s.awaitRouters(ctx); err != nil {
+	called := time.Now()
+	if err := s.awaitRouters(ctx, called); err != nil {
 		return nil, err
 	}
 	res := new(perchv1.StatusResponse)
@@ -121,7 +122,7 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 		s.describeDrains(now, res)
 		for _, r := range s.core.Routers(now) {
 			res.Routers = append(res.Routers, &perchv1.RouterStatus{
-				Locator: r.Locator.String(), Reachable: r.Reachable, Serving: r.Serving, Revision: uint64(r.Applied),
+				Locator: r.Locator.String(), Reachable: r.Reachable && !r.Heard.Before(called), Serving: r.Serving, Revision: uint64(r.Applied),
 				Lag: m.Revision() - min(uint64(r.Applied), m.Revision()),
 			})
 		}

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"iter"
 	"os"
@@ -264,5 +265,19 @@ func TestStatusNeverRepeatsAStoppedRoutersLastWord(t *testing.T) {
 	check(t, c.router.Close())
 	if reachable() {
 		t.Fatal("the router has stopped, and is called reachable")
+	}
+}
+
+func TestStatusIsAnsweredInTimeThoughARouterHasJustStopped(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	c.eventually(func() bool {
+		routers := must(c.Status(c.ctx, c.configs[0].Listen)).Routers
+		return len(routers) == 1 && routers[0].Reachable
+	})
+	check(t, c.router.Close())
+	ctx, cancel := context.WithTimeout(c.ctx, 900*time.Millisecond) // less than it takes to count as unreachable
+	defer cancel()
+	if s, err := c.Status(ctx, c.configs[0].Listen); err != nil || s.Routers[0].Reachable {
+		t.Fatalf("%+v, %v", s.Routers, err)
 	}
 }

@@ -10,8 +10,9 @@ import (
 const (
 	// smallPage is how many events are sent with no turn, so that a watcher of a few tasks never queues behind bulk.
 	smallPage = 16
-	// longestTurn is far more than a page takes. A watcher that is still sending then waits for its reader, at no cost.
-	longestTurn = 20 * time.Millisecond
+	// longestTurn is about what a page takes. A watcher that is still sending then waits for its reader, and a longer
+	// turn would hold all the others to that reader's pace.
+	longestTurn = 2 * time.Millisecond
 )
 
 // watchTurns keeps the process's watchers to a quarter of its cores. Each encodes every event for itself, and the

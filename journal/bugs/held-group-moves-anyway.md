@@ -14,3 +14,7 @@ no effect is a conflict. The refusal alone would have missed a drain that only w
 **Test.** `TestAGroupsLimitBindsEveryMover` fails without the fix. The script now holds.
 
 **Cost.** To move a held task by hand, raise its group's limit or take it out of the plan first.
+
+**The first fix caused a bug,** which an independent test of it found (`overlapping-drain-cannot-be-paused`). A drain that waited at one host could not be paused, though
+it moved the tasks of its others. Its pace is now refused only if it moves no host, and a step only for a task on a host where it waits
+(`TestADrainThatWaitsAtOneHostCanBePausedAtItsOthers`).

@@ -14,3 +14,6 @@ reader would hold up the rest. Sharing encoded pages was rejected: watchers diff
 the slowest in 305 ms.
 
 **Cost.** Many watchers catch up with a burst more slowly, and may fall out of range sooner.
+
+**The first fix caused a bug,** which an independent test of it found (`slow-watchers-end-a-fast-watch`). A turn of 20 ms let twenty slow readers hold a fast
+one to their pace, until it fell out of range. A turn now ends after 2 ms, so the turns also act as a limit on pages a second.

@@ -176,3 +176,14 @@ func TestAGroupsLimitBindsEveryMover(t *testing.T) {
 	holder.update(state.UpdateDrain{Plan: state.Plan{Groups: []state.GroupLimit{{Name: "db", Most: 1}}}})
 	r.until(10*time.Second, func() bool { return mover.last.End != nil })
 }
+
+func TestADrainThatWaitsAtOneHostCanBePausedAtItsOthers(t *testing.T) {
+	r := newRig(t, 3, 2)
+	r.create(10, "h0")
+	r.create(10, "h1")
+	r.await(r.ask(&state.StartDrain{Selection: hosts("h0"), Over: time.Minute}), state.Open)
+	r.drain(state.StartDrain{Over: time.Minute}).update(state.UpdateDrain{Pause: true})
+	if r.run(time.Minute); r.m.HostNamed("h1").Tasks() < 9 {
+		t.Fatal("the drain went on")
+	}
+}

@@ -279,14 +279,28 @@ func (op *UpdateDrain) check() error {
 
 // overruled refuses a change that would have no effect, because an earlier drain moves the tasks.
 func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool) {
-	for _, id := range d.Hosts {
-		h := m.Host(id)
-		first := h.MovedBy()
-		if d.Mode == MoveNone || first == d || !slices.Contains(h.drains, d) || h.empty() {
-			continue
+	waitsAt := func(h *Host) bool {
+		return h != nil && d.Mode != MoveNone && h.MovedBy() != d && slices.Contains(h.drains, d) && !h.empty()
+	}
+	refuse := func(h *Host) (Outcome, bool) {
+		return Refusal(Conflict, "drain %s is emptying host %q, and this one waits for it; change or cancel that one", h.MovedBy().ID(), h.Name), true
+	}
+	for _, s := range op.Steps {
+		if t, _ := m.feed.Table().Get(s.Task); waitsAt(m.byLocator[t.Locator]) {
+			return refuse(m.byLocator[t.Locator])
 		}
-		if len(op.Steps) > 0 || op.Pause || op.Over != nil && *op.Over != first.Over || op.Parallel != nil && *op.Parallel != first.Parallel {
-			return Refusal(Conflict, "drain %s is emptying host %q, and this one waits for it; change or cancel that one", first.ID(), h.Name), true
+	}
+	var waiting *Host
+	for _, id := range d.Hosts {
+		if h := m.Host(id); waitsAt(h) {
+			waiting = h
+		} else if h.MovedBy() == d && !h.empty() { // so its pace matters
+			return Outcome{}, false
+		}
+	}
+	if waiting != nil {
+		if first := waiting.MovedBy(); op.Pause || op.Over != nil && *op.Over != first.Over || op.Parallel != nil && *op.Parallel != first.Parallel {
+			return refuse(waiting)
 		}
 	}
 	return Outcome{}, false
