@@ -575,6 +575,7 @@ class Judge:
             hosts = {t[1]} | {mv["to"] for mv in s.moves.values() if mv["id"] == id and mv.get("how") == "aborted" and mv["end"] > came}
             if (id, t[4]) in failed: counts["G14"] += 1
             elif any(r.get("saves") and r["node"] in hosts and s.time_of(began) - S < r["t"] < s.time_of(rev) for r in s.R["start"]): counts["N8"] += 1  # it lived in the agent
+            elif any(r["what"] == "term" and t[1] in r["nodes"] and r["t0"] < s.time_of(rev) < r["t1"] + S for r in s.R["fault"]): counts["N8"] += 1  # its agent said so as it stopped
             else: check("M2 G14", False, "a task was lost, with its host there", rev, id, t, [(s.when(a[0]), s.when(min(a[2], s.end)), a[4]) for a in lives[id, t[4]][-2:]])
         for id in s.task:
             t = s.at(s.task, id, len(s.log))
