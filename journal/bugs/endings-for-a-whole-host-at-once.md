@@ -16,4 +16,5 @@ was in that group. Now only the program is waited for.
 
 **Cost.** With a slow `discard`, the last of a host's old copies ends later. Its device is removed at once all the same.
 
-The CRIU mover's `discard` takes no turns (`TestParallelMoversDiscardsTakeNoTurns`). A tester pointed out that each waits up to 10 s for its program, so a fenced host's programs would have ended 10 s later for each 16.
+**A bug that this fix caused.** The CRIU mover's `discard` came to wait up to 10 s for its program. An independent tester found that the last of 50 deleted programs then ended after 41 s, and that another task's move waited 30 s in the same line.
+That mover's calls now take no turns, and nor does any `discard` that ends a move in progress (`TestSomeDiscardsTakeNoTurns`). The last program ends after 10.3 s.

@@ -261,7 +261,11 @@ func (r *Runtime) cutOff(a netns.Attachment, e *ending) error {
 func (r *Runtime) giveDiscard(e *ending) bool {
 	var err error
 	if r.cfg.Mover != nil {
-		r.discarding.do(func() { err = e.give(r.cfg.Mover.Discard) })
+		line := r.discarding
+		if !e.Spontaneous && !e.inherited { // moves come at the agent's own pace, and the task's next one waits for this
+			line = nil
+		}
+		line.do(func() { err = e.give(r.cfg.Mover.Discard) })
 	}
 	if errors.Is(err, mover.ErrUnreachable) {
 		r.mu.Lock()

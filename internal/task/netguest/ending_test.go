@@ -16,7 +16,9 @@ type meetingMover struct {
 	all *sync.WaitGroup
 }
 
-func (meetingMover) StepsRunInParallel() {}
+type parallelMover struct{ meetingMover }
+
+func (parallelMover) StepsRunInParallel() {}
 
 func (m meetingMover) Discard(context.Context, mover.Task) error {
 	m.all.Done()
@@ -24,21 +26,24 @@ func (m meetingMover) Discard(context.Context, mover.Task) error {
 	return nil
 }
 
-func TestParallelMoversDiscardsTakeNoTurns(t *testing.T) {
+func TestSomeDiscardsTakeNoTurns(t *testing.T) {
 	machine, err := netns.Open(t.TempDir() + "/machine")
 	if err != nil {
 		t.Skip(err)
 	}
 	var begun, ended sync.WaitGroup
-	begun.Add(2 * endingsAtOnce)
-	r := NewRuntime(Config{Machine: machine, Mover: meetingMover{all: &begun}})
-	defer r.Close()
-	for id := range addr.ID(2 * endingsAtOnce) {
-		ended.Go(func() {
-			if !r.giveDiscard(&ending{Task: mover.Task{ID: id + 1}}) {
-				t.Errorf("task %d is still owed its Discard", id+1)
-			}
-		})
+	// A parallel mover's never do, and no mover's that end a move.
+	for deleted, m := range map[bool]mover.Mover{true: parallelMover{meetingMover{all: &begun}}, false: meetingMover{all: &begun}} {
+		begun.Add(2 * endingsAtOnce)
+		r := NewRuntime(Config{Machine: machine, Mover: m})
+		for id := range addr.ID(2 * endingsAtOnce) {
+			ended.Go(func() {
+				if !r.giveDiscard(&ending{Task: mover.Task{ID: id + 1}, Spontaneous: deleted}) {
+					t.Errorf("task %d is still owed its Discard", id+1)
+				}
+			})
+		}
+		ended.Wait()
+		r.Close()
 	}
-	ended.Wait()
 }

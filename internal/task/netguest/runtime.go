@@ -92,6 +92,7 @@ func NewRuntime(cfg Config) *Runtime {
 func (r *Runtime) Recover() (err error) {
 	r.inherited, err = r.endings.Load()
 	for _, e := range r.inherited {
+		e.inherited = true
 		r.noteArrival(e)
 	}
 	return err
@@ -216,7 +217,6 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 	name := (&ending{Task: mover.Task{ID: id}, Epoch: port.Epoch()}).name()
 	if e := r.inherited[name]; e != nil {
 		delete(r.inherited, name)
-		e.inherited = true
 		g.ending, g.peer, g.way, g.unclaimed = e, e.Task.Peer, carried, false
 		return g, nil
 	}
