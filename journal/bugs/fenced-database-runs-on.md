@@ -21,3 +21,7 @@ SIGKILL after 10 s, until none is left. It signals only its own children, whose 
 **Test.** `TestEveryProcessEndsWithItsTask` fails without the fix. The script's old copy now writes nothing.
 
 **Cost.** A program that puts itself in the background is ended when its first process exits. Before, it ran on with no network.
+
+**The first fix caused a bug,** which an independent test of it found. `seq 9 | tee >(sort >file)` left the file empty and exited 0, since `sort` got SIGTERM as
+the shell exited. After an exit that nobody asked for, the rest now get 10 s to finish, and `perch run` says if it then stops them (`TestWhatAProgramLeavesAtWorkMayFinish`).
+A program that CRIU can move still gives them none, since its task could be moved meanwhile with no first process.

@@ -133,3 +133,15 @@ func TestATaskEndsWithAProgramThatOutlivedTheAuthority(t *testing.T) {
 		t.Errorf("the task is %v", state)
 	}
 }
+
+func TestWhatAProgramLeavesAtWorkMayFinish(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	job := s.run(0, "sh", "-c", "(sleep 0.3; echo finished) & sleep 100 & echo $!")
+	s.exits(job.process, 0)
+	daemon, last, _ := strings.Cut(job.stdout.String(), "\n")
+	if last != "finished\n" || syscall.Kill(must(strconv.Atoi(daemon)), 0) == nil || !strings.Contains(job.stderr.String(), "left running") {
+		t.Errorf("it printed %q and %q", job.stdout.String(), job.stderr.String())
+	}
+}

@@ -20,10 +20,11 @@ const StopGrace = 10 * time.Second
 // supervisor adopts each when its parent ends, so ending its own children again and again ends them all.
 type orphans struct {
 	told map[int]bool // of SIGTERM
-	kill bool
+	// Until one of these is set they may finish their work, as the end of a pipeline must.
+	stop, kill bool
 }
 
-// end tells each of this process's children to end, and reports whether it has any. It must be called by the goroutine
+// end gives each of this process's children the signal that is due, and reports whether it has any. It must be called by the goroutine
 // that collects them, so that no id is another process's yet.
 func (o *orphans) end() (left bool, err error) {
 	lists, err := filepath.Glob("/proc/self/task/*/children")
@@ -45,11 +46,13 @@ func (o *orphans) end() (left bool, err error) {
 			}
 			if told[pid] = true; o.kill {
 				_ = unix.Kill(pid, syscall.SIGKILL)
-			} else if !o.told[pid] {
+			} else if o.stop && !o.told[pid] {
 				_ = unix.Kill(pid, syscall.SIGTERM)
 			}
 		}
 	}
-	o.told = told
+	if o.stop {
+		o.told = told
+	}
 	return len(told) > 0, nil
 }

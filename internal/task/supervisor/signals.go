@@ -139,6 +139,7 @@ func (s *supervisor) deliver() {
 	defer s.mu.Unlock()
 	for _, sig := range s.mail.take(s.held) {
 		s.orphans.kill = s.orphans.kill || sig == unix.SIGKILL
+		s.orphans.stop = s.orphans.stop || sig == unix.SIGTERM
 		if root := s.root(); root != 0 && !s.rootEnded { // only this goroutine collects it, so its id is not another's yet
 			_ = unix.Kill(root, sig)
 		}

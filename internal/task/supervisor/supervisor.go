@@ -72,7 +72,7 @@ func Main(args []string) (code int, err error) {
 	}
 	defer stopServing()
 	var status *syscall.WaitStatus // of the root
-	var overdue <-chan time.Time
+	var outstayed, overdue <-chan time.Time
 	startGrace := sync.OnceFunc(func() { overdue = time.After(StopGrace) })
 	for {
 		select {
@@ -86,12 +86,20 @@ func Main(args []string) (code int, err error) {
 			s.reportMissed()
 			s.relay.wait()
 			return 128 + int(unix.SIGKILL), nil
+		case <-outstayed:
+			fmt.Fprintln(os.Stderr, "perch: stopping the processes that the program left running")
+			s.orphans.stop = true
+			startGrace()
 		case <-overdue:
 			s.mail.end(unix.SIGKILL)
 		case <-ended:
 			if got, ok := s.collect(); ok {
 				status = &got
-				startGrace()
+				if s.orphans.stop = s.orphans.stop || got.Signaled() || s.Kind != fixedKind; s.orphans.stop {
+					startGrace()
+				} else {
+					outstayed = time.After(StopGrace)
+				}
 			}
 		}
 		if status == nil {
