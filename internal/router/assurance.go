@@ -61,7 +61,8 @@ func (c *Core) reviewNames(now time.Time) {
 			members++
 		}
 		if backs && p.replica {
-			replicas, leader = replicas+1, leader || p.leader
+			// A reply by way of a host renews the backing, but does not say who leads.
+			replicas, leader = replicas+1, leader || p.leader && now.Sub(p.heard) < backFor
 		} else if _, listed := slices.BinarySearch(registered, p.locator); backs && listed {
 			routers++
 		}

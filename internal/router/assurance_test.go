@@ -10,6 +10,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/router/zone"
+	"perch.example/perch/internal/wire"
 )
 
 func (w *world) expectNames(want bool, routers ...addr.Locator) {
@@ -83,4 +84,22 @@ func TestABusyRouterKeepsGivingNames(t *testing.T) {
 		w.run(ms)
 		w.expectNames(true, r0, r1)
 	}
+}
+
+func TestAReplicaThatOnceLedIsNoLeaderByWayOfAHost(t *testing.T) {
+	w := newWorld(t, 1, r0, r1, r2)
+	w.cut(func(from, to addr.Locator) bool { return (from == r0) != (to == r0) })
+	hear := func(replicas ...addr.Locator) {
+		for range 20 {
+			for _, l := range replicas {
+				c := w.routers[r0]
+				c.receiveDetour(w.now, hostA, &wire.Detour{Router: r0, Source: l, Reply: true, Store: c.StoreID(), Revision: c.state.Revision()})
+			}
+			w.run(100 * ms)
+		}
+	}
+	hear(w.leader)
+	w.expectNames(false, r0)
+	hear(s1, s2)
+	w.expectNames(true, r0)
 }
