@@ -41,9 +41,11 @@ func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locato
 		t.Fatal("it did not ask one router")
 	}
 	all := []netip.Prefix{netip.MustParsePrefix("::/0")}
-	r.inject(router1, hostC, &wire.Gateways{List: []wire.Gateway{
-		{At: hostA, Tasks: []addr.ID{mover.ID}, Prefixes: all}, {At: hostB, Tasks: []addr.ID{third.ID}, Prefixes: all},
-	}})
+	for range 2 { // a first choice takes two answers
+		r.inject(router1, hostC, &wire.Gateways{List: []wire.Gateway{
+			{At: hostA, Tasks: []addr.ID{mover.ID}, Prefixes: all}, {At: hostB, Tasks: []addr.ID{third.ID}, Prefixes: all},
+		}})
+	}
 	r.run(20 * time.Millisecond)
 	return r, heard
 }

@@ -25,7 +25,7 @@ type parked struct {
 // sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
 func (t *slot) sendOutside(now time.Time, payload []byte) {
 	l := t.lane
-	if to, _ := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); to != 0 {
+	if to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); to != 0 && final {
 		t.Send(now, to, payload) // it may overtake a parked one, but never waits for another address's
 		return
 	}
@@ -46,7 +46,7 @@ func (t *slot) unpark(now time.Time) {
 	waited, left := now.Sub(p.since), p.payloads[:0]
 	for _, payload := range p.payloads {
 		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); {
-		case to != 0:
+		case to != 0 && final:
 			t.Send(now, to, payload)
 		case !final && waited < retryFor:
 			left = append(left, payload)

@@ -38,7 +38,7 @@ type Gateways struct {
 
 	askAfter atomic.Int64 // since began
 	misses   atomic.Int64 // queries since the last answer
-	turn     int          // answers so far
+	turn     int          // the router to ask first
 
 	own      wire.Gateway
 	announce timer.Timer
@@ -52,8 +52,9 @@ type gateway struct {
 	echoed  atomic.Bool  // since it was last shunned
 }
 
-// Choose returns the gateway's task that should get a task's packets for an address, or zero. That is final if two answers
-// in a row have lately had none, since one router may be cut off from a gateway. Otherwise a router has been asked.
+// Choose returns the gateway's task that should get a task's packets for an address, or zero. One router may be cut off from
+// a gateway, so zero is final only if two answers in a row have lately had none, and a host's first choice only after a
+// second answer, or searchEvery without one. Otherwise a router has been asked.
 //
 // Longer prefixes come first, since a shorter one may lead to another network. Among equals, gateways that answer come first, then those that answer
 // late, and then a rendezvous hash decides. So a loss moves only the lost one's flows.
@@ -82,9 +83,10 @@ func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to ne
 			bestRank, bestWeight, task = rank, weight, k.Tasks[uint32(weight)%uint32(len(k.Tasks))]
 		}
 	}
-	age, final := now.Sub(g.answered), task != 0 || now.Sub(g.before) < refreshEvery
+	age := now.Sub(g.answered)
+	final = now.Sub(g.before) < refreshEvery || task != 0 && (!g.before.IsZero() || !g.answered.IsZero() && age >= searchEvery)
 	if !final || age >= refreshEvery || (task == 0 || bestRank%perBit < good+listed) && age >= searchEvery {
-		g.ask(now, sender, task == 0)
+		g.ask(now, sender)
 	}
 	return task, final
 }
@@ -104,15 +106,11 @@ func (k *gateway) longestMatch(a netip.Addr) int {
 	return bits
 }
 
-// ask passes over the router that answered last, if that knew of no way.
-func (g *Gateways) ask(now time.Time, sender wire.Sender, another bool) {
+func (g *Gateways) ask(now time.Time, sender wire.Sender) {
 	clock, after := int64(now.Sub(g.began)), g.askAfter.Load()
 	wait := min(askEvery<<min(g.misses.Load()/4, 6), refreshEvery)
 	if clock < after || !g.askAfter.CompareAndSwap(after, clock+int64(wait)) {
 		return
-	}
-	if another {
-		g.misses.CompareAndSwap(0, 1)
 	}
 	if router := g.table.Routers.At(g.turn + int(g.misses.Add(1)) - 1); router != 0 {
 		sender.Send(router, &wire.GatewayQuery{})
@@ -167,11 +165,8 @@ func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
 		k.missed++
 	}
 	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return k.missed >= goneAfter && now.Sub(k.listed) > keepUnlisted })
-	// A router that has missed one does not have the last word.
-	g.turn += max(int(g.misses.Swap(0))-1, 0)
-	if slices.ContainsFunc(g.known, func(k *gateway) bool { return k.missed > 0 }) {
-		g.turn++
-	}
+	// Routers take turns, since this one may miss a gateway that the host has never heard of.
+	g.turn += int(g.misses.Swap(0))
 	g.before, g.answered = g.answered, now
 	g.askAfter.Store(0)
 }

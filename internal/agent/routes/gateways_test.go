@@ -136,3 +136,27 @@ func TestAPrefixStaysWithItsSoleGateway(t *testing.T) {
 	table.Receive(now, 9, &wire.Gateways{List: both[1:]})
 	expect("after a router has left it out")
 }
+
+func TestARouterThatMissesAGatewayNeverPicksAShorterPrefix(t *testing.T) {
+	to, both := netip.MustParseAddr("2001:db8:1::2"), []wire.Gateway{gatewayOf(2, "2001:db8::/32"), gatewayOf(1, "2001:db8:1::/48")}
+	for _, routers := range [][]addr.Locator{{8, 9}, {7, 8, 9}} {
+		for _, deaf := range routers {
+			now, asked := time.Unix(1e9, 0), new(askedRouters)
+			table := New(now, Config{Routers: routers})
+			for i := range 1000 {
+				now = now.Add(10 * time.Millisecond)
+				if task, final := table.Gateways.Choose(now, asked, 1, to); final && task/10 != 1 || !final && i >= 2 {
+					t.Fatalf("with router %d of %v deaf, choice %d is %d, final %v", deaf, routers, i, task, final)
+				}
+				for _, router := range *asked {
+					list := both
+					if router == deaf {
+						list = both[:1]
+					}
+					table.Receive(now, router, &wire.Gateways{List: list})
+				}
+				*asked = nil
+			}
+		}
+	}
+}
