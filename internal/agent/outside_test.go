@@ -130,3 +130,14 @@ func TestASlowGatewayIsChosenBeforeADeadOne(t *testing.T) {
 		t.Errorf("the packet arrived %d times, at host %d", times, at)
 	}
 }
+
+func TestADatagramStaysWithASilentGatewayForFourTenthsOfASecond(t *testing.T) {
+	r, heard := withGateways(t)
+	silent, _ := heard("first")
+	r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == silent })
+	r.sendOutside(udp, "second")
+	r.run(399 * time.Millisecond)
+	if at, times := heard("second"); times != 0 {
+		t.Errorf("it has already left by host %d", at)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	// maxParked bounds a task's packets that wait for a router to name the gateways.
 	maxParked = 256
 	parkPoll  = time.Millisecond / 4
+	// repeatAfter is how long a packet that must not arrive twice stays with a silent gateway.
+	repeatAfter = 2 * maxWait
 )
 
 // parked is those packets.
@@ -74,7 +76,7 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 		return false
 	}
 	gateways.Shun(now, f.peer.id)
-	if now.Sub(f.packets[0].sent) < maxWait && slices.ContainsFunc(f.packets, (*packet).mindsRepeats) {
+	if now.Sub(f.packets[0].sent) < repeatAfter && slices.ContainsFunc(f.packets, (*packet).mindsRepeats) {
 		return false
 	}
 	if next, _ := gateways.Choose(now, l, t.mapping.ID, f.outsider); next == 0 || gateways.Silent(now, next) {
