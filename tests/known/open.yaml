@@ -85,7 +85,7 @@ bugs:
   - name: root-task-reaches-the-keys
     kind: hole
     readme: >-
-      A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
+      A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, reach the real ones through some of root's processes, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
     ci: [run-can-open-a-copy-of-the-keys]
   - name: tcp-outwaits-an-agents-restart
     kind: other promise
@@ -160,3 +160,8 @@ bugs:
     readme: >-
       While every router's datagrams to the store are lost one way, no move begins, though hosts reach the routers. Mend that path.
     ci: [unheard-routers-stop-drains]
+  - name: loopback-stalls-after-a-move
+    kind: other promise
+    readme: >-
+      A backed-up loopback connection inside a task stalls for seconds after a CRIU move, and for longer after several. No byte is lost. Move such a program when it is idle.
+    on_request: [loopback-stalls-after-a-move]
