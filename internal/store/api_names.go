@@ -30,10 +30,14 @@ func (s service) NameTask(ctx context.Context, call *connect.Request[perchv1.Nam
 	return respond(res, err)
 }
 
-// awaitNames follows a read that saw names, and fails it if DNS could still give their previous holders.
-func (s service) awaitNames(ctx context.Context) error {
+// awaitNames follows a read that saw names given up to a revision, or none for 0. It fails if DNS could still give their
+// previous holders.
+func (s service) awaitNames(ctx context.Context, revision addr.Revision) error {
+	if revision == 0 {
+		return nil
+	}
 	return s.await(ctx, func(now time.Time, done func(error)) func() {
-		s.core.AwaitNames(now, func(_ time.Time, err error) {
+		s.core.AwaitNames(now, revision, func(_ time.Time, err error) {
 			if errors.Is(err, driver.ErrNamesUnsettled) {
 				err = connect.NewError(connect.CodeUnavailable, err)
 			}

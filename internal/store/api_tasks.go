@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -102,9 +103,11 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		return nil, err
 	}
 	res := new(perchv1.GetTaskResponse)
+	var named addr.Revision
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
 		id, err := sought.find(m)
 		if err != nil {
+			named = s.core.UnsettledNames(now).NoHolder()
 			return err
 		}
 		switch t, status := m.Feed().Table().Get(id); status {
@@ -114,12 +117,13 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
 		case table.Present:
 			res.Task = s.row(now, t).message()
+			named = s.core.UnsettledNames(now).Holder(res.Task.Name)
 		}
 		res.Revision = m.Revision()
 		return nil
 	})
-	if res.Task.GetName() != "" || sought.name != "" && connect.CodeOf(err) == connect.CodeNotFound {
-		err = cmp.Or(s.awaitNames(ctx), err)
+	if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
+		err = cmp.Or(s.awaitNames(ctx, named), err)
 	}
 	return respond(res, err)
 }
@@ -152,7 +156,9 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	filter := state.Filter{Host: req.Host, Rack: req.Rack, Kind: req.Kind, State: state.TaskState(taskState)}
 	res := new(perchv1.ListTasksResponse)
 	var rows []taskRow
+	var unsettled driver.UnsettledNames
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+		unsettled = s.core.UnsettledNames(now)
 		res.Warning = absence(m, req.Host, req.Rack)
 		room := min(limit, m.Counts().Tasks)
 		var each func(addr.Mapping)
@@ -165,8 +171,12 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		res.NextPageToken, res.Revision = pageToken(uint64(m.List(filter, addr.ID(first), limit, each))), m.Revision()
 		return nil
 	})
-	if err == nil && slices.ContainsFunc(rows, func(r taskRow) bool { return r.name != "" }) {
-		err = s.awaitNames(ctx)
+	if err == nil {
+		var named addr.Revision
+		for _, r := range rows {
+			named = max(named, unsettled.Holder(r.name))
+		}
+		err = s.awaitNames(ctx, named)
 	}
 	if err != nil {
 		return nil, err

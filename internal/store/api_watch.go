@@ -97,10 +97,14 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after += addr.Revision(len(changes))
 		full := len(changes) == watchPage
 		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
-		if slices.ContainsFunc(changes, feed.Change.GivesName) {
-			if err := s.awaitNames(ctx); err != nil {
-				return err
+		var named addr.Revision
+		for _, c := range changes {
+			if c.GivesName() {
+				named = c.Revision
 			}
+		}
+		if err := s.awaitNames(ctx, named); err != nil {
+			return err
 		}
 		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
 		if len(changes) > 0 || due || after-told >= watchStride {

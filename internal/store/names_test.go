@@ -39,7 +39,8 @@ func TestReadsAndWatchesDoNotShowANameThatTheRoutersLack(t *testing.T) {
 	stuck := &stuckRouter{sender: node}
 	stuck.limit.Store(math.MaxUint64)
 	node.Start(stuck)
-	id, plain := c.create(1, ""), c.create(1, "")
+	id, plain, old := c.create(1, ""), c.create(1, ""), c.create(1, "")
+	must(c.NameTask(c.ctx, client.NameRequest{ID: old, NewName: "old"}))
 	check(t, c.router.Close())
 	status := func() client.Status { return must(c.Status(c.ctx, c.cluster.Replicas[0])) }
 	check(t, c.RemoveRouter(c.ctx, status().Routers[0].Locator))
@@ -73,6 +74,8 @@ func TestReadsAndWatchesDoNotShowANameThatTheRoutersLack(t *testing.T) {
 		}
 	}
 	must(c.GetTask(c.ctx, plain))
+	must(c.GetTask(c.ctx, old))
+	must(c.FindTask(c.ctx, "old"))
 	stuck.limit.Store(math.MaxUint64)
 	check(t, <-named)
 	for _, err := range reads(c.Client) {

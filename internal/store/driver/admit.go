@@ -42,7 +42,7 @@ func (l *leader) admit(now time.Time) {
 		l.admitFrom(now, &l.held, func() bool { return routed && l.admits(now, single) }, l.begin, refusal)
 	}
 	if len(l.namings) > 0 {
-		spreads := l.spread(now) > 0 || len(l.m.Feed().Routers()) == 0
+		spreads := l.maySpread(now)
 		l.admitFrom(now, &l.namings, func() bool { return spreads }, l.enqueueCall, tooFewRouters)
 	}
 }

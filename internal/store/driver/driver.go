@@ -29,6 +29,8 @@ type Config struct {
 	Self    addr.Locator
 	Machine *state.Machine
 	Log     Log
+	// MissesReplica, if set, reports whether a member is out of this replica's reach.
+	MissesReplica func() bool
 	// Sender is called only from Receive and Tick.
 	Sender wire.Sender
 	Rand   *rand.Rand
@@ -55,6 +57,8 @@ type Driver struct {
 	sender wire.Sender
 	rand   *rand.Rand
 	logger *slog.Logger
+
+	missesReplica func() bool
 
 	state       replica.State
 	leader      *leader // nil unless leading
@@ -107,7 +111,8 @@ func New(now time.Time, cfg Config) *Driver {
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
-	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger, now: now}
+	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger,
+		missesReplica: cfg.MissesReplica, now: now}
 }
 
 // SetState must be given every change of the replica's state.

@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/names"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
@@ -34,7 +35,15 @@ type nameWait struct {
 }
 
 // spread returns the highest revision that no quorum lacks, going by the routers in reach.
-func (d *Driver) spread(now time.Time) addr.Revision {
+func (d *Driver) spread(now time.Time) addr.Revision { return d.spreadWith(now, true) }
+
+// maySpread reports whether a name that was given now would spread. What a replica that has lost the leader has
+// applied is no sign of that.
+func (d *Driver) maySpread(now time.Time) bool {
+	return len(d.m.Feed().Routers()) == 0 || d.spreadWith(now, d.missesReplica == nil || !d.missesReplica()) > 0
+}
+
+func (d *Driver) spreadWith(now time.Time, countReplicas bool) addr.Revision {
 	registered := d.m.Feed().Routers()
 	if len(registered) == 0 {
 		return d.m.Feed().Revision()
@@ -52,7 +61,7 @@ func (d *Driver) spread(now time.Time) addr.Revision {
 		switch lacking := len(registered) - len(applied) + i; {
 		case !names.Quorum(lacking, len(registered), true):
 			best = revision
-		case !names.Quorum(lacking, len(registered), false):
+		case countReplicas && !names.Quorum(lacking, len(registered), false):
 			best = max(best, min(revision, replicas))
 		}
 	}
@@ -63,19 +72,60 @@ func (d *Driver) spread(now time.Time) addr.Revision {
 func (d *Driver) settleNames(now time.Time) {
 	if d.m.LastNamed() > d.settled {
 		d.settled = max(d.settled, d.spread(now))
+	} else {
+		d.settled = max(d.settled, d.m.Feed().Revision())
 	}
 }
 
-// AwaitNames calls done, possibly before it returns, once the names given so far may be shown. The errors are
-// ErrNamesUnsettled and replica.ErrNotLeader.
-func (d *Driver) AwaitNames(now time.Time, done func(now time.Time, err error)) {
+// UnsettledNames are the names that may not be shown yet, as of one moment.
+type UnsettledNames struct {
+	given map[string]addr.Revision
+	freed addr.Revision // the last change that may have left a name without a holder
+	any   addr.Revision // set if the log no longer says which they are
+}
+
+// Holder returns the revision for AwaitNames that an answer needs if it shows a task with a name, which may be "".
+func (u UnsettledNames) Holder(name string) addr.Revision {
+	if name == "" {
+		return 0
+	}
+	return max(u.given[name], u.any)
+}
+
+// NoHolder is Holder for an answer which says that no task has some name.
+func (u UnsettledNames) NoHolder() addr.Revision { return max(u.freed, u.any) }
+
+// UnsettledNames must be called along with the read that it is for.
+func (d *Driver) UnsettledNames(now time.Time) (u UnsettledNames) {
+	if d.settleNames(now); d.m.LastNamed() <= d.settled {
+		return u
+	}
+	changes, held := d.m.Log().Read(nil, d.settled, int(d.m.LastNamed()-d.settled))
+	if !held {
+		return UnsettledNames{any: d.m.LastNamed()}
+	}
+	u.given = make(map[string]addr.Revision)
+	for _, c := range changes {
+		if c.GivesName() {
+			u.given[c.Name] = c.Revision
+		}
+		if c.Kind == feed.TaskNamed {
+			u.freed = c.Revision
+		}
+	}
+	return u
+}
+
+// AwaitNames calls done, possibly before it returns, once the names given up to a revision may be shown. The errors
+// are ErrNamesUnsettled and replica.ErrNotLeader.
+func (d *Driver) AwaitNames(now time.Time, revision addr.Revision, done func(now time.Time, err error)) {
 	switch d.settleNames(now); {
-	case d.m.LastNamed() <= d.settled:
+	case revision <= d.settled:
 		done(now, nil)
 	case d.leader == nil:
 		done(now, replica.ErrNotLeader)
 	default:
-		d.leader.awaitSpread(now, d.m.LastNamed(), done)
+		d.leader.awaitSpread(now, revision, done)
 	}
 }
 

@@ -96,7 +96,7 @@ func TestNoReadShowsANameThatAQuorumLacks(t *testing.T) {
 	r, handOver, routers := namedRig(t, 3)
 	read := func() (err error) {
 		given := false
-		r.AwaitNames(r.now, func(_ time.Time, e error) { err, given = e, true })
+		r.AwaitNames(r.now, r.UnsettledNames(r.now).Holder("db"), func(_ time.Time, e error) { err, given = e, true })
 		r.until(time.Second, func() bool { return given })
 		return err
 	}
@@ -119,4 +119,28 @@ func TestNoReadShowsANameThatAQuorumLacks(t *testing.T) {
 	if err := read(); err != nil {
 		t.Fatalf("once the name has spread, with no router: %v", err)
 	}
+}
+
+func TestANameThatHasNotSpreadHoldsUpNoOther(t *testing.T) {
+	r, _, routers := namedRig(t, 3)
+	routers[0].stuck, routers[1].stuck = true, true
+	r.await(r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Name: "job"}}}), state.Unknown)
+	if u := r.UnsettledNames(r.now); u.Holder("job") != r.m.LastNamed() || u.Holder("db") != 0 || u.Holder("") != 0 || u.NoHolder() != 0 {
+		t.Fatalf("after a creation: %+v", u)
+	}
+
+	r, _, routers = namedRig(t, 3)
+	routers[0].stuck, routers[1].stuck = true, true
+	r.await(r.ask(&state.SetName{Task: state.Ref{ID: r.m.Feed().Names().Find("db")}}), state.Unknown)
+	if u := r.UnsettledNames(r.now); u.NoHolder() != r.m.LastNamed() {
+		t.Fatalf("after a name was freed: %+v", u)
+	}
+}
+
+// The router still hears that replica, and so reports what it had applied.
+func TestNoNameIsGivenOnTheWordOfAReplicaThatHasLostTheLeader(t *testing.T) {
+	r, handOver, routers := namedRig(t, 2)
+	routers[0].silent, r.missesReplica = true, func() bool { return true }
+	r.run(routerSilence + 10*ms)
+	r.await(r.ask(handOver), state.Refused)
 }
