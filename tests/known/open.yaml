@@ -165,3 +165,8 @@ bugs:
     readme: >-
       A backed-up loopback connection inside a task stalls for seconds after a CRIU move, and for longer after several. No byte is lost. Move such a program when it is idle.
     on_request: [loopback-stalls-after-a-move]
+  - name: unspread-name-fails-lists
+    kind: other promise
+    readme: >-
+      With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as "no majority", though writes commit. Bring either back, or run three routers.
+    on_request: [one-name-stops-all-reads]
