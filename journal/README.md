@@ -82,4 +82,5 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [third-release-beside-etcd](third-release-beside-etcd.md) | Its every run beside etcd, with the method |
 | [figures-along-the-way](figures-along-the-way.md) | The figures halfway through the work on real containers and busy hosts |
 | **Bugs** | |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What they cost a drain together |
 | [bugs/](bugs) | One file for each: who found it, how it showed, its cause, the fix, its test and its cost |

@@ -170,3 +170,8 @@ bugs:
     readme: >-
       With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as "no majority", though writes commit. Bring either back, or run three routers.
     on_request: [one-name-stops-all-reads]
+  - name: tcp-waits-for-a-timer
+    kind: other promise
+    readme: >-
+      When a server with hundreds of new connections a second moves on a busy machine, a few of its requests wait for over 100 ms. None breaks. Give its hosts spare CPU.
+    on_request: [tcp-through-moves]
