@@ -32,6 +32,10 @@ func appendUints(b []byte, values ...uint64) []byte {
 	return b
 }
 
+// joinAge saves a cookie and an age as one number, so that a checkpoint with no ages still opens.
+func joinAge(cookie, age uint32) uint64      { return uint64(age)<<32 | uint64(cookie) }
+func splitAge(v uint64) (cookie, age uint32) { return uint32(v), uint32(v >> 32) }
+
 // micros rounds up, so that no timer comes closer by being saved.
 func micros(d time.Duration) uint64 {
 	return uint64((min(max(d, 0), maxAge) + time.Microsecond - 1) / time.Microsecond)
@@ -63,7 +67,7 @@ func (e *Endpoint) SizeHint() int {
 // AppendCheckpoint appends the state of a halted endpoint to b. It only reads, and leaves the Host alone,
 // so it may run off the loop.
 func (e *Endpoint) AppendCheckpoint(b []byte) []byte {
-	b = appendUints(b, uint64(e.lastID), uint64(e.cookie), uint64(e.unswept), uint64(e.peers.len), uint64(e.streams.len))
+	b = appendUints(b, uint64(e.lastID), joinAge(e.cookie, e.age()), uint64(e.unswept), uint64(e.peers.len), uint64(e.streams.len))
 	var last addr.ID
 	streams, seen := e.streams.from(key{}), e.seen.from(key{})
 	for peers := e.peers.from(key{}); peers.more(); {
@@ -118,7 +122,7 @@ func (s *Stream) appendTo(b []byte) []byte {
 
 func (s *Stream) appendFlight(b []byte) []byte {
 	e, f := s.ep, s.flight
-	b = appendUints(b, uint64(s.cwnd), uint64(s.threshold), micros(e.clock-s.quietSince), uint64(f.cookie),
+	b = appendUints(b, uint64(s.cwnd), uint64(s.threshold), micros(e.clock-s.quietSince), joinAge(f.cookie, f.peerAge),
 		e.saveDeadline(f.retryAt), e.saveDeadline(f.ackAt), uint64(f.retries), uint64(f.silence), uint64(min(f.unacked, 2)),
 		f.order, uint64(f.out.len()), uint64(f.sent), max(f.recovery.until, s.acked)-s.acked)
 	for i := range f.out.len() {
@@ -145,7 +149,10 @@ func (s *Stream) appendFlight(b []byte) []byte {
 func Restore(host *Host, link Link, epoch uint32, checkpoint []byte) (*Endpoint, error) {
 	e := New(host, link, epoch)
 	r := packed.NewReader(checkpoint)
-	e.lastID, e.cookie, e.unswept = ID(r.UpTo(maxNumber/2)), uint32(r.UpTo(maxUint32)), int(r.UpTo(sweepEvery))
+	e.lastID = ID(r.UpTo(maxNumber / 2))
+	cookie, age := splitAge(r.Uint())
+	e.cookie, e.unswept = cookie, int(r.UpTo(sweepEvery))
+	e.restoreAge(age)
 	peers := make([]entry[peer], r.Count(4))
 	slab := make([]Stream, r.Count(6)) // one allocation for all, which lives as long as any of them
 	streams := make([]entry[*Stream], 0, len(slab))
@@ -227,7 +234,8 @@ func (s *Stream) restoreFlight(r *packed.Reader) {
 	f := newFlight()
 	s.flight, f.stream = f, s
 	s.cwnd, s.threshold = uint16(max(r.UpTo(window), 1)), uint16(max(r.UpTo(window), 2))
-	s.quietSince, f.cookie = -readMicros(r), uint32(r.UpTo(maxUint32))
+	s.quietSince = -readMicros(r)
+	f.cookie, f.peerAge = splitAge(r.Uint())
 	f.retryAt, f.ackAt = readDeadline(r), readDeadline(r)
 	f.retries, f.silence, f.unacked = int(r.UpTo(maxSilence)), int(r.UpTo(maxSilence)), int(r.UpTo(2))
 	f.order = r.UpTo(maxNumber)

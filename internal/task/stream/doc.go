@@ -53,9 +53,8 @@
 // takes that up.
 //
 // A dialer that may never have heard that its stream was accepted is remembered for an hour, and a dialer takes up
-// no challenge after half an hour. So for an opening to be accepted twice, all of these must hold: every answer is
-// lost, the acceptor ends the stream and then forgets the dialer, and the dialer spends over half an hour frozen for
-// moves meanwhile. If 262,144 peers are remembered, all those without a stream are forgotten at once, and openings that
+// no challenge that comes half an hour after its first. Both go by the acceptor's clock, so a dialer's freezes do not
+// matter. If 262,144 peers are remembered, all those without a stream are forgotten at once, and openings that
 // are on their way at that moment end with ErrReset.
 //
 // # Ending
@@ -97,7 +96,8 @@
 //   - 1 open (number - oldest, cookie, seq, data): A segment of a stream that has not been accepted yet.
 //   - 2 flow (ack, unread, repairs u8, length of sacks, sacks, and with the data flag seq, data): An
 //     acknowledgement, and perhaps a segment.
-//   - 3 challenge (cookie): Open the stream to this epoch, with this cookie.
+//   - 3 challenge (cookie, age): Open the stream to this epoch, with this cookie. The age is the seconds that the
+//     sender has run since its first challenge.
 //   - 4 reset: The stream was ended or refused.
 //   - 5 gone: There is no such stream.
 //   - 6 hello: Asks for a challenge.

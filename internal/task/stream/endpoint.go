@@ -53,6 +53,9 @@ type Endpoint struct {
 	cookie  uint32          // what an opening must carry; it rises whenever floors are forgotten
 	unswept int
 
+	challenged   bool          // it has given a challenge, on any host
+	challengedAt time.Duration // the first
+
 	unprobed key // where the look for dead streams goes on
 	refusals []refusal
 	hurry    hurry
@@ -226,7 +229,7 @@ func (e *Endpoint) Receive(from addr.ID, fromEpoch uint32, payload []byte) {
 		return
 	}
 	if p.kind == kindChallenge {
-		s.onChallenge(fromEpoch, p.cookie)
+		s.onChallenge(fromEpoch, &p)
 	} else if s.bound() {
 		s.receive(&p)
 	}

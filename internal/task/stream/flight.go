@@ -25,6 +25,7 @@ type flight struct {
 	buffered int
 	order    uint64 // transmissions so far
 	cookie   uint32
+	peerAge  uint32 // in the first challenge
 	retryAt  time.Duration
 	retries  int           // timeouts since the peer last took anything
 	silence  int           // timeouts since the peer was last heard

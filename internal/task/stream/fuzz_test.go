@@ -17,11 +17,11 @@ func TestPacketFormat(t *testing.T) {
 		"3a" + "07" + "01" + "ac02" + "04" + "09" + "0106" + "05" + "00": {
 			kind: kindFlow, flags: flagData | flagFinal | flagAgain, number: 7, epoch: 1,
 			ack: 300, unread: 4, repairs: 9, sacks: []byte{6}, seq: 5, data: []byte{0}},
-		"03070102": {kind: kindChallenge, number: 7, epoch: 1, cookie: 2},
-		"840701":   {kind: kindReset, flags: flagDialer, number: 7, epoch: 1},
-		"860700":   {kind: kindHello, flags: flagDialer, number: 7},
-		"070701":   {kind: kindDone, number: 7, epoch: 1},
-		"050701":   {kind: kindGone, number: 7, epoch: 1},
+		"0307010209": {kind: kindChallenge, number: 7, epoch: 1, cookie: 2, age: 9},
+		"840701":     {kind: kindReset, flags: flagDialer, number: 7, epoch: 1},
+		"860700":     {kind: kindHello, flags: flagDialer, number: 7},
+		"070701":     {kind: kindDone, number: 7, epoch: 1},
+		"050701":     {kind: kindGone, number: 7, epoch: 1},
 	} {
 		b := p.appendTo(nil)
 		var back packet

@@ -4,30 +4,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"testing"
-	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/tests/known"
 )
-
-func TestADialerThatWasFrozenForAnHourIsAcceptedOnce(t *testing.T) {
-	n, a, b := pair(t)
-	n.dropIf(func(d datagram) bool { return d.to == a.id && len(b.order) > 0 })
-	b.onMessage = func(s *Stream, _ []byte) { s.Reset() }
-	a.dial(b.id, "once")
-	n.run(time.Second)
-	a.freeze()
-	n.run(holdUnsure + time.Minute)
-	visit(b, 3*forgetAt)
-	before := len(b.order)
-	n.heal()
-	a.thaw()
-	var symptom error
-	if n.run(5 * time.Second); len(b.order) != before {
-		symptom = fmt.Errorf("the opening was accepted %d more times", len(b.order)-before)
-	}
-	known.Fails(t, "opening-accepted-twice-after-a-long-freeze", symptom)
-}
 
 func TestIncompleteMessagesCountAgainstTheTasksBudget(t *testing.T) {
 	_, _, b := pair(t)

@@ -19,7 +19,8 @@ const (
 	maxPeers   = 2 * MaxStreams
 
 	// A dialer that never heard of its stream's acceptance would take up a challenge, and open the stream
-	// twice. So it is remembered for holdUnsure, and takes up none after half of that.
+	// twice. So it is remembered for holdUnsure, and takes up none after half of that. Both go by the acceptor's
+	// clock, since the dialer's may have stood still.
 	holdUnsure = time.Hour
 	// If such dialers leave no room, they are forgotten all the same, and the cookie goes on to its next era. An
 	// opening that has been sent in an earlier era fails, since it may have been accepted.
@@ -143,23 +144,38 @@ func (e *Endpoint) remember(r *peer, k key, oldest uint64) {
 }
 
 func (e *Endpoint) challenge(k key, epoch uint32) {
-	e.send(k, epoch, &packet{kind: kindChallenge, cookie: e.cookie})
+	if !e.challenged {
+		e.challenged, e.challengedAt = true, e.clock
+	}
+	e.send(k, epoch, &packet{kind: kindChallenge, cookie: e.cookie, age: e.age()})
+}
+
+// age counts the seconds that the task has run, from 1 at its first challenge. It rounds up, so no move sets it back.
+func (e *Endpoint) age() uint32 {
+	if !e.challenged {
+		return 0
+	}
+	return 1 + uint32((e.clock-e.challengedAt+time.Second-1)/time.Second)
+}
+
+func (e *Endpoint) restoreAge(age uint32) {
+	e.challenged, e.challengedAt = age > 0, time.Second-time.Duration(age)*time.Second
 }
 
 // onChallenge lets the opening go, or sends it again. Nothing was lost, so this is no retransmission.
-func (s *Stream) onChallenge(epoch, cookie uint32) {
-	f := s.touch()
+func (s *Stream) onChallenge(epoch uint32, p *packet) {
+	f, cookie := s.touch(), p.cookie
 	switch {
 	case !s.bound():
 		s.heap().Stop(&f.timer)
 		s.ep.hellos.answered()
-		s.peerEpoch, s.quietSince = epoch, s.ep.clock
+		s.peerEpoch, s.quietSince, f.peerAge = epoch, s.ep.clock, p.age
 	case !s.opening() || cookie <= f.cookie:
 		return
 	case cookie/cookieEra != f.cookie/cookieEra:
 		s.abort(ErrReset)
 		return
-	case s.ep.clock-s.quietSince > holdUnsure/2:
+	case (time.Duration(p.age)-time.Duration(f.peerAge))*time.Second > holdUnsure/2:
 		s.abort(ErrTimeout)
 		return
 	}

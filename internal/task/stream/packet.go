@@ -45,7 +45,7 @@ const sackWaited = 1
 //	all        kind and flags (byte) | number | epoch
 //	open       number - oldest | cookie | seq | data
 //	flow       ack | unread | repairs (byte) | len(sacks) | sacks | and with flagData: seq | data
-//	challenge  cookie
+//	challenge  cookie | age
 type packet struct {
 	kind   kind
 	flags  uint8
@@ -54,6 +54,7 @@ type packet struct {
 
 	oldest uint64 // the lowest-numbered stream that the sender is still opening to this peer
 	cookie uint32
+	age    uint32 // the challenger's
 
 	ack     uint64 // every segment below this has arrived
 	unread  uint64 // how many of those the task has not read; they shrink the window
@@ -82,7 +83,7 @@ func (p *packet) appendTo(b []byte) []byte {
 		b = append(b, p.repairs)
 		b = appendBlob(b, p.sacks)
 	case kindChallenge:
-		b = binary.AppendUvarint(b, uint64(p.cookie))
+		b = appendUints(b, uint64(p.cookie), uint64(p.age))
 	case kindReset, kindGone, kindHello, kindDone:
 	}
 	if p.has(flagData) {
@@ -115,7 +116,7 @@ func (p *packet) parse(b []byte) bool {
 		p.sacks = r.Bytes(int(r.UpTo(window / 8)))
 		ok = p.epoch != 0
 	case kindChallenge:
-		p.cookie = uint32(r.UpTo(maxUint32))
+		p.cookie, p.age = uint32(r.UpTo(maxUint32)), uint32(r.UpTo(maxUint32))
 		ok = p.flags == 0 && p.epoch != 0
 	case kindHello:
 		ok = p.flags == flagDialer && p.epoch == 0

@@ -151,6 +151,42 @@ func TestDialerThatNeverHeardIsNotForgotten(t *testing.T) {
 	}
 }
 
+func TestADialerThatWasFrozenForAnHourIsAcceptedOnce(t *testing.T) {
+	n, a, b := pair(t)
+	n.dropIf(func(d datagram) bool { return d.to == a.id && len(b.order) > 0 })
+	b.onMessage = func(s *Stream, _ []byte) { s.Reset() }
+	ea := a.dial(b.id, "once")
+	n.run(time.Second)
+	a.freeze()
+	a.carry()
+	for range 3 {
+		n.run(holdUnsure/3 + time.Second)
+		b.move()
+	}
+	visit(b, 3*forgetAt)
+	before := len(b.order)
+	n.heal()
+	a.thaw()
+	if n.run(5 * time.Second); len(b.order) != before || !errors.Is(ea.err, ErrTimeout) {
+		t.Errorf("accepted %d more times; the dialer got %v", len(b.order)-before, ea.err)
+	}
+}
+
+func TestAnOpeningSurvivesAMoveWhileAnOldServerForgetsPeers(t *testing.T) {
+	n, a, b, _, _ := opened(t)
+	n.run(10 * holdUnsure)
+	n.dropIf(func(d datagram) bool { return d.packet.kind == kindOpen })
+	b.echo()
+	ea := a.dial(b.id, "once")
+	n.run(time.Second)
+	a.move()
+	b.move()
+	visit(b, 3*forgetAt)
+	n.heal()
+	n.run(2 * time.Second)
+	a.want(ea, "once")
+}
+
 func TestRestartedPeer(t *testing.T) {
 	t.Run("acceptor", func(t *testing.T) {
 		n, a, b := pair(t)
