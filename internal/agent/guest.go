@@ -22,4 +22,5 @@ const (
 	StopFenced    = handoff.StopFenced
 	StopFailed    = handoff.StopFailed
 	StopShutdown  = handoff.StopShutdown
+	StopUnmapped  = handoff.StopUnmapped
 )

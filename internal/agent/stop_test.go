@@ -1,14 +1,12 @@
 package agent
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 func TestAHintThatOvertakesTheOrderDoesNotChangeWhyATaskStops(t *testing.T) {
@@ -21,7 +19,7 @@ func TestAHintThatOvertakesTheOrderDoesNotChangeWhyATaskStops(t *testing.T) {
 		want StopReason
 	}{
 		"the order comes": {func(r *rig) { r.order(hostA, wire.Order{Op: wire.OpStop, Task: nowhere}) }, StopDeleted},
-		"none comes":      {func(r *rig) { r.run(2 * time.Second) }, StopFenced},
+		"none comes":      {func(r *rig) { r.run(2 * time.Second) }, StopUnmapped},
 		"it is restarted": {func(r *rig) { hint(r, addr.Mapping{ID: mover.ID, Locator: hostB, Version: 31, Epoch: 2}) }, StopFenced},
 	} {
 		r := newRig(t)
@@ -47,16 +45,27 @@ func TestTasksThatEndWithTheAgentAreReportedFirst(t *testing.T) {
 }
 
 func TestADeletedTaskIsToldSoWithoutALeader(t *testing.T) {
-	r := newRig(t)
-	deleted := addr.Mapping{ID: mover.ID, Version: 30, Epoch: 2}
-	r.inject(router1, hostA, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: deleted, AsOf: deleted.Version}}})
-	r.run(3 * time.Second)
-	r.order(hostA, wire.Order{Op: wire.OpStop, Task: deleted})
-	var symptom error
-	if why := r.hosts[hostA].guests[mover.ID].stopped; why != StopDeleted {
-		symptom = fmt.Errorf("it was stopped as %v", why)
+	nowhere := addr.Mapping{ID: mover.ID, Version: 30, Epoch: 2}
+	for _, want := range []StopReason{StopDeleted, StopFenced} {
+		for _, current := range []addr.Locator{router1, router2, store} { // the others lag
+			r := newRig(t)
+			r.inject(router1, hostA, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: nowhere, AsOf: nowhere.Version}}})
+			for range 100 {
+				r.outside = nil
+				r.run(10 * time.Millisecond)
+				for _, e := range sentOutside[*wire.Query](r) {
+					answer := &wire.Account{Known: mover}
+					if e.to == current && e.m.(*wire.Query).Task == mover.ID {
+						answer = &wire.Account{Known: nowhere, Deleted: want == StopDeleted}
+					}
+					r.inject(e.to, hostA, answer)
+				}
+			}
+			if why := r.hosts[hostA].guests[mover.ID].stopped; why != want {
+				t.Errorf("with node %d answering, it was stopped as %v, want %v", current, why, want)
+			}
+		}
 	}
-	known.Fails(t, "deleted-task-is-told-fenced-without-a-leader", symptom)
 }
 
 func TestASenderIsToldOfADeletionOnlyByARouterThatSaysSo(t *testing.T) {

@@ -67,7 +67,7 @@
 //   - 10, [Bulletin]: router to host.
 //   - 11, [Resend]: host to router.
 //   - 12, [Query]: tracing node to any.
-//   - 13, [Account]: any to tracing node.
+//   - 13, [Account]: any to the node that asked.
 //   - 14, [Probe]: tracing node to host.
 //   - 15, [Sighting]: host to tracing node.
 //   - 16, [Census]: leader to host or router.

@@ -96,10 +96,12 @@ const (
 	StopFailed
 	// StopShutdown means that the agent is closing.
 	StopShutdown
+	// StopUnmapped means StopDeleted or StopFenced, and that no router or replica answers to say which.
+	StopUnmapped
 )
 
 func (r StopReason) String() string {
-	return [...]string{"unknown", "moved", "deleted", "abandoned", "fenced", "failed", "shutdown"}[r]
+	return [...]string{"unknown", "moved", "deleted", "abandoned", "fenced", "failed", "shutdown", "unmapped"}[r]
 }
 
 // Port is a task's attachment to its host. The agent fills in the source of what is sent through it, so

@@ -89,6 +89,8 @@ func (k *Keeper) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		k.receiveCensus(now, from, m)
 	case *wire.Orders:
 		k.receiveOrders(now, from, m)
+	case *wire.Account:
+		k.receiveAccount(now, m)
 	}
 }
 
@@ -129,18 +131,6 @@ func (k *Keeper) Stopped() bool { return k.stopped }
 
 // Fence ends this host's copy of a task, if its epoch is below the given one.
 func (k *Keeper) Fence(now time.Time, id addr.ID, epoch uint32) { k.fence(now, id, epoch, StopFenced) }
-
-// orderPatience outlasts an election, and the resending of an order.
-const orderPatience = 2 * time.Second
-
-// Unmapped is Fence for a task that is mapped nowhere. Only the store's order says whether it was deleted or lost, and
-// no other copy runs yet, so that has a moment to arrive.
-func (k *Keeper) Unmapped(now time.Time, id addr.ID, epoch uint32) {
-	if t := k.tasks[id]; t != nil && t.port.epoch < epoch && !t.unmapped {
-		t.unmapped = true
-		k.timers.Set(&timer.Timer{Fire: func(now time.Time) { k.Fence(now, id, epoch) }}, now.Add(orderPatience))
-	}
-}
 
 // SetNodes takes the routers and, unless there are none, the store's members.
 func (k *Keeper) SetNodes(routers, replicas []addr.Locator) {

@@ -115,7 +115,7 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Handoff: // the keeper's
 		p.met.add(from)
-	case *wire.Census, *wire.Orders: // the keeper's
+	case *wire.Census, *wire.Orders, *wire.Account: // the keeper's
 	default:
 		if !p.routes.Receive(now, from, m) {
 			p.unexpected++

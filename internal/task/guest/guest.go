@@ -257,6 +257,8 @@ func stopError(why agent.StopReason) error {
 		return ErrFenced
 	case agent.StopShutdown:
 		return ErrClosed
+	case agent.StopUnmapped:
+		return fmt.Errorf("%w: it was deleted or given up for lost, and no router or replica answers to say which", ErrStopped)
 	default:
 		return ErrStopped
 	}

@@ -79,6 +79,8 @@ type Task interface {
 
 	// Stop is the last call on this copy of the task. reason is ErrMoved,
 	// ErrDeleted, ErrFenced, ErrClosed or ErrAbandoned, or the task's own failure.
+	// It is ErrStopped if the host has heard only from other hosts that the task was
+	// deleted or lost, and cannot ask which.
 	Stop(reason error)
 }
 
