@@ -30,7 +30,7 @@ const (
 	RouterAdded                    // Locator
 	RouterRemoved                  // Locator
 
-	// These are for watchers, though a State keeps the cordons. Each uses Locator and Host.
+	// These are for watchers, though a State keeps the cordons and who is unreachable. Each uses Locator and Host.
 	HostCordoned
 	HostUncordoned
 	HostUnreachable

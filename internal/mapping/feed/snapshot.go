@@ -19,8 +19,8 @@ import (
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names [store cordons]]
-//	hosts    = count locator...          (ascending; routers alike)
+//	body     = revision table hosts routers moves [names [store cordons [unreachable]]]
+//	hosts    = count locator...          (ascending; routers and unreachable alike)
 //	moves    = count (id task target)... (ascending by task)
 //	cordons  = count (host locator)...
 //
@@ -30,6 +30,7 @@ const (
 	snapshotFormat = 1
 	namedFormat    = 2
 	storeFormat    = 3
+	reachFormat    = 4
 )
 
 // SnapshotPart is the most that WriteSnapshot writes at once.
@@ -68,9 +69,12 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		return b[:0]
 	}
 	format := byte(snapshotFormat)
-	if s.store != 0 || len(s.cordons) > 0 {
+	switch {
+	case len(s.unreachable) > 0:
+		format = reachFormat
+	case s.store != 0 || len(s.cordons) > 0:
 		format = storeFormat
-	} else if s.names.Len() > 0 {
+	case s.names.Len() > 0:
 		format = namedFormat
 	}
 	b := append([]byte(snapshotMagic), format)
@@ -90,6 +94,9 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	if format >= storeFormat {
 		b = s.cordons.append(binary.AppendUvarint(b, uint64(s.store)))
 	}
+	if format >= reachFormat {
+		b = s.unreachable.append(b)
+	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
 }
@@ -97,7 +104,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, storeFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, reachFormat)
 	if err != nil {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
@@ -119,6 +126,9 @@ func DecodeSnapshot(b []byte) (*State, error) {
 	if format >= storeFormat {
 		s.store = wire.StoreID(r.Uint())
 		s.decodeCordons(r)
+	}
+	if format >= reachFormat {
+		s.unreachable = decodeLocators(r)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

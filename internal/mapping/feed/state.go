@@ -35,6 +35,8 @@ type State struct {
 	routers  locatorSet
 	cordons  cordons
 	moves    []Move // sorted by task
+
+	unreachable locatorSet // among hosts
 }
 
 // NewState returns the state at revision 0.
@@ -63,6 +65,12 @@ func (s *State) Names() *names.Index { return s.names }
 
 // Hosts returns the locators of the hosts that are not switched off, sorted.
 func (s *State) Hosts() []addr.Locator { return s.hosts }
+
+// Unreachable reports whether the store has found a host unreachable, and not heard from it since.
+func (s *State) Unreachable(host addr.Locator) bool {
+	_, found := slices.BinarySearch(s.unreachable, host)
+	return found
+}
 
 // Routers returns the routers' locators, sorted.
 func (s *State) Routers() []addr.Locator { return s.routers }
@@ -111,16 +119,22 @@ func (s *State) apply(c Change) error {
 		s.closeMove(c.ID)
 	case HostRegistered:
 		s.hosts.add(c.Locator)
+		s.unreachable.remove(c.Locator)
 		s.applyCordon(c)
 	case HostOff:
 		s.hosts.remove(c.Locator)
+		s.unreachable.remove(c.Locator)
+	case HostUnreachable:
+		s.unreachable.add(c.Locator)
+	case HostReachable:
+		s.unreachable.remove(c.Locator)
 	case RouterAdded:
 		s.routers.add(c.Locator)
 	case RouterRemoved:
 		s.routers.remove(c.Locator)
 	case HostCordoned, HostUncordoned, HostRetired:
 		s.applyCordon(c)
-	case HostUnreachable, HostReachable, HostChanged:
+	case HostChanged:
 	default:
 		return errors.New("unknown kind of change")
 	}
@@ -189,10 +203,12 @@ func (s *State) Clone() *State {
 		routers:  slices.Clone(s.routers),
 		cordons:  maps.Clone(s.cordons),
 		moves:    slices.Clone(s.moves),
+
+		unreachable: slices.Clone(s.unreachable),
 	}
 }
 
-// Digest returns a checksum of all but Store and Cordoned, in time proportional to the
+// Digest returns a checksum of all but Store, Cordoned and Unreachable, in time proportional to the
 // hosts and open moves. Table().Digest() takes constant time.
 func (s *State) Digest() uint64 {
 	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)

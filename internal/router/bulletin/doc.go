@@ -37,6 +37,8 @@
 //     ms. The last lap of a drain is a quick one.
 //   - Hosts that have not subscribed: Any news is for all of them, so all their news goes at the pace of drains,
 //     with no quick last lap. A lone move still goes out at once.
+//   - Hosts that the store finds unreachable: They get no news unless they have subscribed. The next list of routers
+//     shows one that lives its gap, and it asks.
 //   - Other work: A router sends to 32 hosts at a time, then rests for half as long as that took, up to 5 ms. So a
 //     lap stretches before the router falls behind its feed.
 //   - When the news stops: 250 ms later, an empty bulletin to each host that had some exposes the loss of its last

@@ -85,7 +85,8 @@ func (p *Publisher) measure(now time.Time) {
 	if !now.Before(p.swampedTo) {
 		p.swampedTo = time.Time{}
 	}
-	pages := max(len(p.byHost), int(p.lap/quickTurn))
-	audience := max(p.audience+float64(len(p.byHost)-p.subscribed()), 1)
+	unsifted := p.count((*group).unsifted)
+	pages := max(unsifted+p.subscribed(), int(p.lap/quickTurn))
+	audience := max(p.audience+float64(unsifted), 1)
 	p.room = uint32(float64(pages*movesPerPage) / audience)
 }

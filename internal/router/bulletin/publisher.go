@@ -155,8 +155,14 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 	case c.Kind == feed.HostRegistered && r != nil: // it starts with an empty cache
 		r.unsubscribe()
 		r.subscription = subscription{}
+		r.group.absent &^= r.bit
 	case c.Kind == feed.HostRegistered:
 		p.admit(c.Locator)
+	case c.Kind == feed.HostUnreachable && r != nil:
+		r.group.absent |= r.bit
+	case c.Kind == feed.HostReachable && r != nil:
+		r.group.absent &^= r.bit
+		p.list(r, bulk) // which shows it its gap
 	}
 }
 
@@ -173,7 +179,7 @@ func (p *Publisher) publish(n wire.News, c class) {
 		if g.filtered != 0 {
 			matched = g.filtered & matches[i/groupsPerFilters][i%groupsPerFilters]
 		}
-		if wanting := matched | g.present&^g.filtered; wanting != 0 {
+		if wanting := matched | g.unsifted(); wanting != 0 {
 			p.enqueue(g, wanting, c, p.archive.head)
 			g.note(matched, s)
 			subscribers += bits.OnesCount64(matched)
@@ -268,7 +274,7 @@ func (p *Publisher) Tick(now time.Time, state *feed.State) {
 		p.timing = time.Time{}
 	}
 	if p.forgetStale(len(state.Hosts())); p.serving && p.reassign {
-		p.assign(state.Hosts())
+		p.assign(state)
 		p.measure(now)
 	}
 	if !p.serving || p.waiting() == 0 {

@@ -302,3 +302,47 @@ func TestASlowStepLeavesTheRouterTimeForItsFeed(t *testing.T) {
 		t.Errorf("%d more were sent at once, and the next step is in %v", p.stats.Sent-sent, p.Deadline().Sub(end))
 	}
 }
+
+func TestUnreachableHostsSlowNoMove(t *testing.T) {
+	const live, dead = 10, 3000
+	for name, restarted := range map[string]bool{"as they fall silent": false, "after the router has restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 1, live+dead)
+			for h := range addr.Locator(dead) {
+				f.apply(feed.Change{Kind: feed.HostUnreachable, Locator: firstHost + live + h})
+			}
+			p := f.publishers[0]
+			if restarted {
+				var err error
+				if f.state, err = feed.DecodeSnapshot(f.state.AppendSnapshot(nil)); err != nil {
+					t.Fatal(err)
+				}
+				p.Reset(f.state.Revision())
+				f.share()
+				for _, in := range f.hosts { // a router that has restarted cannot say what came before
+					in.place = f.state.Revision()
+				}
+			}
+			f.run(time.Second)
+			alone := newFleet(t, 1, live)
+			alone.run(time.Second)
+			if got, want := p.Progress().Room, alone.publishers[0].Progress().Room; got != want {
+				t.Errorf("the room is %d, and %d without the dead hosts", got, want)
+			}
+			f.advance(1)
+			f.run(2 * step)
+			if got := p.Progress().Prompt; got != f.state.Revision() || len(f.hosts[firstHost].got) != 1 {
+				t.Errorf("%v after a move began at revision %d, the news has gone out up to %d", 2*step, f.state.Revision(), got)
+			}
+
+			back, unheard := f.hosts[firstHost+live], f.hosts[firstHost+live+1]
+			f.apply(feed.Change{Kind: feed.HostReachable, Locator: firstHost + live})
+			if f.run(minLap); back.gaps == 0 {
+				t.Error("a host that is back was not shown that it has missed news")
+			}
+			if f.run(round); unheard.gaps == 0 {
+				t.Error("a host that only the store cannot hear was not shown that it has missed news")
+			}
+		})
+	}
+}

@@ -37,6 +37,7 @@ type group struct {
 	number  int
 
 	present  uint64
+	absent   uint64 // are unreachable, as far as the store can tell
 	filtered uint64 // have listed their whole cache
 	soiled   uint64 // may have bits set in filters
 	owing    uint64 // are owed a bulletin
@@ -45,9 +46,13 @@ type group struct {
 }
 
 // places returns the sets that a reader is in whether or not it subscribes.
-func (g *group) places() [4]*uint64 {
-	return [...]*uint64{&g.present, &g.owing, &g.queued[prompt], &g.queued[bulk]}
+func (g *group) places() [5]*uint64 {
+	return [...]*uint64{&g.present, &g.absent, &g.owing, &g.queued[prompt], &g.queued[bulk]}
 }
+
+// unsifted returns the readers that are sent all the news. A dead host never subscribes, so a dead zone would make every
+// move wait for a datagram to each of its hosts.
+func (g *group) unsifted() uint64 { return g.present &^ g.filtered &^ g.absent }
 
 func (r *reader) in(set uint64) bool { return set&r.bit != 0 }
 
@@ -159,12 +164,14 @@ func (s *readers) filter(r *reader) filter {
 	return filter{*shared, r.group.number % groupsPerFilters, r.bit}
 }
 
-func (s *readers) subscribed() (n int) {
+func (s *readers) count(set func(*group) uint64) (n int) {
 	for _, g := range s.groups {
-		n += bits.OnesCount64(g.filtered)
+		n += bits.OnesCount64(set(g))
 	}
 	return n
 }
+
+func (s *readers) subscribed() int { return s.count(func(g *group) uint64 { return g.filtered }) }
 
 // enqueue gives each of a set a turn, unless it is waiting for one. What it is to be sent comes after since.
 func (s *readers) enqueue(g *group, set uint64, c class, since addr.Revision) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 )
 
 // A share says which hosts are this router's. Each belongs to the live router with the highest addr.Affinity, so
@@ -69,15 +70,15 @@ func (s *share) forgetStale(hosts int) {
 	}
 }
 
-// assign works out this router's share of all the hosts, which are sorted. A host that it gains starts at the
+// assign works out this router's share of the hosts. A host that it gains starts at the
 // router's own place, and asks for anything before that which it lacks.
-func (p *Publisher) assign(all []addr.Locator) {
+func (p *Publisher) assign(state *feed.State) {
 	p.reassign = false
-	unclaimed := all
+	unclaimed := state.Hosts()
 	if p.others == nil {
 		p.others = make(map[addr.Locator][]addr.Locator)
 	} else {
-		unclaimed = p.orphans(all)
+		unclaimed = p.orphans(unclaimed)
 	}
 	var lost []*reader
 	for r := range p.all() {
@@ -88,7 +89,12 @@ func (p *Publisher) assign(all []addr.Locator) {
 	p.remove(lost...)
 	for _, host := range unclaimed {
 		if p.byHost[host] == nil && p.claim(host) {
-			p.list(p.add(host, p.archive.latest()), prompt)
+			r := p.add(host, p.archive.latest())
+			if state.Unreachable(host) {
+				r.group.absent |= r.bit
+			} else {
+				p.list(r, prompt)
+			}
 		}
 	}
 }
