@@ -18,3 +18,6 @@ no effect is a conflict. The refusal alone would have missed a drain that only w
 **The first fix caused a bug,** which an independent test of it found (`overlapping-drain-cannot-be-paused`). A drain that waited at one host could not be paused, though
 it moved the tasks of its others. Its pace is now refused only if it moves no host, and a step only for a task on a host where it waits
 (`TestADrainThatWaitsAtOneHostCanBePausedAtItsOthers`).
+
+**It also raised a false alarm,** found by reading the fix. The drain that was held said `no_target`, which is a fault, so `perch status` asked for attention and `PerchDrainBlocked` fired.
+The hold came back from the search for a target, like any other refusal. It is now asked for first, and shown as `group_held`. The same test checks that, and failed before.

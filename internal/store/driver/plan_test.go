@@ -165,6 +165,7 @@ func TestAGroupsLimitBindsEveryMover(t *testing.T) {
 	if r.run(10 * time.Second); r.hostOf(task) != "h0" || r.hostOf(task+1) != "h1" {
 		t.Fatalf("the held task is on %s, and the other on %s", r.hostOf(task), r.hostOf(task+1))
 	}
+	mover.waitsFor(GroupHeld, 1)
 	waiter := r.drain(state.StartDrain{})
 	for _, update := range []state.UpdateDrain{{Plan: hold}, {Pause: true}, {Parallel: new(uint32(1))}} {
 		update.ID = r.m.Drain(waiter.key).ID()

@@ -112,10 +112,10 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host) (_ Obsta
 		return Unplanned, nil
 	case r.drain.Paused:
 		return Paused, nil
+	case on.HeldGroup(task) != "":
+		return GroupHeld, on.HeldGroup(task)
 	case t.NoTarget:
 		return NoTarget, t.Detail
-	case t.Group != "" && r.drain.Holds(t.Group):
-		return GroupHeld, t.Group
 	}
 	return 0, nil
 }

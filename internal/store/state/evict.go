@@ -127,7 +127,7 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 		return m.evict1(d, from, op)
 	}
 	t := d.Task(op.Task)
-	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && d.Room(t.Group) <= 0 {
+	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && d.Room(t.Group) <= 0 || from.HeldGroup(op.Task) != "" {
 		return outdated
 	}
 	to, refusal := m.Target(d, t)

@@ -168,6 +168,16 @@ func (d *Drain) Holds(group string) bool {
 	return most == 0
 }
 
+// HeldGroup returns a task's group if its limit is 0 in some drain of the task's host, and otherwise "".
+func (h *Host) HeldGroup(task addr.ID) string {
+	for _, d := range h.drains {
+		if group := d.tasks[task].Group; group != "" && d.Holds(group) {
+			return group
+		}
+	}
+	return ""
+}
+
 // heldBack refuses to move a task whose group has no room in some drain of its host, other than the one given.
 func (m *Machine) heldBack(t addr.Mapping, except *Drain) (refusal Outcome, held bool) {
 	from := m.byLocator[t.Locator]

@@ -115,12 +115,12 @@ func (m *Machine) unlessInService(d *Drain, success Outcome) Outcome {
 	}
 	for _, id := range d.Hosts {
 		if h := m.Host(id); !h.MayBeOff() {
-			return aborted("host %q was emptied, but its cordon did not last, so it is not safe to switch off", h.Name)
+			return aborted("host %q was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again", h.Name)
 		}
 	}
 	// Hosts that have joined since the drain ended were cordoned as they came.
 	if d.Rack != "" && m.racks[d.Rack] != nil && (m.rackCordons[d.Rack] == nil || slices.ContainsFunc(m.racks[d.Rack], func(h *Host) bool { return !h.Cordoned || h.load() > 0 })) {
-		return aborted("rack %q was emptied, but its cordon did not last, so it is not safe to switch off", d.Rack)
+		return aborted("rack %q was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again", d.Rack)
 	}
 	return success
 }
