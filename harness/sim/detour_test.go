@@ -45,6 +45,16 @@ func TestMovesCommitWhileOnlyHostsReachTheRouters(t *testing.T) {
 	})
 }
 
+func TestMovesCommitWhileTheRoutersOwnWordsToTheStoreAreLost(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.stores...))
+		s.run(3 * time.Second)
+		s.moves(x, s.b)
+		mend()
+	})
+}
+
 // Its table lists no host to ask, and the sender can reach no other router.
 func TestEmptyRouterCatchesUpThroughHosts(t *testing.T) {
 	direct(t, small, func(s stage) {

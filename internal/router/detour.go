@@ -20,11 +20,12 @@ type detour struct {
 	caller addr.Locator
 }
 
-// askAround tries one host each beat, for as long as the router may be missing changes.
+// askAround tries one host each beat, for as long as the router may be missing changes, or the leader its status.
 func (c *Core) askAround(now time.Time) {
 	applied := c.state.Revision()
-	hearsLeader := slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.leader && p.inReach(now) })
-	inTouch := hearsLeader && c.mode != Stranded && (!c.freshness.stale(applied) || c.following(now))
+	bothWays := func(p *peer) bool { return p.inReach(now) && c.prober.Reaches(p.locator) }
+	withLeader := slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.leader && bothWays(p) })
+	inTouch := withLeader && c.mode != Stranded && (!c.freshness.stale(applied) || c.following(now))
 	if inTouch || now.Sub(c.freshness.woke) < surveyFor {
 		return
 	}
@@ -34,7 +35,7 @@ func (c *Core) askAround(now time.Time) {
 		via = feed.DetourHost(hosts, d.turn/2)
 	}
 	for _, p := range c.peers.all {
-		if via != 0 && (!p.inReach(now) || p.applied > applied || c.mode == Stranded) {
+		if via != 0 && (!bothWays(p) || p.applied > applied || c.mode == Stranded) {
 			c.askThrough(via, p.locator)
 		}
 	}

@@ -15,4 +15,7 @@
 
 **Failed.** Counting a detour as hearing the router in every respect delayed the store's search for a router that had restarted empty, and `TestTheStoreFindsAnEmptyRouterThroughHosts` failed.
 
-**Left.** By reading, moves still wait if each live router is cut off from the other routers too, since none then serves, or if routers hear the leader and only their own words are lost, since they then ask nobody while they are current.
+**Left.** By reading, moves still wait if each live router is cut off from the other routers too, since none then serves.
+
+**One-way loss** was left at first (`unheard-routers-stop-drains`). A router that heard the leader and was current asked nobody, though its own datagrams were lost.
+It now also takes the detour once the leader has left its probes unanswered, which takes 2 s. `TestMovesCommitWhileTheRoutersOwnWordsToTheStoreAreLost` fails without that, and the script holds.

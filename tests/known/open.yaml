@@ -77,11 +77,6 @@ bugs:
     readme: >-
       If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a full disk, or a clock past the certificates' end, counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     ci: [one-dead-and-one-rebooted]
-  - name: silent-hosts-slow-moves
-    kind: crash or hang
-    readme: >-
-      Beside 13,000 registered hosts that do not answer, a burst of 300 moves takes 7 s. State dead hosts to be off.
-    on_request: [excluded-racks-stall-the-store]
   - name: root-task-reaches-the-keys
     kind: hole
     readme: >-
@@ -155,11 +150,6 @@ bugs:
       Past its 64 MiB, a Go task still holds one message each way on every stream, so many streams of large messages can take far more. Keep messages small, or limit the streams that you accept.
     tests:
       - {package: internal/task/stream, name: TestIncompleteMessagesCountAgainstTheTasksBudget}
-  - name: unheard-routers-stop-drains
-    kind: other promise
-    readme: >-
-      While every router's datagrams to the store are lost one way, no move begins, though hosts reach the routers. Mend that path.
-    ci: [unheard-routers-stop-drains]
   - name: loopback-stalls-after-a-move
     kind: other promise
     readme: >-
