@@ -64,6 +64,7 @@ type Status struct {
 	Tasks, LostTasks               int
 	Hosts, CordonedHosts, OffHosts int
 	// UnreachableHosts do not answer the leader's datagrams. Unreachable names at most 100 of them.
+	// Those that a drain has made safe to switch off are left out.
 	UnreachableHosts int
 	Unreachable      []string
 }

@@ -267,6 +267,7 @@ type StatusResponse struct {
 	// replica exits, so only the others can name it.
 	Diverged []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
 	// How many hosts do not answer the leader's datagrams, and the names of at most 100.
+	// Those that a drain has made safe to switch off are left out.
 	UnreachableHosts uint32   `protobuf:"varint,12,opt,name=unreachable_hosts,json=unreachableHosts,proto3" json:"unreachable_hosts,omitempty"`
 	Unreachable      []string `protobuf:"bytes,13,rep,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Set while the store has lost part of its history.

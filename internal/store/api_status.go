@@ -108,11 +108,11 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 		n := m.Counts()
 		res.Tasks, res.LostTasks, res.OpenMoves = uint64(n.Tasks), uint64(n.LostTasks), uint32(n.Moves)
 		res.Hosts, res.CordonedHosts, res.OffHosts = uint32(n.Hosts), uint32(n.CordonedHosts), uint32(n.OffHosts)
-		res.UnreachableHosts = uint32(n.UnreachableHosts)
+		res.UnreachableHosts = uint32(n.MissingHosts())
 		for _, h := range m.Hosts() {
-			if len(res.Unreachable) == min(n.UnreachableHosts, listedHosts) {
+			if len(res.Unreachable) == min(n.MissingHosts(), listedHosts) {
 				break
-			} else if h.Unreachable {
+			} else if h.Unreachable && !h.Resting() {
 				res.Unreachable = append(res.Unreachable, h.Name)
 			}
 		}

@@ -89,3 +89,25 @@ func TestANodeWhoseDatagramsDoNotPassIsNamedAndGivesUpItsWork(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainedHostMayBeSilentUntilItIsUncordoned(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c, wall := &testCluster{tb: t, ctx: ctx}, &firewall{Network: transport.OS}
+	fleet := testcluster.Start(ctx, testcluster.Config{Replicas: 1, Routers: 1, Shards: 1})
+	defer fleet.Close()
+	api, at := fleet.Scheduler, fleet.Locator()
+	drained := must(host.Start(ctx, host.Config{Cluster: fleet.Keys, Name: "drained", Listen: at, Network: wall}))
+	defer drained.Close()
+	must(api.Drain(ctx, client.DrainRequest{Hosts: []string{"drained"}}, nil))
+	wall.node.Store(uint64(at))
+	c.eventually(func() bool { return fleet.Replicas[0].Stats().Counts.UnreachableHosts == 1 })
+	if s := must(api.Status(ctx, fleet.Keys.Replicas[0])); s.UnreachableHosts > 0 || len(s.Unreachable) > 0 {
+		t.Errorf("during maintenance: %+v", s)
+	}
+	check(t, api.Uncordon(ctx, client.CordonRequest{Hosts: []string{"drained"}}))
+	if s := must(api.Status(ctx, fleet.Keys.Replicas[0])); s.UnreachableHosts != 1 || !slices.Equal(s.Unreachable, []string{"drained"}) {
+		t.Errorf("back in service: %+v", s)
+	}
+}

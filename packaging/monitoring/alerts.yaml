@@ -72,10 +72,17 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No gateway is left, so tasks are cut off from outside."}
+      # No label says which target is which host, so those that may be down are subtracted by number, gateways among them.
+      # That is too many if some are no longer scraped, so the hosts that say so, and those that the store misses, count anyway.
       - alert: PerchHostsDown
         expr: |
-          count by (cluster) (up{job="perch-host"} == 0 or perch_ready{role="host"} == 0)
-            - (max by (cluster) (perch_store_hosts{state="off"}) or 0 * count by (cluster) (up)) > 0
+          max by (cluster) (
+            count by (cluster) (up{job=~"perch-host|perch-gateway"} == 0 or perch_ready{role="host"} == 0)
+              - (max by (cluster) (perch_store_hosts{state="off"}) or 0 * count by (cluster) (up))
+              - (max by (cluster) (perch_store_resting_hosts) or 0 * count by (cluster) (up))
+            or count by (cluster, role) (perch_ready{role="host"} == 0)
+            or (perch_store_unreachable_hosts and perch_store_leader == 1)
+          ) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Hosts that are down or unregistered: {{ $value }}."}

@@ -124,6 +124,47 @@ tests:
       - {series: 'perch_store_hosts{state="off",instance="s"}', values: 0x29 1x30}
     alert_rule_test:
       - {alertname: PerchHostsDown, eval_time: 59m}
+  - name: "PerchHostsDown: not for a drained host that is switched off"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_store_resting_hosts{instance="s"}', values: 0x29 1x30}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 59m}
+  - name: "PerchHostsDown: off hosts that are not scraped hide no crashed one"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x29 0x30}
+      - {series: 'perch_store_hosts{state="off",instance="s"}', values: 5x59}
+      - {series: 'perch_store_unreachable_hosts{instance="s"}', values: 0x29 1x30}
+      - {series: 'perch_store_leader{instance="s"}', values: 1x59}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 29m}
+      - alertname: PerchHostsDown
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that are down or unregistered: 1."}}]
+  - name: "PerchHostsDown: nor one that cannot register"
+    interval: 1m
+    input_series:
+      - {series: 'perch_ready{role="host",instance="a"}', values: 1x29 0x30}
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x59}
+      - {series: 'perch_store_hosts{state="off",instance="s"}', values: 5x59}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 29m}
+      - alertname: PerchHostsDown
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that are down or unregistered: 1."}}]
+  - name: "PerchHostsDown: nor does a stopped gateway hide one"
+    interval: 1m
+    input_series:
+      - {series: 'up{job="perch-host",instance="a"}', values: 1x29 0x30}
+      - {series: 'up{job="perch-gateway",instance="g"}', values: 0x59}
+      - {series: 'perch_store_hosts{state="off",instance="s"}', values: 1x59}
+    alert_rule_test:
+      - {alertname: PerchHostsDown, eval_time: 29m}
+      - alertname: PerchHostsDown
+        eval_time: 59m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Hosts that are down or unregistered: 1."}}]
   - name: "PerchServerNotReady: it is down"
     interval: 1m
     input_series:

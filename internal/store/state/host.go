@@ -102,6 +102,10 @@ func (h *Host) Outgoing() int { return h.outgoing }
 
 func (h *Host) load() int { return h.Tasks() + h.incoming }
 
+// Resting reports whether the host is silent after a drain called it safe to switch off, which is no fault.
+// An uncounted one may have been given tasks in the history that was lost.
+func (h *Host) Resting() bool { return h.Unreachable && h.Safe && h.Uncounted == 0 }
+
 func (h *Host) active() bool { return !h.Cordoned && !h.Off && !h.Unreachable }
 
 // Host returns a host, or nil. A host that an open move or a kept drain names is never nil.
@@ -218,6 +222,9 @@ func (m *Machine) tally(h *Host, n int) {
 	}
 	if h.Unreachable {
 		m.counts.UnreachableHosts += n
+	}
+	if h.Resting() {
+		m.counts.RestingHosts += n
 	}
 }
 

@@ -49,7 +49,8 @@ func (n node) Report(s metrics.Sink) {
 		map[string]float64{"running": float64(c.Tasks - c.LostTasks - c.Moves), "moving": float64(c.Moves), "lost": float64(c.LostTasks)})
 	s.Gauges("store_hosts", "Hosts by state.", "state",
 		map[string]float64{"active": float64(c.Hosts - c.CordonedHosts - c.OffHosts), "cordoned": float64(c.CordonedHosts), "off": float64(c.OffHosts)})
-	s.Gauge("store_unreachable_hosts", "Hosts that are not off, and do not answer the leader's datagrams.", float64(c.UnreachableHosts))
+	s.Gauge("store_unreachable_hosts", "Hosts that are neither off nor drained, and do not answer the leader's datagrams.", float64(c.MissingHosts()))
+	s.Gauge("store_resting_hosts", "Hosts that a drain has made safe to switch off, and that have fallen silent.", float64(c.RestingHosts))
 	s.Gauge("store_open_drains", "Drains that have not ended.", float64(c.Drains))
 
 	h, err := n.store.Health(context.Background())
