@@ -22,6 +22,8 @@ const (
 	// reachTimeout is the part of that which a host waits for a sign of life, since it tries one replica at a time.
 	// It allows for a lost packet.
 	reachTimeout = 2 * time.Second
+	// hangUpAfter ends an idle connection before the server does, whose farewell could cross a call and leave it in doubt.
+	hangUpAfter = idleTimeout - 30*time.Second
 )
 
 // ClientConfig configures NewClient.
@@ -148,7 +150,8 @@ func (c *Client) Close() {
 func (c *Client) usable() *http.ClientConn {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn == nil || c.conn.Err() != nil {
+	// After a GOAWAY, Err stays nil until the server closes, but a connection without calls has room for none.
+	if c.conn == nil || c.conn.Err() != nil || c.conn.InFlight() == 0 && c.conn.Available() == 0 {
 		return nil
 	}
 	return c.conn
@@ -199,6 +202,7 @@ func (c *Client) dial(ctx context.Context) (*http.ClientConn, error) {
 		TLSClientConfig:    tlsConfig,
 		Protocols:          new(http.Protocols),
 		HTTP2:              http2Config(),
+		IdleConnTimeout:    hangUpAfter,
 		DisableCompression: true,
 	}
 	t.Protocols.SetHTTP1(c.single)

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -12,7 +10,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
-	"perch.example/perch/tests/known"
 	"perch.example/perch/transport"
 )
 
@@ -42,25 +39,39 @@ func (p pipes) Accept() (net.Conn, error) {
 	}
 }
 
+// afterOneCall runs f in a bubble, with a client that has just made a call.
+func afterOneCall(t *testing.T, f func(t *testing.T, conn *Client, call func() error)) {
+	synctest.Test(t, func(t *testing.T) {
+		at, network := must(addr.ParseLocator("127.0.0.1:7400")), pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
+		keys := must(cluster.Generate([]addr.Locator{at}))
+		_, handler := perchv1.NewStoreServiceHandler(new(service), HandlerOptions())
+		server := must(Serve(ServerConfig{Cluster: keys, Role: cluster.Replica, Network: network, Listen: at, Handler: handler}))
+		defer server.Close()
+		conn := must(NewClient(ClientConfig{Cluster: keys, As: cluster.Admin, To: cluster.Replica, Network: network, Server: at}))
+		defer conn.Close()
+		api := perchv1.NewStoreServiceClient(conn, conn.URL(), ClientOptions())
+		call := func() error { return move(t.Context(), api, "", 0) }
+		must(0, call())
+		f(t, conn, call)
+	})
+}
+
 // After idleTimeout the server sends GOAWAY, and closes a second later. ClientConn.Err is nil until then.
 func TestACallJustAfterTheIdleTimeoutDialsAgain(t *testing.T) {
-	var symptom error
-	for _, idle := range []time.Duration{idleTimeout - time.Second/2, idleTimeout + time.Second/2, idleTimeout + 2*time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			at, network := must(addr.ParseLocator("127.0.0.1:7400")), pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
-			keys := must(cluster.Generate([]addr.Locator{at}))
-			_, handler := perchv1.NewStoreServiceHandler(new(service), HandlerOptions())
-			server := must(Serve(ServerConfig{Cluster: keys, Role: cluster.Replica, Network: network, Listen: at, Handler: handler}))
-			defer server.Close()
-			conn := must(NewClient(ClientConfig{Cluster: keys, As: cluster.Admin, To: cluster.Replica, Network: network, Server: at}))
-			defer conn.Close()
-			api := perchv1.NewStoreServiceClient(conn, conn.URL(), ClientOptions())
-			must(0, move(t.Context(), api, "", 0))
+	for _, idle := range []time.Duration{hangUpAfter + time.Second/2, idleTimeout - time.Second/2, idleTimeout + time.Second/2, idleTimeout + 2*time.Second} {
+		afterOneCall(t, func(t *testing.T, _ *Client, call func() error) {
 			time.Sleep(idle)
-			if err := move(t.Context(), api, "", 0); err != nil {
-				symptom = errors.Join(symptom, fmt.Errorf("after %v, a call to a server that is up fails: %w", idle, err))
+			if err := call(); err != nil {
+				t.Errorf("after %v, a call to a server that is up fails: %v", idle, err)
 			}
 		})
 	}
-	known.Fails(t, "call-fails-after-idle-minutes", symptom)
+}
+
+func TestAnIdleClientHangsUpBeforeTheServer(t *testing.T) {
+	afterOneCall(t, func(t *testing.T, conn *Client, _ func() error) {
+		if time.Sleep(idleTimeout - time.Second); conn.Connected() {
+			t.Error("a call could cross the server's GOAWAY")
+		}
+	})
 }
