@@ -1,29 +1,28 @@
 package host_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"perch.example/perch/host"
 	"perch.example/perch/host/hostmetrics"
-	"perch.example/perch/tests/known"
 )
 
 // An agent that was fenced has stopped for good, so its program starts another.
 func TestAnEmbedderCanReplaceItsAgentsMetrics(t *testing.T) {
 	c := startCluster()
 	defer c.stop()
-	registry := prometheus.NewRegistry()
+	registry := prometheus.NewPedanticRegistry()
 	first := c.startHost(host.Config{Rack: "r"})
 	collector := hostmetrics.Collector(first)
 	registry.MustRegister(collector)
 	check(first.Close())
-	symptom := errors.New("the stopped agent's collector cannot be unregistered")
-	if registry.Unregister(collector) {
-		registry.MustRegister(hostmetrics.Collector(c.startHost(host.Config{Rack: "r"})))
-		_, symptom = registry.Gather()
+	if !registry.Unregister(collector) {
+		t.Fatal("the stopped agent's collector cannot be unregistered")
 	}
-	known.Fails(t, "embedder-cannot-replace-metrics", symptom)
+	registry.MustRegister(hostmetrics.Collector(c.startHost(host.Config{Rack: "r"})))
+	if families, err := registry.Gather(); err != nil || len(families) == 0 {
+		t.Errorf("a scrape has %d metrics: %v", len(families), err)
+	}
 }

@@ -10,5 +10,6 @@ import (
 	"perch.example/perch/internal/node/metrics/hostnode"
 )
 
-// Collector returns an agent's metrics, for the program's own registry. A scrape briefly takes the agent's loop.
+// Collector returns an agent's metrics, for the program's own registry. A scrape briefly takes the agent's loop,
+// as do Register and Unregister. Unregister a stopped agent's collector before registering its successor's.
 func Collector(a *host.Agent) prometheus.Collector { return metrics.Collector(hostnode.New(a)) }

@@ -20,15 +20,11 @@ type Node interface {
 	Report(Sink)
 }
 
-// Collector returns a node's metrics.
-func Collector(n Node) prometheus.Collector { return collector{n} }
-
-type collector struct{ Node }
-
-// Describe leaves the collector unchecked, so that each metric is declared once, beside its value.
-func (collector) Describe(chan<- *prometheus.Desc) {}
-
-func (c collector) Collect(out chan<- prometheus.Metric) { c.Report(out) }
+// Collector returns a node's metrics. It describes them by a report, so that each is declared once, beside its value.
+// A registry unregisters a collector by its descriptions, so the node must report the same metrics after it has stopped.
+func Collector(n Node) prometheus.Collector {
+	return prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { n.Report(out) })
+}
 
 // A Sink takes the metrics of one scrape. It adds the prefix, and the suffix that their type calls for.
 type Sink chan<- prometheus.Metric
