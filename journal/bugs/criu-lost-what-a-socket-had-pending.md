@@ -16,4 +16,4 @@ Either aborts the move until the program has read that far. The options and the 
 
 **Not chosen.** A disconnect in repair mode can give the restored socket an error, but always `ECONNABORTED`, and it drops unread data.
 
-**Left.** Urgent data that the task has written and its peer has yet to acknowledge is not looked for, since no call shows it. By reading, it would be resent as an ordinary byte.
+Urgent data on its way out has [its own entry](move-sent-urgent-data-as-ordinary.md).

@@ -169,8 +169,10 @@ func (c *Container) Checkpoint(_ context.Context, t mover.Task, state io.Writer)
 	}
 	c.paused = true
 	if err := mover.Enter(t.Namespace, func() (err error) {
-		c.loopback, err = holdBusyLoopback()
-		return err
+		if c.loopback, err = holdBusyLoopback(); err != nil || !c.loopback {
+			return err
+		}
+		return checkHeldLoopback()
 	}); err != nil {
 		return err
 	}

@@ -3,21 +3,26 @@ package criu
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/segment"
 )
 
 // The agents hold only the packets of the task's device. On loopback the kernel would go on passing data between the
 // dumps of a connection's two ends, and would reset the end that is restored first. So those connections are held too, in
 // the calling thread's namespace. The hold costs milliseconds, so a task without such a connection has none.
 const (
-	holdTable = "perch-move"
+	holdTable, holdChain = "perch-move", "output"
 	// criuMark is on the packets with which CRIU gives a restored socket its peer's FIN.
 	criuMark      = 0xC114
 	loopbackIndex = 1
@@ -30,23 +35,82 @@ func loops(own, peer netip.Addr) bool {
 	return peer.IsValid() && (peer == own || peer.Unmap().IsLoopback())
 }
 
-// holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
-func holdBusyLoopback() (held bool, err error) {
-	var ports []uint16
+// A loop is one end of a connection over loopback.
+type loop struct {
+	own, peer netip.AddrPort
+	sending   bool
+}
+
+// listLoops returns those that processes have.
+func listLoops() (found []loop, err error) {
 	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
 		all, err := netlink.SocketDiagTCP(family)
 		if err != nil {
-			return false, fmt.Errorf("list the sockets: %w", err)
+			return nil, fmt.Errorf("list the sockets: %w", err)
 		}
 		for _, s := range all {
 			own, _ := netip.AddrFromSlice(s.ID.Source)
 			peer, _ := netip.AddrFromSlice(s.ID.Destination)
 			if s.INode != 0 && s.State != netlink.TCP_LISTEN && loops(own, peer) {
-				ports = append(ports, s.ID.SourcePort, s.ID.DestinationPort)
+				found = append(found, loop{netip.AddrPortFrom(own.Unmap(), s.ID.SourcePort), netip.AddrPortFrom(peer.Unmap(), s.ID.DestinationPort),
+					s.WQueue > 0 && s.State != netlink.TCP_SYN_SENT})
 			}
 		}
 	}
-	return len(ports) > 0, holdLoopback(ports)
+	return found, nil
+}
+
+// holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
+func holdBusyLoopback() (held bool, err error) {
+	all, err := listLoops()
+	var ports []uint16
+	for _, l := range all {
+		ports = append(ports, l.own.Port(), l.peer.Port())
+	}
+	return len(ports) > 0, cmp.Or(err, holdLoopback(ports))
+}
+
+// checkHeldLoopback fails if a held connection has urgent data to send, which CRIU would restore as ordinary. Only the
+// socket's packets show that, so each is made to send one, which the hold counts.
+func checkHeldLoopback() error {
+	all, err := listLoops()
+	if all = slices.DeleteFunc(all, func(l loop) bool { return !l.sending }); err != nil || len(all) == 0 {
+		return err
+	}
+	if err := netns.AnsweringStrays(func() (err error) {
+		for _, l := range all {
+			err = cmp.Or(err, l.provoke())
+		}
+		return err
+	}); err != nil {
+		return fmt.Errorf("ask the connections over loopback for their state: %w", err)
+	}
+	rules, err := new(nftables.Conn).GetRules(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable}, &nftables.Chain{Name: holdChain})
+	for _, r := range rules {
+		if urgent, ok := r.Exprs[len(r.Exprs)-1].(*expr.Counter); ok && urgent.Packets > 0 {
+			return errors.New("a connection within the task has urgent data on its way")
+		}
+	}
+	return err
+}
+
+// provoke gives a socket a segment that it answers and otherwise ignores (RFC 5961, 4.2).
+func (l loop) provoke() error {
+	const ipv6Header = 40
+	family, sockaddr := unix.AF_INET6, func(a netip.Addr) unix.Sockaddr { return &unix.SockaddrInet6{Addr: a.As16()} }
+	if l.own.Addr().Is4() { // whose checksum is that of the mapped addresses
+		family, sockaddr = unix.AF_INET, func(a netip.Addr) unix.Sockaddr { return &unix.SockaddrInet4{Addr: a.As4()} }
+	}
+	fd, err := unix.Socket(family, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
+	if err != nil {
+		return os.NewSyscallError("socket", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	if err := cmp.Or(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK, criuMark), unix.Bind(fd, sockaddr(l.peer.Addr()))); err != nil {
+		return err
+	}
+	stray := segment.Header{From: l.peer, To: l.own, Flags: segment.SYN | segment.ACK}.Build()
+	return unix.Sendto(fd, stray.Packet[ipv6Header:], 0, sockaddr(l.own.Addr()))
 }
 
 // holdLoopback refuses packets between some ports as they are sent, so that their data still counts as unsent. Others
@@ -58,7 +122,7 @@ func holdLoopback(ports []uint16) error {
 	var c nftables.Conn
 	table := c.AddTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable})
 	chain := c.AddChain(&nftables.Chain{
-		Table: table, Name: "output", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter,
+		Table: table, Name: holdChain, Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter,
 	})
 	set := &nftables.Set{Table: table, Name: "ports", KeyType: nftables.TypeInetService}
 	err := c.AddSet(set, nil)
@@ -69,7 +133,7 @@ func holdLoopback(ports []uint16) error {
 		}
 		err = cmp.Or(err, c.SetAddElements(set, elements))
 	}
-	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
+	held := []expr.Any{
 		&expr.Meta{Key: expr.MetaKeyOIF, Register: 1},
 		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: binary.NativeEndian.AppendUint32(nil, loopbackIndex)},
 		&expr.Meta{Key: expr.MetaKeyL4PROTO, Register: 1},
@@ -80,8 +144,15 @@ func holdLoopback(ports []uint16) error {
 		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
 		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: 2, Len: 2, DestRegister: 1},
 		&expr.Lookup{SourceRegister: 1, SetName: set.Name, SetID: set.ID},
-		&expr.Verdict{Kind: expr.VerdictDrop},
-	}})
+	}
+	const flagsAt = 13
+	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(held, []expr.Any{
+		&expr.Payload{Base: expr.PayloadBaseTransportHeader, Offset: flagsAt, Len: 1, DestRegister: 1},
+		&expr.Bitwise{SourceRegister: 1, DestRegister: 1, Len: 1, Mask: []byte{byte(segment.URG)}, Xor: []byte{0}},
+		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: []byte{0}},
+		&expr.Counter{},
+	})})
+	c.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: append(held, &expr.Verdict{Kind: expr.VerdictDrop})})
 	if err == nil {
 		err = c.Flush()
 	}

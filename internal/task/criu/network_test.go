@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
 )
@@ -112,4 +114,26 @@ func TestBusyLoopbackIsHeld(t *testing.T) {
 		must(ReadNetwork(taskID, false))
 		must(0, errors.Join(releaseLoopback(), releaseLoopback(), read(time.Minute)))
 	})
+}
+
+func TestUrgentDataOverLoopbackIsRefused(t *testing.T) {
+	for _, at := range []string{"127.0.0.1:0", "[::1]:0"} {
+		inTask(t, "perch0", func() {
+			l := must(net.Listen("tcp", at))
+			defer l.Close()
+			a, b := must(net.Dial("tcp", l.Addr().String())).(*net.TCPConn), must(l.Accept()).(*net.TCPConn)
+			defer a.Close()
+			defer b.Close()
+			file := must(a.File())
+			defer file.Close()
+			must(0, errors.Join(b.SetReadBuffer(1<<14), b.CloseWrite(), unix.SetsockoptInt(int(file.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 1<<20)))
+			must(a.Write(make([]byte, 300_000)))
+			must(holdBusyLoopback())
+			must(0, checkHeldLoopback())
+			must(0, unix.Send(int(file.Fd()), []byte("!"), unix.MSG_OOB))
+			if err := checkHeldLoopback(); err == nil || !strings.Contains(err.Error(), "urgent") {
+				t.Errorf("at %s, the check gave %v", at, err)
+			}
+		})
+	}
 }

@@ -181,6 +181,9 @@ func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) e
 		input = ""
 	}
 	found, err := inspect(p.Root(), input)
+	if err == nil && p.loopback {
+		err = checkHeldLoopback()
+	}
 	if err := cmp.Or(err, found.save(p.images)); err != nil {
 		return err
 	}

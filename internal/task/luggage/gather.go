@@ -16,7 +16,7 @@ import (
 // connection working, provided that the luggage's tail is sent. That is returned even with an error.
 func (w *Watch) Gather(journal Journal) (*Luggage, error) {
 	w.mu.Lock()
-	g := gathering{still: newStill(w.kernel, w.self), Luggage: new(Luggage), journal: journal, followed: map[flow]*opening{}, few: w.few}
+	g := gathering{still: newStill(w.kernel, w.self), Luggage: new(Luggage), journal: journal, followed: map[flow]*opening{}}
 	for f, o := range w.opening {
 		g.followed[f] = &opening{flow: f, received: o.received, answered: o.answered, isn: o.isn, began: o.began}
 	}
@@ -47,47 +47,14 @@ type gathering struct {
 	*Luggage
 	journal  Journal
 	followed map[flow]*opening
-	few      bool               // the task had few connections when it was prepared
 	emptied  []tcprepair.Socket // the closed connections whose sockets have gone
 }
 
-// manyConnections take as long to list as the listeners do, whose table is the whole machine's.
-const manyConnections = 1000
-
-// survey returns the sockets that have no descriptor, are connecting or are followed. If the task has many established
-// ones, those are listed only if a listener has more waiting than the Watch knows of.
-func (g *gathering) survey(t *table) ([]socket, error) {
-	wanted := func(s socket) bool {
-		return s.state == stateListen || t.unseen(s) || t.throughDevice(s) && (!s.owned || s.state == stateSynSent || g.followed[s.flow] != nil)
-	}
-	if g.few {
-		return t.listAny(connections, 0, wanted)
-	}
-	sockets, err := t.listAny(connections&^(1<<stateEstablished)|1<<stateListen, 0, wanted)
-	for f := range g.followed {
-		s, failed := t.find(f)
-		if err = cmp.Or(err, failed); s.state == stateEstablished {
-			sockets = append(sockets, s)
-		}
-	}
-	unexplained := 0
-	sockets = slices.DeleteFunc(sockets, func(s socket) bool {
-		if s.state == stateListen {
-			unexplained += int(s.unread)
-		} else if s.unaccepted() && s.state != stateSynReceived {
-			unexplained--
-		}
-		return s.state == stateListen
-	})
-	if unexplained != 0 && err == nil {
-		return t.listAny(connections, 0, wanted)
-	}
-	return sockets, err
-}
-
-// sort takes each socket that the mover does not.
+// sort takes each socket that the mover does not, and checks that it can carry the rest.
 func (g *gathering) sort(t *table) error {
-	sockets, err := g.survey(t)
+	sockets, err := t.listAny(connections, 0, func(s socket) bool {
+		return t.unseen(s) || t.throughDevice(s) && (!s.owned || s.queued > 0 || s.state == stateSynSent || g.followed[s.flow] != nil)
+	})
 	if err != nil {
 		return err
 	}
@@ -96,12 +63,14 @@ func (g *gathering) sort(t *table) error {
 			return err
 		}
 	}
-	var closed []flow
+	var closed, sending []flow
 	for _, s := range slices.DeleteFunc(sockets, t.unseen) {
 		o := g.followed[s.flow]
 		switch {
 		case s.unaccepted() && !o.explains(s):
 			return fmt.Errorf("at port %d, %w", s.local, errUnseenOpening)
+		case s.unaccepted() && hasUrgent(o.received...):
+			return fmt.Errorf("at port %d, %w", s.local, errUrgent)
 		case s.unaccepted():
 			o.unread = s.unread
 			continue
@@ -109,8 +78,13 @@ func (g *gathering) sort(t *table) error {
 			g.connecting = append(g.connecting, s.flow)
 		case !s.owned:
 			closed = append(closed, s.flow)
+		case s.queued > s.fin():
+			sending = append(sending, s.flow)
 		}
 		delete(g.followed, s.flow)
+	}
+	if err := g.checkNoUrgent(sending); err != nil {
+		return err
 	}
 	// Some have no socket: their SYN waits at the gate, or was answered with a cookie.
 	for f, o := range g.followed {
@@ -144,6 +118,9 @@ func (g *gathering) takeClosed(t *table, closed []flow) error {
 		}
 		if s.queued > 0 {
 			g.drain(0) // all that it counts as sent
+		}
+		if s.queued > s.fin() && (hasUrgent(states[f]) || hasUrgent(g.segments[f]...)) {
+			return fmt.Errorf("at port %d, %w", s.local, errUrgent)
 		}
 		c, err := g.describe(s, states[f])
 		if err != nil {

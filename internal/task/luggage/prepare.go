@@ -57,7 +57,6 @@ func (w *Watch) settle(ctx context.Context, kernel Kernel, t *table, forOwned, f
 		return w.missed(s) != nil
 	})
 	w.mu.Lock()
-	w.few = len(peers) < manyConnections
 	for _, peer := range peers {
 		w.roster.note(peer)
 	}

@@ -68,6 +68,7 @@ func (w *Watch) tend() {
 		case u != stalled[s.flow] || u.headerSeen.After(began):
 		case !s.exists() || s.queued == 0: // a repeat can leave the device after its acknowledgement has come
 			w.release(s.flow)
+		case hasUrgent(u.segments...): // under another header, its pointer would mark the wrong byte
 		case len(packets) < tendBatch && s.oversleeps(began.Sub(u.since)):
 			packets = append(packets, u.again()...)
 			u.since, u.repeats = began, u.repeats+1

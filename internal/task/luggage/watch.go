@@ -55,7 +55,6 @@ type following struct {
 	keeping   bool // a move is near
 	stretched bool // the device's queue is, for that move
 	kept      map[flow]*unacked
-	few       bool // the last Prepare found fewer than manyConnections
 	keptSize  int
 	silent    map[netip.Addr]time.Time // the peers that do not answer, and when that was last seen
 	rousing   map[flow]sleeper
@@ -133,7 +132,7 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 // Sent notes a packet that leaves the task.
 func (w *Watch) Sent(packet []byte) {
 	s, ok := segment.Parse(packet)
-	doubtful := ok && (s.Has(segment.SYN) || !s.Bare() && w.repeated(s)) // it may need sending again
+	doubtful := ok && (s.Has(segment.SYN) || !s.Bare() && (w.repeated(s) || s.Has(segment.URG))) // it may need sending again, or stop a move
 	if !ok || !doubtful && !w.busy.Load() {
 		return
 	}

@@ -3,6 +3,7 @@ package netns
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"runtime"
@@ -160,16 +161,42 @@ func unshare() error {
 // every namespace's "sys/net/ipv4" in one hash chain, and each lookup takes a machine-wide lock for each of them. With
 // thousands of namespaces, going through /proc took longer than all the rest of making one.
 func setSysctl(name, value string) error {
-	root, err := procfs.get(mountProc)
-	if err != nil {
-		return err
-	}
-	fd, err := unix.Openat(int(root.Fd()), "sys/net/"+name, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	fd, err := openSysctl(name)
 	if err != nil {
 		return err
 	}
 	_, err = unix.Write(fd, []byte(value))
 	return errors.Join(err, unix.Close(fd))
+}
+
+func openSysctl(name string) (fd int, err error) {
+	root, err := procfs.get(mountProc)
+	if err != nil {
+		return -1, err
+	}
+	return unix.Openat(int(root.Fd()), "sys/net/"+name, unix.O_RDWR|unix.O_CLOEXEC, 0)
+}
+
+// AnsweringStrays runs f while the TCP sockets of the calling thread's namespace answer every segment that they do not
+// accept. As a rule each answers only two a second.
+func AnsweringStrays(f func() error) error {
+	const name = "ipv4/tcp_invalid_ratelimit"
+	fd, err := openSysctl(name)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", name, err)
+	}
+	setting := os.NewFile(uintptr(fd), name)
+	defer func() { _ = setting.Close() }()
+	usual, err := io.ReadAll(setting)
+	if err == nil {
+		_, err = setting.WriteAt([]byte("0"), 0)
+	}
+	if err != nil {
+		return err
+	}
+	failed := f()
+	_, err = setting.WriteAt(usual, 0)
+	return errors.Join(failed, err)
 }
 
 // mountProc returns the root of a new procfs, which is in no mount table.

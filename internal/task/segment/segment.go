@@ -17,6 +17,7 @@ const (
 	RST
 	PSH
 	ACK
+	URG
 )
 
 const (
