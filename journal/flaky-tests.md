@@ -18,7 +18,7 @@ With that fixed, the suite ran 223 times on ten machines of 8 cores, half of the
 
 | Test | Cause | Fix |
 |---|---|---|
-| `TestPromptShortensEverySliceAndKeepsTheNiceValue` | The product listed a process's threads once, and missed one that started meanwhile. | List them until none is new. Failures on a crowded machine fell from 12 in 20,000 to 1, probably a thread that was being cloned during the last listing. Only its time slice suffers. |
+| `TestPromptShortensEverySliceAndKeepsTheNiceValue` | The product listed a process's threads once, and missed one that started meanwhile. | List them until none is new. Failures on a crowded machine fell from 12 in 20,000 to 1, which was [a thread that was half created](bugs/half-created-thread-is-missed.md). |
 | `TestAFollowerRejectsAMalformedRegistration`, and the two below | A follower closed its relay's connection at any change of its own state, such as having caught up. Calls in flight ended as unknown, and those that waited for the dial were sent to the leader. | Close it only when the leader changes, and pass an unsent call on again. |
 | `TestOnlyReplicasPassRegistrationsOnAndOnlyForHostsAndAdmins` | The test also assumed that the last replica to start knew the leader. | It waits for that. |
 | `TestAHerdAtAFollowerMakesNoConnectionsToTheLeader` | The same. On a starved machine it also counted a router's feeds, and the hosts that rightly try other replicas while there is no leader. | It counts hosts' and replicas' dials, in a herd during which the leadership held. The limit is unchanged. |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -25,7 +26,8 @@ func Prompt() error {
 }
 
 // Change edits the attributes of each thread of a process. Threads that start later inherit them. One that starts
-// meanwhile may inherit the old ones, so Change looks again until it finds none that is new.
+// meanwhile may inherit the old ones, so Change looks again until it finds none that is new. In another process it
+// can still miss one that is half created.
 func Change(pid int, edit func(*unix.SchedAttr)) error {
 	for done, before := map[string]bool{}, -1; len(done) > before; {
 		before = len(done)
@@ -41,9 +43,16 @@ func Change(pid int, edit func(*unix.SchedAttr)) error {
 				}
 			}
 		}
+		if pid == os.Getpid() {
+			awaitNewThreads()
+		}
 	}
 	return nil
 }
+
+// awaitNewThreads returns once the threads that were being created can be listed. Go creates a thread to run a processor,
+// and reading these figures waits for every processor to stop.
+func awaitNewThreads() { runtime.ReadMemStats(new(runtime.MemStats)) }
 
 func changeThread(name string, edit func(*unix.SchedAttr)) error {
 	id, err := strconv.Atoi(name)

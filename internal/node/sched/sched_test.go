@@ -2,7 +2,10 @@ package sched
 
 import (
 	"os"
+	"runtime"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,5 +33,43 @@ func TestPromptShortensEverySliceAndKeepsTheNiceValue(t *testing.T) {
 	})
 	if threads < 2 {
 		t.Errorf("%d threads were seen", threads)
+	}
+}
+
+// A thread has its attributes from the start of its creation, and is listed only at the end.
+func TestChangeReachesThreadsThatAreBeingCreated(t *testing.T) {
+	if attr, err := unix.SchedGetAttr(0, 0); err != nil || attr.Policy != unix.SCHED_NORMAL || attr.Runtime == 0 {
+		t.Skipf("this kernel or policy has no slices to set: %+v, %v", attr, err)
+	}
+	for round := range uint64(300) {
+		var started, ended sync.WaitGroup
+		end, want := make(chan struct{}), uint64(slice)+round
+		threads := make([]int, 20)
+		for i := range threads {
+			started.Add(1)
+			ended.Go(func() {
+				runtime.LockOSThread() // so each needs a new thread, which ends with it
+				threads[i] = unix.Gettid()
+				started.Done()
+				<-end
+			})
+		}
+		err := Change(os.Getpid(), func(a *unix.SchedAttr) { a.Runtime = want })
+		if started.Wait(); err == nil {
+			err = Change(os.Getpid(), func(a *unix.SchedAttr) {
+				if a.Runtime != want {
+					t.Errorf("in round %d a thread has %+v", round, a)
+				}
+			})
+		}
+		close(end)
+		if ended.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		for _, id := range threads { // a listing may skip threads while others end
+			for id != os.Getpid() && unix.Tgkill(os.Getpid(), id, 0) == nil {
+				time.Sleep(100 * time.Microsecond)
+			}
+		}
 	}
 }
