@@ -23,7 +23,12 @@ type unacked struct {
 	unmeasured bool
 	measuredBy uint32
 
-	header     segment.Segment // the latest that the socket has sent, without its data
+	lastHeader
+}
+
+// A lastHeader is the latest that a socket has sent, without its data.
+type lastHeader struct {
+	header     segment.Segment
 	headerSeen time.Time
 }
 

@@ -54,11 +54,12 @@ func (w *Watch) tend() {
 			stalled[f] = u
 		}
 	}
+	unprobed := w.unprobed(began)
 	w.mu.Unlock()
-	found := findAll(kernel, w.self, stalled)
+	found, waiting := findAll(kernel, w.self, stalled), findAll(kernel, w.self, unprobed)
 
-	var packets [][]byte
 	w.mu.Lock()
+	packets := w.probe(began, waiting)
 	for _, s := range found {
 		u := w.kept[s.flow]
 		if u != nil && u == stalled[s.flow] {
@@ -74,7 +75,7 @@ func (w *Watch) tend() {
 			u.since, u.repeats = began, u.repeats+1
 		}
 	}
-	if w.tending = nil; len(w.kept)+len(w.silent) > 0 {
+	if w.tending = nil; len(w.kept)+len(w.silent)+len(w.shut) > 0 {
 		w.tendLater()
 	}
 	w.unlock()
@@ -94,10 +95,7 @@ func (s socket) oversleeps(waited time.Duration) bool {
 // under the socket's latest header, with its clock moved on. A restored peer drops a segment with an old
 // acknowledgement, and any peer one with an old clock.
 func (u *unacked) again() (packets [][]byte) {
-	header, mtu := u.header.Clone(), netns.MTUTo(u.header.To().Addr())
-	if clock, ok := u.clock(); ok {
-		header.RaiseTimestamp(clock)
-	}
+	header, mtu := u.present(), netns.MTUTo(u.header.To().Addr())
 	// Small segments are joined, as a restored socket has joined them. It measures nothing until a whole one is acknowledged.
 	rest := slices.SortedStableFunc(slices.Values(u.segments), func(a, b segment.Segment) int { return int(int32(a.Seq() - b.Seq())) })
 	for len(rest) > 0 && len(packets) < resendPackets {
@@ -142,8 +140,17 @@ func (w *Watch) measure(f flow, s segment.Segment) {
 	}
 }
 
+// present returns a copy of the header, with its clock moved on.
+func (u *lastHeader) present() segment.Segment {
+	header := u.header.Clone()
+	if clock, ok := u.clock(); ok {
+		header.RaiseTimestamp(clock)
+	}
+	return header
+}
+
 // clock returns the socket's clock of milliseconds, if it has one, and is never ahead of that.
-func (u *unacked) clock() (uint32, bool) {
+func (u *lastHeader) clock() (uint32, bool) {
 	clock, ok := u.header.Timestamp()
 	return clock + uint32(max(time.Since(u.headerSeen).Milliseconds()*999/1000-1, 0)), ok
 }

@@ -58,6 +58,7 @@ type following struct {
 	keptSize  int
 	silent    map[netip.Addr]time.Time // the peers that do not answer, and when that was last seen
 	rousing   map[flow]sleeper
+	shut      map[flow]*shutWindow
 	overdue   map[flow]overdue // only just after a thaw, while keeping
 
 	roster *roster
@@ -86,7 +87,7 @@ func (w *Watch) Attach(k Kernel) {
 }
 
 func (w *Watch) unlock() {
-	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.silent)+len(w.rousing) > 0)
+	w.busy.Store(w.keeping || len(w.opening)+len(w.connecting)+len(w.kept)+len(w.silent)+len(w.rousing)+len(w.shut) > 0)
 	w.mu.Unlock()
 }
 
@@ -94,7 +95,7 @@ func (w *Watch) unlock() {
 // the Watch delivers it later, or the peer sends it again.
 func (w *Watch) Received(packet []byte) (deliver bool) {
 	s, ok := segment.Parse(packet)
-	if !ok || !s.Has(segment.SYN) && !w.busy.Load() {
+	if !ok || !s.Has(segment.SYN) && s.Window() != 0 && !w.busy.Load() {
 		return true
 	}
 	f := flowOf(s.To(), s.From())
@@ -109,6 +110,7 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	}
 	w.measure(f, s)
 	w.acknowledge(f, s)
+	w.noteWindow(f, s)
 	if w.connecting[f] { // until the handshake ends, the kernel answers any echo from another clock with a reset
 		s.HideTimestamps()
 		if s.Has(segment.SYN | segment.RST) {
@@ -144,6 +146,7 @@ func (w *Watch) Sent(packet []byte) {
 	}
 	if s.Bare() && !s.Has(segment.RST) {
 		w.kept[f].note(s)
+		w.shut[f].note(s)
 		w.undoBackoff(f, s)
 		return
 	}

@@ -1,0 +1,44 @@
+package luggage
+
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// None of the kernel's own probes arrives after the window opens, as if the next were minutes away.
+func TestSenderLearnsOfAWindowWhoseOpeningWasLost(t *testing.T) {
+	t.Parallel()
+	const checksumAt = 40 + 16
+	client, server := newTasks(t, 1)
+	c, s := connection(client, server)
+	eventually(t, "the sender has backed off at a closed window", func() bool {
+		_, _ = unix.Write(*c, noise[:10_000])
+		exchange(client, server)
+		return info(c).Snd_wnd == 0 && info(c).Backoff >= 1
+	})
+	backoff := info(c).Backoff
+	eventually(t, "it probes again", func() bool {
+		must(0, client.Drain(0, func(p []byte) bool {
+			p[checksumAt]++ // as from a device with offloads
+			client.watch.Sent(p)
+			return true
+		}))
+		return info(c).Backoff > backoff+1
+	})
+	for buf := make([]byte, 1<<16); unread(s) > 0; {
+		must(unix.Read(*s, buf))
+	}
+	server.lose()
+	eventually(t, "the sender knows that the window is open", func() bool {
+		client.relayResent(server)
+		server.emit()
+		server.deliver(client, len(server.wire))
+		return info(c).Snd_wnd > 0
+	})
+	client.watch.mu.Lock()
+	defer client.watch.mu.Unlock()
+	if len(client.watch.shut) > 0 {
+		t.Error("the window is still taken for closed")
+	}
+}
