@@ -159,7 +159,7 @@ Another model read the tests that had changed, and stopped its runs when it foun
 |---|---|
 | 764b4c0 replaced `TestEmptyRouterCatchesUpThroughTheHostThatAPacketNames` with an easier script, while it still passed. | That hid a regression in cadef02, on 20 of 20 seeds. c9eb9f4 restores the script and fixes the product. |
 | A caller that has heard from no host cannot help an empty router at all. | It was so at 135d524 too. The guarantees now state it. |
-| d204841 replaced a failing script about routers' last words with a version that has one dead router. | The old one was wrong: it withheld every packet after 190 ms, spares included, and two dead routers take about 220 ms to find. The new one is weaker, since it no longer meets two in a row. With two dead, nothing withheld, and a packet that no stream repeats, 30 of 30 trials delivered within 221 ms, before that commit, after it and at c9eb9f4. So it hid no bug, but that script has no such case now. |
+| d204841 replaced a failing script about routers' last words with a version that has one dead router. | The old one was wrong: it withheld every packet after 190 ms, spares included, and two dead routers take about 220 ms to find. The new one is weaker, since it no longer meets two in a row. With two dead, nothing withheld, and a packet that no stream repeats, 30 of 30 trials delivered within 221 ms, before that commit, after it and at c9eb9f4. So it hid no bug, but that script had no such case [until later](bugs/two-dead-routers-were-not-tested.md). |
 | The pace check in `drain_test.go` times a move at its commit, not when a follower hears of it. | It is 0.2 ms looser. |
 | The trace tests have a new set-up. | It no longer tries a lagging follower. |
 | The bulletin tests, and aab4708 | As strict, or stricter. |

@@ -100,6 +100,24 @@ func TestPassedOnPacketGetsPastRoutersWhoseLastWordsCameAfterIt(t *testing.T) {
 	}
 }
 
+// The routers die as the packet leaves, so the host has no warning. Some survivor is the last that it would try.
+func TestMissGetsPastTwoRoutersInARowWhoseLastWordsCameAfterIt(t *testing.T) {
+	forEachSurvivor(t, 3, func(s stage, alive int) {
+		x, y := s.start(s.a), s.start(s.b)
+		s.resolve(s.b, x.id)
+		for i, r := range s.routers {
+			lastWords := s.withhold(from(r), is[*wire.Ping])
+			r.Send(s.a.locator, &wire.Ping{Reply: true})
+			if lastWords.stop(); i != alive {
+				s.expect(len(lastWords.packets) == 1, "the router said nothing")
+				s.deliverIn(20*ms, lastWords.packets[0])
+			}
+		}
+		s.crashRoutersBut(alive)
+		s.onePacket(s.newFlow(x, y.id))
+	})
+}
+
 // The store dies one commit ahead of both routers. The one that knows it is stranded, and the other reaches no host.
 func TestStrandedRouterDoesNotOnlyRelayIntoABlackHole(t *testing.T) {
 	direct(t, small, func(s stage) {
