@@ -70,6 +70,11 @@ func New(now time.Time, cfg Config) *Agent {
 		Config: routes.Config{
 			Self: cfg.Self, Floor: cfg.Floor, Routers: cfg.Routers, CacheEntries: cfg.CacheEntries,
 			Sender: cfg.Sender, Rand: cfg.Rand, Observe: cfg.Observe,
+			AskStore: func(sender wire.Sender, rank int) {
+				if replicas, _ := a.Nodes(); len(replicas) > 0 {
+					sender.Send(replicas[rank%len(replicas)], &wire.Hello{Incarnation: cfg.Incarnation})
+				}
+			},
 		},
 		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks,
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"bytes"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/tests/known"
 )
 
 const tcp, udp = 6, 17
@@ -139,5 +141,53 @@ func TestADatagramStaysWithASilentGatewayForFourTenthsOfASecond(t *testing.T) {
 	r.run(399 * time.Millisecond)
 	if at, times := heard("second"); times != 0 {
 		t.Errorf("it has already left by host %d", at)
+	}
+}
+
+// The gateway's socket keeps the datagram through the stall.
+func TestADatagramLeavesOnceThoughItsGatewayStalls(t *testing.T) {
+	r, heard := withGateways(t)
+	stalled, _ := heard("first")
+	wakes := r.now.Add(time.Second)
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		if to != stalled || !r.now.Before(wakes) {
+			return false
+		}
+		queued := *m
+		queued.Payload = bytes.Clone(m.Payload)
+		r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(from, to, &queued) }}, wakes)
+		return true
+	})
+	r.sendOutside(udp, "second")
+	r.run(2 * time.Second)
+	var symptom error
+	if _, times := heard("second"); times == 0 {
+		t.Fatal("the datagram never left")
+	} else if times > 1 {
+		symptom = fmt.Errorf("the datagram left %d times", times)
+	}
+	known.Fails(t, "stalled-gateway-repeats-datagrams", symptom)
+}
+
+// A router answers each retry, and knows no better place.
+func TestADatagramLeavesAGatewayThatARouterCannotFind(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.watch(func(from, to addr.Locator, m *wire.Data) bool {
+		if from == hostC && (to == router1 || to == router2) {
+			answer := &wire.Hints{Kind: wire.Redirect, Number: m.Number}
+			for _, known := range []addr.Mapping{mover, third} {
+				if known.ID == m.Dst {
+					answer.Hints = []wire.Hint{{Mapping: known, AsOf: 12}}
+				}
+			}
+			r.timers.Set(&timer.Timer{Fire: func(time.Time) { r.inject(to, from, answer) }}, r.now.Add(time.Millisecond))
+		}
+		return to == dead
+	})
+	r.sendOutside(udp, "second")
+	r.run(800 * time.Millisecond)
+	if _, times := heard("second"); times != 1 {
+		t.Errorf("the datagram left %d times", times)
 	}
 }

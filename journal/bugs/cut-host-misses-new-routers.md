@@ -12,6 +12,11 @@
 
 **Cost.** A `Hello` has 10 more bytes, and a replica's answer to a host 8 for each router. Hosts that are cut off ask half as often again.
 
-**Considered.** A host could ask the store whenever no router answers. A whole fleet would then ask at once when the routers fail.
+## A shorter cut
 
-**Left.** A host starts asking 12 s after its last roll call. If every router that it knows is replaced during a shorter cut, it still waits for a bulletin.
+A host starts asking only 12 s after its last roll call, so after a shorter cut it still waited for a bulletin. That was found by reading, and `TestAHostLearnsOfNewRoutersAfterAShortCut` showed it in the simulation.
+
+**Fix.** A host whose packet has been through every router unanswered asks one replica, in turn, twice a second at most.
+
+**Cost.** This was first rejected for its herd. While every router is dead, each host with a packet that needs one asks, which for 40,000 such hosts and five replicas is 16,000 datagrams a second for each. No move
+begins meanwhile. That load was not measured.

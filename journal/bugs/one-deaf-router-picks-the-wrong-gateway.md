@@ -12,4 +12,13 @@
 
 **Cost.** A host's first packet outside waits for one more round trip. While a router cannot hear one of several equal gateways, that gateway's flows move to the others whenever that router has had the last turn.
 
-**Limit.** By reading, a host can still be misled for a while by two routers in a row that miss the gateway.
+## Two such routers
+
+That fix took two answers in a row for the routers' word. By reading, two deaf routers of three or more still misled a host, and `TestOneRouterThatHearsAGatewayIsEnough` showed it at its first seed.
+
+**Fix** (`internal/agent/routes/survey.go`). Before a host acts on a gateway's absence, it asks every router at once. It waits for all, or for 0.1 s after the first answer. Its first choice, "no route", and the
+step to a shorter prefix each need that. The loss of one of several equal gateways does not, so it sends no herd to the routers.
+
+**Cost.** With three or more routers of which one is dead, each of those takes 0.1 s longer.
+
+**Not built.** Counting as many answers as there are routers needs no new state, but one router's answers can count twice, and a dead one's never come.

@@ -169,7 +169,8 @@ func (l *Lane) retry(now time.Time, f *flight) {
 	if hopeless && !f.outsider.IsValid() && l.refuse(now, f, answered.Deleted) {
 		return
 	}
-	over := len(f.packets) == 0 || !p.slot.present() || hopeless && (p.down || f.last.at.Sub(f.began) >= maxWait)
+	// Another gateway may yet take an outward packet, however dead this one is.
+	over := len(f.packets) == 0 || !p.slot.present() || hopeless && !f.outsider.IsValid() && (p.down || f.last.at.Sub(f.began) >= maxWait)
 	if inbox, wants := p.slot.inbox.(Doubter); wants && (over || clock >= f.first+ticks(retryFor)) {
 		inbox.Unanswered(cmp.Or(f.outsider, p.id.Addr()))
 	}
@@ -245,7 +246,7 @@ func (l *Lane) tryAgain(now time.Time, f *flight, next attempt, answered routes.
 	case f.visited < all: // routers often die together
 		next.routers = min(2*f.last.routers, maxFanOut, all-f.visited)
 	case !f.answered(answered, f.began):
-		routers.NoteSilence()
+		l.path.routes.NoteSilence(now, l)
 	}
 	reserve := 0
 	if f.tries > earlyTries {

@@ -19,11 +19,14 @@ const (
 	refreshEvery = time.Second
 	askEvery     = 16 * time.Millisecond
 	searchEvery  = 100 * time.Millisecond
+	// A host that has not asked for idleAfter may have missed a new gateway. It surveys the routers too, unless it has within surveyFor.
+	idleAfter = 2 * refreshEvery
+	surveyFor = 10 * time.Second
 	// keepUnlisted outlasts a router that cannot hear a gateway which the others do.
 	keepUnlisted = 5 * time.Second
 	// shunFor outlasts the routers' memory of a dead gateway, and the refresh that follows.
 	shunFor = 3 * time.Second
-	// A gateway keeps its prefixes until goneAfter answers in a row have left it out.
+	// A gateway keeps its prefixes until goneAfter answers in a row have left it out, and a survey has too.
 	goneAfter = 2
 )
 
@@ -37,8 +40,11 @@ type Gateways struct {
 	before   time.Time // the answer before that
 
 	askAfter atomic.Int64 // since began
+	asked    atomic.Int64 // likewise
+	woke     atomic.Int64 // likewise, when the host last ceased to be idle
 	misses   atomic.Int64 // queries since the last answer
 	turn     int          // the router to ask first
+	survey   survey
 
 	own      wire.Gateway
 	announce timer.Timer
@@ -52,17 +58,17 @@ type gateway struct {
 	echoed  atomic.Bool  // since it was last shunned
 }
 
-// Choose returns the gateway's task that should get a task's packets for an address, or zero. One router may be cut off from
-// a gateway, so zero is final only if two answers in a row have lately had none, and a host's first choice only after a
-// second answer, or searchEvery without one. Otherwise a router has been asked.
+// Choose returns the gateway's task that should get a task's packets for an address, or zero. Routers may be cut off from
+// a gateway, so zero is final only if two answers in a row have lately had none, and a new or idle host's choice only after
+// a second answer, or searchEvery without one. Either also takes a survey. Otherwise a router has been asked.
 //
 // Longer prefixes come first, since a shorter one may lead to another network. Among equals, gateways that answer come first, then those that answer
 // late, and then a rendezvous hash decides. So a loss moves only the lost one's flows.
 func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to netip.Addr) (task addr.ID, final bool) {
 	b, clock := to.As16(), int64(now.Sub(g.began))
 	flow := addr.Locator(uint64(from)*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(b[:8])*0xc2b2ae3d27d4eb4f ^ binary.BigEndian.Uint64(b[8:]))
-	const listed, late, good, perBit, present = 1, 2, 4, 8, 8 << 8
-	bestRank, bestWeight := -1, uint64(0)
+	const listed, late, good, recent, perBit, present = 1, 2, 4, 8, 16, 16 << 8
+	bestRank, bestWeight, surveyed := -1, uint64(0), g.surveyed(now)
 	for _, k := range g.known {
 		rank := k.longestMatch(to) * perBit
 		if rank < 0 {
@@ -74,6 +80,9 @@ func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to ne
 			rank += late
 		}
 		if k.missed < goneAfter {
+			rank += recent
+		}
+		if !k.gone(surveyed) {
 			rank += present
 		}
 		if k.missed <= 0 {
@@ -84,16 +93,31 @@ func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to ne
 		}
 	}
 	age := now.Sub(g.answered)
-	final = now.Sub(g.before) < refreshEvery || task != 0 && (!g.before.IsZero() || !g.answered.IsZero() && age >= searchEvery)
-	if !final || age >= refreshEvery || (task == 0 || bestRank%perBit < good+listed) && age >= searchEvery {
+	if age >= idleAfter && clock-g.asked.Load() >= int64(idleAfter) {
+		g.woke.Store(clock)
+	}
+	woke := g.began.Add(time.Duration(g.woke.Load()))
+	unanswered := g.answered.Before(woke) && now.Sub(woke) >= searchEvery // the routers may all be dead
+	final = now.Sub(g.before) < refreshEvery || task != 0 && (!g.before.Before(woke) || min(age, now.Sub(woke)) >= searchEvery)
+	if !final || age >= refreshEvery || (task == 0 || bestRank%perBit < recent+good+listed) && age >= searchEvery {
 		g.ask(now, sender)
 	}
-	return task, final
+	unproven := woke.Sub(surveyed) >= surveyFor && !unanswered || task == 0 && now.Sub(surveyed) >= refreshEvery
+	if unproven || bestRank >= present && bestRank&recent == 0 {
+		g.askAll(now, sender)
+	}
+	return task, final && !unproven
 }
 
-// Stale reports whether no router has named the gateways lately, as on an idle host, or a second has yet to confirm that one is gone.
+// gone reports whether the routers have ceased to hear a gateway.
+func (k *gateway) gone(surveyed time.Time) bool {
+	return k.missed >= goneAfter && surveyed.After(k.listed)
+}
+
+// Stale reports whether no router has named the gateways lately, as on an idle host, or others have yet to confirm that one is gone.
 func (g *Gateways) Stale(now time.Time) bool {
-	return now.Sub(g.answered) >= refreshEvery || slices.ContainsFunc(g.known, func(k *gateway) bool { return k.missed > 0 && k.missed < goneAfter })
+	return now.Sub(g.answered) >= refreshEvery || g.surveying(now) ||
+		slices.ContainsFunc(g.known, func(k *gateway) bool { return k.missed > 0 && k.missed < goneAfter })
 }
 
 func (k *gateway) longestMatch(a netip.Addr) int {
@@ -112,6 +136,7 @@ func (g *Gateways) ask(now time.Time, sender wire.Sender) {
 	if clock < after || !g.askAfter.CompareAndSwap(after, clock+int64(wait)) {
 		return
 	}
+	g.asked.Store(clock)
 	if router := g.table.Routers.At(g.turn + int(g.misses.Add(1)) - 1); router != 0 {
 		sender.Send(router, &wire.GatewayQuery{})
 	}
@@ -143,7 +168,7 @@ func (g *Gateways) Silent(now time.Time, task addr.ID) bool {
 	})
 }
 
-func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
+func (g *Gateways) receive(now time.Time, from addr.Locator, m *wire.Gateways) {
 	if m.Old {
 		return
 	}
@@ -162,9 +187,13 @@ func (g *Gateways) receive(now time.Time, m *wire.Gateways) {
 		return
 	}
 	for _, k := range g.known {
-		k.missed++
+		if k.missed++; k.missed == 0 {
+			k.listed = now // an earlier part may have had it
+		}
 	}
-	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return k.missed >= goneAfter && now.Sub(k.listed) > keepUnlisted })
+	g.survey.note(now, from, g.table.Routers.All())
+	surveyed := g.surveyed(now)
+	g.known = slices.DeleteFunc(g.known, func(k *gateway) bool { return k.gone(surveyed) && now.Sub(k.listed) > keepUnlisted })
 	// Routers take turns, since this one may miss a gateway that the host has never heard of.
 	g.turn += int(g.misses.Swap(0))
 	g.before, g.answered = g.answered, now

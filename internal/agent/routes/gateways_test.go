@@ -3,6 +3,7 @@ package routes
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,11 +86,12 @@ func TestGatewaysAreAskedForOnlyInUseAndOutlastTheRouters(t *testing.T) {
 	expect(refreshEvery/2, 1, true, 5)
 	table.Receive(now, 8, &wire.Gateways{}) // one router's word is not enough
 	expect(0, 1, true, 5)
-	expect(time.Hour, 1, true, 6)
+	expect(time.Hour, 1, false, 6)
+	expect(searchEvery, 1, true, 7)
 	table.Receive(now, 8, &wire.Gateways{})
-	expect(0, 0, false, 7)
+	expect(0, 0, false, 8)
 	table.Receive(now, 9, &wire.Gateways{})
-	expect(0, 0, true, 7)
+	expect(0, 0, true, 8)
 }
 
 // "No route" fails a connect, so a router that is new, or is cut off from a gateway, must not cause it.
@@ -156,6 +158,88 @@ func TestARouterThatMissesAGatewayNeverPicksAShorterPrefix(t *testing.T) {
 					table.Receive(now, router, &wire.Gateways{List: list})
 				}
 				*asked = nil
+			}
+		}
+	}
+}
+
+// Only one router hears the gateway of the longer prefix, and another may be dead. The deaf ones answer first.
+func TestOneRouterThatHearsAGatewayIsEnough(t *testing.T) {
+	to, both := netip.MustParseAddr("2001:db8:1::2"), []wire.Gateway{gatewayOf(2, "2001:db8::/32"), gatewayOf(1, "2001:db8:1::/48")}
+	for seed := range uint64(200) {
+		now, asked, random := time.Unix(1e9, 0), new(askedRouters), rand.New(rand.NewPCG(seed, 0))
+		routers := []addr.Locator{3, 4, 5, 6, 7, 8, 9}[random.IntN(5):]
+		order := random.Perm(len(routers))
+		hearing, dead := routers[order[0]], routers[order[1]]*addr.Locator(random.IntN(2))
+		table, lists := New(now, Config{Routers: routers}), both[random.IntN(2):]
+		choose := func() (task addr.ID, final bool) {
+			now = now.Add(time.Millisecond)
+			return table.Gateways.Choose(now, asked, 1, to)
+		}
+		// exchange sends packets for 150 ms and until every query has had its turn, and returns where the last went.
+		exchange := func(alive bool) (last addr.ID) {
+			for i := 0; i < 150 || len(*asked) > 0 && i < 1000; i++ {
+				task, final := choose()
+				if last = task; !final {
+					last = 1
+				} else if alive && task/10 != 1 {
+					t.Fatalf("seed %d: of the routers %v, %d hears the gateway, but the choice is %d", seed, routers, hearing, task)
+				}
+				if i := slices.IndexFunc(*asked, func(r addr.Locator) bool { return r != hearing }); len(*asked) > 0 {
+					router, list := (*asked)[max(i, 0)], lists
+					if *asked = slices.Delete(*asked, max(i, 0), max(i, 0)+1); router != hearing || !alive {
+						list = lists[:len(lists)-1]
+					}
+					if router != dead {
+						table.Receive(now, router, &wire.Gateways{List: list})
+					}
+				}
+			}
+			return last
+		}
+		for range 30 {
+			now = now.Add(time.Duration(random.Int64N(int64(time.Millisecond << random.IntN(16)))))
+			if task := exchange(true); task/10 != 1 {
+				t.Fatalf("seed %d: packets still wait", seed)
+			}
+		}
+		var task addr.ID
+		for range 10 {
+			task = exchange(false)
+		}
+		if len(lists) == 2 && task/10 != 2 {
+			t.Fatalf("seed %d: 1.5 s after the last router ceased to hear the gateway, the choice is %d", seed, task)
+		}
+	}
+}
+
+func TestAnIdleHostLearnsOfANewGatewayBeforeItChooses(t *testing.T) {
+	to, both := netip.MustParseAddr("2001:db8:1::2"), []wire.Gateway{gatewayOf(2, "2001:db8::/32"), gatewayOf(1, "2001:db8:1::/48")}
+	for _, routers := range [][]addr.Locator{{9}, {8, 9}, {7, 8, 9}} {
+		now, asked := time.Unix(1e9, 0), new(askedRouters)
+		table := New(now, Config{Routers: routers})
+		// choose gives the routers a round trip of 1 ms, unless list is nil.
+		choose := func(list []wire.Gateway, within time.Duration) addr.ID {
+			for end := now.Add(within); !now.After(end); *asked = nil {
+				if task, final := table.Gateways.Choose(now, asked, 1, to); final {
+					return task / 10
+				}
+				now = now.Add(time.Millisecond)
+				for _, router := range *asked {
+					if list != nil {
+						table.Receive(now, router, &wire.Gateways{List: list})
+					}
+				}
+			}
+			return 0
+		}
+		for i, step := range []struct {
+			idle, within time.Duration
+			list         []wire.Gateway
+			want         addr.ID
+		}{{0, askEvery, both[:1], 2}, {time.Hour, searchEvery, nil, 2}, {idleAfter, askEvery, both, 1}} {
+			if now = now.Add(step.idle); choose(step.list, step.within) != step.want {
+				t.Errorf("with the routers %v, choice %d is not gateway %d", routers, i, step.want)
 			}
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // one which has come back gets its share.
 const preferFor = 10 * time.Second
 
+// askStoreEvery bounds what a fleet with no router asks of the store, and leaves time for a dead replica within the 2 s.
+const askStoreEvery = 500 * time.Millisecond
+
 // Routers ranks the routers for one host, by rendezvous hashing. A rank may be any number from zero: they wrap.
 // Its methods may run in parallel.
 type Routers struct {
@@ -22,6 +25,8 @@ type Routers struct {
 	preferred int
 	until     time.Time
 	silent    bool
+	asked     int // times that silence has sent the host to the store
+	askAfter  time.Time
 }
 
 func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
@@ -64,14 +69,17 @@ func (r *Routers) Prefer(now time.Time, router addr.Locator) {
 	}
 }
 
-// NoteSilence records that a packet has been through every router, and none has answered.
-func (r *Routers) NoteSilence() {
+func (r *Routers) noteSilence(now time.Time) (asked int, due bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.silent = true
+	if due = !now.Before(r.askAfter); due {
+		r.asked, r.askAfter = r.asked+1, now.Add(askStoreEvery)
+	}
+	return r.asked, due
 }
 
-// Silent reports whether no router has worked since NoteSilence.
+// Silent reports whether no router has worked since Table.NoteSilence.
 func (r *Routers) Silent() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

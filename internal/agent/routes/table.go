@@ -35,6 +35,8 @@ type Config struct {
 	Keeper Keeper
 	Sender wire.Sender
 	Rand   *rand.Rand
+	// AskStore, if set, asks the replica of a rank, which wraps, for the routers. It runs on a lane.
+	AskStore func(sender wire.Sender, rank int)
 	// Observe, if set, is told of each mapping that the cache installs.
 	Observe func(addr.Mapping)
 }
@@ -130,6 +132,14 @@ func (t *Table) LookUp(now time.Time, sender wire.Sender, id addr.ID) {
 	}
 }
 
+// NoteSilence records that a packet has been through every router, and none has answered. They may have been replaced
+// while the host was cut off, so it asks the store, by the caller's sender.
+func (t *Table) NoteSilence(now time.Time, sender wire.Sender) {
+	if asked, due := t.Routers.noteSilence(now); due && t.cfg.AskStore != nil {
+		t.cfg.AskStore(sender, int(addr.Affinity(t.cfg.Self, 0)>>40)+asked)
+	}
+}
+
 // Learn takes a committed mapping.
 func (t *Table) Learn(now time.Time, m addr.Mapping) { t.learn(now, committed(m)) }
 
@@ -170,7 +180,7 @@ func (t *Table) Receive(now time.Time, from addr.Locator, m wire.Message) bool {
 	case *wire.Bulletin:
 		t.news.receive(now, from, m)
 	case *wire.Gateways:
-		t.Gateways.receive(now, m)
+		t.Gateways.receive(now, from, m)
 	case *wire.Receipt:
 		t.subscription.receive(now, from, m)
 	default:
