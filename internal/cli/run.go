@@ -201,6 +201,9 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 		return fmt.Errorf("task %v left for another machine before its program could be stopped; stop it with `perch task delete`", attachment.ID)
 	case fate == netns.Moved:
 		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)
+		if !program.LeftCleanly() {
+			return exitStatus(exitFailed)
+		}
 		return nil
 	case fate == netns.Removed:
 		return fmt.Errorf("task %v was deleted or fenced, so its program was stopped", attachment.ID)

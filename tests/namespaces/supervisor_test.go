@@ -110,3 +110,40 @@ func TestAFrozenTaskIsKeptOnRequest(t *testing.T) {
 	c.echo(7)
 	s.flow(s.run(1).dial(c.at(7)), 1).flows()
 }
+
+// shell runs a script in which $RUN runs a program as a task, and returns all that it prints.
+func (s *site) shell(script string) string {
+	cmd := exec.CommandContext(s.ctx, "sh", "-c", script)
+	cmd.Dir = s.TempDir()
+	cmd.Env = append(os.Environ(), fmt.Sprintf("RUN=%s run --cluster %s --namespace-dir %s --", binary.Path, s.home.ClusterDir(), s.machines[0].Dir()))
+	out, _ := cmd.CombinedOutput() // the script prints what matters
+	return string(out)
+}
+
+func TestOutputThatCannotBeWrittenKillsNobodyAndIsReported(t *testing.T) {
+	s := newMovableSite(t)
+	out := s.shell(`$RUN sh -c 'head -c 1000000 /dev/zero && echo lives >&2' >/dev/full; echo "exit $?"`)
+	for _, want := range []string{"lives\n", "output is lost", "no space left", "exit 1\n"} {
+		if strings.Count(out, want) != 1 {
+			t.Errorf("%q is not once in %q", want, out)
+		}
+	}
+}
+
+func TestAMovableProgramsLinesKeepTheirOrder(t *testing.T) {
+	s := newMovableSite(t)
+	out := s.shell(`$RUN sh -c 'for i in $(seq 1 2 2000); do echo $i; echo $((i+1)) >&2; done' 2>&1 | grep -v perch | sort -nc && echo sorted`)
+	if out != "sorted\n" {
+		t.Error(out)
+	}
+}
+
+func TestAMovableProgramTakesOnlyTheInputThatItReads(t *testing.T) {
+	s := newMovableSite(t)
+	const twice = `{ $RUN sh -c 'read x; sleep 0.1; echo $x' 2>/dev/null; head -n 1; }`
+	for _, script := range []string{"seq 100000 | " + twice, "seq 100000 >big; " + twice + " <big", "seq 3 >small; " + twice + " <small"} {
+		if out := s.shell(script); out != "1\n2\n" {
+			t.Errorf("%s printed %q", script, out)
+		}
+	}
+}

@@ -84,13 +84,23 @@ func inspect(root int, input string) (found sockets, err error) {
 	return found, err
 }
 
-// checkRead fails if a pipe holds input, whose loss the program would take for its end.
+// checkRead fails if a pipe holds input or may yet be given more, whose loss the program would take for its end.
 func checkRead(pipe int) error {
-	unread, err := unix.IoctlGetInt(pipe, unix.TIOCINQ)
-	if err == nil && unread > 0 {
+	events, err := poll(pipe, unix.POLLIN)
+	if err == nil && events != unix.POLLHUP {
 		return errors.New("its unread input would be left behind; give a program that reads none </dev/null")
 	}
 	return err
+}
+
+// poll returns a descriptor's present events.
+func poll(fd int, wanted int16) (int16, error) {
+	events := []unix.PollFd{{Fd: int32(fd), Events: wanted}}
+	var err error
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll(events, 0)
+	}
+	return events[0].Revents, os.NewSyscallError("poll", err)
 }
 
 // add checks one socket, and notes what the restore needs.
@@ -119,17 +129,12 @@ func (s *sockets) add(fd, process, theirs int) error {
 
 // checkStream leaves a socket as it was. Reading SO_ERROR would clear it, and polling does not.
 func checkStream(fd int) error {
-	events := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}
-	var err error
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		_, err = unix.Poll(events, 0)
-	}
-	switch {
+	switch events, err := poll(fd, unix.POLLPRI); {
 	case err != nil:
-		return os.NewSyscallError("poll", err)
-	case events[0].Revents&unix.POLLERR != 0:
+		return err
+	case events&unix.POLLERR != 0:
 		return errors.New("the program has yet to learn of a connection's failure, which cannot be carried")
-	case events[0].Revents&unix.POLLPRI != 0:
+	case events&unix.POLLPRI != 0:
 		return errors.New("a connection has urgent data that the program has yet to read")
 	}
 	// An urgent byte that has been read leaves its mark, at which CRIU would stop counting too.

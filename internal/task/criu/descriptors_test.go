@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -109,9 +110,12 @@ func TestUnreadInputIsRefused(t *testing.T) {
 	defer to.Close()
 	pid := holder(t, from)
 	name := must(os.Readlink(fmt.Sprintf("/proc/%d/fd/3", pid)))
-	must(inspect(pid, name))
+	refuses(t, pid, name, "unread input") // which has yet to be written
 	must(to.WriteString("more"))
+	must(0, to.Close())
 	refuses(t, pid, name, "unread input")
+	must(io.ReadAll(from))
+	must(inspect(pid, name))
 }
 
 func TestARestoreThatWouldWaitForEverIsEnded(t *testing.T) {

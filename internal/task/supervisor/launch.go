@@ -28,6 +28,9 @@ const (
 	lifelineFD = 4 // carries signals from `perch run`, one byte each, and ends with it
 )
 
+// failed is the exit code of a supervisor that has met an error of its own.
+const failed = 1
+
 // A kind says what is supervised.
 type kind string
 
@@ -97,6 +100,7 @@ func start(cmd *exec.Cmd) error {
 // A Process is a supervisor that lasts no longer than this process.
 type Process struct {
 	process  *os.Process
+	kind     kind
 	lifeline *os.File
 	ended    chan struct{}
 	code     int // set, with err, before ended is closed
@@ -116,7 +120,7 @@ func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, 
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{ended: make(chan struct{})}
+	p := &Process{kind: s.Kind, ended: make(chan struct{})}
 	if cmd.ExtraFiles[lifelineFD-3], p.lifeline, err = os.Pipe(); err != nil {
 		return nil, err
 	}
@@ -152,6 +156,9 @@ func (p *Process) Result() (code int, err error) {
 	<-p.ended
 	return p.code, p.err
 }
+
+// LeftCleanly reports, of a program that has moved and whose supervisor has ended, whether all its output was passed on.
+func (p *Process) LeftCleanly() bool { return p.kind == fixedKind || p.code != failed }
 
 func exitCode(status syscall.WaitStatus) int {
 	if status.Signaled() {

@@ -1,36 +1,125 @@
 package supervisor
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"os"
+	"strings"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // A relay joins a workload's pipes to the supervisor's own input and output.
-type relay struct{ output sync.WaitGroup }
+type relay struct {
+	output sync.WaitGroup
+	lost   atomic.Bool // some output could not be written
+	rewind func()      // gives a file back the input that was not read, or is nil
+}
 
 // Pipes implements criu.Stdio.
 func (r *relay) Pipes() (theirs [3]*os.File, err error) {
-	var input *os.File
-	if theirs[0], input, err = os.Pipe(); err != nil {
+	if theirs[0], err = r.input(); err != nil {
 		return theirs, err
 	}
-	go pass(input, os.Stdin, input)
-	for i, to := range []*os.File{os.Stdout, os.Stderr} {
-		var from *os.File
-		if from, theirs[i+1], err = os.Pipe(); err != nil {
-			return theirs, err
-		}
-		r.output.Go(func() { pass(to, from, from) })
+	if theirs[1], err = r.outputTo(os.Stdout); err != nil {
+		return theirs, err
 	}
-	return theirs, nil
+	out, outErr := os.Stdout.Stat()
+	other, otherErr := os.Stderr.Stat()
+	if err := errors.Join(outErr, otherErr); err != nil || os.SameFile(out, other) { // two pipes would reorder its lines
+		theirs[2] = theirs[1]
+		return theirs, err
+	}
+	theirs[2], err = r.outputTo(os.Stderr)
+	return theirs, err
 }
 
-// pass copies until either side ends. Closing the pipe then shows the workload the same end.
-func pass(to io.Writer, from io.Reader, pipe *os.File) {
-	_, _ = io.Copy(struct{ io.Writer }{to}, struct{ io.Reader }{from})
-	_ = pipe.Close()
+// input returns the workload's. What it leaves unread belongs to whoever reads next, such as the loop of a script.
+func (r *relay) input() (*os.File, error) {
+	name, err := os.Readlink("/proc/self/fd/0")
+	if err != nil {
+		return nil, err
+	} else if strings.HasPrefix(name, "pipe:") {
+		return duplicate(os.Stdin)
+	}
+	theirs, ours, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	copied := make(chan struct{})
+	var stranded int64 // read, and not written
+	go func() {
+		defer close(copied)
+		read := &io.LimitedReader{R: os.Stdin, N: math.MaxInt64} // to count
+		written, _ := io.Copy(struct{ io.Writer }{ours}, read) // the workload sees a failure as the end
+		stranded = math.MaxInt64 - read.N - written
+		_ = ours.Close()
+	}()
+	if info, err := os.Stdin.Stat(); err != nil || !info.Mode().IsRegular() {
+		return theirs, err
+	}
+	unread, err := duplicate(theirs)
+	r.rewind = func() {
+		_ = ours.Close()
+		<-copied
+		left, _ := io.Copy(io.Discard, unread)
+		_, _ = os.Stdin.Seek(-left-stranded, io.SeekCurrent)
+	}
+	return theirs, err
+}
+
+func duplicate(f *os.File) (*os.File, error) {
+	fd, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fcntl", err)
+	}
+	return os.NewFile(uintptr(fd), f.Name()), nil
+}
+
+// outputTo returns a pipe that is copied to a file until its reader has gone. Closing the pipe then shows the workload that.
+func (r *relay) outputTo(to *os.File) (*os.File, error) {
+	from, theirs, err := os.Pipe()
+	if err == nil {
+		r.output.Go(func() {
+			_, _ = io.Copy(&outlet{to: to, lost: &r.lost}, struct{ io.Reader }{from})
+			_ = from.Close()
+		})
+	}
+	return theirs, err
+}
+
+// An outlet drops what cannot be written, as on a full disk. A pipe cannot pass that error on, and closing it would kill the workload.
+type outlet struct {
+	to      *os.File
+	lost    *atomic.Bool
+	failing bool
+	untold  error // the notice may have met the same disk
+}
+
+func (o *outlet) Write(b []byte) (int, error) {
+	n, err := o.to.Write(b)
+	if errors.Is(err, unix.EPIPE) {
+		return n, err
+	} else if err != nil && !o.failing {
+		o.lost.Store(true)
+		o.untold = err
+	}
+	if o.failing = err != nil; o.untold != nil {
+		if _, err := fmt.Fprintf(os.Stderr, "perch: some of the program's output is lost: %v\n", o.untold); err == nil {
+			o.untold = nil
+		}
+	}
+	return len(b), nil
 }
 
 // wait returns once the workload's last output has been passed on.
-func (r *relay) wait() { r.output.Wait() }
+func (r *relay) wait() {
+	r.output.Wait()
+	if r.rewind != nil {
+		r.rewind()
+	}
+}

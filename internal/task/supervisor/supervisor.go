@@ -85,7 +85,7 @@ func Main(args []string) (code int, err error) {
 		case <-s.discarded:
 			s.reportMissed()
 			s.relay.wait()
-			return 128 + int(unix.SIGKILL), nil
+			return s.exit(128 + int(unix.SIGKILL)), nil
 		case <-outstayed:
 			fmt.Fprintln(os.Stderr, "perch: stopping the processes that the program left running")
 			s.orphans.stop = true
@@ -112,9 +112,18 @@ func Main(args []string) (code int, err error) {
 		if !left {
 			s.keepHere() // a SIGKILL may have overtaken its notice
 			close(s.over)
-			return exitCode(*status), errors.Join(err, s.end(*status, abandoned))
+			err = errors.Join(err, s.end(*status, abandoned))
+			return s.exit(exitCode(*status)), err
 		}
 	}
+}
+
+// exit returns the program's exit code, unless that would hide a loss of its output.
+func (s *supervisor) exit(code int) int {
+	if s.relay.lost.Load() && (code == 0 || isClosed(s.discarded)) {
+		return failed
+	}
+	return code
 }
 
 // begin sets up the namespaces, and starts the program if there is one.
