@@ -127,3 +127,30 @@ func TestCRIUEndsARestoredContainerWhoseSupervisorDied(t *testing.T) {
 	s.awaitState(server.id, client.TaskLost)
 	s.eventually("the container has gone", func() bool { return exec.Command(runc[1], "state", "server").Run() != nil })
 }
+
+func TestCRIULeavesNoInputOrProcessOfAContainerBehind(t *testing.T) {
+	need(t, "runc", "busybox", "bash")
+	s := newCRIUSite(t, 0, 1)
+	runc := s.giveEachHostARunc()
+	server := s.containerRuntime(0).add("server")
+	const script = "exec 5<&0 </dev/null; echo ready; busybox cat <&5; echo ended; exec busybox sleep 3600"
+	cmd := exec.Command(runc[0], "run", "--bundle", s.bundle(server.namespace, "busybox", "sh", "-c", script), "server")
+	input := must(cmd.StdinPipe())
+	started := s.start(cmd)
+	s.prints(started, "ready")
+	s.aborts(s.tryMove(server.id, 1), "unread input")
+	s.check(input.Close())
+	s.prints(started, "ended")
+
+	// The host's runc adds a suffix to its last argument, which must therefore be the container's id.
+	process := filepath.Join(t.TempDir(), "process.json")
+	s.check(os.WriteFile(process, []byte(`{"args": ["/bin/busybox", "sh", "-c", "echo ready; read x"], "cwd": "/"}`), 0o600))
+	cmd = exec.Command(runc[0], "exec", "--process", process, "server")
+	input = must(cmd.StdinPipe())
+	job := s.start(cmd)
+	s.prints(job, "ready")
+	s.aborts(s.tryMove(server.id, 1), "from outside")
+	s.check(input.Close())
+	s.eventually("the job has ended", job.ended)
+	s.move(server.id, 1)
+}

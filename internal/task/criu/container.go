@@ -176,13 +176,20 @@ func (c *Container) Checkpoint(_ context.Context, t mover.Task, state io.Writer)
 	}); err != nil {
 		return err
 	}
-	found, err := inspect(c.first, "")
-	if err := cmp.Or(err, found.save(c.images)); err != nil {
+	if err := c.checkOneTree(); err != nil {
 		return err
 	}
 	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
 	if err := mover.Enter(t.Namespace, func() error { return c.call(dump) }); err != nil {
 		return explain(err, c.bundle.path("dump.log"))
+	}
+	input, err := c.input()
+	if err != nil {
+		return err
+	}
+	found, err := inspect(c.first, input)
+	if err := cmp.Or(err, found.save(c.images)); err != nil {
+		return err
 	}
 	if c.layout != nil {
 		if err := c.layout.pack(c.images); err != nil {

@@ -24,18 +24,6 @@ type sockets struct {
 	Options  []option `json:"options,omitempty"`
 }
 
-// An option is set on one descriptor of the process that has an id in its own PID namespace.
-type option struct {
-	Process, FD, Level, Name, Value int
-}
-
-// omitted are options that are zero until a program sets them, and that CRIU would put back to zero.
-var omitted = []option{
-	{Level: unix.IPPROTO_TCP, Name: unix.TCP_USER_TIMEOUT},
-	{Level: unix.IPPROTO_TCP, Name: unix.TCP_NOTSENT_LOWAT},
-	{Level: unix.IPPROTO_IPV6, Name: unix.IPV6_TCLASS},
-}
-
 // borrow lends f a copy of another process's descriptor.
 func borrow(pid, theirs int, f func(fd int) error) error {
 	process, err := unix.PidfdOpen(pid, 0)
@@ -115,16 +103,7 @@ func (s *sockets) add(fd, process, theirs int) error {
 		}
 		s.Loopback = append(s.Loopback, loopbackPorts(fd)...)
 	}
-	for _, o := range omitted {
-		o.Process, o.FD = process, theirs
-		o.Value, err = unix.GetsockoptInt(fd, o.Level, o.Name)
-		if err != nil && !errors.Is(err, unix.ENOPROTOOPT) && !errors.Is(err, unix.EOPNOTSUPP) { // which another kind of socket gives
-			return os.NewSyscallError("getsockopt", err)
-		} else if err == nil && o.Value != 0 {
-			s.Options = append(s.Options, o)
-		}
-	}
-	return nil
+	return s.addOptions(fd, process, theirs)
 }
 
 // checkStream leaves a socket as it was. Reading SO_ERROR would clear it, and polling does not.
@@ -179,24 +158,4 @@ func loadSockets(images scratch) (s sockets, err error) {
 	}
 	err = json.Unmarshal(text, &s)
 	return s, err
-}
-
-// setOptions gives a restored tree's sockets their options.
-func (s sockets) setOptions(root int) error {
-	if len(s.Options) == 0 {
-		return nil
-	}
-	pids := map[int]int{}
-	if err := eachProcess(root, func(pid int, s status) error {
-		pids[s.ownID] = pid
-		return nil
-	}); err != nil {
-		return err
-	}
-	for _, o := range s.Options {
-		if err := borrow(pids[o.Process], o.FD, func(fd int) error { return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value) }); err != nil {
-			return fmt.Errorf("restore a socket's option: %w", err)
-		}
-	}
-	return nil
 }

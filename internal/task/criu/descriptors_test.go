@@ -9,6 +9,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -137,4 +139,46 @@ func TestARestoreThatWouldWaitForEverIsEnded(t *testing.T) {
 	if err := restore(ctx, "sleep", "600"); !errors.Is(err, context.Canceled) {
 		t.Errorf("a cancelled restore gave %v", err)
 	}
+}
+
+func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
+	needRoot(t)
+	runtime.LockOSThread() // for good, since the thread gets a namespace with the kernel's own defaults
+	must(0, unix.Unshare(unix.CLONE_NEWNET))
+	carried := map[[2]int]bool{}
+	for _, domain := range []int{unix.AF_INET, unix.AF_INET6, unix.AF_UNIX} {
+		for _, kind := range []int{unix.SOCK_STREAM, unix.SOCK_DGRAM} {
+			fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
+			var found sockets
+			if must(0, found.addOptions(fd, 0, 0)); len(found.Options) > 0 {
+				t.Errorf("a new socket of domain %d and type %d has %+v", domain, kind, found.Options)
+			}
+			must(0, unix.Close(fd))
+			for level, options := range omitted {
+				for name, usual := range options {
+					fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
+					if unix.SetsockoptInt(fd, level, name, usual+1) == nil {
+						var found sockets
+						must(0, found.addOptions(fd, 0, 0))
+						carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{0, 0, level, name, usual + 1})
+					}
+					must(0, unix.Close(fd))
+				}
+			}
+		}
+	}
+	for o, ok := range carried {
+		if !ok {
+			t.Errorf("option %v was set, and is not carried", o)
+		}
+	}
+	if !carried[[2]int{unix.IPPROTO_UDP, unix.UDP_SEGMENT}] {
+		t.Error("UDP_SEGMENT is not carried")
+	}
+}
+
+func TestZeroCopyIsRefused(t *testing.T) {
+	fd, pid, _ := connection(t)
+	must(0, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ZEROCOPY, 1))
+	refuses(t, pid, "", "SO_ZEROCOPY")
 }

@@ -55,7 +55,7 @@ func (r *relay) input() (*os.File, error) {
 	go func() {
 		defer close(copied)
 		read := &io.LimitedReader{R: os.Stdin, N: math.MaxInt64} // to count
-		written, _ := io.Copy(struct{ io.Writer }{ours}, read) // the workload sees a failure as the end
+		written, _ := io.Copy(struct{ io.Writer }{ours}, read)   // the workload sees a failure as the end
 		stranded = math.MaxInt64 - read.N - written
 		_ = ours.Close()
 	}()

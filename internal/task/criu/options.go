@@ -1,0 +1,95 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// An option is set on one descriptor of the process that has an id in its own PID namespace.
+type option struct {
+	Process, FD, Level, Name, Value int
+}
+
+// omitted are the options that CRIU would put back to their defaults, by level, with those defaults.
+var omitted = map[int]map[int]int{
+	unix.SOL_SOCKET: {
+		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1, unix.SO_MAX_PACING_RATE: -1,
+		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0,
+	},
+	unix.IPPROTO_TCP: {
+		unix.TCP_USER_TIMEOUT: 0, unix.TCP_NOTSENT_LOWAT: 0, unix.TCP_DEFER_ACCEPT: 0, unix.TCP_FASTOPEN: 0, unix.TCP_SYNCNT: 6,
+		unix.TCP_LINGER2: 60, unix.TCP_SAVE_SYN: 0, unix.TCP_INQ: 0, unix.TCP_THIN_LINEAR_TIMEOUTS: 0,
+	},
+	unix.IPPROTO_UDP: {unix.UDP_SEGMENT: 0, unix.UDP_GRO: 0},
+	unix.IPPROTO_IPV6: {
+		unix.IPV6_TCLASS: 0, unix.IPV6_UNICAST_HOPS: 64, unix.IPV6_MINHOPCOUNT: 0, unix.IPV6_MTU_DISCOVER: unix.IPV6_PMTUDISC_WANT,
+		unix.IPV6_DONTFRAG: 0, unix.IPV6_RECVERR: 0, unix.IPV6_RECVHOPLIMIT: 0, unix.IPV6_RECVTCLASS: 0, unix.IPV6_RECVORIGDSTADDR: 0,
+		unix.IPV6_RECVPATHMTU: 0, unix.IPV6_RECVFRAGSIZE: 0, unix.IPV6_RECVDSTOPTS: 0, unix.IPV6_RECVHOPOPTS: 0, unix.IPV6_RECVRTHDR: 0,
+	},
+	unix.IPPROTO_IP: {
+		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
+		unix.IP_RECVORIGDSTADDR: 0,
+	},
+}
+
+// uncarried are options behind which the kernel keeps state that cannot be set: a count of notices, or keys.
+var uncarried = []struct {
+	level, name int
+	what        string
+}{
+	{unix.SOL_SOCKET, unix.SO_ZEROCOPY, "SO_ZEROCOPY"},
+	{unix.SOL_SOCKET, unix.SO_TIMESTAMPING_OLD, "SO_TIMESTAMPING"},
+	{unix.IPPROTO_TCP, unix.TCP_ULP, "the kernel's TLS"},
+}
+
+// changed returns an option's value, and whether the socket has the option with another value than usual.
+func changed(fd, level, name, usual int) (int, bool, error) {
+	value, err := unix.GetsockoptInt(fd, level, name)
+	if errors.Is(err, unix.ENOPROTOOPT) || errors.Is(err, unix.EOPNOTSUPP) { // which another kind of socket gives
+		return 0, false, nil
+	}
+	return value, err == nil && value != usual, os.NewSyscallError("getsockopt", err)
+}
+
+func (s *sockets) addOptions(fd, process, theirs int) error {
+	for _, o := range uncarried {
+		if _, set, err := changed(fd, o.level, o.name, 0); err != nil {
+			return err
+		} else if set {
+			return fmt.Errorf("a socket uses %s, which cannot be carried", o.what)
+		}
+	}
+	for level, options := range omitted {
+		for name, usual := range options {
+			if value, set, err := changed(fd, level, name, usual); err != nil {
+				return err
+			} else if set {
+				s.Options = append(s.Options, option{process, theirs, level, name, value})
+			}
+		}
+	}
+	return nil
+}
+
+// setOptions gives a restored tree's sockets their options.
+func (s sockets) setOptions(root int) error {
+	if len(s.Options) == 0 {
+		return nil
+	}
+	pids := map[int]int{}
+	if err := eachProcess(root, func(pid int, s status) error {
+		pids[s.ownID] = pid
+		return nil
+	}); err != nil {
+		return err
+	}
+	for _, o := range s.Options {
+		if err := borrow(pids[o.Process], o.FD, func(fd int) error { return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value) }); err != nil {
+			return fmt.Errorf("restore a socket's option: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,15 @@
+# A CRIU move reset sockets' options in silence
+
+**Found by** an independent test of the clients and connectors, which swept 106 pairs of socket and option.
+
+**Symptom.** After a move, a socket with `UDP_SEGMENT` sent one datagram in place of three, and a sender with `MSG_ZEROCOPY` waited for ever for its completion (`criu-move-resets-socket-options`).
+Twenty more options went back to their defaults.
+
+**Cause.** CRIU's images omit them. Perch carried only three, which an earlier test had happened to try, and only options whose default is zero.
+
+**Fix.** The table has every option that the sweep found and their relatives, each with its default. A move aborts for the three behind which the kernel keeps state that cannot be set:
+`SO_ZEROCOPY` and `SO_TIMESTAMPING` number their notices, and the kernel's TLS has keys. The last two were reasoned, and not seen to fail.
+
+**Tests.** `TestEveryOmittedOptionIsCarriedAndOnlyIfSet` and `TestZeroCopyIsRefused`.
+
+**Cost.** About 40 more system calls for each socket, inside the freeze.

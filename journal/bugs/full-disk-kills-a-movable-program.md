@@ -1,0 +1,19 @@
+# A full disk killed a program that could move, or cut its output in silence
+
+**Found by** an independent test of the clients and connectors.
+
+**Symptom.** With `mover: criu`, a program whose log's disk was full for 2 s died of SIGPIPE, and its task was lost (`full-log-disk-kills-a-moved-program`).
+A program that had already written its last byte left a cut file, and `perch run` exited 0 (`run-exits-0-when-its-output-is-lost`).
+With `2>&1` its lines changed order. In `seq 5 | while read x; do perch run -- true; done` the loop ran once. None of these happens without the mover.
+
+**Cause.** CRIU can replace only pipes at a restore, so a supervisor relays between pipes and its own input and output. That relay was not transparent.
+It closed the pipe at any error and forgot the error, it gave the two outputs a pipe each, and it read input ahead of the program.
+
+**Fix.** Only a reader that has gone closes the pipe. Other output that cannot be written is dropped, as the program's own write would have failed; a notice says so,
+and `perch run` exits 1 where it would have exited 0. Outputs that are one file share a pipe. Input that is a pipe is handed over as it is, and a file's offset is put back by what was not read.
+
+**Tests.** `TestOutputThatCannotBeWrittenKillsNobodyAndIsReported`, `TestAMovableProgramsLinesKeepTheirOrder` and `TestAMovableProgramTakesOnlyTheInputThatItReads` fail without the fix.
+
+**Cost.** A program that would stop at a failed write does not see it, and runs to its end.
+
+**Not chosen.** Waiting until the disk has room loses no line, but would hang every server that logs. Handing over a file as the input would have CRIU open its path on the target.
