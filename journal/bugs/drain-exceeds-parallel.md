@@ -14,3 +14,7 @@ a stalled move that ended freed two places.
 host had run out of tasks before the others woke.
 
 **Cost.** None.
+
+**A second cause,** found by a later check of recorded requests (`lowered-parallel-is-overrun`). Starts that the leader proposed while an update was in the log landed behind it,
+so up to six moves were open just after the limit had been lowered to 1. The leader now keeps to the least of the limits that are applied or on their way.
+`TestNoMoveBeginsOverALimitThatHasJustBeenLowered` fails without that. Checking the limit as the log applies a start would be exact too, but only the leader knows which moves wait for a hung host.

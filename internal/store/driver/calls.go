@@ -73,7 +73,11 @@ func (l *leader) start(now time.Time, c *call) {
 }
 
 func (l *leader) enqueueCall(_ time.Time, c *call) {
-	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) { l.applied(now, c, o, err) }})
+	logged := l.anticipate(c.cmd.Op())
+	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) {
+		logged(now)
+		l.applied(now, c, o, err)
+	}})
 }
 
 func (l *leader) applied(now time.Time, c *call, o state.Outcome, err error) {

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -55,6 +56,7 @@ type pacer struct {
 	stalled  map[addr.Revision]bool // of those, the ones that wait for a hung host, and so count towards no limit of the drain's
 	arrived  int                    // of those, the ones that wait only for their bulletins, and cost their sources nothing
 	evicting int
+	coming   []uint32 // limits on open moves that are on their way through the log
 }
 
 // An appetite is how many more moves a source may be given before it has answered. One that has a queue gets none, since
@@ -126,7 +128,32 @@ func (l *leader) groupBy(at time.Time) {
 
 func (r *drainer) mayStart() bool {
 	return len(r.queue.ready) > 0 && !r.drain.Paused && !r.drain.Ended &&
-		r.open-len(r.stalled)+r.evicting < int(cmp.Or(r.drain.Parallel, DefaultParallel))
+		r.open-len(r.stalled)+r.evicting < r.parallel()
+}
+
+// parallel is the least limit that a start may meet when the log applies it.
+func (r *drainer) parallel() int {
+	least := cmp.Or(r.drain.Parallel, DefaultParallel)
+	for _, limit := range r.coming {
+		least = min(least, limit)
+	}
+	return int(least)
+}
+
+// anticipate is given each request as it is proposed. The function that it returns must be called once the log is done with that.
+func (l *leader) anticipate(op state.Op) (logged func(time.Time)) {
+	if update, ok := op.(*state.UpdateDrain); ok && update.Parallel != nil {
+		if r := l.drains[l.m.DrainWithID(update.ID)]; r != nil {
+			limit := cmp.Or(*update.Parallel, DefaultParallel)
+			r.coming = append(r.coming, limit)
+			return func(now time.Time) {
+				at := slices.Index(r.coming, limit)
+				r.coming = slices.Delete(r.coming, at, at+1)
+				r.kick(now)
+			}
+		}
+	}
+	return func(time.Time) {}
 }
 
 // gap returns the least time from the start of a task's move to the drain's next. Zero is a task of any kind.

@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -186,5 +187,23 @@ func TestADrainThatWaitsAtOneHostCanBePausedAtItsOthers(t *testing.T) {
 	r.drain(state.StartDrain{Over: time.Minute}).update(state.UpdateDrain{Pause: true})
 	if r.run(time.Minute); r.m.HostNamed("h1").Tasks() < 9 {
 		t.Fatal("the drain went on")
+	}
+}
+
+func TestNoMoveBeginsOverALimitThatHasJustBeenLowered(t *testing.T) {
+	r := newRig(t, 6, 4)
+	r.freeze = 20 * ms
+	for _, h := range r.hosts[:4] {
+		r.create(2000, h.name)
+	}
+	d := r.drain(state.StartDrain{})
+	for i := range 20 {
+		d.update(state.UpdateDrain{Parallel: new(uint32(500))})
+		r.run(30*ms + time.Duration(i)*groupFor/20)
+		lowered := r.do(&state.UpdateDrain{ID: r.m.Drain(d.key).ID(), Parallel: new(uint32(1))}).Revision
+		r.run(2 * syncTime)
+		if open := r.m.Moves(); len(open) > 1 && slices.ContainsFunc(open, func(mv *state.Move) bool { return mv.ID > lowered }) {
+			t.Fatalf("a move began after revision %d, and %d are open", lowered, len(open))
+		}
 	}
 }
