@@ -12,7 +12,8 @@ which host, so the rule can only compare numbers.
 The rule subtracts resting hosts too, but never goes below the hosts that the store misses, or those that say that they are not ready.
 
 **Tests.** `TestADrainedHostMayBeSilentUntilItIsUncordoned` and four cases in `alerts_test.yaml` fail without the fix. The script `drained-host-raises-an-alert` holds.
-`tests/alerts` plays the cases under a real Prometheus.
+`tests/alerts` plays five cases under a real Prometheus, with the rules unchanged. Before the fix, maintenance fired both alerts, and a crash beside two unscraped off hosts did not fire `PerchHostsDown`.
+It also showed that a restore fired `PerchLeaderFlapping`, because the term leaps. One step of the term now counts as five elections at most.
 
 **What is left.** An agent that has never registered, beside an off host that is not scraped, gives the same numbers as one off host that is scraped
 (`unscraped-off-hosts-hide-a-new-one`). Only a label for each host could tell them apart. That was not tried, since a replica's series would grow with the fleet, and the match would

@@ -13,8 +13,9 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The store has a leader, but serves nothing."}
+      # One step counts as five elections at most, since the term leaps at a restore.
       - alert: PerchLeaderFlapping
-        expr: max by (cluster) (perch_store_term) - max by (cluster) (min_over_time((perch_store_term > 0)[10m:15s])) > 15
+        expr: sum_over_time(clamp(max by (cluster) (perch_store_term) - max by (cluster) (perch_store_term offset 15s), 0, 5)[10m:15s]) > 15
         labels: {severity: critical}
         annotations: {summary: "The store has had over 15 elections in 10 minutes."}
       - alert: PerchNoSpareReplica

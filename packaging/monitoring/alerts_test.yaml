@@ -107,6 +107,12 @@ tests:
       - alertname: PerchLeaderFlapping
         eval_time: 59m
         exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has had over 15 elections in 10 minutes."}}]
+  - name: "PerchLeaderFlapping: nor does the leap of a restored store's term"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_term{instance="a"}', values: 90x29 0 1000000x29}
+    alert_rule_test:
+      - {alertname: PerchLeaderFlapping, eval_time: 35m}
   - name: "PerchStoreRefusing: it was restored, and waits for its census"
     interval: 1m
     input_series:
