@@ -25,16 +25,32 @@ type claims struct {
 	since       map[addr.Locator]time.Time
 }
 
-// vet refuses a call for now, and returns false, if its outcome hangs on whether a silent host answers.
+// vet refuses a call for now, and returns false, if its outcome hangs on whether a silent host answers. It also refuses
+// a replica's address to a host or router, since the state does not know the replicas.
 func (l *leader) vet(now time.Time, c *call) bool {
 	refusal, decided := l.askNamed(now, c.cmd.Op())
-	if op, registers := c.cmd.Op().(*state.RegisterHost); registers {
+	if at := claimed(c.cmd.Op()); at != 0 && slices.Contains(l.log.Members(), at) {
+		refusal, decided = state.Refusal(state.Conflict, "%v belongs to a replica", at), false
+	} else if op, registers := c.cmd.Op().(*state.RegisterHost); registers {
 		refusal, decided = l.clearWay(now, op)
 	}
 	if !decided {
 		l.finish(now, c, refusal, nil)
 	}
 	return decided
+}
+
+// claimed returns the address that a request asks to have for a node, or 0.
+func claimed(op state.Op) addr.Locator {
+	switch op := op.(type) {
+	case *state.RegisterHost:
+		return op.Locator
+	case *state.SetRouter:
+		if !op.Remove {
+			return op.Locator
+		}
+	}
+	return 0
 }
 
 // clearWay decides what the log is to be asked for a registration. Hosts that are in its way and silent are switched off

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,5 +158,22 @@ func TestARequestFindsOutWhetherTheHostThatItNamesIsBack(t *testing.T) {
 		if r.await(a, want); a.Reason == state.Overloaded {
 			t.Fatalf("%+v", a.Outcome)
 		}
+	}
+}
+
+func TestNoHostOrRouterTakesAReplicasAddress(t *testing.T) {
+	const replica = addr.Locator(2000)
+	r := newRig(t, 1, 1)
+	r.members = append(r.members, replica)
+	router := r.ask(&state.SetRouter{Locator: replica})
+	r.until(time.Second, func() bool { return router.given })
+	for who, o := range map[string]state.Outcome{"a router": router.Outcome, "a new host": r.claim("new", replica), "a known host": r.claim("h0", replica)} {
+		if o.Reason != state.Conflict || !strings.Contains(o.Detail, "replica") {
+			t.Errorf("%s: %+v", who, o)
+		}
+	}
+	r.members = r.members[:len(r.members)-1]
+	if o := r.claim("new", replica); o.Status != state.Committed {
+		t.Errorf("once the replica is removed: %+v", o)
 	}
 }
