@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
@@ -16,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 )
 
@@ -24,8 +24,8 @@ var certificates = map[string]cluster.Role{"store": cluster.Replica, "router": c
 
 // checkNode reports all that would keep a node from starting. It changes nothing and leaves the node's port
 // alone, so it is safe beside a node that runs.
-func (a *app) checkNode(cmd *cobra.Command, n node, checkRole func(node) error) error {
-	problems := []error{checkLocal(n.listen)}
+func (a *app) checkNode(cmd *cobra.Command, n node, role nodeRole) error {
+	problems := []error{checkLocal("listen", n.listen.AddrPort()), checkLocal("metrics-listen", n.metrics.addrPort())}
 	var err error
 	if n.cluster, err = a.loadCluster(); err == nil {
 		if role := certificates[cmd.Name()]; !n.cluster.Has(role) {
@@ -34,14 +34,21 @@ func (a *app) checkNode(cmd *cobra.Command, n node, checkRole func(node) error) 
 			problems = append(problems, fmt.Errorf("%s.pem stops working at %s; %s", role, end.Format(time.RFC3339), expiryAdvice))
 		}
 		_, err = n.cluster.DatagramKeys()
-		problems = append(problems, checkRole(n))
+		if bad := role.configure(n); bad != nil {
+			problems = append(problems, usageError{bad})
+		} else {
+			problems = append(problems, role.check(n))
+		}
 	}
 	problems = append(problems, err)
+	for _, warning := range a.overridden {
+		a.warn(warning)
+	}
 	for _, entry := range os.Environ() {
 		key, _, _ := strings.Cut(entry, "=")
 		known := key == variable(cmd, "config") || slices.ContainsFunc(a.settings, func(s setting) bool { return variable(cmd, s.Name) == key })
 		if !known && strings.HasPrefix(key, variable(cmd, "")) {
-			fmt.Fprintf(a.stderr, "perch: warning: $%s is no setting, and is ignored\n", plain(key))
+			a.warn("$" + key + " is no setting, and is ignored")
 		}
 	}
 	if err := cmp.Or(printSlice(a, []string{"SETTING", "VALUE", "FROM"}, a.settings...), errors.Join(problems...)); err != nil || a.json {
@@ -50,12 +57,52 @@ func (a *app) checkNode(cmd *cobra.Command, n node, checkRole func(node) error) 
 	return a.say("The configuration is valid.")
 }
 
-func checkLocal(at addr.Locator) error {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(at.AddrPort().Addr(), 0)))
+// checkLocal reports an address that this machine does not have. None is fine.
+func checkLocal(setting string, at netip.AddrPort) error {
+	if !at.IsValid() {
+		return nil
+	}
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(at.Addr(), 0)))
 	if err != nil {
-		return fmt.Errorf("listen: %v is not an address of this machine", at.AddrPort().Addr())
+		return fmt.Errorf("%s: %v is not an address of this machine", setting, at.Addr())
 	}
 	return conn.Close()
+}
+
+// checkPorts reports two settings that ask for one TCP port.
+func checkPorts(settings map[string]netip.AddrPort) error {
+	names := slices.Sorted(maps.Keys(settings))
+	for i, first := range names {
+		for _, second := range names[i+1:] {
+			a, b := settings[first], settings[second]
+			if a.IsValid() && a.Port() == b.Port() && (a.Addr() == b.Addr() || a.Addr().IsUnspecified() || b.Addr().IsUnspecified()) {
+				return fmt.Errorf("%s and %s cannot share port %d", first, second, a.Port())
+			}
+		}
+	}
+	return nil
+}
+
+// checkApart reports a runtime directory in the data directory. Its mark would be copied and restored with the log,
+// and would then pass an old disk as current.
+func checkApart(runtime, data string) error {
+	if runtime != "" && strings.HasPrefix(resolve(runtime)+"/", resolve(data)+"/") {
+		return fmt.Errorf("runtime-dir: %s must lie outside the data directory, and not outlive the boot", runtime)
+	}
+	return nil
+}
+
+// resolve returns a path's absolute form, without the links in as much of it as exists.
+func resolve(path string) string {
+	if whole, err := filepath.Abs(path); err == nil {
+		path = whole
+	}
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	} else if parent := filepath.Dir(path); parent != path {
+		return filepath.Join(resolve(parent), filepath.Base(path))
+	}
+	return path
 }
 
 // checkDirectory reports a directory that this user can neither write nor make. An empty name is fine.
@@ -74,6 +121,24 @@ func checkDirectory(setting, dir string) error {
 			return fmt.Errorf("%s: this user cannot write in %s", setting, dir)
 		}
 		break
+	}
+	return nil
+}
+
+// packagedRuntimeDir is made by systemd when the packaged unit starts. Its user could not make it.
+const packagedRuntimeDir = "/run/perch-store"
+
+func checkRuntimeDir(dir string) error {
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) && dir == packagedRuntimeDir {
+		return nil
+	}
+	return checkDirectory("runtime-dir", dir)
+}
+
+// checkNoReplica reports a host at the address of a replica. A start leaves that to the store, whose list is never old.
+func checkNoReplica(n node) error {
+	if slices.Contains(n.cluster.Replicas, n.listen) {
+		return fmt.Errorf("listen: %v is a replica's address", n.listen)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 	"perch.example/perch/cluster"
 )
 
-const ownAddress = "127.0.0.1:7400" // nothing here listens on it
+const ownAddress, hostAddress = "127.0.0.1:7400", "127.0.0.1:7420" // nothing here listens on them
 
 func writeCluster(t *testing.T) string {
 	at, _ := addr.ParseLocator(ownAddress)
@@ -41,7 +41,7 @@ func TestFlagsBeatTheEnvironmentWhichBeatsTheFile(t *testing.T) {
 	t.Setenv("PERCH_HOST_CACHE_ENTRIES", "2")
 	t.Setenv("PERCH_HOST_RAK", "typo")
 	t.Setenv("PERCH_ROUTER_LOG_LEVEL", "debug")
-	code, out := withFile(t, "\ufeff# mine\r\nlisten: "+ownAddress+"\r\nrack: 010\r\nname: x\r\ncache-entries: 1\r\n", "host --check --cache-entries 3")
+	code, out := withFile(t, "\ufeff# mine\r\nlisten: "+hostAddress+"\r\nrack: 010\r\nname: x\r\ncache-entries: 1\r\n", "host --check --cache-entries 3")
 	for _, want := range []string{
 		"cache-entries 3 flag", "name from-env $PERCH_HOST_NAME", "rack 010 FILE:3", "log-level INFO default", "is valid", "$PERCH_HOST_RAK is no setting",
 	} {
@@ -57,11 +57,11 @@ func TestNumbersHaveTheirPlainMeaning(t *testing.T) {
 		"010": "cache-entries 10 FILE", "16_384": "cache-entries 16384 FILE",
 		"0x10": "in digits alone", "1.9": "in digits alone", "99999999999999999999": "out of range",
 	} {
-		if _, out := withFile(t, "listen: "+ownAddress+"\nrack: r\ncache-entries: "+text, "host --check"); !strings.Contains(out, want) {
+		if _, out := withFile(t, "listen: "+hostAddress+"\nrack: r\ncache-entries: "+text, "host --check"); !strings.Contains(out, want) {
 			t.Errorf("%s: %q is not in: %s", text, want, out)
 		}
 	}
-	if _, out := withFile(t, "listen: "+ownAddress+"\nrack: r", "host --check --cache-entries 010"); !strings.Contains(out, "cache-entries 10 flag") {
+	if _, out := withFile(t, "listen: "+hostAddress+"\nrack: r", "host --check --cache-entries 010"); !strings.Contains(out, "cache-entries 10 flag") {
 		t.Errorf("as a flag: %s", out)
 	}
 }
@@ -110,6 +110,11 @@ func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
 	}
 	for _, c := range []struct{ role, text, want string }{
 		{"store", "listen: " + ownAddress + "\ndata-dir: " + filepath.Join(dir, "ca.crt"), "is not a directory"},
+		{"store", good + "\nruntime-dir: " + filepath.Join(dir, "ca.crt", "run"), "runtime-dir:"},
+		{"router", "listen: 127.0.0.1:7410\nmetrics-listen: 192.0.2.1:7411", "metrics-listen: 192.0.2.1 is not an address"},
+		{"router", "listen: 127.0.0.1:7410\ndns: 192.0.2.1", "dns: 192.0.2.1 is not an address"},
+		{"host", "listen: " + ownAddress + "\nrack: r", "a replica's address"},
+		{"gateway", "listen: 127.0.0.1:7430\nprefix: 2001:db8::/32\nnetns: /no/such/namespace", "netns:"},
 		{"router", "listen: 192.0.2.1:7410", "not an address of this machine"},
 		{"router", "listen: 127.0.0.1:7410\nshards: 1000", "shards must be"},
 		{"host", "listen: 127.0.0.1:7420\nrack: r", "no host.pem"},
@@ -123,6 +128,40 @@ func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
 	}
 }
 
+// The units restart a node after any other exit.
+func TestSettingsThatCanNeverWorkExitTwo(t *testing.T) {
+	data, link := filepath.Join(writeCluster(t), "data"), filepath.Join(t.TempDir(), "link")
+	if err := os.Symlink(filepath.Dir(data), link); err != nil {
+		t.Fatal(err)
+	}
+	store, other := "store --listen "+ownAddress+" --data-dir "+data, " --listen 127.0.0.1:7410 "
+	for line, want := range map[string]string{
+		"router" + other + "--shards 1000":                                         "shards must be",
+		"router" + other + "--bulletin-lap 2h":                                     "bulletin lap",
+		"router" + other + "--dns 127.0.0.1:7410":                                  "dns and listen cannot share",
+		"host" + other + "--rack \x1b[2J":                                          "printable",
+		"gateway" + other + "--prefix 2001:db8::/32 --cache-entries -1":            "cannot be -1",
+		"gateway" + other + "--prefix 2001:db8::/32 --device much-too-long-a-name": "at most 15",
+		"store" + other + "--data-dir " + data:                                     "not one of the cluster's replicas",
+		store + " --metrics-listen :7400":                                          "listen and metrics-listen cannot share",
+		store + " --runtime-dir " + data:                                           "outside the data directory",
+		store + " --runtime-dir " + link + "/data/run":                             "outside the data directory",
+	} {
+		for _, line := range []string{line + " --check", line} {
+			if code, out := withFile(t, "", line); code != exitUsage || !strings.Contains(out, want) {
+				t.Fatalf("%s: exit %d, %s", line, code, out)
+			}
+		}
+	}
+}
+
+func TestANodeWarnsOfAFlagThatIsOverridden(t *testing.T) {
+	writeCluster(t)
+	if code, out := withFile(t, "", "host --check --listen 127.0.0.1:7420 --rack a --rack b"); code != exitOK || !strings.Contains(out, `"b" overrides "a"`) {
+		t.Errorf("exit %d, %s", code, out)
+	}
+}
+
 func TestPackagedFilesWorkWithEveryExampleSwitchedOn(t *testing.T) {
 	writeCluster(t)
 	for role, flags := range map[string]string{
@@ -133,6 +172,7 @@ func TestPackagedFilesWorkWithEveryExampleSwitchedOn(t *testing.T) {
 			t.Fatal(err)
 		}
 		text = regexp.MustCompile(`(?m)^#(\w)`).ReplaceAll(text, []byte("$1"))
+		text = regexp.MustCompile(`192\.0\.2\.\d+:`).ReplaceAll(text, []byte("127.0.0.1:"))
 		if code, out := withFile(t, string(text), role+" --check "+flags); code != exitOK {
 			t.Errorf("%s: %s", role, out)
 		}

@@ -30,35 +30,43 @@ type daemon interface {
 type node struct {
 	cluster *cluster.Cluster
 	listen  addr.Locator
+	metrics metricsAddress
 	log     *logQueue
 	logger  *slog.Logger
 	waiting func(error) // shows why the start is taking long; may be nil
 }
 
-// asDaemon makes cmd a command that runs a node until it is interrupted or fails. check looks for what
-// would keep start from succeeding.
-func (a *app) asDaemon(cmd *cobra.Command, check func(node) error, start func(context.Context, node) (daemon, error)) *cobra.Command {
+// A nodeRole is what differs between daemons.
+type nodeRole struct {
+	// configure comes first, both in a check and in a start. It refuses the settings that can never work.
+	configure func(node) error
+	// check looks for what else would keep start from succeeding on this machine.
+	check func(node) error
+	start func(context.Context, node) (daemon, error)
+}
+
+// asDaemon makes cmd a command that runs a node until it is interrupted or fails.
+func (a *app) asDaemon(cmd *cobra.Command, role nodeRole) *cobra.Command {
 	var (
-		n         node
-		level     slog.Level
-		metricsAt metricsAddress
+		n     node
+		level slog.Level
 	)
 	locatorFlag(cmd, &n.listen, "listen", "the `IP:PORT` to listen on, which is also how other nodes reach this one")
 	require(cmd, "listen")
 	cmd.Flags().TextVar(&level, "log-level", slog.LevelInfo, "the lowest `level` to log: debug, info, warn or error")
-	cmd.Flags().Var(&metricsAt, "metrics-listen", "serve /metrics, /livez and /readyz over plain HTTP on this `IP:PORT` (default: none)")
+	cmd.Flags().Var(&n.metrics, "metrics-listen", "serve /metrics, /livez and /readyz over plain HTTP on this `IP:PORT` (default: none)")
 	checkOnly := cmd.Flags().Bool("check", false, "check the settings, print where each came from, and exit")
 	a.configurable(cmd, func() *cobra.Command { return cmd })
 	cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{layered: "yes"}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *checkOnly {
-			return a.checkNode(cmd, n, check)
+			return a.checkNode(cmd, n, role)
 		}
 		n.log = newLogQueue(a.stderr)
 		defer n.log.flush()
 		a.stderr = n.log
 		n.logger = a.newLogger(level).With("role", cmd.Name(), "node", n.listen)
-		err := a.runNode(cmd, n, metricsAt, start)
+		err := a.runNode(cmd, n, role)
 		if err == nil {
 			return nil
 		}
@@ -71,18 +79,24 @@ func (a *app) asDaemon(cmd *cobra.Command, check func(node) error, start func(co
 	return cmd
 }
 
-func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, start func(context.Context, node) (daemon, error)) (err error) {
+func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 	if n.cluster, err = a.loadCluster(); err != nil {
 		return err
+	}
+	if err := role.configure(n); err != nil {
+		return usageError{err}
 	}
 	defer reloadOnHangup(n.cluster, n.logger)()
 	ctx, version := cmd.Context(), readVersion().Version
 	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
+	for _, warning := range a.overridden {
+		n.logger.Warn(warning)
+	}
 	// First, so that a taken port fails a host before it replaces its last incarnation.
 	var monitor *metrics.Server
-	if metricsAt != "" {
+	if n.metrics != "" {
 		monitor, err = metrics.Serve(metrics.Config{
-			Listen: string(metricsAt), Role: cmd.Name(), Version: version, Logger: n.logger, LostLines: n.log.lost.Load,
+			Listen: string(n.metrics), Role: cmd.Name(), Version: version, Logger: n.logger, LostLines: n.log.lost.Load,
 			Expires: func() time.Time { return n.cluster.Expires(certificates[cmd.Name()]) },
 		})
 		if err != nil {
@@ -91,7 +105,7 @@ func (a *app) runNode(cmd *cobra.Command, n node, metricsAt metricsAddress, star
 		n.waiting = monitor.Waiting
 		defer func() { _ = monitor.Close() }()
 	}
-	d, err := start(ctx, n)
+	d, err := role.start(ctx, n)
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil // stopped while waiting for the store

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -72,13 +74,13 @@ func (a *app) gatewayCommand() *cobra.Command {
 	flags.StringVar(&gateway.Device, "device", "", "the `name` of the device to make (default: perchgw and a number)")
 	flags.StringVar(&gateway.Namespace, "netns", "", "make the device in the network namespace at this `path`")
 	flags.TextVar(&gateway.Address, "address", netip.Addr{}, "give the device this `address`, if the machine has none in the prefixes")
-	check := func(n node) error {
-		cfg.Cluster, cfg.Listen, cfg.Logger, cfg.Waiting = n.cluster, n.listen, n.logger, n.waiting
+	configure := func(n node) error {
+		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		gateway.Prefixes = nil
 		for _, text := range prefixes {
 			p, err := netip.ParsePrefix(text)
 			if err != nil {
-				return usagef("%q is not a prefix: want one such as 2001:db8::/32", text)
+				return fmt.Errorf("%q is not a prefix: want one such as 2001:db8::/32", text)
 			}
 			gateway.Prefixes = append(gateway.Prefixes, p)
 		}
@@ -89,19 +91,28 @@ func (a *app) gatewayCommand() *cobra.Command {
 			}
 			cfg.Name = machine + "-gateway"
 		}
-		if err := errors.Join(gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil)); err != nil {
-			return usageError{err}
+		if cfg.CacheEntries < 0 {
+			return fmt.Errorf("cache-entries cannot be %d", cfg.CacheEntries)
 		}
-		return netns.CheckDriver()
+		if len(gateway.Device) >= unix.IFNAMSIZ {
+			return fmt.Errorf("a device's name has at most %d bytes", unix.IFNAMSIZ-1)
+		}
+		return errors.Join(gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil))
 	}
-	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
-		if err := check(n); err != nil {
-			return nil, err
+	check := func(n node) error {
+		problems := []error{checkNoReplica(n), netns.CheckDriver()}
+		if _, err := os.Stat(gateway.Namespace); gateway.Namespace != "" && err != nil {
+			problems = append(problems, fmt.Errorf("netns: %w", err))
 		}
+		return errors.Join(problems...)
+	}
+	start := func(ctx context.Context, n node) (daemon, error) {
+		cfg.Waiting = n.waiting
 		heap.Govern()
 		if err := sched.Prompt(); err != nil {
 			n.logger.Warn("packets may wait longer for a busy core", "error", err)
 		}
 		return host.Start(ctx, cfg)
-	})
+	}
+	return a.asDaemon(cmd, nodeRole{configure, check, start})
 }

@@ -21,15 +21,20 @@ func (m *metricsAddress) String() string { return string(*m) }
 func (*metricsAddress) Type() string     { return "address" }
 
 func (m *metricsAddress) Set(text string) error {
-	full := text
-	if strings.HasPrefix(text, ":") {
-		full = "0.0.0.0" + text
-	}
-	if at, err := netip.ParseAddrPort(full); text != "" && (err != nil || at.Port() == 0) {
+	if *m = metricsAddress(text); text != "" && m.addrPort().Port() == 0 {
 		return errors.New("want IP:PORT, or :PORT for every address")
 	}
-	*m = metricsAddress(text)
 	return nil
+}
+
+// addrPort returns the zero value if there is no listener.
+func (m *metricsAddress) addrPort() netip.AddrPort {
+	full := string(*m)
+	if strings.HasPrefix(full, ":") {
+		full = "0.0.0.0" + full
+	}
+	at, _ := netip.ParseAddrPort(full) // Set refuses what does not parse
+	return at
 }
 
 func metricsOf(d daemon) metrics.Node {

@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"time"
 
@@ -38,18 +40,22 @@ func (a *app) storeCommand() *cobra.Command {
 	storeFlags(cmd, &cfg)
 	cmd.Flags().BoolVar(&cfg.Join, "join", false, "start a new replica that is not in cluster.yaml, and wait to be added")
 	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand())
-	check := func(n node) error {
-		cfg.Cluster, cfg.Listen = n.cluster, n.listen
-		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir))
-	}
-	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (_ daemon, err error) {
+	configure := func(n node) error {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		return errors.Join(cfg.Check(), checkApart(cfg.RuntimeDir, cfg.DataDir),
+			checkPorts(map[string]netip.AddrPort{"listen": n.listen.AddrPort(), "metrics-listen": n.metrics.addrPort()}))
+	}
+	check := func(node) error {
+		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkRuntimeDir(cfg.RuntimeDir))
+	}
+	start := func(ctx context.Context, n node) (_ daemon, err error) {
 		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
 			return nil, err
 		}
 		heap.Govern()
 		return store.Start(ctx, cfg)
-	})
+	}
+	return a.asDaemon(cmd, nodeRole{configure, check, start})
 }
 
 func (a *app) storeInitCommand() *cobra.Command {
@@ -139,15 +145,19 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.Flags().Var((*dnsValue)(&cfg.DNS), "dns", "answer outside clients' DNS questions at this `IP[:PORT]`")
 	upstreamsFlag(cmd, &cfg.DNSUpstreams)
 	cmd.AddCommand(a.routerRemoveCommand())
-	check := func(n node) error {
-		cfg.Cluster, cfg.Listen = n.cluster, n.listen
-		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir))
-	}
-	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
+	configure := func(n node) error {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
+		return errors.Join(cfg.Check(),
+			checkPorts(map[string]netip.AddrPort{"listen": n.listen.AddrPort(), "metrics-listen": n.metrics.addrPort(), "dns": cfg.DNS}))
+	}
+	check := func(node) error {
+		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkLocal("dns", cfg.DNS))
+	}
+	start := func(ctx context.Context, _ node) (daemon, error) {
 		heap.Govern()
 		return router.Start(ctx, cfg)
-	})
+	}
+	return a.asDaemon(cmd, nodeRole{configure, check, start})
 }
 
 func (a *app) routerRemoveCommand() *cobra.Command {
@@ -184,12 +194,12 @@ func (a *app) hostCommand() *cobra.Command {
 	var moving moverOptions
 	moving.addFlags(flags)
 	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand(), a.hostRetireCommand())
-	prepare := func(n node) (err error) {
+	configure := func(n node) (err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if *withNamespaces {
 			cfg.Namespaces = &namespaces
 		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") || flags.Changed("mover") || namespaces.MachineAddress {
-			return usagef("--namespace-dir, --mover, --move-program and --machine-address need --namespaces")
+			return errors.New("--namespace-dir, --mover, --move-program and --machine-address need --namespaces")
 		}
 		if cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
@@ -197,24 +207,25 @@ func (a *app) hostCommand() *cobra.Command {
 			}
 		}
 		if cfg.CacheEntries < 0 {
-			return usagef("cache-entries cannot be %d", cfg.CacheEntries)
+			return fmt.Errorf("cache-entries cannot be %d", cfg.CacheEntries)
 		}
 		// What the store would refuse to register.
 		_, err = state.NewCommand(state.Key{}, &state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen, Cordon: cfg.Cordon})
 		return err
 	}
 	// A start leaves the names to the store, which passes those that it already has.
+	checkNames := func() error { return (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil) }
 	check := func(n node) error {
-		if err := prepare(n); err != nil {
-			return err
+		problems := []error{checkNoReplica(n), moving.check(cmd.Context(), namespaces, a.warn)}
+		if err := checkNames(); err != nil {
+			problems = append(problems, usageError{err})
 		}
-		warn := func(text string) { fmt.Fprintln(a.stderr, "perch: warning:", text) }
-		return errors.Join((&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil), moving.check(cmd.Context(), namespaces, warn))
+		if *withNamespaces && os.Geteuid() == 0 { // no other user runs such an agent
+			problems = append(problems, checkDirectory("namespace-dir", cmp.Or(namespaces.Dir, netns.DefaultDir(n.cluster.ID()))))
+		}
+		return errors.Join(problems...)
 	}
-	return a.asDaemon(cmd, check, func(ctx context.Context, n node) (daemon, error) {
-		if err := prepare(n); err != nil {
-			return nil, err
-		}
+	start := func(ctx context.Context, n node) (daemon, error) {
 		err := moving.check(ctx, namespaces, func(text string) { n.logger.Warn(text) })
 		if err != nil {
 			return nil, err
@@ -237,6 +248,11 @@ func (a *app) hostCommand() *cobra.Command {
 				return nil, err
 			}
 		}
-		return host.Start(ctx, cfg)
-	})
+		agent, err := host.Start(ctx, cfg)
+		if client.ReasonOf(err) == client.Invalid && checkNames() != nil {
+			return nil, usageError{err}
+		}
+		return agent, err
+	}
+	return a.asDaemon(cmd, nodeRole{configure, check, start})
 }

@@ -9,8 +9,9 @@
 **Fix.** `checkFlags` goes over the command line a second time, for every command, and sees each value as it was given.
 Wrapping each flag's value was the other way, but it would hide the types from the help text, and catch values from configuration files too.
 
-A node's own command still lets a later flag override an earlier one, as it lets a flag override the environment and the file. Wrapper scripts rely on that, and `--check` shows the result.
+A node's own command still lets a later flag override an earlier one, as it lets a flag override the environment and the file. Wrapper scripts rely on that. It warns, at a start and in `--check`.
+Refusing only what is ambiguous was considered, but a wrapper's `--rack default --rack mine` is the same line as the mistake. And exit 2 would keep such nodes down after an upgrade, since the units do not restart after it.
 
-**Test.** `TestBlankAndRepeatedFlagsAreBadUsage`.
+**Test.** `TestBlankAndRepeatedFlagsAreBadUsage` and `TestANodeWarnsOfAFlagThatIsOverridden`.
 
 **Cost.** A script that overrides a command's flag by repeating it now exits 2. A blank can no longer clear a setting of a node's file.
