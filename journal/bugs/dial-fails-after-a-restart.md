@@ -10,7 +10,8 @@ The first guess was the peer's cache, but a refusal already needs a router's ans
 **Fix.** A refused hello ends its stream only once the dial is 2 s old. Streams that are bound to a copy still end at once, since that copy never returns.
 That alone made a dial to a deleted task take 3 s too. Deletion is final, so a router now says which it is, with the hint kind `Deleted`, and such a dial fails at once.
 
-**What is left.** A router that lags by more can still cause it. A TCP connection in that moment is refused, as it is until the restarted server listens.
+**What is left.** A router that lags by more can still cause it, as when the dialer and the routers are cut off together (`TestADialOutlastsRoutersThatMissedARestart`, which is expected to fail).
+Such routers cannot tell that from a dead store, so the only cure is that no dial to a lost task ever fails. A TCP connection in that moment is refused, as it is until the restarted server listens.
 
 **Tests.** `TestARouterThatLagsARestartFailsNoOpening`, which failed before, and `TestADialToADeletedTaskFailsAtItsFirstRefusal`.
 

@@ -13,3 +13,5 @@ covers an ADD before the restart too. The store is not asked for a task that is 
 **Test.** `TestAgentThatWasGivenUpLeavesANewContainerAlone`, which failed without the fix.
 
 **Cost.** One read of the store. If it does not answer in 2 s and an agent on the machine has the task, ADD goes ahead as before, and the container belongs to that agent's copy.
+
+**Left.** That container then loses its device when the copy is fenced (`blind-add-joins-a-given-up-copy`). Refusing such an ADD would cure it, but a mover's `resume` must be able to attach a container without a majority.

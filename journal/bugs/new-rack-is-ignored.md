@@ -14,3 +14,5 @@ A relative, found by reading: that refusal overlooked a task with an open move. 
 **Tests.** `TestEmptyAgentChangesItsRack`, and a case of `TestAgentWithOtherSettingsHarmsNothing`.
 
 **Cost.** Up to a second at the first start after an upgrade, if the store is down.
+
+**Left.** With no note and no store, the new rack is still ignored until the next start (`new-rack-is-ignored-without-the-store`). Asking on in the background, and stopping the agent at a mismatch, was not built.
