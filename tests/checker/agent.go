@@ -21,7 +21,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/cluster"
 	"perch.example/perch/host"
 )
 
@@ -70,7 +69,7 @@ func agentMain(args []string) {
 		kinds["v"] = host.Kind{New: newTask, Restore: restorer(false)}
 	}
 	a, err := host.Start(context.Background(), host.Config{
-		Cluster: must(cluster.Load(os.Getenv("PERCH_CLUSTER"))), Name: *name, Rack: *rack, Listen: must(addr.ParseLocator(*listen)),
+		Cluster: followKeys(), Name: *name, Rack: *rack, Listen: must(addr.ParseLocator(*listen)),
 		Kinds: kinds, Namespaces: namespaces, CacheEntries: *cache, Observer: observer{}, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)),
 	})
 	if err != nil {
@@ -108,6 +107,7 @@ type flow struct {
 type saved struct {
 	Core, Echoes, Ticks int
 	Extra               []uint64
+	Tag                 string `json:",omitempty"`
 	Step                uint64
 	Slow                bool
 	Pad                 int
@@ -136,7 +136,7 @@ func newTask(env *host.Env, args []byte) (host.Task, error) {
 	if rand.IntN(8) == 0 {
 		t.Pad = rand.IntN(300_000)
 	}
-	t.note("NEW", "0")
+	t.note("NEW", "0 %s", t.Tag)
 	return t, nil
 }
 

@@ -77,6 +77,7 @@ func startContainers(d dice) {
 			die("a server did not start")
 		}
 	}
+	startGateways()
 	for _, n := range decks {
 		clients = append(clients, create(n))
 	}
@@ -91,15 +92,15 @@ func startContainers(d dice) {
 func shipper(d dice) {
 	for ; !calm.Load(); d.nap(100, 900) {
 		if d.one(4) {
-			reopen("boxes")
+			reopen(pick(d, []string{"boxes", "quays"}))
 		}
 		id, among := pick(d, servers), boxes
 		if d.one(3) {
 			id, among = pick(d, clients), decks
 		}
 		for again := true; again; again = d.one(3) {
-			if d.one(8) {
-				time.AfterFunc(time.Duration(d.IntN(60))*time.Millisecond, func() { attempt(&pb.CancelMoveRequest{Address: text(id)}, time.Second) })
+			if d.one(3) {
+				time.AfterFunc(time.Duration(d.IntN(pick(d, []int{60, 300})))*time.Millisecond, func() { attempt(&pb.CancelMoveRequest{Address: text(id)}, time.Second) })
 			}
 			write(&pb.MoveRequest{Address: text(id), To: pick(d, among).name})
 		}
@@ -110,7 +111,7 @@ func shipper(d dice) {
 func endFaults(d dice, among []*node) {
 	for d.nap(1000, 5000); !calm.Load(); d.nap(0, pick(d, []int{500, 5000})) {
 		n := pick(d, among)
-		if !n.program && d.one(2) { // in mid-move
+		if !n.program && n.rack == "boxes" && d.one(2) { // in mid-move
 			q := &pb.MoveRequest{Address: text(pick(d, clients)), To: pick(d, decks).name}
 			if slices.Contains(boxes, n) {
 				q = &pb.MoveRequest{Address: text(pick(d, servers)), To: pick(d, boxes).name}
@@ -120,7 +121,11 @@ func endFaults(d dice, among []*node) {
 		}
 		n.Lock()
 		what := pick(d, []string{"kill", "kill", "term", "pause", "cut", "cut-store", "cut-pair"})
-		end := fault(what, n)
+		struck := []*node{n}
+		if slices.Contains(quays, n) && strings.HasPrefix(what, "cut") { // they share an address
+			struck = quays
+		}
+		end := fault(what, struck...)
 		switch what {
 		case "kill", "term":
 			n.stop(map[bool]syscall.Signal{true: syscall.SIGTERM, false: syscall.SIGKILL}[what == "term"])
@@ -148,7 +153,7 @@ func pattern(nonce uint64) io.Reader {
 	return rand.NewChaCha8(key)
 }
 
-func why(err error) string { return strings.ReplaceAll(fmt.Sprint(err), " ", "_") }
+func why(err error) string { return strings.Join(strings.Fields(fmt.Sprint(err)), "_") }
 
 // clientMain takes its own identifier, the other client's, and the servers'.
 func clientMain(args []string) {
@@ -174,23 +179,33 @@ func clientMain(args []string) {
 		}
 	}()
 	var wg sync.WaitGroup
-	for i := range 12 {
-		wg.Go(func() {
-			for ; !quiet.Load(); time.Sleep(rand.N(100 * time.Millisecond)) {
-				converse(all[2+i%2], []string{"long", "short", "short", "bulk", "slow", "short"}[i/2])
-			}
-		})
+	for _, server := range all[2:] {
+		keepConversing(&wg, text(server), "long", "short", "short", "bulk", "slow", "short")
+	}
+	keepConversing(&wg, outsideAddress, "long", "short", "bulk")
+	for ; !quiet.Load(); time.Sleep(rand.N(100 * time.Millisecond)) {
+		askResolver(nameOf(rand.IntN(nameCount)))
 	}
 	wg.Wait()
 	note("IDLE")
 	select {}
 }
 
+func keepConversing(wg *sync.WaitGroup, server string, styles ...string) {
+	for _, style := range styles {
+		wg.Go(func() {
+			for ; !quiet.Load(); time.Sleep(rand.N(100 * time.Millisecond)) {
+				converse(server, style)
+			}
+		})
+	}
+}
+
 // converse sends a connection's pattern and half-closes it, and meanwhile compares the echo.
-func converse(server uint64, style string) {
+func converse(server, style string) {
 	nonce := rand.Uint64N(1 << 52)
-	note("CONNECT %d %d %s", nonce, server, style)
-	c, err := net.Dial("tcp6", net.JoinHostPort(text(server), "7"))
+	note("CONNECT %d %s %s", nonce, server, style)
+	c, err := net.Dial("tcp6", net.JoinHostPort(server, "7"))
 	if err != nil {
 		note("OVER %d 0 0 0 %s", nonce, why(err))
 		return

@@ -4,10 +4,10 @@ Its history has gaps, so it cannot be replayed. The judge pieces each task's map
 cause, among the faults and the calls, for every task that ends and every connection that breaks."""
 import bisect
 from collections import defaultdict as dd
-from history import INF, S, Judge, check, counts, ident, longest, num, outcome, row, word
+from history import INF, S, Judge, check, counts, final, ident, longest, num, outcome, row, word
 
 class Fleet(Judge):
-    def steps(s): return s.gather, s.clock, s.journals, s.answers, s.endings, s.streams, s.names, s.terms, s.containers, s.programs, s.nodes
+    def steps(s): return s.gather, s.clock, s.journals, s.answers, s.dates, s.endings, s.streams, s.names, s.terms, s.containers, s.pods, s.programs, s.nodes
 
     def gather(s):
         s.recoveries = [f for f in s.R["fault"] if f["what"] in ("restore", "vouch")]
@@ -80,24 +80,39 @@ class Fleet(Judge):
             there = [(key, a) for key, a in there if not s.fenced.get(a[4]) or a[0] > r["t0"]]  # an old copy may wait to be fenced
             check("M13 Safe", not there or s.forgettable(r["t0"]) and any(a[0] > r["t0"] for _, a in there), "a safe rack ran a task", r["rack"], s.when(r["t0"]), there[:2], s.around(r["t0"], r["t"]))
 
+    def dates(s):
+        made, said = dd(set), dd(set)
+        for lines in s.J.values():
+            for f in lines:
+                if f[1] == "NEW" and len(f) > 6: made[f[6]].add(int(f[2]))
+        for c in s.R["call"]:
+            if c["m"] == "CreateTasks" and final(c["res"]): said[c["req"]["requestId"]].add(num(c["res"], "firstId"))  # 0 if refused
+        for r in s.R["dated"]: check("Dates", len(made[r["id"]] | said[r["id"]]) <= 1, "a dated request took effect twice, or was refused and took effect", r["id"], made[r["id"]], said[r["id"]], s.when(r["t"]))
+
     def endings(s):
         """Every copy that was stopped, and every host that was fenced, needs a cause."""
-        outlived = lambda run, t: s.ended.get(run, INF) > t + S
+        def outlived(run, t, why):
+            """An agent stops its tasks before it exits if it gets SIGTERM, or hears that they were lost when it was stated to be off."""
+            if why == "fenced" and s.fenced.get(run) and any(s.began[run] < x < t for x in s.offs[run.split(".")[0]]): return False
+            if why == "closed" and any(what == "term" and s.began[run] < a < t < b for a, b, what in s.faults[run.split(".")[0]]): return False
+            return s.ended.get(run, INF) > t + S
         for run, fenced in s.fenced.items():
             h, t = run.split(".")[0], s.ended.get(run, s.end)
             twin = any(r != run and r.split(".")[0] == h and s.began[r] < t and s.ended.get(r, INF) > s.began[run] for r in s.began)
             stated = any(s.began[run] - 5 * S < x < t for x in s.offs[h]) or any(g["t0"] < t and a < g["t"] and b > g["t0"] for g in s.R["gaveup"] for a, b, _ in s.faults[h])
-            if fenced: check("B11 R6 G8", twin or stated, "a host was fenced for nothing", run, s.when(t), s.around(t - 5 * S, t))
+            # A recovery may fall between a registration and its answer, and end that incarnation before it has run anything.
+            unborn = {f[1] for f in s.J[run]} <= {"UP", "DOWN", "STATS"} and any(s.began[run] < f["t1"] and f["t0"] < int(s.J[run][0][0]) for f in s.recoveries)
+            if fenced: check("B11 R6 G8", twin or stated or unborn, "a host was fenced for nothing", run, s.when(t), s.around(t - 5 * S, t))
         for key, all in s.lives.items():
             if key in s.failed: continue
             _, _, end, saved, run = all[-1]
             stops = [x for x in s.homes[key] if x[0] >= end]
             if saved is None:
                 for t, why, at, _ in stops:
-                    if at == run and outlived(run, t): check("B11 R6 M2", s.deletions[key[0]] < t, "a running task was stopped for nothing", key, run, why, s.when(t), s.around(t - 5 * S, t))
+                    if at == run and outlived(run, t, why): check("B11 R6 M2", s.deletions[key[0]] < t, "a running task was stopped for nothing", key, run, why, s.when(t), s.around(t - 5 * S, t))
             else:
                 holders = [run] + [r for r, lines in s.J.items() for f in lines if f[1] == "RESTORE" and (int(f[2]), int(f[3])) == key and int(f[0]) > end]
-                dropped = [r for r in holders if any(at == r and outlived(r, t) for t, _, at, _ in stops)]
+                dropped = [r for r in holders if any(at == r and outlived(r, t, why) for t, why, at, _ in stops)]
                 check("B11 R6 M2 M7", dropped != holders or s.deletions[key[0]] < INF, "a move was lost though its hosts lived", key, stops, s.when(end), s.around(end - S, end + 5 * S))
         for id in {*s.last, *s.running}:
             t = s.last.get(id, {})
@@ -109,13 +124,22 @@ class Fleet(Judge):
         for r in s.R["container"]:
             lost = [r for r, t in zip(*s.task[r["id"]]) if t and t[0] != "running"]
             check("N8 R6 B11", not lost and r["id"] in s.last, "a container was lost", r["id"], *[(s.when(t := s.time_of(x)), s.around(t - 5 * S, t)) for x in lost[:1]])
-        excused = [(f["t0"], f["t1"]) for f in s.R["fault"] if f["nodes"][0][0] == "b" or f["what"] == "all-restart"]
+        excused = [(f["t0"], f["t1"]) for f in s.R["fault"] if s.rack.get(f["nodes"][0]) == "boxes" or f["what"] == "all-restart"]
+        # Nothing resends for an outside machine, so its TCP may wait as long again after each outage.
+        outside = []
+        for a, b in sorted(excused + [(f["t0"], f["t1"]) for f in s.R["fault"] if f["nodes"][0][0] == "g"]):
+            if outside and a < 2 * outside[-1][1] - outside[-1][0]: a, b = outside[-1][0], max(b, outside.pop()[1])
+            outside.append((a, b))
+        outside = [(a, 2 * b - a) for a, b in outside]
         for name, lines in s.R["ends"][0].items():
             if not name.startswith("client"): continue
             begun, writes, reads, datagrams = {}, dd(list), dd(list), set()
+            crossing = set()
             for f in lines:
                 t, what = int(f[0]), f[1]
-                if what == "CONNECT": begun[f[2]] = (s.when(t), *f[3:])
+                if what == "CONNECT":
+                    begun[f[2]] = (s.when(t), *f[3:])
+                    if name == "client-out" or not f[3].startswith("fd70"): crossing.add(f[2]); counts["Gateways"] += 1
                 elif what == "WRITE": writes[f[2]].append((int(f[3]), t))
                 elif what == "READ": reads[f[2]].append((int(f[3]), t))
                 elif what == "OVER":
@@ -132,7 +156,24 @@ class Fleet(Judge):
                     if (i := bisect.bisect_right(reads[nonce], (offset, INF))) == len(reads[nonce]): break
                     a, last = max(t, last), reads[nonce][i][1]
                     counts["B3"] += 1
-                    if last - a > 2 * S: check("B3", longest(a, last, excused) <= 2.2 * S, "a TCP connection stalled with no excuse", name, nonce, s.when(a), s.when(last), s.around(a, last))
+                    if last - a > 2 * S: check("B3", longest(a, last, outside if nonce in crossing else excused) <= 2.2 * S, "a TCP connection stalled with no excuse", name, nonce, nonce in crossing, s.when(a), s.when(last), s.around(a, last))
+
+    def pods(s):
+        given, names = {}, {t.get("name"): id for id, t in s.last.items()}
+        stray = {id for id, t in s.last.items() if t["kind"] == "netns"} - {r["id"] for r in s.R["container"]}
+        for p in s.R["pod"]:
+            about = (p, s.when(p["t0"]), s.when(p["t"]), s.around(p["t0"], p["t"]))
+            check("CNI", p["deleted"], "a DEL never succeeded", *about)
+            if p["id"]: check("CNI B4", given.setdefault(p["id"], p["pod"]) == p["pod"], "two pods had one address", *about)
+            id = p["id"] or names.get(p["pod"])
+            disowned = any(f["t0"] < p["t"] + 5 * S and f["t1"] > p["t0"] for f in s.recoveries)  # a store that lacks its creation lacks its owner
+            check("CNI", id not in s.last or disowned or s.forgettable(p["t"]), "a task outlived its pod", s.last.get(id), *about)
+            stray.discard(id)
+        check("CNI", not stray or s.recoveries, "a task belongs to no pod", stray)
+        for c in s.R["cni"]:
+            if c["command"] == "CHECK": check("CNI", c["ok"], "a running pod failed its CHECK", c, s.when(c["t"]), s.around(c["t"] - 5 * S, c["t"]))
+        for t in s.last.values():
+            if t["kind"].endswith("/gateway"): check("Gateways", row(t)[0] == "running", "a gateway's task outlived it", t)
 
     def programs(s):
         calls, closing, listeners = dd(lambda: dd(list)), {}, {}

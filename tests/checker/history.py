@@ -32,6 +32,33 @@ def longest(a, b, excused):
         if y > t and x <= b: most, t = max(most, x - t), max(t, y)
     return most
 
+class Settings:
+    """A drain's plan and limits, as its committed updates leave them."""
+    def __init__(s, drain):
+        s.now, s.steps, s.limits = {}, {}, {}
+        s.due = [c for c in drain["changes"] if c["m"] == "UpdateDrain" and outcome(c["res"]) == "committed"]
+        s.apply(drain["req"])
+
+    def apply(s, q):
+        s.now |= {k: q[k] for k in ("paused", "parallel", "overMs") if k in q}
+        s.limits |= q.get("groupLimits", {})
+        for a in q.get("unplan", []): s.steps.pop(ident(a), None)
+        s.steps |= {ident(p["address"]): p for p in q.get("plan", [])}
+
+    def before(s, rev, t=INF):
+        while s.due and s.due[0]["rev"] < rev and s.due[0]["t"] < t: s.apply(s.due.pop(0)["req"])
+        return s
+
+    def group(s, id): return s.steps.get(id, {}).get("group")
+
+    def may_hold(s, id, rev):
+        """Updates raise no revision, so any of those at this one may have come first."""
+        s.before(rev)
+        while s.limits.get(s.group(id)) != 0:
+            if not s.due or s.due[0]["rev"] > rev: return False
+            s.apply(s.due.pop(0)["req"])
+        return True
+
 class Judge:
     def __init__(s, R, J):
         s.R, s.J, s.t0 = R, J, R["start"][0]["t"]
@@ -181,6 +208,9 @@ class Judge:
                 named = [h["name"] for h in plan["e"]["plan"]["hosts"]]
                 steps.append((parts[0]["t0"], plan["t"], s.floor(parts[0]["t0"]), s.ceiling(plan["t"]), "Cordon", parts[0]["req"], named))
                 s.drain[id] = {"req": parts[0]["req"], "hosts": named, "lo": steps[-1][2], "hi": steps[-1][3], "t0": parts[0]["t0"], "t": plan["t"]}
+        for id, d in s.drain.items():
+            answers = (next((c for c in calls if final(c["res"])), None) for calls in s.requests.values() if calls[0]["req"].get("id") == id)
+            d["changes"] = sorted((c for c in answers if c), key=lambda c: c["t0"])
         closed = {}  # what each rack's own cordon does to a host that joins it
         for t0, t1, lo, hi, what, q, named in sorted(steps, key=lambda x: x[0]):
             rack = q.get("rack") or s.rack[q["hosts"][0]]
@@ -242,7 +272,7 @@ class Judge:
                 check("S7 S10 M3 M9", any(reason(c["res"]) in s.reasons(c["m"], c["req"], r) for r in revs), "a refusal without its cause", c)
         for c in s.R["call"]:
             if "conflict" in c["req"].get("excludeRacks", []) and final(c["res"]): check("S8", reason(c["res"]) == "conflict", "an id was taken for two requests", c)
-            if c.get("wire") and c["m"] not in ("GetTask", "TaskHistory"): check("S14", c["code"] in ("unavailable", "canceled", "deadline_exceeded"), "an unexpected error", c)
+            if c.get("wire") and c["m"] not in ("GetTask", "TaskHistory") and (c["m"] != "GetDrain" or c["req"]["id"] in s.drain): check("S14", c["code"] in ("unavailable", "canceled", "deadline_exceeded"), "an unexpected error", c)
         for rev, kind, *_ in s.log[1:s.final + 1]:
             if kind in ("task_created", "task_deleted", "task_restarted"): check("S7 S8 G1", rev in s.cause, "a change that no committed write explains", s.log[rev])
 
@@ -323,7 +353,10 @@ class Judge:
             id = ident(q["address"]); t, why = s.at(s.task, id, rev), still(id, num(q, "expectedVersion"))
             if why: return {why}
             if (t[0] == "lost") == (m == "Move"): return {"wrong_state"}
-            return place(q.get("to") or q.get("host"), s.kind.get(id), [h for h in s.rack if h != t[1] and s.rack[h] not in q.get("excludeRacks", [])])
+            held = {"wrong_state"} if m == "Move" and any(d["req"].get("rack") == s.rack[t[1]] and Settings(d).may_hold(id, rev) for d in s.drain.values() if d["changes"]) else set()
+            return held | place(q.get("to") or q.get("host"), s.kind.get(id), [h for h in s.rack if h != t[1] and s.rack[h] not in q.get("excludeRacks", [])])
+        if m in ("UpdateDrain", "CancelDrain"):  # drains() judges wrong_state
+            return {"wrong_state"} | ({"not_found"} if q["id"] not in s.drain or any(p.get("group") == "unlimited" for p in q.get("plan", [])) else set())
         if m == "RestartTasks": return set().union(*(s.reasons("RestartTask", t, rev) for t in q["tasks"]))
         if m == "CancelMove": return {"wrong_state", "not_found"}
         if m == "NameTask": return set() if q.get("take") else {"conflict"}
@@ -417,27 +450,36 @@ class Judge:
             for g in s.R["godrain"]:
                 if g["id"] == id: check("G3", [e.replace("Withdrawn", "Safe") for e in g["events"] or []] == short and (g["moved"], g["lost"]) == totals(done), "the Go client's drain differs", id)
             started, ended, emptied, safe, rev, own, tally = set(), set(), {}, set(), d["lo"], set(), collections.Counter()
-            steps = {ident(p["address"]): p for p in q.get("plan", [])}
+            plan = Settings(d); steps = plan.steps
+            reads = [c for c in s.R["call"] if c["m"] == "GetDrain" and c["req"]["id"] == id and c["res"]]
+            def reach(rev):
+                while reads and num(reads[0]["res"], "revision") < rev:
+                    c = reads.pop(0); at = num(c["res"], "revision")
+                    s.read_back(c["res"]["drain"], plan.before(at + 1, c["t0"]), at, tally)
+                plan.before(rev)
             for x in es:
                 e = x["e"]
                 if v := e.get("moveStarted"):
                     rev = num(v, "moveId"); mv = s.moves.get(rev)
                     if not check("M14 U1", mv and rev not in started and (mv["id"], mv["from"], mv["to"]) == (ident(v["address"]), v["from"], v["to"]), "a drain's start is not in the history", id, v): continue
-                    started.add(rev); told[rev].append(id)
+                    started.add(rev); told[rev].append(id); reach(rev)
+                    if (group := plan.group(mv["id"])) and (not mv["by"] or rev > d["hi"]):
+                        moving = [m for m in started if plan.group(s.moves[m]["id"]) == group and (s.moves[m]["end"] or INF) > rev]
+                        check("Plans", len(moving) <= plan.limits[group], "a group has too many moves open", id, v, moving)
                     if not mv["by"]:
                         own.add(rev)
                         check("M15 M11", v["to"] in q.get("targets", [v["to"]]) and s.rack[v["to"]] not in q.get("excludeRacks", []), "a drain's move went where it may not", id, v)
-                        check("M15", len([m for m in own if (s.moves[m]["end"] or INF) > rev and not s.hung(m, rev)]) <= (q.get("parallel") or 8192), "a drain has too many moves open", id, v)
+                        check("M15", len([m for m in own if (s.moves[m]["end"] or INF) > rev and not s.hung(m, rev)]) <= (plan.now.get("parallel") or 8192), "a drain has too many moves open", id, v)
+                        check("Updates", not plan.now.get("paused"), "a paused drain began a move", id, v)
+                        check("Plans", mv["id"] in steps or "mode" not in q, "a drain moved a task that was not planned", id, v)
                         check("M12 M13", s.rack[v["to"]] != q.get("rack") and v["to"] not in d["hosts"], "a drain refilled what it empties", id, v)
                         step = steps.get(mv["id"], {})
                         if "to" in step: check("Plans", step["to"] == v["to"], "a drain left its plan", id, v)
                         else: s.chosen.append((rev, mv["id"], mv["to"], [h for h in q.get("targets", s.rack) if h not in d["hosts"] and s.rack[h] not in q.get("excludeRacks", []) + [q.get("rack")]]))
-                        if "group" in step:
-                            group = [m for m in started if "group" in steps.get(s.moves[m]["id"], {}) and (s.moves[m]["end"] or INF) > rev]
-                            check("Plans", len(group) <= q["groupLimits"][step["group"]], "a group has too many moves open", id, v, group)
                 elif v := e.get("moveEnded"):
-                    rev, m = num(v["result"], "revision"), num(v, "moveId"); tally[outcome(v)] += 1
+                    rev, m = num(v["result"], "revision"), num(v, "moveId")
                     if outcome(v) == "refused": continue
+                    reach(rev); tally[outcome(v)] += 1
                     t = s.at(s.task, ident(v["address"]), rev)
                     check("M14 M16 U1", (v.get("locator", ""), num(v, "version"), num(v, "epoch")) == t[2:5] and (not m and t[0] == "lost" or m not in ended and (s.moves[m]["end"], s.moves[m]["how"]) == (rev, outcome(v))), "a drain's end of a move is not in the history", id, v)
                     ended.add(m)
@@ -456,24 +498,37 @@ class Judge:
                     s.safe.append((h, x["t"], opened))
                     busy = [(i, t) for i in s.task for r in {lo, hi} if lo <= hi and (t := s.at(s.task, i, r)) and (t[1] == h or t[5] and s.moves[t[5]]["to"] == h and s.moves[t[5]]["gone"].get(h, INF) > r)]
                     check("M13", not busy, "a safe host has tasks", id, h, busy)
+            reach(INF)
+            cancelled = any(c["m"] == "CancelDrain" and outcome(c["res"]) == "committed" for c in d["changes"])
+            check("Updates", not cancelled or outcome(D) == "aborted", "a cancelled drain was not aborted", id)
+            for c in d["changes"]:
+                if outcome(c["res"]) == "committed": check("Updates", c["rev"] <= end and all(p.get("group") != "unlimited" for p in c["req"].get("plan", [])), "a drain took a change that it may not", c)
+                elif reason(c["res"]) == "wrong_state": check("Updates", end <= s.ceiling(c["t"]), "an open drain was called ended", c)
             check("M14", (tally["committed"], tally["lost"]) == (num(D, "moved"), num(D, "lost")), "a drain's totals", id)
             for m, mv in s.moves.items():
                 if mv["from"] in d["hosts"] and d["hi"] < m <= (emptied[mv["from"]][0] if mv["from"] in emptied else end): check("M14 U1", m in started, "a drain left a move out", id, m)
             if outcome(D) == "committed": check("M12", safe == set(d["hosts"]) and started <= ended, "a drain ended early", id)
-            else: check("M16", any(m[2] in ("Uncordon", "RetireHosts") and d["t0"] < m[3] < done["t"] for h in d["hosts"] for m in s.marks[h]), "a drain was aborted, and nobody uncordoned", id)
+            else: check("M16", cancelled or any(m[2] in ("Uncordon", "RetireHosts") and d["t0"] < m[3] < done["t"] for h in d["hosts"] for m in s.marks[h]), "a drain was aborted, and nobody uncordoned", id)
         for m, mv in s.moves.items():
             if m <= s.final: check("S7 S8 B8 G1", mv["by"] or told[m], "a move that nobody asked for, or that was refused", m, mv)
         for x in s.R["stuck"]:
             d, rev = s.drain[x["id"]], s.floor(x["t"]); q = d["req"]
             if not x.get("last", True):  # the operator gave up on it: a fault only if it had long been idle, with nothing open
-                heard = max([d["t"]] + [e["t"] for p in s.streams_of[x["id"], "first"] for e in p["events"] or [] if "sequence" in e["e"] and e["t"] < x["t"]])
+                heard = max([d["t"]] + [c["t"] for c in d["changes"]] + [e["t"] for p in s.streams_of[x["id"], "first"] for e in p["events"] or [] if "sequence" in e["e"] and e["t"] < x["t"]])
                 lost = sum(min(f["t1"], x["t"]) - max(f["t0"], heard) for f in s.R["fault"] if f["what"] in ("no-majority", "cut-hosts") and f["t1"] > heard and f["t0"] < x["t"])
                 if x["t"] - heard - lost < 13 * S or any(mv["from"] in d["hosts"] and m <= rev < (mv["end"] or INF) for m, mv in s.moves.items()): continue
             left = [(i, t) for i in s.task if (t := s.at(s.task, i, rev)) and t[1] in d["hosts"] and s.cordoned(t[1], rev) == {True}]
-            planned = {ident(p["address"]): [p["to"]] for p in q.get("plan", []) if "to" in p}
+            planned = {i: [p["to"]] for i, p in Settings(d).before(INF).steps.items() if "to" in p}
             could = [(i, t) for i, t in left if i not in d.get("unmovable", ()) and any(
                 s.may_take(h, rev, s.kind[i]) == {True} and s.rack[h] not in q.get("excludeRacks", []) for h in planned.get(i) or q.get("targets", s.rack))]
             check("S18 M12 M14", left and not could, "a drain hangs", x["id"], q, could[:3])
+
+    def read_back(s, got, plan, rev, tally):
+        if word(got, "state", "DRAIN_STATE_") not in ("running", "paused"): return
+        live = lambda steps: {id: p for id, p in steps.items() if s.at(s.task, id, rev)[0] != "deleted"}
+        check("Updates", ("PAUSED" in got["state"], num(got, "parallel"), num(got, "overMs"), got.get("groupLimits", {}), live({ident(p["address"]): p for p in got.get("plan", [])})) ==
+              (plan.now.get("paused", False), num(plan.now, "parallel"), num(plan.now, "overMs"), plan.limits, live(plan.steps)), "a drain's settings are not those given", got["id"], rev, plan.now, plan.limits, set(plan.steps) ^ {ident(p["address"]) for p in got.get("plan", [])}, got)
+        check("Updates", (num(got, "tasks"), num(got, "moved"), num(got, "lost")) == (sum(sum(s.at(s.load, h["name"], rev)) for h in got["hosts"]), tally["committed"], tally["lost"]), "a drain's counts", rev, tally, got)
 
     def hung(s, m, rev):
         """A move does not count towards a drain's `parallel` while one of its hosts is silent."""
@@ -671,6 +726,7 @@ class Judge:
                 if t and t[1] and x < b and y > a: stays += [(h, x, y) for h in [t[1]] + ([s.moves[t[5]]["to"]] if t[5] else [])]
             born = next((r for r, t in zip(revs, states) if t and t[0] == "running" and t[4] == key[1]), None)
             life = s.lives.get(key, [])
+            stays += [(run.split(".")[0], x, y) for x, _, y, _, run in life if x < b and y > a]  # a restore may have hidden the move from every watch
             out += [(0, s.time_of(born) if born else INF), (0, life[0][0] if life else 0 if s.kind.get(key[0]) == "echo" else INF)]
         hosts = {h for h, _, _ in stays}
         out += [(f["t0"], f["t1"]) for f in s.R["fault"] if f["what"] == "all-restart"]
@@ -685,11 +741,13 @@ class Judge:
         check("B3 F2", wait <= 2.2 * S, "a stream stalled with no excuse", round(wait / S, 2), nonce, me, you, s.when(a), s.when(b), sorted(hosts), others)
 
     def names(s):
-        """Each name has one writer. The store answers with its holder during the call, and a router with one of the last 2 s."""
+        """Each name has one writer. The store answers with its holder during the call, and a router with one of the last second, in which it notices a cut."""
         writes = dd(lambda: [{"t0": 0, "t": 0, "id": 0}])
         for w in s.R["named"]: writes[w["name"]].append(w)
-        for r in s.R["holder"]:
-            all, since = writes[r["name"]], r["t0"] - (0 if r["by"] == "store" else 2 * S)
+        asked = [{"t0": int(f[2]), "t": int(f[0]), "name": f[3], "id": int(f[4]), "by": run} for run, lines in s.R["ends"][0].items() for f in lines if f[1] == "HOLDER"]
+        for p in s.R["pod"]: writes[p["pod"]].append({"t0": p["t0"], "t": p.get("added", INF), "id": p["id"]})
+        for r in s.R["holder"] + asked:
+            all, since = writes[r["name"]], r["t0"] - (0 if r["by"] == "store" else 1.2 * S)
             first = max(i for i, w in enumerate(all) if w["t"] < since and not (i and s.forgettable(w["t"]) and s.forgettable(w["t"]) < r["t"]))
             may = [w["id"] for w in all[first:] if w["t0"] < r["t"]]
             if r["by"] == "store": check("Names", r["id"] in may, "the store gave a name's wrong holder", r, may, s.when(r["t"]))
@@ -730,9 +788,11 @@ class Judge:
 
     def nodes(s):
         for r in s.R["problem"]: check(r["id"], False, r["what"])
+        for c in s.R["apart"]: check("Apart", not c["res"] or outcome(c["res"]) in ("refused", "unknown"), c["what"] + " answered", c, s.when(c["t"]), s.around(c["t"] - 3 * S, c["t"]))
+        counts["Keys"] += len(s.R["stage"])
         for r in s.R["whole"]: check("S2 S3 S18 B10", r["ok"] and r["t"] - r["t0"] < 20 * S, "the replicas did not all vote again in 20 s", r["after"], s.when(r["t0"]), s.when(r["t"]))
         for r in s.R["exit"]:
-            if r["role"] != "host": check("B9 S4 F10 F12", r["expected"], "a node ended by itself", r)
+            if r["role"] != "host" or s.rack[r["node"]] == "gateways": check("B9 S4 F10 F12", r["expected"], "a node ended by itself", r)
             elif not r["expected"]: check("G8 M10", r["code"] in (0, 1, 3) and s.fenced.get(r["run"], True), "a host ended by itself", r)  # 3: refused as a clone
 
     def service(s):

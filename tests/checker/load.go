@@ -108,14 +108,22 @@ func attempt(q proto.Message, limit time.Duration) (proto.Message, M) {
 	return res, m
 }
 
-func send(q proto.Message, limit time.Duration) (res proto.Message, m M) {
+func send(q proto.Message, limit time.Duration) (proto.Message, M) {
 	at := somewhere()
+	res, m, err := sendTo(at, q, limit)
+	if _, write := res.(outcome); write {
+		hint.Store(at)
+	}
+	explain(m, at, err)
+	return res, m
+}
+
+func sendTo(at string, q proto.Message, limit time.Duration) (res proto.Message, m M, err error) {
 	s := stub(at)
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
 	defer time.AfterFunc(limit, cancel).Stop()
 	m = M{"m": method(q), "via": "raw", "at": at, "req": js(q), "t0": now()}
-	var err error
 	switch q := q.(type) {
 	case *pb.MoveRequest:
 		res, err = un(ctx, s.Move, q)
@@ -137,6 +145,10 @@ func send(q proto.Message, limit time.Duration) (res proto.Message, m M) {
 		res, err = un(ctx, s.StartDrain, q)
 	case *pb.GetDrainRequest:
 		res, err = un(ctx, s.GetDrain, q)
+	case *pb.UpdateDrainRequest:
+		res, err = un(ctx, s.UpdateDrain, q)
+	case *pb.CancelDrainRequest:
+		res, err = un(ctx, s.CancelDrain, q)
 	case *pb.CordonRequest:
 		res, err = un(ctx, s.Cordon, q)
 	case *pb.UncordonRequest:
@@ -157,11 +169,7 @@ func send(q proto.Message, limit time.Duration) (res proto.Message, m M) {
 		res, err = un(ctx, s.Status, q)
 	}
 	m["t"], m["res"] = now(), js(res)
-	if _, write := res.(outcome); write {
-		hint.Store(at)
-	}
-	explain(m, at, err)
-	return res, m
+	return res, m, err
 }
 
 type outcome interface{ GetResult() *pb.Result }
@@ -641,9 +649,13 @@ func followInGo(q *pb.DrainRequest) {
 	for group, n := range q.GroupLimits {
 		limits[group] = int(n)
 	}
+	var mode client.DrainMode
+	if q.Mode == pb.DrainMode_DRAIN_MODE_PLANNED {
+		mode = client.MovePlanned
+	}
 	t0 := now()
 	got, err := patient.Drain(background, client.DrainRequest{RequestID: q.RequestId, Rack: q.Rack, Hosts: q.Hosts, Targets: q.Targets, ExcludeRacks: q.ExcludeRacks,
-		Plan: client.Plan{Steps: plan, GroupLimits: limits}, Over: time.Duration(q.OverMs) * time.Millisecond, Parallel: int(q.Parallel)}, func(e client.DrainEvent) {
+		Plan: client.Plan{Steps: plan, GroupLimits: limits}, Over: time.Duration(q.OverMs) * time.Millisecond, Parallel: int(q.Parallel), Paused: q.Paused, Mode: mode}, func(e client.DrainEvent) {
 		switch e := e.(type) {
 		case client.MoveStarted:
 			events = append(events, fmt.Sprint("moveStarted ", e.ID, " ", uint64(e.MoveID)))
@@ -691,8 +703,12 @@ func keeper(d dice, rack string) {
 			} else if d.one(4) {
 				q.ExcludeRacks = []string{pick(d, hosts).rack}
 			}
-			if r != "" && d.one(2) {
+			steered := r != "" && d.one(2)
+			if steered || r != "" && d.one(2) {
 				addPlan(d, q)
+			}
+			if q.Paused = steered && d.one(2); steered && d.one(4) {
+				q.Mode = pb.DrainMode_DRAIN_MODE_PLANNED
 			}
 			planned, ended, safe := make(chan struct{}), make(chan struct{}), make(chan string, 64)
 			draining.Go(func() {
@@ -703,6 +719,9 @@ func keeper(d dice, rack string) {
 			})
 			<-planned
 			draining.Go(func() { followInGo(q) })
+			if steered {
+				steer(d, q)
+			}
 			patience := time.After(time.Duration(pick(d, []int{100, 1000, 15000, 15000, 15000})) * time.Millisecond)
 			for waiting := true; waiting; {
 				select {
@@ -732,14 +751,18 @@ var lastCall atomic.Bool
 func addPlan(d dice, q *pb.DrainRequest) {
 	res, _ := attempt(&pb.ListTasksRequest{Rack: q.Rack}, time.Second)
 	r, _ := res.(*pb.ListTasksResponse)
-	q.GroupLimits = map[string]uint32{"group": uint32(1 + d.IntN(2))}
+	q.GroupLimits = map[string]uint32{"group": uint32(1 + d.IntN(2)), "other": 3}
 	for _, t := range r.GetTasks() {
-		step := &pb.PlanStep{Address: t.Address, Order: uint32(d.IntN(3)), Group: pick(d, []string{"", "group"})}
-		if to := pick(d, hosts[:4]); d.one(8) && to.rack != q.Rack && q.Targets == nil && q.ExcludeRacks == nil {
-			step.To = to.name
-		}
-		q.Plan = append(q.Plan, step)
+		q.Plan = append(q.Plan, someStep(d, q, t, []string{"", "group"}))
 	}
+}
+
+func someStep(d dice, q *pb.DrainRequest, t *pb.Task, groups []string) *pb.PlanStep {
+	step := &pb.PlanStep{Address: t.Address, Order: uint32(d.IntN(3)), Group: pick(d, groups)}
+	if to := pick(d, hosts[:4]); d.one(8) && to.rack != q.Rack && q.Targets == nil && q.ExcludeRacks == nil {
+		step.To = to.name
+	}
+	return step
 }
 
 // maintain does what an operator does on the word "safe".

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -25,7 +26,7 @@ var (
 	core      = flag.Int("tasks", 100, "tasks that are never deleted")
 	pace      = flag.Int("pace", 60, "ms between one mover's moves")
 	long      = flag.Int("long", 1, "makes faults this many times as long")
-	faults    = flag.String("faults", "store,router,host,loss,wire,restore,vouch,ends", "wire and loss come with every other seed; wire! with all")
+	faults    = flag.String("faults", "store,router,host,loss,wire,restore,vouch,ends,elsewhere,again,drill,keys,gateway", "wire and loss come with every other seed; wire! with all")
 	exact     = flag.Bool("exact", true, "keep the history whole: no restores, vouches, containers or programs")
 	tcprepair = flag.String("tcprepair", "", "a build of examples/tcprepair")
 )
@@ -35,7 +36,7 @@ const echoes = 10
 func on(fault string) bool { return slices.Contains(strings.Split(*faults, ","), fault) }
 
 func main() {
-	roles := map[string]func([]string){"agent": agentMain, "client": clientMain, "program": programMain}
+	roles := map[string]func([]string){"agent": agentMain, "client": clientMain, "program": programMain, "outsider": outsiderMain, "pod": podMain}
 	if len(os.Args) > 1 && roles[os.Args[1]] != nil {
 		roles[os.Args[1]](os.Args[2:])
 		return
@@ -62,6 +63,10 @@ func main() {
 		hosts = append(hosts, n)
 	}
 	members = append(members, stores[:pick(d, []int{3, 3, 5})]...)
+	spare = slices.Clone(stores[len(members):])
+	for i := range 3 {
+		drills = append(drills, newNode(fmt.Sprint("d", i), "store", 7400))
+	}
 	var list []string
 	for _, n := range members {
 		list = append(list, n.at())
@@ -106,12 +111,16 @@ func main() {
 		{Kind: "w", Count: new(uint32(*core - *core/3)), Args: taskArgs(d, "w")}, {Kind: "v", Count: new(uint32(*core / 3)), Args: taskArgs(d, "v")}, {Kind: "echo", Count: new(uint32(echoes))}}}))
 	if !*exact {
 		startContainers(d)
+		startQuays()
 		startPrograms()
-		if !within(10*time.Second, func() bool { backUp(); return len(backups) > 0 }) {
+		if !within(10*time.Second, backUp) {
 			die("no backup could be saved")
 		}
 		if on("restore") {
 			recoveries = append(recoveries, restore)
+		}
+		if on("elsewhere") {
+			recoveries = append(recoveries, restoreElsewhere)
 		}
 		if on("vouch") {
 			recoveries = append(recoveries, vouch)
@@ -138,7 +147,16 @@ func main() {
 		run(&nemesis, 2, hostFaults)
 	}
 	if on("ends") && !*exact {
-		run(&nemesis, 1, func(d dice) { endFaults(d, slices.Concat(boxes, decks, programs)) })
+		run(&nemesis, 1, func(d dice) { endFaults(d, slices.Concat(boxes, decks, quays, programs)) })
+	}
+	if on("gateway") && !*exact {
+		run(&nemesis, 1, gatewayFaults)
+	}
+	if on("drill") {
+		run(&nemesis, 1, driller)
+	}
+	if on("keys") {
+		run(&load, 1, rotator)
 	}
 	if on("loss") && d.one(2) {
 		put("loss", M{"percent": 0.5})
@@ -165,6 +183,8 @@ func main() {
 		drainer = porter
 		run(&load, 1, archivist)
 		run(&load, 2, shipper)
+		run(&load, 2, kubelet)
+		run(&load, 1, dater)
 	}
 	for i := range 4 {
 		run(&load, 1, func(d dice) { drainer(d, fmt.Sprint("rack", i)) })
@@ -199,8 +219,8 @@ func main() {
 	time.Sleep(2 * time.Second)
 	wait("the restarts", 20*time.Second, func() { within(10*time.Second, func() bool { return restartLost(d) == 0 }) })
 	time.Sleep(6 * time.Second)
-	for _, id := range clients {
-		within(15*time.Second, func() bool { return bytes.Contains(must(os.ReadFile(fmt.Sprint("ends/client-", id))), []byte("IDLE")) })
+	for _, file := range must(filepath.Glob("ends/client-[^p]*")) { // all but the pods
+		within(15*time.Second, func() bool { return bytes.Contains(must(os.ReadFile(file)), []byte("IDLE")) })
 	}
 	awaitWhole("the end")
 	var last *pb.ListTasksResponse

@@ -4,6 +4,7 @@ package main
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -47,25 +48,37 @@ func resolver(d dice) {
 		}
 		var wg sync.WaitGroup
 		for _, r := range routers {
-			wg.Go(func() { lookUp(r, name) })
+			wg.Go(func() {
+				t0 := now()
+				if id, ok := lookUp(r.ip, name); ok {
+					put("holder", M{"t0": t0, "name": name, "by": r.name, "id": uint64(id)})
+				}
+			})
 		}
 		wg.Wait()
 	}
 }
 
-func lookUp(router *node, name string) {
-	t0, c := now(), dns.Client{Timeout: 300 * time.Millisecond}
-	a, _, err := c.Exchange(new(dns.Msg).SetQuestion(name+".perch.internal.", dns.TypeAAAA), router.ip+":53")
-	if err != nil || a.Rcode == dns.RcodeServerFailure {
-		return
+// askResolver is for a program in a task.
+func askResolver(name string) {
+	t0 := now()
+	if id, ok := lookUp(addr.Resolver.String(), name); ok {
+		note("HOLDER %d %s %d", t0, name, uint64(id))
 	}
-	var id addr.ID
+}
+
+func lookUp(server, name string) (id addr.ID, answered bool) {
+	c := dns.Client{Timeout: 300 * time.Millisecond}
+	a, _, err := c.Exchange(new(dns.Msg).SetQuestion(name+".perch.internal.", dns.TypeAAAA), net.JoinHostPort(server, "53"))
+	if err != nil || a.Rcode == dns.RcodeServerFailure {
+		return 0, false
+	}
 	for _, r := range a.Answer {
 		if r, ok := r.(*dns.AAAA); ok {
 			id, _ = addr.IDFrom(netip.AddrFrom16([16]byte(r.AAAA)))
 		}
 	}
-	put("holder", M{"t0": t0, "name": name, "by": router.name, "id": uint64(id)})
+	return id, true
 }
 
 // successor begins one term after another, and writes under each, and under those that it has ended.

@@ -79,6 +79,13 @@ def never_fenced(R, J):
 def cancelled_but_moved(R, J):
     c = middle(calls(R, "Move", "committed"))
     R["call"].append({**c, "m": "CancelMove", "req": {"requestId": "planted", "address": "fd70:6572:6368::ffff"}, "res": {"result": c["res"]["result"]}})
+def updates(R): return [c for c in calls(R, "UpdateDrain", "committed")]
+def pause_ignored(R, J):
+    for c in updates(R): c["req"]["paused"] = True
+def update_in_part(R, J): middle(c for c in calls(R, "GetDrain") if c["res"]["drain"]["state"].endswith(("RUNNING", "PAUSED")))["res"]["drain"]["groupLimits"]["other"] = 9
+def lowered_limit_ignored(R, J):
+    for c in updates(R): c["req"]["groupLimits"] = {"group": 0, "other": 0}
+def drill_answers(R, J): R["apart"].append({**calls(R, "GetTask")[0], "what": "a drill"})
 
 def last_list(R): return [c for c in calls(R, "ListTasks") if c["req"] == {"pageSize": 10000}][-1]["res"]["tasks"]
 def end(R, what, test=lambda f: True): return line(R["ends"][0], lambda f: f[1] == what and test(f))
@@ -118,16 +125,31 @@ def call_reset(R, J):
     for j in R["ends"][0].values():
         for f in j:
             if f[1] == "HUNGUP": f[5] = "reset"
+def dated_twice(R, J): j, i = line(J, lambda f: f[1] == "NEW" and len(f) > 6); j.insert(i, [*j[i][:2], "99999", "1", "0", *j[i][5:]])
+def added(R): return [p for p in R["pod"] if p["id"]]
+def pod_leaks(R, J): R["fault"].clear(); middle(added(R))["id"] = 1
+def pods_share(R, J): added(R)[0]["id"] = added(R)[1]["id"]
+def check_fails(R, J): middle(c for c in R["cni"] if c["command"] == "CHECK")["ok"] = False
+def wrong_holder_in_a_task(R, J): j, i = end(R, "HOLDER"); j[i][4] = "99999"
+def gateway_task_lost(R, J): next(t for t in last_list(R) if t["kind"].endswith("/gateway") and "host" in t)["state"] = "TASK_STATE_LOST"
+def outside_stalls(R, J):
+    R["fault"].clear()
+    f = next(f for f in R["ends"][0]["client-out"] if f[1] == "WRITE"); f[0] = str(int(f[0]) - 3 * S)
+def closed_for_nothing(R, J):
+    R["fault"].clear()
+    j, f = max(((j, f) for j in J.values() for f in j if f[1:3] == ["RESUME", "1"]), key=lambda x: int(x[1][0]))
+    j.append([j[-1][0], "STOP", *f[2:5], "closed"])
 
 BOTH = {message_twice: "B2", message_lost: "B2", wrong_task: "B4", version_back: "B5", two_copies: "M2", old_state: "F9", stream_broken: "F8", stall: "B3",
-        stale_name("store"): "Names", stale_name("router"): "DNS", term_repeats: "Terms", old_term_taken: "Terms"}
+        stale_name("store"): "Names", stale_name("router"): "DNS", term_repeats: "Terms", old_term_taken: "Terms", drill_answers: "Apart"}
 EXACT = {stale_read: "S6", refused_but_done: "S7", second_answer: "S8", aborted_called_committed: "M1", watch_gap: "S12", list_omits: "S13", cordon_forgotten: "E8",
          drain_repeats: "M14", safe_too_soon: "M13", plan_ignored: "Plans", group_overrun: "Plans", safe_in_service: "Safe", cancelled_but_moved: "Cancel",
-         unannounced_change: "Mirror", never_fenced: "Fence"}
+         unannounced_change: "Mirror", never_fenced: "Fence", pause_ignored: "Updates", update_in_part: "Updates", lowered_limit_ignored: "Plans"}
 FLEET = {old_revision: "R5", task_forgotten: "B11", deleted_returns: "R7", address_twice: "S9", epoch_back: "R8", two_mappings: "F3", listed_elsewhere: "M10",
          stopped_for_nothing: "M2", fenced_for_nothing: "G8", lost_in_a_move: "M7", safe_rack_runs: "Safe", container_lost: "N8", tcp_wrong_byte: "N1", tcp_reset: "N1",
          tcp_tail_lost: "N1", tcp_hangs: "N1", tcp_stalls: "B3", datagram_twice: "Once", datagram_astray: "N3", listener_misses_one: "G10", listener_ends_early: "F7",
-         eof_too_soon: "G11", call_reset: "R4"}
+         eof_too_soon: "G11", call_reset: "R4", dated_twice: "Dates", pod_leaks: "CNI", pods_share: "CNI", check_fails: "CNI", wrong_holder_in_a_task: "DNS",
+         gateway_task_lost: "Gateways", outside_stalls: "B3", closed_for_nothing: "M2"}
 
 R, J = load(sys.argv[1])
 plants = BOTH | (EXACT if R["round"][0]["exact"] else FLEET)

@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/cluster"
 	"perch.example/perch/host"
 )
 
@@ -40,7 +39,7 @@ func programMain(args []string) {
 	openJournal(args[2])
 	ctx, stop := signal.NotifyContext(background, syscall.SIGTERM)
 	defer stop()
-	a, err := host.Start(ctx, host.Config{Cluster: must(cluster.Load(os.Getenv("PERCH_CLUSTER"))), Name: args[0], Rack: "programs",
+	a, err := host.Start(ctx, host.Config{Cluster: followKeys(), Name: args[0], Rack: "programs",
 		Listen: must(addr.ParseLocator(args[1])), Transient: true, Logger: slog.New(slog.NewTextHandler(os.Stderr, nil))})
 	if err != nil {
 		fmt.Println(err)

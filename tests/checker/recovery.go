@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "perch.example/perch/api/perchv1"
 )
 
@@ -26,12 +28,15 @@ func operate(args ...string) bool {
 	return err == nil
 }
 
-func backUp() {
-	if file := fmt.Sprint("data/backup-", now()); operate("backup", "save", file) {
-		backupsMu.Lock()
-		defer backupsMu.Unlock()
-		backups = append(backups, file)
+func backUp() bool {
+	file := fmt.Sprint("data/backup-", now())
+	if !operate("backup", "save", file) {
+		return false
 	}
+	backupsMu.Lock()
+	defer backupsMu.Unlock()
+	backups = append(backups, file)
+	return true
 }
 
 func archivist(d dice) {
@@ -44,22 +49,107 @@ func wipe(n *node) {
 	sh("rm -rf data/%s data/%[1]s.old /run/mark-%[1]s", n.name)
 }
 
-// restore puts any backup of this round in the place of every replica's disk.
-func restore(d dice) {
+// restoreOn puts any backup of this round in the place of these replicas' disks.
+func restoreOn(d dice, all []*node) {
 	backupsMu.Lock()
 	file := pick(d, backups[d.IntN(len(backups)):])
 	backupsMu.Unlock()
-	all := current()
-	end := fault("restore", all...)
-	for _, n := range all {
-		n.stop(syscall.SIGKILL)
-	}
 	for _, n := range all {
 		wipe(n)
 		n.joiner = false
 		sh("nsenter --net=/run/netns/%s %s store restore %s %s", n.name, *perch, file, n.dirsText())
 	}
-	put("restored", M{"file": file})
+	put("restored", M{"file": file, "on": all[0].name})
+}
+
+// setApart gives replicas a cluster directory that lists only them, and follows the fleet's keys.
+func setApart(all []*node) {
+	dir := fmt.Sprint("data/cluster-", now())
+	sh(`mkdir %[1]s; for f in ca.crt keys.yaml replica.pem; do ln -s "$PERCH_CLUSTER/$f" %[1]s; done`, dir)
+	saveMembers(dir, all)
+	for _, n := range all {
+		n.cluster = dir
+	}
+}
+
+// pester calls a store that is not the fleet's, which must confirm nothing.
+func pester(d dice, all []*node, what string) {
+	for end := time.Now().Add(time.Duration(2000+d.IntN(5000)) * time.Millisecond); time.Now().Before(end) && !calm.Load(); d.nap(0, 40) {
+		q := pick(d, []proto.Message{&pb.GetTaskRequest{Address: text(1)}, &pb.CordonRequest{RequestId: newID(), Hosts: []string{"h0"}}})
+		_, m, _ := sendTo(pick(d, all).at(), q, time.Second)
+		m["what"] = what
+		put("apart", m)
+	}
+}
+
+var drills []*node
+
+// driller rehearses restores on spare machines, which the fleet must not notice.
+func driller(d dice) {
+	setApart(drills)
+	for d.nap(1000, 15000); !calm.Load(); d.nap(3000, 20000) {
+		if !backUp() {
+			continue
+		}
+		end := fault("drill", drills...)
+		restoreOn(d, drills)
+		for _, n := range drills {
+			n.start()
+		}
+		pester(d, drills, "a drill")
+		for _, n := range drills {
+			n.stop(syscall.SIGKILL)
+		}
+		end()
+	}
+}
+
+// restoreElsewhere restores onto other machines, which take over. The old replicas may come back afterwards.
+func restoreElsewhere(d dice) {
+	if len(spare) < 3 {
+		restore(d)
+		return
+	}
+	old, fresh := current(), slices.Clone(spare[:3])
+	end := fault("restore", slices.Concat(old, fresh)...)
+	for _, n := range old {
+		n.stop(syscall.SIGKILL)
+	}
+	setApart(old)
+	membersMu.Lock()
+	members = slices.Clone(fresh)
+	membersMu.Unlock()
+	saveMembers("cluster", fresh)
+	restoreOn(d, fresh)
+	d.hold(0, 2500)
+	for _, n := range fresh {
+		n.start()
+	}
+	reconcile(d, func() {}, "--take-over")
+	end()
+	if d.one(2) {
+		end := fault("return", old...)
+		for _, n := range old {
+			n.start()
+		}
+		pester(d, old, "a replaced store")
+		end()
+	}
+	for _, n := range old {
+		n.stop(syscall.SIGKILL)
+		wipe(n)
+		n.cluster = ""
+	}
+	spare = slices.Concat(spare[3:], old)
+}
+
+func restore(d dice) {
+	all := current()
+	end := fault("restore", all...)
+	for _, n := range all {
+		n.stop(syscall.SIGKILL)
+	}
+	restoreOn(d, all)
 	d.hold(0, 2500)
 	for _, n := range all {
 		n.start()
@@ -102,13 +192,29 @@ func vouch(d dice) {
 }
 
 // reconcile waits for the census, and gives up the silent hosts only after 10 s.
-func reconcile(d dice, again func()) {
+func reconcile(d dice, again func(), flags ...string) {
+	run := func(more ...string) bool {
+		return operate(slices.Concat([]string{"store", "reconcile"}, flags, more)...)
+	}
+	for on("again") && d.one(3) { // the operator starts over with another backup, at any point of the census
+		if d.nap(0, 1200); d.one(2) {
+			run("--wait", fmt.Sprint(d.IntN(1000), "ms"), "--patience", "1s")
+		}
+		all := current()
+		for _, n := range all {
+			n.stop(syscall.SIGKILL)
+		}
+		restoreOn(d, all)
+		for _, n := range all {
+			n.start()
+		}
+	}
 	aftershocks(d, current(), 0)
-	if within(10*time.Second, func() bool { again(); return operate("store", "reconcile", "--wait", "4s", "--patience", "1s") }) {
+	if within(10*time.Second, func() bool { again(); return run("--wait", "4s", "--patience", "1s") }) {
 		return
 	}
 	t0 := now()
-	if !within(20*time.Second, func() bool { return operate("store", "reconcile", "--wait", "10s", "--give-up-silent") }) {
+	if !within(20*time.Second, func() bool { return run("--wait", "10s", "--give-up-silent") }) {
 		put("problem", M{"id": "R5", "what": "the census did not end"})
 	}
 	put("gaveup", M{"t0": t0})

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math/rand/v2"
@@ -21,6 +22,7 @@ import (
 	"perch.example/perch/addr"
 	pb "perch.example/perch/api/perchv1"
 	"perch.example/perch/client"
+	"perch.example/perch/cluster"
 )
 
 type M = map[string]any
@@ -88,15 +90,19 @@ func within(d time.Duration, f func() bool) bool {
 type proc struct {
 	cmd      *exec.Cmd
 	done     chan struct{}
+	born     time.Time
 	expected atomic.Bool
 }
 
 type node struct {
 	sync.Mutex           // held for the length of a fault
 	name, role, ip, rack string
+	metrics              string
 	port                 int
 	stock, joiner, onlyW bool
 	saves, program       bool
+	gateway              bool
+	cluster              string // of a replica that is no part of the store
 	machine              string // of a host that runs containers
 	mover                []string
 	cache, runs          int
@@ -108,7 +114,7 @@ var machines int
 
 func newNode(name, role string, port int) *node {
 	machines++
-	n := &node{name: name, role: role, ip: fmt.Sprintf("198.18.%d.2", machines), port: port}
+	n := &node{name: name, role: role, ip: fmt.Sprintf("198.18.%d.2", machines), port: port, metrics: ":7401"}
 	sh(`ip netns add %[1]s; ip link add to-%[1]s type veth peer name eth0 netns %[1]s; ip addr add 198.18.%[2]d.1/24 dev to-%[1]s; ip link set to-%[1]s up
 		printf 'link set lo up\naddr add %[3]s/24 dev eth0\nlink set eth0 up\nroute add default via 198.18.%[2]d.1\n' | ip -n %[1]s -batch -`, name, machines, n.ip)
 	return n
@@ -117,7 +123,7 @@ func newNode(name, role string, port int) *node {
 func (n *node) at() string        { return fmt.Sprint(n.ip, ":", n.port) }
 func (n *node) loc() addr.Locator { return must(addr.ParseLocator(n.at())) }
 func (n *node) dirs() []string {
-	return []string{"--listen", n.at(), "--data-dir", "data/" + n.name, "--runtime-dir", "/run/mark-" + n.name}
+	return []string{"--listen", n.at(), "--data-dir", "data/" + n.name, "--runtime-dir", "/run/mark-" + n.name, "--cluster", cmp.Or(n.cluster, os.Getenv("PERCH_CLUSTER"))}
 }
 func (n *node) dirsText() string { return strings.Join(n.dirs(), " ") }
 func (n *node) alive() bool {
@@ -138,16 +144,18 @@ func (n *node) start() {
 	args := []string{"--net=/run/netns/" + n.name, *perch}
 	switch {
 	case n.role == "store":
-		args = append(append(append(args, "store"), n.dirs()...), "--metrics-listen", ":7401")
+		args = append(append(append(args, "store"), n.dirs()...), "--metrics-listen", n.metrics)
 		if n.joiner {
 			args = append(args, "--join")
 		}
 	case n.role == "router":
-		args = append(args, "router", "--listen", n.at(), "--data-dir", "data/"+n.name, "--shards", "2", "--dns", n.ip, "--metrics-listen", ":7401")
+		args = append(args, "router", "--listen", n.at(), "--data-dir", "data/"+n.name, "--shards", "2", "--dns", n.ip, "--metrics-listen", n.metrics)
+	case n.gateway:
+		args = append(args, "gateway", "--listen", n.at(), "--name", n.name, "--prefix", "2001:db8:1::/48", "--metrics-listen", n.metrics)
 	case n.stock:
 		args = append(args, "host", "--listen", n.at(), "--name", n.name, "--rack", n.rack)
 		if n.machine != "" {
-			args = append(append(args, "--namespaces", "--namespace-dir", n.namespaceDir(), "--metrics-listen", ":7401"), n.mover...)
+			args = append(append(args, "--namespaces", "--namespace-dir", n.namespaceDir(), "--metrics-listen", n.metrics), n.mover...)
 		}
 	case n.program:
 		args = []string{args[0], must(os.Executable()), "program", n.name, n.at(), "ends/" + run, fmt.Sprint(*core + 1)}
@@ -160,7 +168,7 @@ func (n *node) start() {
 	}
 	log := must(os.OpenFile("logs/"+n.name, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644))
 	defer func() { ensure(log.Close()) }()
-	p := &proc{cmd: exec.Command("nsenter", args...), done: make(chan struct{})}
+	p := &proc{cmd: exec.Command("nsenter", args...), done: make(chan struct{}), born: time.Now()}
 	p.cmd.Stdout, p.cmd.Stderr, p.cmd.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
 	put("start", M{"node": n.name, "role": n.role, "run": run, "at": n.at(), "rack": n.rack, "stock": n.stock, "onlyW": n.onlyW, "saves": n.saves})
 	if err := p.cmd.Start(); err != nil {
@@ -197,7 +205,7 @@ func (n *node) signal(sig syscall.Signal) {
 var web = &http.Client{Timeout: 500 * time.Millisecond, Transport: &http.Transport{DisableKeepAlives: true}}
 
 func (n *node) ready() bool {
-	r, err := web.Get("http://" + n.ip + ":7401/readyz")
+	r, err := web.Get("http://" + n.ip + n.metrics + "/readyz")
 	if err != nil {
 		return false
 	}
@@ -254,7 +262,7 @@ func cut(d dice, n *node, others []*node) (how string, heal func()) {
 var (
 	stores, routers, hosts []*node
 	membersMu              sync.Mutex
-	members                []*node
+	members, spare         []*node
 )
 
 func current() []*node { membersMu.Lock(); defer membersMu.Unlock(); return slices.Clone(members) }
@@ -285,7 +293,6 @@ func awaitWhole(after string) {
 var recoveries []func(dice)
 
 func storeFaults(d dice) {
-	spare := slices.Clone(stores[len(members):])
 	for d.nap(100, 2000); !calm.Load(); d.nap(100, 2000) {
 		all := current()
 		n := pick(d, all)
@@ -401,7 +408,7 @@ func storeFaults(d dice) {
 			} else if change.Remove != 0 {
 				time.AfterFunc(5*time.Second, func() { n.stop(syscall.SIGKILL) })
 			}
-			saveMembers()
+			saveMembers("cluster", current())
 		}
 		end()
 		aftershocks(d, current(), 0)
@@ -439,15 +446,12 @@ func aftershocks(d dice, among []*node, leaving addr.Locator) {
 	}
 }
 
-func saveMembers() {
-	text := string(must(os.ReadFile("cluster/cluster.yaml")))
-	head, _, _ := strings.Cut(text, "replicas:")
-	head += "replicas:\n"
-	for _, n := range current() {
-		head += "  - " + n.at() + "\n"
+func saveMembers(dir string, nodes []*node) {
+	var list []addr.Locator
+	for _, n := range nodes {
+		list = append(list, n.loc())
 	}
-	ensure(os.WriteFile("cluster/next", []byte(head), 0o644))
-	ensure(os.Rename("cluster/next", "cluster/cluster.yaml"))
+	ensure(cluster.SaveReplicas(dir, list))
 }
 
 func routerFaults(d dice) {
@@ -577,7 +581,7 @@ func hostFaults(d dice) {
 // supervise starts again what has ended by itself, as systemd would.
 func supervise() {
 	for ; ; time.Sleep(700 * time.Millisecond) {
-		for _, n := range slices.Concat(hosts, boxes, decks, programs) {
+		for _, n := range slices.Concat(hosts, boxes, decks, quays, programs, gateways) {
 			if n.TryLock() {
 				if n.wanted.Load() && !n.alive() {
 					n.start()
