@@ -20,6 +20,7 @@ contents:
   - {src: systemd/*.service, dst: /lib/systemd/system/}
   - {src: systemd/perch.slice, dst: /lib/systemd/system/}
   - {src: systemd/namespaces.conf, dst: /usr/share/perch/}
+  - {src: sysctl.conf, dst: /usr/lib/sysctl.d/10-perch.conf}
   - {src: perch.bash, dst: /usr/share/bash-completion/completions/perch}
   - {src: perch.zsh, dst: /usr/share/zsh/vendor-completions/_perch}
   - {src: perch.fish, dst: /usr/share/fish/vendor_completions.d/perch.fish}

@@ -69,13 +69,15 @@ func send(raw syscall.RawConn, batch []Datagram) (dropped int) {
 func (b *writeBatch) write(fd uintptr) {
 	for len(b.left) > 0 {
 		headers := b.fill()
-		sent, errno := mmsg(unix.SYS_SENDMMSG, fd, headers)
+		sent, errno := sendPastOldErrors(fd, headers)
 		if errno == unix.EAGAIN {
 			sent, errno = sendAside(fd, headers)
 		}
 		// An error belongs to the first message alone.
 		switch first := b.messages[0].datagrams; {
 		case errno == 0:
+		case errno == unix.ENOBUFS: // the link's queue is full
+			b.dropped, sent = b.dropped+first, 1
 		case first > 1: // a route may refuse a run and take its parts: if its device has no checksum offload, for one
 			b.apart, sent = first, 0
 		default: // its address may be unreachable
@@ -86,6 +88,21 @@ func (b *writeBatch) write(fd uintptr) {
 			b.left, b.apart = b.left[n:], max(b.apart-n, 0)
 		}
 	}
+}
+
+// sendPastOldErrors tries again after an error that may be ICMP's word on an earlier datagram, to whatever address. With
+// IP_RECVERR that fails the next send, and is then forgotten. An error that is the message's own comes each time.
+func sendPastOldErrors(fd uintptr, headers []mmsghdr) (sent int, errno unix.Errno) {
+	const tries = 16 // a dead neighbour's errors come in a burst
+	for range tries {
+		switch sent, errno = mmsg(unix.SYS_SENDMMSG, fd, headers); errno {
+		case unix.ECONNREFUSED, unix.EHOSTUNREACH, unix.ENETUNREACH, unix.EMSGSIZE,
+			unix.EHOSTDOWN, unix.ENONET, unix.ENOPROTOOPT, unix.EOPNOTSUPP, unix.EPROTO:
+		default:
+			return sent, errno
+		}
+	}
+	return sent, errno
 }
 
 // fill returns the headers for as many of the datagrams that are left as one call takes.
@@ -152,7 +169,7 @@ func sendAside(full uintptr, headers []mmsghdr) (int, unix.Errno) {
 		return 0, unix.EAGAIN
 	}
 	defer func() { _ = unix.Close(fd) }()
-	if unix.Bind(fd, &unix.SockaddrInet4{Addr: local.Addr}) != nil {
+	if unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_RECVERR, 1) != nil || unix.Bind(fd, &unix.SockaddrInet4{Addr: local.Addr}) != nil {
 		return 0, unix.EAGAIN
 	}
 	return mmsg(unix.SYS_SENDMMSG, uintptr(fd), headers)

@@ -13,9 +13,39 @@ import (
 	"perch.example/perch/addr"
 )
 
-// socketBuffer absorbs a burst while the process is off the CPU. The kernel caps it at
-// net.core.rmem_max and charges only for what is queued.
+// socketBuffer absorbs a burst while the process is off the CPU. The kernel charges only for what is queued.
 const socketBuffer = 4 << 20
+
+// setBuffers asks for a size both ways. The kernel caps it in silence, unless the process may force it.
+func setBuffers(fd, size int) (err error) {
+	for _, o := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
+		if unix.SetsockoptInt(fd, unix.SOL_SOCKET, o[0], size) != nil {
+			err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, o[1], size))
+		}
+	}
+	return err
+}
+
+// CheckBuffers returns an error if this process's sockets get smaller buffers than they ask for. They still work, but lose bursts.
+func CheckBuffers() error { return checkBuffers(socketBuffer) }
+
+func checkBuffers(size int) error {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	err = setBuffers(fd, size)
+	in, inErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	out, outErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF)
+	if err := errors.Join(err, inErr, outErr); err != nil {
+		return err
+	}
+	if got := min(in, out) / 2; got < size { // the kernel doubles it, for its own bookkeeping
+		return fmt.Errorf("sockets get buffers of only %d bytes, so bursts are lost; raise net.core.rmem_max and net.core.wmem_max to %d", got, size)
+	}
+	return nil
+}
 
 // A Socket is a UDP socket that nothing watches. It is for building a PacketConn on another poller than Go's.
 type Socket struct {
@@ -32,9 +62,12 @@ type Socket struct {
 func OpenSocket(l addr.Locator) (*Socket, error) { return openSocket(l) }
 
 // openSender binds any free port of a locator's address. Nothing reads it, so it takes in as little as it may.
+//
+// Only with IP_RECVERR does a send fail when the link's queue refuses it. A socket that is read cannot have that: ICMP errors
+// would take the room of datagrams and fail its poller. Here they fill only the least buffer.
 func openSender(l addr.Locator) (*Socket, error) {
 	const portBits = 1<<16 - 1
-	return openSocket(l&^portBits, option{unix.SOL_SOCKET, unix.SO_RCVBUF, 0})
+	return openSocket(l&^portBits, option{unix.SOL_SOCKET, unix.SO_RCVBUF, 0}, option{unix.SOL_IP, unix.IP_RECVERR, 1})
 }
 
 type option struct{ level, name, value int }
@@ -51,11 +84,8 @@ func openSocket(l addr.Locator, more ...option) (_ *Socket, err error) {
 	}
 	s := &Socket{at: l, fd: fd, file: os.NewFile(uintptr(fd), "udp")}
 	_ = unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1) // without it, the kernel hands over each datagram alone
-	for _, o := range append([]option{
-		{unix.SOL_SOCKET, unix.SO_RCVBUF, socketBuffer},
-		{unix.SOL_SOCKET, unix.SO_SNDBUF, socketBuffer},
-		{unix.SOL_IP, unix.IP_RECVTOS, 1},
-	}, more...) {
+	err = setBuffers(fd, socketBuffer)
+	for _, o := range append([]option{{unix.SOL_IP, unix.IP_RECVTOS, 1}}, more...) {
 		err = errors.Join(err, unix.SetsockoptInt(fd, o.level, o.name, o.value))
 	}
 	err = errors.Join(err, unix.Bind(fd, &unix.SockaddrInet4{Addr: l.AddrPort().Addr().As4(), Port: int(l.AddrPort().Port())}))

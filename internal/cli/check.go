@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/cluster"
+	"perch.example/perch/transport"
 )
 
 var certificates = map[string]cluster.Role{"store": cluster.Replica, "router": cluster.Router, "host": cluster.Host, "gateway": cluster.Host}
@@ -41,7 +42,7 @@ func (a *app) checkNode(cmd *cobra.Command, n node, role nodeRole) error {
 		}
 	}
 	problems = append(problems, err)
-	for _, warning := range a.overridden {
+	for _, warning := range a.nodeWarnings() {
 		a.warn(warning)
 	}
 	for _, entry := range os.Environ() {
@@ -55,6 +56,14 @@ func (a *app) checkNode(cmd *cobra.Command, n node, role nodeRole) error {
 		return err
 	}
 	return a.say("The configuration is valid.")
+}
+
+// nodeWarnings returns what is amiss, but keeps no node from starting.
+func (a *app) nodeWarnings() []string {
+	if err := transport.CheckBuffers(); err != nil {
+		return append(a.overridden, err.Error())
+	}
+	return a.overridden
 }
 
 // checkLocal reports an address that this machine does not have. None is fine.

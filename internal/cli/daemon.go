@@ -89,7 +89,7 @@ func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 	defer reloadOnHangup(n.cluster, n.logger)()
 	ctx, version := cmd.Context(), readVersion().Version
 	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
-	for _, warning := range a.overridden {
+	for _, warning := range a.nodeWarnings() {
 		n.logger.Warn(warning)
 	}
 	// First, so that a taken port fails a host before it replaces its last incarnation.
