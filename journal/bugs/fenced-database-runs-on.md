@@ -16,7 +16,7 @@ SIGKILL after 10 s, until none is left. It signals only its own children, whose 
 | A PID namespace for every program | Not built. Pid files and move programs use the machine's ids. |
 | A cgroup | Not built. It needs one delegated to us. |
 
-**Left.** If the supervisor itself is killed with SIGKILL, only the first process ends with it.
+A supervisor that is itself killed has [its own entry](killed-supervisor-left-children.md).
 
 **Test.** `TestEveryProcessEndsWithItsTask` fails without the fix. The script's old copy now writes nothing.
 
@@ -24,4 +24,5 @@ SIGKILL after 10 s, until none is left. It signals only its own children, whose 
 
 **The first fix caused a bug,** which an independent test of it found. `seq 9 | tee >(sort >file)` left the file empty and exited 0, since `sort` got SIGTERM as
 the shell exited. After an exit that nobody asked for, the rest now get 10 s to finish, and `perch run` says if it then stops them (`TestWhatAProgramLeavesAtWorkMayFinish`).
-A program that CRIU can move still gives them none, since its task could be moved meanwhile with no first process.
+A program that CRIU can move at first gave them none, for fear of a move with no first process. The supervisor already refused such a move, so now they get the same 10 s
+(`TestWhatAMovableProgramLeavesAtWorkFinishesHere`, which failed before). A drain waits for that.

@@ -16,9 +16,13 @@ So it can neither undo the cover nor go round it by `/proc/PID/root` of a root p
 **Left.** A program that may write root's files and change its own links can always get out, by a file that the machine later runs or by a link's other end. Existing programs rely on both.
 `docs/security.md` lists the ways, which come from reading and were not tried. Closing them means another user by default, which breaks most programs, or a user namespace that owns the network namespace and a root of the task's own, which is a container.
 
-**Not chosen.** Landlock would also keep it out of other users' processes, but it forbids mounts in a program's own user namespaces, and CRIU has no support for it that we know of.
-
 **A test that failed by chance.** `TestAProgramHasTheKeysOnlyIfItIsPrivileged` first looked for the keys under `/proc/PID/root` of every process on the
 machine. It failed whenever an unrelated one was open to the task, such as a node of the audit, which runs in a user namespace. The first guess, that only
-other clusters' tasks were open, was too narrow. That way in is real, belongs to what stays open, and is now in security.md. The test looks only into the processes
-that it starts, so it covers less than it did; it still fails if the task keeps `CAP_SYS_PTRACE`.
+other clusters' tasks were open, was too narrow. That way in was real. The test looks only into processes that it starts.
+
+**The second fix closes it.** Capabilities cannot: a program that may call `setuid` can look into any user's process, and keep what it opened there. A program that cannot move now starts in a Landlock domain, from which no outside
+process can be traced or looked into. The domain handles only the right to rename between directories, and grants that everywhere. A movable program already had a PID namespace, and now other mounts of procfs are covered too.
+So are the keys' images in bind mounts. The test gained a process without capabilities and one in a user namespace, and `TestOtherMountsDoNotShowTheKeys` is new. Both failed before.
+
+A PID namespace for every program would need no Landlock, but would change the ids in pid files, which move programs read. The costs are that a program cannot mount in a user namespace of its own unless it is `--privileged`,
+and that kernels before 5.19, or without Landlock, keep the hole and print a warning.

@@ -15,4 +15,6 @@ After the checkpoint, the supervisor asks the agent to keep the task, which it d
 
 **What failed.** Refusing only in the checkpoint passed the tester's script, and missed a signal that came while the target restored. A host's certificate may neither cancel a move nor delete another host's task, so the store could not help.
 
-**Left.** A signal that comes once the task has been released, in the moment before `perch run` exits, follows the move and misses the program. `perch run` says so.
+**Left.** A signal that comes once the task has been released, in the moment before `perch run` exits, follows the move and misses the program. `perch run` says so, and exits 1 if it was told to stop.
+No fix can close that moment: the release is this copy's exit, and `kill` succeeds on any process that has ended and has yet to be collected. Passing signals on to the target would only move the
+moment to `perch run`'s own exit. The supervisor now reports after it has passed on the last output and not before, since a slow reader made that a long silence.

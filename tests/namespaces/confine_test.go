@@ -18,7 +18,12 @@ func (s *site) abilities(again string) string {
 	for _, n := range s.Nodes() {
 		nodes += " " + strconv.Itoa(n.PID())
 	}
-	// It looks into the cluster's nodes, this test, itself, its supervisor and perch run, and not the machine's other processes.
+	for _, lesser := range []string{"setpriv --bounding-set -all", "unshare --user"} {
+		p := s.start(exec.Command("sh", "-c", "exec "+lesser+" sh -c 'echo ready; exec sleep 3600'"))
+		s.prints(p, "ready")
+		nodes += " " + strconv.Itoa(p.Process.Pid)
+	}
+	// It looks into the cluster's nodes, this test, two processes with less than it has, itself, its supervisor and perch run, and not the machine's other processes.
 	return fmt.Sprintf(`keys=%s/keys.yaml again=%s
 		can() { what=$1; shift; if "$@" >/dev/null 2>&1; then printf "$what "; fi; }
 		while :; do
@@ -28,7 +33,7 @@ func (s *site) abilities(again string) string {
 			can enter nsenter --net=/proc/self/ns/net true
 			can link ip link set lo up
 			can sysctl sh -c "echo 99 >/proc/sys/net/core/somaxconn"
-			can write touch $again.written
+			can write sh -c "mkdir -p $again.d && touch $again.written && ln -f $again.written $again.d/"
 			can user setpriv --reuid 65534 --regid 65534 --clear-groups true
 			echo .
 			until [ -e $again ]; do sleep 0.01; done; rm $again
@@ -75,5 +80,29 @@ func TestCRIUKeepsAProgramConfinedOrPrivileged(t *testing.T) {
 		if s.logged(task.ID, "."); s.output(task.ID) != want {
 			t.Errorf("with %s it can use %q after a move, want %q", flag, s.output(task.ID), want)
 		}
+	}
+}
+
+func TestOtherMountsDoNotShowTheKeys(t *testing.T) {
+	need(t, "unshare", "mount")
+	for name, newSite := range map[string]func(*testing.T) *site{
+		"fixed":   func(t *testing.T) *site { t.Parallel(); return newSite(t, "", 0) },
+		"movable": newMovableSite,
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			bystander := s.start(exec.Command("unshare", "--user", "sh", "-c", "echo ready; exec sleep 3600"))
+			s.prints(bystander, "ready")
+			const program = `for f in "$0/an image/${1##*/}" "$0/proc/$2/root$1"; do (: <"$f/keys.yaml") 2>&- && printf "yes " || printf "no "; done`
+			for flag, want := range map[string]string{"--privileged=false": "no no ", "--privileged": "yes yes "} {
+				p := s.start(exec.Command("unshare", "--mount", "sh", "-ec",
+					`mkdir "$0/an image" "$0/proc"; mount --bind "${1%/*}" "$0/an image"; mount -t proc proc "$0/proc"
+					exec "$3" run --cluster "$1" --namespace-dir "$4" "$5" sh -c "$6" "$0" "$1" "$2"`,
+					t.TempDir(), s.home.ClusterDir(), strconv.Itoa(bystander.Process.Pid), binary.Path, s.machines[0].Dir(), flag, program))
+				if s.exits(p, 0); p.stdout.String() != want {
+					t.Errorf("with %s it opens the keys by a bind mount and by another procfs: %q, want %q", flag, p.stdout.String(), want)
+				}
+			}
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package namespaces
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -143,5 +146,51 @@ func TestWhatAProgramLeavesAtWorkMayFinish(t *testing.T) {
 	daemon, last, _ := strings.Cut(job.stdout.String(), "\n")
 	if last != "finished\n" || syscall.Kill(must(strconv.Atoi(daemon)), 0) == nil || !strings.Contains(job.stderr.String(), "left running") {
 		t.Errorf("it printed %q and %q", job.stdout.String(), job.stderr.String())
+	}
+}
+
+func TestWhatAMovableProgramLeavesAtWorkFinishesHere(t *testing.T) {
+	s := newMovableSite(t)
+	finish := filepath.Join(t.TempDir(), "finish")
+	job := s.run(0, "sh", "-c", `(while kill -0 $$; do sleep 0.01; done; echo alone; until [ -e $0 ]; do sleep 0.01; done; echo finished) 2>&- &`, finish)
+	s.eventually("the rest is alone", func() bool { return job.ended() || job.stdout.String() != "" })
+	steps, task := s.steps()
+	if err := steps.PrepareCheckpoint(s.ctx, task, io.Discard); err == nil || !strings.Contains(err.Error(), "is ending") {
+		t.Errorf("a program without its first process was prepared for a move: %v", err)
+	}
+	s.check(os.WriteFile(finish, nil, 0o600))
+	if s.exits(job.process, 0); job.stdout.String() != "alone\nfinished\n" {
+		t.Errorf("it printed %q", job.stdout.String())
+	}
+}
+
+func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
+	t.Parallel()
+	need(t, "setsid")
+	s := newSite(t, "", 0)
+	for _, withRun := range []bool{false, true} {
+		service := s.run(0, "sh", "-c", `(setsid sleep 3600 <&- >&- 2>&- & echo $! $PPID); exec sleep 3600`)
+		s.prints(service.process, "\n")
+		pids := strings.Fields(service.stdout.String())
+		daemon := must(unix.PidfdOpen(must(strconv.Atoi(pids[0])), 0))
+		t.Cleanup(func() { _, _ = unix.PidfdSendSignal(daemon, unix.SIGKILL, nil, 0), unix.Close(daemon) })
+		if withRun { // which must not see the other go
+			s.check(service.Process.Signal(syscall.SIGSTOP))
+			s.eventually("perch run has stopped", func() bool {
+				return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", service.Process.Pid)))), ") T ")
+			})
+		}
+		s.check(syscall.Kill(must(strconv.Atoi(pids[1])), syscall.SIGKILL))
+		if withRun {
+			s.check(service.Process.Kill())
+			s.eventually("perch run ends", service.ended)
+			must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
+		} else {
+			s.exits(service.process, 137)
+		}
+		s.eventually("the daemon ends", func() bool {
+			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(daemon), Events: unix.POLLIN}}, 0)
+			return n == 1
+		})
 	}
 }

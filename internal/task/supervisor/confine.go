@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -102,8 +104,8 @@ func within(path, dir string) bool {
 }
 
 // hideKeys covers their directories in this process's own mount namespace. Whole directories are covered, since
-// replacing keys makes new files.
-func (c Confinement) hideKeys(machineDir string) error {
+// replacing keys makes new files. It also covers their images in other mounts, and with ownPIDs the machine's processes.
+func (c Confinement) hideKeys(machineDir string, ownPIDs bool) error {
 	dirs, err := c.hidden(machineDir)
 	if err != nil || len(dirs) == 0 {
 		return err
@@ -115,11 +117,92 @@ func (c Confinement) hideKeys(machineDir string) error {
 	if err := unix.Mount("perch", empty, "tmpfs", unix.MS_RDONLY, "mode=0555"); err != nil {
 		return os.NewSyscallError("mount", err)
 	}
+	others, err := otherWays(dirs, ownPIDs)
+	if err != nil {
+		return err
+	}
+	for _, dir := range others {
+		if err := cover(map[string]string{dir: empty}); err != nil && !errors.Is(err, fs.ErrNotExist) { // it has gone, or is under another cover
+			return err
+		}
+	}
 	covers := make(map[string]string)
 	for _, dir := range dirs {
 		covers[dir] = empty
 	}
 	return coverForGood(covers)
+}
+
+// unescapeMount undoes what the kernel does to a path in its list of mounts.
+var unescapeMount = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+
+// otherWays returns where other mounts of their file systems show some directories. With processes, it adds the mounts
+// of procfs besides /proc, in which each process's root leads to them.
+func otherWays(dirs []string, processes bool) (others []string, err error) {
+	mounts, err := procfs.GetMounts()
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range mounts {
+		m.Root, m.MountPoint = unescapeMount(m.Root), unescapeMount(m.MountPoint)
+		if processes && m.FSType == "proc" && m.Root == "/" && !within(m.MountPoint, "/proc") {
+			others = append(others, m.MountPoint)
+		}
+	}
+	for _, dir := range dirs {
+		keys, err := os.Stat(dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, home := range mounts {
+			if !within(dir, home.MountPoint) {
+				continue
+			}
+			inner := filepath.Join(home.Root, strings.TrimPrefix(dir, home.MountPoint))
+			for _, m := range mounts {
+				if m.MajorMinorVer != home.MajorMinorVer || !within(inner, m.Root) {
+					continue
+				}
+				image := filepath.Join(m.MountPoint, strings.TrimPrefix(inner, m.Root))
+				if shown, err := os.Stat(image); err == nil && image != dir && os.SameFile(shown, keys) { // or no path leads there
+					others = append(others, image)
+				}
+			}
+		}
+	}
+	return others, nil
+}
+
+// seclude keeps the programs that the calling thread starts from looking into any process but their own. Capabilities do
+// not: root may become any user, and see the machine's files through a process of that user's. Any Landlock domain
+// does, so this one restricts as little else as it can. A program that CRIU can move has a PID namespace instead.
+func (c Confinement) seclude() error {
+	if c.Privileged {
+		return nil
+	}
+	// Each domain handles this right, and would otherwise refuse renames between directories.
+	handled := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_REFER}
+	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
+	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP || errno == unix.EINVAL {
+		fmt.Fprintln(os.Stderr, "perch: warning: the program can reach the keys through other processes, since the kernel lacks the Landlock of Linux 5.19")
+		return nil
+	} else if errno != 0 {
+		return os.NewSyscallError("landlock_create_ruleset", errno)
+	}
+	defer func() { _ = unix.Close(int(ruleset)) }()
+	root, err := os.Open("/")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+	everywhere := unix.LandlockPathBeneathAttr{Allowed_access: handled.Handled_access_fs, Parent_fd: int32(root.Fd())}
+	if _, _, errno := unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, ruleset, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&everywhere)), 0, 0, 0); errno != 0 {
+		return os.NewSyscallError("landlock_add_rule", errno)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
+		return os.NewSyscallError("landlock_restrict_self", errno)
+	}
+	return nil
 }
 
 // limitChildren keeps all but the kept capabilities from the programs that the calling thread starts. The thread

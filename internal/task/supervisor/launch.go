@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/mover"
 )
 
@@ -135,11 +136,26 @@ func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, 
 		if err := cmd.Wait(); cmd.ProcessState == nil {
 			p.err = err
 		} else {
-			p.code = exitCode(cmd.ProcessState.Sys().(syscall.WaitStatus))
+			status := cmd.ProcessState.Sys().(syscall.WaitStatus)
+			if p.code = exitCode(status); status.Signaled() && s.Kind == fixedKind { // the others' end with their PID namespace
+				p.err = endProcesses(t.Namespace)
+			}
 		}
 		_ = p.lifeline.Close()
 	}()
 	return p, nil
+}
+
+// endProcesses does the work of a supervisor that was killed.
+func endProcesses(path string) error {
+	namespace, err := os.Open(path)
+	if err == nil {
+		err = errors.Join(netns.EndProcesses(namespace), namespace.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("end the processes of a supervisor that was killed: %w", err)
+	}
+	return nil
 }
 
 // Signal passes a signal to the program, unless that has ended.

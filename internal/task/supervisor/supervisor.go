@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -51,8 +52,9 @@ type supervisor struct {
 
 // Main supervises a task until it ends or leaves, and returns its program's exit code.
 func Main(args []string) (code int, err error) {
-	runtime.GOMAXPROCS(2)  // few threads, since they take process ids
-	runtime.LockOSThread() // the end of this thread is a signal to a fixed program
+	runtime.GOMAXPROCS(2)       // few threads, since they take process ids
+	runtime.LockOSThread()      // the end of this thread is a signal to a fixed program
+	debug.SetTraceback("crash") // so that no crash passes for the program's exit
 	s := &supervisor{stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{})}
 	s.mail.posted = make(chan struct{}, 1)
 	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
@@ -83,8 +85,8 @@ func Main(args []string) (code int, err error) {
 			s.mail.end(unix.SIGTERM)
 			startGrace()
 		case <-s.discarded:
-			s.reportMissed()
 			s.relay.wait()
+			s.reportMissed()
 			return s.exit(128 + int(unix.SIGKILL)), nil
 		case <-outstayed:
 			fmt.Fprintln(os.Stderr, "perch: stopping the processes that the program left running")
@@ -95,7 +97,7 @@ func Main(args []string) (code int, err error) {
 		case <-ended:
 			if got, ok := s.collect(); ok {
 				status = &got
-				if s.orphans.stop = s.orphans.stop || got.Signaled() || s.Kind != fixedKind; s.orphans.stop {
+				if s.orphans.stop = s.orphans.stop || got.Signaled() || s.Kind == containerKind; s.orphans.stop {
 					startGrace()
 				} else {
 					outstayed = time.After(StopGrace)
@@ -135,7 +137,7 @@ func (s *supervisor) begin() error {
 		if err := useResolver(s.Task.Dir); err != nil {
 			return fmt.Errorf("set up the task's resolver: %w", err)
 		}
-		if err := s.hideKeys(s.Task.Dir); err != nil {
+		if err := s.hideKeys(s.Task.Dir, s.Kind == programKind); err != nil {
 			return fmt.Errorf("hide the keys from the task: %w", err)
 		}
 	}
@@ -176,6 +178,9 @@ func (s *supervisor) begin() error {
 func (s *supervisor) startFixed() error {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("prctl", err)
+	}
+	if err := s.seclude(); err != nil {
+		return fmt.Errorf("keep the task out of other processes: %w", err)
 	}
 	cmd := exec.Command(s.Args[0], s.Args[1:]...)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
@@ -256,10 +261,10 @@ func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) e
 	s.mu.Unlock()
 	if err != nil {
 		return err
-	} else if gone {
+	}
+	if s.relay.wait(); gone {
 		s.reportMissed()
 	}
-	s.relay.wait()
 	cause := ""
 	if isClosed(abandoned) {
 		cause = "perch run was killed"
