@@ -34,7 +34,7 @@ the next start is a `discard` that is owed.
 
 A failed `resume` loses the task, which destroys the only copy. But a mover that cannot handle a task at all fails both
 `checkpoint` and `resume`, and has stopped nothing. So a failure counts only if the checkpoint succeeded, was cancelled,
-or is unknown after a crash.
+is unknown after a crash, or has [left a process stopped](bugs/failed-resume-was-only-logged.md).
 
 A program used to be killed when its agent stopped, and a killed CRIU leaves sockets in repair mode. Now only its first
 process is told, so a script's `criu` finishes. To wait for it across a restart, a lock on an inherited descriptor was

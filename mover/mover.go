@@ -56,7 +56,8 @@ type Mover interface {
 	// begin before Checkpoint has ended, and state is cut short if that fails.
 	Restore(ctx context.Context, t Task, state io.Reader) error
 	// Resume lets the processes run, if they do not already. Packets wait until it returns, so it should leave
-	// clearing up for later. An error means that they cannot run, and the task is lost.
+	// clearing up for later. An error means that they cannot run, and the task is lost. After a Checkpoint that
+	// failed too, it is lost only if a process is stopped or frozen.
 	Resume(ctx context.Context, t Task) error
 	// Discard ends the processes, which are already cut off. It is also called when the task is deleted or fenced.
 	Discard(ctx context.Context, t Task) error

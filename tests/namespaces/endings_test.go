@@ -109,6 +109,28 @@ func TestFailedResumeReachesTheCaller(t *testing.T) {
 	s.eventually("the task is lost", func() bool { return must(s.store.GetTask(s.ctx, c.id)).State == client.TaskLost })
 }
 
+func TestFailedResumeAfterAFailedCheckpointReachesTheCaller(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0, 1)
+	service := s.run(0, "sh", "-c", "echo $$; exec sleep 3600")
+	s.prints(service.process, "\n")
+	r.after("resume", "echo cannot resume >&2; exit 1")
+
+	r.after("checkpoint", "echo cannot dump >&2; exit 1")
+	err := s.tryMove(service.id, 1)
+	s.aborts(err, "cannot dump")
+	s.aborts(err, "cannot resume")
+
+	pid := strings.TrimSpace(service.stdout.String())
+	r.after("checkpoint", fmt.Sprintf("kill -STOP %[1]s; until grep -q ') T ' /proc/%[1]s/stat; do :; done; exit 1", pid))
+	if err := s.tryMove(service.id, 1); err == nil || !strings.Contains(err.Error(), "cannot resume") {
+		t.Errorf("the move gave %v", err)
+	}
+	s.eventually("the task is lost", func() bool { return must(s.store.GetTask(s.ctx, service.id)).State == client.TaskLost })
+}
+
 func TestUnreadableRecordAbortsTheMove(t *testing.T) {
 	s, _, server, flows := carried(t)
 	s.check(os.WriteFile(filepath.Join(s.machines[0].Dir(), "attached", fmt.Sprintf("%x", uint64(server.id))), []byte("damaged"), 0o600))

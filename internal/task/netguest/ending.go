@@ -48,8 +48,10 @@ type ending struct {
 	// Spontaneous says that no step began: the task was deleted or fenced.
 	Spontaneous bool `json:"-"`
 
-	refused   bool // Checkpoint failed of its own accord
-	inherited bool // from the agent's last process
+	refused   bool  // Checkpoint failed of its own accord
+	resumed   bool  // and Resume has followed, so that the move's abort could tell of its failure
+	lost      error // by that failure
+	inherited bool  // from the agent's last process
 }
 
 func (e *ending) name() string { return fmt.Sprintf("%x-%d", uint64(e.Task.ID), e.Epoch) }
@@ -162,10 +164,48 @@ func (e *ending) give(step func(context.Context, mover.Task) error) error {
 
 // resumeProcesses runs in a chore, and returns an error if the task is lost.
 func (g *guest) resumeProcesses() error {
-	r, e := g.runtime, g.ending
+	e := g.ending
 	if e == nil {
 		return nil
-	} else if r.cfg.Mover == nil {
+	} else if e.resumed {
+		return e.lost
+	} else if err := g.giveResume(); !e.Task.Untouched { // or else nothing has stopped them
+		return err
+	}
+	return nil
+}
+
+// undoCheckpoint follows one that failed of its own accord, and returns all that the move's caller must hear. A mover that
+// cannot handle a task fails both steps and has stopped nothing, so the task is lost only if a process is left stopped.
+func (g *guest) undoCheckpoint(refusal error) error {
+	e := g.ending
+	e.refused, e.resumed = true, true
+	err := g.giveResume()
+	if err == nil {
+		return refusal
+	}
+	var d *device
+	g.runtime.cfg.Enter(func(time.Time) { d = g.device })
+	stopped := false
+	if d != nil { // or else checkAttached has the word
+		if err := d.use(func() (err error) {
+			stopped, err = netns.HasStopped(d.namespace)
+			return err
+		}); err != nil {
+			g.runtime.cfg.Logger.Error("cannot tell whether the task has been left stopped", "task", e.Task.ID, "error", err)
+		}
+	}
+	state := "no process is stopped"
+	if stopped {
+		e.lost, state = err, "it is left stopped, and so lost"
+	}
+	return fmt.Errorf("%.120s; then %.120s; %s", refusal.Error(), err.Error(), state) // so that the move's report has room for both
+}
+
+// giveResume tries a few times, and returns a failure that matters.
+func (g *guest) giveResume() error {
+	r, e := g.runtime, g.ending
+	if r.cfg.Mover == nil {
 		r.cfg.Logger.Error("the task may have been left stopped, and this agent has no mover to resume it", "task", e.Task.ID)
 		return nil
 	}
@@ -191,9 +231,6 @@ func (g *guest) resumeProcesses() error {
 			continue
 		}
 		r.cfg.Logger.Warn("the mover did not resume the task", "task", e.Task.ID, "error", err)
-		if e.refused || e.Task.Untouched { // a mover that cannot handle a task has not stopped it either
-			return nil
-		}
 		return err
 	}
 }

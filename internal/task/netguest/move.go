@@ -153,8 +153,10 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*lugga
 	e := g.ending
 	e.Task.Untouched = false
 	if err := run(ctx, e, g.runtime.cfg.Mover.Checkpoint, io.Writer(chunkWriter{w})); err != nil {
-		e.refused = ctx.Err() == nil && !errors.Is(err, mover.ErrUnreachable)
-		return err
+		if ctx.Err() != nil || errors.Is(err, mover.ErrUnreachable) {
+			return err
+		}
+		return g.undoCheckpoint(err)
 	}
 	l, err := pack()
 	if err == nil {
