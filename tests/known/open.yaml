@@ -29,6 +29,11 @@ bugs:
     readme: >-
       If a move's source dies before it has released the task, or its target dies after restoring it, the task is lost though the other host has its state. The survivor cannot know that the dead host did not run on. Restart the task with `perch task restart`.
     ci: [source-dies-before-its-release]
+  - name: lone-old-disk-serves-alone
+    kind: lost data
+    readme: >-
+      A disk from when the store had one replica, booted with that time's `cluster.yaml` where no router or replica tells it better, confirms writes that the store never gets. Destroy such images once the store has grown.
+    ci: [lone-old-disk-serves-alone]
   - name: killed-supervisor-leaves-children
     kind: wrong answer
     readme: >-
@@ -67,6 +72,34 @@ bugs:
     readme: >-
       Routers that are removed while they are cut off together keep giving the names that they last had. Stop the routers that you remove, or take them out of your resolvers.
     ci: [removed-routers-give-the-old-name]
+  - name: unspread-name-is-shown
+    kind: wrong answer
+    readme: >-
+      After a naming whose outcome is unknown, DNS can give the previous holder while a write by that name, or a read from a replica that has since restarted, shows the new one. Repeat the naming with its request id until it is confirmed.
+    tests:
+      - {package: internal/store/driver, name: TestARestartedReplicaShowsNoNameThatAQuorumLacks}
+      - {package: internal/store/driver, name: TestNoWriteByNameShowsANameThatAQuorumLacks}
+  - name: lagging-routers-fail-a-dial
+    kind: wrong answer
+    readme: >-
+      A dial to a restarted task fails with `ErrPeerGone` while the dialer's routers are cut off from the store and have missed the restart. Dial again.
+    tests:
+      - {package: harness/sim, name: TestADialOutlastsRoutersThatMissedARestart}
+  - name: blind-add-joins-a-given-up-copy
+    kind: wrong answer
+    readme: >-
+      On a host that was stated off and cannot reach the store, ADD of its old task's address succeeds, and the container loses its device once the agent is fenced. DEL and ADD it again.
+    ci: [blind-add-joins-a-given-up-copy]
+  - name: path-is-reused-during-a-step
+    kind: wrong answer
+    readme: >-
+      If a runtime reuses a namespace's path while a mover's step runs, `PERCH_NETNS` leads to the new container. Open it once, as the step begins, or give each container a path of its own.
+    ci: [path-is-reused-during-a-step]
+  - name: new-rack-is-ignored-without-the-store
+    kind: wrong answer
+    readme: >-
+      If an agent with namespaces is given another rack at its first start after an upgrade, while the store is down, it stays in its old rack. Restart it once the store is back.
+    ci: [new-rack-is-ignored-without-the-store]
   - name: silent-move-stops-a-restored-store
     kind: crash or hang
     readme: >-
@@ -165,3 +198,19 @@ bugs:
     readme: >-
       When a server with hundreds of new connections a second moves on a busy machine, a few of its requests wait for over 100 ms. None breaks. Give its hosts spare CPU.
     on_request: [tcp-through-moves]
+  - name: stalled-gateway-repeats-datagrams
+    kind: other promise
+    readme: >-
+      If one of several equal gateways stalls for over 0.4 s, a few outgoing datagrams leave twice. TCP is not affected. Give a prefix one gateway if its programs cannot bear that.
+    tests:
+      - {package: internal/agent, name: TestADatagramLeavesOnceThoughItsGatewayStalls}
+  - name: criu-drops-unread-datagrams
+    kind: other promise
+    readme: >-
+      A CRIU move drops the UDP datagrams that wait unread in the program's sockets. Have their senders repeat them.
+    on_request: [criu-drops-unread-datagrams]
+  - name: tcp-without-timestamps-sleeps
+    kind: other promise
+    readme: >-
+      After a freeze of seconds, on a path that loses packets, a TCP sender that uses no timestamps can stall for 10 s more. No byte is lost. Leave `tcp_timestamps` on, and keep checkpoints short on such paths.
+    on_request: [tcp-without-timestamps-sleeps]
