@@ -24,8 +24,7 @@ one's 117 tasks among them. The census now goes on without such a host:
 | Take a whole new census when the host returns | Not built. Each return would stop the store and drop every drain. |
 | Ask the best router about the silent hosts, freeze those tasks, and count each host when it answers | Built. |
 
-The router's word is taken only if no host that answered knows a later revision, and no open move touches a silent host. A task that was
-created on a silent host, or moved between two, after the router's last change and unknown to any other node, is dropped when it returns.
+The router's word is taken only if no host that answered knows a later revision. The host [keeps what the router did not know of](bugs/missed-host-loses-its-tasks.md).
 
 ## Decisions
 

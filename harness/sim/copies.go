@@ -82,6 +82,12 @@ func (w *world) currentLife(id addr.ID) *life { return w.findLife(id, w.mapping(
 // over reports whether the life has ended, or has been given up by the store.
 func (l *life) over() bool { return l.died || l.w.mapping(l.id).Epoch > l.epoch }
 
+// mislaid reports whether a task has no copy and is mapped nowhere, which after a census need not raise its epoch.
+func (w *world) mislaid(id addr.ID) bool {
+	l := w.currentLife(id)
+	return w.leap != nil && w.mapping(id).Locator == 0 && (l == nil || l.died)
+}
+
 // host returns where the task is running, or nil.
 func (l *life) host() *hostNode {
 	if l == nil || l.owner == nil || l.frozen {
@@ -178,13 +184,18 @@ func (w *world) checkChange(c feed.Change) {
 			h.disowned = true
 		}
 	case feed.TaskMoved:
-		if l := w.findLife(c.ID, c.Epoch); !l.died && (l.owner == nil || l.owner.host.locator != c.Locator) {
+		// With no open move, a census has only passed the question on to the other host.
+		if l := w.findLife(c.ID, c.Epoch); w.begun[c.Revision] != 0 && !l.died && (l.owner == nil || l.owner.host.locator != c.Locator) {
 			w.fail(OneCopy, "a move of %v commits to %v, which has not run it", l, w.hostAt(c.Locator))
 		}
 	case feed.TaskLost:
-		if l := w.findLife(c.ID, c.Epoch-1); l != nil && l.owner != nil && !l.owner.host.libelled {
-			w.fail(OneCopy, "the store gives up %v, which %v still has", l, l.owner.host)
+		for _, l := range w.lives[c.ID] {
+			if l.epoch <= c.Epoch && l.owner != nil && !l.owner.host.libelled {
+				w.fail(OneCopy, "the store gives up %v, which %v still has", l, l.owner.host)
+			}
 		}
+	case feed.TaskFound:
+		w.swept = slices.DeleteFunc(w.swept, func(id addr.ID) bool { return id == c.ID })
 	default:
 	}
 }

@@ -135,7 +135,7 @@ func (w *world) closed(t *task, s *stream.Stream, err error) {
 	switch {
 	case err != nil:
 		// A dialer can be bound to a life of its peer that has not had a whole message yet.
-		if !f.orphaned() && w.mapping(f.to).Epoch == 1 {
+		if !f.orphaned() && w.mapping(f.to).Epoch == 1 && !w.mislaid(f.to) {
 			w.fail(Streams, "%v breaks at %v though both tasks live: %v", f, t.life, err)
 		}
 		if s.Dialed() {

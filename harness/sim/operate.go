@@ -306,6 +306,11 @@ func (w *world) checkCensus(s *storeNode) {
 	now := s.core.Machine.Feed().Clone() // which may have the cordons that the same entry made
 	found := feed.Assemble(s.core.Machine.Log().Base(), now.Table(), now.Names(), now.Hosts(), now.Routers())
 	w.note(nil, "THE CENSUS ENDS at revision %d", found.Revision())
+	uncounted := func(at addr.Locator) bool { h := s.core.Machine.HostAt(at); return h != nil && h.Uncounted != 0 }
+	unsettled := func(m addr.Mapping, l *life) bool { // it is held at the source, and the target can still claim it
+		move, open := w.truth.Move(m.ID)
+		return m.Epoch == l.epoch && uncounted(m.Locator) && (l.owner != nil && uncounted(l.owner.host.locator) || l.owner == nil && open && uncounted(move.Target))
+	}
 	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
 		m, status := found.Table().Get(id)
 		if status != table.Present {
@@ -314,6 +319,8 @@ func (w *world) checkCensus(s *storeNode) {
 		l := w.currentLife(id)
 		switch {
 		case l == nil || l.over() || w.deleted(id):
+		case unsettled(m, l):
+		case l.owner != nil && now.MissedHost(l.owner.host.locator, l.owner.host.incarnation) && m.Locator == 0 && m.Epoch <= l.epoch:
 		case l.owner == nil: // its source has released it
 			if move, open := w.truth.Move(id); open && m.Locator != move.Target {
 				w.fail(OneCopy, "the census makes %s of %v, which was released to %v", w.mappingText(m), l, w.hostAt(move.Target))

@@ -47,7 +47,7 @@ var (
 	stepNames = [...]string{"", "prepare", "ready", "chunk", "received", "restored", "release", "running", "refuse", "preparing", "preface", "ordered"}
 	hintNames = [...]string{"", "redirect", "answer", "stale", "doubt", "lead", "moving"}
 	newsNames = [...]string{"", "mapped", "begun", "aborted"}
-	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort", "drop", "rebase", "run", "cancel"}
+	opNames   = [...]string{"", "start", "stop", "move out", "move in", "peer gone", "commit", "abort", "drop", "rebase", "run", "cancel", "found"}
 	wordNames = [...]string{"", "kept", "released", "running", "refused", "discarded"}
 )
 

@@ -30,7 +30,15 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	} else if fence := c.fence(now, from, m.Incarnation); fence != nil {
 		c.sender.Send(from, fence)
 	} else {
+		c.directMissed(from, m.Incarnation)
 		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict})
+	}
+}
+
+// directMissed names the replicas to a host that a census missed, since the store may have been restored elsewhere.
+func (c *Core) directMissed(at addr.Locator, incarnation uint64) {
+	if revision, routers := c.state.Revision(), c.state.Routers(); c.state.MissedHost(at, incarnation) {
+		c.sender.Send(at, &wire.Bulletin{After: revision, Through: revision, Routers: routers[:min(len(routers), wire.MaxRouters)], Replicas: c.Replicas()})
 	}
 }
 
@@ -38,7 +46,7 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 // table may be of a history that was lost.
 func (c *Core) fence(now time.Time, at addr.Locator, incarnation uint64) *wire.Orders {
 	_, listed := slices.BinarySearch(c.state.Hosts(), at)
-	if incarnation == 0 || listed || incarnation > uint64(c.state.Revision()) || c.modeAt(now) != Serving {
+	if incarnation == 0 || listed || incarnation > uint64(c.state.Revision()) || c.state.MissedHost(at, incarnation) || c.modeAt(now) != Serving {
 		return nil
 	}
 	return wire.Fence(incarnation, c.state.Revision())

@@ -114,6 +114,9 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		case table.Unissued:
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", id))
 		case table.Deleted:
+			if m.Feed().Table().Missing(id) {
+				return connect.NewError(connect.CodeNotFound, fmt.Errorf("no task %v has been found since the store was restored", id))
+			}
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
 		case table.Present:
 			res.Task = s.row(now, t).message()

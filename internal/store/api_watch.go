@@ -45,6 +45,8 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.HostReachable:   perchv1.EventType_EVENT_TYPE_HOST_REACHABLE,
 	feed.HostRetired:     perchv1.EventType_EVENT_TYPE_HOST_RETIRED,
 	feed.HostChanged:     perchv1.EventType_EVENT_TYPE_HOST_CHANGED,
+	feed.HostFound:       perchv1.EventType_EVENT_TYPE_HOST_REGISTERED,
+	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 }
 
@@ -178,7 +180,7 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 				events[i].Host = hostMessage(h)
 			case c.Host() != 0:
 				events[i].Host = &perchv1.Host{Id: c.Host(), State: perchv1.HostState_HOST_STATE_RETIRED}
-			case c.Kind == feed.TaskCreated:
+			case c.Kind == feed.TaskCreated || c.Kind == feed.TaskFound:
 				if _, status := m.Feed().Table().Get(c.ID); status == table.Present {
 					events[i].Kind = m.Kind(c.ID)
 				}

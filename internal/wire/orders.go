@@ -41,6 +41,8 @@ const (
 	// OpCancel asks either host of Move to give it up. A source does unless it has released the task, and a target
 	// unless it has restored it. It sets Move and Task.
 	OpCancel
+	// OpFound comes before OpRebase, for a copy that was mapped to the host only after the census. Task is that mapping.
+	OpFound
 )
 
 // Order is one instruction from the store to one incarnation of a host.
@@ -57,7 +59,7 @@ type Order struct {
 func (o *Order) Size() int { return 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args) }
 
 func order(c *coder, o *Order) {
-	enum(c, &o.Op, OpCancel)
+	enum(c, &o.Op, OpFound)
 	mapping(c, &o.Task)
 	u64(c, &o.Move)
 	u64(c, &o.Peer)

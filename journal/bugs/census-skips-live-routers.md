@@ -15,6 +15,4 @@ The message about silent nodes also hid the one about being blind.
 
 **Cost.** Six bytes for each router in a greeting's answer.
 
-**What cannot be fixed.** A host that joined since the backup, that no router remembers, and that reaches no replica during the census, is known to nobody. The store says that it is blind and waits,
-and the operator can name the host. If they go on without it, callers and caches are told that its tasks are deleted, which is final, so it is fenced when it returns. Keeping such tasks would mean that
-no identifier in the leap is ever called deleted, and that no lost task's epoch rises, for as long as any unknown host might exist. `TestABlindCensusAsksAHostThatCallsTheStore` holds the part that can be done.
+A host that joined since the backup, that no router remembers, and that reaches no replica during the census, is still missed. It [keeps its tasks when it turns up](missed-host-loses-its-tasks.md).

@@ -10,9 +10,7 @@ what it has not restored.
 
 **Test.** `TestASilentHostInMidMoveHoldsUpNoCensusIfTheOtherKnowsTheEnd`. The simulation's restores compare each census with where tasks really run.
 
-**What is left.** The store still waits if both parties are silent, or the source is silent and the target has restored: either guess can lose the task. It also waits for a silent router, for over 200
-silent hosts, and for any silent host if a host has heard of more than every router that answered. Leaving the move open between two uncounted hosts was worked out on paper and not built: stating
-the source off would then destroy a copy that had meanwhile begun to run on the target.
+The moves that only silent hosts can settle, and over 200 silent hosts, were [a later fix](silent-move-stops-a-restored-store.md).
 
 ## A silent router: tried, and undone
 
@@ -31,5 +29,5 @@ A second test of the operator's tools found two faults in the record that stands
 The record now takes the name from an account or from a registration at its address, and the backup's record is retired. Until then no host that is off can be drained.
 `TestAHostThatWasOffAtTheBackupGetsItsNameBack` and `TestAnUncountedHostThatRebootsCanRegister` hold these.
 
-A silent host also kept the backup's rack, though it might have registered in another since. Its rack now counts as unknown unless it still has a task from before the backup
+A silent host also kept the backup's rack, though it might have registered in another since. Its rack and [its name](silent-host-gets-a-dead-hosts-name.md) count as unknown if it has tasks and none is from before the backup
 (`TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt`).

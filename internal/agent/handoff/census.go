@@ -85,9 +85,17 @@ func (k *Keeper) dropCopy(now time.Time, m addr.Mapping) {
 	k.cfg.Path.Learn(now, m)
 }
 
+// found takes the mapping of a copy that the store has learnt of late.
+func (k *Keeper) found(now time.Time, m addr.Mapping) {
+	if t := k.tasks[m.ID]; t != nil {
+		t.remap(m)
+	}
+	k.cfg.Path.Learn(now, m)
+}
+
 var errNeverArrived = errors.New("its state never arrived")
 
-// rebase ends a census. Each copy that was counted and not dropped is mapped here, at this version.
+// rebase ends a census. Each copy that was counted and not dropped is mapped here, at this version unless it was found later.
 func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 	epochs := make(map[addr.ID]uint32)
 	if k.count != nil { // or the agent has restarted since
@@ -111,10 +119,10 @@ func (k *Keeper) rebase(now time.Time, version addr.Revision) {
 	k.reporter.counted, k.reporter.final = uint64(version), false
 	for _, id := range slices.Sorted(maps.Keys(epochs)) {
 		m := addr.Mapping{ID: id, Locator: k.cfg.Self, Version: version, Epoch: epochs[id]}
-		if t := k.tasks[id]; t != nil {
-			t.remap(m)
-		} else {
+		if t := k.tasks[id]; t == nil {
 			k.reportFailure(m)
+		} else if t.mapping.Version < version {
+			t.remap(m)
 		}
 		k.cfg.Path.Learn(now, m)
 	}

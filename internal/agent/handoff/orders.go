@@ -83,6 +83,8 @@ func (k *Keeper) obey(now time.Time, o *wire.Order) {
 		k.accept(now, o.Task)
 	case wire.OpDrop:
 		k.dropCopy(now, o.Task)
+	case wire.OpFound:
+		k.found(now, o.Task)
 	case wire.OpRebase:
 		k.rebase(now, o.Task.Version)
 	case wire.OpMoveOut:

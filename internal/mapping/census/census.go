@@ -64,6 +64,16 @@ type Host struct {
 	Packed []byte
 }
 
+// HasArriving reports whether a release would start one of the copies.
+func (h *Host) HasArriving() bool {
+	for c := range h.All() {
+		if c.Stage == Arriving {
+			return true
+		}
+	}
+	return false
+}
+
 // A Router is a router's account of the store, as of Highest.Revision.
 type Router struct {
 	Highest
@@ -113,13 +123,15 @@ type Findings struct {
 	// Unclaimed says that no node of the fleet answered, and that no operator said that its store is gone. That store
 	// may be serving behind a firewall.
 	Unclaimed bool
+	// Unsure says that the lost history may have hosts or tasks that nobody who answered knows of.
+	Unsure bool
 	// Router is the account of the router that got furthest, unless the store itself got further.
 	Router *Router
 	Hosts  map[addr.Locator]*Host
 	// Silent are the hosts that may be running and gave no account, sorted.
 	Silent []addr.Locator
 	// Uncounted are more such hosts, whose tasks are kept until they answer. Each has the copies that
-	// Router had there, with no kinds.
+	// Router had there, with no kinds. Those that have a Move may be elsewhere.
 	Uncounted map[addr.Locator]*Host
 }
 

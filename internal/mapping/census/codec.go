@@ -18,16 +18,17 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
-//	findings = 5 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed
+//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed unsure
 //
-// Logs also hold layouts 2 and 3, which end before cordoned and before the second count.
+// Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and unsure.
 const (
 	hostLayout = iota + 1
 	shortRouterLayout
 	shortFindingsLayout
 	routerLayout
-	findingsLayout
+	sureFindingsLayout
 	namedRouterLayout
+	findingsLayout
 )
 
 // The limits leave room to count on from any number that is read.
@@ -227,7 +228,7 @@ func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 		b = f.Router.Append(b)
 	}
 	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	return packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed)
+	return packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Unsure)
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -246,18 +247,19 @@ func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
 // Hosts stay Packed, in b.
 func ParseFindings(b []byte) (*Findings, error) {
 	in := packed.NewReader(b)
-	layout := readLayout(in, findingsLayout, shortFindingsLayout)
+	layout := readLayout(in, findingsLayout, sureFindingsLayout, shortFindingsLayout)
 	f := &Findings{Highest: readHighest(in), Silent: readLocators(in), Uncounted: map[addr.Locator]*Host{}}
 	if in.Bool() {
 		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout))
 		f.Merge(f.Router.Highest)
 	}
-	if f.Hosts = f.readHosts(in); layout == findingsLayout {
+	if f.Hosts = f.readHosts(in); layout != shortFindingsLayout {
 		f.Uncounted = f.readHosts(in)
 		for _, h := range f.Uncounted {
 			h.unpack()
 		}
 		f.Store, f.Unclaimed = wire.StoreID(in.Uint()), in.Bool()
+		f.Unsure = layout == findingsLayout && in.Bool()
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

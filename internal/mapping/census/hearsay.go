@@ -1,6 +1,7 @@
 package census
 
 import (
+	"maps"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -41,18 +42,29 @@ func Hearsay(s *feed.State, hosts []addr.Locator) *Findings {
 	return f
 }
 
-// Settle ends the moves in what Hearsay returned, by the word of the hosts that were counted. It returns the silent
-// hosts with the tasks that go on there, or nil if only a silent host knows how some move ended.
+// Join adds what Hearsay returned for other hosts.
+func (f *Findings) Join(more *Findings) {
+	maps.Copy(f.Uncounted, more.Uncounted)
+	for at, party := range more.Hosts {
+		if known := f.Hosts[at]; known != nil {
+			party = &Host{Copies: slices.AppendSeq(slices.Collect(known.All()), party.All())}
+		}
+		f.Hosts[at] = party
+	}
+	maps.DeleteFunc(f.Hosts, func(at addr.Locator, _ *Host) bool { return f.Uncounted[at] != nil })
+}
+
+// Settle ends the moves in what Hearsay returned, by the word of the other parties; one with no account has lost its
+// copies. It returns the silent hosts with the tasks that may go on there. A copy keeps its Move if only a silent
+// host knows how that ended.
 func (f *Findings) Settle(counted func(addr.Locator) *Host) map[addr.Locator]*Host {
 	words := make(map[addr.ID]Stage) // of the other party, which is 0 if it has no copy
 	for at, party := range f.Hosts {
-		account := counted(at)
-		if account == nil {
-			return nil
-		}
 		stages := make(map[addr.ID]Stage)
-		for c := range account.All() {
-			stages[c.ID] = c.Stage
+		if account := counted(at); account != nil {
+			for c := range account.All() {
+				stages[c.ID] = c.Stage
+			}
 		}
 		for c := range party.All() {
 			words[c.ID] = stages[c.ID]
@@ -63,13 +75,15 @@ func (f *Findings) Settle(counted func(addr.Locator) *Host) map[addr.Locator]*Ho
 		kept := &Host{Highest: h.Highest}
 		for c := range h.All() {
 			switch word, heard := words[c.ID]; {
-			case heard && word == Running:
-			case c.Move == 0, heard && c.Stage == Running && word == 0, heard && c.Stage == Arriving && word == Released:
-				c.Stage, c.Move = Running, 0
-				kept.Copies = append(kept.Copies, c)
+			case !heard, word == Arriving:
+			case word == Running:
+				continue
+			case c.Stage == Arriving && word == 0: // it is here if anywhere
+				c.Stage = Running
 			default:
-				return nil
+				c.Stage, c.Move = Running, 0
 			}
+			kept.Copies = append(kept.Copies, c)
 		}
 		settled[at] = kept
 	}

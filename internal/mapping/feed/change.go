@@ -39,6 +39,10 @@ const (
 	HostChanged // in any other way
 
 	TaskNamed // ID, Name or none; a task that had the name loses it
+
+	// These two come out of a BlindSpot.
+	HostFound // as HostRegistered
+	TaskFound // ID, Locator, Epoch
 )
 
 var kindNames = [...]string{
@@ -49,7 +53,7 @@ var kindNames = [...]string{
 	RouterAdded: "router added", RouterRemoved: "router removed",
 	HostCordoned: "host cordoned", HostUncordoned: "host uncordoned", HostUnreachable: "host unreachable",
 	HostReachable: "host reachable", HostRetired: "host retired", HostChanged: "host changed",
-	TaskNamed: "task named",
+	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found",
 }
 
 func (k Kind) String() string {
@@ -72,7 +76,7 @@ type Change struct {
 // Mapping returns the mapping that c commits, if it is one of the Task kinds.
 func (c Change) Mapping() (addr.Mapping, bool) {
 	switch c.Kind {
-	case TaskCreated, TaskMoved, TaskRestarted:
+	case TaskCreated, TaskMoved, TaskRestarted, TaskFound:
 		return addr.Mapping{ID: c.ID, Locator: c.Locator, Version: c.Revision, Epoch: c.Epoch}, true
 	case TaskLost, TaskDeleted:
 		return addr.Mapping{ID: c.ID, Version: c.Revision, Epoch: c.Epoch}, true

@@ -19,10 +19,11 @@ import (
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names [store cordons [unreachable]]]
+//	body     = revision table hosts routers moves [names [store cordons [unreachable [blind]]]]
 //	hosts    = count locator...          (ascending; routers and unreachable alike)
 //	moves    = count (id task target)... (ascending by task)
 //	cordons  = count (host locator)...
+//	blind    = after before count locator...
 //
 // Each format adds one of the brackets, and a state is written in the first that holds it.
 const (
@@ -31,6 +32,7 @@ const (
 	namedFormat    = 2
 	storeFormat    = 3
 	reachFormat    = 4
+	blindFormat    = 5
 )
 
 // SnapshotPart is the most that WriteSnapshot writes at once.
@@ -70,6 +72,8 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	}
 	format := byte(snapshotFormat)
 	switch {
+	case s.blind.Before != 0:
+		format = blindFormat
 	case len(s.unreachable) > 0:
 		format = reachFormat
 	case s.store != 0 || len(s.cordons) > 0:
@@ -97,6 +101,9 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	if format >= reachFormat {
 		b = s.unreachable.append(b)
 	}
+	if format >= blindFormat {
+		b = s.blind.append(b)
+	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
 }
@@ -104,7 +111,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, reachFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, blindFormat)
 	if err != nil {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
@@ -129,6 +136,9 @@ func DecodeSnapshot(b []byte) (*State, error) {
 	}
 	if format >= reachFormat {
 		s.unreachable = decodeLocators(r)
+	}
+	if format >= blindFormat {
+		s.blind = decodeBlindSpot(r)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

@@ -34,6 +34,7 @@ type State struct {
 	hosts    locatorSet
 	routers  locatorSet
 	cordons  cordons
+	blind    BlindSpot
 	moves    []Move // sorted by task
 
 	unreachable locatorSet // among hosts
@@ -108,6 +109,9 @@ func (s *State) apply(c Change) error {
 	switch c.Kind {
 	case TaskCreated, TaskMoved, TaskLost, TaskRestarted, TaskDeleted:
 		return s.applyMapping(c)
+	case TaskFound:
+		m, _ := c.Mapping()
+		return s.table.Find(m)
 	case TaskNamed:
 		if !s.exists(c.ID) {
 			return fmt.Errorf("task %v does not exist", c.ID)
@@ -121,6 +125,9 @@ func (s *State) apply(c Change) error {
 		s.hosts.add(c.Locator)
 		s.unreachable.remove(c.Locator)
 		s.applyCordon(c)
+	case HostFound:
+		s.hosts.add(c.Locator)
+		s.blind.decide(c.Locator)
 	case HostOff:
 		s.hosts.remove(c.Locator)
 		s.unreachable.remove(c.Locator)
@@ -201,6 +208,7 @@ func (s *State) Clone() *State {
 		names:    s.names.Clone(),
 		hosts:    slices.Clone(s.hosts),
 		routers:  slices.Clone(s.routers),
+		blind:    s.blind,
 		cordons:  maps.Clone(s.cordons),
 		moves:    slices.Clone(s.moves),
 
@@ -208,7 +216,7 @@ func (s *State) Clone() *State {
 	}
 }
 
-// Digest returns a checksum of all but Store, Cordoned and Unreachable, in time proportional to the
+// Digest returns a checksum of all but Store, Cordoned, Unreachable and BlindSpot, in time proportional to the
 // hosts and open moves. Table().Digest() takes constant time.
 func (s *State) Digest() uint64 {
 	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)

@@ -4,7 +4,7 @@ package table
 const minGap = 16
 
 // A gap is a run of chunks in which no task is left, as when a restored store skips identifiers. It is stored as one
-// chunk with only a tombstone. Gaps are made only with the table, so clones share them.
+// chunk with only a tombstone. Gaps never change in place, so clones share them.
 type gap struct {
 	first, end int // the indexes that it covers
 	place      int // in Table.chunks

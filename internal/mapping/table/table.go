@@ -32,7 +32,7 @@ const (
 	Unissued Status = iota
 	// Present tasks exist. A lost one has locator 0.
 	Present
-	// Deleted is final.
+	// Deleted is final, unless the task is only Missing.
 	Deleted
 )
 
@@ -129,10 +129,11 @@ func (t *Table) replace(id addr.ID, e entry) error {
 }
 
 // reclaim compacts a fully issued chunk once half its entries are deletions,
-// which bounds it at twice the size of its surviving tasks.
+// which bounds it at twice the size of its surviving tasks. One with missing
+// identifiers is left alone, or they could not be told from the deleted.
 func (t *Table) reclaim(index int) {
 	c := t.chunk(index)
-	if t.issued(index) < chunkSize || 2*int(c.deleted) < len(c.entries) {
+	if t.issued(index) < chunkSize || 2*int(c.deleted) < len(c.entries) || c.hasMissing() {
 		return
 	}
 	t.digest -= c.digest(index)

@@ -156,7 +156,7 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 		r.unsubscribe()
 		r.subscription = subscription{}
 		r.group.absent &^= r.bit
-	case c.Kind == feed.HostRegistered:
+	case c.Kind == feed.HostRegistered || c.Kind == feed.HostFound && r == nil:
 		p.admit(c.Locator)
 	case c.Kind == feed.HostUnreachable && r != nil:
 		r.group.absent |= r.bit

@@ -69,6 +69,7 @@ type node struct {
 	// arriving says that its account has a copy which a release would start, and final that it has been asked again.
 	arriving, final bool
 	oversized       bool // and that has been logged
+	current         bool // it is a router that has followed a store since it started
 	highest         census.Highest
 }
 
@@ -110,7 +111,9 @@ func (d *Driver) Progress() Progress {
 	if !d.m.Rewound() {
 		var p Progress
 		for _, h := range d.m.Uncounted() {
-			p.Silent = append(p.Silent, h.Locator)
+			if l == nil || l.stragglers[h.Locator] == nil || !l.stragglers[h.Locator].waiting {
+				p.Silent = append(p.Silent, h.Locator)
+			}
 		}
 		return p
 	}
@@ -337,7 +340,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	n.done, n.router = true, router != nil
 	c.timers.Stop(&n.timer)
 	if host != nil {
-		n.highest, n.arriving = host.Highest, slices.ContainsFunc(host.Copies, func(c census.Copy) bool { return c.Stage == census.Arriving })
+		n.highest, n.arriving = host.Highest, host.HasArriving()
 		return
 	}
 	n.highest, n.account = router.Highest, nil
@@ -370,9 +373,10 @@ func (c *counter) review(now time.Time) {
 	}
 	p, asking, askingRouters, mayAnswer := Progress{}, false, false, false
 	var silentHosts []addr.Locator
+	blind := c.latest == nil || c.outrun() && !c.routersCurrent()
 	for _, n := range c.all {
 		_, isHost := slices.BinarySearch(hosts, n.locator)
-		p.Blind = p.Blind || n.router && c.latest == nil
+		p.Blind = p.Blind || n.router && blind
 		switch {
 		case n.done:
 			p.Answered++
@@ -430,7 +434,7 @@ func (c *counter) conclude(now time.Time, f census.Findings) {
 		return
 	}
 	hosts := make(map[addr.Locator][]byte)
-	f.Router, f.Store = c.latest, c.store
+	f.Router, f.Store, f.Unsure = c.latest, c.store, len(f.Uncounted) > 0 || c.latest == nil || c.outrun() || !c.routersCurrent()
 	if c.latest != nil && c.standing != blank {
 		f.Store = c.latest.Store
 	}

@@ -2,8 +2,10 @@ package driver
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
@@ -52,7 +54,7 @@ func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
 		r.Store = state.UpgradedID
 	}
 	s := c.standingOf(r)
-	if s > c.standing {
+	if n.current = s != blank && !r.Unproven; s > c.standing {
 		c.standing, c.store, c.latest, c.hearsay = s, c.history(), nil, nil
 	}
 	// A table that merely was on a disk never overrules the hosts and a backup that both are of another history.
@@ -69,4 +71,14 @@ func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
 	for _, at := range r.Hosts {
 		c.meet(now, at)
 	}
+}
+
+// routersCurrent reports whether every router has answered with all that it ever had. Only then does some table have every move that committed.
+func (c *counter) routersCurrent() bool {
+	return !slices.ContainsFunc(c.latest.Routers, func(at addr.Locator) bool { return !c.nodes[at].done || !c.nodes[at].current })
+}
+
+// outrun reports whether a host has heard of more than the best router, whose word is then stale.
+func (c *counter) outrun() bool {
+	return slices.ContainsFunc(c.all, func(n *node) bool { return n.done && !n.router && n.highest.Revision > c.latest.Revision })
 }

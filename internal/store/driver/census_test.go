@@ -143,6 +143,19 @@ func TestACensusWithNoRouterThatRemembersNeedsAnOperator(t *testing.T) {
 	}
 }
 
+func TestACensusIsBlindIfAHostKnowsMoreThanARoutersSavedTable(t *testing.T) {
+	r := newCensusRig(t, 2)
+	saved := census.RouterOf(r.m.Feed())
+	saved.Unproven = true
+	r.accounts[someRouter] = saved.Append(nil)
+	r.m.Rewind()
+	if p := r.expectWaiting(); !p.Blind {
+		t.Fatalf("the progress is %+v", p)
+	}
+	r.reconcile(true)
+	r.expectWhole(2)
+}
+
 func TestAStoreThatIsBehindARouterHalts(t *testing.T) {
 	r := newCensusRig(t, 2)
 	r.Receive(r.now, someRouter, &wire.RouterStatus{Applied: r.m.Feed().Revision() + 1, Store: r.m.StoreID()})
@@ -383,11 +396,65 @@ func TestATargetIsAskedAgainBeforeItsCopyIsDropped(t *testing.T) {
 	r, id, account := inMidMove(t)
 	target := r.hosts[1].locator
 	r.accounts[target], r.finals = account(1, census.Arriving), map[addr.Locator][]byte{target: account(1, census.Running)}
-	r.expectWaiting()
+	r.run(time.Second)
 	r.reconcile(true)
 	r.until(time.Minute, func() bool { return !r.m.Rewound() })
-	if m, _ := r.m.Feed().Table().Get(id); m.Locator != target {
+	if m, _ := r.m.Feed().Table().Get(id); m.Locator != target || len(r.m.Uncounted()) > 0 {
 		t.Errorf("the task is %+v", m)
+	}
+}
+
+// Both hosts are silent at the census. Each then gives a word, where 0 is no copy, or is stated to be off.
+func TestTheHostsOfAnUnsettledMoveMayAnswerInEitherOrder(t *testing.T) {
+	const off, source, target, lost = census.Stage(9), 0, 1, -1
+	for _, c := range []struct {
+		words [2]census.Stage
+		owner int
+	}{
+		{[...]census.Stage{census.Running, census.Arriving}, source}, {[...]census.Stage{census.Running, 0}, source},
+		{[...]census.Stage{census.Running, off}, source},
+		{[...]census.Stage{census.Released, census.Arriving}, target}, {[...]census.Stage{census.Released, census.Running}, target},
+		{[...]census.Stage{0, census.Running}, target}, {[...]census.Stage{off, census.Running}, target},
+		{[...]census.Stage{0, census.Arriving}, lost}, {[...]census.Stage{off, census.Arriving}, lost},
+		{[...]census.Stage{census.Released, 0}, lost}, {[...]census.Stage{census.Released, off}, lost}, {[...]census.Stage{off, off}, lost},
+	} {
+		for _, order := range [][]int{{source, target}, {target, source}} {
+			r, id, account := inMidMove(t)
+			r.until(time.Minute, func() bool { return !r.m.Rewound() })
+			r.await(r.ask(&state.Restart{Task: state.Ref{ID: id}}), state.Refused)
+			for _, i := range order {
+				if h := r.hosts[i]; c.words[i] == off {
+					r.do(&state.SwitchOff{Host: h.name})
+				} else {
+					r.accounts[h.locator] = account(i, c.words[i])
+					r.finals = r.accounts
+				}
+				r.run(time.Second)
+				r.elect()
+				r.run(time.Second)
+			}
+			var want addr.Locator
+			if c.owner != lost {
+				want = r.hosts[c.owner].locator
+			}
+			if m, _ := r.m.Feed().Table().Get(id); m.Locator != want || (r.m.Counts().LostTasks == 1) != (want == 0) || len(r.m.Uncounted()) > 0 {
+				t.Errorf("%+v in order %v: the task is %+v, among %+v", c, order, m, r.m.Counts())
+			}
+		}
+	}
+}
+
+func TestACensusGoesOnWithoutAnyNumberOfHosts(t *testing.T) {
+	const hosts = 2*wire.MaxAbout + 1
+	r := newCensusRig(t, hosts)
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: hosts}}})
+	r.routed = r.m.Feed().Clone()
+	clear(r.accounts)
+	r.accounts[someRouter] = census.RouterOf(r.routed).Append(nil)
+	r.m.Rewind()
+	r.until(time.Minute, func() bool { return !r.m.Rewound() })
+	if n := r.m.Counts(); n.Tasks != hosts || n.LostTasks > 0 || len(r.m.Uncounted()) != hosts {
+		t.Errorf("found %+v", n)
 	}
 }
 

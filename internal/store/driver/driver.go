@@ -94,6 +94,7 @@ type leader struct {
 	// counter is set if the state has lost history. The leader then does nothing else.
 	counter    *counter
 	stragglers map[addr.Locator]*straggler
+	finding    map[addr.Locator]bool // a FindHost is with the log
 	inquiry    inquiry
 	calls      map[state.Key][]*call // waiting for an open move
 	words      map[addr.Revision]bool

@@ -83,6 +83,12 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	case m.Incarnation != 0 && d.m.Rewound() && !d.state.Leading && d.state.Leader != 0:
 		return // so the host asks them all, and the census hears of it
 	case m.Incarnation == 0 || !d.state.Serving || d.m.Rewound():
+	case d.m.Feed().MissedHost(from, m.Incarnation):
+		if l := d.leader; l != nil && !m.Old {
+			l.find(from, m.Incarnation)
+		} else if d.state.Leader != 0 {
+			return // likewise
+		}
 	case d.givenUp(from, m.Incarnation):
 		d.stats.Fenced++
 		d.sender.Send(from, wire.Fence(m.Incarnation, d.m.Feed().Revision()))
@@ -106,7 +112,7 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 // one above this replica's is merely newer than it knows.
 func (d *Driver) givenUp(at addr.Locator, incarnation uint64) bool {
 	h := d.m.HostAt(at)
-	return incarnation <= d.m.Revision() && (h == nil || h.Incarnation != incarnation && h.Uncounted == 0)
+	return incarnation <= d.m.Revision() && !d.m.Feed().MissedHost(at, incarnation) && (h == nil || h.Incarnation != incarnation && h.Uncounted == 0)
 }
 
 // callRoll probes the hosts whose turn has come. It fences those that are off, since one with no tasks sets no timer
@@ -182,6 +188,9 @@ func (l *leader) askNamed(now time.Time, op state.Op) (refusal state.Outcome, de
 func (l *leader) changed(now time.Time, h *state.Host) {
 	if c := l.claims[h.ID]; c != nil && (h.Off || h.Incarnation != c.incarnation) {
 		delete(l.claims, h.ID)
+	}
+	if h.Uncounted != 0 && l.stragglers[h.Locator] == nil {
+		l.awaitStraggler(now, h)
 	}
 	if !h.Off && h.LastOrder() == 0 {
 		l.check(now, h)

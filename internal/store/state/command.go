@@ -65,6 +65,7 @@ const (
 	opRecount
 	opNoteClone
 	opSetName
+	opFindHost
 )
 
 var newOp = [...]func() Op{
@@ -98,6 +99,7 @@ var newOp = [...]func() Op{
 	opRecount:       func() Op { return new(Recount) },
 	opNoteClone:     func() Op { return new(NoteClone) },
 	opSetName:       func() Op { return new(SetName) },
+	opFindHost:      func() Op { return new(FindHost) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -65,8 +65,8 @@ type section interface {
 	install(*Machine) error
 }
 
-// sections freeze one section each, in the stored order. A census carries them over unchanged.
-var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals}
+// sections freeze one section each, in the stored order. A census carries them over, but for the unsettled moves.
+var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled}
 
 func freezeSections(m *Machine) []section {
 	frozen := make([]section, len(sections))

@@ -183,11 +183,12 @@ func (m *Machine) gone(h *Host) uint32 {
 			t, _ := m.feed.Table().Get(id)
 			if slices.Contains(pinned, id) {
 				m.deleteTask(t)
-			} else if _, moving := m.feed.Move(id); !moving {
+			} else if _, moving := m.feed.Move(id); !moving && !m.passOn(t, 0) {
 				m.lostOn(h, m.lose(t))
 			}
 		}
 	})
+	m.dropUnsettled(func(u unsettled) bool { return u.at == h.Locator })
 	for _, mv := range moves {
 		m.peerGone(mv, h)
 	}

@@ -4,6 +4,9 @@ import (
 	"slices"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/wire"
 )
 
 // MaxOwned bounds the tasks with an owner on one host, the lost ones included.
@@ -66,10 +69,26 @@ func (m *Machine) keepOwners(h *Host, lose func()) {
 func (r *reconciler) ownerships(old *Host, im *image) (kept []ownership) {
 	for _, o := range old.owned {
 		was, _ := r.old.feed.Table().Get(o.ID)
-		// One that is lost now may have moved first, and be a scheduler's.
-		if is, _ := im.feed.Table().Get(o.ID); was.Version == o.Version && was.Version <= r.committed && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch {
+		is, status := im.feed.Table().Get(o.ID)
+		// A container that is lost now may have moved first, and be a scheduler's. A listener never moves.
+		stayed := was.Version <= r.committed && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch
+		if was.Version == o.Version && (stayed || o.owner == wire.ListenerOwner && status == table.Present && is.Locator == 0) {
 			kept = append(kept, ownership{Ref{o.ID, is.Version}, o.owner})
 		}
 	}
 	return kept
+}
+
+// withPrograms adds the programs that a census has mapped to a host. It cannot tell which of them listen, so each may.
+func withPrograms(owned []ownership, at addr.Locator, found *census.Host, tasks *table.Table) []ownership {
+	known := len(owned)
+	for c := range found.All() {
+		if c.Kind != wire.ProgramKind || len(owned) >= MaxOwned || slices.ContainsFunc(owned[:known], func(o ownership) bool { return o.ID == c.ID }) {
+			continue
+		}
+		if t, _ := tasks.Get(c.ID); t.Locator == at {
+			owned = append(owned, ownership{Ref{c.ID, t.Version}, wire.ListenerOwner})
+		}
+	}
+	return owned
 }

@@ -174,6 +174,7 @@ type reconciler struct {
 	// dead is the mapping of every identifier that is skipped or deleted, and holds the new counters.
 	dead addr.Mapping
 	live map[addr.Locator]*census.Host
+	held map[addr.Locator]bool // those that stay uncounted
 }
 
 func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
@@ -211,8 +212,39 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 		routers = nil
 	}
 	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
+	r.findUnsettled(im)
 	r.hosts(im)
+	if r.findings.Unsure {
+		decided := slices.Concat(r.findings.Silent, slices.Collect(maps.Keys(r.findings.Hosts)), slices.Collect(maps.Keys(r.findings.Uncounted)))
+		slices.Sort(decided)
+		im.feed.SetBlindSpot(feed.BlindSpot{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided)})
+	}
 	return im
+}
+
+// findUnsettled lists the copies whose fate only a silent host knows, and holds back the hosts that have them.
+func (r *reconciler) findUnsettled(im *image) {
+	var all unsettledMoves
+	r.held = make(map[addr.Locator]bool)
+	for _, at := range slices.Sorted(maps.Keys(r.live)) {
+		silent := r.findings.Uncounted[at] != nil
+		if r.held[at] = silent; len(r.findings.Uncounted) == 0 {
+			continue
+		}
+		for c := range r.live[at].All() {
+			if c.Move == 0 || !silent && c.Stage != census.Arriving {
+				continue
+			}
+			if t, _ := im.feed.Table().Get(c.ID); r.findings.Uncounted[t.Locator] != nil {
+				all, r.held[at] = append(all, unsettled{c.ID, c.Move, at}), true
+			}
+		}
+	}
+	for i, s := range im.sections {
+		if _, ok := s.(*unsettledMoves); ok {
+			im.sections[i] = &all
+		}
+	}
 }
 
 // doubtOutcomes makes those of the entries that may never have committed unknown. A drain's is judged when it is read.
@@ -258,7 +290,7 @@ func (r *reconciler) chooseHosts() {
 }
 
 // keepUncounted adds the silent hosts as the backup knew them, with the tasks that a router had there. One that it
-// did not know is named by its locator.
+// may not have known is named by its locator.
 func (r *reconciler) keepUncounted() {
 	taken := make(map[string]bool, len(r.live))
 	for _, h := range r.live {
@@ -273,12 +305,10 @@ func (r *reconciler) keepUncounted() {
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Uncounted)) {
 		h := r.findings.Uncounted[at]
 		h.Name, h.Incarnation = at.String(), 1
-		if old := known[at]; old != nil && !taken[old.Name] {
+		// If none of its tasks is from the backup, another machine may have taken the address, or this one another rack.
+		same := len(h.Copies) == 0 || slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed })
+		if old := known[at]; old != nil && same && !taken[old.Name] {
 			h.Name, h.Rack, h.Kinds, h.Incarnation = old.Name, old.Rack, old.Kinds, old.Incarnation
-			// Only a task that it had at the backup shows that it has not registered in another rack since.
-			if len(h.Copies) > 0 && !slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed }) {
-				h.Rack = ""
-			}
 		}
 		for i, c := range h.Copies {
 			h.Copies[i].Kind = r.kindOf(c.ID)
@@ -334,6 +364,10 @@ func (r *reconciler) deletedSince(id addr.ID) bool {
 func (r *reconciler) table(im *image) *table.Table {
 	im.kinds = kindIndex{}
 	defer func() { im.kinds.pruned = len(im.kinds.runs) }()
+	var missingFrom addr.ID
+	if r.findings.Unsure {
+		missingFrom = r.latest.ID + 1
+	}
 	return table.Build(func(yield func(addr.Mapping) bool) { // Build takes them all
 		add := func(id addr.ID, at addr.Locator, epoch uint32, kind string) {
 			if n := len(im.kinds.runs); n == 0 || im.kinds.runs[n-1].kind != kind {
@@ -345,8 +379,8 @@ func (r *reconciler) table(im *image) *table.Table {
 		loseBelow := func(end addr.ID) {
 			for ; len(listed) > 0; listed = listed[1:] {
 				for next = max(next, listed[0].First); next <= listed[0].Last && next < end; next++ {
-					if !r.deletedSince(next) {
-						add(next, 0, r.dead.Epoch, r.kindOf(next))
+					if kind := r.kindOf(next); !r.deletedSince(next) && (!pinnedKind(kind) || im.edition < edition2) {
+						add(next, 0, r.lostEpoch(next), kind)
 					}
 				}
 				if next <= listed[0].Last {
@@ -362,7 +396,18 @@ func (r *reconciler) table(im *image) *table.Table {
 			}
 		}
 		loseBelow(r.dead.ID)
-	}, r.dead, im.edition >= edition2)
+	}, r.dead, im.edition >= edition2, missingFrom)
+}
+
+// lostEpoch returns the epoch of a task that no host in the findings runs. See mislay.
+func (r *reconciler) lostEpoch(id addr.ID) uint32 {
+	if !r.findings.Unsure {
+		return r.dead.Epoch
+	}
+	if t, status := r.old.feed.Table().Get(id); status == table.Present && t.Version <= r.committed {
+		return t.Epoch
+	}
+	return table.MissingEpoch
 }
 
 // hosts switches every host off, and then takes back those that answered.
@@ -388,7 +433,10 @@ func (r *reconciler) hosts(im *image) {
 		}
 		h.Rack, h.Kinds, h.Locator, h.Incarnation = found.Rack, slices.Compact(slices.Sorted(slices.Values(found.Kinds))), at, found.Incarnation
 		h.Off, h.Retired, h.RetiredAt, h.Acked = false, false, 0, r.old.recovery.base
-		if r.findings.Uncounted[at] != nil {
+		if im.edition >= edition2 {
+			h.owned = withPrograms(h.owned, h.Locator, found, im.feed.Table())
+		}
+		if r.held[at] {
 			h.Uncounted, h.Unreachable = r.dead.Version, true
 			continue
 		}
@@ -406,10 +454,14 @@ func (r *reconciler) hosts(im *image) {
 	if r.findings.Unclaimed { // those that were this store's will ask it
 		return
 	}
-	// Whatever runs at the other locators is fenced, whichever incarnation the lost history gave it.
+	// Whatever runs at the other locators is fenced, whichever incarnation the lost history gave it, unless nobody has
+	// decided against one that the census may have missed.
 	haunt := func(h *Host) {
 		if h.Off && r.live[h.Locator] == nil && !haunted[h.Locator] {
 			h.Ghost, haunted[h.Locator] = Ghost{h.Locator, uint64(r.dead.Version) - 1}, true
+			if _, givenUp := slices.BinarySearch(r.findings.Silent, h.Locator); r.findings.Unsure && !givenUp && r.findings.Hosts[h.Locator] == nil {
+				h.Ghost.Incarnation = uint64(r.latest.Revision)
+			}
 		}
 	}
 	for i := range im.hosts {

@@ -1,11 +1,13 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -22,8 +24,49 @@ func (m *Machine) Uncounted() (hosts []*Host) {
 	return hosts
 }
 
+// FindHost is the leader's finding that a host runs which the last census missed. The host becomes an uncounted one,
+// with no name and no tasks. It is cordoned, since it may have been drained.
+type FindHost struct {
+	Locator     addr.Locator
+	Incarnation uint64
+}
+
+func (*FindHost) opcode() opcode { return opFindHost }
+func (*FindHost) check() error   { return nil }
+
+func (op *FindHost) code(c *codec) {
+	number(c, &op.Locator)
+	number(c, &op.Incarnation)
+}
+
+// Applies reports whether the command would change anything.
+func (op *FindHost) Applies(m *Machine) bool {
+	h := m.byName[op.Locator.String()]
+	return m.feed.MissedHost(op.Locator, op.Incarnation) && (h == nil || h.Off) && !m.fleetFull(h) && !slices.Contains(m.feed.Routers(), op.Locator)
+}
+
+func (op *FindHost) apply(m *Machine, _ request) Outcome {
+	if !op.Applies(m) {
+		return outdated
+	}
+	h, version := m.byName[op.Locator.String()], m.feed.BlindSpot().Before
+	if h == nil {
+		h = &Host{Name: op.Locator.String(), Off: true}
+		m.addHost(h)
+	}
+	m.changeHost(feed.HostFound, h, op.Locator)
+	m.edit(h, func() {
+		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Ghost = op.Locator, op.Incarnation, false, false, 0, Ghost{}
+		h.Uncounted, h.Acked = version, uint64(version)
+	})
+	m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
+	m.touched(h)
+	return Outcome{Status: Committed}
+}
+
 // Recount is the late account of a host that a census went on without. With no account, it raises the base from
-// which that host is asked to count its orders, as BeginCensus does.
+// which that host is asked to count its orders, as BeginCensus does. It is Open if the host must wait for
+// another; see unsettled. An account with an arriving copy must be final.
 type Recount struct {
 	Host    HostID
 	Base    uint64
@@ -52,18 +95,28 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	if err != nil || found == nil || op.Base != h.Acked || !wellNamed(found) {
 		return outdated
 	}
+	if m.keepOwners(h, func() { m.takeCopies(h, found.Copies) }); m.Awaits(h) {
+		return Outcome{Status: Open}
+	}
 	version, rack := h.Uncounted, h.Rack
 	m.giveName(h, found.Name)
 	m.edit(h, func() {
 		m.setRack(h, found.Rack)
 		h.Kinds, h.Incarnation = slices.Compact(slices.Sorted(slices.Values(found.Kinds))), found.Incarnation
 		h.Uncounted, h.Unreachable = 0, false
+		h.owned = withPrograms(m.ownerships(h), h.Locator, found, m.feed.Table())
 	})
 	m.announce(feed.HostChanged, h)
 	if h.Rack != rack {
 		m.joined(h)
 	}
-	m.keepOwners(h, func() { m.takeCopies(h, found.Copies) })
+	for _, c := range found.Copies {
+		if t := m.mapping(c.ID); t.Locator != h.Locator {
+			m.order(h, order{op: wire.OpDrop, task: t})
+		} else if t.Version != version {
+			m.order(h, order{op: wire.OpFound, task: t})
+		}
+	}
 	m.order(h, order{op: wire.OpRebase, task: addr.Mapping{Version: version}})
 	m.noteEmpty(h)
 	return Outcome{Status: Committed}
@@ -113,33 +166,77 @@ func (m *Machine) inheritCordon(h *Host) {
 	(&Retire{Selection{Hosts: []string{kept.Name}}}).apply(m, request{}) // or it stays listed as off
 }
 
-// takeCopies loses the tasks that a host was thought to have and has not, and has it drop those that it should not have.
+// takeCopies maps to an uncounted host the tasks that go on there, and no others.
 func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
-	kept := make(map[addr.ID]bool, len(copies))
+	kept, released, awaited := make(map[addr.ID]bool, len(copies)), make(map[addr.ID]addr.Revision), make(map[addr.ID]bool)
+	mustRun := make(map[addr.ID]bool)
+	for _, u := range m.unsettled {
+		mustRun[u.task] = mustRun[u.task] || u.at == h.Locator
+	}
 	var kinds []kindRun
 	for _, c := range copies {
-		if t, _ := m.feed.Table().Get(c.ID); t.Locator == h.Locator && t.Epoch == c.Epoch && c.Stage != census.Released { // one that arrives is mapped here only if it was released
-			if kept[c.ID] = true; m.Kind(c.ID) != c.Kind {
-				kinds = append(kinds, kindRun{c.ID, c.Kind})
-			}
+		switch t := m.mapping(c.ID); {
+		case c.Stage == census.Released:
+			released[c.ID] = c.Move
+		case c.Stage == census.Running:
+			kept[c.ID] = t.Locator == h.Locator && t.Epoch == c.Epoch || m.claim(h, c)
+		case t.Locator == h.Locator:
+			kept[c.ID] = t.Epoch == c.Epoch && !mustRun[c.ID]
+		default:
+			awaited[c.ID] = true
+		}
+		if kept[c.ID] && m.Kind(c.ID) != c.Kind {
+			kinds = append(kinds, kindRun{c.ID, c.Kind})
 		}
 	}
 	if len(kinds) > 0 {
 		m.changeKinds(kinds...)
+	}
+	if slices.ContainsFunc(copies, func(c census.Copy) bool { return kept[c.ID] && pinnedKind(c.Kind) && !h.Pins(c.ID) }) {
 		m.findPinned()
 	}
 	for _, id := range m.TasksOn(h) {
 		if !kept[id] {
-			t, _ := m.feed.Table().Get(id)
-			t = m.lose(t)
+			if t := m.mapping(id); !m.passOn(t, released[id]) {
+				m.lostOn(h, m.mislay(t))
+			}
 			m.depart(h, id)
-			m.lostOn(h, t)
 		}
 	}
-	for _, c := range copies {
-		if !kept[c.ID] {
-			t, _ := m.feed.Table().Get(c.ID)
-			m.order(h, order{op: wire.OpDrop, task: t})
-		}
+	m.dropUnsettled(func(u unsettled) bool {
+		return kept[u.task] || u.at == h.Locator && !awaited[u.task] || m.mapping(u.task).Locator == 0
+	})
+}
+
+// claim maps a task to a host that turns out to run it, unless the store has since given the task a later life, or
+// ended it, or has a counted host's word for it.
+func (m *Machine) claim(h *Host, c census.Copy) bool {
+	t, status := m.feed.Table().Get(c.ID)
+	kind := feed.TaskMoved
+	switch {
+	case m.feed.Table().Missing(c.ID):
+		kind = feed.TaskFound
+	case status != table.Present || t.Epoch > c.Epoch:
+		return false
+	case t.Locator == 0:
+		kind = feed.TaskRestarted
+		m.counts.LostTasks--
+	case m.byLocator[t.Locator] == nil || m.byLocator[t.Locator].Uncounted == 0:
+		return false
 	}
+	defer m.because(Why{Detail: fmt.Sprintf("a host that the census did not reach was running it, at %v", h.Locator)})()
+	if m.change(kind, c.ID, h.Locator, c.Epoch); t.Locator != 0 {
+		m.depart(m.byLocator[t.Locator], c.ID)
+	}
+	m.arrive(h, c.ID, 1)
+	return true
+}
+
+// mislay loses a task that a host which has yet to be counted may be running. Its epoch rises only when it is
+// restarted or deleted, so until then nothing fences that copy, and its host can claim it.
+func (m *Machine) mislay(t addr.Mapping) addr.Mapping {
+	if m.feed.BlindSpot().Before == 0 || t.Epoch >= m.recovery.leastEpoch {
+		return m.lose(t)
+	}
+	return m.loseAt(t, t.Epoch)
 }

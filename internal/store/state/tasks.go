@@ -142,7 +142,7 @@ func codeRef(c *codec, r *Ref) {
 func (m *Machine) existing(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
 	t, status := m.feed.Table().Get(r.ID)
 	switch {
-	case status == table.Unissued:
+	case status == table.Unissued || m.feed.Table().Missing(r.ID):
 		refusal = Refusal(NotFound, "there is no task %v", r.ID)
 	case status == table.Deleted:
 		refusal = Refusal(NotFound, "task %v was deleted", r.ID)
@@ -209,12 +209,14 @@ func (m *Machine) stop(h *Host, t addr.Mapping) {
 }
 
 // lose maps a task nowhere, under a new epoch, which fences any copy that is left.
-func (m *Machine) lose(t addr.Mapping) addr.Mapping {
+func (m *Machine) lose(t addr.Mapping) addr.Mapping { return m.loseAt(t, m.nextEpoch(t)) }
+
+func (m *Machine) loseAt(t addr.Mapping, epoch uint32) addr.Mapping {
 	m.counts.LostTasks++
 	if m.effects != nil {
 		m.losses++
 	}
-	return m.change(feed.TaskLost, t.ID, 0, m.nextEpoch(t))
+	return m.change(feed.TaskLost, t.ID, 0, epoch)
 }
 
 // Restart starts a lost task afresh.
@@ -279,7 +281,7 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 	if kind != m.Kind(t.ID) {
 		m.changeKinds(kindRun{t.ID, kind})
 	}
-	t = m.change(feed.TaskRestarted, t.ID, h.Locator, t.Epoch)
+	t = m.change(feed.TaskRestarted, t.ID, h.Locator, max(t.Epoch, m.recovery.leastEpoch)) // see mislay
 	m.counts.LostTasks--
 	m.arrive(h, t.ID, 1)
 	if m.edition >= edition2 && kind == wire.ProgramKind {

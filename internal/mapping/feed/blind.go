@@ -1,0 +1,45 @@
+package feed
+
+import (
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/packed"
+)
+
+// A BlindSpot is the part of a lost history that the last census may not have seen. A host that registered in it was
+// never given up, and keeps its tasks if it turns up. The zero BlindSpot is none.
+type BlindSpot struct {
+	// It has the revisions between these two. Its tasks are Missing in the table.
+	After, Before addr.Revision
+	// Decided are the locators of the hosts that the store has taken or given up all the same, sorted.
+	Decided []addr.Locator
+}
+
+// BlindSpot returns what the last census may not have seen.
+func (s *State) BlindSpot() BlindSpot { return s.blind }
+
+// SetBlindSpot takes over its argument, and counts as a write.
+func (s *State) SetBlindSpot(b BlindSpot) { s.blind = b }
+
+// MissedHost reports whether an incarnation is one that the last census did not know of.
+func (s *State) MissedHost(at addr.Locator, incarnation uint64) bool {
+	_, decided := slices.BinarySearch(s.blind.Decided, at)
+	_, listed := slices.BinarySearch(s.hosts, at)
+	return uint64(s.blind.After) < incarnation && incarnation < uint64(s.blind.Before) && !decided && !listed
+}
+
+// decide never changes the list in place, so clones share it.
+func (b *BlindSpot) decide(at addr.Locator) {
+	decided := locatorSet(slices.Clone(b.Decided))
+	decided.add(at)
+	b.Decided = decided
+}
+
+func (b *BlindSpot) append(out []byte) []byte {
+	return (*locatorSet)(&b.Decided).append(packed.AppendUints(out, uint64(b.After), uint64(b.Before)))
+}
+
+func decodeBlindSpot(r *packed.Reader) BlindSpot {
+	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), decodeLocators(r)}
+}

@@ -1,0 +1,113 @@
+package state
+
+import (
+	"slices"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/wire"
+)
+
+// without returns the findings of a census that a host does not answer.
+func (w *world) without(host int) *census.Findings {
+	f := w.find()
+	f.Uncounted, f.Unsure = census.Hearsay(w.Feed(), []addr.Locator{locator(host)}).Uncounted, true
+	delete(f.Hosts, locator(host))
+	return f
+}
+
+// recount gives the account of a host of another world.
+func (w *world) recount(from *world, host int) {
+	w.t.Helper()
+	h := w.HostAt(locator(host))
+	o := w.as(Key{}, &Recount{Host: h.ID, Base: h.Acked, Account: string(from.find().Hosts[locator(host)].Append(nil))})
+	if o.Status != Committed || restore(w.t, snapshot(w.t, w.Machine)).Digest() != w.Digest() {
+		w.t.Fatalf("the recount is %+v, or a snapshot differs", o)
+	}
+}
+
+func TestALateHostKeepsTheTasksThatNoRouterKnewOf(t *testing.T) {
+	w := newWorld(t, 2)
+	restarted := w.createOn(1, 1)
+	w.register(1)
+	old, f := w.rewound(), w.without(0)
+	created := w.createOn(0, 2)
+	w.must(&Restart{Task: Ref{ID: restarted}, Host: name(0)}, Committed)
+	old.reconcile(someBase, f)
+	old.recount(w, 0)
+	if got := old.TasksOn(old.host(0)); !slices.Equal(got, []addr.ID{restarted, created, created + 1}) || old.Kind(created) != kind || old.Counts().LostTasks > 0 {
+		t.Errorf("the host has %v, among %+v", got, old.Counts())
+	}
+	if orders := old.orders(0); slices.ContainsFunc(orders, func(o wire.Order) bool { return o.Op == wire.OpDrop }) {
+		t.Errorf("its orders are %+v", orders)
+	}
+}
+
+func TestOnlyAHostThatNobodyGaveUpCanBeFound(t *testing.T) {
+	w := newWorld(t, 1)
+	before, old := w.host(0).Incarnation, w.rewound()
+	w.register(1)
+	w.register(2)
+	old.reconcile(someBase, &census.Findings{Unsure: true, Silent: []addr.Locator{locator(2)}})
+	old = &world{Machine: restore(t, snapshot(t, old.Machine)), t: t, requests: 1 << 21}
+	expect := func(host int, incarnation uint64, want Status) {
+		t.Helper()
+		if o := old.as(Key{}, &FindHost{Locator: locator(host), Incarnation: incarnation}); o.Status != want {
+			t.Errorf("host %d at incarnation %d: %+v", host, incarnation, o)
+		}
+	}
+	expect(0, before, Refused)
+	expect(2, w.host(2).Incarnation, Refused)
+	expect(1, w.host(1).Incarnation, Committed)
+	old.recount(w, 1)
+	old.must(&SwitchOff{Host: name(1)}, Committed)
+	expect(1, w.host(1).Incarnation, Refused)
+}
+
+func TestASilentHostIsNotTakenForTheLastAtItsAddress(t *testing.T) {
+	w := newWorld(t, 2)
+	old := w.rewound()
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	w.must(&RegisterHost{Name: name(9), Locator: locator(0), Kinds: []string{kind}}, Committed)
+	id := w.createOn(9, 1)
+	old.reconcile(someBase, w.without(0))
+	old.must(&SwitchOff{Host: name(0)}, Committed)
+	if old.recount(w, 0); old.task(id).Locator != locator(0) || old.host(9) == nil {
+		t.Errorf("the task is %+v", old.task(id))
+	}
+}
+
+func TestACensusDeletesThePinnedTasksThatHaveEnded(t *testing.T) {
+	w := newWorld(t, 1)
+	w.registerMachine(0)
+	id := w.must(addressFor(0), Committed).Task.ID
+	old, f := w.rewound(), w.find()
+	clear(f.Hosts)
+	old.reconcile(someBase, f)
+	if _, status := old.Feed().Table().Get(id); status != table.Deleted || old.Counts().LostTasks > 0 {
+		t.Errorf("the task is %+v", old.task(id))
+	}
+}
+
+func TestAListenerKeepsItsMachineThroughACensus(t *testing.T) {
+	w := newWorld(t, 2)
+	listen := func(host int) addr.ID {
+		w.must(&RegisterHost{Previous: w.host(host).Incarnation, Name: name(host), Locator: locator(host), Kinds: []string{wire.ProgramKind}}, Committed)
+		return w.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Count: 1, Host: name(host), Owner: wire.ListenerOwner}}}, Committed).Task.ID
+	}
+	crashed, old := listen(0), w.rewound()
+	want := [][]addr.ID{{crashed, listen(0)}, {listen(1)}}
+	old.reconcile(someBase, w.without(1))
+	old.recount(w, 1)
+	for host := range want {
+		var got []addr.ID
+		for _, task := range old.Owned(old.host(host)) {
+			got = append(got, task.ID)
+		}
+		if !slices.Equal(got, want[host]) {
+			t.Errorf("host %d owns %v, want %v", host, got, want[host])
+		}
+	}
+}
