@@ -16,7 +16,8 @@ The namespace's inode number was considered first, but kernels reuse it. A bind 
 
 **Cost.** Records gain a field, which the third release's get when an agent opens their devices. Each step enters the namespace once more.
 
-**What is left.** Before Linux 5.14 there is no cookie, so nothing changes there. A path can still be reused while a step is running (`path-is-reused-during-a-step`).
+**What is left.** Before Linux 5.14 there is no cookie. There the device is found by its alias alone, so it may be renamed (`TestRenamedDeviceIsFoundWithoutAnIdentity`, on a new kernel with the identity
+cleared). A changed alias or a reused path still needs 5.14, since nothing else names a namespace for good. A path can still be reused while a step is running (`path-is-reused-during-a-step`).
 
 **A bug that this fix caused.** An independent tester found that programs which CRIU had restored ran on after their tasks were deleted. Their endings had the path `/proc/AGENT/fd/N`, which had since passed to a socket.
 Opening that gives `ENXIO`, which counted as a failure to look, so `discard` was put off for ever. A path that cannot be opened and is not on the namespaces' file system now leads nowhere. `TestPathOfASocketLeadsToNoNamespace` failed without that.

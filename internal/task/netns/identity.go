@@ -4,13 +4,14 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
 // An Identity names a device and its namespace by numbers that the task cannot change and the kernel does not reuse.
-// It is zero in the third release's records, and before Linux 5.14. The device's name and alias then stand in.
+// It is zero in the third release's records, and before Linux 5.14. The device's alias then stands in.
 type Identity struct {
 	Cookie uint64 `json:"cookie"` // the namespace's
 	Index  int    `json:"index"`
@@ -43,8 +44,11 @@ func (a *Attachment) identify(link netlink.Link) error {
 func (a Attachment) link() (link netlink.Link, err error) {
 	var ours bool
 	if a.Identity == (Identity{}) {
-		link, err = netlink.LinkByName(a.Device)
-		ours = err == nil && link.Attrs().Alias == a.Token
+		var links []netlink.Link // LinkByAlias is not safe for concurrent use
+		links, err = netlink.LinkList()
+		if at := slices.IndexFunc(links, func(l netlink.Link) bool { return l.Attrs().Alias == a.Token && l.Type() == "tuntap" }); at >= 0 {
+			link, ours, err = links[at], true, nil
+		}
 	} else if n, failed := cookie(); failed != nil {
 		return nil, failed
 	} else if n == a.Identity.Cookie {

@@ -1,9 +1,11 @@
 package netns
 
 import (
+	"errors"
 	"os"
 	"testing"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
 
@@ -52,5 +54,33 @@ func TestPathOfASocketLeadsToNoNamespace(t *testing.T) {
 	a := Attachment{Namespace: PathOf(socket), Identity: Identity{Cookie: 1, Index: 2}}
 	if _, err := a.PathReused(); err != nil || a.exists() {
 		t.Errorf("looking gave %v, and the device exists: %v", err, a.exists())
+	}
+}
+
+// A kernel before 5.14 gives no identity.
+func TestRenamedDeviceIsFoundWithoutAnIdentity(t *testing.T) {
+	namespace, err := Create()
+	if err != nil {
+		t.Skip("it needs root: ", err)
+	}
+	defer namespace.Close()
+	a := Attachment{ID: 1, Namespace: PathOf(namespace), Device: "old", Token: "token"}
+	made, err := a.createDevice()
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.Identity = Identity{}
+	if err := errors.Join(made.Close(), a.withLink(func(link netlink.Link) error {
+		return errors.Join(netlink.LinkSetDown(link), netlink.LinkSetName(link, "new"))
+	})); err != nil {
+		t.Fatal(err)
+	}
+	fd, err := a.OpenDevice()
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = unix.Close(fd)
+	if a.Token = "another"; a.exists() {
+		t.Error("another attachment has the device too")
 	}
 }
