@@ -110,7 +110,11 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	if err != nil {
 		return err
 	}
-	core.Marks = (*agent.Marks)(marks)
+	ledger, err := n.saved.Ledger()
+	if err != nil {
+		return err
+	}
+	core.Marks, core.Ledger = (*agent.Marks)(marks), ledger
 	state, floor, err := n.saved.Load()
 	if err == nil && state != nil {
 		err = a.checkRack(ctx)

@@ -48,8 +48,9 @@ type Config struct {
 	Fenced func()
 	// Journal, if set, must hold Floor already.
 	Journal handoff.Journal
-	// Marks must be set with Journal. It is as in path.Config.
-	Marks *Marks
+	// Marks must be set with Journal. It is as in path.Config. Ledger takes what it has no room for.
+	Marks  *Marks
+	Ledger path.Ledger
 }
 
 // Marks is memory that outlives an agent's process, in which it notes its tasks' packets.
@@ -82,6 +83,7 @@ func New(now time.Time, cfg Config) *Agent {
 		lanes.Lanes = []wire.Sender{cfg.Sender}
 	}
 	a.Path = path.New(now, lanes)
+	a.SpillTo(cfg.Ledger)
 	a.Keeper = handoff.New(handoff.Config{
 		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,

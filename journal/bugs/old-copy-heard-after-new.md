@@ -13,5 +13,9 @@ the restarted agent woke the server's TCP connection, whose packet brought the n
 
 **Cost.** The agent's `marks` file grows from 32 to 160 KiB.
 
-**What is left.** That memory has 512 places for each sixteenth of a host's tasks. Once those have heard several hundred *restarted* peers, a new one may displace an old one, which matters only after the agent restarts.
-An agent of the third release leaves no such memory for its successor.
+**The first fix had a limit.** That memory has 512 places for each sixteenth of a host's tasks, and a new peer displaced an old one. A task with 98,000 recent peers also forgot restarted ones.
+Now nothing is displaced. What finds no place goes to a file of the task's own before the packet is delivered, and the file goes when the task does. `TestNoNumberOfRestartedPeersLetsAnOldCopyIn` and
+`TestAFloodOfPeersDisplacesNoRestartedOne` cover them. Past those places, the first packet of each restarted peer costs a write, and while the directory is full such a peer is not heard.
+A table that grows was not built: it is shared, and a moving task takes all of it along, so every host would in time hold every restart in the fleet.
+
+**What is left.** An agent of the third release leaves no such memory for its successor.

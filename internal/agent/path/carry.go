@@ -116,6 +116,7 @@ func (t *slot) unpack(now time.Time, b []byte) error {
 		t.lane.path.marks.raise(t.mapping.ID, i, n)
 	}
 	var id addr.ID
+	var spilled []byte
 	for range r.Count(4) {
 		id += addr.ID(r.Uint())
 		p := t.find(id, clock)
@@ -126,7 +127,7 @@ func (t *slot) unpack(now time.Time, b []byte) error {
 			p.window.last = max(p.window.last, p.window.blocks[i].first+blockSize)
 		}
 		t.mark(id, p.epoch, p.window.top())
-		t.lives().admit(id, p.epoch)
+		spilled = t.lives().note(id, p.epoch, spilled)
 	}
 	for range r.UpTo(carriedPackets) {
 		p := t.find(addr.ID(r.Uint()), clock)
@@ -136,6 +137,9 @@ func (t *slot) unpack(now time.Time, b []byte) error {
 	}
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("its packets' numbers: %w", err)
+	}
+	if err := t.spill(spilled); err != nil {
+		return fmt.Errorf("save its peers' epochs: %w", err)
 	}
 	return nil
 }

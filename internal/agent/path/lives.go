@@ -1,6 +1,8 @@
 package path
 
 import (
+	"encoding/binary"
+	"errors"
 	"iter"
 	"sync/atomic"
 
@@ -10,7 +12,7 @@ import (
 
 const (
 	livesPerBucket = 512
-	// A peer's entry is within lifeProbes of its hash. If those are all taken, the first is given up.
+	// A peer's entry is within lifeProbes of its hash. If those are all taken, it goes to the Ledger.
 	lifeProbes = 16
 	lifeWords  = wire.Buckets * 2 * livesPerBucket
 )
@@ -26,34 +28,40 @@ func (m *marks) lives(task addr.ID) lives {
 	return m.live[floorWords+wire.Bucket(task)*2*livesPerBucket:][:2*livesPerBucket]
 }
 
-// entry returns a peer's, or the one that it would take.
+// entry returns a peer's, or the one that it would take, or nil.
 func (l lives) entry(peer addr.ID) []tick {
-	at := func(probe uint64) []tick { return l[(addr.Mix(uint64(peer), 0)+probe)%livesPerBucket*2:][:2] }
 	for probe := range uint64(lifeProbes) {
-		if e := at(probe); e[0] == tick(peer) || e[0] == 0 {
+		if e := l[(addr.Mix(uint64(peer), 0)+probe)%livesPerBucket*2:][:2]; e[0] == tick(peer) || e[0] == 0 {
 			return e
 		}
 	}
-	return at(0)
+	return nil
 }
 
-// admit notes a peer's epoch, and reports false if a later one has been heard.
-func (l lives) admit(peer addr.ID, epoch uint32) bool {
+// outlived reports whether a later life of a peer has been heard.
+func (l lives) outlived(peer addr.ID, epoch uint32) bool {
 	if l == nil {
-		return true
-	}
-	e := l.entry(peer)
-	if e[0] == tick(peer) && tick(epoch) < e[1] {
 		return false
 	}
-	if epoch > 1 {
-		if e[0] != tick(peer) {
-			atomic.StoreUint64(&e[1], 0) // first, so that no kill leaves a peer with another's epoch
-			atomic.StoreUint64(&e[0], tick(peer))
-		}
-		e[1] = tick(epoch)
+	e := l.entry(peer)
+	return e != nil && e[0] == tick(peer) && tick(epoch) < e[1]
+}
+
+// note saves a peer's epoch. If it has no room, it appends that to spilled.
+func (l lives) note(peer addr.ID, epoch uint32, spilled []byte) []byte {
+	if l == nil || epoch <= 1 {
+		return spilled
 	}
-	return true
+	e := l.entry(peer)
+	if e == nil {
+		return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(spilled, uint64(peer)), epoch)
+	}
+	if e[0] != tick(peer) {
+		atomic.StoreUint64(&e[1], 0) // first, so that no kill leaves a peer with another's epoch
+		atomic.StoreUint64(&e[0], tick(peer))
+	}
+	e[1] = max(e[1], tick(epoch))
+	return spilled
 }
 
 func (l lives) all() iter.Seq2[addr.ID, uint32] {
@@ -62,6 +70,41 @@ func (l lives) all() iter.Seq2[addr.ID, uint32] {
 			if l[i] != 0 && !yield(addr.ID(l[i]), uint32(l[i+1])) {
 				return
 			}
+		}
+	}
+}
+
+// A Ledger keeps records for each task, for the agent's next process. It is safe for concurrent use.
+type Ledger interface {
+	// Append adds all of some records or none.
+	Append(task addr.ID, records []byte) error
+	Records(task addr.ID) []byte
+	Drop(task addr.ID)
+}
+
+// SpillTo is for a path that has Config.Marks, before any task is attached. Without it, tasks hear only so many restarted peers.
+func (p *Path) SpillTo(l Ledger) { p.marks.ledger = l }
+
+const spilledSize = 12
+
+// spill saves the epochs that the lives had no room for.
+func (t *slot) spill(spilled []byte) error {
+	if len(spilled) == 0 {
+		return nil
+	} else if t.lane.path.marks.ledger == nil {
+		return errors.New("no room for another restarted peer")
+	}
+	return t.lane.path.marks.ledger.Append(t.mapping.ID, spilled)
+}
+
+// recall takes back what the task has spilled.
+func (t *slot) recall() {
+	if t.lane.path.marks.ledger == nil {
+		return
+	}
+	for b := t.lane.path.marks.ledger.Records(t.mapping.ID); len(b) >= spilledSize; b = b[spilledSize:] {
+		if p, epoch := t.find(addr.ID(binary.BigEndian.Uint64(b)), 0), binary.BigEndian.Uint32(b[8:]); p.epoch < epoch {
+			t.openWindow(p, epoch)
 		}
 	}
 }

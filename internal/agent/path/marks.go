@@ -27,6 +27,7 @@ func floorOf(task, peer addr.ID, epoch uint32) int {
 type marks struct {
 	live    []tick // nil if tasks end with the agent
 	earlier []tick // as the last process left them, or nil
+	ledger  Ledger // for what the lives have no room for, or nil
 }
 
 // open returns the highest mark. One that no clock could reach is damage, and counts as now.

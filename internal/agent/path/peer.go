@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A task forgets no peer while it has fewer than fewPeers. Past maxPeers it forgets recent ones too.
+	// A task forgets no peer while it has fewer than fewPeers. Past maxPeers it forgets recent ones too, but never a restarted one.
 	fewPeers = 64
 	maxPeers = 1 << 17
 )
@@ -169,9 +169,9 @@ func (t *slot) sweep(clock tick) {
 		t.forget(func(p *peer) bool { return p.epoch <= 1 && p.active+ticks(forgetAfter) < clock })
 	}
 	if s.byID.Len() > maxPeers*3/4 {
-		t.forget(func(p *peer) bool { return p.flight == nil })
+		t.forget(func(p *peer) bool { return p.epoch <= 1 && p.flight == nil })
 	}
-	s.sweepAt = min(max(2*s.byID.Len(), fewPeers), maxPeers)
+	s.sweepAt = max(min(2*s.byID.Len(), maxPeers), s.byID.Len()*5/4, fewPeers)
 }
 
 func (t *slot) forget(quiet func(*peer) bool) {
@@ -190,7 +190,8 @@ func (t *slot) forget(quiet func(*peer) bool) {
 // admit reports whether a packet is the first copy, and from no earlier life of its sender than the last was.
 func (t *slot) admit(p *peer, epoch uint32, number tick) bool {
 	if epoch > p.epoch {
-		if !t.lives().admit(p.id, epoch) {
+		// A life that cannot be saved is not heard, since the next process could then let an older one in.
+		if t.lives().outlived(p.id, epoch) || t.spill(t.lives().note(p.id, epoch, nil)) != nil {
 			return false
 		}
 		t.openWindow(p, epoch)

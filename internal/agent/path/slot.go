@@ -51,6 +51,7 @@ func (p *Path) Attach(m addr.Mapping) handoff.Slot {
 	t := &slot{lane: p.laneOf(m.ID), mapping: m, epoch: m.Epoch, state: arriving}
 	t.peers.floors = p.marks.inherited(m.ID)
 	t.sent, t.inherited = t.floor(0, 0), t.floor(0, 0)
+	t.recall()
 	*p.slots.Add(m.ID) = t
 	return t
 }
@@ -102,7 +103,11 @@ func (t *slot) Release(target addr.Locator, move addr.Revision) {
 func (t *slot) Remap(m addr.Mapping) { t.mapping = m }
 
 func (t *slot) Close() {
-	t.lane.path.slots.Delete(t.mapping.ID)
+	p := t.lane.path
+	if p.marks.ledger != nil && !p.muted { // or else the task stays, for the next process
+		p.marks.ledger.Drop(t.mapping.ID)
+	}
+	p.slots.Delete(t.mapping.ID)
 	t.empty(gone)
 }
 

@@ -36,6 +36,7 @@ type Saved struct {
 	current, spare *roomyFile // a state is written to the spare, and then they exchange names
 	floor          *roomyFile
 	marks          sharedWords
+	ledger         Ledger
 	state          []byte // as last framed
 }
 
@@ -116,6 +117,9 @@ func (s *Saved) Marks(n int) ([]uint64, error) {
 	return s.marks.open(s.path("marks"), n)
 }
 
+// Ledger returns the tasks' records, as the last process left them. It is called once.
+func (s *Saved) Ledger() (*Ledger, error) { return &s.ledger, s.ledger.open(s.path("ledger")) }
+
 // SaveState implements handoff.Journal.
 func (s *Saved) SaveState(state []byte) error {
 	s.mu.Lock()
@@ -151,7 +155,7 @@ func (s *Saved) resave() error {
 	if err := s.machine.make(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.open(), s.floor.write(), s.marks.moveTo(s.path("marks"))); err != nil || s.state == nil {
+	if err := cmp.Or(s.open(), s.floor.write(), s.marks.moveTo(s.path("marks")), s.ledger.rewrite()); err != nil || s.state == nil {
 		return err
 	}
 	return s.writeState()
@@ -170,7 +174,7 @@ func (s *Saved) Erase() error {
 	defer s.mu.Unlock()
 	defer s.reserve()
 	s.state = nil
-	return cmp.Or(s.current.erase(), s.floor.erase())
+	return cmp.Or(s.current.erase(), s.floor.erase(), s.ledger.erase())
 }
 
 // Close keeps what was saved.
