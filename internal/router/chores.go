@@ -55,7 +55,7 @@ func (r *Router) registerUntilListed(ctx context.Context) {
 }
 
 func (r *Router) registerOnce(ctx context.Context) error {
-	store, err := client.New(client.Config{Cluster: r.cfg.Cluster.WithReplicas(r.replicas()), Role: cluster.Router, Network: r.cfg.Network})
+	store, err := client.New(client.Config{Cluster: r.cfg.Cluster.WithReplicas(r.replicas()), Role: cluster.Router, From: r.cfg.Listen, Network: r.cfg.Network})
 	if err != nil {
 		return err
 	}

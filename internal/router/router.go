@@ -165,7 +165,7 @@ func (r *Router) open(ctx context.Context) error {
 		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
-			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, running: &r.running,
+			ctx: ctx, cluster: cfg.Cluster, network: cfg.Network, self: cfg.Listen, running: &r.running,
 			do: r.do, replicas: func() []addr.Locator { return r.core.Replicas() }, open: make(map[Call]context.CancelFunc),
 		},
 	})

@@ -20,6 +20,7 @@ type sources struct {
 	ctx     context.Context
 	cluster *cluster.Cluster
 	network transport.Network
+	self    addr.Locator
 	// replicas is called only on the core's loop.
 	replicas func() []addr.Locator
 	running  *sync.WaitGroup
@@ -64,7 +65,7 @@ func (s *sources) start(call Call, from addr.Locator, run func(context.Context, 
 		role = cluster.Replica
 	}
 	s.running.Go(func() {
-		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cluster, As: cluster.Router, To: role, Network: s.network, Server: from, Single: true})
+		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cluster, As: cluster.Router, To: role, Network: s.network, From: s.self, Server: from, Single: true})
 		if err == nil {
 			defer conn.Close()
 			defer context.AfterFunc(ctx, conn.Reset)()

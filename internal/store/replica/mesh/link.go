@@ -14,6 +14,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/transport"
 )
 
 const (
@@ -146,7 +147,7 @@ func (m *Mesh) connect(ctx context.Context, l *link) error {
 	if err != nil {
 		return err
 	}
-	raw, err := m.cfg.Network.Dial(ctx, l.to)
+	raw, err := m.cfg.Network.Dial(transport.WithSource(ctx, m.cfg.Self), l.to)
 	if err != nil {
 		return err
 	}
@@ -218,7 +219,7 @@ func (m *Mesh) handshake(ctx context.Context, to addr.Locator) error {
 	if err != nil {
 		return err
 	}
-	raw, err := m.cfg.Network.Dial(ctx, to)
+	raw, err := m.cfg.Network.Dial(transport.WithSource(ctx, m.cfg.Self), to)
 	if err != nil {
 		return err
 	}
