@@ -108,7 +108,7 @@ func (l *Locator) UnmarshalText(b []byte) (err error) {
 	return err
 }
 
-// Revision counts the store's committed changes. It never wraps and has no gaps.
+// Revision counts the store's committed changes. It never wraps, and has no gaps except for a leap after a restore or a vouch.
 type Revision uint64
 
 // Mapping says where a task is. A deleted or lost task has no Locator.

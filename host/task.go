@@ -32,7 +32,8 @@ type Kind = guest.Kind
 //	Stop(reason error)             // the last call on this copy
 //
 // Callbacks run one at a time and, but for Checkpoint, must not block. One
-// that panics fails its own task and no other. Three more are optional:
+// that panics fails its own task and no other, except that a panic in Checkpoint
+// only aborts the move. Three more are optional:
 //
 //	Established(s *Stream)   // the peer has answered a Dial
 //	Delivered(s *Stream)     // the peer has acknowledged every message, and Close

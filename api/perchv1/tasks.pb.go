@@ -1575,7 +1575,7 @@ type RestartTaskRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// Empty lets the store choose.
 	Host string `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
-	// Passed to the kind's constructor. The store does not keep a task's first arguments.
+	// Passed to the kind's constructor. A restart does not reuse the task's first arguments.
 	Args []byte `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
 	// Needed for a task whose kind is "unknown" after a restore. Any other keeps its kind.
 	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`

@@ -514,7 +514,7 @@ type Task struct {
 	Locator string `protobuf:"bytes,4,opt,name=locator,proto3" json:"locator,omitempty"`
 	// The revision that committed this mapping.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	// The task's incarnation: 1 at creation, and one more each time it is lost.
+	// The task's incarnation: 1 at creation. It rises when the task is lost or deleted, by one except after a restore.
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Kind  string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Set while the task is moving.

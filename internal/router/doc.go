@@ -27,8 +27,8 @@
 // up.
 //
 // The same hint is not repeated to the same host within 5 ms. A shard that is not keeping up with its socket sends
-// two redirects for each batch of 32 packets and sheds the rest. Lookups are always answered, with a lead for each
-// task whose move is open.
+// two redirects for each batch of 32 packets and sheds the rest. A serving router sheds no lookup, and answers with
+// a lead for each task whose move is open.
 //
 // # Modes
 //
