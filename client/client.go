@@ -28,6 +28,8 @@ const (
 	schedulerPace = 100 * time.Millisecond
 	// Hosts start in herds, so they retry slowly, and are slow to take a busy leader for a dead one.
 	hostPace = 2 * time.Second
+	// A host's call that will not wait so long goes faster, so that it hears of an election in time.
+	pacesInPatience = 15
 )
 
 // Config configures a Client.
@@ -65,12 +67,12 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Patience < 0 {
 		return nil, errors.New("client: Config.Patience is negative")
 	}
-	cfg.Role = cmp.Or(cfg.Role, cluster.Scheduler)
+	cfg.Role, cfg.Patience = cmp.Or(cfg.Role, cluster.Scheduler), cmp.Or(cfg.Patience, defaultPatience)
 	leaders, err := newTracker(cfg)
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{patience: cmp.Or(cfg.Patience, defaultPatience), leaders: leaders}
+	c := &Client{patience: cfg.Patience, leaders: leaders}
 	c.closed, c.close = context.WithCancel(context.Background())
 	return c, nil
 }

@@ -77,7 +77,7 @@ type tracker struct {
 func newTracker(cfg Config) (*tracker, error) {
 	t := &tracker{cfg: cfg, pace: schedulerPace, replicas: make(map[addr.Locator]*replica)}
 	if cfg.Role == cluster.Host {
-		t.pace = hostPace
+		t.pace = min(max(cfg.Patience/pacesInPatience, schedulerPace), hostPace)
 	}
 	t.configured = shuffled(slices.Clone(cfg.Cluster.Replicas))
 	t.view = newView(nil, 0)

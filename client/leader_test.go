@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
@@ -116,4 +118,21 @@ func TestAStoreThatIsNotWholeIsNotTakenForAMissingMajority(t *testing.T) {
 	f.move = func(context.Context, int) (*perchv1.Result, error) { return nil, rpc.Overloaded("not whole") }
 	_, err := f.acquainted(impatient).Move(t.Context(), MoveRequest{ID: 1})
 	want(t, err, Refused, Overloaded)
+}
+
+func TestAHostsCallFindsALeaderThatIsElectedWithinItsPatience(t *testing.T) {
+	t.Parallel()
+	f := newFakeStore(t)
+	c := must(New(Config{Cluster: f.cluster.WithReplicas(f.cluster.Replicas[1:2]), Role: cluster.Host, Network: f, Patience: 2*hostPace - schedulerPace}))
+	defer c.Close()
+	f.silent[0].Store(true)
+	defer time.AfterFunc(300*time.Millisecond, func() { f.elect(2) }).Stop() // by when the follower has named the old one
+	if _, err := c.DeleteTasks(t.Context(), DeleteRequest{IDs: []addr.ID{1}}); err != nil {
+		t.Error(err)
+	}
+}
+
+func (r fakeReplica) DeleteTasks(_ context.Context, request *connect.Request[perchv1.DeleteTasksRequest]) (*connect.Response[perchv1.DeleteTasksResponse], error) {
+	_, err := r.admit(request.Msg.RequestId)
+	return connect.NewResponse(&perchv1.DeleteTasksResponse{Result: committed}), err
 }

@@ -291,3 +291,28 @@ func BenchmarkFreeze(b *testing.B) {
 		b.ReportMetric(float64(marks[i].Microseconds())/float64(b.N), "µs/"+name)
 	}
 }
+
+// vanishing is a device that is taken from its Watch at the first read, as when a move is cancelled.
+type vanishing struct {
+	Kernel
+	watch *Watch
+}
+
+func (v vanishing) Drain(patience time.Duration, take func([]byte) bool) error {
+	v.watch.Attach(nil)
+	return v.Kernel.Drain(patience, take)
+}
+
+func TestAWatchKeepsNothingOfADeviceThatWentDuringAStep(t *testing.T) {
+	a, b := newTasks(t, 1)
+	a.dial(b)
+	_, l, _ := a.freeze()
+	a.watch.Attach(vanishing{a.stack, a.watch})
+	if _, err := a.watch.Unpack(l); len(l.connecting) != 1 || !errors.Is(err, errNoDevice) {
+		t.Errorf("unpacking %d handshakes gave %v", len(l.connecting), err)
+	}
+	a.watch.stretch(a.stack)
+	if len(a.watch.connecting) > 0 || a.watch.stretched {
+		t.Error("a timer will look for the device")
+	}
+}

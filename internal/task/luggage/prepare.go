@@ -95,10 +95,10 @@ func (w *Watch) settle(ctx context.Context, kernel Kernel, t *table, forOwned, f
 // time, and so misses more for as long as a move waits.
 func (w *Watch) stretch(kernel Kernel) {
 	w.mu.Lock()
-	was := w.stretched
-	w.stretched = true
+	due := !w.stretched && w.kernel == kernel
+	w.stretched = w.stretched || due
 	w.mu.Unlock()
-	if !was {
+	if due {
 		_ = kernel.Stretch(true) // the move may get through without
 	}
 }

@@ -70,6 +70,9 @@ func (w *Watch) Unpack(l *Luggage) ([][]byte, error) {
 
 	w.mu.Lock()
 	defer w.unlock()
+	if w.kernel != s.kernel { // the move was given up meanwhile
+		return nil, errNoDevice
+	}
 	w.gate.frozen = true
 	for _, f := range l.connecting {
 		put(&w.connecting, f, true)
