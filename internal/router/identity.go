@@ -38,9 +38,14 @@ func (c *Core) prove() { c.identity.proven = c.state.Revision() > 0 }
 func (c *Core) hearRival(now time.Time, from addr.Locator, m *wire.StoreStatus) {
 	id, replicas := &c.identity, c.Replicas()
 	others := slices.DeleteFunc(slices.Clone(replicas), func(at addr.Locator) bool { return slices.Contains(m.Replicas, at) })
+	// Only that store can tell whether it is an old copy of this one. It halts if so, which takes time.
+	oldCopy := m.Store.Upgraded() && c.state.Store().Upgraded() && m.Applied < c.state.Revision()
+	if oldCopy {
+		c.sender.Send(from, &c.told)
+	}
 	wait := vacantAfter
 	switch replaces := len(others) <= len(replicas)/2; {
-	case replaces && !id.proven:
+	case replaces && !id.proven && !oldCopy:
 		wait = surveyFor // one status may be a replay
 	case !replaces && (id.proven || !slices.Contains(replicas, from)):
 		return

@@ -186,12 +186,18 @@ func FuzzBackup(f *testing.F) {
 	})
 }
 
-func TestEveryUpgradeOfOneHistoryGivesItTheSameID(t *testing.T) {
+func TestEveryUpgradeOfOneStateGivesItTheSameID(t *testing.T) {
 	file := must(os.ReadFile(filepath.Join("testdata", "formats", "backup-1", "backup")))
-	for _, after := range []time.Duration{time.Second, 2 * time.Second} {
+	upgrade := func(entries ...[]byte) wire.StoreID {
 		m := must(backup.Read(file)).Machine
-		if m.Apply(0, state.NewBatch(after)); m.StoreID() != state.UpgradedID {
-			t.Errorf("the id is %d", m.StoreID())
+		for _, entry := range entries {
+			m.Apply(0, entry)
 		}
+		return m.StoreID()
+	}
+	oldEntry := []byte{1, 1} // an empty one of edition 1, which only moves the clock
+	id, again, other := upgrade(state.NewBatch(time.Second)), upgrade(state.NewBatch(2*time.Second)), upgrade(oldEntry, state.NewBatch(time.Second))
+	if id != again || id == other || !id.Upgraded() || !other.Upgraded() {
+		t.Errorf("one state gets %d and %d, and another %d", id, again, other)
 	}
 }

@@ -6,6 +6,9 @@ import "perch.example/perch/addr"
 // before a store's first entry, and in files that are older than it.
 type StoreID uint64
 
+// Upgraded reports whether the history began before there were ids. Copies of it that were upgraded apart can have different ones.
+func (id StoreID) Upgraded() bool { return id != 0 && id%2 == 0 }
+
 // RouterStatus is what a router tells the replicas and the other routers.
 type RouterStatus struct {
 	Age

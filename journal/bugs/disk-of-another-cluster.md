@@ -26,5 +26,5 @@ A read error (EIO) at the start takes the same path. It used to fail every start
 
 **Cost.** One field in version 2 of the log, and one rewrite of the log after an upgrade.
 
-**Left.** Disks of the third release cannot be told apart until they have served under this one, so a majority of foreign ones wins.
+**Left.** Disks of the third release cannot be told apart until they have served under this one, so a majority of foreign ones wins [unless the real one has](upgraded-clusters-share-an-id.md).
 The loser is set aside, not deleted.

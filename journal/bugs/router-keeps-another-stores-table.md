@@ -27,5 +27,4 @@ have no id, so each router fetches the table once more after the upgrade.
 would find a wrong table that is behind, and say nothing of one that is ahead.
 
 **A regression.** An upgraded store first took the hash of its first new entry too. An independent test of the change booted the replicas on copies from before the upgrade: they drew a second id,
-the routers dropped the only record of later tasks, and an address was issued twice. Every history that began in the last release now has one fixed id
-(`TestEveryUpgradeOfOneHistoryGivesItTheSameID`). So two such clusters under the same keys, both upgraded, still cannot be told apart; nothing that they stored differs reliably.
+the routers dropped the only record of later tasks, and an address was issued twice. One fixed id for all such histories cured that, and [was itself replaced](upgraded-clusters-share-an-id.md).

@@ -13,7 +13,7 @@ tasks do not wait for each other. The router is asked about 200 hosts at a time.
 **Tests.** `TestTheHostsOfAnUnsettledMoveMayAnswerInEitherOrder` plays twelve pairs of words in both orders. `TestTheStoreServesThoughOnlySilentHostsKnowHowAMoveEnded` stops real agents at three steps of a handoff.
 `TestACensusGoesOnWithoutAnyNumberOfHosts`. The script `silent-move-stops-a-restored-store` holds.
 
-**Cost.** A section in snapshots. The other tasks of a waiting target cannot be moved or deleted. Past 2,000 silent hosts, each is asked less often than every 200 ms.
+**Cost.** A section in snapshots. The other tasks of a waiting target cannot be moved or deleted, and its restored copy stays frozen until the source reaches the store. Past 2,000 silent hosts, each is asked less often than every 200 ms.
 
 **Not built.** Keeping the move open, as an ordinary one. Both hosts renumber their orders and forget their moves when they are counted, at different times.
 

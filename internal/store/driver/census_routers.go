@@ -7,7 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
-	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -15,10 +15,12 @@ import (
 type standing int
 
 const (
-	blank     standing = iota // it has no table
-	leftOver                  // it loaded one that another store may have left
-	following                 // it followed a store, which this one cannot tell from itself, or which is another
-	kindred                   // it has this store's
+	blank       standing = iota // it has no table
+	leftOver                    // it loaded one that another store may have left
+	following                   // it followed a store, which this one cannot tell from itself, or which is another
+	savedCousin                 // it loaded one that may be of this history, from before ids or from another upgrade
+	cousin                      // it followed such a store
+	kindred                     // it has this store's
 )
 
 // history returns the id that a router's table must have, or 0 if this store cannot tell.
@@ -26,21 +28,42 @@ func (c *counter) history() wire.StoreID {
 	if c.m.Revision() == 0 {
 		return 0
 	}
-	return cmp.Or(c.m.StoreID(), state.UpgradedID)
+	return cmp.Or(c.m.StoreID(), c.m.UpgradeID())
 }
 
 func (c *counter) standingOf(r *census.Router) standing {
+	related := c.mayBeCousin(r.Store) && !c.contradicts(r)
 	switch own := c.history(); {
 	case r.Revision == 0:
 		return blank
 	case own != 0 && r.Store == own:
 		return kindred
+	case related && r.Unproven:
+		return savedCousin
+	case related:
+		return cousin
 	case !r.Unproven:
 		return following
-	case own != 0 && r.Store == 0: // it was saved before this store had an id, so it is behind at best
+	case own != 0 && r.Store == 0 && !c.m.LacksID(): // it was saved before this store had an id, so it is behind at best
 		return blank
 	}
 	return leftOver
+}
+
+// contradicts reports whether a router that has got further has tasks that no later state of this history could.
+func (c *counter) contradicts(r *census.Router) bool {
+	tasks := c.m.Feed().Table()
+	if r.Revision < c.m.Feed().Revision() || c.m.Committed() < c.m.Feed().Revision() {
+		return false
+	}
+	for _, run := range r.Tasks {
+		for id := run.First; id <= min(run.Last, tasks.Last()); id++ {
+			if _, status := tasks.Get(id); status == table.Deleted {
+				return true
+			}
+		}
+	}
+	return r.ID < tasks.Last()
 }
 
 // foreign reports whether every table in the fleet is of another history than this store.
@@ -50,10 +73,10 @@ func (c *counter) foreign() bool {
 
 // takeRouter keeps the account that goes furthest, among those of the best standing.
 func (c *counter) takeRouter(now time.Time, n *node, r *census.Router) {
-	if r.Store == 0 && c.m.LacksID() { // both are from before the upgrade
-		r.Store = state.UpgradedID
-	}
 	s := c.standingOf(r)
+	if s >= savedCousin {
+		r.Store = cmp.Or(r.Store, c.history())
+	}
 	if n.current = s != blank && !r.Unproven; s > c.standing {
 		c.standing, c.store, c.latest, c.hearsay = s, c.history(), nil, nil
 	}

@@ -121,11 +121,20 @@ func (l *leader) endInquiry(now time.Time) {
 // testimony returns a router's status, or that of an empty router if its table is another store's. A store with no
 // changes still heeds a router that was running: its disks may have been made anew under a live fleet.
 func (d *Driver) testimony(s *wire.RouterStatus) *wire.RouterStatus {
-	own, blank := d.m.StoreID(), d.m.Revision() == 0
-	if s.Applied == 0 || own != 0 && s.Store == own || blank && !s.Unproven || d.m.LacksID() && (s.Store == 0 || s.Store == state.UpgradedID) {
-		return s
+	switch own := d.m.StoreID(); {
+	case s.Applied == 0, d.m.Revision() == 0 && !s.Unproven:
+	case own != 0 && s.Store == own:
+		d.upgrading = false
+	case !d.mayBeCousin(s.Store) || own != 0 && s.Applied <= d.m.Feed().Revision():
+		return new(wire.RouterStatus)
 	}
-	return new(wire.RouterStatus)
+	return s
+}
+
+// mayBeCousin reports whether a table with another id may yet be of this history, since this state may be an old
+// copy of one that was upgraded later on.
+func (d *Driver) mayBeCousin(id wire.StoreID) bool {
+	return d.upgrading && id.Upgraded() || id == 0 && d.m.LacksID()
 }
 
 // doubt takes a router's revision. It may be ahead for a moment, since a follower can apply an entry before its leader.

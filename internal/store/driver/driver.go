@@ -65,6 +65,7 @@ type Driver struct {
 	routers     []*router
 	prober      presence.Prober
 	absence     absence
+	upgrading   bool          // the state has lacked an id, and no router has since been heard with the one that it took
 	fleetMissed int           // the prober's rounds since a router or a host answered
 	beat        time.Time     // when the routers are next told
 	offerAt     time.Time     // when the silent ones are next sought
@@ -141,6 +142,7 @@ func (d *Driver) resign(now time.Time) {
 
 // settle starts the leader's work afresh when the state has lost its history, or got it back.
 func (d *Driver) settle(now time.Time) {
+	d.upgrading = d.upgrading || d.m.LacksID()
 	if l := d.leader; l != nil && (l.counter != nil) != d.m.Rewound() {
 		d.resign(now)
 		d.settled = d.m.Feed().Revision()

@@ -69,7 +69,7 @@
 //
 // The log names its cluster. If that is another, or the disk gives a read error, the replica starts as an empty one,
 // and leaves the files as they are until it has something to save. A log of version 1 names none, and gains the name
-// when its replica first serves.
+// when its replica first serves. One that has the name never gives way to those that lack it.
 //
 // A log that another history replaces is kept as superseded.snapshot-ID.log, beside superseded.snapshot-ID. Perch
 // never removes them. To open them, copy them to an empty directory as log and snapshot-ID.

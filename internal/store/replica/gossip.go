@@ -126,7 +126,7 @@ func (c *Core) receiveReport(from addr.Locator, r *report) {
 func (c *Core) ownReport() *report {
 	r := &report{
 		run: c.run, id: c.saved.ID, phase: c.phase, role: c.ownRole(), term: c.saved.Term,
-		era: c.base.Era, lastRoster: c.lastRoster(), suspect: c.saved.Suspect, roster: c.roster,
+		era: c.base.Era, lastRoster: c.lastRoster(), suspect: c.saved.Suspect, named: c.saved.Cluster != "", roster: c.roster,
 		promise: c.saved.Promise, founder: c.recovery.founder, plan: c.recovery.plan, witness: c.recovery.witness,
 		vouched: c.clock < c.recovery.vouchedUntil, fetching: c.fetching(), eras: c.erasInReach(),
 		seatedAt: c.seatedAt, offers: c.offering(), pace: c.pace(),

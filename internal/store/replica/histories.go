@@ -62,8 +62,12 @@ func campsOf(all []*sighting) (camps []*camp) {
 }
 
 // displaces reports whether a replica of another history must give way. One that could still find a majority of
-// its own never does, unless it has nothing to lose, or its disk is from another address.
+// its own never does, unless it has nothing to lose, or its disk is from another address. Nor does a log that names this
+// cluster give way to logs that name none, which may be of any.
 func (c *camp) displaces(s *sighting, blank bool) bool {
+	if s.named && !blank && !slices.ContainsFunc(c.members, func(m *sighting) bool { return m.named }) {
+		return false
+	}
 	stands := occupiedBy(slices.DeleteFunc(slices.Clone(c.members), func(m *sighting) bool { return !m.opposes(s) }))
 	return c.best.lists(s.address) && c.best.majorityAt(stands) && (s.majorityAt(stands) || blank || !s.lists(s.address))
 }

@@ -58,16 +58,25 @@ func (n *node) files() map[string]string {
 }
 
 func TestNoDisksOfAnotherClusterChangeTheStore(t *testing.T) {
-	for _, foreign := range []int{1, 2} {
-		w := namedWorld(t)
+	for _, c := range []struct {
+		foreign int
+		name    string
+	}{{1, "twin"}, {2, "twin"}, {2, ""}} {
+		w, foreign := namedWorld(t), c.foreign
 		powerOff(w.nodes...)
-		for i, disk := range twinDisks(t, 1, 3, "twin", time.Hour)[:foreign] {
+		for i, disk := range twinDisks(t, 1, 3, c.name, time.Hour)[:foreign] {
 			w.nodes[i].data = disk
 		}
 		start(w.nodes...)
 		if own := w.nodes[2]; foreign == 2 {
 			w.wantNoCommit()
 			own.wantWaiting("vouch")
+			if c.name == "" { // only an operator can tell whose those are
+				powerOff(w.nodes[:foreign]...)
+				w.nodes[0].data, w.nodes[1].data, foreign = new(vfs.Mem), new(vfs.Mem), 0
+				start(w.nodes[:2]...)
+				w.wantNoCommit()
+			}
 			must(t, own.Vouch(w.now))
 		}
 		w.commit()

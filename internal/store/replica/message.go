@@ -115,6 +115,7 @@ type report struct {
 	era, lastTerm, lastIndex uint64
 	lastRoster               roster.Roster
 	suspect                  bool
+	named                    bool // the log names this cluster
 
 	applied, appliedTerm, digest, revision uint64
 	roster                                 roster.Roster
@@ -145,7 +146,7 @@ func (r *report) append(b []byte) []byte {
 		b = packed.AppendUints(b, last.run, last.serial)
 	}
 	b = r.plan.members.Append(r.roster.Append(r.lastRoster.Append(b)))
-	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching, r.offers)
+	b = packed.AppendBools(b, r.suspect, r.vouched, r.fetching, r.offers, r.named)
 	return packed.AppendBlob(b, []byte(r.waiting[:min(len(r.waiting), maxReason)]))
 }
 
@@ -158,7 +159,7 @@ func readReport(in *packed.Reader) *report {
 		r.heard = append(r.heard, position{in.Uint(), in.Uint()})
 	}
 	r.lastRoster, r.roster, r.plan.members = roster.Read(in), roster.Read(in), roster.Read(in)
-	r.suspect, r.vouched, r.fetching, r.offers = in.Bool(), in.Bool(), in.Bool(), in.Bool()
+	r.suspect, r.vouched, r.fetching, r.offers, r.named = in.Bool(), in.Bool(), in.Bool(), in.Bool(), in.Bool()
 	r.waiting = string(in.Blob())
 	if r.id == raft.None || raft.IsLocalMsgTarget(r.id) || len(r.waiting) > maxReason {
 		in.Failf("report with a bad id or reason")

@@ -23,7 +23,7 @@ var pinnedMessages = []struct {
 	{&report{run: 1, serial: 2, id: 3, phase: stopped, role: RoleLearner, term: 4, era: 5, lastTerm: 6, lastIndex: 7, applied: 8, appliedTerm: 16, eras: []uint64{17}, digest: 9,
 		revision: 10, promise: 11, founder: 12, witness: 13, plan: plan{14, 15, someRoster}, roster: someRoster, suspect: true, waiting: "why",
 		heard: []position{{21, 22}}, pace: 18, seatedAt: 23, undialable: []addr.Locator{19}, forks: []addr.Locator{20}, offers: true},
-		"02020102030201040506070810090a0b0c0d0e0f1217011101130114011516000107090001000107090001000100000103776879"},
+		"02020102030201040506070810090a0b0c0d0e0f121701110113011401151600010709000100010709000100010000010003776879"},
 	{&chunkRequest{file: 1, offset: 2, damaged: true}, "0203010201"},
 	{&chunk{file: 1, offset: 2, size: 3, data: []byte{4}}, "02040102030104"},
 }
