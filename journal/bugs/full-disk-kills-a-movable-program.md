@@ -17,3 +17,8 @@ and `perch run` exits 1 where it would have exited 0. Outputs that are one file 
 **Cost.** A program that would stop at a failed write does not see it, and runs to its end.
 
 **Not chosen.** Waiting until the disk has room loses no line, but would hang every server that logs. Handing over a file as the input would have CRIU open its path on the target.
+
+**The first fix was not enough,** as the same test then found. It read a file ahead and put the offset back at the end, so a loop that started its tasks in the background
+still read one line (`run-in-the-background-eats-a-loops-input`). A file is now read by position, and its offset advanced at the end by what the program took.
+The relay also read a terminal from the background, which stopped `perch run` and left the supervisor spinning, since process 1 cannot be stopped (`run-in-a-terminals-background-stops`).
+It now blocks that signal, and tries again while the read fails (`TestAMovableProgramReadsItsTerminalOnlyInTheForeground`). Comparing process groups cannot work from inside a PID namespace, where both are 0.

@@ -146,4 +146,18 @@ func TestAMovableProgramTakesOnlyTheInputThatItReads(t *testing.T) {
 			t.Errorf("%s printed %q", script, out)
 		}
 	}
+	const beside = `seq 3 >list; mkfifo began; { $RUN sh -c 'sleep 0.1; echo >began; read x <began' 2>/dev/null <&3 & read x <began; cat; echo >began; wait; } 3<list <&3`
+	if out := s.shell(beside); out != "1\n2\n3\n" {
+		t.Errorf("beside a program that reads nothing, the script read %q", out)
+	}
+}
+
+func TestAMovableProgramReadsItsTerminalOnlyInTheForeground(t *testing.T) {
+	need(t, "script", "bash")
+	s := newMovableSite(t)
+	const job = `set -m; $RUN sh -c 'echo >began; read x; echo program got $x' & until [ -e began ]; do sleep 0.01; done; sleep 0.1; jobs -s; read x; echo shell got $x; fg`
+	out := s.shell(`cat >job <<'END'` + "\n" + job + "\nEND\n" + `{ until [ -e began ]; do sleep 0.01; done; printf 'one\ntwo\n'; until [ -e over ]; do sleep 0.01; done; } | script -qec 'bash job; : >over' /dev/null`)
+	if !strings.Contains(out, "shell got one") || !strings.Contains(out, "program got two") || strings.Contains(out, "Stopped") {
+		t.Error(out)
+	}
 }

@@ -4,9 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,7 +15,7 @@ import (
 type relay struct {
 	output sync.WaitGroup
 	lost   atomic.Bool // some output could not be written
-	rewind func()      // gives a file back the input that was not read, or is nil
+	settle func()      // advances the input's offset by what was read, if it is a file
 }
 
 // Pipes implements criu.Stdio.
@@ -36,48 +34,6 @@ func (r *relay) Pipes() (theirs [3]*os.File, err error) {
 	}
 	theirs[2], err = r.outputTo(os.Stderr)
 	return theirs, err
-}
-
-// input returns the workload's. What it leaves unread belongs to whoever reads next, such as the loop of a script.
-func (r *relay) input() (*os.File, error) {
-	name, err := os.Readlink("/proc/self/fd/0")
-	if err != nil {
-		return nil, err
-	} else if strings.HasPrefix(name, "pipe:") {
-		return duplicate(os.Stdin)
-	}
-	theirs, ours, err := os.Pipe()
-	if err != nil {
-		return nil, err
-	}
-	copied := make(chan struct{})
-	var stranded int64 // read, and not written
-	go func() {
-		defer close(copied)
-		read := &io.LimitedReader{R: os.Stdin, N: math.MaxInt64} // to count
-		written, _ := io.Copy(struct{ io.Writer }{ours}, read)   // the workload sees a failure as the end
-		stranded = math.MaxInt64 - read.N - written
-		_ = ours.Close()
-	}()
-	if info, err := os.Stdin.Stat(); err != nil || !info.Mode().IsRegular() {
-		return theirs, err
-	}
-	unread, err := duplicate(theirs)
-	r.rewind = func() {
-		_ = ours.Close()
-		<-copied
-		left, _ := io.Copy(io.Discard, unread)
-		_, _ = os.Stdin.Seek(-left-stranded, io.SeekCurrent)
-	}
-	return theirs, err
-}
-
-func duplicate(f *os.File) (*os.File, error) {
-	fd, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("fcntl", err)
-	}
-	return os.NewFile(uintptr(fd), f.Name()), nil
 }
 
 // outputTo returns a pipe that is copied to a file until its reader has gone. Closing the pipe then shows the workload that.
@@ -119,7 +75,7 @@ func (o *outlet) Write(b []byte) (int, error) {
 // wait returns once the workload's last output has been passed on.
 func (r *relay) wait() {
 	r.output.Wait()
-	if r.rewind != nil {
-		r.rewind()
+	if r.settle != nil {
+		r.settle()
 	}
 }
