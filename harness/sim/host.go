@@ -61,7 +61,7 @@ func (h *hostNode) start() {
 }
 
 func (h *hostNode) register(previous uint64) {
-	op := &state.RegisterHost{Name: h.name, Rack: h.rack, Locator: h.locator, Kinds: []string{kindName}, Previous: previous}
+	op := &state.RegisterHost{Name: h.name, Rack: h.rack, Locator: h.locator, Kinds: []string{kindName}, Previous: previous, Machine: h.name}
 	h.w.ask(h.node, op, forever).then(h.registered)
 }
 

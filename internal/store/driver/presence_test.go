@@ -14,7 +14,7 @@ import (
 
 // claim registers a name at an address, and asks again as a host does until the store has decided.
 func (r *rig) claim(name string, at addr.Locator) state.Outcome {
-	op := &state.RegisterHost{Name: name, Locator: at, Kinds: []string{kind}}
+	op := &state.RegisterHost{Name: name, Locator: at, Kinds: []string{kind}, Machine: name}
 	if h := r.m.HostNamed(name); h != nil {
 		op.Previous = h.Incarnation
 	}
@@ -58,6 +58,16 @@ func TestANewLeaderKnowsTheClonesOfASilentHost(t *testing.T) {
 	r.hosts[0].down = true
 	r.elect()
 	if o := r.claim("h0", 2000); o.Reason != state.Conflict || r.m.Counts().LostTasks > 0 {
+		t.Fatalf("%+v, with %+v", o, r.m.Counts())
+	}
+}
+
+// An upgrade or a restore leaves the store without a host's machine.
+func TestASilentHostOfAnUnknownMachineKeepsItsName(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.do(&state.RegisterHost{Name: "web", Locator: 1999, Kinds: []string{kind}})
+	r.create(1, "web")
+	if o := r.claim("web", 2000); o.Reason != state.Conflict || r.m.Counts().LostTasks > 0 {
 		t.Fatalf("%+v, with %+v", o, r.m.Counts())
 	}
 }

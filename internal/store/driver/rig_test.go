@@ -95,7 +95,7 @@ func newRig(t testing.TB, hosts, perRack int) *rig {
 	for i := range hosts {
 		h := &fakeHost{rig: r, name: fmt.Sprint("h", i), locator: addr.Locator(1000 + i)}
 		r.hosts, r.at[h.locator] = append(r.hosts, h), h
-		h.incarnation = r.do(&state.RegisterHost{Name: h.name, Rack: fmt.Sprint("r", i/perRack), Locator: h.locator, Kinds: []string{kind}}).Incarnation
+		h.incarnation = r.do(&state.RegisterHost{Name: h.name, Machine: h.name, Rack: fmt.Sprint("r", i/perRack), Locator: h.locator, Kinds: []string{kind}}).Incarnation
 	}
 	return r
 }
