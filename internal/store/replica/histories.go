@@ -117,11 +117,17 @@ func (v *survey) dropForeign(peers []addr.Locator, blank bool) {
 			continue
 		}
 		v.foreign = append(v.foreign, c.members...)
-		if own != noHistory && c.displaces(v.self, blank) {
+		if own != noHistory && c.displaces(v.self, blank) && v.choiceIfEmpty(peers) != own {
 			v.outvoted = c.best
 		}
 	}
 	v.all = slices.DeleteFunc(v.all, func(s *sighting) bool { return slices.Contains(v.foreign, s) })
+}
+
+// choiceIfEmpty returns the history that this replica would take if it gave way. If that is its own, it would go round for ever.
+func (v *survey) choiceIfEmpty(peers []addr.Locator) history {
+	others := slices.DeleteFunc(slices.Clone(v.all), func(s *sighting) bool { return s == v.self })
+	return choose(campsOf(others), &sighting{v.self.address, new(report)}, peers)
 }
 
 // isForeign reports whether the replica at an address is in reach, and has another history.

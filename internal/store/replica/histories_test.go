@@ -215,6 +215,21 @@ func TestAReplicaOfAnotherHistoryIsNotAdded(t *testing.T) {
 	}
 }
 
+func TestAnEmptiedMemberOfAnotherRunningStoreCanBeAdded(t *testing.T) {
+	w, old, restored := movedStore(t, 3, 0, time.Hour)
+	spare := old[0]
+	crash(old...)
+	spare.data, spare.runtime, spare.replaced = &vfs.Mem{}, &vfs.Mem{}, false
+	start(spare)
+	w.run(time.Second) // or it might hear the other store first, and go back to that
+	start(old[1:]...)
+	w.run(2 * time.Second)
+	must(t, w.outcome(w.leader().order(spare, nil)))
+	if w.wantMembers(append(restored, spare)...); len(spare.setAside()) > 0 {
+		t.Errorf("it has set %d files aside", len(spare.setAside()))
+	}
+}
+
 func TestWithoutAMajorityOnEitherSideTheOperatorChooses(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		w, _, _ := runningWorld(t, 3)
