@@ -39,6 +39,10 @@ func (n *node) background(log string, args ...string) *exec.Cmd {
 	return cmd
 }
 
+func (n *node) startMover() {
+	n.resident = n.background("mover-"+n.name, *tcprepair, "mover", n.mover[1])
+}
+
 func startContainers(d dice) {
 	for i := range 5 {
 		n := newNode(fmt.Sprint("b", i), "host", 7420)
@@ -49,7 +53,7 @@ func startContainers(d dice) {
 			n.mover = []string{"--move-program", *tcprepair}
 		} else {
 			n.mover = []string{"--mover", "/run/mover-" + n.name}
-			n.background("mover-"+n.name, *tcprepair, "mover", n.mover[1])
+			n.startMover()
 		}
 		n.wanted.Store(true)
 		n.start()
@@ -121,6 +125,9 @@ func endFaults(d dice, among []*node) {
 		}
 		n.Lock()
 		what := pick(d, []string{"kill", "kill", "term", "pause", "cut", "cut-store", "cut-pair"})
+		if n.resident != nil && d.one(4) {
+			what = "mover"
+		}
 		struck := []*node{n}
 		if slices.Contains(quays, n) && strings.HasPrefix(what, "cut") { // they share an address
 			struck = quays
@@ -132,6 +139,10 @@ func endFaults(d dice, among []*node) {
 			d.hold(0, 1500)
 			n.start()
 			within(5*time.Second, func() bool { return n.program || n.ready() })
+		case "mover":
+			ensure(n.resident.Process.Kill())
+			d.hold(100, 1500)
+			n.startMover()
 		case "pause":
 			n.signal(syscall.SIGSTOP)
 			d.hold(100, 2500)

@@ -7,7 +7,7 @@ from collections import defaultdict as dd
 from history import INF, S, Judge, check, counts, final, ident, longest, num, outcome, row, word
 
 class Fleet(Judge):
-    def steps(s): return s.gather, s.clock, s.journals, s.answers, s.dates, s.endings, s.streams, s.names, s.terms, s.containers, s.pods, s.programs, s.nodes
+    def steps(s): return s.gather, s.clock, s.journals, s.answers, s.rivals, s.dates, s.endings, s.streams, s.names, s.terms, s.containers, s.pods, s.programs, s.nodes
 
     def gather(s):
         s.recoveries = [f for f in s.R["fault"] if f["what"] in ("restore", "vouch")]
@@ -79,6 +79,16 @@ class Fleet(Judge):
             there = [(key, a) for key, all in s.lives.items() for a in all if s.rack[a[4].split(".")[0]] == r["rack"] and a[0] < r["t"] and a[2] > r["t0"]]
             there = [(key, a) for key, a in there if not s.fenced.get(a[4]) or a[0] > r["t0"]]  # an old copy may wait to be fenced
             check("M13 Safe", not there or s.forgettable(r["t0"]) and any(a[0] > r["t0"] for _, a in there), "a safe rack ran a task", r["rack"], s.when(r["t0"]), there[:2], s.around(r["t0"], r["t"]))
+
+    def rivals(s):
+        for c in s.R["call"]:
+            res = c["res"] or {}
+            drain = res.get("drain", {})
+            for h in res.get("hosts", []) if c["m"] == "ListHosts" else drain.get("hosts", []):
+                check("Safe Rivals", not h.get("safe") or h.get("cordons") and not h.get("tasks"), "a host in service is listed as safe", h, s.when(c["t"]))
+                check("Rivals", "OFF" in h["state"] or "RETIRED" in h["state"] or ("CORDONED" in h["state"]) == ("cordons" in h), "a host's state belies its cordons", h, s.when(c["t"]))
+            if "SAFE" in drain.get("state", ""):
+                check("Safe Rivals", not num(drain, "tasks") and all(h.get("safe") or "OFF" in h["state"] for h in drain.get("hosts", [])), "a safe drain has a host that is not", drain, s.when(c["t"]))
 
     def dates(s):
         made, said = dd(set), dd(set)

@@ -556,6 +556,7 @@ class Judge:
         lives, failed, s.lines, s.frozen, s.homes, highest, running = dd(list), set(), [], dd(list), dd(list), dd(dict), {}
         NEXT = {None: "NEW RESTORE", "NEW": "RESUME STOP", "RESTORE": "RESUME STOP", "RESUME": "SUSPEND STOP FAIL", "FAIL": "STOP", "SUSPEND": "CHECKPOINT STOP", "CHECKPOINT": "RESUME STOP", "STOP": ""}
         s.fenced, s.epochs = {}, dd(dict)  # when a host first heard of each epoch of a task
+        s.installed = dd(dict)  # and of each version, with its host
         for run in sorted(s.J, key=s.began.get):
             h, state, since, top, ran = run.split(".")[0], {}, {}, {}, {}
             over = any(r != run and r.split(".")[0] == h and s.began[r] < s.began[run] < s.ended.get(r, INF) for r in s.J)
@@ -565,6 +566,7 @@ class Judge:
                     id, v, at = int(f[2]), int(f[3]), f[5].strip("-")
                     check("B5 G16", v >= top.get(id, 0) and (over or v >= highest[h].get(id, 0)), "a host's version went back", run, f)
                     top[id], s.epochs[id][int(f[4])] = v, min(t, s.epochs[id].get(int(f[4]), INF))
+                    s.installed[id][v] = min((t, s.name.get(at, "")), s.installed[id].get(v, (INF,)))
                     check("F3 B6", s.committed(id, v, int(f[4]), at), "a host installed what was never committed", run, f)
                 elif what == "STATS": check("F4", int(f[4]) <= int(f[5]), "a cache is over its bound", run, f); rest = f
                 elif what == "DOWN": s.fenced[run] = f[2] == "true"; check("G8", f[2] == "true" or f[3] == "true", "an agent stopped by itself", run, f)
@@ -727,6 +729,8 @@ class Judge:
             born = next((r for r, t in zip(revs, states) if t and t[0] == "running" and t[4] == key[1]), None)
             life = s.lives.get(key, [])
             stays += [(run.split(".")[0], x, y) for x, _, y, _, run in life if x < b and y > a]  # a restore may have hidden the move from every watch
+            known = sorted(s.installed[key[0]].values())
+            stays += [(h, x, y) for (x, h), (y, _) in zip(known, known[1:]) if h and x < b and y > a]
             out += [(0, s.time_of(born) if born else INF), (0, life[0][0] if life else 0 if s.kind.get(key[0]) == "echo" else INF)]
         hosts = {h for h, _, _ in stays}
         out += [(f["t0"], f["t1"]) for f in s.R["fault"] if f["what"] == "all-restart"]

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
@@ -30,13 +29,14 @@ func followKeys() *cluster.Cluster {
 
 // hangUp tells every node to reload, in any order and over about a second.
 func hangUp(d dice) {
-	all := slices.Concat(stores, drills, routers, hosts, boxes, decks, quays, programs, gateways)
+	var all []*proc
+	for p := range running.Range {
+		all = append(all, p.(*proc))
+	}
 	d.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	for _, n := range all {
-		if p := n.p; p != nil {
-			time.Sleep(max(time.Until(p.born.Add(time.Second)), time.Duration(d.IntN(40))*time.Millisecond)) // until it has a handler
-			_ = p.cmd.Process.Signal(syscall.SIGHUP)                                                         // it may have ended
-		}
+	for _, p := range all {
+		time.Sleep(max(time.Until(p.born.Add(time.Second)), time.Duration(d.IntN(40))*time.Millisecond)) // until it has a handler
+		_ = p.cmd.Process.Signal(syscall.SIGHUP)                                                         // it may have ended
 	}
 }
 

@@ -145,6 +145,8 @@ func sendTo(at string, q proto.Message, limit time.Duration) (res proto.Message,
 		res, err = un(ctx, s.StartDrain, q)
 	case *pb.GetDrainRequest:
 		res, err = un(ctx, s.GetDrain, q)
+	case *pb.ListDrainsRequest:
+		res, err = un(ctx, s.ListDrains, q)
 	case *pb.UpdateDrainRequest:
 		res, err = un(ctx, s.UpdateDrain, q)
 	case *pb.CancelDrainRequest:

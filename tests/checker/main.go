@@ -112,6 +112,7 @@ func main() {
 	if !*exact {
 		startContainers(d)
 		startQuays()
+		startYard()
 		startPrograms()
 		if !within(10*time.Second, backUp) {
 			die("no backup could be saved")
@@ -175,16 +176,17 @@ func main() {
 	for i := range nameCount {
 		run(&load, 1, func(d dice) { namer(d, i) })
 	}
+	run(&load, 1, ballast)
 	drainer := keeper
 	if *exact {
 		run(&load, 1, replayer)
-		run(&load, 1, ballast)
 	} else {
 		drainer = porter
 		run(&load, 1, archivist)
 		run(&load, 2, shipper)
 		run(&load, 2, kubelet)
 		run(&load, 1, dater)
+		run(&load, 3, rival)
 	}
 	for i := range 4 {
 		run(&load, 1, func(d dice) { drainer(d, fmt.Sprint("rack", i)) })
@@ -212,6 +214,7 @@ func main() {
 				reopen(fmt.Sprint("rack", i))
 			}
 		})
+		wait("the rivals' drains", 30*time.Second, untangle)
 	}
 	wait("the writes", 20*time.Second, open.Wait)
 	wait("the drains", 20*time.Second, draining.Wait)

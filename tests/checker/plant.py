@@ -126,6 +126,7 @@ def call_reset(R, J):
         for f in j:
             if f[1] == "HUNGUP": f[5] = "reset"
 def dated_twice(R, J): j, i = line(J, lambda f: f[1] == "NEW" and len(f) > 6); j.insert(i, [*j[i][:2], "99999", "1", "0", *j[i][5:]])
+def safe_too_early(R, J): middle(c for c in calls(R, "GetDrain") if c["res"]["drain"].get("tasks"))["res"]["drain"]["state"] = "DRAIN_STATE_SAFE"
 def added(R): return [p for p in R["pod"] if p["id"]]
 def pod_leaks(R, J): R["fault"].clear(); middle(added(R))["id"] = 1
 def pods_share(R, J): added(R)[0]["id"] = added(R)[1]["id"]
@@ -149,7 +150,7 @@ FLEET = {old_revision: "R5", task_forgotten: "B11", deleted_returns: "R7", addre
          stopped_for_nothing: "M2", fenced_for_nothing: "G8", lost_in_a_move: "M7", safe_rack_runs: "Safe", container_lost: "N8", tcp_wrong_byte: "N1", tcp_reset: "N1",
          tcp_tail_lost: "N1", tcp_hangs: "N1", tcp_stalls: "B3", datagram_twice: "Once", datagram_astray: "N3", listener_misses_one: "G10", listener_ends_early: "F7",
          eof_too_soon: "G11", call_reset: "R4", dated_twice: "Dates", pod_leaks: "CNI", pods_share: "CNI", check_fails: "CNI", wrong_holder_in_a_task: "DNS",
-         gateway_task_lost: "Gateways", outside_stalls: "B3", closed_for_nothing: "M2"}
+         gateway_task_lost: "Gateways", outside_stalls: "B3", closed_for_nothing: "M2", safe_too_early: "Rivals", safe_in_service: "Rivals"}
 
 R, J = load(sys.argv[1])
 plants = BOTH | (EXACT if R["round"][0]["exact"] else FLEET)

@@ -101,16 +101,20 @@ type node struct {
 	port                 int
 	stock, joiner, onlyW bool
 	saves, program       bool
-	gateway              bool
+	gateway, cloned      bool
 	cluster              string // of a replica that is no part of the store
 	machine              string // of a host that runs containers
 	mover                []string
+	resident             *exec.Cmd // its mover
 	cache, runs          int
 	p                    *proc
 	wanted               atomic.Bool
 }
 
-var machines int
+var (
+	machines int
+	running  sync.Map // every node's processes, those that have been replaced too
+)
 
 func newNode(name, role string, port int) *node {
 	machines++
@@ -175,9 +179,11 @@ func (n *node) start() {
 		die(err)
 	}
 	n.p = p
+	running.Store(p, nil)
 	go func() {
 		_ = p.cmd.Wait() // the exit code is recorded
 		put("exit", M{"node": n.name, "role": n.role, "run": run, "code": p.cmd.ProcessState.ExitCode(), "expected": p.expected.Load()})
+		running.Delete(p)
 		close(p.done)
 	}()
 }
@@ -536,7 +542,9 @@ func hostFaults(d dice) {
 				d.hold(0, 2000)
 			}
 			if d.one(4) {
-				n.port ^= 1
+				if n.port ^= 1; n.cloned { // the store remembers that address as a clone's, until the host is stated to be off
+					switchOff(d, n)
+				}
 			} else if d.one(4) { // a reboot
 				sh("rm -rf /run/saved-%s", n.name)
 			}
@@ -555,7 +563,7 @@ func hostFaults(d dice) {
 			select {
 			case <-old.done:
 			case <-n.p.done: // the old one was still starting, and registered last
-				n.p, n.port = old, n.port^1
+				n.p, n.port, n.cloned = old, n.port^1, true
 			case <-time.After(70 * time.Second):
 				put("problem", M{"id": "M10", "what": n.name + " was not fenced in 70 s"})
 				_ = old.cmd.Process.Kill()
@@ -581,7 +589,7 @@ func hostFaults(d dice) {
 // supervise starts again what has ended by itself, as systemd would.
 func supervise() {
 	for ; ; time.Sleep(700 * time.Millisecond) {
-		for _, n := range slices.Concat(hosts, boxes, decks, quays, programs, gateways) {
+		for _, n := range slices.Concat(hosts, boxes, decks, quays, yard, programs, gateways) {
 			if n.TryLock() {
 				if n.wanted.Load() && !n.alive() {
 					n.start()
