@@ -88,7 +88,7 @@ class Fleet(Judge):
                 check("Safe Rivals", not h.get("safe") or h.get("cordons") and not h.get("tasks"), "a host in service is listed as safe", h, s.when(c["t"]))
                 check("Rivals", "OFF" in h["state"] or "RETIRED" in h["state"] or ("CORDONED" in h["state"]) == ("cordons" in h), "a host's state belies its cordons", h, s.when(c["t"]))
             if "SAFE" in drain.get("state", ""):
-                check("Safe Rivals", not num(drain, "tasks") and all(h.get("safe") or "OFF" in h["state"] for h in drain.get("hosts", [])), "a safe drain has a host that is not", drain, s.when(c["t"]))
+                check("Safe Rivals", not num(drain, "tasks") and all(h.get("safe") or "RETIRED" in h["state"] for h in drain.get("hosts", [])), "a safe drain has a host that is not", drain, s.when(c["t"]))
 
     def dates(s):
         made, said = dd(set), dd(set)
