@@ -426,6 +426,9 @@ func TestHogsRunAtOrdinaryPriorityAndNodesAtTheReportedOne(t *testing.T) {
 		return slices.Compact(all)
 	}
 	hog, host := nices(p.process("hog")), nices(p.process("host-0"))
+	if own := nices(p.cmd.Process.Pid); !slices.Equal(own, host) {
+		t.Errorf("the coordinator has nice %v among hosts at %v", own, host)
+	}
 	p.exits(0)
 	p.leavesNothing()
 	if r := readReport(t, path); !slices.Equal(hog, nices(os.Getpid())) || !slices.Equal(host, []int{r.Nice}) {

@@ -58,7 +58,7 @@ var spawns = sync.OnceValue(func() chan<- func() {
 		go func() {
 			runtime.LockOSThread()
 			for job := range jobs {
-				job()
+				unfavoured(job)
 			}
 		}()
 	}

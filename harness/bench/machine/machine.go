@@ -48,6 +48,8 @@ type run struct {
 	board *Board
 	logs  map[scenario.Role]*os.File
 
+	unfavour func() // nil on a crowded machine
+
 	damaging sync.Mutex // keeps two kills of one node from changing its disk at once
 	teardown sync.Mutex // one dead host at a time, since a rack's together would take every core from the living
 
@@ -110,6 +112,9 @@ func (m *Machine) Prepare(s Setup, _ *None) (err error) {
 		return errors.Join(err, r.board.Close())
 	}
 	m.run = r
+	if !r.crowded() {
+		r.unfavour = favour()
+	}
 	for _, role := range roles {
 		if r.logs[role], err = os.OpenFile(r.dirs.logPath(role), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
 			return err
@@ -205,6 +210,9 @@ func (m *Machine) close() error {
 
 func (r *run) close() error {
 	r.killAll()
+	if r.unfavour != nil {
+		r.unfavour()
+	}
 	err := r.board.Close()
 	for _, log := range r.logs {
 		err = errors.Join(err, log.Close())
