@@ -14,15 +14,20 @@ const (
 	// It cancels a move off that host that holds up no other task only after abandonAfter,
 	// since a flooded host may still carry them out.
 	abandonAfter = 10 * time.Second
-	// A drain takes back its moves once no router has served for unroutedAfter. Most have yet to freeze.
+	// A drain takes back its moves once no router has been heard for unroutedAfter. Most have yet to freeze.
 	unroutedAfter = 500 * time.Millisecond
-	stallPoll     = 100 * time.Millisecond
+	// Routers that are heard get falterFor to serve again. Overload makes them falter, and only moves relieve that.
+	falterFor = 2 * time.Second
+	stallPoll = 100 * time.Millisecond
 )
 
 // stalls keeps a hung host, or the lack of a router, from costing a drain more than it must.
 type stalls struct {
 	sweep  timer.Timer
 	routed time.Time // when a router was last seen to serve
+	// unheard counts the last sweeps that found no word from a router, and so leaves out the leader's own pauses.
+	unheard int
+	swept   time.Time
 }
 
 // silent reports whether a host is known not to answer.
@@ -61,6 +66,7 @@ func (r *drainer) sweepStalls(now time.Time) {
 	if r.mayMove(now) {
 		r.routed = now
 	}
+	unrouted := r.unrouted(now)
 	clear(r.stalled)
 	// A host is found silent before it is hung, and again at each probe. Without one, no move needs a look.
 	calm := r.routed.Equal(now) && now.Sub(r.silentAt) >= hungAfter && r.m.Counts().UnreachableHosts == 0
@@ -79,12 +85,28 @@ func (r *drainer) sweepStalls(now time.Time) {
 			switch {
 			case sourceHung && (holdsOthers || own && r.silence(now, s.host) >= abandonAfter):
 				r.cancelMove(mv, state.SourceSilent)
-			case own && now.Sub(r.routed) >= unroutedAfter:
+			case own && unrouted:
 				r.cancelMove(mv, state.NoRouter)
 			}
 		}
 	}
 	r.kick(now)
+}
+
+// unrouted is called once in each sweep, and reports whether the drain's moves should be taken back.
+func (r *drainer) unrouted(now time.Time) bool {
+	served := r.routed
+	r.unheard++
+	for _, l := range r.m.Feed().Routers() {
+		if router := r.router(l); router != nil {
+			if served = latest(served, router.servedAt); router.heard.After(r.swept) {
+				r.unheard = 0
+			}
+		}
+	}
+	r.swept = now
+	silent := time.Duration(r.unheard)*stallPoll >= unroutedAfter
+	return now.Sub(r.routed) >= unroutedAfter && (silent || now.Sub(served) >= falterFor)
 }
 
 func (l *leader) cancelMove(mv *state.Move, why state.Cause) {

@@ -170,6 +170,26 @@ func TestADrainTakesItsMovesBackWhenNoRouterServes(t *testing.T) {
 	d.finish(100)
 }
 
+func TestADrainKeepsItsMovesWhileARouterOnlyFalters(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.do(&state.SetRouter{Locator: 1})
+	router := r.addRouter()
+	r.create(100, "h0")
+	r.freeze = 10 * time.Second
+	d := r.drain(state.StartDrain{})
+	r.run(movesPerHost*sourceGap + 100*ms)
+	router.stuck = true
+	r.create(1, "h1") // which it does not apply
+	if r.run(1500 * ms); len(d.of(state.MoveEnded)) > 0 {
+		t.Fatal("moves were taken back within 1.5 s")
+	}
+	if r.run(1500 * ms); r.m.Counts().Moves != 0 {
+		t.Fatalf("after 3 s, %d moves are still open", r.m.Counts().Moves)
+	}
+	router.stuck, r.freeze = false, 0
+	d.finish(100)
+}
+
 func TestARetryDoesNotWaitForAShareOfTheSpread(t *testing.T) {
 	r := newRig(t, 2, 1)
 	bad, failures := r.create(2, "h0"), 2
