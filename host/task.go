@@ -83,7 +83,7 @@ type Timer = guest.Timer
 //	Dialed() bool          // this end opened it
 //	Established() bool     // the peer has answered
 //	Send(msg []byte) error // copies msg; after ErrFull, wait for Writable
-//	Full() bool            // Send would return ErrFull
+//	Full() bool            // wait for Writable; under overload, true before Send refuses
 //	Buffered() int         // bytes that the peer has not acknowledged
 //	Pause(), Unpause()     // hold back Message calls, and in time the sender
 //	Close()                // send no more; what was sent still arrives

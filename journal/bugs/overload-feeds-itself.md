@@ -1,32 +1,62 @@
-# Short of CPU, a fleet does not recover
+# Short of CPU, a fleet did not recover
 
-**Open.** Found by an independent review, which played the project's scenarios on four cores. The script is `short-of-cpu-stalls`.
+**Found by** an independent review, which played the project's scenarios on four cores. The script is `short-of-cpu-stalls`. **Partly fixed:** see what is left.
 
-**How it shows.** `rack-crash` has 960 host processes and about 43,000 messages a second. On four cores no move begins, and streams stall for 100 s. One run on a busy machine had not ended ten minutes after its 20 s of traffic.
-While it lasts, its nodes at nice -20 starve everything else on those cores, so give it a time limit.
+**How it showed.** `rack-crash` has 960 host processes and about 43,000 messages a second, several times what four cores carry. After only 5 s of that traffic the run had not ended 90 s later.
+`busy-rack` has two hosts with 200,000 messages a second each. With no drain, half of its messages or more had not been echoed when the run gave up, 35 s after the traffic. With one, 7 to 27 of 100 moves committed.
 
-**What is known.**
+## Causes
 
-- Part of it is the benchmark's. Its coordinator runs at nice 0 among nodes at -20, and asked for the drain 42 s late. That call was refused with its deadline exceeded.
-- That is not all. With every process at one priority the drain was asked for on time, and still had not ended when the traffic did. The run was stopped after 150 s.
-- That second run had the [rule for jams](retries-keep-a-link-full.md), which withholds the path's copies while packets are late. So that rule alone is no cure. Whether it took effect was not recorded.
-- An earlier run counted 1.15 million retransmissions in about 100 s. That is near one a second for each of its 8,820 streams, which is what the cap on their timeout gives.
+Counters printed from single hosts during the collapse showed them. Profiles alone did not, since retries and useful work run the same code.
 
-**The next things to try**, none of which was:
+1. **A stream's timeout never passed 1 s,** and round trips were several. One busy host had sent 6,439 packets, of which 5,428 were retransmissions, and read 25 a second. The answers were in its own socket.
+2. **A quiet host searched at its full budget.** With six silent peers it made 42 retries a second, each through several routers. Those were too starved to answer, so no search ended early.
+3. **The [rule for jams](retries-keep-a-link-full.md) ignored packets over 2 s late,** as possible replays, and so missed the worst queues.
+4. **A relayed pair sent each packet twice,** outside the budget, whenever it asked for an echo. Under overload every packet asks, and a router's copy can win by chance.
+5. **Tasks filled their send buffers,** so the last to leave a host had states of several MB.
+6. **The source froze few tasks at once,** since freezes seemed to slow each other. Its transfers' windows could also shrink on round trips that were only waits for a core.
+7. **The drain took its moves back** whenever five looks in a row found no router serving. Starved routers falter all the time, and the moves of five tasks were cancelled three times over.
+8. **The benchmark's coordinator** ran at nice 0 among nodes at -20, and asked for one drain 42 s late.
 
-1. Profile a host, a router and the leader during the collapse. Nothing yet shows which work fills the cores.
-2. Tell a stream that its peer is jammed, and let its timeout then double past 1 s. The cap serves the 2 s promise, which a jam has already broken. A spurious timeout alone will not do as the sign, since a peer's long freeze gives one too.
-3. Give the coordinator the nodes' priority, without passing it on to hogs and tasks.
+## Fix
 
-## A busy host's drain
+- A host whose timers usually fire over 16 ms late is **starved** (`path/starved.go`). Its budget then earns only one copy in 32 packets, its tries are 200 ms apart, and it believes any late packet. A pause is one late timer, and does not count.
+- Streams ask the path about congestion (`stream/overload.go`). While there is some, their timeout starts from the delay that has been seen and doubles up to 16 s. They look again each second.
+- A congested stream is full early, and behind a queue of 250 ms keeps to four unread segments.
+- A starved source with a lasting queue freezes up to 64 Go tasks at once, and its transfers shrink only for losses (`handoff/overrun.go`).
+- Routers that are still heard get 2 s to serve again before a drain takes its moves back.
+- The coordinator has its nodes' priority, and its children do not inherit it.
 
-`busy-rack` was played on four cores of a busy machine, with 1,000 streams each way and every process at nice 0. At 16,000, 32,000 and 64,000 messages a second the drain committed 100 of 100 moves, and every message was echoed.
-But streams stalled for over 2 s at each load with no drain too, so whether a load that is carried keeps the 2 s through a drain **is not shown**. `bulk-rack`, `heavy-rack` and the full `busy-rack` were not played.
-The next thing is to find, on a quiet machine, the highest load that holds with `--no-events`, and to drain at that.
+All runs were on four cores of a busy machine, so single figures are rough.
 
-With no drain, builds without and with the rule for jams ran alternately. It helps past the limit, and is lost in the noise near it.
+| `busy-rack`, each step added to the last | Moves committed in the 12 s that it allows |
+|---|---|
+| The coordinator's priority | 27 |
+| Starved hosts, longer timeouts, no free second copy | 65 |
+| 16 freezes at once, and streams full early | 66, with 65 taken back |
+| 64 at once | 91; 94 |
+| Faltering routers get 2 s | 100; 100 |
+| Turns that start at 8, within 64 MiB, for safety | 94 |
+| Four unread segments | 100; 100, with under 1.1 s to spare |
+| Full early under any congestion | 99; 100; 100 |
+| Transfers ignore delay | 100; 100; 100, in 8.1 to 10.8 s |
 
-| Messages a second | Stalled messages without it | With it |
-|---|---|---|
-| 16,000 | 5,055; 19,932; 0 | 8,082; 2,652; 0 |
-| 32,000 | 198,769; 102,279; 160,092 | 150,577; 60,126; 62,177 |
+Every message was echoed in each, and retransmissions were about 3 to 4% of packets. `rack-crash` cut to 5 s now echoes everything within 35 s, and the whole of it in about a minute.
+
+## What did not work, or was not built
+
+- **Being full early, alone,** moves the backlog. An echo task pauses when it is full, and then takes a whole window unread. Hence the sender's own limit, since a receiver cannot take its window back.
+- **Being full early only behind a long queue** let tasks dump their whole backlog in any moment when the queue was not yet, or no longer, seen.
+- **Refusing messages early** was built first. It would break programs that rely on the stated 2 MiB, so `Full` is only advice until then.
+- **Rounds of 100 ms on starved hosts** might leave the store some CPU on a crowded machine. Not built: a host starved by other programs would pay that on each hop, and gain nothing.
+
+## What is left
+
+On four cores `rack-crash` loses nothing and recovers, but its drain commits about 100 of 3,000 moves in the 20 s allowed. The store and routers share those cores equally with 450 runnable threads, and get about 2% of one each.
+They keep electing and catching up. The script still fails for that, and because it counts a late resumption against a run that is four times overloaded.
+
+**Tests.** `overload_test.go` in `internal/task/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
+The second copy's rule and the transfers' have no exact test.
+
+**Cost.** On a starved host, and for 4 s after, a fault is got round more slowly, and a stream that was cut off for long may wait up to 16 s more. A congested stream behind a queue of 250 ms carries about 5 KB a round trip.
+An overrun source's freezes are longer: up to 6 s in `busy-rack`, whose streams were already waiting for longer than that.

@@ -52,6 +52,8 @@
 //     to send.
 //   - Sources that share an uplink back off. After a state that went at under half its best rate, a source rests for
 //     up to 250 ms.
+//   - A source that is so short of CPU that its tasks' packets queue for over 250 ms freezes up to 64 Go tasks at
+//     once, or about 64 MiB of states.
 //
 // Preparations overlap for as long as they take little longer than the quickest, so few wait at targets that are
 // behind. They stay no more than two rounds of freezes ahead.

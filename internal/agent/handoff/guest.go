@@ -145,6 +145,12 @@ func (p *Port) Timers() *timer.Heap { return p.task.slot.Timers() }
 // It keeps no reference to payload, and never calls a guest before it returns.
 func (p *Port) Send(now time.Time, to addr.ID, payload []byte) { p.task.slot.Send(now, to, payload) }
 
+// Congestion returns the least time for which overload holds up packets to a task, or its answers. It is zero if there
+// is none. Otherwise a packet that is sent again adds to it.
+func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {
+	return p.task.slot.Congestion(now, to)
+}
+
 // AskDNS puts a DNS query to the routers. It calls answer once at most, where Deliver would be called, and only while the
 // task runs. Neither keeps the other's bytes.
 func (p *Port) AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte)) {

@@ -48,6 +48,10 @@ type Stats struct {
 	Unexpected uint64
 }
 
+// starvedAbove is how late the timers of a host that is far short of CPU usually are. That makes up the round trips, so
+// they say nothing of the link. Holding a transfer back then relieves nobody, and only moving tasks away does.
+const starvedAbove = 4 * time.Millisecond
+
 // Keeper has one host's tasks and their moves.
 type Keeper struct {
 	cfg     Config
@@ -59,7 +63,7 @@ type Keeper struct {
 	tasks    map[addr.ID]*task
 	moves    []*move // the open ones, by id
 	turns    turns
-	lateness lateness
+	lateness pace.Lateness
 	reporter reporter
 	count    *count // nil outside a census
 
@@ -69,6 +73,7 @@ type Keeper struct {
 // New returns a keeper with no tasks.
 func New(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, tasks: map[addr.ID]*task{}, saved: saved{floor: cfg.Floor, due: true}}
+	k.lateness.Above, k.turns.overrun.turns = starvedAbove, firstOverrunTurns
 	k.reporter.retry.Fire = k.repeatReport
 	k.turns.timer.Fire, k.turns.limiter.Harmless = k.giveTurns, harmlessFreeze
 	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it
@@ -99,7 +104,8 @@ func (k *Keeper) Tick(now time.Time) {
 	if k.stopped {
 		return
 	}
-	k.lateness.note(now, k.timers.Deadline())
+	k.lateness.Note(now, k.timers.Deadline())
+	k.noteOverrun(now)
 	k.timers.Run(now)
 	k.runSaved(now)
 	k.reportQueue()

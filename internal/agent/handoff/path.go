@@ -16,6 +16,8 @@ type Path interface {
 	Learn(now time.Time, m addr.Mapping)
 	// Quiet returns how long it is since a packet came for a task that is not here.
 	Quiet(now time.Time) time.Duration
+	// Overrun reports whether the host is so short of CPU that its tasks' packets wait in a lasting queue.
+	Overrun(now time.Time) bool
 	// Highest returns the highest numbers that the path has seen, for a census.
 	Highest() census.Highest
 	// Rebase follows a census, after which the store's revisions have leapt to version.
@@ -52,6 +54,7 @@ type Slot interface {
 	Reserve(bytes int) bool
 	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)
+	Congestion(now time.Time, to addr.ID) time.Duration
 	AskDNS(now time.Time, query []byte, answer func(now time.Time, reply []byte))
 	Timers() *timer.Heap
 }

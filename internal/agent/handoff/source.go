@@ -36,6 +36,7 @@ type outgoing struct {
 
 	linkTime  time.Duration // for which its state has waited for the link
 	backlogAt time.Time
+	overrun   bool // the host has been, while this move was sending
 
 	wait     time.Duration // until the next retry
 	patience patience
@@ -198,7 +199,11 @@ func (k *Keeper) sendChunks(now time.Time, mv *move) {
 		return
 	}
 	out, sent, most := mv.out, 0, burst
-	late := k.lateness.starved(now)
+	late := k.lateness.Starved(now)
+	// The round trips of a move off an overrun host stay long after its other tasks have left, since they load the targets.
+	if out.overrun = out.overrun || k.turns.overrun.holds; out.overrun {
+		late = targetPatience
+	}
 	if late > 0 {
 		most = starvedBurst
 	}

@@ -25,10 +25,14 @@ type turns struct {
 	spacing    spacing
 	given      time.Time
 	timer      timer.Timer
+	overrun    overrun
 }
 
 // next returns when another task may freeze, or zero if that waits for the link.
 func (q *turns) next(now time.Time) time.Time {
+	if q.overrun.admits(q.waiting, q.limiter.Open()) {
+		return now
+	}
 	if len(q.backlogged) > 0 {
 		return time.Time{}
 	}
@@ -49,6 +53,7 @@ func (q *turns) finish(now time.Time, mv *move) {
 	if slices.Contains(q.backlogged, mv) { // Restored was the last confirmation
 		mv.out.linkTime += now.Sub(mv.out.backlogAt)
 	}
+	q.overrun.sent(mv.out.stream.Len())
 	q.spacing.sent(mv.out.stream.Len(), mv.out.linkTime)
 }
 
@@ -58,7 +63,7 @@ func (k *Keeper) queue(now time.Time, mv *move) {
 		k.turns.preparing.Finish(now, mv.out.preparation, 0)
 		mv.out.preparation = nil
 	}
-	if q := &k.turns; len(q.waiting) == 0 && due(q.next(now), now) {
+	if q := &k.turns; len(q.waiting) == 0 && (due(q.next(now), now) || q.overrun.admits([]*move{mv}, q.limiter.Open())) {
 		q.give(now, mv)
 		k.freeze(now, mv)
 	} else {
@@ -70,10 +75,16 @@ func (k *Keeper) queue(now time.Time, mv *move) {
 // nextPreparation returns when another move may prepare, or zero if that waits for a freeze. No more wait prepared
 // than the next two rounds of freezes take, or what they have copied ahead would go stale.
 func (q *turns) nextPreparation(now time.Time) time.Time {
-	if len(q.pending) == 0 || len(q.waiting) > 0 && len(q.waiting) >= 2*q.limiter.Limit(now) {
+	switch {
+	case len(q.pending) == 0:
 		return time.Time{}
+	case q.overrun.admits(q.pending, q.preparing.Open()+len(q.waiting)):
+		return now
+	case len(q.waiting) > 0 && len(q.waiting) >= 2*q.limiter.Limit(now):
+		return time.Time{}
+	default:
+		return q.preparing.Next(now)
 	}
-	return q.preparing.Next(now)
 }
 
 func (k *Keeper) startPreparing(now time.Time) {
@@ -119,7 +130,7 @@ func (k *Keeper) giveTurns(now time.Time) {
 
 func (k *Keeper) noteBacklog(now time.Time, mv *move) {
 	q := &k.turns
-	was, is := slices.Contains(q.backlogged, mv), mv.phase == copying && mv.out.stream.Backlogged() && k.lateness.starved(now) == 0
+	was, is := slices.Contains(q.backlogged, mv), mv.phase == copying && mv.out.stream.Backlogged() && k.lateness.Starved(now) == 0
 	if is && !was {
 		q.backlogged, mv.out.backlogAt = append(q.backlogged, mv), now
 	} else if was && !is {

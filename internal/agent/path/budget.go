@@ -26,6 +26,13 @@ func (b *budget) earn(packets int) {
 	b.debt = max(b.debt-time.Duration(packets)*copyCost/budgetShare, 0)
 }
 
+// pass lets time go by for nothing.
+func (b *budget) pass(now time.Time) {
+	if now.After(b.at) {
+		b.at = now
+	}
+}
+
 func (b *budget) allows(now time.Time, copies int) bool {
 	if now.After(b.at) { // lanes read the time apart
 		b.debt, b.at = max(b.debt-now.Sub(b.at), 0), now
@@ -77,6 +84,9 @@ func (t *slot) spend(now time.Time, copies, reserve int) bool {
 	defer host.Unlock()
 	host.earn(l.earned)
 	l.earned = 0
+	if l.starved(l.path.clock.read(now)) {
+		host.pass(now)
+	}
 	if !host.allows(now, copies+reserve) {
 		return false
 	}

@@ -2,6 +2,7 @@ package path
 
 import (
 	"sync/atomic"
+	"time"
 
 	"perch.example/perch/internal/wire"
 )
@@ -56,9 +57,14 @@ func (p *peer) judgePacket(clock tick, m *wire.Data) {
 	if p.latest == 0 || m.Number <= p.latest || m.Flags&wire.FlagMissed != 0 {
 		return
 	}
-	p.slot.lane.path.jam.judge(clock, m)
-	late := clock > m.Number+ticks(lateAfter) && clock < m.Number+ticks(recovery)
-	if late && m.Flags&(wire.FlagRetry|wire.FlagRouted) == 0 {
+	l := p.slot.lane
+	l.path.jam.judge(clock, m, l.starved(clock))
+	if m.Flags&(wire.FlagRetry|wire.FlagRouted) != 0 {
+		return
+	}
+	took := time.Duration(clock - min(m.Number, clock))
+	l.queue.note(clock, took)
+	if took > lateAfter && took < recovery {
 		p.backOff(clock)
 	}
 }

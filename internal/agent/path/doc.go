@@ -47,6 +47,9 @@
 // between. Its packets say so. It and its peers then spend only the 1 in 32 on each other, however long the silence.
 // A prompt packet ends that, and so do 4 s without a late one.
 //
+// A host is starved while its timers usually fire over 16 ms late, and for 4 s after. Its budget then earns only the 1
+// in 32, and its tries are 200 ms apart. Tasks' streams are told of both states, and wait longer.
+//
 // Past these limits too, a lost packet waits for its transport.
 //
 //   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task

@@ -20,7 +20,7 @@ type jam struct {
 func (j *jam) holds(clock tick) bool { return clock < j.until.Load() }
 
 // judge takes a new packet. Copies count too, since little else crosses a full link. Like a backoff, it seldom writes.
-func (j *jam) judge(clock tick, m *wire.Data) {
+func (j *jam) judge(clock tick, m *wire.Data, starved bool) {
 	late := jamDelay
 	if m.Flags&wire.FlagRetry != 0 { // it may have waited at its origin
 		late = retryFor + lateAfter
@@ -32,7 +32,7 @@ func (j *jam) judge(clock tick, m *wire.Data) {
 			j.suspected.Store(0)
 			j.until.Store(0)
 		}
-	case clock <= number+ticks(late) || clock >= number+ticks(promise):
+	case clock <= number+ticks(late) || clock >= number+ticks(promise) && !starved:
 	case j.holds(clock):
 		if clock+ticks(jamLasts-clockSlack) > j.until.Load() {
 			j.until.Store(clock + ticks(jamLasts))

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/internal/wire/hint"
@@ -23,6 +24,8 @@ type Lane struct {
 	earned    int        // packets that the host's budget has yet to count
 	share     int        // packets sent while backed off, less budgetShare for each copy
 	roundTrip roundTrip
+	queue     queue
+	lateness  pace.Lateness
 
 	behind   []*slot // running, with held packets left
 	behindAt time.Time
@@ -53,6 +56,7 @@ func (l *Lane) Tick(now time.Time) {
 	if l.path.keeper.Stopped() {
 		return
 	}
+	l.judgeTimers(now)
 	l.deliverBacklog(now)
 	l.timers.Run(now)
 	l.sendEchoes(now)

@@ -7,6 +7,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent/routes"
 	"perch.example/perch/internal/base/flat"
+	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/wire"
@@ -45,12 +46,13 @@ type Path struct {
 	lanes  []*Lane
 	driven []*Lane // those that Tick covers
 
-	clock   clock
-	marks   marks
-	held    heldBytes
-	budget  hostBudget
-	backoff backoff
-	jam     jam
+	clock      clock
+	marks      marks
+	held       heldBytes
+	budget     hostBudget
+	backoff    backoff
+	jam        jam
+	starvation starvation
 
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old
@@ -65,7 +67,7 @@ func New(now time.Time, cfg Config) *Path {
 	p.routes = routes.New(now, cfg.Config)
 	for _, sender := range cfg.Lanes {
 		// A host that has never passed a packet on counts as long quiet.
-		p.lanes = append(p.lanes, &Lane{path: p, sender: sender, passedOn: now.Add(-time.Hour)})
+		p.lanes = append(p.lanes, &Lane{path: p, sender: sender, passedOn: now.Add(-time.Hour), lateness: pace.Lateness{Above: starvedAbove}})
 	}
 	p.driven = p.lanes
 	return p

@@ -119,7 +119,7 @@ func (l *Lane) widening(now time.Time, f *flight, answered routes.Answer) bool {
 func (l *Lane) firstWait(now time.Time, f *flight) time.Duration {
 	wait := minWait
 	switch {
-	case f.resting:
+	case f.resting || l.starved(l.path.clock.read(now)):
 		wait = maxWait
 	case f.last.way.host != 0:
 		wait *= 2
@@ -182,11 +182,15 @@ func (l *Lane) retry(now time.Time, f *flight) {
 		f.resting = true
 		l.timers.Set(&f.timer, now.Add(maxWait))
 	case p.withheld(clock, 2): // which is no try, and may end at any time
-		l.timers.Set(&f.timer, now.Add(lateAfter))
+		wait := lateAfter
+		if p.jammed(clock) || l.starved(clock) {
+			wait = retryFor / 2
+		}
+		l.timers.Set(&f.timer, now.Add(wait))
 	default:
 		f.tries++
 		wait := max(min(minWait<<min(f.tries, 8), maxWait), l.roundTrip.timeout(now)/2)
-		if p.backedOff(clock) {
+		if p.backedOff(clock) || l.starved(clock) {
 			wait = maxWait
 		}
 		// A place that has had two copies is dead or behind a queue, which quick tries would only lengthen.

@@ -82,7 +82,9 @@ func (l *Lane) send(now time.Time, t *slot, to addr.ID, flags wire.Flags, payloa
 	switch {
 	case routed:
 	case p.mode == relayed && p.tried == w.host:
-		straight, routed = asks || p.asked || p.spend(now, 1, budgetBurst/2), true
+		// Under overload every packet asks, and a router's copy may win by chance. Two of each would double the load.
+		free := (asks || p.asked) && t.Congestion(now, to) == 0
+		straight, routed = free || p.spend(now, 1, budgetBurst/2), true
 		p.port++
 	case p.mode == searching || w.doubted:
 		routed = p.spend(now, 1, 0)

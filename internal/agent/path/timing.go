@@ -34,6 +34,8 @@ const (
 	jamDelay = recovery / 4
 	jamAfter = recovery / 2
 	jamLasts = 2 * promise
+	// A host is starved once its timers are usually later than the wait for an echo, and for jamLasts after.
+	starvedAbove = 2 * minWait
 	// echoDelay is how long an echo waits for a reply to ride on.
 	echoDelay = minWait / 2
 

@@ -103,6 +103,9 @@ func (l *Limiter) Next(now time.Time) time.Time {
 	return l.since.Add(patience << (2 * min(l.extra, 8)))
 }
 
+// Open returns how many jobs are.
+func (l *Limiter) Open() int { return l.open }
+
 // Begin opens a job.
 func (l *Limiter) Begin(now time.Time) *Job {
 	if l.open > 0 && l.open >= l.Limit(now) {

@@ -17,6 +17,7 @@ type port interface {
 	Epoch() uint32
 	Timers() *timer.Heap
 	Send(now time.Time, to addr.ID, payload []byte)
+	Congestion(now time.Time, to addr.ID) time.Duration
 	Fail(now time.Time, err error)
 }
 
@@ -305,6 +306,8 @@ func panicError(p any) error { return fmt.Errorf("task panicked: %v\n%s", p, deb
 type link guest
 
 func (l *link) Transmit(to addr.ID, packet []byte) { l.port.Send(l.now, to, packet) }
+
+func (l *link) Congestion(to addr.ID) time.Duration { return l.port.Congestion(l.now, to) }
 
 func (l *link) NextTimer() time.Time {
 	if l.alarm == nil {

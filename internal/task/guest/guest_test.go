@@ -36,10 +36,11 @@ type fakePort struct {
 	failed error
 }
 
-func (p *fakePort) ID() addr.ID                 { return p.id }
-func (p *fakePort) Epoch() uint32               { return 1 }
-func (p *fakePort) Timers() *timer.Heap         { return &p.w.timers }
-func (p *fakePort) Fail(_ time.Time, err error) { p.failed = err }
+func (p *fakePort) ID() addr.ID                               { return p.id }
+func (p *fakePort) Epoch() uint32                             { return 1 }
+func (*fakePort) Congestion(time.Time, addr.ID) time.Duration { return 0 }
+func (p *fakePort) Timers() *timer.Heap                       { return &p.w.timers }
+func (p *fakePort) Fail(_ time.Time, err error)               { p.failed = err }
 
 func (p *fakePort) Send(_ time.Time, to addr.ID, payload []byte) {
 	p.sent++

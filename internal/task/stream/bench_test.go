@@ -12,15 +12,16 @@ import (
 // quiet is a task that ignores everything, on a network that loses everything.
 type quiet struct{}
 
-func (quiet) Transmit(addr.ID, []byte) {}
-func (quiet) NextTimer() time.Time     { return time.Time{} }
-func (quiet) Accept(*Stream)           {}
-func (quiet) Message(*Stream, []byte)  {}
-func (quiet) Writable(*Stream)         {}
-func (quiet) Closed(*Stream, error)    {}
-func (quiet) Established(*Stream)      {}
-func (quiet) Delivered(*Stream)        {}
-func (quiet) Retransmitted(*Stream)    {}
+func (quiet) Transmit(addr.ID, []byte)         {}
+func (quiet) Congestion(addr.ID) time.Duration { return 0 }
+func (quiet) NextTimer() time.Time             { return time.Time{} }
+func (quiet) Accept(*Stream)                   {}
+func (quiet) Message(*Stream, []byte)          {}
+func (quiet) Writable(*Stream)                 {}
+func (quiet) Closed(*Stream, error)            {}
+func (quiet) Established(*Stream)              {}
+func (quiet) Delivered(*Stream)                {}
+func (quiet) Retransmitted(*Stream)            {}
 
 // hotTask returns an endpoint with one idle stream from each of many peers.
 func hotTask(t fataler, peers int) *Endpoint {

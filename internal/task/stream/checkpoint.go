@@ -18,6 +18,7 @@ const (
 	savedUnbound = (savedStates + 1) << iota // it has not yet heard the peer's epoch
 	savedScars                               // it has met loss or a shrunken window
 	savedFlight                              // it is not idle
+	savedLenient                             // its flight is
 )
 
 const (
@@ -105,6 +106,9 @@ func (s *Stream) appendTo(b []byte) []byte {
 	}
 	if s.flight != nil {
 		saved |= savedFlight
+		if s.flight.lenient {
+			saved |= savedLenient
+		}
 	}
 	b = appendUints(b, uint64(saved), s.Label, s.acked, s.received, uint64(s.rtt.smoothed().Milliseconds()))
 	if !s.Dialed() {
@@ -204,7 +208,7 @@ func readStep(r *packed.Reader, limit uint64) uint64 {
 
 func (s *Stream) restore(r *packed.Reader) {
 	e := s.ep
-	saved := state(r.UpTo(uint64(savedFlight<<1 - 1)))
+	saved := state(r.UpTo(uint64(savedLenient<<1 - 1)))
 	s.state, s.Label, s.acked, s.received = saved&savedStates, r.Uint(), r.UpTo(maxNumber), r.UpTo(maxNumber)
 	mean := int32(r.UpTo(uint64(maxTimeout.Milliseconds()))) * 1000
 	s.rtt = estimator{mean, mean / 2}
@@ -221,6 +225,7 @@ func (s *Stream) restore(r *packed.Reader) {
 	}
 	if saved&savedFlight != 0 && r.Err() == nil {
 		s.restoreFlight(r)
+		s.flight.lenient = saved&savedLenient != 0
 	}
 	if s.opening() {
 		e.opening.insert(s.key, struct{}{})

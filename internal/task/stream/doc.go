@@ -1,5 +1,5 @@
 // Package stream carries ordered messages, exactly once, between tasks. It sees identifiers and epochs
-// only, never a locator, and takes no signal from the mapping layer. It is pure: time and packets come
+// only, never a locator, and hears nothing of moves. It is pure: time and packets come
 // from the caller, and all of a task's streams can be saved as bytes and rebuilt on another host.
 //
 // A stream is a sequence of length-prefixed messages, cut into numbered segments of one packet each.
@@ -23,7 +23,7 @@
 //
 // # Loss and congestion
 //
-// Streams recover no faster than Linux TCP and take no signal from the mapping layer but that a peer is gone, so a
+// Streams recover no faster than Linux TCP and take no signal from below but that a peer is gone or overloaded, so a
 // packet that a move loses shows as a stall.
 //
 //   - Retransmission timer: The smoothed round trip, plus four deviations or 200 ms, whichever is more. It doubles
@@ -40,6 +40,10 @@
 //   - False alarms: The receiver counts the retransmissions that were news to it. If the count has not moved when
 //     the segment in doubt is acknowledged, the sender takes its window back. This is what happens after a peer's
 //     long freeze.
+//   - Overload: While either host is jammed, or this one is starved of CPU, the timer starts at twice the delay that
+//     has been seen and doubles up to 16 s. It is back within a second of the end. A stream is then full once it has
+//     more than it may send, though Send takes messages up to its limit. Behind a queue of 250 ms it has only four
+//     segments that the peer has not read.
 //
 // # Opening
 //

@@ -14,6 +14,9 @@ type Link interface {
 	// Transmit sends a packet, keeps no reference to it, and does not call the endpoint.
 	Transmit(to addr.ID, packet []byte)
 
+	// Congestion returns the least time for which overload holds up packets to a peer, or its answers, or zero.
+	Congestion(to addr.ID) time.Duration
+
 	// NextTimer returns when the task's first timer is due, or the zero time.
 	NextTimer() time.Time
 

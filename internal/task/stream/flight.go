@@ -32,7 +32,9 @@ type flight struct {
 	waited   time.Duration // for the budget of hellos, and not yet counted in silence
 	credit   int           // segments acknowledged toward the next step of the congestion window
 	limited  bool
+	lenient  bool // the stream is full only because it is choked, so Send still takes messages
 	recovery recovery
+	patience patience
 
 	// The latest transmission that is known to have arrived, and how long that took.
 	newest    uint64
@@ -81,14 +83,16 @@ func (f *flight) fire(time.Time) {
 	if !s.usable() || f.retryAt > s.ep.clock {
 		return
 	}
-	s.timeout()
+	if !s.putOff() {
+		s.timeout()
+	}
 }
 
 // service does all that the stream's state calls for.
 func (s *Stream) service() {
 	f := s.flight
 	s.deliverQueued()
-	if s.usable() && s.is(full) && f.buffered <= sendBuffer/2 && (f.buffered == 0 || s.ep.segments <= taskSegments) {
+	if s.usable() && s.is(full) && f.buffered <= sendBuffer/2 && (f.buffered == 0 || s.ep.segments <= taskSegments && !s.choked()) {
 		s.state &^= full
 		s.ep.link.Writable(s)
 	}

@@ -39,16 +39,17 @@ type datagram struct {
 
 // node is a task. It records what it is told, by stream.
 type node struct {
-	net      *network
-	id       addr.ID
-	host     *Host
-	ep       *Endpoint
-	skew     time.Duration // of its host's clock
-	held     []datagram
-	ends     map[ID]*end
-	order    []*end
-	segments map[segmentName]string // what each held when it was first sent
-	timer    time.Duration          // when its own timer is due, unless zero
+	net        *network
+	id         addr.ID
+	host       *Host
+	ep         *Endpoint
+	skew       time.Duration // of its host's clock
+	held       []datagram
+	ends       map[ID]*end
+	order      []*end
+	segments   map[segmentName]string // what each held when it was first sent
+	timer      time.Duration          // when its own timer is due, unless zero
+	congestion time.Duration
 
 	onAccept   func(s *Stream)
 	onMessage  func(s *Stream, msg []byte)
@@ -262,6 +263,8 @@ func (x *node) track(s *Stream) *end {
 	x.ends[s.id], x.order = e, append(x.order, e)
 	return e
 }
+
+func (x *node) Congestion(addr.ID) time.Duration { return x.congestion }
 
 func (x *node) NextTimer() time.Time {
 	if x.timer == 0 {

@@ -72,6 +72,7 @@ func (m *model) settle() {
 	m.net.heal()
 	for range 3 {
 		for _, x := range m.net.nodes {
+			x.congestion = 0
 			if x.onMessage, x.onPacket = nil, nil; !x.ep.running {
 				x.thaw()
 			}
@@ -172,6 +173,9 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 				s.Reset()
 				m.cut[x.ends[s.id]] = true
 			}),
+			"congest": func(t *rapid.T) {
+				anyNode(t).congestion = rapid.SampledFrom([]time.Duration{0, ms, longQueue}).Draw(t, "delay")
+			},
 			"move": func(t *rapid.T) { anyNode(t).move() },
 			"freeze": func(t *rapid.T) {
 				if x := anyNode(t); x.ep.running {

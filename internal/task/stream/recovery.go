@@ -89,7 +89,8 @@ func (f *flight) markLost(seg *segment) {
 
 func (s *Stream) timeout() {
 	f := s.flight
-	f.silence += 1 + s.missedTimeouts()
+	f.silence += 1 + s.missedTimeouts() + int(f.patience.extra/maxTimeout)
+	f.patience.extra = 0
 	f.retryAt, f.retries = never, min(f.retries+1, maxSilence)
 	if f.silence > maxSilence {
 		s.abort(ErrTimeout)
@@ -162,6 +163,7 @@ func (s *Stream) onAck(p *packet) {
 	}
 	if advanced {
 		f.retries, f.retryAt, s.quietSince = 0, never, e.clock
+		f.patience.progress(e.clock)
 		s.grow(t.count)
 		s.reviewRecovery(p.repairs)
 	}

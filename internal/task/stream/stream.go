@@ -108,8 +108,8 @@ func (s *Stream) Dialed() bool { return s.key.dialed() }
 // Established reports whether the peer has accepted the stream.
 func (s *Stream) Established() bool { return !s.opening() }
 
-// Full reports whether Send would return ErrFull. Only Send makes a stream full, and the task's
-// Writable says when it no longer is.
+// Full reports whether the task should wait for Writable. Only Send makes a stream full. Send then returns ErrFull,
+// unless the stream is full early because its way is congested.
 func (s *Stream) Full() bool { return s.is(full) }
 
 // Buffered returns the bytes, length prefixes included, that the peer has not acknowledged. While the task is
@@ -130,7 +130,7 @@ func (s *Stream) Send(msg []byte) error {
 		return ErrClosed
 	case !s.ep.running:
 		return ErrNotRunning
-	case s.is(full):
+	case s.is(full) && (s.flight == nil || !s.flight.lenient):
 		return ErrFull
 	}
 	f := s.touch()
@@ -144,7 +144,8 @@ func (s *Stream) Send(msg []byte) error {
 		seg.end += uint16(n)
 		msg = msg[n:]
 	}
-	if f.buffered >= sendBuffer || s.ep.segments > taskSegments {
+	if limited := f.buffered >= sendBuffer || s.ep.segments > taskSegments; limited || s.is(full) || s.choked() {
+		f.lenient = !limited
 		s.state |= full
 	}
 	s.ep.host.Stats.MessagesSent++

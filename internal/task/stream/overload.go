@@ -1,0 +1,60 @@
+package stream
+
+import "time"
+
+// A timeout of at most a second keeps the promise of 2 s through a fault. Under overload it does harm: answers take
+// longer than that, and thousands of streams that each repeat a segment every second keep a host overloaded for good.
+// So while the way is congested, a stream waits as TCP does. It looks again each second, and so resumes once that ends.
+const maxCongestedTimeout = 16 * time.Second
+
+// patience is what a stream knows of how long to wait under overload. It does not travel.
+type patience struct {
+	since time.Duration // when the present wait for an acknowledgement began
+	usual time.Duration // how long the last one took, retransmissions and all
+	extra time.Duration // by which the timer has been put off
+}
+
+// progress follows an acknowledgement. One long wait does little, since the peer may only have been frozen.
+func (p *patience) progress(now time.Duration) {
+	*p = patience{since: now, usual: min(now-p.since, max(2*p.usual, maxTimeout/2), maxCongestedTimeout)}
+}
+
+// Behind a queue of longQueue, more segments only lengthen it. They also add to the memory of an overloaded host, and
+// to the moves that relieve it. So a stream then has no more than tightWindow that its peer has not read, and queues
+// few beyond those.
+const (
+	longQueue   = 250 * time.Millisecond
+	tightWindow = 4
+)
+
+// choked reports whether the stream should take no more messages for now. Under any congestion, that is once it has
+// more than it may send.
+func (s *Stream) choked() bool {
+	queued := s.flight.out.len()
+	if queued <= tightWindow {
+		return false
+	}
+	delay := s.ep.link.Congestion(s.Peer())
+	return delay >= longQueue || delay > 0 && queued > int(s.cwnd)+1
+}
+
+// sendLimit returns the first segment that may not be sent yet.
+func (s *Stream) sendLimit() uint64 {
+	if near := s.limit - window + tightWindow; s.acked+uint64(s.flight.out.len()) > near && s.ep.link.Congestion(s.Peer()) >= longQueue {
+		return near
+	}
+	return s.limit
+}
+
+// putOff sets a timer that has run out again, if the way is congested and the stream should wait longer.
+func (s *Stream) putOff() bool {
+	f, p := s.flight, &s.flight.patience
+	delay := s.ep.link.Congestion(s.Peer())
+	wait := min(max(s.rtt.timeout(0), 2*p.usual, 2*delay)<<min(f.retries, 8), maxCongestedTimeout)
+	more := min(wait-s.rtt.timeout(f.retries)-p.extra, maxTimeout)
+	if delay == 0 || more <= 0 {
+		return false
+	}
+	f.retryAt, p.extra = s.ep.clock+more, p.extra+more
+	return true
+}
