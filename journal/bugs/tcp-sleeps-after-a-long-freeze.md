@@ -15,7 +15,7 @@ Two designs were reasoned through and not built. Merging the acknowledgements fa
 
 **Cost.** A freeze of over a second lasts up to 100 ms longer, so that the held packets are there to be looked at. Those connections resend their window, and start slowly.
 On four cores shared with twelve busy loops, a window of 2 MB took a median of 570 ms to come back after the commit, against 370 ms without the fix, and 1.2 s at worst either way.
-`TestField01ConnectionsResumeAfterLongFreezes` allows 2 s for that, and failed once, at 2.35 s, on an overloaded machine.
+`TestField01ConnectionsResumeAfterLongFreezes` allows 2 s for that, and failed once, at 2.35 s, on an [overloaded machine](long-freeze-test-was-starved.md).
 
 **What is left.** When a long freeze ends in an *abort*, the acknowledgements that the task had queued before it still leave, and are measured. With the script changed to abort, 1 or 2 of 150 samples of sockets still had a timeout over a second,
 and one run of four had a message wait 4.9 s. Connections without timestamps are not helped: in one run of `tcp-without-timestamps-sleeps`, 5 of 8,804 messages waited over 2 s, the worst for 10.9 s.

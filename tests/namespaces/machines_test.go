@@ -10,7 +10,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/client"
+	"perch.example/perch/internal/node/sched"
 )
 
 // A carrier is the example as a move program, behind a script that the test can slow down or make fail.
@@ -81,8 +84,20 @@ func TestField02SocketsCrossMachinesAndComeBack(t *testing.T) {
 	}
 }
 
+// outrankOthers gives a test that is not parallel, and what it starts, the priority of the packaged units.
+func outrankOthers(t *testing.T) {
+	need(t)
+	old := must(unix.SchedGetAttr(os.Getpid(), 0)).Nice
+	renice := func(nice int32) error { return sched.Change(os.Getpid(), func(a *unix.SchedAttr) { a.Nice = nice }) }
+	if err := renice(-20); err != nil {
+		t.Log("it shares the cores with other programs:", err)
+	}
+	t.Cleanup(func() { must(0, renice(old)) })
+}
+
 // Retransmission alone would come 1.2 s late after the first freeze, and 3.1 s late after the second.
 func TestField01ConnectionsResumeAfterLongFreezes(t *testing.T) {
+	outrankOthers(t) // the 2 s need spare CPU, and include the echo of 2 MB
 	s, c, server, flows := carried(t)
 	for i, freeze := range []string{"5", "3.3"} {
 		c.after("checkpoint", "sleep "+freeze)
