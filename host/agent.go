@@ -59,7 +59,10 @@ type Config struct {
 	// and Close fails if it cannot state that the host is switched off.
 	Transient bool
 	// Waiting, if set, is told why each attempt to register has failed.
-	Waiting  func(error)
+	Waiting func(error)
+	// Occupied, if set, is told when the agent begins or ceases to hold tasks that would end with its process, as
+	// namespaces do not. It is called on the agent's loop, and must not block or call the agent.
+	Occupied func(bool)
 	Observer Observer     // optional
 	Logger   *slog.Logger // optional
 }
@@ -125,7 +128,7 @@ func (a *Agent) start(ctx context.Context) error {
 	a.loop.Follow(cfg.Cluster, cluster.Host, cfg.Logger)
 	a.runtime = guest.NewRuntime(guest.Config{
 		Kinds: kinds, Lanes: len(a.loop.Lanes()), Overloaded: a.loop.Overloaded,
-		Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Logger: cfg.Logger,
+		Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Occupied: cfg.Occupied, Logger: cfg.Logger,
 	})
 	if err := a.startCore(ctx, slices.Sorted(maps.Keys(kinds))); err != nil {
 		if a.core != nil {

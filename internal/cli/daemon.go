@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/metrics"
+	"perch.example/perch/internal/node/watchdog"
 )
 
 // A daemon is a running replica, router or host.
@@ -28,12 +29,13 @@ type daemon interface {
 
 // A node holds what every daemon starts from.
 type node struct {
-	cluster *cluster.Cluster
-	listen  addr.Locator
-	metrics metricsAddress
-	log     *logQueue
-	logger  *slog.Logger
-	waiting func(error) // shows why the start is taking long; may be nil
+	cluster  *cluster.Cluster
+	listen   addr.Locator
+	metrics  metricsAddress
+	log      *logQueue
+	logger   *slog.Logger
+	watchdog *watchdog.Watchdog
+	waiting  func(error) // shows why the start is taking long; may be nil
 }
 
 // A nodeRole is what differs between daemons.
@@ -86,6 +88,9 @@ func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 	if err := role.configure(n); err != nil {
 		return usageError{err}
 	}
+	if n.watchdog, err = watchdog.Start(); err != nil {
+		return err
+	}
 	defer reloadOnHangup(n.cluster, n.logger)()
 	ctx, version := cmd.Context(), readVersion().Version
 	n.logger.Info("starting", "cluster", n.cluster.ID(), "version", version)
@@ -115,14 +120,17 @@ func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
 	if n.logger.Info("started"); monitor != nil {
 		monitor.Show(metricsOf(d))
 	}
+	n.watchdog.Watch(func() { awaitThreads(ctx, d) })
 	select {
 	case <-ctx.Done():
+		n.watchdog.Stop()
 		n.logger.Info("stopping")
 		if replica, ok := d.(interface{ HandOver(context.Context) }); ok {
 			replica.HandOver(context.WithoutCancel(ctx))
 		}
 		return d.Close()
 	case <-d.Done():
+		n.watchdog.Stop()
 		return cmp.Or(d.Err(), d.Close())
 	}
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"net/netip"
 	"strings"
@@ -45,4 +46,17 @@ func metricsOf(d daemon) metrics.Node {
 		return routernode.New(d)
 	}
 	return hostnode.New(d.(*host.Agent))
+}
+
+// awaitThreads returns once the node's threads have answered. It waits for no disk and no other node.
+func awaitThreads(ctx context.Context, d daemon) {
+	switch d := d.(type) {
+	case *store.Store:
+		d.Stats()
+		_, _ = d.Health(ctx) // fails only if the replica is stopping
+	case *router.Router:
+		d.Stats()
+	case *host.Agent:
+		d.Stats()
+	}
 }

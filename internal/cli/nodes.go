@@ -237,7 +237,7 @@ func (a *app) hostCommand() *cobra.Command {
 		if err := sched.Prompt(); err != nil {
 			n.logger.Warn("packets may wait longer for a busy core", "error", err)
 		}
-		cfg.Waiting = n.waiting
+		cfg.Waiting, cfg.Occupied = n.waiting, n.watchdog.Spare
 		if !*withNamespaces && os.Geteuid() == 0 { // the setting may have been dropped by mistake
 			newcomer := netns.Newcomer{
 				Cluster: n.cluster.ID(), Name: cfg.Name, At: n.listen,

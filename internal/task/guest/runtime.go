@@ -24,8 +24,10 @@ type Config struct {
 	Offload func(work func(), done func(now time.Time))
 	// Enter runs f on the loop and waits for it, or does nothing if the loop has stopped. Only Env.Do
 	// and states that are large or streamed need it.
-	Enter  func(f func(now time.Time))
-	Logger *slog.Logger
+	Enter func(f func(now time.Time))
+	// Occupied, if set, is told when the first task comes, before it runs, and when the last has stopped.
+	Occupied func(bool)
+	Logger   *slog.Logger
 }
 
 // Runtime implements agent.Runtime.
@@ -33,6 +35,7 @@ type Runtime struct {
 	cfg     Config
 	kinds   map[string]*Kind
 	streams []stream.Host // one for each lane
+	guests  int           // that have not been stopped
 	closed  bool
 }
 
@@ -66,7 +69,7 @@ func (r *Runtime) Close() { r.closed = true }
 
 // Create implements agent.Runtime.
 func (r *Runtime) Create(now time.Time, port *agent.Port, kind, args []byte) (agent.Guest, error) {
-	return r.create(now, port, string(kind), args)
+	return r.count(r.create(now, port, string(kind), args))
 }
 
 func (r *Runtime) create(now time.Time, port port, name string, args []byte) (agent.Guest, error) {
@@ -83,7 +86,7 @@ func (r *Runtime) create(now time.Time, port port, name string, args []byte) (ag
 
 // Expect implements agent.Runtime.
 func (r *Runtime) Expect(now time.Time, port *agent.Port, kind string) (agent.Guest, error) {
-	return r.expect(now, port, kind)
+	return r.count(r.expect(now, port, kind))
 }
 
 func (r *Runtime) expect(now time.Time, port port, name string) (agent.Guest, error) {
@@ -92,6 +95,29 @@ func (r *Runtime) expect(now time.Time, port port, name string) (agent.Guest, er
 		return nil, fmt.Errorf("this host cannot restore tasks of kind %q", name)
 	}
 	return &guest{runtime: r, port: port, now: now, kind: kind}, nil
+}
+
+// counted is a guest of which Config.Occupied knows.
+type counted struct{ *guest }
+
+func (r *Runtime) count(g agent.Guest, err error) (agent.Guest, error) {
+	if err != nil || r.cfg.Occupied == nil {
+		return g, err
+	}
+	if r.guests++; r.guests == 1 {
+		r.cfg.Occupied(true)
+	}
+	return counted{g.(*guest)}, nil
+}
+
+func (c counted) Stop(now time.Time, why agent.StopReason) {
+	if c.phase == stopped {
+		return
+	}
+	c.guest.Stop(now, why)
+	if c.runtime.guests--; c.runtime.guests == 0 {
+		c.runtime.cfg.Occupied(false)
+	}
 }
 
 func (r *Runtime) offload(now time.Time, inline bool, work func(), done func(time.Time)) {
