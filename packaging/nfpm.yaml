@@ -27,3 +27,5 @@ contents:
   - {src: monitoring/alerts.yaml, dst: /usr/share/perch/monitoring/}
   - {src: monitoring/dashboard.json, dst: /usr/share/perch/monitoring/}
   - {src: docs/*.md, dst: /usr/share/doc/perch/}
+  - {src: copyright, dst: /usr/share/doc/perch/copyright}
+  - {src: changelog.gz, dst: /usr/share/doc/perch/changelog.gz}
