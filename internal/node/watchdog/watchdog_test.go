@@ -24,12 +24,12 @@ type manager struct {
 func (m *manager) notify(message string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var usec time.Duration
+	var usec int64
 	if _, err := fmt.Sscanf(message, "WATCHDOG_USEC=%d\nWATCHDOG=1\n", &usec); err != nil || m.deaf {
 		return
 	}
 	if m.timer.Stop(); usec > 0 {
-		m.timer.Reset(usec * time.Microsecond)
+		m.timer.Reset(time.Duration(usec) * time.Microsecond)
 	}
 }
 
