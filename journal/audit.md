@@ -523,7 +523,7 @@ machine, 7 of 10 had late messages, of up to 6.4 s. None lost or repeated anythi
 |---|---|---|
 | 3030041 | After an outage the agent kept only what the socket repeated. The peer moved and forgot what it had out of order, and the hole waited 3 s for the kernel's timer. | The agent keeps all that a socket sends for 5 s after such trouble. |
 | 3261678, 3445983, 3697795 | A `connect` waited for Linux's next SYN. The agent had probably kept no copy. | Every SYN is kept, but for one sent while the agent is down. |
-| 3524998 | A restored socket sent its first data while its own agent was down. Its probe repeats only the last segment, so the agent has only that. | Not fixed. |
+| 3524998 | A restored socket sent its first data while its own agent was down. Its probe repeats only the last segment, so the agent has only that. | Fixed later, by [giving restored sockets a short timeout](tcp-through-moves.md#a-restored-sockets-first-timeout). What follows is from before that. |
 
 With both fixes, and eight at a time, 3 of 8 were late: seeds 3075376, 3438471 and 3926551, by 2.7, 2.07 and 2.05 s. All three were the last case. Each further move starts the socket's 1 s again.
 Only the mover can read the socket's queue, so a cure would have to be in each mover. A forged SACK of the oldest segment should not

@@ -17,5 +17,10 @@ Two designs were reasoned through and not built. Merging the acknowledgements fa
 On four cores shared with twelve busy loops, a window of 2 MB took a median of 570 ms to come back after the commit, against 370 ms without the fix, and 1.2 s at worst either way.
 `TestField01ConnectionsResumeAfterLongFreezes` allows 2 s for that, and failed once, at 2.35 s, on an [overloaded machine](long-freeze-test-was-starved.md).
 
-**What is left.** When a long freeze ends in an *abort*, the acknowledgements that the task had queued before it still leave, and are measured. With the script changed to abort, 1 or 2 of 150 samples of sockets still had a timeout over a second,
-and one run of four had a message wait 4.9 s. Connections without timestamps are not helped: in one run of `tcp-without-timestamps-sleeps`, 5 of 8,804 messages waited over 2 s, the worst for 10.9 s.
+**The first fix missed aborts** (`tcp-sleeps-after-an-aborted-move`). The old socket lives on, and had acknowledgements queued in its device. Only the first covered data that had been sent twice, so the second was measured.
+It also goes on echoing a clock from before the freeze until data comes in order, and the hiding ended at the peer's first new packet. Now the device is emptied at such a thaw, the highest acknowledgement goes first, and an old echo
+stays hidden (`TestOldSocketShowsItsPeerNoRoundTripAfterAnAbort`). Before, a run had 5 messages wait over 2 s, the worst for 5.1 s, and timeouts of 3 s in `ss`. After, six runs of six passed with no such timeout, and a worst wait of 1.0 s.
+
+Hiding selective acknowledgements too was tried, and one run of three had a wait of 2.1 s. The likely cause is that a sender which takes its timeout for spurious needs them to find its holes.
+
+**What is left.** Data that arrived out of order just before an aborted freeze is still measured, once, and connections without timestamps are not helped.

@@ -19,6 +19,7 @@ const overdueTicks = 500
 type overdue struct {
 	head                uint32 // its oldest sequence number
 	first, repeat, last uint32 // its sender's clock: at the earliest data, at the latest from head, and at the latest packet
+	passed              bool   // a packet has come that was sent after the freeze
 }
 
 // Late comes before the Thaw that ends a long freeze, with the headers of the packets that were held for it.
@@ -39,7 +40,7 @@ func (w *Watch) Late(held iter.Seq[[]byte]) {
 		case !known && s.Bare():
 			continue
 		case !known:
-			o = overdue{s.Seq(), clock, clock, clock}
+			o = overdue{head: s.Seq(), first: clock, repeat: clock, last: clock}
 		case !s.Bare() && !segment.Before(o.head, s.Seq()):
 			o.head, o.repeat = s.Seq(), clock
 		}
@@ -65,14 +66,63 @@ func (w *Watch) Late(held iter.Seq[[]byte]) {
 // passOverdue reports whether the kernel should get a segment.
 func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
 	o, late := w.overdue[f]
-	if !late {
+	if !late || o.passed {
 		return true
 	}
 	clock, timed := s.Timestamp()
 	if !timed || segment.Before(o.last, clock) {
-		delete(w.overdue, f)
+		o.passed = true
+		w.overdue[f] = o
 		return true
 	}
 	s.HideTimestamps()
 	return s.Bare() || s.Seq() == o.head && clock == o.repeat
+}
+
+// After an abort the socket is the old one. It still echoes a clock from before the freeze, and has acknowledgements
+// queued and data out of order, of which its peer has sent most only once.
+
+// Queued takes what a paused device holds, for Lead.
+func (w *Watch) Queued() [][]byte {
+	s := w.still()
+	if s.kernel != nil {
+		s.drain(0) // what a failure leaves is read later
+	}
+	return s.packets()
+}
+
+// Lead follows Late. It puts each overdue connection's highest acknowledgement ahead of the packets that waited through
+// the freeze. That one covers data that was sent twice, and the rest are then no news.
+func (w *Watch) Lead(packets [][]byte) [][]byte {
+	w.mu.Lock()
+	defer w.unlock()
+	highest := map[flow]segment.Segment{}
+	for _, packet := range packets {
+		s, ok := segment.Parse(packet)
+		if !ok || !s.Has(segment.ACK) || s.Has(segment.SYN|segment.RST) {
+			continue
+		}
+		f := flowOf(s.From(), s.To())
+		if _, late := w.overdue[f]; late && (highest[f].Packet == nil || segment.Before(highest[f].Ack(), s.Ack())) {
+			highest[f] = s
+		}
+	}
+	var ahead [][]byte
+	for _, s := range highest {
+		ahead = append(ahead, s.Carrying(s.Seq(), segment.ACK, nil).Packet)
+	}
+	return append(ahead, packets...)
+}
+
+// hideFreeze keeps from an overdue peer whatever it would measure the freeze by.
+func (w *Watch) hideFreeze(f flow, s segment.Segment) {
+	o, late := w.overdue[f]
+	if !late {
+		return
+	}
+	if echo, _ := s.Echo(); !o.passed || !segment.Before(o.last, echo) {
+		s.HideTimestamps()
+	} else {
+		delete(w.overdue, f)
+	}
 }

@@ -53,3 +53,36 @@ func TestPeerThatTimedOutMeasuresNoRoundTripAcrossTheFreeze(t *testing.T) {
 		t.Errorf("the kernel got %v, want %v", got, want)
 	}
 }
+
+func TestOldSocketShowsItsPeerNoRoundTripAfterAnAbort(t *testing.T) {
+	const self, peer = addr.ID(1), addr.ID(2)
+	timed := func(h segment.Header, clock, echo uint32, data string) []byte {
+		p := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(h.Build().Packet, 1, 1, 8, 10), clock), echo)
+		p[40+12] = 8 << 4
+		return append(p, data...)
+	}
+	data := func(seq, clock uint32) []byte {
+		return timed(flow{peer.Addr(), 7, 1000}.toward(self, segment.ACK, seq, 1), clock, 0, "a")
+	}
+	ack := func(n, echo uint32) []byte {
+		return timed(flow{self.Addr(), 1000, 7}.toward(peer, segment.ACK, 1, n), 0, echo, "")
+	}
+	w := NewWatch(self)
+	w.Late(slices.Values([][]byte{data(13, 2), data(10, 201), data(10, 601)}))
+	queued := w.Lead([][]byte{ack(11, 1), ack(12, 1), ack(13, 1)})
+	w.Thaw()
+	echoes := func(p []byte) bool {
+		w.Sent(p)
+		s, _ := segment.Parse(p)
+		_, ok := s.Echo()
+		return ok
+	}
+	// Any later one would acknowledge only data that was sent once.
+	if first, _ := segment.Parse(queued[0]); first.Ack() != 13 || slices.ContainsFunc(queued, echoes) {
+		t.Errorf("the first packet acknowledges %d, or one has an echo", first.Ack())
+	}
+	w.Received(data(13, 1500))
+	if old, fresh := echoes(ack(14, 1)), echoes(ack(14, 1500)); old || !fresh {
+		t.Errorf("once the peer has sent again, an old echo passes: %v, and a fresh one: %v", old, fresh)
+	}
+}

@@ -141,9 +141,7 @@ func (w *Watch) Sent(packet []byte) {
 	f := flowOf(s.From(), s.To())
 	w.mu.Lock()
 	defer w.unlock()
-	if _, late := w.overdue[f]; late { // after an abort, the socket still has a clock from before the freeze to echo
-		s.HideTimestamps()
-	}
+	w.hideFreeze(f, s)
 	if s.Bare() && !s.Has(segment.RST) {
 		w.kept[f].note(s)
 		w.shut[f].note(s)

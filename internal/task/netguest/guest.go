@@ -114,6 +114,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		}
 		if late {
 			time.Sleep(backlogWait - time.Since(now))
+			g.outbox = append(g.outbox, g.tap.Queued()...)
 		}
 	}, func(now time.Time) {
 		if g.stopped {
@@ -122,6 +123,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		if err == nil {
 			if late {
 				g.tap.Late(g.waitingHeaders)
+				g.outbox = g.tap.Lead(g.outbox)
 			}
 			g.tap.Thaw()
 			g.way, g.waking = 0, g.device == nil

@@ -136,6 +136,14 @@ func (s Segment) Timestamp() (clock uint32, ok bool) {
 	return 0, false
 }
 
+// Echo returns the receiver's clock as the sender last saw it, if the segment has timestamps.
+func (s Segment) Echo() (clock uint32, ok bool) {
+	if at := s.timestampsAt(); at != 0 {
+		return be.Uint32(s.Packet[at+6:]), true
+	}
+	return 0, false
+}
+
 // RaiseTimestamp makes the sender's clock at least the given one, in place, and seals the segment if it was not.
 func (s Segment) RaiseTimestamp(clock uint32) {
 	if old, ok := s.Timestamp(); ok && Before(old, clock) {
