@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/stream"
@@ -20,6 +21,9 @@ const (
 	spareBytes      = 256 << 10
 	messageOverhead = 32
 )
+
+// reportEvery is how often a paused stream is told that its inbox is being read, so that a peer that has closed waits.
+const reportEvery = 100 * time.Millisecond
 
 // A Conn is a stream with blocking calls. It is safe for concurrent use.
 type Conn struct {
@@ -39,6 +43,7 @@ type Conn struct {
 	inbox       [][]byte
 	waiting     int // bytes in inbox
 	paused      bool
+	reported    time.Time // when the stream was last told that c is being read
 	full        bool
 	established bool
 	eof         bool
@@ -94,7 +99,7 @@ func (c *Conn) sendOnLoop() {
 // closed the stream and every message has been received. After CloseSend, io.EOF also waits until the peer has
 // acknowledged everything. A stream that failed with messages unacknowledged gives its error, never io.EOF.
 func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
-	var resume bool
+	var resume, report bool
 	err = c.await(ctx, func() (bool, error) {
 		switch {
 		case len(c.inbox) > 0:
@@ -102,6 +107,8 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 			c.charge(-len(msg) - messageOverhead)
 			if resume = c.paused && c.waiting <= c.room()/2; resume {
 				c.paused = false
+			} else if report = c.paused && time.Since(c.reported) >= reportEvery; report {
+				c.reported = time.Now()
 			}
 			return true, nil
 		case c.eof && !c.closed && !c.inDoubt:
@@ -112,6 +119,8 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 	})
 	if resume {
 		_ = c.listener.do(c.stream.Unpause) // a stopped task has failed c
+	} else if report {
+		_ = c.listener.do(func() { stream.NoteReading(c.stream) })
 	}
 	return msg, err
 }

@@ -90,6 +90,30 @@ func Abandon(s *Stream) {
 	s.quietSince = s.ep.clock
 }
 
+// NoteReading is for a task that keeps s paused while it reads the messages that it has put by. A peer that has
+// abandoned s then goes on waiting.
+func NoteReading(s *Stream) {
+	if s.flight != nil {
+		s.flight.read = true
+	}
+}
+
+// tellReading comes before a retransmission, which an abandoned peer may be spurning. Acknowledgements would not show
+// that peer a slow reader, since they count whole segments.
+func (s *Stream) tellReading() {
+	if f := s.flight; f.read && f.unread > 0 {
+		f.read = false
+		s.sendAck(flagRead)
+	}
+}
+
+// hearReading renews an abandoned stream's wait.
+func (s *Stream) hearReading(p *packet) {
+	if s.is(abandoned) && (p.ack-p.unread+window > s.limit || p.has(flagRead) && !p.has(flagData)) {
+		s.quietSince = s.ep.clock
+	}
+}
+
 // spurn handles new data on an abandoned stream. The peer repeats it, with news of what it has read.
 func (s *Stream) spurn() {
 	caughtUp := s.limit == s.acked+window

@@ -44,6 +44,7 @@ type flight struct {
 	unread  int    // how many of in come before the first gap
 	partial []byte // the start of a message that spans segments
 	missing int    // the bytes that it lacks
+	read    bool   // the task has, since the last timeout
 	unacked int
 	ackAt   time.Duration
 

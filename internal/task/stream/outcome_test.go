@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,6 +114,31 @@ func TestAbandonedStreamWaitsForItsPeerToRead(t *testing.T) {
 		n.run(2 * time.Second)
 		if len(ea.messages) != len(want) || len(eb.messages) != 0 || !errors.Is(ea.err, ErrReset) {
 			t.Errorf("after a pause of %v the peer has %q and %v, and the closed end %q", pause, ea.messages, ea.err, eb.messages)
+		}
+	}
+}
+
+func TestAbandonedStreamWaitsForASlowReader(t *testing.T) {
+	const messages = 60 // in one segment
+	for name, putBy := range map[string]bool{"it reads the stream": false, "it reads what it has put by": true} {
+		n, a, b, ea, eb := opened(t)
+		a.with(ea, (*Stream).Pause)
+		b.with(eb, func(s *Stream) {
+			b.queue(s, slices.Repeat([]string{"reply"}, messages))
+			Abandon(s)
+		})
+		a.send(ea, "more")
+		a.onMessage = func(s *Stream, _ []byte) { s.Pause() }
+		for i := 0; i < 3*messages && ea.err == nil; i++ {
+			if putBy && i < messages {
+				a.with(ea, NoteReading)
+			} else {
+				a.with(ea, (*Stream).Unpause)
+			}
+			n.run(linger / 2)
+		}
+		if len(ea.messages) != messages || !errors.Is(ea.err, ErrReset) {
+			t.Errorf("%s: it got %d of %d messages, and then %v", name, len(ea.messages), messages, ea.err)
 		}
 	}
 }

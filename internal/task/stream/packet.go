@@ -32,9 +32,10 @@ const (
 	kindMask   = 0x07
 	flagData   = 0x08
 	flagFinal  = 0x10
-	flagAgain  = 0x20 // the segment is a retransmission
-	flagProbe  = 0x40 // acknowledge at once
-	flagDialer = 0x80 // the sender dialed the stream
+	flagAgain  = 0x20      // the segment is a retransmission
+	flagRead   = flagAgain // with no segment: the sender's task has read since its last timeout
+	flagProbe  = 0x40      // acknowledge at once
+	flagDialer = 0x80      // the sender dialed the stream
 )
 
 // sackWaited stands in the bit for the first missing segment. It says that the acknowledgement was held back.

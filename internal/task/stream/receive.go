@@ -30,6 +30,7 @@ func (s *Stream) receive(p *packet) {
 		if answered {
 			s.ep.opening.remove(s.key)
 		}
+		s.hearReading(p)
 		delivered := s.delivered()
 		s.onAck(p)
 		if answered {

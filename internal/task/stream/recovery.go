@@ -109,6 +109,7 @@ func (s *Stream) timeout() {
 		return
 	}
 	s.ep.host.Stats.Timeouts++
+	s.tellReading()
 	s.beginRecovery(s.acked, false)
 	s.cwnd = 1
 	for i := range f.sent {

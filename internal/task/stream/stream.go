@@ -175,7 +175,7 @@ func (s *Stream) Pause() { s.state |= paused }
 func (s *Stream) Unpause() {
 	if s.usable() && s.is(paused) {
 		s.state &^= paused
-		s.touch()
+		s.touch().read = true
 	}
 }
 
