@@ -71,7 +71,8 @@ func (s *Stream) sendSegment(i int) {
 	if seg.is(again) {
 		p.flags |= flagAgain
 	}
-	if e.clock < e.hurry.until {
+	// Past the task's budget the next message waits for this acknowledgement, so the peer must not hold it back.
+	if e.clock < e.hurry.until || s.is(full) && i == f.out.len()-1 {
 		p.flags |= flagProbe
 	}
 	if s.opening() {

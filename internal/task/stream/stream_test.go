@@ -2,6 +2,7 @@ package stream
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,23 @@ func TestTaskBudgetLeavesEachStreamOneMessage(t *testing.T) {
 	if e := a.dial(b.id, "small"); !a.ep.Stream(e.id).Full() {
 		t.Error("a task over its budget may queue a second message")
 	}
+}
+
+func TestPastTheBudgetAStreamSendsAMessageEachRoundTrip(t *testing.T) {
+	const messages = 300
+	n, a, b, ea, eb := opened(t)
+	for a.ep.segments <= taskSegments {
+		a.dial(1000, strings.Repeat("x", MaxMessage))
+	}
+	sent := 0
+	a.onWritable = func(s *Stream) {
+		for s.id == ea.id && sent < messages && s.Send([]byte("x")) == nil {
+			sent++
+		}
+	}
+	a.with(ea, a.onWritable)
+	n.run(messages * 2 * ms)
+	b.want(eb, slices.Repeat([]string{"x"}, messages)...)
 }
 
 func TestLostLastAcknowledgementIsNoError(t *testing.T) {
