@@ -37,29 +37,54 @@ func RotateKey(dir string, stage Stage) error {
 	if err != nil {
 		return err
 	}
-	keys, err := c.DatagramKeys()
+	keys, err := c.keysBefore(stage)
 	if err != nil {
 		return err
 	}
-	promoted, retired := c.KeyStage() == Promote, c.RetiredKeys()
+	retired := c.RetiredKeys()
 	switch {
-	case len(keys) > 2:
-		return fmt.Errorf("%s lists %d keys, and a rotation needs one or two", keysFile, len(keys))
 	case stage == Add && len(keys) == 1:
 		keys = []Key{keys[0], newKey(keys[0].ID%255 + 1)}
 		retired = slices.DeleteFunc(retired, func(k Key) bool { return k.ID == keys[1].ID })
-	case stage == Add && promoted:
-		return errors.New("the last rotation of the datagram key is unfinished; retire the old key first")
-	case stage == Promote && len(keys) == 1:
-		return errors.New("there is no new datagram key to promote; add one first")
-	case stage == Promote && !promoted:
+	case stage == Promote && c.KeyStage() != Promote:
 		keys = []Key{keys[1], keys[0]}
-	case stage == Retire && len(keys) == 2 && !promoted:
-		return errors.New("the old datagram key is still in use; promote the new one first")
 	case stage == Retire:
 		keys, retired = keys[:1], slices.Concat(keys[1:], retired)
 	}
 	return replace(dir, file{keysFile, secret, formatKeys(keys, retired[:min(len(retired), keptRetired)]...)})
+}
+
+// keysBefore returns the datagram keys, if they can be taken to a stage.
+func (c *Cluster) keysBefore(stage Stage) ([]Key, error) {
+	keys, err := c.DatagramKeys()
+	switch now := c.KeyStage(); {
+	case err != nil:
+		return nil, err
+	case len(keys) > 2:
+		return nil, fmt.Errorf("%s lists %d keys, and a rotation needs one or two", keysFile, len(keys))
+	case stage == Add && now == Promote:
+		return nil, errors.New("the last rotation of the datagram key is unfinished; retire the old key first")
+	case stage == Promote && now == Retire:
+		return nil, errors.New("there is no new datagram key to promote; add one first")
+	case stage == Retire && now == Add:
+		return nil, errors.New("the old datagram key is still in use; promote the new one first")
+	}
+	return keys, nil
+}
+
+// Rotate takes both the authority and the datagram key to a stage. If that is out of order for either, it changes nothing.
+func Rotate(dir string, stage Stage) error {
+	c, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := c.keysBefore(stage); err != nil {
+		return err
+	}
+	if err := RotateAuthority(dir, stage); err != nil {
+		return err
+	}
+	return RotateKey(dir, stage)
 }
 
 // keptRetired is how many replacements of the datagram key a host can miss, and still be fenced.

@@ -47,6 +47,9 @@ func (a *app) keysCommand() *cobra.Command {
 
 var stageBefore = map[cluster.Stage]cluster.Stage{cluster.Promote: cluster.Add, cluster.Retire: cluster.Promote}
 
+// rotations are by the value of --only.
+var rotations = map[string]func(string, cluster.Stage) error{"": cluster.Rotate, "datagram": cluster.RotateKey, "authority": cluster.RotateAuthority}
+
 func (a *app) rotateCommand(stage cluster.Stage, short string) *cobra.Command {
 	cmd := &cobra.Command{Use: string(stage), Short: short, Args: cobra.NoArgs}
 	only := cmd.Flags().String("only", "", "replace only the `datagram` key, or only the authority")
@@ -63,24 +66,18 @@ func (a *app) rotateCommand(stage cluster.Stage, short string) *cobra.Command {
 		}).RunE
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *only != "" && *only != "datagram" && *only != "authority" {
+		rotate := rotations[*only]
+		if rotate == nil {
 			return usagef("--only takes datagram or authority, not %q", *only)
 		}
-		return a.changeKeys(fmt.Sprintf("The directory is at the stage %q.", stage), func(c *cluster.Cluster) (err error) {
+		return a.changeKeys(fmt.Sprintf("The directory is at the stage %q.", stage), func(c *cluster.Cluster) error {
 			// A stage overwrites the files of the one before, so a node that lacks those could never be given them.
 			if follows && !force && (*only != "datagram" && c.AuthorityStage() == before || *only != "authority" && c.KeyStage() == before) {
 				if err := confirm(cmd, args); err != nil {
 					return fmt.Errorf("nothing was changed, since every node must first have loaded the stage %q: %w", before, err)
 				}
 			}
-			dir := c.Dir()
-			if *only != "datagram" {
-				err = cluster.RotateAuthority(dir, stage)
-			}
-			if *only != "authority" && err == nil {
-				err = cluster.RotateKey(dir, stage)
-			}
-			return err
+			return rotate(c.Dir(), stage)
 		})
 	}
 	return cmd

@@ -7,9 +7,6 @@ data-dir: /var/lib/perch/router
 #listen: 192.0.2.11:7410
 
 #metrics-listen: 192.0.2.11:7411
-# Port 53 needs AmbientCapabilities=CAP_NET_BIND_SERVICE and the same CapabilityBoundingSet in the unit.
-#dns: 192.0.2.11:7453
-#dns-upstream: 192.0.2.53
 #shards: 8
 #log-level: info
 #json: false
