@@ -33,7 +33,7 @@ type ReplicaStatus struct {
 	Digest       string // of the table at Revision
 	WaitingFor   string // what keeps it from serving, for people
 	AppliedIndex uint64
-	// CertificateEnd is when the certificate that it serves stops working.
+	// CertificateEnd is when the certificate that it serves stops working. It is zero if the replica does not say.
 	CertificateEnd time.Time
 	// DatagramsBlocked says that others reach it over TCP, but none answers its datagrams. Its word on who else is
 	// silent then means nothing.
@@ -147,6 +147,10 @@ func direct[Request, Response any](ctx context.Context, c *Client, at addr.Locat
 }
 
 func replicaStatusFrom(r *perchv1.ReplicaStatus) ReplicaStatus {
+	var end time.Time
+	if seconds := r.GetCertificateEnd(); seconds != 0 {
+		end = time.Unix(seconds, 0)
+	}
 	return ReplicaStatus{
 		Locator:      locatorFrom(r.GetLocator()),
 		Role:         nameOf[ReplicaRole](r.GetRole(), "REPLICA_ROLE_"),
@@ -157,7 +161,7 @@ func replicaStatusFrom(r *perchv1.ReplicaStatus) ReplicaStatus {
 		WaitingFor:   r.GetWaitingFor(),
 		AppliedIndex: r.GetAppliedIndex(),
 
-		CertificateEnd:   time.Unix(r.GetCertificateEnd(), 0),
+		CertificateEnd:   end,
 		DatagramsBlocked: r.GetDatagramsBlocked(),
 	}
 }

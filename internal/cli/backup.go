@@ -132,7 +132,11 @@ func (a *app) storeRestoreCommand() *cobra.Command {
 			if err := store.Restore(cfg, b); err != nil {
 				return err
 			}
-			return a.printBackup("Restored", args[0], b)
+			if err := a.printBackup("Restored", args[0], b); err != nil || a.json {
+				return err
+			}
+			return a.say("The store starts once all of %s are restored. If those are not its replicas, mend cluster.yaml on each, empty its data directory, and restore again.",
+				joinLocators(cfg.Cluster.Replicas))
 		},
 	}
 	locatorFlag(cmd, &cfg.Listen, "listen", "the replica's `IP:PORT`, as in cluster.yaml")

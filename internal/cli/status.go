@@ -133,7 +133,7 @@ func assess(statuses []client.Status) health {
 	} else {
 		h.problem("no replica in reach leads, so moves are refused; existing mappings keep forwarding")
 	}
-	if h.Census = best.Census; h.Census != nil {
+	if h.Census = best.Census; h.Census != nil && !h.Census.Serving {
 		h.problem("%s", describeCensus(h.Census))
 	}
 	for _, s := range statuses {
@@ -155,6 +155,9 @@ func assess(statuses []client.Status) health {
 		h.addRouters(witness.Routers)
 	}
 	h.ServersOK = len(h.Problems) == 0
+	if h.Census != nil && h.Census.Serving { // it waits only for hosts
+		h.problem("%s", describeCensus(h.Census))
+	}
 	if h.UnreachableHosts > 0 {
 		names := best.Unreachable[:min(len(best.Unreachable), namedHosts)]
 		more := ""

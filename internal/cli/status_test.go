@@ -32,3 +32,15 @@ func TestStatusNamesTheNodeAtFault(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyServersDecideWhetherServersAreWell(t *testing.T) {
+	for _, census := range []client.Census{{Serving: true, SilentCount: 1}, {SilentCount: 1}} {
+		h := assess([]client.Status{{
+			Replica: client.ReplicaStatus{Locator: 1, Role: client.Leader, Leader: 1, Term: 1}, Census: &census,
+			Routers: []client.RouterStatus{{Locator: 2, Reachable: true, Serving: true}},
+		}})
+		if h.OK || h.ServersOK != census.Serving {
+			t.Errorf("with the census %+v: %+v", census, h)
+		}
+	}
+}

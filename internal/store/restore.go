@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/base/vfs"
@@ -13,6 +14,10 @@ import (
 // Restore is Init for a cluster that carries on from a backup, and takes the backup over. The store that
 // starts from it asks the hosts and routers what has happened since, before it takes any request.
 func Restore(cfg Config, b *backup.Backup) error {
+	if cfg.Cluster != nil && !slices.Contains(cfg.Cluster.Replicas, cfg.Listen) {
+		return fmt.Errorf("store: %v is not among %v, which would be the restored store's replicas; give each replica the same cluster.yaml, which lists just those that you restore",
+			cfg.Listen, cfg.Cluster.Replicas)
+	}
 	if err := cfg.Check(); err != nil {
 		return err
 	}

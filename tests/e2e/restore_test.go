@@ -135,6 +135,7 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	s.restore(file, s.loseStore())
 	s.run("store", "reconcile", "--wait", "1m")
 	s.exits(exitRefused, "task", "create", "--host", "host-new") // it was drained
+	s.contains(s.exits(exitFailed, "uncordon", "host-new").stderr, "--reason restored")
 	for _, rack := range []string{"rack-0", "rack-1", "rack-2"} {
 		s.run("uncordon", "--rack", rack, "--all")
 	}
@@ -217,6 +218,9 @@ func TestABadBackupRestoresNothing(t *testing.T) {
 	other := filepath.Join(t.TempDir(), "other")
 	s.run("keygen", other, "--replicas", replica.Locator)
 	s.contains(s.exits(exitFailed, append([]string{"store", "restore", file, "--cluster", other}, disk...)...).stderr, "the backup is of cluster")
+
+	unlisted := []string{"store", "restore", file, "--listen", "127.0.0.1:1", "--data-dir", data, "--runtime-dir", t.TempDir()}
+	s.contains(s.exits(exitFailed, unlisted...).stderr, "the same cluster.yaml")
 
 	content := must(os.ReadFile(file))
 	content[len(content)/2] ^= 1

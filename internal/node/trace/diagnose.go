@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -87,6 +88,9 @@ func (d *diagnosis) checkStore() {
 		switch id, truth := d.tasks[of], d.truth(of); {
 		case truth.Known.Version == 0:
 			d.block("no_task", fmt.Sprintf("no task has ever had the address %v", id), "Check the address with `perch task list`.")
+		case truth.Deleted && truth.Known.Epoch == table.MissingEpoch:
+			d.block("no_task", fmt.Sprintf("no task %v has been found since the store was restored", id),
+				"If it exists, it turns up when its host reaches the store. Check that host, and the address.")
 		case truth.Deleted:
 			d.block("task_deleted", fmt.Sprintf("%v is deleted", id), "Addresses are never reused. Give its peer the address of its successor.")
 		case truth.Known.Locator == 0:

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -52,6 +53,9 @@ func TestEachDisagreementIsNamed(t *testing.T) {
 		{"", true, func(e *evidence) { e.replicas[1].of[1].Known, e.replicas[1].of[1].Revision = older, 13 }},
 		{"", true, func(e *evidence) { e.hosts[0].of[1].Known.Version = 21 }},
 		{"no_table", false, func(e *evidence) { e.replicas, e.routers = []*witness{{node: replica1}}, nil }},
+		{"no_task", false, func(e *evidence) {
+			e.replicas[0].of[1].Known, e.replicas[0].of[1].Deleted = addr.Mapping{ID: 2, Version: 19, Epoch: table.MissingEpoch}, true
+		}},
 		{"replica_differs", true, func(e *evidence) { e.replicas[1].of[1].Known = older }},
 		{"router_differs", true, func(e *evidence) { e.routers[0].of[1].Known.Locator = hostC }},
 		{"router_behind", true, func(e *evidence) { e.routers[0].of[1].Known, e.routers[0].of[1].Revision = older, 13 }},
