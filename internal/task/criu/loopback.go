@@ -37,8 +37,8 @@ func loops(own, peer netip.Addr) bool {
 
 // A loop is one end of a connection over loopback.
 type loop struct {
-	own, peer netip.AddrPort
-	sending   bool
+	own, peer           netip.AddrPort
+	sending, connecting bool
 }
 
 // listLoops returns those that processes have.
@@ -53,7 +53,7 @@ func listLoops() (found []loop, err error) {
 			peer, _ := netip.AddrFromSlice(s.ID.Destination)
 			if s.INode != 0 && s.State != netlink.TCP_LISTEN && loops(own, peer) {
 				found = append(found, loop{netip.AddrPortFrom(own.Unmap(), s.ID.SourcePort), netip.AddrPortFrom(peer.Unmap(), s.ID.DestinationPort),
-					s.WQueue > 0 && s.State != netlink.TCP_SYN_SENT})
+					s.WQueue > 0, s.State == netlink.TCP_SYN_SENT})
 			}
 		}
 	}
@@ -77,12 +77,7 @@ func checkHeldLoopback() error {
 	if all = slices.DeleteFunc(all, func(l loop) bool { return !l.sending }); err != nil || len(all) == 0 {
 		return err
 	}
-	if err := netns.AnsweringStrays(func() (err error) {
-		for _, l := range all {
-			err = cmp.Or(err, l.provoke())
-		}
-		return err
-	}); err != nil {
+	if err := provoke(all); err != nil {
 		return fmt.Errorf("ask the connections over loopback for their state: %w", err)
 	}
 	rules, err := new(nftables.Conn).GetRules(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable}, &nftables.Chain{Name: holdChain})
@@ -92,6 +87,18 @@ func checkHeldLoopback() error {
 		}
 	}
 	return err
+}
+
+// provoke makes each of some sockets send an acknowledgement.
+func provoke(all []loop) error {
+	return netns.AnsweringStrays(func() (err error) {
+		for _, l := range all {
+			if !l.connecting {
+				err = cmp.Or(err, l.provoke())
+			}
+		}
+		return err
+	})
 }
 
 // provoke gives a socket a segment that it answers and otherwise ignores (RFC 5961, 4.2).
@@ -162,12 +169,16 @@ func holdLoopback(ports []uint16) error {
 	return nil
 }
 
-// releaseLoopback ends the hold, if there is one.
+// releaseLoopback ends the hold, if there is one. Each end then repeats its acknowledgement and its window, which the hold may
+// have dropped. A restored socket would wait 3 s before it asked.
 func releaseLoopback() error {
 	var c nftables.Conn
 	c.DelTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable})
 	if err := c.Flush(); err != nil && !gone(err) && !unsupported(err) {
 		return fmt.Errorf("release the connections over loopback: %w", err)
+	}
+	if all, err := listLoops(); err == nil {
+		_ = provoke(all) // at worst they wait for their timers
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package criu
 
 import (
 	"errors"
+	"io"
 	"maps"
 	"net"
 	"os"
@@ -136,4 +137,30 @@ func TestUrgentDataOverLoopbackIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWindowThatOpenedDuringTheHoldIsToldAgain(t *testing.T) {
+	inTask(t, "perch0", func() {
+		shell(t, "ip route replace table local local 127.0.0.1 dev lo rto_min 100s") // so that no probe helps
+		l := must(net.Listen("tcp4", "127.0.0.1:0"))
+		defer l.Close()
+		a, b := must(net.Dial("tcp4", l.Addr().String())).(*net.TCPConn), must(l.Accept()).(*net.TCPConn)
+		defer a.Close()
+		defer b.Close()
+		sender, reader := must(a.File()), must(b.File())
+		defer sender.Close()
+		defer reader.Close()
+		const size = 2 << 20
+		must(0, unix.SetsockoptInt(int(sender.Fd()), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, 2*size))
+		must(a.Write(make([]byte, size)))
+		for must(unix.GetsockoptTCPInfo(int(sender.Fd()), unix.SOL_TCP, unix.TCP_INFO)).Unacked > 0 { // until the window has closed
+			time.Sleep(time.Millisecond)
+		}
+		must(holdBusyLoopback())
+		got := must(io.CopyN(io.Discard, b, int64(must(unix.IoctlGetInt(int(reader.Fd()), unix.SIOCINQ)))))
+		must(0, releaseLoopback())
+		if n, _ := unix.Poll([]unix.PollFd{{Fd: int32(reader.Fd()), Events: unix.POLLIN}}, 20_000); n == 0 || got == size {
+			t.Errorf("nothing came after the first %d bytes", got)
+		}
+	})
 }
