@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"perch.example/perch/addr"
@@ -266,7 +267,8 @@ func (w *world) vouchForStraggler() {
 	}
 	w.every(200*ms, func() {
 		survivor.do(func(now time.Time) {
-			if w.leap == nil && !survivor.core.Machine.Rewound() {
+			asksAgain := strings.Contains(survivor.core.Replica.Status().Waiting, "waiting for an operator to vouch")
+			if w.leap == nil && (!survivor.core.Machine.Rewound() || asksAgain) {
 				_ = survivor.core.Replica.Vouch(now) // it is refused until a majority is there
 			}
 		})

@@ -119,3 +119,22 @@ func TestALoneOldDiskWaitsForARoutersWord(t *testing.T) {
 		t.Fatal(w.failure)
 	}
 }
+
+// The founder cannot know that the two empty disks never had its era, so it rightly asks for another vouch.
+func TestAPowerCutBeforeAVouchedEraHasSpreadNeedsASecondVouch(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x, founder := s.start(s.a), s.leader()
+		s.vouchForStraggler()
+		s.demand(recoverWithin, "an era", founder.core.Machine.Rewound)
+		mend := s.part(nodesOf(founder), s.others(founder.node))
+		s.run(100 * ms)
+		for _, replica := range s.stores {
+			replica.crash(true, goodDisk)
+			replica.start()
+		}
+		mend()
+		s.untilWhole()
+		s.uncordonAll()
+		s.moves(x, s.b)
+	})
+}
