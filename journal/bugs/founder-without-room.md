@@ -17,4 +17,11 @@ Preferring another replica with an equal log was not built: it does nothing when
 
 **Cost.** One flag in reports. Such a founder holds up to three copies of the snapshot in memory.
 
-**Left.** A disk that cannot take a copy of its own log does not start, and cannot promise to an era. After a power cut that is an absent replica: free some room, or vouch.
+## No room even for the log
+
+Each start rewrites the log, so a replica whose disk was quite full exited, and after a power cut the others waited for it. They need to compare its log, and do not need its vote. Such a replica now takes part with its promises in memory, offers its log if
+that is the best, and exits once it would have to start Raft without room. That is safe only because its id on the disk is unproven, so that no restart can bring the old era back; a proven one exits at once, as before.
+
+At first a disk that had had nothing but an init did the same. The simulation showed that it then forgot the promise which tells it from a wiped one, and the store asked for a vouch, in 6 of 1,000 seeds. It exits now, and 3,000 seeds pass.
+
+`TestAReplicaWithNoRoomForItsLogKeepsNobodyWaitingAfterAPowerCut`, `TestSimulationWithFullDisks`, and the script `full-disk-after-a-power-cut`.

@@ -13,4 +13,8 @@ leader, since it cannot tell a silent A and B from a cut. If they served in the 
 
 So the store waits, and says for what. Starting an empty replica at A's address leaves two disks to go by, and the store then starts by itself; so does a vouch. Five replicas bear one dead and one rebooted with no operator.
 
+**Where exactly.** With `2f + 1` replicas, a commit is hidden if each of its `f + 1` holders is absent or has an old disk. Any rebooted disk may be old, up to `f` of them. So with anyone absent, the rest may serve just when the absent and the rebooted
+together are at most `f`, and that is the rule. A replica whose disk is [full](founder-without-room.md) can still show its log, and is not absent. One whose clock is past the certificates' end is: it could talk to the others only by accepting certificates that
+have expired, as far as it knows. With an even number of replicas, one more could be absent. That was not built, since such a store is usually in the middle of a change, and the margin also covers a second old disk.
+
 **Tests.** `TestField14Amnesia` plays the second run, and `TestTrapUnprovenVoteIsVoid` its like for a vote.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -144,7 +145,14 @@ func (c *Core) load(found wal.Found) error {
 	if found.Damage != nil {
 		c.logger.Error("the data directory is damaged; carrying on with what is whole", "error", found.Damage)
 	}
-	if err := c.disk.writer.Rewrite(c.base, c.saved, c.log.entries); err != nil {
+	err = c.disk.writer.Rewrite(c.base, c.saved, c.log.entries)
+	// Only its promise tells a disk that has had nothing but an init from one that was wiped, so that must be saved.
+	if !found.Proven && last != firstIndex && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)) {
+		c.logger.Error("no room to write the log; showing it to the other replicas, in case they need it to start", "error", err)
+		c.disk.full, c.saved.Reserved, c.phase = true, true, stopped
+		return nil
+	}
+	if err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	c.disk.commit = c.saved.Commit

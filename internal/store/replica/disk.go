@@ -31,6 +31,10 @@ type diskQueue struct {
 	probe         diskProbe
 	// unusable says why the files that were found are not in use, until the first write sets them aside.
 	unusable error
+	// full says that the log could not be written at the start, and that the id on the disk was unproven. After a power cut the
+	// others need to compare that log, but not its vote. So until it starts Raft the replica keeps its promises in memory.
+	// If it forgets them, it returns under yet another id, and no era that it agreed to end can count on it.
+	full bool
 
 	dirty   bool // Core.saved or the entries must be written
 	rewrite bool // Core.base has changed
@@ -93,7 +97,7 @@ func (c *Core) flushDisk() {
 	}
 	writer, base, state, entries, waiting := d.writer, c.base, c.saved, d.entries, d.waiting
 	write := func() error { return writer.Append(state, entries) }
-	if d.rewrite || d.renew || d.unusable != nil {
+	if d.rewrite || d.renew || d.unusable != nil || d.full {
 		entries = c.log.after(base.Index)
 		setAside, old := d.setAside, d.follows
 		write = func() error {
@@ -105,13 +109,13 @@ func (c *Core) flushDisk() {
 			return writer.Rewrite(base, state, entries)
 		}
 	}
-	idle := !d.dirty && !d.rewrite && !d.renew
+	idle := (!d.dirty || d.full && state.Reserved) && !d.rewrite && !d.renew
 	d.dirty, d.rewrite, d.renew, d.setAside, d.entries, d.waiting = false, false, false, false, nil, nil
 	if idle {
 		c.runSaved(waiting)
 		return
 	}
-	d.busy, d.since, d.unusable = true, c.clock, nil
+	d.busy, d.since, d.unusable, d.full = true, c.clock, nil, false
 	c.background(write, func(err error) {
 		d.busy = false
 		if err != nil {

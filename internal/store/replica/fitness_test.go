@@ -98,14 +98,14 @@ func TestALeaderThatTakesNoConnectionsHandsOver(t *testing.T) {
 	}
 }
 
-// cramped is a disk with room for the log, and for no further snapshot.
+// cramped is a disk with room for the log, and for no further snapshot. A brimful one has none for a new log either.
 type cramped struct {
 	vfs.FS
-	full *bool
+	full, brimful *bool
 }
 
 func (c cramped) Create(name string) (vfs.File, error) {
-	if *c.full && len(name) > len("log.new") {
+	if *c.brimful || *c.full && len(name) > len("log.new") {
 		return nil, syscall.ENOSPC
 	}
 	return c.FS.Create(name)
@@ -135,4 +135,53 @@ func TestALoneFounderWaitsForRoom(t *testing.T) {
 	lone.wantWaiting("no space")
 	lone.full = false
 	w.wantMembers(lone)
+}
+
+func TestAReplicaWithNoRoomForItsLogKeepsNobodyWaitingAfterAPowerCut(t *testing.T) {
+	for _, hasLastCommit := range []bool{true, false} {
+		w, odd, followers := runningWorld(t, 3)
+		followers[0].cut = true
+		w.commit()
+		powerOff(w.nodes...)
+		if followers[0].cut = false; hasLastCommit {
+			followers[1].data = &vfs.Mem{}
+		} else {
+			odd = followers[0]
+		}
+		odd.brimful = true
+		start(w.nodes...)
+		w.commit()
+		crash(odd)
+		odd.brimful = false
+		start(odd)
+		w.wantMembers(w.nodes...)
+	}
+}
+
+// Any number of disks may be full after a power cut, and their replicas forget their promises whenever they are killed.
+func TestSimulationWithFullDisks(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newChaos(newWorld(t, seed, 3+2*int(seed%2)))
+			var cut func()
+			cut = func() {
+				for _, n := range c.nodes {
+					n.brimful = false
+				}
+				if c.healed {
+					return
+				}
+				powerOff(c.nodes...)
+				for _, n := range c.nodes {
+					n.brimful = c.rng.IntN(3) == 0
+				}
+				c.reviveSoon(c.nodes...)
+				c.after(c.upTo(3500*time.Millisecond), cut)
+			}
+			c.after(time.Second, cut)
+			c.storm()
+		})
+	}
 }

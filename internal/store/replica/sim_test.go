@@ -224,8 +224,10 @@ func (c *chaos) load() {
 // revive starts a replica that is down, or has stopped for good.
 func (c *chaos) revive(n *node) {
 	if n.process == nil || n.Err() != nil {
-		n.crash()
-		start(n)
+		if n.crash(); !n.brimful || n.start() != nil {
+			n.brimful = false
+			start(n)
+		}
 	}
 }
 

@@ -53,7 +53,7 @@ type node struct {
 	data, runtime *vfs.Mem
 	boots         int
 	clusterID     string
-	full          bool          // see cramped
+	full, brimful bool          // see cramped
 	syncTime      time.Duration // added to each job
 	unreadable    string        // a file
 	replaced      bool          // it is of a store that has been restored elsewhere, and is given no calls
@@ -192,7 +192,7 @@ func (n *node) start() (err error) {
 	p := &process{node: n, machine: &ledger{weight: w.weight, ballast: w.ballast}}
 	cfg := CoreConfig{Self: n.address, ClusterID: n.clusterID, Peers: w.peers, Machine: p.machine, Runtime: n.runtime, Boot: strconv.Itoa(n.boots),
 		SnapshotBytes: w.snapshotBytes, Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-		Data: Observe(cramped{unreadable{n.data, n.unreadable}, &n.full}, func(entries []Entry) {
+		Data: Observe(cramped{unreadable{n.data, n.unreadable}, &n.full, &n.brimful}, func(entries []Entry) {
 			for _, e := range entries {
 				n.saved[valueOf(e.Command)] = true
 			}
