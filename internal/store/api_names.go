@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 )
@@ -39,7 +40,7 @@ func (s service) awaitNames(ctx context.Context, revision addr.Revision) error {
 	return s.await(ctx, func(now time.Time, done func(error)) func() {
 		s.core.AwaitNames(now, revision, func(_ time.Time, err error) {
 			if errors.Is(err, driver.ErrNamesUnsettled) {
-				err = connect.NewError(connect.CodeUnavailable, err)
+				err = rpc.Overloaded(err.Error())
 			}
 			done(err)
 		})

@@ -14,5 +14,12 @@ passes. Replicas count towards admission only while the leader hears them all.
 
 **Cost.** While a name has yet to spread, each read of tasks scans the changes between it and the last that has.
 
+The client called that failure "no majority", as it does any unavailable answer without a reason. The store now gives it as overloaded.
+
 **Left.** A page of a listing, or a watch, that has such a name still fails until a node returns or the router is removed. Leaving the name out would mislead a mirror for good. If the feed's log turns over in the outage, the
 store no longer knows which names they are, and all wait again.
+
+The store cannot tell a dead router and replica from a pair that is cut off and giving the previous holder. Two cures were worked out on paper, and not built:
+
+- Taking the name back fails, since the pair may have it after all.
+- The leader could warn every replica before a naming, and a warned replica would break no tie. While names are being given, DNS would then fail with one router and one replica left, which is the case that the tie-break is for.

@@ -29,5 +29,9 @@ a sampled host is dead, and 1 s if all sampled hosts are.
 That inbox also kept `Holdings.Replicas` in the decoder's buffer, where the next datagram could overwrite it. Both have a test now.
 Deriving the token from the number of the host's last order, to save no new field, was dropped on paper: orders can outnumber revisions.
 
-**What cannot be fixed.** A replaced store that reaches no node of the later census looks exactly like one whose fleet is down, and that one must
-take `host off`. It serves until first contact.
+**A store that reaches nobody.** It looks exactly like one whose fleet is down, and that one must take `host off`. This had been taken to mean that it must take everything. It now refuses every write but those that bring a fleet back,
+until one host has shown that it obeys it (`TestAStoreThatNoHostHasAnsweredSinceItWasAwayConfirmsOnlyWhatBringsAFleetBack`, and the script `replaced-store-serves-alone`). Routers do not count, since old ones return with their store.
+The cost is that a store whose hosts are all dead when it starts takes no other write until they are stated to be off, and that a replica's first write as leader may wait for one host's answer.
+
+**What cannot be fixed.** Such a store still answers reads, and confirms `host off`, retirements, terms and changes of routers and replicas, since an operator needs those to recover a fleet that is really down. Once every host that it lists is off,
+or a host that the later census did not count has registered with it, it is a store of its own (`replaced-store-takes-host-off`).

@@ -125,6 +125,8 @@ type Findings struct {
 	Unclaimed bool
 	// Unsure says that the lost history may have hosts or tasks that nobody who answered knows of.
 	Unsure bool
+	// Luck is a random number, which keeps two restores of one backup apart if the clock does not.
+	Luck uint64
 	// Router is the account of the router that got furthest, unless the store itself got further.
 	Router *Router
 	Hosts  map[addr.Locator]*Host

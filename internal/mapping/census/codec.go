@@ -18,7 +18,7 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
-//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed unsure
+//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed unsure luck
 //
 // Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and unsure.
 const (
@@ -228,7 +228,7 @@ func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 		b = f.Router.Append(b)
 	}
 	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	return packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Unsure)
+	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Unsure), f.Luck)
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -259,7 +259,9 @@ func ParseFindings(b []byte) (*Findings, error) {
 			h.unpack()
 		}
 		f.Store, f.Unclaimed = wire.StoreID(in.Uint()), in.Bool()
-		f.Unsure = layout == findingsLayout && in.Bool()
+	}
+	if layout == findingsLayout {
+		f.Unsure, f.Luck = in.Bool(), in.Uint()
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

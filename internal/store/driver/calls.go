@@ -42,6 +42,9 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 	case l.pending.Len() > maxCalls:
 		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
 	default:
+		if l.needsHost(cmd.Op()) {
+			l.seekHost(now)
+		}
 		d.Confirm(now, func(now time.Time, err error) {
 			if err != nil {
 				l.finish(now, c, state.Outcome{}, err)
@@ -60,6 +63,8 @@ func (l *leader) start(now time.Time, c *call) {
 		l.answer(now, c, o)
 	case l.m.MayHaveForgotten(cmd):
 		l.finish(now, c, state.TooLate, nil)
+	case l.needsHost(cmd.Op()):
+		l.finish(now, c, noHostAnswers, nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
 	case !l.vet(now, c):

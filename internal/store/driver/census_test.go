@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -154,6 +155,20 @@ func TestACensusIsBlindIfAHostKnowsMoreThanARoutersSavedTable(t *testing.T) {
 	}
 	r.reconcile(true)
 	r.expectWhole(2)
+}
+
+func TestTwoRestoresUnderAClockThatWasResetIssueDifferentIdentifiers(t *testing.T) {
+	var last [2]addr.ID
+	for i := range last {
+		r := newCensusRig(t, 1) // whose clock is in 2001
+		r.Driver.rand = rand.New(rand.NewPCG(uint64(i), 0))
+		r.m.Rewind()
+		r.expectWhole(1)
+		last[i] = r.m.Feed().Table().Last()
+	}
+	if apart := max(last[0], last[1]) - min(last[0], last[1]); apart < 1<<24 {
+		t.Errorf("they go on from %d and %d", last[0], last[1])
+	}
 }
 
 func TestAStoreThatIsBehindARouterHalts(t *testing.T) {

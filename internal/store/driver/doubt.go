@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 type absence struct {
 	ledAt time.Time // when it last knew of one
 	ended time.Time // when the last absence did; zero once a leader has asked the fleet
+	// alone says that the store had hosts then, and that none has since shown this replica that it obeys it.
+	alone bool
 }
 
 // inquiry holds callers back for as long as the store may have been replaced.
@@ -45,11 +48,11 @@ func (d *Driver) watchAbsence(now time.Time) {
 		return
 	}
 	if now.Sub(a.ledAt) >= awayFor {
-		if a.ended = now; d.leader != nil {
+		if a.ended, a.alone = now, len(d.m.Feed().Hosts()) > 0; d.leader != nil {
 			d.leader.inquiry.awaited = nil // what it had heard is stale
 		}
 	}
-	a.ledAt = now
+	a.ledAt, a.alone = now, a.alone && !d.m.Rewound()
 	switch l := d.leader; {
 	case a.ended.IsZero():
 	case d.m.Rewound() || now.Sub(a.ended) > 2*inquiryFor: // a census asks everyone, and another leader has had time to ask
@@ -65,19 +68,64 @@ func (l *leader) inquire(now time.Time) {
 	for _, at := range l.m.Feed().Routers() {
 		q.awaited[at] = true
 	}
-	hosts := l.m.Feed().Hosts()
-	for i, n := 0, min(len(hosts), sampledHosts); i < n; i++ {
-		if h := l.m.HostAt(hosts[i*len(hosts)/n]); h != nil && h.Uncounted == 0 {
-			q.awaited[h.Locator], patience = true, inquiryFor
-			l.check(now, h)
+	for h := range l.sample() {
+		q.awaited[h.Locator], patience = true, inquiryFor
+		l.check(now, h)
+	}
+	l.endInquiryAt(now.Add(patience))
+}
+
+func (l *leader) endInquiryAt(at time.Time) {
+	l.inquiry.expiry.Fire = func(time.Time) { clear(l.inquiry.awaited) }
+	l.timers.Set(&l.inquiry.expiry, at)
+}
+
+func (l *leader) sample() iter.Seq[*state.Host] {
+	return func(yield func(*state.Host) bool) {
+		hosts := l.m.Feed().Hosts()
+		for i, n := 0, min(len(hosts), sampledHosts); i < n; i++ {
+			if h := l.m.HostAt(hosts[i*len(hosts)/n]); h != nil && h.Uncounted == 0 && !yield(h) {
+				return
+			}
 		}
 	}
-	q.expiry.Fire = func(time.Time) { clear(q.awaited) }
-	l.timers.Set(&q.expiry, now.Add(patience))
+}
+
+var noHostAnswers = state.Refusal(state.Overloaded, "no host has answered since the store was last down, so a restored store may have replaced it; "+
+	"bring a host back, or state that they are off")
+
+// needsHost reports whether a request must wait for a host's word that the store has not been replaced. Those that
+// bring back a fleet which is really down cannot.
+func (l *leader) needsHost(op state.Op) bool {
+	if !l.absence.alone || len(l.m.Feed().Hosts()) == 0 {
+		return false
+	}
+	switch op.(type) {
+	case *state.RegisterHost, *state.SetRouter, *state.SwitchOff, *state.Retire, *state.BeginTerm:
+		return false
+	}
+	return true
+}
+
+// anyHost stands for the first that answers.
+const anyHost addr.Locator = 0
+
+// seekHost has callers wait for any host, unless they are waiting already.
+func (l *leader) seekHost(now time.Time) {
+	if l.inquiry.awaited != nil {
+		return
+	}
+	l.inquiry.awaited = map[addr.Locator]bool{anyHost: true}
+	for h := range l.sample() {
+		l.contact(now, h)
+	}
+	l.endInquiryAt(now.Add(inquiryFor))
 }
 
 // accounted notes that a host obeys this store.
 func (l *leader) accounted(now time.Time, host addr.Locator) {
+	l.absence.alone = false
+	delete(l.inquiry.awaited, anyHost)
 	if q := &l.inquiry; q.awaited[host] {
 		delete(q.awaited, host)
 		l.timers.Advance(&q.expiry, now.Add(othersFor))

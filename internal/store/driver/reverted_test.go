@@ -49,3 +49,23 @@ func TestAHostThatHasForgottenOrdersIsToldAtOnce(t *testing.T) {
 		t.Fatal("the host has not been told")
 	}
 }
+
+func TestAStoreThatNoHostHasAnsweredSinceItWasAwayConfirmsOnlyWhatBringsAFleetBack(t *testing.T) {
+	r := newRig(t, 3, 3)
+	for _, h := range r.hosts {
+		h.down = true
+	}
+	r.now = r.now.Add(time.Minute) // in which it did not run
+	r.elect()
+	cordon := func(want state.Status) {
+		t.Helper()
+		r.await(r.ask(&state.Cordon{Selection: state.Selection{Rack: "r0"}}), want)
+	}
+	cordon(state.Refused)
+	r.run(time.Hour)
+	r.elect()
+	cordon(state.Refused)
+	r.await(r.ask(&state.SwitchOff{Host: r.hosts[0].name}), state.Committed)
+	r.hosts[1].down = false
+	cordon(state.Committed)
+}

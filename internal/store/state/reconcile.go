@@ -28,6 +28,8 @@ const (
 	epochZero    = 1_700_000_000 // the second at which epochs would have reached 0
 	// An identifier every 16 µs is more than a store issues for long, and leaves half of them for 70 years.
 	idEvery = 16
+	// If the clock gives no lead, identifiers leap by up to idScatter more. That is a 256th of them.
+	idScatter = 1 << 40
 )
 
 // UnknownKind is the kind of a task that a router remembers and no host runs.
@@ -191,7 +193,11 @@ func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
 	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
 	id := f.ID + idLeap
 	if m.edition >= edition2 {
-		id = max(id, min(addr.ID(max(version, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2))
+		if timed := min(addr.ID(max(version, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2); timed > id {
+			id = timed
+		} else if id < wire.MaxID/4*3 {
+			id += addr.ID(f.Luck % idScatter)
+		}
 	}
 	return &reconciler{old: *m, findings: f, latest: cmp.Or(f.Router, sure), own: own, committed: m.recovery.committed(m.feed), dead: addr.Mapping{
 		ID:      id,
