@@ -161,7 +161,7 @@ func TestTwoRestoresUnderAClockThatWasResetIssueDifferentIdentifiers(t *testing.
 	var last [2]addr.ID
 	for i := range last {
 		r := newCensusRig(t, 1) // whose clock is in 2001
-		r.Driver.rand = rand.New(rand.NewPCG(uint64(i), 0))
+		r.rand = rand.New(rand.NewPCG(uint64(i), 0))
 		r.m.Rewind()
 		r.expectWhole(1)
 		last[i] = r.m.Feed().Table().Last()
