@@ -144,7 +144,6 @@ func TestSettingsThatCanNeverWorkExitTwo(t *testing.T) {
 		"host" + other + "--rack \x1b[2J":                                          "printable",
 		"gateway" + other + "--prefix 2001:db8::/32 --cache-entries -1":            "cannot be -1",
 		"gateway" + other + "--prefix 2001:db8::/32 --device much-too-long-a-name": "at most 15",
-		"store" + other + "--data-dir " + data:                                     "not one of the cluster's replicas",
 		store + " --metrics-listen :7400":                                          "listen and metrics-listen cannot share",
 		store + " --runtime-dir " + data:                                           "outside the data directory",
 		store + " --runtime-dir " + link + "/data/run":                             "outside the data directory",
@@ -153,6 +152,15 @@ func TestSettingsThatCanNeverWorkExitTwo(t *testing.T) {
 			if code, out := withFile(t, "", line); code != exitUsage || !strings.Contains(out, want) {
 				t.Fatalf("%s: exit %d, %s", line, code, out)
 			}
+		}
+	}
+}
+
+func TestAReplicaWhoseDiskIsNotThereYetIsRestarted(t *testing.T) {
+	line := "store --listen 127.0.0.1:7410 --data-dir " + filepath.Join(writeCluster(t), "unmounted") + " --runtime-dir " + t.TempDir()
+	for _, line := range []string{line + " --check", line} {
+		if code, out := withFile(t, "", line); code != exitFailed || !strings.Contains(out, "not one of the cluster's replicas") {
+			t.Errorf("%s: exit %d, %s", line, code, out)
 		}
 	}
 }

@@ -42,11 +42,12 @@ func (a *app) storeCommand() *cobra.Command {
 	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand())
 	configure := func(n node) error {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
-		return errors.Join(cfg.Check(), checkApart(cfg.RuntimeDir, cfg.DataDir),
+		return errors.Join(checkApart(cfg.RuntimeDir, cfg.DataDir),
 			checkPorts(map[string]netip.AddrPort{"listen": n.listen.AddrPort(), "metrics-listen": n.metrics.addrPort()}))
 	}
+	// A replica that cluster.yaml lacks may start later, once the disk with which it joined is mounted.
 	check := func(node) error {
-		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkRuntimeDir(cfg.RuntimeDir))
+		return errors.Join(cfg.Check(), checkDirectory("data-dir", cfg.DataDir), checkRuntimeDir(cfg.RuntimeDir))
 	}
 	start := func(ctx context.Context, n node) (_ daemon, err error) {
 		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
