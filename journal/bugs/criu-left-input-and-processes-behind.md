@@ -16,3 +16,6 @@ A move also aborts if `runc ps` lists a process outside the tree.
 **Tests.** `TestCRIULeavesNoInputOrProcessOfAContainerBehind` and `TestUnreadInputIsRefused` fail without the fix.
 
 **Cost.** One more call of runc in a container's freeze. A task whose input stays open and is never read cannot move; the abort says to use `</dev/null`.
+
+**POSIX message queues** were left behind in the same way, as the same test found later (`criu-move-drops-posix-message-queues`). Only System V objects were looked for.
+A queue now aborts a program's move too (`TestAPOSIXQueueIsRefused`).

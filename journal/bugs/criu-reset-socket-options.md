@@ -13,3 +13,6 @@ Twenty more options went back to their defaults.
 **Tests.** `TestEveryOmittedOptionIsCarriedAndOnlyIfSet` and `TestZeroCopyIsRefused`.
 
 **Cost.** About 40 more system calls for each socket, inside the freeze.
+
+**The fix caused a bug,** which the same test found. `TCP_FASTOPEN` cannot be set on a connection, so a client that had set it could never move. It is now carried for listeners only,
+with their `TCP_MAXSEG` and `TCP_WINDOW_CLAMP`, which on a connection are the kernel's own. The congestion control is carried too (`TestAListenersOptionsAreCarriedAndNotSetOnAConnection`).

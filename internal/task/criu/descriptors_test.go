@@ -157,10 +157,10 @@ func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
 			for level, options := range omitted {
 				for name, usual := range options {
 					fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
-					if unix.SetsockoptInt(fd, level, name, usual+1) == nil {
+					if unix.SetsockoptInt(fd, level, name, usual^1) == nil {
 						var found sockets
 						must(0, found.addOptions(fd, 0, 0))
-						carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{0, 0, level, name, usual + 1})
+						carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{Level: level, Name: name, Value: usual ^ 1})
 					}
 					must(0, unix.Close(fd))
 				}
@@ -174,6 +174,50 @@ func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
 	}
 	if !carried[[2]int{unix.IPPROTO_UDP, unix.UDP_SEGMENT}] {
 		t.Error("UDP_SEGMENT is not carried")
+	}
+}
+
+func TestAListenersOptionsAreCarriedAndNotSetOnAConnection(t *testing.T) {
+	want := map[int]int{unix.TCP_FASTOPEN: 5, unix.TCP_MAXSEG: 1000, unix.TCP_WINDOW_CLAMP: 20000}
+	open := func(options map[int]int) int {
+		fd := must(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+		t.Cleanup(func() { _ = unix.Close(fd) })
+		for name, value := range options {
+			must(0, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, name, value))
+		}
+		must(0, unix.Bind(fd, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+		return fd
+	}
+	old, restored, connected := open(want), open(nil), open(want)
+	must(0, errors.Join(unix.SetsockoptString(old, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"), unix.Listen(old, 1), unix.Listen(restored, 1)))
+	must(0, unix.Connect(connected, must(unix.Getsockname(old))))
+	for from, to := range map[int]int{old: restored, connected: connected} {
+		var found sockets
+		must(0, found.addOptions(from, 0, 0))
+		for _, o := range found.Options {
+			must(0, o.set(to))
+		}
+	}
+	for name, value := range want {
+		if got := must(unix.GetsockoptInt(restored, unix.IPPROTO_TCP, name)); got != value {
+			t.Errorf("option %d is %d, want %d", name, got, value)
+		}
+	}
+	if got := must(unix.GetsockoptString(restored, unix.IPPROTO_TCP, unix.TCP_CONGESTION)); got != "reno" {
+		t.Errorf("the congestion control is %s", got)
+	}
+}
+
+func TestAPOSIXQueueIsRefused(t *testing.T) {
+	needRoot(t)
+	runtime.LockOSThread() // for good, since the thread gets a namespace of its own
+	must(0, unix.Unshare(unix.CLONE_NEWIPC))
+	must(0, checkNoQueue())
+	queues := must(openQueues())
+	defer queues.Close()
+	must(0, unix.Close(must(unix.Openat(int(queues.Fd()), "jobs", unix.O_CREAT|unix.O_CLOEXEC, 0o600))))
+	if err := checkNoQueue(); err == nil || !strings.Contains(err.Error(), "jobs") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,6 +13,7 @@ import (
 // An option is set on one descriptor of the process that has an id in its own PID namespace.
 type option struct {
 	Process, FD, Level, Name, Value int
+	Text                            string `json:",omitempty"` // in place of Value
 }
 
 // omitted are the options that CRIU would put back to their defaults, by level, with those defaults.
@@ -20,7 +23,7 @@ var omitted = map[int]map[int]int{
 		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0,
 	},
 	unix.IPPROTO_TCP: {
-		unix.TCP_USER_TIMEOUT: 0, unix.TCP_NOTSENT_LOWAT: 0, unix.TCP_DEFER_ACCEPT: 0, unix.TCP_FASTOPEN: 0, unix.TCP_SYNCNT: 6,
+		unix.TCP_USER_TIMEOUT: 0, unix.TCP_NOTSENT_LOWAT: 0, unix.TCP_DEFER_ACCEPT: 0, unix.TCP_SYNCNT: 6,
 		unix.TCP_LINGER2: 60, unix.TCP_SAVE_SYN: 0, unix.TCP_INQ: 0, unix.TCP_THIN_LINEAR_TIMEOUTS: 0,
 	},
 	unix.IPPROTO_UDP: {unix.UDP_SEGMENT: 0, unix.UDP_GRO: 0},
@@ -28,12 +31,16 @@ var omitted = map[int]map[int]int{
 		unix.IPV6_TCLASS: 0, unix.IPV6_UNICAST_HOPS: 64, unix.IPV6_MINHOPCOUNT: 0, unix.IPV6_MTU_DISCOVER: unix.IPV6_PMTUDISC_WANT,
 		unix.IPV6_DONTFRAG: 0, unix.IPV6_RECVERR: 0, unix.IPV6_RECVHOPLIMIT: 0, unix.IPV6_RECVTCLASS: 0, unix.IPV6_RECVORIGDSTADDR: 0,
 		unix.IPV6_RECVPATHMTU: 0, unix.IPV6_RECVFRAGSIZE: 0, unix.IPV6_RECVDSTOPTS: 0, unix.IPV6_RECVHOPOPTS: 0, unix.IPV6_RECVRTHDR: 0,
+		unix.IPV6_AUTOFLOWLABEL: 1,
 	},
 	unix.IPPROTO_IP: {
 		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
 		unix.IP_RECVORIGDSTADDR: 0,
 	},
 }
+
+// ofListeners are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
+var ofListeners = map[int]int{unix.TCP_FASTOPEN: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0}
 
 // uncarried are options behind which the kernel keeps state that cannot be set: a count of notices, or keys.
 var uncarried = []struct {
@@ -62,16 +69,49 @@ func (s *sockets) addOptions(fd, process, theirs int) error {
 			return fmt.Errorf("a socket uses %s, which cannot be carried", o.what)
 		}
 	}
-	for level, options := range omitted {
+	add := func(level int, options map[int]int) error {
 		for name, usual := range options {
 			if value, set, err := changed(fd, level, name, usual); err != nil {
 				return err
 			} else if set {
-				s.Options = append(s.Options, option{process, theirs, level, name, value})
+				s.Options = append(s.Options, option{Process: process, FD: theirs, Level: level, Name: name, Value: value})
 			}
 		}
+		return nil
 	}
-	return nil
+	for level, options := range omitted {
+		if err := add(level, options); err != nil {
+			return err
+		}
+	}
+	if protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); err != nil || protocol != unix.IPPROTO_TCP {
+		return err
+	}
+	control, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	usual, usualErr := usualCongestion()
+	listens, listensErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
+	if err := errors.Join(err, usualErr, listensErr); err != nil {
+		return err
+	}
+	if control != usual {
+		s.Options = append(s.Options, option{Process: process, FD: theirs, Level: unix.IPPROTO_TCP, Name: unix.TCP_CONGESTION, Text: control})
+	}
+	if listens == 0 {
+		return nil
+	}
+	return add(unix.IPPROTO_TCP, ofListeners)
+}
+
+var usualCongestion = sync.OnceValues(func() (string, error) {
+	name, err := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
+	return strings.TrimSpace(string(name)), err
+})
+
+func (o option) set(fd int) error {
+	if o.Text != "" {
+		return unix.SetsockoptString(fd, o.Level, o.Name, o.Text)
+	}
+	return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value)
 }
 
 // setOptions gives a restored tree's sockets their options.
@@ -87,8 +127,8 @@ func (s sockets) setOptions(root int) error {
 		return err
 	}
 	for _, o := range s.Options {
-		if err := borrow(pids[o.Process], o.FD, func(fd int) error { return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value) }); err != nil {
-			return fmt.Errorf("restore a socket's option: %w", err)
+		if err := borrow(pids[o.Process], o.FD, o.set); err != nil {
+			return fmt.Errorf("restore a socket's option %d of level %d: %w", o.Name, o.Level, err)
 		}
 	}
 	return nil

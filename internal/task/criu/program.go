@@ -158,7 +158,7 @@ func (p *Program) Checkpoint(_ context.Context, _ mover.Task, state io.Writer) e
 	complete, ended := make(chan error, 1), make(chan error, 1)
 	go func(c *gocriu.Criu) {
 		ended <- c.Dump(options, afterDump{run: func() error {
-			complete <- cmp.Or(stopHeld(), checkNoSystemV())
+			complete <- cmp.Or(stopHeld(), checkNoSystemV(), checkNoQueue())
 			return nil // a refusal here would leave CRIU waiting, with the processes held
 		}})
 	}(p.criu)
@@ -246,6 +246,40 @@ func checkNoSystemV() error {
 		}
 	}
 	return nil
+}
+
+// checkNoQueue does the same for POSIX message queues.
+func checkNoQueue() error {
+	queues, err := openQueues()
+	if errors.Is(err, unix.ENODEV) { // which a kernel without them gives
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = queues.Close() }()
+	names, err := queues.Readdirnames(0)
+	if len(names) > 0 {
+		return fmt.Errorf("the program has the POSIX message queue %q, which would be left behind", names[0])
+	}
+	return err
+}
+
+// openQueues returns the directory of the IPC namespace's queues, which need not be mounted anywhere.
+func openQueues() (*os.File, error) {
+	config, err := unix.Fsopen("mqueue", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("fsopen", err)
+	}
+	defer func() { _ = unix.Close(config) }()
+	if err := unix.FsconfigCreate(config); err != nil {
+		return nil, os.NewSyscallError("fsconfig", err)
+	}
+	mount, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fsmount", err)
+	}
+	defer func() { _ = unix.Close(mount) }()
+	return os.Open("/proc/self/fd/" + strconv.Itoa(mount))
 }
 
 // PrepareRestore implements mover.Mover.
