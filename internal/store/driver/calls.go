@@ -125,7 +125,7 @@ func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
 		}
 		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finishAnnounced(now, c, o) })
 	default:
-		l.finish(now, c, o, nil)
+		l.finishShowing(now, c, o)
 	}
 }
 

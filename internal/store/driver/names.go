@@ -132,10 +132,36 @@ func (d *Driver) AwaitNames(now time.Time, revision addr.Revision, done func(now
 // finishAnnounced answers a call, but confirms a change of names only once it has spread.
 func (l *leader) finishAnnounced(now time.Time, c *call, o state.Outcome) {
 	if !l.m.ChangedNames(c.cmd, o) || o.Revision <= l.spread(now) {
-		l.finish(now, c, o, nil)
+		l.finishShowing(now, c, o)
 		return
 	}
-	l.awaitSpread(now, o.Revision, func(now time.Time, err error) {
+	l.finishOnceSpread(now, c, o, o.Revision)
+}
+
+// finishShowing answers a call. One that gave its tasks by name shows their holders, so it waits as a read would.
+func (l *leader) finishShowing(now time.Time, c *call, o state.Outcome) {
+	var shown addr.Revision
+	if len(c.cmd.Names()) > 0 {
+		unsettled := l.UnsettledNames(now)
+		if o.Reason == state.NotFound {
+			shown = unsettled.NoHolder()
+		}
+		for _, name := range c.cmd.Names() {
+			shown = max(shown, unsettled.Holder(name))
+		}
+	}
+	switch {
+	case shown == 0:
+		l.finish(now, c, o, nil)
+	case l.ended: // so nothing would end the wait
+		l.finish(now, c, routersLack, nil)
+	default:
+		l.finishOnceSpread(now, c, o, shown)
+	}
+}
+
+func (l *leader) finishOnceSpread(now time.Time, c *call, o state.Outcome, revision addr.Revision) {
+	l.awaitSpread(now, revision, func(now time.Time, err error) {
 		if err != nil {
 			o = routersLack
 		}

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,15 +11,15 @@ import (
 )
 
 // unspreadRig has handed the name db over, and two routers of three lack that.
-func unspreadRig(t *testing.T) *rig {
+func unspreadRig(t *testing.T) (*rig, []*fakeRouter) {
 	r, handOver, routers := namedRig(t, 3)
 	routers[0].stuck, routers[1].stuck = true, true
 	r.await(r.ask(handOver), state.Unknown)
-	return r
+	return r, routers
 }
 
 func TestARestartedReplicaShowsNoNameThatAQuorumLacks(t *testing.T) {
-	r := unspreadRig(t)
+	r, _ := unspreadRig(t)
 	r.SetState(r.now, replica.State{Term: r.term})
 	r.elect()
 	var symptom error
@@ -34,16 +33,13 @@ func TestARestartedReplicaShowsNoNameThatAQuorumLacks(t *testing.T) {
 }
 
 func TestNoWriteByNameShowsANameThatAQuorumLacks(t *testing.T) {
-	r := unspreadRig(t)
+	r, routers := unspreadRig(t)
 	cmd, err := state.Origin{}.Command(state.KeyOf("restart"), &state.Restart{}, "db")
 	if err != nil {
 		t.Fatal(err)
 	}
 	a := r.again(cmd)
-	r.until(time.Minute, func() bool { return a.given })
-	var symptom error
-	if strings.Contains(a.Detail, r.m.Feed().Names().Find("db").String()) {
-		symptom = errors.New(a.Detail)
-	}
-	known.Fails(t, "unspread-name-is-shown", symptom)
+	r.await(a, state.Unknown)
+	routers[0].stuck = false
+	r.await(r.again(cmd), state.Refused) // the holder is not lost
 }
