@@ -50,8 +50,12 @@ func ParseID(s string) (ID, error) {
 // MarshalText implements encoding.TextMarshaler.
 func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
 
-// UnmarshalText implements encoding.TextUnmarshaler.
+// UnmarshalText implements encoding.TextUnmarshaler. Unlike ParseID, it takes the zero ID, which MarshalText writes too.
 func (id *ID) UnmarshalText(b []byte) (err error) {
+	if string(b) == ID(0).String() {
+		*id = 0
+		return nil
+	}
 	*id, err = ParseID(string(b))
 	return err
 }

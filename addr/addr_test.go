@@ -70,3 +70,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestTheZeroIDSurvivesItsText(t *testing.T) {
+	text, _ := ID(0).MarshalText()
+	id := ID(7)
+	if err := id.UnmarshalText(text); err != nil || id != 0 {
+		t.Errorf("%s reads as %v: %v", text, id, err)
+	}
+}

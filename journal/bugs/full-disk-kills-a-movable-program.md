@@ -22,3 +22,5 @@ and `perch run` exits 1 where it would have exited 0. Outputs that are one file 
 still read one line (`run-in-the-background-eats-a-loops-input`). A file is now read by position, and its offset advanced at the end by what the program took.
 The relay also read a terminal from the background, which stopped `perch run` and left the supervisor spinning, since process 1 cannot be stopped (`run-in-a-terminals-background-stops`).
 It now blocks that signal, and tries again while the read fails (`TestAMovableProgramReadsItsTerminalOnlyInTheForeground`). Comparing process groups cannot work from inside a PID namespace, where both are 0.
+
+A failure to read an input file also looked like its end. It now gets a notice and exit 1 (`TestInputThatCannotBeReadIsReported`).

@@ -34,20 +34,10 @@ bugs:
     readme: >-
       A disk from when the store had one replica, booted with that time's `cluster.yaml` where no router or replica tells it better, confirms writes that the store never gets. Destroy such images once the store has grown.
     ci: [lone-old-disk-serves-alone]
-  - name: killed-supervisor-leaves-children
-    kind: wrong answer
-    readme: >-
-      If the hidden process between `perch run` and its program gets SIGKILL, the program's children run on after the task has ended. Run `perch run` in a systemd unit, which ends them.
-    ci: [killed-supervisor-leaves-children]
-  - name: drained-host-raises-an-alert
-    kind: wrong answer
-    readme: >-
-      A drained host that is switched off makes `perch status` exit 1, and fires `PerchHostsUnreachable`. Run `perch host off` for it.
-    ci: [drained-host-raises-an-alert]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
-      If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins in silence. `--check` prints the values in force.
+      If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins with a warning, where other commands refuse. `--check` prints the values in force.
     ci: [node-takes-a-repeated-flag]
   - name: address-issued-twice
     kind: wrong answer
@@ -55,18 +45,6 @@ bugs:
       If one backup is restored twice, no node survives in between, and the replicas' clock was set back, an address can be issued again. Check the clock before a restore.
     tests:
       - {package: internal/store/state, name: TestNoIdentifierRepeatsWhenBothTheClockAndTheWitnessesFail}
-  - name: opening-accepted-twice-after-a-long-freeze
-    kind: wrong answer
-    readme: >-
-      A Go task that stays frozen for over half an hour while it opens a stream, and never hears the answer, can have its first messages delivered twice by a busy server that has reset that stream. Wait for `Established` before sending what must not repeat.
-    tests:
-      - {package: internal/task/stream, name: TestADialerThatWasFrozenForAnHourIsAcceptedOnce}
-  - name: deleted-task-is-told-fenced-without-a-leader
-    kind: wrong answer
-    readme: >-
-      A deleted Go task whose host hears routers but no leader for 2 s is stopped with `ErrFenced`, and not `ErrDeleted`. Ask the store for its state before keeping its data.
-    tests:
-      - {package: internal/agent, name: TestADeletedTaskIsToldSoWithoutALeader}
   - name: removed-routers-give-the-old-name
     kind: wrong answer
     readme: >-
@@ -125,48 +103,6 @@ bugs:
     readme: >-
       On hosts that are short of CPU, retransmissions add to the load: streams stall for far over 2 s, a drain may not end, and a fleet far past its limit may not recover for minutes after the load falls. Shed load before you drain.
     on_request: [short-of-cpu-stalls]
-  - name: call-fails-after-idle-minutes
-    kind: other promise
-    readme: >-
-      A call that comes five minutes after a client's last can fail, or be unknown, for a second. Repeat it with the same request id.
-    tests:
-      - {package: internal/node/rpc, name: TestACallJustAfterTheIdleTimeoutDialsAgain}
-  - name: embedder-cannot-replace-metrics
-    kind: other promise
-    readme: >-
-      `hostmetrics.Collector` cannot be unregistered, so scrapes fail once a program replaces its agent. Give each agent a registry of its own.
-    tests:
-      - {package: host, name: TestAnEmbedderCanReplaceItsAgentsMetrics}
-  - name: bad-settings-restart-for-ever
-    kind: other promise
-    readme: >-
-      Some settings that can never work, such as `shards: 1000`, exit 1 and not 2, so systemd restarts the node for ever. Run `--check` first.
-    ci: [bad-settings-restart-for-ever]
-  - name: check-passes-what-cannot-start
-    kind: other promise
-    readme: >-
-      `--check` passes an unusable `runtime-dir` or `metrics-listen`, and the node then does not start. Its log gives the cause.
-    ci: [check-passes-what-cannot-start]
-  - name: host-takes-a-replicas-address
-    kind: other promise
-    readme: >-
-      A host can register at the address of a replica that is down, which then cannot start. Keep each role to its own port.
-    ci: [host-takes-a-replicas-address]
-  - name: stuck-node-is-never-restarted
-    kind: other promise
-    readme: >-
-      The systemd units have no watchdog, so a node that hangs stays hung. Restart it when its `/livez` fails.
-    ci: [stuck-node-is-never-restarted]
-  - name: full-link-drops-uncounted
-    kind: other promise
-    readme: >-
-      Datagrams that a full link's queue drops are not counted in `perch_drops_total`. Watch `tc -s qdisc`.
-    ci: [full-link-drops-uncounted]
-  - name: small-socket-buffers
-    kind: other promise
-    readme: >-
-      With the default `net.core.rmem_max`, nodes get a twentieth of their socket buffers and do not say so. [Raise it](docs/deployment.md#install).
-    ci: [small-socket-buffers]
   - name: package-lacks-notices
     kind: other promise
     readme: >-
@@ -214,3 +150,13 @@ bugs:
     readme: >-
       After a freeze of seconds, on a path that loses packets, a TCP sender that uses no timestamps can stall for 10 s more. No byte is lost. Leave `tcp_timestamps` on, and keep checkpoints short on such paths.
     on_request: [tcp-without-timestamps-sleeps]
+  - name: unscraped-off-hosts-hide-a-new-one
+    kind: other promise
+    readme: >-
+      While hosts that are off or drained are no longer scraped, `PerchHostsDown` can miss an agent that is down and has never registered. Scrape each host until you retire it.
+    ci: [unscraped-off-hosts-hide-a-new-one]
+  - name: queue-drops-old-datagrams-uncounted
+    kind: other promise
+    readme: >-
+      `perch_drops_total` misses what a full link drops from routers and replicas, and what a queue such as `fq_codel` drops after taking it. Watch `tc -s qdisc`.
+    ci: [queue-drops-old-datagrams-uncounted]

@@ -130,6 +130,13 @@ func TestOutputThatCannotBeWrittenKillsNobodyAndIsReported(t *testing.T) {
 	}
 }
 
+func TestInputThatCannotBeReadIsReported(t *testing.T) {
+	s := newMovableSite(t)
+	if out := s.shell(`$RUN cat 0>written; echo "exit $?"`); !strings.Contains(out, "cut short") || !strings.Contains(out, "exit 1") {
+		t.Error(out)
+	}
+}
+
 func TestAMovableProgramsLinesKeepTheirOrder(t *testing.T) {
 	s := newMovableSite(t)
 	out := s.shell(`$RUN sh -c 'for i in $(seq 1 2 2000); do echo $i; echo $((i+1)) >&2; done' 2>&1 | grep -v perch | sort -nc && echo sorted`)

@@ -2,6 +2,7 @@ package supervisor
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"os"
@@ -35,16 +36,15 @@ func (r *relay) input() (*os.File, error) {
 	case term.IsTerminal(unix.Stdin):
 		go passTerminal(ours)
 	default:
-		go pass(ours, os.Stdin)
+		go func() { _, _ = pass(ours, os.Stdin) }() // nohup leaves an input that cannot be read
 	}
 	return theirs, nil
 }
 
-// pass returns how much it has copied. The workload sees a failure as the end.
-func pass(pipe *os.File, from io.Reader) int64 {
-	written, _ := io.Copy(struct{ io.Writer }{pipe}, struct{ io.Reader }{from})
-	_ = pipe.Close()
-	return written
+// pass copies until either side ends. The workload sees a failure as the end.
+func pass(pipe *os.File, from io.Reader) (int64, error) {
+	defer func() { _ = pipe.Close() }()
+	return io.Copy(struct{ io.Writer }{pipe}, struct{ io.Reader }{from})
 }
 
 // passFile leaves the offset alone until it is known how much the workload has read.
@@ -58,7 +58,14 @@ func (r *relay) passFile(ours, theirs *os.File) error {
 		return err
 	}
 	written := make(chan int64, 1)
-	go func() { written <- pass(ours, io.NewSectionReader(os.Stdin, offset, math.MaxInt64-offset)) }()
+	go func() {
+		n, err := pass(ours, io.NewSectionReader(os.Stdin, offset, math.MaxInt64-offset))
+		if err != nil && !errors.Is(err, os.ErrClosed) {
+			r.lost.Store(true)
+			fmt.Fprintf(os.Stderr, "perch: the program's input is cut short: %v\n", err)
+		}
+		written <- n
+	}()
 	r.settle = func() {
 		_ = ours.Close()
 		passed := <-written
@@ -74,7 +81,7 @@ func passTerminal(pipe *os.File) {
 	var blocked unix.Sigset_t
 	blocked.Val[0] = 1 << (unix.SIGTTIN - 1)
 	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, nil) // which fails only for a wrong argument
-	pass(pipe, terminal{})
+	_, _ = pass(pipe, terminal{})                          // a hangup is its end
 }
 
 type terminal struct{}

@@ -14,7 +14,7 @@ import (
 // A relay joins a workload's pipes to the supervisor's own input and output.
 type relay struct {
 	output sync.WaitGroup
-	lost   atomic.Bool // some output could not be written
+	lost   atomic.Bool // some input could not be read, or some output written
 	settle func()      // advances the input's offset by what was read, if it is a file
 }
 

@@ -120,7 +120,7 @@ func Main(args []string) (code int, err error) {
 	}
 }
 
-// exit returns the program's exit code, unless that would hide a loss of its output.
+// exit returns the program's exit code, unless that would hide a loss of its input or output.
 func (s *supervisor) exit(code int) int {
 	if s.relay.lost.Load() && (code == 0 || isClosed(s.discarded)) {
 		return failed
