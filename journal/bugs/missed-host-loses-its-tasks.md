@@ -10,19 +10,19 @@
 
 **Cause.** A census turned "nobody mentioned it" into final facts. Each identifier in the leap was deleted, each task without a copy got a higher epoch, and each unlisted incarnation counted as given up.
 
-**Fix.** A census is *unsure* unless every router was current, no host knew more, and every host answered. It then decides nothing that it need not:
+**Fix.** A census decides nothing that it need not:
 
 - The feed keeps the revisions that it may not have seen. A host that registered in them, and that nobody gave up, is fenced by neither replicas nor routers. Routers name the replicas to it, and the leader takes it in and counts it late.
 - The skipped identifiers are *missing*. The API says "not found" and not "deleted", and the table can take such a task back.
-- A task with no copy is lost under its old epoch, which rises when it is restarted or deleted. Until then nothing fences a copy.
-- A late host's running copy becomes the task, unless the task has since got a later epoch, been deleted, or is on a counted host.
+- A task with no copy is lost under the last epoch that a router or the backup knew, which rises when it is restarted or deleted. Until then nothing fences a copy.
+- A late host's running copy becomes the task, unless the task has since got a later epoch, been deleted, or is on a counted host in the same epoch.
 
 A census is also blind, and waits for the operator, if a host knows more than the routers and one of them has restarted or is silent.
 
 **Tests.** `TestAHostThatACensusMissedKeepsTheTasksThatNobodyRestarted` in the simulation; `TestALateHostKeepsTheTasksThatNoRouterKnewOf`, `TestOnlyAHostThatNobodyGaveUpCanBeFound`,
 `TestACensusIsBlindIfAHostKnowsMoreThanARoutersSavedTable` and `TestOnlyAMissingTaskCanBeFound`. The three scripts hold.
 
-**Cost.** A format of the feed's snapshot and of the findings, two kinds of change, a command and an order. After an unsure census, a lost task may show a lower epoch than the lost history gave it.
+**Cost.** A format of the feed's snapshot and of the findings, two kinds of change, a command and an order. A router's account lists the tasks that are past their first epoch, at about 2 bytes each.
 Chunks of the table that have missing identifiers are not compacted. A host that turns up is cordoned.
 
 **What went wrong.**
@@ -30,6 +30,9 @@ Chunks of the table that have missing identifiers are not compacted. A host that
 - This had been argued to be incurable, since deletion is final and epochs only rise. Neither has to happen before somebody asks for it.
 - Raising the running copy's epoch was dropped on paper: ports, streams and namespaces' records all hold it.
 - At first every skipped identifier was missing, so tasks that a router knew to be deleted no longer fenced their copies. The simulation found it. Only those past the last that anybody knew are missing now.
+- At first a census did all this only if some router had restarted, or some host was silent or knew more. An independent test of the change cut every router off while a host joined, which leaves no such sign (`cut-off-routers-make-a-census-sure`).
+- The same test found that a late host lost a task's later life to an old copy on a counted host (`old-copy-beats-a-missed-hosts-newer-one`, `TestALateHostsLaterLifeReplacesACountedOne`).
+- Lost tasks first took the backup's epoch, so one could go back though a router had it (`TestALostTaskKeepsTheEpochThatARouterKnewUntilItIsRestarted`).
 - Calling every census with a restarted router blind was not built. The way on from a blind census gives up the silent hosts, which would lose more than it saves.
 
 **Left.** Until the host turns up its tasks read as lost or not found, Go streams to them end, and restarting one discards the old copy. Nothing that the store can reach knows better. A second census gives up the hosts that the first missed.

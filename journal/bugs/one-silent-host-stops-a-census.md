@@ -29,5 +29,5 @@ A second test of the operator's tools found two faults in the record that stands
 The record now takes the name from an account or from a registration at its address, and the backup's record is retired. Until then no host that is off can be drained.
 `TestAHostThatWasOffAtTheBackupGetsItsNameBack` and `TestAnUncountedHostThatRebootsCanRegister` hold these.
 
-A silent host also kept the backup's rack, though it might have registered in another since. Its rack and [its name](silent-host-gets-a-dead-hosts-name.md) count as unknown if it has tasks and none is from before the backup
+A silent host also kept the backup's rack, though it might have registered in another since. Its rack now counts as unknown unless it is [the backup's incarnation](silent-host-gets-a-dead-hosts-name.md)
 (`TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt`).

@@ -6,8 +6,11 @@
 
 **Cause.** A router knows a host only by its address, and the census took the backup's name for it.
 
-**Fix.** A silent host that has tasks keeps the backup's name only if one of them has been there since the backup, which proves that it is the same incarnation. Otherwise it goes by its address until it answers.
+**Fix.** Routers keep the store's number and the incarnation of the host at each address. A silent host gets the name that the backup has under that number, and the backup's rack only if the incarnation is the same. Otherwise it goes by its address
+until it answers, and then takes the cordons of its name.
 
-**Tests.** `TestASilentHostIsNotTakenForTheLastAtItsAddress`, and the script `silent-host-gets-a-dead-hosts-name`.
+**Tests.** `TestASilentHostIsNotTakenForTheLastAtItsAddress`, `TestASilentHostKeepsItsNameAndRackThoughAllItsTasksAreNew` and `TestAHostThatTurnsUpTakesTheCordonsOfItsName`. The scripts `silent-host-gets-a-dead-hosts-name` and `cordon-of-a-silent-host-is-dropped`.
 
-**Cost.** More silent hosts go by their addresses, which `perch host off` then needs.
+**Cost.** A format of the feed's snapshot and of a router's account, and one map entry for each host in every replica and router.
+
+**What went wrong.** The first fix kept the name only if one of the host's tasks dated from the backup. An independent test of it showed that this is often not so. The host was then listed as off while it ran, a cordon on it vanished, and `host off` for it did nothing.

@@ -3,6 +3,7 @@
 package census
 
 import (
+	"cmp"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -86,6 +87,32 @@ type Router struct {
 	Unproven bool
 	// Names are the tasks' names as package names encodes them, or nil. A leader only passes them on.
 	Names []byte
+	// Tenants has one for each of Hosts, or none.
+	Tenants []feed.Tenant
+	// Lives are the tasks that are past their first epoch, in order.
+	Lives []Life
+}
+
+// A Life is a task's epoch.
+type Life struct {
+	ID    addr.ID
+	Epoch uint32
+}
+
+// EpochOf returns the epoch of a task that exists.
+func (r *Router) EpochOf(id addr.ID) uint32 {
+	if i, found := slices.BinarySearchFunc(r.Lives, id, func(l Life, id addr.ID) int { return cmp.Compare(l.ID, id) }); found {
+		return r.Lives[i].Epoch
+	}
+	return 1
+}
+
+// Tenant returns the host at a locator, as far as the router knows.
+func (r *Router) Tenant(at addr.Locator) feed.Tenant {
+	if i, found := slices.BinarySearch(r.Hosts, at); found && len(r.Tenants) == len(r.Hosts) {
+		return r.Tenants[i]
+	}
+	return feed.Tenant{}
 }
 
 // TaskNames decodes Names.
@@ -123,8 +150,8 @@ type Findings struct {
 	// Unclaimed says that no node of the fleet answered, and that no operator said that its store is gone. That store
 	// may be serving behind a firewall.
 	Unclaimed bool
-	// Unsure says that the lost history may have hosts or tasks that nobody who answered knows of.
-	Unsure bool
+	// Conclusive is set only in findings that older builds logged, which took a host or task that nobody mentioned to be gone.
+	Conclusive bool
 	// Luck is a random number, which keeps two restores of one backup apart if the clock does not.
 	Luck uint64
 	// Router is the account of the router that got furthest, unless the store itself got further.
@@ -140,8 +167,13 @@ type Findings struct {
 // RouterOf returns the account of a router that holds a state.
 func RouterOf(s *feed.State) *Router {
 	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Cordoned: s.Cordoned(), Store: s.Store()}
+	for _, at := range r.Hosts {
+		r.Tenants = append(r.Tenants, s.Tenant(at))
+	}
 	for t := range s.Table().From(1) {
-		r.Note(t)
+		if r.Note(t); t.Epoch > 1 {
+			r.Lives = append(r.Lives, Life{t.ID, t.Epoch})
+		}
 		if n := len(r.Tasks); n > 0 && r.Tasks[n-1].Last+1 == t.ID {
 			r.Tasks[n-1].Last++
 		} else {

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -18,9 +19,10 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
-//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed unsure luck
+//	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)...
+//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive luck
 //
-// Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and unsure.
+// Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and conclusive.
 const (
 	hostLayout = iota + 1
 	shortRouterLayout
@@ -29,6 +31,7 @@ const (
 	sureFindingsLayout
 	namedRouterLayout
 	findingsLayout
+	fullRouterLayout
 )
 
 // The limits leave room to count on from any number that is read.
@@ -153,7 +156,9 @@ func (h *Host) unpack() *Host {
 // Append appends the account's encoding to b.
 func (r *Router) Append(b []byte) []byte {
 	layout := byte(routerLayout)
-	if len(r.Names) > 0 {
+	if len(r.Tenants)+len(r.Lives) > 0 {
+		layout = fullRouterLayout
+	} else if len(r.Names) > 0 {
 		layout = namedRouterLayout
 	}
 	b = appendLocators(appendLocators(r.append(append(b, layout)), r.Hosts), r.Routers)
@@ -164,10 +169,41 @@ func (r *Router) Append(b []byte) []byte {
 	}
 	b = packed.AppendUints(appendLocators(b, r.Cordoned), uint64(r.Store))
 	b = packed.AppendBools(b, r.Unproven)
-	if layout == namedRouterLayout {
+	if layout != routerLayout {
 		b = packed.AppendBlob(b, r.Names)
 	}
+	if layout == fullRouterLayout {
+		b = r.appendDetails(b)
+	}
 	return b
+}
+
+func (r *Router) appendDetails(b []byte) []byte {
+	b = packed.AppendUints(b, uint64(len(r.Tenants)))
+	for _, t := range r.Tenants {
+		b = t.Append(b)
+	}
+	b = packed.AppendUints(b, uint64(len(r.Lives)))
+	var last Life
+	for _, l := range r.Lives {
+		b, last = binary.AppendVarint(packed.AppendUints(b, uint64(l.ID-last.ID-1)), int64(l.Epoch)-int64(last.Epoch)), l
+	}
+	return b
+}
+
+func (r *Router) readDetails(in *packed.Reader) {
+	for range in.Count(2) {
+		r.Tenants = append(r.Tenants, feed.DecodeTenant(in))
+	}
+	var l Life
+	for range in.Count(2) {
+		l.ID += 1 + addr.ID(in.UpTo(maxID))
+		if l.Epoch += uint32(in.Int()); l.ID > r.ID || l.Epoch > r.Epoch {
+			in.Failf("impossible epoch of task %d", uint64(l.ID))
+			return
+		}
+		r.Lives = append(r.Lives, l)
+	}
 }
 
 func readRouter(in *packed.Reader, layout byte) *Router {
@@ -189,6 +225,12 @@ func readRouter(in *packed.Reader, layout byte) *Router {
 			in.Failf("no names")
 		}
 	}
+	if layout == fullRouterLayout {
+		if names := in.Blob(); len(names) > 0 {
+			r.Names = names
+		}
+		r.readDetails(in)
+	}
 	return r
 }
 
@@ -198,7 +240,7 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 	switch layout := in.Byte(); layout {
 	case hostLayout:
 		h = readHost(in).unpack()
-	case routerLayout, namedRouterLayout:
+	case routerLayout, namedRouterLayout, fullRouterLayout:
 		r = readRouter(in, layout)
 	default:
 		in.Failf("unknown layout %d", layout)
@@ -228,7 +270,7 @@ func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 		b = f.Router.Append(b)
 	}
 	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Unsure), f.Luck)
+	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive), f.Luck)
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -250,7 +292,7 @@ func ParseFindings(b []byte) (*Findings, error) {
 	layout := readLayout(in, findingsLayout, sureFindingsLayout, shortFindingsLayout)
 	f := &Findings{Highest: readHighest(in), Silent: readLocators(in), Uncounted: map[addr.Locator]*Host{}}
 	if in.Bool() {
-		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout))
+		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout, fullRouterLayout))
 		f.Merge(f.Router.Highest)
 	}
 	if f.Hosts = f.readHosts(in); layout != shortFindingsLayout {
@@ -260,8 +302,8 @@ func ParseFindings(b []byte) (*Findings, error) {
 		}
 		f.Store, f.Unclaimed = wire.StoreID(in.Uint()), in.Bool()
 	}
-	if layout == findingsLayout {
-		f.Unsure, f.Luck = in.Bool(), in.Uint()
+	if f.Conclusive = true; layout == findingsLayout {
+		f.Conclusive, f.Luck = in.Bool(), in.Uint()
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

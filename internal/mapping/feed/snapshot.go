@@ -19,11 +19,12 @@ import (
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names [store cordons [unreachable [blind]]]]
+//	body     = revision table hosts routers moves [names [store cordons [unreachable [blind [tenants]]]]]
 //	hosts    = count locator...          (ascending; routers and unreachable alike)
 //	moves    = count (id task target)... (ascending by task)
 //	cordons  = count (host locator)...
 //	blind    = after before count locator...
+//	tenants  = (host incarnation)...     (one for each of hosts)
 //
 // Each format adds one of the brackets, and a state is written in the first that holds it.
 const (
@@ -33,6 +34,7 @@ const (
 	storeFormat    = 3
 	reachFormat    = 4
 	blindFormat    = 5
+	tenantFormat   = 6
 )
 
 // SnapshotPart is the most that WriteSnapshot writes at once.
@@ -72,6 +74,8 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	}
 	format := byte(snapshotFormat)
 	switch {
+	case len(s.tenants) > 0:
+		format = tenantFormat
 	case s.blind.Before != 0:
 		format = blindFormat
 	case len(s.unreachable) > 0:
@@ -104,6 +108,11 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	if format >= blindFormat {
 		b = s.blind.append(b)
 	}
+	if format >= tenantFormat {
+		for _, at := range s.hosts {
+			b = s.tenants[at].Append(b)
+		}
+	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
 }
@@ -111,7 +120,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, blindFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, tenantFormat)
 	if err != nil {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
@@ -139,6 +148,11 @@ func DecodeSnapshot(b []byte) (*State, error) {
 	}
 	if format >= blindFormat {
 		s.blind = decodeBlindSpot(r)
+	}
+	if format >= tenantFormat {
+		for _, at := range s.hosts {
+			s.SetTenant(at, DecodeTenant(r))
+		}
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

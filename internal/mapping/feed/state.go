@@ -35,7 +35,8 @@ type State struct {
 	routers  locatorSet
 	cordons  cordons
 	blind    BlindSpot
-	moves    []Move // sorted by task
+	tenants  map[addr.Locator]Tenant // among hosts
+	moves    []Move                  // sorted by task
 
 	unreachable locatorSet // among hosts
 }
@@ -125,11 +126,14 @@ func (s *State) apply(c Change) error {
 		s.hosts.add(c.Locator)
 		s.unreachable.remove(c.Locator)
 		s.applyCordon(c)
+		s.SetTenant(c.Locator, Tenant{c.Host(), c.Revision})
 	case HostFound:
+		s.SetTenant(c.Locator, Tenant{Host: c.Host()})
 		s.hosts.add(c.Locator)
 		s.blind.decide(c.Locator)
 	case HostOff:
 		s.hosts.remove(c.Locator)
+		delete(s.tenants, c.Locator)
 		s.unreachable.remove(c.Locator)
 	case HostUnreachable:
 		s.unreachable.add(c.Locator)
@@ -208,6 +212,7 @@ func (s *State) Clone() *State {
 		names:    s.names.Clone(),
 		hosts:    slices.Clone(s.hosts),
 		routers:  slices.Clone(s.routers),
+		tenants:  maps.Clone(s.tenants),
 		blind:    s.blind,
 		cordons:  maps.Clone(s.cordons),
 		moves:    slices.Clone(s.moves),
@@ -216,7 +221,7 @@ func (s *State) Clone() *State {
 	}
 }
 
-// Digest returns a checksum of all but Store, Cordoned, Unreachable and BlindSpot, in time proportional to the
+// Digest returns a checksum of all but Store, Cordoned, Unreachable, Tenant and BlindSpot, in time proportional to the
 // hosts and open moves. Table().Digest() takes constant time.
 func (s *State) Digest() uint64 {
 	sum := s.table.Digest() + s.names.Digest() + table.Hash(0, 0, uint64(s.revision), 0)

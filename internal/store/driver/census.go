@@ -435,7 +435,7 @@ func (c *counter) conclude(now time.Time, f census.Findings) {
 	}
 	hosts := make(map[addr.Locator][]byte)
 	f.Luck = c.rand.Uint64()
-	f.Router, f.Store, f.Unsure = c.latest, c.store, len(f.Uncounted) > 0 || c.latest == nil || c.outrun() || !c.routersCurrent()
+	f.Router, f.Store = c.latest, c.store
 	if c.latest != nil && c.standing != blank {
 		f.Store = c.latest.Store
 	}

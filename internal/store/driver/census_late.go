@@ -142,10 +142,11 @@ func (l *leader) askStraggler(s *straggler) {
 	l.sender.Send(s.host.Locator, &wire.Census{Base: s.base, Offset: uint32(len(s.account)), Incarnation: s.incarnation, Final: s.final})
 }
 
-func (l *leader) hearStraggler(from addr.Locator, m *wire.Holdings) {
+func (l *leader) hearStraggler(now time.Time, from addr.Locator, m *wire.Holdings) {
 	s := l.stragglers[from]
-	if s != nil {
+	if s != nil && s.host.Uncounted != 0 {
 		s.lastCalls = 0
+		l.heard(now, l.link(now, s.host), new(wire.Report)) // its own are ignored
 	}
 	switch {
 	case s == nil || s.busy || s.host.Uncounted == 0 || m.Base < s.base:

@@ -459,6 +459,23 @@ func TestTheHostsOfAnUnsettledMoveMayAnswerInEitherOrder(t *testing.T) {
 	}
 }
 
+func TestATargetThatWaitsForItsSourceIsNeitherSilentNorEmpty(t *testing.T) {
+	r, _, account := inMidMove(t)
+	target := r.hosts[1]
+	r.hosts[0].down, r.accounts[target.locator] = true, account(1, census.Arriving)
+	r.finals = r.accounts
+	r.run(time.Minute)
+	for _, op := range []state.Op{
+		&state.SwitchOff{Host: target.name, IfSilent: true}, &state.SwitchOff{Host: target.name, IfEmpty: true},
+		&state.Retire{Selection: state.Selection{Hosts: []string{target.name}}}, &state.Create{Groups: []state.Group{{Kind: kind, Count: 1}}},
+	} {
+		r.await(r.ask(op), state.Refused)
+	}
+	if n := r.m.Counts(); n.UnreachableHosts != 1 {
+		t.Errorf("the counts are %+v", n)
+	}
+}
+
 func TestACensusGoesOnWithoutAnyNumberOfHosts(t *testing.T) {
 	const hosts = 2*wire.MaxAbout + 1
 	r := newCensusRig(t, hosts)

@@ -215,7 +215,7 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if l := d.leader; l != nil && l.counter != nil {
 			l.counter.receive(now, from, m)
 		} else if l != nil {
-			l.hearStraggler(from, m)
+			l.hearStraggler(now, from, m)
 		}
 	case *wire.Report:
 		if h := d.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history

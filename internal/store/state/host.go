@@ -33,7 +33,7 @@ type Host struct {
 	// Unreachable hosts have stopped answering the leader's datagrams. They keep their tasks and get no more.
 	Unreachable bool
 	// Uncounted is the version at which a census kept the tasks of this host without its word, or 0. Until it gives
-	// its account it is unreachable, its tasks cannot change, and its incarnation may be later than the one here.
+	// its account it gets no work, its tasks cannot change, and its incarnation may be later than the one here.
 	Uncounted addr.Revision
 	// Ghost is the latest incarnation that is gone and yet may still be running, since no newer one
 	// has taken its socket.
@@ -106,7 +106,7 @@ func (h *Host) load() int { return h.Tasks() + h.incoming }
 // An uncounted one may have been given tasks in the history that was lost.
 func (h *Host) Resting() bool { return h.Unreachable && h.Safe && h.Uncounted == 0 }
 
-func (h *Host) active() bool { return !h.Cordoned && !h.Off && !h.Unreachable }
+func (h *Host) active() bool { return !h.Cordoned && !h.Off && !h.Unreachable && h.Uncounted == 0 }
 
 // Host returns a host, or nil. A host that an open move or a kept drain names is never nil.
 func (m *Machine) Host(id HostID) *Host {
@@ -151,7 +151,6 @@ func (m *Machine) edit(h *Host, change func()) {
 			h.Ghost.Incarnation, h.Uncounted = uint64(h.Uncounted)-1, 0
 		}
 	}
-	h.Unreachable = h.Unreachable || h.Uncounted != 0
 	m.index(h)
 	if h.Retired && !retired {
 		m.announce(feed.HostRetired, h)
@@ -222,6 +221,9 @@ func (m *Machine) tally(h *Host, n int) {
 	}
 	if h.Unreachable {
 		m.counts.UnreachableHosts += n
+	}
+	if h.Uncounted != 0 {
+		m.uncounted += n
 	}
 	if h.Resting() {
 		m.counts.RestingHosts += n

@@ -236,6 +236,8 @@ func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 		return nil, Refusal(NoTarget, "host %q is cordoned", name)
 	case h.Unreachable:
 		return nil, Refusal(NoTarget, "host %q is unreachable: it does not answer the store's datagrams at %v", name, h.Locator)
+	case h.Uncounted != 0:
+		return nil, uncounted(h)
 	case !h.runs(w.kind):
 		return nil, Refusal(NoTarget, "host %q does not run tasks of kind %q", name, w.kind)
 	case w.rack != "" && h.Rack != w.rack:

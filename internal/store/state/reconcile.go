@@ -136,8 +136,20 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	if err == nil && m.edition >= edition2 {
 		m.keepCordons(findings, routerKnows)
 		m.feed.SetStore(findings.Store)
+		noteTenants(m)
 	}
 	return m, err
+}
+
+// noteTenants tells a feed that no registrations led to who its hosts are.
+func noteTenants(m *Machine) {
+	for at, h := range m.byLocator {
+		t := feed.Tenant{Host: uint32(h.ID)}
+		if h.Uncounted == 0 {
+			t.Incarnation = addr.Revision(h.Incarnation)
+		}
+		m.feed.SetTenant(at, t)
+	}
 }
 
 // keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
@@ -220,7 +232,7 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
 	r.findUnsettled(im)
 	r.hosts(im)
-	if r.findings.Unsure {
+	if !r.findings.Conclusive {
 		decided := slices.Concat(r.findings.Silent, slices.Collect(maps.Keys(r.findings.Hosts)), slices.Collect(maps.Keys(r.findings.Uncounted)))
 		slices.Sort(decided)
 		im.feed.SetBlindSpot(feed.BlindSpot{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided)})
@@ -296,25 +308,33 @@ func (r *reconciler) chooseHosts() {
 }
 
 // keepUncounted adds the silent hosts as the backup knew them, with the tasks that a router had there. One that it
-// may not have known is named by its locator.
+// did not know is named by its locator.
 func (r *reconciler) keepUncounted() {
 	taken := make(map[string]bool, len(r.live))
 	for _, h := range r.live {
 		taken[h.Name] = true
 	}
-	known := make(map[addr.Locator]*Host)
+	byLocator, byID := make(map[addr.Locator]*Host), make(map[HostID]*Host)
 	for i := range r.old.hosts {
-		if h := &r.old.hosts[i]; !h.Off && r.findings.Uncounted[h.Locator] != nil {
-			known[h.Locator] = h
+		h := &r.old.hosts[i]
+		if byID[h.ID] = h; !h.Off {
+			byLocator[h.Locator] = h
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Uncounted)) {
-		h := r.findings.Uncounted[at]
+		h, tenant := r.findings.Uncounted[at], r.latest.Tenant(at)
 		h.Name, h.Incarnation = at.String(), 1
-		// If none of its tasks is from the backup, another machine may have taken the address, or this one another rack.
-		same := len(h.Copies) == 0 || slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed })
-		if old := known[at]; old != nil && same && !taken[old.Name] {
-			h.Name, h.Rack, h.Kinds, h.Incarnation = old.Name, old.Rack, old.Kinds, old.Incarnation
+		old := byLocator[at]
+		// Unless it is the backup's incarnation, another machine may have taken the address, or this one another rack.
+		same := old != nil && (old.Incarnation == uint64(tenant.Incarnation) || tenant.Incarnation == 0 &&
+			(len(h.Copies) == 0 || slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed })))
+		if tenant.Host != 0 && (old == nil || old.ID != HostID(tenant.Host)) || !same {
+			old, same = byID[HostID(tenant.Host)], false
+		}
+		if old != nil && !taken[old.Name] {
+			if h.Name, h.Kinds, h.Incarnation = old.Name, old.Kinds, max(old.Incarnation, 1); same {
+				h.Rack = old.Rack
+			}
 		}
 		for i, c := range h.Copies {
 			h.Copies[i].Kind = r.kindOf(c.ID)
@@ -371,7 +391,7 @@ func (r *reconciler) table(im *image) *table.Table {
 	im.kinds = kindIndex{}
 	defer func() { im.kinds.pruned = len(im.kinds.runs) }()
 	var missingFrom addr.ID
-	if r.findings.Unsure {
+	if !r.findings.Conclusive {
 		missingFrom = r.latest.ID + 1
 	}
 	return table.Build(func(yield func(addr.Mapping) bool) { // Build takes them all
@@ -407,13 +427,10 @@ func (r *reconciler) table(im *image) *table.Table {
 
 // lostEpoch returns the epoch of a task that no host in the findings runs. See mislay.
 func (r *reconciler) lostEpoch(id addr.ID) uint32 {
-	if !r.findings.Unsure {
+	if r.findings.Conclusive {
 		return r.dead.Epoch
 	}
-	if t, status := r.old.feed.Table().Get(id); status == table.Present && t.Version <= r.committed {
-		return t.Epoch
-	}
-	return table.MissingEpoch
+	return r.latest.EpochOf(id)
 }
 
 // hosts switches every host off, and then takes back those that answered.
@@ -443,7 +460,7 @@ func (r *reconciler) hosts(im *image) {
 			h.owned = withPrograms(h.owned, h.Locator, found, im.feed.Table())
 		}
 		if r.held[at] {
-			h.Uncounted, h.Unreachable = r.dead.Version, true
+			h.Uncounted, h.Unreachable = r.dead.Version, r.findings.Uncounted[at] != nil
 			continue
 		}
 		give := func(op wire.Op, t addr.Mapping) {
@@ -465,7 +482,7 @@ func (r *reconciler) hosts(im *image) {
 	haunt := func(h *Host) {
 		if h.Off && r.live[h.Locator] == nil && !haunted[h.Locator] {
 			h.Ghost, haunted[h.Locator] = Ghost{h.Locator, uint64(r.dead.Version) - 1}, true
-			if _, givenUp := slices.BinarySearch(r.findings.Silent, h.Locator); r.findings.Unsure && !givenUp && r.findings.Hosts[h.Locator] == nil {
+			if _, givenUp := slices.BinarySearch(r.findings.Silent, h.Locator); !r.findings.Conclusive && !givenUp && r.findings.Hosts[h.Locator] == nil {
 				h.Ghost.Incarnation = uint64(r.latest.Revision)
 			}
 		}

@@ -95,7 +95,7 @@ func TestReconcileFindsWhatHappenedSince(t *testing.T) {
 		}
 	}
 	for id, kind := range map[addr.ID]string{lost: kind, createdAndLost: UnknownKind} {
-		if got := old.task(id); got.Locator != 0 || got.Epoch <= w.task(id).Epoch || old.Kind(id) != kind {
+		if got := old.task(id); got.Locator != 0 || got.Epoch != w.task(id).Epoch || old.recovery.leastEpoch <= got.Epoch || old.Kind(id) != kind {
 			t.Errorf("a lost task is %+v of kind %q", got, old.Kind(id))
 		}
 	}

@@ -12,13 +12,17 @@ import (
 )
 
 func uncounted(h *Host) Outcome {
+	if !h.Unreachable {
+		return Refusal(WrongState, "host %q has a task from a move that was open when the store was restored, and waits for that move's source; "+
+			"bring that back, or state that it is off", h.Name)
+	}
 	return Refusal(WrongState, "host %q has not answered since the store was restored, so what runs there is unknown; "+
 		"bring it back, or state that it is off", h.Name)
 }
 
 // Uncounted returns the hosts that have yet to answer the last census.
 func (m *Machine) Uncounted() (hosts []*Host) {
-	if m.counts.UnreachableHosts > 0 {
+	if m.uncounted > 0 {
 		hosts = slices.DeleteFunc(slices.Clone(m.hosts), func(h *Host) bool { return h.Uncounted == 0 })
 	}
 	return hosts
@@ -57,7 +61,7 @@ func (op *FindHost) apply(m *Machine, _ request) Outcome {
 	m.changeHost(feed.HostFound, h, op.Locator)
 	m.edit(h, func() {
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Ghost = op.Locator, op.Incarnation, false, false, 0, Ghost{}
-		h.Uncounted, h.Acked = version, uint64(version)
+		h.Uncounted, h.Unreachable, h.Acked = version, true, uint64(version)
 	})
 	m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 	m.touched(h)
@@ -94,6 +98,9 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	found, _, err := census.Parse([]byte(op.Account))
 	if err != nil || found == nil || op.Base != h.Acked || !wellNamed(found) {
 		return outdated
+	}
+	if slices.ContainsFunc(found.Copies, m.outlivesAMove) {
+		return outdated // it is asked again
 	}
 	if m.keepOwners(h, func() { m.takeCopies(h, found.Copies) }); m.Awaits(h) {
 		return Outcome{Status: Open}
@@ -149,6 +156,11 @@ func (m *Machine) giveName(h *Host, name string) {
 		return
 	}
 	rename(h, name)
+	for _, reason := range other.CordonReasons() {
+		if reason != RestoredReason { // which it has merely for being off
+			m.cordon("", []*Host{h}, CordonEntry{Reason: reason})
+		}
+	}
 	if rename(other, spare); !other.Off {
 		m.edit(other, func() { m.setRack(other, "") })
 	} else if !other.Retired {
@@ -208,25 +220,37 @@ func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
 	})
 }
 
+// outlivesAMove reports whether a copy is of a later life than one that is moving, which it can replace only after the move.
+func (m *Machine) outlivesAMove(c census.Copy) bool {
+	_, moving := m.feed.Move(c.ID)
+	return moving && c.Stage == census.Running && c.Epoch > m.mapping(c.ID).Epoch
+}
+
 // claim maps a task to a host that turns out to run it, unless the store has since given the task a later life, or
-// ended it, or has a counted host's word for it.
+// ended it, or has a counted host's word for the same life.
 func (m *Machine) claim(h *Host, c census.Copy) bool {
 	t, status := m.feed.Table().Get(c.ID)
-	kind := feed.TaskMoved
+	kind, holder := feed.TaskRestarted, m.byLocator[t.Locator]
 	switch {
 	case m.feed.Table().Missing(c.ID):
 		kind = feed.TaskFound
 	case status != table.Present || t.Epoch > c.Epoch:
 		return false
 	case t.Locator == 0:
-		kind = feed.TaskRestarted
 		m.counts.LostTasks--
-	case m.byLocator[t.Locator] == nil || m.byLocator[t.Locator].Uncounted == 0:
+	case t.Epoch < c.Epoch:
+	case holder == nil || holder.Uncounted == 0:
 		return false
+	default:
+		kind = feed.TaskMoved
 	}
 	defer m.because(Why{Detail: fmt.Sprintf("a host that the census did not reach was running it, at %v", h.Locator)})()
-	if m.change(kind, c.ID, h.Locator, c.Epoch); t.Locator != 0 {
-		m.depart(m.byLocator[t.Locator], c.ID)
+	if t = m.change(kind, c.ID, h.Locator, c.Epoch); holder != nil {
+		m.depart(holder, c.ID)
+		if holder.Uncounted == 0 {
+			m.order(holder, order{op: wire.OpDrop, task: t})
+			m.noteEmpty(holder)
+		}
 	}
 	m.arrive(h, c.ID, 1)
 	return true

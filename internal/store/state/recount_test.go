@@ -13,7 +13,7 @@ import (
 // without returns the findings of a census that a host does not answer.
 func (w *world) without(host int) *census.Findings {
 	f := w.find()
-	f.Uncounted, f.Unsure = census.Hearsay(w.Feed(), []addr.Locator{locator(host)}).Uncounted, true
+	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(host)}).Uncounted
 	delete(f.Hosts, locator(host))
 	return f
 }
@@ -50,7 +50,7 @@ func TestOnlyAHostThatNobodyGaveUpCanBeFound(t *testing.T) {
 	before, old := w.host(0).Incarnation, w.rewound()
 	w.register(1)
 	w.register(2)
-	old.reconcile(someBase, &census.Findings{Unsure: true, Silent: []addr.Locator{locator(2)}})
+	old.reconcile(someBase, &census.Findings{Silent: []addr.Locator{locator(2)}})
 	old = &world{Machine: restore(t, snapshot(t, old.Machine)), t: t, requests: 1 << 21}
 	expect := func(host int, incarnation uint64, want Status) {
 		t.Helper()
@@ -109,5 +109,59 @@ func TestAListenerKeepsItsMachineThroughACensus(t *testing.T) {
 		if !slices.Equal(got, want[host]) {
 			t.Errorf("host %d owns %v, want %v", host, got, want[host])
 		}
+	}
+}
+
+func TestASilentHostKeepsItsNameAndRackThoughAllItsTasksAreNew(t *testing.T) {
+	w := newWorld(t, 2)
+	old := w.rewound()
+	w.createOn(0, 1)
+	old.reconcile(someBase, w.without(0))
+	if h := old.host(0); h.Off || h.Tasks() != 1 || h.Rack != w.host(0).Rack {
+		t.Errorf("the host is %+v", h)
+	}
+}
+
+func TestAHostThatTurnsUpTakesTheCordonsOfItsName(t *testing.T) {
+	w := newWorld(t, 1)
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	old, f := w.rewound(), w.find()
+	w.register(0)
+	old.reconcile(someBase, f)
+	old.must(&Cordon{Selection: Selection{Hosts: []string{name(0)}}, Reason: "repair"}, Committed)
+	old.as(Key{}, &FindHost{Locator: locator(0), Incarnation: w.host(0).Incarnation})
+	if old.recount(w, 0); old.host(0).Off || !slices.Contains(old.host(0).CordonReasons(), "repair") {
+		t.Errorf("the host is %+v", old.host(0))
+	}
+}
+
+func TestALateHostsLaterLifeReplacesACountedOne(t *testing.T) {
+	w := newWorld(t, 2)
+	id := w.createOn(0, 1)
+	old, f := w.rewound(), w.find()
+	w.register(2)
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	w.must(&Restart{Task: Ref{ID: id}, Host: name(2)}, Committed)
+	old.reconcile(someBase, f)
+	old.as(Key{}, &FindHost{Locator: locator(2), Incarnation: w.host(2).Incarnation})
+	move, late := old.begin(id, 1), old.HostAt(locator(2))
+	if old.as(Key{}, &Recount{Host: late.ID, Base: late.Acked, Account: string(w.find().Hosts[locator(2)].Append(nil))}); late.Uncounted == 0 {
+		t.Fatal("the host was counted while the old copy was moving")
+	}
+	old.say(0, move, wire.Kept)
+	old.recount(w, 2)
+	if orders := old.orders(0); old.task(id).Locator != locator(2) || orders[len(orders)-1].Op != wire.OpDrop || old.host(0).Tasks() > 0 {
+		t.Errorf("the task is %+v, and the old host's orders %+v", old.task(id), orders)
+	}
+}
+
+func TestALostTaskKeepsTheEpochThatARouterKnewUntilItIsRestarted(t *testing.T) {
+	w := newWorld(t, 2)
+	id, old := w.createOn(0, 1), w.rewound()
+	w.register(0)
+	old.reconcile(someBase, w.find())
+	lost := old.task(id)
+	if old.must(&Restart{Task: Ref{ID: id}, Host: name(1)}, Committed); lost.Epoch != w.task(id).Epoch || old.task(id).Epoch < lost.Epoch+epochLeap {
+		t.Errorf("%+v became %+v, and then %+v", w.task(id), lost, old.task(id))
 	}
 }

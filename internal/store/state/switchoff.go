@@ -65,6 +65,8 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 		case h.Off:
 		case op.IfEmpty && h.load() > 0:
 			return Refusal(WrongState, "host %q is not empty: it has %d tasks, and %d more are moving to it", h.Name, h.Tasks(), h.incoming)
+		case op.IfEmpty && h.Uncounted != 0:
+			return uncounted(h)
 		case op.IfSilent && !h.Unreachable:
 			return Refusal(WrongState, "host %q is not known to be silent: it answered the store when last asked", h.Name)
 		}
