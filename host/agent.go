@@ -144,6 +144,9 @@ func (a *Agent) start(ctx context.Context) error {
 		}
 	})
 	a.loop.Start(a.core, lanes...)
+	if a.namespaces != nil && a.namespaces.rackUnchecked {
+		go a.recheckRack()
+	}
 	if a.gateway != nil {
 		if err := a.serveGateway(ctx); err != nil {
 			return errors.Join(err, a.Close())

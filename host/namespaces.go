@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netguest"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/wire"
@@ -64,7 +66,8 @@ type namespaces struct {
 	saved   *netns.Saved
 	failed  func(error)
 
-	registered netns.Notes[string] // what the store was told
+	registered    netns.Notes[string] // what the store was told
+	rackUnchecked bool
 }
 
 const rackNote, rackPatience = "rack", time.Second
@@ -141,22 +144,45 @@ func (a *Agent) checkRack(ctx context.Context) error {
 	}
 	rack := notes[rackNote]
 	if rack == nil { // the third release kept none, and a directory that was written again has none
-		ctx, cancel := context.WithTimeout(ctx, rackPatience)
-		defer cancel()
-		_ = a.callStore(rackPatience, func(c *client.Client) error { // a restart needs no store, and the next asks again
-			for h, err := range c.ListHosts(ctx, client.HostFilter{Name: a.cfg.Name}) {
-				if err == nil && h.Locator == a.cfg.Listen {
-					rack = &h.Rack
-					return a.namespaces.registered.Save(rackNote, h.Rack)
-				}
-			}
-			return nil
-		})
+		rack = a.askRack(ctx)
 	}
+	a.namespaces.rackUnchecked = rack == nil // a restart needs no store
+	return a.sameRack(rack)
+}
+
+// askRack returns the rack in which the store has this host, and notes it. It returns nil if the store does not say.
+func (a *Agent) askRack(ctx context.Context) (rack *string) {
+	ctx, cancel := context.WithTimeout(ctx, rackPatience)
+	defer cancel()
+	_ = a.callStore(rackPatience, func(c *client.Client) error {
+		for h, err := range c.ListHosts(ctx, client.HostFilter{Name: a.cfg.Name}) {
+			if err == nil && h.Locator == a.cfg.Listen {
+				rack = &h.Rack
+				return a.namespaces.registered.Save(rackNote, h.Rack)
+			}
+		}
+		return nil
+	})
+	return rack
+}
+
+func (a *Agent) sameRack(rack *string) error {
 	if rack != nil && *rack != a.cfg.Rack {
 		return fmt.Errorf("%w: it is from rack %q, not %q", netns.ErrUnusable, *rack, a.cfg.Rack)
 	}
 	return nil
+}
+
+// recheckRack finishes a checkRack that the store did not answer. At a mismatch the agent stops, as it would have at its start.
+func (a *Agent) recheckRack() {
+	for pause := rackPatience; wait.For(a.life, pause/2+rand.N(pause/2)); pause = min(2*pause, time.Minute) {
+		if rack := a.askRack(a.life); rack != nil {
+			if err := a.sameRack(rack); err != nil {
+				a.halt(err)
+			}
+			return
+		}
+	}
 }
 
 // startAfresh registers, unless that would lose tasks that live. What was saved stays until the store has agreed.

@@ -266,6 +266,36 @@ func TestEmptyAgentChangesItsRack(t *testing.T) {
 	}
 }
 
+func TestAgentThatChangedItsRackWithoutTheStoreStopsWhenThatIsBack(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	h := s.Hosts[0]
+	signalStore := func(signal syscall.Signal) {
+		for _, replica := range s.Replicas {
+			s.check(replica.Signal(signal))
+		}
+	}
+	s.exits(s.perchRun(0, "true"), 0) // so that it has saved a state
+	h.Stop()
+	s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered"))) // as the third release leaves it
+	signalStore(syscall.SIGSTOP)
+	h.Command = append(h.Command, "--rack", "second")
+	s.startHost(0)
+	signalStore(syscall.SIGCONT)
+	s.eventually("the agent stops", func() bool {
+		_, err := s.machines[0].Call(h.Locator, netns.Request{Op: netns.OpHello})
+		return err != nil
+	})
+	h.Stop()
+	s.startHost(0)
+	for got, err := range s.store.ListHosts(s.ctx, client.HostFilter{Name: h.Name}) {
+		if err != nil || got.Rack != "second" {
+			t.Fatalf("the host is in rack %q: %v", got.Rack, err)
+		}
+	}
+}
+
 func TestMoveToAnAddressThatThisMachineOnceHad(t *testing.T) {
 	t.Parallel()
 	need(t)
