@@ -116,8 +116,8 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bo
 		for _, reason := range reasons(all) {
 			kept = append(kept, CordonEntry{Reason: reason})
 		}
-		if empty && kept == nil {
-			return []CordonEntry{{Reason: RestoredReason}}
+		if empty { // even beside other reasons, which the lost history may have replaced
+			return withEntries(kept, CordonEntry{Reason: RestoredReason})
 		}
 		return kept
 	}
