@@ -200,6 +200,21 @@ Those machines were shared. With a machine of 8 cores to itself every run passed
 
 Where they were listed, nearly all waits over 45 ms were of the second kind, with nothing resent. The client's kernel still counts up to 7 timeouts in some runs with aborts. The two with most had moves of over 200 ms.
 
+Eight runs on four cores of a busy machine were read call by call, and three passed. Of the five longest waits of each, two had a packet resent, and the usual one was of the second kind, with round trips of 5 to 50 ms while the thaw's backlog cleared.
+So what is left is mostly the time to serve that backlog, and no cure was tried.
+
+## A connect while the task's own agent is down
+
+The device has no reader, so nobody has the SYN, and Linux's next try can be seconds after the agent is back (`connect-outwaits-its-agent`). These were weighed, and none was built.
+
+| Option | Verdict |
+|---|---|
+| An ICMP error, as for other sockets | It must quote the first sequence number, which nothing shows, and it would fail the `connect`. |
+| A stray acknowledgement | It brings the timer forward only before the first repeat. |
+| Reading that number in repair mode, to forge the SYN | The program is running. A read in that moment fails, and a kill of the agent leaves the socket in repair mode. |
+| `tcp_syn_linear_timeouts`, raised to cover a `connect`'s life | It is added to `TCP_SYNCNT`, so a program that asks to fail in seconds would wait two minutes. It needs Linux 6.5. |
+| Another process that keeps the device open | It would cure this. Containers have no such process, so it is a new part. |
+
 ## What is still weak
 
 - A task cannot move while a closed socket has data in flight that the agent never saw. No forged packet makes a socket resend its last

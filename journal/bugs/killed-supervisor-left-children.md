@@ -6,14 +6,16 @@
 
 **Cause.** Only the supervisor knew the processes, as its children. The kernel's signal at a parent's death reaches the first process alone. A movable program has a PID namespace, and was not affected.
 
-**Fix.** When its supervisor dies of a signal, `perch run` kills every process that lives in the task's network namespace, and waits for them before it deletes the task. A supervisor that crashes now dies of a signal too.
-If `perch run` has died as well, the agent does the same when the task is deleted or fenced. A process lives there if all its threads do, since agents and movers send single threads in.
+**Fix.** `perch run` is a subreaper too. When its supervisor dies of a signal, it kills and collects what it has adopted before it deletes the task. It spares children that its shell left it, such as a `tee`.
+A supervisor that crashes now dies of a signal. If `perch run` has died as well, the agent kills the processes in the task's network namespace when the task is deleted or fenced. A process counts only if all its threads are there,
+since agents and movers send single threads in.
 
-**Test.** `TestNoProcessOutlivesAKilledSupervisorsTask` failed without the fix. The script now passes.
+**Tests.** `TestNoProcessOutlivesAKilledSupervisorsTask` failed without the fix, and `TestAKilledSupervisorCostsRunsOtherChildrenNothing` guards the `tee`. The script now passes.
 
-**Cost.** A scan of `/proc` at such an end. A shell that entered the namespace with `nsenter` is killed too.
+**Cost.** A scan of `/proc` at the end of a task whose `perch run` has died.
 
-**Not chosen.** As a subreaper, `perch run` would have adopted them, but a shell can leave it children of its own, such as a `tee`, and that does nothing when both die. The agent does not kill as soon as
-`perch run` seems gone, since a `/proc` that hides that process would then cost a healthy task.
+**What failed.** At first `perch run` went by the network namespace too. That misses a sandbox with a network of its own.
 
-**Left.** A process that has moved to a network namespace of its own is not found once the supervisor is dead.
+**Not chosen.** The agent does not kill as soon as `perch run` seems gone, since a `/proc` that hides that process would then cost a healthy task.
+
+**Left.** If both die at once, such a sandbox is not found (`killed-run-and-supervisor-leave-a-sandbox`). Only a PID namespace or a cgroup would hold it.

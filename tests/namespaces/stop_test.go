@@ -166,10 +166,11 @@ func TestWhatAMovableProgramLeavesAtWorkFinishesHere(t *testing.T) {
 
 func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
 	t.Parallel()
-	need(t, "setsid")
+	need(t, "setsid", "unshare")
 	s := newSite(t, "", 0)
 	for _, withRun := range []bool{false, true} {
-		service := s.run(0, "sh", "-c", `(setsid sleep 3600 <&- >&- 2>&- & echo $! $PPID); exec sleep 3600`)
+		sandbox := map[bool]string{false: "unshare --user --net"}[withRun]
+		service := s.run(0, "sh", "-c", `(setsid $0 sh -c 'echo $$ $0; exec sleep 3600 <&- >&- 2>&-' $PPID &); exec sleep 3600`, sandbox)
 		s.prints(service.process, "\n")
 		pids := strings.Fields(service.stdout.String())
 		daemon := must(unix.PidfdOpen(must(strconv.Atoi(pids[0])), 0))
@@ -193,4 +194,14 @@ func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
 			return n == 1
 		})
 	}
+}
+
+func TestAKilledSupervisorCostsRunsOtherChildrenNothing(t *testing.T) {
+	t.Parallel()
+	need(t, "bash")
+	s := newSite(t, "", 0)
+	p := s.start(exec.Command("bash", "-c", `exec "$@" > >(cat; echo survived)`, "-",
+		binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(), "sh", "-c", "kill -KILL $PPID; exec sleep 3600"))
+	s.exits(p, 137)
+	s.prints(p, "survived")
 }

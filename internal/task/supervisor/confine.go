@@ -10,7 +10,6 @@ import (
 	"strings"
 	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -133,20 +132,33 @@ func (c Confinement) hideKeys(machineDir string, ownPIDs bool) error {
 	return coverForGood(covers)
 }
 
-// unescapeMount undoes what the kernel does to a path in its list of mounts.
-var unescapeMount = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+// A mount shows the directory root of a device's file system at a point.
+type mount struct{ device, root, point, kind string }
+
+// listMounts reads only the start of each line, since some file systems put anything in their options.
+func listMounts() (all []mount, err error) {
+	text, err := os.ReadFile("/proc/self/mountinfo")
+	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
+	for line := range strings.Lines(string(text)) {
+		head, tail, whole := strings.Cut(line, " - ")
+		kind, _, _ := strings.Cut(tail, " ")
+		if fields := strings.Split(head, " "); whole && len(fields) > 4 {
+			all = append(all, mount{fields[2], unescape(fields[3]), unescape(fields[4]), kind})
+		}
+	}
+	return all, err
+}
 
 // otherWays returns where other mounts of their file systems show some directories. With processes, it adds the mounts
 // of procfs besides /proc, in which each process's root leads to them.
 func otherWays(dirs []string, processes bool) (others []string, err error) {
-	mounts, err := procfs.GetMounts()
+	mounts, err := listMounts()
 	if err != nil {
 		return nil, err
 	}
 	for _, m := range mounts {
-		m.Root, m.MountPoint = unescapeMount(m.Root), unescapeMount(m.MountPoint)
-		if processes && m.FSType == "proc" && m.Root == "/" && !within(m.MountPoint, "/proc") {
-			others = append(others, m.MountPoint)
+		if processes && m.kind == "proc" && m.root == "/" && !within(m.point, "/proc") {
+			others = append(others, m.point)
 		}
 	}
 	for _, dir := range dirs {
@@ -155,15 +167,15 @@ func otherWays(dirs []string, processes bool) (others []string, err error) {
 			return nil, err
 		}
 		for _, home := range mounts {
-			if !within(dir, home.MountPoint) {
+			if !within(dir, home.point) {
 				continue
 			}
-			inner := filepath.Join(home.Root, strings.TrimPrefix(dir, home.MountPoint))
+			inner := filepath.Join(home.root, strings.TrimPrefix(dir, home.point))
 			for _, m := range mounts {
-				if m.MajorMinorVer != home.MajorMinorVer || !within(inner, m.Root) {
+				if m.device != home.device || !within(inner, m.root) {
 					continue
 				}
-				image := filepath.Join(m.MountPoint, strings.TrimPrefix(inner, m.Root))
+				image := filepath.Join(m.point, strings.TrimPrefix(inner, m.root))
 				if shown, err := os.Stat(image); err == nil && image != dir && os.SameFile(shown, keys) { // or no path leads there
 					others = append(others, image)
 				}

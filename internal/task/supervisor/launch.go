@@ -16,7 +16,6 @@ import (
 	"syscall"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/mover"
 )
 
@@ -117,6 +116,13 @@ func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, 
 	} else if err != nil {
 		return nil, err
 	}
+	others, err := children()
+	if err == nil {
+		err = adoptOrphans()
+	}
+	if err != nil {
+		return nil, err
+	}
 	cmd, err := s.command()
 	if err != nil {
 		return nil, err
@@ -138,24 +144,12 @@ func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, 
 		} else {
 			status := cmd.ProcessState.Sys().(syscall.WaitStatus)
 			if p.code = exitCode(status); status.Signaled() && s.Kind == fixedKind { // the others' end with their PID namespace
-				p.err = endProcesses(t.Namespace)
+				p.err = endAdopted(others)
 			}
 		}
 		_ = p.lifeline.Close()
 	}()
 	return p, nil
-}
-
-// endProcesses does the work of a supervisor that was killed.
-func endProcesses(path string) error {
-	namespace, err := os.Open(path)
-	if err == nil {
-		err = errors.Join(netns.EndProcesses(namespace), namespace.Close())
-	}
-	if err != nil {
-		return fmt.Errorf("end the processes of a supervisor that was killed: %w", err)
-	}
-	return nil
 }
 
 // Signal passes a signal to the program, unless that has ended.

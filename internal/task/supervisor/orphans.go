@@ -1,7 +1,9 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -27,32 +29,71 @@ type orphans struct {
 // end gives each of this process's children the signal that is due, and reports whether it has any. It must be called by the goroutine
 // that collects them, so that no id is another process's yet.
 func (o *orphans) end() (left bool, err error) {
-	lists, err := filepath.Glob("/proc/self/task/*/children")
+	all, err := children()
 	if err != nil {
 		return false, err
-	} else if len(lists) == 0 {
-		return false, errors.New("cannot list the task's processes: the kernel lacks CONFIG_PROC_CHILDREN")
 	}
-	told := make(map[int]bool)
-	for _, list := range lists {
-		children, err := os.ReadFile(list)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) { // a thread that ends hands its children on
-			return false, err
-		}
-		for child := range strings.FieldsSeq(string(children)) {
-			pid, err := strconv.Atoi(child)
-			if err != nil {
-				return false, err
-			}
-			if told[pid] = true; o.kill {
-				_ = unix.Kill(pid, syscall.SIGKILL)
-			} else if o.stop && !o.told[pid] {
-				_ = unix.Kill(pid, syscall.SIGTERM)
-			}
+	for pid := range all {
+		if o.kill {
+			_ = unix.Kill(pid, syscall.SIGKILL)
+		} else if o.stop && !o.told[pid] {
+			_ = unix.Kill(pid, syscall.SIGTERM)
 		}
 	}
 	if o.stop {
-		o.told = told
+		o.told = all
 	}
-	return len(told) > 0, nil
+	return len(all) > 0, nil
+}
+
+func adoptOrphans() error {
+	return os.NewSyscallError("prctl", unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0))
+}
+
+// children returns the ids of this process's.
+func children() (map[int]bool, error) {
+	lists, err := filepath.Glob("/proc/self/task/*/children")
+	if err != nil {
+		return nil, err
+	} else if len(lists) == 0 {
+		return nil, errors.New("cannot list the task's processes: the kernel lacks CONFIG_PROC_CHILDREN")
+	}
+	all := make(map[int]bool)
+	for _, list := range lists {
+		text, err := os.ReadFile(list)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) { // a thread that ends hands its children on
+			return nil, err
+		}
+		for child := range strings.FieldsSeq(string(text)) {
+			pid, err := strconv.Atoi(child)
+			if err != nil {
+				return nil, err
+			}
+			all[pid] = true
+		}
+	}
+	return all, nil
+}
+
+// endAdopted kills and collects the processes that a killed supervisor has left to its parent. A shell may have given
+// that one other children, such as a tee. Those are spared, and so are their orphans, which share its mounts.
+func endAdopted(others map[int]bool) error {
+	own, err := os.Readlink("/proc/self/ns/mnt")
+	for found := true; found && err == nil; {
+		var all map[int]bool
+		all, err = children()
+		found = false
+		for pid := range all {
+			if mounts, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); others[pid] || mounts == own { // one that has ended has none
+				continue
+			}
+			found, err = true, cmp.Or(err, unix.Kill(pid, syscall.SIGKILL))
+			_, _ = unix.Wait4(pid, nil, unix.WNOHANG, nil) // or the next round does
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	if err != nil {
+		return fmt.Errorf("end the processes of a supervisor that was killed: %w", err)
+	}
+	return nil
 }

@@ -165,7 +165,7 @@ func (s *supervisor) begin() error {
 	}
 	if s.Kind == containerKind {
 		s.workload = criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay)
-		return unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+		return adoptOrphans()
 	}
 	program := criu.NewProgram(filepath.Join(scratch, "images"), &s.relay)
 	s.workload = program
@@ -176,8 +176,8 @@ func (s *supervisor) begin() error {
 }
 
 func (s *supervisor) startFixed() error {
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return os.NewSyscallError("prctl", err)
+	if err := adoptOrphans(); err != nil {
+		return err
 	}
 	if err := s.seclude(); err != nil {
 		return fmt.Errorf("keep the task out of other processes: %w", err)
