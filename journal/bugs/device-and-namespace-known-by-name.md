@@ -19,5 +19,8 @@ The namespace's inode number was considered first, but kernels reuse it. A bind 
 **What is left.** Before Linux 5.14 there is no cookie. There the device is found by its alias alone, so it may be renamed (`TestRenamedDeviceIsFoundWithoutAnIdentity`, on a new kernel with the identity
 cleared). A changed alias or a reused path still needs 5.14, since nothing else names a namespace for good. A path can still be reused while a step is running (`path-is-reused-during-a-step`).
 
+**Two cures for that were weighed, and neither built.** A path to a descriptor that the agent holds could not be reused, but move programs clear up by the path's own name, as the released manual has them do.
+Having ADD wait for a step on the same path comes too late: the runtime makes the namespace before it calls ADD, so a `discard` that deletes it by name still hits the new one. Only the owner of the paths can keep them apart.
+
 **A bug that this fix caused.** An independent tester found that programs which CRIU had restored ran on after their tasks were deleted. Their endings had the path `/proc/AGENT/fd/N`, which had since passed to a socket.
 Opening that gives `ENXIO`, which counted as a failure to look, so `discard` was put off for ever. A path that cannot be opened and is not on the namespaces' file system now leads nowhere. `TestPathOfASocketLeadsToNoNamespace` failed without that.

@@ -15,3 +15,5 @@ covers an ADD before the restart too. The store is not asked for a task that is 
 **Cost.** One read of the store. If it does not answer in 2 s and an agent on the machine has the task, ADD goes ahead as before, and the container belongs to that agent's copy.
 
 **Left.** That container then loses its device when the copy is fenced (`blind-add-joins-a-given-up-copy`). Refusing such an ADD would cure it, but a mover's `resume` must be able to attach a container without a majority.
+So must a runtime that restarts a container during an outage of the store, or its existing mapping would stop forwarding. A machine that reaches no replica cannot tell that outage from having been stated off.
+Keeping the container at the fence is no cure either: it has run as the old copy, and would go on as the new one.

@@ -53,10 +53,9 @@ bugs:
   - name: unspread-name-is-shown
     kind: wrong answer
     readme: >-
-      After a naming whose outcome is unknown, DNS can give the previous holder while a write by that name, or a read from a replica that has since restarted, shows the new one. Repeat the naming with its request id until it is confirmed.
+      After a naming whose outcome is unknown, DNS can give the previous holder while `task history`, a drain's plan, or a read from a replica that has since restarted shows the new one. Repeat the naming with its request id until it is confirmed.
     tests:
       - {package: internal/store/driver, name: TestARestartedReplicaShowsNoNameThatAQuorumLacks}
-      - {package: internal/store/driver, name: TestNoWriteByNameShowsANameThatAQuorumLacks}
   - name: lagging-routers-fail-a-dial
     kind: wrong answer
     readme: >-
@@ -73,11 +72,6 @@ bugs:
     readme: >-
       If a runtime reuses a namespace's path while a mover's step runs, `PERCH_NETNS` leads to the new container. Open it once, as the step begins, or give each container a path of its own.
     ci: [path-is-reused-during-a-step]
-  - name: new-rack-is-ignored-without-the-store
-    kind: wrong answer
-    readme: >-
-      If an agent with namespaces is given another rack at its first start after an upgrade, while the store is down, it stays in its old rack. Restart it once the store is back.
-    ci: [new-rack-is-ignored-without-the-store]
   - name: silent-move-stops-a-restored-store
     kind: crash or hang
     readme: >-
