@@ -22,7 +22,7 @@ Counters printed from single hosts during the collapse showed them. Profiles alo
 
 - A host whose timers usually fire over 16 ms late is **starved** (`path/starved.go`). Its budget then earns only one copy in 32 packets, its tries are 200 ms apart, and it believes any late packet. A pause is one late timer, and does not count.
 - Streams ask the path about congestion (`stream/overload.go`). While there is some, their timeout starts from the delay that has been seen and doubles up to 16 s. They look again each second.
-- A congested stream is full early, and behind a queue of 250 ms keeps to four unread segments.
+- A congested stream is full early, and sends nothing new while its peer has four segments unread.
 - A starved source with a lasting queue freezes up to 64 Go tasks at once, and its transfers shrink only for losses (`handoff/overrun.go`).
 - Routers that are still heard get 2 s to serve again before a drain takes its moves back.
 - The coordinator has its nodes' priority, and its children do not inherit it.
@@ -37,20 +37,28 @@ All runs were on four cores of a busy machine, so single figures are rough.
 | 64 at once | 91; 94 |
 | Faltering routers get 2 s | 100; 100 |
 | Turns that start at 8, within 64 MiB, for safety | 94 |
-| Four unread segments | 100; 100, with under 1.1 s to spare |
+| A window of four segments behind a long queue | 100; 100, with under 1.1 s to spare |
 | Full early under any congestion | 99; 100; 100 |
 | Transfers ignore delay | 100; 100; 100, in 8.1 to 10.8 s |
+| **That window only while the peer has a backlog** | 100; 100, in 9.8 s |
+| With neither | 99; 100 |
 
 Every message was echoed in each, and retransmissions were about 3 to 4% of packets. `rack-crash` cut to 5 s now echoes everything within 35 s, and the whole of it in about a minute.
 
 ## What did not work, or was not built
 
 - **Being full early, alone,** moves the backlog. An echo task pauses when it is full, and then takes a whole window unread. Hence the sender's own limit, since a receiver cannot take its window back.
+- **A window of four segments** behind any queue of 250 ms was landed first. With 150 of `bulk-rack`'s 400 bulk streams, stalls through a drain were then 4.2 to 5.8 s in three runs, where the old code's alternate runs had 0.6 to 1.4 s.
+  Such a stream needs 54 segments for each message.
+- **Learning from long waits whenever a host is starved** may have cost carried loads too: a loss just after a freeze then waited 1 to 2 s. That now takes a queue of 250 ms.
 - **Being full early only behind a long queue** let tasks dump their whole backlog in any moment when the queue was not yet, or no longer, seen.
 - **Refusing messages early** was built first. It would break programs that rely on the stated 2 MiB, so `Full` is only advice until then.
 - **Rounds of 100 ms on starved hosts** might leave the store some CPU on a crowded machine. Not built: a host starved by other programs would pay that on each hop, and gain nothing.
 
 ## What is left
+
+**A load that nearly fills the cores does not always keep the 2 s through a drain,** which costs CPU too. With 150 bulk streams, which took 80% of four cores and held with no drain, the old code failed in 2 runs of 6.
+With 110, the old code and the new held in three alternate runs each, with longest stalls of 0.2 to 1.4 s and 0.3 to 1.0 s. Pacing a drain by its hosts' spare CPU was not tried.
 
 On four cores `rack-crash` loses nothing and recovers, but its drain commits about 100 of 3,000 moves in the 20 s allowed. The store and routers share those cores equally with 450 runnable threads, and get about 2% of one each.
 They keep electing and catching up. The script still fails for that, and because it counts a late resumption against a run that is four times overloaded.
@@ -58,5 +66,5 @@ They keep electing and catching up. The script still fails for that, and because
 **Tests.** `overload_test.go` in `internal/task/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
 The second copy's rule and the transfers' have no exact test.
 
-**Cost.** On a starved host, and for 4 s after, a fault is got round more slowly, and a stream that was cut off for long may wait up to 16 s more. A congested stream behind a queue of 250 ms carries about 5 KB a round trip.
+**Cost.** On a starved host, and for 4 s after, a fault is got round more slowly, and a stream that was cut off for long may wait up to 16 s more.
 An overrun source's freezes are longer: up to 6 s in `busy-rack`, whose streams were already waiting for longer than that.

@@ -53,10 +53,13 @@ func (q *queue) delay(clock tick) time.Duration {
 	return q.took
 }
 
+// overrun counts as a jam of the lane's tasks. The host's own ends at any prompt packet, and other lanes may have those.
+func (l *Lane) overrun(clock tick) bool { return l.starved(clock) && l.queue.delay(clock) > 0 }
+
 // Overrun implements handoff.Path.
 func (p *Path) Overrun(now time.Time) bool {
 	clock := p.clock.read(now)
-	return p.starvation.holds(clock) && slices.ContainsFunc(p.lanes, func(l *Lane) bool { return l.queue.delay(clock) > 0 })
+	return slices.ContainsFunc(p.lanes, func(l *Lane) bool { return l.overrun(clock) })
 }
 
 func (t *slot) Congestion(now time.Time, to addr.ID) time.Duration {

@@ -42,8 +42,8 @@
 //     long freeze.
 //   - Overload: While either host is jammed, or this one is starved of CPU, the timer starts at twice the delay that
 //     has been seen and doubles up to 16 s. It is back within a second of the end. A stream is then full once it has
-//     more than it may send, though Send takes messages up to its limit. Behind a queue of 250 ms it has only four
-//     segments that the peer has not read.
+//     more than it may send, though Send takes messages up to its limit. It sends nothing new while its peer has
+//     four segments unread.
 //
 // # Opening
 //

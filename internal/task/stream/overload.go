@@ -7,6 +7,9 @@ import "time"
 // So while the way is congested, a stream waits as TCP does. It looks again each second, and so resumes once that ends.
 const maxCongestedTimeout = 16 * time.Second
 
+// With a queue shorter than longQueue the promise can still be kept, and a long wait was more likely a freeze or a loss.
+const longQueue = 250 * time.Millisecond
+
 // patience is what a stream knows of how long to wait under overload. It does not travel.
 type patience struct {
 	since time.Duration // when the present wait for an acknowledgement began
@@ -19,29 +22,20 @@ func (p *patience) progress(now time.Duration) {
 	*p = patience{since: now, usual: min(now-p.since, max(2*p.usual, maxTimeout/2), maxCongestedTimeout)}
 }
 
-// Behind a queue of longQueue, more segments only lengthen it. They also add to the memory of an overloaded host, and
-// to the moves that relieve it. So a stream then has no more than tightWindow that its peer has not read, and queues
-// few beyond those.
-const (
-	longQueue   = 250 * time.Millisecond
-	tightWindow = 4
-)
+// What waits at either end of a congested stream adds to the memory of an overloaded host, and to the moves that
+// relieve it. So the stream queues little beyond what it may send, and sends nothing to a peer that has a backlog. A
+// receiver cannot ask for that, since a window cannot be taken back.
+const smallBacklog = 4 // segments
 
-// choked reports whether the stream should take no more messages for now. Under any congestion, that is once it has
-// more than it may send.
+// choked reports whether the stream should take no more messages for now.
 func (s *Stream) choked() bool {
-	queued := s.flight.out.len()
-	if queued <= tightWindow {
-		return false
-	}
-	delay := s.ep.link.Congestion(s.Peer())
-	return delay >= longQueue || delay > 0 && queued > int(s.cwnd)+1
+	return s.flight.out.len() > max(int(s.cwnd)+1, smallBacklog) && s.ep.link.Congestion(s.Peer()) > 0
 }
 
 // sendLimit returns the first segment that may not be sent yet.
 func (s *Stream) sendLimit() uint64 {
-	if near := s.limit - window + tightWindow; s.acked+uint64(s.flight.out.len()) > near && s.ep.link.Congestion(s.Peer()) >= longQueue {
-		return near
+	if unread := s.acked + window - s.limit; unread >= smallBacklog && s.ep.link.Congestion(s.Peer()) > 0 {
+		return s.acked
 	}
 	return s.limit
 }
@@ -50,7 +44,10 @@ func (s *Stream) sendLimit() uint64 {
 func (s *Stream) putOff() bool {
 	f, p := s.flight, &s.flight.patience
 	delay := s.ep.link.Congestion(s.Peer())
-	wait := min(max(s.rtt.timeout(0), 2*p.usual, 2*delay)<<min(f.retries, 8), maxCongestedTimeout)
+	if delay >= longQueue {
+		delay = max(delay, p.usual)
+	}
+	wait := min(max(s.rtt.timeout(0), 2*delay)<<min(f.retries, 8), maxCongestedTimeout)
 	more := min(wait-s.rtt.timeout(f.retries)-p.extra, maxTimeout)
 	if delay == 0 || more <= 0 {
 		return false

@@ -23,7 +23,7 @@ func TestTimeoutsDoublePastASecondOnlyWhileTheWayIsCongested(t *testing.T) {
 func TestAStreamLearnsARoundTripOfSeconds(t *testing.T) {
 	n, a, b, ea, eb := opened(t)
 	n.route = func(datagram) []time.Duration { return []time.Duration{1500 * ms} }
-	a.congestion = ms
+	a.congestion = longQueue
 	a.send(ea, strings.Repeat("x", MaxMessage))
 	n.run(20 * time.Second)
 	before := a.host.Stats.Retransmitted
@@ -58,13 +58,21 @@ func TestLittleIsHeldBehindALongQueue(t *testing.T) {
 		}
 	}
 	a.with(ea, a.onWritable)
-	if n.run(10 * time.Second); a.ep.segments > tightWindow+1 || b.ep.segments > tightWindow {
+	if n.run(10 * time.Second); max(a.ep.segments, b.ep.segments) > 3*initialWindow {
 		t.Fatalf("the sender holds %d segments, and the paused receiver %d", a.ep.segments, b.ep.segments)
 	}
 	b.with(eb, (*Stream).Unpause)
 	if n.run(time.Second); len(eb.messages) != messages {
 		t.Errorf("%d of %d messages were delivered", len(eb.messages), messages)
 	}
+}
+
+func TestCongestionDoesNotSlowAStreamThatIsRead(t *testing.T) {
+	n, a, b, ea, eb := opened(t)
+	a.congestion = longQueue
+	a.send(ea, strings.Repeat("x", MaxMessage))
+	n.run(30 * ms)
+	b.want(eb, strings.Repeat("x", MaxMessage))
 }
 
 func TestAChokedStreamRefusesNothingBelowItsLimit(t *testing.T) {

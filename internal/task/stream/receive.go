@@ -121,7 +121,7 @@ func (s *Stream) reading() bool { return s.usable() && !s.is(paused) }
 // deliverQueued gives the task what waited for a gap to fill or for a pause to end.
 func (s *Stream) deliverQueued() {
 	f := s.flight
-	if f.unread >= tightWindow && s.reading() {
+	if f.unread >= smallBacklog && s.reading() {
 		f.ackAt = s.ep.clock // the window opens
 	}
 	for f.unread > 0 && s.reading() {
