@@ -152,6 +152,8 @@ type Findings struct {
 	Unclaimed bool
 	// Conclusive is set only in findings that older builds logged, which took a host or task that nobody mentioned to be gone.
 	Conclusive bool
+	// Current says that every router answered, and had not restarted. Every move that committed is then known.
+	Current bool
 	// Luck is a random number, which keeps two restores of one backup apart if the clock does not.
 	Luck uint64
 	// Router is the account of the router that got furthest, unless the store itself got further.

@@ -20,7 +20,7 @@ import (
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)...
-//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive luck
+//	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive current luck
 //
 // Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and conclusive.
 const (
@@ -270,7 +270,7 @@ func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
 		b = f.Router.Append(b)
 	}
 	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive), f.Luck)
+	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive, f.Current), f.Luck)
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -303,7 +303,7 @@ func ParseFindings(b []byte) (*Findings, error) {
 		f.Store, f.Unclaimed = wire.StoreID(in.Uint()), in.Bool()
 	}
 	if f.Conclusive = true; layout == findingsLayout {
-		f.Conclusive, f.Luck = in.Bool(), in.Uint()
+		f.Conclusive, f.Current, f.Luck = in.Bool(), in.Bool(), in.Uint()
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

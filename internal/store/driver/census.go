@@ -435,7 +435,7 @@ func (c *counter) conclude(now time.Time, f census.Findings) {
 	}
 	hosts := make(map[addr.Locator][]byte)
 	f.Luck = c.rand.Uint64()
-	f.Router, f.Store = c.latest, c.store
+	f.Router, f.Store, f.Current = c.latest, c.store, c.latest != nil && c.routersCurrent()
 	if c.latest != nil && c.standing != blank {
 		f.Store = c.latest.Store
 	}

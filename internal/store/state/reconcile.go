@@ -427,7 +427,7 @@ func (r *reconciler) table(im *image) *table.Table {
 
 // lostEpoch returns the epoch of a task that no host in the findings runs. See mislay.
 func (r *reconciler) lostEpoch(id addr.ID) uint32 {
-	if r.findings.Conclusive {
+	if f := r.findings; f.Conclusive || f.Current && len(f.Silent) > 0 { // it is on a host that was given up, and is fenced
 		return r.dead.Epoch
 	}
 	return r.latest.EpochOf(id)
