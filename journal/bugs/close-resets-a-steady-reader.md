@@ -9,8 +9,11 @@
 **Fix.** A window that moves on counts too. That is not enough: a `Conn` reads its stream again only once half of its inbox is empty, and the window counts whole segments.
 So a task that has read since its last timeout says so in a bare acknowledgement, before it repeats what the closed end spurns.
 
+**That left a gap,** which an independent test of the change found. The 10 s ran from the close, so a reader whose first word came later was reset before it had timed out once.
+The closed end now counts the peer's timeouts, and not time. So a partition or a freeze does not count either.
+
 **Rejected on paper.** Taking one more message into the inbox at each `Receive`, which has no bound when small messages leave and large ones come.
 
-**Test.** `TestAbandonedStreamWaitsForASlowReader`.
+**Tests.** `TestAbandonedStreamWaitsForASlowReader` and `TestAbandonedStreamCountsOnlyTheTimeThatItsPeerKeepsSending`.
 
 **Cost.** One more packet at a timeout, on a stream that is read and has a backlog. It uses a flag that meant nothing without data.

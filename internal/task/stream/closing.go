@@ -78,8 +78,12 @@ func (s *Stream) end(err error) {
 }
 
 // linger is how long an abandoned stream waits for a peer that goes on sending, and does not read. It may be
-// waiting to send before it reads.
-const linger = 10 * time.Second
+// waiting to send before it reads. The wait is counted in the peer's timeouts, of which the first three are short,
+// since only then does a peer say whether it reads.
+const (
+	linger         = 10 * time.Second
+	lingerTimeouts = uint8(linger/maxTimeout) + 3
+)
 
 // Abandon closes s for a task that will ignore its messages, and never moves. What has arrived is delivered. Nothing
 // later is acknowledged, and it resets the stream once the peer has read what was sent, which a reset would drop.
@@ -87,7 +91,6 @@ func Abandon(s *Stream) {
 	s.Close()
 	s.Unpause()
 	s.state |= abandoned
-	s.quietSince = s.ep.clock
 }
 
 // NoteReading is for a task that keeps s paused while it reads the messages that it has put by. A peer that has
@@ -110,14 +113,17 @@ func (s *Stream) tellReading() {
 // hearReading renews an abandoned stream's wait.
 func (s *Stream) hearReading(p *packet) {
 	if s.is(abandoned) && (p.ack-p.unread+window > s.limit || p.has(flagRead) && !p.has(flagData)) {
-		s.quietSince = s.ep.clock
+		s.spurned = 0
 	}
 }
 
 // spurn handles new data on an abandoned stream. The peer repeats it, with news of what it has read.
-func (s *Stream) spurn() {
+func (s *Stream) spurn(p *packet) {
 	caughtUp := s.limit == s.acked+window
-	if caughtUp && s.delivered() || !caughtUp && s.ep.clock-s.quietSince > linger {
+	if !caughtUp && p.has(flagAgain) && p.seq == s.received {
+		s.spurned++
+	}
+	if caughtUp && s.delivered() || s.spurned >= lingerTimeouts {
 		s.abort(nil)
 	}
 }

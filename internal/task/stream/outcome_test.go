@@ -143,6 +143,26 @@ func TestAbandonedStreamWaitsForASlowReader(t *testing.T) {
 	}
 }
 
+func TestAbandonedStreamCountsOnlyTheTimeThatItsPeerKeepsSending(t *testing.T) {
+	n, a, b, ea, eb := opened(t)
+	a.with(ea, (*Stream).Pause)
+	b.with(eb, func(s *Stream) {
+		b.queue(s, []string{"reply"})
+		Abandon(s)
+	})
+	n.run(time.Minute)
+	a.send(ea, "late")
+	n.run(linger / 2)
+	n.cut()
+	n.run(time.Minute)
+	n.heal()
+	if n.run(linger / 2); ea.err != nil {
+		t.Fatalf("the stream has ended with %v", ea.err)
+	}
+	a.with(ea, (*Stream).Unpause)
+	a.want(ea, "reply")
+}
+
 func TestDialersThatResetLeaveNoRecord(t *testing.T) {
 	_, _, b := pair(t)
 	for i := range addr.ID(3 * forgetAt) {

@@ -76,7 +76,7 @@ func (s *Stream) onSegment(p *packet, ackWait time.Duration) {
 		return
 	}
 	if s.is(abandoned) && len(p.data) > 0 {
-		s.spurn()
+		s.spurn(p)
 		return
 	}
 	if p.seq-s.received >= uint64(window-f.unread) || (!inOrder || f.unread >= spareWindow) && e.segments > taskSegments {

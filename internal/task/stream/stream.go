@@ -94,6 +94,7 @@ type Stream struct {
 	// whether a retransmission was needed. Both wrap.
 	repairs, peerRepairs uint8
 	patience             uint8 // doublings of the allowance for reordering
+	spurned              uint8 // once abandoned: the peer's timeouts since it last read
 }
 
 // ID returns the stream's name, which is the same on every host that the task moves to.
