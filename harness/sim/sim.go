@@ -47,15 +47,15 @@ func (v *Violation) Error() string {
 type Stats struct {
 	Simulated     time.Duration
 	Events        int
-	Changes       [feed.TaskFound + 1]int // committed, by feed.Kind
-	Outcomes      [state.Open + 1]int     // of calls, by state.Status
-	Echoes        int                     // messages that made the round trip
-	Fenced        int                     // hosts that were wrongly said to be off, and stopped
-	Recoveries    int                     // agents that restarted under live tasks
-	BadDisks      int                     // returns of a replica with an empty or old disk
-	MemberChanges int                     // that the store confirmed
-	Censuses      int                     // that ended
-	Rejected      int                     // datagrams that did not open
+	Changes       [feed.TaskPassed + 1]int // committed, by feed.Kind
+	Outcomes      [state.Open + 1]int      // of calls, by state.Status
+	Echoes        int                      // messages that made the round trip
+	Fenced        int                      // hosts that were wrongly said to be off, and stopped
+	Recoveries    int                      // agents that restarted under live tasks
+	BadDisks      int                      // returns of a replica with an empty or old disk
+	MemberChanges int                      // that the store confirmed
+	Censuses      int                      // that ended
+	Rejected      int                      // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
 }

@@ -46,6 +46,7 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.HostRetired:     perchv1.EventType_EVENT_TYPE_HOST_RETIRED,
 	feed.HostChanged:     perchv1.EventType_EVENT_TYPE_HOST_CHANGED,
 	feed.HostFound:       perchv1.EventType_EVENT_TYPE_HOST_REGISTERED,
+	feed.TaskPassed:      perchv1.EventType_EVENT_TYPE_TASK_MOVED,
 	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 }

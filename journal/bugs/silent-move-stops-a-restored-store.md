@@ -18,6 +18,9 @@ tasks do not wait for each other. The router is asked about 200 hosts at a time.
 **A regression.** A waiting target was at first listed as unreachable, like any uncounted host. An independent test of the change stated it off with `--if-silent`, which killed its other tasks (`answering-host-is-called-silent`).
 Being uncounted and being unreachable are now separate, and no uncounted host passes for empty (`TestATargetThatWaitsForItsSourceIsNeitherSilentNorEmpty`).
 
+The same test restored twice, and the second census knew nothing of the move, so the only copy was dropped (`second-census-forgets-an-unsettled-move`). The feed now carries the unsettled moves, and whether a target that has the mapping had a release
+(`TestASecondCensusKeepsAnUnsettledMove`).
+
 **Not built.** Keeping the move open, as an ordinary one. Both hosts renumber their orders and forget their moves when they are counted, at different times.
 
 **Why the store still waits for a silent router, and for silent hosts when a host knows more than every router.** No table in reach then has every move that committed. A task that no counted host runs may be on a silent host, or on one that

@@ -30,6 +30,9 @@ func Hearsay(s *feed.State, hosts []addr.Locator) *Findings {
 	}
 	for t := range s.Table().From(1) {
 		move, moving := s.Move(t.ID)
+		if !moving {
+			move, moving = s.Unsettled(t.ID)
+		}
 		if f.Uncounted[t.Locator] == nil && (!moving || f.Uncounted[move.Target] == nil) {
 			continue
 		}

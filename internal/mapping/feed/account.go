@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
@@ -8,6 +9,9 @@ import (
 // Account answers a trace's question about a task. It is valid until the next Apply.
 func (s *State) Account(q *wire.Query, standing wire.Standing) *wire.Account {
 	known, status := s.table.Get(q.Task)
+	if s.table.Missing(q.Task) {
+		known, status = addr.Mapping{ID: q.Task}, table.Unissued
+	}
 	move, _ := s.Move(q.Task)
 	return &wire.Account{
 		Nonce: q.Nonce, Standing: standing, Revision: s.revision, Known: known, Deleted: status == table.Deleted,

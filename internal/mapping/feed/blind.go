@@ -14,6 +14,23 @@ type BlindSpot struct {
 	After, Before addr.Revision
 	// Decided are the locators of the hosts that the store has taken or given up all the same, sorted.
 	Decided []addr.Locator
+	// Unsettled are the moves of which the census could not learn the end, sorted by task. A target that has the mapping
+	// may have no release. They are kept for the next census, until their tasks change in another way than TaskPassed.
+	Unsettled []Move
+}
+
+// Unsettled returns a task's unsettled move.
+func (s *State) Unsettled(task addr.ID) (Move, bool) {
+	if i, found := findMove(s.blind.Unsettled, task); found {
+		return s.blind.Unsettled[i], true
+	}
+	return Move{}, false
+}
+
+func (b *BlindSpot) settle(task addr.ID) {
+	if i, found := findMove(b.Unsettled, task); found {
+		b.Unsettled = slices.Concat(b.Unsettled[:i], b.Unsettled[i+1:])
+	}
 }
 
 // BlindSpot returns what the last census may not have seen.
@@ -29,7 +46,7 @@ func (s *State) MissedHost(at addr.Locator, incarnation uint64) bool {
 	return uint64(s.blind.After) < incarnation && incarnation < uint64(s.blind.Before) && !decided && !listed
 }
 
-// decide never changes the list in place, so clones share it.
+// decide, like settle, never changes a list in place, so clones share them.
 func (b *BlindSpot) decide(at addr.Locator) {
 	decided := locatorSet(slices.Clone(b.Decided))
 	decided.add(at)
@@ -37,9 +54,9 @@ func (b *BlindSpot) decide(at addr.Locator) {
 }
 
 func (b *BlindSpot) append(out []byte) []byte {
-	return (*locatorSet)(&b.Decided).append(packed.AppendUints(out, uint64(b.After), uint64(b.Before)))
+	return appendMoves((*locatorSet)(&b.Decided).append(packed.AppendUints(out, uint64(b.After), uint64(b.Before))), b.Unsettled)
 }
 
-func decodeBlindSpot(r *packed.Reader) BlindSpot {
-	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), decodeLocators(r)}
+func decodeBlindSpot(r *packed.Reader, newest addr.Revision) BlindSpot {
+	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), decodeLocators(r), decodeMoves(r, newest)}
 }

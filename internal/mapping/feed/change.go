@@ -40,9 +40,10 @@ const (
 
 	TaskNamed // ID, Name or none; a task that had the name loses it
 
-	// These two come out of a BlindSpot.
-	HostFound // as HostRegistered
-	TaskFound // ID, Locator, Epoch
+	// These come out of a BlindSpot.
+	HostFound  // as HostRegistered
+	TaskFound  // ID, Locator, Epoch
+	TaskPassed // as TaskMoved, but the move stays unsettled
 )
 
 var kindNames = [...]string{
@@ -53,7 +54,7 @@ var kindNames = [...]string{
 	RouterAdded: "router added", RouterRemoved: "router removed",
 	HostCordoned: "host cordoned", HostUncordoned: "host uncordoned", HostUnreachable: "host unreachable",
 	HostReachable: "host reachable", HostRetired: "host retired", HostChanged: "host changed",
-	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found",
+	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
 }
 
 func (k Kind) String() string {
@@ -76,7 +77,7 @@ type Change struct {
 // Mapping returns the mapping that c commits, if it is one of the Task kinds.
 func (c Change) Mapping() (addr.Mapping, bool) {
 	switch c.Kind {
-	case TaskCreated, TaskMoved, TaskRestarted, TaskFound:
+	case TaskCreated, TaskMoved, TaskRestarted, TaskFound, TaskPassed:
 		return addr.Mapping{ID: c.ID, Locator: c.Locator, Version: c.Revision, Epoch: c.Epoch}, true
 	case TaskLost, TaskDeleted:
 		return addr.Mapping{ID: c.ID, Version: c.Revision, Epoch: c.Epoch}, true

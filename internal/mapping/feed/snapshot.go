@@ -23,7 +23,7 @@ import (
 //	hosts    = count locator...          (ascending; routers and unreachable alike)
 //	moves    = count (id task target)... (ascending by task)
 //	cordons  = count (host locator)...
-//	blind    = after before count locator...
+//	blind    = after before count locator... moves
 //	tenants  = (host incarnation)...     (one for each of hosts)
 //
 // Each format adds one of the brackets, and a state is written in the first that holds it.
@@ -90,12 +90,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	b = s.table.AppendParts(b, drain)
 	b = s.hosts.append(b)
 	b = s.routers.append(b)
-	b = binary.AppendUvarint(b, uint64(len(s.moves)))
-	for _, m := range s.moves {
-		b = binary.AppendUvarint(b, uint64(m.ID))
-		b = binary.AppendUvarint(b, uint64(m.Task))
-		b = binary.AppendUvarint(b, uint64(m.Target))
-	}
+	b = appendMoves(b, s.moves)
 	if format >= namedFormat {
 		b = s.names.AppendParts(b, drain)
 	}
@@ -147,7 +142,7 @@ func DecodeSnapshot(b []byte) (*State, error) {
 		s.unreachable = decodeLocators(r)
 	}
 	if format >= blindFormat {
-		s.blind = decodeBlindSpot(r)
+		s.blind = decodeBlindSpot(r, s.revision)
 	}
 	if format >= tenantFormat {
 		for _, at := range s.hosts {
@@ -178,6 +173,14 @@ func decodeLocators(r *packed.Reader) locatorSet {
 		}
 	}
 	return s
+}
+
+func appendMoves(b []byte, moves []Move) []byte {
+	b = binary.AppendUvarint(b, uint64(len(moves)))
+	for _, m := range moves {
+		b = packed.AppendUints(b, uint64(m.ID), uint64(m.Task), uint64(m.Target))
+	}
+	return b
 }
 
 func decodeMoves(r *packed.Reader, newest addr.Revision) []Move {

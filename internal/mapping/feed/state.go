@@ -82,7 +82,7 @@ func (s *State) Moves() []Move { return s.moves }
 
 // Move returns a task's open move.
 func (s *State) Move(task addr.ID) (Move, bool) {
-	if i, ok := s.findMove(task); ok {
+	if i, ok := findMove(s.moves, task); ok {
 		return s.moves[i], true
 	}
 	return Move{}, false
@@ -108,7 +108,7 @@ func (s *State) apply(c Change) error {
 		}
 	}
 	switch c.Kind {
-	case TaskCreated, TaskMoved, TaskLost, TaskRestarted, TaskDeleted:
+	case TaskCreated, TaskMoved, TaskLost, TaskRestarted, TaskDeleted, TaskPassed:
 		return s.applyMapping(c)
 	case TaskFound:
 		m, _ := c.Mapping()
@@ -165,6 +165,9 @@ func (s *State) applyMapping(c Change) error {
 	if err != nil {
 		return err
 	}
+	if c.Kind != TaskPassed {
+		s.blind.settle(c.ID)
+	}
 	if s.closeMove(c.ID); c.Kind == TaskDeleted {
 		s.names.Set(c.ID, "")
 	} else if c.Kind == TaskCreated && c.Name != "" {
@@ -178,8 +181,8 @@ func (s *State) exists(task addr.ID) bool {
 	return status == table.Present
 }
 
-func (s *State) findMove(task addr.ID) (int, bool) {
-	return slices.BinarySearchFunc(s.moves, task, func(m Move, task addr.ID) int {
+func findMove(moves []Move, task addr.ID) (int, bool) {
+	return slices.BinarySearchFunc(moves, task, func(m Move, task addr.ID) int {
 		return cmp.Compare(m.Task, task)
 	})
 }
@@ -188,7 +191,7 @@ func (s *State) openMove(m Move) error {
 	if !s.exists(m.Task) {
 		return fmt.Errorf("task %v does not exist", m.Task)
 	}
-	i, open := s.findMove(m.Task)
+	i, open := findMove(s.moves, m.Task)
 	if open {
 		return fmt.Errorf("task %v already has move %d open", m.Task, s.moves[i].ID)
 	}
@@ -197,7 +200,7 @@ func (s *State) openMove(m Move) error {
 }
 
 func (s *State) closeMove(task addr.ID) {
-	if i, open := s.findMove(task); open {
+	if i, open := findMove(s.moves, task); open {
 		s.moves = slices.Delete(s.moves, i, i+1)
 	}
 }

@@ -134,7 +134,7 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	}
 	m, err := reconciler.image(im, named).rebuild(logSize)
 	if err == nil && m.edition >= edition2 {
-		m.keepCordons(findings, routerKnows)
+		m.keepCordons(findings, routerKnows, reconciler.committed)
 		m.feed.SetStore(findings.Store)
 		noteTenants(m)
 	}
@@ -154,7 +154,7 @@ func noteTenants(m *Machine) {
 
 // keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
 // host may have been drained.
-func (m *Machine) keepCordons(f *census.Findings, sure bool) {
+func (m *Machine) keepCordons(f *census.Findings, sure bool, backup addr.Revision) {
 	cordoned := func(h *Host) (found bool) {
 		if f.Router != nil {
 			_, found = slices.BinarySearch(f.Router.Cordoned, h.Locator)
@@ -162,11 +162,14 @@ func (m *Machine) keepCordons(f *census.Findings, sure bool) {
 		return found
 	}
 	for _, h := range m.hosts {
-		if !h.Off && !h.Cordoned && cordoned(h) {
-			m.setCordons(h, []CordonEntry{{Reason: RestoredReason}})
+		// If the router has got further, the backup's reasons may have been lifted for others.
+		if cordoned(h) && (!h.Off && !h.Cordoned || h.Cordoned && f.Router.Revision > backup) {
+			m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 		}
 	}
-	m.cordonAfterCensus(func(h *Host) bool { return h.Off || !sure || cordoned(h) }, cordoned)
+	// A host that runs only its own program is given nothing, and that program could not dial under a cordon.
+	takesWork := func(h *Host) bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
+	m.cordonAfterCensus(func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned)
 	for _, h := range m.hosts {
 		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
 		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
@@ -230,19 +233,19 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 		routers = nil
 	}
 	im.feed = feed.Assemble(r.dead.Version, tasks, namesOf(tasks, named), slices.Sorted(maps.Keys(r.live)), routers)
-	r.findUnsettled(im)
+	unsettled := r.findUnsettled(im)
 	r.hosts(im)
 	if !r.findings.Conclusive {
 		decided := slices.Concat(r.findings.Silent, slices.Collect(maps.Keys(r.findings.Hosts)), slices.Collect(maps.Keys(r.findings.Uncounted)))
 		slices.Sort(decided)
-		im.feed.SetBlindSpot(feed.BlindSpot{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided)})
+		im.feed.SetBlindSpot(feed.BlindSpot{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided),
+			Unsettled: unsettled.targets(tasks)})
 	}
 	return im
 }
 
 // findUnsettled lists the copies whose fate only a silent host knows, and holds back the hosts that have them.
-func (r *reconciler) findUnsettled(im *image) {
-	var all unsettledMoves
+func (r *reconciler) findUnsettled(im *image) (all unsettledMoves) {
 	r.held = make(map[addr.Locator]bool)
 	for _, at := range slices.Sorted(maps.Keys(r.live)) {
 		silent := r.findings.Uncounted[at] != nil
@@ -263,6 +266,7 @@ func (r *reconciler) findUnsettled(im *image) {
 			im.sections[i] = &all
 		}
 	}
+	return all
 }
 
 // doubtOutcomes makes those of the entries that may never have committed unknown. A drain's is judged when it is read.

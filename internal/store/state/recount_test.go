@@ -165,3 +165,52 @@ func TestALostTaskKeepsTheEpochThatARouterKnewUntilItIsRestarted(t *testing.T) {
 		t.Errorf("%+v became %+v, and then %+v", w.task(id), lost, old.task(id))
 	}
 }
+
+func TestASecondCensusKeepsAnUnsettledMove(t *testing.T) {
+	for _, sourceIsOff := range []bool{false, true} {
+		w := newWorld(t, 2)
+		id, backup := w.createOn(0, 1), w.rewound()
+		move, last, silent := w.begin(id, 1), w, []addr.Locator{locator(0), locator(1)}
+		for i := range uint64(2) {
+			f, next := last.find(), backup.rewound()
+			f.Hosts, f.Uncounted = nil, census.Hearsay(last.Feed(), silent).Settle(func(addr.Locator) *census.Host { return nil })
+			if next.reconcile(someBase<<i, f); sourceIsOff && i == 0 {
+				next.must(&SwitchOff{Host: name(0)}, Committed)
+				silent = silent[1:]
+			}
+			last = &world{Machine: restore(t, snapshot(t, next.Machine)), t: t}
+		}
+		for _, at := range silent {
+			account, h := w.find().Hosts[at], last.HostAt(at)
+			stage := map[addr.Locator]census.Stage{locator(0): census.Released, locator(1): census.Arriving}[at]
+			account.Copies = []census.Copy{{ID: id, Version: 1, Epoch: 1, Kind: kind, Stage: stage, Move: move}}
+			last.as(Key{}, &Recount{Host: h.ID, Base: h.Acked, Account: string(account.Append(nil))})
+		}
+		if goesOn := last.task(id).Locator == locator(1); goesOn == sourceIsOff || len(last.Uncounted()) > 0 {
+			t.Errorf("the source is off: %v, and the task is %+v", sourceIsOff, last.task(id))
+		}
+	}
+}
+
+func TestLiftingTheBackupsReasonDoesNotLiftALaterCordon(t *testing.T) {
+	w, host := newWorld(t, 1), Selection{Hosts: []string{name(0)}}
+	w.must(&Cordon{Selection: host, Reason: "kernel"}, Committed)
+	old := w.rewound()
+	w.must(&Cordon{Selection: host, Reason: "kernel", Undo: true}, Committed)
+	w.must(&Cordon{Selection: host, Reason: "power"}, Committed)
+	old.reconcile(someBase, w.find())
+	if old.must(&Cordon{Selection: host, Reason: "kernel", Undo: true}, Committed); !old.host(0).Cordoned {
+		t.Error("the host is in service")
+	}
+}
+
+func TestAProgramThatWasOffAtARestoreCanDialAgain(t *testing.T) {
+	w := newWorld(t, 0)
+	register := &RegisterHost{Name: name(0), Rack: "jobs", Locator: locator(0), Kinds: []string{wire.ProgramKind}}
+	register.Previous = w.must(register, Committed).Incarnation
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	old := w.rewound()
+	old.reconcile(someBase, w.find())
+	old.must(register, Committed)
+	old.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Count: 1, Host: name(0)}}}, Committed)
+}

@@ -1,11 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"errors"
+	"maps"
 	"slices"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 )
 
 // An unsettled move was open when the store lost its history, and only a silent host knows how it ended. Its task
@@ -28,6 +31,17 @@ func codeUnsettled(c *codec, u *unsettled) {
 
 // unsettledMoves never change in place, so snapshots share them.
 type unsettledMoves []unsettled
+
+// targets returns one move for each task, to the host that may have it instead of the one that it is mapped to, if there is one.
+func (all unsettledMoves) targets(tasks *table.Table) []feed.Move {
+	moves := make(map[addr.ID]feed.Move)
+	for _, u := range all {
+		if t, _ := tasks.Get(u.task); u.at != t.Locator || moves[u.task].ID == 0 {
+			moves[u.task] = feed.Move{ID: u.move, Task: u.task, Target: u.at}
+		}
+	}
+	return slices.SortedFunc(maps.Values(moves), func(a, b feed.Move) int { return cmp.Compare(a.Task, b.Task) })
+}
 
 func freezeUnsettled(m *Machine) section {
 	all := m.unsettled
@@ -76,7 +90,11 @@ func (m *Machine) passOn(t addr.Mapping, released addr.Revision) bool {
 	}
 	next := m.unsettled[i]
 	m.dropUnsettled(func(u unsettled) bool { return u.task == t.ID && (u.at != next.at || u.move == released) })
-	m.change(feed.TaskMoved, t.ID, next.at, t.Epoch)
+	kind := feed.TaskPassed
+	if next.move == released {
+		kind = feed.TaskMoved
+	}
+	m.change(kind, t.ID, next.at, t.Epoch)
 	m.arrive(m.byLocator[next.at], t.ID, 1)
 	return true
 }
