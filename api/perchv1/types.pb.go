@@ -515,6 +515,7 @@ type Task struct {
 	// The revision that committed this mapping.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The task's incarnation: 1 at creation. It rises when the task is lost or deleted, by one except after a restore.
+	// For a task that a restore leaves lost, it may rise only at the restart.
 	Epoch uint32 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Kind  string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Set while the task is moving.
