@@ -12,7 +12,17 @@
 lost the next, and waited for its timer: 10 KiB/s, where it had carried 79,525. With these allowances it carries 53,000 to 64,000. The slow client now leaves the agent holding 127 MiB.
 Shrinking the advertised window would avoid the loss altogether, but a window cannot be taken back, and starts whole. Not tried.
 
-**What is left.** Past the budget each stream may still hold one message each way, of up to 1 MiB. A hard cap must either make senders wait behind one that was cut off in mid-message, or reset that one's stream. Both break the first promise. Neither was built.
+**Incomplete messages were also never freed.** The look for dead peers passed over any stream that held something, so each sender that died in mid-message left up to 1 MiB for good. Such streams are now probed too
+(`TestNewStreamsFreeTheIncompleteMessageOfAPeerThatHasGone`).
+
+**What is left.** Past the budget each stream may still hold one message each way, of up to 1 MiB. None of these was built:
+
+| Hard cap | Why not |
+|---|---|
+| Senders wait for room | 64 that are cut off in mid-message then stall every other large message, which breaks the 2 s. |
+| Reset those that stall | It breaks streams that should survive a partition. |
+| Count a message against the cap for only its first second | It bounds live senders only, and the rest recover by their timers, which once made a healthy stream 8,000 times slower. |
+| Drop a stalled message, and have its sender start it again | It keeps both promises, and is the one to build. Senders must keep what has been acknowledged, and acknowledgements need a generation. |
 
 **Tests.** `TestPausedStreamsStayWithinTheTasksBudget` and `TestAListenerHoldsLittleForStreamsThatNobodyReads`.
 

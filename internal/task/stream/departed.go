@@ -33,12 +33,19 @@ func (e *Endpoint) probeQuiet() {
 		}
 		s := c.pop().value
 		e.unprobed = s.key.next()
-		if s.flight == nil && e.clock-s.quietSince >= quiet {
+		if s.idle() && e.clock-s.quietSince >= quiet {
 			s.quietSince = e.clock
 			s.touch()
 			s.sendAck(flagProbe)
 		}
 	}
+}
+
+// idle reports whether the stream has nothing to send or to deliver. It may hold part of a message, whose sender may
+// have gone.
+func (s *Stream) idle() bool {
+	f := s.flight
+	return f == nil || f.out.len() == 0 && f.unread == 0 && f.retryAt == never && s.bound()
 }
 
 // routerLag is how long a router may go on saying that a task is lost, once its restart has committed.

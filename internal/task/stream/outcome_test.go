@@ -98,6 +98,25 @@ func TestNewStreamsFreeThoseOfPeersThatHaveGone(t *testing.T) {
 	}
 }
 
+func TestNewStreamsFreeTheIncompleteMessageOfAPeerThatHasGone(t *testing.T) {
+	n := newNetwork(t, 3)
+	server, restarted, live := n.nodes[0], n.nodes[1], n.nodes[2]
+	restarted.dial(server.id, string(make([]byte, MaxMessage)))
+	n.run(10 * ms)
+	n.cut()
+	n.run(10 * ms)
+	restarted.restart(2)
+	n.run(quietFor + time.Minute)
+	if s := server.ep.Stream(server.order[0].id); s == nil || len(s.flight.partial) == 0 {
+		t.Fatal("the server holds no incomplete message, so the test shows nothing")
+	}
+	n.heal()
+	live.dial(server.id)
+	if n.run(time.Second); !errors.Is(server.order[0].err, ErrRestarted) {
+		t.Errorf("its stream has ended with %v", server.order[0].err)
+	}
+}
+
 func TestAbandonedStreamWaitsForItsPeerToRead(t *testing.T) {
 	for pause, want := range map[time.Duration][]string{linger / 2: {"reply"}, 2 * linger: nil} {
 		n, a, b, ea, eb := opened(t)
