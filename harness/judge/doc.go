@@ -36,7 +36,7 @@
 //     cut off from other hosts. A cut with "from" counts only if it stands between two of those hosts.
 //   - From timing, while the host that sends the message, or its echo, has no current entry for the peer
 //     and can reach no router. The entry is read when the message leaves.
-//   - From timing, while the source of a move has died with the task frozen, before the commit, and the
+//   - From timing, while the source of a move has died with the task frozen, until it runs again, if the
 //     store has no majority.
 //   - From completeness, if one of its tasks died: its last copy was on, or had been released to, a
 //     host that a "kill" event killed. Only the messages after the last echo are excused.

@@ -60,17 +60,18 @@ func (e *evidence) findExcuses(s *stream) (x excuses) {
 	return x
 }
 
-// appendOrphaned appends the time for which a move whose source died after freezing the task had no store to finish it.
+// appendOrphaned appends the time for which a move whose source died after freezing the task had no store to say
+// whether the target may run it.
 func (e *evidence) appendOrphaned(to []span, m *move) []span {
 	if m.frozen == 0 {
 		return to
 	}
-	open := span{m.frozen, min(orForever(m.committed), m.to)}
+	open := span{m.frozen, min(orForever(m.resumed), orForever(m.committed), m.to)}
 	if open.from = e.network.killed(m.From, open); open.from == 0 {
 		return to
 	}
 	for _, outage := range e.network.noMajority.touching(open) {
-		to = append(to, span{max(outage.from, open.from), outage.to})
+		to = append(to, span{max(outage.from, open.from), min(outage.to, orForever(m.resumed))})
 	}
 	return to
 }

@@ -110,6 +110,21 @@ func TestAnExcuseCoversOnlyItsOwnTime(t *testing.T) {
 	})
 }
 
+func TestADeadSourceExcusesNothingOnceTheTargetRunsTheTask(t *testing.T) {
+	w := newWorld(t, "", "")
+	w.mark(1, 5*sec, history.Suspended, 1, 0)
+	w.mark(2, 5*sec+ms, history.Restored, 1, 1)
+	w.mark(2, 5*sec+3*ms, history.Resumed, 1, 1)
+	w.commit(1, 2, 5*sec-ms, 10*sec+5*ms)
+	w.places[1] = append(w.places[1], placement{5*sec + 3*ms, 2, 1})
+	w.fault(history.Kill, replicas(1, 2), nil, 5*sec, 10*sec)
+	w.fault(history.Kill, hosts(1), nil, 5*sec+2*ms, 0)
+	w.traffic(current, held(5*sec, 10*sec))
+	if r := w.judge(); r.Violations.Stalled == 0 {
+		t.Errorf("a stall of 5 s was excused: %+v", r.Violations)
+	}
+}
+
 func TestASourceThatDiesInMidMoveExcusesOnlyUntilAMajority(t *testing.T) {
 	for _, majorityAt := range []time.Duration{7 * sec, 10 * sec} {
 		w := newWorld(t, "", "")

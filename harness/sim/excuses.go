@@ -43,7 +43,9 @@ func (w *world) checkWait(f *flow) {
 	switch {
 	case !f.waiting() || peer == nil || w.weather.rough() || w.parted(f.from, peer):
 		f.waited = 0
-	case f.from.owner == nil || peer.owner == nil: // a release is on its way, or the task is about to be lost
+	case w.orphaned(f.from) || w.orphaned(peer):
+	case f.from.owner == nil || peer.owner == nil: // a release is on its way
+		f.waited += max(0, w.now-max(since, f.sent[f.echoed], f.from.busyUntil, peer.busyUntil))
 	case !w.findable(f.from, peer) || !w.findable(peer, f.from):
 		f.waited = 0
 	default:
@@ -51,8 +53,24 @@ func (w *world) checkWait(f *flow) {
 	}
 	w.stats.LongestWait = max(w.stats.LongestWait, f.waited)
 	if f.waited > resumeWithin {
-		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, f.waited, f.from.owner.host, peer.owner.host)
+		w.fail(Resumes, "%v has waited %v without an excuse; its ends are on %v and %v", f, f.waited, w.appendHosts(nil, f.from), w.appendHosts(nil, peer))
 	}
+}
+
+// orphaned reports whether a task runs nowhere, and only the store can say whether it will again. That is so unless the
+// source that released it can still tell a target that waits for it.
+func (w *world) orphaned(l *life) bool {
+	if l.owner != nil {
+		return false
+	}
+	move, open := w.truth.Move(l.id)
+	return !open || l.source == nil || l.source.life != l.sourceLife || l.source.disowned || l.source.agent == nil ||
+		l.source != w.hostAt(w.mapping(l.id).Locator) || !w.awaits(w.hostAt(move.Target), l)
+}
+
+// awaits reports whether a host has a copy of a task that has yet to run.
+func (w *world) awaits(h *hostNode, l *life) bool {
+	return h != nil && h.agent != nil && !h.disowned && slices.ContainsFunc(h.copies, func(t *task) bool { return t.life == l })
 }
 
 // lose excuses repeated losses: the streams between two tasks get one timeout back if they were retransmitting.
