@@ -15,6 +15,8 @@ since agents and movers send single threads in.
 **Cost.** A scan of `/proc` at the end of a task whose `perch run` has died.
 
 **What failed.** At first `perch run` went by the network namespace too. That misses a sandbox with a network of its own.
+And the agent first did its part only if it had the task's device open. An independent test killed it too, and stated the host off. The next agent heard of that before it had opened anything, and 14 to 20 of 20 children ran on
+(`task-ended-while-its-agent-is-down-runs-on`). The killing is now part of removing the device, wherever that is done (`TestProcessesEndThoughTheirAgentHearsOfItAsItStarts`).
 
 **Not chosen.** The agent does not kill as soon as `perch run` seems gone, since a `/proc` that hides that process would then cost a healthy task.
 

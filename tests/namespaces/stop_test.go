@@ -1,6 +1,7 @@
 package namespaces
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -173,26 +174,15 @@ func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
 		service := s.run(0, "sh", "-c", `(setsid $0 sh -c 'echo $$ $0; exec sleep 3600 <&- >&- 2>&-' $PPID &); exec sleep 3600`, sandbox)
 		s.prints(service.process, "\n")
 		pids := strings.Fields(service.stdout.String())
-		daemon := must(unix.PidfdOpen(must(strconv.Atoi(pids[0])), 0))
-		t.Cleanup(func() { _, _ = unix.PidfdSendSignal(daemon, unix.SIGKILL, nil, 0), unix.Close(daemon) })
-		if withRun { // which must not see the other go
-			s.check(service.Process.Signal(syscall.SIGSTOP))
-			s.eventually("perch run has stopped", func() bool {
-				return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", service.Process.Pid)))), ") T ")
-			})
-		}
-		s.check(syscall.Kill(must(strconv.Atoi(pids[1])), syscall.SIGKILL))
+		daemon := s.hold(pids[0])
 		if withRun {
-			s.check(service.Process.Kill())
-			s.eventually("perch run ends", service.ended)
+			s.killWithSupervisor(service, pids[1])
 			must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
 		} else {
+			s.check(syscall.Kill(must(strconv.Atoi(pids[1])), syscall.SIGKILL))
 			s.exits(service.process, 137)
 		}
-		s.eventually("the daemon ends", func() bool {
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(daemon), Events: unix.POLLIN}}, 0)
-			return n == 1
-		})
+		s.eventually("the daemon ends", daemon)
 	}
 }
 
@@ -204,4 +194,39 @@ func TestAKilledSupervisorCostsRunsOtherChildrenNothing(t *testing.T) {
 		binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(), "sh", "-c", "kill -KILL $PPID; exec sleep 3600"))
 	s.exits(p, 137)
 	s.prints(p, "survived")
+}
+
+func TestProcessesEndThoughTheirAgentHearsOfItAsItStarts(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	service := s.run(0, "sh", "-c", `sleep 3600 <&- >&- 2>&- & echo $! $PPID; wait`)
+	s.prints(service.process, "\n")
+	pids := strings.Fields(service.stdout.String())
+	child := s.hold(pids[0])
+	a := must(s.machines[0].Find(service.id))
+	s.Hosts[0].Kill()
+	s.killWithSupervisor(service, pids[1])
+	s.check(s.machines[0].Unplug(a)) // as an agent does that has yet to open the device
+	s.eventually("the child ends", child)
+}
+
+// hold returns whether a process has ended, and ends it with the test.
+func (s *site) hold(pid string) (ended func() bool) {
+	fd := must(unix.PidfdOpen(must(strconv.Atoi(pid)), 0))
+	s.Cleanup(func() { _, _ = unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0), unix.Close(fd) })
+	return func() bool {
+		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return n == 1
+	}
+}
+
+// killWithSupervisor lets neither see the other go.
+func (s *site) killWithSupervisor(run *task, supervisor string) {
+	s.check(run.Process.Signal(syscall.SIGSTOP))
+	s.eventually("perch run has stopped", func() bool {
+		return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", run.Process.Pid)))), ") T ")
+	})
+	s.check(errors.Join(syscall.Kill(must(strconv.Atoi(supervisor)), syscall.SIGKILL), run.Process.Kill()))
+	s.eventually("perch run ends", run.ended)
 }

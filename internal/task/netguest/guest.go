@@ -231,7 +231,6 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	if d != nil {
 		last.attach(&d.Attachment)
 	}
-	recorded := g.attached // whose path is its maker's
 	if d != nil && !livesOn && (g.way != carried || last.Moved) {
 		// The keeper is about to forget the task, so only this would tell the next process that it has ended, and how.
 		_ = r.saveEnding(last)
@@ -240,11 +239,6 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 		waits := g.ending != nil && g.ending.Arriving && g.ending.Task.Untouched // its namespace is for the next try too
 		if d != nil && !livesOn && !waits && !d.Machine && (last.Moved || d.Network == "") {
 			_ = netns.Abandon(d.namespace) // its sockets time out by themselves too
-		}
-		if d != nil && !livesOn && recorded.Token == d.Token && recorded.Unattended() { // its supervisor may have died too
-			if err := netns.EndProcesses(d.namespace); err != nil {
-				r.cfg.Logger.Warn("cannot end the task's processes", "task", id, "error", err)
-			}
 		}
 		if d != nil {
 			_ = d.close() // nothing is buffered

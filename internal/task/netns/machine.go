@@ -299,8 +299,15 @@ func (m *Machine) Forget(a Attachment) error {
 	return err
 }
 
-// Unplug removes an attachment's record and device, if they are still there.
-func (m *Machine) Unplug(a Attachment) error { return errors.Join(m.Forget(a), a.removeDevice()) }
+// Unplug removes an attachment's record and device, if they are still there. It first ends any processes that have
+// nobody else to end them, since only the device shows which they are.
+func (m *Machine) Unplug(a Attachment) error {
+	var err error
+	if recorded, missing := m.Find(a.ID); missing == nil && recorded.Token == a.Token && recorded.unattended() { // its path is its maker's
+		err = recorded.endProcesses()
+	}
+	return errors.Join(err, m.Forget(a), a.removeDevice())
+}
 
 // CheckRoom fails if no namespace could be attached, for want of TUN devices or of room for its record.
 func (m *Machine) CheckRoom() error {

@@ -62,8 +62,26 @@ func eachResident(namespace *os.File, visit func(p proc.Proc, namespace fs.FileI
 	return err
 }
 
-// EndProcesses kills the processes that live in a namespace, and waits until they have left it.
-func EndProcesses(namespace *os.File) error {
+// endProcesses ends those that live with the attachment's device, whatever has become of its path.
+func (a Attachment) endProcesses() error {
+	occupied, err := Occupied()
+	for _, path := range occupied[a.ID] {
+		namespace, failed := openNamespace(path)
+		if failed == nil {
+			if a.Namespace = PathOf(namespace); a.exists() {
+				failed = endResidents(namespace)
+			}
+			_ = namespace.Close()
+		}
+		if !processGone(failed) {
+			err = errors.Join(err, failed)
+		}
+	}
+	return err
+}
+
+// endResidents kills the processes that live in a namespace, and waits until they have left it.
+func endResidents(namespace *os.File) error {
 	for began := time.Now(); time.Since(began) < endPatience; time.Sleep(time.Millisecond + time.Since(began)/4) {
 		found := false
 		if err := eachResident(namespace, func(p proc.Proc, namespace fs.FileInfo) error {
@@ -83,9 +101,9 @@ func EndProcesses(namespace *os.File) error {
 	return errors.New("a process that was killed has yet to end")
 }
 
-// Unattended reports whether the `perch run` that made an attachment has died. Only its paths are a thread's.
-func (a Attachment) Unattended() bool {
-	if thread, _ := filepath.Match("/proc/*/task/*/ns/net", a.Namespace); !thread || a.Network != "" || a.Sight != sight() {
+// unattended reports whether the `perch run` that made an attachment has died. Only its paths are a thread's.
+func (a Attachment) unattended() bool {
+	if thread, _ := filepath.Match("/proc/*/task/*/ns/net", a.Namespace); !thread || a.Machine || a.Network != "" || a.Sight != sight() {
 		return false
 	}
 	_, err := os.Stat(a.Namespace)
