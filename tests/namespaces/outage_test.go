@@ -90,3 +90,23 @@ func longestTimeout(namespace string) (longest time.Duration) {
 	}))
 	return longest
 }
+
+func TestMoveWithinAMachineKeepsABackedOffSenderAwake(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0, 1, 1)
+	server, sender := s.run(0), s.run(1)
+	server.echo(7)
+	conn := sender.dial(server.at(7))
+	s.Hosts[0].Kill()
+	must(conn.Write([]byte{1}))
+	s.eventually("the sender has backed off", func() bool { return tcpInfo(conn).Rto > 12e6 })
+	next := time.Now().Add(time.Duration(tcpInfo(conn).Rto) * time.Microsecond)
+	s.move(sender.id, 2)
+	time.Sleep(4 * time.Second) // until the host has given up its own retries of the last packet
+	s.startHost(0)
+	s.check(conn.SetDeadline(next.Add(-time.Second)))
+	if _, err := conn.Read([]byte{0}); err != nil {
+		t.Fatal(err)
+	}
+}

@@ -26,8 +26,8 @@ const (
 	carried                // the mover takes its processes to another machine
 )
 
-// A preface is this version, the way, and for carried the task's peers and the mover's preface. Only for carried is
-// there a checkpoint: the peers that it has gained since, the mover's state in chunks, and then the luggage.
+// A preface is this version, the way, and for carried the task's peers and the mover's preface. Its checkpoint
+// has the peers that it has gained since, the mover's state in chunks, and then the luggage. For lent it has luggage alone, if any.
 const prefaceVersion = 4
 
 var errNoMover = errors.New("the other host is on another machine, and this agent has no mover")
@@ -106,7 +106,7 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 		done(now, errors.New("the task's namespace has come or gone since the move began"))
 		return
 	} else if g.way != carried {
-		done(now, nil)
+		g.passStalled(ctx, now, state, done)
 		return
 	}
 	g.tap.Freeze()
@@ -128,6 +128,34 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 			g.outbox = l.Tail()
 		}
 	}, func(now time.Time) { done(now, err) })
+}
+
+// passStalled is the checkpoint of a task that stays on its machine.
+func (g *guest) passStalled(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {
+	l := g.tap.Stalled()
+	if l == nil {
+		done(now, nil)
+		return
+	}
+	w := state.Writer(g.begin(ctx), g.runtime.cfg.Enter)
+	var err error
+	g.runtime.later(g.port.ID(), func() { _, err = w.Write(l.Append(nil)) }, func(now time.Time) { done(now, err) })
+}
+
+// takeOver is the restore of such a task.
+func (g *guest) takeOver(in io.Reader, how way) error {
+	stalled, err := io.ReadAll(in) // its end says that the task is frozen
+	if err != nil || how != lent {
+		return err
+	}
+	if err := g.borrow(); err != nil || len(stalled) == 0 {
+		return err
+	}
+	l, err := luggage.Parse(stalled)
+	if err == nil {
+		g.tap.Inherit(l)
+	}
+	return err
 }
 
 // closingLog is a task's luggage.Journal.
@@ -255,8 +283,8 @@ func (g *guest) Restore(ctx context.Context, now time.Time, state agent.StateRea
 	r.later(g.port.ID(), func() {
 		if how == carried {
 			err = g.restore(ctx, in)
-		} else if _, err = io.Copy(io.Discard, in); err == nil && how == lent { // its end says that the task is frozen
-			err = g.borrow()
+		} else {
+			err = g.takeOver(in, how)
 		}
 	}, func(now time.Time) { done(now, err) })
 }
