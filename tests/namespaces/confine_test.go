@@ -93,11 +93,12 @@ func TestOtherMountsDoNotShowTheKeys(t *testing.T) {
 			s := newSite(t)
 			bystander := s.start(exec.Command("unshare", "--user", "sh", "-c", "echo ready; exec sleep 3600"))
 			s.prints(bystander, "ready")
-			const program = `for f in "$0/an image/${1##*/}" "$0/proc/$2/root$1"; do (: <"$f/keys.yaml") 2>&- && printf "yes " || printf "no "; done`
+			const program = `for f in "$0/an image/${1##*/}" "$0/proc/$2/root$1"; do (: <"$f/keys.yaml") 2>&- && printf "yes " || printf "no "; done
+				[ $3 = --privileged ] || { read -r self _ <"$0/proc/self/stat" && [ $self = $$ ]; } || echo "and it is not in that procfs"`
 			for flag, want := range map[string]string{"--privileged=false": "no no ", "--privileged": "yes yes "} {
 				p := s.start(exec.Command("unshare", "--mount", "sh", "-ec",
 					`mkdir "$0/an image" "$0/proc"; mount --bind "${1%/*}" "$0/an image"; mount -t proc proc "$0/proc"
-					exec "$3" run --cluster "$1" --namespace-dir "$4" "$5" sh -c "$6" "$0" "$1" "$2"`,
+					exec "$3" run --cluster "$1" --namespace-dir "$4" "$5" sh -c "$6" "$0" "$1" "$2" "$5"`,
 					t.TempDir(), s.home.ClusterDir(), strconv.Itoa(bystander.Process.Pid), binary.Path, s.machines[0].Dir(), flag, program))
 				if s.exits(p, 0); p.stdout.String() != want {
 					t.Errorf("with %s it opens the keys by a bind mount and by another procfs: %q, want %q", flag, p.stdout.String(), want)

@@ -103,8 +103,8 @@ func within(path, dir string) bool {
 }
 
 // hideKeys covers their directories in this process's own mount namespace. Whole directories are covered, since
-// replacing keys makes new files. It also covers their images in other mounts, and with ownPIDs the machine's processes.
-func (c Confinement) hideKeys(machineDir string, ownPIDs bool) error {
+// replacing keys makes new files. It also covers their images in other mounts.
+func (c Confinement) hideKeys(machineDir string) error {
 	dirs, err := c.hidden(machineDir)
 	if err != nil || len(dirs) == 0 {
 		return err
@@ -116,7 +116,7 @@ func (c Confinement) hideKeys(machineDir string, ownPIDs bool) error {
 	if err := unix.Mount("perch", empty, "tmpfs", unix.MS_RDONLY, "mode=0555"); err != nil {
 		return os.NewSyscallError("mount", err)
 	}
-	others, err := otherWays(dirs, ownPIDs)
+	others, err := otherWays(dirs)
 	if err != nil {
 		return err
 	}
@@ -149,17 +149,32 @@ func listMounts() (all []mount, err error) {
 	return all, err
 }
 
-// otherWays returns where other mounts of their file systems show some directories. With processes, it adds the mounts
-// of procfs besides /proc, in which each process's root leads to them.
-func otherWays(dirs []string, processes bool) (others []string, err error) {
+// mountOwnProc puts this PID namespace's procfs over each of the machine's, such as a chroot's. In those a program would
+// not find itself, and other processes' roots would lead to the keys. A privileged one keeps all but /proc, and may mount its own.
+func (c Confinement) mountOwnProc() error {
+	mounts, err := listMounts()
+	if err != nil {
+		return err
+	}
+	for _, m := range mounts {
+		var shown unix.Statfs_t
+		if c.Privileged && m.point != "/proc" {
+			continue
+		} else if m.kind != "proc" || m.root != "/" || unix.Statfs(m.point, &shown) != nil || shown.Type != unix.PROC_SUPER_MAGIC { // or no path leads there
+			continue
+		}
+		if err := unix.Mount("proc", m.point, "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil && !errors.Is(err, unix.ENOENT) {
+			return fmt.Errorf("mount %s: %w", m.point, err)
+		}
+	}
+	return nil
+}
+
+// otherWays returns where other mounts of their file systems show some directories.
+func otherWays(dirs []string) (others []string, err error) {
 	mounts, err := listMounts()
 	if err != nil {
 		return nil, err
-	}
-	for _, m := range mounts {
-		if processes && m.kind == "proc" && m.root == "/" && !within(m.point, "/proc") {
-			others = append(others, m.point)
-		}
 	}
 	for _, dir := range dirs {
 		keys, err := os.Stat(dir)

@@ -137,7 +137,7 @@ func (s *supervisor) begin() error {
 		if err := useResolver(s.Task.Dir); err != nil {
 			return fmt.Errorf("set up the task's resolver: %w", err)
 		}
-		if err := s.hideKeys(s.Task.Dir, s.Kind == programKind); err != nil {
+		if err := s.hideKeys(s.Task.Dir); err != nil {
 			return fmt.Errorf("hide the keys from the task: %w", err)
 		}
 	}
@@ -196,7 +196,7 @@ func (s *supervisor) startFixed() error {
 // process sees and that ends with this one.
 func (s *supervisor) mount() (scratch string, err error) {
 	if s.Kind == programKind {
-		if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+		if err := s.mountOwnProc(); err != nil {
 			return "", err
 		}
 	}
