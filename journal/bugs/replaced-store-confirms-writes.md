@@ -35,3 +35,6 @@ The cost is that a store whose hosts are all dead when it starts takes no other 
 
 **What cannot be fixed.** Such a store still answers reads, and confirms `host off`, retirements, terms and changes of routers and replicas, since an operator needs those to recover a fleet that is really down. Once every host that it lists is off,
 or a host that the later census did not count has registered with it, it is a store of its own (`replaced-store-takes-host-off`).
+
+**That refusal broke the upgrade,** as `TestUpgrade` showed in CI. Between the replicas' restart and the hosts', no host can answer, so a program that ended then could not delete its task.
+A store that has just opened the last release's data is exempt until a router of this release follows it.

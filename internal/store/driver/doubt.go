@@ -95,9 +95,9 @@ var noHostAnswers = state.Refusal(state.Overloaded, "no host has answered since 
 	"bring a host back, or state that they are off")
 
 // needsHost reports whether a request must wait for a host's word that the store has not been replaced. Those that
-// bring back a fleet which is really down cannot.
+// bring back a fleet which is really down cannot, and in an upgrade no host speaks this store's wire format yet.
 func (l *leader) needsHost(op state.Op) bool {
-	if !l.absence.alone || len(l.m.Feed().Hosts()) == 0 {
+	if !l.absence.alone || l.upgrading || len(l.m.Feed().Hosts()) == 0 {
 		return false
 	}
 	switch op.(type) {
