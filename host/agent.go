@@ -175,8 +175,9 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	core := agent.Config{
 		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Kinds: kinds,
 		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
-		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		Fenced: func() { a.halt(ErrReplaced) },
+		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Fenced:    func() { a.halt(ErrReplaced) },
+		Releasing: a.runtime.Occupy,
 	}
 	for _, lane := range a.loop.Lanes() {
 		core.Lanes = append(core.Lanes, lane)

@@ -46,6 +46,8 @@ type Config struct {
 	Observe func(addr.Mapping)
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()
+	// Releasing is as in handoff.Config.
+	Releasing func(bool)
 	// Journal, if set, must hold Floor already.
 	Journal handoff.Journal
 	// Marks must be set with Journal. It is as in path.Config. Ledger takes what it has no room for.
@@ -88,6 +90,7 @@ func New(now time.Time, cfg Config) *Agent {
 		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
+		Releasing: cfg.Releasing,
 	})
 	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,19 @@ func TestTrapReleaseAndRefusalAreRecorded(t *testing.T) {
 	r.expectMover(0, "")
 	if a, b := r.word(hostA), r.word(hostB); a != wire.Released || b != wire.Discarded {
 		t.Errorf("the hosts say %v and %v", a, b)
+	}
+}
+
+func TestASourceIsNeededUntilItsReleaseIsConfirmed(t *testing.T) {
+	r := newRig(t)
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool { return isStep(m, wire.StepRelease) }
+	r.begin()
+	if r.run(time.Minute); !slices.Equal(r.hosts[hostA].releasing, []bool{true}) {
+		t.Errorf("with its release lost, it has said %v", r.hosts[hostA].releasing)
+	}
+	r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
+	if r.run(time.Second); !slices.Equal(r.hosts[hostA].releasing, []bool{true, false}) {
+		t.Errorf("in the end, it has said %v", r.hosts[hostA].releasing)
 	}
 }
 

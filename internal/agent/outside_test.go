@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"net/netip"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -189,5 +191,25 @@ func TestADatagramLeavesAGatewayThatARouterCannotFind(t *testing.T) {
 	r.run(800 * time.Millisecond)
 	if _, times := heard("second"); times != 1 {
 		t.Errorf("the datagram left %d times", times)
+	}
+}
+
+func TestABurstThatWaitsForTheGatewaysArrivesWholeAndInOrder(t *testing.T) {
+	r, heard := withGateways(t)
+	chosen, _ := heard("first")
+	r.run(3 * time.Second) // after which it asks again, and no router answers
+	var sent []string
+	for i := range 1500 {
+		sent = append(sent, fmt.Sprintf("<%d>", i))
+		r.sayOutside(sent[i])
+		r.run(100 * time.Microsecond)
+	}
+	r.run(time.Second)
+	var got []string
+	for _, g := range r.hosts[chosen].guests {
+		got = append(got, regexp.MustCompile(`<\d+>`).FindAllString(string(g.state), -1)...)
+	}
+	if !slices.Equal(got, sent) {
+		t.Errorf("%d of %d arrived, or not in order", len(got), len(sent))
 	}
 }

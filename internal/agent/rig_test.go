@@ -53,6 +53,7 @@ type envelope struct {
 }
 
 type rigHost struct {
+	releasing []bool
 	*Agent
 	rig     *rig
 	self    addr.Locator
@@ -81,6 +82,7 @@ func newRig(t testing.TB) *rig {
 		h.Agent = New(r.now, Config{
 			Self: self, Incarnation: 5, Floor: 5, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
+			Releasing: func(begins bool) { h.releasing = append(h.releasing, begins) },
 		})
 		r.hosts[self] = h
 	}

@@ -24,3 +24,9 @@ The relay also read a terminal from the background, which stopped `perch run` an
 It now blocks that signal, and tries again while the read fails (`TestAMovableProgramReadsItsTerminalOnlyInTheForeground`). Comparing process groups cannot work from inside a PID namespace, where both are 0.
 
 A failure to read an input file also looked like its end. It now gets a notice and exit 1 (`TestInputThatCannotBeReadIsReported`).
+
+**Dropping what cannot be written caused a bug,** which a later independent test found (`run-drops-output-for-a-slow-reader`). A pipe that a neighbour had made non-blocking gave `EAGAIN`, which was taken for a full disk.
+The relay now waits for room (`TestOutputWaitsForAPipeThatHasBeenMadeNonBlocking`). That test also found that a socket's reset still looked like the end of input (`run-turns-a-reset-input-into-its-end`).
+Every input's failure is now reported, but for `EBADF`, which `nohup` leaves on purpose.
+
+**Left.** A named pipe or a socket is still read ahead of the program (`movable-program-reads-ahead`). CRIU would reopen the first by its path, and take the second for a connection to carry.

@@ -28,3 +28,6 @@ The package was also installed under systemd 252 in private namespaces, with the
 **Cost.** A replica, router or gateway that is frozen for 2 minutes is restarted. A stuck agent with tasks inside its process still needs an operator.
 
 With `strace` holding each sync, open and rename of a leader and a router for 30 s, and with an agent under a flood, no gap between feedings passed 0.6 s, at a watchdog of 4 s.
+
+**The fix caused a bug,** which an independent test of it found (`watchdog-loses-a-task-that-is-leaving`). A host's last task counted as gone once it was released. But until the target or the store has the release,
+this process is the only proof of it, so a cut and a pause of 2 minutes lost the task. An unconfirmed release now spares the agent too (`TestASourceIsNeededUntilItsReleaseIsConfirmed`).

@@ -154,3 +154,9 @@ bugs:
     readme: >-
       `perch_drops_total` misses what a full link drops from routers and replicas, and what a queue such as `fq_codel` drops after taking it. Watch `tc -s qdisc`.
     ci: [queue-drops-old-datagrams-uncounted]
+  - name: movable-program-reads-ahead
+    kind: other promise
+    readme: >-
+      With `mover: criu`, `perch run` takes input from a named pipe or a socket even if its program reads none, so the next reader misses it. Give such a program `</dev/null`.
+    tests:
+      - {package: tests/namespaces, name: TestAMovableProgramTakesOnlyWhatItReadsOfANamedPipe}

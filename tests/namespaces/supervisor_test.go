@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/mover"
 	"perch.example/perch/tests/internal/binary"
+	"perch.example/perch/tests/known"
 )
 
 // newMovableSite runs programs as if its machine had the CRIU mover. The test gives their supervisors the steps.
@@ -132,8 +133,32 @@ func TestOutputThatCannotBeWrittenKillsNobodyAndIsReported(t *testing.T) {
 
 func TestInputThatCannotBeReadIsReported(t *testing.T) {
 	s := newMovableSite(t)
-	if out := s.shell(`$RUN cat 0>written; echo "exit $?"`); !strings.Contains(out, "cut short") || !strings.Contains(out, "exit 1") {
+	if out := s.shell(`$RUN cat <.; echo "exit $?"`); !strings.Contains(out, "cut short") || !strings.Contains(out, "exit 1") {
 		t.Error(out)
+	}
+	if out := s.shell(`$RUN sleep 0.1 0>written; echo "exit $?"`); !strings.Contains(out, "exit 0") {
+		t.Errorf("with the input that nohup leaves: %s", out)
+	}
+}
+
+func TestOutputWaitsForAPipeThatHasBeenMadeNonBlocking(t *testing.T) {
+	s := newMovableSite(t)
+	const size = 1_000_000
+	from, to, err := os.Pipe()
+	s.check(err)
+	defer from.Close()
+	cmd := exec.Command(binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(),
+		"sh", "-c", fmt.Sprintf("echo; read x; head -c %d /dev/zero", size))
+	cmd.Stdout = to
+	input := must(cmd.StdinPipe())
+	s.start(cmd)
+	must(from.Read([]byte{0}))
+	s.check(syscall.SetNonblock(int(to.Fd()), true))
+	s.check(to.Close())
+	s.check(input.Close())
+	time.Sleep(200 * time.Millisecond) // the reader is behind
+	if got := must(io.Copy(io.Discard, from)); got != size {
+		t.Errorf("%d bytes of %d arrived", got, size)
 	}
 }
 
@@ -157,6 +182,14 @@ func TestAMovableProgramTakesOnlyTheInputThatItReads(t *testing.T) {
 	if out := s.shell(beside); out != "1\n2\n3\n" {
 		t.Errorf("beside a program that reads nothing, the script read %q", out)
 	}
+}
+
+func TestAMovableProgramTakesOnlyWhatItReadsOfANamedPipe(t *testing.T) {
+	var symptom error
+	if out := newMovableSite(t).shell(`mkfifo in; echo left >in & { $RUN sleep 1 2>/dev/null; cat; } <in`); out != "left\n" {
+		symptom = fmt.Errorf("the next reader got %q", out)
+	}
+	known.Fails(t, "movable-program-reads-ahead", symptom)
 }
 
 func TestAMovableProgramReadsItsTerminalOnlyInTheForeground(t *testing.T) {

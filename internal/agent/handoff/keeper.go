@@ -33,6 +33,8 @@ type Config struct {
 
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()
+	// Releasing, if set, is told when a release begins or ceases to be known only to this host.
+	Releasing func(bool)
 	// Journal, if set, must hold Floor already.
 	Journal Journal
 }

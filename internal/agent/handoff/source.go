@@ -38,6 +38,8 @@ type outgoing struct {
 	backlogAt time.Time
 	overrun   bool // the host has been, while this move was sending
 
+	releasing bool // as last told to Config.Releasing
+
 	wait     time.Duration // until the next retry
 	patience patience
 	stall    stall
@@ -267,15 +269,24 @@ func (k *Keeper) release(now time.Time, mv *move) {
 }
 
 func (k *Keeper) sendRelease(now time.Time, mv *move) {
+	k.releasing(mv, true)
 	mv.task.slot.Release(mv.peer, mv.id)
 	k.stopGuest(now, mv.task, departed, StopMoved)
 	k.tell(mv, wire.Handoff{Step: wire.StepRelease, Frozen: mv.frozen})
 	k.awaitTarget(now, mv)
 }
 
+func (k *Keeper) releasing(mv *move, is bool) {
+	if k.cfg.Releasing != nil && mv.out.releasing != is {
+		mv.out.releasing = is
+		k.cfg.Releasing(is)
+	}
+}
+
 // confirm ends the repeats of a release.
 func (k *Keeper) confirm(mv *move) {
 	mv.enter(confirmed)
+	k.releasing(mv, false)
 	mv.out.wait = 0
 	k.timers.Stop(&mv.timer)
 }

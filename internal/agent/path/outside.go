@@ -2,6 +2,7 @@ package path
 
 import (
 	"bytes"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -10,9 +11,9 @@ import (
 )
 
 const (
-	// maxParked bounds a task's packets that wait for a router to name the gateways.
-	maxParked = 256
-	parkPoll  = time.Millisecond / 4
+	// maxParked bounds the bytes of a task's packets that wait for a router to name the gateways. Each counts parkCost more.
+	maxParked, parkCost = 4 << 20, 64
+	parkPoll            = time.Millisecond / 4
 	// repeatAfter is how long a packet that must not arrive twice stays with a silent gateway.
 	repeatAfter = 2 * maxWait
 )
@@ -20,38 +21,49 @@ const (
 // parked is those packets.
 type parked struct {
 	payloads [][]byte
+	size     int
+	to       map[netip.Addr]bool
 	since    time.Time
 	timer    timer.Timer
 }
 
+func (p *parked) add(payload []byte) {
+	p.payloads, p.size, p.to[wire.Outsider(payload)] = append(p.payloads, payload), p.size+len(payload)+parkCost, true
+}
+
 // sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
 func (t *slot) sendOutside(now time.Time, payload []byte) {
-	l := t.lane
-	if to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); to != 0 && final {
-		t.Send(now, to, payload) // it may overtake a parked one, but never waits for another address's
+	l, outsider := t.lane, wire.Outsider(payload)
+	to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, outsider)
+	switch chosen := to != 0 && final; {
+	case chosen && (t.parked == nil || !t.parked.to[outsider]): // it never waits for another address's
+		t.Send(now, to, payload)
 		return
-	}
-	if t.parked == nil {
-		t.parked = &parked{since: now}
+	case chosen:
+		l.timers.Set(&t.parked.timer, now)
+	case t.parked == nil:
+		t.parked = &parked{since: now, to: map[netip.Addr]bool{}}
 		t.parked.timer.Fire = t.unpark
 		l.timers.Set(&t.parked.timer, now)
 	}
-	if len(t.parked.payloads) == maxParked {
+	if t.parked.size >= maxParked {
 		l.drop(DropNoGateway)
 		return
 	}
-	t.parked.payloads = append(t.parked.payloads, bytes.Clone(payload))
+	t.parked.add(bytes.Clone(payload))
 }
 
 func (t *slot) unpark(now time.Time) {
 	l, p := t.lane, t.parked
-	waited, left := now.Sub(p.since), p.payloads[:0]
-	for _, payload := range p.payloads {
+	waited, all := now.Sub(p.since), p.payloads
+	p.payloads, p.size = nil, 0
+	clear(p.to)
+	for _, payload := range all {
 		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); {
 		case to != 0 && final:
 			t.Send(now, to, payload)
 		case !final && waited < retryFor:
-			left = append(left, payload)
+			p.add(payload)
 		default:
 			l.drop(DropNoGateway)
 			// Silence from the routers does not show that there is no way.
@@ -60,7 +72,7 @@ func (t *slot) unpark(now time.Time) {
 			}
 		}
 	}
-	if p.payloads = left; len(left) == 0 {
+	if len(p.payloads) == 0 {
 		t.parked = nil
 		return
 	}

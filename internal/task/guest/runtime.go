@@ -25,7 +25,7 @@ type Config struct {
 	// Enter runs f on the loop and waits for it, or does nothing if the loop has stopped. Only Env.Do
 	// and states that are large or streamed need it.
 	Enter func(f func(now time.Time))
-	// Occupied, if set, is told when the first task comes, before it runs, and when the last has stopped.
+	// Occupied, if set, is told when the first task comes, before it runs, and when the last has stopped and Occupy counts nothing.
 	Occupied func(bool)
 	Logger   *slog.Logger
 }
@@ -104,10 +104,21 @@ func (r *Runtime) count(g agent.Guest, err error) (agent.Guest, error) {
 	if err != nil || r.cfg.Occupied == nil {
 		return g, err
 	}
-	if r.guests++; r.guests == 1 {
-		r.cfg.Occupied(true)
-	}
+	r.Occupy(true)
 	return counted{g.(*guest)}, nil
+}
+
+// Occupy counts something that would cost a task if this process ended, or its end.
+func (r *Runtime) Occupy(begins bool) {
+	was := r.guests > 0
+	if begins {
+		r.guests++
+	} else {
+		r.guests--
+	}
+	if is := r.guests > 0; is != was && r.cfg.Occupied != nil {
+		r.cfg.Occupied(is)
+	}
 }
 
 func (c counted) Stop(now time.Time, why agent.StopReason) {
@@ -115,9 +126,7 @@ func (c counted) Stop(now time.Time, why agent.StopReason) {
 		return
 	}
 	c.guest.Stop(now, why)
-	if c.runtime.guests--; c.runtime.guests == 0 {
-		c.runtime.cfg.Occupied(false)
-	}
+	c.runtime.Occupy(false)
 }
 
 func (r *Runtime) offload(now time.Time, inline bool, work func(), done func(time.Time)) {

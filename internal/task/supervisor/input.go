@@ -34,17 +34,23 @@ func (r *relay) input() (*os.File, error) {
 	case info.Mode().IsRegular():
 		return theirs, r.passFile(ours, theirs)
 	case term.IsTerminal(unix.Stdin):
-		go passTerminal(ours)
+		go r.passTerminal(ours)
 	default:
-		go func() { _, _ = pass(ours, os.Stdin) }() // nohup leaves an input that cannot be read
+		go r.pass(ours, patient{os.Stdin})
 	}
 	return theirs, nil
 }
 
-// pass copies until either side ends. The workload sees a failure as the end.
-func pass(pipe *os.File, from io.Reader) (int64, error) {
+// pass copies until either side ends, and returns how much. A pipe can only show the workload a failure as the end, so
+// that is reported. An input that was never readable, as nohup leaves it, has lost nothing.
+func (r *relay) pass(pipe *os.File, from io.Reader) int64 {
 	defer func() { _ = pipe.Close() }()
-	return io.Copy(struct{ io.Writer }{pipe}, struct{ io.Reader }{from})
+	n, err := io.Copy(struct{ io.Writer }{pipe}, struct{ io.Reader }{from})
+	if err != nil && !errors.Is(err, os.ErrClosed) && !errors.Is(err, unix.EPIPE) && !errors.Is(err, unix.EBADF) {
+		r.lost.Store(true)
+		fmt.Fprintf(os.Stderr, "perch: the program's input is cut short: %v\n", err)
+	}
+	return n
 }
 
 // passFile leaves the offset alone until it is known how much the workload has read.
@@ -58,14 +64,7 @@ func (r *relay) passFile(ours, theirs *os.File) error {
 		return err
 	}
 	written := make(chan int64, 1)
-	go func() {
-		n, err := pass(ours, io.NewSectionReader(os.Stdin, offset, math.MaxInt64-offset))
-		if err != nil && !errors.Is(err, os.ErrClosed) {
-			r.lost.Store(true)
-			fmt.Fprintf(os.Stderr, "perch: the program's input is cut short: %v\n", err)
-		}
-		written <- n
-	}()
+	go func() { written <- r.pass(ours, io.NewSectionReader(os.Stdin, offset, math.MaxInt64-offset)) }()
 	r.settle = func() {
 		_ = ours.Close()
 		passed := <-written
@@ -76,12 +75,12 @@ func (r *relay) passFile(ours, theirs *os.File) error {
 }
 
 // passTerminal reads only while `perch run` is in the foreground. With SIGTTIN blocked, any other read fails and stops nobody.
-func passTerminal(pipe *os.File) {
+func (r *relay) passTerminal(pipe *os.File) {
 	runtime.LockOSThread()
 	var blocked unix.Sigset_t
 	blocked.Val[0] = 1 << (unix.SIGTTIN - 1)
 	_ = unix.PthreadSigmask(unix.SIG_BLOCK, &blocked, nil) // which fails only for a wrong argument
-	_, _ = pass(pipe, terminal{})                          // a hangup is its end
+	r.pass(pipe, terminal{})
 }
 
 type terminal struct{}
@@ -93,8 +92,10 @@ func (terminal) Read(b []byte) (int, error) {
 		if _, err := unix.Poll(events, -1); errors.Is(err, unix.EINTR) {
 			continue
 		}
-		if n, err := os.Stdin.Read(b); !errors.Is(err, unix.EIO) || events[0].Revents != unix.POLLIN {
+		if n, err := os.Stdin.Read(b); !errors.Is(err, unix.EIO) && !errors.Is(err, unix.EAGAIN) {
 			return n, err
+		} else if events[0].Revents != unix.POLLIN { // it has hung up
+			return 0, io.EOF
 		}
 		time.Sleep(100 * time.Millisecond)
 	}

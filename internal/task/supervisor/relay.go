@@ -57,7 +57,7 @@ type outlet struct {
 }
 
 func (o *outlet) Write(b []byte) (int, error) {
-	n, err := o.to.Write(b)
+	n, err := patient{o.to}.Write(b)
 	if errors.Is(err, unix.EPIPE) {
 		return n, err
 	} else if err != nil && !o.failing {
@@ -77,5 +77,31 @@ func (r *relay) wait() {
 	r.output.Wait()
 	if r.settle != nil {
 		r.settle()
+	}
+}
+
+// A patient file waits until it is ready, even if another process that shares it has made it non-blocking.
+type patient struct{ file *os.File }
+
+func (p patient) await(event int16) {
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(p.file.Fd()), Events: event}}, -1) // the next try tells
+}
+
+func (p patient) Write(b []byte) (written int, err error) {
+	for {
+		n, err := p.file.Write(b[written:])
+		if written += n; !errors.Is(err, unix.EAGAIN) {
+			return written, err
+		}
+		p.await(unix.POLLOUT)
+	}
+}
+
+func (p patient) Read(b []byte) (int, error) {
+	for {
+		if n, err := p.file.Read(b); !errors.Is(err, unix.EAGAIN) {
+			return n, err
+		}
+		p.await(unix.POLLIN)
 	}
 }
