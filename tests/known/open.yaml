@@ -72,6 +72,16 @@ bugs:
     readme: >-
       If a runtime reuses a namespace's path while a mover's step runs, `PERCH_NETNS` leads to the new container. Open it once, as the step begins, or give each container a path of its own.
     ci: [path-is-reused-during-a-step]
+  - name: paused-task-is-listed-as-running
+    kind: wrong answer
+    readme: >-
+      If a mover pauses a program without stopping a process, and then fails both `checkpoint` and `resume`, the task stays listed as running. The move's error gives both failures. Have such a mover end the program.
+    ci: [paused-task-is-listed-as-running]
+  - name: killed-run-and-supervisor-leave-a-sandbox
+    kind: wrong answer
+    readme: >-
+      If `perch run` and its hidden supervisor are killed at once, a process with a network namespace of its own outlives the task. Run `perch run` in a systemd unit, which ends it.
+    ci: [killed-run-and-supervisor-leave-a-sandbox]
   - name: silent-move-stops-a-restored-store
     kind: crash or hang
     readme: >-
@@ -85,7 +95,7 @@ bugs:
   - name: root-task-reaches-the-keys
     kind: hole
     readme: >-
-      A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, reach the real ones through some of root's processes, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
+      A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
     ci: [run-can-open-a-copy-of-the-keys]
   - name: tcp-outwaits-an-agents-restart
     kind: other promise
@@ -95,29 +105,19 @@ bugs:
   - name: overload-feeds-itself
     kind: other promise
     readme: >-
-      On hosts that are short of CPU, retransmissions add to the load: streams stall for far over 2 s, a drain may not end, and a fleet far past its limit may not recover for minutes after the load falls. Shed load before you drain.
+      On hosts that are short of CPU, streams stall for over 2 s, also if only a drain takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
     on_request: [short-of-cpu-stalls]
   - name: package-lacks-notices
     kind: other promise
     readme: >-
       The Debian package has neither the libraries' notices nor the changelog with an upgrade's steps. Read them in the source.
     ci: [package-lacks-notices]
-  - name: tcp-sleeps-after-an-aborted-move
-    kind: other promise
-    readme: >-
-      If a move aborts after a freeze of seconds, on a path that loses packets, a TCP sender to that task can stall for seconds more. No byte is lost. Keep checkpoints short on such paths.
-    on_request: [tcp-sleeps-after-an-aborted-move]
   - name: large-messages-pass-the-tasks-budget
     kind: other promise
     readme: >-
       Past its 64 MiB, a Go task still holds one message each way on every stream, so many streams of large messages can take far more. Keep messages small, or limit the streams that you accept.
     tests:
       - {package: internal/task/stream, name: TestIncompleteMessagesCountAgainstTheTasksBudget}
-  - name: loopback-stalls-after-a-move
-    kind: other promise
-    readme: >-
-      A backed-up loopback connection inside a task stalls for seconds after a CRIU move, and for longer after several. No byte is lost. Move such a program when it is idle.
-    on_request: [loopback-stalls-after-a-move]
   - name: unspread-name-fails-lists
     kind: other promise
     readme: >-
@@ -160,3 +160,16 @@ bugs:
       With `mover: criu`, `perch run` takes input from a named pipe or a socket even if its program reads none, so the next reader misses it. Give such a program `</dev/null`.
     tests:
       - {package: tests/namespaces, name: TestAMovableProgramTakesOnlyWhatItReadsOfANamedPipe}
+  - name: cut-off-router-names-no-host
+    kind: other promise
+    readme: >-
+      A sender with no current mapping stalls while its only router is cut off from the store, the other routers and the task's host, or has no table and cannot fetch one. Run routers in several racks.
+    tests:
+      - {package: harness/sim, name: TestARouterThatReachesOnlyTheSenderNamesTheTasksHost}
+  - name: second-fault-costs-a-second
+    kind: other promise
+    readme: >-
+      Just after an outage, a second fault, congestion, a spent retry budget or a clock that is seconds behind can cost a stream another second, and so pass the 2 s. Nothing is lost. Keep timeouts above 3 s.
+    tests:
+      - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
+      - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
