@@ -154,8 +154,12 @@ func (a *app) routerCommand() *cobra.Command {
 	check := func(node) error {
 		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkLocal("dns", cfg.DNS))
 	}
-	start := func(ctx context.Context, _ node) (daemon, error) {
+	start := func(ctx context.Context, n node) (daemon, error) {
 		heap.Govern()
+		var err error
+		if cfg.RuntimeDir, err = runtimeDir("", n.cluster, n.listen); err != nil {
+			n.logger.Warn("keeping no mark, so a restart without the store may end DNS", "error", errors.Unwrap(err))
+		}
 		return router.Start(ctx, cfg)
 	}
 	return a.asDaemon(cmd, nodeRole{configure, check, start})

@@ -49,7 +49,7 @@ func (c *Core) back(now time.Time, p *peer, revision addr.Revision, lasts time.D
 }
 
 // reviewNames decides whether the table has every name that the store has shown to anyone. A router becomes a witness
-// only when others first assure it, since its last process may have had names that it never saved.
+// only when others assure it or it reaches its mark, since its last process may have had names that it never saved.
 func (c *Core) reviewNames(now time.Time) {
 	registered := c.state.Routers()
 	var members, replicas, routers int
@@ -67,6 +67,7 @@ func (c *Core) reviewNames(now time.Time) {
 			routers++
 		}
 	}
+	c.witness = c.witness || c.marked() && c.state.Revision() >= c.mark.Revision
 	if c.witness && c.Listed() {
 		routers++
 	}

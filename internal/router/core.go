@@ -27,6 +27,9 @@ type CoreConfig struct {
 	Feed     Feed
 	// State is the router's own saved snapshot, however old, or nil. The core takes it over.
 	State *feed.State
+	// Mark is the last that KeepMark was given by an earlier process, or zero if that is not known for sure.
+	Mark     Mark
+	KeepMark func(Mark) // may be nil
 	// LogSize is how many changes are kept for other routers. Zero means feed.DefaultLogSize.
 	LogSize int
 	// BulletinLap is as in Config.
@@ -65,7 +68,9 @@ type Core struct {
 	sheet     *sheet        // nil outside a census
 	lead      lead
 	identity  identity
-	witness   bool // it has been assured of the names since it started
+	witness   bool // it has been assured of the names since it started, or has reached its mark
+	mark      Mark
+	keepMark  func(Mark)
 
 	nextBeat time.Time
 	told     wire.RouterStatus // the last status sent
@@ -85,6 +90,7 @@ func NewCore(now time.Time, cfg CoreConfig) *Core {
 		nextBeat:  now,
 		gateways:  gateways{since: now},
 		lead:      lead{at: now},
+		mark:      cfg.Mark, keepMark: cfg.KeepMark,
 	}
 	c.forward = cfg.Forward
 	c.lane = c.NewLane(cfg.Sender)
@@ -198,6 +204,7 @@ func (c *Core) tell(now time.Time, everyone bool) {
 	if everyone = everyone || status.Ready != c.told.Ready; !everyone && status == c.told {
 		return
 	}
+	c.raiseMark()
 	c.told = status
 	for _, p := range c.peers.all {
 		if everyone || p.leader {

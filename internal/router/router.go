@@ -48,6 +48,9 @@ type Config struct {
 	// DataDir keeps a copy of the table, to forward by after a restart with nobody in reach. It may be
 	// lost or rolled back at any time. Empty means that no copy is kept.
 	DataDir string
+	// RuntimeDir keeps the router's Mark, and must be the same for every process at this address. It may be lost, but
+	// never rolled back. Empty means that none is kept.
+	RuntimeDir string
 	// Shards is how many sockets share the address, each served by its own goroutine. Zero means one
 	// for each core, up to 8. A network that is no transport.Spreader has one.
 	Shards int
@@ -77,6 +80,7 @@ type Router struct {
 	logger *slog.Logger
 	dir    vfs.FS // nil if no copy is kept
 	lock   io.Closer
+	mark   *markFile // nil if none is kept; guarded by the first loop
 
 	core    *Core
 	loops   []*loop.Loop // the first runs the core, and each other a lane
@@ -115,7 +119,7 @@ func Start(ctx context.Context, cfg Config) (*Router, error) {
 	ctx, r.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	if err := r.open(ctx); err != nil {
 		r.cancel()
-		return nil, fmt.Errorf("router: %w", errors.Join(err, r.closeSockets(), r.unlock()))
+		return nil, fmt.Errorf("router: %w", errors.Join(err, r.closeSockets(), r.closeFiles()))
 	}
 	r.run(ctx)
 	return r, nil
@@ -161,7 +165,7 @@ func (r *Router) open(ctx context.Context) error {
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas, Find: r.findTask})
 	r.core = NewCore(time.Now(), CoreConfig{
-		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx),
+		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx), Mark: r.loadMark(), KeepMark: r.keepMark,
 		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
@@ -222,7 +226,7 @@ func (r *Router) run(ctx context.Context) {
 		<-ctx.Done()
 		err := r.closeSockets()
 		r.running.Wait()
-		r.err = errors.Join(err, r.unlock())
+		r.err = errors.Join(err, r.closeFiles())
 		close(r.done)
 	}()
 }
@@ -245,11 +249,14 @@ func (r *Router) closeSockets() (err error) {
 	return err
 }
 
-func (r *Router) unlock() error {
-	if r.lock == nil {
-		return nil
+func (r *Router) closeFiles() (err error) {
+	if r.mark != nil {
+		err = r.mark.file.Close()
 	}
-	return r.lock.Close()
+	if r.lock != nil {
+		err = errors.Join(err, r.lock.Close())
+	}
+	return err
 }
 
 // WaitReady waits until the router has caught up and is registered. If the store has no majority to

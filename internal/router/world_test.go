@@ -130,10 +130,17 @@ func (w *world) outrun() {
 }
 
 // start starts or restarts a router with the given disk.
-func (w *world) start(l addr.Locator, disk *feed.State) *Core {
+func (w *world) start(l addr.Locator, disk *feed.State) *Core { return w.startFrom(l, disk, Mark{}) }
+
+// restartMarked is start in the same boot.
+func (w *world) restartMarked(l addr.Locator, disk *feed.State) {
+	w.startFrom(l, disk, w.routers[l].mark)
+}
+
+func (w *world) startFrom(l addr.Locator, disk *feed.State, mark Mark) *Core {
 	w.reset(l)
 	w.routers[l] = NewCore(w.now, CoreConfig{
-		Self: l, Replicas: replicaNames, Sender: port{w, l}, Feed: port{w, l}, State: disk, LogSize: w.logSize, Rand: w.rand,
+		Self: l, Replicas: replicaNames, Sender: port{w, l}, Feed: port{w, l}, State: disk, Mark: mark, LogSize: w.logSize, Rand: w.rand,
 	})
 	w.stopped[l] = false
 	return w.routers[l]
