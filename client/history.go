@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/node/rpc"
 )
 
 // A Change is an event in a task's history.
@@ -57,10 +58,14 @@ func (c *Client) FindHistory(ctx context.Context, task string) (History, error) 
 		}()
 	}
 	var best answer
+	var busy string
 	for range replicas {
 		a := <-answers
 		if refusal, ok := errors.AsType[*Error](a.err); ok {
 			return History{}, refusal
+		}
+		if detail, ok := rpc.AsOverloaded(a.err); ok {
+			busy = detail
 		}
 		if best.TaskHistoryResponse == nil || a.err == nil && (a.Leading || a.Revision > best.Revision) {
 			best = a
@@ -69,7 +74,9 @@ func (c *Client) FindHistory(ctx context.Context, task string) (History, error) 
 			break
 		}
 	}
-	if best.err != nil {
+	if busy != "" && !best.GetLeading() {
+		return History{}, &Error{Outcome: Refused, Reason: Overloaded, Detail: busy}
+	} else if best.err != nil {
 		return History{}, &Error{Outcome: Refused, Reason: NoMajority, Detail: "no replica in reach has the table: " + best.err.Error()}
 	}
 	return History{each(best.Changes, changeFrom), addr.Revision(best.AfterRevision), addr.Revision(best.Revision), best.Leading, idFrom(best.Address), best.Name}, nil

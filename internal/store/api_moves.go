@@ -28,7 +28,7 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	}
 	res := new(perchv1.MoveResponse)
 	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
-		res.MoveId, res.Task, res.From, res.To = uint64(o.Move), outcomeRow(m, o).message(), hostName(m, o.From), hostName(m, o.To)
+		res.MoveId, res.Task, res.From, res.To = uint64(o.Move), s.outcomeRow(m, o).message(), hostName(m, o.From), hostName(m, o.To)
 	})
 	res.Result = result(o)
 	return respond(res, err)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
@@ -96,16 +98,65 @@ func (t soughtTask) find(m *state.Machine) (addr.ID, error) {
 	return 0, connect.NewError(connect.CodeNotFound, errors.New(state.NoSuchName(t.name).Detail))
 }
 
-// findTask looks in this replica's own table, so it needs no majority.
-func (s service) findTask(ctx context.Context, name string) (id addr.ID, err error) {
-	err = s.inspect(ctx, func(time.Time) error {
+// shownNames gathers what an answer needs to have spread.
+type shownNames struct {
+	now       time.Time
+	unsettled driver.UnsettledNames
+	needs     addr.Revision
+}
+
+func (n *shownNames) add(name string) { n.needs = max(n.needs, n.unsettled.Holder(name)) }
+
+func (n *shownNames) find(m *state.Machine, t soughtTask) (addr.ID, error) {
+	id, err := t.find(m)
+	if n.add(t.name); err != nil {
+		n.needs = max(n.needs, n.unsettled.NoHolder())
+	}
+	return id, err
+}
+
+// A reader is service.read or service.readOwn.
+type reader func(context.Context, func(time.Time, *state.Machine) error) error
+
+// readNames runs a read, and then waits until the names that it shows may be shown.
+func (s service) readNames(ctx context.Context, read reader, look func(*state.Machine, *shownNames) error) error {
+	var shown shownNames
+	err := read(ctx, func(now time.Time, m *state.Machine) error {
+		shown = shownNames{now: now, unsettled: s.core.UnsettledNames(now)}
+		return look(m, &shown)
+	})
+	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		return err
+	}
+	return cmp.Or(s.awaitNames(ctx, shown.needs), err)
+}
+
+// readOwn is read for this replica's own table, so it needs no majority.
+func (s service) readOwn(ctx context.Context, look func(time.Time, *state.Machine) error) error {
+	return s.inspect(ctx, func(now time.Time) error {
 		if s.core.Machine.Rewound() {
 			return errNotWhole
 		}
 		if !s.core.Replica.State().Serving {
 			return errCatchingUp
 		}
-		id = s.core.Machine.Feed().Names().Find(name)
+		return look(now, s.core.Machine)
+	})
+}
+
+func lastNaming(changes []feed.Change) (last addr.Revision) {
+	for _, c := range changes {
+		if c.GivesName() {
+			last = c.Revision
+		}
+	}
+	return last
+}
+
+// findTask returns zero if no task has the name.
+func (s service) findTask(ctx context.Context, name string) (id addr.ID, err error) {
+	err = s.readNames(ctx, s.readOwn, func(m *state.Machine, shown *shownNames) error {
+		id, _ = shown.find(m, soughtTask{name: name}) // its only error is that there is none
 		return nil
 	})
 	return id, err

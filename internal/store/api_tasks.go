@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,7 +91,7 @@ func (s service) RestartTask(ctx context.Context, call *connect.Request[perchv1.
 	}
 	res := new(perchv1.RestartTaskResponse)
 	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind},
-		func(m *state.Machine, o state.Outcome) { res.Task = outcomeRow(m, o).message() }, names...)
+		func(m *state.Machine, o state.Outcome) { res.Task = s.outcomeRow(m, o).message() }, names...)
 	return respond(res, err)
 }
 
@@ -103,11 +102,9 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		return nil, err
 	}
 	res := new(perchv1.GetTaskResponse)
-	var named addr.Revision
-	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
-		id, err := sought.find(m)
+	err = s.readNames(ctx, s.read, func(m *state.Machine, shown *shownNames) error {
+		id, err := shown.find(m, sought)
 		if err != nil {
-			named = s.core.UnsettledNames(now).NoHolder()
 			return err
 		}
 		switch t, status := m.Feed().Table().Get(id); status {
@@ -119,15 +116,12 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 			}
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
 		case table.Present:
-			res.Task = s.row(now, t).message()
-			named = s.core.UnsettledNames(now).Holder(res.Task.Name)
+			res.Task = s.row(shown.now, t).message()
+			shown.add(res.Task.Name)
 		}
 		res.Revision = m.Revision()
 		return nil
 	})
-	if err == nil || connect.CodeOf(err) == connect.CodeNotFound {
-		err = cmp.Or(s.awaitNames(ctx, named), err)
-	}
 	return respond(res, err)
 }
 

@@ -62,10 +62,10 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 	var after addr.Revision
 	var pinned []string
 	only := make(map[addr.ID]bool, len(sought))
-	err = s.read(ctx, func(_ time.Time, m *state.Machine) error {
+	err = s.readNames(ctx, s.read, func(m *state.Machine, shown *shownNames) error {
 		after = m.Feed().Revision()
 		for _, t := range sought {
-			id, err := t.find(m)
+			id, err := shown.find(m, t)
 			if err != nil {
 				return err
 			}
@@ -100,13 +100,7 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after += addr.Revision(len(changes))
 		full := len(changes) == watchPage
 		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
-		var named addr.Revision
-		for _, c := range changes {
-			if c.GivesName() {
-				named = c.Revision
-			}
-		}
-		if err := s.awaitNames(ctx, named); err != nil {
+		if err := s.awaitNames(ctx, lastNaming(changes)); err != nil {
 			return err
 		}
 		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
@@ -173,8 +167,8 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 	if len(changes) == 0 {
 		return events, nil
 	}
-	return events, s.inspect(ctx, func(time.Time) error {
-		m := s.core.Machine
+	return events, s.inspect(ctx, func(now time.Time) error {
+		m, unsettled := s.core.Machine, s.core.UnsettledNames(now)
 		for i, c := range changes {
 			switch h := m.Host(state.HostID(c.Host())); {
 			case h != nil:
@@ -186,7 +180,7 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 					events[i].Kind = m.Kind(c.ID)
 				}
 			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted:
-				events[i].Name = m.Name(c.ID)
+				events[i].Name = unsettled.Label(m.Name(c.ID))
 			}
 		}
 		return nil

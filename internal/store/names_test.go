@@ -58,6 +58,8 @@ func TestReadsAndWatchesDoNotShowANameThatTheRoutersLack(t *testing.T) {
 		errs := make(map[string]error)
 		_, errs["find"] = cl.FindTask(c.ctx, "db")
 		_, errs["get"] = cl.GetTask(c.ctx, id)
+		_, errs["history"] = cl.TaskHistory(c.ctx, id)
+		_, errs["history by name"] = cl.FindHistory(c.ctx, "db")
 		for _, errs["list"] = range cl.ListTasks(c.ctx, client.TaskFilter{}) {
 			break
 		}

@@ -31,9 +31,8 @@ without a majority. If a quorum is lost in the 100 ms before a naming, reads tha
 - The leader warns routers of each name before it proposes. No read would wait, but the warnings need terms, and must pass between routers.
 - Refusing alone leaves a window, as does a bounded wait for reads. With the third symptom cured, that window would have turned a SERVFAIL into a wrong answer.
 
-**Left.** All by reading. A replica that has just started takes the names so far as spread, or reads would need routers after every restart. A quorum counts the routers that its own table lists,
-so one that is removed or outnumbered by new ones while it is cut off does not know. Drains' plans by name and `task history` do not wait.
+**Left.** The gaps were a [restarted replica and reads that did not wait](unspread-name-is-shown.md), [routers that are outnumbered or removed](new-routers-outnumber-cut-off-ones.md),
+and a [restarted router](restarted-router-ends-dns.md).
 
 A write by name showed the new holder too, and now waits as a read does (`TestNoWriteByNameShowsANameThatAQuorumLacks`, which failed before).
-`TestARestartedReplicaShowsNoNameThatAQuorumLacks` shows the first gap, and is expected to fail. A replica that instead took no name as spread would fail every read of a named task with a bare majority and one router of two, which the guarantees
-say is enough. The cure is to commit how far names have spread, with an entry of its own after each naming. That was not built.
+A restarted replica that took no name as spread would fail every read of a named task with a bare majority and one router of two, which the guarantees say is enough.

@@ -23,3 +23,6 @@ The store cannot tell a dead router and replica from a pair that is cut off and 
 
 - Taking the name back fails, since the pair may have it after all.
 - The leader could warn every replica before a naming, and a warned replica would break no tie. While names are being given, DNS would then fail with one router and one replica left, which is the case that the tie-break is for.
+
+No design keeps both promises here. To the pair, a store that died just before the naming looks the same as one that is cut off and went on. If they answer for that name, as DNS without a majority requires,
+the store cannot show its new holder. A warning committed before each naming would free every read, but a store that died between the two would leave that name failing in DNS, where a failed listing harms no traffic.

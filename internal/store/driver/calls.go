@@ -115,7 +115,7 @@ func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
 	case l.ended && o.Status != state.Refused:
 		l.finish(now, c, unknown, nil)
 	case l.m.Drain(key) != nil:
-		l.finish(now, c, o, nil)
+		l.finishShowing(now, c, o)
 	case o.Status == state.Open:
 		l.calls[key] = append(l.calls[key], c)
 	case o.Status == state.Lost || o.Status == state.Committed && (o.Task.ID != 0 || o.Count > 0):

@@ -65,14 +65,14 @@ type Driver struct {
 	routers     []*router
 	prober      presence.Prober
 	absence     absence
-	upgrading   bool          // the state has lacked an id, and no router has since been heard with the one that it took
-	fleetMissed int           // the prober's rounds since a router or a host answered
-	beat        time.Time     // when the routers are next told
-	offerAt     time.Time     // when the silent ones are next sought
-	offers      uint64        // rounds of that so far
-	settled     addr.Revision // up to which names may be shown
-	now         time.Time     // of the latest Tick
+	upgrading   bool      // the state has lacked an id, and no router has since been heard with the one that it took
+	fleetMissed int       // the prober's rounds since a router or a host answered
+	beat        time.Time // when the routers are next told
+	offerAt     time.Time // when the silent ones are next sought
+	offers      uint64    // rounds of that so far
+	now         time.Time // of the latest Tick
 	stats       Stats
+	namer
 }
 
 // leader holds all that is dropped when leadership ends.
@@ -88,7 +88,6 @@ type leader struct {
 	admission
 	proposer
 	announcer
-	namer
 	gate
 	courier
 	roll
@@ -96,6 +95,7 @@ type leader struct {
 	counter    *counter
 	stragglers map[addr.Locator]*straggler
 	finding    map[addr.Locator]bool // a FindHost is with the log
+	spreading  bool                  // a Spread is with the log
 	inquiry    inquiry
 	calls      map[state.Key][]*call // waiting for an open move
 	words      map[addr.Revision]bool
@@ -120,8 +120,11 @@ func New(now time.Time, cfg Config) *Driver {
 // SetState must be given every change of the replica's state.
 func (d *Driver) SetState(now time.Time, s replica.State) {
 	old := d.state
-	if d.state = s; !old.Serving { // it has no record of what has spread, and reads must not need the routers
-		d.settled = d.m.Feed().Revision()
+	if d.state = s; !old.Serving { // its table may have held commands that never committed
+		d.settled = 0
+	}
+	if !s.Serving {
+		d.abandonNames(now)
 	}
 	if l := d.leader; l != nil && (!s.Leading || s.Term != old.Term) {
 		d.resign(now)
@@ -137,7 +140,7 @@ func (d *Driver) resign(now time.Time) {
 	d.m.Track(nil)
 	l.endInquiry(now)
 	l.abandon(now)
-	l.releaseNames(now)
+	d.abandonNames(now)
 }
 
 // settle starts the leader's work afresh when the state has lost its history, or got it back.
@@ -145,7 +148,6 @@ func (d *Driver) settle(now time.Time) {
 	d.upgrading = d.upgrading || d.m.LacksID()
 	if l := d.leader; l != nil && (l.counter != nil) != d.m.Rewound() {
 		d.resign(now)
-		d.settled = d.m.Feed().Revision()
 		d.lead(now)
 	}
 	d.watchAbsence(now)
@@ -245,6 +247,7 @@ func (d *Driver) Tick(now time.Time) {
 	d.now = now
 	d.settle(now)
 	d.settleNames(now)
+	d.releaseNames(now)
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
 		d.beat = now.Add(beatInterval + beatSlack/2)
@@ -261,7 +264,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
-		l.releaseNames(now)
+		l.noteSpread(now)
 		l.admit(now)
 		l.keepTime(now)
 		l.flush(now)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/names"
 	"perch.example/perch/internal/store/replica"
@@ -24,8 +23,8 @@ var (
 // namer keeps a name from everyone until no routers that lack it can answer for names. DNS answers without the store, so
 // they would otherwise give the previous holder for as long as they could not reach it.
 type namer struct {
-	awaiting []nameWait // oldest first
-	lookUp   timer.Timer
+	awaiting []nameWait    // oldest first
+	settled  addr.Revision // up to which names may be shown
 }
 
 type nameWait struct {
@@ -43,8 +42,20 @@ func (d *Driver) maySpread(now time.Time) bool {
 	return len(d.m.Feed().Routers()) == 0 || d.spreadWith(now, d.missesReplica == nil || !d.missesReplica()) > 0
 }
 
+// spreadWith also heeds the quorums of routers that may not have heard of a newcomer.
 func (d *Driver) spreadWith(now time.Time, countReplicas bool) addr.Revision {
 	registered := d.m.Feed().Routers()
+	spread := d.spreadAmong(now, registered, countReplicas)
+	for _, n := range slices.Backward(d.m.Newcomers()) {
+		registered = slices.DeleteFunc(slices.Clone(registered), func(l addr.Locator) bool { return l == n.Locator })
+		if before := d.spreadAmong(now, registered, countReplicas); before < n.Added {
+			spread = min(spread, before)
+		}
+	}
+	return spread
+}
+
+func (d *Driver) spreadAmong(now time.Time, registered []addr.Locator, countReplicas bool) addr.Revision {
 	if len(registered) == 0 {
 		return d.m.Feed().Revision()
 	}
@@ -70,10 +81,21 @@ func (d *Driver) spreadWith(now time.Time, countReplicas bool) addr.Revision {
 
 // settleNames runs on followers too, since one of them will lead next.
 func (d *Driver) settleNames(now time.Time) {
-	if d.m.LastNamed() > d.settled {
+	if d.settled = max(d.settled, d.m.NamesSpread()); d.m.LastNamed() > d.settled {
 		d.settled = max(d.settled, d.spread(now))
 	} else {
 		d.settled = max(d.settled, d.m.Feed().Revision())
+	}
+}
+
+// noteSpread commits how far changes have spread, so that a replica that restarts needs no router to show older names.
+func (l *leader) noteSpread(now time.Time) {
+	if l.spreading || l.counter != nil || l.m.LastNamed() == 0 && len(l.m.Newcomers()) == 0 {
+		return
+	}
+	if op := (&state.Spread{Revision: min(l.spread(now), l.m.Feed().Revision())}); op.Applies(l.m) {
+		l.spreading = true
+		l.proposeBy(now.Add(lazyDelay), op, func(time.Time, state.Outcome, error) { l.spreading = false })
 	}
 }
 
@@ -94,6 +116,15 @@ func (u UnsettledNames) Holder(name string) addr.Revision {
 
 // NoHolder is Holder for an answer which says that no task has some name.
 func (u UnsettledNames) NoHolder() addr.Revision { return max(u.freed, u.any) }
+
+// Label returns a task's name for an answer that is about something else, and so does not wait. It is "" until the
+// name may be shown.
+func (u UnsettledNames) Label(name string) string {
+	if u.Holder(name) != 0 {
+		return ""
+	}
+	return name
+}
 
 // UnsettledNames must be called along with the read that it is for.
 func (d *Driver) UnsettledNames(now time.Time) (u UnsettledNames) {
@@ -122,10 +153,10 @@ func (d *Driver) AwaitNames(now time.Time, revision addr.Revision, done func(now
 	switch d.settleNames(now); {
 	case revision <= d.settled:
 		done(now, nil)
-	case d.leader == nil:
+	case !d.state.Serving:
 		done(now, replica.ErrNotLeader)
 	default:
-		d.leader.awaitSpread(now, revision, done)
+		d.awaitSpread(now, revision, done)
 	}
 }
 
@@ -138,15 +169,20 @@ func (l *leader) finishAnnounced(now time.Time, c *call, o state.Outcome) {
 	l.finishOnceSpread(now, c, o, o.Revision)
 }
 
-// finishShowing answers a call. One that gave its tasks by name shows their holders, so it waits as a read would.
+// finishShowing answers a call. One that gave its tasks by name, or found a name taken, shows the holders, so it waits
+// as a read would.
 func (l *leader) finishShowing(now time.Time, c *call, o state.Outcome) {
 	var shown addr.Revision
-	if len(c.cmd.Names()) > 0 {
+	names := c.cmd.Names()
+	if o.Reason == state.Conflict {
+		names = slices.Concat(names, c.cmd.NamesAsked())
+	}
+	if len(names) > 0 {
 		unsettled := l.UnsettledNames(now)
 		if o.Reason == state.NotFound {
 			shown = unsettled.NoHolder()
 		}
-		for _, name := range c.cmd.Names() {
+		for _, name := range names {
 			shown = max(shown, unsettled.Holder(name))
 		}
 	}
@@ -169,30 +205,33 @@ func (l *leader) finishOnceSpread(now time.Time, c *call, o state.Outcome, revis
 	})
 }
 
-func (l *leader) awaitSpread(now time.Time, revision addr.Revision, done func(now time.Time, err error)) {
-	l.awaiting = append(l.awaiting, nameWait{revision, now.Add(routerPatience), done})
-	l.wakeAt(&l.lookUp, now.Add(routerPoll))
+// awaitSpread needs no timer, since a replica that serves ticks at every beat.
+func (d *Driver) awaitSpread(now time.Time, revision addr.Revision, done func(now time.Time, err error)) {
+	d.awaiting = append(d.awaiting, nameWait{revision, now.Add(routerPatience), done})
 }
 
-func (l *leader) releaseNames(now time.Time) {
-	if len(l.awaiting) == 0 {
+func (d *Driver) releaseNames(now time.Time) {
+	if len(d.awaiting) == 0 {
 		return
 	}
-	spread := l.spread(now)
-	for len(l.awaiting) > 0 {
-		w := l.awaiting[0]
+	for spread := d.spread(now); len(d.awaiting) > 0; {
+		w := d.awaiting[0]
 		var err error
-		switch {
-		case w.revision <= spread:
-		case l.ended:
-			err = replica.ErrNotLeader
-		case now.Before(w.giveUp):
-			l.wakeAt(&l.lookUp, now.Add(routerPoll))
-			return
-		default:
+		if w.revision > spread {
+			if now.Before(w.giveUp) {
+				return
+			}
 			err = ErrNamesUnsettled
 		}
-		l.awaiting[0], l.awaiting = nameWait{}, l.awaiting[1:]
+		d.awaiting[0], d.awaiting = nameWait{}, d.awaiting[1:]
 		w.done(now, err)
+	}
+}
+
+func (d *Driver) abandonNames(now time.Time) {
+	waits := d.awaiting
+	d.awaiting = nil
+	for _, w := range waits {
+		w.done(now, replica.ErrNotLeader)
 	}
 }

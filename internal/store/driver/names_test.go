@@ -55,9 +55,9 @@ func TestAChangeOfNamesIsConfirmedOnlyOnceARouterHasIt(t *testing.T) {
 
 // namedRig has a task named db, the one after it, and some routers.
 func namedRig(t *testing.T, n int) (r *rig, handOver state.Op, routers []*fakeRouter) {
-	r = newRig(t, 1, 1)
-	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Name: "db"}}})
-	handOver = &state.SetName{Task: state.Ref{ID: r.create(1, "")}, Name: "db", Take: true}
+	r = newRig(t, 2, 1)
+	r.do(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Name: "db", Host: "h0"}}})
+	handOver = &state.SetName{Task: state.Ref{ID: r.create(1, "h0")}, Name: "db", Take: true}
 	for i := range n {
 		routers = append(routers, r.addRouterAt(addr.Locator(1+i)))
 		r.do(&state.SetRouter{Locator: addr.Locator(1 + i)})
@@ -94,12 +94,7 @@ func TestNoNameIsGivenWhileAQuorumIsOutOfReach(t *testing.T) {
 
 func TestNoReadShowsANameThatAQuorumLacks(t *testing.T) {
 	r, handOver, routers := namedRig(t, 3)
-	read := func() (err error) {
-		given := false
-		r.AwaitNames(r.now, r.UnsettledNames(r.now).Holder("db"), func(_ time.Time, e error) { err, given = e, true })
-		r.until(time.Second, func() bool { return given })
-		return err
-	}
+	read := func() error { return r.readName("db") }
 	routers[0].stuck, routers[1].stuck = true, true
 	r.await(r.ask(handOver), state.Unknown)
 	for range 2 {

@@ -1,13 +1,13 @@
 package driver
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
 
-	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/tests/known"
 )
 
 // unspreadRig has handed the name db over, and two routers of three lack that.
@@ -18,18 +18,98 @@ func unspreadRig(t *testing.T) (*rig, []*fakeRouter) {
 	return r, routers
 }
 
-func TestARestartedReplicaShowsNoNameThatAQuorumLacks(t *testing.T) {
-	r, _ := unspreadRig(t)
-	r.SetState(r.now, replica.State{Term: r.term})
+// restart replaces the driver, and the machine by its snapshot.
+func (r *rig) restart() {
+	var snapshot bytes.Buffer
+	m := state.New(0)
+	err := r.m.Snapshot()(&snapshot)
+	install, failure := m.Restore(&snapshot)
+	if err := errors.Join(err, failure); err != nil {
+		r.t.Fatal(err)
+	}
+	install()
+	r.Driver = New(r.now, Config{Machine: m, Log: r, Sender: r, Rand: r.rng})
 	r.elect()
-	var symptom error
-	r.AwaitNames(r.now, r.UnsettledNames(r.now).Holder("db"), func(_ time.Time, err error) {
-		if err == nil {
-			symptom = errors.New("a read shows the new holder")
-		}
-	})
+}
+
+func (r *rig) readName(name string) (err error) {
+	given := false
+	r.AwaitNames(r.now, r.UnsettledNames(r.now).Holder(name), func(_ time.Time, e error) { err, given = e, true })
+	r.until(time.Second, func() bool { return given })
+	return err
+}
+
+func TestARestartedReplicaShowsNoNameThatAQuorumLacks(t *testing.T) {
+	r, routers := unspreadRig(t)
+	r.restart()
+	if err := r.readName("db"); !errors.Is(err, ErrNamesUnsettled) {
+		t.Fatalf("a read gives %v", err)
+	}
+	routers[0].stuck = false
 	r.run(time.Second)
-	known.Fails(t, "unspread-name-is-shown", symptom)
+	for _, router := range routers {
+		router.silent = true
+	}
+	r.restart()
+	if err := r.readName("db"); err != nil {
+		t.Fatalf("once the name has spread, with no router: %v", err)
+	}
+}
+
+func TestNoConflictOrDrainShowsANameThatAQuorumLacks(t *testing.T) {
+	r, handOver, routers := namedRig(t, 3)
+	old := r.m.Feed().Names().Find("db")
+	routers[0].stuck, routers[1].stuck = true, true
+	drain, err := state.Origin{}.Command(state.KeyOf("drain"), &state.StartDrain{
+		Selection: state.Selection{Hosts: []string{"h0"}}, Plan: state.Plan{Steps: make([]state.Step, 1)},
+	}, "db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	answers := []*answer{
+		r.ask(handOver),
+		r.ask(&state.SetName{Task: state.Ref{ID: old}, Name: "db"}),
+		r.ask(&state.Create{Groups: []state.Group{{Kind: kind, Count: 1, Name: "db"}}}),
+		r.again(drain),
+	}
+	for _, a := range answers {
+		r.await(a, state.Unknown)
+	}
+	routers[0].stuck = false
+	r.await(r.again(answers[1].cmd), state.Refused)
+	r.await(r.again(drain), state.Committed)
+}
+
+// The two that are cut off know of no others, so they are still a quorum by their own table.
+func TestNewRoutersDoNotOutnumberAQuorumThatIsCutOff(t *testing.T) {
+	r, handOver, routers := namedRig(t, 2)
+	for _, router := range routers {
+		router.silent, router.stuck = true, true
+	}
+	for at := addr.Locator(3); at <= 5; at++ {
+		r.addRouterAt(at)
+		r.do(&state.SetRouter{Locator: at})
+	}
+	r.run(time.Second)
+	r.restart()
+	r.await(r.ask(handOver), state.Refused)
+
+	routers[0].silent, routers[0].stuck = false, false
+	r.run(time.Second)
+	routers[0].silent, routers[0].stuck = true, true
+	r.run(time.Second)
+	r.do(handOver)
+}
+
+func TestNamesAreGivenOnceAReplacedRouterIsRemoved(t *testing.T) {
+	r, handOver, routers := namedRig(t, 1)
+	routers[0].silent, routers[0].stuck = true, true
+	r.addRouterAt(2)
+	r.do(&state.SetRouter{Locator: 2})
+	r.run(time.Second)
+	r.await(r.ask(handOver), state.Refused)
+	r.do(&state.SetRouter{Locator: 1, Remove: true})
+	r.do(handOver)
 }
 
 func TestNoWriteByNameShowsANameThatAQuorumLacks(t *testing.T) {

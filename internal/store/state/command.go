@@ -66,6 +66,7 @@ const (
 	opNoteClone
 	opSetName
 	opFindHost
+	opSpread
 )
 
 var newOp = [...]func() Op{
@@ -100,6 +101,7 @@ var newOp = [...]func() Op{
 	opNoteClone:     func() Op { return new(NoteClone) },
 	opSetName:       func() Op { return new(SetName) },
 	opFindHost:      func() Op { return new(FindHost) },
+	opSpread:        func() Op { return new(Spread) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -66,7 +66,7 @@ type section interface {
 }
 
 // sections freeze one section each, in the stored order. A census carries them over, but for the unsettled moves.
-var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled}
+var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeUnspread}
 
 func freezeSections(m *Machine) []section {
 	frozen := make([]section, len(sections))

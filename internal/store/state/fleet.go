@@ -230,6 +230,7 @@ func (op *SetRouter) apply(m *Machine, _ request) Outcome {
 	case op.Remove:
 		m.change(feed.RouterRemoved, 0, op.Locator, 0)
 		m.sum -= hashRouter(op.Locator)
+		m.unspread.dropNewcomers(func(n Newcomer) bool { return n.Locator == op.Locator })
 	case known:
 	case m.byLocator[op.Locator] != nil:
 		return Refusal(Conflict, "%v belongs to host %q", op.Locator, m.byLocator[op.Locator].Name)
@@ -238,6 +239,7 @@ func (op *SetRouter) apply(m *Machine, _ request) Outcome {
 	default:
 		m.change(feed.RouterAdded, 0, op.Locator, 0)
 		m.sum += hashRouter(op.Locator)
+		m.noteNewcomer(op.Locator)
 	}
 	return Outcome{Status: Committed}
 }

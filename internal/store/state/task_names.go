@@ -119,19 +119,23 @@ func (m *Machine) deleteTask(t addr.Mapping) addr.Mapping {
 	return m.commit(feed.Change{Kind: feed.TaskDeleted, ID: t.ID, Epoch: m.nextEpoch(t), Name: strings.Clone(m.Name(t.ID))})
 }
 
-// LastNamed returns the revision of the last command applied here that GivesName, or zero if a snapshot came since.
-func (m *Machine) LastNamed() addr.Revision { return m.lastNamed }
-
-// GivesName reports whether a command would give or change the name of a task.
-func (c Command) GivesName() bool {
+// NamesAsked returns the names that a command would give. An empty one removes a name.
+func (c Command) NamesAsked() (asked []string) {
 	switch op := c.op.(type) {
 	case *SetName:
-		return true
+		asked = append(asked, op.Name)
 	case *Create:
-		return slices.ContainsFunc(op.Groups, func(g Group) bool { return g.Name != "" })
+		for _, g := range op.Groups {
+			if g.Name != "" {
+				asked = append(asked, g.Name)
+			}
+		}
 	}
-	return false
+	return asked
 }
+
+// GivesName reports whether a command would give or change the name of a task.
+func (c Command) GivesName() bool { return len(c.NamesAsked()) > 0 }
 
 // ChangedNames reports whether a command that committed may have given or freed a name.
 func (m *Machine) ChangedNames(c Command, o Outcome) bool {
