@@ -125,5 +125,7 @@ func (s *Stream) spurn(p *packet) {
 	}
 	if caughtUp && s.delivered() || s.spurned >= lingerTimeouts {
 		s.abort(nil)
+	} else if p.seq == s.received {
+		s.sendAck(flagDeaf) // if the peer has abandoned it too, each would spurn the other for ever
 	}
 }

@@ -111,7 +111,7 @@
 //
 //   - kind and flags: The kind is the low three bits. 0x08 data, 0x10 last segment, 0x20 retransmission, 0x40
 //     acknowledge at once, 0x80 the sender is the dialer. Without data, 0x20 says that the sender's task is still
-//     reading.
+//     reading, and 0x10 that it never will.
 //   - number: The dialer's number for the stream, from 1.
 //   - epoch: The receiver's epoch, or 0 in a hello. A packet for an earlier epoch is answered with gone for number
 //     2^62 - 1, which no stream has.

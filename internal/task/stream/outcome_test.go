@@ -182,6 +182,19 @@ func TestAbandonedStreamCountsOnlyTheTimeThatItsPeerKeepsSending(t *testing.T) {
 	a.want(ea, "reply")
 }
 
+func TestAStreamThatBothEndsAbandonEnds(t *testing.T) {
+	n, a, b, ea, eb := opened(t)
+	for x, e := range map[*node]*end{a: ea, b: eb} {
+		x.with(e, func(s *Stream) {
+			x.queue(s, []string{"bye"})
+			Abandon(s)
+		})
+	}
+	if n.run(time.Second); a.ep.streams.len+b.ep.streams.len > 0 {
+		t.Errorf("the ends still have %d and %d streams", a.ep.streams.len, b.ep.streams.len)
+	}
+}
+
 func TestDialersThatResetLeaveNoRecord(t *testing.T) {
 	_, _, b := pair(t)
 	for i := range addr.ID(3 * forgetAt) {

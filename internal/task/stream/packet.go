@@ -34,6 +34,7 @@ const (
 	flagFinal  = 0x10
 	flagAgain  = 0x20      // the segment is a retransmission
 	flagRead   = flagAgain // with no segment: the sender's task has read since its last timeout
+	flagDeaf   = flagFinal // with no segment: the sender has abandoned the stream
 	flagProbe  = 0x40      // acknowledge at once
 	flagDialer = 0x80      // the sender dialed the stream
 )

@@ -22,6 +22,10 @@ func (s *Stream) receive(p *packet) {
 			s.abort(ErrProtocol)
 			return
 		}
+		if s.is(abandoned) && p.has(flagDeaf) && !p.has(flagData) {
+			s.abort(nil)
+			return
+		}
 		if p.has(flagData) && p.ack > s.acked {
 			wait = s.replyAckWait()
 		}
