@@ -21,7 +21,7 @@ Counters printed from single hosts during the collapse showed them. Profiles alo
 ## Fix
 
 - A host whose timers usually fire over 16 ms late is **starved** (`path/starved.go`). Its budget then earns only one copy in 32 packets, its tries are 200 ms apart, and it believes any late packet. A pause is one late timer, and does not count.
-- Streams ask the path about congestion (`stream/overload.go`). While there is some, their timeout starts from the delay that has been seen and doubles up to 16 s. They look again each second.
+- Streams ask the path about congestion (`stream/overload.go`). Behind a queue of 250 ms, their timeout starts from the delay that has been seen and doubles up to 16 s. They look again each second.
 - A congested stream is full early, and sends nothing new while its peer has four segments unread.
 - A starved source with a lasting queue freezes up to 64 Go tasks at once, and its transfers shrink only for losses (`handoff/overrun.go`).
 - Routers that are still heard get 2 s to serve again before a drain takes its moves back.
@@ -50,7 +50,8 @@ Every message was echoed in each, and retransmissions were about 3 to 4% of pack
 - **Being full early, alone,** moves the backlog. An echo task pauses when it is full, and then takes a whole window unread. Hence the sender's own limit, since a receiver cannot take its window back.
 - **A window of four segments** behind any queue of 250 ms was landed first. With 150 of `bulk-rack`'s 400 bulk streams, stalls through a drain were then 4.2 to 5.8 s in three runs, where the old code's alternate runs had 0.6 to 1.4 s.
   Such a stream needs 54 segments for each message.
-- **Learning from long waits whenever a host is starved** may have cost carried loads too: a loss just after a freeze then waited 1 to 2 s. That now takes a queue of 250 ms.
+- **Backing off whenever a host is starved** was landed first, and an independent test of the change broke it. A task that set its timer in the past made an idle host look starved, and its neighbour's stream
+  resumed 12 s after a partition. A timer now counts from when it was set (`TestATimerThatIsSetInThePastDoesNotMakeItsLaneLookLate`), and backing off takes a real queue. The shortened `rack-crash` then recovered in 17 s, on a quieter machine.
 - **Being full early only behind a long queue** let tasks dump their whole backlog in any moment when the queue was not yet, or no longer, seen.
 - **Refusing messages early** was built first. It would break programs that rely on the stated 2 MiB, so `Full` is only advice until then.
 - **Rounds of 100 ms on starved hosts** might leave the store some CPU on a crowded machine. Not built: a host starved by other programs would pay that on each hop, and gain nothing.
@@ -66,5 +67,5 @@ They keep electing and catching up. The script still fails for that, and because
 **Tests.** `overload_test.go` in `internal/task/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
 The second copy's rule and the transfers' have no exact test.
 
-**Cost.** On a starved host, and for 4 s after, a fault is got round more slowly, and a stream that was cut off for long may wait up to 16 s more.
+**Cost.** On a starved host, and for 4 s after, a fault is got round more slowly. Behind a long queue, a stream that has lost several packets may wait up to 16 s for its next try.
 An overrun source's freezes are longer: up to 6 s in `busy-rack`, whose streams were already waiting for longer than that.

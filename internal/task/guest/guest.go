@@ -91,6 +91,9 @@ func (g *guest) finish() (next time.Time) {
 	}
 	a := g.alarms()
 	next = timer.Earliest(next, g.nextTurn(g.now))
+	if !next.IsZero() && next.Before(g.now) { // or the lane would take it for a wait for CPU
+		next = g.now
+	}
 	a.lane.Set(&a.next, next)
 	return next
 }

@@ -463,3 +463,11 @@ func TestATaskThatIsBehindQueuesLittleInATurn(t *testing.T) {
 		t.Errorf("%d timers fired in %d turns, want about %d turns", fired, turns, want)
 	}
 }
+
+func TestATimerThatIsSetInThePastDoesNotMakeItsLaneLookLate(t *testing.T) {
+	w := newWorld(t)
+	w.start(1, "probe").do(func(env *Env) { env.NewTimer(func() {}).Set(w.now.Add(-time.Second)) })
+	if late := w.now.Sub(w.timers.Deadline()); late != 0 {
+		t.Errorf("the lane's timer is %v late as it is set", late)
+	}
+}

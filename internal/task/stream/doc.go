@@ -40,10 +40,10 @@
 //   - False alarms: The receiver counts the retransmissions that were news to it. If the count has not moved when
 //     the segment in doubt is acknowledged, the sender takes its window back. This is what happens after a peer's
 //     long freeze.
-//   - Overload: While either host is jammed, or this one is starved of CPU, the timer starts at twice the delay that
-//     has been seen and doubles up to 16 s. It is back within a second of the end. A stream is then full once it has
-//     more than it may send, though Send takes messages up to its limit. It sends nothing new while its peer has
-//     four segments unread.
+//   - Overload: While either host's packets wait in a lasting queue of 250 ms, the timer starts at twice the delay
+//     that has been seen and doubles up to 16 s. It is back within a second of the end. Then, and while this host is
+//     starved of CPU, a stream is full once it has more than it may send, though Send takes messages up to its
+//     limit. It also sends nothing new while its peer has four segments unread.
 //
 // # Opening
 //

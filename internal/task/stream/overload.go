@@ -4,10 +4,10 @@ import "time"
 
 // A timeout of at most a second keeps the promise of 2 s through a fault. Under overload it does harm: answers take
 // longer than that, and thousands of streams that each repeat a segment every second keep a host overloaded for good.
-// So while the way is congested, a stream waits as TCP does. It looks again each second, and so resumes once that ends.
+// So behind a long queue, a stream waits as TCP does. It looks again each second, and so resumes once that ends.
 const maxCongestedTimeout = 16 * time.Second
 
-// With a queue shorter than longQueue the promise can still be kept, and a long wait was more likely a freeze or a loss.
+// With a queue shorter than longQueue the promise can still be kept, so the timer keeps its usual pace.
 const longQueue = 250 * time.Millisecond
 
 // patience is what a stream knows of how long to wait under overload. It does not travel.
@@ -40,16 +40,13 @@ func (s *Stream) sendLimit() uint64 {
 	return s.limit
 }
 
-// putOff sets a timer that has run out again, if the way is congested and the stream should wait longer.
+// putOff sets a timer that has run out again, if the way has a long queue and the stream should wait longer.
 func (s *Stream) putOff() bool {
 	f, p := s.flight, &s.flight.patience
 	delay := s.ep.link.Congestion(s.Peer())
-	if delay >= longQueue {
-		delay = max(delay, p.usual)
-	}
-	wait := min(max(s.rtt.timeout(0), 2*delay)<<min(f.retries, 8), maxCongestedTimeout)
+	wait := min(max(s.rtt.timeout(0), 2*max(delay, p.usual))<<min(f.retries, 8), maxCongestedTimeout)
 	more := min(wait-s.rtt.timeout(f.retries)-p.extra, maxTimeout)
-	if delay == 0 || more <= 0 {
+	if delay < longQueue || more <= 0 {
 		return false
 	}
 	f.retryAt, p.extra = s.ep.clock+more, p.extra+more

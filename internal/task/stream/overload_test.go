@@ -14,7 +14,7 @@ func TestTimeoutsDoublePastASecondOnlyWhileTheWayIsCongested(t *testing.T) {
 	a.send(ea, "x")
 	n.run(50 * time.Second)
 	wantTimes(t, "gaps", gaps(n.sent(a, isData)), 500*ms, time.Second, 2*time.Second, 4*time.Second, 8*time.Second, 16*time.Second, 16*time.Second)
-	a.congestion, n.log = 0, nil
+	a.congestion, n.log = 16*ms, nil // a host that is only starved
 	if n.run(time.Second); len(n.sent(a, isData)) != 1 {
 		t.Errorf("%d retransmissions in the second after the congestion, want 1", len(n.sent(a, isData)))
 	}
