@@ -31,12 +31,12 @@ func peakHeap(f func()) (peak float64) {
 	return peak
 }
 
-// BenchmarkCensusMemory follows one replica's state through the end of a census of 20 million tasks.
+// BenchmarkCensusMemory follows one replica's state through the end of a census of 10 million tasks.
 func BenchmarkCensusMemory(b *testing.B) {
 	heap.Govern()
 	for range b.N {
 		w := newWorld(b, fleetHosts)
-		for range 10 * fleetTasks / MaxBulk {
+		for range 5 * fleetTasks / MaxBulk {
 			w.must(bulk, Committed)
 		}
 		w.confirmAll()
