@@ -34,6 +34,7 @@ Chunks of the table that have missing identifiers are not compacted. A host that
 - The same test found that a late host lost a task's later life to an old copy on a counted host (`old-copy-beats-a-missed-hosts-newer-one`, `TestALateHostsLaterLifeReplacesACountedOne`).
 - Lost tasks first took the backup's epoch, so one could go back though a router had it (`TestALostTaskKeepsTheEpochThatARouterKnewUntilItIsRestarted`).
 - That also left the tasks of hosts that the operator had given up under their old epochs, which an end-to-end test caught. They rise at once if every router was current.
+- Stating an uncounted host off still raised its tasks' epochs, though a stale router had missed their moves to another (`host-off-kills-a-missed-hosts-tasks`, `TestStatingAnUncountedHostOffSparesTasksThatAStaleRouterHadThere`).
 - Calling every census with a restarted router blind was not built. The way on from a blind census gives up the silent hosts, which would lose more than it saves.
 
 **Left.** Until the host turns up its tasks read as lost or not found, Go streams to them end, and restarting one discards the old copy. Nothing that the store can reach knows better. A second census gives up the hosts that the first missed.

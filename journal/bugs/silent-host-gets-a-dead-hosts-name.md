@@ -14,3 +14,6 @@ until it answers, and then takes the cordons of its name.
 **Cost.** A format of the feed's snapshot and of a router's account, and one map entry for each host in every replica and router.
 
 **What went wrong.** The first fix kept the name only if one of the host's tasks dated from the backup. An independent test of it showed that this is often not so. The host was then listed as off while it ran, a cordon on it vanished, and `host off` for it did nothing.
+
+The second trusted the numbers too far. A census numbers new hosts afresh, so after two restores silent hosts got each other's names (`second-restore-swaps-silent-hosts-names`). A number now counts only if the router's revision has not leapt since the backup
+(`TestHostsNumbersFromAnotherCensusNameNobody`).

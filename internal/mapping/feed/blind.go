@@ -12,6 +12,8 @@ import (
 type BlindSpot struct {
 	// It has the revisions between these two. Its tasks are Missing in the table.
 	After, Before addr.Revision
+	// Current says that the census knew of every move that committed.
+	Current bool
 	// Decided are the locators of the hosts that the store has taken or given up all the same, sorted.
 	Decided []addr.Locator
 	// Unsettled are the moves of which the census could not learn the end, sorted by task. A target that has the mapping
@@ -54,9 +56,10 @@ func (b *BlindSpot) decide(at addr.Locator) {
 }
 
 func (b *BlindSpot) append(out []byte) []byte {
-	return appendMoves((*locatorSet)(&b.Decided).append(packed.AppendUints(out, uint64(b.After), uint64(b.Before))), b.Unsettled)
+	out = packed.AppendBools(packed.AppendUints(out, uint64(b.After), uint64(b.Before)), b.Current)
+	return appendMoves((*locatorSet)(&b.Decided).append(out), b.Unsettled)
 }
 
 func decodeBlindSpot(r *packed.Reader, newest addr.Revision) BlindSpot {
-	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), decodeLocators(r), decodeMoves(r, newest)}
+	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), r.Bool(), decodeLocators(r), decodeMoves(r, newest)}
 }

@@ -58,7 +58,7 @@ func (c *counter) contradicts(r *census.Router) bool {
 	}
 	for _, run := range r.Tasks {
 		for id := run.First; id <= min(run.Last, tasks.Last()); id++ {
-			if _, status := tasks.Get(id); status == table.Deleted {
+			if t, status := tasks.Get(id); status == table.Deleted || t.Epoch > r.EpochOf(id) {
 				return true
 			}
 		}

@@ -67,6 +67,16 @@ func TestABackupOfTheLastReleaseTakesTheFleetsIDUnlessARouterContradictsIt(t *te
 	}
 }
 
+func TestARouterThatHasAnEarlierLifeContradictsABackup(t *testing.T) {
+	r, ahead := fromTheLastRelease(t)
+	if len(ahead.Lives) == 0 {
+		t.Fatal("the backup has no task past its first epoch")
+	}
+	if ahead.Lives = nil; !r.halts(ahead) {
+		t.Error("the census goes on")
+	}
+}
+
 // Here the router is of another init, which has deleted the same addresses.
 func TestABackupOfTheLastReleaseIsKnownFromAnotherInitThatIsAlike(t *testing.T) {
 	r, ahead := fromTheLastRelease(t)

@@ -172,7 +172,10 @@ func (m *Machine) fleetFull(h *Host) bool {
 func (m *Machine) gone(h *Host) uint32 {
 	defer m.because(Why{Origin: m.why.Origin, Cause: HostGone, Detail: fmt.Sprintf("host %q is gone", h.Name)})()
 	lostBefore := m.counts.LostTasks
-	tasks, pinned, moves := m.TasksOn(h), h.pinned, h.moves
+	tasks, pinned, moves, lose := m.TasksOn(h), h.pinned, h.moves, m.lose
+	if h.Uncounted != 0 && !m.feed.BlindSpot().Current { // they may have left it unseen
+		lose = m.mislay
+	}
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {
 		h.Off, h.Suspect, h.Acked, h.Ghost = true, false, 0, Ghost{h.Locator, h.Incarnation}
@@ -184,7 +187,7 @@ func (m *Machine) gone(h *Host) uint32 {
 			if slices.Contains(pinned, id) {
 				m.deleteTask(t)
 			} else if _, moving := m.feed.Move(id); !moving && !m.passOn(t, 0) {
-				m.lostOn(h, m.lose(t))
+				m.lostOn(h, lose(t))
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/node/heap"
+	"perch.example/perch/tests/known"
 )
 
 // peakHeap runs f, and returns the most MiB that the heap held, garbage included.
@@ -29,6 +31,32 @@ func peakHeap(f func()) (peak float64) {
 	close(done)
 	sampling.Wait()
 	return peak
+}
+
+// Both states are whole at once, with the findings beside them.
+func TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory(t *testing.T) {
+	measure := func() (m runtime.MemStats) {
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return m
+	}
+	empty, w := measure(), newWorld(t, 1000)
+	for range 3 {
+		w.must(bulk, Committed)
+	}
+	w.confirmAll()
+	f := w.find()
+	w.Rewind()
+	op := w.stage(someBase, f)
+	before := measure()
+	w.as(Key{}, op)
+	after := measure()
+	steady, peak := after.HeapAlloc-empty.HeapAlloc, before.HeapAlloc-empty.HeapAlloc+after.TotalAlloc-before.TotalAlloc
+	var symptom error
+	if !w.Rewound() && peak > 2*steady {
+		symptom = fmt.Errorf("it takes %d KiB, and the state %d", peak>>10, steady>>10)
+	}
+	known.Fails(t, "census-triples-memory", symptom)
 }
 
 // BenchmarkCensusMemory follows one replica's state through the end of a census of 10 million tasks.

@@ -239,7 +239,7 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 		decided := slices.Concat(r.findings.Silent, slices.Collect(maps.Keys(r.findings.Hosts)), slices.Collect(maps.Keys(r.findings.Uncounted)))
 		slices.Sort(decided)
 		im.feed.SetBlindSpot(feed.BlindSpot{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided),
-			Unsettled: unsettled.targets(tasks)})
+			Current: r.findings.Current, Unsettled: unsettled.targets(tasks)})
 	}
 	return im
 }
@@ -328,11 +328,14 @@ func (r *reconciler) keepUncounted() {
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Uncounted)) {
 		h, tenant := r.findings.Uncounted[at], r.latest.Tenant(at)
 		h.Name, h.Incarnation = at.String(), 1
-		old := byLocator[at]
 		// Unless it is the backup's incarnation, another machine may have taken the address, or this one another rack.
+		old := byLocator[at]
 		same := old != nil && (old.Incarnation == uint64(tenant.Incarnation) || tenant.Incarnation == 0 &&
 			(len(h.Copies) == 0 || slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed })))
-		if tenant.Host != 0 && (old == nil || old.ID != HostID(tenant.Host)) || !same {
+		if r.latest.Revision >= r.committed+revisionLeap { // another census may have given the backup's numbers to other hosts
+			tenant.Host = 0
+		}
+		if !same || tenant.Host != 0 && old.ID != HostID(tenant.Host) {
 			old, same = byID[HostID(tenant.Host)], false
 		}
 		if old != nil && !taken[old.Name] {

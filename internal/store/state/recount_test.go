@@ -214,3 +214,36 @@ func TestAProgramThatWasOffAtARestoreCanDialAgain(t *testing.T) {
 	old.must(register, Committed)
 	old.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Count: 1, Host: name(0)}}}, Committed)
 }
+
+func TestStatingAnUncountedHostOffSparesTasksThatAStaleRouterHadThere(t *testing.T) {
+	for _, current := range []bool{true, false} {
+		w := newWorld(t, 1)
+		id := w.createOn(0, 1)
+		old, f := w.rewound(), w.without(0)
+		f.Current = current
+		old.reconcile(someBase, f)
+		old = &world{Machine: restore(t, snapshot(t, old.Machine)), t: t, requests: 1 << 21}
+		if old.must(&SwitchOff{Host: name(0)}, Committed); old.task(id).Locator != 0 || (old.task(id).Epoch > 1) != current {
+			t.Errorf("the routers were current: %v, and the task is %+v", current, old.task(id))
+		}
+	}
+}
+
+func TestHostsNumbersFromAnotherCensusNameNobody(t *testing.T) {
+	w := newWorld(t, 1)
+	first := w.rewound()
+	w.register(2)
+	w.register(1)
+	second := w.rewound()
+	first.reconcile(someBase, w.find()) // which numbers them by address
+	second.reconcile(2*someBase, first.without(2))
+	if got := second.HostAt(locator(2)).Name; got != name(2) {
+		t.Errorf("the silent host is taken for %s", got)
+	}
+	third := w.rewound()
+	first.register(2)
+	third.reconcile(2*someBase, first.without(2))
+	if got := third.HostAt(locator(2)).Name; got != locator(2).String() {
+		t.Errorf("after a reboot it is taken for %s", got)
+	}
+}
