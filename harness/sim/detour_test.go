@@ -55,6 +55,16 @@ func TestMovesCommitWhileTheRoutersOwnWordsToTheStoreAreLost(t *testing.T) {
 	})
 }
 
+func TestMovesCommitWhileTheLastRoutersWordsToTheStoreAreLost(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 1, hosts: 4, diskTime: ms}, func(s stage) {
+		x := s.start(s.a)
+		mend := s.cut(nodesOf(s.routers...), nodesOf(s.stores...))
+		s.run(5 * time.Second)
+		s.moves(x, s.b)
+		mend()
+	})
+}
+
 // Its table lists no host to ask, and the sender can reach no other router.
 func TestEmptyRouterCatchesUpThroughHosts(t *testing.T) {
 	direct(t, small, func(s stage) {

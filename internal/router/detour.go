@@ -62,6 +62,10 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		c.vouch(now.Add(vouchFor))
 	}
 	changes, err := feed.DecodeChanges(nil, m.Changes)
+	// The store offers the first changes unasked, so they do not show that this router's datagrams pass.
+	if offered := len(changes) > 0 && changes[0].Revision == 1; err == nil && !offered && !m.Old {
+		c.prober.AnsweredByDetour()
+	}
 	if err != nil || len(changes) == 0 || changes[0].Revision > before+1 { // an earlier process may have asked
 		return
 	}

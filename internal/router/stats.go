@@ -49,7 +49,7 @@ type CoreStats struct {
 	Bulletins bulletin.Stats
 	Mode      Mode
 	Ready     bool          // Mode is Serving, and it is not isolated
-	Isolated  bool          // no replica or router answers its datagrams
+	Isolated  bool          // no replica or router answers its datagrams, even by way of a host
 	Applied   addr.Revision // the revision of its table
 	Lag       addr.Revision // how many later revisions it knows of
 	Mappings  int

@@ -55,6 +55,9 @@ func (p *Prober) Answered(from addr.Locator, m *wire.Hello) {
 	}
 }
 
+// AnsweredByDetour takes a reply that came and went by way of a host. Datagrams pass, though not to that peer.
+func (p *Prober) AnsweredByDetour() { p.missed = 0 }
+
 // Doubtful reports whether a whole round has gone unanswered. Another node's silence may then be this one's fault.
 func (p *Prober) Doubtful() bool { return p.missed > 1 }
 
