@@ -33,7 +33,11 @@ Chunks of the table that have missing identifiers are not compacted. A host that
 - At first a census did all this only if some router had restarted, or some host was silent or knew more. An independent test of the change cut every router off while a host joined, which leaves no such sign (`cut-off-routers-make-a-census-sure`).
 - The same test found that a late host lost a task's later life to an old copy on a counted host (`old-copy-beats-a-missed-hosts-newer-one`, `TestALateHostsLaterLifeReplacesACountedOne`).
 - Lost tasks first took the backup's epoch, so one could go back though a router had it (`TestALostTaskKeepsTheEpochThatARouterKnewUntilItIsRestarted`).
-- That also left the tasks of hosts that the operator had given up under their old epochs, which an end-to-end test caught. They rise at once if every router was current.
+- That also left the tasks of hosts that the operator had given up under their old epochs, which an end-to-end test caught. They rise at once if every router was current, but only by one: a leap killed a life that had been restarted on a missed host
+  (`give-up-kills-a-task-restarted-on-a-missed-host`, `TestGivingAHostUpFencesItsCopyButNotALaterLife`). That test now demands the leap at the restart.
+- A missed host took "not found" as final for a program that had ended, and its account then brought the task back for good (`program-that-ends-on-a-missed-host-stays-running`). A host is now told to ask again until its machine is counted
+  (`TestATaskIsUnaccountedOnlyForAMachineThatMayYetClaimIt`).
+- A late host of a later incarnation kept the backup's machine, which could then take its name (`late-host-keeps-an-old-machine`, `TestALateHostOfAnotherIncarnationIsNotTheBackupsMachine`).
 - Stating an uncounted host off still raised its tasks' epochs, though a stale router had missed their moves to another (`host-off-kills-a-missed-hosts-tasks`, `TestStatingAnUncountedHostOffSparesTasksThatAStaleRouterHadThere`).
 - Calling every census with a restarted router blind was not built. The way on from a blind census gives up the silent hosts, which would lose more than it saves.
 

@@ -195,10 +195,13 @@ func TestRestoreOntoNewMachinesInMidDrainWithASilentHost(t *testing.T) {
 		t.Fatalf("the task is on %s, and while a host was silent the store said %+v", now.Host, early)
 	}
 	lost := s.records(0, "task", "list", "--state", "lost")
-	if len(lost) != 1 || lost[0].Address != stranded.String() || lost[0].Epoch <= int(epoch)+1 {
-		t.Fatalf("want only %v lost, at an epoch that it cannot have had: %+v", stranded, lost)
+	if len(lost) != 1 || lost[0].Address != stranded.String() || lost[0].Epoch <= int(epoch) {
+		t.Fatalf("want only %v lost, at an epoch that fences its copy: %+v", stranded, lost)
 	}
 	s.run("task", "restart", stranded.String())
+	if again := s.tasks()[stranded]; again.Epoch <= epoch+1 {
+		t.Fatalf("want it restarted at an epoch that it cannot have had: %+v", again)
+	}
 	s.talkTo(stranded)
 	s.signal(silent, syscall.SIGCONT)
 	s.eventually("the host that was given up is fenced", func() bool { return !silent.alive() })

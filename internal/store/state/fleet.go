@@ -173,8 +173,8 @@ func (m *Machine) gone(h *Host) uint32 {
 	defer m.because(Why{Origin: m.why.Origin, Cause: HostGone, Detail: fmt.Sprintf("host %q is gone", h.Name)})()
 	lostBefore := m.counts.LostTasks
 	tasks, pinned, moves, lose := m.TasksOn(h), h.pinned, h.moves, m.lose
-	if h.Uncounted != 0 && !m.feed.BlindSpot().Current { // they may have left it unseen
-		lose = m.mislay
+	if h.Uncounted != 0 {
+		lose = m.loseUnseen
 	}
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {

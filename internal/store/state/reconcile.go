@@ -339,8 +339,8 @@ func (r *reconciler) keepUncounted() {
 			old, same = byID[HostID(tenant.Host)], false
 		}
 		if old != nil && !taken[old.Name] {
-			if h.Name, h.Kinds, h.Incarnation = old.Name, old.Kinds, max(old.Incarnation, 1); same {
-				h.Rack = old.Rack
+			if h.Name, h.Kinds = old.Name, old.Kinds; same {
+				h.Rack, h.Incarnation = old.Rack, old.Incarnation
 			}
 		}
 		for i, c := range h.Copies {
@@ -434,10 +434,15 @@ func (r *reconciler) table(im *image) *table.Table {
 
 // lostEpoch returns the epoch of a task that no host in the findings runs. See mislay.
 func (r *reconciler) lostEpoch(id addr.ID) uint32 {
-	if f := r.findings; f.Conclusive || f.Current && len(f.Silent) > 0 { // it is on a host that was given up, and is fenced
+	if r.findings.Conclusive {
 		return r.dead.Epoch
 	}
-	return r.latest.EpochOf(id)
+	epoch := r.latest.EpochOf(id)
+	was, _ := r.old.feed.Table().Get(id)
+	if _, givenUp := slices.BinarySearch(r.findings.Silent, was.Locator); givenUp && was.Epoch == epoch && r.findings.Current {
+		return epoch + 1 // as in loseUnseen
+	}
+	return epoch
 }
 
 // hosts switches every host off, and then takes back those that answered.

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -61,7 +62,7 @@ func (op *FindHost) apply(m *Machine, _ request) Outcome {
 	m.changeHost(feed.HostFound, h, op.Locator)
 	m.edit(h, func() {
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Ghost = op.Locator, op.Incarnation, false, false, 0, Ghost{}
-		h.Uncounted, h.Unreachable, h.Acked = version, true, uint64(version)
+		h.Uncounted, h.Unreachable, h.Acked, h.machine = version, true, uint64(version), ""
 	})
 	m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 	m.touched(h)
@@ -108,7 +109,9 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	version, rack := h.Uncounted, h.Rack
 	m.giveName(h, found.Name)
 	m.edit(h, func() {
-		m.setRack(h, found.Rack)
+		if m.setRack(h, found.Rack); h.Incarnation != found.Incarnation { // another machine may have been given the name since
+			h.machine = ""
+		}
 		h.Kinds, h.Incarnation = slices.Compact(slices.Sorted(slices.Values(found.Kinds))), found.Incarnation
 		h.Uncounted, h.Unreachable = 0, false
 		h.owned = withPrograms(m.ownerships(h), h.Locator, found, m.feed.Table())
@@ -254,6 +257,26 @@ func (m *Machine) claim(h *Host, c census.Copy) bool {
 	}
 	m.arrive(h, c.ID, 1)
 	return true
+}
+
+// MayClaim reports whether a task that is not mapped to a machine may yet turn out to be there, once its host is counted.
+func (m *Machine) MayClaim(machine netip.Addr, id addr.ID) bool {
+	t, status := m.feed.Table().Get(id)
+	holder, blind := m.byLocator[t.Locator], m.feed.BlindSpot()
+	open := m.feed.Table().Missing(id) || status == table.Present && t.Epoch < m.recovery.leastEpoch &&
+		(t.Locator == 0 || holder != nil && holder.Uncounted != 0 && t.Locator.AddrPort().Addr() != machine)
+	return open && blind.Before != 0 && !slices.ContainsFunc(m.hosts, func(h *Host) bool {
+		return h.Locator.AddrPort().Addr() == machine && h.Uncounted == 0 && !m.feed.MissedHost(h.Locator, uint64(blind.After)+1)
+	})
+}
+
+// loseUnseen loses the task of an uncounted host that is gone. Its copy there is fenced, if no other host can have the same
+// life, but not a later life on a host that has yet to be counted.
+func (m *Machine) loseUnseen(t addr.Mapping) addr.Mapping {
+	if m.feed.BlindSpot().Current {
+		return m.loseAt(t, t.Epoch+1)
+	}
+	return m.mislay(t)
 }
 
 // mislay loses a task that a host which has yet to be counted may be running. Its epoch rises only when it is

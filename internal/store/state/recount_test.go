@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/tests/known"
 )
 
 // without returns the findings of a census that a host does not answer.
@@ -246,4 +248,83 @@ func TestHostsNumbersFromAnotherCensusNameNobody(t *testing.T) {
 	if got := third.HostAt(locator(2)).Name; got != locator(2).String() {
 		t.Errorf("after a reboot it is taken for %s", got)
 	}
+}
+
+func TestGivingAHostUpFencesItsCopyButNotALaterLife(t *testing.T) {
+	for _, duringCensus := range []bool{true, false} {
+		w := newWorld(t, 1)
+		id := w.createOn(0, 1)
+		old, f := w.rewound(), w.without(0)
+		if f.Current = true; duringCensus {
+			f.Uncounted, f.Silent = nil, []addr.Locator{locator(0)}
+		}
+		w.register(1)
+		w.must(&SwitchOff{Host: name(0)}, Committed)
+		w.must(&Restart{Task: Ref{ID: id}, Host: name(1)}, Committed)
+		old.reconcile(someBase, f)
+		old.must(&SwitchOff{Host: name(0)}, Committed)
+		lost := old.task(id)
+		old.as(Key{}, &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation})
+		if old.recount(w, 1); lost.Epoch <= 1 || old.task(id).Locator != locator(1) {
+			t.Errorf("the task was %+v, and is %+v", lost, old.task(id))
+		}
+	}
+}
+
+func TestALateHostOfAnotherIncarnationIsNotTheBackupsMachine(t *testing.T) {
+	w := newWorld(t, 1)
+	on := func(machine string, at int) *RegisterHost {
+		return &RegisterHost{Name: name(0), Locator: locator(at), Kinds: []string{kind}, Previous: w.host(0).Incarnation, Machine: machine}
+	}
+	w.must(on("old", 0), Committed)
+	backup, stale := w.rewound(), w.without(0)
+	w.must(on("new", 0), Committed)
+	w.createOn(0, 1)
+	for _, f := range []*census.Findings{w.without(0), stale} {
+		old := backup.rewound()
+		old.reconcile(someBase, f)
+		if old.recount(w, 0); len(on("old", 5).InTheWay(old.Machine)) > 0 {
+			t.Error("the old machine may take the name")
+		}
+	}
+}
+
+func TestATaskIsUnaccountedOnlyForAMachineThatMayYetClaimIt(t *testing.T) {
+	w := newWorld(t, 1)
+	moved, stays := w.createOn(0, 1), w.createOn(0, 1)
+	old := w.rewound()
+	w.register(1)
+	w.say(1, w.begin(moved, 1), wire.Running)
+	created, f := w.createOn(1, 1), w.find()
+	f.Router = nil
+	delete(f.Hosts, locator(1))
+	old.reconcile(someBase, f)
+	expect := func(host int, id addr.ID, want bool) {
+		t.Helper()
+		if got := old.MayClaim(locator(host).AddrPort().Addr(), id); got != want {
+			t.Errorf("host %d may claim %+v: %v", host, old.task(id), got)
+		}
+	}
+	for _, id := range []addr.ID{moved, created, stays} {
+		expect(0, id, false)
+		expect(1, id, id != stays)
+	}
+	old.as(Key{}, &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation})
+	expect(1, created, true)
+	old.recount(w, 1)
+	expect(1, created+1, false)
+}
+
+func TestAHostThatTwoCensusesMissedCanBeFound(t *testing.T) {
+	w := newWorld(t, 1)
+	first, f := w.rewound(), w.find()
+	w.register(1)
+	first.reconcile(someBase, f)
+	second := first.rewound()
+	second.reconcile(2*someBase, first.find())
+	var symptom error
+	if !second.Feed().MissedHost(locator(1), w.host(1).Incarnation) {
+		symptom = errors.New("the host counts as given up")
+	}
+	known.Fails(t, "blind-census-misses-a-host", symptom)
 }
