@@ -14,3 +14,6 @@ since a partition that falls between two probes leaves none at the sender. The s
 **Cost.** Two small packets every 750 ms for each such connection, and at most 1,000 probes a second for a task. While a task has one, each of its packets takes a lock. Not timed.
 
 **What failed.** The first version passed the test, and changed nothing in the script. A real device leaves checksums unfinished, so the peer dropped the copied probe. The test's probes now have a wrong checksum too.
+
+**The first fix missed a restart of the sender's own agent,** which an independent test of it found (`closed-window-sleeps-after-an-agents-restart`). The new agent had seen no window close, and after an outage of 14 s
+the upload waited 12.8 s more. It now makes a probe from the acknowledgement of each socket that has data queued and none in flight. `TestNewAgentProbesAWindowThatOpenedWhileItWasDown` failed without that.

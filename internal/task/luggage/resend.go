@@ -164,7 +164,7 @@ func (w *Watch) repeated(s segment.Segment) bool {
 }
 
 // Rouse is for a device that has had no reader, and so has lost all that was sent. Each socket tells its peer how much
-// it has and can take, and one that has backed off sends again.
+// it has and can take, one that has backed off sends again, and a window that may have opened is probed.
 func (w *Watch) Rouse() error {
 	w.mu.Lock()
 	kernel := w.kernel
@@ -187,7 +187,7 @@ func (w *Watch) Rouse() error {
 	})
 }
 
-// A sleeper is a socket that has backed off, and has been asked for its sequence number.
+// A sleeper is a socket that has backed off or is blocked, and has been asked for its sequence number.
 type sleeper struct {
 	socket
 	// Until then it gets no packet. One that acknowledged a few bytes would leave it asleep, and deaf to undoBackoff.
@@ -196,7 +196,10 @@ type sleeper struct {
 
 // rouse makes a socket send an acknowledgement, which Sent passes to undoBackoff.
 func (w *Watch) rouse(kernel Kernel, s socket, deafUntil time.Time) error {
-	if s.info.Retransmits > 0 && s.inFlight() > 0 {
+	if s.blocked() {
+		deafUntil = time.Time{}
+	}
+	if s.blocked() || s.info.Retransmits > 0 && s.inFlight() > 0 {
 		w.mu.Lock()
 		_, asked := w.rousing[s.flow]
 		put(&w.rousing, s.flow, sleeper{s, deafUntil})
@@ -219,7 +222,10 @@ func (w *Watch) undoBackoff(f flow, answer segment.Segment) {
 	if !asked {
 		return
 	}
-	delete(w.rousing, f)
+	if delete(w.rousing, f); s.blocked() {
+		w.suspectShut(f, answer)
+		return
+	}
 	noRoute := answer.Carrying(answer.Seq()-s.inFlight(), segment.ACK, nil).NoRoute()
 	for range s.info.Backoff {
 		_ = w.kernel.Inject(noRoute) // at worst it waits for its timer

@@ -29,6 +29,15 @@ func (w *Watch) noteWindow(f flow, s segment.Segment) {
 	}
 }
 
+// blocked reports whether a socket that find returned waits for its peer's window.
+func (s socket) blocked() bool { return s.queued > 0 && s.inFlight() == 0 }
+
+// suspectShut is for a blocked socket whose window the Watch did not see close. It makes a probe of its acknowledgement.
+func (w *Watch) suspectShut(f flow, ack segment.Segment) {
+	put(&w.shut, f, &shutWindow{next: ack.Seq(), probe: lastHeader{ack.Carrying(ack.Seq()-1, segment.ACK, nil), time.Now()}})
+	w.tendLater()
+}
+
 // maxShut bounds what a peer can make the Watch remember of connections that do not exist.
 const maxShut = 1 << 16
 

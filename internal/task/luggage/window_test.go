@@ -42,3 +42,28 @@ func TestSenderLearnsOfAWindowWhoseOpeningWasLost(t *testing.T) {
 		t.Error("the window is still taken for closed")
 	}
 }
+
+func TestNewAgentProbesAWindowThatOpenedWhileItWasDown(t *testing.T) {
+	t.Parallel()
+	client, server := newTasks(t, 1)
+	client.stopTimers()
+	c, s := connection(client, server)
+	eventually(t, "the window has closed", func() bool {
+		_, _ = unix.Write(*c, noise[:10_000])
+		exchange(client, server)
+		return info(c).Snd_wnd == 0 && info(c).Unacked == 0 && info(c).Notsent_bytes > 0
+	})
+	for buf := make([]byte, 1<<16); unread(s) > 0; {
+		must(unix.Read(*s, buf))
+	}
+	server.lose()
+	client.watch.Attach(client.stack)
+	must(0, client.watch.Rouse())
+	client.lose()
+	eventually(t, "the sender knows that the window is open", func() bool {
+		client.relayResent(server)
+		server.emit()
+		server.deliver(client, len(server.wire))
+		return info(c).Snd_wnd > 0
+	})
+}
