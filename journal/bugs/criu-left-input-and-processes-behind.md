@@ -19,3 +19,4 @@ A move also aborts if `runc ps` lists a process outside the tree.
 
 **POSIX message queues** were left behind in the same way, as the same test found later (`criu-move-drops-posix-message-queues`). Only System V objects were looked for.
 A queue now aborts a program's move too (`TestAPOSIXQueueIsRefused`).
+A container that does not mount its queues lost them too (`criu-drops-a-containers-message-queue`), and gets the same check.

@@ -16,3 +16,6 @@ Twenty more options went back to their defaults.
 
 **The fix caused a bug,** which the same test found. `TCP_FASTOPEN` cannot be set on a connection, so a client that had set it could never move. It is now carried for listeners only,
 with their `TCP_MAXSEG` and `TCP_WINDOW_CLAMP`, which on a connection are the kernel's own. The congestion control is carried too (`TestAListenersOptionsAreCarriedAndNotSetOnAConnection`).
+
+**A sweep of 524 pairs,** by a later independent test, found two dozen rarer ones, which are now in the table too (`criu-move-resets-more-socket-options`). A later kernel's new options will need the same.
+Comparing every option with a new socket's would find those, but many are the kernel's own readings, and cannot be set.

@@ -29,4 +29,5 @@ A failure to read an input file also looked like its end. It now gets a notice a
 The relay now waits for room (`TestOutputWaitsForAPipeThatHasBeenMadeNonBlocking`). That test also found that a socket's reset still looked like the end of input (`run-turns-a-reset-input-into-its-end`).
 Every input's failure is now reported, but for `EBADF`, which `nohup` leaves on purpose.
 
-**Left.** A named pipe or a socket is still read ahead of the program (`movable-program-reads-ahead`). CRIU would reopen the first by its path, and take the second for a connection to carry.
+**Left.** A named pipe, a socket or a terminal in the foreground is still read ahead of the program (`movable-program-reads-ahead`). CRIU would reopen the first by its path, take the second for a connection to carry,
+and refuse the third. A relay cannot tell that the program is waiting to read.

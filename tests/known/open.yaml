@@ -157,7 +157,8 @@ bugs:
   - name: movable-program-reads-ahead
     kind: other promise
     readme: >-
-      With `mover: criu`, `perch run` takes input from a named pipe or a socket even if its program reads none, so the next reader misses it. Give such a program `</dev/null`.
+      With `mover: criu`, `perch run` takes input from a terminal, a named pipe or a socket even if its program reads none, so a pager or the next reader misses it. Give such a program `</dev/null`.
+    on_request: [run-takes-keys-meant-for-a-pager]
     tests:
       - {package: tests/namespaces, name: TestAMovableProgramTakesOnlyWhatItReadsOfANamedPipe}
   - name: cut-off-router-names-no-host

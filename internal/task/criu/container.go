@@ -176,7 +176,7 @@ func (c *Container) Checkpoint(_ context.Context, t mover.Task, state io.Writer)
 	}); err != nil {
 		return err
 	}
-	if err := c.checkOneTree(); err != nil {
+	if err := cmp.Or(c.checkOneTree(), checkNoQueueOf(c.first)); err != nil {
 		return err
 	}
 	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)

@@ -219,6 +219,11 @@ func TestAPOSIXQueueIsRefused(t *testing.T) {
 	if err := checkNoQueue(); err == nil || !strings.Contains(err.Error(), "jobs") {
 		t.Errorf("got %v", err)
 	}
+	container := holder(t, queues)
+	must(0, unix.Unshare(unix.CLONE_NEWIPC))
+	if err := checkNoQueueOf(container); err == nil || !strings.Contains(err.Error(), "jobs") {
+		t.Errorf("from outside, got %v", err)
+	}
 }
 
 func TestZeroCopyIsRefused(t *testing.T) {

@@ -2,10 +2,14 @@ package criu
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // This file finds what runc's checkpoint of a container would leave behind in silence.
@@ -31,6 +35,30 @@ func (c *Container) checkOneTree() error {
 		}
 	}
 	return nil
+}
+
+// checkNoQueueOf is checkNoQueue for another process's IPC namespace, unless that is the machine's. CRIU sees only queues that are mounted.
+func checkNoQueueOf(pid int) error {
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", pid))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	theirs, err := namespace.Stat()
+	ours, ourErr := os.Stat("/proc/thread-self/ns/ipc")
+	if err := errors.Join(err, ourErr); err != nil || os.SameFile(theirs, ours) {
+		return err
+	}
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
+			result <- os.NewSyscallError("setns", err)
+			return
+		}
+		result <- checkNoQueue()
+	}()
+	return <-result
 }
 
 // input returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have

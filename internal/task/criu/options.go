@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -16,31 +17,41 @@ type option struct {
 	Text                            string `json:",omitempty"` // in place of Value
 }
 
+// Package unix lacks these.
+const (
+	tcpRTOMaxMS, tcpRTOMinUS, tcpDelackMaxUS = 44, 45, 46
+	ipv6FlowInfo, ipv6FlowInfoSend           = 11, 33
+	usualPreferences                         = 0x500 // IPV6_PREFER_SRC_PUBTMP_DEFAULT and IPV6_PREFER_SRC_HOME
+)
+
 // omitted are the options that CRIU would put back to their defaults, by level, with those defaults.
 var omitted = map[int]map[int]int{
 	unix.SOL_SOCKET: {
 		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1, unix.SO_MAX_PACING_RATE: -1,
-		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0,
+		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0, unix.SO_TIMESTAMP_NEW: 0, unix.SO_TIMESTAMPNS_NEW: 0,
+		unix.SO_PASSPIDFD: 0, unix.SO_PASSRIGHTS: 1,
 	},
 	unix.IPPROTO_TCP: {
 		unix.TCP_USER_TIMEOUT: 0, unix.TCP_NOTSENT_LOWAT: 0, unix.TCP_DEFER_ACCEPT: 0, unix.TCP_SYNCNT: 6,
 		unix.TCP_LINGER2: 60, unix.TCP_SAVE_SYN: 0, unix.TCP_INQ: 0, unix.TCP_THIN_LINEAR_TIMEOUTS: 0,
+		tcpRTOMaxMS: 120_000, tcpRTOMinUS: 200_000, tcpDelackMaxUS: 200_000,
 	},
-	unix.IPPROTO_UDP: {unix.UDP_SEGMENT: 0, unix.UDP_GRO: 0},
+	unix.IPPROTO_UDP: {unix.UDP_SEGMENT: 0, unix.UDP_GRO: 0, unix.UDP_NO_CHECK6_RX: 0, unix.UDP_NO_CHECK6_TX: 0},
 	unix.IPPROTO_IPV6: {
 		unix.IPV6_TCLASS: 0, unix.IPV6_UNICAST_HOPS: 64, unix.IPV6_MINHOPCOUNT: 0, unix.IPV6_MTU_DISCOVER: unix.IPV6_PMTUDISC_WANT,
 		unix.IPV6_DONTFRAG: 0, unix.IPV6_RECVERR: 0, unix.IPV6_RECVHOPLIMIT: 0, unix.IPV6_RECVTCLASS: 0, unix.IPV6_RECVORIGDSTADDR: 0,
 		unix.IPV6_RECVPATHMTU: 0, unix.IPV6_RECVFRAGSIZE: 0, unix.IPV6_RECVDSTOPTS: 0, unix.IPV6_RECVHOPOPTS: 0, unix.IPV6_RECVRTHDR: 0,
-		unix.IPV6_AUTOFLOWLABEL: 1,
+		unix.IPV6_AUTOFLOWLABEL: 1, ipv6FlowInfo: 0, ipv6FlowInfoSend: 0, unix.IPV6_2292PKTINFO: 0, unix.IPV6_2292HOPLIMIT: 0,
+		unix.IPV6_TRANSPARENT: 0, unix.IPV6_ADDR_PREFERENCES: usualPreferences,
 	},
 	unix.IPPROTO_IP: {
 		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
-		unix.IP_RECVORIGDSTADDR: 0,
+		unix.IP_RECVORIGDSTADDR: 0, unix.IP_PKTINFO: 0, unix.IP_TOS: 0, unix.IP_TTL: 64, unix.IP_BIND_ADDRESS_NO_PORT: 0, unix.IP_LOCAL_PORT_RANGE: 0,
 	},
 }
 
-// ofListeners are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
-var ofListeners = map[int]int{unix.TCP_FASTOPEN: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0}
+// unconnected are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
+var unconnected = map[int]int{unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0}
 
 // uncarried are options behind which the kernel keeps state that cannot be set: a count of notices, or keys.
 var uncarried = []struct {
@@ -89,17 +100,17 @@ func (s *sockets) addOptions(fd, process, theirs int) error {
 	}
 	control, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	usual, usualErr := usualCongestion()
-	listens, listensErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
-	if err := errors.Join(err, usualErr, listensErr); err != nil {
+	info, infoErr := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err := errors.Join(err, usualErr, infoErr); err != nil {
 		return err
 	}
 	if control != usual {
 		s.Options = append(s.Options, option{Process: process, FD: theirs, Level: unix.IPPROTO_TCP, Name: unix.TCP_CONGESTION, Text: control})
 	}
-	if listens == 0 {
+	if info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0) {
 		return nil
 	}
-	return add(unix.IPPROTO_TCP, ofListeners)
+	return add(unix.IPPROTO_TCP, unconnected)
 }
 
 var usualCongestion = sync.OnceValues(func() (string, error) {
@@ -126,6 +137,7 @@ func (s sockets) setOptions(root int) error {
 	}); err != nil {
 		return err
 	}
+	slices.SortFunc(s.Options, func(a, b option) int { return a.Name - b.Name }) // SO_TIMESTAMP_NEW undoes SO_TIMESTAMPNS_NEW
 	for _, o := range s.Options {
 		if err := borrow(pids[o.Process], o.FD, o.set); err != nil {
 			return fmt.Errorf("restore a socket's option %d of level %d: %w", o.Name, o.Level, err)
