@@ -95,6 +95,7 @@ func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to ne
 	age := now.Sub(g.answered)
 	if age >= idleAfter && clock-g.asked.Load() >= int64(idleAfter) {
 		g.woke.Store(clock)
+		g.misses.Store(0) // or an old outage would leave time to ask only one router
 	}
 	woke := g.began.Add(time.Duration(g.woke.Load()))
 	unanswered := g.answered.Before(woke) && now.Sub(woke) >= searchEvery // the routers may all be dead

@@ -244,3 +244,21 @@ func TestAnIdleHostLearnsOfANewGatewayBeforeItChooses(t *testing.T) {
 		}
 	}
 }
+
+func TestAWakingHostSoonAsksEachRouterAfterAnOutage(t *testing.T) {
+	to := netip.MustParseAddr("2001:db8:1::2")
+	now, asked := time.Unix(1e9, 0), new(askedRouters)
+	table := New(now, Config{Routers: []addr.Locator{8, 9}})
+	table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(2, "2001:db8::/32")}})
+	for range 5000 { // nobody answers
+		now = now.Add(time.Millisecond)
+		table.Gateways.Choose(now, asked, 1, to)
+	}
+	now, *asked = now.Add(8*time.Second), nil
+	for final := false; !final; now = now.Add(time.Millisecond) {
+		_, final = table.Gateways.Choose(now, asked, 1, to)
+	}
+	if !slices.Contains(*asked, 8) || !slices.Contains(*asked, 9) {
+		t.Fatalf("it trusts its old list after asking only %v", *asked)
+	}
+}
