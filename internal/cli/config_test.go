@@ -117,6 +117,7 @@ func TestCheckFindsWhatWouldStopANodeAndChangesNothing(t *testing.T) {
 		{"router", "listen: 127.0.0.1:7410\ndns: 192.0.2.1", "dns: 192.0.2.1 is not an address"},
 		{"host", "listen: " + ownAddress + "\nrack: r", "a replica's address"},
 		{"gateway", "listen: 127.0.0.1:7430\nprefix: 2001:db8::/32\nnetns: /no/such/namespace", "netns:"},
+		{"gateway", "listen: 127.0.0.1:7430\nprefix: 2001:db8::/32\nnetns: " + filepath.Join(dir, "ca.crt"), "is not a namespace"},
 		{"router", "listen: 192.0.2.1:7410", "not an address of this machine"},
 		{"router", "listen: 127.0.0.1:7410\nshards: 1000", "shards must be"},
 		{"host", "listen: 127.0.0.1:7420\nrack: r", "no host.pem"},
@@ -144,6 +145,7 @@ func TestSettingsThatCanNeverWorkExitTwo(t *testing.T) {
 		"host" + other + "--rack \x1b[2J":                                          "printable",
 		"gateway" + other + "--prefix 2001:db8::/32 --cache-entries -1":            "cannot be -1",
 		"gateway" + other + "--prefix 2001:db8::/32 --device much-too-long-a-name": "at most 15",
+		"gateway" + other + "--prefix 2001:db8::/32 --device gw:0":                 "cannot name a device",
 		store + " --metrics-listen :7400":                                          "listen and metrics-listen cannot share",
 		store + " --runtime-dir " + data:                                           "outside the data directory",
 		store + " --runtime-dir " + link + "/data/run":                             "outside the data directory",
@@ -162,6 +164,13 @@ func TestAReplicaWhoseDiskIsNotThereYetIsRestarted(t *testing.T) {
 		if code, out := withFile(t, "", line); code != exitFailed || !strings.Contains(out, "not one of the cluster's replicas") {
 			t.Errorf("%s: exit %d, %s", line, code, out)
 		}
+	}
+}
+
+func TestAnAgentWhoseMoveProgramIsNotThereYetIsRestarted(t *testing.T) {
+	line := "host --check --listen 127.0.0.1:7420 --rack r --namespaces --move-program " + filepath.Join(writeCluster(t), "unmounted")
+	if code, out := withFile(t, "", line); code != exitFailed || !strings.Contains(out, "the move program") {
+		t.Errorf("exit %d, %s", code, out)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -53,6 +54,31 @@ func (h *health) addGateways(ctx context.Context, s session) {
 	}
 }
 
+// checkDeviceName follows Linux's dev_valid_name, to which the byte 0xa0 is a space too. An empty name is fine.
+func checkDeviceName(name string) error {
+	switch {
+	case len(name) >= unix.IFNAMSIZ:
+		return fmt.Errorf("a device's name has at most %d bytes", unix.IFNAMSIZ-1)
+	case name == "." || name == ".." || strings.ContainsAny(name, "/: \t\n\v\f\r") || strings.IndexByte(name, 0xa0) >= 0:
+		return fmt.Errorf("%q cannot name a device: Linux refuses \".\", \"..\", slashes, colons and white space", name)
+	}
+	return nil
+}
+
+// checkNamespace reports a path at which no namespace is mounted. An empty one is fine.
+func checkNamespace(path string) error {
+	if path == "" {
+		return nil
+	}
+	var mounted unix.Statfs_t
+	if err := unix.Statfs(path, &mounted); err != nil {
+		return fmt.Errorf("netns: %s: %w", path, err)
+	} else if mounted.Type != unix.NSFS_MAGIC {
+		return fmt.Errorf("netns: %s is not a namespace", path)
+	}
+	return nil
+}
+
 func (a *app) gatewayCommand() *cobra.Command {
 	var (
 		gateway  host.Gateway
@@ -94,17 +120,10 @@ func (a *app) gatewayCommand() *cobra.Command {
 		if cfg.CacheEntries < 0 {
 			return fmt.Errorf("cache-entries cannot be %d", cfg.CacheEntries)
 		}
-		if len(gateway.Device) >= unix.IFNAMSIZ {
-			return fmt.Errorf("a device's name has at most %d bytes", unix.IFNAMSIZ-1)
-		}
-		return errors.Join(gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil))
+		return errors.Join(checkDeviceName(gateway.Device), gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil))
 	}
 	check := func(n node) error {
-		problems := []error{checkNoReplica(n), netns.CheckDriver()}
-		if _, err := os.Stat(gateway.Namespace); gateway.Namespace != "" && err != nil {
-			problems = append(problems, fmt.Errorf("netns: %w", err))
-		}
-		return errors.Join(problems...)
+		return errors.Join(checkNoReplica(n), netns.CheckDriver(), checkNamespace(gateway.Namespace))
 	}
 	start := func(ctx context.Context, n node) (daemon, error) {
 		cfg.Waiting = n.waiting

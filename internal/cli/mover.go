@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"os/exec"
 
 	"github.com/spf13/pflag"
 
@@ -30,7 +32,9 @@ func (o *moverOptions) check(ctx context.Context, namespaces host.Namespaces, wa
 	if o.mover != "" {
 		namespaces.Mover = mover.Socket(o.mover)
 	}
-	if err := namespaces.Check(); err != nil {
+	if err := namespaces.Check(); errors.As(err, new(*exec.Error)) { // its file system may yet be mounted
+		return err
+	} else if err != nil {
 		return usagef("%v", err)
 	}
 	if o.mover != criuMover {
