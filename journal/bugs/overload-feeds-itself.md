@@ -42,6 +42,7 @@ All runs were on four cores of a busy machine, so single figures are rough.
 | Transfers ignore delay | 100; 100; 100, in 8.1 to 10.8 s |
 | **That window only while the peer has a backlog** | 100; 100, in 9.8 s |
 | With neither | 99; 100 |
+| **All that is kept,** on three new seeds | 100; 100; 100, in 5.6 to 7.3 s |
 
 Every message was echoed in each, and retransmissions were about 3 to 4% of packets. `rack-crash` cut to 5 s now echoes everything within 35 s, and the whole of it in about a minute.
 
@@ -59,9 +60,9 @@ Every message was echoed in each, and retransmissions were about 3 to 4% of pack
 ## What is left
 
 **A load that nearly fills the cores does not always keep the 2 s through a drain,** which costs CPU too. With 150 bulk streams, which took 80% of four cores and held with no drain, the old code failed in 2 runs of 6.
-With 110, the old code and the new held in three alternate runs each, with longest stalls of 0.2 to 1.4 s and 0.3 to 1.0 s. Pacing a drain by its hosts' spare CPU was not tried.
+With 110, the old code and the new held in three alternate runs each, with longest stalls of 0.2 to 1.4 s and 0.3 to 1.0 s. The whole of `bulk-rack` is more than four cores carry with no drain. Its drain ends, and nothing is lost. Pacing a drain by its hosts' spare CPU was not tried.
 
-On four cores `rack-crash` loses nothing and recovers, but its drain commits about 100 of 3,000 moves in the 20 s allowed. The store and routers share those cores equally with 450 runnable threads, and get about 2% of one each.
+On four cores `rack-crash` loses nothing and recovers, but its drain commits only 100 to 200 of 3,000 moves in the 20 s allowed. The store and routers share those cores equally with 450 runnable threads, and get about 2% of one each.
 They keep electing and catching up. The script still fails for that, and because it counts a late resumption against a run that is four times overloaded.
 
 **Tests.** `overload_test.go` in `internal/task/stream` and `internal/agent`, `TestADrainKeepsItsMovesWhileARouterOnlyFalters`, and congestion as a step of `TestMessagesArriveOnceAndInOrder`.
