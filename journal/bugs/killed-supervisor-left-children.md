@@ -17,7 +17,9 @@ since agents and movers send single threads in.
 **What failed.** At first `perch run` went by the network namespace too. That misses a sandbox with a network of its own.
 And the agent first did its part only if it had the task's device open. An independent test killed it too, and stated the host off. The next agent heard of that before it had opened anything, and 14 to 20 of 20 children ran on
 (`task-ended-while-its-agent-is-down-runs-on`). The killing is now part of removing the device, wherever that is done (`TestProcessesEndThoughTheirAgentHearsOfItAsItStarts`).
+Telling the task's orphans from a side job's by their mount namespace killed a daemon that had one of its own (`killed-supervisor-kills-a-bystander`). Now all are the task's if `perch run` began with no child,
+and otherwise only those in the task's network namespace.
 
 **Not chosen.** The agent does not kill as soon as `perch run` seems gone, since a `/proc` that hides that process would then cost a healthy task.
 
-**Left.** If both die at once, such a sandbox is not found (`killed-run-and-supervisor-leave-a-sandbox`). Only a PID namespace or a cgroup would hold it.
+**Left.** If both die at once, or `perch run` was left other children, such a sandbox is not found (`killed-run-and-supervisor-leave-a-sandbox`). Only a PID namespace or a cgroup would hold it.

@@ -21,7 +21,8 @@ machine. It failed whenever an unrelated one was open to the task, such as a nod
 other clusters' tasks were open, was too narrow. That way in was real. The test looks only into processes that it starts.
 
 **The second fix closes it.** Capabilities cannot: a program that may call `setuid` can look into any user's process, and keep what it opened there. A program that cannot move now starts in a Landlock domain, from which no outside
-process can be traced or looked into. The domain handles only the right to rename between directories, and grants that everywhere. A movable program already had a PID namespace, and now every mount of procfs shows that one. (They were at first covered with an empty directory, and an independent test found that a program in a chroot then had no `/proc`: `criu-mover-empties-a-chroots-proc`.)
+process can be traced or looked into. The domain handles only the right to rename between directories, and grants that everywhere. A movable program already had a PID namespace, and now every mount of procfs shows that one. (They were at first covered with an empty directory, and an independent test found that a program in a chroot then had no `/proc`: `criu-mover-empties-a-chroots-proc`. The procfs
+that replaced it then lacked the jail's options and masks: `criu-mover-makes-a-jails-proc-writable`, `TestAJailsProcStaysRestricted`.)
 The keys' images in bind mounts are covered too. The test gained a process without capabilities and one in a user namespace, and `TestOtherMountsDoNotShowTheKeys` is new. Both failed before.
 
 A PID namespace for every program would need no Landlock, but would change the ids in pid files, which move programs read. The costs are that a program cannot mount in a user namespace of its own unless it is `--privileged`,

@@ -107,3 +107,15 @@ func TestOtherMountsDoNotShowTheKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestAJailsProcStaysRestricted(t *testing.T) {
+	need(t, "unshare", "mount")
+	s := newMovableSite(t)
+	const program = `[ -e $0/a/self ] || echo empty; [ ! -e $0/a/sys ] || echo whole; [ ! -w $0/a/self/comm ] || echo writable; cat $0/b/version`
+	p := s.start(exec.Command("unshare", "--mount", "sh", "-ec",
+		`mkdir $0/a $0/b; mount -t proc -o ro,subset=pid proc $0/a; mount -t proc proc $0/b; mount --bind /dev/null $0/b/version
+		exec "$1" run --cluster "$2" --namespace-dir "$3" sh -c "$4" $0`, t.TempDir(), binary.Path, s.home.ClusterDir(), s.machines[0].Dir(), program))
+	if s.exits(p, 0); p.stdout.String() != "" {
+		t.Errorf("the program printed %q", p.stdout.String())
+	}
+}

@@ -188,10 +188,14 @@ func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
 
 func TestAKilledSupervisorCostsRunsOtherChildrenNothing(t *testing.T) {
 	t.Parallel()
-	need(t, "bash")
+	need(t, "bash", "unshare")
 	s := newSite(t, "", 0)
-	p := s.start(exec.Command("bash", "-c", `exec "$@" > >(cat; echo survived)`, "-",
-		binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(), "sh", "-c", "kill -KILL $PPID; exec sleep 3600"))
+	// The side job leaves its reader, which has mounts of its own, for perch run to adopt.
+	const wrapper = `exec "$@" > >(until [ -e begun ]; do sleep 0.01; done; exec 8<&0; (unshare --mount sh -c 'sleep 0.2; : >adopted; cat <&8; echo survived' &))`
+	cmd := exec.Command("bash", "-c", wrapper, "-", binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(),
+		"sh", "-c", ": >begun; until [ -e adopted ]; do sleep 0.01; done; kill -KILL $PPID; exec sleep 3600")
+	cmd.Dir = t.TempDir()
+	p := s.start(cmd)
 	s.exits(p, 137)
 	s.prints(p, "survived")
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -133,17 +134,18 @@ func (c Confinement) hideKeys(machineDir string) error {
 }
 
 // A mount shows the directory root of a device's file system at a point.
-type mount struct{ device, root, point, kind string }
+type mount struct{ device, root, point, flags, kind, options string }
 
-// listMounts reads only the start of each line, since some file systems put anything in their options.
+// listMounts takes options as they come, since some file systems put anything in them.
 func listMounts() (all []mount, err error) {
 	text, err := os.ReadFile("/proc/self/mountinfo")
 	unescape := strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`).Replace
 	for line := range strings.Lines(string(text)) {
 		head, tail, whole := strings.Cut(line, " - ")
-		kind, _, _ := strings.Cut(tail, " ")
-		if fields := strings.Split(head, " "); whole && len(fields) > 4 {
-			all = append(all, mount{fields[2], unescape(fields[3]), unescape(fields[4]), kind})
+		kind, rest, _ := strings.Cut(strings.TrimSpace(tail), " ")
+		_, options, _ := strings.Cut(rest, " ")
+		if fields := strings.Split(head, " "); whole && len(fields) > 5 {
+			all = append(all, mount{fields[2], unescape(fields[3]), unescape(fields[4]), fields[5], kind, options})
 		}
 	}
 	return all, err
@@ -163,8 +165,40 @@ func (c Confinement) mountOwnProc() error {
 		} else if m.kind != "proc" || m.root != "/" || unix.Statfs(m.point, &shown) != nil || shown.Type != unix.PROC_SUPER_MAGIC { // or no path leads there
 			continue
 		}
-		if err := unix.Mount("proc", m.point, "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil && !errors.Is(err, unix.ENOENT) {
+		if err := m.replaceProc(mounts); err != nil && !errors.Is(err, unix.ENOENT) {
 			return fmt.Errorf("mount %s: %w", m.point, err)
+		}
+	}
+	return nil
+}
+
+// replaceProc keeps a jail's restrictions, and the mounts that mask parts of it. The supervisor needs all of /proc itself.
+func (m mount) replaceProc(all []mount) error {
+	flags := uintptr(unix.MS_NOSUID | unix.MS_NODEV | unix.MS_NOEXEC)
+	if m.point == "/proc" {
+		return unix.Mount("proc", m.point, "proc", flags, "")
+	} else if strings.HasPrefix(m.flags, "ro") {
+		flags |= unix.MS_RDONLY
+	}
+	masks := map[string]int{}
+	for _, mask := range all {
+		if _, seen := masks[mask.point]; !seen && mask.point != m.point && within(mask.point, m.point) {
+			fd, err := unix.OpenTree(unix.AT_FDCWD, mask.point, unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC|unix.AT_NO_AUTOMOUNT)
+			if errors.Is(err, unix.ENOENT) { // it is under another
+				continue
+			} else if err != nil {
+				return err
+			}
+			defer func() { _ = unix.Close(fd) }()
+			masks[mask.point] = fd
+		}
+	}
+	if err := unix.Mount("proc", m.point, "proc", flags, m.options); err != nil {
+		return err
+	}
+	for _, point := range slices.Sorted(maps.Keys(masks)) {
+		if err := unix.MoveMount(masks[point], "", unix.AT_FDCWD, point, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil && !errors.Is(err, unix.ENOENT) {
+			return err
 		}
 	}
 	return nil

@@ -144,7 +144,7 @@ func Start(t mover.Task, c Confinement, args []string, stdin io.Reader, stdout, 
 		} else {
 			status := cmd.ProcessState.Sys().(syscall.WaitStatus)
 			if p.code = exitCode(status); status.Signaled() && s.Kind == fixedKind { // the others' end with their PID namespace
-				p.err = endAdopted(others)
+				p.err = endAdopted(others, t.Namespace)
 			}
 		}
 		_ = p.lifeline.Close()

@@ -76,15 +76,16 @@ func children() (map[int]bool, error) {
 }
 
 // endAdopted kills and collects the processes that a killed supervisor has left to its parent. A shell may have given
-// that one other children, such as a tee. Those are spared, and so are their orphans, which share its mounts.
-func endAdopted(others map[int]bool) error {
-	own, err := os.Readlink("/proc/self/ns/mnt")
+// that one other children, such as a tee. Their orphans are adopted too, so then only those in the task's namespace count.
+func endAdopted(others map[int]bool, namespace string) error {
+	tasks, err := os.Readlink(namespace)
 	for found := true; found && err == nil; {
 		var all map[int]bool
 		all, err = children()
 		found = false
 		for pid := range all {
-			if mounts, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid)); others[pid] || mounts == own { // one that has ended has none
+			at, ended := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid))
+			if others[pid] || len(others) > 0 && ended == nil && at != tasks {
 				continue
 			}
 			found, err = true, cmp.Or(err, unix.Kill(pid, syscall.SIGKILL))
