@@ -9,11 +9,6 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
-  - name: blind-census-misses-a-host
-    kind: lost data
-    readme: >-
-      After a restore in which no router remembers the fleet, a host that joined since the backup and is cut off is missed once you pass `--give-up-silent`. Its tasks are deleted, and stop when it returns. `perch store reconcile` warns of this: name such hosts, and wait for them.
-    ci: [blind-census-misses-a-cut-off-host]
   - name: disks-go-back-in-time
     kind: lost data
     readme: >-
@@ -50,12 +45,6 @@ bugs:
     readme: >-
       Routers that are removed while they are cut off together keep giving the names that they last had. Stop the routers that you remove, or take them out of your resolvers.
     ci: [removed-routers-give-the-old-name]
-  - name: unspread-name-is-shown
-    kind: wrong answer
-    readme: >-
-      After a naming whose outcome is unknown, DNS can give the previous holder while `task history`, a drain's plan, or a read from a replica that has since restarted shows the new one. Repeat the naming with its request id until it is confirmed.
-    tests:
-      - {package: internal/store/driver, name: TestARestartedReplicaShowsNoNameThatAQuorumLacks}
   - name: lagging-routers-fail-a-dial
     kind: wrong answer
     readme: >-
@@ -121,7 +110,7 @@ bugs:
   - name: unspread-name-fails-lists
     kind: other promise
     readme: >-
-      With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as "no majority", though writes commit. Bring either back, or run three routers.
+      With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as overloaded, though writes commit. Bring either back, remove the dead router, or run three routers.
     on_request: [one-name-stops-all-reads]
   - name: tcp-waits-for-a-timer
     kind: other promise
@@ -174,3 +163,8 @@ bugs:
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
+  - name: rebooted-router-ends-dns
+    kind: other promise
+    readme: >-
+      With every replica down, if one of two routers boots again or gets a new container, DNS fails on both until a replica is back. Run three routers.
+    on_request: [rebooted-router-ends-dns]
