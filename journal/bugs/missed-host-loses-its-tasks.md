@@ -39,6 +39,10 @@ Chunks of the table that have missing identifiers are not compacted. A host that
   (`TestATaskIsUnaccountedOnlyForAMachineThatMayYetClaimIt`).
 - A late host of a later incarnation kept the backup's machine, which could then take its name (`late-host-keeps-an-old-machine`, `TestALateHostOfAnotherIncarnationIsNotTheBackupsMachine`).
 - Stating an uncounted host off still raised its tasks' epochs, though a stale router had missed their moves to another (`host-off-kills-a-missed-hosts-tasks`, `TestStatingAnUncountedHostOffSparesTasksThatAStaleRouterHadThere`).
+- The next census took missing identifiers for deleted ones, so a backup from before the host's return killed its tasks (`backup-before-a-host-is-found-kills-its-tasks`). Accounts now carry the blind spot
+  (`TestACensusKeepsAHostThatAnswersThoughTheLastOneMissedIt`).
+- Restores in quick succession leave the counters minutes ahead of the clock, so a later blind one can stop short of a missed host's tasks (`quick-restores-outrun-the-clock`). A late account that is ahead of the store now brings another census
+  (`TestALateHostThatIsAheadOfTheCensusBringsAnother`). A host that *registered* that far ahead is not found before the next census, since it looks like a host of a store that has replaced this one.
 - Calling every census with a restarted router blind was not built. The way on from a blind census gives up the silent hosts, which would lose more than it saves.
 
-**Left.** Until the host turns up its tasks read as lost or not found, Go streams to them end, and restarting one discards the old copy. Nothing that the store can reach knows better. A second census gives up the hosts that the first missed.
+**Left.** Until the host turns up its tasks read as lost or not found, Go streams to them end, and restarting one discards the old copy. Nothing that the store can reach knows better. A second census gives up the hosts that the first missed, unless they answer it.

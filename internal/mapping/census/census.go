@@ -91,6 +91,9 @@ type Router struct {
 	Tenants []feed.Tenant
 	// Lives are the tasks that are past their first epoch, in order.
 	Lives []Life
+	// Blind and Missing are what the last census may not have seen.
+	Blind   feed.BlindSpot
+	Missing []Run
 }
 
 // A Life is a task's epoch.
@@ -129,8 +132,13 @@ func (r *Router) TaskNames() (*names.Index, error) {
 type Run struct{ First, Last addr.ID }
 
 // Has reports whether a task exists.
-func (r *Router) Has(id addr.ID) bool {
-	_, ok := slices.BinarySearchFunc(r.Tasks, id, func(run Run, id addr.ID) int {
+func (r *Router) Has(id addr.ID) bool { return covers(r.Tasks, id) }
+
+// Deleted reports whether a task is known to have ended.
+func (r *Router) Deleted(id addr.ID) bool { return id <= r.ID && !r.Has(id) && !covers(r.Missing, id) }
+
+func covers(runs []Run, id addr.ID) bool {
+	_, ok := slices.BinarySearchFunc(runs, id, func(run Run, id addr.ID) int {
 		switch {
 		case run.Last < id:
 			return -1
@@ -169,6 +177,10 @@ type Findings struct {
 // RouterOf returns the account of a router that holds a state.
 func RouterOf(s *feed.State) *Router {
 	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Cordoned: s.Cordoned(), Store: s.Store()}
+	r.Blind = s.BlindSpot()
+	for first, last := range s.Table().MissingRuns() {
+		r.Missing = append(r.Missing, Run{first, last})
+	}
 	for _, at := range r.Hosts {
 		r.Tenants = append(r.Tenants, s.Tenant(at))
 	}

@@ -19,7 +19,7 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
-//	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)...
+//	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)... blind count (gap length)...
 //	findings = 7 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive current luck
 //
 // Logs also hold layouts 2, 3 and 5, which end before cordoned, the second count and conclusive.
@@ -156,17 +156,13 @@ func (h *Host) unpack() *Host {
 // Append appends the account's encoding to b.
 func (r *Router) Append(b []byte) []byte {
 	layout := byte(routerLayout)
-	if len(r.Tenants)+len(r.Lives) > 0 {
+	if len(r.Tenants)+len(r.Lives) > 0 || r.Blind.Before != 0 {
 		layout = fullRouterLayout
 	} else if len(r.Names) > 0 {
 		layout = namedRouterLayout
 	}
 	b = appendLocators(appendLocators(r.append(append(b, layout)), r.Hosts), r.Routers)
-	b = packed.AppendUints(b, uint64(len(r.Tasks)))
-	var last addr.ID
-	for _, run := range r.Tasks {
-		b, last = packed.AppendUints(b, uint64(run.First-last-1), uint64(run.Last-run.First)), run.Last
-	}
+	b = appendRuns(b, r.Tasks)
 	b = packed.AppendUints(appendLocators(b, r.Cordoned), uint64(r.Store))
 	b = packed.AppendBools(b, r.Unproven)
 	if layout != routerLayout {
@@ -188,7 +184,29 @@ func (r *Router) appendDetails(b []byte) []byte {
 	for _, l := range r.Lives {
 		b, last = binary.AppendVarint(packed.AppendUints(b, uint64(l.ID-last.ID-1)), int64(l.Epoch)-int64(last.Epoch)), l
 	}
+	return appendRuns(r.Blind.Append(b), r.Missing)
+}
+
+func appendRuns(b []byte, runs []Run) []byte {
+	b = packed.AppendUints(b, uint64(len(runs)))
+	var last addr.ID
+	for _, run := range runs {
+		b, last = packed.AppendUints(b, uint64(run.First-last-1), uint64(run.Last-run.First)), run.Last
+	}
 	return b
+}
+
+func readRuns(in *packed.Reader, last addr.ID) (runs []Run) {
+	var run Run
+	for range in.Count(2) {
+		run.First = run.Last + 1 + addr.ID(in.UpTo(maxID))
+		if run.Last = run.First + addr.ID(in.UpTo(maxID)); run.Last > last {
+			in.Failf("tasks past the last identifier")
+			break
+		}
+		runs = append(runs, run)
+	}
+	return runs
 }
 
 func (r *Router) readDetails(in *packed.Reader) {
@@ -204,19 +222,12 @@ func (r *Router) readDetails(in *packed.Reader) {
 		}
 		r.Lives = append(r.Lives, l)
 	}
+	r.Blind, r.Missing = feed.DecodeBlindSpot(in, r.Revision), readRuns(in, r.ID)
 }
 
 func readRouter(in *packed.Reader, layout byte) *Router {
 	r := &Router{Highest: readHighest(in), Hosts: readLocators(in), Routers: readLocators(in)}
-	var run Run
-	for range in.Count(2) {
-		run.First = run.Last + 1 + addr.ID(in.UpTo(maxID))
-		if run.Last = run.First + addr.ID(in.UpTo(maxID)); run.Last > r.ID {
-			in.Failf("tasks past the last identifier")
-			break
-		}
-		r.Tasks = append(r.Tasks, run)
-	}
+	r.Tasks = readRuns(in, r.ID)
 	if layout != shortRouterLayout {
 		r.Cordoned, r.Store, r.Unproven = readLocators(in), wire.StoreID(in.Uint()), in.Bool()
 	}

@@ -43,9 +43,14 @@ func (s *State) SetBlindSpot(b BlindSpot) { s.blind = b }
 
 // MissedHost reports whether an incarnation is one that the last census did not know of.
 func (s *State) MissedHost(at addr.Locator, incarnation uint64) bool {
-	_, decided := slices.BinarySearch(s.blind.Decided, at)
 	_, listed := slices.BinarySearch(s.hosts, at)
-	return uint64(s.blind.After) < incarnation && incarnation < uint64(s.blind.Before) && !decided && !listed
+	return !listed && s.blind.Hides(at, incarnation)
+}
+
+// Hides reports whether an incarnation began in the blind spot, and nobody has decided on it.
+func (b *BlindSpot) Hides(at addr.Locator, incarnation uint64) bool {
+	_, decided := slices.BinarySearch(b.Decided, at)
+	return uint64(b.After) < incarnation && incarnation < uint64(b.Before) && !decided
 }
 
 // decide, like settle, never changes a list in place, so clones share them.
@@ -55,11 +60,13 @@ func (b *BlindSpot) decide(at addr.Locator) {
 	b.Decided = decided
 }
 
-func (b *BlindSpot) append(out []byte) []byte {
+// Append appends the encoding to out.
+func (b *BlindSpot) Append(out []byte) []byte {
 	out = packed.AppendBools(packed.AppendUints(out, uint64(b.After), uint64(b.Before)), b.Current)
 	return appendMoves((*locatorSet)(&b.Decided).append(out), b.Unsettled)
 }
 
-func decodeBlindSpot(r *packed.Reader, newest addr.Revision) BlindSpot {
+// DecodeBlindSpot reads what Append wrote.
+func DecodeBlindSpot(r *packed.Reader, newest addr.Revision) BlindSpot {
 	return BlindSpot{addr.Revision(r.Uint()), addr.Revision(r.Uint()), r.Bool(), decodeLocators(r), decodeMoves(r, newest)}
 }

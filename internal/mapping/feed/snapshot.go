@@ -101,7 +101,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 		b = s.unreachable.append(b)
 	}
 	if format >= blindFormat {
-		b = s.blind.append(b)
+		b = s.blind.Append(b)
 	}
 	if format >= tenantFormat {
 		for _, at := range s.hosts {
@@ -142,7 +142,7 @@ func DecodeSnapshot(b []byte) (*State, error) {
 		s.unreachable = decodeLocators(r)
 	}
 	if format >= blindFormat {
-		s.blind = decodeBlindSpot(r, s.revision)
+		s.blind = DecodeBlindSpot(r, s.revision)
 	}
 	if format >= tenantFormat {
 		for _, at := range s.hosts {

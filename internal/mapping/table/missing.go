@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -63,5 +64,27 @@ func (t *Table) separate(index int) {
 		}
 		t.push(old.chunks[place], first, end)
 		first = end
+	}
+}
+
+// MissingRuns yields the first and last of each run of Missing identifiers, in order. Runs may adjoin.
+func (t *Table) MissingRuns() iter.Seq2[addr.ID, addr.ID] {
+	return func(yield func(first, last addr.ID) bool) {
+		for index := 0; index < t.indexes(); {
+			place, end := t.locate(index)
+			if c, first := &t.chunks[place], join(index, 0); c.hasMissing() {
+				for _, e := range c.entries {
+					id := join(index, e.slot)
+					if id > first && !yield(first, id-1) {
+						return
+					}
+					first = id + 1
+				}
+				if first < join(end, 0) && !yield(first, join(end, 0)-1) {
+					return
+				}
+			}
+			index = end
+		}
 	}
 }

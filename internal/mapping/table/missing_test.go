@@ -46,6 +46,16 @@ func TestOnlyAMissingTaskCanBeFound(t *testing.T) {
 		if err := r.Finish(); err != nil || decoded.Digest() != table.Digest() || table.Len() != len(tasks) {
 			t.Fatalf("it does not survive its encoding: %v", err)
 		}
+		runs := maps.Collect(table.MissingRuns())
+		for _, id := range rapid.SliceOfN(anyID, 20, 20).Draw(t, "probes") {
+			var covered bool
+			for first, last := range runs {
+				covered = covered || first <= id && id <= last
+			}
+			if covered != table.Missing(id) {
+				t.Fatalf("%d is in a run: %v", id, covered)
+			}
+		}
 		got := map[addr.ID]addr.Mapping{}
 		for m := range decoded.From(1) {
 			got[m.ID] = m

@@ -142,7 +142,7 @@ func (p *Publisher) take(r *reader, m *wire.Subscribe, state *feed.State) {
 		}
 		p.receipt.Taken++
 		mapping, status := state.Table().Get(i.ID)
-		if status == table.Deleted { // there will never be news of it
+		if status == table.Deleted && !state.Table().Missing(i.ID) { // there will never be news of it
 			continue
 		}
 		if g.soiled |= r.bit; f.add(keyOf(i.ID)) {

@@ -28,8 +28,9 @@ const (
 	epochZero    = 1_700_000_000 // the second at which epochs would have reached 0
 	// An identifier every 16 µs is more than a store issues for long, and leaves half of them for 70 years.
 	idEvery = 16
-	// If the clock gives no lead, identifiers leap by up to idScatter more. That is a 256th of them.
-	idScatter = 1 << 40
+	// If the clock is over a day behind the revisions, identifiers leap by up to idScatter more. That is a 256th of them.
+	clockSlack = 24 * 3600e6
+	idScatter  = 1 << 40
 )
 
 // UnknownKind is the kind of a task that a router remembers and no host runs.
@@ -208,9 +209,8 @@ func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
 	byClock := uint32(min(max(version/1e6, epochZero)-epochZero, 1<<31))
 	id := f.ID + idLeap
 	if m.edition >= edition2 {
-		if timed := min(addr.ID(max(version, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2); timed > id {
-			id = timed
-		} else if id < wire.MaxID/4*3 {
+		id = max(id, min(addr.ID(max(version, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2))
+		if m.recovery.base+clockSlack < uint64(max(f.Revision, epochZero*1e6)) && id < wire.MaxID/4*3 {
 			id += addr.ID(f.Luck % idScatter)
 		}
 	}
@@ -302,7 +302,7 @@ func (r *reconciler) chooseHosts() {
 		h := r.findings.Hosts[at]
 		_, listed := slices.BinarySearch(r.latest.Hosts, at)
 		rival := r.live[named[h.Name]]
-		if !listed && h.Incarnation <= uint64(r.latest.Revision) || rival != nil && rival.Incarnation > h.Incarnation ||
+		if !listed && h.Incarnation <= uint64(r.latest.Revision) && !r.latest.Blind.Hides(at, h.Incarnation) || rival != nil && rival.Incarnation > h.Incarnation ||
 			at == 0 || !wellNamed(h) {
 			continue
 		}
@@ -369,12 +369,11 @@ func wellNamed(h *census.Host) bool {
 		!slices.ContainsFunc(h.Kinds, func(kind string) bool { return !fits(kind, 1, wire.MaxKind) })
 }
 
-func (r *reconciler) deleted(id addr.ID) bool { return id <= r.latest.ID && !r.latest.Has(id) }
-
 // outlived reports whether a copy's host had yet to hear that it was deleted or lost.
 func (r *reconciler) outlived(c census.Claim) bool {
 	t, status := r.old.feed.Table().Get(c.ID)
-	return r.deleted(c.ID) || (status == table.Deleted || t.Epoch > c.Epoch) && t.Version <= r.committed
+	deleted := status == table.Deleted && !r.old.feed.Table().Missing(c.ID)
+	return r.latest.Deleted(c.ID) || (deleted || t.Epoch > c.Epoch) && t.Version <= r.committed
 }
 
 // listed returns the tasks that exist, whether or not a host runs them.
@@ -390,7 +389,7 @@ func (r *reconciler) listed() []census.Run {
 
 // deletedSince reports whether an entry that no router has deleted a task.
 func (r *reconciler) deletedSince(id addr.ID) bool {
-	return r.own.Revision > r.latest.Revision && id <= r.own.ID && !r.own.Has(id)
+	return r.own.Revision > r.latest.Revision && r.own.Deleted(id)
 }
 
 // table returns the new mappings, and sets their kinds.

@@ -100,6 +100,10 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	if err != nil || found == nil || op.Base != h.Acked || !wellNamed(found) {
 		return outdated
 	}
+	if found.Revision > m.feed.Revision() || found.ID > m.feed.Table().Last() {
+		m.Rewind() // the counters did not leap far enough, and only a census can raise them
+		return Outcome{Status: Committed}
+	}
 	if slices.ContainsFunc(found.Copies, m.outlivesAMove) {
 		return outdated // it is asked again
 	}

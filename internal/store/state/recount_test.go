@@ -196,6 +196,7 @@ func TestASecondCensusKeepsAnUnsettledMove(t *testing.T) {
 
 func TestLiftingTheBackupsReasonDoesNotLiftALaterCordon(t *testing.T) {
 	w, host := newWorld(t, 1), Selection{Hosts: []string{name(0)}}
+	w.createOn(0, 1) // or its whole rack is cordoned
 	w.must(&Cordon{Selection: host, Reason: "kernel"}, Committed)
 	old := w.rewound()
 	w.must(&Cordon{Selection: host, Reason: "kernel", Undo: true}, Committed)
@@ -327,4 +328,55 @@ func TestAHostThatTwoCensusesMissedCanBeFound(t *testing.T) {
 		symptom = errors.New("the host counts as given up")
 	}
 	known.Fails(t, "blind-census-misses-a-host", symptom)
+}
+
+func TestACensusKeepsAHostThatAnswersThoughTheLastOneMissedIt(t *testing.T) {
+	for _, router := range []string{"none", "as old as the backup", "current"} {
+		w := newWorld(t, 1)
+		first, f := w.rewound(), w.find()
+		w.register(1)
+		id := w.createOn(1, 1)
+		first.reconcile(someBase, f)
+		second := first.rewound()
+		if router == "current" {
+			first.as(Key{}, &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation})
+			first.recount(w, 1)
+		}
+		if f = first.find(); router == "none" {
+			f.Router = nil
+		}
+		f.Hosts[locator(1)] = w.find().Hosts[locator(1)]
+		if second.reconcile(2*someBase, f); second.task(id).Locator != locator(1) {
+			t.Errorf("with a router that is %s, the task is %+v", router, second.task(id))
+		}
+	}
+}
+
+func TestOnlyAClockThatIsFarBehindScattersIdentifiers(t *testing.T) {
+	w := newWorld(t, 1)
+	first, second := w.rewound(), w.rewound()
+	first.reconcile(someBase, w.find())
+	first.createOn(0, 1)
+	f := first.find()
+	f.Luck = idScatter - 1
+	second.reconcile(someBase+10e6, f)
+	if leap := second.Feed().Table().Last() - first.Feed().Table().Last(); leap > 2*idLeap {
+		t.Errorf("identifiers leap by %d", leap)
+	}
+}
+
+func TestALateHostThatIsAheadOfTheCensusBringsAnother(t *testing.T) {
+	w := newWorld(t, 2)
+	ahead, old, f := w.rewound(), w.rewound(), w.without(0)
+	ahead.reconcile(2*someBase, w.find())
+	id := ahead.createOn(0, 1)
+	old.reconcile(someBase, f)
+	if old.recount(ahead, 0); old.History() != Rewound {
+		t.Fatalf("the store goes on, and orders %+v", old.orders(0))
+	}
+	f = old.find()
+	f.Hosts[locator(0)] = ahead.find().Hosts[locator(0)]
+	if old.reconcile(someBase+1e6, f); old.task(id).Locator != locator(0) {
+		t.Errorf("the task is %+v", old.task(id))
+	}
 }
