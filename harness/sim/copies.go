@@ -184,8 +184,8 @@ func (w *world) checkChange(c feed.Change) {
 			h.disowned = true
 		}
 	case feed.TaskMoved:
-		// With no open move, a census has only passed the question on to the other host.
-		if l := w.findLife(c.ID, c.Epoch); w.begun[c.Revision] != 0 && !l.died && (l.owner == nil || l.owner.host.locator != c.Locator) {
+		// With no open move, it may be a late source's word that it released the task.
+		if l := w.findLife(c.ID, c.Epoch); !l.died && (l.owner == nil && w.begun[c.Revision] != 0 || l.owner != nil && l.owner.host.locator != c.Locator) {
 			w.fail(OneCopy, "a move of %v commits to %v, which has not run it", l, w.hostAt(c.Locator))
 		}
 	case feed.TaskLost:

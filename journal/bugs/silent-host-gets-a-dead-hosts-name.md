@@ -17,3 +17,5 @@ until it answers, and then takes the cordons of its name.
 
 The second trusted the numbers too far. A census numbers new hosts afresh, so after two restores silent hosts got each other's names (`second-restore-swaps-silent-hosts-names`). A number now counts only if the router's revision has not leapt since the backup
 (`TestHostsNumbersFromAnotherCensusNameNobody`).
+
+With their racks unknown, rebooted hosts also left a drained rack without its cordon (`restore-reopens-a-rack-that-is-powered-off`). The backup's rack now counts for that alone (`TestADrainedRackStaysCordonedThoughItsSilentHostsHaveRebooted`).

@@ -110,7 +110,7 @@ const RestoredReason = "restored"
 
 // cordonAfterCensus cordons the empty hosts that the lost history may have cordoned, and so called safe to switch
 // off, and the racks that have no others. The drains that were open are gone, and their cordons stand by themselves.
-func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bool) {
+func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bool, formerRacks map[string][]HostID) {
 	drained := func(h *Host) bool { return h.empty() && !h.Retired && perhapsCordoned(h) }
 	standing := func(all []CordonEntry, empty bool) (kept []CordonEntry) {
 		for _, reason := range reasons(all) {
@@ -124,7 +124,13 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bo
 	for _, h := range m.hosts {
 		m.setCordons(h, standing(h.Cordons, drained(h)))
 	}
-	for rack, hosts := range m.racks {
+	racks := maps.Clone(m.racks)
+	for rack, ids := range formerRacks { // of hosts that may still be there
+		for _, id := range ids {
+			racks[rack] = append(slices.Clip(racks[rack]), m.Host(id))
+		}
+	}
+	for rack, hosts := range racks {
 		// Hosts that are merely off say nothing of their rack: short-lived programs leave nothing else in theirs.
 		empty := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off || seenCordoned(h) }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
 		m.setRackCordons(rack, standing(m.rackCordons[rack], empty))

@@ -135,7 +135,7 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	}
 	m, err := reconciler.image(im, named).rebuild(logSize)
 	if err == nil && m.edition >= edition2 {
-		m.keepCordons(findings, routerKnows, reconciler.committed)
+		reconciler.keepCordons(m, routerKnows)
 		m.feed.SetStore(findings.Store)
 		noteTenants(m)
 	}
@@ -155,7 +155,8 @@ func noteTenants(m *Machine) {
 
 // keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
 // host may have been drained.
-func (m *Machine) keepCordons(f *census.Findings, sure bool, backup addr.Revision) {
+func (r *reconciler) keepCordons(m *Machine, sure bool) {
+	f := r.findings
 	cordoned := func(h *Host) (found bool) {
 		if f.Router != nil {
 			_, found = slices.BinarySearch(f.Router.Cordoned, h.Locator)
@@ -164,13 +165,13 @@ func (m *Machine) keepCordons(f *census.Findings, sure bool, backup addr.Revisio
 	}
 	for _, h := range m.hosts {
 		// If the router has got further, the backup's reasons may have been lifted for others.
-		if cordoned(h) && (!h.Off && !h.Cordoned || h.Cordoned && f.Router.Revision > backup) {
+		if cordoned(h) && (!h.Off && !h.Cordoned || h.Cordoned && f.Router.Revision > r.committed) {
 			m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 		}
 	}
 	// A host that runs only its own program is given nothing, and that program could not dial under a cordon.
 	takesWork := func(h *Host) bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
-	m.cordonAfterCensus(func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned)
+	m.cordonAfterCensus(func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned, r.formerRacks)
 	for _, h := range m.hosts {
 		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
 		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
@@ -193,6 +194,8 @@ type reconciler struct {
 	dead addr.Mapping
 	live map[addr.Locator]*census.Host
 	held map[addr.Locator]bool // those that stay uncounted
+	// formerRacks are where the backup has the uncounted hosts that have registered since.
+	formerRacks map[string][]HostID
 }
 
 func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
@@ -318,6 +321,7 @@ func (r *reconciler) keepUncounted() {
 	for _, h := range r.live {
 		taken[h.Name] = true
 	}
+	r.formerRacks = make(map[string][]HostID)
 	byLocator, byID := make(map[addr.Locator]*Host), make(map[HostID]*Host)
 	for i := range r.old.hosts {
 		h := &r.old.hosts[i]
@@ -341,6 +345,8 @@ func (r *reconciler) keepUncounted() {
 		if old != nil && !taken[old.Name] {
 			if h.Name, h.Kinds = old.Name, old.Kinds; same {
 				h.Rack, h.Incarnation = old.Rack, old.Incarnation
+			} else {
+				r.formerRacks[old.Rack] = append(r.formerRacks[old.Rack], old.ID)
 			}
 		}
 		for i, c := range h.Copies {

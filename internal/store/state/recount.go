@@ -44,10 +44,10 @@ func (op *FindHost) code(c *codec) {
 	number(c, &op.Incarnation)
 }
 
-// Applies reports whether the command would change anything.
+// Applies reports whether the command would change anything. A drain that has the address as an empty host must end first.
 func (op *FindHost) Applies(m *Machine) bool {
 	h := m.byName[op.Locator.String()]
-	return m.feed.MissedHost(op.Locator, op.Incarnation) && (h == nil || h.Off) && !m.fleetFull(h) && !slices.Contains(m.feed.Routers(), op.Locator)
+	return m.feed.MissedHost(op.Locator, op.Incarnation) && (h == nil || h.Off && len(h.drains) == 0) && !m.fleetFull(h) && !slices.Contains(m.feed.Routers(), op.Locator)
 }
 
 func (op *FindHost) apply(m *Machine, _ request) Outcome {
@@ -63,6 +63,7 @@ func (op *FindHost) apply(m *Machine, _ request) Outcome {
 	m.edit(h, func() {
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Ghost = op.Locator, op.Incarnation, false, false, 0, Ghost{}
 		h.Uncounted, h.Unreachable, h.Acked, h.machine = version, true, uint64(version), ""
+		h.Safe = false
 	})
 	m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 	m.touched(h)

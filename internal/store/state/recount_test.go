@@ -380,3 +380,35 @@ func TestALateHostThatIsAheadOfTheCensusBringsAnother(t *testing.T) {
 		t.Errorf("the task is %+v", old.task(id))
 	}
 }
+
+func TestAHostIsNotFoundIntoARecordThatADrainHasAsEmpty(t *testing.T) {
+	w := newWorld(t, 1)
+	old, f := w.rewound(), w.find()
+	w.register(1)
+	w.createOn(1, 1)
+	f.Router.Cordoned = []addr.Locator{locator(1)} // so the census keeps a record under that address
+	old.reconcile(someBase, f)
+	kept := old.HostNamed(locator(1).String())
+	old.must(&StartDrain{Selection: Selection{Hosts: []string{kept.Name}}}, Open)
+	drain, find := old.lastKey(), &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation}
+	if old.as(Key{}, find).Status == Committed {
+		old.recount(w, 1)
+	}
+	old.as(Key{}, &Safe{Drain: drain, Host: kept.ID})
+	old.as(Key{}, find)
+	if old.recount(w, 1); kept.Safe || kept.Tasks() != 1 {
+		t.Errorf("the host is %+v", kept)
+	}
+}
+
+func TestADrainedRackStaysCordonedThoughItsSilentHostsHaveRebooted(t *testing.T) {
+	w := newWorld(t, 1)
+	old, rack := w.rewound(), w.host(0).Rack
+	w.register(0)
+	w.must(&Cordon{Selection: Selection{Rack: rack}}, Committed)
+	old.reconcile(someBase, w.without(0))
+	old.must(&RegisterHost{Name: name(5), Rack: rack, Locator: locator(5), Kinds: []string{kind}}, Committed)
+	if !old.host(5).Cordoned {
+		t.Error("a newcomer to the rack takes tasks")
+	}
+}
