@@ -18,3 +18,6 @@ and history in `TestReadsAndWatchesDoNotShowANameThatTheRoutersLack`. The script
 The range has no share of the digest, so snapshots from before it still agree with replayed logs.
 
 **Left.** A write by such a name is answered "unknown", but acts on the new holder, as any unknown write may.
+
+**The fix caused a bug,** which an independent test of it found (`restored-backup-hides-named-tasks`). A backup taken within 100 ms of a naming had it as not yet spread. Restored beside new routers, the store then refused
+every read of a name until all the old routers were removed. A census now ends that wait (`TestACensusLeavesNoNameWaitingForRoutersThatHaveGone`).

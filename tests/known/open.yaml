@@ -14,21 +14,28 @@ bugs:
     readme: >-
       If most replicas' disks go back in time, or one replica is reverted with its memory beside others that lag, and no running node remembers a later commit, those commits are lost without warning. Never roll replicas back: restore a backup instead, and reboot a machine that was reverted.
     ci: [disks-go-back-in-time]
-  - name: replaced-store-serves-alone
-    kind: lost data
-    readme: >-
-      A store that a restore has replaced confirms writes, which take no effect, until it reaches a router or host. Stop the old replicas for good, and empty their disks.
-    ci: [replaced-store-serves-alone]
   - name: move-loses-a-task-with-one-host
     kind: lost data
     readme: >-
       If a move's source dies before it has released the task, or its target dies after restoring it, the task is lost though the other host has its state. The survivor cannot know that the dead host did not run on. Restart the task with `perch task restart`.
     ci: [source-dies-before-its-release]
-  - name: lone-old-disk-serves-alone
+  - name: blind-census-misses-a-host
     kind: lost data
     readme: >-
-      A disk from when the store had one replica, booted with that time's `cluster.yaml` where no router or replica tells it better, confirms writes that the store never gets. Destroy such images once the store has grown.
-    ci: [lone-old-disk-serves-alone]
+      A census misses a host that joined since the backup, that no router remembers and that is cut off. Until it turns up, its tasks read as lost or are not found, and its rack can be called safe. If a second census misses it too, its tasks are deleted. Name such hosts to `perch store reconcile`, and wait for them.
+    tests:
+      - {package: internal/store/state, name: TestAHostThatTwoCensusesMissedCanBeFound}
+  - name: replaced-store-serves-alone
+    kind: lost data
+    readme: >-
+      A replaced store, or a disk from when the store had one replica, that reaches no node still answers reads, and confirms `host off` and changes of members. With no host left on its list it confirms everything. Stop old replicas for good, and empty their disks.
+    ci: [replaced-store-takes-host-off]
+  - name: last-releases-files-name-no-store
+    kind: lost data
+    readme: >-
+      The last release's files name no cluster. Its backup of another init is restored with no question unless a router contradicts it, and during the upgrade a majority of another cluster's disks wins. Check which files you use.
+    tests:
+      - {package: internal/store/driver, name: TestABackupOfTheLastReleaseIsKnownFromAnotherInitThatIsAlike}
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -37,7 +44,7 @@ bugs:
   - name: address-issued-twice
     kind: wrong answer
     readme: >-
-      If one backup is restored twice, no node survives in between, and the replicas' clock was set back, an address can be issued again. Check the clock before a restore.
+      If one backup is restored twice, no node survives in between, and the replicas' clock was set back to about the time of the first restore, an address can be issued again. Check the clock before a restore.
     tests:
       - {package: internal/store/state, name: TestNoIdentifierRepeatsWhenBothTheClockAndTheWitnessesFail}
   - name: removed-routers-give-the-old-name
@@ -69,18 +76,28 @@ bugs:
   - name: killed-run-and-supervisor-leave-a-sandbox
     kind: wrong answer
     readme: >-
-      If `perch run` and its hidden supervisor are killed at once, a process with a network namespace of its own outlives the task. Run `perch run` in a systemd unit, which ends it.
+      If `perch run` and its hidden supervisor are killed at once, or the supervisor is killed under a `perch run` that inherited children, a process with a network namespace of its own outlives the task. Run `perch run` in a systemd unit, which ends it.
     ci: [killed-run-and-supervisor-leave-a-sandbox]
-  - name: silent-move-stops-a-restored-store
-    kind: crash or hang
+  - name: host-from-beyond-a-census-is-not-found
+    kind: wrong answer
     readme: >-
-      A restored store takes no requests while a router is silent, only silent hosts know how an open move ended, or over 200 hosts are silent. Bring them back, or pass `--give-up-silent`, which loses the tasks of all that stay silent.
-    ci: [silent-move-stops-a-restored-store]
+      If a restore with no router's table comes within minutes of two others, and misses a host that registered after those, that host runs on unlisted. Name it to `perch store reconcile`.
+    on_request: [host-from-beyond-a-census-is-not-found]
+  - name: second-agent-keeps-an-ended-task-running
+    kind: wrong answer
+    readme: >-
+      If a program ends on a host that a census missed, and a second agent registers on that machine before the first is found, the task stays listed as running. Delete it.
+    on_request: [second-agent-keeps-an-ended-task-running]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
-      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a full disk, or a clock past the certificates' end, counts as absent. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
+      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     ci: [one-dead-and-one-rebooted]
+  - name: silent-router-stops-a-restored-store
+    kind: crash or hang
+    readme: >-
+      A restored store takes no requests while a router is silent, or while a host is silent and another knows more than every router. Bring them back, start an empty router at the silent one's address, or pass `--give-up-silent`.
+    ci: [silent-router-stops-a-restored-store]
   - name: root-task-reaches-the-keys
     kind: hole
     readme: >-
@@ -168,3 +185,9 @@ bugs:
     readme: >-
       With every replica down, if one of two routers boots again or gets a new container, DNS fails on both until a replica is back. Run three routers.
     on_request: [rebooted-router-ends-dns]
+  - name: census-triples-memory
+    kind: other promise
+    readme: >-
+      The end of a census takes over three times the store's steady memory. Leave that much room before a restore or vouch.
+    tests:
+      - {package: internal/store/state, name: TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory}

@@ -138,6 +138,7 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 		reconciler.keepCordons(m, routerKnows)
 		m.feed.SetStore(findings.Store)
 		noteTenants(m)
+		m.unspread.after, m.unspread.last = 0, 0 // every router has answered or been given up, and starts again from these names
 	}
 	return m, err
 }

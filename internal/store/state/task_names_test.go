@@ -128,3 +128,12 @@ func BenchmarkDeleteWithNames(b *testing.B) {
 		})
 	}
 }
+
+func TestACensusLeavesNoNameWaitingForRoutersThatHaveGone(t *testing.T) {
+	w := newWorld(t, 1)
+	w.createNamed(0, "just-before-the-backup")
+	old := w.rewound()
+	if old.reconcile(someBase, w.find()); old.LastNamed() != 0 || w.LastNamed() == 0 {
+		t.Errorf("a naming at revision %d has yet to spread, and before the census one at %d", old.LastNamed(), w.LastNamed())
+	}
+}
