@@ -191,3 +191,8 @@ bugs:
       The end of a census takes over three times the store's steady memory. Leave that much room before a restore or vouch.
     tests:
       - {package: internal/store/state, name: TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory}
+  - name: confirmed-naming-repeats-as-unknown
+    kind: other promise
+    readme: >-
+      While one of two routers and a replica are both down, repeating a confirmed naming with its request id answers "unknown". Read the name, or bring either back.
+    ci: [confirmed-naming-repeats-as-unknown]

@@ -1,0 +1,1 @@
+../common/go.mod.in
