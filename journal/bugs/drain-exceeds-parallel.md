@@ -19,5 +19,5 @@ host had run out of tasks before the others woke.
 so up to six moves were open just after the limit had been lowered to 1. The leader now keeps to the least of the limits that are applied or on their way.
 `TestNoMoveBeginsOverALimitThatHasJustBeenLowered` fails without that. Checking the limit as the log applies a start would be exact too, but only the leader knows which moves wait for a hung host.
 
-**A leader that is cut off from the hosts** takes them all for hung, so a drain begins one more move at each sweep until they are found silent. The record checker reported that in two of about ten rounds on one seed.
-In the record that was kept, the leader had been cut off for 1.1 s, and three moves were open under a limit of 1. That is the documented rule for a host that has not answered for 1 s. The checker excuses only faults of the hosts themselves, and has not been changed.
+**A leader that is cut off from the hosts** takes them all for hung, so a drain begins one more move at each sweep until they are found silent. The record checker reported that in four of nine rounds on one seed.
+In the one record that was read, the leader had been cut off for 1.1 s, and three moves were open under a limit of 1. That is the documented rule for a host that has not answered for 1 s. The checker excuses only faults of the hosts themselves, and has not been changed.

@@ -23,3 +23,6 @@ hosts were all empty and cordoned or off. A rack now needs a host that is not of
 The first form of that fix asked only for a host that is not off, and an independent test of the change showed that this reopened a rack under repair. It also found that a drained host which the backup lacks,
 and which is off, lost its cordon: routers know only its address. The census now keeps a record under that address, and the host that registers there inherits the cordon
 (`TestADrainedHostThatIsOffStaysCordonedThoughTheBackupLacksIt`). Cordons that a census puts on hosts only for being off are kept from the routers, or a second restore would shut out `perch stream` again.
+
+**Counting silent hosts in their former racks caused a bug,** which an independent test of that fix found (`moved-host-reopens-a-drained-rack`). One that had left its rack since the backup, and ran tasks elsewhere,
+made the drained rack look occupied. Such a host now counts only for a cordon (`TestASilentHostThatMayHaveLeftADrainedRackDoesNotReopenIt`).

@@ -22,7 +22,8 @@ bugs:
   - name: blind-census-misses-a-host
     kind: lost data
     readme: >-
-      A census misses a host that joined since the backup, that no router remembers and that is cut off. Until it turns up, its tasks read as lost or are not found, and its rack can be called safe. If a second census misses it too, its tasks are deleted. Name such hosts to `perch store reconcile`, and wait for them.
+      A census misses a host that joined since the backup, that no router remembers and that is cut off. Until it turns up, its tasks read as lost or are not found, and its rack can be called safe. If a second census misses it too, its tasks are deleted; after three restores within minutes, the store can start that census by itself. Name such hosts to `perch store reconcile`, and wait for them.
+    on_request: [late-host-brings-a-census-that-kills-another]
     tests:
       - {package: internal/store/state, name: TestAHostThatTwoCensusesMissedCanBeFound}
   - name: replaced-store-serves-alone
@@ -44,7 +45,8 @@ bugs:
   - name: address-issued-twice
     kind: wrong answer
     readme: >-
-      If one backup is restored twice, no node survives in between, and the replicas' clock was set back to about the time of the first restore, an address can be issued again. Check the clock before a restore.
+      If one backup is restored twice and no node survives in between, an address can be issued again. That takes a clock that was set back to about the time of the first restore, or both restores within five minutes of an earlier one. Check the clock, and wait that long.
+    on_request: [quick-restores-issue-an-address-twice]
     tests:
       - {package: internal/store/state, name: TestNoIdentifierRepeatsWhenBothTheClockAndTheWitnessesFail}
   - name: removed-routers-give-the-old-name

@@ -127,7 +127,9 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bo
 	racks := maps.Clone(m.racks)
 	for rack, ids := range formerRacks { // of hosts that may still be there
 		for _, id := range ids {
-			racks[rack] = append(slices.Clip(racks[rack]), m.Host(id))
+			if h := m.Host(id); drained(h) { // one with tasks may have left, and so says nothing of the rack
+				racks[rack] = append(slices.Clip(racks[rack]), h)
+			}
 		}
 	}
 	for rack, hosts := range racks {

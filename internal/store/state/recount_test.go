@@ -412,3 +412,20 @@ func TestADrainedRackStaysCordonedThoughItsSilentHostsHaveRebooted(t *testing.T)
 		t.Error("a newcomer to the rack takes tasks")
 	}
 }
+
+func TestASilentHostThatMayHaveLeftADrainedRackDoesNotReopenIt(t *testing.T) {
+	w := newWorld(t, 1)
+	rack := w.host(0).Rack
+	join := func(w *world, i int, rack string, previous uint64) {
+		w.must(&RegisterHost{Name: name(i), Rack: rack, Locator: locator(i), Kinds: []string{kind}, Previous: previous}, Committed)
+	}
+	join(w, 1, rack, 0)
+	old := w.rewound()
+	join(w, 0, "elsewhere", w.host(0).Incarnation)
+	w.createOn(0, 1)
+	w.must(&Cordon{Selection: Selection{Rack: rack}}, Committed)
+	old.reconcile(someBase, w.without(0))
+	if join(old, 5, rack, 0); !old.host(5).Cordoned {
+		t.Error("a newcomer to the rack takes tasks")
+	}
+}
