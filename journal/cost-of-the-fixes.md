@@ -11,3 +11,17 @@ The builds ran alternately on one idle virtual machine of 32 cores, and every pr
 
 Runs of one build differ by more than the builds do, so this shows no cost and rules out no small one. Neither build gave the 4 to 10 ms that was measured
 on another machine, except once. Stolen time was not recorded during the runs.
+
+## Against the last release
+
+Later, the code with the fixes for overload and missed hosts (9ac939e) ran in turns with the release, on the same machine. Every run exited 0. Stolen time is in seconds of CPU, over the whole run.
+
+| Seed | 9ac939e, ms | Stolen | 686155f, ms | Stolen |
+|---|---|---|---|---|
+| 9201 | 26.5 | 15 | 7.4 | 30 |
+| 9202 | 11.1 | 18 | 3.8 | 13 |
+| 9203 | 16.4 | 14 | 11.3 | 3 |
+| 9204 | 6.0 | 15 | 13.4 | 10 |
+| 9205 | 32.4 | 7 | 2.8 | 9 |
+
+The median is 16 ms against 7, and the newer code was slower in four pairs of five. The first table suggests that this was there before most of the fixes, but nobody has traced it.
