@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// A gateway speaks ten times in gatewayLife. A router that has just started has heard them all by gatewayWarmUp.
-	gatewayLife   = time.Second
+	// A router that has just started has heard every gateway by gatewayWarmUp.
 	gatewayWarmUp = 250 * time.Millisecond
 	maxGateways   = 256
 )
@@ -28,14 +27,14 @@ type heardGateway struct {
 }
 
 func (g *gateways) expire(now time.Time) {
-	g.heard = slices.DeleteFunc(g.heard, func(h heardGateway) bool { return now.Sub(h.at) > gatewayLife })
+	g.heard = slices.DeleteFunc(g.heard, func(h heardGateway) bool { return now.Sub(h.at) > wire.GatewayLife })
 }
 
 func (g *gateways) hear(now time.Time, from addr.Locator, m *wire.Gateway) {
 	if m.Old || m.At != from {
 		return
 	}
-	h := heardGateway{wire.Gateway{At: from, Tasks: slices.Clone(m.Tasks), Prefixes: slices.Clone(m.Prefixes)}, now}
+	h := heardGateway{m.Clone(), now}
 	switch i, known := slices.BinarySearchFunc(g.heard, from, func(h heardGateway, l addr.Locator) int { return cmp.Compare(h.At, l) }); {
 	case known:
 		g.heard[i] = h

@@ -43,7 +43,7 @@ func TestRouterListsTheGatewaysThatItHears(t *testing.T) {
 	if a := ask(); a.listed != maxGateways || a.final != 1 || a.largest > wire.MaxGateways {
 		t.Errorf("it answered with %+v", a)
 	}
-	now = now.Add(gatewayLife + 1)
+	now = now.Add(wire.GatewayLife + 1)
 	g.hear(now, 1, &wire.Gateway{Age: wire.Age{Old: true}, At: 1})
 	if a := ask(); a != (gatewayAnswers{parts: 1, final: 1}) {
 		t.Errorf("after they fell silent it answered with %+v", a)

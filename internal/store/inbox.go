@@ -37,6 +37,7 @@ type letter struct {
 	holdings   wire.Holdings
 	detour     wire.Detour
 	superseded wire.Superseded
+	gateways   wire.Gateways
 }
 
 func newInbox() *inbox {
@@ -56,6 +57,13 @@ func (in *inbox) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if l := in.add(from, m); l != nil {
 			l.holdings = *m
 			l.holdings.Chunk, l.holdings.Replicas, l.holdings.Routers = slices.Clone(m.Chunk), slices.Clone(m.Replicas), slices.Clone(m.Routers)
+		}
+	case *wire.Gateways:
+		if l := in.add(from, m); l != nil {
+			l.gateways = wire.Gateways{Age: m.Age, More: m.More}
+			for _, g := range m.List {
+				l.gateways.List = append(l.gateways.List, g.Clone())
+			}
 		}
 	case *wire.Superseded:
 		if l := in.add(from, m); l != nil {
@@ -135,6 +143,8 @@ func (in *inbox) drain(now time.Time, node wire.Node) {
 			node.Receive(now, l.from, &l.query)
 		case wire.TypeDetour:
 			node.Receive(now, l.from, &l.detour)
+		case wire.TypeGateways:
+			node.Receive(now, l.from, &l.gateways)
 		case wire.TypeSuperseded:
 			node.Receive(now, l.from, &l.superseded)
 		case wire.TypeHoldings:

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"net/netip"
+	"slices"
+	"time"
 
 	"perch.example/perch/addr"
 )
@@ -22,6 +24,9 @@ const (
 	MaxGatewayPrefixes = 32
 )
 
+// GatewayLife is how long a router lists a gateway that has fallen silent. A gateway speaks ten times in it.
+const GatewayLife = time.Second
+
 // Gateway is what a gateway keeps telling every router.
 type Gateway struct {
 	Age
@@ -33,6 +38,11 @@ type Gateway struct {
 
 // Type implements Message.
 func (*Gateway) Type() Type { return TypeGateway }
+
+// Clone returns a copy that shares no memory with the message.
+func (m *Gateway) Clone() Gateway {
+	return Gateway{At: m.At, Tasks: slices.Clone(m.Tasks), Prefixes: slices.Clone(m.Prefixes)}
+}
 
 // Size returns its encoded length.
 func (m *Gateway) Size() int { return 10 + 8*len(m.Tasks) + 17*len(m.Prefixes) }

@@ -68,7 +68,7 @@
 // A host is safe when a drain has emptied it, no sender needs it, and it has been cordoned ever since. It then has
 // no task, has none on the way, and can be given none. The store keeps this as a fact about the host, which "perch
 // host list" shows and an uncordon clears. A machine's own address and a gateway's tasks do not count: they stay,
-// and are deleted once the host is off.
+// and are deleted once the host is off. But a gateway is needed until routers hear others with each of its prefixes.
 //
 // Every answer is drawn from that fact as it is given. A drain succeeds only while all its hosts are safe and its
 // rack is cordoned. Asked again after an uncordon, the same drain is aborted, and says host_withdrawn where it said

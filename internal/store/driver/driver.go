@@ -108,6 +108,7 @@ type leader struct {
 	failed             map[addr.ID]bool
 	claims             map[state.HostID]*claims
 	drains             map[*state.Drain]*drainer
+	gateways           map[addr.Locator]heardGateway
 	pending            list.List // of every *call that has yet to be answered
 }
 
@@ -169,6 +170,7 @@ func (d *Driver) lead(now time.Time) {
 		claims:     make(map[state.HostID]*claims),
 		roll:       roll{began: now, fencing: make(map[state.Ghost]bool)},
 		drains:     make(map[*state.Drain]*drainer),
+		gateways:   make(map[addr.Locator]heardGateway),
 	}
 	l.stamped = now
 	l.window = newMoveWindow()
@@ -205,6 +207,10 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Detour:
 		d.hearDetour(now, m)
+	case *wire.Gateways:
+		if l := d.leader; l != nil {
+			l.hearGateways(now, m)
+		}
 	case *wire.Superseded:
 		if l := d.leader; l != nil {
 			l.superseded(from, addr.Revision(m.Token))

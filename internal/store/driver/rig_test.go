@@ -58,6 +58,8 @@ type rig struct {
 	spoil func(task addr.ID, to *fakeHost) wire.Cause
 	// asked, if set, is given each Census.
 	asked func(to addr.Locator, m wire.Census)
+	// heardGateways is what routers answer to a GatewayQuery.
+	heardGateways []wire.Gateway
 }
 
 type appliedEntry struct {
@@ -135,6 +137,9 @@ func (r *rig) Propose(_ time.Time, entry []byte, done func(time.Time, any, error
 func (r *rig) Send(to addr.Locator, m wire.Message) {
 	if census, ok := m.(*wire.Census); ok && r.asked != nil {
 		r.asked(to, *census)
+	}
+	if _, ok := m.(*wire.GatewayQuery); ok {
+		r.after(latency, func() { r.Receive(r.now, to, &wire.Gateways{List: r.heardGateways}) })
 	}
 	orders, ok := m.(*wire.Orders)
 	if !ok {

@@ -32,6 +32,9 @@ func (r *drainer) watch(now time.Time, s *source, wait time.Duration) {
 			return
 		}
 		r.contact(now, s.host)
+		if s.host.IsGateway() {
+			r.askForGateways(now)
+		}
 		r.timers.Set(&s.poll, now.Add(quietPoll))
 		r.checkSafe(now, s)
 	}
@@ -53,10 +56,13 @@ func (r *drainer) checkSafe(now time.Time, s *source) {
 
 // isSafe decides whether an emptied host may be switched off: every other host has been told, it knows of its last
 // commit, and no sender has needed it for a while. Time excuses the last two, so that a peer that is paused or deaf does
-// not hold up the drain, but never the first.
+// not hold up the drain, but never the first. Nor does it excuse a gateway that has no stand-in.
 func (r *drainer) isSafe(now time.Time, s *source) bool {
 	if s.host.Off {
 		return true
+	}
+	if _, needed := r.gatewayNeeded(now, s); needed {
+		return false
 	}
 	k := r.links.of(s.host.ID)
 	quiet := k != nil && k.acked == s.host.LastOrder() && k.quiet >= quietTime && k.heard.Sub(s.emptied) >= quietTime

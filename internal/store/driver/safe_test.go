@@ -9,10 +9,10 @@ import (
 )
 
 // boot starts a host that is new to the rig.
-func (r *rig) boot(name, rack string) *state.Host {
+func (r *rig) boot(name, rack string, moreKinds ...string) *state.Host {
 	h := &fakeHost{rig: r, name: name, locator: addr.Locator(2000 + len(r.hosts))}
 	r.hosts, r.at[h.locator] = append(r.hosts, h), h
-	h.incarnation = r.do(&state.RegisterHost{Name: name, Rack: rack, Locator: h.locator, Kinds: []string{kind}}).Incarnation
+	h.incarnation = r.do(&state.RegisterHost{Name: name, Rack: rack, Locator: h.locator, Kinds: append(moreKinds, kind)}).Incarnation
 	return r.m.HostNamed(name)
 }
 

@@ -83,7 +83,9 @@ func (r *drainer) findWaits(now time.Time) []Wait {
 			}
 		}
 	}
-	if len(all) == 0 && now.Sub(r.routed) >= unroutedAfter { // and so no emptied host becomes safe
+	if now.Sub(r.routed) < unroutedAfter {
+		all = append(all, r.gatewayWaits(now)...)
+	} else if len(all) == 0 { // and so no emptied host becomes safe
 		all = append(all, Wait{Obstacle: NoRouter, Detail: "no router serves, so senders cannot be told where the tasks went"})
 	}
 	slices.SortStableFunc(all, func(a, b Wait) int { return cmp.Compare(a.Obstacle, b.Obstacle) })

@@ -16,6 +16,9 @@ func pinnedKind(kind string) bool { return wire.MostPinned(kind) > 0 }
 // Pins reports whether a task is pinned to the host.
 func (h *Host) Pins(id addr.ID) bool { return slices.Contains(h.pinned, id) }
 
+// IsGateway reports whether the host registered as a gateway.
+func (h *Host) IsGateway() bool { return h.runs(wire.GatewayKind) }
+
 func (g Group) checkPinned(groups int) error {
 	if pinnedKind(g.Kind) && (int(g.Count) > wire.MostPinned(g.Kind) || g.Host == "" || g.Rack != "" || groups > 1) {
 		return fmt.Errorf("a request for kind %q must name one host, and at most %d tasks", g.Kind, wire.MostPinned(g.Kind))
