@@ -39,12 +39,18 @@ func TestSavedTablesOfEveryReleaseOpen(t *testing.T) {
 
 // This table has every part that the first format lacks.
 func TestFullTablesOfEveryReleaseOpen(t *testing.T) {
+	checkFullTable(t, "full", 0, 0)
+	checkFullTable(t, "reaches", 60, 20)
+}
+
+func checkFullTable(t *testing.T, name string, reach, earlierReach addr.Revision) {
 	tasks := table.Build(slices.Values([]addr.Mapping{{ID: 1, Locator: 1, Version: 90, Epoch: 1}}),
 		addr.Mapping{ID: 1 << 20, Version: 90, Epoch: 9}, true, []table.Run{{First: 1025, Last: 4096}, {First: 8193, Last: 1 << 20}})
 	want := feed.Assemble(90, tasks, new(names.Index), nil, []addr.Locator{2})
 	want.SetStore(7)
 	want.SetBlindSpot(feed.BlindSpot{
-		Span: feed.Span{After: 50, Before: 90, Decided: []addr.Locator{1}}, Earlier: []feed.Span{{After: 10, Before: 40, Decided: []addr.Locator{4}}},
+		Span:    feed.Span{After: 50, Before: 90, Decided: []addr.Locator{1}, Reach: reach},
+		Earlier: []feed.Span{{After: 10, Before: 40, Decided: []addr.Locator{4}, Reach: earlierReach}},
 		Current: true, Unsettled: []feed.Move{{ID: 45, Task: 1, Target: 3}},
 	})
 	for _, c := range []feed.Change{{Kind: feed.HostRegistered, Locator: 1}, {Kind: feed.TaskNamed, ID: 1, Name: "web"}} {
@@ -54,7 +60,7 @@ func TestFullTablesOfEveryReleaseOpen(t *testing.T) {
 		}
 	}
 	want.NoteCordon(1, 1)
-	fixture.Check(t, "full", func(t *testing.T, dir string) {
+	fixture.Check(t, name, func(t *testing.T, dir string) {
 		if err := saveTable(vfs.Dir(dir), "0123456789ab", want); err != nil {
 			t.Fatal(err)
 		}

@@ -1,10 +1,23 @@
-# A host left from a rehearsal can replace live tasks after a later restore
+# A host left from a rehearsal replaced live tasks after a later restore
 
-**Found by** an independent test of the [mend of its relative](rehearsal-host-takes-over-live-tasks.md). It is open, and the release does not have it.
+**Found by** an independent test of the [mend of its relative](rehearsal-host-takes-over-live-tasks.md). It was never released.
 
-**How it shows.** A restore is rehearsed behind a firewall, and a lost task is restarted on a spare host whose agent is left running. Later the real store is restored. When the spare reaches it, the live task is stopped, and its address goes to the blank copy.
+**How it showed.** A restore was rehearsed behind a firewall, and a lost task was restarted on a spare host whose agent was left running. Later the real store was restored. When the spare reached it, the live task was stopped, and its address went to the blank copy.
+The same happened if the spare answered the census itself (`rehearsals-host-answers-the-census`).
 
-**Cause.** It came with finding the hosts that a census misses. The revisions that a census skips run up to the clock, so they hold the incarnation of every earlier rehearsal's host. That host's epochs follow the clock too, and so win.
+**Cause.** It came with finding the hosts that a census misses. The revisions that a census skips run up to the clock, so they hold the incarnation of every earlier rehearsal's host. That host's epochs follow the clock too, and so won.
 
-**Left to try.** Let no found host's copy replace one that runs on a counted host if the census had a current router. That is not quite safe, since routers that were cut off together count as current.
-A host that named its store's id would settle it, but that changes the wire format and the agent's state. Neither has been built.
+**Fix.** Every census makes revisions leap by at least 2^28, and every host that it counts learns the new revision. So a host whose incarnation is over half a leap beyond all that the backup, the routers and the fleet's other hosts have seen
+registered with a store that none of them knew. Each span of the blind spot keeps that bound, so routers carry it to later restores. Such a stranger's higher epoch replaces no other host's copy, in the census or later, and its own copy is dropped.
+It still keeps the tasks that no other host has, since it may be the last host of a real store.
+
+**Tests.** `TestARehearsalsCopyReplacesNoLiveOne` fails in all its eight cases under the old rules. `TestALaterLifeFromARestoreThatOneHostRemembersGoesOn` holds the other side. Both scripts hold.
+
+**Cost.** Format 7 of the feed's snapshot and layout 10 of a router's account, both only after a census, and layout 11 of findings, which names the rules that apply them. Older findings set no bound, and so replay as they ran.
+If a real restore gave a host up and restarted its task, and the next restore counts that host but no node that knew of the first, the old copy now goes on and not the restarted one. The revisions are then just those of a rehearsal.
+
+**What is left,** by argument and not by a run. The spare is no stranger if a counted node has seen a revision as high as its incarnation, and the census has neither a backup nor a router's table with the bound of the restore that followed the rehearsal.
+That takes a second real restore, from a backup older than the first, with every router's table lost. A spare that has a live host's name, and answers the census, still takes that name from it.
+
+**Dropped on paper.** Trusting only a current router would leave the bug after any restore for which routers restarted. Judging by the router's or the backup's revision alone would take the hosts of a real, earlier restore for strangers whenever the tables are lost.
+A host that named its store's id would be exact, but that changes the wire format and the agent's state.

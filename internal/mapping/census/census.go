@@ -163,6 +163,18 @@ func covers(runs []Run, id addr.ID) bool {
 	return ok
 }
 
+// Rules say how findings take effect. They are logged with them, so that they replay as they first ran. Each includes
+// those before it, and the numbers are part of the stored format.
+type Rules uint8
+
+const (
+	// StrangersYield keeps the copies of a store that no witness knew from replacing the fleet's.
+	StrangersYield Rules = iota + 1
+
+	// LatestRules are those of new findings.
+	LatestRules = StrangersYield
+)
+
 // Findings are a whole census.
 type Findings struct {
 	Highest
@@ -180,6 +192,7 @@ type Findings struct {
 	// Clock is the leader's, in microseconds since 1970. It is 0 only in findings that older builds logged, which closed
 	// what earlier censuses had left open, and made identifiers leap past the clock.
 	Clock uint64
+	Rules Rules
 	// Router is the account of the router that got furthest, unless the store itself got further.
 	Router *Router
 	Hosts  map[addr.Locator]*Host

@@ -11,7 +11,7 @@ import (
 func sample() *Findings {
 	highest := Highest{Revision: 90, ID: 9, Epoch: 3}
 	return &Findings{
-		Highest: highest, Silent: []addr.Locator{7, 8}, Luck: 11, Clock: 12,
+		Highest: highest, Silent: []addr.Locator{7, 8}, Luck: 11, Clock: 12, Rules: LatestRules,
 		Router:    &Router{Highest: highest, Hosts: []addr.Locator{1, 7}, Routers: []addr.Locator{5}, Tasks: []Run{{First: 1, Last: 3}, {First: 9, Last: 9}}, Cordoned: []addr.Locator{7}, Store: 6, Unproven: true},
 		Uncounted: map[addr.Locator]*Host{3: {Highest: highest, Copies: []Copy{{ID: 3, Version: 9, Epoch: 1, Stage: Running}}}},
 		Hosts: map[addr.Locator]*Host{1: {Highest: highest, Name: "h", Rack: "r", Kinds: []string{"k"}, Incarnation: 4, Copies: []Copy{

@@ -20,7 +20,9 @@ import (
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)... blind count (gap length)...
+//	         | 10 the same, and then reaches
 //	findings = 9 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive current luck clock
+//	         | 11 the same, and then rules
 //
 // Logs also hold layouts 2, 3, 5 and 7, which end before cordoned, the second count, conclusive and clock.
 const (
@@ -33,6 +35,8 @@ const (
 	undatedFindingsLayout
 	fullRouterLayout
 	findingsLayout
+	witnessRouterLayout
+	ruledFindingsLayout
 )
 
 // The limits leave room to count on from any number that is read.
@@ -157,9 +161,12 @@ func (h *Host) unpack() *Host {
 // Append appends the account's encoding to b.
 func (r *Router) Append(b []byte) []byte {
 	layout := byte(routerLayout)
-	if len(r.Tenants)+len(r.Lives) > 0 || r.Blind.Before != 0 {
+	switch {
+	case r.Blind.HasReaches():
+		layout = witnessRouterLayout
+	case len(r.Tenants)+len(r.Lives) > 0 || r.Blind.Before != 0:
 		layout = fullRouterLayout
-	} else if len(r.Names) > 0 {
+	case len(r.Names) > 0:
 		layout = namedRouterLayout
 	}
 	b = appendLocators(appendLocators(r.append(append(b, layout)), r.Hosts), r.Routers)
@@ -169,8 +176,11 @@ func (r *Router) Append(b []byte) []byte {
 	if layout != routerLayout {
 		b = packed.AppendBlob(b, r.Names)
 	}
-	if layout == fullRouterLayout {
+	if layout >= fullRouterLayout {
 		b = r.appendDetails(b)
+	}
+	if layout >= witnessRouterLayout {
+		b = r.Blind.AppendReaches(b)
 	}
 	return b
 }
@@ -237,11 +247,14 @@ func readRouter(in *packed.Reader, layout byte) *Router {
 			in.Failf("no names")
 		}
 	}
-	if layout == fullRouterLayout {
+	if layout >= fullRouterLayout {
 		if names := in.Blob(); len(names) > 0 {
 			r.Names = names
 		}
 		r.readDetails(in)
+	}
+	if layout >= witnessRouterLayout {
+		r.Blind.DecodeReaches(in)
 	}
 	return r
 }
@@ -252,7 +265,7 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 	switch layout := in.Byte(); layout {
 	case hostLayout:
 		h = readHost(in).unpack()
-	case routerLayout, namedRouterLayout, fullRouterLayout:
+	case routerLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout:
 		r = readRouter(in, layout)
 	default:
 		in.Failf("unknown layout %d", layout)
@@ -277,12 +290,20 @@ func encodeHosts(hosts map[addr.Locator]*Host) map[addr.Locator][]byte {
 // AppendWith is Append with the hosts' accounts as they were sent, in place of Hosts. It only copies them,
 // so it does not keep a leader from its heartbeats.
 func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
-	b = appendLocators(f.append(append(b, findingsLayout)), f.Silent)
+	layout := byte(findingsLayout)
+	if f.Rules != 0 {
+		layout = ruledFindingsLayout
+	}
+	b = appendLocators(f.append(append(b, layout)), f.Silent)
 	if b = packed.AppendBools(b, f.Router != nil); f.Router != nil {
 		b = f.Router.Append(b)
 	}
 	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	return packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive, f.Current), f.Luck, f.Clock)
+	b = packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive, f.Current), f.Luck, f.Clock)
+	if f.Rules != 0 {
+		b = packed.AppendUints(b, uint64(f.Rules))
+	}
+	return b
 }
 
 func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
@@ -301,10 +322,10 @@ func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
 // Hosts stay Packed, in b.
 func ParseFindings(b []byte) (*Findings, error) {
 	in := packed.NewReader(b)
-	layout := readLayout(in, findingsLayout, undatedFindingsLayout, sureFindingsLayout, shortFindingsLayout)
+	layout := readLayout(in, ruledFindingsLayout, findingsLayout, undatedFindingsLayout, sureFindingsLayout, shortFindingsLayout)
 	f := &Findings{Highest: readHighest(in), Silent: readLocators(in), Uncounted: map[addr.Locator]*Host{}}
 	if in.Bool() {
-		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout, fullRouterLayout))
+		f.Router = readRouter(in, readLayout(in, routerLayout, shortRouterLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout))
 		f.Merge(f.Router.Highest)
 	}
 	if f.Hosts = f.readHosts(in); layout != shortFindingsLayout {
@@ -317,8 +338,11 @@ func ParseFindings(b []byte) (*Findings, error) {
 	if f.Conclusive = true; layout >= undatedFindingsLayout {
 		f.Conclusive, f.Current, f.Luck = in.Bool(), in.Bool(), in.Uint()
 	}
-	if layout == findingsLayout {
+	if layout >= findingsLayout {
 		f.Clock = in.Uint()
+	}
+	if layout >= ruledFindingsLayout {
+		f.Rules = Rules(in.UpTo(uint64(LatestRules)))
 	}
 	if err := in.Finish(); err != nil {
 		return nil, fmt.Errorf("census: findings: %w", err)

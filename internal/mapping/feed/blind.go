@@ -13,6 +13,14 @@ type Span struct {
 	// Decided are the locators of the hosts that the store has taken or given up all the same, sorted. That holds for
 	// the earlier spans too.
 	Decided []addr.Locator
+	// Reach is as far as the history that the census's witnesses knew can have gone without another census, or 0 if
+	// an older build took the census.
+	Reach addr.Revision
+}
+
+// Strange reports whether an incarnation was given by a store that none of the census's witnesses knew.
+func (s Span) Strange(incarnation uint64) bool {
+	return s.Reach != 0 && uint64(s.Reach) < incarnation && incarnation < uint64(s.Before)
 }
 
 // A BlindSpot is the part of the lost histories that no census may have seen. A host that registered in it was never
@@ -90,6 +98,11 @@ func (b *BlindSpot) Hides(at addr.Locator, incarnation uint64) bool {
 	return slices.ContainsFunc(b.undecided(at), func(s Span) bool { return uint64(s.After) < incarnation && incarnation < uint64(s.Before) })
 }
 
+// Strange reports whether an incarnation is strange to any span.
+func (b *BlindSpot) Strange(incarnation uint64) bool {
+	return slices.ContainsFunc(b.spans(), func(s Span) bool { return s.Strange(incarnation) })
+}
+
 // SeenThrough returns the incarnation up to which none is hidden at a locator, unless none is at all.
 func (b *BlindSpot) SeenThrough(at addr.Locator) (incarnation uint64, hides bool) {
 	if spans := b.undecided(at); len(spans) > 0 {
@@ -105,7 +118,7 @@ func (b *BlindSpot) decide(at addr.Locator) {
 	b.Decided = decided
 }
 
-// Append appends the encoding to out.
+// Append appends the encoding to out, but for the reaches.
 func (b *BlindSpot) Append(out []byte) []byte {
 	head := uint64(len(b.Earlier)) << 1
 	if b.Current {
@@ -125,7 +138,31 @@ func DecodeBlindSpot(r *packed.Reader, newest addr.Revision) (b BlindSpot) {
 	head := r.UpTo(uint64(r.Len()))
 	b.Current, b.Decided, b.Unsettled = head&1 != 0, decodeLocators(r), decodeMoves(r, newest)
 	for range head >> 1 {
-		b.Earlier = append(b.Earlier, Span{addr.Revision(r.Uint()), addr.Revision(r.Uint()), decodeLocators(r)})
+		b.Earlier = append(b.Earlier, Span{After: addr.Revision(r.Uint()), Before: addr.Revision(r.Uint()), Decided: decodeLocators(r)})
 	}
 	return b
+}
+
+// HasReaches reports whether AppendReaches has anything to tell.
+func (b *BlindSpot) HasReaches() bool {
+	return slices.ContainsFunc(b.spans(), func(s Span) bool { return s.Reach != 0 })
+}
+
+// AppendReaches appends what Append leaves out.
+func (b *BlindSpot) AppendReaches(out []byte) []byte {
+	for _, s := range b.spans() {
+		out = packed.AppendUints(out, uint64(s.Reach))
+	}
+	return out
+}
+
+// DecodeReaches reads what AppendReaches wrote.
+func (b *BlindSpot) DecodeReaches(r *packed.Reader) {
+	b.Reach = addr.Revision(r.Uint())
+	for i := range b.Earlier {
+		b.Earlier[i].Reach = addr.Revision(r.Uint())
+	}
+	if !b.HasReaches() {
+		r.Failf("no reaches")
+	}
 }

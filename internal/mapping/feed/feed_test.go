@@ -91,7 +91,7 @@ func TestDamagedSnapshotsAreRefused(t *testing.T) {
 			}
 		}
 	}
-	if _, err := DecodeSnapshot(seal(tenantFormat+1, nil)); err == nil || !strings.Contains(err.Error(), "format 7") {
+	if _, err := DecodeSnapshot(seal(witnessFormat+1, nil)); err == nil || !strings.Contains(err.Error(), "format 8") {
 		t.Errorf("a later format: %v", err)
 	}
 }

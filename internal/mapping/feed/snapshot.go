@@ -19,12 +19,13 @@ import (
 // A snapshot is the magic, a format byte, a body of varints, and the CRC-32C
 // of all that in four big-endian bytes:
 //
-//	body     = revision table hosts routers moves [names [store cordons [unreachable [blind [tenants]]]]]
+//	body     = revision table hosts routers moves [names [store cordons [unreachable [blind [tenants [reaches]]]]]]
 //	hosts    = count locator...          (ascending; routers and unreachable alike)
 //	moves    = count (id task target)... (ascending by task)
 //	cordons  = count (host locator)...
 //	blind    = after before (earlier<<1 | current) hosts moves (after before hosts)...
 //	tenants  = (host incarnation)...     (one for each of hosts)
+//	reaches  = revision...               (one for each span of blind)
 //
 // Each format adds one of the brackets, and a state is written in the first that holds it.
 const (
@@ -35,6 +36,7 @@ const (
 	reachFormat    = 4
 	blindFormat    = 5
 	tenantFormat   = 6
+	witnessFormat  = 7
 )
 
 // SnapshotPart is the most that WriteSnapshot writes at once.
@@ -74,6 +76,8 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 	}
 	format := byte(snapshotFormat)
 	switch {
+	case s.blind.HasReaches():
+		format = witnessFormat
 	case len(s.tenants) > 0:
 		format = tenantFormat
 	case s.blind.Before != 0:
@@ -108,6 +112,9 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 			b = s.tenants[at].Append(b)
 		}
 	}
+	if format >= witnessFormat {
+		b = s.blind.AppendReaches(b)
+	}
 	write(binary.BigEndian.AppendUint32(b, crc32.Update(sum, packed.Castagnoli, b)))
 	return err
 }
@@ -115,7 +122,7 @@ func (s *State) WriteSnapshot(w io.Writer) (err error) {
 // DecodeSnapshot rebuilds a state from exactly the bytes that AppendSnapshot
 // appended. Damage is reported as packed.ErrCorrupt.
 func DecodeSnapshot(b []byte) (*State, error) {
-	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, tenantFormat)
+	body, format, err := packed.OpenFormats(b, snapshotMagic, snapshotFormat, witnessFormat)
 	if err != nil {
 		return nil, fmt.Errorf("feed: %w", err)
 	}
@@ -148,6 +155,9 @@ func DecodeSnapshot(b []byte) (*State, error) {
 		for _, at := range s.hosts {
 			s.SetTenant(at, DecodeTenant(r))
 		}
+	}
+	if format >= witnessFormat {
+		s.blind.DecodeReaches(r)
 	}
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("feed: snapshot: %w", err)

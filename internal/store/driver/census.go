@@ -434,7 +434,7 @@ func (c *counter) conclude(now time.Time, f census.Findings) {
 		return
 	}
 	hosts := make(map[addr.Locator][]byte)
-	f.Luck, f.Clock = c.rand.Uint64(), uint64(max(now.UnixMicro(), 1))
+	f.Luck, f.Clock, f.Rules = c.rand.Uint64(), uint64(max(now.UnixMicro(), 1)), census.LatestRules
 	f.Router, f.Store, f.Current = c.latest, c.store, c.latest != nil && c.routersCurrent()
 	if c.latest != nil && c.standing != blank {
 		f.Store = c.latest.Store

@@ -198,6 +198,8 @@ type reconciler struct {
 	dead addr.Mapping
 	live map[addr.Locator]*census.Host
 	held map[addr.Locator]bool // those that stay uncounted
+	// span is what this census may not have seen.
+	span feed.Span
 	// formerRacks are where the backup has the uncounted hosts that have registered since.
 	formerRacks map[string][]HostID
 }
@@ -257,6 +259,7 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.recent, im.moves, im.recovery = nil, nil, recovery{leastEpoch: r.dead.Epoch}
 	im.drains = slices.DeleteFunc(im.drains, func(d Drain) bool { return !d.Ended })
 	r.doubtOutcomes(im)
+	r.span = feed.Span{After: r.latest.Revision, Before: r.dead.Version, Reach: r.reach()}
 	r.chooseHosts()
 	r.keepUncounted()
 	tasks := r.table(im)
@@ -269,7 +272,8 @@ func (r *reconciler) image(im *image, named *names.Index) *image {
 	if !r.findings.Conclusive {
 		decided := slices.Concat(r.findings.Silent, slices.Collect(maps.Keys(r.findings.Hosts)), slices.Collect(maps.Keys(r.findings.Uncounted)))
 		slices.Sort(decided)
-		blind := r.earlier.Blind.Widen(feed.Span{After: r.latest.Revision, Before: r.dead.Version, Decided: slices.Compact(decided)})
+		r.span.Decided = slices.Compact(decided)
+		blind := r.earlier.Blind.Widen(r.span)
 		blind.Current, blind.Unsettled = r.findings.Current, unsettled.targets(tasks)
 		im.feed.SetBlindSpot(blind)
 	}
@@ -456,7 +460,7 @@ func (r *reconciler) table(im *image) *table.Table {
 				}
 			}
 		}
-		for c := range census.Owners(r.live) {
+		for c := range census.Owners(r.claimants()) {
 			if !r.outlived(c) { // so it is listed, or was created after the latest view
 				loseBelow(c.ID)
 				add(c.ID, c.At, c.Epoch, c.Kind)

@@ -46,7 +46,7 @@ func (w *world) stage(base uint64, f *census.Findings) *Reconcile {
 	w.as(Key{}, &BeginCensus{Base: base})
 	op := &Reconcile{Base: base}
 	dated := *f
-	dated.Clock = cmp.Or(f.Clock, base)
+	dated.Clock, dated.Rules = cmp.Or(f.Clock, base), census.LatestRules
 	encoded := dated.Append(nil)
 	for piece := range slices.Chunk(encoded, min(len(encoded)/2+1, 4<<20)) {
 		w.as(Key{}, &StageFindings{Base: base, Piece: op.Pieces, Bytes: string(piece)})

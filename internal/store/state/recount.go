@@ -108,7 +108,7 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	if slices.ContainsFunc(found.Copies, m.outlivesAMove) {
 		return outdated // it is asked again
 	}
-	if m.keepOwners(h, func() { m.takeCopies(h, found.Copies) }); m.Awaits(h) {
+	if m.keepOwners(h, func() { m.takeCopies(h, found.Incarnation, found.Copies) }); m.Awaits(h) {
 		return Outcome{Status: Open}
 	}
 	version, rack := h.Uncounted, h.Rack
@@ -187,7 +187,7 @@ func (m *Machine) inheritCordon(h *Host) {
 }
 
 // takeCopies maps to an uncounted host the tasks that go on there, and no others.
-func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
+func (m *Machine) takeCopies(h *Host, incarnation uint64, copies []census.Copy) {
 	kept, released, awaited := make(map[addr.ID]bool, len(copies)), make(map[addr.ID]addr.Revision), make(map[addr.ID]bool)
 	mustRun := make(map[addr.ID]bool)
 	for _, u := range m.unsettled {
@@ -199,7 +199,7 @@ func (m *Machine) takeCopies(h *Host, copies []census.Copy) {
 		case c.Stage == census.Released:
 			released[c.ID] = c.Move
 		case c.Stage == census.Running:
-			kept[c.ID] = t.Locator == h.Locator && t.Epoch == c.Epoch || m.claim(h, c)
+			kept[c.ID] = t.Locator == h.Locator && t.Epoch == c.Epoch || !m.yields(incarnation, c) && m.claim(h, c)
 		case t.Locator == h.Locator:
 			kept[c.ID] = t.Epoch == c.Epoch && !mustRun[c.ID]
 		default:

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/wire"
+)
+
+const spare = 5
+
+// restartOnSpare has a restored store give a task a new life on a new host.
+func (w *world) restartOnSpare(id addr.ID) {
+	w.register(spare)
+	w.must(&Restart{Task: Ref{ID: id}, Host: name(spare)}, Committed)
+}
+
+// meetSpare ends a census with the spare host of another world, which answers it or else turns up later.
+func (w *world) meetSpare(from *world, base uint64, f *census.Findings, late bool) {
+	if !late {
+		f.Hosts[locator(spare)] = from.find().Hosts[locator(spare)]
+	}
+	if w.reconcile(base, f); late {
+		w.as(Key{}, &FindHost{Locator: locator(spare), Incarnation: from.host(spare).Incarnation})
+		w.recount(from, spare)
+	}
+}
+
+func TestARehearsalsCopyReplacesNoLiveOne(t *testing.T) {
+	for _, fleet := range []string{"answers", "has no router", "is silent", "was restored before"} {
+		for _, late := range []bool{true, false} {
+			t.Run(fmt.Sprint(fleet, ", late ", late), func(t *testing.T) {
+				w := newWorld(t, 1)
+				id := w.createOn(0, 1)
+				rehearsal, restored, f := w.rewound(), w.rewound(), w.find()
+				rehearsal.reconcile(someBase, &census.Findings{Unclaimed: true, Silent: []addr.Locator{locator(0)}})
+				rehearsal.restartOnSpare(id)
+				switch fleet {
+				case "has no router":
+					f.Router, f.Current = nil, false
+				case "is silent":
+					f = w.without(0)
+				case "was restored before": // so only the router has what that census left open
+					first := w.rewound()
+					first.reconcile(someBase+1e9, f)
+					f = first.find()
+				}
+				restored.meetSpare(rehearsal, someBase+2e9, f, late)
+				dropped := slices.ContainsFunc(restored.orders(spare), func(o wire.Order) bool { return o.Op == wire.OpDrop && o.Task.ID == id })
+				if got := restored.task(id); got.Locator != locator(0) || got.Epoch != 1 || !dropped {
+					t.Errorf("the task is %+v, and the spare's orders %+v", got, restored.orders(spare))
+				}
+			})
+		}
+	}
+}
+
+func TestALaterLifeFromARestoreThatOneHostRemembersGoesOn(t *testing.T) {
+	for _, late := range []bool{true, false} {
+		w := newWorld(t, 2)
+		id := w.createOn(0, 1)
+		first, second, cutOff := w.rewound(), w.rewound(), w.find().Hosts[locator(0)]
+		first.reconcile(someBase, w.without(0))
+		first.must(&SwitchOff{Host: name(0)}, Committed)
+		f := &census.Findings{Hosts: map[addr.Locator]*census.Host{locator(0): cutOff, locator(1): first.find().Hosts[locator(1)]}}
+		first.restartOnSpare(id)
+		if second.meetSpare(first, someBase+1e9, f, late); second.task(id).Locator != locator(spare) {
+			t.Errorf("the host is late: %v, and the task is %+v", late, second.task(id))
+		}
+	}
+}
