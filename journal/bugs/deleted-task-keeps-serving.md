@@ -18,5 +18,4 @@ and no end or error (`deletion-cuts-a-containers-last-bytes`). A delay of 50 ms 
 A deletion is now news of its own kind, which a host acts on 2 s after it has read it. A delay at the router would not cover a paused agent, and a loss must still count at once, since its task may be restarted.
 `TestTheNewsOfADeletionDoesNotOvertakeTheTasksLastPackets` fails without the wait. So a deleted task whose host is cut off serves for 2 s more.
 
-**Left.** Beyond that budget a deletion is still left to hints (`mass-deletion-is-not-announced`). Announcing all would send hosts that have not subscribed 11,000 a second.
-Announcing only those that the host has not acknowledged would need a new kind of change in the feed, and was not built.
+Deletions beyond the budget were at first left to hints, which was [a bug of its own](mass-deletion-is-not-announced.md).

@@ -28,7 +28,7 @@
 //
 //   - News: Moves that begin, commit or abort, and tasks that are lost, restarted or deleted, at about 12 bytes
 //     each. Creations are left to hints, and so are losses and restarts beyond 20 a second, after a burst of 4,096.
-//     Deletions have the same limit, apart.
+//     Every deletion is told, but those beyond as many again go with drains' news.
 //   - After 20 ms without news: News that is not of drains goes out at once, until the router has woken as many
 //     hosts as it has, or 180 ms' worth at the pace of drains if that is more. The rest goes at that pace, so a hot
 //     task's hops share laps. News for over 32 hosts first waits 4 ms for the rest of its burst.

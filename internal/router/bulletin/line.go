@@ -13,8 +13,8 @@ type class int
 const (
 	// prompt news has a caller waiting for it, or is of a fault.
 	prompt class = iota
-	// bulk news is of the moves of drains. Waking a host costs far more than telling it one thing more, so when
-	// these are many they wait for each other.
+	// bulk news is of drains' moves and mass deletions. Waking a host costs far more than telling it one thing more,
+	// so when these are many they wait for each other.
 	bulk
 	classes
 )

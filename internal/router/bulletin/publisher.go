@@ -53,7 +53,7 @@ const (
 
 	// Losses and restarts are told at one each faultCost, after a burst of more than a rack's, and the rest are
 	// left to hints. No open stream depends on them, and a power cut would send every host much of the table.
-	// Deletions have as much again.
+	// Every deletion is told, since its task's host may be running it still. Those beyond as much again are bulk news.
 	faultCost  = 50 * time.Millisecond
 	faultBurst = 4096
 )
@@ -139,7 +139,11 @@ func (p *Publisher) Stats() Stats {
 // Add takes the next committed change.
 func (p *Publisher) Add(now time.Time, c feed.Change) {
 	urgency := p.drained.classify(c)
-	if n, ok := newsOf(c); ok && p.affords(now, c.Kind) {
+	if c.Kind == feed.TaskDeleted && !p.deletions.affords(now) {
+		urgency = bulk
+	}
+	fault := c.Kind == feed.TaskLost || c.Kind == feed.TaskRestarted
+	if n, ok := newsOf(c); ok && (!fault || p.faults.affords(now)) {
 		p.publish(n, urgency)
 		p.noteLull(now)
 		p.newsAt, p.confirmed = now, false
@@ -189,14 +193,8 @@ func (p *Publisher) publish(n wire.News, c class) {
 	p.observe(subscribers)
 }
 
-// affords reports whether a change of this kind may be told now, and charges for it.
-func (p *Publisher) affords(now time.Time, kind feed.Kind) bool {
-	b := &p.faults
-	if kind == feed.TaskDeleted {
-		b = &p.deletions
-	} else if kind != feed.TaskLost && kind != feed.TaskRestarted {
-		return true
-	}
+// affords reports whether there is time for one more faultCost, and if so spends it.
+func (b *budget) affords(now time.Time) bool {
 	ok := b.left(now, faultBurst*faultCost) > 0
 	if ok {
 		b.spend(faultCost)

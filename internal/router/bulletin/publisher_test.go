@@ -2,7 +2,6 @@ package bulletin
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 // tick is the grain of the simulated clock.
@@ -364,19 +362,25 @@ func TestDeletionsAreToldWithoutCrowdingOutLosses(t *testing.T) {
 	f.createAndDelete(2 * faultBurst)
 	f.apply(feed.Change{Kind: feed.TaskLost, ID: 1, Epoch: 2})
 	f.run(time.Second)
-	if told := in.got[before:]; len(told) != faultBurst+1 || told[faultBurst] != f.state.Revision() {
-		t.Errorf("%d changes were told, want %d deletions and the loss", len(told), faultBurst)
+	if told := in.got[before:]; len(told) != 2*faultBurst+1 || told[2*faultBurst] != f.state.Revision() {
+		t.Errorf("%d changes were told, want %d deletions and the loss", len(told), 2*faultBurst)
 	}
 }
 
 // Its host may not have heard of it, and then no hint comes either.
 func TestADeletionIsToldAfterManyOthers(t *testing.T) {
-	f := newFleet(t, 1, 1)
+	f := newFleet(t, 1, 3)
+	f.subscribeAll(func(host int) []addr.ID { return []addr.ID{addr.ID(host + 1)} })
 	f.createAndDelete(faultBurst + 1)
-	f.run(2 * time.Second)
-	var symptom error
-	if !slices.Contains(f.hosts[firstHost].got, f.state.Revision()) {
-		symptom = errors.New("the last deletion was never told")
+	f.apply(feed.Change{Kind: feed.TaskDeleted, ID: 1, Epoch: 2})
+	if sent := f.publishers[0].Progress(); sent.Prompt != f.state.Revision() {
+		t.Errorf("single moves wait for a mass deletion: %+v", sent)
 	}
-	known.Fails(t, "mass-deletion-is-not-announced", symptom)
+	f.run(2 * time.Second)
+	if got := f.hosts[firstHost].got; !slices.Contains(got, f.state.Revision()) {
+		t.Errorf("the host that has the last task cached was told only of %v", got)
+	}
+	if got := f.hosts[firstHost+1].got; len(got) > 0 {
+		t.Errorf("a host that has none of them cached was told of %v", got)
+	}
 }
