@@ -6,4 +6,4 @@
 
 **Fix.** The table has a row for each. With its rules brought up to date, that checker held on ten fresh seeds (226,056 calls and 1,988,841 messages), and still caught its 17 planted bugs.
 
-**Left.** A drain whose host was retired and has registered again is rightly aborted, but blames an uncordon or a restore. That text is part of the replicated state, so changing it needs a new edition of the log.
+It also found that [a drain blamed the wrong cause](drain-blames-an-uncordon.md).

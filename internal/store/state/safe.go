@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"perch.example/perch/internal/mapping/feed"
 )
@@ -117,19 +118,26 @@ func (m *Machine) leaveDrain(d *Drain, h *Host, as Stage) {
 	m.endDrain(d, o)
 }
 
+// An outcome's text is replicated, and logs must replay to the same one. So it is stored without the retirement that
+// can also end a host's or a rack's cordon, and DrainOutcome adds that.
+const (
+	storedUndoing = " was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again"
+	shownUndoing  = " was emptied, but an uncordon, a restore or a registration after a retirement has come since, so it is not safe to switch off; drain it again"
+)
+
 // unlessInService returns a drain's success only if all that it names is safe now.
 func (m *Machine) unlessInService(d *Drain, success Outcome) Outcome {
-	aborted := func(format, name string) Outcome {
-		return Outcome{Status: Aborted, Cause: Cancelled, Revision: success.Revision, Detail: fmt.Sprintf(format, name)}
+	aborted := func(what, name string) Outcome {
+		return Outcome{Status: Aborted, Cause: Cancelled, Revision: success.Revision, Detail: fmt.Sprintf("%s %q%s", what, name, storedUndoing)}
 	}
 	for _, id := range d.Hosts {
 		if h := m.Host(id); !h.MayBeOff() {
-			return aborted("host %q was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again", h.Name)
+			return aborted("host", h.Name)
 		}
 	}
 	// Hosts that have joined since the drain ended were cordoned as they came.
 	if d.Rack != "" && m.racks[d.Rack] != nil && (m.rackCordons[d.Rack] == nil || slices.ContainsFunc(m.racks[d.Rack], func(h *Host) bool { return !h.Cordoned || h.load() > 0 })) {
-		return aborted("rack %q was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again", d.Rack)
+		return aborted("rack", d.Rack)
 	}
 	return success
 }
@@ -138,7 +146,10 @@ func (m *Machine) unlessInService(d *Drain, success Outcome) Outcome {
 func (m *Machine) DrainOutcome(d *Drain) Outcome {
 	o, _ := m.recall(d.request)
 	if o.Status == Committed {
-		return m.unlessInService(d, o)
+		o = m.unlessInService(d, o)
+	}
+	if subject, undone := strings.CutSuffix(o.Detail, storedUndoing); undone {
+		o.Detail = subject + shownUndoing
 	}
 	return o
 }
