@@ -170,9 +170,11 @@ type Rules uint8
 const (
 	// StrangersYield keeps the copies of a store that no witness knew from replacing the fleet's.
 	StrangersYield Rules = iota + 1
+	// BusyRacksClose infers a rack's cordon from its hosts' even if they have tasks.
+	BusyRacksClose
 
 	// LatestRules are those of new findings.
-	LatestRules = StrangersYield
+	LatestRules = BusyRacksClose
 )
 
 // Findings are a whole census.

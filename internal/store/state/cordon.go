@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/feed"
 )
 
@@ -109,14 +110,18 @@ func (m *Machine) retiredFrom(rack string) {
 const RestoredReason = "restored"
 
 // cordonAfterCensus cordons the empty hosts that the lost history may have cordoned, and so called safe to switch
-// off, and the racks that have no others. The drains that were open are gone, and their cordons stand by themselves.
-func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bool, formerRacks map[string][]HostID) {
+// off. Routers keep no cordons of racks, so it also cordons each rack whose hosts may all have been cordoned with it.
+// The drains that were open are gone, and their cordons stand by themselves.
+func (m *Machine) cordonAfterCensus(rules census.Rules, perhapsCordoned, seenCordoned func(*Host) bool, formerRacks map[string][]HostID) {
 	drained := func(h *Host) bool { return h.empty() && !h.Retired && perhapsCordoned(h) }
-	standing := func(all []CordonEntry, empty bool) (kept []CordonEntry) {
+	closed := func(h *Host) bool {
+		return drained(h) || rules >= census.BusyRacksClose && seenCordoned(h) && slices.Contains(h.CordonReasons(), RestoredReason)
+	}
+	standing := func(all []CordonEntry, restored bool) (kept []CordonEntry) {
 		for _, reason := range reasons(all) {
 			kept = append(kept, CordonEntry{Reason: reason})
 		}
-		if empty { // even beside other reasons, which the lost history may have replaced
+		if restored { // even beside other reasons, which the lost history may have replaced
 			return withEntries(kept, CordonEntry{Reason: RestoredReason})
 		}
 		return kept
@@ -127,15 +132,15 @@ func (m *Machine) cordonAfterCensus(perhapsCordoned, seenCordoned func(*Host) bo
 	racks := maps.Clone(m.racks)
 	for rack, ids := range formerRacks { // of hosts that may still be there
 		for _, id := range ids {
-			if h := m.Host(id); drained(h) { // one with tasks may have left, and so says nothing of the rack
+			if h := m.Host(id); closed(h) { // any other may have left, and so says nothing of the rack
 				racks[rack] = append(slices.Clip(racks[rack]), h)
 			}
 		}
 	}
 	for rack, hosts := range racks {
 		// Hosts that are merely off say nothing of their rack: short-lived programs leave nothing else in theirs.
-		empty := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off || seenCordoned(h) }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !drained(h) })
-		m.setRackCordons(rack, standing(m.rackCordons[rack], empty))
+		shut := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off || seenCordoned(h) }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !closed(h) })
+		m.setRackCordons(rack, standing(m.rackCordons[rack], shut))
 	}
 }
 

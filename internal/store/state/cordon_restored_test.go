@@ -33,3 +33,48 @@ func TestFindingsWithNoClockReplayWithoutCordoningEmptyHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsTheCordonOfARackThatHasTasks(t *testing.T) {
+	rack, both := Selection{Rack: "r0"}, []Selection{{Hosts: []string{name(0)}}, {Hosts: []string{name(1)}}}
+	for story, c := range map[string]struct {
+		before, after []Selection // the backup
+		silent, want  bool
+	}{
+		"the rack is cordoned":             {after: []Selection{rack}, want: true},
+		"its hosts were cordoned already":  {before: both, after: []Selection{rack}, want: true},
+		"a host has rebooted and is mute":  {after: []Selection{rack}, silent: true, want: true},
+		"only one host is cordoned":        {after: both[:1]},
+		"the backup has all that happened": {before: both},
+	} {
+		w := newWorld(t, 2)
+		cordon := func(all []Selection) {
+			for _, s := range all {
+				w.must(&Cordon{Selection: s, Reason: s.Rack}, Committed)
+			}
+		}
+		w.createOn(0, 1)
+		w.createOn(1, 1)
+		cordon(c.before)
+		old := w.rewound()
+		if c.silent {
+			w.register(0)
+			w.createOn(0, 1)
+		}
+		cordon(c.after)
+		f := w.find()
+		if c.silent {
+			f = w.without(0)
+		}
+		old.reconcile(someBase, f)
+		join := func(i int) bool {
+			old.must(&RegisterHost{Name: name(i), Rack: rack.Rack, Locator: locator(i), Kinds: []string{kind}}, Committed)
+			return old.host(i).Cordoned
+		}
+		if got := join(5); got != c.want {
+			t.Errorf("%s, and a newcomer is cordoned: %v", story, got)
+		}
+		if old.must(&Cordon{Selection: rack, Undo: true, Reason: RestoredReason}, Committed); join(6) {
+			t.Errorf("%s, and the rack cannot be opened", story)
+		}
+	}
+}

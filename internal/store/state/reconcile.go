@@ -173,7 +173,7 @@ func (r *reconciler) keepCordons(m *Machine, sure bool) {
 	}
 	// A host that runs only its own program is given nothing, and that program could not dial under a cordon.
 	takesWork := func(h *Host) bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
-	m.cordonAfterCensus(func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned, r.formerRacks)
+	m.cordonAfterCensus(f.Rules, func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned, r.formerRacks)
 	for _, h := range m.hosts {
 		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
 		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
