@@ -1,6 +1,7 @@
 package namespaces
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -156,4 +157,62 @@ func (r recorder) awaitDiscard(s *site) {
 		calls, _ := os.ReadFile(filepath.Join(r.dir, "calls"))
 		return strings.Contains(string(calls), "discard:0:c")
 	})
+}
+
+func TestOwedDiscardOutlivesTheAgent(t *testing.T) {
+	need(t)
+	t.Parallel()
+	for name, change := range map[string][]string{"device never opened": nil, "afresh": {"--rack", "another"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, s := newRecorder(t), newSite(t, "", 0)
+			h, c := s.Hosts[0], s.containerRuntime(0).add("c")
+			s.occupy(c.namespace)
+			h.Stop()
+			if change == nil {
+				busy := os.NewFile(uintptr(must(must(s.machines[0].Find(c.id)).OpenDevice())), "tun")
+				defer busy.Close()
+			}
+			s.delete(c.id)
+			command := slices.Concat(h.Command, change)
+			h.Command = slices.Concat(command, []string{"--mover", "/nonexistent/mover"})
+			s.startHost(0)
+			s.eventually("the record is removed", func() bool {
+				_, err := s.machines[0].Find(c.id)
+				return errors.Is(err, netns.ErrNotAttached)
+			})
+			h.Stop()
+			h.Command = slices.Concat(command, []string{"--move-program", r.script})
+			s.startHost(0)
+			r.awaitDiscard(s)
+		})
+	}
+}
+
+func TestOwedDiscardSparesTheRestartedCopy(t *testing.T) {
+	need(t)
+	t.Parallel()
+	r, s := newRecorder(t), newSite(t, "", 0)
+	h, runtime := s.Hosts[0], s.containerRuntime(0)
+	restarted, other := runtime.add("restarted"), runtime.add("c")
+	s.occupy(restarted.namespace)
+	s.occupy(other.namespace)
+	h.Stop()
+	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: h.Name}))
+	command := slices.Concat(h.Command, []string{"--rack", "another"})
+	h.Command = slices.Concat(command, []string{"--mover", "/nonexistent/mover"})
+	s.startHost(0)
+	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: restarted.id, Host: h.Name}))
+	runtime.add("restarted", restarted.id.String())
+
+	h.Stop()
+	h.Command = slices.Concat(command, []string{"--move-program", r.script})
+	s.startHost(0)
+	r.awaitDiscard(s)
+	s.eventually("nothing is owed", func() bool {
+		return len(must(netns.NotesOf[struct{}](s.machines[0], h.Locator, netns.EndingNotes).Load())) == 0
+	})
+	if calls := string(must(os.ReadFile(filepath.Join(r.dir, "calls")))); strings.Contains(calls, "discard:0:restarted") {
+		t.Errorf("the mover got:\n%s", calls)
+	}
 }

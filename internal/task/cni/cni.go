@@ -83,7 +83,7 @@ func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
 		defer cancel()
 		err := run(c, ctx)
 		passing := []client.Reason{client.NoMajority, client.Overloaded, client.Interrupted}
-		if errors.Is(err, netns.ErrNoAgent) || slices.Contains(passing, client.ReasonOf(err)) {
+		if errors.Is(err, netns.ErrNoAgent) || errors.Is(err, netns.ErrDiscardOwed) || slices.Contains(passing, client.ReasonOf(err)) {
 			return types.NewError(types.ErrTryAgainLater, err.Error(), "")
 		}
 		return err

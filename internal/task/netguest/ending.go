@@ -54,7 +54,7 @@ type ending struct {
 	inherited bool  // from the agent's last process
 }
 
-func (e *ending) name() string { return fmt.Sprintf("%x-%d", uint64(e.Task.ID), e.Epoch) }
+func (e *ending) name() string { return fmt.Sprint(netns.EndingPrefix(e.Task.ID), e.Epoch) }
 
 // attach ignores nil, so that an ending has its variables even if the namespace has gone.
 func (e *ending) attach(a *netns.Attachment) {
@@ -256,6 +256,17 @@ func (g *guest) checkAttached() error {
 	return errors.Join(lost, r.cfg.Machine.Disown(*e.Attachment))
 }
 
+// owe gives an ending the record that is about to be removed. It saves one that no step has saved, since nothing else
+// would tell the next process of a Discard that the mover has yet to take.
+func (r *Runtime) owe(e *ending, a *netns.Attachment) {
+	if e.attach(a); !e.Spontaneous {
+		return
+	}
+	if err := r.saveEnding(e); err != nil {
+		r.cfg.Logger.Warn("cannot save the task's discard, which a restart would forget", "task", a.ID, "error", err)
+	}
+}
+
 // discard ends a copy whose device is closed. It runs in a chore.
 func (r *Runtime) discard(e *ending) {
 	if e.Attachment == nil {
@@ -263,7 +274,7 @@ func (r *Runtime) discard(e *ending) {
 		if err != nil && !errors.Is(err, netns.ErrNotAttached) {
 			r.cfg.Logger.Warn("cannot find the task's device, to remove it", "task", e.Task.ID, "error", err)
 		} else if err == nil && a.Agent == r.cfg.Self && a.Epoch == e.Epoch { // or else it is a later copy's
-			e.attach(&a)
+			r.owe(e, &a)
 		}
 	}
 	if a := e.Attachment; a != nil {
@@ -302,7 +313,14 @@ func (r *Runtime) giveDiscard(e *ending) bool {
 		if !e.Spontaneous && !e.inherited { // moves come at the agent's own pace, and the task's next one waits for this
 			line = nil
 		}
-		line.do(func() { err = e.give(r.cfg.Mover.Discard) })
+		line.do(func() {
+			withheld := r.cfg.Machine.Discarding(e.Task.ID, e.Epoch, func() { err = e.give(r.cfg.Mover.Discard) })
+			if errors.Is(withheld, netns.ErrSuperseded) {
+				err = withheld
+			} else if withheld != nil {
+				err = fmt.Errorf("%w: %w", mover.ErrUnreachable, withheld)
+			}
+		})
 	}
 	if errors.Is(err, mover.ErrUnreachable) {
 		r.mu.Lock()

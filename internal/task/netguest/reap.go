@@ -35,7 +35,7 @@ func (r *Runtime) removeOutlived() {
 // Discard ends a copy that an earlier incarnation left, as its fence would have. It comes before Serve.
 func (r *Runtime) Discard(a netns.Attachment) {
 	e := &ending{Task: r.taskFor(a.ID, 0), Epoch: a.Epoch, Spontaneous: true}
-	e.attach(&a)
+	r.owe(e, &a)
 	r.discard(e)
 }
 

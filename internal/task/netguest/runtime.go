@@ -76,7 +76,7 @@ type Runtime struct {
 func NewRuntime(cfg Config) *Runtime {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	r := &Runtime{
-		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, "endings"),
+		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, netns.EndingNotes),
 		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{}, owed: map[addr.ID][]*ending{},
 		arrivals:   map[addr.ID]uint32{},
 		recovering: make(turns, endingsAtOnce), unasked: make(turns, endingsAtOnce/4), discarding: make(turns, endingsAtOnce),
@@ -290,6 +290,9 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 			g.port.Keep(now, "its program was signalled as it was leaving")
 		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
+		if g != nil {
+			reply.Epoch = g.port.Epoch()
+		}
 	}) {
 		return netns.Reply{Error: "the agent has stopped"}
 	}

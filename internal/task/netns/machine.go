@@ -39,6 +39,7 @@ var ErrNotAttached = errors.New("the task has no namespace on this machine")
 //	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
 //	lock                  whose byte number ID guards that attachment
+//	discarding            whose byte number ID is held during that task's discard
 //	agents/IP:PORT/       one agent's socket, saved state and notes
 //
 // It should outlive processes but not the boot, as namespaces do.
@@ -174,24 +175,33 @@ func (m *Machine) record(a Attachment) error {
 
 // locked runs f while no other process changes a task's record.
 func (m *Machine) locked(id addr.ID, f func() error) error {
-	lock, err := os.OpenFile(m.path("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	unlock, err := m.lock("lock", id, unix.F_OFD_SETLKW)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = lock.Close() }()
+	defer unlock()
+	return f()
+}
+
+// lock takes a task's byte of a file, by a command of fcntl.
+func (m *Machine) lock(file string, id addr.ID, command int) (unlock func(), err error) {
+	lock, err := os.OpenFile(m.path(file), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
 	place := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(id % (1 << 62)), Len: 1}
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		err = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLKW, &place)
+		err = unix.FcntlFlock(lock.Fd(), command, &place)
 	}
 	if err != nil {
-		return fmt.Errorf("lock %s: %w", lock.Name(), err)
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", lock.Name(), err), lock.Close())
 	}
-	// A child that is being started shares the descriptor until its exec.
-	defer func() {
+	return func() {
+		// A child that is being started shares the descriptor until its exec.
 		place.Type = unix.F_UNLCK
 		_ = unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLK, &place)
-	}()
-	return f()
+		_ = lock.Close()
+	}, nil
 }
 
 // plug gives a namespace its device and records it, in the place of an attachment whose device has gone. The caller

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"perch.example/perch/addr"
 )
@@ -36,19 +37,24 @@ func (n Notes[T]) Save(name string, note T) error {
 func (n Notes[T]) Remove(name string) error { return removeFile(filepath.Join(n.dir, name)) }
 
 // Load returns every note by its name.
-func (n Notes[T]) Load() (map[string]*T, error) {
+func (n Notes[T]) Load() (map[string]*T, error) { return n.LoadSome("") }
+
+// LoadSome is Load for the names with a prefix.
+func (n Notes[T]) LoadSome(prefix string) (map[string]*T, error) {
 	entries, err := os.ReadDir(n.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	all := map[string]*T{}
 	for _, e := range entries {
-		if filepath.Ext(e.Name()) == unfinished {
+		if filepath.Ext(e.Name()) == unfinished || !strings.HasPrefix(e.Name(), prefix) {
 			continue
 		}
 		path, note := filepath.Join(n.dir, e.Name()), new(T)
 		body, err := readFile(path)
-		if err != nil {
+		if errors.Is(err, fs.ErrNotExist) { // its agent has just removed it
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if err := json.Unmarshal(body, note); err != nil {

@@ -61,6 +61,8 @@ type Reply struct {
 	Host string `json:"host"`
 	// HasTask says that the task runs on the host, or is coming.
 	HasTask bool `json:"hasTask,omitempty"`
+	// Epoch is then that copy's.
+	Epoch uint32 `json:"epoch,omitempty"`
 	// Awaited says that a move is bringing it from another machine, and has no namespace for it yet.
 	Awaited bool `json:"awaited,omitempty"`
 	// Attachment is the one whose device the agent has open for the task, if any.

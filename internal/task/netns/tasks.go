@@ -38,8 +38,9 @@ func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client)
 // its copy was given up. It can do without the store if an agent here has the task, and does for one that is arriving.
 func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment) (Attachment, error) {
 	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
-	here := slices.DeleteFunc(hosts, func(h Host) bool { return !h.HasTask })
+	here := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !h.HasTask })
 	if err == nil && (len(here) != 1 || !here[0].Awaited) {
+		ctx := ctx
 		if len(here) > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, epochPatience)
@@ -59,7 +60,11 @@ func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
-	return m.Attach(a)
+	epoch := a.LeastEpoch
+	for _, h := range here {
+		epoch = max(epoch, h.Epoch)
+	}
+	return m.attachAfterDiscards(ctx, a, epoch, hosts)
 }
 
 // RemoveOutlived removes the attachments that wait for a task which has been deleted, of which only its own host is told.
