@@ -147,6 +147,9 @@ func (a *Agent) start(ctx context.Context) error {
 	if a.namespaces != nil && a.namespaces.rackUnchecked {
 		go a.recheckRack()
 	}
+	if a.namespaces != nil {
+		go a.watchStrays()
+	}
 	if a.gateway != nil {
 		if err := a.serveGateway(ctx); err != nil {
 			return errors.Join(err, a.Close())

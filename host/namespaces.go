@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -68,9 +69,12 @@ type namespaces struct {
 
 	registered    netns.Notes[string] // what the store was told
 	rackUnchecked bool
+	strays        netns.Notes[[]netns.Attachment] // what the last fresh start found
 }
 
 const rackNote, rackPatience = "rack", time.Second
+
+const straysNote = "all"
 
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
 func (a *Agent) openNamespaces() error {
@@ -95,7 +99,7 @@ func (a *Agent) openNamespaces() error {
 			return err
 		},
 		Enter: a.loop.Do, Watch: a.loop.Watch, Logger: a.cfg.Logger,
-	}), registered: netns.NotesOf[string](machine, a.cfg.Listen, "registered")}
+	}), registered: netns.NotesOf[string](machine, a.cfg.Listen, "registered"), strays: netns.NotesOf[[]netns.Attachment](machine, a.cfg.Listen, "strays")}
 	return nil
 }
 
@@ -185,14 +189,36 @@ func (a *Agent) recheckRack() {
 	}
 }
 
-// startAfresh registers, unless that would lose tasks that live. What was saved stays until the store has agreed.
-func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable error) error {
-	n := a.namespaces
-	newcomer := netns.Newcomer{
-		Cluster: a.cfg.Cluster.ID(), Name: a.cfg.Name, At: a.cfg.Listen, Machine: n.machine, Discard: n.Discard, Failed: a.complainer(ctx),
+func (a *Agent) newcomer() netns.Newcomer {
+	return netns.Newcomer{
+		Cluster: a.cfg.Cluster.ID(), Name: a.cfg.Name, At: a.cfg.Listen, Machine: a.namespaces.machine, Discard: a.namespaces.Discard,
 		CallStore: func(f func(*client.Client) error) error { return a.callStore(0, f) },
 	}
-	if err := newcomer.Settle(ctx); err != nil {
+}
+
+// watchStrays carries on from the last fresh start, which may have been an earlier process's.
+func (a *Agent) watchStrays() {
+	log := cmp.Or(a.cfg.Logger, slog.New(slog.DiscardHandler))
+	notes, err := a.namespaces.strays.Load()
+	if strays := notes[straysNote]; strays != nil {
+		if a.newcomer().Watch(a.life, *strays, log); a.life.Err() == nil {
+			err = a.namespaces.strays.Remove(straysNote)
+		}
+	}
+	if err != nil {
+		log.Warn("cannot use the note of the copies that no agent serves", "error", err)
+	}
+}
+
+// startAfresh registers, unless that would lose tasks that live. What was saved stays until the store has agreed.
+func (a *Agent) startAfresh(ctx context.Context, core agent.Config, unusable error) error {
+	n, newcomer := a.namespaces, a.newcomer()
+	newcomer.Failed = a.complainer(ctx)
+	strays, err := newcomer.Settle(ctx)
+	if err == nil && len(strays) > 0 {
+		err = n.strays.Save(straysNote, strays)
+	}
+	if err != nil {
 		return errors.Join(unusable, err)
 	}
 	if err := a.register(ctx, &core, core.Kinds); err != nil {

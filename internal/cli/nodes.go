@@ -267,9 +267,11 @@ func (a *app) hostCommand() *cobra.Command {
 				CallStore: func(f func(*client.Client) error) error { return netns.CallStore(n.cluster, n.listen, f) },
 				Failed:    func(err error) { n.logger.Warn("cannot ask the store about this machine's tasks yet", "error", err) },
 			}
-			if err := newcomer.Settle(ctx); err != nil {
+			strays, err := newcomer.Settle(ctx)
+			if err != nil {
 				return nil, err
 			}
+			go newcomer.Watch(ctx, strays, n.logger)
 		}
 		agent, err := host.Start(ctx, cfg)
 		if client.ReasonOf(err) == client.Invalid && checkNames() != nil {

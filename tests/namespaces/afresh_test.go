@@ -216,3 +216,56 @@ func TestOwedDiscardSparesTheRestartedCopy(t *testing.T) {
 		t.Errorf("the mover got:\n%s", calls)
 	}
 }
+
+func TestFreshAgentEndsTheCopiesThatAreGivenUpLater(t *testing.T) {
+	need(t)
+	t.Parallel()
+	for name, change := range map[string]func(command []string, dir string) []string{
+		"same directory": func(c []string, _ string) []string { return c },
+		"directory":      func(c []string, dir string) []string { return append(c, "--namespace-dir", dir) },
+		"namespaces":     func(c []string, _ string) []string { return c[:slices.Index(c, "--namespaces")] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, "", 0, 0, 0)
+			h, neighbour, heir := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+			lost, deleted, live := s.run(0), s.run(0), s.run(1)
+			h.Stop()
+			neighbour.Stop()
+			if name == "same directory" { // and then it is restarted
+				heir.Command = append(heir.Command, "--rack", "another")
+				heir.Stop()
+				s.startHost(2)
+				heir.Stop()
+				s.startHost(2)
+			} else {
+				s.startAfresh(2, change(slices.Clone(heir.Command), filepath.Join(t.TempDir(), "other")))
+			}
+
+			must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: deleted.id}}}))
+			s.eventually("the deleted copy ends", deleted.ended)
+			s.check(must(s.machines[0].Find(lost.id)).Check())
+			must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: h.Name}))
+			s.eventually("the lost copy ends", lost.ended)
+			s.check(must(s.machines[1].Find(live.id)).Check())
+		})
+	}
+}
+
+func TestFreshAgentSparesANamespaceThatWaitsAfterAnAbort(t *testing.T) {
+	need(t)
+	t.Parallel()
+	s := newSite(t, "", 0, 1, 2)
+	id := s.run(0).id
+	namespace := must(netns.NewPrivate())
+	defer namespace.Close()
+	s.occupy(namespace.Path)
+	m := s.machines[1]
+	waiting := must(m.Attach(netns.Attachment{ID: id, Namespace: namespace.Path, Device: "eth0"}))
+	s.check(os.NewFile(uintptr(must(m.OpenDevice(&waiting, s.Keys.ID(), 1, netns.Offer{}))), "tun").Close())
+	s.check(m.Unbind(waiting))
+
+	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[0].Name}))
+	s.startAfresh(2, append(slices.Clone(s.Hosts[2].Command), "--rack", "another"))
+	s.check(waiting.Check())
+}

@@ -290,6 +290,20 @@ func epochOf(link netlink.Link, id addr.ID) (last uint32) {
 	return last
 }
 
+// dropEpoch undoes what openDevice did for a copy that never ran, so that nobody takes the namespace for that copy.
+func (a Attachment) dropEpoch() error {
+	err := a.withLink(func(link netlink.Link) error {
+		if epoch := epochOf(link, a.ID); epoch != 0 {
+			return netlink.LinkDelAltName(link, fmt.Sprintf(epochName(a.ID), epoch))
+		}
+		return nil
+	})
+	if errors.Is(err, ErrNotAttached) {
+		return nil
+	}
+	return err
+}
+
 // openDevice gives the device a group and an epoch too, unless they are zero. offered is the device as its maker still has it, or nil.
 func (a *Attachment) openDevice(group, epoch uint32, offered *os.File) (fd int, err error) {
 	err = a.withLink(func(link netlink.Link) (err error) {

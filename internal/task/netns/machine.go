@@ -250,10 +250,11 @@ func (m *Machine) Rewrite(a Attachment) error {
 
 // Unbind makes an attachment as it was before any copy used it.
 func (m *Machine) Unbind(a Attachment) error {
+	unnamed := a.dropEpoch()
 	if err := m.Update(a, func(a *Attachment) { a.Epoch, a.Agent = 0, 0 }); !errors.Is(err, ErrNotAttached) {
-		return err
+		return errors.Join(unnamed, err)
 	}
-	return nil
+	return unnamed
 }
 
 // MarkMoved notes that an attachment is about to be removed because its task has moved, for the `perch run` that made it.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -19,8 +20,14 @@ import (
 	"perch.example/perch/internal/node/rpc"
 )
 
-// stopPatience outlasts the time that `perch run` gives a program whose device has gone.
-const stopPatience = 11 * time.Second
+const (
+	// stopPatience outlasts the time that `perch run` gives a program whose device has gone.
+	stopPatience = 11 * time.Second
+	// watchEvery is how often the store is asked about each stray.
+	watchEvery = 2 * time.Second
+	// watchMisses is how many looks in a row must miss a stray, since one does if the process that it follows ends.
+	watchMisses = 3
+)
 
 // A Newcomer is a host that is about to register afresh.
 type Newcomer struct {
@@ -46,10 +53,13 @@ type occupant struct {
 // Settle deals with the copies that have processes on this machine, as when an agent is started without the name, address
 // or directory that it had. It fails if registering would lose one. Otherwise it ends those that the store has given up for
 // good, since no fence would reach them. It tries the store until ctx ends.
-func (n Newcomer) Settle(ctx context.Context) error {
+//
+// It returns the strays, for Watch: the other copies that no agent serves. Their agent may be a neighbour that will be
+// back, or this one as it was, and then no fence will reach them either.
+func (n Newcomer) Settle(ctx context.Context) (strays []Attachment, err error) {
 	all, err := n.occupants()
 	if err != nil {
-		return fmt.Errorf("look for live tasks: %w", err)
+		return nil, fmt.Errorf("look for live tasks: %w", err)
 	}
 	var givenUp []occupant
 	if err := n.CallStore(func(store *client.Client) error {
@@ -61,10 +71,11 @@ func (n Newcomer) Settle(ctx context.Context) error {
 				}
 				task, found, err = n.ask(ctx, store, &o)
 			}
-			// Being lost or unknown is not enough: a task that a census missed reads so, and may come back under its epoch.
-			if task.State != client.TaskDeleted && (o.Epoch == 0 || task.Epoch <= o.Epoch) {
+			if !o.givenUp(task) {
 				if err := n.checkSpared(o, task, found); err != nil {
 					return err
+				} else if o.stray() {
+					strays = append(strays, o.Attachment)
 				}
 			} else if !o.served && (o.recorded || o.Epoch != 0) { // or else the device may be a live task's, which borrows the address
 				givenUp = append(givenUp, o)
@@ -72,8 +83,69 @@ func (n Newcomer) Settle(ctx context.Context) error {
 		}
 		return nil
 	}); err != nil {
-		return err
+		return nil, err
 	}
+	return strays, n.endAll(givenUp)
+}
+
+// givenUp reports whether the store will never take the copy back. Being lost or unknown is not enough: a task that a
+// census missed reads so, and may come back under its epoch.
+func (o occupant) givenUp(task client.Task) bool {
+	return task.State == client.TaskDeleted || o.Epoch != 0 && task.Epoch > o.Epoch
+}
+
+func (o occupant) stray() bool { return !o.served && o.Epoch != 0 }
+
+func (o occupant) is(a Attachment) bool {
+	return o.ID == a.ID && o.Token == a.Token && o.Identity == a.Identity
+}
+
+// Watch ends each of Settle's strays once the store has given it up for good. It leaves one alone from when it sees an
+// agent serve it, and returns when none is left or ctx ends. It calls neither Discard nor Failed.
+func (n Newcomer) Watch(ctx context.Context, strays []Attachment, log *slog.Logger) {
+	misses := map[Attachment]int{}
+	for _, a := range strays {
+		misses[a] = 0
+	}
+	for len(misses) > 0 && wait.For(ctx, watchEvery) {
+		tasks := map[addr.ID]client.Task{}
+		if err := n.CallStore(func(store *client.Client) (err error) {
+			for a := range misses {
+				if tasks[a.ID], err = store.GetTask(ctx, a.ID); err != nil && client.ReasonOf(err) != client.NotFound {
+					return err
+				}
+			}
+			return nil
+		}); err != nil {
+			log.Debug("cannot ask the store about the copies that no agent serves; still trying", "error", err)
+		}
+		// The look comes second, since it can go out of date, and the store's word cannot.
+		all, err := n.occupants()
+		if err != nil {
+			log.Warn("cannot look for the copies that no agent serves; still trying", "error", err)
+			continue
+		}
+		var givenUp []occupant
+		for a := range misses {
+			at := slices.IndexFunc(all, func(o occupant) bool { return o.is(a) })
+			if at < 0 {
+				if misses[a]++; misses[a] == watchMisses {
+					delete(misses, a)
+				}
+			} else if misses[a] = 0; !all[at].stray() {
+				delete(misses, a)
+			} else if all[at].givenUp(tasks[a.ID]) {
+				log.Warn("ending a copy that was given up, and that no agent serves", "task", a.ID, "namespace", all[at].path)
+				givenUp = append(givenUp, all[at])
+			}
+		}
+		if err := n.endAll(givenUp); err != nil {
+			log.Warn("cannot end a copy that was given up; still trying", "error", err)
+		}
+	}
+}
+
+func (n Newcomer) endAll(givenUp []occupant) error {
 	failures := make([]error, len(givenUp))
 	var ending sync.WaitGroup
 	for i, o := range givenUp {
@@ -184,7 +256,7 @@ func (n Newcomer) end(o occupant) error {
 	namespace, err := openNamespace(o.path)
 	if processGone(err) { // others may live on
 		all, err := n.occupants()
-		if at := slices.IndexFunc(all, func(now occupant) bool { return now.Token == o.Token && now.Identity == o.Identity }); at >= 0 {
+		if at := slices.IndexFunc(all, func(now occupant) bool { return now.is(o.Attachment) }); at >= 0 {
 			o.path = all[at].path
 			return n.end(o)
 		}
