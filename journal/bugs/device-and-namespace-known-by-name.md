@@ -24,3 +24,8 @@ Having ADD wait for a step on the same path comes too late: the runtime makes th
 
 **A bug that this fix caused.** An independent tester found that programs which CRIU had restored ran on after their tasks were deleted. Their endings had the path `/proc/AGENT/fd/N`, which had since passed to a socket.
 Opening that gives `ENXIO`, which counted as a failure to look, so `discard` was put off for ever. A path that cannot be opened and is not on the namespaces' file system now leads nowhere. `TestPathOfASocketLeadsToNoNamespace` failed without that.
+
+**A third cure was tried by hand, outside the agent:** a mount namespace for the step, with the path pinned by a bind mount. It does not pin. When the runtime unlinked the path, Linux detached the step's mount too, and the path led to the new container's empty mount point.
+That keeps `nsenter` out of the new container, but only with private mounts, under which a step's own mounts and unmounts (`ip netns add`, a runtime's) no longer reach the machine. `ip netns delete` would still unlink the new one, and a resident mover gets no help.
+A link with the same last element, leading to a descriptor, would pass the script. But it would break programs that unmount or remove the path, and not help those that use the name, which is what `ip netns` takes.
+The release promises the runtime's own path, and the runtime can rebind that between any look of the agent's and the step's use of it, without calling Perch. So no change to the agent alone closes the gap.

@@ -17,3 +17,6 @@ namespace is stopped, traced to a halt or in a frozen cgroup.
 
 **Left.** A mover that pauses a program by asking it to, and then fails both steps, leaves nothing that the kernel shows. The caller gets both errors, and the task stays listed as running (`paused-task-is-listed-as-running`).
 No rule of the agent's can cure that. It sees the same two errors and the same sleeping processes when a mover has refused an idle, healthy task, so any rule that loses the first task ends the second's only copy.
+
+This was examined again, and nothing was built. The script's program is not even idle: it polls a file, so it runs and wakes as a healthy one does. Take the same program with a mover that fails both steps in the same words, without making the file.
+The two runs differ only in what the program means by that file, so the agent must list both alike. Listing both as lost ends a healthy task's only copy, and a state of "perhaps paused" would be a warning. Only the mover knows, and it can say so by ending the program.

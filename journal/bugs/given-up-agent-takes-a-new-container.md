@@ -18,3 +18,8 @@ covers an ADD before the restart too. The store is not asked for a task that is 
 So must a runtime that restarts a container during an outage of the store, or its existing mapping would stop forwarding. A machine that reaches no replica cannot tell that outage from having been stated off.
 Keeping the container at the fence is no cure either: it has run as the old copy, and would go on as the new one.
 Refusing only while the agent hears no router either would pass the script. But it would miss a host that still hears a router, and would keep containers from restarting while the whole control plane is down, which the third release allows.
+
+**Why no fix keeps the promises.** This is argued, and nothing was built. Take a machine that is cut off from everything, and gets an ADD of its task's address. In run A the host is stated off before the ADD, and in run B after it. The cut then ends.
+Up to the ADD the machine sees the same in both, and the same as in a run where the control plane is only down. The release says that such an ADD "does not call the store", and mappings must forward without a majority, so it has to succeed and carry packets.
+In B the container is then the task's rightful copy, and is given up. The fence must cut it off for good, or a copy that was given up carries on as the restarted one. In A the script wants it kept.
+No message passed between the two events, so nothing but two machines' clocks could tell A from B, and a wrong guess brings a given-up copy back. So A must end as B does: the container joins the old copy, and is fenced with it. CHECK then fails.
