@@ -338,12 +338,12 @@ func (r *reconciler) chooseHosts() {
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Hosts)) {
 		h := r.findings.Hosts[at]
 		_, listed := slices.BinarySearch(r.latest.Hosts, at)
-		rival := r.live[named[h.Name]]
-		if !listed && h.Incarnation <= uint64(r.latest.Revision) && !r.latest.Blind.Hides(at, h.Incarnation) || rival != nil && rival.Incarnation > h.Incarnation ||
+		rival, taken := named[h.Name]
+		if !listed && h.Incarnation <= uint64(r.latest.Revision) && !r.latest.Blind.Hides(at, h.Incarnation) || taken && r.keepsName(rival, at) ||
 			at == 0 || !wellNamed(h) {
 			continue
 		}
-		delete(r.live, named[h.Name])
+		delete(r.live, rival)
 		r.live[at], named[h.Name] = h, at
 	}
 }

@@ -29,13 +29,27 @@ func (r *reconciler) reach() addr.Revision {
 	return seen + slack
 }
 
+// strange reports whether the host that answered at a locator is a stranger, and has not been taken in since an earlier census.
+func (r *reconciler) strange(at addr.Locator) bool {
+	h := r.findings.Hosts[at]
+	_, takenIn := slices.BinarySearch(r.latest.Hosts, at)
+	return h != nil && (r.span.Strange(h.Incarnation) || !takenIn && r.earlier.Blind.Strange(h.Incarnation))
+}
+
+// keepsName reports whether a host that answered keeps its name against another that has it too.
+func (r *reconciler) keepsName(at, other addr.Locator) bool {
+	if r.strange(at) != r.strange(other) {
+		return r.strange(other)
+	}
+	return r.findings.Hosts[at].Incarnation > r.findings.Hosts[other].Incarnation
+}
+
 // claimants returns the live hosts, without the strangers' copies that yield.
 func (r *reconciler) claimants() map[addr.Locator]*census.Host {
 	hosts, strangers := maps.Clone(r.live), make(map[addr.Locator]*census.Host)
 	epochs := make(map[addr.ID]uint32) // of the others' copies of the strangers' tasks
 	for at, h := range r.live {
-		_, takenIn := slices.BinarySearch(r.latest.Hosts, at)
-		if r.span.Strange(h.Incarnation) || !takenIn && r.earlier.Blind.Strange(h.Incarnation) {
+		if r.strange(at) {
 			strangers[at] = h
 			delete(hosts, at)
 			for c := range h.All() {

@@ -72,3 +72,18 @@ func TestALaterLifeFromARestoreThatOneHostRemembersGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestARehearsalsHostTakesNoLiveHostsName(t *testing.T) {
+	for _, at := range []int{0, 2} { // below and above the live host's address
+		w := newWorld(t, 0)
+		w.register(1)
+		id := w.createOn(1, 1)
+		rehearsal, restored, f := w.rewound(), w.rewound(), w.find()
+		rehearsal.reconcile(someBase, &census.Findings{Unclaimed: true, Silent: []addr.Locator{locator(1)}})
+		rehearsal.must(&RegisterHost{Name: name(1), Locator: locator(at), Kinds: []string{kind}, Previous: rehearsal.host(1).Incarnation}, Committed)
+		f.Hosts[locator(at)] = rehearsal.find().Hosts[locator(at)]
+		if restored.reconcile(someBase+1e9, f); restored.task(id).Locator != locator(1) || restored.host(1).Locator != locator(1) {
+			t.Errorf("the task is %+v, and the host %+v", restored.task(id), restored.host(1))
+		}
+	}
+}
