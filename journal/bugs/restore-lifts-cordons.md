@@ -41,4 +41,7 @@ Findings that older builds logged have no clock, and keep the old rule, so that 
 A drain is not affected, since it calls no host safe until a router knows.
 
 The cordon is then on the lost disks alone, and the survivors look exactly as they would had there been none. So no rule in the census can recover it, short of cordoning every host after every restore.
-The cure is for a cordon to wait for a router, which would refuse or delay it just when routers are down. That has not been tried. Guessing from how long a router has been without the store was dropped on paper: a cordon takes milliseconds.
+The cure is for a cordon to wait for a router, which would refuse or delay it just when routers are down. That was built, by having a cordon's answer wait as that of a name does, and left out.
+With both routers stopped, `perch cordon` then exited 4 (unknown) after 3.5 s though the host was cordoned, where the release exits 0 in 36 ms. The script's cordon was no longer confirmed, so it ended in its set-up; the cordon itself would still be lost.
+So it saves nothing, and breaks procedures of the release in every outage of the routers, though the release said that a restore forgets cordons. Having the cordoned host remember it would cost no availability, but changes the wire format and the agent's state, and was not built.
+Guessing from how long a router has been without the store was dropped on paper: a cordon takes milliseconds.
