@@ -1,11 +1,20 @@
-# A TCP connection stalled for 3 s after its agent was back
+# A moved socket slept at a shut window
 
-**Found by** an independent check of clients' records, in one of 26 rounds. It has not been repeated, so it has no script, and its cause is not known.
+**Found by** an independent check of clients' records, in one of 26 rounds.
 
 **How it showed.** `tests/checker/run perch 870210 -exact=false -tasks 60 -pace 150`, with 0.5% loss. The client's agent was down for a while. The server moved as it returned, then the client moved, and a move of the server was cancelled.
 One bulk connection read nothing until 3 s after the agent's return. Others between the same two containers flowed, and the machine was not starved. No byte was lost.
 
-**A guess.** The stall ended 1 + 2 s after the server's socket was restored, which suggests Linux's timer and not the agent's resend. It may be a form of `tcp-beyond-a-gateway-sleeps`, though no gateway was in the way.
+That record was not kept. `moved-sender-sleeps-at-a-shut-window` has the same steps but the last two, and a chosen loss, and stalled for 4.5 and 5.3 s. That the first stall had this cause is only argued.
 
-**The other rounds.** 23 held, with 698,256 calls, 50,916 moves, 37 restores and 14 vouches among all 26. Two failed by mistakes of the checker, which are not mended: seed 870202, where `late()` does not excuse a restart that every router missed,
-and seed 870205, where it counts a task that never started as running from its commit.
+**Cause.** An agent probes a window that it has seen shut. A move's target has seen nothing, and learns of it only from the peer's next packet. If the peer is away, and its one word that the window has opened is lost,
+the socket is left to its own probes, which double. `ss` showed the next one 6 s off.
+
+**Fix.** 750 ms after a thaw, the agent looks for sockets that have data, none of it in flight, and no known window. It probes for those as it does after its own restart.
+Taking the state from the luggage would have changed its format, and looking during the restore would have lengthened the freeze.
+
+**Test.** `TestTargetProbesAWindowThatShutBeforeTheMove` failed before, for an open socket and a closed one. The script holds in three runs of three, with waits under 0.4 s.
+
+**Cost.** One listing of the task's sockets after each thaw, outside the freeze. Not timed.
+
+**Left, by argument.** A socket whose window was shut, and which is given its next data only after that look and while its peer is away, still waits for its own probes.

@@ -177,13 +177,18 @@ func (w *Watch) Rouse() error {
 	if kernel == nil {
 		return nil
 	}
+	return w.rouseAll(kernel, func(socket) bool { return true }, func(socket) bool { return true })
+}
+
+// rouseAll rouses the connections for which listed holds, and then found, once those that have data have been looked up.
+func (w *Watch) rouseAll(kernel Kernel, listed, found func(socket) bool) error {
 	return withTable(kernel, w.self, func(t *table) error {
-		sockets, err := t.list(connections, func(s socket) bool { return s.state != stateSynSent && s.state != stateSynReceived })
+		sockets, err := t.list(connections, func(s socket) bool { return s.state != stateSynSent && s.state != stateSynReceived && listed(s) })
 		for i := 0; i < len(sockets) && err == nil; i++ {
 			if sockets[i].queued > 0 {
 				sockets[i], err = t.find(sockets[i].flow)
 			}
-			if err == nil && sockets[i].exists() {
+			if err == nil && sockets[i].exists() && found(sockets[i]) {
 				err = w.rouse(kernel, sockets[i], time.Now().Add(resendAfter))
 			}
 		}

@@ -227,6 +227,7 @@ func (w *Watch) Thaw() {
 	defer w.unlock()
 	w.keepAWhile()
 	w.gate.frozen = false
+	time.AfterFunc(probeEvery, w.findShut)
 	for _, d := range w.gate.doors {
 		w.pump(d)
 	}

@@ -38,6 +38,22 @@ func (w *Watch) suspectShut(f flow, ack segment.Segment) {
 	w.tendLater()
 }
 
+// findShut follows a move, and finds the windows that shut before it. It waits for probeEvery first, by when most peers
+// have shown theirs, and a socket that answered Unpack answers again.
+func (w *Watch) findShut() {
+	w.mu.Lock()
+	kernel, frozen := w.kernel, w.gate.frozen
+	w.mu.Unlock()
+	if kernel == nil || frozen { // the next Thaw looks again
+		return
+	}
+	_ = w.rouseAll(kernel, func(s socket) bool { // at worst the sockets wait for their own probes
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return s.queued > 0 && w.shut[s.flow] == nil
+	}, socket.blocked)
+}
+
 // maxShut bounds what a peer can make the Watch remember of connections that do not exist.
 const maxShut = 1 << 16
 
