@@ -3,6 +3,7 @@ package cli
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
+	"perch.example/perch/tests/known"
 )
 
 const ownAddress, hostAddress = "127.0.0.1:7400", "127.0.0.1:7420" // nothing here listens on them
@@ -222,6 +224,19 @@ func TestPackagedFilesStayAsTheyWereReleased(t *testing.T) {
 			t.Errorf("%s.yaml has changed: %v", role, err)
 		}
 	}
+}
+
+// The second host is refused. The test above is why the comment stays.
+func TestThePackagedHostFileSaysWhatASharedNameDoes(t *testing.T) {
+	text, err := os.ReadFile("../../packaging/etc/host.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if strings.Contains(string(text), "replace each other") {
+		symptom = errors.New("it says that two hosts with one name replace each other")
+	}
+	known.Fails(t, "packaged-host-file-has-an-old-comment", symptom)
 }
 
 func TestAHostNeedsARackThatIsNotEmpty(t *testing.T) {

@@ -14,3 +14,5 @@ Two were mended only in the text. The API's page did not say, as the guarantees 
 The census's list left out that a rack's later cordon is missing after a restore: routers keep only hosts' cordons.
 
 **One stays.** A comment in `host.yaml` says that two hosts with one name replace each other, where the second is refused. Any change to that file makes dpkg stop the upgrade with a question.
+That is worse than the comment: the second host's error says to give it a name of its own or switch the first off, and the manual is right. Editing the file from `postinst` was not tried, since a package must leave its users' settings alone.
+`TestThePackagedHostFileSaysWhatASharedNameDoes` is expected to fail.

@@ -13,3 +13,7 @@
 **Cost.** One small unsynced file, `runtime-dir`, in a router's data directory.
 
 **Left.** A router with no data directory, or whose disk is emptied or rolled back as well, cannot notice. Its processes then share no place but `/dev/shm`, where notes would [pile up](routers-marks-pile-up.md) again.
+`router-returns-to-an-old-mark` shows it on real processes: with the store down, both routers give a name's previous holder, where its control gives SERVFAIL.
+
+Two cures were argued, and not built. A note in `/dev/shm` misses the likeliest case, a container that ran once without its volume, and an emptied disk.
+Trusting no mark without a data directory would [end DNS](restarted-router-ends-dns.md) at each such restart without the store, to prevent what also needs a cut and two changes of a setting.
