@@ -1,6 +1,6 @@
 # The record checker called two waits stalls that the guarantees allow
 
-**Found by** an independent check of clients' records, in 2 of 26 rounds (seeds 870202 and 870205). The other rounds had 698,256 calls, 50,916 moves, 37 restores and 14 vouches with them, and [one real stall](tcp-stalls-after-an-agents-restart-and-moves.md).
+**Found by** an independent check of clients' records, in 2 of 26 rounds (seeds 870202 and 870205). The 26 had 698,256 calls, 50,916 moves, 37 restores and 14 vouches, and [one real stall](tcp-stalls-after-an-agents-restart-and-moves.md).
 
 **Cause, and fix.** Both are in `late()`.
 
