@@ -15,6 +15,7 @@ import (
 
 const (
 	threadNamespace = "/proc/thread-self/ns/net"
+	synBacklogName  = "ipv4/tcp_max_syn_backlog"
 	// timeWaits is Linux's limit on a large machine. It would otherwise be half the table's size.
 	timeWaits = "262144"
 	// tableEntries is the size of a namespace's own table of TCP sockets. A move lists the sockets, and a walk
@@ -59,6 +60,9 @@ func (l *lasting) get(open func() (*os.File, error)) (_ *os.File, err error) {
 }
 
 var home, nursery, procfs lasting
+
+// synBacklog is the machine's default, which would otherwise shrink with the table. It is set as the nursery is made.
+var synBacklog []byte
 
 func homeNamespace() (*os.File, error) { return home.get(openOwn) }
 
@@ -140,6 +144,7 @@ func unshare() error {
 			return nil, err
 		}
 		_ = setSysctl("ipv4/tcp_child_ehash_entries", tableEntries)
+		synBacklog, _ = os.ReadFile("/proc/sys/net/" + synBacklogName)
 		return openOwn()
 	})
 	if err == nil {
@@ -148,6 +153,7 @@ func unshare() error {
 	if err == nil {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			_ = setSysctl("ipv4/tcp_max_tw_buckets", timeWaits)
+			_ = setSysctl(synBacklogName, string(synBacklog))
 			err = netlink.LinkSetUp(loopback())
 		}
 	}

@@ -3,6 +3,7 @@ package netns
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
@@ -15,7 +16,16 @@ func TestANewNamespaceHasItsOwnTableAndTheUsualLimit(t *testing.T) {
 		t.Skip("it needs root: ", err)
 	}
 	defer namespace.Close()
-	for name, want := range map[string]string{"ehash_entries": tableEntries, "max_tw_buckets": timeWaits} {
+	var backlog []byte
+	if err := onThread(func() (err error) {
+		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
+			backlog, err = os.ReadFile("/proc/sys/net/ipv4/tcp_max_syn_backlog")
+		}
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]string{"ehash_entries": tableEntries, "max_tw_buckets": timeWaits, "max_syn_backlog": strings.TrimSpace(string(backlog))} {
 		var got []byte
 		err := Inside(namespace, func() (err error) {
 			got, err = os.ReadFile("/proc/sys/net/ipv4/tcp_" + name)
