@@ -27,6 +27,7 @@ type sockets struct {
 	Queues   []queue      `json:"queues,omitempty"`
 	Files    []socketFile `json:"files,omitempty"`
 
+	root   int  // the tree's first process
 	listed bool // by checkUnsigned
 	unseen int  // what the task's Unix sockets are charged, less the charge for the messages that they show
 
@@ -68,6 +69,7 @@ func nameOf(link string) (string, error) {
 // inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
 // input is the name of a pipe that stays behind, or empty.
 func inspect(ctx context.Context, root int, input string) (found sockets, err error) {
+	found.root = root
 	seen := map[string]bool{}
 	err = eachProcess(root, func(pid int, s status) error {
 		dir := fmt.Sprintf("/proc/%d/fd/", pid)

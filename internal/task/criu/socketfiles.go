@@ -66,9 +66,8 @@ func (s *sockets) addFile(fd int) error {
 		return err
 	}
 	name := at.(*unix.SockaddrUnix).Name
-	// A socket that an aborted move has left aside is where it belongs again after the next.
-	if now, was := filepath.Base(link), filepath.Base(name); info.Sys().(*syscall.Stat_t).Nlink > 0 && now != was && now != was+asideSuffix {
-		return fmt.Errorf("the Unix socket that was bound as %s has been renamed, and its new name would lead nowhere after a move", name)
+	if names := info.Sys().(*syscall.Stat_t).Nlink; names > 1 || names == 1 && !s.leadsTo(name, link) {
+		return fmt.Errorf("the Unix socket that was bound as %s has been renamed or linked, and its new name would lead nowhere after a move", name)
 	}
 	id, err := identify(info)
 	f := socketFile{Path: name, Resolved: filepath.Join(filepath.Dir(link), filepath.Base(name)), File: id}
@@ -79,6 +78,32 @@ func (s *sockets) addFile(fd int) error {
 		s.Files = append(s.Files, f)
 	}
 	return err
+}
+
+// leadsTo reports whether a restore that binds a name would put the socket at link, which has no symbolic links.
+func (s *sockets) leadsTo(name, link string) bool {
+	// A socket that an aborted move has left aside is where it belongs again after the next.
+	if now, was := filepath.Base(link), filepath.Base(name); now != was && now != was+asideSuffix {
+		return false
+	}
+	dir, _ := filepath.Split(name)
+	if !filepath.IsAbs(name) || filepath.Clean(dir) == filepath.Dir(link) { // CRIU binds a relative name from where the file is now
+		return true
+	}
+	// A program has the supervisor's root, which it may have left since. A container has its own.
+	return slices.ContainsFunc([]int{os.Getpid(), s.root}, func(pid int) bool {
+		root, err := openRoot(pid)
+		if err != nil {
+			return false
+		}
+		defer func() { _ = root.Close() }()
+		resolved, err := resolveIn(root, dir)
+		return err == nil && resolved == filepath.Dir(link)
+	})
+}
+
+func openRoot(pid int) (*os.File, error) {
+	return os.OpenFile(fmt.Sprintf("/proc/%d/root", pid), unix.O_PATH, 0)
 }
 
 // A claim has the paths that one restore takes, until its move has ended.
@@ -251,7 +276,7 @@ func (c *claim) end(settle func(path string) error) (err error) {
 
 // findLinks notes where the destinations of a running container's mounts lead.
 func (b *bundle) findLinks(pid int) error {
-	root, err := os.OpenFile(fmt.Sprintf("/proc/%d/root", pid), unix.O_PATH, 0)
+	root, err := openRoot(pid)
 	if err != nil {
 		return err
 	}

@@ -85,13 +85,19 @@ func TestARenamedSocketIsRefused(t *testing.T) {
 	}{
 		"renamed":    {func() error { return os.Rename("s", "new") }, true},
 		"relinked":   {func() error { return errors.Join(os.Link("s", "new"), os.Remove("s")) }, true},
-		"linked":     {func() error { return os.Link("s", "new") }, false},
+		"linked":     {func() error { return os.Link("s", "new") }, true},
+		"elsewhere":  {func() error { return os.Rename("s", "../s") }, true},
+		"directory":  {func() error { return os.Rename("../dir", "../new") }, true},
+		"untouched":  {func() error { return nil }, false},
 		"removed":    {func() error { return os.Remove("s") }, false},
 		"left aside": {func() error { return os.Rename("s", "s"+asideSuffix) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Chdir(t.TempDir())
-			pid := shared(t, bound(unix.SOCK_STREAM, "s"))
+			top := must(os.MkdirTemp("", "")) // whose name fits in an address
+			defer func() { _ = os.RemoveAll(top) }()
+			must(0, errors.Join(os.Mkdir(top+"/dir", 0o700), os.Symlink("dir", top+"/link")))
+			t.Chdir(top + "/dir")
+			pid := shared(t, bound(unix.SOCK_STREAM, top+"/link/s"))
 			must(0, c.change())
 			if _, err := inspect(t.Context(), pid, ""); (err != nil) != c.refused {
 				t.Errorf("got %v, want a refusal: %v", err, c.refused)
