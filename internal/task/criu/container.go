@@ -148,16 +148,19 @@ func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface i
 		return fmt.Errorf("%s names no root", config.Name())
 	}
 	root["path"] = state.Rootfs // which is absolute
+	if err := b.findLinks(state.Pid); err != nil {
+		return err
+	}
 	if isPodmans(b.Config) {
 		if b.Layout, err = findLayout(b, state.Rootfs, c.bundle); err != nil {
 			return err
 		}
 	} else if state.Bundle != string(c.bundle) { // Podman's bundles and ours serve one container each
-		if err := checkUnedited(config.Name(), state.Created); err != nil {
+		if err := checkUnedited(config.Name(), state.Created, func() error { return b.checkVolumes(state.Pid, state.Bundle) }); err != nil {
 			return err
 		}
 	}
-	if err := cmp.Or(b.updateLimits(state.Pid, state.ID), b.findLinks(state.Pid)); err != nil {
+	if err := b.updateLimits(state.Pid, state.ID); err != nil {
 		return err
 	}
 	c.layout, c.first = b.Layout, state.Pid

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,7 +21,8 @@ import (
 // A container's config.json says how it was started. It may have been edited since, and `runc update` does not edit it.
 
 // checkUnedited fails if a container's configuration may have changed since its creation. Nothing tells what it said then.
-func checkUnedited(config string, created time.Time) error {
+// If the file's times leave that open, agrees has the last word.
+func checkUnedited(config string, created time.Time, agrees func() error) error {
 	target, err := filepath.EvalSymlinks(config)
 	if err != nil {
 		return err
@@ -35,12 +37,54 @@ func checkUnedited(config string, created time.Time) error {
 		if err != nil {
 			return err
 		}
+		if !at(file.Ctime).After(created) {
+			continue
+		}
 		// A chmod or a hard link changes the ctime too, so it takes a second sign: of a write, a copy that kept its time, or a rename.
-		if at(file.Ctime).After(created) && (at(file.Mtime).After(created) || at(file.Mtime).Before(at(file.Btime)) || dir.ModTime().After(created)) {
+		if at(file.Mtime).After(created) || at(file.Mtime).Before(at(file.Btime)) || dir.ModTime().After(created) {
 			return fmt.Errorf("by its times, %s has changed since the container was created, which could be restored with other settings; give each container a bundle of its own", config)
+		}
+		if err := agrees(); err != nil {
+			return fmt.Errorf("%s may have changed since the container was created: %w; give each container a bundle of its own", config, err)
 		}
 	}
 	return nil
+}
+
+// checkVolumes fails unless a running container has the files that a configuration binds, from its bundle in dir.
+func (b bundle) checkVolumes(pid int, dir string) error {
+	root, err := openRoot(pid)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+	var later []string // each covers earlier mounts
+	mounts, _ := b.Config["mounts"].([]any)
+	for _, entry := range slices.Backward(mounts) {
+		mount, _ := entry.(map[string]any)
+		destination, source := destinationOf(mount), fmt.Sprint(mount["source"])
+		destination = cmp.Or(b.Links[destination], destination)
+		covered := slices.ContainsFunc(later, func(over string) bool { return strings.HasPrefix(destination+"/", over+"/") })
+		if later = append(later, destination); covered || !isBind(mount) {
+			continue
+		}
+		if !filepath.IsAbs(source) {
+			source = filepath.Join(dir, source)
+		}
+		named, err := os.Stat(source)
+		has, hasErr := os.Stat(ownLink(root) + destination)
+		if err := cmp.Or(err, hasErr); err != nil {
+			return err
+		} else if !os.SameFile(named, has) {
+			return fmt.Errorf("it names %s, which is not what the container has at %s", source, destination)
+		}
+	}
+	return nil
+}
+
+func isBind(mount map[string]any) bool {
+	options, _ := mount["options"].([]any)
+	return mount["type"] == "bind" || slices.Contains(options, "bind") || slices.Contains(options, "rbind")
 }
 
 // A limit is a file of a cgroup, in each version that has it, and its place among a configuration's resources.

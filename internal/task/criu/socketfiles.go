@@ -329,10 +329,9 @@ func (b bundle) onMachine(f socketFile) string {
 		if !below { // the destination may have the same symbolic link as the name
 			rest, below = strings.CutPrefix(f.Path, destination+"/")
 		}
-		options, _ := mount["options"].([]any)
 		switch {
 		case !below:
-		case mount["type"] == "bind" || slices.Contains(options, "bind") || slices.Contains(options, "rbind"):
+		case isBind(mount):
 			found = filepath.Join(fmt.Sprint(mount["source"]), rest)
 		default:
 			found = ""
