@@ -7,7 +7,7 @@ In the last the host sent 1,525 MB, against 79 MB under one leader. With the lea
 and `store reconcile` lists the host among those that it waits for, with its advice for hosts that are off.
 
 **Cause.** Accounts are read a page per round trip into the leader's memory, and nothing reaches the log until all are whole. `startCensus` begins with none, so a census needs one term that lasts as long as it does.
-Why the leader stalled is not established. One stall of about 0.5 s was no pause of the collector, and allocating the account beforehand did not help in two runs.
+The census [used to depose its own leader](census-deposes-its-leader.md), which is fixed. What stays open is that a change of leader for any other reason starts it again.
 
 **Why it is open.** It costs only time, and every recent change to the census has brought a regression. None of these was tried:
 

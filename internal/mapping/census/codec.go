@@ -153,9 +153,8 @@ func (h *Host) All() iter.Seq[Copy] {
 	}
 }
 
-func (h *Host) unpack() *Host {
+func (h *Host) unpack() {
 	h.Copies, h.Packed = slices.Collect(h.All()), nil
-	return h
 }
 
 // Append appends the account's encoding to b.
@@ -261,10 +260,19 @@ func readRouter(in *packed.Reader, layout byte) *Router {
 
 // Parse reads the account of a host or else of a router.
 func Parse(b []byte) (h *Host, r *Router, err error) {
+	if h, r, err = ParsePacked(b); h != nil {
+		h.unpack()
+	}
+	return h, r, err
+}
+
+// ParsePacked is Parse, but leaves a host's copies Packed, in b. Unpacking a million of them would keep a leader from its
+// heartbeats for longer than an election takes.
+func ParsePacked(b []byte) (h *Host, r *Router, err error) {
 	in := packed.NewReader(b)
 	switch layout := in.Byte(); layout {
 	case hostLayout:
-		h = readHost(in).unpack()
+		h = readHost(in)
 	case routerLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout:
 		r = readRouter(in, layout)
 	default:
@@ -277,7 +285,9 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 }
 
 // Append appends the findings' encoding to b.
-func (f *Findings) Append(b []byte) []byte { return f.AppendWith(b, encodeHosts(f.Hosts)) }
+func (f *Findings) Append(b []byte) []byte {
+	return append(b, slices.Concat(f.Parts(encodeHosts(f.Hosts))...)...)
+}
 
 func encodeHosts(hosts map[addr.Locator]*Host) map[addr.Locator][]byte {
 	encoded := make(map[addr.Locator][]byte, len(hosts))
@@ -287,35 +297,30 @@ func encodeHosts(hosts map[addr.Locator]*Host) map[addr.Locator][]byte {
 	return encoded
 }
 
-// AppendWith is Append with the hosts' accounts as they were sent, in place of Hosts. It only copies them,
-// so it does not keep a leader from its heartbeats.
-func (f *Findings) AppendWith(b []byte, hosts map[addr.Locator][]byte) []byte {
+// Parts returns the findings' encoding, with the hosts' accounts as they were sent in place of Hosts. Each is a part of
+// its own, since even copying them all at once can keep a leader from its heartbeats.
+func (f *Findings) Parts(hosts map[addr.Locator][]byte) [][]byte {
 	layout := byte(findingsLayout)
 	if f.Rules != 0 {
 		layout = ruledFindingsLayout
 	}
-	b = appendLocators(f.append(append(b, layout)), f.Silent)
-	if b = packed.AppendBools(b, f.Router != nil); f.Router != nil {
-		b = f.Router.Append(b)
+	head := appendLocators(f.append([]byte{layout}), f.Silent)
+	if head = packed.AppendBools(head, f.Router != nil); f.Router != nil {
+		head = f.Router.Append(head)
 	}
-	b = appendHosts(appendHosts(b, hosts), encodeHosts(f.Uncounted))
-	b = packed.AppendUints(packed.AppendBools(packed.AppendUints(b, uint64(f.Store)), f.Unclaimed, f.Conclusive, f.Current), f.Luck, f.Clock)
+	tail := packed.AppendUints(packed.AppendBools(packed.AppendUints(nil, uint64(f.Store)), f.Unclaimed, f.Conclusive, f.Current), f.Luck, f.Clock)
 	if f.Rules != 0 {
-		b = packed.AppendUints(b, uint64(f.Rules))
+		tail = packed.AppendUints(tail, uint64(f.Rules))
 	}
-	return b
+	return append(appendHosts(appendHosts([][]byte{head}, hosts), encodeHosts(f.Uncounted)), tail)
 }
 
-func appendHosts(b []byte, hosts map[addr.Locator][]byte) []byte {
-	size := 0
-	for _, account := range hosts {
-		size += binary.MaxVarintLen64 + len(account)
-	}
-	b = slices.Grow(packed.AppendUints(b, uint64(len(hosts))), size)
+func appendHosts(parts [][]byte, hosts map[addr.Locator][]byte) [][]byte {
+	parts = append(parts, packed.AppendUints(nil, uint64(len(hosts))))
 	for _, at := range slices.Sorted(maps.Keys(hosts)) {
-		b = append(packed.AppendUints(b, uint64(at)), hosts[at]...)
+		parts = append(parts, packed.AppendUints(nil, uint64(at)), hosts[at])
 	}
-	return b
+	return parts
 }
 
 // ParseFindings reads what Findings.Append wrote. Highest covers every account in it. The copies of

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"perch.example/perch/addr"
@@ -86,6 +87,9 @@ func (p *pages) add(m *wire.Holdings) (next, last bool) {
 	}
 	if int(m.Offset) != len(p.account) || len(m.Chunk) == 0 || m.Total > maxAccount {
 		return false, false
+	}
+	if p.account == nil { // growing it would copy it all, between two heartbeats
+		p.account = make([]byte, 0, m.Total)
 	}
 	p.account = append(p.account, m.Chunk...)
 	return true, len(p.account) >= int(m.Total)
@@ -331,7 +335,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 		}
 		return
 	}
-	host, router, err := census.Parse(n.account)
+	host, router, err := census.ParsePacked(n.account)
 	if err != nil {
 		n.account = nil
 		c.logger.Error("a node's account cannot be read", "node", from, "error", err)
@@ -449,14 +453,27 @@ func (c *counter) conclude(now time.Time, f census.Findings) {
 	}
 	c.logger.Info("the census is over", "hosts", len(hosts), "given_up", len(f.Silent), "awaited", len(f.Uncounted))
 	c.busy = true
-	c.stage(f.AppendWith(nil, hosts), 0)
+	c.stage(f.Parts(hosts), 0)
+}
+
+// cutPiece takes up to pieceBytes off the front of parts.
+func cutPiece(parts [][]byte) (piece string, rest [][]byte) {
+	var b strings.Builder
+	for b.Len() < pieceBytes && len(parts) > 0 {
+		n := min(len(parts[0]), pieceBytes-b.Len())
+		b.Write(parts[0][:n])
+		if parts[0] = parts[0][n:]; len(parts[0]) == 0 {
+			parts = parts[1:]
+		}
+	}
+	return b.String(), parts
 }
 
 // stage commits the findings one piece at a time, and then has them take effect.
-func (c *counter) stage(rest []byte, piece int) {
-	n := min(len(rest), pieceBytes)
-	var op state.Op = &state.StageFindings{Base: c.base, Piece: piece, Bytes: string(rest[:n])}
-	if n == 0 {
+func (c *counter) stage(parts [][]byte, piece int) {
+	bytes, rest := cutPiece(parts)
+	var op state.Op = &state.StageFindings{Base: c.base, Piece: piece, Bytes: bytes}
+	if bytes == "" {
 		op = &state.Reconcile{Base: c.base, Pieces: piece}
 	}
 	c.propose(op, func(now time.Time, o state.Outcome, err error) {
@@ -465,8 +482,8 @@ func (c *counter) stage(rest []byte, piece int) {
 			c.logger.Error("the census's findings did not take effect", "error", err, "detail", o.Detail)
 			c.busy = false
 			c.timers.Set(&c.poll, now.Add(idleRetry))
-		case n > 0:
-			c.stage(rest[n:], piece+1)
+		case bytes != "":
+			c.stage(rest, piece+1)
 		default:
 			c.logger.Info("the store is whole again", "revision", c.m.Revision(), "tasks", c.m.Counts().Tasks, "lost", c.m.Counts().LostTasks)
 		}

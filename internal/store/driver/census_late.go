@@ -50,7 +50,7 @@ func (c *counter) vouchedFor(silent []addr.Locator) map[addr.Locator]*census.Hos
 // accountOf returns a host's account, or nil if it has given none.
 func (c *counter) accountOf(at addr.Locator) (h *census.Host) {
 	if n := c.nodes[at]; n != nil && n.done && n.account != nil {
-		h, _, _ = census.Parse(n.account) // as when it came
+		h, _, _ = census.ParsePacked(n.account) // as when it came
 	}
 	return h
 }
@@ -172,7 +172,7 @@ func (l *leader) hearStraggler(now time.Time, from addr.Locator, m *wire.Holding
 }
 
 func hasArriving(account []byte) bool {
-	h, _, _ := census.Parse(account) // Recount refuses a bad one
+	h, _, _ := census.ParsePacked(account) // Recount refuses a bad one
 	return h != nil && h.HasArriving()
 }
 
