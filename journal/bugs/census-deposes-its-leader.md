@@ -11,9 +11,10 @@ An earlier attempt allocated the account beforehand and saw no gain, presumably 
 
 **Fix.** Room for an account is set aside once, and the leader checks it packed. The findings were also copied whole before they were staged, and are now cut from the accounts a piece at a time. The log's bytes are the same.
 
-**Test.** `TestALeaderNeitherCopiesNorUnpacksALargeAccountInOneStep` fails if any one of the three is undone. On four cores the script took 45 s with several leaders before, and once had not ended after 30 s. It now took 14, 15 and 19 s.
+**Test.** `TestALeaderNeitherCopiesNorUnpacksALargeAccountInOneStep` fails if any one of the three is undone. On four cores the script took 45 s with several leaders before, and once had not ended after 30 s. It now held in six runs of six, in 14 to 19 s and once in 35 s.
 
 **Cost.** None known.
 
-**Left.** Staging a piece still took up to 170 ms in one turn. In one of the three runs the leader stalled for about 0.9 s early in the reading, on a busy machine, and the next one finished. That build logged no stacks, so the cause is unknown.
+**Left.** The leader still changed once in two of those six runs, on a busy machine, and the next one finished. One stall of about 0.9 s came early in the reading, in a build that logged no stacks.
+The other, of 385 ms, came while the 4 MiB pieces were staged. Neither cause is established. Smaller pieces were not tried, since each one has all earlier pieces hashed again.
 A host that is counted late is still unpacked on the log's thread, by every replica.
