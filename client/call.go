@@ -37,6 +37,8 @@ type call struct {
 	harmless bool
 	// ownDate is set if this call dated the id, and may therefore date it again.
 	ownDate bool
+	// earlierStore is set if the leader had no date to give, being of the third release.
+	earlierStore bool
 	// route is nil for a call that goes to the leader.
 	route route
 	// stuckSince is when the call began to fail; zero while a leader works on it.
@@ -78,7 +80,9 @@ func (m method[Request, Response]) call(ctx context.Context, r *replica, request
 func unary[Request, Response any](ctx context.Context, k *call, m method[Request, Response], request *Request) (*Response, error) {
 	var response *Response
 	err := k.run(ctx, func(ctx context.Context, r *replica) (err error) {
-		k.sign(any(request).(proto.Message))
+		if err := k.sign(any(request).(proto.Message)); err != nil {
+			return err
+		}
 		if response, err = m.call(ctx, r, request); err != nil {
 			return err
 		}

@@ -39,7 +39,9 @@ func (c *Client) readDate(ctx context.Context, leader *replica) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	c.date.Store(&date{answer.RequestDate, asked})
+	if answer.RequestDate != "" { // an earlier release gives none, and may be upgraded at any moment
+		c.date.Store(&date{answer.RequestDate, asked})
+	}
 	return answer.RequestDate, nil
 }
 
@@ -55,6 +57,7 @@ func (k *call) date(ctx context.Context, v *view) (err error) {
 		return err
 	}
 	k.requestID, k.undated, k.ownDate = k.requestID+text, false, true
+	k.earlierStore = text == ""
 	return nil
 }
 
@@ -74,8 +77,8 @@ func (k *call) redate() bool {
 	return true
 }
 
-// sign puts the call's id, as it now stands, and its term into a write's request.
-func (k *call) sign(request proto.Message) {
+// sign puts the call's id, as it now stands, and its term into a write's request. It fails if the store would misread it.
+func (k *call) sign(request proto.Message) error {
 	m := request.ProtoReflect()
 	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
 		m.Set(field, protoreflect.ValueOfString(k.requestID))
@@ -83,4 +86,8 @@ func (k *call) sign(request proto.Message) {
 	if field := m.Descriptor().Fields().ByName("term"); field != nil {
 		m.Set(field, protoreflect.ValueOfUint64(k.term))
 	}
+	if k.earlierStore {
+		return checkForEarlierStore(m)
+	}
+	return nil
 }

@@ -52,7 +52,7 @@ type fakeStore struct {
 
 func newFakeStore(tb testing.TB) *fakeStore {
 	f := &fakeStore{Network: transport.OS, tb: tb, term: 1, elected: make(chan struct{}), batches: make(chan context.Context, 1)}
-	f.date = func() string { return "" }
+	f.date = func() string { return rpc.Date(0, 0) }
 	f.cluster = must(cluster.Generate(testnet.Locators(len(f.silent))))
 	for i, at := range f.cluster.Replicas {
 		_, handler := perchv1.NewStoreServiceHandler(fakeReplica{fakeStore: f, index: i}, rpc.HandlerOptions())
