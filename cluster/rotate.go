@@ -260,8 +260,15 @@ func keepAccess(old, fresh string) error {
 // replace puts each file in place whole, and durably before the next.
 func replace(dir string, files ...file) error {
 	for _, f := range files {
-		path := filepath.Join(dir, f.name)
-		f.name += ".new"
+		// A link may be what keeps a secret off this disk.
+		path, err := filepath.EvalSymlinks(filepath.Join(dir, f.name))
+		if errors.Is(err, fs.ErrNotExist) {
+			path = filepath.Join(dir, f.name)
+		} else if err != nil {
+			return err
+		}
+		dir := filepath.Dir(path)
+		f.name = filepath.Base(path) + ".new"
 		_ = os.Remove(path + ".new") // left by a crash
 		if err := f.create(dir); err != nil {
 			return err

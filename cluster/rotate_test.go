@@ -177,6 +177,17 @@ func TestARewrittenFileKeepsItsOwnerAndMode(t *testing.T) {
 	}
 }
 
+func TestALinkedFileIsRewrittenWhereItLies(t *testing.T) {
+	_, dir := written(t)
+	link, safe := filepath.Join(dir, caKeyFile), filepath.Join(t.TempDir(), "authority")
+	check(t, errors.Join(os.Rename(link, safe), os.Symlink(safe, link)))
+	rotate(t, dir, Add, Promote, Retire)
+	if target, err := os.Readlink(link); target != safe {
+		t.Fatalf("%s leads to %q: %v", caKeyFile, target, err)
+	}
+	rotate(t, dir, Add) // which needs the new key
+}
+
 func TestAuthoritiesAreReadWholeOrNotAtAll(t *testing.T) {
 	_, dir := written(t)
 	rotate(t, dir, Add)
