@@ -235,12 +235,16 @@ func (s *site) exits(p *process, code int) {
 }
 
 func (s *site) perchRun(host int, args ...string) *process {
+	return s.start(s.runCommand(host, args...))
+}
+
+func (s *site) runCommand(host int, args ...string) *exec.Cmd {
 	keys := s.TempDir() // no more than a host is given
 	for _, name := range append([]string{"cluster.yaml", "ca.crt", "host.pem"}, s.moreKeys...) {
 		s.check(os.Symlink(filepath.Join(s.home.ClusterDir(), name), filepath.Join(keys, name)))
 	}
-	return s.start(exec.Command(binary.Path,
-		append([]string{"run", "--cluster", keys, "--namespace-dir", s.machines[host].Dir()}, args...)...))
+	return exec.Command(binary.Path,
+		append([]string{"run", "--cluster", keys, "--namespace-dir", s.machines[host].Dir()}, args...)...)
 }
 
 // A task is an address, and the namespace that it began in.

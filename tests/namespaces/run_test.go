@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -181,5 +183,25 @@ func TestRun(t *testing.T) {
 	s.exits(s.perchRun(0, "--host", s.Hosts[2].Name, "true"), 1)
 	if left := must(s.machines[0].Attachments()); len(left) != 1 {
 		t.Errorf("want only the sink attached, not %v", left)
+	}
+}
+
+func TestAProgramInheritsItsCallersDescriptors(t *testing.T) {
+	need(t, "bash")
+	s := newSite(t, "", 0)
+	for _, given := range [][]int{{3}, {4}, {3, 4, 5}, {3, 5, 9}} {
+		out := must(os.Create(filepath.Join(t.TempDir(), "out")))
+		defer out.Close()
+		cmd := s.runCommand(0, "bash", "-c", `for fd in {3..9}; do if [ -e /proc/self/fd/$fd ]; then printf ' %d' $fd >&$fd || exit; fi; done`)
+		cmd.ExtraFiles = make([]*os.File, 7) // nil closes one that this test may have inherited
+		want := ""
+		for _, fd := range given {
+			cmd.ExtraFiles[fd-3] = out
+			want += fmt.Sprint(" ", fd)
+		}
+		s.exits(s.start(cmd), 0)
+		if got := string(must(os.ReadFile(out.Name()))); got != want {
+			t.Errorf("the program wrote to%s, want%s", got, want)
+		}
 	}
 }

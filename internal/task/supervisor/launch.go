@@ -12,8 +12,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
@@ -23,11 +26,8 @@ import (
 // Command is the hidden subcommand that runs Main. Its one argument is a spec.
 const Command = "supervise"
 
-// The descriptors that a supervisor inherits.
-const (
-	listenerFD = 3 // takes the steps of moves
-	lifelineFD = 4 // carries signals from `perch run`, one byte each, and ends with it
-)
+// listenerFD is the descriptor at which the supervisor of a task that can move takes the steps of moves.
+const listenerFD = 3
 
 // failed is the exit code of a supervisor that has met an error of its own.
 const failed = 1
@@ -49,6 +49,8 @@ type spec struct {
 	Brand netns.Brand `json:"brand,omitempty"`
 	// Disk is a directory for the files that a container brings.
 	Disk string `json:"disk,omitempty"`
+	// Lifeline is the descriptor that carries signals from `perch run`, one byte each, and ends with it.
+	Lifeline int `json:"lifeline,omitempty"`
 	// Args are the program to start. Without them or a container, the supervisor waits for a restore.
 	Args []string `json:"-"`
 }
@@ -76,7 +78,7 @@ func (s spec) command() (*exec.Cmd, error) {
 		return nil, err
 	}
 	cmd := exec.Command("/proc/self/exe", append([]string{Command, string(text)}, s.Args...)...)
-	cmd.Args[0], cmd.SysProcAttr, cmd.ExtraFiles = "perch", new(syscall.SysProcAttr), make([]*os.File, 2)
+	cmd.Args[0], cmd.SysProcAttr = "perch", new(syscall.SysProcAttr)
 	cmd.SysProcAttr.Cloneflags = syscall.CLONE_NEWNS
 	if s.Kind == fixedKind {
 		return cmd, nil
@@ -91,8 +93,24 @@ func (s spec) command() (*exec.Cmd, error) {
 	}
 	listener.SetUnlinkOnClose(false)
 	defer func() { _ = listener.Close() }()
-	cmd.ExtraFiles[listenerFD-3], err = listener.File()
+	file, err := listener.File()
+	cmd.ExtraFiles = []*os.File{file}
 	return cmd, err
+}
+
+// inherited returns copies of the descriptors that this process was given, from 3 up to the first gap. ExtraFiles
+// would displace those. Any beyond the gap reach a child by themselves.
+func inherited() (files []*os.File, err error) {
+	for fd := uintptr(3); ; fd++ {
+		if flags, err := unix.FcntlInt(fd, unix.F_GETFD, 0); errors.Is(err, unix.EBADF) || flags&unix.FD_CLOEXEC != 0 {
+			return files, nil
+		}
+		twin, err := unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			return nil, fmt.Errorf("pass descriptor %d on: %w", fd, err)
+		}
+		files = append(files, os.NewFile(uintptr(twin), "inherited"))
+	}
 }
 
 func start(cmd *exec.Cmd) error {
@@ -116,9 +134,13 @@ type Process struct {
 // Start runs a program as a task, in the calling thread's network namespace. The program can move if one of the
 // machine's agents has the CRIU mover.
 func Start(t mover.Task, brand netns.Brand, c Confinement, args []string, stdin io.Reader, stdout, stderr io.Writer) (*Process, error) {
-	s := spec{Kind: programKind, Task: t, Confinement: c, Brand: brand, Args: args}
+	s := spec{Kind: programKind, Task: t, Confinement: c, Brand: brand, Args: args, Lifeline: listenerFD + 1}
+	var given []*os.File
 	if _, err := os.Stat(socketDir(t.Dir)); errors.Is(err, fs.ErrNotExist) {
-		s.Kind = fixedKind
+		if given, err = inherited(); err != nil {
+			return nil, err
+		}
+		s.Kind, s.Lifeline = fixedKind, 3+len(given)
 	} else if err != nil {
 		return nil, err
 	}
@@ -134,9 +156,11 @@ func Start(t mover.Task, brand netns.Brand, c Confinement, args []string, stdin 
 		return nil, err
 	}
 	p := &Process{kind: s.Kind, ended: make(chan struct{})}
-	if cmd.ExtraFiles[lifelineFD-3], p.lifeline, err = os.Pipe(); err != nil {
+	var theirs *os.File
+	if theirs, p.lifeline, err = os.Pipe(); err != nil {
 		return nil, err
 	}
+	cmd.ExtraFiles = slices.Concat(cmd.ExtraFiles, given, []*os.File{theirs})
 	cmd.Env = append(os.Environ(), "PERCH_ADDRESS="+t.ID.String())
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = stdin, stdout, stderr
 	if err := start(cmd); err != nil {

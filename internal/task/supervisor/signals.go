@@ -105,8 +105,8 @@ func (s *supervisor) listenForSignals() <-chan struct{} {
 		}()
 		return nil
 	}
-	unix.CloseOnExec(lifelineFD)
-	abandoned, lifeline := make(chan struct{}), os.NewFile(lifelineFD, "lifeline")
+	unix.CloseOnExec(s.Lifeline)
+	abandoned, lifeline := make(chan struct{}), os.NewFile(uintptr(s.Lifeline), "lifeline")
 	go func() {
 		for b := make([]byte, 1); ; {
 			if _, err := io.ReadFull(lifeline, b); err != nil {
