@@ -40,11 +40,6 @@ bugs:
     readme: >-
       A restore can forget a rack's cordon that was made after the backup. The rack's hosts stay cordoned, but those that join it take tasks. Cordon the rack again.
     ci: [restore-drops-a-racks-cordon]
-  - name: earlier-rehearsals-host-takes-a-live-task
-    kind: lost data
-    readme: >-
-      If an agent is left running from a rehearsed restore, and reaches the real store after that has been restored too, the tasks that the rehearsal restarted replace the live ones. Stop a rehearsal's agents when it ends.
-    on_request: [earlier-rehearsals-host-takes-a-live-task]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -85,12 +80,6 @@ bugs:
     readme: >-
       A host that was wrongly stated off keeps running its old copies if it also missed the replacement of every router, and of the datagram key or every replica. Give it the new files, and restart it.
     on_request: [given-up-host-that-missed-new-keys-runs-on]
-  - name: mass-deletion-is-not-announced
-    kind: wrong answer
-    readme: >-
-      After 4,096 deletions in a burst, or beyond 20 a second, a deleted task whose host is cut off from every replica keeps serving the hosts that have it cached, until the cut ends. State such a host off.
-    tests:
-      - {package: internal/router/bulletin, name: TestADeletionIsToldAfterManyOthers}
   - name: blind-census-misses-a-host
     kind: wrong answer
     readme: >-
@@ -112,26 +101,11 @@ bugs:
     readme: >-
       A host that missed the upgrade, and whose tasks send nothing, is fenced up to 10 s after its return, and not at all once it is retired, its name is registered elsewhere, or the datagram key is replaced. Keep it listed as off until it is back or gone for good.
     on_request: [retired-host-that-missed-the-upgrade]
-  - name: only-gateway-is-called-safe
+  - name: router-returns-to-an-old-mark
     kind: wrong answer
     readme: >-
-      A drain calls a prefix's only gateway safe to switch off, though outside connections need it. Start another first.
-    ci: [only-gateway-is-called-safe]
-  - name: fresh-agent-after-a-blind-restore
-    kind: wrong answer
-    readme: >-
-      If an agent is down during a restore that misses it or gives it up, and returns with another directory or without `--namespaces`, its old programs can run on beside their restarted copies. Start it once with its old settings, or stop them by hand.
-    on_request: [fresh-agent-after-a-blind-restore, kept-routers-restore-leaves-two-copies]
-  - name: renamed-and-readdressed-agent-leaves-programs
-    kind: wrong answer
-    readme: >-
-      An agent that returns with both another name and another address leaves its old programs running, even after `perch host off`, so a restarted task runs twice. Drain the host first, or stop them by hand.
-    on_request: [renamed-and-readdressed-agent-leaves-programs]
-  - name: owed-discard-is-forgotten
-    kind: wrong answer
-    readme: >-
-      If a host is stated off while its agent and resident mover are down, and the agent returns first, the mover may never get `discard`. The container is cut off, and runs on. Start the mover first, or remove the container.
-    on_request: [owed-discard-is-forgotten]
+      If a router with no `--data-dir`, or an emptied one, goes back to an earlier `--runtime-dir` while the store is down, it and a router that was cut off can give a name's previous holder. Empty a runtime directory before going back to it.
+    ci: [router-returns-to-an-old-mark]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
@@ -259,11 +233,6 @@ bugs:
     readme: >-
       If a task is deleted just after its last datagrams, a receiver whose agent is behind can drop them, above all if it answers them. Have the task wait for an answer before it exits.
     on_request: [deleted-hint-overtakes-last-packets]
-  - name: criu-move-kills-a-socket-in-another-directory
-    kind: other promise
-    readme: >-
-      If a Unix socket was given a hard link, or renamed into another directory under the same name, that path refuses connections after a CRIU move. Bind it where it is to stay.
-    on_request: [criu-move-kills-a-socket-in-another-directory, criu-move-kills-a-sockets-hard-link]
   - name: cut-off-routers-lift-a-cordon
     kind: other promise
     readme: >-
@@ -279,3 +248,24 @@ bugs:
     readme: >-
       A CRIU move lowers a container's `tcp_max_syn_backlog` to 128 if it had the machine's default, and resets `disable_ipv6` and the neighbour table's sysctls. Give the backlog another value.
     on_request: [criu-move-shrinks-the-syn-backlog]
+  - name: tcp-sleeps-after-a-pause-and-a-restart
+    kind: other promise
+    readme: >-
+      If an agent restarts just after a pause of seconds, its tasks' TCP can stall for several times that pause. No byte is lost. Let an agent that was paused run for 15 s before you restart it.
+    on_request: [tcp-sleeps-after-a-pause-and-a-restart]
+  - name: packaged-host-file-has-an-old-comment
+    kind: other promise
+    readme: >-
+      A comment in the packaged `host.yaml` says that two hosts with one name replace each other. The second is refused until the first is stated off.
+    tests:
+      - {package: internal/cli, name: TestThePackagedHostFileSaysWhatASharedNameDoes}
+  - name: criu-misses-a-copied-config
+    kind: other promise
+    readme: >-
+      If a running container's `config.json` is overwritten by `cp -p` with an earlier file that names the same volumes, a CRIU move restores it with that file's other settings, such as hooks. Leave the file alone.
+    on_request: [criu-misses-a-copied-config]
+  - name: criu-refuses-a-fifo-with-no-writer
+    kind: other promise
+    readme: >-
+      A program whose input is a named pipe that has never had a writer cannot move with CRIU. Open the pipe for writing and close it, or give the program `</dev/null`.
+    on_request: [criu-refuses-a-fifo-with-no-writer]
