@@ -17,7 +17,7 @@ The census made the same mistake with names: a spare that had registered under a
 **Cost.** Format 7 of the feed's snapshot and layout 10 of a router's account, both only after a census, and layout 11 of findings, which names the rules that apply them. Older findings set no bound, and so replay as they ran.
 If a real restore gave a host up and restarted its task, and the next restore counts that host but no node that knew of the first, the old copy now goes on and not the restarted one. The revisions are then just those of a rehearsal.
 
-**What is left,** by argument and not by a run. The spare is no stranger if a counted node has seen a revision as high as its incarnation, and the census has neither a backup nor a router's table with the bound of the restore that followed the rehearsal.
+**What is left,** which `rehearsals-host-outlasts-two-restores` shows. The spare is no stranger if a counted node has seen a revision as high as its incarnation, and the census has neither a backup nor a router's table with the bound of the restore that followed the rehearsal.
 That takes a second real restore, from a backup older than the first, with every router's table lost.
 
 **Dropped on paper.** Trusting only a current router would leave the bug after any restore for which routers restarted. Judging by the router's or the backup's revision alone would take the hosts of a real, earlier restore for strangers whenever the tables are lost.

@@ -35,11 +35,16 @@ bugs:
     readme: >-
       A CRIU move drops the keys that a program holds in the kernel's keyrings. Have it load them again, or do not move it.
     on_request: [criu-move-drops-kernel-keys]
-  - name: restore-drops-a-racks-cordon
+  - name: rehearsals-host-outlasts-two-restores
     kind: lost data
     readme: >-
-      A restore can forget a rack's cordon that was made after the backup. The rack's hosts stay cordoned, but those that join it take tasks. Cordon the rack again.
-    ci: [restore-drops-a-racks-cordon]
+      If an agent is left running from a rehearsed restore, and reaches the real store after that has been restored twice, the second time with every router's table lost, the tasks that the rehearsal restarted replace the live ones. Stop a rehearsal's agents when it ends.
+    on_request: [rehearsals-host-outlasts-two-restores]
+  - name: restore-drops-a-vacant-racks-cordon
+    kind: lost data
+    readme: >-
+      A restore forgets a rack's cordon that was made after the backup if its hosts were then all retired, or one was uncordoned. Hosts that join it take tasks. Cordon the rack again.
+    ci: [restore-drops-a-vacant-racks-cordon]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -106,6 +111,11 @@ bugs:
     readme: >-
       If a router with no `--data-dir`, or an emptied one, goes back to an earlier `--runtime-dir` while the store is down, it and a router that was cut off can give a name's previous holder. Empty a runtime directory before going back to it.
     ci: [router-returns-to-an-old-mark]
+  - name: fresh-agent-gives-no-discard
+    kind: wrong answer
+    readme: >-
+      An agent that returns with another directory, without `--namespaces`, or with both another name and another address, cuts its given-up containers off but does not have the mover stop them. Remove them with their runtime.
+    on_request: [fresh-agent-gives-no-discard]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
@@ -243,11 +253,6 @@ bugs:
     readme: >-
       After a `chmod` of a `config.json` that was unpacked or copied with its time, its container cannot move. Set modes before you start it.
     on_request: [criu-refuses-an-unpacked-bundle]
-  - name: criu-move-shrinks-the-syn-backlog
-    kind: other promise
-    readme: >-
-      A CRIU move lowers a container's `tcp_max_syn_backlog` to 128 if it had the machine's default, and resets `disable_ipv6` and the neighbour table's sysctls. Give the backlog another value.
-    on_request: [criu-move-shrinks-the-syn-backlog]
   - name: tcp-sleeps-after-a-pause-and-a-restart
     kind: other promise
     readme: >-
@@ -269,3 +274,8 @@ bugs:
     readme: >-
       A program whose input is a named pipe that has never had a writer cannot move with CRIU. Open the pipe for writing and close it, or give the program `</dev/null`.
     on_request: [criu-refuses-a-fifo-with-no-writer]
+  - name: criu-move-resets-neighbour-sysctls
+    kind: other promise
+    readme: >-
+      A CRIU move resets `disable_ipv6` and the neighbour table's sysctls. Set them again.
+    on_request: [criu-move-resets-neighbour-sysctls]
