@@ -20,8 +20,10 @@ type muster struct {
 
 // muster holds a call that needs one, and reports whether it does.
 func (l *leader) muster(now time.Time, c *call) bool {
-	op, cordons := c.cmd.Op().(*state.Cordon)
-	if !cordons {
+	op, uncordons := c.cmd.Op().(interface {
+		PerhapsOff(*state.Machine) []*state.Host
+	})
+	if !uncordons {
 		return false
 	}
 	m := muster{call: c, began: now}

@@ -44,3 +44,15 @@ func TestAnUncordonThatWaitsIsAnsweredWhenTheLeadIsLost(t *testing.T) {
 		t.Fatalf("the caller heard %+v", a)
 	}
 }
+
+func TestACancelThatUncordonsGivesNoTasksToAHostThatIsOff(t *testing.T) {
+	r := newRig(t, 4, 2)
+	r.create(10, "h1")
+	d, off := r.drain(state.StartDrain{Paused: true}), r.m.HostNamed("h0")
+	r.until(time.Minute, func() bool { return off.Safe })
+	r.hosts[0].down = true
+	r.do(&state.CancelDrain{ID: r.m.Drain(d.key).ID(), Uncordon: true})
+	if r.create(10, ""); off.Tasks() != 0 || off.Cordoned {
+		t.Fatalf("the host that is off has %d tasks, and the cordons %v", off.Tasks(), off.Cordons)
+	}
+}

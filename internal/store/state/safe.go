@@ -26,6 +26,23 @@ func (op *Cordon) PerhapsOff(m *Machine) []*Host {
 		return nil
 	}
 	hosts, _ := op.resolve(m)
+	return perhapsOff(hosts)
+}
+
+// PerhapsOff is as for a Cordon.
+func (op *CancelDrain) PerhapsOff(m *Machine) []*Host {
+	d, _ := m.changeable(op.ID)
+	if d == nil || !op.Uncordon {
+		return nil
+	}
+	hosts := make([]*Host, len(d.Hosts))
+	for i, id := range d.Hosts {
+		hosts[i] = m.Host(id)
+	}
+	return perhapsOff(hosts)
+}
+
+func perhapsOff(hosts []*Host) []*Host {
 	return slices.DeleteFunc(hosts, func(h *Host) bool { return !h.Safe || h.Off || h.Unreachable || h.Uncounted != 0 })
 }
 
