@@ -57,8 +57,8 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 }
 
 func (l *leader) start(now time.Time, c *call) {
+	c.cmd = l.m.Amend(c.cmd)
 	cmd := c.cmd
-	noHost, retired := l.m.NamesRetired(cmd)
 	switch o, known := l.m.Recall(cmd); {
 	case known:
 		l.answer(now, c, o)
@@ -66,8 +66,6 @@ func (l *leader) start(now time.Time, c *call) {
 		l.finish(now, c, state.TooLate, nil)
 	case l.needsHost(cmd.Op()):
 		l.finish(now, c, noHostAnswers, nil)
-	case retired:
-		l.finish(now, c, noHost, nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
 	case !l.vet(now, c), l.muster(now, c):

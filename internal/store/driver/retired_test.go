@@ -59,3 +59,15 @@ func TestADrainThatARetirementUndidSaysSo(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusalToStateARetiredHostOffIsRemembered(t *testing.T) {
+	r := newRig(t, 2, 1)
+	r.do(&state.Retire{Selection: hosts("h0")})
+	first := r.ask(&state.SwitchOff{Host: "h0"})
+	r.await(first, state.Refused)
+	r.do(&state.RegisterHost{Name: "h0", Rack: "r0", Locator: 3000, Kinds: []string{kind}, Previous: r.hosts[0].incarnation})
+	repeat := r.again(first.cmd)
+	if r.await(repeat, state.Refused); repeat.Reason != state.NotFound || repeat.Revision != first.Revision || r.m.HostNamed("h0").Off {
+		t.Errorf("the repeat gave %+v", repeat.Outcome)
+	}
+}

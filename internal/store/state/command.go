@@ -19,7 +19,7 @@ import (
 //	command = opcode hasKey [key] length body
 //
 // Edition 1 has no time. The log supplies the checksum. A body is laid out by its Op's code method, and ends with its Origin,
-// and then the names that stand for its tasks, if any do.
+// and then the names that stand for its tasks, if any do. An opcode may have amendedBit set.
 
 // An Op is one thing that the machine can be asked to do.
 type Op interface {
@@ -217,9 +217,10 @@ func (c Command) AppendTo(batch []byte) []byte { return append(batch, c.encoded.
 
 type decoded struct {
 	request
-	op     Op
-	origin Origin
-	names  []string
+	op      Op
+	origin  Origin
+	names   []string
+	amended bool
 }
 
 type batch struct {
@@ -241,11 +242,12 @@ func decodeBatch(entry []byte) (batch, error) {
 	}
 	for c.in.Len() > 0 {
 		var key Key
-		code := c.in.Uint()
+		marked := c.in.Uint()
+		code := marked &^ amendedBit
 		codeOptionalKey(c, &key)
 		body := reader(c.in.Blob())
 		if code >= uint64(len(newOp)) || newOp[code] == nil {
-			c.in.Failf("command %d has operation %d, which this build does not know", len(b.commands), code)
+			c.in.Failf("command %d has operation %d, which this build does not know", len(b.commands), marked)
 			break
 		}
 		op := newOp[code]()
@@ -260,7 +262,7 @@ func decodeBatch(entry []byte) (batch, error) {
 		if err := body.in.Finish(); err != nil {
 			c.in.Failf("command %d: %v", len(b.commands), err)
 		}
-		b.commands = append(b.commands, decoded{newRequest(key, op, names), op, origin, names})
+		b.commands = append(b.commands, decoded{newRequest(key, op, names), op, origin, names, marked != code})
 	}
 	if err := c.in.Err(); err != nil {
 		return batch{}, err

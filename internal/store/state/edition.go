@@ -32,6 +32,25 @@ func (m *Machine) enter(e edition) {
 	}
 }
 
+// An amendable operation has a rule that changed within an edition. The new one is behind a test of Machine.amended.
+type amendable interface {
+	// amends reports whether the new rule would now give another outcome than the old.
+	amends(*Machine) bool
+}
+
+// amendedBit marks the opcode of a command that follows the new rule. It is part of the stored format.
+const amendedBit = 1 << 6
+
+// Amend returns a command as the leader must propose it. The mark is no part of a request's identity. It is set only
+// where it matters, since older builds cannot read it.
+func (m *Machine) Amend(c Command) Command {
+	if op, ok := c.op.(amendable); ok && op.amends(m) {
+		c.encoded = slices.Clone(c.encoded)
+		c.encoded[0] |= amendedBit
+	}
+	return c
+}
+
 // added codes the fields that a type gained in an edition. Data from before it leaves them zero. While
 // they are all zero they add nothing to a hash, so digests and the contents of requests stay as they were.
 // In an Outcome, which is kept in its hashed form, they must come last.

@@ -74,3 +74,14 @@ func TestAnUpgradeRunsOnceAtItsPlaceInTheLog(t *testing.T) {
 		t.Fatal("converted state took an entry under the old rules")
 	}
 }
+
+func TestOnlyAMarkedCommandFollowsAnAmendedRule(t *testing.T) {
+	w := newWorld(t, 1)
+	w.must(&Retire{Selection{Hosts: []string{name(0)}}}, Committed)
+	w.must(&SwitchOff{Host: name(0)}, Committed) // as older logs have it
+	cmd, _ := NewCommand(KeyOf("marked"), &SwitchOff{Host: name(0)})
+	w.Apply(0, w.Amend(cmd).AppendTo(NewBatch(0)))
+	if o, _ := w.Recall(cmd); o.Reason != NotFound {
+		t.Errorf("it is remembered as %+v", o)
+	}
+}

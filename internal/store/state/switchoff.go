@@ -45,7 +45,7 @@ func (op *SwitchOff) hosts(m *Machine) ([]*Host, Outcome) {
 		return op.More.resolve(m)
 	}
 	switch h := m.byName[op.Host]; {
-	case h == nil:
+	case h == nil, m.amended && op.amends(m):
 		return nil, noHost(op.Host)
 	case op.Incarnation != 0 && op.Incarnation != h.Incarnation:
 		return nil, otherIncarnation(h.Name, h.Incarnation, op.Incarnation)
@@ -54,15 +54,10 @@ func (op *SwitchOff) hosts(m *Machine) ([]*Host, Outcome) {
 	}
 }
 
-// NamesRetired returns the refusal of a command that names only a retired host, and not its incarnation. The leader
-// gives it, since logs hold such commands as committed.
-func (m *Machine) NamesRetired(cmd Command) (refusal Outcome, refused bool) {
-	if op, ok := cmd.Op().(*SwitchOff); ok && op.Incarnation == 0 {
-		if h := m.byName[op.Host]; h != nil && h.Retired {
-			return noHost(op.Host), true
-		}
-	}
-	return refusal, false
+// amends reports whether the command names only a retired host, and not its incarnation. That used to commit.
+func (op *SwitchOff) amends(m *Machine) bool {
+	h := m.byName[op.Host]
+	return op.Incarnation == 0 && h != nil && h.Retired
 }
 
 func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
