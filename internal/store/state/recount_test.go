@@ -460,3 +460,20 @@ func TestASilentHostThatMayHaveLeftADrainedRackDoesNotReopenIt(t *testing.T) {
 		t.Error("a newcomer to the rack takes tasks")
 	}
 }
+
+func TestALateHostsTasksAreOfferedToItsRacksDrain(t *testing.T) {
+	w := newWorld(t, 1)
+	w.register(2)
+	w.createOn(0, 1)
+	old, f := w.rewound(), w.find()
+	w.register(1)
+	id := w.createOn(1, 1)
+	old.reconcile(someBase, f)
+	old.must(&StartDrain{Selection: Selection{Rack: "r0"}}, Open)
+	old.as(Key{}, &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation})
+	var e Effects
+	old.Track(&e)
+	if old.recount(w, 1); len(e.Replans) != 1 || !slices.Equal(e.Replans[0].Tasks, []addr.ID{id}) {
+		t.Errorf("the leader is told of %+v", e.Replans)
+	}
+}
