@@ -172,9 +172,11 @@ const (
 	StrangersYield Rules = iota + 1
 	// BusyRacksClose infers a rack's cordon from its hosts' even if they have tasks.
 	BusyRacksClose
+	// SureKinds takes no task's kind from entries that may never have committed.
+	SureKinds
 
 	// LatestRules are those of new findings.
-	LatestRules = BusyRacksClose
+	LatestRules = SureKinds
 )
 
 // Findings are a whole census.

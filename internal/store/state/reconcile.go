@@ -194,6 +194,8 @@ type reconciler struct {
 	// own is the machine's view with the entries that may not have. They decide only about tasks that no host runs.
 	own       *census.Router
 	committed addr.Revision
+	// lastSure is the last identifier that is known to have been issued. The lost history may have given later ones to other tasks.
+	lastSure addr.ID
 	// dead is the mapping of every identifier that is skipped or deleted, and holds the new counters.
 	dead addr.Mapping
 	live map[addr.Locator]*census.Host
@@ -222,7 +224,7 @@ func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
 	if f.Clock == 0 {
 		earlier = &census.Router{Highest: latest.Highest}
 	}
-	return &reconciler{old: *m, findings: f, latest: latest, earlier: earlier, own: own, committed: m.recovery.committed(m.feed), dead: addr.Mapping{
+	return &reconciler{old: *m, findings: f, latest: latest, earlier: earlier, own: own, lastSure: sure.ID, committed: m.recovery.committed(m.feed), dead: addr.Mapping{
 		ID:      lastSkipped(m, f, version),
 		Version: version,
 		Epoch:   max(max(f.Epoch, m.recovery.leastEpoch)+epochLeap, byClock),
@@ -393,7 +395,7 @@ func (r *reconciler) keepUncounted() {
 }
 
 func (r *reconciler) kindOf(id addr.ID) string {
-	if _, status := r.old.feed.Table().Get(id); status == table.Present {
+	if _, status := r.old.feed.Table().Get(id); status == table.Present && (id <= r.lastSure || r.findings.Rules < census.SureKinds) {
 		return r.old.kinds.of(id)
 	}
 	return UnknownKind

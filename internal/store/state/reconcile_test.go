@@ -493,3 +493,17 @@ func TestADrainedHostThatIsOffStaysCordonedThoughTheBackupLacksIt(t *testing.T) 
 		t.Errorf("the hosts are %+v and %+v, among %+v", old.host(2), old.host(1), n)
 	}
 }
+
+func TestALostTaskDoesNotTakeItsKindFromAnEntryThatNeverCommitted(t *testing.T) {
+	w := newWorld(t, 2)
+	sure := w.createOn(1, 1)
+	old := &world{Machine: restore(t, snapshot(t, w.Machine)), t: t, requests: 1 << 20}
+	rewind := old.Mark()
+	old.createOn(0, 1)
+	rewind()
+	theirs := w.createOn(1, 1)
+	w.must(&SwitchOff{Host: name(1)}, Committed)
+	if old.reconcile(someBase, w.find()); old.Kind(sure) != kind || old.Kind(theirs) != UnknownKind {
+		t.Errorf("the kinds are %q and %q", old.Kind(sure), old.Kind(theirs))
+	}
+}
