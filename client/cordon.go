@@ -34,7 +34,7 @@ func (c *Client) Uncordon(ctx context.Context, r CordonRequest) error {
 // Lifted says what an uncordon left.
 type Lifted struct {
 	StillCordoned int    // of the hosts, for other reasons
-	Detail        string // names the first
+	Detail        string // names the first, or else a rack that stays cordoned
 }
 
 // LiftCordon lifts the cordon that has the request's reason. Hosts that have no other take tasks again.

@@ -51,8 +51,9 @@ func (a *app) uncordonCommand() *cobra.Command {
 		}
 		record := struct {
 			outcomeJSON
-			StillCordoned int `json:"still_cordoned,omitempty"`
-		}{committed, lifted.StillCordoned}
+			StillCordoned int    `json:"still_cordoned,omitempty"`
+			Detail        string `json:"detail,omitempty"`
+		}{committed, lifted.StillCordoned, lifted.Detail}
 		if lifted.StillCordoned > 0 && request.Reason == "" {
 			if err := checkNoneRestored(ctx, s, request); err != nil {
 				return err
@@ -60,6 +61,9 @@ func (a *app) uncordonCommand() *cobra.Command {
 		}
 		if lifted.StillCordoned > 0 {
 			return a.result(record, "Other reasons keep %s cordoned: %s. Lift those with --reason or --all.", count(lifted.StillCordoned, "host"), lifted.Detail)
+		}
+		if lifted.Detail != "" {
+			return a.result(record, "Hosts that join will take no tasks: %s. Lift that with --reason or --all.", lifted.Detail)
 		}
 		return a.result(record, "Uncordoned %s.", named(request))
 	})

@@ -71,3 +71,15 @@ func TestARefusalToStateARetiredHostOffIsRemembered(t *testing.T) {
 		t.Errorf("the repeat gave %+v", repeat.Outcome)
 	}
 }
+
+func TestAnUncordonSaysWhatKeepsAVacantRackCordoned(t *testing.T) {
+	r, rack := newRig(t, 2, 1), state.Selection{Rack: "r0"}
+	r.do(&state.Cordon{Selection: rack, Reason: "swap"})
+	r.do(&state.Retire{Selection: rack})
+	if o := r.do(&state.Cordon{Selection: rack, Undo: true}); o.Detail != `rack "r0" stays cordoned for "swap"` {
+		t.Errorf("it says %q", o.Detail)
+	}
+	if o := r.do(&state.Cordon{Selection: rack, Undo: true, Reason: "swap"}); o.Detail != "" {
+		t.Errorf("it says %q once the reason is lifted", o.Detail)
+	}
+}

@@ -244,7 +244,13 @@ func (m *Machine) tooManyReasons(rack string, hosts []*Host, reason string) (Out
 
 func (op *Cordon) lifts(e CordonEntry) bool { return op.All || e.Reason == op.Reason }
 
-// lift counts the hosts that other reasons keep cordoned, and names the first.
+// amends reports whether an uncordon leaves its rack cordoned, and none of the rack's hosts to show it.
+func (op *Cordon) amends(m *Machine) bool {
+	stays := func(all []CordonEntry) bool { return len(withoutEntries(all, op.lifts)) > 0 }
+	return op.Undo && stays(m.rackCordons[op.Rack]) && !slices.ContainsFunc(m.racks[op.Rack], func(h *Host) bool { return stays(h.Cordons) })
+}
+
+// lift counts the hosts that other reasons keep cordoned, and names the first, or else a rack that they do.
 func (op *Cordon) lift(m *Machine, hosts []*Host) Outcome {
 	o, racks := Outcome{Status: Committed}, make(map[string]bool)
 	m.setRackCordons(op.Rack, withoutEntries(m.rackCordons[op.Rack], op.lifts))
@@ -269,6 +275,9 @@ func (op *Cordon) lift(m *Machine, hosts []*Host) Outcome {
 		m.setRackCordons(rack, withoutEntries(m.rackCordons[rack], func(e CordonEntry) bool {
 			return op.lifts(e) && !slices.ContainsFunc(m.racks[rack], func(h *Host) bool { return slices.ContainsFunc(h.Cordons, op.lifts) })
 		}))
+	}
+	if left := m.rackCordons[op.Rack]; m.amended && o.Count == 0 && left != nil {
+		o.Detail = fmt.Sprintf("rack %q stays cordoned for %s", op.Rack, quoted(reasons(left)))
 	}
 	return o
 }
