@@ -226,3 +226,19 @@ func TestNoMoveBeginsOverALimitThatHasJustBeenLowered(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanKeepsToItsDrainsTargets(t *testing.T) {
+	for _, op := range []state.StartDrain{{ExcludeRacks: []string{"r2"}}, {Targets: []string{"h1"}}} {
+		r := newRig(t, 3, 1)
+		task := r.create(1, "h0")
+		to := func(host string) state.Plan { return state.Plan{Steps: []state.Step{{Task: task, To: host}}} }
+		op.Rack, op.Paused, op.Plan = "r0", true, to("h2")
+		r.await(r.ask(new(op)), state.Refused)
+		op.Plan = to("h1")
+		d := r.drain(op)
+		id := r.m.Drain(d.key).ID()
+		r.await(r.ask(&state.UpdateDrain{ID: id, Plan: to("h2")}), state.Refused)
+		r.do(&state.UpdateDrain{ID: id, Plan: to("h1"), Resume: true})
+		d.finish(1)
+	}
+}

@@ -117,9 +117,31 @@ func (p *Plan) fits(m *Machine, d *Drain) (refusal Outcome, ok bool) {
 			return noHost(s.To), false
 		case d.has(to):
 			return Refusal(NoTarget, "the plan moves task %v to host %q, which the drain empties", s.Task, s.To), false
+		case m.amended && d.rulesOut(to):
+			return Refusal(NoTarget, "the plan moves task %v to host %q, which is in an excluded rack or not among the drain's targets", s.Task, s.To), false
 		}
 	}
 	return Outcome{}, true
+}
+
+func (d *Drain) rulesOut(h *Host) bool {
+	_, listed := slices.BinarySearch(d.Targets, h.ID)
+	return len(d.Targets) > 0 && !listed || slices.Contains(d.ExcludeRacks, h.Rack)
+}
+
+// strays reports whether the plan names a target that a drain rules out. That used to be allowed.
+func (p *Plan) strays(m *Machine, d *Drain) bool {
+	return slices.ContainsFunc(p.Steps, func(s Step) bool { return m.byName[s.To] != nil && d.rulesOut(m.byName[s.To]) })
+}
+
+func (op *StartDrain) amends(m *Machine) bool {
+	targets, _ := op.targets(m)
+	return op.strays(m, &Drain{Targets: targets, ExcludeRacks: op.ExcludeRacks})
+}
+
+func (op *UpdateDrain) amends(m *Machine) bool {
+	d, _ := m.changeable(op.ID)
+	return d != nil && op.strays(m, d)
 }
 
 // A DrainTask is what a drain keeps about one task.
