@@ -106,6 +106,11 @@ func (r *drainer) sweepStalls(now time.Time) {
 		if calm {
 			continue
 		}
+		for _, mv := range r.m.Orphans(s.host) {
+			if r.witnessed(now) && r.hung(now, mv.To) {
+				r.stalled[mv.ID] = true
+			}
+		}
 		for _, mv := range s.host.Moves() {
 			sourceHung := !mv.SourceGone && r.hung(now, mv.From)
 			if mv.From == s.host.ID && r.witnessed(now) && (sourceHung || !mv.TargetGone && r.hung(now, mv.To)) {

@@ -252,3 +252,17 @@ func TestALeaderThatIsCutOffFromADrainsHostsKeepsToItsLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestAMoveFromAGoneSourceToAHungHostDelaysNoOther(t *testing.T) {
+	r := newRig(t, 4, 2)
+	first := r.create(1, "h0")
+	r.create(20, "h1")
+	r.hosts[0].down, r.hosts[2].down = true, true
+	r.move(first, "h2")
+	r.run(10 * ms)
+	r.do(&state.SwitchOff{Host: "h0"})
+	r.drain(state.StartDrain{Parallel: 1, Targets: []string{"h3"}})
+	if r.until(10*time.Second, func() bool { return r.m.HostNamed("h1").Safe }); r.m.MoveOf(first) == nil {
+		t.Fatal("the move that hangs has closed")
+	}
+}

@@ -102,15 +102,23 @@ func (m *Machine) ListedOn(h *Host) []addr.ID {
 			ids = append(ids, mv.Task.ID)
 		}
 	}
-	if h.outgoing > len(h.moves)-h.incoming {
-		for _, open := range m.feed.Moves() {
-			if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
-				ids = append(ids, open.Task)
-			}
-		}
+	for _, mv := range m.Orphans(h) {
+		ids = append(ids, mv.Task.ID)
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// Orphans returns the open moves off the host's incarnations that are gone, which Host.Moves leaves out.
+func (m *Machine) Orphans(h *Host) (moves []*Move) {
+	if h.outgoing > len(h.moves)-h.incoming {
+		for _, open := range m.feed.Moves() {
+			if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
+				moves = append(moves, mv)
+			}
+		}
+	}
+	return moves
 }
 
 func (m *Machine) matches(f Filter, t addr.Mapping) bool {
