@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/wire"
 )
 
@@ -19,6 +20,9 @@ func (n coreNode) Tick(now time.Time) {
 	if revision := n.Revision(); revision != r.revision {
 		r.revision = revision
 		r.source.Notify()
+		if r.listing.follow(revision, n.Listed(), n.state.BlindSpot()) {
+			r.enrolled = false
+		}
 	}
 	if serving := n.Mode() == Serving; serving != r.serving {
 		r.serving = serving
@@ -37,6 +41,22 @@ func (n coreNode) Tick(now time.Time) {
 	if r.serving && !r.ready.isOpen() && (r.excused || n.Listed()) {
 		r.ready.open()
 	}
+}
+
+// A listing tells a census that never heard of the router's registration from an operator's removal, which must stand.
+type listing struct {
+	since addr.Revision // at which the router first saw that the present history lists it, or 0
+}
+
+// follow takes each new view of the store, and reports whether a census has dropped the router.
+func (l *listing) follow(revision addr.Revision, listed bool, blind feed.BlindSpot) (missed bool) {
+	unseen := blind.Covers(l.since)
+	if !listed {
+		l.since = 0
+	} else if l.since == 0 || unseen {
+		l.since = revision
+	}
+	return unseen && !listed
 }
 
 // laneNode serves one more socket. It takes the core's lock while holding its own, never the reverse.

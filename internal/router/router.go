@@ -94,11 +94,12 @@ type Router struct {
 	// Guarded by the first loop.
 	serving, excused bool // excused: the store could not take the registration
 	enrolled         bool // caughtUp has been sent to, for this table
+	listing          listing
 	store            wire.StoreID
 	revision         addr.Revision
 	saveFailures     uint64
 
-	caughtUp chan struct{} // is sent to each time that the router first serves a store
+	caughtUp chan struct{} // is sent to each time that the router first serves a store, or one whose census dropped it
 	ready    latch
 	cancel   context.CancelFunc
 	running  sync.WaitGroup

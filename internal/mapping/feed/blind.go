@@ -61,6 +61,12 @@ func (s *State) MissedHost(at addr.Locator, incarnation uint64) bool {
 	return !listed && s.blind.Hides(at, incarnation)
 }
 
+// Covers reports whether a revision is one that a census may not have seen.
+func (b *BlindSpot) Covers(r addr.Revision) bool {
+	within := func(s Span) bool { return s.After < r && r < s.Before }
+	return within(b.Span) || slices.ContainsFunc(b.Earlier, within)
+}
+
 // Widen returns the blind spot after another census.
 func (b *BlindSpot) Widen(next Span) BlindSpot {
 	wider := BlindSpot{Span: next}
