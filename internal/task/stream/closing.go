@@ -1,6 +1,9 @@
 package stream
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // "No such stream" never stands for an acknowledgement, since a peer whose reset was lost says the same. So the end
 // that finishes first stays, and repeats done until the other is gone. By then it has nothing left to learn, and no
@@ -37,15 +40,37 @@ func (s *Stream) onDone() {
 	}
 }
 
-// onPeerEnded handles word that the peer no longer has the stream.
-func (s *Stream) onPeerEnded(err error) {
+// onPeerEnded handles word that the peer no longer has the stream. What this end has acknowledged stays
+// readable, and the error follows it, unless the peer has reset the stream.
+func (s *Stream) onPeerEnded(err error, reset bool) {
 	if !s.Dialed() {
 		s.state |= established // it will not open the stream again
 	}
+	f := s.touch()
+	f.ended = cmp.Or(f.ended, err)
 	if s.delivered() && s.is(finReceived) && !s.is(finDelivered) {
 		return // all has arrived, and the task may still read it
 	}
-	s.end(err)
+	if !reset {
+		s.spill()
+		if f.unread > 0 && !s.is(full) { // a task that waits for Writable may never read
+			return
+		}
+	}
+	if !s.is(dead) {
+		s.end(f.ended)
+	}
+}
+
+// Spill is for a task that never moves, and takes messages from s even while it is paused. If the peer goes, the task
+// gets all that has arrived at once, so the error need not wait for it to read.
+func Spill(s *Stream) { s.state |= spills }
+
+func (s *Stream) spill() {
+	for s.is(spills) && s.usable() && s.flight.unread > 0 {
+		s.state &^= paused
+		s.deliverQueued()
+	}
 }
 
 // farewell tells the peer that this end is giving the stream up.

@@ -81,7 +81,7 @@ func (e *Endpoint) endRefused() {
 		for next := e.streams.ceiling(peerKey(r.key.peer)); next != nil && e.running; {
 			s := next.value
 			if r.final || s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag {
-				s.onPeerEnded(ErrGone)
+				s.onPeerEnded(ErrGone, false)
 			}
 			next = e.streams.ceiling(s.key.next())
 		}

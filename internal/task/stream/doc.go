@@ -79,6 +79,9 @@
 //   - Its host dies: Nothing, until the host is stated to be off. A sender gets ErrTimeout.
 //   - The task moves: Nothing.
 //
+// ErrPeerRestarted and ErrPeerGone follow the messages that were acknowledged, so on a paused stream they wait until
+// those are read. They do not if the stream is full too, since its task may be waiting for Writable.
+//
 // # Moves
 //
 // Each task has a clock of its own that stands still while it is frozen. A retransmission timer that had 50 ms left

@@ -91,12 +91,26 @@ func (e *Endpoint) admitEpoch(id addr.ID, epoch uint32) bool {
 	}
 	for old := e.streams.ceiling(peerKey(id)); old != nil; {
 		s := old.value
-		if s.bound() {
-			s.end(ErrRestarted)
+		next := s.key.next()
+		if s.bound() && s.peerEpoch != epoch {
+			if s.onPeerEnded(ErrRestarted, false); !s.is(dead) {
+				s.outlive(epoch)
+			}
 		}
-		old = e.streams.ceiling(s.key.next())
+		old = e.streams.ceiling(next)
 	}
 	return e.running
+}
+
+// outlive keeps a stream that has yet to be read through its peer's restart. A checkpoint has one epoch for each peer,
+// so the stream takes the new one, and a number that the new copy cannot have. That copy answers all it sends with gone.
+func (s *Stream) outlive(epoch uint32) {
+	s.peerEpoch = epoch
+	if !s.Dialed() {
+		s.ep.streams.remove(s.key)
+		s.key = makeKey(s.Peer(), maxNumber-uint64(s.id), false)
+		s.ep.streams.insert(s.key, s)
+	}
 }
 
 // accept makes the stream that p opens, or answers p and returns nil.

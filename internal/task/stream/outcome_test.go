@@ -286,3 +286,83 @@ func TestADialToADeletedTaskFailsAtItsFirstRefusal(t *testing.T) {
 		t.Errorf("the dialer got %v, and on another stream %v", ea.err, kept.err)
 	}
 }
+
+// departures are the ways in which x's copy ends, by the error that its peer gets.
+var departures = map[error]func(n *network, x, peer *node){
+	ErrGone: func(n *network, x, peer *node) {
+		n.dropIf(func(d datagram) bool {
+			if d.to == x.id {
+				peer.ep.Refused(d.to, d.payload)
+			}
+			return true
+		})
+		peer.ep.PeerDeleted(x.id)
+		peer.do(peer.ep.Tick)
+	},
+	ErrRestarted: func(_ *network, x, peer *node) {
+		x.restart(2)
+		x.dial(peer.id, "new") // with the number of the old copy's first stream
+	},
+}
+
+func TestAcknowledgedMessagesOutliveTheirSender(t *testing.T) {
+	messages := slices.Repeat([]string{strings.Repeat("x", 1000)}, 20)
+	for want, depart := range departures {
+		for variant := range 32 {
+			dialed, closes, replies, moves, spills := variant&1 != 0, variant&2 != 0, variant&4 != 0, variant&8 != 0, variant&16 != 0
+			n, sender, reader, out, in := opened(t)
+			if dialed {
+				sender, reader, out, in = reader, sender, in, out
+			}
+			if reader.with(in, (*Stream).Pause); spills {
+				reader.with(in, Spill)
+			}
+			if sender.send(out, messages...); closes {
+				sender.with(out, (*Stream).Close)
+			}
+			n.run(time.Second)
+			if depart(n, sender, reader); replies && !spills {
+				reader.send(in, "reply")
+			}
+			if n.run(5 * time.Second); !spills {
+				if reader.want(in); in.err != nil {
+					t.Fatalf("variant %05b: %v came before the messages", variant, in.err)
+				}
+				if moves {
+					reader.move()
+					n.run(5 * time.Second)
+				}
+				if reader.with(in, (*Stream).Unpause); moves && in.err == nil {
+					reader.send(in, "late") // it finds out again by its next packet
+				}
+				n.run(5 * time.Second)
+			}
+			if reader.want(in, messages...); in.eof != closes || in.err == nil || !moves && !errors.Is(in.err, want) {
+				t.Errorf("variant %05b: closed is %v, and the error %v, want %v", variant, in.eof, in.err, want)
+			}
+			if errors.Is(want, ErrRestarted) {
+				reader.want(reader.order[1], "new")
+				sender.want(sender.order[0])
+			}
+		}
+	}
+}
+
+func TestAFullStreamFailsThoughItIsPaused(t *testing.T) {
+	for want, depart := range departures {
+		n, a, b, ea, eb := opened(t)
+		a.with(ea, (*Stream).Pause)
+		b.with(eb, func(s *Stream) { s.Pause(); b.queue(s, []string{"last"}); s.Close() })
+		n.run(time.Second)
+		a.send(ea, slices.Repeat([]string{strings.Repeat("x", MaxMessage)}, 2)...)
+		n.cut()
+		n.flying = nil
+		depart(n, b, a)
+		if errors.Is(want, ErrRestarted) {
+			n.heal()
+		}
+		if n.run(5 * time.Second); !errors.Is(ea.err, want) {
+			t.Errorf("a task that waits for Writable got %v, want %v", ea.err, want)
+		}
+	}
+}

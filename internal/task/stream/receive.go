@@ -10,7 +10,7 @@ func (s *Stream) receive(p *packet) {
 	f, wait := s.touch(), ackDelay
 	switch p.kind {
 	case kindGone, kindReset:
-		s.onPeerEnded(ErrReset)
+		s.onPeerEnded(ErrReset, p.kind == kindReset)
 		return
 	case kindDone:
 		s.onDone()
@@ -144,6 +144,9 @@ func (s *Stream) deliverQueued() {
 			s.state |= finDelivered
 			s.ep.link.Closed(s, nil)
 		}
+	}
+	if f.ended != nil && f.unread == 0 && s.usable() {
+		s.end(f.ended)
 	}
 }
 

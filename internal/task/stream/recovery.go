@@ -93,7 +93,9 @@ func (s *Stream) timeout() {
 	f.patience.extra = 0
 	f.retryAt, f.retries = never, min(f.retries+1, maxSilence)
 	if f.silence > maxSilence {
-		s.abort(ErrTimeout)
+		if s.spill(); !s.is(dead) {
+			s.abort(ErrTimeout)
+		}
 		return
 	}
 	switch {

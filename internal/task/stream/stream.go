@@ -62,6 +62,7 @@ const (
 	finDelivered
 	dead
 	abandoned
+	spills
 
 	savedStates = dead - 1
 )
