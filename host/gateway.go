@@ -114,24 +114,11 @@ func (a *Agent) openGateway(core *agent.Config) error {
 // serveGateway gets the gateway its tasks, and only then draws packets to it.
 func (a *Agent) serveGateway(ctx context.Context) error {
 	g, cfg := a.gateway, a.cfg.Gateway
-	err := a.callStore(client.Forever, func(c *client.Client) error {
-		group := client.TaskGroup{Kind: GatewayKind, Count: len(g.device.Queues), Host: a.cfg.Name}
-		if _, err := c.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}}); err != nil {
-			return fmt.Errorf("create the gateway's tasks: %w", err)
-		}
-		return nil
-	})
 	var tasks []addr.ID
-	for err == nil && len(tasks) < len(g.device.Queues) {
-		select {
-		case id := <-g.started:
-			tasks = append(tasks, id)
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case <-a.Done():
-			err = cmp.Or(a.Err(), ErrClosed)
-		}
-	}
+	err := a.callStore(client.Forever, func(c *client.Client) (err error) {
+		tasks, err = a.gatewayTasks(ctx, c, len(g.device.Queues), g.started)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -141,6 +128,48 @@ func (a *Agent) serveGateway(ctx context.Context) error {
 	go g.keepRoute(a.life, cfg.Address)
 	a.loop.Do(func(now time.Time) { a.core.Routes().Gateways.Announce(now, tasks, slices.Clone(cfg.Prefixes)) })
 	return nil
+}
+
+// gatewayTasks returns once count tasks have started. It asks again for those that a restore or a vouch has cost it.
+func (a *Agent) gatewayTasks(ctx context.Context, c *client.Client, count int, started <-chan addr.ID) (tasks []addr.ID, _ error) {
+	var awaited []addr.ID // created, and not started
+	for first := true; len(tasks) < count; first = false {
+		if len(awaited) == 0 {
+			group := client.TaskGroup{Kind: GatewayKind, Count: count - len(tasks), Host: a.cfg.Name}
+			created, err := c.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}})
+			switch reason := client.ReasonOf(err); {
+			case err == nil:
+				for i := range addr.ID(created.Count) {
+					awaited = append(awaited, created.First+i)
+				}
+			case reason == client.Forgotten, reason == client.WrongState: // they may have started, or this host is uncounted
+			case reason == client.Conflict && !first: // those of a forgotten request are on their way
+			default:
+				return nil, fmt.Errorf("create the gateway's tasks: %w", err)
+			}
+		}
+		for waiting := true; waiting && len(tasks) < count; {
+			select {
+			case id := <-started:
+				tasks = append(tasks, id)
+			case <-time.After(startPoll):
+				waiting = false
+			case <-ctx.Done():
+				return nil, context.Cause(ctx)
+			case <-a.Done():
+				return nil, cmp.Or(a.Err(), ErrClosed)
+			}
+		}
+		if len(tasks) < count {
+			awaited = slices.DeleteFunc(awaited, func(id addr.ID) bool { return slices.Contains(tasks, id) })
+			for len(awaited) > 0 && a.givenUp(ctx, addr.Mapping{ID: awaited[0], Epoch: 1}) {
+				// If this fails, the task only stays listed as lost.
+				_, _ = c.DeleteTasks(ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: awaited[0]}}})
+				awaited = awaited[1:]
+			}
+		}
+	}
+	return tasks, nil
 }
 
 // close is for after the loop has stopped. It does nothing for a host that is no gateway.

@@ -17,6 +17,11 @@ import (
 // leaseRetry is the pause before the store is asked again.
 const leaseRetry = 10 * time.Millisecond
 
+// startPoll is how often the store is asked about a task that it has created, and that has not started.
+const startPoll = time.Second
+
+var errGivenUp = errors.New("the store gave the task up before it started, as it does in a restore")
+
 // A lease is a listener's task in the store. One goroutine sees it from its creation to its deletion, so that no
 // caller's deadline leaves a write in doubt.
 type lease struct {
@@ -28,10 +33,7 @@ type lease struct {
 
 func (l *Listener) hold(again addr.ID) {
 	a := l.agent
-	task, err := l.acquire(again)
-	if err != nil {
-		a.enter(func(time.Time) { l.end(err) })
-	}
+	task, err := l.obtain(again)
 	select {
 	case <-l.stopped:
 	case <-a.Done():
@@ -58,6 +60,59 @@ func (l *Listener) hold(again addr.ID) {
 	}
 	a.enter(func(time.Time) { delete(a.listeners, l.token) })
 	close(l.ended)
+}
+
+// obtain returns once the listener has its task, or has ended.
+func (l *Listener) obtain(again addr.ID) (addr.Mapping, error) {
+	task, err := l.acquire(again)
+	if err == nil {
+		err = l.watchStart(task)
+	}
+	if err != nil {
+		l.agent.enter(func(time.Time) {
+			if l.env != nil {
+				err = nil // the task is proof of the commit, whatever became of the answer
+			} else {
+				l.end(err)
+			}
+		})
+	}
+	return task, err
+}
+
+// watchStart fails if the task will never start.
+func (l *Listener) watchStart(task addr.Mapping) error {
+	for a := l.agent; ; {
+		select {
+		case <-l.started:
+			return nil
+		case <-l.stopped:
+			return nil
+		case <-a.Done():
+			return nil
+		case <-time.After(startPoll):
+		}
+		if a.givenUp(a.life, task) {
+			return errGivenUp
+		}
+	}
+}
+
+// givenUp reports whether the store is known to have given up a task that has not started. A census drops the orders
+// that are on their way, and tells a host nothing of a task that it does not have.
+func (a *Agent) givenUp(ctx context.Context, own addr.Mapping) bool {
+	c, err := a.shared.borrow(a)
+	if err != nil {
+		return false
+	}
+	defer a.shared.giveBack()
+	ctx, cancel := context.WithTimeout(ctx, closePatience)
+	defer cancel()
+	task, err := c.GetTask(ctx, own.ID)
+	if err != nil {
+		return client.ReasonOf(err) == client.NotFound
+	}
+	return task.State == client.TaskLost || task.State == client.TaskDeleted || task.Epoch > own.Epoch
 }
 
 // giveBack leaves an old address lost, and not deleted, if its caller has stopped waiting for it. It is a callback.
@@ -114,7 +169,7 @@ func (l *Listener) release(own addr.Mapping) error {
 		case client.VersionMismatch, client.NotFound:
 			own.Version = 0
 			return true, err
-		case client.Moving, client.Forgotten: // a drain's attempts all fail
+		case client.Moving, client.Forgotten, client.WrongState: // a drain's attempts all fail, and a census will count this host
 			return true, err
 		default:
 			return passing(err), err
