@@ -83,7 +83,7 @@ func TestWebsiteServesThroughDrainsAndALostGateway(t *testing.T) {
 	redis := s.redis(0)
 	must(s.store.NameTask(s.ctx, client.NameRequest{ID: redis.id, NewName: "redis"}))
 	s.awaitName("redis")
-	app := s.named(1, "shop", "env", "GODEBUG=multipathtcp=0", shop, ":8000", "redis:6379", "http://"+supplier.String())
+	app := s.named(1, "shop", shop, ":8000", "redis:6379", "http://"+supplier.String())
 	app.awaitListening(8000)
 	s.awaitName("shop")
 	s.check(os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, dir, "shop:8000"), 0o600))

@@ -20,8 +20,8 @@ const settingsDir = "/proc/sys/net"
 // Settings are the sysctls in which a task's network namespace may differ from a new one, by their paths below net.
 type Settings map[string]string
 
-// sizedByMachine have defaults that depend on the machine's memory, so the target's may be others.
-var sizedByMachine = []string{"ipv4/tcp_max_syn_backlog", "ipv4/tcp_max_tw_buckets"}
+// alwaysSent may begin otherwise at the target: the first two go by its memory, and its namespace is made with the last off.
+var alwaysSent = []string{"ipv4/tcp_max_syn_backlog", "ipv4/tcp_max_tw_buckets", "mptcp/enabled"}
 
 // readSettings reads those that can be set. Of the ones for each interface it reads only the directories in interfaces.
 func readSettings(interfaces ...string) (Settings, error) {
@@ -87,7 +87,7 @@ func changedSettings(device string) (Settings, error) {
 		was, known := usual[on("default")]
 		// A device's setting may have to be put back after "all" or "default" has changed it.
 		overrides := on("all") != name && (all[on("all")] != usual[on("all")] || all[on("default")] != was)
-		if known && (value != was || overrides || slices.Contains(sizedByMachine, name)) {
+		if known && (value != was || overrides || slices.Contains(alwaysSent, name)) {
 			changed[name] = value
 		}
 	}

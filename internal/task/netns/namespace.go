@@ -154,6 +154,8 @@ func unshare() error {
 		if err = unix.Unshare(unix.CLONE_NEWNET); err == nil {
 			_ = setSysctl("ipv4/tcp_max_tw_buckets", timeWaits)
 			_ = setSysctl(synBacklogName, string(synBacklog))
+			// Go's listeners ask for Multipath TCP, whose sockets can neither be moved nor be seen to have data left.
+			_ = setSysctl("mptcp/enabled", "0")
 			err = netlink.LinkSetUp(loopback())
 		}
 	}

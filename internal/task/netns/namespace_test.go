@@ -39,6 +39,24 @@ func TestANewNamespaceHasItsOwnTableAndTheUsualLimit(t *testing.T) {
 	}
 }
 
+func TestANewNamespaceHasNoMultipathTCP(t *testing.T) {
+	namespace, err := Create()
+	if err != nil {
+		t.Skip("it needs root: ", err)
+	}
+	defer namespace.Close()
+	err = Inside(namespace, func() error {
+		fd, err := unix.Socket(unix.AF_INET6, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, unix.IPPROTO_MPTCP)
+		if err == nil {
+			_ = unix.Close(fd)
+		}
+		return err
+	})
+	if !errors.Is(err, unix.ENOPROTOOPT) && !errors.Is(err, unix.EPROTONOSUPPORT) && !errors.Is(err, unix.EINVAL) { // the last two where the kernel lacks it
+		t.Errorf("asking for such a socket gave %v", err)
+	}
+}
+
 func TestTwoDevicesOfANamespaceMayHaveOneAddress(t *testing.T) {
 	namespace, err := Create()
 	if err != nil {
