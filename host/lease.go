@@ -139,6 +139,10 @@ func (l *Listener) acquire(again addr.ID) (got addr.Mapping, err error) {
 			var task client.Task
 			task, err = c.RestartTask(a.life, client.RestartRequest{RequestID: request, ID: again, Host: a.cfg.Name, Args: args})
 			got = task.Mapping
+			if client.ReasonOf(err) == client.WrongState && a.awaitsLoss(c, again) {
+				request = ""
+				return !l.isStopped(), err
+			}
 		}
 		if e, ok := errors.AsType[*client.Error](err); ok && e.Outcome == client.Unknown {
 			request = e.RequestID
@@ -146,6 +150,22 @@ func (l *Listener) acquire(again addr.ID) (got addr.Mapping, err error) {
 		return passing(err) && (request != "" || !l.isStopped()), err
 	})
 	return got, err
+}
+
+// awaitsLoss reports whether a refused restart may have outrun the news that the task has ended here. An agent that
+// carries on after a crash, and so does not register, sends that in a datagram.
+func (a *Agent) awaitsLoss(c *client.Client, id addr.ID) bool {
+	task, err := c.GetTask(a.life, id)
+	if err != nil {
+		return passing(err)
+	}
+	ended := task.Kind == wire.ProgramKind && (task.State == client.TaskLost || task.Host == a.cfg.Name)
+	a.enter(func(time.Time) {
+		for _, l := range a.listeners {
+			ended = ended && (l.env == nil || l.env.ID() != id)
+		}
+	})
+	return ended
 }
 
 // release deletes the listener's task, unless it has been lost, and perhaps taken up by another program.

@@ -66,3 +66,20 @@ func TestListenEndsIfItsTaskWillNeverStart(t *testing.T) {
 		t.Errorf("Listen returned %v", err)
 	}
 }
+
+func TestListenAgainWaitsForItsAgentToReportTheLoss(t *testing.T) {
+	t.Parallel()
+	c, link := newCluster(t), &muteLink{Network: transport.OS}
+	a := c.startHost(host.Config{Network: link})
+	l := must(a.Listen(c.ctx))
+	id := l.ID()
+	link.muted.Store(true)
+	l.Fail()
+	defer time.AfterFunc(500*time.Millisecond, func() { link.muted.Store(false) }).Stop()
+	if _, err := a.ListenAgain(c.ctx, id); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := a.ListenAgain(c.ctx, id); client.ReasonOf(err) != client.WrongState {
+		t.Errorf("an address in use gave %v", err)
+	}
+}

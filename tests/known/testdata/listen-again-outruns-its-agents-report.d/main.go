@@ -1,0 +1,39 @@
+// A server as docs/embedding.md describes it, whose agent also runs namespaces. It keeps its address in a file, and asks for it again at each start.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/host"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		fmt.Println("failed:", err)
+		os.Exit(1)
+	}
+	return v
+}
+
+func main() {
+	ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+	defer cancel()
+	cfg := host.Config{Cluster: must(cluster.Load(os.Getenv("PERCH_CLUSTER"))), Name: "server", Rack: "r", Listen: must(addr.ParseLocator(os.Args[1]))}
+	if os.Getenv("CONTROL") != "1" {
+		cfg.Namespaces = &host.Namespaces{Dir: "/run/c/perch"}
+	}
+	agent := must(host.Start(ctx, cfg))
+	var id addr.ID
+	if text, err := os.ReadFile("address"); err == nil {
+		id = must(addr.ParseID(string(text)))
+	}
+	listener := must(agent.ListenAgain(ctx, id))
+	must(0, os.WriteFile("address", []byte(listener.ID().String()), 0o600))
+	fmt.Println("listening")
+	<-agent.Done()
+}
