@@ -262,7 +262,15 @@ func TestFreshAgentSparesANamespaceThatWaitsAfterAnAbort(t *testing.T) {
 	s.occupy(namespace.Path)
 	m := s.machines[1]
 	waiting := must(m.Attach(netns.Attachment{ID: id, Namespace: namespace.Path, Device: "eth0"}))
-	s.check(os.NewFile(uintptr(must(m.OpenDevice(&waiting, s.Keys.ID(), 1, netns.Offer{}))), "tun").Close())
+	// A child that another test has just forked holds the device until its exec. An agent waits for that too.
+	s.eventually("the device is free", func() bool {
+		fd, err := m.OpenDevice(&waiting, s.Keys.ID(), 1, netns.Offer{})
+		if errors.Is(err, netns.ErrBusy) {
+			return false
+		}
+		s.check(os.NewFile(uintptr(must(fd, err)), "tun").Close())
+		return true
+	})
 	s.check(m.Unbind(waiting))
 
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[0].Name}))
