@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -34,6 +35,7 @@ func (a Attachment) Owner() Owner {
 func (o Owner) SameNetwork(other Owner) bool { return o>>containerBits == other>>containerBits }
 
 // ReleaseOwned deletes the tasks that the store has as created for containers of this machine, if gone says so.
+// It spares those that have an attachment here, which is then another's.
 func (m *Machine) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone func(o Owner, lost bool) bool) error {
 	hosts, err := m.ask(Request{Op: OpHello})
 	if err != nil {
@@ -46,22 +48,29 @@ func (m *Machine) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone 
 	if len(agents) == 0 { // as just after a reboot; the route to the store then picks the address
 		agents[netip.Addr{}] = 0
 	}
+	match := func(t client.OwnedTask) bool { return gone(Owner(t.Owner), t.Lost) }
 	for _, agent := range agents {
-		if err := CallStore(keys, agent, func(store *client.Client) error { return releaseOwned(ctx, store, gone) }); err != nil {
+		if err := CallStore(keys, agent, func(store *client.Client) error { return m.releaseOwned(ctx, store, "", match) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func releaseOwned(ctx context.Context, store *client.Client, gone func(Owner, bool) bool) error {
+// releaseOwned deletes the owned tasks that match, but for those that are attached under another token.
+func (m *Machine) releaseOwned(ctx context.Context, store *client.Client, token string, match func(client.OwnedTask) bool) error {
 	var tried []client.TaskRef
 	for {
 		owned, err := store.OwnedTasks(ctx)
 		var refs []client.TaskRef
 		for _, t := range owned {
-			if gone(Owner(t.Owner), t.Lost) {
+			if !match(t) {
+				continue
+			}
+			if now, err := m.Find(t.ID); errors.Is(err, ErrNotAttached) || err == nil && now.Token == token {
 				refs = append(refs, t.TaskRef)
+			} else if err != nil {
+				return err
 			}
 		}
 		if len(refs) == 0 {

@@ -226,7 +226,8 @@ func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachme
 				return err
 			}
 			if task.State == client.TaskLost && a.Owner() != 0 {
-				return releaseOwned(ctx, store, func(o Owner, _ bool) bool { return o == a.Owner() })
+				// A container that was restarted under its id has a new task with the same owner.
+				return m.releaseOwned(ctx, store, a.Token, func(t client.OwnedTask) bool { return t.ID == a.ID && Owner(t.Owner) == a.Owner() })
 			}
 			here, err := m.Has(task.Locator)
 			if !here || task.Epoch != max(a.Epoch, 1) {
