@@ -1,6 +1,11 @@
 package namespaces
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 
 	"perch.example/perch/addr"
@@ -43,4 +48,51 @@ func TestLostTasksDeletionSparesItsContainersNextTask(t *testing.T) {
 	<-ended
 	s.becomes(old.id, client.TaskDeleted)
 	s.stillRuns(next.id)
+}
+
+// expectNoDiscard stops the agent, which first gives the endings that it has begun.
+func (r recorder) expectNoDiscard(s *site, container string) {
+	s.Helper()
+	s.Hosts[0].Stop()
+	if calls, _ := os.ReadFile(filepath.Join(r.dir, "calls")); strings.Contains(string(calls), "discard:0:"+container) {
+		s.Errorf("the mover got:\n%s", calls)
+	}
+}
+
+func TestDelNeedsNoDiscardThoughTheStoresOrderComesFirst(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0)
+	m, c := s.machines[0], s.containerRuntime(0).add("old")
+	ctx := stalled{s.ctx, sync.OnceFunc(func() {
+		s.delete(c.id)
+		s.eventually("the agent removes the record", func() bool { return len(must(m.Attachments())) == 0 })
+	})}
+	s.check(m.Detach(ctx, s.Keys, must(m.Find(c.id))))
+	r.expectNoDiscard(s, "old")
+}
+
+func TestOwedDiscardSparesTheNextContainerWithItsID(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r, s := newRecorder(t), newSite(t, "", 0)
+	h, runtime := s.Hosts[0], s.containerRuntime(0)
+	command := h.Command
+	restart := func(flags ...string) {
+		h.Stop()
+		h.Command = slices.Concat(command, flags)
+		s.startHost(0)
+	}
+	restart("--mover", "/nonexistent/mover")
+	old := runtime.add("restarted")
+	s.delete(old.id)
+	s.eventually("the agent removes the record", func() bool { return len(must(s.machines[0].Attachments())) == 0 })
+	runtime.del(old)
+	runtime.add("restarted")
+	restart("--move-program", r.script)
+	s.eventually("nothing is owed", func() bool {
+		return len(must(netns.NotesOf[struct{}](s.machines[0], h.Locator, netns.EndingNotes).Load())) == 0
+	})
+	r.expectNoDiscard(s, "restarted")
 }

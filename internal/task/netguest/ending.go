@@ -52,6 +52,14 @@ type ending struct {
 	resumed   bool  // and Resume has followed, so that the move's abort could tell of its failure
 	lost      error // by that failure
 	inherited bool  // from the agent's last process
+
+	released string // the token of an attachment whose runtime has called DEL
+}
+
+// needless reports whether the container's runtime has ended it outside a move. The runtime may give its id to another
+// as soon as DEL returns, and before any ADD, so a Discard could only do harm.
+func (e *ending) needless() bool {
+	return e.released != "" && !e.Moved && e.Attachment != nil && e.Attachment.Token == e.released
 }
 
 func (e *ending) name() string { return fmt.Sprint(netns.EndingPrefix(e.Task.ID), e.Epoch) }
@@ -259,7 +267,7 @@ func (g *guest) checkAttached() error {
 // owe gives an ending the record that is about to be removed. It saves one that no step has saved, since nothing else
 // would tell the next process of a Discard that the mover has yet to take.
 func (r *Runtime) owe(e *ending, a *netns.Attachment) {
-	if e.attach(a); !e.Spontaneous {
+	if e.attach(a); !e.Spontaneous || e.needless() {
 		return
 	}
 	if err := r.saveEnding(e); err != nil {
@@ -281,7 +289,7 @@ func (r *Runtime) discard(e *ending) {
 		if err := r.cutOff(*a, e); err != nil {
 			r.cfg.Logger.Warn("cannot remove the task's device", "task", a.ID, "error", err)
 		}
-		if a.Machine { // a mover would end every process on the machine
+		if a.Machine || e.needless() { // for the first, a mover would end every process on the machine
 			r.forgetEnding(e)
 			return
 		}
@@ -314,7 +322,7 @@ func (r *Runtime) giveDiscard(e *ending) bool {
 			line = nil
 		}
 		line.do(func() {
-			withheld := r.cfg.Machine.Discarding(e.Task.ID, e.Epoch, func() { err = e.give(r.cfg.Mover.Discard) })
+			withheld := r.cfg.Machine.Discarding(e.Task.ID, e.Epoch, e.Attachment, func() { err = e.give(r.cfg.Mover.Discard) })
 			if errors.Is(withheld, netns.ErrSuperseded) {
 				err = withheld
 			} else if withheld != nil {

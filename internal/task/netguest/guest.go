@@ -44,6 +44,7 @@ type guest struct {
 	unclaimed        bool         // it has not run, and no namespace here is its own yet
 	newcomer         bool         // it came from another machine, so a used namespace here is one that it left behind
 	dropped          string       // the token of an attachment that is being removed
+	released         string       // the token of one whose runtime has called DEL
 
 	frozenAt time.Time // in its latest move, as far as this process has seen
 
@@ -232,11 +233,11 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	}
 	g.setDevice(nil)
 	livesOn := why == agent.StopShutdown || g.unclaimed || why == agent.StopMoved && g.way == lent
-	last := &ending{Task: r.taskFor(id, g.peer), Epoch: g.port.Epoch(), Moved: why == agent.StopMoved}
+	last := &ending{Task: r.taskFor(id, g.peer), Epoch: g.port.Epoch(), Moved: why == agent.StopMoved, released: g.released}
 	if d != nil {
 		last.attach(&d.Attachment)
 	}
-	if d != nil && !livesOn && (g.way != carried || last.Moved) {
+	if d != nil && !livesOn && (g.way != carried || last.Moved) && !last.needless() {
 		// The keeper is about to forget the task, so only this would tell the next process that it has ended, and how.
 		_ = r.saveEnding(last)
 	}

@@ -288,6 +288,8 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 	if !r.cfg.Enter(func(now time.Time) {
 		if g = r.guests[request.ID]; g != nil && request.Op == netns.OpKeep {
 			g.port.Keep(now, "its program was signalled as it was leaving")
+		} else if g != nil && request.Op == netns.OpRelease {
+			g.released = request.Token
 		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
 		if g != nil {
@@ -298,7 +300,7 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 	}
 	var err error
 	switch reply.HasTask = g != nil; {
-	case request.Op == netns.OpHello || request.Op == netns.OpKeep:
+	case request.Op == netns.OpHello || request.Op == netns.OpKeep || request.Op == netns.OpRelease:
 	case request.Op == netns.OpLend && g == nil:
 		err = fmt.Errorf("%v is not on this host", request.ID)
 	case request.Op == netns.OpLend:

@@ -30,7 +30,7 @@ var (
 	// ErrDiscardOwed says that a namespace cannot be attached yet.
 	ErrDiscardOwed = errors.New("the mover has yet to discard the task's earlier copy on this machine; start the mover and its agent if they are down")
 	// ErrSuperseded says that a discard was not given, since it could end a later copy.
-	ErrSuperseded = errors.New("a later copy of the task has been attached")
+	ErrSuperseded = errors.New("a later copy of the task, or another container with its id, has been attached")
 )
 
 // A debt is the part of an ending's note that says which copy it is for.
@@ -47,8 +47,8 @@ func (d debt) needless(next Attachment) bool {
 }
 
 // Discarding runs the discard of a task's copy with an epoch, and keeps later copies from being claimed meanwhile.
-// Without running it, it may return ErrSuperseded, or a reason to try again.
-func (m *Machine) Discarding(id addr.ID, epoch uint32, discard func()) error {
+// Without running it, it may return ErrSuperseded, or a reason to try again. old is the copy's attachment, if it had one.
+func (m *Machine) Discarding(id addr.ID, epoch uint32, old *Attachment, discard func()) error {
 	unlock, err := m.lock(discardLock, id, unix.F_OFD_SETLK)
 	if err == nil {
 		defer unlock()
@@ -60,9 +60,25 @@ func (m *Machine) Discarding(id addr.ID, epoch uint32, discard func()) error {
 		return ErrSuperseded
 	case err != nil && !errors.Is(err, ErrNotAttached) && !errors.Is(err, ErrCorrupt):
 		return err
+	case old != nil && m.replaced(*old):
+		return ErrSuperseded
 	}
 	discard()
 	return nil
+}
+
+// replaced reports whether a runtime has given a container's id to one with another task. A record that cannot be read
+// holds back no discard but its own task's.
+func (m *Machine) replaced(old Attachment) bool {
+	if old.Owner() == 0 {
+		return false
+	}
+	successor := func(a Attachment) bool {
+		return a.Owner() == old.Owner() && a.ID != old.ID && a.Token != old.Token && !a.Detached && (a.ID == 0 || a.exists())
+	}
+	intended, _ := m.Intents() // first, since an intent becomes a record
+	attached, _ := m.Attachments()
+	return slices.ContainsFunc(append(intended, attached...), successor)
 }
 
 // attachAfterDiscards is Attach for the copy with an epoch. hosts are the agents that answer.

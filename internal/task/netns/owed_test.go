@@ -34,7 +34,7 @@ func TestLaterCopyWaitsForADiscardThatCouldEndIt(t *testing.T) {
 	if waits("old", 2) {
 		t.Error("a container waited for the discard of one that it has replaced")
 	}
-	err := m.Discarding(1, 1, func() {
+	err := m.Discarding(1, 1, nil, func() {
 		if !waits("old", 2) {
 			t.Error("a container was attached while its id was being discarded")
 		}

@@ -39,6 +39,8 @@ const (
 	OpReturn Op = "return"
 	// OpKeep says that a frozen task's program has been signalled, which its checkpoint does not show.
 	OpKeep Op = "keep"
+	// OpRelease says that a runtime is taking down the container with Token, so that its task's deletion needs no discard.
+	OpRelease Op = "release"
 )
 
 // A Request is one call to an agent.

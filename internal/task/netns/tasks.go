@@ -155,6 +155,9 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 	}
 	owed := false
 	if a.Allocated && (recorded || intended != 0) {
+		if recorded && a.Network != "" { // the store's order may reach the agent before Remove does
+			_, _ = m.ask(Request{Op: OpRelease, ID: a.ID, Offer: Offer{Token: a.Token}}) // a directory that has gone has no agents
+		}
 		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errUnsettled) {
 			owed, err = m.deleteLater(a)
 		}
