@@ -96,3 +96,27 @@ func TestOwedDiscardSparesTheNextContainerWithItsID(t *testing.T) {
 	})
 	r.expectNoDiscard(s, "restarted")
 }
+
+func TestDelInACancelledCheckpointLeavesTheTaskToResume(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0, 1)
+	here, gate := s.containerRuntime(0), filepath.Join(r.dir, "gate")
+	c, resume := here.add("first"), r.hold("resume", "")
+	r.after("checkpoint", "trap '' TERM; : >began; until [ -e gate ]; do sleep 0.01; done")
+	ended := s.beginMove(c.id, 1)
+	s.eventually("the checkpoint begins", func() bool { _, err := os.Stat(filepath.Join(r.dir, "began")); return err == nil })
+	r.expect(s, "checkpoint:0:first")
+	s.Hosts[1].Kill()
+	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[1].Name}))
+	<-ended
+	here.del(c)
+	s.stillRuns(c.id)
+	s.check(os.WriteFile(gate, nil, 0o600))
+	r.expect(s, "resume:0:first")
+	here.add("again", c.id.String())
+	resume()
+	s.awaitNoIntents(0)
+	s.stillRuns(c.id)
+}

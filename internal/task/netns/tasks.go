@@ -236,9 +236,14 @@ func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachme
 			if !here || task.Epoch != max(a.Epoch, 1) {
 				return err
 			}
+			// The store may close a move while its checkpoint runs. This comes before owns, which the move's ending settles.
+			debts, err := m.debts(a.ID, task.Epoch+1, []Host{{Agent: task.Locator}})
+			if err != nil {
+				return err
+			}
 			if ours, err := owns(); !ours {
 				return err
-			} else if task.State == client.TaskMoving {
+			} else if task.State == client.TaskMoving || slices.ContainsFunc(debts, func(d debt) bool { return d.Epoch == task.Epoch }) {
 				return errUnsettled
 			}
 			if task.Locator.AddrPort().Addr() != from.AddrPort().Addr() {
