@@ -120,3 +120,23 @@ func TestDelInACancelledCheckpointLeavesTheTaskToResume(t *testing.T) {
 	s.awaitNoIntents(0)
 	s.stillRuns(c.id)
 }
+
+func TestProgramThatDiedWaitingDoesNotLoseTheTask(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, newRecorder(t).script, 0, 1)
+	m := s.machines[0]
+	id := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind, Host: s.Hosts[1].Name}}})).First
+	waiter := s.containerRuntime(0).add("waiter", id.String())
+	s.check(m.End(id, waiter.namespace, "killed"))
+	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[1].Name}))
+	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: id, Host: s.Hosts[0].Name}))
+	s.eventually("the record is removed, or the task lost", func() bool {
+		return len(must(m.Attachments())) == 0 || must(s.store.GetTask(s.ctx, id)).State == client.TaskLost
+	})
+	s.containerRuntime(0).add("next", id.String())
+	s.stillRuns(id)
+	if reply := must(m.Call(s.Hosts[0].Locator, netns.Request{Op: netns.OpConnect, ID: id})); reply.Attachment == nil {
+		t.Error("the agent no longer runs the task")
+	}
+}

@@ -53,6 +53,9 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 	if !isOpen && a.Epoch != 0 && (a.Epoch < epoch || newcomer) { // an old copy's, whose agent did not live to remove it
 		return nil, machine.Unplug(a)
 	}
+	if !isOpen && a.Ended != "" && a.Epoch == 0 && !a.Disposable { // its program died while it waited, and never was the task
+		return nil, machine.Unplug(a)
+	}
 	r.cfg.Enter(func(now time.Time) {
 		if g.attached = a; a.Ended != "" && g.running && g.way != carried { // in a move, the mover has the word
 			g.port.Fail(now, errors.New(a.Ended))
