@@ -140,3 +140,13 @@ func TestProgramThatDiedWaitingDoesNotLoseTheTask(t *testing.T) {
 		t.Error("the agent no longer runs the task")
 	}
 }
+
+func TestAddRefusesATaskThatTakesNoNamespace(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	id := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: "echo"}}})).First
+	if _, err := s.containerRuntime(0).tryAdd("c", id.String()); err == nil || !strings.Contains(err.Error(), `kind "echo"`) {
+		t.Errorf("ADD gave %v", err)
+	}
+}

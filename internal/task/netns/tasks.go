@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -53,6 +54,8 @@ func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment
 		})
 		if a.LeastEpoch = task.Epoch; task.State == client.TaskDeleted {
 			err = errors.New("its task has been deleted")
+		} else if !slices.Contains([]string{Kind, wire.MachineKind, "unknown", ""}, task.Kind) { // a restore may leave it unknown
+			err = fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, Kind)
 		} else if len(here) > 0 && client.ReasonOf(err) != client.NotFound {
 			err = nil
 		}
