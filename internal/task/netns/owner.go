@@ -5,8 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"maps"
+	"net"
 	"net/netip"
 	"slices"
+	"sync"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -18,6 +22,9 @@ import (
 type Owner uint64
 
 const containerBits = 40
+
+// probePatience is how long the store has to answer a call from an address that may not reach it. It outlasts an election.
+const probePatience = 3 * time.Second
 
 // Owner returns 0 for an attachment that is no container's.
 func (a Attachment) Owner() Owner {
@@ -45,16 +52,65 @@ func (m *Machine) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone 
 	for _, h := range hosts {
 		agents[h.Agent.AddrPort().Addr()] = h.Agent
 	}
-	if len(agents) == 0 { // as just after a reboot; the route to the store then picks the address
-		agents[netip.Addr{}] = 0
-	}
 	match := func(t client.OwnedTask) bool { return gone(Owner(t.Owner), t.Lost) }
-	for _, agent := range agents {
+	callers := slices.Collect(maps.Values(agents))
+	if len(callers) == 0 { // as just after a reboot
+		addresses, err := machineAddresses()
+		if err != nil {
+			return err
+		}
+		callers = possibleAgents(addresses, func(from addr.Locator) bool {
+			ctx, cancel := context.WithTimeout(ctx, probePatience)
+			defer cancel()
+			var owned []client.OwnedTask
+			_ = CallStore(keys, from, func(store *client.Client) (err error) { // no agent listens where the store is out of reach
+				owned, err = store.OwnedTasks(ctx)
+				return err
+			})
+			return slices.ContainsFunc(owned, match)
+		})
+	}
+	for _, agent := range callers {
 		if err := CallStore(keys, agent, func(store *client.Client) error { return m.releaseOwned(ctx, store, "", match) }); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// machineAddresses returns the IPv4 addresses of the interfaces that are up, but for 127.0.0.0/8.
+func machineAddresses() (all []addr.Locator, err error) {
+	interfaces, err := net.Interfaces()
+	for _, i := range interfaces {
+		if i.Flags&net.FlagUp == 0 {
+			continue
+		}
+		addresses, _ := i.Addrs() // it may have just gone
+		for _, a := range addresses {
+			if prefix, err := netip.ParsePrefix(a.String()); err == nil && !prefix.Addr().IsLoopback() {
+				if l, err := addr.LocatorFrom(netip.AddrPortFrom(prefix.Addr(), 1)); err == nil { // callers use no port
+					all = append(all, l)
+				}
+			}
+		}
+	}
+	return all, err
+}
+
+// possibleAgents returns the addresses to call from while no agent tells its own: zero, for which the route to the store
+// picks one, and those of several for which the store has tasks.
+func possibleAgents(addresses []addr.Locator, hasTasks func(addr.Locator) bool) []addr.Locator {
+	found := make([]addr.Locator, len(addresses))
+	var probes sync.WaitGroup
+	for i, from := range addresses {
+		probes.Go(func() {
+			if len(addresses) > 1 && hasTasks(from) {
+				found[i] = from
+			}
+		})
+	}
+	probes.Wait()
+	return append([]addr.Locator{0}, slices.DeleteFunc(found, func(l addr.Locator) bool { return l == 0 })...)
 }
 
 // releaseOwned deletes the owned tasks that match, but for those that are attached under another token.
