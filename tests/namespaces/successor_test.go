@@ -45,7 +45,7 @@ func TestLostTasksDeletionSparesItsContainersNextTask(t *testing.T) {
 	next := here.add("c")
 	s.check(s.machines[0].Forget(netns.Attachment{ID: next.id, Token: must(s.machines[0].Find(next.id)).Token})) // as before ADD writes it
 	release()
-	<-ended
+	t.Log("the move gave ", <-ended)
 	s.becomes(old.id, client.TaskDeleted)
 	s.stillRuns(next.id)
 }
@@ -110,7 +110,7 @@ func TestDelInACancelledCheckpointLeavesTheTaskToResume(t *testing.T) {
 	r.expect(s, "checkpoint:0:first")
 	s.Hosts[1].Kill()
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[1].Name}))
-	<-ended
+	t.Log("the move gave ", <-ended)
 	here.del(c)
 	s.stillRuns(c.id)
 	s.check(os.WriteFile(gate, nil, 0o600))
