@@ -43,7 +43,6 @@ type Container struct {
 	note    string
 	arrival bundle // as this machine runs it
 	paths   claim
-	keys    credentials
 	// id is empty until the container is the task's. Before that, one with the arriving id is another's.
 	id       string
 	known    bool // a move of it began or ended in this process, so paused is right
@@ -66,7 +65,7 @@ type bundle struct {
 // NewContainer returns the container with an id, or one that is yet to be restored if that is empty. It owns dir and disk.
 // A restored container outlives its supervisor, so until it is discarded its id is in a file at note.
 func NewContainer(dir, disk, note, id string, stdio Stdio) *Container {
-	return &Container{stdio: stdio, id: id, note: note, disk: scratch(disk), bundle: scratch(dir), images: scratch(filepath.Join(dir, "images")), keys: newCredentials()}
+	return &Container{stdio: stdio, id: id, note: note, disk: scratch(disk), bundle: scratch(dir), images: scratch(filepath.Join(dir, "images"))}
 }
 
 // Root returns the id of the container's first process if it was restored here, and otherwise zero.
@@ -183,9 +182,6 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
 	// process in the cgroup that it has frozen.
 	if err := checkNoneStopped(c.first); err != nil {
-		return err
-	}
-	if err := c.keys.check(ctx, c.first); err != nil { // a paused thread cannot be asked
 		return err
 	}
 	if err := c.call(c.command("pause", "--", c.id)); err != nil {

@@ -43,7 +43,6 @@ type Program struct {
 	root   atomic.Int64
 	pipes  [3]string // CRIU's names for the program's input and output
 	paths  claim
-	keys   credentials
 
 	criu *gocriu.Criu // started ahead of its step, or nil
 
@@ -68,7 +67,7 @@ type programPreface struct {
 
 // NewProgram returns a program that is yet to be started or restored. It keeps images in dir, which it owns.
 func NewProgram(dir string, stdio Stdio) *Program {
-	return &Program{stdio: stdio, images: scratch(dir), keys: newCredentials()}
+	return &Program{stdio: stdio, images: scratch(dir)}
 }
 
 // Root returns the id of the process whose end is the program's, or zero if there is none yet.
@@ -244,10 +243,7 @@ func (p *Program) Checkpoint(ctx context.Context, _ mover.Task, state io.Writer)
 		return err
 	}
 	// The copy overlaps CRIU's letting go. The sockets are whole again only after that.
-	if err := errors.Join(sendImages(state, p.images, m), p.settle()); err != nil {
-		return err
-	}
-	return p.keys.check(ctx, p.Root()) // a thread has one tracer at a time
+	return errors.Join(sendImages(state, p.images, m), p.settle())
 }
 
 // stopHeld sends SIGSTOP to the processes that CRIU holds, so that they run nothing once it lets go. It fails if any
