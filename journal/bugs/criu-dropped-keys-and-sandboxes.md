@@ -29,4 +29,4 @@ Denying Landlock by seccomp would leave unconfined the programs that sandbox the
 - A container at its CPU quota never moved. Each thread takes some 60 stops, and each stop waits for the quota (`criu-never-moves-a-throttled-container`).
 - 2,000 idle threads were frozen for 22 s, against 3.2 s (`criu-freezes-many-threads-for-long`).
 
-A time budget would have bounded the last two, but made the refusal a matter of luck. It also covered neither arm64 nor 32-bit programs. The three scripts hold again without it.
+A time budget would have bounded the last two, but made the refusal a matter of luck. It also covered neither arm64 nor 32-bit programs. The three scripts hold again without it, the second on up to four cores ([why not on more](criu-freezes-a-spawning-container.md)).

@@ -25,6 +25,6 @@ The look came after the dump, which opens each of the task's files to read its b
 Events cannot be peeked at, so a watch whose mask has opens or reads is now checked just before the dump, and misses what follows. That takes one more listing of the descriptors.
 `TestAWatchThatSeesTheDumpIsCheckedBeforeIt` and `TestCRIUMovesAProgramThatWatchesItsOpenFile` guard it. Turning off the check of build ids was not chosen, since it keeps a program from being restored on another binary.
 
-**Left.** A move also drops a program's keyrings (`criu-move-drops-kernel-keys`) and its own Landlock sandbox (`criu-move-lifts-a-landlock-sandbox`). No cure was built.
+**Left.** A move also drops a program's keyrings (`criu-move-drops-kernel-keys`) and its own Landlock sandbox (`criu-move-lifts-a-landlock-sandbox`). [A cure](criu-dropped-keys-and-sandboxes.md) was built and undone.
 `/proc` shows neither for a given process: `/proc/keys` lists a user's keyrings on the whole machine, and not who holds them. Asking would mean running system calls inside each frozen thread with `ptrace`, as CRIU does for other state.
 Denying movable programs Landlock by seccomp would leave those that sandbox themselves where they can unconfined from the start.

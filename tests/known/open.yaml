@@ -279,3 +279,8 @@ bugs:
     readme: >-
       A CRIU move resets `disable_ipv6` and the neighbour table's sysctls. Set them again.
     on_request: [criu-move-resets-neighbour-sysctls]
+  - name: criu-freezes-a-spawning-container
+    kind: other promise
+    readme: >-
+      A CRIU move of a container that is just starting or ending a program can freeze it for 10 s, and abort. Under cgroup v1 a move can also abort while the container is at its CPU quota. Move it again, or raise the quota.
+    on_request: [criu-freezes-a-spawning-container]

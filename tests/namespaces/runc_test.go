@@ -91,6 +91,16 @@ func TestCRIUMovesARuncContainer(t *testing.T) {
 }
 
 func TestCRIUThawsAContainerWhoseSupervisorDied(t *testing.T) {
+	thawsAfter(t, "kill -KILL $PPID")
+}
+
+// CRIU thaws a container to seize it, and leaves it frozen as it found it.
+func TestCRIUThawsAContainerWhoseDumpOutlivesItsSupervisor(t *testing.T) {
+	thawsAfter(t, `id=${!#}; "$0" "${@:1:4}" resume -- $id; kill -KILL $PPID; sleep 2; "$0" pause -- $id`)
+}
+
+// thawsAfter has a move abort by running commands in place of the dump.
+func thawsAfter(t *testing.T, commands string) {
 	need(t, "runc", "busybox", "bash")
 	s := newCRIUSite(t, 0, 1)
 	runc := s.giveEachHostARunc()
@@ -100,11 +110,15 @@ func TestCRIUThawsAContainerWhoseSupervisorDied(t *testing.T) {
 	conn := peer.dial(server.at(7000))
 
 	// The container has been paused by the time of this call, whose parent is the supervisor.
-	script := strings.Replace(string(must(os.ReadFile(runc[0]))), "\n", "\nif [ \"$5\" = checkpoint ]; then kill -KILL $PPID; exit 1; fi\n", 1)
+	script := strings.Replace(string(must(os.ReadFile(runc[0]))), "\n", "\nif [ \"$5\" = checkpoint ]; then "+commands+"; touch \"$0.dumped\"; exit 1; fi\n", 1)
 	s.check(os.WriteFile(runc[0], []byte(script), 0o700))
 	if err := s.tryMove(server.id, 1); client.OutcomeOf(err) != client.Aborted {
 		t.Fatalf("the move was not aborted: %v", err)
 	}
+	s.eventually("the dump ends", func() bool {
+		_, err := os.Stat(runc[0] + ".dumped")
+		return err == nil
+	})
 	_ = conn.SetDeadline(time.Now().Add(hung))
 	must(fmt.Fprintln(conn, "line"))
 	if got, err := bufio.NewReader(conn).ReadString('\n'); got != "line\n" {

@@ -200,7 +200,10 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 		return err
 	}
 	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
-	if err := mover.Enter(t.Namespace, func() error { return c.call(dump) }); err != nil {
+	if err := whileNoDump(t, func(lock *os.File) error {
+		dump.ExtraFiles = []*os.File{lock}
+		return mover.Enter(t.Namespace, func() error { return c.call(dump) })
+	}); err != nil {
 		return explain(err, c.bundle.path("dump.log"))
 	}
 	input, err := c.input()
@@ -217,6 +220,20 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 		}
 	}
 	return sendImages(state, c.images, struct{}{})
+}
+
+// whileNoDump runs f with a lock on the task's namespace. A dump inherits the lock, since it can outlive its supervisor
+// and then freezes the container again as it ends.
+func whileNoDump(t mover.Task, f func(lock *os.File) error) error {
+	lock, err := os.Open(t.Namespace)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
+		return os.NewSyscallError("flock", err)
+	}
+	return f(lock)
 }
 
 // PrepareRestore implements mover.Mover. The supervisor is in the task's new network namespace.
@@ -307,6 +324,9 @@ func (c *Container) Restore(ctx context.Context, _ mover.Task, images io.Reader)
 // Resume implements mover.Mover.
 func (c *Container) Resume(_ context.Context, t mover.Task) error {
 	if !c.known && !t.Untouched { // the last supervisor died in a checkpoint
+		if err := whileNoDump(t, func(*os.File) error { return nil }); err != nil && !gone(err) {
+			return err
+		}
 		var state struct{ Status string }
 		if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
 			return err
