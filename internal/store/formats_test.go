@@ -25,7 +25,7 @@ import (
 func everyOperation() (entries [][]byte) {
 	const base = 1_800_000_000_000_000
 	kinds, drain := []string{"k"}, state.KeyOf("drain")
-	findings := census.Findings{Clock: base, Hosts: map[addr.Locator]*census.Host{1: {
+	findings := census.Findings{Clock: base, Rules: census.LatestRules, Hosts: map[addr.Locator]*census.Host{1: {
 		Highest: census.Highest{Revision: 9, ID: 1, Epoch: 1}, Name: "a", Rack: "r", Kinds: kinds, Incarnation: 9,
 		Copies: []census.Copy{{ID: 1, Version: 9, Epoch: 1, Kind: "k", Stage: census.Running}},
 	}}}
