@@ -24,17 +24,17 @@ import (
 // everyOperation is a history that uses each operation, and leaves something in each part of the state.
 func everyOperation() (entries [][]byte) {
 	const base = 1_800_000_000_000_000
-	kinds, drain := []string{"k"}, state.KeyOf("drain")
+	kinds, drain, refused := []string{"k"}, state.KeyOf("drain"), state.KeyOf("refused")
 	findings := census.Findings{Clock: base, Rules: census.LatestRules, Hosts: map[addr.Locator]*census.Host{1: {
 		Highest: census.Highest{Revision: 9, ID: 1, Epoch: 1}, Name: "a", Rack: "r", Kinds: kinds, Incarnation: 9,
 		Copies: []census.Copy{{ID: 1, Version: 9, Epoch: 1, Kind: "k", Stage: census.Running}},
 	}}}
 	m := state.New(0)
 	do := func(key state.Key, op state.Op) state.Outcome {
-		entry := must(state.NewCommand(key, op)).AppendTo(state.NewBatch(time.Second))
+		entry := m.Amend(must(state.NewCommand(key, op))).AppendTo(state.NewBatch(time.Second))
 		entries = append(entries, entry)
 		o := m.Apply(0, entry).([]state.Outcome)[0]
-		if o.Status == state.Refused {
+		if o.Status == state.Refused && key != refused {
 			panic(fmt.Sprintf("%T: %+v", op, o))
 		}
 		return o
@@ -61,6 +61,7 @@ func everyOperation() (entries [][]byte) {
 	do(drain, &state.StartDrain{Selection: state.Selection{Hosts: []string{"a", "c"}}})
 	lead(&state.Safe{Drain: drain, Host: 3})
 	lead(&state.Evict{Drain: drain, Task: first + 3})
+	do(refused, &state.SwitchOff{Host: "d"}) // an amended command, since the host is retired
 	return entries
 }
 
