@@ -62,6 +62,12 @@ func (e *ending) needless() bool {
 	return e.released != "" && !e.Moved && e.Attachment != nil && e.Attachment.Token == e.released
 }
 
+// leftByRestore reports whether an attachment is one that Restore made too late to be connected. An inherited ending
+// cannot tell: a runtime may have attached it for a restart while no agent ran.
+func (e *ending) leftByRestore(a netns.Attachment) bool {
+	return e.Arriving && !e.Task.Untouched && !e.inherited && !a.Disposable && a.Epoch == 0 && a.LeastEpoch <= e.Epoch
+}
+
 func (e *ending) name() string { return fmt.Sprint(netns.EndingPrefix(e.Task.ID), e.Epoch) }
 
 // attach ignores nil, so that an ending has its variables even if the namespace has gone.
@@ -281,7 +287,7 @@ func (r *Runtime) discard(e *ending) {
 		a, err := r.cfg.Machine.Find(e.Task.ID)
 		if err != nil && !errors.Is(err, netns.ErrNotAttached) {
 			r.cfg.Logger.Warn("cannot find the task's device, to remove it", "task", e.Task.ID, "error", err)
-		} else if err == nil && a.Agent == r.cfg.Self && a.Epoch == e.Epoch { // or else it is a later copy's
+		} else if err == nil && (a.Agent == r.cfg.Self && a.Epoch == e.Epoch || e.leftByRestore(a)) { // or else it is a later copy's
 			r.owe(e, &a)
 		}
 	}

@@ -2,6 +2,7 @@ package netguest
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"testing"
 
@@ -45,5 +46,35 @@ func TestSomeDiscardsTakeNoTurns(t *testing.T) {
 		}
 		ended.Wait()
 		r.Close()
+	}
+}
+
+func TestDiscardTakesWhatACancelledRestoreAttached(t *testing.T) {
+	for name, c := range map[string]struct {
+		untouched, inherited, taken bool
+		leastEpoch                  uint32
+	}{
+		"the restore's":        {leastEpoch: 1, taken: true},
+		"a later copy's":       {leastEpoch: 3},
+		"before any restore":   {leastEpoch: 1, untouched: true},
+		"while no agent lived": {leastEpoch: 1, inherited: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			machine, err := netns.Open(t.TempDir() + "/machine")
+			if err != nil {
+				t.Skip(err)
+			}
+			if err := machine.Rewrite(netns.Attachment{ID: 1, LeastEpoch: c.leastEpoch, Token: "t", Container: "copy"}); err != nil {
+				t.Fatal(err)
+			}
+			r := NewRuntime(Config{Machine: machine, Logger: slog.New(slog.DiscardHandler)})
+			defer r.Close()
+			e := &ending{Task: mover.Task{ID: 1, Untouched: c.untouched}, Epoch: 2, Arriving: true, inherited: c.inherited}
+			r.discard(e)
+			_, err = machine.Find(1)
+			if told, removed := e.Task.Container == "copy", err != nil; told != c.taken || removed != c.taken {
+				t.Errorf("the mover is told: %v; the record is removed: %v (%v); want %v", told, removed, err, c.taken)
+			}
+		})
 	}
 }
