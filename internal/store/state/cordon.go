@@ -115,7 +115,7 @@ const RestoredReason = "restored"
 func (m *Machine) cordonAfterCensus(rules census.Rules, perhapsCordoned, seenCordoned func(*Host) bool, formerRacks map[string][]HostID) {
 	drained := func(h *Host) bool { return h.empty() && !h.Retired && perhapsCordoned(h) }
 	closed := func(h *Host) bool {
-		return drained(h) || rules >= census.BusyRacksClose && seenCordoned(h) && slices.Contains(h.CordonReasons(), RestoredReason)
+		return drained(h) || rules >= census.BusyRacksClose && h.takesWork() && seenCordoned(h) && slices.Contains(h.CordonReasons(), RestoredReason)
 	}
 	standing := func(all []CordonEntry, restored bool) (kept []CordonEntry) {
 		for _, reason := range reasons(all) {

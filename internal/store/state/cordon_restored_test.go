@@ -1,6 +1,10 @@
 package state
 
-import "testing"
+import (
+	"testing"
+
+	"perch.example/perch/internal/wire"
+)
 
 func TestAReasonFromTheBackupDoesNotStandForALaterDrain(t *testing.T) {
 	w := newWorld(t, 2)
@@ -76,5 +80,20 @@ func TestARestoreKeepsTheCordonOfARackThatHasTasks(t *testing.T) {
 		if old.must(&Cordon{Selection: rack, Undo: true, Reason: RestoredReason}, Committed); join(6) {
 			t.Errorf("%s, and the rack cannot be opened", story)
 		}
+	}
+}
+
+func TestARestoreDoesNotCloseTheRackOfABusyTransientHost(t *testing.T) {
+	w := newWorld(t, 0)
+	join := func(w *world, i int) {
+		w.must(&RegisterHost{Name: name(i), Rack: "transient", Locator: locator(i), Kinds: []string{wire.ProgramKind}}, Committed)
+	}
+	join(w, 0)
+	w.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Count: 1, Host: name(0)}}}, Committed)
+	old := w.rewound()
+	w.must(&Cordon{Selection: Selection{Hosts: []string{name(0)}}}, Committed)
+	old.reconcile(someBase, w.find())
+	if join(old, 1); !old.host(0).Cordoned || old.host(1).Cordoned {
+		t.Errorf("the hosts are %+v and %+v", old.host(0), old.host(1))
 	}
 }

@@ -155,6 +155,9 @@ func noteTenants(m *Machine) {
 	}
 }
 
+// takesWork is false for a host that runs only its own program. It is given nothing, and that program could not dial under a cordon.
+func (h *Host) takesWork() bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
+
 // keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
 // host may have been drained.
 func (r *reconciler) keepCordons(m *Machine, sure bool) {
@@ -171,9 +174,7 @@ func (r *reconciler) keepCordons(m *Machine, sure bool) {
 			m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 		}
 	}
-	// A host that runs only its own program is given nothing, and that program could not dial under a cordon.
-	takesWork := func(h *Host) bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
-	m.cordonAfterCensus(f.Rules, func(h *Host) bool { return (h.Off || !sure) && takesWork(h) || cordoned(h) }, cordoned, r.formerRacks)
+	m.cordonAfterCensus(f.Rules, func(h *Host) bool { return (h.Off || !sure) && h.takesWork() || cordoned(h) }, cordoned, r.formerRacks)
 	for _, h := range m.hosts {
 		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
 		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
