@@ -10,12 +10,12 @@ The same happened if the spare answered the census itself (`rehearsals-host-answ
 **Fix.** Every census makes revisions leap by at least 2^28, and every host that it counts learns the new revision. So a host whose incarnation is over half a leap beyond all that the backup, the routers and the fleet's other hosts have seen
 registered with a store that none of them knew. Each span of the blind spot keeps that bound, so routers carry it to later restores. Such a stranger's higher epoch replaces no other host's copy, in the census or later, and its own copy is dropped.
 It still keeps the tasks that no other host has, since it may be the last host of a real store.
-The census made the same mistake with names: a spare that had registered under a live host's name won by its incarnation, and that host lost every task. A stranger now yields the name to a host that answers, and is fenced.
+The census made the same mistake with names: a spare that had registered under a live host's name won by its incarnation, and that host lost every task. A stranger now yields the name to a host that answers, and [goes by its address](second-restore-gives-a-name-to-a-given-up-host.md).
 
 **Tests.** `TestARehearsalsCopyReplacesNoLiveOne` fails in all its eight cases under the old rules. `TestARehearsalsHostTakesNoLiveHostsName` failed too. `TestALaterLifeFromARestoreThatOneHostRemembersGoesOn` holds the other side. Both scripts hold.
 
 **Cost.** Format 7 of the feed's snapshot and layout 10 of a router's account, both only after a census, and layout 11 of findings, which names the rules that apply them. Older findings set no bound, and so replay as they ran.
-If a real restore gave a host up and restarted its task, and the next restore counts that host but no node that knew of the first, the old copy now goes on and not the restarted one. The revisions are then just those of a rehearsal.
+A real restore's hosts can look like a rehearsal's, and then [an old copy goes on](second-restore-prefers-a-given-up-copy.md) and not the restarted one.
 
 **What is left,** which `rehearsals-host-outlasts-two-restores` shows. The spare is no stranger if a counted node has seen a revision as high as its incarnation, and the census has neither a backup nor a router's table with the bound of the restore that followed the rehearsal.
 That takes a second real restore, from a backup older than the first, with every router's table lost.

@@ -338,17 +338,24 @@ func (r *reconciler) doubtOutcomes(im *image) {
 func (r *reconciler) chooseHosts() {
 	r.live = make(map[addr.Locator]*census.Host)
 	named := make(map[string]addr.Locator)
+	var losers []addr.Locator
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Hosts)) {
 		h := r.findings.Hosts[at]
 		_, listed := slices.BinarySearch(r.latest.Hosts, at)
-		rival, taken := named[h.Name]
-		if !listed && h.Incarnation <= uint64(r.latest.Revision) && !r.latest.Blind.Hides(at, h.Incarnation) || taken && r.keepsName(rival, at) ||
-			at == 0 || !wellNamed(h) {
+		if !listed && h.Incarnation <= uint64(r.latest.Revision) && !r.latest.Blind.Hides(at, h.Incarnation) || at == 0 || !wellNamed(h) {
 			continue
 		}
-		delete(r.live, rival)
+		if rival, taken := named[h.Name]; taken {
+			if r.keepsName(rival, at) {
+				losers = append(losers, at)
+				continue
+			}
+			losers = append(losers, rival)
+			delete(r.live, rival)
+		}
 		r.live[at], named[h.Name] = h, at
 	}
+	r.keepNamesakes(losers, named)
 }
 
 // keepUncounted adds the silent hosts as the backup knew them, with the tasks that a router had there. One that it

@@ -105,7 +105,7 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 		m.Rewind() // the counters did not leap far enough, and only a census can raise them
 		return Outcome{Status: Committed}
 	}
-	if slices.ContainsFunc(found.Copies, m.outlivesAMove) {
+	if slices.ContainsFunc(found.Copies, func(c census.Copy) bool { return m.outlivesAMove(c) || m.yieldsOnHearsay(h, found.Incarnation, c) }) {
 		return outdated // it is asked again
 	}
 	if m.keepOwners(h, func() { m.takeCopies(h, found.Incarnation, found.Copies) }); m.Awaits(h) {
