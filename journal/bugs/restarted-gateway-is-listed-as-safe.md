@@ -6,4 +6,5 @@
 
 **Cause.** A host that is off is safe at once, and a registration does not clear `Host.Safe`.
 
-**Left to try.** Clear it when a gateway registers, behind the log's mark for amended rules. That was not built: a drain that is still open would have to watch the host again, and one that has ended has already answered.
+**Dropped on paper.** Clearing it when a gateway registers, behind the log's mark for amended rules, takes a few lines. But a drain never watches a host again once it is safe, so a rack's drain would end as aborted, blaming an uncordon, because one gateway restarted, even with a stand-in.
+And the drain that ended during the restart has already answered. Nothing was built.
