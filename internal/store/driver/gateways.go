@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 // A gateway is safe to switch off only while others pass all its prefixes. Only routers know those, so the leader asks.
+// It also asks the others themselves, since a router that was paused takes a dead gateway's queued words for new.
 
 const (
 	// gatewayDoubt is how long routers' answers may still name a gateway that died before the drain began.
@@ -22,13 +24,27 @@ const (
 
 type heardGateway struct {
 	prefixes []netip.Prefix
-	at       time.Time
+	at       time.Time // when a router last listed it
+	answered time.Time // when it last reported to this leader, whose link to it does not last
 }
 
 func (l *leader) askForGateways(now time.Time) {
 	for r := range l.answerable(now) {
 		l.sender.Send(r.locator, &wire.GatewayQuery{})
 	}
+	for _, at := range slices.Sorted(maps.Keys(l.gateways)) {
+		if h := l.standIn(at); h != nil {
+			l.contact(now, h)
+		}
+	}
+}
+
+// standIn returns the gateway at a locator, if it is meant to stay. One that is cordoned may be switched off too.
+func (l *leader) standIn(at addr.Locator) *state.Host {
+	if h := l.m.HostAt(at); h != nil && !h.Off && !h.Cordoned {
+		return h
+	}
+	return nil
 }
 
 func (l *leader) hearGateways(now time.Time, m *wire.Gateways) {
@@ -41,7 +57,15 @@ func (l *leader) hearGateways(now time.Time, m *wire.Gateways) {
 		}
 	}
 	for _, g := range m.List {
-		l.gateways[g.At] = heardGateway{slices.Clone(g.Prefixes), now}
+		l.gateways[g.At] = heardGateway{slices.Clone(g.Prefixes), now, l.gateways[g.At].answered}
+	}
+}
+
+// gatewayAnswered takes a report from any host.
+func (l *leader) gatewayAnswered(now time.Time, from addr.Locator) {
+	if g, ok := l.gateways[from]; ok {
+		g.answered = now
+		l.gateways[from] = g
 	}
 }
 
@@ -52,16 +76,17 @@ func (r *drainer) gatewayNeeded(now time.Time, s *source) (why Wait, needed bool
 	if h.Off || !h.IsGateway() {
 		return Wait{}, false
 	}
+	recent := func(heard time.Time) bool { return heard.After(settled) && now.Sub(heard) < gatewayFresh }
 	passes := func(at addr.Locator) []netip.Prefix {
-		if g := r.gateways[at]; g.at.After(settled) && now.Sub(g.at) < gatewayFresh {
+		if g := r.gateways[at]; recent(g.at) {
 			return g.prefixes
 		}
 		return nil
 	}
-	// A gateway that is cordoned may be switched off too. One with a wider prefix may filter, or lack this one's NAT.
+	// A gateway with a wider prefix may filter, or lack this one's NAT.
 	covered := func(p netip.Prefix) bool {
-		for at := range r.gateways {
-			if other := r.m.HostAt(at); other != nil && !other.Off && !other.Cordoned && slices.Contains(passes(at), p) {
+		for at, g := range r.gateways {
+			if r.standIn(at) != nil && recent(g.answered) && slices.Contains(passes(at), p) {
 				return true
 			}
 		}

@@ -76,3 +76,19 @@ func TestAGatewayThatDiedJustBeforeADrainIsNoStandIn(t *testing.T) {
 	r.after(wire.GatewayLife, func() { r.heardGateways = r.heardGateways[:1] })
 	r.drain(state.StartDrain{}).isHeldBy(NoTarget, onePrefix)
 }
+
+// A router that resumes from a pause takes the announcements in its queue for new.
+func TestADeadGatewayThatARouterStillListsIsNoStandIn(t *testing.T) {
+	r := newRig(t, 0, 1)
+	r.addRouter()
+	r.bootGateway("g", "r0", onePrefix)
+	at := r.bootGateway("dead", "r1", onePrefix).Locator
+	r.run(time.Second)
+	dead := r.at[at]
+	delete(r.at, at)
+	d := r.drain(state.StartDrain{})
+	d.isHeldBy(NoTarget, onePrefix)
+
+	r.at[at] = dead
+	d.ends(state.Committed)
+}

@@ -215,6 +215,7 @@ func (l *leader) heard(now time.Time, k *link, r *wire.Report) {
 	h := k.host
 	k.heard, k.quiet, k.asked, k.silent = now, r.Quiet, time.Time{}, false
 	k.tries, k.unreachable = 0, false
+	l.gatewayAnswered(now, h.Locator)
 	if h.Unreachable {
 		k.wait = firstRetry
 		l.timers.Advance(&k.timer, now) // to record that it is back
