@@ -106,6 +106,18 @@ func TestARenamedSocketIsRefused(t *testing.T) {
 	}
 }
 
+func TestARenamedSocketWithARelativeNameIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	pid := shared(t, bound(unix.SOCK_STREAM, "s"))
+	if _, err := inspect(t.Context(), pid, ""); err != nil {
+		t.Fatalf("refused before it was renamed: %v", err)
+	}
+	must(0, os.Rename("s", "new"))
+	if _, err := inspect(t.Context(), pid, ""); err == nil {
+		t.Error("accepted after it was renamed")
+	}
+}
+
 func TestAContainersSocketIsFoundBehindALinkedMount(t *testing.T) {
 	dir := must(filepath.EvalSymlinks(t.TempDir()))
 	t.Chdir(dir)
