@@ -14,4 +14,5 @@ Any other `discard` is withheld if the same network, id and device now have anot
 
 **Cost.** One more call to the agent in DEL, which an older agent refuses harmlessly. Each try of a container's `discard` reads the machine's records.
 
-**Left, by argument only.** A `discard` that follows a move, a fence or an operator's deletion can still meet a new container with that id whose ADD has not begun when it is given.
+**Left.** A `discard` that follows a move, a fence or an operator's deletion can still meet a new container with that id whose ADD has not begun when it is given.
+`discard-kills-a-container-before-its-add` shows it for a deletion, in three runs of three; the move and the fence are only argued.
