@@ -16,3 +16,15 @@ The first records were not kept, and a seed does not fix the timing, so neither 
 Instead eleven made-up waits were put to `late()` over a real record: the three that the guarantees allow were excused, and the eight near misses were reported.
 
 **Cost.** None to the product.
+
+## The first excuse was taken out again
+
+A second reader found `unroutable()` looser than the guarantee. It excused a task born within a restore or vouch, though replicas serve for part of those spans. It took a router that was cut only from the store
+for deaf, though hosts relay for it. And a sender with no journal never had an entry.
+
+The record does not say what a router knew or could reach through a host, so no exact excuse can be drawn from it. Such a wait is reported again, and needs a reader. Whether the first alarm was false is not known.
+
+The second excuse had the first of those mistakes too. It now ignores a fault of the store that began over 250 ms before the commit was heard of.
+
+The new plant `stall_with_no_entry` was missed with the old excuses, and is caught now.
+`PLANT=1` with `-faults none` catches all 37 and all 53. Over a record with restores, `safe_rack_runs` and `lost_in_a_move` were missed, and one plant wrote a malformed address; those are not mended.

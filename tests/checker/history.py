@@ -6,8 +6,8 @@ import bisect, collections, functools, ipaddress
 from collections import defaultdict as dd
 
 S, INF = 10**9, float("inf")
-AWAY = ("restore", "vouch", "power")  # the faults in which no replica serves
-UNDER_WAY = S // 4  # a commit's news or order may still be on its way for this long
+AWAY = ("restore", "vouch", "power", "majority")  # the faults that stop the store, for part of their span
+UNDER_WAY = S // 4  # a commit's order may still be on its way for this long
 GONE = ("host_registered", "host_off")  # the events that end an incarnation
 counts, broken = collections.Counter(), dd(list)
 
@@ -564,7 +564,6 @@ class Judge:
         NEXT = {None: "NEW RESTORE", "NEW": "RESUME STOP", "RESTORE": "RESUME STOP", "RESUME": "SUSPEND STOP FAIL", "FAIL": "STOP", "SUSPEND": "CHECKPOINT STOP", "CHECKPOINT": "RESUME STOP", "STOP": ""}
         s.fenced, s.epochs = {}, dd(dict)  # when a host first heard of each epoch of a task
         s.installed = dd(dict)  # and of each version, with its host
-        s.cached = dd(lambda: INF)  # when each host first had an entry for each epoch
         for run in sorted(s.J, key=s.began.get):
             h, state, since, top, ran = run.split(".")[0], {}, {}, {}, {}
             stopping, unwelcome = False, set()
@@ -575,7 +574,6 @@ class Judge:
                     id, v, at = int(f[2]), int(f[3]), f[5].strip("-")
                     check("B5 G16", v >= top.get(id, 0) and (over or v >= highest[h].get(id, 0)), "a host's version went back", run, f)
                     top[id], s.epochs[id][int(f[4])] = v, min(t, s.epochs[id].get(int(f[4]), INF))
-                    if at: s.cached[h, id, int(f[4])] = min(t, s.cached[h, id, int(f[4])])
                     s.installed[id][v] = min((t, s.name.get(at, "")), s.installed[id].get(v, (INF,)))
                     check("F3 B6", s.committed(id, v, int(f[4]), at), "a host installed what was never committed", run, f)
                 elif what == "STATS": check("F4", int(f[4]) <= int(f[5]), "a cache is over its bound", run, f); rest = f
@@ -759,23 +757,15 @@ class Judge:
     def started(s, id, host, t):
         """An echo task keeps no journal. It runs from its commit at t, unless its host could get no order, and at the latest from its first echo."""
         first = next((x for x in s.echoes[id] if x > t), INF)
-        for x, y in sorted((f["t0"], f["t1"]) for f in s.R["fault"] if f["what"] in (*AWAY, "majority") or host in f["nodes"] and f["what"] != "cut-pair"):
+        def stops_store(f): return f["what"] in AWAY and f["t0"] > t - UNDER_WAY  # a commit later in its span shows that the store served
+        for x, y in sorted((f["t0"], f["t1"]) for f in s.R["fault"] if stops_store(f) or host in f["nodes"] and f["what"] != "cut-pair"):
             if x < t + UNDER_WAY: t = max(t, y)
         return min(t, first)
-
-    def unroutable(s, key, t, senders):
-        """When no router was usable for a task that was created or restarted at t: each had missed that, and no replica served.
-        It matters only until the senders' hosts have an entry."""
-        every = [(f["t0"], f["t1"]) for f in s.R["fault"] if f["what"] in ("all-cut-store", "all-restart")]
-        deaf = [every + [(x, y) for x, y, what in s.faults.get(r["node"], []) if what != "cut-hosts"] for r in s.R["start"] if r["role"] == "router"]
-        known = max((s.cached[(h, *key)] for h in senders), default=INF)
-        return [(f["t0"], min(f["t1"], known)) for f in s.R["fault"]
-                if f["what"] in AWAY and t < f["t1"] and f["t0"] < known and all(longest(t, max(t, f["t0"]), spans) < UNDER_WAY for spans in deaf)]
 
     def late(s, nonce, st, me, you, a, b):
         """Takes out the time that the promise excuses, and judges the longest stretch that is left."""
         stays, out = [], [(p[0], p[1]) for p in st["paused"]]
-        for key, other in ((me, you), (you, me)):
+        for key in (me, you):
             revs, states = s.task[key[0]]
             stays += s.stays(key[0], a, b)
             born = next((r for r, t in zip(revs, states) if t and t[0] == "running" and t[4] == key[1]), None)
@@ -785,7 +775,6 @@ class Judge:
             stays += [(h, x, y) for (x, h), (y, _) in zip(known, known[1:]) if h and x < b and y > a]
             t = s.time_of(born) if born else INF
             out += [(0, t), (0, life[0][0] if life else s.started(key[0], s.at(s.task, key[0], born)[1], t) if born and s.kind.get(key[0]) == "echo" else INF)]
-            out += s.unroutable(key, t, {h for h, _, _ in s.stays(other[0], a, b)})
         hosts = {h for h, _, _ in stays}
         out += [(f["t0"], f["t1"]) for f in s.R["fault"] if f["what"] == "all-restart"]
         for h, x, y in stays:

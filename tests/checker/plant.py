@@ -70,6 +70,11 @@ def stall_without_the_store(R, J):
     t0, t1 = R["start"][0]["t"], R["end"][0]["t"]
     R["fault"] += [{"what": "all-cut-store", "nodes": ["r0"], "t0": t0, "t1": t1}, {"what": "power", "nodes": ["s0"], "t0": t0, "t1": t1}]
     stall(R, J)
+def stall_with_no_entry(R, J):
+    """No sender has an entry, but the routers are whole, and the store commits throughout a power cut's span."""
+    R["fault"].append({"what": "power", "nodes": ["s0"], "t0": R["start"][0]["t"], "t1": R["end"][0]["t"]})
+    for j in J.values(): j[:] = [f for f in j if f[1] != "I"]
+    stall(R, J)
 def taken_while_stopping(R, J):
     j, i = line(J, lambda f: f[1] == "STOP" and f[5] == "moved"); next(f for f in j if f[1] == "STOP")[5] = "closed"
 
@@ -180,7 +185,7 @@ def closed_for_nothing(R, J):
 
 BOTH = {message_twice: "B2", message_lost: "B2", wrong_task: "B4", version_back: "B5", two_copies: "M2", old_state: "F9", stream_broken: "F8", stall: "B3",
         stale_name("store"): "Names", stale_name("router"): "DNS", term_repeats: "Terms", old_term_taken: "Terms", drill_answers: "Apart",
-        stall_beside("cut-store"): "B3", stall_beside("cut-pair"): "B3", stall_without_the_store: "B3", taken_while_stopping: "M6"}
+        stall_beside("cut-store"): "B3", stall_beside("cut-pair"): "B3", stall_without_the_store: "B3", stall_with_no_entry: "B3", taken_while_stopping: "M6"}
 EXACT = {stale_read: "S6", refused_but_done: "S7", second_answer: "S8", aborted_called_committed: "M1", watch_gap: "S12", list_omits: "S13", cordon_forgotten: "E8",
          drain_repeats: "M14", safe_too_soon: "M13", plan_ignored: "Plans", group_overrun: "Plans", safe_in_service: "Safe", cancelled_but_moved: "Cancel",
          unannounced_change: "Mirror", never_fenced: "Fence", pause_ignored: "Updates", update_in_part: "Updates", lowered_limit_ignored: "Plans",
