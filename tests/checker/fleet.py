@@ -106,13 +106,22 @@ class Fleet(Judge):
             if why == "fenced" and s.fenced.get(run) and any(s.began[run] < x < t for x in s.offs[run.split(".")[0]]): return False
             if why == "closed" and any(what == "term" and s.began[run] < a < t < b for a, b, what in s.faults[run.split(".")[0]]): return False
             return s.ended.get(run, INF) > t + S
+        def superseded(run):
+            """It carried on from the state that was left at its address, though its name had since registered at another."""
+            h = run.split(".")[0]
+            *earlier, me = [r for r in s.R["start"] if r["node"] == h and r["t"] <= s.began[run]]
+            left = next((r for r in reversed(earlier) if r["at"] == me["at"]), None)
+            if not me["saves"] or not left or s.fenced.get(left["run"]): return False  # a fence erases the state
+            if any(r["node"] == h and left["t"] < r["t"] < me["t"] for r in s.R["reboot"]): return False
+            def up(r): return any(f[1] == "UP" for f in s.J.get(r["run"], []))
+            return up(left) and any(r["t"] > left["t"] and up(r) for r in earlier)
         for run, fenced in s.fenced.items():
             h, t = run.split(".")[0], s.ended.get(run, s.end)
             twin = any(r != run and r.split(".")[0] == h and s.began[r] < t and s.ended.get(r, INF) > s.began[run] for r in s.began)
             stated = any(s.began[run] - 5 * S < x < t for x in s.offs[h]) or any(g["t0"] < t and a < g["t"] and b > g["t0"] for g in s.R["gaveup"] for a, b, _ in s.faults[h])
             # A recovery may fall between a registration and its answer, and end that incarnation before it has run anything.
             unborn = {f[1] for f in s.J[run]} <= {"UP", "DOWN", "STATS"} and any(s.began[run] < f["t1"] and f["t0"] < int(s.J[run][0][0]) for f in s.recoveries)
-            if fenced: check("B11 R6 G8", twin or stated or unborn, "a host was fenced for nothing", run, s.when(t), s.around(t - 5 * S, t))
+            if fenced: check("B11 R6 G8", twin or stated or unborn or superseded(run), "a host was fenced for nothing", run, s.when(t), s.around(t - 5 * S, t))
         for key, all in s.lives.items():
             if key in s.failed: continue
             _, _, end, saved, run = all[-1]

@@ -547,6 +547,7 @@ func hostFaults(d dice) {
 				}
 			} else if d.one(4) { // a reboot
 				sh("rm -rf /run/saved-%s", n.name)
+				put("reboot", M{"node": n.name})
 			}
 			n.start()
 		case "pause", "paused-off":
