@@ -19,6 +19,8 @@ const (
 	// back. One that an operator has given up is asked lastTries times, which takes 3 s.
 	strayTries = 6
 	lastTries  = 9
+	// For orderLasts, the repeats of an order to give up silent nodes are that same order. It outlasts the command's usual wait.
+	orderLasts = 40 * time.Second
 	// A router must name a rival for so long without a break, which the last words of a store that was just stopped do not.
 	rivalFor   = time.Second
 	haltFor    = time.Second
@@ -41,6 +43,7 @@ type counter struct {
 	poll         timer.Timer
 	latest       *census.Router // of the router that got furthest, unless the store got further
 	accepted     bool           // an operator has given up those that stay silent
+	ordered      time.Time      // when
 	otherHistory bool           // an operator has accepted that the backup is of one
 	takeOver     bool           // an operator has said that the fleet's store is stopped for good
 	served       bool           // it last halted because a router still heard that store
@@ -59,6 +62,7 @@ type node struct {
 	needed  bool // an operator named it, or it has begun to answer
 	router  bool
 	gone    bool // a new process is registering there
+	spared  bool // it is a host that was answering at the last order to give up, or has since
 	tries   int  // since it last answered
 	queued  bool
 	timer   timer.Timer
@@ -139,9 +143,10 @@ func (d *Driver) Reconcile(now time.Time, ask []addr.Locator, giveUp bool) error
 		for _, l := range ask {
 			c.meet(now, l).needed = true
 		}
-		if giveUp && !c.accepted { // only silence after the order counts
-			c.accepted = true
+		if giveUp && (!c.accepted || now.Sub(c.ordered) >= orderLasts) { // only silence before and after the order counts
+			c.accepted, c.ordered = true, now
 			for _, n := range c.all {
+				n.spared = n.spared && n.tries < strayTries
 				if n.incarnation == 0 || c.vacant {
 					n.tries = 0
 					c.enqueue(now, n)
@@ -313,7 +318,7 @@ func (c *counter) receive(now time.Time, from addr.Locator, m *wire.Holdings) {
 	case m.Incarnation != 0:
 		c.meetRouters(now, m.Routers)
 		news := m.Incarnation != n.incarnation
-		if n.incarnation, n.needed, n.tries = m.Incarnation, true, 0; !c.vacant {
+		if n.incarnation, n.needed, n.spared, n.tries = m.Incarnation, true, true, 0; !c.vacant {
 			c.timers.Stop(&n.timer)
 		} else if news {
 			c.enqueue(now, n)
@@ -385,7 +390,7 @@ func (c *counter) review(now time.Time) {
 		case n.done:
 			p.Answered++
 		case !n.gone && (n.needed || isHost || slices.Contains(routers, n.locator)):
-			waits := !c.accepted || n.tries < lastTries
+			waits := !c.accepted || n.spared || n.tries < lastTries
 			asking, askingRouters = asking || waits, askingRouters || waits && n.router && !isHost && n.incarnation == 0
 			mayAnswer = mayAnswer || n.tries < lastTries
 			if n.incarnation != 0 && !c.vacant {

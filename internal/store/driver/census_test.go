@@ -372,6 +372,36 @@ func TestOnlyANodeThatStaysSilentAfterTheOrderIsGivenUp(t *testing.T) {
 	}
 }
 
+func TestAnOrderSparesAHostThatWasAnswering(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		r := newCensusRig(t, 2)
+		cut := r.hosts[0].locator
+		account := r.accounts[cut]
+		delete(r.accounts, someRouter)
+		r.m.Rewind()
+		if p := r.expectWaiting(); !slices.Equal(p.Silent, []addr.Locator{someRouter}) {
+			t.Fatalf("the progress is %+v", p)
+		}
+		order := func(lasting time.Duration) { // as the command repeats it
+			for range lasting / censusPoll {
+				r.reconcile(true)
+				r.run(censusPoll)
+			}
+		}
+		order(time.Second)
+		delete(r.accounts, cut)
+		if order(29 * time.Second); !r.m.Rewound() || !slices.Contains(r.Progress().Silent, cut) {
+			t.Fatalf("the store does not wait for the host: %+v", r.m.Counts())
+		}
+		if returns {
+			r.accounts[cut] = account
+			r.expectWhole(2)
+		} else if order(30 * time.Second); r.m.Rewound() {
+			t.Errorf("a second order did not end the census: %+v", r.Progress())
+		}
+	}
+}
+
 func TestHostsLeadACensusToRoutersThatTheBackupLacks(t *testing.T) {
 	r := newCensusRig(t, 2)
 	const router, added addr.Locator = 501, 2000
