@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -166,10 +167,18 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		for end := time.Now().Add(*wait); ; time.Sleep(censusPoll) {
 			census, err := s.Reconcile(ctx, request)
+			var missed []addr.Locator
+			if err == nil && census == nil && !request.GiveUp {
+				missed, err = unlisted(ctx, s, request.Ask)
+			}
 			switch {
 			case client.ReasonOf(err) == client.NoMajority && time.Now().Before(end): // as while replicas rebuild a large table
 			case err != nil:
 				return err
+			case len(missed) > 0 && time.Now().After(end):
+				return fmt.Errorf("the census is over, but the store has not heard from %s; tasks that read as lost may be running there, "+
+					"so restart none until each is back or known to be off", joinLocators(missed))
+			case len(missed) > 0:
 			case census == nil:
 				if err := a.result(committed, "The store is whole. Tasks that no host runs are in `perch task list --state lost`."); err != nil || a.json {
 					return err
@@ -180,6 +189,29 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 			}
 		}
 	})
+}
+
+// unlisted returns the named nodes that the store does not know. A census can end before it is told of them.
+func unlisted(ctx context.Context, s session, named []addr.Locator) ([]addr.Locator, error) {
+	if len(named) == 0 {
+		return nil, nil
+	}
+	known := map[addr.Locator]bool{}
+	for h, err := range s.ListHosts(ctx, client.HostFilter{}) {
+		if err != nil {
+			return nil, err
+		}
+		known[h.Locator] = true
+	}
+	leader, err := s.Leader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	status, err := s.Status(ctx, leader)
+	for _, r := range status.Routers {
+		known[r.Locator] = true
+	}
+	return slices.DeleteFunc(slices.Clone(named), func(at addr.Locator) bool { return known[at] }), err
 }
 
 func parseLocators(texts []string) ([]addr.Locator, error) {

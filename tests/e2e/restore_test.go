@@ -125,6 +125,9 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	s.streamsFlow()
 	s.restore(file, replicas)
 	s.contains(s.exits(0, "store", "reconcile", "--wait", "1m").stdout, "--state lost`.\nHosts")
+	const missed = "127.0.0.1:9" // named too late for the census to ask it
+	s.contains(s.exits(exitFailed, "store", "reconcile", missed, "--wait", "200ms").stderr, missed)
+	s.run("store", "reconcile", s.role("host")[0].Locator, s.role("router")[0].Locator)
 	s.expectWhole(h)
 
 	// The same backup again, which now lacks a whole recovery too.
