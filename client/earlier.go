@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"perch.example/perch/api/perchv1"
 )
 
 // lastKnown has, for the messages of writes that have grown since, the last field that the third release reads.
@@ -20,7 +22,7 @@ func checkForEarlierStore(m protoreflect.Message) (err error) {
 		return nil
 	}
 	m.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		if field.Number() > last {
+		if field.Number() > last && value.Interface() != perchv1.DrainMode_DRAIN_MODE_ALL.Number() { // which is what it does anyway
 			err = &Error{Outcome: Refused, Reason: WrongState, Detail: fmt.Sprintf("the store runs an earlier release, which would ignore %s; upgrade it first", field.Name())}
 		} else if field.IsList() && field.Message() != nil {
 			for i := 0; i < value.List().Len() && err == nil; i++ {

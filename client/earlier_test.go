@@ -24,6 +24,10 @@ func TestNoWriteGoesToAStoreThatWouldIgnorePartOfIt(t *testing.T) {
 	c.term.Store(0)
 	must(c.Move(t.Context(), MoveRequest{ID: 1}))
 
+	if err := checkForEarlierStore(must(DrainRequest{Rack: "r", Mode: "all"}.message()).ProtoReflect()); err != nil {
+		t.Errorf("the command's default drain gives %v", err)
+	}
+
 	f.date = func() string { return rpc.Date(0, 0) } // it has been upgraded
 	c.term.Store(7)
 	must(c.Move(t.Context(), MoveRequest{ID: 1}))

@@ -14,4 +14,6 @@
 
 **What failed.** The first cure refused every write to such a store. Both upgrade tests failed, rightly: that release's manual lets clients be upgraded in any order.
 
+The second refused every `perch drain`, whose default mode is a new field; an independent test of the fix found that (`old-store-refuses-a-plain-drain`). That one value now passes.
+
 **Not covered.** gRPC clients of one's own, which the changelog warns. `store reconcile` and `replica` take no date; their new fields only permit more, or resume a change.

@@ -45,6 +45,21 @@ bugs:
     readme: >-
       A restore forgets a rack's cordon that was made after the backup if its hosts were then all retired, or one was uncordoned. Hosts that join it take tasks. Cordon the rack again.
     ci: [restore-drops-a-vacant-racks-cordon]
+  - name: second-restore-prefers-a-given-up-copy
+    kind: lost data
+    readme: >-
+      After two restores of one backup, the second without routers' tables, a machine that the first gave up and that is back can replace restarted tasks with its old copies, unless the hosts that joined in between are most of the fleet. Take a backup after every restore or vouch.
+    on_request: [second-restore-prefers-a-given-up-copy]
+  - name: rehearsals-copy-beats-a-missed-hosts-task
+    kind: lost data
+    readme: >-
+      If a rehearsal's agent is left running and a later restore counts it before a host that the census missed, its copies replace that host's live tasks. Stop a rehearsal's agents, and name new hosts to `perch store reconcile`.
+    on_request: [rehearsals-copy-beats-a-missed-hosts-task]
+  - name: discard-kills-a-container-before-its-add
+    kind: lost data
+    readme: >-
+      A `discard` after a move, a fence or `perch task delete` can end a new container with the same id whose ADD has not begun. Give each run a new id.
+    ci: [discard-kills-a-container-before-its-add]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -116,6 +131,11 @@ bugs:
     readme: >-
       An agent that returns with another directory, without `--namespaces`, or with both another name and another address, cuts its given-up containers off but does not have the mover stop them. Remove them with their runtime.
     on_request: [fresh-agent-gives-no-discard]
+  - name: restarted-gateway-is-listed-as-safe
+    kind: wrong answer
+    readme: >-
+      A gateway that was called safe, even just for being stopped during its drain, stays listed as safe after it restarts or its stand-in stops. Drain it again just before switching it off.
+    on_request: [restarted-gateway-is-listed-as-safe]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
@@ -215,7 +235,7 @@ bugs:
   - name: outside-tcp-outwaits-an-outage
     kind: other promise
     readme: >-
-      After an outage, an outside client's TCP through a gateway can wait about as long again, since nothing resends for it. No byte is lost.
+      After an outage, an outside client's TCP through a gateway can wait about as long again, since nothing resends for it, or five times as long as its handshake was delayed. No byte is lost.
     on_request: [outside-tcp-outwaits-an-outage]
   - name: criu-move-cuts-a-sleep-short
     kind: other promise
@@ -284,3 +304,8 @@ bugs:
     readme: >-
       A CRIU move of a container that is just starting or ending a program can freeze it for 10 s, and abort. Under cgroup v1 a move can also abort while the container is at its CPU quota. Move it again, or raise the quota.
     on_request: [criu-freezes-a-spawning-container]
+  - name: removed-router-returns-after-a-restore
+    kind: other promise
+    readme: >-
+      A router that is cut off through a restore, and removed meanwhile, may register again when its link returns. Stop it, and remove it again.
+    on_request: [removed-router-returns-after-a-restore]
