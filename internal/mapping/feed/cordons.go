@@ -19,6 +19,12 @@ func (s *State) Cordoned() []addr.Locator {
 	return slices.Compact(slices.Sorted(maps.Values(s.cordons)))
 }
 
+// HasCordon reports whether Cordoned covers a host.
+func (s *State) HasCordon(host uint32) bool {
+	_, cordoned := s.cordons[host]
+	return cordoned
+}
+
 // NoteCordon adds a cordon that no change leads to. It counts as a write.
 func (s *State) NoteCordon(host uint32, at addr.Locator) {
 	if s.cordons == nil {
@@ -31,8 +37,8 @@ func (s *State) NoteCordon(host uint32, at addr.Locator) {
 func (s *State) ForgetCordon(host uint32) { delete(s.cordons, host) }
 
 func (s *State) applyCordon(c Change) {
-	switch _, cordoned := s.cordons[c.Host()]; {
-	case c.Kind == HostCordoned, c.Kind == HostRegistered && cordoned:
+	switch {
+	case c.Kind == HostCordoned, c.Kind == HostRegistered && s.HasCordon(c.Host()):
 		s.NoteCordon(c.Host(), c.Locator)
 	case c.Kind == HostUncordoned, c.Kind == HostRetired:
 		s.ForgetCordon(c.Host())

@@ -81,6 +81,17 @@ func (m *Machine) cordon(rack string, hosts []*Host, e CordonEntry) {
 	}
 	for _, h := range hosts {
 		m.setCordons(h, withEntries(h.Cordons, e))
+		m.tellCordon(h)
+	}
+}
+
+// untold reports whether routers lack a host's cordon, as they do if a census made it only because the host was off.
+func (m *Machine) untold(h *Host) bool { return h.Cordoned && !m.feed.HasCordon(uint32(h.ID)) }
+
+// tellCordon must follow whatever gives such a cordon a meaning, or the next census would lift it.
+func (m *Machine) tellCordon(h *Host) {
+	if m.amended && m.untold(h) {
+		m.announce(feed.HostCordoned, h)
 	}
 }
 
@@ -181,6 +192,12 @@ func (s *Selection) resolve(m *Machine) ([]*Host, Outcome) {
 	return slices.Compact(hosts), Outcome{}
 }
 
+// hasUntold reports whether routers lack the cordon of any of the hosts.
+func (s *Selection) hasUntold(m *Machine) bool {
+	hosts, _ := s.resolve(m)
+	return slices.ContainsFunc(hosts, m.untold)
+}
+
 func noRack(name string) Outcome { return Refusal(NotFound, "there is no rack %q", name) }
 
 // Cordon stops hosts from taking new tasks, and so too any host that joins the rack. With Undo it lifts
@@ -244,10 +261,14 @@ func (m *Machine) tooManyReasons(rack string, hosts []*Host, reason string) (Out
 
 func (op *Cordon) lifts(e CordonEntry) bool { return op.All || e.Reason == op.Reason }
 
-// amends reports whether an uncordon leaves its rack cordoned, and none of the rack's hosts to show it.
+// amends reports whether a cordon has news for the routers, or an uncordon leaves its rack cordoned and none of the
+// rack's hosts to show it.
 func (op *Cordon) amends(m *Machine) bool {
+	if !op.Undo {
+		return op.hasUntold(m)
+	}
 	stays := func(all []CordonEntry) bool { return len(withoutEntries(all, op.lifts)) > 0 }
-	return op.Undo && stays(m.rackCordons[op.Rack]) && !slices.ContainsFunc(m.racks[op.Rack], func(h *Host) bool { return stays(h.Cordons) })
+	return stays(m.rackCordons[op.Rack]) && !slices.ContainsFunc(m.racks[op.Rack], func(h *Host) bool { return stays(h.Cordons) })
 }
 
 // lift counts the hosts that other reasons keep cordoned, and names the first, or else a rack that they do.

@@ -97,6 +97,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 			h.Ghost = Ghost{}
 		}
 	})
+	m.tellCordon(h)
 	if newcomer && op.Cordon != "" {
 		m.cordon("", []*Host{h}, CordonEntry{Reason: op.Cordon})
 	}
@@ -106,6 +107,11 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	}
 	m.touched(h)
 	return Outcome{Status: Committed, Incarnation: h.Incarnation, Count: lost}
+}
+
+func (op *RegisterHost) amends(m *Machine) bool {
+	h := m.byName[op.Name]
+	return h != nil && m.untold(h)
 }
 
 // InTheWay returns the hosts that alone keep the registration from committing: the one that has its name at

@@ -136,7 +136,7 @@ func (p *Plan) strays(m *Machine, d *Drain) bool {
 
 func (op *StartDrain) amends(m *Machine) bool {
 	targets, _ := op.targets(m)
-	return op.strays(m, &Drain{Targets: targets, ExcludeRacks: op.ExcludeRacks})
+	return op.hasUntold(m) || op.strays(m, &Drain{Targets: targets, ExcludeRacks: op.ExcludeRacks})
 }
 
 func (op *UpdateDrain) amends(m *Machine) bool {
