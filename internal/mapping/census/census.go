@@ -174,9 +174,11 @@ const (
 	BusyRacksClose
 	// SureKinds takes no task's kind from entries that may never have committed.
 	SureKinds
+	// NewcomersJoin puts the hosts that came into a rack since the backup under its cordons.
+	NewcomersJoin
 
 	// LatestRules are those of new findings.
-	LatestRules = SureKinds
+	LatestRules = NewcomersJoin
 )
 
 // Findings are a whole census.

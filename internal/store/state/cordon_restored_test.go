@@ -1,8 +1,10 @@
 package state
 
 import (
+	"slices"
 	"testing"
 
+	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/wire"
 )
 
@@ -95,5 +97,44 @@ func TestARestoreDoesNotCloseTheRackOfABusyTransientHost(t *testing.T) {
 	old.reconcile(someBase, w.find())
 	if join(old, 1); !old.host(0).Cordoned || old.host(1).Cordoned {
 		t.Errorf("the hosts are %+v and %+v", old.host(0), old.host(1))
+	}
+}
+
+func TestARestoreKeepsARacksCordonOnHostsThatJoinedSinceTheBackup(t *testing.T) {
+	const stayed, moved, added = 0, 2, 5
+	rack := Selection{Rack: "r0"}
+	for story, c := range map[string]struct {
+		lifted, unsure, olderLog bool
+		want                     bool
+	}{
+		"the cordon stands":                 {want: true},
+		"it was lifted":                     {lifted: true},
+		"routers cannot show it was lifted": {lifted: true, unsure: true, want: true},
+		"an older log is replayed":          {olderLog: true},
+	} {
+		w := newWorld(t, 3)
+		w.must(&Cordon{Selection: rack, Reason: "power"}, Committed)
+		old, op := w.rewound(), w.returning(moved, moved)
+		op.Rack = rack.Rack
+		w.must(op, Committed)
+		w.must(&RegisterHost{Name: name(added), Rack: rack.Rack, Locator: locator(added), Kinds: []string{kind}}, Committed)
+		if c.lifted {
+			w.must(&Cordon{Selection: rack, Reason: "power", Undo: true}, Committed)
+		}
+		f := w.find()
+		if f.Current = !c.unsure; c.olderLog {
+			f.Clock, f.Rules = someBase, census.SureKinds
+			old.as(Key{}, &BeginCensus{Base: someBase})
+			old.as(Key{}, &StageFindings{Base: someBase, Bytes: string(f.Append(nil))})
+			old.as(Key{}, &Reconcile{Base: someBase, Pieces: 1})
+		} else {
+			old.reconcile(someBase, f)
+		}
+		old.must(&Cordon{Selection: rack, Reason: RestoredReason, Undo: true}, Committed)
+		for host, want := range map[int]bool{stayed: true, moved: c.want, added: c.want} {
+			if got := old.host(host).CordonReasons(); slices.Contains(got, "power") != want {
+				t.Errorf("%s, and %s is cordoned for %q", story, name(host), got)
+			}
+		}
 	}
 }

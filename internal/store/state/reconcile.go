@@ -174,7 +174,13 @@ func (r *reconciler) keepCordons(m *Machine, sure bool) {
 			m.cordon("", []*Host{h}, CordonEntry{Reason: RestoredReason})
 		}
 	}
-	m.cordonAfterCensus(f.Rules, func(h *Host) bool { return (h.Off || !sure) && h.takesWork() || cordoned(h) }, cordoned, r.formerRacks)
+	perhapsCordoned := func(h *Host) bool { return (h.Off || !sure) && h.takesWork() || cordoned(h) }
+	for _, name := range r.newcomers {
+		if h := m.byName[name]; perhapsCordoned(h) { // or else the rack's cordon had been lifted, at least from this host
+			m.joined(h)
+		}
+	}
+	m.cordonAfterCensus(f.Rules, perhapsCordoned, cordoned, r.formerRacks)
 	for _, h := range m.hosts {
 		// Merely being off is not passed on, or the next census would take it for a sign of a drained rack.
 		if merelyOff := h.Off && !cordoned(h) && slices.Equal(h.CordonReasons(), []string{RestoredReason}); merelyOff {
@@ -205,6 +211,8 @@ type reconciler struct {
 	span feed.Span
 	// formerRacks are where the backup has the uncounted hosts that have registered since.
 	formerRacks map[string][]HostID
+	// newcomers are the names of the hosts that the backup does not have in their racks.
+	newcomers []string
 }
 
 func newReconciler(m *image, f *census.Findings) (*reconciler, error) {
@@ -514,6 +522,9 @@ func (r *reconciler) hosts(im *image) {
 		h := named(found.Name)
 		if h.Incarnation != found.Incarnation { // another machine may have been given the name since
 			h.machine = ""
+		}
+		if h.Rack != found.Rack && r.findings.Rules >= census.NewcomersJoin {
+			r.newcomers = append(r.newcomers, h.Name)
 		}
 		h.Rack, h.Kinds, h.Locator, h.Incarnation = found.Rack, slices.Compact(slices.Sorted(slices.Values(found.Kinds))), at, found.Incarnation
 		h.Off, h.Retired, h.RetiredAt, h.Acked = false, false, 0, r.old.recovery.base
