@@ -1,6 +1,7 @@
 package bulletin
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/tests/known"
 )
 
 // subscribe has a host list tasks at their present versions, to the fleet's first router.
@@ -275,4 +277,26 @@ func TestASubscriberHearsOfAMissingTaskOnceItIsFound(t *testing.T) {
 	if !f.hears(missing) {
 		t.Error("the host was not told of the task's move")
 	}
+}
+
+// A host that another router has taken over may subscribe before its gap is filled.
+func TestAHostThatSubscribesWithAGapHearsOfADeletionInIt(t *testing.T) {
+	f := invitedFleet(t, 1)
+	in, p := f.hosts[firstHost], f.publishers[0]
+	cached, _ := f.state.Table().Get(1)
+	before := *in
+	f.apply(feed.Change{Kind: feed.TaskDeleted, ID: 1, Epoch: 2})
+	deleted := f.state.Revision()
+	f.run(2 * minLap)
+	*in = before
+	interests := []wire.Interest{{ID: 1, Version: cached.Version}}
+	p.Subscribe(f.now, firstHost, &wire.Subscribe{Ticket: in.receipt.Ticket, Serial: 1, Stage: wire.Complete, Interests: interests}, f.state)
+	if p.Resend(f.now, firstHost, in.place); in.ticket == 0 || in.place != deleted {
+		t.Fatalf("the host has the news up to %d, under ticket %d", in.place, in.ticket)
+	}
+	var symptom error
+	if len(in.receipt.News) == 0 && !slices.Contains(in.got, deleted) {
+		symptom = errors.New("neither the receipt nor the resent news has the deletion")
+	}
+	known.Fails(t, "paused-router-leaves-deleted-tasks-running", symptom)
 }
