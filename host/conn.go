@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
@@ -41,7 +42,8 @@ type Conn struct {
 	mu          sync.Mutex    // guards the rest; never held while entering the loop
 	changed     chan struct{} // closed at the next change; nil while nobody waits
 	inbox       [][]byte
-	waiting     int // bytes in inbox
+	spilled     []byte // the messages after inbox's, each behind its length
+	waiting     int    // bytes in both
 	paused      bool
 	reported    time.Time // when the stream was last told that c is being read
 	full        bool
@@ -104,9 +106,8 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 	var resume, report bool
 	err = c.await(ctx, func() (bool, error) {
 		switch {
-		case len(c.inbox) > 0:
-			msg, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
-			c.charge(-len(msg) - messageOverhead)
+		case len(c.inbox) > 0 || len(c.spilled) > 0:
+			msg = c.take()
 			if resume = c.paused && c.waiting <= c.room()/2; resume {
 				c.paused = false
 			} else if report = c.paused && time.Since(c.reported) >= reportEvery; report {
@@ -125,6 +126,23 @@ func (c *Conn) Receive(ctx context.Context) (msg []byte, err error) {
 		_ = c.listener.do(func() { stream.NoteReading(c.stream) })
 	}
 	return msg, err
+}
+
+// take removes the first message. The caller holds mu.
+func (c *Conn) take() (msg []byte) {
+	if len(c.inbox) > 0 {
+		msg, c.inbox[0], c.inbox = c.inbox[0], nil, c.inbox[1:]
+		c.charge(-len(msg) - messageOverhead)
+		return msg
+	}
+	size, start := binary.Uvarint(c.spilled)
+	end := start + int(size)
+	msg = bytes.Clone(c.spilled[start:end])
+	if c.spilled = c.spilled[end:]; len(c.spilled) == 0 {
+		c.spilled = nil
+	}
+	c.charge(-end)
+	return msg
 }
 
 // CloseSend tells the peer that no more will be sent. Receive goes on working.
@@ -151,7 +169,7 @@ func (c *Conn) Close() error {
 
 func (c *Conn) drop() {
 	c.update(func() {
-		c.closed, c.inbox, c.err = true, nil, ErrStreamClosed
+		c.closed, c.inbox, c.spilled, c.err = true, nil, nil, ErrStreamClosed
 		c.charge(-c.waiting)
 	})
 }
@@ -205,6 +223,12 @@ func (c *Conn) update(change func()) {
 func (c *Conn) arrived(msg []byte) {
 	c.update(func() {
 		if c.closed {
+			return
+		}
+		// Only a stream whose peer has gone delivers past a pause. Packed, its messages take no more room than they did there.
+		if before := len(c.spilled); c.paused || before > 0 {
+			c.spilled = append(binary.AppendUvarint(c.spilled, uint64(len(msg))), msg...)
+			c.charge(len(c.spilled) - before)
 			return
 		}
 		c.inbox = append(c.inbox, bytes.Clone(msg))

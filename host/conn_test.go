@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -121,6 +122,32 @@ func TestAListenerHoldsLittleForStreamsThatNobodyReads(t *testing.T) {
 		for range each {
 			must(conn.Receive(c.ctx))
 		}
+	}
+}
+
+func TestSmallMessagesPastTheLimitStaySmall(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	a := c.startHost(host.Config{})
+	conn := must(a.Dial(c.ctx, c.create(host.EchoKind, a)))
+	messages := make([][]byte, 100_000)
+	for i := range messages {
+		messages[i] = bytes.Repeat([]byte{byte(i)}, i%3)
+	}
+	messages = append(messages, make([]byte, 1000))
+	if held := must(conn.Spill(messages)); held > 1<<20+2*len(messages) {
+		t.Errorf("it holds %d bytes", held)
+	}
+	for i, want := range messages {
+		if i == len(messages)/2 { // it has room again, and this must not overtake
+			must(conn.Spill([][]byte{[]byte("last")}))
+		}
+		if got := must(conn.Receive(c.ctx)); !bytes.Equal(got, want) {
+			t.Fatalf("message %d is %x, want %x", i, got, want)
+		}
+	}
+	if got, held := must(conn.Receive(c.ctx)), must(conn.Spill(nil)); string(got) != "last" || held != 0 {
+		t.Errorf("the last message is %q, and %d bytes are left", got, held)
 	}
 }
 

@@ -13,3 +13,14 @@ func (l *Listener) Fail() {
 	_ = l.do(func() { l.env.Fail(errors.New("crashed")) })
 	<-l.ended
 }
+
+// Spill gives c messages past its pause, as a stream does whose peer has gone, and returns the bytes that it then holds.
+func (c *Conn) Spill(messages [][]byte) (held int, err error) {
+	err = c.listener.do(func() {
+		for _, msg := range messages {
+			c.arrived(msg)
+		}
+		c.update(func() { held = c.waiting })
+	})
+	return held, err
+}
