@@ -126,8 +126,12 @@ func (s *Stream) appendTo(b []byte) []byte {
 
 func (s *Stream) appendFlight(b []byte) []byte {
 	e, f := s.ep, s.flight
+	ackAt := f.ackAt
+	if f.ended != nil {
+		ackAt = e.clock // the error is not saved, and the answer to this packet brings it back
+	}
 	b = appendUints(b, uint64(s.cwnd), uint64(s.threshold), micros(e.clock-s.quietSince), joinAge(f.cookie, f.peerAge),
-		e.saveDeadline(f.retryAt), e.saveDeadline(f.ackAt), uint64(f.retries), uint64(f.silence), uint64(min(f.unacked, 2)),
+		e.saveDeadline(f.retryAt), e.saveDeadline(ackAt), uint64(f.retries), uint64(f.silence), uint64(min(f.unacked, 2)),
 		f.order, uint64(f.out.len()), uint64(f.sent), max(f.recovery.until, s.acked)-s.acked)
 	for i := range f.out.len() {
 		seg := f.out.at(i)

@@ -46,7 +46,7 @@ type flight struct {
 	partial []byte // the start of a message that spans segments
 	missing int    // the bytes that it lacks
 	read    bool   // the task has, since the last timeout
-	ended   error  // what follows the unread segments; after a move, the next packet finds it out again
+	ended   error  // what follows the unread segments
 	unacked int
 	ackAt   time.Duration
 

@@ -332,9 +332,7 @@ func TestAcknowledgedMessagesOutliveTheirSender(t *testing.T) {
 					reader.move()
 					n.run(5 * time.Second)
 				}
-				if reader.with(in, (*Stream).Unpause); moves && in.err == nil {
-					reader.send(in, "late") // it finds out again by its next packet
-				}
+				reader.with(in, (*Stream).Unpause)
 				n.run(5 * time.Second)
 			}
 			if reader.want(in, messages...); in.eof != closes || in.err == nil || !moves && !errors.Is(in.err, want) {
@@ -343,6 +341,35 @@ func TestAcknowledgedMessagesOutliveTheirSender(t *testing.T) {
 			if errors.Is(want, ErrRestarted) {
 				reader.want(reader.order[1], "new")
 				sender.want(sender.order[0])
+			}
+		}
+	}
+}
+
+func TestAMoveKeepsTheErrorThatFollowsASmallBacklog(t *testing.T) {
+	for cause, depart := range departures {
+		for variant := range 8 {
+			dialed, twice, waits := variant&1 != 0, variant&2 != 0, variant&4 != 0
+			n, sender, reader, out, in := opened(t)
+			if dialed {
+				sender, reader, out, in = reader, sender, in, out
+			}
+			reader.with(in, (*Stream).Pause)
+			sender.send(out, "last")
+			n.run(time.Second)
+			depart(n, sender, reader)
+			n.run(5 * time.Second)
+			if reader.move(); twice {
+				reader.move()
+			}
+			if waits {
+				n.run(5 * time.Second)
+			}
+			reader.with(in, (*Stream).Unpause)
+			n.run(5 * time.Second)
+			reader.do(reader.ep.Tick) // as a host does after a refusal
+			if reader.want(in, "last"); in.err == nil {
+				t.Errorf("variant %03b: no error followed %q", variant, cause)
 			}
 		}
 	}
