@@ -375,6 +375,20 @@ func TestAMoveKeepsTheErrorThatFollowsASmallBacklog(t *testing.T) {
 	}
 }
 
+func TestAPausedStreamThatTimesOutReportsItsPeersEnd(t *testing.T) {
+	for want, depart := range departures {
+		n, sender, reader, out, in := opened(t)
+		reader.with(in, (*Stream).Pause)
+		sender.send(out, "last")
+		n.run(time.Second)
+		depart(n, sender, reader)
+		reader.send(in, "reply")
+		if n.run(20 * time.Minute); !errors.Is(in.err, want) {
+			t.Errorf("got %v, want %v", in.err, want)
+		}
+	}
+}
+
 func TestAFullStreamFailsThoughItIsPaused(t *testing.T) {
 	for want, depart := range departures {
 		n, a, b, ea, eb := opened(t)

@@ -1,6 +1,9 @@
 package stream
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Streams recover no faster than Linux TCP, so that a packet lost by the mapping layer shows. The only
 // timer that sends a segment again is the one below.
@@ -94,7 +97,7 @@ func (s *Stream) timeout() {
 	f.retryAt, f.retries = never, min(f.retries+1, maxSilence)
 	if f.silence > maxSilence {
 		if s.spill(); !s.is(dead) {
-			s.abort(ErrTimeout)
+			s.abort(cmp.Or(f.ended, ErrTimeout))
 		}
 		return
 	}
