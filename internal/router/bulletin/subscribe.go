@@ -142,7 +142,10 @@ func (p *Publisher) take(r *reader, m *wire.Subscribe, state *feed.State) {
 		}
 		p.receipt.Taken++
 		mapping, status := state.Table().Get(i.ID)
-		if status == table.Deleted && !state.Table().Missing(i.ID) { // there will never be news of it
+		if status == table.Deleted && !state.Table().Missing(i.ID) { // there will be no later news, so the filter leaves it out
+			if mapping.Version > i.Version {
+				tell(wire.News{Kind: wire.Removed, Mapping: mapping})
+			}
 			continue
 		}
 		if g.soiled |= r.bit; f.add(keyOf(i.ID)) {

@@ -1,7 +1,6 @@
 package bulletin
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
-	"perch.example/perch/tests/known"
 )
 
 // subscribe has a host list tasks at their present versions, to the fleet's first router.
@@ -294,9 +292,7 @@ func TestAHostThatSubscribesWithAGapHearsOfADeletionInIt(t *testing.T) {
 	if p.Resend(f.now, firstHost, in.place); in.ticket == 0 || in.place != deleted {
 		t.Fatalf("the host has the news up to %d, under ticket %d", in.place, in.ticket)
 	}
-	var symptom error
 	if len(in.receipt.News) == 0 && !slices.Contains(in.got, deleted) {
-		symptom = errors.New("neither the receipt nor the resent news has the deletion")
+		t.Error("neither the receipt nor the resent news has the deletion")
 	}
-	known.Fails(t, "paused-router-leaves-deleted-tasks-running", symptom)
 }
