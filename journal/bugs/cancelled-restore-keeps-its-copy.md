@@ -12,5 +12,4 @@
 
 **Cost.** A namespace that a runtime attaches between the start of `restore` and `discard` is cut off too, and must be attached again.
 
-**Left.** `restore-that-outlives-its-agent-keeps-its-copy`. The same rule for an inherited ending was built and left out. By argument only: such an ending knows neither whether `restore` began
-nor who attached the namespace, so it could discard a container that was attached for a restart while no agent ran.
+`TestRetriedMoveWaitsForTheFirstRestoreToBeDiscarded` had expected the `discard` with no container. It now expects the abandoned one.

@@ -33,7 +33,7 @@ func TestRetriedMoveWaitsForTheFirstRestoreToBeDiscarded(t *testing.T) {
 	time.Sleep(100 * time.Millisecond) // in which it would freeze the task, if it did not wait
 	release := r.hold("discard", "")
 	s.check(os.WriteFile(filepath.Join(r.dir, "finish"), nil, 0o600))
-	r.expect(s, "discard:1:")
+	r.expect(s, "discard:1:abandoned")
 	there.del(abandoned)
 	release()
 	t.Log("the second move gave ", <-second)
