@@ -62,10 +62,9 @@ func (e *ending) needless() bool {
 	return e.released != "" && !e.Moved && e.Attachment != nil && e.Attachment.Token == e.released
 }
 
-// leftByRestore reports whether an attachment is one that Restore made too late to be connected. An inherited ending
-// cannot tell: a runtime may have attached it for a restart while no agent ran.
+// leftByRestore reports whether an attachment is one that Restore made too late to be connected.
 func (e *ending) leftByRestore(a netns.Attachment) bool {
-	return e.Arriving && !e.Task.Untouched && !e.inherited && !a.Disposable && a.Epoch == 0 && a.LeastEpoch <= e.Epoch
+	return e.Arriving && !e.Task.Untouched && !a.Disposable && a.Epoch == 0 && a.LeastEpoch <= e.Epoch
 }
 
 func (e *ending) name() string { return fmt.Sprint(netns.EndingPrefix(e.Task.ID), e.Epoch) }
@@ -302,7 +301,12 @@ func (r *Runtime) discard(e *ending) {
 	} else if e.Spontaneous {
 		return
 	}
-	r.giveDiscard(e)
+	if r.giveDiscard(e) && e.inherited && e.Attachment == nil { // the last process's Restore may have run until now
+		if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && e.leftByRestore(a) {
+			e.attach(&a)
+			r.discard(e)
+		}
+	}
 }
 
 // cutOff comes first, so that no reset or FIN from the dying processes can ever leave.

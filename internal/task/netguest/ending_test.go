@@ -2,7 +2,9 @@ package netguest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"testing"
 
@@ -57,7 +59,7 @@ func TestDiscardTakesWhatACancelledRestoreAttached(t *testing.T) {
 		"the restore's":        {leastEpoch: 1, taken: true},
 		"a later copy's":       {leastEpoch: 3},
 		"before any restore":   {leastEpoch: 1, untouched: true},
-		"while no agent lived": {leastEpoch: 1, inherited: true},
+		"while no agent lived": {leastEpoch: 1, inherited: true, taken: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			machine, err := netns.Open(t.TempDir() + "/machine")
@@ -76,5 +78,33 @@ func TestDiscardTakesWhatACancelledRestoreAttached(t *testing.T) {
 				t.Errorf("the mover is told: %v; the record is removed: %v (%v); want %v", told, removed, err, c.taken)
 			}
 		})
+	}
+}
+
+// A lateMover's Restore attaches a namespace while the first Discard waits for it.
+type lateMover struct {
+	mover.Mover
+	machine   *netns.Machine
+	discarded []string
+}
+
+func (m *lateMover) Discard(_ context.Context, task mover.Task) error {
+	if m.discarded = append(m.discarded, task.Container); len(m.discarded) > 1 {
+		return nil
+	}
+	return m.machine.Rewrite(netns.Attachment{ID: task.ID, Token: "t", Container: "copy"})
+}
+
+func TestDiscardFollowsARestoreThatOutlivedItsAgent(t *testing.T) {
+	machine, err := netns.Open(t.TempDir() + "/machine")
+	if err != nil {
+		t.Skip(err)
+	}
+	m := &lateMover{machine: machine}
+	r := NewRuntime(Config{Machine: machine, Mover: m, Logger: slog.New(slog.DiscardHandler)})
+	defer r.Close()
+	r.discard(&ending{Task: mover.Task{ID: 1}, Epoch: 2, Arriving: true, inherited: true})
+	if _, err := machine.Find(1); !errors.Is(err, netns.ErrNotAttached) || !slices.Equal(m.discarded, []string{"", "copy"}) {
+		t.Errorf("the mover discarded %q, and the look for the record gave %v", m.discarded, err)
 	}
 }
