@@ -276,6 +276,7 @@ func TestCNIFollowsTheSpecification(t *testing.T) {
 		if _, err := net.ParseMAC(must(current.GetResult(result)).Interfaces[0].Mac); err != nil || result.Version() != version {
 			t.Errorf("version %s was answered in %s: %v", version, result.Version(), err)
 		}
+		expect(types.ErrInvalidNetworkConfig, "DEL", ns.Path, as+mistaken) // before 0.4.0, none has prevResult
 		expect(0, "DEL", "", as)
 	}
 

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -94,12 +95,33 @@ func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
 // cannot get rid of the container until that succeeds.
 func del(args *skel.CmdArgs) error {
 	err := command((*call).del)(args)
-	var conf types.PluginConf
+	c := &call{args: args}
 	if e, ok := errors.AsType[*types.Error](err); ok && (e.Code == types.ErrInvalidNetworkConfig || e.Code == types.ErrDecodingFailure) &&
-		json.Unmarshal(args.StdinData, &conf) == nil && conf.RawPrevResult == nil {
+		json.Unmarshal(args.StdinData, &c.config.PluginConf) == nil && c.config.RawPrevResult == nil && !c.recorded() {
 		return nil
 	}
 	return err
+}
+
+// recorded looks for the container without the cluster's directory. Before version 0.4.0, no DEL has a prevResult to
+// show that its ADD succeeded.
+func (c *call) recorded() bool {
+	_ = json.Unmarshal(c.args.StdinData, &c.config) // whatever can be read will do
+	dirs := []string{c.config.NamespaceDir}
+	if c.config.NamespaceDir == "" {
+		dirs, _ = filepath.Glob(netns.DefaultDir("*")) // the pattern is valid
+	}
+	return slices.ContainsFunc(dirs, func(dir string) bool {
+		_, err := os.Stat(dir) // since Open would make it
+		if err == nil {
+			c.machine, err = netns.Open(dir)
+		}
+		if err != nil {
+			return false
+		}
+		found, _ := c.ours()
+		return len(found) > 0
+	})
 }
 
 func (c *call) open() (err error) {
