@@ -43,13 +43,19 @@ func withGateways(t *testing.T) (r *rig, heard func(text string) (at addr.Locato
 	if r.run(5 * time.Millisecond); len(sentOutside[*wire.GatewayQuery](r)) != 1 {
 		t.Fatal("it did not ask one router")
 	}
+	port := r.hosts[hostC].guests[peer.ID].port
+	if !port.Parked() {
+		t.Fatal("the packet that waits is not reported")
+	}
 	all := []netip.Prefix{netip.MustParsePrefix("::/0")}
 	for range 2 { // a first choice takes two answers
 		r.inject(router1, hostC, &wire.Gateways{List: []wire.Gateway{
 			{At: hostA, Tasks: []addr.ID{mover.ID}, Prefixes: all}, {At: hostB, Tasks: []addr.ID{third.ID}, Prefixes: all},
 		}})
 	}
-	r.run(20 * time.Millisecond)
+	if r.run(20 * time.Millisecond); port.Parked() {
+		t.Fatal("a packet is still reported to wait")
+	}
 	return r, heard
 }
 

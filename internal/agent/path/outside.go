@@ -32,6 +32,8 @@ func (p *parked) add(payload []byte) {
 	p.payloads, p.size, p.to[wire.Outsider(payload)] = append(p.payloads, payload), p.size+len(payload)+parkCost, true
 }
 
+func (t *slot) Parked() bool { return t.parked != nil }
+
 // sendOutside sends an Outward payload to a gateway. A refusal may overwrite the lane's buffers, so it waits for a timer too.
 // It returns the gateway's task, or zero if the payload has not left yet.
 func (t *slot) sendOutside(now time.Time, payload []byte) addr.ID {

@@ -293,7 +293,7 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
 		if g != nil {
-			reply.Epoch = g.port.Epoch()
+			reply.Epoch, reply.Parked = g.port.Epoch(), g.running && g.port.Parked()
 		}
 	}) {
 		return netns.Reply{Error: "the agent has stopped"}

@@ -67,6 +67,8 @@ type Reply struct {
 	Epoch uint32 `json:"epoch,omitempty"`
 	// Awaited says that a move is bringing it from another machine, and has no namespace for it yet.
 	Awaited bool `json:"awaited,omitempty"`
+	// Parked says that packets which the task has sent wait for a gateway.
+	Parked bool `json:"parked,omitempty"`
 	// Attachment is the one whose device the agent has open for the task, if any.
 	Attachment *Attachment `json:"attachment,omitempty"`
 	Error      string      `json:"error,omitempty"`

@@ -161,6 +161,7 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 		if recorded && a.Network != "" { // the store's order may reach the agent before Remove does
 			_, _ = m.ask(Request{Op: OpRelease, ID: a.ID, Offer: Offer{Token: a.Token}}) // a directory that has gone has no agents
 		}
+		m.awaitParked(ctx, a.ID)
 		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errUnsettled) {
 			owed, err = m.deleteLater(a)
 		}

@@ -2,7 +2,9 @@ package netns
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -34,5 +36,20 @@ func TestADeletionIsOwedWhileAnAgentHasATaskThatTheStoreLacks(t *testing.T) {
 		if err := m.checkAccounted(Attachment{ID: 2}, answer); err != nil {
 			t.Errorf("for a task that no agent has, %+v gives %v", answer, err)
 		}
+	}
+}
+
+func TestADeletionWaitsForPacketsThatAreParked(t *testing.T) {
+	m := &Machine{t.TempDir()}
+	var asked atomic.Int32
+	agent, err := m.Serve(0x0a000001_1cfc, func(Request) Reply { return Reply{Host: "h", Parked: asked.Add(1) < 3} })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer agent.Close()
+	began := time.Now()
+	m.awaitParked(t.Context(), 1)
+	if n := asked.Load(); n > 3 || n < 3 && time.Since(began) < parkedPatience {
+		t.Errorf("it went on after %d answers, of which the third says that nothing waits", n)
 	}
 }
