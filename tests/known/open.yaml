@@ -60,6 +60,11 @@ bugs:
     readme: >-
       A `discard` after a move, a fence or `perch task delete` can end a new container with the same id whose ADD has not begun. Give each run a new id.
     ci: [discard-kills-a-container-before-its-add]
+  - name: paused-full-stream-drops-acknowledged-messages
+    kind: lost data
+    readme: >-
+      When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
+    on_request: [paused-full-stream-drops-acknowledged-messages]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -146,6 +151,11 @@ bugs:
     readme: >-
       A restored store takes no requests while a router is silent, or while a host is silent and another knows more than every router. Bring them back, start an empty router at the silent one's address, or pass `--give-up-silent`.
     ci: [silent-router-stops-a-restored-store]
+  - name: paused-task-waits-for-a-deleted-peer
+    kind: crash or hang
+    readme: >-
+      A Go task that keeps a stream paused with messages unread does not hear that its peer has gone, even if it sends or closes, until it reads or 15 minutes pass. Do not wait for `Delivered` on a paused stream without a timer.
+    on_request: [paused-task-waits-for-a-deleted-peer]
   - name: root-task-reaches-the-keys
     kind: hole
     readme: >-
@@ -309,3 +319,13 @@ bugs:
     readme: >-
       A router that is cut off through a restore, and removed meanwhile, may register again when its link returns. Stop it, and remove it again.
     on_request: [removed-router-returns-after-a-restore]
+  - name: exit-in-a-resume-leaves-a-lost-task
+    kind: other promise
+    readme: >-
+      A program or container that ends during an aborted move's `resume`, or while an agent that died in a move is down, leaves its task lost, with its name. Use `perch task delete`.
+    on_request: [exit-in-a-resume-leaves-a-lost-task]
+  - name: starting-gateway-leaves-lost-tasks
+    kind: other promise
+    readme: >-
+      If a gateway is starting, and out of reach, at a restore or a vouch, its first tasks may stay listed as lost. Delete them with `perch task delete`.
+    on_request: [starting-gateway-leaves-lost-tasks]
