@@ -6,7 +6,9 @@
 
 **Cause.** runc and CRIU outlive the supervisor. CRIU thaws the container to seize it, so the next supervisor's `resume` found nothing to do. CRIU then left the freezer as it had found it.
 
-**Fix.** The dump inherits a `flock` on the task's network namespace, and a `resume` that follows a dead supervisor waits for that lock. Locking the namespace leaves no file to remove.
+**Fix.** The dump inherits a lock on the task's byte of one file, and a `resume` that follows a dead supervisor waits for that lock.
+
+**What failed.** The first version locked the task's network namespace, to need no file. An independent test showed that a container can hold that lock itself, and then stays paused for good (`criu-waits-for-a-containers-own-lock`).
 
 **Test.** `TestCRIUThawsAContainerWhoseDumpOutlivesItsSupervisor`, which needs CRIU, and the script of this name.
 

@@ -200,7 +200,7 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 		return err
 	}
 	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
-	if err := whileNoDump(t, func(lock *os.File) error {
+	if err := c.whileNoDump(t, func(lock *os.File) error {
 		dump.ExtraFiles = []*os.File{lock}
 		return mover.Enter(t.Namespace, func() error { return c.call(dump) })
 	}); err != nil {
@@ -222,16 +222,16 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 	return sendImages(state, c.images, struct{}{})
 }
 
-// whileNoDump runs f with a lock on the task's namespace. A dump inherits the lock, since it can outlive its supervisor
+// whileNoDump runs f with a lock on the task's byte of a file. A dump inherits the lock, since it can outlive its supervisor
 // and then freezes the container again as it ends.
-func whileNoDump(t mover.Task, f func(lock *os.File) error) error {
-	lock, err := os.Open(t.Namespace)
+func (c *Container) whileNoDump(t mover.Task, f func(lock *os.File) error) error {
+	lock, err := os.OpenFile(filepath.Join(filepath.Dir(c.note), "dumping"), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = lock.Close() }()
-	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
-		return os.NewSyscallError("flock", err)
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_OFD_SETLKW, &unix.Flock_t{Type: unix.F_WRLCK, Start: int64(t.ID % (1 << 62)), Len: 1}); err != nil {
+		return fmt.Errorf("wait for an earlier dump: %w", err)
 	}
 	return f(lock)
 }
@@ -324,7 +324,7 @@ func (c *Container) Restore(ctx context.Context, _ mover.Task, images io.Reader)
 // Resume implements mover.Mover.
 func (c *Container) Resume(_ context.Context, t mover.Task) error {
 	if !c.known && !t.Untouched { // the last supervisor died in a checkpoint
-		if err := whileNoDump(t, func(*os.File) error { return nil }); err != nil && !gone(err) {
+		if err := c.whileNoDump(t, func(*os.File) error { return nil }); err != nil && !gone(err) {
 			return err
 		}
 		var state struct{ Status string }
