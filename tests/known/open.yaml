@@ -65,6 +65,11 @@ bugs:
     readme: >-
       When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
     on_request: [paused-full-stream-drops-acknowledged-messages]
+  - name: owed-discard-kills-a-container-that-came-back
+    kind: lost data
+    readme: >-
+      If a task moves away while its mover is down, and is attached there again before the mover returns, the old `discard` can end the new container. Start the mover first.
+    on_request: [owed-discard-kills-a-container-that-came-back]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -329,3 +334,13 @@ bugs:
     readme: >-
       If a gateway is starting, and out of reach, at a restore or a vouch, its first tasks may stay listed as lost. Delete them with `perch task delete`.
     on_request: [starting-gateway-leaves-lost-tasks]
+  - name: owed-discards-keep-an-agent-busy
+    kind: other promise
+    readme: >-
+      While a resident mover is down, the `discard` calls that it is owed keep the agent busy: half a core for 150 owed and 150 containers. Start the mover.
+    on_request: [owed-discards-keep-an-agent-busy]
+  - name: plan-enters-an-excluded-rack-later
+    kind: other promise
+    readme: >-
+      A plan's targets are checked only when it is given, so one that later registers in an excluded rack still gets its task. Update the plan.
+    on_request: [plan-enters-an-excluded-rack-later]

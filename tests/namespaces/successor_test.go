@@ -1,6 +1,7 @@
 package namespaces
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,4 +150,45 @@ func TestAddRefusesATaskThatTakesNoNamespace(t *testing.T) {
 	if _, err := s.containerRuntime(0).tryAdd("c", id.String()); err == nil || !strings.Contains(err.Error(), `kind "echo"`) {
 		t.Errorf("ADD gave %v", err)
 	}
+}
+
+func TestARefusedDelLeavesALaterDiscardDue(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0)
+	m, c := s.machines[0], s.containerRuntime(0).add("kept")
+	ctx, cancel := context.WithCancel(s.ctx) // so that the store is never asked
+	cancel()
+	if err := m.Detach(ctx, s.Keys, must(m.Find(c.id))); client.OutcomeOf(err) != client.Refused {
+		t.Fatalf("the deletion gave %v", err)
+	}
+	s.delete(c.id)
+	r.expect(s, "discard:0:kept")
+}
+
+func TestAKilledAddWithholdsNoLaterDiscard(t *testing.T) {
+	t.Parallel()
+	need(t)
+	r := newRecorder(t)
+	s := newSite(t, r.script, 0)
+	runtime := s.containerRuntime(0)
+	m, first := s.machines[0], runtime.add("again")
+	a := must(m.Find(first.id))
+	runtime.del(first)
+
+	// An ADD's intent is put back as it was when the store was first called.
+	var path string
+	var intent []byte
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	_, _ = m.Allocate(stalled{ctx, sync.OnceFunc(func() {
+		path = must(filepath.Glob(filepath.Join(m.Dir(), "intended", "*")))[0]
+		intent = must(os.ReadFile(path))
+		cancel()
+	})}, s.Keys, "", netns.Attachment{Namespace: a.Namespace, Device: a.Device, Network: a.Network, Container: a.Container})
+	s.check(os.WriteFile(path, intent, 0o600))
+
+	s.delete(runtime.add("again").id)
+	r.expect(s, "discard:0:again")
 }

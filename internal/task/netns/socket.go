@@ -40,6 +40,7 @@ const (
 	// OpKeep says that a frozen task's program has been signalled, which its checkpoint does not show.
 	OpKeep Op = "keep"
 	// OpRelease says that a runtime is taking down the container with Token, so that its task's deletion needs no discard.
+	// An empty Token takes that back.
 	OpRelease Op = "release"
 )
 

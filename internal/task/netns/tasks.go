@@ -97,6 +97,9 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 	if err != nil {
 		return a, err
 	}
+	if err := m.detachAbandoned(ctx, keys, a.Owner()); err != nil {
+		return a, err
+	}
 	a = a.fresh()
 	a.Allocated = true
 	if err := m.intend(a); err != nil {
@@ -125,6 +128,22 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 		return a, errors.Join(err, m.Detach(ctx, keys, a))
 	}
 	return a, m.forgetIntent(a)
+}
+
+// detachAbandoned undoes a container's ADDs that were killed. Their intents would pass for a later container's.
+func (m *Machine) detachAbandoned(ctx context.Context, keys *cluster.Cluster, owner Owner) error {
+	if owner == 0 {
+		return nil
+	}
+	intents, _ := m.Intents() // another's that cannot be read must not stop this one
+	for _, a := range intents {
+		if a.Owner() == owner && !a.Detached {
+			if err := m.Detach(ctx, keys, a); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (m *Machine) awaitConnection(ctx context.Context, a Attachment, device *os.File) error {
@@ -158,14 +177,20 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 	}
 	owed := false
 	if a.Allocated && (recorded || intended != 0) {
-		if recorded && a.Network != "" { // the store's order may reach the agent before Remove does
-			_, _ = m.ask(Request{Op: OpRelease, ID: a.ID, Offer: Offer{Token: a.Token}}) // a directory that has gone has no agents
+		announce := func(token string) {
+			if recorded && a.Network != "" {
+				_, _ = m.ask(Request{Op: OpRelease, ID: a.ID, Offer: Offer{Token: token}}) // a directory that has gone has no agents
+			}
 		}
+		announce(a.Token) // the store's order may reach the agent before Remove does
 		m.awaitParked(ctx, a.ID)
 		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errUnsettled) {
 			owed, err = m.deleteLater(a)
 		}
 		if err != nil {
+			if client.OutcomeOf(err) == client.Refused { // so the container lives on
+				announce("")
+			}
 			return fmt.Errorf("release %v: %w", a.ID, err)
 		}
 	}
