@@ -58,6 +58,8 @@ func (m *Machine) Discarding(id addr.ID, epoch uint32, old *Attachment, discard 
 	switch a, err := m.Find(id); {
 	case err == nil && max(a.Epoch, a.LeastEpoch) > epoch:
 		return ErrSuperseded
+	case err == nil && a.Epoch == epoch && (old == nil || a.Token != old.Token): // it has come back, or by another try
+		return ErrSuperseded
 	case err != nil && !errors.Is(err, ErrNotAttached) && !errors.Is(err, ErrCorrupt):
 		return err
 	case old != nil && m.replaced(*old):

@@ -46,3 +46,33 @@ func TestLaterCopyWaitsForADiscardThatCouldEndIt(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// A task that comes back, or whose move is tried again, keeps its epoch.
+func TestADiscardSparesAnotherCopyInTheSameEpoch(t *testing.T) {
+	m := &Machine{t.TempDir()}
+	if err := m.make(); err != nil {
+		t.Skip(err)
+	}
+	own := Attachment{ID: 1, Token: "own", Epoch: 1}
+	for _, c := range []struct {
+		record Attachment
+		old    *Attachment
+		want   error
+	}{
+		{Attachment{ID: 1, Token: "live", Epoch: 1}, &own, ErrSuperseded},
+		{Attachment{ID: 1, Token: "live", Epoch: 1}, nil, ErrSuperseded},
+		{Attachment{ID: 1, Token: "waiting", LeastEpoch: 1}, &own, nil},
+		{own, &own, nil},
+	} {
+		if err := m.Rewrite(c.record); err != nil {
+			t.Fatal(err)
+		}
+		given := false
+		if err := m.Discarding(1, 1, c.old, func() { given = true }); !errors.Is(err, c.want) || given != (c.want == nil) {
+			t.Errorf("beside the %s attachment: given %v, and %v", c.record.Token, given, err)
+		}
+		if err := m.Forget(c.record); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
