@@ -177,7 +177,7 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 				return err
 			case len(missed) > 0 && time.Now().After(end):
 				return fmt.Errorf("the census is over, but the store has not heard from %s; tasks that read as lost may be running there, "+
-					"so restart none until each is back or known to be off", joinLocators(missed))
+					"so restart none until each is back; leave out any that is off", joinLocators(missed))
 			case len(missed) > 0:
 			case census == nil:
 				if err := a.result(committed, "The store is whole. Tasks that no host runs are in `perch task list --state lost`."); err != nil || a.json {
@@ -191,7 +191,7 @@ func (a *app) storeReconcileCommand() *cobra.Command {
 	})
 }
 
-// unlisted returns the named nodes that the store does not know. A census can end before it is told of them.
+// unlisted returns the named nodes that the store does not know, or has as off. A census can end before it is told of them.
 func unlisted(ctx context.Context, s session, named []addr.Locator) ([]addr.Locator, error) {
 	if len(named) == 0 {
 		return nil, nil
@@ -201,7 +201,7 @@ func unlisted(ctx context.Context, s session, named []addr.Locator) ([]addr.Loca
 		if err != nil {
 			return nil, err
 		}
-		known[h.Locator] = true
+		known[h.Locator] = known[h.Locator] || h.State != client.HostOff // it may have started since the backup
 	}
 	leader, err := s.Leader(ctx)
 	if err != nil {

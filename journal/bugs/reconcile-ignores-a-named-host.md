@@ -11,6 +11,6 @@ Naming it in time did not help if the leader then changed.
 
 **Test.** `TestField15RestoreFindsTasksWhereTheyRun`, and the script of this name, also with `HOW=leader`.
 
-**Cost.** A named host that has since been retired makes the command exit 1. Callers of the API's `Reconcile` must make that check themselves.
+**Cost.** A named host that is off or retired makes the command exit 1. Callers of the API's `Reconcile` must make that check themselves.
 
-**What failed.** The first version asked for the routers without naming a replica; the test caught it.
+**What failed.** The first version asked for the routers without naming a replica; the test caught it. It also took a record that the backup had as off for an answer, which an independent test of the fix showed (`reconcile-takes-an-off-record-for-an-answer`). That mend has only its script.

@@ -65,11 +65,6 @@ bugs:
     readme: >-
       When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
     on_request: [paused-full-stream-drops-acknowledged-messages]
-  - name: owed-discard-kills-a-container-that-came-back
-    kind: lost data
-    readme: >-
-      If a task moves away while its mover is down, and is attached there again before the mover returns, the old `discard` can end the new container. Start the mover first.
-    on_request: [owed-discard-kills-a-container-that-came-back]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -146,6 +141,11 @@ bugs:
     readme: >-
       A gateway that was called safe, even just for being stopped during its drain, stays listed as safe after it restarts or its stand-in stops. Drain it again just before switching it off.
     on_request: [restarted-gateway-is-listed-as-safe]
+  - name: answering-host-is-called-silent
+    kind: wrong answer
+    readme: >-
+      After a second restore of one backup, `perch status` can list a live host beside the dead one that it waits for. State off only hosts that `perch host list` calls unreachable.
+    on_request: [answering-host-is-called-silent]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
@@ -344,3 +344,13 @@ bugs:
     readme: >-
       A plan's targets are checked only when it is given, so one that later registers in an excluded rack still gets its task. Update the plan.
     on_request: [plan-enters-an-excluded-rack-later]
+  - name: namesake-runs-no-program
+    kind: other promise
+    readme: >-
+      A host that goes by its address after a second restore, because another has its name, cannot start programs, and its agent exits after a reboot. Drain it, and start it afresh under a new name.
+    on_request: [namesake-runs-no-program]
+  - name: aborted-restore-discards-the-next-trys-container
+    kind: other promise
+    readme: >-
+      A container that is ADDed on a target before an aborted `restore` has had its `discard` is discarded too, and the next move aborts. DEL and ADD it again.
+    on_request: [aborted-restore-discards-the-next-trys-container]

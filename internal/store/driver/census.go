@@ -62,7 +62,7 @@ type node struct {
 	needed  bool // an operator named it, or it has begun to answer
 	router  bool
 	gone    bool // a new process is registering there
-	spared  bool // it is a host that was answering at the last order to give up, or has since
+	spared  bool // it was answering at the last order to give up, or has answered or been named since
 	tries   int  // since it last answered
 	queued  bool
 	timer   timer.Timer
@@ -141,7 +141,8 @@ func (d *Driver) Reconcile(now time.Time, ask []addr.Locator, giveUp bool) error
 	}
 	if c := d.leader.counter; c != nil {
 		for _, l := range ask {
-			c.meet(now, l).needed = true
+			n := c.meet(now, l)
+			n.needed, n.spared = true, n.spared || c.accepted && !giveUp && !n.needed // no order has covered it
 		}
 		if giveUp && (!c.accepted || now.Sub(c.ordered) >= orderLasts) { // only silence before and after the order counts
 			c.accepted, c.ordered = true, now

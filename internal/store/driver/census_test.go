@@ -402,6 +402,18 @@ func TestAnOrderSparesAHostThatWasAnswering(t *testing.T) {
 	}
 }
 
+func TestAnOrderSparesANodeThatIsNamedAfterIt(t *testing.T) {
+	r := newCensusRig(t, 2)
+	delete(r.accounts, someRouter)
+	r.m.Rewind()
+	r.expectWaiting()
+	r.reconcile(true)
+	r.reconcile(false, 2000)
+	r.expectWaiting()
+	r.reconcile(true, 2000)
+	r.until(time.Minute, func() bool { return !r.m.Rewound() })
+}
+
 func TestHostsLeadACensusToRoutersThatTheBackupLacks(t *testing.T) {
 	r := newCensusRig(t, 2)
 	const router, added addr.Locator = 501, 2000
