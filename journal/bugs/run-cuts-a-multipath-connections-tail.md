@@ -14,4 +14,6 @@ It cured a second fault. Go's listeners ask for Multipath TCP by default, so an 
 
 **Cost.** A program that insists on the protocol gets `ENOPROTOOPT`.
 
+**What failed.** A reader of the fix saw that a target whose kernel lacks the setting would refuse every move. It is now passed over there (`TestOnlyASettingThatTheTaskChoseMustExist`); no such kernel was at hand.
+
 **Dropped on paper.** Dumping multipath sockets in `Linger` needs a kernel module that may be absent, and a request that the netlink library lacks. It would not have made such programs movable.

@@ -64,7 +64,7 @@ bugs:
     kind: lost data
     readme: >-
       When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
-    on_request: [paused-full-stream-drops-acknowledged-messages]
+    on_request: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -146,6 +146,11 @@ bugs:
     readme: >-
       After a second restore of one backup, `perch status` can list a live host beside the dead one that it waits for. State off only hosts that `perch host list` calls unreachable.
     on_request: [answering-host-is-called-silent]
+  - name: fence-keeps-a-missed-host-from-calling
+    kind: wrong answer
+    readme: >-
+      If a census misses a host whose registration was the first change that it did not see, and the backup has a host at that address, it can run on unlisted. Name it to `perch store reconcile` before the census ends, or cut its link for 15 s.
+    on_request: [fence-keeps-a-missed-host-from-calling]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     readme: >-
@@ -352,5 +357,5 @@ bugs:
   - name: aborted-restore-discards-the-next-trys-container
     kind: other promise
     readme: >-
-      A container that is ADDed on a target before an aborted `restore` has had its `discard` is discarded too, and the next move aborts. DEL and ADD it again.
-    on_request: [aborted-restore-discards-the-next-trys-container]
+      A container that is ADDed on a target before an aborted move has had its `discard`, as while that agent is down, is discarded too, and the next move aborts. DEL and ADD it again.
+    on_request: [aborted-restore-discards-the-next-trys-container, returning-target-discards-a-waiting-container]

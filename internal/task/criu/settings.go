@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -109,6 +110,9 @@ func (s Settings) applyEach() (failed error) {
 		}
 		file := path.Join(settingsDir, name)
 		value, err := os.ReadFile(file)
+		if errors.Is(err, fs.ErrNotExist) && slices.Contains(alwaysSent, name) { // as in a kernel without Multipath TCP
+			continue
+		}
 		if string(value) != s[name] {
 			err = os.WriteFile(file, []byte(s[name]), 0)
 		}
