@@ -407,3 +407,17 @@ func TestAFullStreamFailsThoughItIsPaused(t *testing.T) {
 		}
 	}
 }
+
+func TestAPausedSenderHearsOfAResetThatWasLost(t *testing.T) {
+	n, a, b, ea, eb := opened(t)
+	a.with(ea, (*Stream).Pause)
+	b.send(eb, "unread")
+	n.run(time.Second)
+	n.cut()
+	b.with(eb, (*Stream).Reset)
+	n.heal()
+	a.send(ea, "more")
+	if n.run(2 * time.Second); !errors.Is(ea.err, ErrReset) {
+		t.Errorf("its stream has the error %v", ea.err)
+	}
+}

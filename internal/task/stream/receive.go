@@ -2,6 +2,7 @@ package stream
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 )
 
@@ -10,7 +11,9 @@ func (s *Stream) receive(p *packet) {
 	f, wait := s.touch(), ackDelay
 	switch p.kind {
 	case kindGone, kindReset:
-		s.onPeerEnded(ErrReset, p.kind == kindReset)
+		// From the copy that had the stream, gone stands for a reset that was lost. A sender must hear of that now.
+		lostReset := f.out.len() > 0 && (f.ended == nil || errors.Is(f.ended, ErrReset))
+		s.onPeerEnded(ErrReset, p.kind == kindReset || lostReset)
 		return
 	case kindDone:
 		s.onDone()

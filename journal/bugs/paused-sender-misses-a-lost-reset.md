@@ -1,0 +1,13 @@
+# A paused sender did not hear of a reset that was lost
+
+**Found by** the property test `TestMessagesArriveOnceAndInOrder`, in CI. It came with the [fix that keeps acknowledged messages](deletion-drops-acknowledged-messages.md), and showed in about one case of 2,000.
+
+**How it showed.** A task paused a stream that had unread messages, and sent on it. Its peer had reset the stream, and that packet was lost. The task's segments then waited at an open window, with no error.
+
+**Cause.** The peer answers "gone", which that fix took for a departure, and so held back until the messages were read.
+
+**Fix.** "Gone" ends a stream at once if it has unacknowledged data and has not heard of a restart or a deletion. A reset drops unread messages anyway.
+
+**Test.** `TestAPausedSenderHearsOfAResetThatWasLost`. The property test failed in three of six runs of 1,500 cases before, and in none of six after.
+
+**Cost.** A checkpoint does not keep a waiting error. So a task that moves after its peer's restart, and has unacknowledged data on the paused stream, gets `ErrReset` without its unread messages.
