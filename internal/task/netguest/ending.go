@@ -289,6 +289,10 @@ func (r *Runtime) discard(e *ending) {
 		} else if err == nil && (a.Agent == r.cfg.Self && a.Epoch == e.Epoch || e.leftByRestore(a)) { // or else it is a later copy's
 			r.owe(e, &a)
 		}
+	} else if !e.inherited && !e.Moved { // or else the task may have come back
+		if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && a.Agent == r.cfg.Self && a.Epoch == e.Epoch && a.Token != e.Attachment.Token {
+			r.owe(e, &a) // a step has replaced the namespace
+		}
 	}
 	if a := e.Attachment; a != nil {
 		if err := r.cutOff(*a, e); err != nil {

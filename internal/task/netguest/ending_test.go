@@ -108,3 +108,22 @@ func TestDiscardFollowsARestoreThatOutlivedItsAgent(t *testing.T) {
 		t.Errorf("the mover discarded %q, and the look for the record gave %v", m.discarded, err)
 	}
 }
+
+func TestDiscardTakesTheNamespaceThatAFailedStepPutInPlace(t *testing.T) {
+	for e, want := range map[*ending]string{{}: "second", {inherited: true}: "first", {Moved: true}: "first"} {
+		machine, err := netns.Open(t.TempDir() + "/machine")
+		if err != nil {
+			t.Skip(err)
+		}
+		if err := machine.Rewrite(netns.Attachment{ID: 1, Epoch: 2, Token: "b", Container: "second"}); err != nil {
+			t.Fatal(err)
+		}
+		r := NewRuntime(Config{Machine: machine, Logger: slog.New(slog.DiscardHandler)})
+		e.Task.ID, e.Epoch = 1, 2
+		e.attach(&netns.Attachment{ID: 1, Epoch: 2, Token: "a", Container: "first"})
+		if r.discard(e); e.Task.Container != want {
+			t.Errorf("inherited %v and moved %v, it discards %q", e.inherited, e.Moved, e.Task.Container)
+		}
+		r.Close()
+	}
+}
