@@ -114,7 +114,8 @@ class Fleet(Judge):
             if not me["saves"] or not left or s.fenced.get(left["run"]): return False  # a fence erases the state
             if any(r["node"] == h and left["t"] < r["t"] < me["t"] for r in s.R["reboot"]): return False
             def up(r): return any(f[1] == "UP" for f in s.J.get(r["run"], []))
-            return up(left) and any(r["t"] > left["t"] and up(r) for r in earlier)
+            if any(f[1] == "RESUME" for f in s.J[run]): return False  # a replaced incarnation is given no task
+            return up(left) and any(r["t"] > left["t"] and up(r) and not superseded(r["run"]) for r in earlier)
         for run, fenced in s.fenced.items():
             h, t = run.split(".")[0], s.ended.get(run, s.end)
             twin = any(r != run and r.split(".")[0] == h and s.began[r] < t and s.ended.get(r, INF) > s.began[run] for r in s.began)

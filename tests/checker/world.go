@@ -587,12 +587,20 @@ func hostFaults(d dice) {
 	}
 }
 
+// refused reports whether the host's last run was turned away because its name is registered at another address.
+func (n *node) refused() bool {
+	return bytes.HasSuffix(must(os.ReadFile("logs/"+n.name)), []byte("or switch that host off first\n"))
+}
+
 // supervise starts again what has ended by itself, as systemd would.
 func supervise() {
 	for ; ; time.Sleep(700 * time.Millisecond) {
 		for _, n := range slices.Concat(hosts, boxes, decks, quays, yard, programs, gateways) {
 			if n.TryLock() {
 				if n.wanted.Load() && !n.alive() {
+					if !*exact && slices.Contains(hosts, n) && n.refused() { // after a restore, the store may not know its machine
+						switchOff(newDice(0), n)
+					}
 					n.start()
 				}
 				n.Unlock()
