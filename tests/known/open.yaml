@@ -63,8 +63,13 @@ bugs:
   - name: paused-full-stream-drops-acknowledged-messages
     kind: lost data
     readme: >-
-      When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
+      When its peer goes, a Go task's paused stream drops the acknowledged messages that it has not read, and reports the error, if it is also full, times out, or has data to send after a move. A `Conn` keeps them. Only a reply shows that a message was read.
     on_request: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
+  - name: rehearsals-spares-outnumber-the-fleet
+    kind: lost data
+    readme: >-
+      If a rehearsal's agents are left running, outnumber the fleet's hosts, and answer the census of a later restore for which the routers restarted, their copies replace live tasks. Stop a rehearsal's agents.
+    on_request: [rehearsals-spares-outnumber-the-fleet]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-
@@ -359,3 +364,8 @@ bugs:
     readme: >-
       A container that is ADDed on a target before an aborted move has had its `discard`, as while that agent is down, is discarded too, and the next move aborts. DEL and ADD it again.
     on_request: [aborted-restore-discards-the-next-trys-container, returning-target-discards-a-waiting-container]
+  - name: ended-dialers-cordon-shuts-out-new-ones
+    kind: other promise
+    readme: >-
+      If every transient host that a restore knows of was cordoned by name, it cordons their rack, and new dialers are refused. Run `perch uncordon --rack transient --reason restored`.
+    on_request: [ended-dialers-cordon-shuts-out-new-ones]

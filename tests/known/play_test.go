@@ -31,7 +31,7 @@ var (
 const (
 	// ciLimit is for all of CI's scripts together, and leaves the rest of five minutes for the build.
 	ciLimit     = 4 * time.Minute
-	scriptLimit = 15 * time.Minute
+	scriptLimit = 20 * time.Minute
 	// coresEach are a script's own, since a starved machine breaks the 2 s bound by itself.
 	coresEach = 4
 )
