@@ -10,4 +10,6 @@
 
 **Test.** `TestAPausedSenderHearsOfAResetThatWasLost`. The property test failed in three of six runs of 1,500 cases before, and in none of six after.
 
-**Cost.** A checkpoint does not keep a waiting error. So a task that moves after its peer's restart, and has unacknowledged data on the paused stream, gets `ErrReset` without its unread messages.
+**Cost.** One more flag in a stream's checkpoint, set only while its peer has gone and messages are unread. Earlier checkpoints restore as before.
+
+**What failed.** The first version went by the waiting error, which a move forgets. `TestAcknowledgedMessagesOutliveTheirSender` caught it dropping the messages of a task that replied and then moved.

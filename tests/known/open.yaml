@@ -63,7 +63,7 @@ bugs:
   - name: paused-full-stream-drops-acknowledged-messages
     kind: lost data
     readme: >-
-      When its peer goes, a Go task's paused stream drops the acknowledged messages that it has not read, and reports the error, if it is also full, times out, or has data to send after a move. A `Conn` keeps them. Only a reply shows that a message was read.
+      When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
     on_request: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
   - name: rehearsals-spares-outnumber-the-fleet
     kind: lost data

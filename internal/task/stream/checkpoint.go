@@ -19,6 +19,7 @@ const (
 	savedScars                               // it has met loss or a shrunken window
 	savedFlight                              // it is not idle
 	savedLenient                             // its flight is
+	savedBereft                              // and that too
 )
 
 const (
@@ -108,6 +109,9 @@ func (s *Stream) appendTo(b []byte) []byte {
 		saved |= savedFlight
 		if s.flight.lenient {
 			saved |= savedLenient
+		}
+		if s.flight.bereft {
+			saved |= savedBereft
 		}
 	}
 	b = appendUints(b, uint64(saved), s.Label, s.acked, s.received, uint64(s.rtt.smoothed().Milliseconds()))
@@ -212,7 +216,7 @@ func readStep(r *packed.Reader, limit uint64) uint64 {
 
 func (s *Stream) restore(r *packed.Reader) {
 	e := s.ep
-	saved := state(r.UpTo(uint64(savedLenient<<1 - 1)))
+	saved := state(r.UpTo(uint64(savedBereft<<1 - 1)))
 	s.state, s.Label, s.acked, s.received = saved&savedStates, r.Uint(), r.UpTo(maxNumber), r.UpTo(maxNumber)
 	mean := int32(r.UpTo(uint64(maxTimeout.Milliseconds()))) * 1000
 	s.rtt = estimator{mean, mean / 2}
@@ -229,7 +233,7 @@ func (s *Stream) restore(r *packed.Reader) {
 	}
 	if saved&savedFlight != 0 && r.Err() == nil {
 		s.restoreFlight(r)
-		s.flight.lenient = saved&savedLenient != 0
+		s.flight.lenient, s.flight.bereft = saved&savedLenient != 0, saved&savedBereft != 0
 	}
 	if s.opening() {
 		e.opening.insert(s.key, struct{}{})

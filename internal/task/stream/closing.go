@@ -2,6 +2,7 @@ package stream
 
 import (
 	"cmp"
+	"errors"
 	"time"
 )
 
@@ -47,7 +48,7 @@ func (s *Stream) onPeerEnded(err error, reset bool) {
 		s.state |= established // it will not open the stream again
 	}
 	f := s.touch()
-	f.ended = cmp.Or(f.ended, err)
+	f.ended, f.bereft = cmp.Or(f.ended, err), f.bereft || !errors.Is(err, ErrReset)
 	if s.delivered() && s.is(finReceived) && !s.is(finDelivered) {
 		return // all has arrived, and the task may still read it
 	}

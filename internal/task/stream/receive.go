@@ -2,7 +2,6 @@ package stream
 
 import (
 	"encoding/binary"
-	"errors"
 	"time"
 )
 
@@ -12,8 +11,7 @@ func (s *Stream) receive(p *packet) {
 	switch p.kind {
 	case kindGone, kindReset:
 		// From the copy that had the stream, gone stands for a reset that was lost. A sender must hear of that now.
-		lostReset := f.out.len() > 0 && (f.ended == nil || errors.Is(f.ended, ErrReset))
-		s.onPeerEnded(ErrReset, p.kind == kindReset || lostReset)
+		s.onPeerEnded(ErrReset, p.kind == kindReset || !f.bereft && f.out.len() > 0)
 		return
 	case kindDone:
 		s.onDone()
