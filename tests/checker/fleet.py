@@ -78,7 +78,7 @@ class Fleet(Judge):
         for r in s.R["safe"]:
             there = [(key, a) for key, all in s.lives.items() for a in all if s.rack[a[4].split(".")[0]] == r["rack"] and a[0] < r["t"] and a[2] > r["t0"]]
             there = [(key, a) for key, a in there if not s.fenced.get(a[4]) or a[0] > r["t0"]]  # an old copy may wait to be fenced
-            check("M13 Safe", not there or s.forgettable(r["t0"]) and any(a[0] > r["t0"] for _, a in there), "a safe rack ran a task", r["rack"], s.when(r["t0"]), there[:2], s.around(r["t0"], r["t"]))
+            check("M13 Safe", not there or s.forgettable(r["t0"]) and all(a[0] > r["t0"] for _, a in there), "a safe rack ran a task", r["rack"], s.when(r["t0"]), there[:2], s.around(r["t0"], r["t"]))
 
     def rivals(s):
         for c in s.R["call"]:
@@ -157,10 +157,11 @@ class Fleet(Judge):
             if outside and a < 2 * outside[-1][1] - outside[-1][0]: a, b = outside[-1][0], max(b, outside.pop()[1])
             outside.append((a, b))
         outside = [(a, 2 * b - a) for a, b in outside]
+        pods = {p["pod"]: p["id"] for p in s.R["pod"]}
         for name, lines in s.R["ends"][0].items():
             if not name.startswith("client"): continue
             begun, writes, reads, datagrams = {}, dd(list), dd(list), set()
-            crossing = set()
+            crossing, me = set(), name.removeprefix("client-")
             for f in lines:
                 t, what = int(f[0]), f[1]
                 if what == "CONNECT":
@@ -172,7 +173,7 @@ class Fleet(Judge):
                     a = int(f[3])
                     if f[2] in crossing: out = outside
                     elif any(r["t0"] < t + 5 * S and r["t1"] > a - 5 * S for r in s.recoveries): out = excused  # it may have hidden a move
-                    else: out = s.tcp_excuses((int(name.removeprefix("client-")), ident(begun[f[2]][1])), a, t)
+                    else: out = s.tcp_excuses((pods.get(me) or int(me), ident(begun[f[2]][1])), a, t)
                     check("B3", longest(a, t, out) <= 2.2 * S, f"a TCP {f[4]} waited with no excuse", name, f[2], s.when(a), s.when(t), s.around(a - S, t))
                 elif what == "OVER":
                     sent, got, right = map(int, f[3:6]); about = (name, f, begun.pop(f[2]), s.when(t), s.around(t - 3 * S, t))

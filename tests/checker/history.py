@@ -371,6 +371,7 @@ class Judge:
         if m == "CreateTasks": return set().union(*(place(g.get("host"), g["kind"], [h for h in s.rack if g.get("rack", s.rack[h]) == s.rack[h]]) for g in q["groups"]))
         if m == "SwitchOff":
             h = s.at(s.host, q["host"], rev)
+            if h and not num(q, "expectedIncarnation") and not s.present(q["host"], rev): return {"not_found"}  # it is retired
             return {"not_found"} if not h else {"version_mismatch"} if num(q, "expectedIncarnation") not in (0, h[1]) else set()
         absent = any(not s.present(h, rev) for h in q.get("hosts", []))
         return {"not_found"} if absent else {"wrong_state"} if m == "RetireHosts" else set()

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """plant.py FOLDER proves the checker: it plants one wrong thing at a time in a record, and each must break the named promise."""
-import json, multiprocessing, os, sys
+import ipaddress, json, multiprocessing, os, sys
 from check import judge, load
 from history import S, broken, ident, num, outcome
 
@@ -76,7 +76,7 @@ def stall_with_no_entry(R, J):
     for j in J.values(): j[:] = [f for f in j if f[1] != "I"]
     stall(R, J)
 def taken_while_stopping(R, J):
-    j, i = line(J, lambda f: f[1] == "STOP" and f[5] == "moved"); next(f for f in j if f[1] == "STOP")[5] = "closed"
+    next(f for f in max(J.values(), key=lambda j: sum(f[1] == "RESTORE" for f in j)) if f[1] == "STOP")[5] = "closed"
 
 def stale_name(by):
     def plant(R, J):
@@ -127,7 +127,7 @@ def task_forgotten(R, J): R["fault"].clear(); last_list(R).pop(next(i for i, t i
 def deleted_returns(R, J):
     R["fault"].clear()
     id = int(middle(c for c in calls(R, "DeleteTasks", "committed") if "ids" in c["req"])["req"]["ids"][0])
-    last_list(R).append({"address": f"fd70:6572:6368::{id >> 16:x}:{id & 0xffff:x}", "state": "TASK_STATE_LOST", "kind": "unknown", "version": "1", "epoch": 1})
+    last_list(R).append({"address": str(ipaddress.IPv6Address("fd70:6572:6368::") + id), "state": "TASK_STATE_LOST", "kind": "unknown", "version": "1", "epoch": 1})
 def address_twice(R, J): c = middle(calls(R, "CreateTasks", "committed")); R["call"].append({**c, "req": {**c["req"], "requestId": "planted"}})
 def epoch_back(R, J): R["fault"].clear(); t = last_list(R)[0]; t["epoch"], t["version"] = 0, str(num(t, "version") + 1)
 def two_mappings(R, J): last_list(R)[0]["locator"] = "198.18.99.2:7420"
@@ -140,7 +140,7 @@ def lost_in_a_move(R, J):
     for j in J.values():
         for f in j:
             if f[1:3] == ["RESUME", "1"] and int(f[0]) > R["start"][0]["t"] + 8 * S: f[1] = "STOP"; f[5] = "abandoned"
-def safe_rack_runs(R, J): R["safe"].append({"rack": "rack0", "t0": R["start"][0]["t"], "t": R["end"][0]["t"]})
+def safe_rack_runs(R, J): R["fault"].clear(); R["safe"].append({"rack": "rack0", "t0": R["start"][0]["t"], "t": R["end"][0]["t"]})
 def container_lost(R, J): last_list(R)[:] = [t for t in last_list(R) if ident(t["address"]) != R["container"][0]["id"]]
 def tcp_wrong_byte(R, J): j, i = end(R, "OVER"); j[i][5] = "0"
 def tcp_reset(R, J): j, i = end(R, "OVER"); j[i][6] = "connection_reset_by_peer"
