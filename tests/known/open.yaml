@@ -70,6 +70,11 @@ bugs:
     readme: >-
       If a rehearsal's agents are left running, outnumber the fleet's hosts, and answer the census of a later restore for which the routers restarted, their copies replace live tasks. Stop a rehearsal's agents.
     on_request: [rehearsals-spares-outnumber-the-fleet]
+  - name: lost-last-ack-drops-a-paused-tasks-messages
+    kind: lost data
+    readme: >-
+      If a Go task closes a stream that it has paused, and its peer's last packets are lost, the task can get `ErrReset` without its unread messages, though the peer saw a clean end. A `Conn` keeps them. Read before you close.
+    on_request: [lost-last-ack-drops-a-paused-tasks-messages]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     readme: >-

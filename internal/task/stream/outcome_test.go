@@ -421,3 +421,18 @@ func TestAPausedSenderHearsOfAResetThatWasLost(t *testing.T) {
 		t.Errorf("its stream has the error %v", ea.err)
 	}
 }
+
+// Gone also comes from a peer that had finished, and whose last packets were lost.
+func TestAStreamThatSpillsKeepsItsMessagesWhateverGoneMeans(t *testing.T) {
+	n, a, b, ea, eb := opened(t)
+	a.with(ea, (*Stream).Pause)
+	a.with(ea, Spill)
+	b.send(eb, "unread")
+	n.run(time.Second)
+	n.cut()
+	b.with(eb, (*Stream).Reset)
+	n.heal()
+	a.with(ea, (*Stream).Close)
+	n.run(2 * time.Second)
+	a.want(ea, "unread")
+}

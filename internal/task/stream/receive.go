@@ -11,7 +11,8 @@ func (s *Stream) receive(p *packet) {
 	switch p.kind {
 	case kindGone, kindReset:
 		// From the copy that had the stream, gone stands for a reset that was lost. A sender must hear of that now.
-		s.onPeerEnded(ErrReset, p.kind == kindReset || !f.bereft && f.out.len() > 0)
+		// One that spills does anyway, and keeps its messages in case the peer had finished instead.
+		s.onPeerEnded(ErrReset, p.kind == kindReset || !f.bereft && !s.is(spills) && f.out.len() > 0)
 		return
 	case kindDone:
 		s.onDone()
