@@ -73,9 +73,9 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 	}
 	return respond(res, s.inspect(ctx, func(time.Time) error {
 		m := s.core.Machine
-		tenant := m.Tenants(places)
+		occupant := m.Occupants(places)
 		for i, e := range watchEvents(found) {
-			change := &perchv1.TaskChange{Event: e, Host: tenant(places[i], found[i].Revision)}
+			change := &perchv1.TaskChange{Event: e, Host: occupant(places[i], found[i].Revision)}
 			if at := m.TimeOf(found[i].Revision); !at.IsZero() {
 				change.AppliedAt = at.Unix()
 			}

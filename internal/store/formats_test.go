@@ -51,7 +51,7 @@ func everyOperation() (entries [][]byte) {
 	ask(&state.SetRouter{Locator: 9})
 	first := ask(&state.Create{Groups: []state.Group{{Kind: "k", Args: "args", Count: 4, Host: "a"}}}).Task.ID
 	ask(&state.Delete{Tasks: []state.Ref{{ID: first}}})
-	lead(&state.Word{Move: ask(&state.Begin{Task: state.Ref{ID: first + 1}, To: "b"}).Move, Host: 2, Incarnation: b, State: wire.Running})
+	lead(&state.MoveReport{Move: ask(&state.Begin{Task: state.Ref{ID: first + 1}, To: "b"}).Move, Host: 2, Incarnation: b, State: wire.Running})
 	lead(&state.Failed{Host: 1, Incarnation: 9, Task: first + 2, Epoch: 1})
 	ask(&state.Restart{Task: state.Ref{ID: first + 2}, Host: "b"})
 	lead(&state.Progress{Host: 2, Incarnation: b, Applied: 1})

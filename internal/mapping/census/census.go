@@ -88,8 +88,8 @@ type Router struct {
 	Unproven bool
 	// Names are the tasks' names as package names encodes them, or nil. A leader only passes them on.
 	Names []byte
-	// Tenants has one for each of Hosts, or none.
-	Tenants []feed.Tenant
+	// Occupants has one for each of Hosts, or none.
+	Occupants []feed.Occupant
 	// Lives are the tasks that are past their first epoch, in order.
 	Lives []Life
 	// Blind and Missing are what earlier censuses may not have seen.
@@ -111,12 +111,12 @@ func (r *Router) EpochOf(id addr.ID) uint32 {
 	return 1
 }
 
-// Tenant returns the host at a locator, as far as the router knows.
-func (r *Router) Tenant(at addr.Locator) feed.Tenant {
-	if i, found := slices.BinarySearch(r.Hosts, at); found && len(r.Tenants) == len(r.Hosts) {
-		return r.Tenants[i]
+// Occupant returns the host at a locator, as far as the router knows.
+func (r *Router) Occupant(at addr.Locator) feed.Occupant {
+	if i, found := slices.BinarySearch(r.Hosts, at); found && len(r.Occupants) == len(r.Hosts) {
+		return r.Occupants[i]
 	}
-	return feed.Tenant{}
+	return feed.Occupant{}
 }
 
 // TaskNames decodes Names.
@@ -217,7 +217,7 @@ func RouterOf(s *feed.State) *Router {
 		r.Missing = extend(r.Missing, first, last)
 	}
 	for _, at := range r.Hosts {
-		r.Tenants = append(r.Tenants, s.Tenant(at))
+		r.Occupants = append(r.Occupants, s.Occupant(at))
 	}
 	for t := range s.Table().From(1) {
 		if r.Note(t); t.Epoch > 1 {

@@ -19,7 +19,7 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
-//	         | 8 the same, where names may be empty, and then count tenant... count (gap epochDelta)... blind count (gap length)...
+//	         | 8 the same, where names may be empty, and then count occupant... count (gap epochDelta)... blind count (gap length)...
 //	         | 10 the same, and then reaches
 //	findings = 9 highest silent hasRouter [router] count (locator host)... count (locator host)... store unclaimed conclusive current luck clock
 //	         | 11 the same, and then rules
@@ -163,7 +163,7 @@ func (r *Router) Append(b []byte) []byte {
 	switch {
 	case r.Blind.HasReaches():
 		layout = witnessRouterLayout
-	case len(r.Tenants)+len(r.Lives) > 0 || r.Blind.Before != 0:
+	case len(r.Occupants)+len(r.Lives) > 0 || r.Blind.Before != 0:
 		layout = fullRouterLayout
 	case len(r.Names) > 0:
 		layout = namedRouterLayout
@@ -185,8 +185,8 @@ func (r *Router) Append(b []byte) []byte {
 }
 
 func (r *Router) appendDetails(b []byte) []byte {
-	b = packed.AppendUints(b, uint64(len(r.Tenants)))
-	for _, t := range r.Tenants {
+	b = packed.AppendUints(b, uint64(len(r.Occupants)))
+	for _, t := range r.Occupants {
 		b = t.Append(b)
 	}
 	b = packed.AppendUints(b, uint64(len(r.Lives)))
@@ -221,7 +221,7 @@ func readRuns(in *packed.Reader, last addr.ID) (runs []Run) {
 
 func (r *Router) readDetails(in *packed.Reader) {
 	for range in.Count(2) {
-		r.Tenants = append(r.Tenants, feed.DecodeTenant(in))
+		r.Occupants = append(r.Occupants, feed.DecodeOccupant(in))
 	}
 	var l Life
 	for range in.Count(2) {

@@ -68,7 +68,7 @@ func (c *counter) contradicts(r *census.Router) bool {
 		registered = max(registered, h.Incarnation)
 	}
 	return r.ID < tasks.Last() || slices.ContainsFunc(r.Hosts, func(at addr.Locator) bool {
-		since, h := uint64(r.Tenant(at).Incarnation), c.m.HostAt(at)
+		since, h := uint64(r.Occupant(at).Incarnation), c.m.HostAt(at)
 		return since != 0 && since <= registered && (h == nil || h.Incarnation != since)
 	})
 }

@@ -87,7 +87,7 @@ type leader struct {
 
 	deletions deletions
 	window    moveWindow
-	rota
+	roundRobin
 	admission
 	proposer
 	announcer
@@ -168,7 +168,7 @@ func (d *Driver) lead(now time.Time) {
 		failing:    make(map[state.HostID]*FailingTarget),
 		failed:     make(map[addr.ID]bool),
 		claims:     make(map[state.HostID]*claims),
-		roll:       roll{began: now, fencing: make(map[state.Ghost]bool)},
+		roll:       roll{began: now, fencing: make(map[state.FencedIncarnation]bool)},
 		drains:     make(map[*state.Drain]*drainer),
 		gateways:   make(map[addr.Locator]heardGateway),
 	}

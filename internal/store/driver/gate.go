@@ -28,19 +28,19 @@ type gate struct {
 }
 
 type gatedWord struct {
-	*state.Word
+	*state.MoveReport
 	giveUp time.Time
 	by     *drainer // nil unless a drain that is still open began the move
 }
 
 // closeMove proposes a word that settles its move.
-func (l *leader) closeMove(now time.Time, w *state.Word) {
+func (l *leader) closeMove(now time.Time, w *state.MoveReport) {
 	l.words[w.Move] = true
 	if w.Verdict(l.m) != state.Committed {
 		l.proposeWord(now, w)
 		return
 	}
-	c, word := single, gatedWord{Word: w, giveUp: now.Add(gatePatience)}
+	c, word := single, gatedWord{MoveReport: w, giveUp: now.Add(gatePatience)}
 	if key := l.m.Move(w.Move).Drain; key != (state.Key{}) {
 		c, word.giveUp, word.by = drained, now.Add(drainGatePatience), l.drains[l.m.Drain(key)]
 	}
@@ -51,7 +51,7 @@ func (l *leader) closeMove(now time.Time, w *state.Word) {
 	l.gated[c] = slices.Insert(l.gated[c], i, word)
 }
 
-func (l *leader) proposeWord(now time.Time, w *state.Word) {
+func (l *leader) proposeWord(now time.Time, w *state.MoveReport) {
 	done := func(now time.Time, _ state.Outcome, _ error) {
 		delete(l.words, w.Move)
 		if mv := l.m.Move(w.Move); mv != nil { // it closed nothing, so the hosts must speak again
@@ -74,7 +74,7 @@ func (l *leader) openGate(now time.Time) {
 		}
 		announced, routable := l.announced(now, class(c)), l.routable(now)
 		for len(gated) > 0 && gated[0].Move <= routable && (gated[0].Move <= announced || !now.Before(gated[0].giveUp)) {
-			l.proposeWord(now, gated[0].Word)
+			l.proposeWord(now, gated[0].MoveReport)
 			if r := gated[0].by; r != nil {
 				r.arrived--
 			}

@@ -40,8 +40,8 @@ const (
 	movesPerHost    = 64
 )
 
-// A rota has the drains that may have moves to start take turns at the window.
-type rota struct {
+// A roundRobin has the drains that may have moves to start take turns at the window.
+type roundRobin struct {
 	turns     []*drainer
 	nextGroup timer.Timer
 	groupAt   time.Time // when that is due
@@ -59,17 +59,17 @@ type pacer struct {
 	coming   []uint32 // limits on open moves that are on their way through the log
 }
 
-// An appetite is how many more moves a source may be given before it has answered. One that has a queue gets none, since
+// A sourceCredit is how many more moves a source may be given before it has answered. One that has a queue gets none, since
 // senders twin their packets for as long as a move is open. Then it gets one turn, and twice as many each time that it
 // has taken them all up at once.
-type appetite struct {
+type sourceCredit struct {
 	left, helping int
 	turn          int // the length of its last run
 }
 
-func (a *appetite) take(turn int) { a.left, a.turn = a.left-1, turn }
+func (a *sourceCredit) take(turn int) { a.left, a.turn = a.left-1, turn }
 
-func (a *appetite) hear(queued bool) {
+func (a *sourceCredit) hear(queued bool) {
 	switch {
 	case queued:
 		a.helping = 0
@@ -84,7 +84,7 @@ func (r *drainer) roomAt(s *source) int {
 	if r.silent(s.host) {
 		return 0
 	}
-	wanted := s.evicting + s.appetite.left
+	wanted := s.evicting + s.credit.left
 	if s.host.Outgoing() == 0 { // so no report is due
 		wanted = max(wanted, 1)
 	}
@@ -95,7 +95,7 @@ func (r *drainer) roomAt(s *source) int {
 func (r *drainer) hearSource(now time.Time, s *source, report *wire.Report) {
 	r.noteAnswer(now)
 	if report.Queued || s.evicting == 0 && report.Applied == s.host.LastOrder() {
-		s.appetite.hear(report.Queued)
+		s.credit.hear(report.Queued)
 		r.queue.wake(&s.limit)
 		r.kick(now)
 	}

@@ -38,7 +38,7 @@ const (
 type roll struct {
 	began    time.Time
 	slot     int // counts those that have been called
-	fencing  map[state.Ghost]bool
+	fencing  map[state.FencedIncarnation]bool
 	forgetAt time.Time
 }
 
@@ -125,8 +125,8 @@ func (l *leader) callRoll(now time.Time) {
 			case h.Retired:
 			case h.Off:
 				// It may have missed the upgrade, and an idle agent of that release sends nothing for a router to answer.
-				if l.fence(h.Ghost) && l.m.StoreID().Upgraded() && l.sendFormat1 != nil {
-					l.sendFormat1(h.Ghost.Locator, wire.Fence(h.Ghost.Incarnation, l.m.Feed().Revision()))
+				if l.fence(h.Fenced) && l.m.StoreID().Upgraded() && l.sendFormat1 != nil {
+					l.sendFormat1(h.Fenced.Locator, wire.Fence(h.Fenced.Incarnation, l.m.Feed().Revision()))
 				}
 			default:
 				l.check(now, h)
@@ -198,19 +198,19 @@ func (l *leader) changed(now time.Time, h *state.Host) {
 	if !h.Off && h.LastOrder() == 0 {
 		l.check(now, h)
 	}
-	if !l.fencing[h.Ghost] && l.fence(h.Ghost) {
-		l.keepFencing(now, h.Ghost, firstFence)
+	if !l.fencing[h.Fenced] && l.fence(h.Fenced) {
+		l.keepFencing(now, h.Fenced, firstFence)
 	}
 }
 
 // inheritFence takes over from the last leader, which may have given the incarnation up only just now.
 func (l *leader) inheritFence(now time.Time, h *state.Host) {
-	if !h.Retired && h.Ghost != (state.Ghost{}) {
-		l.keepFencing(now, h.Ghost, lastFence/2+time.Duration(l.rand.Int64N(int64(lastFence/2))))
+	if !h.Retired && h.Fenced != (state.FencedIncarnation{}) {
+		l.keepFencing(now, h.Fenced, lastFence/2+time.Duration(l.rand.Int64N(int64(lastFence/2))))
 	}
 }
 
-func (l *leader) keepFencing(now time.Time, g state.Ghost, wait time.Duration) {
+func (l *leader) keepFencing(now time.Time, g state.FencedIncarnation, wait time.Duration) {
 	if len(l.fencing) >= maxFences {
 		return
 	}
@@ -228,8 +228,8 @@ func (l *leader) keepFencing(now time.Time, g state.Ghost, wait time.Duration) {
 }
 
 // fence stops an incarnation that was given up, and reports whether it can still have its socket.
-func (l *leader) fence(g state.Ghost) bool {
-	if g == (state.Ghost{}) || l.m.HostAt(g.Locator) != nil {
+func (l *leader) fence(g state.FencedIncarnation) bool {
+	if g == (state.FencedIncarnation{}) || l.m.HostAt(g.Locator) != nil {
 		return false
 	}
 	l.sender.Send(g.Locator, wire.Fence(g.Incarnation, l.m.Feed().Revision()))

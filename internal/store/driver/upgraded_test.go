@@ -82,11 +82,11 @@ func TestARouterThatHasAnEarlierLifeContradictsABackup(t *testing.T) {
 func TestARouterThatHasAnOlderHostContradictsABackup(t *testing.T) {
 	for _, older := range []bool{true, false} {
 		r, ahead := fromTheLastRelease(t)
-		added := feed.Tenant{Incarnation: r.m.Feed().Revision() + 1}
+		added := feed.Occupant{Incarnation: r.m.Feed().Revision() + 1}
 		if older {
 			added.Incarnation = addr.Revision(r.m.HostNamed("b").Incarnation)
 		}
-		ahead.Hosts, ahead.Tenants = append(ahead.Hosts, 9000), append(ahead.Tenants, added)
+		ahead.Hosts, ahead.Occupants = append(ahead.Hosts, 9000), append(ahead.Occupants, added)
 		if r.halts(ahead) != older {
 			t.Errorf("the host registered before the backup: %v, and the progress is %+v", older, r.Progress())
 		}

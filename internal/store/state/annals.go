@@ -15,8 +15,8 @@ const maxAnnals = 1 << 16
 // annals are what a task's history needs beside the feed's changes, which have no times and no names.
 // No rule depends on them. Their items never change, so snapshots share them.
 type annals struct {
-	seconds   []second
-	tenancies []tenancy
+	seconds     []second
+	occupancies []occupancy
 }
 
 // A second is the leader's time for the revisions from first on. Zero is unknown.
@@ -25,8 +25,8 @@ type second struct {
 	unix  int64
 }
 
-// A tenancy is an incarnation that has ended.
-type tenancy struct {
+// An occupancy is an incarnation that has ended.
+type occupancy struct {
 	name        string
 	at          addr.Locator
 	from, until addr.Revision
@@ -37,7 +37,7 @@ func codeSecond(c *codec, s *second) {
 	number(c, &s.unix)
 }
 
-func codeTenancy(c *codec, t *tenancy) {
+func codeOccupancy(c *codec, t *occupancy) {
 	text(c, &t.name)
 	number(c, &t.at)
 	number(c, &t.from)
@@ -45,12 +45,12 @@ func codeTenancy(c *codec, t *tenancy) {
 }
 
 func freezeAnnals(m *Machine) section {
-	return &annals{slices.Clip(m.annals.seconds), slices.Clip(m.annals.tenancies)}
+	return &annals{slices.Clip(m.annals.seconds), slices.Clip(m.annals.occupancies)}
 }
 
 func (a *annals) code(c *codec) {
 	list(c, &a.seconds, codeSecond)
-	list(c, &a.tenancies, codeTenancy)
+	list(c, &a.occupancies, codeOccupancy)
 }
 
 func (a *annals) install(m *Machine) error {
@@ -60,8 +60,8 @@ func (a *annals) install(m *Machine) error {
 	for _, s := range a.seconds {
 		chronicle(m, &m.annals.seconds, s, codeSecond)
 	}
-	for _, t := range a.tenancies {
-		chronicle(m, &m.annals.tenancies, t, codeTenancy)
+	for _, t := range a.occupancies {
+		chronicle(m, &m.annals.occupancies, t, codeOccupancy)
 	}
 	return nil
 }
@@ -84,7 +84,7 @@ func (m *Machine) noteTime(after addr.Revision, unix int64) {
 
 func (m *Machine) noteGone(h *Host) {
 	if m.edition >= edition2 {
-		chronicle(m, &m.annals.tenancies, tenancy{h.Name, h.Locator, addr.Revision(h.Incarnation), m.feed.Revision()}, codeTenancy)
+		chronicle(m, &m.annals.occupancies, occupancy{h.Name, h.Locator, addr.Revision(h.Incarnation), m.feed.Revision()}, codeOccupancy)
 	}
 }
 
@@ -104,22 +104,22 @@ func (m *Machine) TimeOf(r addr.Revision) time.Time {
 	return time.Time{}
 }
 
-// Tenants returns a function that names the host which was at one of some locators at a revision. It gives ""
+// Occupants returns a function that names the host which was at one of some locators at a revision. It gives ""
 // if that is not kept.
-func (m *Machine) Tenants(places []addr.Locator) func(addr.Locator, addr.Revision) string {
-	known := make(map[addr.Locator][]tenancy, len(places))
+func (m *Machine) Occupants(places []addr.Locator) func(addr.Locator, addr.Revision) string {
+	known := make(map[addr.Locator][]occupancy, len(places))
 	for _, at := range places {
 		if known[at] = nil; m.byLocator[at] != nil {
-			known[at] = []tenancy{{m.byLocator[at].Name, at, addr.Revision(m.byLocator[at].Incarnation), m.feed.Revision()}}
+			known[at] = []occupancy{{m.byLocator[at].Name, at, addr.Revision(m.byLocator[at].Incarnation), m.feed.Revision()}}
 		}
 	}
-	for _, t := range m.annals.tenancies {
+	for _, t := range m.annals.occupancies {
 		if others, wanted := known[t.at]; wanted {
 			known[t.at] = append(others, t)
 		}
 	}
 	return func(at addr.Locator, r addr.Revision) string {
-		if i := slices.IndexFunc(known[at], func(t tenancy) bool { return t.from <= r && r <= t.until }); i >= 0 {
+		if i := slices.IndexFunc(known[at], func(t occupancy) bool { return t.from <= r && r <= t.until }); i >= 0 {
 			return known[at][i].name
 		}
 		return ""

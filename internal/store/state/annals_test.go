@@ -25,9 +25,9 @@ func TestNamesAndTimesOutliveTheHostAndTheReplica(t *testing.T) {
 	second := dated(200, create)
 
 	m := restore(t, snapshot(t, w.Machine))
-	tenant := m.Tenants([]addr.Locator{at})
-	if tenant(at, first) != name(0) || tenant(at, second) != "successor" || m.Digest() != w.Digest() {
-		t.Errorf("the tasks were created on %q and %q", tenant(at, first), tenant(at, second))
+	occupant := m.Occupants([]addr.Locator{at})
+	if occupant(at, first) != name(0) || occupant(at, second) != "successor" || m.Digest() != w.Digest() {
+		t.Errorf("the tasks were created on %q and %q", occupant(at, first), occupant(at, second))
 	}
 	if m.TimeOf(first).Unix() != 100 || m.TimeOf(second-1).Unix() != 90 || m.TimeOf(second).Unix() != 200 || !m.TimeOf(1).IsZero() {
 		t.Errorf("the times are %+v", m.annals.seconds)

@@ -60,7 +60,7 @@ func BenchmarkMove(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		mv := w.Move(w.must(&Begin{Task: Ref{ID: addr.ID(i*7919%fleetTasks + 1)}}, Open).Move)
 		to := w.Host(mv.To)
-		w.as(Key{}, &Word{Move: mv.ID, Host: to.ID, Incarnation: to.Incarnation, State: wire.Running})
+		w.as(Key{}, &MoveReport{Move: mv.ID, Host: to.ID, Incarnation: to.Incarnation, State: wire.Running})
 	}
 }
 

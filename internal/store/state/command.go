@@ -79,7 +79,7 @@ var newOp = [...]func() Op{
 	opRestart:       func() Op { return new(Restart) },
 	opBegin:         func() Op { return new(Begin) },
 	opStartDrain:    func() Op { return new(StartDrain) },
-	opWord:          func() Op { return new(Word) },
+	opWord:          func() Op { return new(MoveReport) },
 	opFailed:        func() Op { return new(Failed) },
 	opProgress:      func() Op { return new(Progress) },
 	opEvict:         func() Op { return new(Evict) },
@@ -276,7 +276,7 @@ func Commits(entry []byte) []addr.Revision {
 	b, _ := decodeBatch(entry) // a damaged entry commits nothing
 	var moves []addr.Revision
 	for _, c := range b.commands {
-		if w, ok := c.op.(*Word); ok && w.State == wire.Running {
+		if w, ok := c.op.(*MoveReport); ok && w.State == wire.Running {
 			moves = append(moves, w.Move)
 		}
 	}

@@ -31,7 +31,7 @@ func (m *Machine) evict1(d *Drain, from *Host, op *Evict) Outcome {
 	return o
 }
 
-func (op *Word) detail1(status Status) string {
+func (op *MoveReport) detail1(status Status) string {
 	switch {
 	case op.State == wire.Kept:
 		return "the source kept the task: the target did not answer in time, or the task could not be copied"

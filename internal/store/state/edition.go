@@ -19,7 +19,7 @@ const (
 // upgrades convert the state when the log enters an edition. That is one place in the log, so replicas
 // agree however they came by their state. A conversion in Restore would not be.
 var upgrades = [latestEdition + 1][]func(*Machine){
-	edition2: {upgradeCordons, noteTenants},
+	edition2: {upgradeCordons, noteOccupants},
 }
 
 // enter brings the machine up to an edition.

@@ -93,8 +93,8 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 		m.setRack(h, op.Rack)
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt = op.Locator, uint64(incarnation), false, false, 0
 		h.Kinds, h.machine, h.Clones = slices.Compact(slices.Sorted(slices.Values(op.Kinds))), op.Machine, nil
-		if h.Ghost.Locator == h.Locator {
-			h.Ghost = Ghost{}
+		if h.Fenced.Locator == h.Locator {
+			h.Fenced = FencedIncarnation{}
 		}
 	})
 	m.tellCordon(h)
@@ -184,7 +184,7 @@ func (m *Machine) gone(h *Host) uint32 {
 	}
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {
-		h.Off, h.Suspect, h.Acked, h.Ghost = true, false, 0, Ghost{h.Locator, h.Incarnation}
+		h.Off, h.Suspect, h.Acked, h.Fenced = true, false, 0, FencedIncarnation{h.Locator, h.Incarnation}
 		h.tasks, h.count, h.pinned, h.moves, h.incoming, h.Unreachable = idList{}, 0, nil, nil, 0, false
 	})
 	m.keepOwners(h, func() {

@@ -35,9 +35,9 @@ type Host struct {
 	// Uncounted is the version at which a census kept the tasks of this host without its word, or 0. Until it gives
 	// its account it gets no work, its tasks cannot change, and its incarnation may be later than the one here.
 	Uncounted addr.Revision
-	// Ghost is the latest incarnation that is gone and yet may still be running, since no newer one
+	// Fenced is the latest incarnation that is gone and yet may still be running, since no newer one
 	// has taken its socket.
-	Ghost Ghost
+	Fenced FencedIncarnation
 	// Clones are the addresses from which the name was asked for while this incarnation answered.
 	Clones []addr.Locator
 	// machine is the hash of the secret that it registered with, if any.
@@ -60,8 +60,8 @@ type Host struct {
 	sum      uint64   // its share of the digest, without the orders
 }
 
-// A Ghost is an incarnation that the store has given up, and where it listened. The zero Ghost is none.
-type Ghost struct {
+// A FencedIncarnation is an incarnation that the store has given up, and where it listened. The zero FencedIncarnation is none.
+type FencedIncarnation struct {
 	Locator     addr.Locator
 	Incarnation uint64
 }
@@ -76,8 +76,8 @@ func codeHost(c *codec, h *Host) {
 	flag(c, &h.Off)
 	flag(c, &h.Retired)
 	flag(c, &h.Suspect)
-	number(c, &h.Ghost.Locator)
-	number(c, &h.Ghost.Incarnation)
+	number(c, &h.Fenced.Locator)
+	number(c, &h.Fenced.Incarnation)
 	number(c, &h.Acked)
 	added(c, edition2, func() {
 		flag(c, &h.Unreachable)
@@ -148,7 +148,7 @@ func (m *Machine) edit(h *Host, change func()) {
 	if change(); h.Off && !wasOff {
 		m.noteGone(h)
 		if h.Uncounted != 0 {
-			h.Ghost.Incarnation, h.Uncounted = uint64(h.Uncounted)-1, 0
+			h.Fenced.Incarnation, h.Uncounted = uint64(h.Uncounted)-1, 0
 		}
 	}
 	m.index(h)

@@ -80,7 +80,7 @@ func TestTrapSameIncarnation(t *testing.T) {
 	old := *w.host(source)
 	w.register(source) // it had released the task, and restarts empty
 	w.say(source, move, wire.Kept)
-	w.as(Key{}, &Word{Move: move, Host: old.ID, Incarnation: old.Incarnation, State: wire.Kept})
+	w.as(Key{}, &MoveReport{Move: move, Host: old.ID, Incarnation: old.Incarnation, State: wire.Kept})
 	if w.Move(move) == nil {
 		t.Fatal("the move closed on the word of a source that is gone")
 	}
@@ -112,7 +112,7 @@ func TestTrapOutcomeLost(t *testing.T) {
 func TestReleasedCountsOnlyOnceTheSourceKnowsTheTargetIsGone(t *testing.T) {
 	w, task, move, _ := openMove(t)
 	h := w.host(source)
-	early := &Word{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: wire.Released, Applied: h.LastOrder()}
+	early := &MoveReport{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: wire.Released, Applied: h.LastOrder()}
 	w.register(target)
 	w.as(Key{}, early) // delayed; the source has since thawed on the target's refusal
 	w.say(source, move, wire.Kept)
@@ -161,12 +161,12 @@ func TestField03TwoMachinesClaimOneIdentity(t *testing.T) {
 		t.Fatalf("a second host at one address: %+v", clone)
 	}
 	// The same name at another address must wait until the first is off, and that one is then to be fenced.
-	first := Ghost{locator(other), w.host(other).Incarnation}
+	first := FencedIncarnation{locator(other), w.host(other).Incarnation}
 	second := &RegisterHost{Name: name(other), Locator: locator(9), Previous: first.Incarnation}
 	w.must(second, Refused)
 	w.must(&SwitchOff{Host: name(other)}, Committed)
 	w.must(second, Committed)
-	if got := w.host(other).Ghost; got != first || slices.Contains(w.Feed().Hosts(), first.Locator) {
+	if got := w.host(other).Fenced; got != first || slices.Contains(w.Feed().Hosts(), first.Locator) {
 		t.Fatalf("ghost %+v, want %+v", got, first)
 	}
 }
@@ -205,7 +205,7 @@ func TestField04TimedOutWriteRunsOnce(t *testing.T) {
 
 func TestCommitsNamesTheMovesOfAnEntry(t *testing.T) {
 	b := NewBatch(0)
-	for _, op := range []Op{&Word{Move: 7, State: wire.Running}, &Word{Move: 8, State: wire.Kept}, &Progress{}, &Word{Move: 9, State: wire.Running}} {
+	for _, op := range []Op{&MoveReport{Move: 7, State: wire.Running}, &MoveReport{Move: 8, State: wire.Kept}, &Progress{}, &MoveReport{Move: 9, State: wire.Running}} {
 		cmd, _ := NewCommand(Key{}, op)
 		b = cmd.AppendTo(b)
 	}

@@ -196,7 +196,7 @@ func randomEntry(t failer, m *Machine, intN func(int) int) []byte {
 	case n < 20 || len(h.moves) == 0:
 		key, op = Key{}, &Progress{Host: h.ID, Incarnation: h.Incarnation, Applied: h.Acked + uint64(intN(6)), Suspect: intN(4) == 0}
 	default:
-		key, op = Key{}, &Word{Move: h.moves[intN(len(h.moves))].ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.MoveState(1 + intN(5)), Cause: Cause(intN(int(TaskFailed) + 1)), Applied: h.LastOrder()}
+		key, op = Key{}, &MoveReport{Move: h.moves[intN(len(h.moves))].ID, Host: h.ID, Incarnation: h.Incarnation, State: wire.MoveState(1 + intN(5)), Cause: Cause(intN(int(TaskFailed) + 1)), Applied: h.LastOrder()}
 	}
 	return entry(t, time.Duration(intN(20))*time.Second, key, op, byName...)
 }

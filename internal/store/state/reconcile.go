@@ -138,20 +138,20 @@ func (im *image) reconcile(logSize int) (*Machine, error) {
 	if err == nil && m.edition >= edition2 {
 		reconciler.keepCordons(m, routerKnows)
 		m.feed.SetStore(findings.Store)
-		noteTenants(m)
+		noteOccupants(m)
 		m.unspread.after, m.unspread.last = 0, 0 // every router has answered or been given up, and starts again from these names
 	}
 	return m, err
 }
 
-// noteTenants tells a feed that no registrations led to who its hosts are.
-func noteTenants(m *Machine) {
+// noteOccupants tells a feed that no registrations led to who its hosts are.
+func noteOccupants(m *Machine) {
 	for at, h := range m.byLocator {
-		t := feed.Tenant{Host: uint32(h.ID)}
+		t := feed.Occupant{Host: uint32(h.ID)}
 		if h.Uncounted == 0 {
 			t.Incarnation = addr.Revision(h.Incarnation)
 		}
-		m.feed.SetTenant(at, t)
+		m.feed.SetOccupant(at, t)
 	}
 }
 
@@ -382,17 +382,17 @@ func (r *reconciler) keepUncounted() {
 		}
 	}
 	for _, at := range slices.Sorted(maps.Keys(r.findings.Uncounted)) {
-		h, tenant := r.findings.Uncounted[at], r.latest.Tenant(at)
+		h, occupant := r.findings.Uncounted[at], r.latest.Occupant(at)
 		h.Name, h.Incarnation = at.String(), 1
 		// Unless it is the backup's incarnation, another machine may have taken the address, or this one another rack.
 		old := byLocator[at]
-		same := old != nil && (old.Incarnation == uint64(tenant.Incarnation) || tenant.Incarnation == 0 &&
+		same := old != nil && (old.Incarnation == uint64(occupant.Incarnation) || occupant.Incarnation == 0 &&
 			(len(h.Copies) == 0 || slices.ContainsFunc(h.Copies, func(c census.Copy) bool { return c.Version <= r.committed })))
 		if r.latest.Revision >= r.committed+revisionLeap { // another census may have given the backup's numbers to other hosts
-			tenant.Host = 0
+			occupant.Host = 0
 		}
-		if !same || tenant.Host != 0 && old.ID != HostID(tenant.Host) {
-			old, same = byID[HostID(tenant.Host)], false
+		if !same || occupant.Host != 0 && old.ID != HostID(occupant.Host) {
+			old, same = byID[HostID(occupant.Host)], false
 		}
 		if old != nil && !taken[old.Name] {
 			if h.Name, h.Kinds = old.Name, old.Kinds; same {
@@ -554,9 +554,9 @@ func (r *reconciler) hosts(im *image) {
 	blind := im.feed.BlindSpot()
 	haunt := func(h *Host) {
 		if h.Off && r.live[h.Locator] == nil && !haunted[h.Locator] {
-			h.Ghost, haunted[h.Locator] = Ghost{h.Locator, uint64(r.dead.Version) - 1}, true
+			h.Fenced, haunted[h.Locator] = FencedIncarnation{h.Locator, uint64(r.dead.Version) - 1}, true
 			if seen, hides := blind.SeenThrough(h.Locator); hides { // but a registration there was the end of those before it
-				h.Ghost.Incarnation = max(seen, min(h.Incarnation, uint64(r.latest.Revision)))
+				h.Fenced.Incarnation = max(seen, min(h.Incarnation, uint64(r.latest.Revision)))
 			}
 		}
 	}

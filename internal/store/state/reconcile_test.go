@@ -108,8 +108,8 @@ func TestReconcileFindsWhatHappenedSince(t *testing.T) {
 	if want := (Counts{Tasks: 7, LostTasks: 2, Hosts: 5, CordonedHosts: 1, OffHosts: 1}); old.Counts() != want {
 		t.Errorf("the counts are %+v, want %+v", old.Counts(), want)
 	}
-	if h := old.host(3); h.Ghost.Incarnation < ghost.Incarnation || old.host(1).Incarnation != w.host(1).Incarnation {
-		t.Errorf("the ghost is %+v, and the host that restarted %+v", h.Ghost, old.host(1))
+	if h := old.host(3); h.Fenced.Incarnation < ghost.Incarnation || old.host(1).Incarnation != w.host(1).Incarnation {
+		t.Errorf("the ghost is %+v, and the host that restarted %+v", h.Fenced, old.host(1))
 	}
 	if orders := old.orders(4); len(orders) != 1 || orders[0].Op != wire.OpRebase || old.host(4).Acked != someBase {
 		t.Errorf("the new host's orders are %+v", orders)
@@ -430,7 +430,7 @@ func TestAStoreThatNoNodeAnsweredFencesNobody(t *testing.T) {
 	w.must(&SetRouter{Locator: 9}, Committed)
 	old := w.rewound()
 	old.reconcile(someBase, &census.Findings{Silent: []addr.Locator{locator(0)}, Unclaimed: true})
-	if old.host(0).Ghost != (Ghost{}) || old.HasRouters() || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
+	if old.host(0).Fenced != (FencedIncarnation{}) || old.HasRouters() || old.StoreID() == w.StoreID() || old.StoreID() == 0 {
 		t.Errorf("the host is %+v, and the store's id went from %d to %d", old.host(0), w.StoreID(), old.StoreID())
 	}
 }

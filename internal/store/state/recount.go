@@ -61,7 +61,7 @@ func (op *FindHost) apply(m *Machine, _ request) Outcome {
 	}
 	m.changeHost(feed.HostFound, h, op.Locator)
 	m.edit(h, func() {
-		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Ghost = op.Locator, op.Incarnation, false, false, 0, Ghost{}
+		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt, h.Fenced = op.Locator, op.Incarnation, false, false, 0, FencedIncarnation{}
 		h.Uncounted, h.Unreachable, h.Acked, h.machine = version, true, uint64(version), ""
 		h.Safe = false
 	})

@@ -335,7 +335,7 @@ func TestAHostThatTwoCensusesMissedCanBeFound(t *testing.T) {
 			next.reconcile((i+2)*someBase, f)
 			last = &world{Machine: restore(t, snapshot(t, next.Machine)), t: t, requests: 1 << 21}
 		}
-		if ghost := last.host(1).Ghost; ghost.Incarnation >= w.host(1).Incarnation || last.Feed().MissedHost(locator(2), w.host(2).Incarnation) {
+		if ghost := last.host(1).Fenced; ghost.Incarnation >= w.host(1).Incarnation || last.Feed().MissedHost(locator(2), w.host(2).Incarnation) {
 			t.Fatalf("%+v is fenced, or the host that was given up is not", ghost)
 		}
 		if o := last.as(Key{}, &FindHost{Locator: locator(1), Incarnation: w.host(1).Incarnation}); o.Status != Committed {
@@ -356,7 +356,7 @@ func TestASecondCensusFencesAHostThatRegisteredAfterTheFirstAndWasStatedOff(t *t
 	first.register(1)
 	first.must(&SwitchOff{Host: name(1)}, Committed)
 	second := first.rewound()
-	if second.reconcile(2*someBase, first.find()); second.host(1).Ghost.Incarnation < first.host(1).Incarnation {
+	if second.reconcile(2*someBase, first.find()); second.host(1).Fenced.Incarnation < first.host(1).Incarnation {
 		t.Errorf("the incarnation that was stated off is not fenced: %+v", second.host(1))
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// Word is a host's final word on its side of a move.
-type Word struct {
+// MoveReport is a host's final word on its side of a move.
+type MoveReport struct {
 	Move        addr.Revision
 	Host        HostID
 	Incarnation uint64
@@ -24,22 +24,22 @@ type Word struct {
 }
 
 // NewWord returns what a host's report says of one move.
-func NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *Word {
+func NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveReport {
 	printable := func(r rune) rune { // the detail may quote a user's program
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return ' '
 	}
-	return &Word{
+	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
 		Cause: hostCauses[mv.Cause], Detail: strings.TrimSpace(strings.Map(printable, mv.Detail)), Frozen: max(mv.Frozen, 0),
 	}
 }
 
-func (*Word) opcode() opcode { return opWord }
+func (*MoveReport) opcode() opcode { return opWord }
 
-func (op *Word) code(c *codec) {
+func (op *MoveReport) code(c *codec) {
 	number(c, &op.Move)
 	number(c, &op.Host)
 	number(c, &op.Incarnation)
@@ -52,11 +52,11 @@ func (op *Word) code(c *codec) {
 	})
 }
 
-func (*Word) check() error { return nil }
+func (*MoveReport) check() error { return nil }
 
 // speaker says which end of an open move gave the word. A later incarnation knows nothing of what the
 // one in the move did, and is neither.
-func (op *Word) speaker(m *Machine) (mv *Move, source, target bool) {
+func (op *MoveReport) speaker(m *Machine) (mv *Move, source, target bool) {
 	mv = m.moves[op.Move]
 	if mv == nil || m.current(op.Host, op.Incarnation) == nil {
 		return mv, false, false
@@ -64,11 +64,11 @@ func (op *Word) speaker(m *Machine) (mv *Move, source, target bool) {
 	return mv, op.Host == mv.From && !mv.SourceGone, op.Host == mv.To && !mv.TargetGone
 }
 
-func (op *Word) noCopy() bool { return op.State == wire.Refused || op.State == wire.Discarded }
+func (op *MoveReport) noCopy() bool { return op.State == wire.Refused || op.State == wire.Discarded }
 
 // Verdict returns how the word closes its move, or Open if it does not. This is the whole rule:
 // besides it, only both hosts being gone closes a move, and time never does.
-func (op *Word) Verdict(m *Machine) Status {
+func (op *MoveReport) Verdict(m *Machine) Status {
 	switch mv, source, target := op.speaker(m); {
 	case target && op.State == wire.Running:
 		return Committed
@@ -85,13 +85,13 @@ func (op *Word) Verdict(m *Machine) Status {
 
 // IsNews reports whether a word that leaves its move open is one that the other host must be told of.
 // The two may be cut off from each other.
-func (op *Word) IsNews(m *Machine) bool {
+func (op *MoveReport) IsNews(m *Machine) bool {
 	mv, source, target := op.speaker(m)
 	return source && op.State == wire.Released && !mv.Released && !mv.TargetGone && !mv.Discarded ||
 		target && op.noCopy() && !mv.Discarded
 }
 
-func (op *Word) apply(m *Machine, _ request) Outcome {
+func (op *MoveReport) apply(m *Machine, _ request) Outcome {
 	mv, status := m.moves[op.Move], op.Verdict(m)
 	switch {
 	case status != Open:
@@ -110,7 +110,7 @@ func (op *Word) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
-func (op *Word) ending(m *Machine, mv *Move, status Status) ending {
+func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
 	e := ending{Status: status, Frozen: max(op.Frozen, mv.why.Frozen)}
 	if status == Committed {
 		return e

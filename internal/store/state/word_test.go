@@ -41,7 +41,7 @@ func TestADiscardedMoveEndsOnTheSourcesWord(t *testing.T) {
 func TestAMoveOfATaskThatHasEndedIsLost(t *testing.T) {
 	w, task, move, key := openMove(t)
 	h := w.host(source)
-	w.as(Key{}, &Word{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: wire.Kept, Cause: TaskFailed})
+	w.as(Key{}, &MoveReport{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: wire.Kept, Cause: TaskFailed})
 	if o, _ := w.Outcome(key); o.Status != Lost || o.Cause != TaskFailed || w.task(task).Locator != 0 {
 		t.Fatalf("it ended as %+v", o)
 	}

@@ -89,7 +89,7 @@ func (w *world) begin(task addr.ID, to int) addr.Revision {
 // say gives the word of a host's present incarnation, which has applied all its orders.
 func (w *world) say(host int, move addr.Revision, s wire.MoveState) {
 	h := w.host(host)
-	w.as(Key{}, &Word{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: s, Applied: h.LastOrder()})
+	w.as(Key{}, &MoveReport{Move: move, Host: h.ID, Incarnation: h.Incarnation, State: s, Applied: h.LastOrder()})
 }
 
 func (w *world) task(id addr.ID) addr.Mapping {

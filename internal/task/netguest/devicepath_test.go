@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/luggage"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/tcpstate"
 )
 
 // pausedDevice returns a device in a namespace of its own, or skips the test.
@@ -36,7 +36,7 @@ func pausedDevice(t *testing.T, id addr.ID) (*device, *netns.Private) {
 	check(err)
 	fd, err := a.OpenDevice()
 	check(err)
-	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{luggage.NewWatch(id)}}, a, fd)
+	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{tcpstate.NewWatch(id)}}, a, fd)
 	check(err)
 	t.Cleanup(func() { _ = d.close() })
 	return d, ns

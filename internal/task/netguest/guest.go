@@ -11,8 +11,8 @@ import (
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/agent/path"
 	"perch.example/perch/internal/base/timer"
-	"perch.example/perch/internal/task/luggage"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/tcpstate"
 	"perch.example/perch/internal/wire"
 )
 
@@ -49,8 +49,8 @@ type guest struct {
 	frozenAt time.Time // in its latest move, as far as this process has seen
 
 	cancel context.CancelFunc // ends the latest step of a move
-	// pack gathers the luggage, once. It is set while the task is frozen for another machine.
-	pack func() (*luggage.Luggage, error)
+	// pack gathers the TCP state, once. It is set while the task is frozen for another machine.
+	pack func() (*tcpstate.State, error)
 
 	// While it wakes, packets wait here: the kernel would answer those for a missing socket with a reset.
 	waking     bool
@@ -64,7 +64,7 @@ type guest struct {
 	wait       time.Duration
 	connecting sync.Mutex // held off the loop, by connect
 	// peers are for any namespace that is attached before its sockets have been restored. connecting guards them.
-	peers luggage.Peers
+	peers tcpstate.Peers
 
 	// These belong to its chores.
 	isMachine bool // it is the machine's own address
@@ -85,7 +85,7 @@ type room interface {
 }
 
 func (r *Runtime) newGuest(port *agent.Port) *guest {
-	g := &guest{runtime: r, port: port, room: port, tap: tap{luggage.NewWatch(port.ID())}, cancel: func() {}}
+	g := &guest{runtime: r, port: port, room: port, tap: tap{tcpstate.NewWatch(port.ID())}, cancel: func() {}}
 	g.reconnect.Fire = func(time.Time) { g.wake() }
 	r.guests[port.ID()] = g
 	return g
@@ -139,7 +139,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 }
 
 func (g *guest) sendOutbox(now time.Time) {
-	for _, packet := range luggage.Unheard(g.outbox, g.waitingHeaders) {
+	for _, packet := range tcpstate.Unheard(g.outbox, g.waitingHeaders) {
 		if g.device != nil {
 			g.device.send(now, packet)
 		}

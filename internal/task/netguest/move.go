@@ -12,8 +12,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
-	"perch.example/perch/internal/task/luggage"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/tcpstate"
 	"perch.example/perch/mover"
 )
 
@@ -27,7 +27,7 @@ const (
 )
 
 // A preface is this version, the way, and for carried the task's peers and the mover's preface. Its checkpoint
-// has the peers that it has gained since, the mover's state in chunks, and then the luggage. For lent it has luggage alone, if any.
+// has the peers that it has gained since, the mover's state in chunks, and then the TCP state. For lent it has TCP state alone, if any.
 const prefaceVersion = 4
 
 var errNoMover = errors.New("the other host is on another machine, and this agent has no mover")
@@ -94,7 +94,7 @@ func (g *guest) Stay(time.Time) {
 }
 
 // Freeze implements agent.Guest. From here on the kernel gets no packet for the task, and what it sends stays
-// queued in the device, until the luggage takes that along.
+// queued in the device, until the TCP state takes that along.
 func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {
 	r, d := g.runtime, g.device
 	g.running = false
@@ -111,8 +111,8 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 	}
 	g.tap.Freeze()
 	ctx, g.frozenAt = g.begin(ctx), now
-	var packed atomic.Pointer[luggage.Luggage]
-	pack := sync.OnceValues(func() (*luggage.Luggage, error) {
+	var packed atomic.Pointer[tcpstate.State]
+	pack := sync.OnceValues(func() (*tcpstate.State, error) {
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
 		if packed.Store(l); err != nil && d.exists() {
 			return nil, fmt.Errorf("gather the connections: %w", err)
@@ -148,9 +148,9 @@ func (g *guest) takeOver(in io.Reader, how way) error {
 	if err != nil || how != lent {
 		return err
 	}
-	var l *luggage.Luggage
+	var l *tcpstate.State
 	if err = g.borrow(); err == nil && len(stalled) > 0 {
-		l, err = luggage.Parse(stalled)
+		l, err = tcpstate.Parse(stalled)
 	}
 	if err == nil {
 		g.outbox = g.tap.Inherit(l)
@@ -158,7 +158,7 @@ func (g *guest) takeOver(in io.Reader, how way) error {
 	return err
 }
 
-// closingLog is a task's luggage.Journal.
+// closingLog is a task's tcpstate.Journal.
 func (r *Runtime) closingLog(id addr.ID) *netns.Log {
 	return netns.LogOf(r.cfg.Machine, r.cfg.Self, fmt.Sprintf("closing-%x", uint64(id)))
 }
@@ -174,7 +174,7 @@ func (g *guest) mend() {
 	}
 }
 
-func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*luggage.Luggage, error)) error {
+func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpstate.State, error)) error {
 	if _, err := w.Write(g.tap.NewPeers().Append(nil)); err != nil {
 		return err
 	}
@@ -257,7 +257,7 @@ func (g *guest) learnAttachment() error {
 
 // learnPeers reads some of an arriving task's peers, and introduces them to its kernel if it has one yet.
 func (g *guest) learnPeers(from io.Reader) error {
-	peers, err := luggage.ReadPeers(from)
+	peers, err := tcpstate.ReadPeers(from)
 	if err != nil || len(peers) == 0 {
 		return err
 	}
@@ -268,7 +268,7 @@ func (g *guest) learnPeers(from io.Reader) error {
 	return nil
 }
 
-func (g *guest) introduce(peers luggage.Peers) {
+func (g *guest) introduce(peers tcpstate.Peers) {
 	if err := g.tap.Introduce(peers); err != nil {
 		g.runtime.cfg.Logger.Warn("the task's connections will start with timeouts of 3 s", "task", g.port.ID(), "error", err)
 	}
@@ -320,7 +320,7 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 	if err != nil {
 		return err
 	}
-	l, err := luggage.Parse(encoded)
+	l, err := tcpstate.Parse(encoded)
 	if err == nil {
 		g.outbox, err = g.tap.Unpack(l)
 	}

@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/luggage"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/tcpstate"
 )
 
 // A tap sees a task's IPv6 packets, which may be larger than the MTU and lack checksums. It keeps no reference
 // to them, and is safe for concurrent use.
-type tap struct{ *luggage.Watch }
+type tap struct{ *tcpstate.Watch }
 
 // sent notes a packet that the task sends.
 func (t *tap) sent(packet []byte) { t.Sent(packet) }
@@ -22,7 +22,7 @@ func (t *tap) sent(packet []byte) { t.Sent(packet) }
 // packet, but not its sum.
 func (t *tap) received(packet []byte) (deliver bool) { return t.Received(packet) }
 
-// kernel implements luggage.Kernel.
+// kernel implements tcpstate.Kernel.
 type kernel struct{ *device }
 
 func (k kernel) Inject(packet []byte) error { return k.inject(packet) }

@@ -175,14 +175,14 @@ func checkDrained(h *history, r *Result) {
 				to = max(to, revision)
 			}
 		}
-		if task, revision := h.tenant(safe.What, from, to); task != 0 {
+		if task, revision := h.occupant(safe.What, from, to); task != 0 {
 			r.expect(false, safe, "%s was called safe to switch off, and at revision %d %v was on it or on its way", safe.What, revision, task)
 		}
 	}
 }
 
-// tenant returns a task that the store had on a host, or on its way there, at some revision in a range.
-func (h *history) tenant(host string, from, to uint64) (addr.ID, uint64) {
+// occupant returns a task that the store had on a host, or on its way there, at some revision in a range.
+func (h *history) occupant(host string, from, to uint64) (addr.ID, uint64) {
 	here, coming := map[uint64]bool{}, map[uint64]bool{}
 	set := func(m map[uint64]bool, c record.Change) {
 		if delete(m, c.ID); c.Locator != 0 && h.hostAt[c.Locator] == host {

@@ -1,0 +1,148 @@
+package tcpstate
+
+import (
+	"iter"
+	"time"
+
+	"perch.example/perch/internal/task/segment"
+)
+
+// A peer takes the time until its data is acknowledged for a round trip. After a freeze of seconds its timeout is then
+// several times the freeze, and its next loss stalls it for that long. It measures nothing from data that it has sent
+// twice, unless its clock is echoed. So a peer that has timed out gets only its last repeat acknowledged, without an echo.
+// It sends the rest again at once, and measures that. A peer without timestamps shows only by its repeats that it has timed out.
+
+// overdueTicks of a peer's clock, which counts milliseconds, have passed by its second timeout.
+const overdueTicks = 500
+
+// An overdue connection has had data held since before its sender timed out.
+type overdue struct {
+	head                uint32 // its oldest sequence number
+	first, repeat, last uint32 // its sender's clock: at the earliest data, at the latest from head, and at the latest packet
+	passed              bool   // a packet has come that was sent after the freeze
+	timed               bool   // its packets have a clock
+	copies              int    // the held packets that start at head, and that the kernel has yet to be offered
+}
+
+func (o overdue) timedOut() bool {
+	if o.timed {
+		return int32(o.repeat-o.first) >= overdueTicks
+	}
+	return o.copies > 1
+}
+
+// Late comes before the Thaw that ends a long freeze, with the headers of the packets that were held for it.
+func (w *Watch) Late(held iter.Seq[[]byte]) {
+	all, ending := map[flow]overdue{}, map[flow]bool{}
+	for packet := range held {
+		s, ok := segment.Parse(packet)
+		if !ok {
+			continue
+		}
+		f := flowOf(s.To(), s.From())
+		clock, timed := s.Timestamp()
+		o, known := all[f]
+		switch {
+		case s.Has(segment.SYN|segment.RST) || known && timed != o.timed:
+			ending[f] = true
+			continue
+		case !known && s.Bare():
+			continue
+		case !known:
+			o = overdue{head: s.Seq(), first: clock, repeat: clock, last: clock, timed: timed, copies: 1}
+		case s.Bare():
+		case s.Seq() == o.head:
+			o.repeat, o.copies = clock, o.copies+1
+		case segment.Before(s.Seq(), o.head):
+			o.head, o.repeat, o.copies = s.Seq(), clock, 1
+		}
+		if segment.Before(o.last, clock) {
+			o.last = clock
+		}
+		all[f] = o
+	}
+	w.mu.Lock()
+	defer w.unlock()
+	for f, o := range all {
+		if !ending[f] && o.timedOut() {
+			put(&w.overdue, f, o)
+		}
+	}
+	time.AfterFunc(keepAfter, func() {
+		w.mu.Lock()
+		defer w.unlock()
+		w.overdue = nil
+	})
+}
+
+// passOverdue reports whether the kernel should get a segment.
+func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
+	o, late := w.overdue[f]
+	if !late || o.passed {
+		return true
+	}
+	if !o.timed {
+		if !s.Bare() && s.Seq() == o.head {
+			o.copies--
+			o.passed = o.copies == 0
+			w.overdue[f] = o
+		}
+		return o.passed || s.Bare()
+	}
+	clock, timed := s.Timestamp()
+	if !timed || segment.Before(o.last, clock) {
+		o.passed = true
+		w.overdue[f] = o
+		return true
+	}
+	s.HideTimestamps()
+	return s.Bare() || s.Seq() == o.head && clock == o.repeat
+}
+
+// After an abort the socket is the old one. It still echoes a clock from before the freeze, and has acknowledgements
+// queued and data out of order, of which its peer has sent most only once.
+
+// Queued takes what a paused device holds, for Lead.
+func (w *Watch) Queued() [][]byte {
+	s := w.still()
+	if s.kernel != nil {
+		s.drain(0) // what a failure leaves is read later
+	}
+	return s.packets()
+}
+
+// Lead follows Late. It puts each overdue connection's highest acknowledgement ahead of the packets that waited through
+// the freeze. That one covers data that was sent twice, and the rest are then no news.
+func (w *Watch) Lead(packets [][]byte) [][]byte {
+	w.mu.Lock()
+	defer w.unlock()
+	highest := map[flow]segment.Segment{}
+	for _, packet := range packets {
+		s, ok := segment.Parse(packet)
+		if !ok || !s.Has(segment.ACK) || s.Has(segment.SYN|segment.RST) {
+			continue
+		}
+		f := flowOf(s.From(), s.To())
+		if _, late := w.overdue[f]; late && (highest[f].Packet == nil || segment.Before(highest[f].Ack(), s.Ack())) {
+			highest[f] = s
+		}
+	}
+	var ahead [][]byte
+	for _, s := range highest {
+		ahead = append(ahead, s.Carrying(s.Seq(), segment.ACK, nil).Packet)
+	}
+	return append(ahead, packets...)
+}
+
+// hideFreeze keeps from an overdue peer whatever it would measure the freeze by.
+func (w *Watch) hideFreeze(f flow, s segment.Segment) {
+	o, late := w.overdue[f]
+	if !late || !o.timed {
+		return
+	}
+	if echo, _ := s.Echo(); !o.passed || !segment.Before(o.last, echo) {
+		s.HideTimestamps()
+	} else {
+		delete(w.overdue, f)
+	}
+}
