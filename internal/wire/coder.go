@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"perch.example/perch/addr"
 )
@@ -89,6 +90,27 @@ func optional(c *coder, v *uint64) {
 		u64(c, v)
 	}
 }
+
+// later codes the last fields of a message, which release 0.5 added and 0.4 ignores. They are left out while all are
+// zero, and read as zero if they are absent.
+func later(c *coder, fields func()) {
+	switch {
+	case !c.reading:
+		start := len(c.buf)
+		fields()
+		if !slices.ContainsFunc(c.buf[start:], func(b byte) bool { return b != 0 }) {
+			c.buf = c.buf[:start]
+		}
+	case len(c.buf) == 0:
+		c.buf = absent[:]
+		fields()
+		c.buf = nil
+	default:
+		fields()
+	}
+}
+
+var absent [256]byte
 
 // varint codes a number in the fewest bytes, and accepts no longer form.
 func varint[T ~uint64 | ~uint32](c *coder, v *T) {

@@ -26,8 +26,27 @@ const (
 	FlagRelayed
 )
 
-// MaxEchoPayload is the longest payload that leaves room for an echo.
-const MaxEchoPayload = MaxPayload - 8
+// A form says which optional fields a Data has. They follow it in this order, and take their room from the payload.
+// Release 0.4 knows the first three bits, and drops a packet with any other. Bit 5 is kept for receipts, and bit 6 for
+// an address family.
+type form uint8
+
+const (
+	formEcho        form = 1 << iota
+	formEchoOfRetry      // in place of formEcho
+	formJammed
+	formWide // the top 16 bits of the source's identifier
+	formTenant
+
+	echoSize, wideSize, tenantSize = 8, 2, 4
+)
+
+const (
+	// PortablePayload is the longest payload that fits whatever its task's identifier and tenant.
+	PortablePayload = MaxPayload - wideSize - tenantSize
+	// MaxEchoPayload is the longest that also leaves room for an echo.
+	MaxEchoPayload = PortablePayload - echoSize
+)
 
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
 // the address.
@@ -52,7 +71,9 @@ type Data struct {
 	// EchoOfRetry means that the first copy of that packet to come was a retry.
 	EchoOfRetry bool
 	// Jammed means that a long queue stands on the way to Origin, which copies would only keep full.
-	Jammed  bool
+	Jammed bool
+	// Tenant is that of Src, or zero for the default one.
+	Tenant  uint32
 	Payload []byte
 
 	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
@@ -71,13 +92,33 @@ func (m *Data) marks() (bucket int, class, shift uint8) {
 	return Partner(Bucket(m.Dst)), m.class(), m.Port
 }
 
+func (m *Data) form() (f form) {
+	switch {
+	case m.Echo != 0 && m.EchoOfRetry:
+		f = formEchoOfRetry
+	case m.Echo != 0:
+		f = formEcho
+	}
+	if m.Jammed {
+		f |= formJammed
+	}
+	if m.Src.ID>>48 != 0 {
+		f |= formWide
+	}
+	if m.Tenant != 0 {
+		f |= formTenant
+	}
+	return f
+}
+
 func (m *Data) code(c *coder) {
 	if c.reading {
-		m.Echo, m.EchoOfRetry, m.Port = 0, false, 0
+		m.Src.ID, m.Echo, m.Tenant, m.Port = 0, 0, 0, 0
 	}
+	f, low, high := m.form(), m.Src.ID&(1<<48-1), [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
 	u8(c, &m.Flags)
 	locator(c, &m.Origin)
-	u48(c, &m.Src.ID) // an identifier that was issued
+	u48(c, &low)
 	locator(c, &m.Src.Locator)
 	u64(c, &m.Src.Version)
 	u32(c, &m.Src.Epoch)
@@ -85,29 +126,28 @@ func (m *Data) code(c *coder) {
 	u64(c, &m.Stamp)
 	u32(c, &m.Epoch)
 	u64(c, &m.Number)
-	const jammed = 4
-	var echo uint8 // none, of an original, or of a retry; and the bit jammed
-	switch {
-	case m.Echo != 0 && m.EchoOfRetry:
-		echo = 2
-	case m.Echo != 0:
-		echo = 1
-	}
-	if m.Jammed && !c.reading {
-		echo |= jammed
-	}
-	u8(c, &echo)
-	if c.reading {
-		m.Jammed = echo&jammed != 0
-	}
-	echo &^= jammed
+	u8(c, &f)
 	room := MaxPayload
-	if echo != 0 {
+	if f&(formEcho|formEchoOfRetry) != 0 {
 		u64(c, &m.Echo)
-		m.EchoOfRetry, room, c.bad = echo == 2, MaxEchoPayload, c.bad || m.Echo == 0 || echo > 2
+		room -= echoSize
+	}
+	if f&formWide != 0 {
+		u8(c, &high[0])
+		u8(c, &high[1])
+		room -= wideSize
+	}
+	if f&formTenant != 0 {
+		u32(c, &m.Tenant)
+		room -= tenantSize
 	}
 	rest(c, &m.Payload)
-	c.bad = c.bad || len(m.Payload) > room
+	if c.reading {
+		m.Src.ID = addr.ID(high[0])<<56 | addr.ID(high[1])<<48 | low
+		m.EchoOfRetry, m.Jammed = f&formEchoOfRetry != 0, f&formJammed != 0
+	}
+	// Comparing the forms refuses unknown bits, and fields that are present but zero.
+	c.bad = c.bad || len(m.Payload) > room || f != m.form()
 }
 
 // Hint says that at revision AsOf, this was the mapping. Hosts copy AsOf and never raise it.

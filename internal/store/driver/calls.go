@@ -64,6 +64,8 @@ func (l *leader) start(now time.Time, c *call) {
 		l.answer(now, c, o)
 	case l.m.MayHaveForgotten(cmd):
 		l.finish(now, c, state.TooLate, nil)
+	case cmd.Needs() > l.version():
+		l.finish(now, c, state.NeedsVersion(cmd.Needs()), nil)
 	case l.needsHost(cmd.Op()):
 		l.finish(now, c, noHostAnswers, nil)
 	case l.queuedBytes > maxQueuedBytes:

@@ -72,7 +72,7 @@ func (l *leader) flushable() bool { return l.urgent && l.inFlight < maxInFlight 
 
 func (l *leader) flush(now time.Time) {
 	for l.flushable() {
-		entry, n, work := state.NewBatchAt(now, now.Sub(l.stamped)), 0, 0
+		entry, n, work := state.NewBatchAt(l.version(), now, now.Sub(l.stamped)), 0, 0
 		l.stamped = now
 		for ; n < len(l.queue) && len(entry) < batchBytes && l.work+work < maxWork; n++ {
 			work += l.queue[n].cmd.Work()

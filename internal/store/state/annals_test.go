@@ -14,7 +14,7 @@ func TestNamesAndTimesOutliveTheHostAndTheReplica(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		w.Apply(0, cmd.AppendTo(NewBatchAt(time.Unix(unix, 0), 0)))
+		w.Apply(0, cmd.AppendTo(NewBatchAt(latestEdition.version(), time.Unix(unix, 0), 0)))
 		return w.Feed().Revision()
 	}
 	create := &Create{Groups: []Group{{Kind: kind, Count: 1}}}

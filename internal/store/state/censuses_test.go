@@ -68,7 +68,9 @@ func TestHostsThatAnyNumberOfCensusesMissedKeepTheirTasks(t *testing.T) {
 
 // The digests are those that commit 3965939 gave.
 func TestFindingsWithNoClockApplyAsTheyFirstDid(t *testing.T) {
-	w := newWorld(t, 2)
+	w := &world{Machine: New(0), t: t, layouts: edition2.version()}
+	w.register(0)
+	w.register(1)
 	w.createOn(0, 3)
 	for i, want := range []uint64{0x3d8f523a8b5fd1e1, 0x5027a77b02575cf6, 0xc01dede2cd1d205c} {
 		f, base := w.find(), []uint64{someBase, someBase + 5e6, 1 << 40}[i]

@@ -18,6 +18,8 @@ type codec struct {
 	sink *summingWriter // set while writing a snapshot, which is too large to hold
 	// edition is that of the entry or snapshot, or else bare.
 	edition edition
+	// needs is the earliest edition that holds all the added fields that were written.
+	needs edition
 }
 
 // bare is the form in which values are hashed. It leaves out added fields that are zero.

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -67,6 +68,7 @@ const (
 	opSetName
 	opFindHost
 	opSpread
+	opRaiseVersion // and every later one needs edition 3
 )
 
 var newOp = [...]func() Op{
@@ -102,6 +104,7 @@ var newOp = [...]func() Op{
 	opSetName:       func() Op { return new(SetName) },
 	opFindHost:      func() Op { return new(FindHost) },
 	opSpread:        func() Op { return new(Spread) },
+	opRaiseVersion:  func() Op { return new(RaiseVersion) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are
@@ -140,7 +143,8 @@ func codeRequest(c *codec, r *request) {
 // A Command is an Op that has been checked and encoded.
 type Command struct {
 	request
-	encoded []byte
+	encoded []byte // in the latest edition
+	needs   edition
 	op      Op
 	names   []string
 	origin  Origin
@@ -156,20 +160,38 @@ func (o Origin) Command(key Key, op Op, names ...string) (Command, error) {
 	if err := cmp.Or(op.check(), checkBlanks(op, names)); err != nil {
 		return Command{}, err
 	}
-	body := codec{out: make([]byte, 0, 64), edition: latestEdition}
-	op.code(&body)
-	added(&body, edition2, func() { codeOrigin(&body, &o) })
-	if len(names) > 0 {
-		texts(&body, &names)
-	}
+	c := Command{request: newRequest(key, op, names), names: names, op: op, origin: o}
+	body := c.body(latestEdition)
 	if len(body.out) > MaxCommandBytes {
 		return Command{}, fmt.Errorf("the request takes %d bytes, and the limit is %d", len(body.out), MaxCommandBytes)
 	}
-	c := codec{out: append(make([]byte, 0, len(body.out)+24), byte(op.opcode()))}
-	codeOptionalKey(&c, &key)
-	length(&c, len(body.out))
-	return Command{request: newRequest(key, op, names), names: names, encoded: append(c.out, body.out...), op: op, origin: o}, nil
+	c.encoded = c.frame(make([]byte, 0, len(body.out)+24), byte(op.opcode()), body.out)
+	c.needs = max(body.needs, edition2)
+	if op.opcode() > opRaiseVersion {
+		c.needs = edition3
+	}
+	return c, nil
 }
+
+func (c Command) body(e edition) codec {
+	body := codec{out: make([]byte, 0, 64), edition: e}
+	c.op.code(&body)
+	added(&body, edition2, func() { codeOrigin(&body, &c.origin) })
+	if len(c.names) > 0 {
+		texts(&body, &c.names)
+	}
+	return body
+}
+
+func (c Command) frame(to []byte, opcode byte, body []byte) []byte {
+	head := codec{out: append(to, opcode)}
+	codeOptionalKey(&head, &c.key)
+	length(&head, len(body))
+	return append(head.out, body...)
+}
+
+// Needs returns the earliest cluster version whose log holds all of the command.
+func (c Command) Needs() version.Number { return c.needs.version() }
 
 // Key returns the key that the command was made with.
 func (c Command) Key() Key { return c.key }
@@ -205,15 +227,22 @@ func codeOptionalKey(c *codec, k *Key) {
 }
 
 // NewBatch starts a log entry that advances the machine's clock by elapsed, and has no date.
-func NewBatch(elapsed time.Duration) []byte { return NewBatchAt(time.Unix(0, 0), elapsed) }
-
-// NewBatchAt is NewBatch with the time that tasks' histories will show.
-func NewBatchAt(now time.Time, elapsed time.Duration) []byte {
-	return packed.AppendUints([]byte{byte(latestEdition)}, uint64(min(max(elapsed, 0), maxElapsed)), uint64(max(now.Unix(), 0)))
+func NewBatch(elapsed time.Duration) []byte {
+	return NewBatchAt(version.Latest, time.Unix(0, 0), elapsed)
 }
 
-// AppendTo adds the command to a batch.
-func (c Command) AppendTo(batch []byte) []byte { return append(batch, c.encoded...) }
+// NewBatchAt is NewBatch in a version's layouts, and with the time that tasks' histories will show.
+func NewBatchAt(v version.Number, now time.Time, elapsed time.Duration) []byte {
+	return packed.AppendUints([]byte{byte(editionOf(v))}, uint64(min(max(elapsed, 0), maxElapsed)), uint64(max(now.Unix(), 0)))
+}
+
+// AppendTo adds the command to a batch, without any fields that the batch's edition lacks.
+func (c Command) AppendTo(batch []byte) []byte {
+	if e := edition(batch[0]); e != latestEdition {
+		return c.frame(batch, c.encoded[0], c.body(e).out)
+	}
+	return append(batch, c.encoded...)
+}
 
 type decoded struct {
 	request

@@ -2,9 +2,9 @@ package state
 
 import "slices"
 
-// An edition is a set of layouts and of rules for commands. Each log entry names the one that it was
-// written under, and is read and applied under that for ever. So a release that changes what a command
-// does keeps the old rule behind a test of Machine.edition. Op.check is no such rule: it runs only when
+// An edition is a set of layouts and of rules for commands, and each cluster version has one. A log entry names the
+// edition of its layouts, and is applied under the latest that the log has entered. So a release that changes what a
+// command does keeps the old rule behind a test of Machine.edition. Op.check is no such rule: it runs only when
 // a command is proposed, and may change freely.
 type edition uint8
 
@@ -12,8 +12,9 @@ type edition uint8
 const (
 	edition1 edition = iota + 1
 	edition2
+	edition3
 
-	latestEdition = edition2
+	latestEdition = edition3
 )
 
 // upgrades convert the state when the log enters an edition. That is one place in the log, so replicas
@@ -53,7 +54,7 @@ func (m *Machine) Amend(c Command) Command {
 
 // added codes the fields that a type gained in an edition. Data from before it leaves them zero. While
 // they are all zero they add nothing to a hash, so digests and the contents of requests stay as they were.
-// In an Outcome, which is kept in its hashed form, they must come last.
+// In an Outcome, which is kept in its hashed form, they must come last. Writing an earlier edition leaves them out.
 func added(c *codec, in edition, fields func()) {
 	if c.in != nil {
 		if c.edition == bare && c.in.Len() > 0 || c.edition >= in {
@@ -67,12 +68,16 @@ func added(c *codec, in edition, fields func()) {
 	c.out, c.sink = append(c.out, 1), nil // no spilling, since the bytes may be taken back
 	fields()
 	c.sink = sink
-	if slices.ContainsFunc(c.out[start+1:], func(b byte) bool { return b != 0 }) {
-		return
+	used := slices.ContainsFunc(c.out[start+1:], func(b byte) bool { return b != 0 })
+	if used {
+		c.needs = max(c.needs, in)
 	}
-	c.out = c.out[:start]
-	if c.edition != bare {
-		c.out = append(c.out, 0)
+	switch {
+	case used && (c.edition == bare || c.edition >= in):
+	case c.edition >= in:
+		c.out = append(c.out[:start], 0)
+	default:
+		c.out = c.out[:start]
 	}
 }
 
@@ -85,7 +90,12 @@ type section interface {
 }
 
 // sections freeze one section each, in the stored order. A census carries them over, but for the unsettled moves.
-var sections = []func(*Machine) section{freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeUnspread}
+var sections = []func(*Machine) section{
+	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeUnspread,
+}
+
+// edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.
+const edition2Sections = 6
 
 func freezeSections(m *Machine) []section {
 	frozen := make([]section, len(sections))
@@ -97,6 +107,9 @@ func freezeSections(m *Machine) []section {
 
 func (im *image) codeSections(c *codec) {
 	n := len(im.sections)
+	if c.edition == edition2 {
+		n = edition2Sections
+	}
 	if number(c, &n); n > len(im.sections) {
 		c.in.Failf("%d sections, where this build knows %d", n, len(im.sections))
 		return

@@ -101,10 +101,10 @@ func (im *image) codeRecent(c *codec) {
 // Snapshot implements replica.StateMachine. It copies the hosts and the open moves, and shares the
 // tasks, orders, events and outcomes.
 func (m *Machine) Snapshot() func(io.Writer) error {
-	im := m.freeze()
+	im, layouts := m.freeze(), editionOf(m.Version())
 	return func(w io.Writer) error {
 		sink := &summingWriter{to: w}
-		c := codec{out: append([]byte(snapshotMagic), snapshotFormat), sink: sink, edition: latestEdition}
+		c := codec{out: append([]byte(snapshotMagic), byte(layouts)+formatLead), sink: sink, edition: layouts}
 		im.code(&c)
 		c.spill(0)
 		_, _ = sink.Write(binary.BigEndian.AppendUint32(nil, sink.sum))

@@ -2,10 +2,12 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -19,6 +21,7 @@ type world struct {
 	*Machine
 	t        failer
 	requests int
+	layouts  version.Number // of its entries, if not the latest
 }
 
 const kind = "k"
@@ -38,16 +41,21 @@ func (w *world) host(i int) *Host { return w.HostNamed(name(i)) }
 
 func entry(t failer, elapsed time.Duration, key Key, op Op, names ...string) []byte {
 	t.Helper()
+	return entryIn(t, version.Latest, elapsed, key, op, names...)
+}
+
+func entryIn(t failer, v version.Number, elapsed time.Duration, key Key, op Op, names ...string) []byte {
+	t.Helper()
 	cmd, err := Origin{}.Command(key, op, names...)
 	if err != nil {
 		t.Fatalf("%T: %v", op, err)
 	}
-	return cmd.AppendTo(NewBatch(elapsed))
+	return cmd.AppendTo(NewBatchAt(v, time.Unix(0, 0), elapsed))
 }
 
 func (w *world) as(key Key, op Op, names ...string) Outcome {
 	w.t.Helper()
-	return w.Apply(0, entry(w.t, 0, key, op, names...)).([]Outcome)[0]
+	return w.Apply(0, entryIn(w.t, cmp.Or(w.layouts, version.Latest), 0, key, op, names...)).([]Outcome)[0]
 }
 
 func (w *world) lastKey() Key { return KeyOf(fmt.Sprint(w.requests)) }

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"fmt"
+
+	"perch.example/perch/internal/version"
+)
+
+// versionLead is how far a release's number is above the edition that it brought.
+const versionLead = version.V4 - version.Number(edition2)
+
+func (e edition) version() version.Number { return version.Number(e) + versionLead }
+
+func editionOf(v version.Number) edition { return edition(v - versionLead) }
+
+// Version returns the cluster version. Entries and snapshots are written in its layouts.
+func (m *Machine) Version() version.Number { return max(m.edition.version(), version.Oldest) }
+
+// RaiseVersion raises the cluster version, for good.
+type RaiseVersion struct {
+	To version.Number
+}
+
+func (*RaiseVersion) opcode() opcode { return opRaiseVersion }
+
+func (op *RaiseVersion) code(c *codec) { number(c, &op.To) }
+
+func (op *RaiseVersion) check() error {
+	if op.To < version.Oldest || op.To > version.Latest {
+		return fmt.Errorf("this build supports cluster versions %v to %v, and not %v", version.Oldest, version.Latest, op.To)
+	}
+	return nil
+}
+
+func (op *RaiseVersion) apply(m *Machine, _ request) Outcome {
+	if err := op.check(); err != nil {
+		return Refusal(WrongState, "%v", err)
+	}
+	m.enter(editionOf(op.To))
+	return Outcome{Status: Committed}
+}
+
+// NeedsVersion refuses a request that the cluster version does not yet allow.
+func NeedsVersion(v version.Number) Outcome {
+	return Refusal(WrongState, "this needs cluster version %v: upgrade every node, and run `perch upgrade finish`", v)
+}

@@ -1,0 +1,25 @@
+// Package version numbers Perch's releases. Every node supports one, and the store replicates the cluster version:
+// the release whose formats and features are in use. A node writes nothing that is later than the cluster version, so
+// releases can run side by side, and a node can go back, until the operator raises it.
+package version
+
+import "strconv"
+
+// A Number is a release. Zero means that it is not known.
+type Number uint8
+
+// The numbers are stored and sent.
+const (
+	// V4 writes log edition 2 and snapshot 4. Its nodes report no version.
+	V4 Number = 4
+	// V5 writes log edition 3 and snapshot 5.
+	V5 Number = 5
+
+	// Oldest is the earliest release that this build runs beside.
+	Oldest = V4
+	// Latest is this build's release.
+	Latest = V5
+)
+
+// String returns the release's name, such as "0.5".
+func (n Number) String() string { return "0." + strconv.Itoa(int(n)) }
