@@ -1,376 +1,555 @@
 # The bugs that are still open, worst first within each kind. A bug leaves this list when its fix is merged.
-# After a change, `go test ./tests/known -update` rewrites the README's known issues.
+# After a change, `go test ./tests/known -update` rewrites docs/known-issues.md.
 #
 #   - name: plain-words
 #     kind: lost data                  # or: wrong answer, crash or hang, hole, other promise
-#     readme: The trigger, what happens, and any way round.
-#     ci: [script]                     # scripts in testdata that CI plays
-#     on_request: [script]             # those that are too slow or too heavy for it
+#     text: The trigger, what happens, and any way round.
+#     scripts: [script]
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
   - name: disks-go-back-in-time
     kind: lost data
-    readme: >-
+    text: >-
       If most replicas' disks go back in time, or one replica is reverted with its memory beside others that lag, and no running node remembers a later commit, those commits are lost without warning. Never roll replicas back: restore a backup instead, and reboot a machine that was reverted.
-    ci: [disks-go-back-in-time]
+    scripts: [disks-go-back-in-time]
   - name: move-loses-a-task-with-one-host
     kind: lost data
-    readme: >-
+    text: >-
       If a move's source dies before it has released the task, or its target dies after restoring it, the task is lost though the other host has its state. The survivor cannot know that the dead host did not run on. Restart the task with `perch task restart`.
-    ci: [source-dies-before-its-release]
+    scripts: [source-dies-before-its-release]
   - name: replaced-store-serves-alone
     kind: lost data
-    readme: >-
+    text: >-
       A replaced store, or a disk from when the store had one replica, that reaches no node still answers reads, and confirms `host off` and changes of members. With no host left on its list it confirms everything. Stop old replicas for good, and empty their disks.
-    ci: [replaced-store-takes-host-off]
+    scripts: [replaced-store-takes-host-off]
   - name: last-releases-files-name-no-store
     kind: lost data
-    readme: >-
+    text: >-
       The last release's files name no cluster. Its backup of another init is restored with no question unless a router contradicts it, and during the upgrade a majority of another cluster's disks wins. Check which files you use.
     tests:
       - {package: internal/store/driver, name: TestABackupOfTheLastReleaseIsKnownFromAnotherInitThatIsAlike}
   - name: criu-move-drops-kernel-keys
     kind: lost data
-    readme: >-
+    text: >-
       A CRIU move drops the keys that a program holds in the kernel's keyrings. Have it load them again, or do not move it.
-    on_request: [criu-move-drops-kernel-keys]
+    scripts: [criu-move-drops-kernel-keys]
   - name: rehearsals-host-outlasts-two-restores
     kind: lost data
-    readme: >-
+    text: >-
       If an agent is left running from a rehearsed restore, and reaches the real store after that has been restored twice, the second time with every router's table lost, the tasks that the rehearsal restarted replace the live ones. Stop a rehearsal's agents when it ends.
-    on_request: [rehearsals-host-outlasts-two-restores]
+    scripts: [rehearsals-host-outlasts-two-restores]
   - name: restore-drops-a-vacant-racks-cordon
     kind: lost data
-    readme: >-
+    text: >-
       A restore forgets a rack's cordon that was made after the backup if its hosts were then all retired, or one was uncordoned. Hosts that join it take tasks. Cordon the rack again.
-    ci: [restore-drops-a-vacant-racks-cordon]
+    scripts: [restore-drops-a-vacant-racks-cordon]
   - name: second-restore-prefers-a-given-up-copy
     kind: lost data
-    readme: >-
+    text: >-
       After two restores of one backup, the second without routers' tables, a machine that the first gave up and that is back can replace restarted tasks with its old copies, unless the hosts that joined in between are most of the fleet. Take a backup after every restore or vouch.
-    on_request: [second-restore-prefers-a-given-up-copy]
+    scripts: [second-restore-prefers-a-given-up-copy]
   - name: rehearsals-copy-beats-a-missed-hosts-task
     kind: lost data
-    readme: >-
+    text: >-
       If a rehearsal's agent is left running and a later restore counts it before a host that the census missed, its copies replace that host's live tasks. Stop a rehearsal's agents, and name new hosts to `perch store reconcile`.
-    on_request: [rehearsals-copy-beats-a-missed-hosts-task]
+    scripts: [rehearsals-copy-beats-a-missed-hosts-task]
   - name: discard-kills-a-container-before-its-add
     kind: lost data
-    readme: >-
+    text: >-
       A `discard` after a move, a fence or `perch task delete` can end a new container with the same id whose ADD has not begun. Give each run a new id.
-    ci: [discard-kills-a-container-before-its-add]
+    scripts: [discard-kills-a-container-before-its-add]
   - name: paused-full-stream-drops-acknowledged-messages
     kind: lost data
-    readme: >-
+    text: >-
       When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
-    on_request: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
+    scripts: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
   - name: rehearsals-spares-outnumber-the-fleet
     kind: lost data
-    readme: >-
+    text: >-
       If a rehearsal's agents are left running, outnumber the fleet's hosts, and answer the census of a later restore for which the routers restarted, their copies replace live tasks. Stop a rehearsal's agents.
-    on_request: [rehearsals-spares-outnumber-the-fleet]
+    scripts: [rehearsals-spares-outnumber-the-fleet]
   - name: lost-last-ack-drops-a-paused-tasks-messages
     kind: lost data
-    readme: >-
+    text: >-
       If a Go task closes a stream that it has paused, and its peer's last packets are lost, the task can get `ErrReset` without its unread messages, though the peer saw a clean end. A `Conn` keeps them. Read before you close.
-    on_request: [lost-last-ack-drops-a-paused-tasks-messages]
+    scripts: [lost-last-ack-drops-a-paused-tasks-messages]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
-    readme: >-
+    text: >-
       If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins with a warning, where other commands refuse. `--check` prints the values in force.
-    ci: [node-takes-a-repeated-flag]
+    scripts: [node-takes-a-repeated-flag]
   - name: removed-routers-give-the-old-name
     kind: wrong answer
-    readme: >-
+    text: >-
       Routers that are removed while they are cut off together keep giving the names that they last had. Stop the routers that you remove, or take them out of your resolvers.
-    ci: [removed-routers-give-the-old-name]
+    scripts: [removed-routers-give-the-old-name]
   - name: blind-add-joins-a-given-up-copy
     kind: wrong answer
-    readme: >-
+    text: >-
       On a host that was stated off and cannot reach the store, ADD of its old task's address succeeds, and the container loses its device once the agent is fenced. DEL and ADD it again.
-    ci: [blind-add-joins-a-given-up-copy]
+    scripts: [blind-add-joins-a-given-up-copy]
   - name: path-is-reused-during-a-step
     kind: wrong answer
-    readme: >-
+    text: >-
       If a runtime reuses a namespace's path while a mover's step runs, `PERCH_NETNS` leads to the new container. Open it once, as the step begins, or give each container a path of its own.
-    ci: [path-is-reused-during-a-step]
+    scripts: [path-is-reused-during-a-step]
   - name: paused-task-is-listed-as-running
     kind: wrong answer
-    readme: >-
+    text: >-
       If a mover pauses a program without stopping a process, and then fails both `checkpoint` and `resume`, the task stays listed as running. The move's error gives both failures. Have such a mover end the program.
-    ci: [paused-task-is-listed-as-running]
+    scripts: [paused-task-is-listed-as-running]
   - name: sandbox-that-resets-its-limits-is-left
     kind: wrong answer
-    readme: >-
+    text: >-
       If `perch run` and its hidden supervisor are killed at once, or the supervisor is killed under a `perch run` that inherited children, a process outlives the task if it has a network namespace of its own and has also reset its limit on file locks, or that limit was finite. Run `perch run` in a systemd unit, which ends it.
-    ci: [sandbox-that-resets-its-limits-is-left]
+    scripts: [sandbox-that-resets-its-limits-is-left]
   - name: undated-request-repeats-after-a-restore
     kind: wrong answer
-    readme: >-
+    text: >-
       A request whose id has no date takes effect again if it is repeated after a restore from an older backup. The command and the Go client date every id; other clients should [do so too](docs/api.md#outcomes).
-    ci: [undated-request-repeats-after-a-restore]
+    scripts: [undated-request-repeats-after-a-restore]
   - name: given-up-host-that-missed-new-keys-runs-on
     kind: wrong answer
-    readme: >-
+    text: >-
       A host that was wrongly stated off keeps running its old copies if it also missed the replacement of every router, and of the datagram key or every replica. Give it the new files, and restart it.
-    on_request: [given-up-host-that-missed-new-keys-runs-on]
+    scripts: [given-up-host-that-missed-new-keys-runs-on]
   - name: blind-census-misses-a-host
     kind: wrong answer
-    readme: >-
+    text: >-
       A census misses a host that joined since the backup, that no router remembers and that is cut off. Until it turns up, its tasks read as lost or are not found, and its rack can be called safe. Name such hosts to `perch store reconcile`, and wait for them.
-    ci: [missed-hosts-task-is-not-found]
+    scripts: [missed-hosts-task-is-not-found]
   - name: address-issued-twice
     kind: wrong answer
-    readme: >-
+    text: >-
       If a backup is restored twice, no node survives in between, and the clock was set back to about the time of the first restore, an address can be issued again. Check the clock.
     tests:
       - {package: internal/store/state, name: TestNoIdentifierRepeatsWhenBothTheClockAndTheWitnessesFail}
   - name: host-from-beyond-a-census-is-not-found
     kind: wrong answer
-    readme: >-
+    text: >-
       If a restore with no router's table comes within minutes of two others, and misses a host that registered after those, that host runs on unlisted. Name it to `perch store reconcile` before the census ends.
-    on_request: [host-from-beyond-a-census-is-not-found, host-from-beyond-a-census-misses-a-moved-store]
+    scripts: [host-from-beyond-a-census-is-not-found, host-from-beyond-a-census-misses-a-moved-store]
   - name: idle-host-that-missed-the-upgrade
     kind: wrong answer
-    readme: >-
+    text: >-
       A host that missed the upgrade, and whose tasks send nothing, is fenced up to 10 s after its return, and not at all once it is retired, its name is registered elsewhere, or the datagram key is replaced. Keep it listed as off until it is back or gone for good.
-    on_request: [retired-host-that-missed-the-upgrade]
+    scripts: [retired-host-that-missed-the-upgrade]
   - name: router-returns-to-an-old-mark
     kind: wrong answer
-    readme: >-
+    text: >-
       If a router with no `--data-dir`, or an emptied one, goes back to an earlier `--runtime-dir` while the store is down, it and a router that was cut off can give a name's previous holder. Empty a runtime directory before going back to it.
-    ci: [router-returns-to-an-old-mark]
+    scripts: [router-returns-to-an-old-mark]
   - name: fresh-agent-gives-no-discard
     kind: wrong answer
-    readme: >-
+    text: >-
       An agent that returns with another directory, without `--namespaces`, or with both another name and another address, cuts its given-up containers off but does not have the mover stop them. Remove them with their runtime.
-    on_request: [fresh-agent-gives-no-discard]
+    scripts: [fresh-agent-gives-no-discard]
   - name: restarted-gateway-is-listed-as-safe
     kind: wrong answer
-    readme: >-
+    text: >-
       A gateway that was called safe, even just for being stopped during its drain, stays listed as safe after it restarts or its stand-in stops. Drain it again just before switching it off.
-    on_request: [restarted-gateway-is-listed-as-safe]
+    scripts: [restarted-gateway-is-listed-as-safe]
   - name: answering-host-is-called-silent
     kind: wrong answer
-    readme: >-
+    text: >-
       After a second restore of one backup, `perch status` can list a live host beside the dead one that it waits for. State off only hosts that `perch host list` calls unreachable.
-    on_request: [answering-host-is-called-silent]
+    scripts: [answering-host-is-called-silent]
   - name: fence-keeps-a-missed-host-from-calling
     kind: wrong answer
-    readme: >-
+    text: >-
       If a census misses a host whose registration was the first change that it did not see, and the backup has a host at that address, it can run on unlisted. Name it to `perch store reconcile` before the census ends, or cut its link for 15 s.
-    on_request: [fence-keeps-a-missed-host-from-calling]
+    scripts: [fence-keeps-a-missed-host-from-calling]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
-    readme: >-
+    text: >-
       If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
-    ci: [one-dead-and-one-rebooted]
+    scripts: [one-dead-and-one-rebooted]
   - name: silent-router-stops-a-restored-store
     kind: crash or hang
-    readme: >-
+    text: >-
       A restored store takes no requests while a router is silent, or while a host is silent and another knows more than every router. Bring them back, start an empty router at the silent one's address, or pass `--give-up-silent`.
-    ci: [silent-router-stops-a-restored-store]
+    scripts: [silent-router-stops-a-restored-store]
   - name: paused-task-waits-for-a-deleted-peer
     kind: crash or hang
-    readme: >-
+    text: >-
       A Go task that keeps a stream paused with messages unread does not hear that its peer has gone, even if it sends or closes, until it reads or 15 minutes pass. Do not wait for `Delivered` on a paused stream without a timer.
-    on_request: [paused-task-waits-for-a-deleted-peer]
+    scripts: [paused-task-waits-for-a-deleted-peer]
   - name: root-task-reaches-the-keys
     kind: hole
-    readme: >-
+    text: >-
       A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
-    ci: [run-can-open-a-copy-of-the-keys]
+    scripts: [run-can-open-a-copy-of-the-keys]
   - name: criu-move-lifts-a-landlock-sandbox
     kind: hole
-    readme: >-
+    text: >-
       A CRIU move lifts a Landlock sandbox that a program has put itself in. Restart such a program, and do not move it.
-    on_request: [criu-move-lifts-a-landlock-sandbox]
+    scripts: [criu-move-lifts-a-landlock-sandbox]
   - name: tcp-outwaits-an-agents-restart
     kind: other promise
-    readme: >-
+    text: >-
       A `connect` made while the task's own agent is down waits for Linux's next try, which can be seconds after the agent is back. Keep agents' restarts short.
-    ci: [connect-outwaits-its-agent]
+    scripts: [connect-outwaits-its-agent]
   - name: overload-feeds-itself
     kind: other promise
-    readme: >-
+    text: >-
       On hosts that are short of CPU, streams stall for over 2 s, also if only a drain takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
-    on_request: [short-of-cpu-stalls]
+    scripts: [short-of-cpu-stalls]
   - name: large-messages-pass-the-tasks-budget
     kind: other promise
-    readme: >-
+    text: >-
       Past its 64 MiB, a Go task still holds one message each way on every stream, so many streams of large messages can take far more. Keep messages small, or limit the streams that you accept.
     tests:
       - {package: internal/task/stream, name: TestIncompleteMessagesCountAgainstTheTasksBudget}
   - name: unspread-name-fails-lists
     kind: other promise
-    readme: >-
+    text: >-
       With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as overloaded, though writes commit. Bring either back, remove the dead router, or run three routers.
-    on_request: [one-name-stops-all-reads]
+    scripts: [one-name-stops-all-reads]
   - name: tcp-waits-for-a-timer
     kind: other promise
-    readme: >-
+    text: >-
       When a server with hundreds of new connections a second moves on a busy machine, a few of its requests wait for over 100 ms. None breaks. Give its hosts spare CPU.
-    on_request: [tcp-through-moves]
+    scripts: [tcp-through-moves]
   - name: unscraped-off-hosts-hide-a-new-one
     kind: other promise
-    readme: >-
+    text: >-
       While hosts that are off or drained are no longer scraped, `PerchHostsDown` can miss an agent that is down and has never registered. Scrape each host until you retire it.
-    ci: [unscraped-off-hosts-hide-a-new-one]
+    scripts: [unscraped-off-hosts-hide-a-new-one]
   - name: queue-drops-old-datagrams-uncounted
     kind: other promise
-    readme: >-
+    text: >-
       `perch_drops_total` misses what a full link drops from routers and replicas, and what a queue such as `fq_codel` drops after taking it. Watch `tc -s qdisc`.
-    ci: [queue-drops-old-datagrams-uncounted]
+    scripts: [queue-drops-old-datagrams-uncounted]
   - name: movable-program-reads-ahead
     kind: other promise
-    readme: >-
+    text: >-
       With `mover: criu`, `perch run` takes input from a terminal or a socket even if its program reads none, so a pager or the next reader misses it. Give such a program `</dev/null`.
-    on_request: [run-takes-keys-meant-for-a-pager]
+    scripts: [run-takes-keys-meant-for-a-pager]
   - name: cut-off-router-names-no-host
     kind: other promise
-    readme: >-
+    text: >-
       A sender with no current mapping stalls while its only router lacks the mapping, needs a whole table, and reaches the others only through hosts. Run routers in several racks.
     tests:
       - {package: harness/sim, name: TestAnEmptyRouterFindsAnotherThroughHosts}
       - {package: harness/sim, name: TestALaggingRouterGetsASnapshotThroughHosts}
   - name: second-fault-costs-a-second
     kind: other promise
-    readme: >-
+    text: >-
       Just after an outage, a second fault, congestion, a spent retry budget or a clock that is seconds behind can cost a stream another second, and so pass the 2 s. Nothing is lost. Keep timeouts above 3 s.
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
   - name: rebooted-router-ends-dns
     kind: other promise
-    readme: >-
+    text: >-
       With every replica down, if one of two routers boots again, or gets a new container without its `--runtime-dir`, DNS fails on both until a replica is back. Run three routers.
-    on_request: [rebooted-router-ends-dns]
+    scripts: [rebooted-router-ends-dns]
   - name: census-triples-memory
     kind: other promise
-    readme: >-
+    text: >-
       The end of a census takes over three times the store's steady memory. Leave that much room before a restore or vouch.
     tests:
       - {package: internal/store/state, name: TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory}
   - name: full-link-stalls-a-stream
     kind: other promise
-    readme: >-
+    text: >-
       While other traffic keeps a host's link full, its streams stall for seconds and its moves can abort. Keep links under half full.
-    on_request: [full-link-stalls-a-stream]
+    scripts: [full-link-stalls-a-stream]
   - name: own-backup-is-called-another-inits
     kind: other promise
-    readme: >-
+    text: >-
       After a backup of the last release is restored while no router has a table, the store cannot tell the cluster's own later backups from another init's, and asks. Restore the newest first, or pass `--accept-other-history`.
-    on_request: [own-backup-is-called-another-inits]
+    scripts: [own-backup-is-called-another-inits]
   - name: outside-tcp-outwaits-an-outage
     kind: other promise
-    readme: >-
+    text: >-
       After an outage, an outside client's TCP through a gateway can wait about as long again, since nothing resends for it, or five times as long as its handshake was delayed. No byte is lost.
-    on_request: [outside-tcp-outwaits-an-outage]
+    scripts: [outside-tcp-outwaits-an-outage]
   - name: criu-move-cuts-a-sleep-short
     kind: other promise
-    readme: >-
+    text: >-
       A CRIU move interrupts calls that wait for a time, so C's `sleep` returns early and others fail with `EINTR`. It also resets CPU affinity, CPU time and `PR_SET_MDWE`. Repeat interrupted calls, as Go, Python and most servers do.
-    on_request: [criu-move-cuts-a-sleep-short]
+    scripts: [criu-move-cuts-a-sleep-short]
   - name: tcp-beyond-a-gateway-sleeps
     kind: other promise
-    readme: >-
+    text: >-
       After an agent's pause of seconds, on a path that loses packets, a TCP sender beyond a gateway, or one that sends little in the next 15 s, can stall for seconds more. So can one beyond a gateway with no timestamps, after a long freeze. No byte is lost. Keep pauses and checkpoints short on such paths.
-    on_request: [tcp-beyond-a-gateway-sleeps]
+    scripts: [tcp-beyond-a-gateway-sleeps]
   - name: criu-move-drops-some-unread-datagrams
     kind: other promise
-    readme: >-
+    text: >-
       A CRIU move drops some unread UDP datagrams: those beyond 4,096 or 8 MiB, those of a socket that has an error to report or has since connected elsewhere, some in a busy `SO_REUSEPORT` group, and empty ones after an aborted move. Have their senders repeat them.
-    on_request: [criu-move-drops-some-unread-datagrams]
+    scripts: [criu-move-drops-some-unread-datagrams]
   - name: large-census-restarts-with-each-leader
     kind: other promise
-    readme: >-
+    text: >-
       Each new leader starts a census again, so a restore or vouch does not end while leaders change faster than the hosts' accounts are read (about 10 s for 930,000 tasks on one host). `store reconcile` meanwhile waits for hosts that are answering. Take other load off the replicas, and wait.
     tests:
       - {package: internal/store/driver, name: TestALargeAccountIsReadThoughNoTermLastsAsLong}
   - name: deleted-hint-overtakes-last-packets
     kind: other promise
-    readme: >-
+    text: >-
       If a task is deleted just after its last datagrams, a receiver whose agent is behind can drop them, above all if it answers them. Have the task wait for an answer before it exits.
-    on_request: [deleted-hint-overtakes-last-packets]
+    scripts: [deleted-hint-overtakes-last-packets]
   - name: cut-off-routers-lift-a-cordon
     kind: other promise
-    readme: >-
+    text: >-
       If every router is cut off while a host is cordoned, and the store is then lost, a restore from an earlier backup lifts that cordon. Repeat recent cordons after a restore.
-    on_request: [cut-off-routers-lift-a-cordon]
+    scripts: [cut-off-routers-lift-a-cordon]
   - name: criu-refuses-an-unpacked-bundle
     kind: other promise
-    readme: >-
+    text: >-
       After a `chmod` of a `config.json` that was unpacked or copied with its time, its container cannot move. Set modes before you start it.
-    on_request: [criu-refuses-an-unpacked-bundle]
+    scripts: [criu-refuses-an-unpacked-bundle]
   - name: tcp-sleeps-after-a-pause-and-a-restart
     kind: other promise
-    readme: >-
+    text: >-
       If an agent restarts just after a pause of seconds, its tasks' TCP can stall for several times that pause. No byte is lost. Let an agent that was paused run for 15 s before you restart it.
-    on_request: [tcp-sleeps-after-a-pause-and-a-restart]
+    scripts: [tcp-sleeps-after-a-pause-and-a-restart]
   - name: packaged-host-file-has-an-old-comment
     kind: other promise
-    readme: >-
+    text: >-
       A comment in the packaged `host.yaml` says that two hosts with one name replace each other. The second is refused until the first is stated off.
     tests:
       - {package: internal/cli, name: TestThePackagedHostFileSaysWhatASharedNameDoes}
   - name: criu-misses-a-copied-config
     kind: other promise
-    readme: >-
+    text: >-
       If a running container's `config.json` is overwritten by `cp -p` with an earlier file that names the same volumes, a CRIU move restores it with that file's other settings, such as hooks. Leave the file alone.
-    on_request: [criu-misses-a-copied-config]
+    scripts: [criu-misses-a-copied-config]
   - name: criu-refuses-a-fifo-with-no-writer
     kind: other promise
-    readme: >-
+    text: >-
       A program whose input is a named pipe that has never had a writer cannot move with CRIU. Open the pipe for writing and close it, or give the program `</dev/null`.
-    on_request: [criu-refuses-a-fifo-with-no-writer]
+    scripts: [criu-refuses-a-fifo-with-no-writer]
   - name: criu-move-resets-neighbour-sysctls
     kind: other promise
-    readme: >-
+    text: >-
       A CRIU move resets `disable_ipv6` and the neighbour table's sysctls. Set them again.
-    on_request: [criu-move-resets-neighbour-sysctls]
+    scripts: [criu-move-resets-neighbour-sysctls]
   - name: criu-freezes-a-spawning-container
     kind: other promise
-    readme: >-
+    text: >-
       A CRIU move of a container that is just starting or ending a program can freeze it for 10 s, and abort. Under cgroup v1 a move can also abort while the container is at its CPU quota. Move it again, or raise the quota.
-    on_request: [criu-freezes-a-spawning-container]
+    scripts: [criu-freezes-a-spawning-container]
   - name: removed-router-returns-after-a-restore
     kind: other promise
-    readme: >-
+    text: >-
       A router that is cut off through a restore, and removed meanwhile, may register again when its link returns. Stop it, and remove it again.
-    on_request: [removed-router-returns-after-a-restore]
+    scripts: [removed-router-returns-after-a-restore]
   - name: exit-in-a-resume-leaves-a-lost-task
     kind: other promise
-    readme: >-
+    text: >-
       A program or container that ends during an aborted move's `resume`, or while an agent that died in a move is down, leaves its task lost, with its name. Use `perch task delete`.
-    on_request: [exit-in-a-resume-leaves-a-lost-task]
+    scripts: [exit-in-a-resume-leaves-a-lost-task]
   - name: starting-gateway-leaves-lost-tasks
     kind: other promise
-    readme: >-
+    text: >-
       If a gateway is starting, and out of reach, at a restore or a vouch, its first tasks may stay listed as lost. Delete them with `perch task delete`.
-    on_request: [starting-gateway-leaves-lost-tasks]
+    scripts: [starting-gateway-leaves-lost-tasks]
   - name: owed-discards-keep-an-agent-busy
     kind: other promise
-    readme: >-
+    text: >-
       While a resident mover is down, the `discard` calls that it is owed keep the agent busy: half a core for 150 owed and 150 containers. Start the mover.
-    on_request: [owed-discards-keep-an-agent-busy]
+    scripts: [owed-discards-keep-an-agent-busy]
   - name: plan-enters-an-excluded-rack-later
     kind: other promise
-    readme: >-
+    text: >-
       A plan's targets are checked only when it is given, so one that later registers in an excluded rack still gets its task. Update the plan.
-    on_request: [plan-enters-an-excluded-rack-later]
+    scripts: [plan-enters-an-excluded-rack-later]
   - name: namesake-runs-no-program
     kind: other promise
-    readme: >-
+    text: >-
       A host that goes by its address after a second restore, because another has its name, cannot start programs, and its agent exits after a reboot. Drain it, and start it afresh under a new name.
-    on_request: [namesake-runs-no-program]
+    scripts: [namesake-runs-no-program]
   - name: aborted-restore-discards-the-next-trys-container
     kind: other promise
-    readme: >-
+    text: >-
       A container that is ADDed on a target before an aborted move has had its `discard`, as while that agent is down, is discarded too, and the next move aborts. DEL and ADD it again.
-    on_request: [aborted-restore-discards-the-next-trys-container, returning-target-discards-a-waiting-container]
+    scripts: [aborted-restore-discards-the-next-trys-container, returning-target-discards-a-waiting-container]
   - name: ended-dialers-cordon-shuts-out-new-ones
     kind: other promise
-    readme: >-
+    text: >-
       If every transient host that a restore knows of was cordoned by name, it cordons their rack, and new dialers are refused. Run `perch uncordon --rack transient --reason restored`.
-    on_request: [ended-dialers-cordon-shuts-out-new-ones]
+    scripts: [ended-dialers-cordon-shuts-out-new-ones]
+  - name: criu-move-leaves-a-gap-in-a-journal
+    kind: lost data
+    text: >-
+      A task carries on with other files than its own. Redis's journal on the target was shorter, and kept 200 of 300 synced keys. A stale file of the same size is taken too: SQLite kept 1 of 21 rows. A local volume with no open file stays behind.
+    scripts: [criu-move-leaves-a-gap-in-a-journal]
+  - name: criu-move-joins-anothers-shared-memory
+    kind: lost data
+    text: >-
+      It takes another task's file or volume of the same name, and overwrites it.
+    scripts: [criu-move-joins-anothers-shared-memory, podman-move-swaps-a-named-volume]
+  - name: drain-runs-its-source-out-of-memory
+    kind: lost data
+    text: >-
+      A drain runs a host out of memory. Parallel checkpoints kill a task on a source that is 64% full, and the second copy kills a bystander on the target.
+    scripts: [drain-runs-its-source-out-of-memory, move-kills-a-task-on-its-target]
+  - name: podman-prune-empties-a-moved-container
+    kind: lost data
+    text: >-
+      The target's runtime does not know a moved container, so pruning images or volumes deletes its files.
+    scripts: [podman-prune-empties-a-moved-container]
+  - name: log-cleanup-deletes-a-containers-data
+    kind: lost data
+    text: >-
+      Its writable root lies among the logs, where a cleaner deletes it.
+    scripts: [log-cleanup-deletes-a-containers-data]
+  - name: podman-pod-is-left-behind
+    kind: lost data
+    text: >-
+      Only the first container of a pod moves. The server stays on the "safe" host, with no network. So does a sidecar.
+    scripts: [podman-pod-is-left-behind]
+  - name: podman-restart-policy-leaves-two-copies
+    kind: lost data
+    text: >-
+      The source's runtime restarts the container, so two copies write to one volume.
+    scripts: [podman-restart-policy-leaves-two-copies]
+  - name: podman-network-reload-deletes-the-task
+    kind: lost data
+    text: >-
+      `podman network reload` deletes the task.
+    scripts: [podman-network-reload-deletes-the-task]
+  - name: criu-drops-messages-of-a-sender-that-has-ended
+    kind: lost data
+    text: >-
+      With CRIU 4.3, queued Unix messages from a process that has ended are dropped. It holds with 4.2.1.
+    scripts: [criu-drops-messages-of-a-sender-that-has-ended]
+  - name: criu-obeys-the-machines-settings
+    kind: lost data
+    text: >-
+      The machine's CRIU settings apply, and `tcp-close` there resets every connection.
+    scripts: [criu-obeys-the-machines-settings]
+  - name: one-blocked-path-stops-a-drain
+    kind: lost data
+    text: >-
+      Only the leader cannot reach a host. Its drain never ends, and `host off --if-silent` loses a task that everyone else reaches.
+    scripts: [one-blocked-path-stops-a-drain]
+  - name: criu-move-stops-a-periodic-timer
+    kind: wrong answer
+    text: >-
+      A periodic timerfd never fires again, and a disarmed one fires. CRIU 4.3 mends both, but Perch accepts 4.2, which is what Debian has.
+    scripts: [criu-move-stops-a-periodic-timer]
+  - name: criu-move-stops-the-monotonic-clock
+    kind: wrong answer
+    text: >-
+      The monotonic clock leaves the freeze out, so a lease seems to last longer than it does.
+    scripts: [criu-move-stops-the-monotonic-clock]
+  - name: criu-move-orphans-a-daemon
+    kind: wrong answer
+    text: >-
+      A subreaper loses its daemon. A process that SIGTSTP had stopped comes back as if SIGSTOP had.
+    scripts: [criu-move-orphans-a-daemon]
+  - name: podman-move-lifts-the-shm-limit
+    kind: wrong answer
+    text: >-
+      A container's limit on `/dev/shm` is lifted, and it reads no limit on its memory.
+    scripts: [podman-move-lifts-the-shm-limit, podman-move-hides-the-memory-limit]
+  - name: criu-restores-into-the-sources-cgroup
+    kind: wrong answer
+    text: >-
+      With runc 1.1 and cgroup v2, a container is restored into the source's cgroup, and never moves again.
+    scripts: [criu-restores-into-the-sources-cgroup]
+  - name: missing-name-is-called-temporary
+    kind: wrong answer
+    text: >-
+      A name that does not exist is called a temporary failure.
+    scripts: [missing-name-is-called-temporary]
+  - name: routers-away-stalls-open-streams
+    kind: other promise
+    text: >-
+      With every router away for 8 s, streams that are open and never move stall for up to 21 s. Retries and calls to the store fill the machine.
+    scripts: [routers-away-stalls-open-streams]
+  - name: hot-task-storm-outlasts-its-moves
+    kind: other promise
+    text: >-
+      A hot task's retransmissions outlast its moves by 8 to 16 s, with a third of the CPU to spare. It holds with more.
+    scripts: [hot-task-storm-outlasts-its-moves]
+  - name: empty-host-freezes-a-whole-rack
+    kind: other promise
+    text: >-
+      Every source freezes a task for the one empty host at once, for 3.5 s.
+    scripts: [empty-host-freezes-a-whole-rack]
+  - name: state-crawls-when-delay-varies
+    kind: other promise
+    text: >-
+      A state's transfer takes varying delay for its own queue. 32 MiB took up to 42 s, where TCP takes 0.7.
+    scripts: [state-crawls-when-delay-varies]
+  - name: slow-target-holds-up-other-moves
+    kind: other promise
+    text: >-
+      One slow target holds up its source's other moves.
+    scripts: [slow-target-holds-up-other-moves]
+  - name: criu-file-lease-freezes-the-task
+    kind: other promise
+    text: >-
+      A file lease freezes a task for 31 s before the move aborts.
+    scripts: [criu-file-lease-freezes-the-task]
+  - name: podman-grown-log-lengthens-the-freeze
+    kind: other promise
+    text: >-
+      A large writable layer is copied in the freeze: 2.5 s for 600 MiB. A container's tmpfs is slower still: 20 s for 263 MiB, in a drain with four others.
+    scripts: [podman-grown-log-lengthens-the-freeze]
+  - name: crowded-host-drains-slowly
+    kind: other promise
+    text: >-
+      An agent with very many tasks drains in quadratic time.
+    scripts: [crowded-host-drains-slowly]
+  - name: lists-depose-the-leader
+    kind: other promise
+    text: >-
+      Many lists at once deposed the leader three times in 15 s, in one run of two, on cores that other work shared.
+    scripts: [lists-depose-the-leader]
+  - name: busy-links-stop-an-agents-start
+    kind: other promise
+    text: >-
+      Changing links stop an agent's start.
+    scripts: [busy-links-stop-an-agents-start]
+  - name: dns-drops-a-slow-upstreams-answer
+    kind: other promise
+    text: >-
+      A slow upstream's answer is dropped, and a dead one delays a task's name by 4 s.
+    scripts: [dns-drops-a-slow-upstreams-answer, dead-upstream-hides-a-tasks-name]
+  - name: two-drains-exceed-a-groups-limit
+    kind: other promise
+    text: >-
+      Two drains together pass a group's limit. A plan by name is refused whole if one task has gone.
+    scripts: [two-drains-exceed-a-groups-limit, plan-with-a-task-that-has-gone]
+  - name: criu-never-moves-a-jvm
+    kind: other promise
+    text: >-
+      This cannot move: a JVM with its default options.
+    scripts: [criu-never-moves-a-jvm]
+  - name: podman-image-volume-never-moves
+    kind: other promise
+    text: >-
+      This cannot move: an image that declares a `VOLUME`.
+    scripts: [podman-image-volume-never-moves]
+  - name: podman-linked-mount-never-moves
+    kind: other promise
+    text: >-
+      This cannot move: a mount whose source is a link, as `/etc/localtime` is.
+    scripts: [podman-linked-mount-never-moves]
+  - name: criu-never-moves-a-syslog-user
+    kind: other promise
+    text: >-
+      This cannot move: a program that logs to syslog.
+    scripts: [criu-never-moves-a-syslog-user]
+  - name: podman-watcher-never-moves
+    kind: other promise
+    text: >-
+      This cannot move: one that watches a directory of its image. It holds with CRIU 4.3.
+    scripts: [podman-watcher-never-moves]
+  - name: criu-refuses-a-containers-unaccepted-connection
+    kind: other promise
+    text: >-
+      This cannot move: with runc 1.3 or later, a container with a connection in its accept queue. It holds with runc 1.1.
+    scripts: [criu-refuses-a-containers-unaccepted-connection]
+  - name: moved-podman-container-takes-no-exec
+    kind: other promise
+    text: >-
+      `exec` fails in a moved container, and a moved program's log cannot be rotated.
+    scripts: [moved-podman-container-takes-no-exec, moved-programs-log-cannot-be-rotated]

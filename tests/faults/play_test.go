@@ -1,12 +1,13 @@
-//go:build known
+//go:build faults
 
-package known
+package faults
 
 import (
 	"cmp"
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,16 +22,16 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/tests/internal/binary"
+	"perch.example/perch/tests/internal/buglist"
 )
 
 var (
-	chosen = flag.String("scripts", "ci", "the scripts to play: ci, open, fixed, all, or names with commas between them")
+	chosen = flag.String("scripts", "ci", "the scripts to play: ci, containers, open, fixed, all, or names with commas between them")
 	perch  = flag.String("perch", "", "the absolute path of the binary to play them on (default: a build of this checkout)")
 )
 
 const (
-	// ciLimit is for all of CI's scripts together, and leaves the rest of five minutes for the build.
-	ciLimit     = 4 * time.Minute
+	root        = "../.."
 	scriptLimit = 20 * time.Minute
 	// coresEach are a script's own, since a starved machine breaks the 2 s bound by itself.
 	coresEach = 4
@@ -50,24 +51,38 @@ func TestScripts(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the scripts need root")
 	}
+	list, err := buglist.Read(root)
+	if err != nil {
+		t.Fatal(err)
+	}
 	bugOf := map[string]string{}
-	var ci []string
-	for _, b := range openBugs(t) {
-		ci = append(ci, b.CI...)
-		for _, script := range b.scripts() {
+	for _, script := range list.BeyondAssumptions {
+		bugOf[script] = script
+	}
+	for _, b := range list.Bugs {
+		for _, script := range b.Scripts {
 			bugOf[script] = b.Name
 		}
 	}
-	ctx, names := t.Context(), allScripts(t)
+	checkout, err := filepath.Abs(root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	paths, err := buglist.Scripts(checkout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	names := slices.Sorted(maps.Keys(paths))
 	switch *chosen {
 	case "all":
 	case "open", "fixed":
 		names = slices.DeleteFunc(names, func(name string) bool { return (bugOf[name] != "") != (*chosen == "open") })
-	case "ci":
-		names = ci
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, ciLimit)
-		defer cancel()
+	case "ci", "containers":
+		listed, err := os.ReadFile(*chosen + ".txt")
+		if err != nil {
+			t.Fatal(err)
+		}
+		names = strings.Fields(string(listed))
 	default:
 		names = strings.Split(*chosen, ",")
 	}
@@ -79,7 +94,10 @@ func TestScripts(t *testing.T) {
 		wg.Go(func() {
 			defer func() { free <- cores }()
 			t.Run(name, func(t *testing.T) {
-				code, output := play(ctx, t, name, cores)
+				if paths[name] == "" {
+					t.Fatal("there is no such script")
+				}
+				code, output := play(t, checkout, paths[name], cores)
 				last := output[strings.LastIndexByte(output, '\n')+1:]
 				switch bug := bugOf[name]; {
 				case bug == "" && code == holds:
@@ -121,11 +139,7 @@ func coreSets(t *testing.T) chan string {
 }
 
 // play runs a script in a PID namespace, so that every process of it ends with it, however it ends.
-func play(ctx context.Context, t *testing.T, name, cores string) (code int, output string) {
-	checkout, err := filepath.Abs(root)
-	if err != nil {
-		t.Fatal(err)
-	}
+func play(t *testing.T, checkout, script, cores string) (code int, output string) {
 	// t.TempDir is too long for the sockets that go under it, and closed to the scripts' other users.
 	tmp, err := os.MkdirTemp("", "known")
 	if err != nil {
@@ -135,11 +149,11 @@ func play(ctx context.Context, t *testing.T, name, cores string) (code int, outp
 	if err := os.Chmod(tmp, 0o1777); err != nil {
 		t.Fatal(err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, scriptLimit)
+	ctx, cancel := context.WithTimeout(t.Context(), scriptLimit)
 	defer cancel()
 	// The shell stays as process 1, so that the script gets signals as usual.
 	cmd := exec.CommandContext(ctx, "taskset", "-c", cores, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child",
-		"sh", "-c", `"$@"; exit $?`, "sh", filepath.Join(checkout, "tests/known/testdata", name), cmp.Or(*perch, binary.Path))
+		"sh", "-c", `"$@"; exit $?`, "sh", script, cmp.Or(*perch, binary.Path))
 	cmd.Dir = checkout
 	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp, "OLD_BACKUPS="+cmp.Or(os.Getenv("OLD_BACKUPS"), filepath.Join(os.TempDir(), "perch-old-backups")))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

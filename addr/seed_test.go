@@ -1,0 +1,3 @@
+package addr
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package layout
+
+import _ "perch.example/perch/internal/testkit/seeded"

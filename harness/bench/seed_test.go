@@ -1,0 +1,3 @@
+package bench
+
+import _ "perch.example/perch/internal/testkit/seeded"

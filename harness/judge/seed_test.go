@@ -1,0 +1,3 @@
+package judge
+
+import _ "perch.example/perch/internal/testkit/seeded"

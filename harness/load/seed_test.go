@@ -1,0 +1,3 @@
+package load
+
+import _ "perch.example/perch/internal/testkit/seeded"

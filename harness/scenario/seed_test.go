@@ -1,0 +1,3 @@
+package scenario
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package tcpload
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package cache
+
+import _ "perch.example/perch/internal/testkit/seeded"

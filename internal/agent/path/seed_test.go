@@ -1,0 +1,3 @@
+package path
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package flat
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package packed
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package timer
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package feed
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package names
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package table
+
+import _ "perch.example/perch/internal/testkit/seeded"

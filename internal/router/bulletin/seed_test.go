@@ -1,0 +1,3 @@
+package bulletin
+
+import _ "perch.example/perch/internal/testkit/seeded"

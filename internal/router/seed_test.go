@@ -1,0 +1,3 @@
+package router
+
+import _ "perch.example/perch/internal/testkit/seeded"

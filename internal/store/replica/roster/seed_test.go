@@ -1,0 +1,3 @@
+package roster
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package wal
+
+import _ "perch.example/perch/internal/testkit/seeded"

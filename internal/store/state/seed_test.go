@@ -1,0 +1,3 @@
+package state
+
+import _ "perch.example/perch/internal/testkit/seeded"

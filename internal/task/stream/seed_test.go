@@ -1,0 +1,3 @@
+package stream
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,3 @@
+package transport_test
+
+import _ "perch.example/perch/internal/testkit/seeded"
