@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/version"
 )
 
 // A HostState says whether a host takes tasks.
@@ -103,6 +104,7 @@ type Registration struct {
 	// Floor is at or above every version that the host can have seen before.
 	Floor             addr.Revision
 	Routers, Replicas []addr.Locator
+	Version           Version // the cluster's
 }
 
 // RegisterHost registers a host, and so loses the tasks of its last
@@ -120,10 +122,13 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 		k.harmless = true // a second copy expects an incarnation that the first has replaced
 		answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
 			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous, Cordon: r.Cordon,
-			Machine: r.Machine,
+			Machine: r.Machine, Supports: uint32(version.Latest),
 		})
 		if err == nil {
-			return Registration{answer.Incarnation, addr.Revision(answer.Floor), each(answer.Routers, locatorFrom), each(answer.Replicas, locatorFrom)}, nil
+			return Registration{
+				Incarnation: answer.Incarnation, Floor: addr.Revision(answer.Floor), Version: version.Reported(Version(answer.ClusterVersion)),
+				Routers: each(answer.Routers, locatorFrom), Replicas: each(answer.Replicas, locatorFrom),
+			}, nil
 		}
 		if ReasonOf(err) != VersionMismatch || answer.GetIncarnation() == previous {
 			return Registration{}, err

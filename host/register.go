@@ -46,6 +46,7 @@ func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string
 			return fmt.Errorf("register: %w", err)
 		}
 		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
+		core.Version = reg.Version
 		return nil
 	})
 }

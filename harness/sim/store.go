@@ -48,7 +48,7 @@ func (s *storeNode) format() {
 	if !slices.Contains(founders, s) {
 		return
 	}
-	must(replica.Init(replica.InitConfig{Members: locatorsOf(founders), Data: s.data}))
+	must(replica.Init(replica.InitConfig{Members: locatorsOf(founders), Data: s.data, Snapshot: state.Founded().Snapshot()}))
 }
 
 func (s *storeNode) start() {

@@ -19,6 +19,7 @@ import (
 	"perch.example/perch/internal/agent/routes"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -28,10 +29,11 @@ type Config struct {
 	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
 	Name, Rack string
 	Kinds      []string
-	// Incarnation, Floor, Routers and Replicas come from the host's registration.
+	// Incarnation, Floor, Routers, Replicas and Version come from the host's registration.
 	Incarnation       uint64
 	Floor             addr.Revision
 	Routers, Replicas []addr.Locator
+	Version           version.Number
 	// CacheEntries bounds the cache. Zero means cache.DefaultLimit.
 	CacheEntries int
 
@@ -90,7 +92,7 @@ func New(now time.Time, cfg Config) *Agent {
 		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
-		Releasing: cfg.Releasing,
+		Releasing: cfg.Releasing, Version: cfg.Version,
 	})
 	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a
@@ -103,7 +105,7 @@ func Recover(now time.Time, cfg Config, state []byte) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Incarnation, cfg.Routers, cfg.Replicas = saved.Incarnation, saved.Routers, saved.Replicas
+	cfg.Incarnation, cfg.Routers, cfg.Replicas, cfg.Version = saved.Incarnation, saved.Routers, saved.Replicas, saved.Version
 	a := New(now, cfg)
 	a.Routes().Unsubscribe(now)
 	a.Recover(now, saved)

@@ -9,6 +9,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -64,20 +66,29 @@ func (r *Router) registerOnce(ctx context.Context) error {
 	return err
 }
 
+// A tableStamp differs whenever the table does.
+type tableStamp struct {
+	store    wire.StoreID
+	version  version.Number
+	revision addr.Revision
+}
+
+func stampOf(s *feed.State) tableStamp { return tableStamp{s.Store(), s.Version(), s.Revision()} }
+
 // keepSaved writes the table to disk now and then, and once more when the router stops.
-func (r *Router) keepSaved(ctx context.Context, saved addr.Revision, of wire.StoreID) {
+func (r *Router) keepSaved(ctx context.Context, saved tableStamp) {
 	for rest, running := saveEvery, true; running; {
 		running = wait.For(ctx, rest)
 		start, state := time.Now(), r.core.Snapshot()
-		if state.Revision() == saved && state.Store() == of {
+		if stampOf(state) == saved {
 			rest = saveEvery
 			continue
 		}
 		if err := saveTable(r.dir, r.cfg.Cluster.ID(), state); err != nil {
-			r.logger.Warn("the saved table is growing old", "revision", saved, "error", err)
+			r.logger.Warn("the saved table is growing old", "revision", saved.revision, "error", err)
 			r.do(func(time.Time, *Core) { r.saveFailures++ })
 		} else {
-			saved, of = state.Revision(), state.Store()
+			saved = stampOf(state)
 		}
 		rest = saveEvery + saveRest*time.Since(start)
 	}

@@ -91,6 +91,7 @@ func (c *Core) hearStore(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	c.hearMembers(from, m)
 	if p := c.peers.find(from); p != nil && p.replica {
 		p.leader = m.Leader
+		c.raiseVersion(m.Version)
 		c.hear(now, p, m.Applied, true)
 		c.back(now, p, m.Applied, backFor)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 		c.sender.Send(from, fence)
 	} else {
 		c.directMissed(from, m.Incarnation)
-		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict})
+		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest})
 	}
 }
 

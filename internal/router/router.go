@@ -205,7 +205,7 @@ func (r *Router) load() (state *feed.State, err error) {
 }
 
 func (r *Router) run(ctx context.Context) {
-	saved, store := r.revision, r.core.StoreID()
+	saved := stampOf(r.core.state)
 	r.loops[0].Start(&batcher{Node: coreNode{r.core, r}, lane: r.core.lane})
 	for _, l := range r.loops[1:] {
 		lane := r.core.NewLane(l)
@@ -221,7 +221,7 @@ func (r *Router) run(ctx context.Context) {
 	}
 	r.running.Go(func() { r.register(ctx) })
 	if r.dir != nil {
-		r.running.Go(func() { r.keepSaved(ctx, saved, store) })
+		r.running.Go(func() { r.keepSaved(ctx, saved) })
 	}
 	go func() {
 		<-ctx.Done()

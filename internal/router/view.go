@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -63,6 +64,15 @@ func (v *view) adopt(store wire.StoreID) {
 	v.state.SetStore(store)
 }
 
+// raiseVersion takes the store's word on the cluster version. It is saved with the table.
+func (v *view) raiseVersion(to version.Number) {
+	if to = min(to, version.Latest); to > v.state.Version() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		v.state.RaiseVersion(to)
+	}
+}
+
 func (v *view) advance(change feed.Change) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
@@ -76,6 +86,9 @@ func (v *view) advance(change feed.Change) error {
 func (v *view) replace(state *feed.State) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if state.Store() == v.state.Store() { // the router that it comes from may not have heard
+		state.RaiseVersion(v.state.Version())
+	}
 	v.state = state
 	v.log.Reset(state.Revision())
 }

@@ -36,6 +36,7 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 	}
 	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
 		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.members())
+		res.ClusterVersion = uint32(m.Version())
 	})
 	if o.Detail == state.NotWhole.Detail {
 		s.replica.Do(func(now time.Time, _ *replica.Core) { s.core.Restarted(now, l) })

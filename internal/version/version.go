@@ -23,3 +23,6 @@ const (
 
 // String returns the release's name, such as "0.5".
 func (n Number) String() string { return "0." + strconv.Itoa(int(n)) }
+
+// Reported returns the release that a node's word stands for, since 0.4 sends none.
+func Reported(n Number) Number { return max(n, V4) }

@@ -81,18 +81,8 @@ func u64[T ~uint64 | ~int64](c *coder, v *T) {
 	}
 }
 
-// optional codes a last field that was added later. It is left out if it is zero.
-func optional(c *coder, v *uint64) {
-	switch {
-	case c.reading && len(c.buf) < 8:
-		*v = 0
-	case c.reading || *v != 0:
-		u64(c, v)
-	}
-}
-
-// later codes the last fields of a message, which release 0.5 added and 0.4 ignores. They are left out while all are
-// zero, and read as zero if they are absent.
+// later codes the last fields of a message, which a release added and earlier ones ignore. They are left out while all
+// are zero, and read as zero if they are absent. The next release's group goes inside, last.
 func later(c *coder, fields func()) {
 	switch {
 	case !c.reading:

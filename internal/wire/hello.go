@@ -1,6 +1,9 @@
 package wire
 
-import "perch.example/perch/addr"
+import (
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
+)
 
 // TypeHello is the type of a Hello.
 const TypeHello Type = 64
@@ -29,6 +32,8 @@ type Hello struct {
 	// Routers, with a verdict on a host, are those registered at Revision. The host may know of none that is left.
 	Revision addr.Revision
 	Routers  []addr.Locator
+	// Supports, in a reply of a replica or a router, is its release.
+	Supports version.Number
 }
 
 // Type implements Message.
@@ -39,6 +44,7 @@ func (m *Hello) code(c *coder) {
 	varint(c, &m.Verdict)
 	u64(c, &m.Revision)
 	list(c, &m.Routers, u64)
+	later(c, func() { u8(c, &m.Supports) })
 }
 
 // Fence returns the message that stops an incarnation, by naming a higher one. A successor at the same locator is

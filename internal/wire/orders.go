@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
 )
 
 // The limits on what describes a task, set so that any order fits one datagram.
@@ -68,7 +69,7 @@ func order(c *coder, o *Order) {
 }
 
 // OrdersRoom is the space for orders in one datagram.
-const OrdersRoom = MaxBody - 35
+const OrdersRoom = MaxBody - 36
 
 // Orders carries committed orders, numbered from 1 within the incarnation. The host applies each
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
@@ -86,6 +87,8 @@ type Orders struct {
 	Orders []Order
 	// Challenge, unless it is zero, is for the host's reports to repeat. That shows that it has run since.
 	Challenge uint64
+	// Version is the cluster version, which the host takes before the orders.
+	Version version.Number
 }
 
 // Type implements Message.
@@ -97,7 +100,10 @@ func (m *Orders) code(c *coder) {
 	u64(c, &m.First)
 	flag(c, &m.NoGap)
 	list(c, &m.Orders, order)
-	optional(c, &m.Challenge)
+	later(c, func() {
+		u64(c, &m.Challenge)
+		later(c, func() { u8(c, &m.Version) })
+	})
 }
 
 // TypeSuperseded is the type of a Superseded.
@@ -194,7 +200,7 @@ func moveReport(c *coder, r *MoveReport) {
 // What one Report has room for. A host with more to say sends several.
 const (
 	MaxFailed = 12
-	MovesRoom = MaxBody - 45 - MaxFailed*mappingSize
+	MovesRoom = MaxBody - 46 - MaxFailed*mappingSize
 )
 
 // Report is a host's answer to Orders. The host also sends one unasked, to the replica that last sent
@@ -216,6 +222,8 @@ type Report struct {
 	Failed []addr.Mapping
 	// Challenge is that of the last Orders that had one.
 	Challenge uint64
+	// Supports is the release of the host's agent.
+	Supports version.Number
 }
 
 // Type implements Message.
@@ -229,5 +237,8 @@ func (m *Report) code(c *coder) {
 	u64(c, &m.Trip)
 	list(c, &m.Moves, moveReport)
 	list(c, &m.Failed, mapping)
-	optional(c, &m.Challenge)
+	later(c, func() {
+		u64(c, &m.Challenge)
+		later(c, func() { u8(c, &m.Supports) })
+	})
 }

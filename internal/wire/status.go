@@ -1,6 +1,9 @@
 package wire
 
-import "perch.example/perch/addr"
+import (
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/version"
+)
 
 // A StoreID tells the history that began with one init from any other under the same keys. Backups keep it. It is zero
 // before a store's first entry, and in files that are older than it.
@@ -55,6 +58,8 @@ type StoreStatus struct {
 	// Replicas are the members, which only a leader lists.
 	Replicas []addr.Locator
 	Store    StoreID
+	// Version is the cluster version.
+	Version version.Number
 }
 
 // Type implements Message.
@@ -65,4 +70,5 @@ func (m *StoreStatus) code(c *coder) {
 	flag(c, &m.Leader)
 	list(c, &m.Replicas, u64)
 	u64(c, &m.Store)
+	later(c, func() { u8(c, &m.Version) })
 }

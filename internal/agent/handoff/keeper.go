@@ -5,12 +5,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/node/histogram"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -24,6 +26,8 @@ type Config struct {
 	Incarnation       uint64
 	Floor             addr.Revision
 	Routers, Replicas []addr.Locator
+	// Version is the cluster version, as far as it is known.
+	Version version.Number
 
 	Path    Path
 	Sender  wire.Sender
@@ -60,6 +64,7 @@ type Keeper struct {
 	timers  timer.Heap
 	stats   Stats
 	stopped bool
+	version atomic.Uint32 // the cluster's, which only rises
 	saved   saved
 	livesOn func(kind string) bool // nil until Leave
 
@@ -77,6 +82,7 @@ type Keeper struct {
 func New(cfg Config) *Keeper {
 	k := &Keeper{cfg: cfg, tasks: map[addr.ID]*task{}, saved: saved{floor: cfg.Floor, due: true}}
 	k.lateness.Above, k.turns.overrun.turns = starvedAbove, firstOverrunTurns
+	k.version.Store(uint32(version.Reported(cfg.Version)))
 	k.reporter.retry.Fire = k.repeatReport
 	k.turns.timer.Fire, k.turns.limiter.Harmless = k.giveTurns, harmlessFreeze
 	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it

@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -52,6 +53,7 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 		k.giveIn(now)
 		return
 	}
+	k.raiseVersion(min(m.Version, version.Latest))
 	r := &k.reporter
 	if !m.Old { // or reports would go to a leader of the past
 		r.leader, r.due = from, true
@@ -143,6 +145,7 @@ func (k *Keeper) flushReport(now time.Time) {
 	r.due = false
 	m := &r.message
 	m.Incarnation, m.Applied, m.Quiet = k.cfg.Incarnation, r.applied, k.cfg.Path.Quiet(now)
+	m.Supports = version.Latest
 	m.Moves, m.Failed = m.Moves[:0], r.failed[:min(len(r.failed), wire.MaxFailed)]
 	news, running, room := len(r.failed) > 0, false, wire.MovesRoom
 	for _, mv := range k.moves {

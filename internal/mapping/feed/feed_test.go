@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/version"
 )
 
 // story has every kind of change.
@@ -48,14 +49,15 @@ func replay(t testing.TB, changes []Change) *State {
 
 // Disks hold these bytes, so later releases must still read them.
 const (
-	pinnedSnapshot = "7065726368666565640112030000030080b8888080e01f16010080b8848080e01f0602010006020280b8848080e01f80b8888080e01f0180b8848880e01f01120280b8888080e01f2b2e3289"
-	pinnedChanges  = "040a060180b8888080e01f00020180b8888080e01f01090080b88c8080e01f0003020002"
-	pinnedDigest   = 0x8c08d1fd4fed27fb
+	pinnedSnapshot  = "7065726368666565640112030000030080b8888080e01f16010080b8848080e01f0602010006020280b8848080e01f80b8888080e01f0180b8848880e01f01120280b8888080e01f2b2e3289"
+	writtenSnapshot = "7065726368666565640612030000030080b8888080e01f16010080b8848080e01f0602010006020280b8848080e01f80b8888080e01f0180b8848880e01f01120280b8888080e01f0000000000000000000000000031c5b11e"
+	pinnedChanges   = "040a060180b8888080e01f00020180b8888080e01f01090080b88c8080e01f0003020002"
+	pinnedDigest    = 0x8c08d1fd4fed27fb
 )
 
 func TestPinnedFormats(t *testing.T) {
 	s := replay(t, story())
-	if got := hex.EncodeToString(s.AppendSnapshot(nil)); got != pinnedSnapshot {
+	if got := hex.EncodeToString(s.AppendSnapshot(nil)); got != writtenSnapshot {
 		t.Errorf("snapshot is %s", got)
 	}
 	if got := hex.EncodeToString(AppendChanges(nil, story()[9:13])); got != pinnedChanges {
@@ -80,6 +82,18 @@ func TestPinnedFormats(t *testing.T) {
 	}
 }
 
+func TestASnapshotKeepsTheClusterVersion(t *testing.T) {
+	s := replay(t, story())
+	for v := version.V4; v <= version.Latest; v++ {
+		s.RaiseVersion(v)
+		s.RaiseVersion(version.V4)
+		got, err := DecodeSnapshot(s.Clone().AppendSnapshot(nil))
+		if err != nil || got.Version() != v || got.Digest() != s.Digest() {
+			t.Errorf("a snapshot of %v reads as %+v (%v)", v, got, err)
+		}
+	}
+}
+
 func TestDamagedSnapshotsAreRefused(t *testing.T) {
 	good := replay(t, story()).AppendSnapshot(nil)
 	for i := range good {
@@ -91,7 +105,7 @@ func TestDamagedSnapshotsAreRefused(t *testing.T) {
 			}
 		}
 	}
-	if _, err := DecodeSnapshot(seal(witnessFormat+1, nil)); err == nil || !strings.Contains(err.Error(), "format 8") {
+	if _, err := DecodeSnapshot(seal(versionFormat+1, nil)); err == nil || !strings.Contains(err.Error(), "format 9") {
 		t.Errorf("a later format: %v", err)
 	}
 }

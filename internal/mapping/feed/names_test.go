@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	pinnedNamedChanges  = "0601810201010103612e78810202010103622e788102030101016385020300020163920202000003612e78920201000003632e78"
-	pinnedNamedSnapshot = "7065726368666565640206030000030001020100010201010004020000000200000003632e780000020161fc6068ed"
+	pinnedNamedChanges   = "0601810201010103612e78810202010103622e788102030101016385020300020163920202000003612e78920201000003632e78"
+	writtenNamedSnapshot = "7065726368666565640606030000030001020100010201010004020000000200000003632e78000002016100000000000000002e331a23"
+	pinnedNamedSnapshot  = "7065726368666565640206030000030001020100010201010004020000000200000003632e780000020161fc6068ed"
 )
 
 func namedStory() []Change {
@@ -34,15 +35,20 @@ func namedStory() []Change {
 
 func TestStoredNamesOpen(t *testing.T) {
 	s := replay(t, namedStory())
-	if changes, snapshot := hex.EncodeToString(AppendChanges(nil, namedStory())), hex.EncodeToString(s.AppendSnapshot(nil)); changes != pinnedNamedChanges || snapshot != pinnedNamedSnapshot {
+	if changes, snapshot := hex.EncodeToString(AppendChanges(nil, namedStory())), hex.EncodeToString(s.AppendSnapshot(nil)); changes != pinnedNamedChanges || snapshot != writtenNamedSnapshot {
 		t.Fatalf("the changes are %s and the snapshot is %s", changes, snapshot)
 	}
 	if got, err := DecodeChanges(nil, AppendChanges(nil, namedStory())); err != nil || !slices.Equal(got, namedStory()) {
 		t.Errorf("the changes read as %+v (%v)", got, err)
 	}
-	got, err := DecodeSnapshot(s.AppendSnapshot(nil))
-	if err != nil || got.Digest() != s.Digest() || !maps.Equal(maps.Collect(got.Names().All()), map[addr.ID]string{1: "c.x", 2: "a.x"}) {
-		t.Errorf("the snapshot reads as %+v (%v)", got, err)
+	var got *State
+	for _, pinned := range []string{pinnedNamedSnapshot, writtenNamedSnapshot} {
+		stored, _ := hex.DecodeString(pinned)
+		var err error
+		got, err = DecodeSnapshot(stored)
+		if err != nil || got.Digest() != s.Digest() || !maps.Equal(maps.Collect(got.Names().All()), map[addr.ID]string{1: "c.x", 2: "a.x"}) {
+			t.Errorf("the snapshot reads as %+v (%v)", got, err)
+		}
 	}
 	for _, bad := range []Change{{Revision: 7, Kind: TaskNamed, ID: 3, Name: "d"}, {Revision: 7, Kind: TaskNamed, ID: 1, Name: "<d>"}} {
 		if s.Apply(bad) == nil || s.Digest() != got.Digest() {

@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 		}
 		return
 	}
-	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict}
+	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest}
 	switch h := d.m.HostAt(from); {
 	case m.Incarnation != 0 && d.m.Rewound() && !d.state.Leading && d.state.Leader != 0:
 		return // so the host asks them all, and the census hears of it

@@ -93,7 +93,7 @@ type fakeHost struct {
 
 func newRig(t testing.TB, hosts, perRack int) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 2)), at: make(map[addr.Locator]*fakeHost)}
-	r.Driver = New(r.now, Config{Machine: state.New(0), Log: r, Sender: r, Rand: r.rng})
+	r.Driver = New(r.now, Config{Machine: state.Founded(), Log: r, Sender: r, Rand: r.rng})
 	r.elect()
 	for i := range hosts {
 		h := &fakeHost{rig: r, name: fmt.Sprint("h", i), locator: addr.Locator(1000 + i)}

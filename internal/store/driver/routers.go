@@ -117,7 +117,7 @@ func (d *Driver) tellRouters(now time.Time) {
 		return
 	}
 	registered := d.m.Feed().Routers()
-	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Store: d.m.StoreID(), Leader: d.state.Leading}
+	status := wire.StoreStatus{Applied: d.m.Feed().Revision(), Store: d.m.StoreID(), Leader: d.state.Leading, Version: d.m.Version()}
 	if status.Leader {
 		status.Replicas = d.log.Members()
 	}

@@ -27,6 +27,7 @@ var upgrades = [latestEdition + 1][]func(*Machine){
 func (m *Machine) enter(e edition) {
 	for m.edition < e {
 		m.edition++
+		m.feed.RaiseVersion(m.Version())
 		for _, upgrade := range upgrades[m.edition] {
 			upgrade(m)
 		}

@@ -16,6 +16,7 @@ func (im *image) rebuild(logSize int) (*Machine, error) {
 	}
 	m := newMachine(im.feed, logSize)
 	m.clock, m.kinds, m.edition = im.clock, im.kinds, im.edition
+	m.feed.RaiseVersion(m.Version())
 	m.setRecovery(im.recovery)
 	for i := range m.kinds.runs {
 		m.sum += hash(m, 0, &m.kinds.runs[i], codeKindRun)

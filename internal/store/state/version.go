@@ -16,6 +16,13 @@ func editionOf(v version.Number) edition { return edition(v - versionLead) }
 // Version returns the cluster version. Entries and snapshots are written in its layouts.
 func (m *Machine) Version() version.Number { return max(m.edition.version(), version.Oldest) }
 
+// Founded returns the state with which a new cluster begins: empty, and at the latest version.
+func Founded() *Machine {
+	m := New(0)
+	m.enter(latestEdition)
+	return m
+}
+
 // RaiseVersion raises the cluster version, for good.
 type RaiseVersion struct {
 	To version.Number
