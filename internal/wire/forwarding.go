@@ -48,6 +48,14 @@ const (
 	MaxEchoPayload = PortablePayload - echoSize
 )
 
+// PayloadRoom returns the longest payload that a task can send.
+func PayloadRoom(src addr.ID) int {
+	if src > MaxShortID {
+		return MaxPayload - wideSize
+	}
+	return MaxPayload
+}
+
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
 // the address.
 type Data struct {
@@ -102,7 +110,7 @@ func (m *Data) form() (f form) {
 	if m.Jammed {
 		f |= formJammed
 	}
-	if m.Src.ID>>48 != 0 {
+	if m.Src.ID > MaxShortID {
 		f |= formWide
 	}
 	if m.Tenant != 0 {
@@ -115,7 +123,7 @@ func (m *Data) code(c *coder) {
 	if c.reading {
 		m.Src.ID, m.Echo, m.Tenant, m.Port = 0, 0, 0, 0
 	}
-	f, low, high := m.form(), m.Src.ID&(1<<48-1), [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
+	f, low, high := m.form(), m.Src.ID&MaxShortID, [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
 	u8(c, &m.Flags)
 	locator(c, &m.Origin)
 	u48(c, &low)

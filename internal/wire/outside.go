@@ -23,8 +23,12 @@ const (
 // ToOutside stands for a gateway's identifier, where the path is to choose one.
 const ToOutside addr.ID = 0
 
-// MaxID is the highest identifier that can be issued, since Data has 48 bits for its sender's.
-const MaxID addr.ID = 1<<48 - 1
+const (
+	// MaxShortID is the highest identifier that release 0.4 knows. Higher ones are issued only after a restore or a vouch.
+	MaxShortID addr.ID = 1<<48 - 1
+	// MaxID is the highest identifier that can be issued.
+	MaxID addr.ID = 1<<63 - 1
+)
 
 // A Way says which end of a packet is outside.
 type Way uint8

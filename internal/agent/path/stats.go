@@ -11,7 +11,7 @@ const (
 	DropHoldFull               // for a moving task, beyond the bounds on held packets
 	DropFenced                 // from a copy of a task that has been replaced
 	DropNotRunning             // from a task that is frozen or stopped
-	DropOversize               // a payload over wire.MaxPayload
+	DropOversize               // a payload over wire.PayloadRoom
 	DropUnexpected             // a message that is not for hosts, or for another incarnation
 	DropNoGateway              // for an outside address that no known gateway passes
 	DropDNS                    // a DNS question that is malformed, or over its task's or its lane's limit

@@ -64,7 +64,7 @@ func (p *Path) sendProbe(now time.Time, asker addr.Locator, probe *wire.Probe) {
 		binary.BigEndian.PutUint64(payload[probeAsker:], uint64(asker))
 		payload[probeHop] = 1
 		if probe.Large {
-			payload = payload[:wire.MaxPayload]
+			payload = payload[:wire.PayloadRoom(probe.Src)]
 		}
 		sent := t.lane.send(now, t, probe.Dst, wire.FlagProbe, payload)
 		s.Fate, s.To, s.Stamp = wire.Sent, sent.hop, sent.stamp

@@ -255,7 +255,7 @@ func lastSkipped(m *image, f *census.Findings, version addr.Revision) addr.ID {
 	case idAt(f.Clock) > f.ID:
 		return idAt(f.Clock)
 	}
-	if leapt < wire.MaxID/4*3 {
+	if leapt < wire.MaxShortID/4*3 {
 		leapt += addr.ID(f.Luck % idScatter)
 	}
 	return leapt
@@ -263,7 +263,7 @@ func lastSkipped(m *image, f *census.Findings, version addr.Revision) addr.ID {
 
 // idAt returns the identifier that stands for a time in microseconds.
 func idAt(clock uint64) addr.ID {
-	return min(addr.ID(max(clock, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxID/2)
+	return min(addr.ID(max(clock, epochZero*1e6)-epochZero*1e6)/idEvery, wire.MaxShortID/2)
 }
 
 func (r *reconciler) image(im *image, named *names.Index) *image {

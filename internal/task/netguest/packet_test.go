@@ -138,8 +138,8 @@ func TestDroppedPacketsAreExplained(t *testing.T) {
 		icmp   byte
 	}{
 		{packet(self, peer, unix.IPPROTO_TCP, netns.MTU), dropNone, 0},
-		{packet(self, peer, unix.IPPROTO_TCP, netns.MTU+1), DropTooBig, 2},
-		{packet(self, peer, unix.IPPROTO_ICMPV6, netns.MTU+1), DropTooBig, 0}, // itself an error
+		{packet(self, peer, unix.IPPROTO_TCP, netns.MaxMTU+1), DropTooBig, 2},
+		{packet(self, peer, unix.IPPROTO_ICMPV6, netns.MaxMTU+1), DropTooBig, 0}, // itself an error
 		{packet(3, peer, unix.IPPROTO_TCP, 60), DropForeignSource, 1},
 		{outside, DropNotATask, 1},
 		{multicast, DropNotATask, 0},

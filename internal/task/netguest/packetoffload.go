@@ -40,7 +40,7 @@ func (f *frame) bytes(packet int) []byte {
 //
 // A task with raw sockets chooses the offload, so none of it is trusted. A packet that is dropped is left unchanged.
 func split(packet []byte, o offload, lazy bool, emit func(packet []byte, unsummed bool)) Drop {
-	return splitAt(netns.MTU, packet, o, lazy, emit)
+	return splitAt(netns.MaxMTU, packet, o, lazy, emit)
 }
 
 // splitAt is split for an MTU that may be lower.
@@ -79,7 +79,7 @@ func splitAt(mtu int, packet []byte, o offload, lazy bool, emit func(packet []by
 	case head+segment > mtu:
 		return DropTooBig
 	}
-	var space [netns.MTU]byte
+	var space [netns.MaxMTU]byte
 	headers := append(space[:0], packet[:head]...)
 	// Each segment's headers go over the end of the one before, so its data is not moved.
 	for at := 0; head+at < len(packet); at += segment {

@@ -26,7 +26,9 @@ const (
 	// Elided is the part of an IPv6 header that does not travel: both addresses and the length.
 	Elided = 34
 	// MTU is that of every task's device.
-	MTU = wire.MaxPayload + Elided
+	MTU = wire.PortablePayload + Elided
+	// MaxMTU is that of the devices which release 0.4 made. Their tasks have short identifiers, so their packets still fit.
+	MaxMTU = wire.MaxPayload + Elided
 
 	// MaxSegments is the most packets that the kernel passes as one. As many datagrams make one UDP send.
 	MaxSegments = 47
@@ -250,7 +252,7 @@ func (a Attachment) Check() error {
 		switch attrs := link.Attrs(); {
 		case attrs.Flags&net.FlagUp == 0:
 			return fmt.Errorf("device %s is down", a.Device)
-		case attrs.MTU > MTU:
+		case attrs.MTU > MaxMTU:
 			return fmt.Errorf("device %s has MTU %d, which is over %d", a.Device, attrs.MTU, MTU)
 		}
 		routes, err := netlink.RouteListFiltered(netlink.FAMILY_V6, &netlink.Route{LinkIndex: link.Attrs().Index}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)

@@ -89,7 +89,7 @@ const (
 // segment is one packet's worth of a stream.
 type segment struct {
 	segmentHead
-	buf [segmentSize]byte
+	buf [maxSegment]byte
 }
 
 type segmentHead struct {

@@ -276,7 +276,7 @@ func (x *node) NextTimer() time.Time {
 func (x *node) Transmit(to addr.ID, payload []byte) {
 	n := x.net
 	d := datagram{at: n.elapsed, from: x.id, to: to, epoch: x.ep.epoch, payload: bytes.Clone(payload)}
-	if !d.packet.parse(d.payload) || len(payload) > wire.MaxPayload {
+	if !d.packet.parse(d.payload) || len(payload) > wire.PortablePayload {
 		n.t.Fatalf("sent a bad packet of %d bytes: %x", len(payload), payload)
 	}
 	if p := &d.packet; isData(p) {

@@ -11,7 +11,9 @@ const (
 	// maxHeader is the longest header without selective acknowledgements: that of an opening.
 	maxHeader = 1 + 9 + 5 + 9 + 5 + 10
 	// segmentSize is the most of a stream that one packet carries.
-	segmentSize = wire.MaxPayload - maxHeader
+	segmentSize = wire.PortablePayload - maxHeader
+	// maxSegment is that of release 0.4, whose packets and checkpoints are still read.
+	maxSegment = wire.MaxPayload - maxHeader
 )
 
 type kind uint8
@@ -127,7 +129,7 @@ func (p *packet) parse(b []byte) bool {
 	}
 	if p.has(flagData) {
 		p.seq = r.UpTo(maxNumber)
-		p.data = r.Bytes(min(r.Len(), segmentSize))
+		p.data = r.Bytes(min(r.Len(), maxSegment))
 	}
 	return ok && p.number != 0 && r.Finish() == nil
 }
