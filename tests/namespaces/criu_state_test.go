@@ -227,7 +227,7 @@ func TestCRIUStopsAProgramThatIsBeingRestoredElsewhere(t *testing.T) {
 		ended := s.beginMove(service.id, 1)
 		s.eventually("the target has the checkpoint", func() bool {
 			a, err := s.machines[1].Find(service.id)
-			_, missing := os.Stat(filepath.Join(strings.TrimSuffix(a.Namespace, "ns/net"), "root", s.machines[1].Dir(), "criu/scratch/images/sockets.json"))
+			_, missing := os.Stat(filepath.Join(strings.TrimSuffix(a.Namespace, "ns/net"), "root", s.machines[1].Dir(), "criu/scratch/images/tree-/images/sockets.json"))
 			return err == nil && missing == nil
 		})
 		time.Sleep(200 * time.Millisecond) // for the source's step to end

@@ -12,8 +12,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,34 +21,28 @@ import (
 	"perch.example/perch/mover"
 )
 
-const (
-	maxBundle = 1 << 20
-	// settings are those of the recipe that runc has no flag for.
-	settings = "skip-in-flight\nnetwork-lock skip\n"
-)
+const maxBundle = 1 << 20
 
 // A Container is one of runc's, which was attached through CNI under its own id. Its configuration travels with it.
 // Its root file system does not: that must be at the same path on the target, with the same content. If Podman started
 // it, only its image must be there.
 //
-// It implements mover.Mover.
+// It implements [Workload].
 type Container struct {
 	stdio   Stdio
 	bundle  scratch
-	images  scratch
 	disk    scratch // what a container of Podman's writes, once it has been restored here
 	layout  *layout // nil unless it is Podman's
 	note    string
 	arrival bundle // as this machine runs it
-	paths   claim
+	leaving bundle // as Trees last found it
 	// id is empty until the container is the task's. Before that, one with the arriving id is another's.
-	id       string
-	known    bool // a move of it began or ended in this process, so paused is right
-	paused   bool // by a checkpoint
-	stopped  bool // by a restore
-	loopback bool // it may be held
-	first    int  // the id of its first process, for a checkpoint
-	root     atomic.Int64
+	id      string
+	known   bool // a move of it began or ended in this process, so paused is right
+	paused  bool // by a checkpoint
+	stopped bool // by a restore
+	first   int  // the id of its first process, for a checkpoint
+	root    atomic.Int64
 }
 
 // bundle is a container's preface.
@@ -65,7 +57,7 @@ type bundle struct {
 // NewContainer returns the container with an id, or one that is yet to be restored if that is empty. It owns dir and disk.
 // A restored container outlives its supervisor, so until it is discarded its id is in a file at note.
 func NewContainer(dir, disk, note, id string, stdio Stdio) *Container {
-	return &Container{stdio: stdio, id: id, note: note, disk: scratch(disk), bundle: scratch(dir), images: scratch(filepath.Join(dir, "images"))}
+	return &Container{stdio: stdio, id: id, note: note, disk: scratch(disk), bundle: scratch(dir)}
 }
 
 // Root returns the id of the container's first process if it was restored here, and otherwise zero.
@@ -73,9 +65,7 @@ func (c *Container) Root() int { return int(c.root.Load()) }
 
 // command returns a call of runc, whose complaints go to a file because a restored container keeps its output.
 func (c *Container) command(args ...string) *exec.Cmd {
-	cmd := exec.Command("runc", append([]string{"--log", c.bundle.path("runc.log"), "--log-format", "json"}, args...)...)
-	cmd.Env = append(os.Environ(), "CRIU_CONFIG_FILE="+c.bundle.path("criu.conf"))
-	return cmd
+	return exec.Command("runc", append([]string{"--log", c.bundle.path("runc.log"), "--log-format", "json"}, args...)...)
 }
 
 func (c *Container) call(cmd *exec.Cmd) error { return c.callAs(cmd, new(atomic.Int64)) }
@@ -118,19 +108,27 @@ func (c *Container) ask(answer any, args ...string) error {
 	return json.NewDecoder(io.NewSectionReader(out, 0, maxBundle)).Decode(answer)
 }
 
-func (c *Container) prepare(settings string) error {
-	return errors.Join(c.images.clear(), os.WriteFile(c.bundle.path("criu.conf"), []byte(settings), 0o600))
+// Trees implements Workload.
+func (c *Container) Trees(context.Context, mover.Task) ([]Tree, error) {
+	if err := c.survey(); err != nil {
+		return nil, err
+	}
+	return []Tree{{Root: c.first, Container: true}}, nil
 }
 
-// PrepareCheckpoint implements mover.Mover.
-func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface io.Writer) error {
+// Describe implements Workload.
+func (c *Container) Describe(context.Context, mover.Task) (any, error) {
 	c.known = true
+	return c.leaving, nil
+}
+
+func (c *Container) survey() error {
 	var state struct {
 		ID, Bundle, Rootfs string
 		Pid                int
 		Created            time.Time
 	}
-	if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
+	if err := c.ask(&state, "state", "--", c.id); err != nil {
 		return err
 	}
 	config, err := os.Open(filepath.Join(state.Bundle, "config.json"))
@@ -162,8 +160,8 @@ func (c *Container) PrepareCheckpoint(_ context.Context, _ mover.Task, preface i
 	if err := b.updateLimits(state.Pid, state.ID); err != nil {
 		return err
 	}
-	c.layout, c.first = b.Layout, state.Pid
-	return json.NewEncoder(preface).Encode(b)
+	c.leaving, c.layout, c.first = b, b.Layout, state.Pid
+	return nil
 }
 
 // decodeExactly keeps numbers as they are written, since limits take all 64 bits.
@@ -173,12 +171,16 @@ func decodeExactly(r io.Reader, v any) error {
 	return decoder.Decode(v)
 }
 
-func (c *Container) imageFlags() []string {
-	return []string{"--image-path", string(c.images), "--work-path", string(c.bundle), "--tcp-established", "--file-locks", "--manage-cgroups-mode", "soft"}
+// withImages returns a call of runc that runs CRIU.
+func (c *Container) withImages(images Images, id string, args ...string) *exec.Cmd {
+	cmd := c.command(append(args, "--image-path", images.Dir(), "--work-path", images.WorkDir(),
+		"--tcp-established", "--file-locks", "--manage-cgroups-mode", "soft", "--", id)...)
+	cmd.Env = append(os.Environ(), "CRIU_CONFIG_FILE="+images.Config())
+	return cmd
 }
 
-// Checkpoint implements mover.Mover.
-func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
+// Pause implements Workload.
+func (c *Container) Pause(context.Context, mover.Task) error {
 	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
 	// process in the cgroup that it has frozen.
 	if err := checkNoneStopped(c.first); err != nil {
@@ -188,38 +190,23 @@ func (c *Container) Checkpoint(ctx context.Context, t mover.Task, state io.Write
 		return err
 	}
 	c.paused = true
-	if err := mover.Enter(t.Namespace, func() (err error) {
-		if c.loopback, err = holdBusyLoopback(); err != nil || !c.loopback {
-			return err
-		}
-		return checkHeldLoopback()
-	}); err != nil {
-		return err
-	}
-	if err := cmp.Or(c.checkOneTree(), checkNoneStopped(c.first), checkNoQueueOf(c.first), checkWatchesBeforeDump(c.first)); err != nil {
-		return err
-	}
-	dump := c.command(slices.Concat([]string{"checkpoint", "--leave-running"}, c.imageFlags(), []string{"--", c.id})...)
+	return c.checkOneTree()
+}
+
+// Dump implements Workload.
+func (c *Container) Dump(_ context.Context, t mover.Task, _ Tree, images Images) (d Dumped, err error) {
+	dump := c.withImages(images, c.id, "checkpoint", "--leave-running")
 	if err := c.whileNoDump(t, func(lock *os.File) error {
 		dump.ExtraFiles = []*os.File{lock}
 		return mover.Enter(t.Namespace, func() error { return c.call(dump) })
 	}); err != nil {
-		return explain(err, c.bundle.path("dump.log"))
+		return d, explain(err, images.dir.path("dump.log"))
 	}
-	input, err := c.input()
-	if err != nil {
-		return err
+	d.Input, err = c.input(images)
+	if err := cmp.Or(err, checkOutlivesParent(c.first, images)); err != nil || c.layout == nil {
+		return d, err
 	}
-	found, err := inspect(ctx, c.first, input)
-	if err := cmp.Or(err, checkOutlivesParent(c.first, c.images), found.save(c.images)); err != nil {
-		return err
-	}
-	if c.layout != nil {
-		if err := c.layout.pack(c.images); err != nil {
-			return err
-		}
-	}
-	return sendImages(state, c.images, struct{}{})
+	return d, c.layout.pack(scratch(images.Dir()))
 }
 
 // whileNoDump runs f with a lock on the task's byte of a file. A dump inherits the lock, since it can outlive its supervisor
@@ -236,20 +223,20 @@ func (c *Container) whileNoDump(t mover.Task, f func(lock *os.File) error) error
 	return f(lock)
 }
 
-// PrepareRestore implements mover.Mover. The supervisor is in the task's new network namespace.
-func (c *Container) PrepareRestore(_ context.Context, _ mover.Task, preface io.Reader) error {
+// Adopt implements Workload. The supervisor is in the task's new network namespace.
+func (c *Container) Adopt(_ context.Context, _ mover.Task, description json.RawMessage) ([]Tree, error) {
 	var b bundle
-	if err := errors.Join(decodeExactly(preface, &b), discardPreface(preface)); err != nil {
-		return fmt.Errorf("read the container's configuration: %w", err)
+	if err := decodeExactly(bytes.NewReader(description), &b); err != nil {
+		return nil, fmt.Errorf("read the container's configuration: %w", err)
 	}
 	if c.layout = b.Layout; c.layout != nil {
 		if err := c.layout.adopt(&b, c.bundle); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	root, _ := b.Config["root"].(map[string]any)
 	if _, err := os.Stat(fmt.Sprint(root["path"])); err != nil {
-		return fmt.Errorf("this machine lacks the container's root file system: %w", err)
+		return nil, fmt.Errorf("this machine lacks the container's root file system: %w", err)
 	}
 	linux, _ := b.Config["linux"].(map[string]any)
 	namespaces, _ := linux["namespaces"].([]any)
@@ -265,77 +252,58 @@ func (c *Container) PrepareRestore(_ context.Context, _ mover.Task, preface io.R
 	})
 	config, err := json.Marshal(b.Config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c.arrival = b
-	return errors.Join(os.WriteFile(c.bundle.path("config.json"), config, 0o600), c.prepare(settings+"leave-stopped\n"))
+	return []Tree{{Container: true, socketPath: b.onMachine}}, os.WriteFile(c.bundle.path("config.json"), config, 0o600)
 }
 
-// Restore implements mover.Mover.
-func (c *Container) Restore(ctx context.Context, _ mover.Task, images io.Reader) error {
-	if err := receiveImages(images, c.images, new(struct{})); err != nil {
-		return err
-	}
+// Restore implements Workload.
+func (c *Container) Restore(ctx context.Context, _ mover.Task, _ Tree, images Images) (root int, err error) {
 	if c.layout != nil {
-		if err := c.layout.unpack(c.images, c.bundle, c.disk); err != nil {
-			return err
+		if err := c.layout.unpack(scratch(images.Dir()), c.bundle, c.disk); err != nil {
+			return 0, err
 		}
-	}
-	found, err := loadSockets(c.images)
-	if err != nil {
-		return err
-	}
-	if err := c.paths.take(found.Files, c.arrival.onMachine); err != nil {
-		return err
 	}
 	files, err := c.stdio.Pipes()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer closeAll(files)
-	cmd := c.command(slices.Concat([]string{"restore", "--detach", "--bundle", string(c.bundle), "--pid-file", c.bundle.path("pid")}, c.imageFlags(), []string{"--", c.arrival.ID})...)
+	cmd := c.withImages(images, c.arrival.ID, "restore", "--detach", "--bundle", string(c.bundle), "--pid-file", c.bundle.path("pid"))
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
 	var runc atomic.Int64 // which clears up after a CRIU that is killed
-	if err := found.restore(ctx, func() int { return int(runc.Load()) }, func() error {
+	if err := watchRestore(ctx, os.Getpid(), func() int { return int(runc.Load()) }, func() error {
 		if err := c.callAs(cmd, &runc); err != nil {
-			return errors.Join(explain(err, c.bundle.path("restore.log")), c.paths.noteMade())
+			return explain(err, images.dir.path("restore.log"))
 		}
 		c.id, c.known = c.arrival.ID, true
-		return c.paths.noteMade()
+		return nil
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	if err := os.WriteFile(c.note, []byte(c.id), 0o600); err != nil {
-		return err
+		return 0, err
 	}
-	text, err := os.ReadFile(c.bundle.path("pid"))
-	if err != nil {
-		return err
+	if root, err = readNumber(c.bundle.path("pid")); err != nil {
+		return 0, err
 	}
-	pid, err := strconv.Atoi(string(text))
-	if err != nil {
-		return err
-	}
-	c.root.Store(int64(pid))
+	c.root.Store(int64(root))
 	c.stopped = true
-	return found.complete(pid)
+	return root, nil
 }
 
-// Resume implements mover.Mover.
+// Resume implements Workload.
 func (c *Container) Resume(_ context.Context, t mover.Task) error {
 	if !c.known && !t.Untouched { // the last supervisor died in a checkpoint
 		if err := c.whileNoDump(t, func(*os.File) error { return nil }); err != nil && !gone(err) {
 			return err
 		}
 		var state struct{ Status string }
-		if err := errors.Join(c.prepare(settings), c.ask(&state, "state", "--", c.id)); err != nil {
+		if err := c.ask(&state, "state", "--", c.id); err != nil {
 			return err
 		}
 		c.known, c.paused = true, state.Status == "paused"
-		c.loopback = c.paused
-	}
-	if err := c.releaseLoopback(t); err != nil {
-		return err
 	}
 	if c.stopped {
 		err := continueTree(c.Root(), nil)
@@ -350,18 +318,8 @@ func (c *Container) Resume(_ context.Context, t mover.Task) error {
 	return err
 }
 
-func (c *Container) releaseLoopback(t mover.Task) error {
-	if c.loopback {
-		if err := mover.Enter(t.Namespace, releaseLoopback); err != nil && !gone(err) {
-			return err
-		}
-	}
-	c.loopback = false
-	return nil
-}
-
-// Tidy frees what the last move held. It is for after Resume, which packets wait for.
-func (c *Container) Tidy() error { return errors.Join(c.images.clear(), c.paths.keep()) }
+// Tidy implements Workload.
+func (*Container) Tidy() error { return nil }
 
 // Stop sends SIGTERM to a running container that another parent started, and waits some time for its end. Whatever
 // goes wrong, Discard deals with what is left.
@@ -384,12 +342,12 @@ func (c *Container) Stop(grace time.Duration) {
 	}
 }
 
-// Discard implements mover.Mover.
+// Discard implements Workload.
 func (c *Container) Discard(_ context.Context, t mover.Task) error {
 	if c.id != "" {
 		if err := c.call(c.command("delete", "--force", "--", c.id)); err != nil {
 			return err
 		}
 	}
-	return errors.Join(c.releaseLoopback(t), c.paths.undo(), os.RemoveAll(string(c.disk)), os.RemoveAll(c.note))
+	return errors.Join(os.RemoveAll(string(c.disk)), os.RemoveAll(c.note))
 }

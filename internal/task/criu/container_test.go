@@ -43,7 +43,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 			}
 			t.Setenv("PATH", bin)
 
-			container, preface := NewContainer(dir, filepath.Join(dir, "disk"), filepath.Join(bin, "note"), "", nullStdio{}), `{"id": "web", "config": {"root": {"path": "/"}}}`
+			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(dir, filepath.Join(dir, "disk"), filepath.Join(bin, "note"), "", nullStdio{})), `{"id": "web", "config": {"root": {"path": "/"}}}`
 			if err := container.PrepareRestore(t.Context(), mover.Task{}, strings.NewReader(preface)); err != nil {
 				t.Fatal(err)
 			}
@@ -65,7 +65,7 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 func TestRuncIsNotAskedToSetNetworkSysctls(t *testing.T) {
 	dir := t.TempDir()
 	preface := `{"id": "web", "config": {"root": {"path": "/"}, "linux": {"sysctl": {"net.core.somaxconn": "9", "net/ipv4/tcp_sack": "0", "kernel.msgmax": "9"}}}}`
-	must(0, NewContainer(dir, "", "", "", nullStdio{}).PrepareRestore(t.Context(), mover.Task{}, strings.NewReader(preface)))
+	must(NewContainer(dir, "", "", "", nullStdio{}).Adopt(t.Context(), mover.Task{}, []byte(preface)))
 	if config := string(must(os.ReadFile(filepath.Join(dir, "config.json")))); !strings.Contains(config, `"sysctl":{"kernel.msgmax":"9"}`) {
 		t.Error("runc is given", config)
 	}

@@ -14,7 +14,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -102,10 +101,4 @@ func (s scratch) path(name string) string { return filepath.Join(string(s), name
 
 func (s scratch) clear() error {
 	return errors.Join(os.RemoveAll(string(s)), os.Mkdir(string(s), 0o700))
-}
-
-// discardPreface reads a preface that carries nothing, to its end.
-func discardPreface(preface io.Reader) error {
-	_, err := io.Copy(io.Discard, preface)
-	return err
 }

@@ -3,7 +3,6 @@ package criu
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -198,21 +197,4 @@ func sockaddrOf(a netip.Addr) unix.Sockaddr {
 		return &unix.SockaddrInet4{Addr: a.As4()}
 	}
 	return &unix.SockaddrInet6{Addr: a.As16()}
-}
-
-func (s sockets) save(images scratch) error {
-	text, err := json.Marshal(s)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(images.path(socketsName), text, 0o600)
-}
-
-func loadSockets(images scratch) (s sockets, err error) {
-	text, err := os.ReadFile(images.path(socketsName))
-	if err != nil {
-		return s, err
-	}
-	err = json.Unmarshal(text, &s)
-	return s, err
 }

@@ -95,10 +95,11 @@ func TestAnUrgentMarkIsRefusedUntilItIsPassed(t *testing.T) {
 func TestOmittedOptionsAreCarried(t *testing.T) {
 	fd, pid, _ := connection(t)
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 1234))
-	images := scratch(t.TempDir())
-	must(0, must(inspect(t.Context(), pid, "")).save(images))
+	images := newImages(t)
+	must(0, images.writeJSON(socketsName, must(inspect(t.Context(), pid, ""))))
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 0))
-	found := must(loadSockets(images))
+	var found sockets
+	must(0, images.readJSON(socketsName, &found))
 	must(0, found.complete(pid))
 	if got := must(unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT)); got != 1234 || len(found.Loopback) != 2 {
 		t.Errorf("the timeout is %d, from %+v", got, found)
@@ -129,7 +130,7 @@ func TestARestoreThatWouldWaitForEverIsEnded(t *testing.T) {
 	defer lock.Close()
 	must(0, unix.Flock(int(lock.Fd()), unix.LOCK_EX))
 	restore := func(ctx context.Context, args ...string) error {
-		return sockets{}.restore(ctx, func() int { return 0 }, exec.Command(args[0], args[1:]...).Run)
+		return watchRestore(ctx, os.Getpid(), func() int { return 0 }, exec.Command(args[0], args[1:]...).Run)
 	}
 	if err := restore(t.Context(), "flock", lock.Name(), "true"); err == nil || !strings.Contains(err.Error(), "lock on "+lock.Name()) {
 		t.Errorf("waiting for a lock gave %v", err)

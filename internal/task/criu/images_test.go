@@ -3,39 +3,91 @@ package criu
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
+	"io"
 	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/iotest"
+
+	"golang.org/x/sync/errgroup"
 )
 
+func newImages(t testing.TB) Images {
+	images := Images{dir: scratch(filepath.Join(t.TempDir(), "tree"))}
+	must(0, images.create(""))
+	return images
+}
+
+func receiveImages(from io.Reader, images Images) error {
+	return (&sorter{images: map[string]Images{"": images}}).receive(from)
+}
+
 func sample(t testing.TB) (state []byte) {
-	dir := scratch(t.TempDir())
-	for name, size := range map[string]int{"pages-1.img": 3000, "empty.img": 0, logName: 10} {
-		if err := os.WriteFile(dir.path(name), bytes.Repeat([]byte{7}, size), 0o600); err != nil {
-			t.Fatal(err)
-		}
+	images := newImages(t)
+	for name, size := range map[string]int{"pages-1.img": 3000, "empty.img": 0} {
+		must(0, os.WriteFile(images.path(name), bytes.Repeat([]byte{7}, size), 0o600))
 	}
-	must(0, sockets{}.save(dir))
-	var out bytes.Buffer
-	if err := sendImages(&out, dir, programManifest{Root: 301}); err != nil {
-		t.Fatal(err)
-	}
-	return out.Bytes()
+	must(0, images.writeJSON(socketsName, sockets{}))
+	var all bytes.Buffer
+	out := newSender(&all)
+	must(0, cmp.Or(images.send(out, Tree{}), out.close()))
+	return all.Bytes()
 }
 
 func TestStateIsTakenWholeOrNotAtAll(t *testing.T) {
 	state := sample(t)
 	for size := 0; size <= len(state); size += 256 {
-		var m programManifest
-		dir := scratch(t.TempDir())
-		if receiveImages(bytes.NewReader(state[:size]), dir, &m) != nil {
+		images := newImages(t)
+		if receiveImages(bytes.NewReader(state[:size]), images) != nil {
 			if size == len(state) {
 				t.Error("a whole state was refused")
 			}
 			continue
 		}
-		files, _ := os.ReadDir(string(dir))
-		if pages, _ := os.ReadFile(dir.path("pages-1.img")); len(pages) != 3000 || len(files) != 3 || m.Root != 301 {
-			t.Errorf("%d of %d bytes were taken for a state: %v, %+v", size, len(state), files, m)
+		files, _ := os.ReadDir(images.Dir())
+		if pages, _ := os.ReadFile(images.path("pages-1.img")); len(pages) != 3000 || len(files) != 3 {
+			t.Errorf("%d of %d bytes were taken for a state: %v", size, len(state), files)
+		}
+	}
+}
+
+func TestEachCarrierReadsItsOwnStreamWholeOrFails(t *testing.T) {
+	sent := map[string][]byte{"carrier/a": bytes.Repeat([]byte("a"), 3*pieceSize), "carrier/b": bytes.Repeat([]byte("bc"), pieceSize), "carrier/none": nil}
+	var all bytes.Buffer
+	var jobs errgroup.Group
+	out := newSender(&all)
+	for name, data := range sent {
+		jobs.Go(func() error {
+			return out.stream(name, func(to io.Writer) error {
+				_, err := io.Copy(to, iotest.HalfReader(bytes.NewReader(data)))
+				return err
+			})
+		})
+	}
+	must(0, cmp.Or(jobs.Wait(), out.close()))
+	for _, size := range []int{all.Len(), all.Len() - 3*512, all.Len() / 2} {
+		var whole atomic.Int32
+		in := sorter{carriers: map[string]func(io.Reader) error{}}
+		for name, data := range sent {
+			in.carriers[name] = func(from io.Reader) error {
+				got, err := io.ReadAll(from)
+				if err == nil {
+					whole.Add(1)
+					if !bytes.Equal(got, data) {
+						t.Errorf("%s read %d bytes of %d", name, len(got), len(data))
+					}
+				}
+				return err
+			}
+		}
+		err, want := in.receive(bytes.NewReader(all.Bytes()[:size])), 0
+		if size == all.Len() {
+			want = len(sent)
+		}
+		if int(whole.Load()) != want || (err == nil) != (want > 0) {
+			t.Errorf("with %d of %d bytes, %d streams ended well: %v", size, all.Len(), whole.Load(), err)
 		}
 	}
 }
@@ -48,7 +100,7 @@ func TestStateWritesOnlyItsOwnDirectory(t *testing.T) {
 			t.Fatal(err)
 		}
 		state.Write(sample(t))
-		if receiveImages(&state, scratch(t.TempDir()), new(programManifest)) == nil {
+		if receiveImages(&state, newImages(t)) == nil {
 			t.Errorf("%q was taken", header.Name)
 		}
 	}
@@ -64,13 +116,9 @@ func TestComplaintsNameTheFirstCauses(t *testing.T) {
 func FuzzReceiveImages(f *testing.F) {
 	f.Add(sample(f))
 	f.Fuzz(func(t *testing.T, state []byte) {
-		parent := scratch(t.TempDir())
-		dir := scratch(parent.path("images"))
-		if err := dir.clear(); err != nil {
-			t.Fatal(err)
-		}
-		_ = receiveImages(bytes.NewReader(state), dir, new(programManifest))
-		if beside, _ := os.ReadDir(string(parent)); len(beside) != 1 {
+		images := newImages(t)
+		_ = receiveImages(bytes.NewReader(state), images)
+		if beside, _ := os.ReadDir(images.WorkDir()); len(beside) != 2 {
 			t.Fatalf("it wrote %v", beside)
 		}
 	})

@@ -2,14 +2,10 @@ package criu
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"strings"
-
-	"golang.org/x/sys/unix"
 )
 
 // This file finds what runc's checkpoint of a container would leave behind in silence.
@@ -37,34 +33,10 @@ func (c *Container) checkOneTree() error {
 	return nil
 }
 
-// checkNoQueueOf is checkNoQueue for another process's IPC namespace, unless that is the machine's. CRIU sees only queues that are mounted.
-func checkNoQueueOf(pid int) error {
-	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", pid))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = namespace.Close() }()
-	theirs, err := namespace.Stat()
-	ours, ourErr := os.Stat("/proc/thread-self/ns/ipc")
-	if err := errors.Join(err, ourErr); err != nil || os.SameFile(theirs, ours) {
-		return err
-	}
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread() // for good, so that the thread ends
-		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
-			result <- os.NewSyscallError("setns", err)
-			return
-		}
-		result <- checkNoQueue()
-	}()
-	return <-result
-}
-
 // input returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have
 // moved it to any descriptor, so only runc's note among the images tells.
-func (c *Container) input() (string, error) {
-	text, err := os.ReadFile(c.images.path("descriptors.json"))
+func (c *Container) input(images Images) (string, error) {
+	text, err := os.ReadFile(images.path("descriptors.json"))
 	if err != nil {
 		return "", err
 	}

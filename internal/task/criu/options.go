@@ -125,11 +125,11 @@ func (o option) set(fd int) error {
 	return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value)
 }
 
+// empty reports whether complete has nothing to do.
+func (s sockets) empty() bool { return len(s.Options) == 0 && len(s.Queues) == 0 }
+
 // complete gives a restored tree's sockets their options and their unread datagrams. It runs in the task's namespace.
 func (s sockets) complete(root int) error {
-	if len(s.Options) == 0 && len(s.Queues) == 0 {
-		return nil
-	}
 	pids := map[int]int{}
 	if err := eachProcess(root, func(pid int, s status) error {
 		pids[s.ownID] = pid

@@ -26,7 +26,7 @@ func onLastingThread(f func() error) error {
 
 // checkOutlivesParent fails if a dumped process has asked for that signal, which /proc does not show. The parent of a
 // restored container is runc, which exits at once.
-func checkOutlivesParent(pid int, images scratch) error {
+func checkOutlivesParent(pid int, images Images) error {
 	return eachThread(pid, func(_ int, s status) error {
 		image, err := os.ReadFile(images.path(fmt.Sprintf("core-%d.img", s.ownID)))
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -36,39 +35,35 @@ const (
 // A Program is a tree of processes under a supervisor that is process 1 of the task's own PID namespace. CRIU runs
 // in there too. So the checkpoint holds no namespace and nothing of Perch, and its process ids are free at any target.
 //
-// It implements mover.Mover. The supervisor collects every process that ends.
+// It implements [Workload]. The supervisor collects every process that ends.
 type Program struct {
-	stdio  Stdio
-	images scratch
-	root   atomic.Int64
-	pipes  [3]string // CRIU's names for the program's input and output
-	paths  claim
+	stdio Stdio
+	root  atomic.Int64
+	pipes [3]string // CRIU's names for the program's input and output
 
 	criu *gocriu.Criu // started ahead of its step, or nil
 
-	dumping chan error // gives the end of a dump whose images are complete, or is nil
-
-	held     bool  // by a checkpoint or a restore
-	stopped  []int // the processes that were so before that, and stay so
-	loopback bool  // it is held too
+	held    bool  // by a checkpoint or a restore
+	stopped []int // the processes that were so before that, and stay so
 }
 
-type programManifest struct {
+// programNoteName is the file among the images that holds a programNote.
+const programNoteName = "program.json"
+
+type programNote struct {
 	Root    int       `json:"root"`
 	LastPID int       `json:"last_pid"`
 	Pipes   [3]string `json:"pipes"`
 	Stopped []int     `json:"stopped,omitempty"`
 }
 
-// programPreface is sent only for a named pipe as input. CRIU takes the target's pipe in its place if their modes are equal.
-type programPreface struct {
-	InputMode uint32 `json:"input_mode"`
+type programDescription struct {
+	// InputMode is set only for a named pipe. CRIU takes the target's pipe in its place if their modes are equal.
+	InputMode uint32 `json:"input_mode,omitempty"`
 }
 
-// NewProgram returns a program that is yet to be started or restored. It keeps images in dir, which it owns.
-func NewProgram(dir string, stdio Stdio) *Program {
-	return &Program{stdio: stdio, images: scratch(dir)}
-}
+// NewProgram returns a program that is yet to be started or restored.
+func NewProgram(stdio Stdio) *Program { return &Program{stdio: stdio} }
 
 // Root returns the id of the process whose end is the program's, or zero if there is none yet.
 func (p *Program) Root() int { return int(p.root.Load()) }
@@ -127,9 +122,9 @@ func setLastPID(pid int) error {
 	}
 }
 
-func (p *Program) options() *rpc.CriuOpts {
+func programOptions(images Images, work *os.File) *rpc.CriuOpts {
 	return &rpc.CriuOpts{
-		ImagesDirFd: new(int32(-1)), ImagesDir: new(string(p.images)), LogFile: new(logName),
+		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())), LogFile: new(logName),
 		TcpEstablished: new(true), TcpSkipInFlight: new(true), NetworkLock: new(rpc.CriuNetworkLockMethod_SKIP),
 		FileLocks: new(true), GhostLimit: new(uint32(ghostLimit)), ManageCgroupsMode: new(rpc.CriuCgMode_IGNORE),
 	}
@@ -137,9 +132,7 @@ func (p *Program) options() *rpc.CriuOpts {
 
 // startCRIU has a process ready for the next dump or restore.
 func (p *Program) startCRIU(inherited []*os.File) error {
-	if err := errors.Join(p.settle(), p.images.clear()); err != nil {
-		return err
-	}
+	p.endCRIU()
 	c := gocriu.MakeCriu()
 	for i, f := range inherited {
 		c.AddInheritFd(strconv.Itoa(i), f) // the keys only set the order
@@ -151,30 +144,34 @@ func (p *Program) startCRIU(inherited []*os.File) error {
 	return nil
 }
 
-// settle waits until no CRIU process is left, and returns the failure of a dump that was still ending.
-func (p *Program) settle() (err error) {
-	if p.dumping != nil {
-		err = explain(<-p.dumping, p.images.path(logName))
-	}
+// endCRIU waits until no CRIU process is left.
+func (p *Program) endCRIU() {
 	if p.criu != nil {
 		_ = p.criu.Cleanup() // its exit code says nothing more, and the supervisor may have collected it
 	}
-	p.criu, p.dumping = nil, nil
-	return err
+	p.criu = nil
 }
 
-// PrepareCheckpoint implements mover.Mover.
-func (p *Program) PrepareCheckpoint(_ context.Context, _ mover.Task, preface io.Writer) error {
+// Trees implements Workload.
+func (p *Program) Trees(context.Context, mover.Task) ([]Tree, error) {
+	return []Tree{{Root: p.Root(), socketPath: func(f socketFile) string { return f.Path }}}, nil
+}
+
+// Describe implements Workload.
+func (p *Program) Describe(context.Context, mover.Task) (any, error) {
+	var input unix.Stat_t
 	if strings.HasPrefix(p.pipes[0], namedPipe) { // which is the supervisor's input too
-		var input unix.Stat_t
 		if err := unix.Fstat(unix.Stdin, &input); err != nil {
-			return os.NewSyscallError("fstat", err)
-		}
-		if err := json.NewEncoder(preface).Encode(programPreface{InputMode: input.Mode}); err != nil {
-			return err
+			return nil, os.NewSyscallError("fstat", err)
 		}
 	}
-	return p.startCRIU(nil)
+	return programDescription{InputMode: input.Mode}, p.startCRIU(nil)
+}
+
+// Pause implements Workload.
+func (p *Program) Pause(context.Context, mover.Task) (err error) {
+	p.stopped, err = stoppedIn(p.Root())
+	return err
 }
 
 // afterDump runs a function once the images are complete, while CRIU still holds the processes.
@@ -185,65 +182,38 @@ type afterDump struct {
 
 func (a afterDump) PostDump() error { return a.run() }
 
-// Checkpoint implements mover.Mover. A dump is never interrupted: that would leave sockets in repair mode.
-func (p *Program) Checkpoint(ctx context.Context, _ mover.Task, state io.Writer) error {
-	if p.criu == nil || p.dumping != nil {
-		return errors.New("the checkpoint was not prepared")
+// Dump implements Workload.
+func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (d Dumped, err error) {
+	if p.criu == nil {
+		return d, errors.New("the checkpoint was not prepared")
 	}
-	var err error
-	if p.stopped, err = stoppedIn(p.Root()); err != nil {
-		return err
+	work, err := os.Open(images.WorkDir())
+	if err != nil {
+		return d, err
 	}
-	if p.loopback, err = holdBusyLoopback(); err != nil {
-		return err
-	}
-	if err := checkWatchesBeforeDump(p.Root()); err != nil {
-		return err
-	}
+	defer func() { _ = work.Close() }()
 	p.held = true
-	options := p.options()
+	options := programOptions(images, work)
 	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
 	if strings.HasPrefix(p.pipes[0], namedPipe) { // or the restore would open it by its path
 		options.External = p.pipes[:1]
 	}
-	complete, ended := make(chan error, 1), make(chan error, 1)
-	go func(c *gocriu.Criu) {
-		ended <- c.Dump(options, afterDump{run: func() error {
-			complete <- cmp.Or(stopHeld(), checkNoSystemV(), checkNoQueue())
-			return nil // a refusal here would leave CRIU waiting, with the processes held
-		}})
-	}(p.criu)
-	select {
-	case err = <-complete:
-		p.dumping = ended
-	case err = <-ended:
-		select {
-		case stopping := <-complete:
-			err = cmp.Or(stopping, err)
-		default:
-		}
-		err = explain(err, p.images.path(logName))
+	var stopping error
+	err = p.criu.Dump(options, afterDump{run: func() error {
+		stopping = stopHeld()
+		return nil // a refusal here would leave CRIU waiting, with the processes held
+	}})
+	if err := cmp.Or(stopping, explain(err, images.dir.path(logName))); err != nil {
+		return d, err
 	}
-	if err != nil {
-		return err
+	if !term.IsTerminal(unix.Stdin) { // or else whoever typed it sees that the program has left
+		d.Input = p.pipes[0]
 	}
-	input := p.pipes[0]
-	if term.IsTerminal(unix.Stdin) { // whoever typed it sees that the program has left
-		input = ""
+	note := programNote{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
+	if note.LastPID, err = readNumber(lastPID); err != nil {
+		return d, err
 	}
-	found, err := inspect(ctx, p.Root(), input)
-	if err == nil && p.loopback {
-		err = checkHeldLoopback()
-	}
-	if err := cmp.Or(err, found.save(p.images)); err != nil {
-		return err
-	}
-	m := programManifest{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
-	if m.LastPID, err = readNumber(lastPID); err != nil {
-		return err
-	}
-	// The copy overlaps CRIU's letting go. The sockets are whole again only after that.
-	return errors.Join(sendImages(state, p.images, m), p.settle())
+	return d, images.writeJSON(programNoteName, note)
 }
 
 // stopHeld sends SIGSTOP to the processes that CRIU holds, so that they run nothing once it lets go. It fails if any
@@ -280,119 +250,60 @@ func stopHeld() error {
 	return nil
 }
 
-// checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
-// complain only of memory that is mapped.
-func checkNoSystemV() error {
-	for kind, name := range map[string]string{"msg": "message queue", "sem": "semaphore", "shm": "shared memory segment"} {
-		table, err := os.ReadFile("/proc/sysvipc/" + kind)
-		if err != nil && !errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
-			return err
-		}
-		if bytes.Count(table, []byte("\n")) > 1 {
-			return fmt.Errorf("the program has a System V %s, which would be left behind", name)
-		}
+// Adopt implements Workload.
+func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawMessage) ([]Tree, error) {
+	var d programDescription
+	if err := json.Unmarshal(description, &d); err != nil && len(description) > 0 { // a supervisor of 0.4 may send none
+		return nil, fmt.Errorf("read the program's description: %w", err)
 	}
-	return nil
-}
-
-// checkNoQueue does the same for POSIX message queues.
-func checkNoQueue() error {
-	queues, err := openQueues()
-	if errors.Is(err, unix.ENODEV) { // which a kernel without them gives
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer func() { _ = queues.Close() }()
-	names, err := queues.Readdirnames(0)
-	if len(names) > 0 {
-		return fmt.Errorf("the program has the POSIX message queue %q, which would be left behind", names[0])
-	}
-	return err
-}
-
-// openQueues returns the directory of the IPC namespace's queues, which need not be mounted anywhere.
-func openQueues() (*os.File, error) {
-	config, err := unix.Fsopen("mqueue", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("fsopen", err)
-	}
-	defer func() { _ = unix.Close(config) }()
-	if err := unix.FsconfigCreate(config); err != nil {
-		return nil, os.NewSyscallError("fsconfig", err)
-	}
-	mount, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("fsmount", err)
-	}
-	defer func() { _ = unix.Close(mount) }()
-	return os.Open("/proc/self/fd/" + strconv.Itoa(mount))
-}
-
-// PrepareRestore implements mover.Mover.
-func (p *Program) PrepareRestore(_ context.Context, _ mover.Task, preface io.Reader) error {
 	files, err := p.openPipes()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer closeAll(files)
-	var first programPreface
-	if err := json.NewDecoder(preface).Decode(&first); err == nil {
-		if err := unix.Fchmod(int(files[0].Fd()), first.InputMode&^unix.S_IFMT); err != nil {
-			return os.NewSyscallError("fchmod", err)
+	if d.InputMode != 0 {
+		if err := unix.Fchmod(int(files[0].Fd()), d.InputMode&^unix.S_IFMT); err != nil {
+			return nil, os.NewSyscallError("fchmod", err)
 		}
-	} else if !errors.Is(err, io.EOF) {
-		return fmt.Errorf("read the mode of the program's input: %w", err)
 	}
 	// The thread that starts CRIU becomes the program's parent.
-	return errors.Join(discardPreface(preface), onLastingThread(func() error { return p.startCRIU(files[:]) }))
+	if err := onLastingThread(func() error { return p.startCRIU(files[:]) }); err != nil {
+		return nil, err
+	}
+	return p.Trees(ctx, t)
 }
 
-// Restore implements mover.Mover.
-func (p *Program) Restore(ctx context.Context, _ mover.Task, state io.Reader) error {
-	if p.criu == nil || p.Root() != 0 {
-		return errors.New("the restore was not prepared")
+// Restore implements Workload.
+func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Images) (root int, err error) {
+	var note programNote
+	if err := images.readJSON(programNoteName, &note); err != nil {
+		return 0, err
 	}
-	var m programManifest
-	if err := receiveImages(state, p.images, &m); err != nil {
-		return err
-	}
-	found, err := loadSockets(p.images)
+	work, err := os.Open(images.WorkDir())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if err := p.paths.take(found.Files, func(f socketFile) string { return f.Path }); err != nil {
-		return err
-	}
-	options := p.options()
+	defer func() { _ = work.Close() }()
+	options := programOptions(images, work)
 	options.LeaveStopped, options.RstSibling = new(true), new(true)
 	const firstInherited = 3
-	for i, name := range m.Pipes {
+	for i, name := range note.Pipes {
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
-	if err := found.restore(ctx, func() int { return 0 }, func() error {
-		return errors.Join(explain(p.criu.Restore(options, nil), p.images.path(logName)), p.paths.noteMade())
+	if err := watchRestore(ctx, os.Getpid(), func() int { return 0 }, func() error {
+		return explain(p.criu.Restore(options, nil), images.dir.path(logName))
 	}); err != nil {
-		return err
+		return 0, err
 	}
-	p.root.Store(int64(m.Root))
-	p.held, p.stopped = true, m.Stopped
-	return cmp.Or(found.complete(m.Root), setLastPID(max(m.LastPID, reservedPIDs)))
+	p.root.Store(int64(note.Root))
+	p.held, p.stopped = true, note.Stopped
+	return note.Root, setLastPID(max(note.LastPID, reservedPIDs))
 }
 
-// Resume implements mover.Mover.
+// Resume implements Workload.
 func (p *Program) Resume(context.Context, mover.Task) error {
-	if p.dumping != nil {
-		_ = p.settle() // Checkpoint has failed already
-	}
 	if p.Root() == 0 {
 		return errors.New("no program has been restored")
-	}
-	if p.loopback {
-		if err := releaseLoopback(); err != nil {
-			return err
-		}
-		p.loopback = false
 	}
 	if p.held {
 		if err := continueTree(p.Root(), p.stopped); err != nil {
@@ -403,13 +314,16 @@ func (p *Program) Resume(context.Context, mover.Task) error {
 	return nil
 }
 
-// Tidy frees what the last move held. It is for after Resume, which packets wait for.
-func (p *Program) Tidy() error { return errors.Join(p.settle(), p.images.clear(), p.paths.keep()) }
+// Tidy implements Workload.
+func (p *Program) Tidy() error {
+	p.endCRIU()
+	return nil
+}
 
-// Discard implements mover.Mover.
+// Discard implements Workload.
 func (p *Program) Discard(context.Context, mover.Task) error {
 	if err := unix.Kill(-1, unix.SIGKILL); err != nil && !errors.Is(err, unix.ESRCH) {
 		return err
 	}
-	return p.paths.undo()
+	return nil
 }

@@ -18,12 +18,9 @@ const (
 	lockPatience = 250 * time.Millisecond
 )
 
-// restore runs a call that has CRIU restore images, in the task's namespace. It ends all below the supervisor, but the
-// process that spare names, if the step is cancelled or the restore waits for a lock.
-func (s sockets) restore(ctx context.Context, spare func() int, call func() error) error {
-	if err := holdLoopback(s.Loopback); err != nil {
-		return err
-	}
+// watchRestore runs a call that has CRIU restore images, below the process parent. If the step is cancelled or the
+// restore waits for a lock, it ends all below parent but the process that spare names.
+func watchRestore(ctx context.Context, parent int, spare func() int, call func() error) error {
 	ended := make(chan error, 1)
 	go func() { ended <- call() }()
 	ticker := time.NewTicker(watchEvery)
@@ -32,15 +29,12 @@ func (s sockets) restore(ctx context.Context, spare func() int, call func() erro
 	for waits := (lockWaits{}); ; {
 		select {
 		case err := <-ended:
-			if err = cmp.Or(failure, err); err == nil && len(s.Loopback) > 0 {
-				return releaseLoopback()
-			}
-			return err
+			return cmp.Or(failure, err)
 		case now := <-ticker.C:
-			all, err := tree(os.Getpid())
+			all, err := tree(parent)
 			failure = cmp.Or(failure, context.Cause(ctx), err, waits.check(all, now))
 			for _, pid := range all {
-				if failure != nil && pid != os.Getpid() && pid != spare() {
+				if failure != nil && pid != parent && pid != spare() {
 					_ = unix.Kill(pid, unix.SIGKILL) // fails if it has just ended
 				}
 			}

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -125,14 +126,15 @@ func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Read
 	return s.do(t, func() error {
 		s.held = true
 		var network criu.Settings
-		decoder := json.NewDecoder(preface)
-		if err := decoder.Decode(&network); err != nil {
+		rest := bufio.NewReader(preface)
+		line, err := rest.ReadBytes('\n')
+		if err := cmp.Or(err, json.Unmarshal(line, &network)); err != nil {
 			return fmt.Errorf("read the task's network settings: %w", err)
 		}
 		if err := network.Apply(); err != nil {
 			return err
 		}
-		return s.workload.PrepareRestore(ctx, t, io.MultiReader(decoder.Buffered(), preface))
+		return s.workload.PrepareRestore(ctx, t, rest)
 	})
 }
 
@@ -182,7 +184,7 @@ func (s steps) resume(ctx context.Context, t mover.Task) error {
 func (s steps) Discard(ctx context.Context, t mover.Task) error {
 	s.mu.Lock()
 	running, ours := !s.held && !isClosed(s.discarded), s.workload.Root() != 0
-	if c, ok := s.workload.(*criu.Container); ok && running && !ours {
+	if c, ok := s.workload.Workload().(*criu.Container); ok && running && !ours {
 		c.Stop(StopGrace)
 	}
 	s.mu.Unlock()

@@ -29,6 +29,7 @@ type workload interface {
 	mover.Mover
 	Root() int
 	Tidy() error
+	Workload() criu.Workload
 }
 
 // A supervisor is the state of Main.
@@ -166,11 +167,11 @@ func (s *supervisor) begin() error {
 		return fmt.Errorf("set up the task's mounts: %w", err)
 	}
 	if s.Kind == containerKind {
-		s.workload = criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay)
+		s.workload = s.pipeline(scratch, criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay))
 		return adoptOrphans()
 	}
-	program := criu.NewProgram(filepath.Join(scratch, "images"), &s.relay)
-	s.workload = program
+	program := criu.NewProgram(&s.relay)
+	s.workload = s.pipeline(scratch, program)
 	if len(s.Args) == 0 {
 		return nil
 	}

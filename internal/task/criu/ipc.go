@@ -1,0 +1,85 @@
+package criu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+
+	"golang.org/x/sys/unix"
+)
+
+// checkNoSystemV fails if the task's IPC namespace holds an object. CRIU is in there too, so it would dump none, and
+// complain only of memory that is mapped.
+func checkNoSystemV() error {
+	for kind, name := range map[string]string{"msg": "message queue", "sem": "semaphore", "shm": "shared memory segment"} {
+		table, err := os.ReadFile("/proc/sysvipc/" + kind)
+		if err != nil && !errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
+			return err
+		}
+		if bytes.Count(table, []byte("\n")) > 1 {
+			return fmt.Errorf("the program has a System V %s, which would be left behind", name)
+		}
+	}
+	return nil
+}
+
+// checkNoQueue does the same for POSIX message queues.
+func checkNoQueue() error {
+	queues, err := openQueues()
+	if errors.Is(err, unix.ENODEV) { // which a kernel without them gives
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = queues.Close() }()
+	names, err := queues.Readdirnames(0)
+	if len(names) > 0 {
+		return fmt.Errorf("the program has the POSIX message queue %q, which would be left behind", names[0])
+	}
+	return err
+}
+
+// openQueues returns the directory of the IPC namespace's queues, which need not be mounted anywhere.
+func openQueues() (*os.File, error) {
+	config, err := unix.Fsopen("mqueue", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("fsopen", err)
+	}
+	defer func() { _ = unix.Close(config) }()
+	if err := unix.FsconfigCreate(config); err != nil {
+		return nil, os.NewSyscallError("fsconfig", err)
+	}
+	mount, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("fsmount", err)
+	}
+	defer func() { _ = unix.Close(mount) }()
+	return os.Open("/proc/self/fd/" + strconv.Itoa(mount))
+}
+
+// checkNoQueueOf is checkNoQueue for another process's IPC namespace, unless that is the machine's. CRIU sees only queues that are mounted.
+func checkNoQueueOf(pid int) error {
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", pid))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	theirs, err := namespace.Stat()
+	ours, ourErr := os.Stat("/proc/thread-self/ns/ipc")
+	if err := errors.Join(err, ourErr); err != nil || os.SameFile(theirs, ours) {
+		return err
+	}
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // for good, so that the thread ends
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
+			result <- os.NewSyscallError("setns", err)
+			return
+		}
+		result <- checkNoQueue()
+	}()
+	return <-result
+}

@@ -1,0 +1,77 @@
+package criu
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+
+	"perch.example/perch/mover"
+)
+
+// A Tree is what one run of CRIU dumps or restores: a program, or one container of a task.
+type Tree struct {
+	// Name tells a task's trees apart, and is the same on both machines. It has no slash, and may be empty.
+	Name string
+	// Root is the id of the first process. At the target it is zero until the restore.
+	Root int
+	// Container says that the tree has its own root and PID namespace, and that Pause freezes it.
+	Container bool
+
+	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.
+	socketPath func(socketFile) string
+}
+
+// A Workload is the part of a move that depends on how a task was started. A [Pipeline] calls it, and only the Dumps or
+// the Restores of different trees overlap.
+type Workload interface {
+	// Trees lists what runs at the source. It changes nothing.
+	Trees(ctx context.Context, t mover.Task) ([]Tree, error)
+	// Describe readies the dump of those trees, and returns what Adopt is given, as JSON.
+	Describe(ctx context.Context, t mover.Task) (any, error)
+	// Pause freezes every container. A program runs until its Dump.
+	Pause(ctx context.Context, t mover.Task) error
+	// Dump has CRIU write a tree's images, and leaves the tree unable to run. Files that it adds to them travel too.
+	// It is never interrupted, since that would leave sockets in repair mode.
+	Dump(ctx context.Context, t mover.Task, tree Tree, images Images) (Dumped, error)
+
+	// Adopt readies the target, and lists the trees that will arrive.
+	Adopt(ctx context.Context, t mover.Task, description json.RawMessage) ([]Tree, error)
+	// Restore rebuilds a tree, leaves it stopped, and returns its first process. It ends soon after ctx does.
+	Restore(ctx context.Context, t mover.Task, tree Tree, images Images) (root int, err error)
+
+	// Resume and Discard are a [mover.Mover]'s.
+	Resume(ctx context.Context, t mover.Task) error
+	Discard(ctx context.Context, t mover.Task) error
+	// Tidy frees what the last move held. It follows Resume, which packets wait for.
+	Tidy() error
+	// Root returns the caller's child whose end is the task's, or zero if it has none.
+	Root() int
+}
+
+// Dumped is what only a dump tells of a tree.
+type Dumped struct {
+	// Input is CRIU's name for a pipe that a restore replaces with an empty one, if there is one.
+	Input string
+}
+
+// A Carrier takes something along beside CRIU's images, such as files. Each Send has a stream of its own, which the
+// matching Receive reads as it is written. A stream that was cut short ends with an error, and never with io.EOF.
+type Carrier interface {
+	// Name is the same on both machines, and has no slash.
+	Name() string
+
+	// SendAhead runs before the freeze, while the task changes what it sends.
+	SendAhead(ctx context.Context, trees []Tree, to io.Writer) error
+	// Send runs once no process can, perhaps beside the dump.
+	Send(ctx context.Context, trees []Tree, to io.Writer) error
+
+	// ReceiveAhead follows the workload's Adopt. Neither it nor Receive is called if the source lacks this carrier.
+	ReceiveAhead(ctx context.Context, trees []Tree, from io.Reader) error
+	// Receive ends before the restore begins.
+	Receive(ctx context.Context, trees []Tree, from io.Reader) error
+
+	// Keep says that this machine's copy runs: the target's after a move, or the source's after an abort.
+	Keep() error
+	// Discard says that this machine's copy has ended, perhaps with no move at all. Both may be repeated.
+	Discard() error
+}
