@@ -79,8 +79,7 @@
 //   - Its host dies: Nothing, until the host is stated to be off. A sender gets ErrTimeout.
 //   - The task moves: Nothing.
 //
-// ErrPeerRestarted and ErrPeerGone follow the messages that were acknowledged, so on a paused stream they wait until
-// those are read. They do not if the stream is full too, since its task may be waiting for Writable.
+// Unless the peer resets it, a stream that fails first delivers every message that it has acknowledged, paused or not.
 //
 // # Moves
 //

@@ -1,4 +1,4 @@
-// Arguments: an IP, a case ("full", "move" or "wait"), and CONTROL. A Go task pauses its stream, whose sender then goes.
+// Arguments: an IP, a case ("full", "move", "timeout" or "wait"), and CONTROL. A Go task pauses its stream, whose sender then goes.
 // It prints how many of the sender's 5 messages the task read, and how the stream ended.
 package main
 
@@ -43,7 +43,7 @@ func (t sender) Resume() {
 		for range 5 {
 			must(0, s.Send([]byte("order")))
 		}
-		if os.Args[2] == "full" {
+		if os.Args[2] == "full" || os.Args[2] == "timeout" {
 			s.Close()
 		}
 	}
@@ -117,6 +117,19 @@ func main() {
 		time.Sleep(time.Second)
 		onStream(func(s *host.Stream) { _ = s.Send([]byte("more")) })
 		time.Sleep(6 * time.Second)
+	} else if os.Args[2] == "timeout" {
+		must(0, os.WriteFile("acknowledged", nil, 0o600))
+		for _, err := os.Stat("cut"); err != nil; _, err = os.Stat("cut") {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if !control {
+			onStream(func(s *host.Stream) { must(0, s.Send([]byte("answer"))) })
+			err := <-ended
+			for err == nil { // the sender's Close comes first
+				err = <-ended
+			}
+			ended <- err
+		}
 	} else if os.Args[2] == "wait" {
 		if control {
 			onStream((*host.Stream).Unpause)
