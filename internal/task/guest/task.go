@@ -57,6 +57,7 @@ type Task interface {
 	Accept(s *stream.Stream)
 
 	// Message delivers the next message of s. msg is valid only during the call.
+	// A stream that fails first delivers what it has acknowledged, even if it is paused.
 	Message(s *stream.Stream, msg []byte)
 
 	// Writable says that s was full and has room again.

@@ -12,12 +12,14 @@
 //   - Segments that the receiving task has not read: 1,024, of up to 1,231 bytes. Past it: The sender waits.
 //   - Segments held by one task: 50,000, about 64 MiB. Past it: Each stream takes one message at a time, and
 //     segments that would wait behind a gap, or behind 64 unread ones, are dropped.
+//   - Messages of over 77 KiB that have partly arrived at one task: 32 MiB. Past it: Streams wait in line, as if paused.
+//     If the line stands still for 2 s, one more is admitted.
 //   - Streams of one task: 131,072. Past it: Dial returns ErrTooManyStreams; a peer's opening is reset.
 //   - Hellos that one task repeats: 500 a second, and two more for each that is answered. Past it: They take turns.
 //   - Silence while data is unacknowledged: 900 timeouts, about 15 minutes. Past it: ErrTimeout.
 //
-// The task's budget slows its streams and is not a hard cap: each stream may still hold one outgoing message, one
-// incomplete incoming message and, if paused, 64 segments. An idle stream has no timer. Each new stream has the task
+// The task's budget slows its streams and is not a hard cap: each stream may still hold one outgoing message, an
+// incomplete incoming one of up to 77 KiB, and 64 unread segments. An idle stream has no timer. Each new stream has the task
 // look at two old ones, and probe them if they have been quiet for 10 minutes, or for 200 ms once it is half full.
 // So the streams of peers that have gone are freed as fast as new ones come.
 //

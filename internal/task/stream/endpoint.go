@@ -49,6 +49,7 @@ type Endpoint struct {
 	byID     map[ID]*Stream // nil until a task first asks
 	lastID   ID
 	segments int
+	assembly *assembly // nil until a large message comes
 
 	peers   index[peer]
 	opening index[struct{}] // dialed here, and not yet answered
