@@ -33,6 +33,8 @@ type flow struct {
 	echoed    int
 	echoedBy  uint32 // an epoch
 	broken    bool
+	acked     int  // messages that the dialer has seen acknowledged
+	paused    bool // by its acceptor, which excuses any wait
 
 	clock
 }
@@ -144,6 +146,8 @@ func (w *world) closed(t *task, s *stream.Stream, err error) {
 		if s.Dialed() {
 			f.broken = true
 			f.retire()
+		} else if !slices.ContainsFunc(f.delivered, func(r receipt) bool { return r.count >= f.acked }) {
+			w.fail(Acknowledged, "%v breaks at %v before its %d acknowledged messages: %v", f, t.life, f.acked, err)
 		}
 	case s.Dialed() && f.echoed != len(f.sent), !s.Dialed() && *f.countAt(t.life) != len(f.sent):
 		w.fail(Streams, "%v closes at %v before all its %d messages have arrived", f, t.life, len(f.sent))
@@ -165,7 +169,7 @@ func (f *flow) orphaned() bool {
 
 // waiting reports whether the stream has a message out that must still be echoed.
 func (f *flow) waiting() bool {
-	if f.echoed == len(f.sent) || f.broken || f.orphaned() {
+	if f.echoed == len(f.sent) || f.broken || f.paused || f.orphaned() {
 		return false
 	}
 	return f.from.w.mapping(f.to).Locator != 0

@@ -16,6 +16,7 @@ type Rule string
 // The rules.
 const (
 	Streams        Rule = "streams deliver in order, exactly once"
+	Acknowledged   Rule = "a stream's error follows all that it acknowledged"
 	Resumes        Rule = "streams resume within 2 s"
 	Once           Rule = "no task gets a packet twice"
 	RightTask      Rule = "traffic reaches only its own task"

@@ -173,6 +173,9 @@ func (t *task) send(f *flow, last bool) {
 		t.w.fail(Streams, "%v has vanished from its dialer", f)
 		return
 	}
+	if s.Buffered() == 0 {
+		f.acked = len(f.sent)
+	}
 	err := s.Send(t.w.compose(f, len(f.sent), 0))
 	if errors.Is(err, stream.ErrFull) && t.w.unechoed(f) > 1<<20 {
 		return // the buffer holds 2 MiB, and the wait for these messages is checked by itself
