@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -19,8 +20,8 @@ import (
 type dnsCounts [zone.Results]atomic.Uint64
 
 // A Forward takes a task's question about an outside name, and later sends the host ticket with the reply filled in.
-// It reports false if it has no room. It is called in parallel.
-type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg) bool
+// alsoTask says that a task has that name too. It reports false if it has no room. It is called in parallel.
+type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg, alsoTask bool) bool
 
 // trusted reports whether the table is good enough for a name. A stranded router may have heard of a revision that the
 // store took down with it, but nobody was shown a name that a quorum lacks. It needs the lock.
@@ -38,6 +39,13 @@ func (v *view) resolve(now time.Time, query *dns.Msg) (*dns.Msg, zone.Result) {
 	return reply, result
 }
 
+// isTask reports whether an outside name is also a task's, once the zone is added.
+func (v *view) isTask(name string) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.state.Names().Find(strings.ToLower(strings.TrimSuffix(name, "."))) != 0
+}
+
 func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 	query := new(dns.Msg)
 	if m.Reply || query.Unpack(m.Message) != nil {
@@ -48,9 +56,11 @@ func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 	switch reply, result := l.view.resolve(now, query); {
 	case reply == nil, result == zone.Behind: // the host asks another router
 	case result == zone.Foreign && l.view.forward != nil:
-		if l.view.forward(from, ticket, query) {
+		if l.view.forward(from, ticket, query, l.view.isTask(query.Question[0].Name)) {
 			l.sender.Send(from, &ticket)
 		}
+	case result == zone.Foreign: // for tasks there are no outside names, and they would take a refusal as temporary
+		sendDNS(l.sender, from, ticket, query, zone.Failure(query, dns.RcodeNameError))
 	default:
 		sendDNS(l.sender, from, ticket, query, reply)
 	}
@@ -69,13 +79,14 @@ func (r *Router) forwardDNS(ctx context.Context) Forward {
 		return nil
 	}
 	r.forwarder = zone.NewForwarder(r.cfg.DNSUpstreams)
-	return func(host addr.Locator, ticket wire.DNS, query *dns.Msg) bool {
+	return func(host addr.Locator, ticket wire.DNS, query *dns.Msg, alsoTask bool) bool {
 		if !r.forwarder.Admit(host) {
 			return false
 		}
 		r.running.Go(func() {
-			reply := r.forwarder.Ask(ctx, host, query)
-			r.loops[0].Do(func(time.Time) { sendDNS(r.loops[0], host, ticket, query, reply) })
+			r.forwarder.Ask(ctx, host, query, alsoTask, func(reply *dns.Msg) {
+				r.loops[0].Do(func(time.Time) { sendDNS(r.loops[0], host, ticket, query, reply) })
+			})
 		})
 		return true
 	}

@@ -13,7 +13,7 @@ const (
 	// MaxDNS is the longest DNS message, which with its headers fits IPv6's least MTU.
 	MaxDNS = 1232
 	// DNSPatience is how long a host waits for a question that a router has passed upstream.
-	DNSPatience = 4 * time.Second
+	DNSPatience = 5 * time.Second
 )
 
 var _ = register[DNS]()

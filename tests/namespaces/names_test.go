@@ -47,7 +47,7 @@ func TestProgramsResolveNames(t *testing.T) {
 	s.shows("web.perch.internal", 0, "getent", "hosts", web.id.String())
 	s.shows("hello", 0, "curl", "-s", "--noproxy", "*", "http://web/")
 	s.shows("NXDOMAIN", 0, "dig", "nobody.perch.internal")
-	s.shows("REFUSED", 0, "dig", "outside.test", "AAAA")
+	s.shows("NXDOMAIN", 0, "dig", "outside.test", "AAAA")
 	if _, err := exec.LookPath("musl-gcc"); err == nil {
 		program := filepath.Join(t.TempDir(), "lookup")
 		must(exec.Command("musl-gcc", "-static", "-o", program, "testdata/lookup.c").Output())

@@ -2,7 +2,6 @@ package zone
 
 import (
 	"context"
-	"errors"
 	"net/netip"
 	"strings"
 	"sync"
@@ -16,10 +15,14 @@ import (
 )
 
 const (
-	// Each open question holds a socket.
+	// Each open question holds a socket for each try.
 	maxOpen, maxOpenForHost = 2048, 256
-	// tries share wire.DNSPatience, less one share for the way back.
-	tries = 3
+	// A question is put again after retryAfter, or at a failure. Earlier tries stay open, since they may only be slow.
+	tries, retryAfter = 3, time.Second
+	// patience leaves time for the way back.
+	patience = wire.DNSPatience - 200*time.Millisecond
+	// shortPatience is for a name that a task has too. The asker turns to that one once the outside one has failed.
+	shortPatience = 1500 * time.Millisecond
 )
 
 // A Forwarder passes tasks' questions to recursive resolvers. It keeps no answers. It is safe for concurrent use.
@@ -28,14 +31,22 @@ type Forwarder struct {
 	preferred atomic.Int64 // the one that last answered
 	failures  atomic.Uint64
 
-	mu     sync.Mutex
-	open   int
-	byHost map[addr.Locator]int
+	mu      sync.Mutex
+	open    int
+	byHost  map[addr.Locator]int
+	lookups map[dns.Question]*lookup
+}
+
+// A lookup is shared by all who ask its question meanwhile, so a resolver that starts afresh each second still gets a slow answer.
+type lookup struct {
+	began  time.Time
+	done   chan struct{}
+	answer *dns.Msg // nil if no upstream gave one
 }
 
 // NewForwarder needs at least one upstream.
 func NewForwarder(upstreams []netip.AddrPort) *Forwarder {
-	return &Forwarder{upstreams: upstreams, byHost: make(map[addr.Locator]int)}
+	return &Forwarder{upstreams: upstreams, byHost: make(map[addr.Locator]int), lookups: make(map[dns.Question]*lookup)}
 }
 
 // Failures counts the questions that found no room, or that no upstream answered.
@@ -63,42 +74,104 @@ func (f *Forwarder) release(host addr.Locator) {
 	}
 }
 
-// Ask returns the reply to a query that Answer found Foreign. Only the question goes out, under a new id and port.
-func (f *Forwarder) Ask(ctx context.Context, host addr.Locator, query *dns.Msg) *dns.Msg {
+// Ask calls reply once, for a query that Answer found Foreign. alsoTask says that the name is a task's too. It returns
+// when the upstreams have been heard or given up, which may be later.
+func (f *Forwarder) Ask(ctx context.Context, host addr.Locator, query *dns.Msg, alsoTask bool, reply func(*dns.Msg)) {
 	defer f.release(host)
-	q := query.Question[0]
-	ask := new(dns.Msg).SetQuestion(q.Name, q.Qtype).SetEdns0(wire.MaxDNS, false)
-	first := int(f.preferred.Load())
-	for try := range tries {
-		i := (first + try) % len(f.upstreams)
-		got, err := exchange(ctx, ask, f.upstreams[i])
-		if err == nil && (got.Rcode == dns.RcodeSuccess || got.Rcode == dns.RcodeNameError) {
-			f.preferred.Store(int64(i))
-			reply := Failure(query, got.Rcode)
-			reply.Answer, reply.Ns = got.Answer, got.Ns
-			return reply
+	l := f.join(ctx, query.Question[0])
+	var giveUp <-chan time.Time
+	if alsoTask {
+		giveUp = time.After(time.Until(l.began.Add(shortPatience)))
+	}
+	answer := Failure(query, dns.RcodeServerFailure)
+	select {
+	case <-giveUp:
+	case <-l.done:
+		if l.answer != nil {
+			got := l.answer.Copy() // packing writes to the records
+			answer.Rcode, answer.Answer, answer.Ns = got.Rcode, got.Answer, got.Ns
+		}
+	}
+	reply(answer)
+	<-l.done
+}
+
+// join returns the open lookup of a question, and starts one if there is none.
+func (f *Forwarder) join(ctx context.Context, q dns.Question) *lookup {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if l := f.lookups[q]; l != nil {
+		return l
+	}
+	l := &lookup{began: time.Now(), done: make(chan struct{})}
+	f.lookups[q] = l
+	go func() {
+		defer close(l.done)
+		l.answer = f.resolve(ctx, q)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		delete(f.lookups, q)
+	}()
+	return l
+}
+
+// resolve returns the first good answer of any upstream, or nil.
+func (f *Forwarder) resolve(ctx context.Context, q dns.Question) *dns.Msg {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	type result struct {
+		upstream int
+		answer   *dns.Msg
+	}
+	results, first := make(chan result, tries), int(f.preferred.Load())
+	for started, failed := 0, 0; failed < tries; {
+		if started < tries {
+			i := (first + started) % len(f.upstreams)
+			go func() { results <- result{i, exchange(ctx, q, f.upstreams[i])} }()
+			started++
+		}
+		select {
+		case <-time.After(retryAfter):
+		case r := <-results:
+			if r.answer != nil {
+				f.preferred.Store(int64(r.upstream))
+				return r.answer
+			}
+			failed++
 		}
 	}
 	f.preferred.Store(int64((first + tries) % len(f.upstreams)))
 	f.failures.Add(1)
-	return Failure(query, dns.RcodeServerFailure)
+	return nil
 }
 
-var errOtherQuestion = errors.New("the reply is to another question")
-
-func exchange(ctx context.Context, ask *dns.Msg, upstream netip.AddrPort) (*dns.Msg, error) {
-	const patience = wire.DNSPatience / (tries + 1)
-	ctx, cancel := context.WithDeadline(ctx, time.Now().Add(patience))
-	defer cancel()
-	got, _, err := new(dns.Client).ExchangeContext(ctx, ask, upstream.String())
+// exchange returns nil unless the upstream answers. Only the question goes out, under a new id and port.
+func exchange(ctx context.Context, q dns.Question, upstream netip.AddrPort) *dns.Msg {
+	ask := new(dns.Msg).SetQuestion(q.Name, q.Qtype).SetEdns0(wire.MaxDNS, false)
+	got, err := exchangeOver(ctx, "udp", ask, upstream)
 	if got != nil && got.Truncated {
-		got, _, err = (&dns.Client{Net: "tcp"}).ExchangeContext(ctx, ask, upstream.String())
+		got, err = exchangeOver(ctx, "tcp", ask, upstream)
 	}
+	switch {
+	case err != nil, !got.Response, len(got.Question) != 1:
+		return nil
+	case got.Question[0].Qtype != q.Qtype, !strings.EqualFold(got.Question[0].Name, q.Name):
+		return nil
+	case got.Rcode != dns.RcodeSuccess && got.Rcode != dns.RcodeNameError:
+		return nil
+	}
+	return got
+}
+
+func exchangeOver(ctx context.Context, network string, ask *dns.Msg, upstream netip.AddrPort) (*dns.Msg, error) {
+	client := dns.Client{Net: network, Timeout: patience}
+	conn, err := client.DialContext(ctx, upstream.String())
 	if err != nil {
 		return nil, err
 	}
-	if want := ask.Question[0]; !got.Response || len(got.Question) != 1 || got.Question[0].Qtype != want.Qtype || !strings.EqualFold(got.Question[0].Name, want.Name) {
-		return nil, errOtherQuestion
-	}
-	return got, nil
+	hangUp := func() { _ = conn.Close() }
+	defer hangUp()
+	defer context.AfterFunc(ctx, hangUp)() // the library heeds only the deadline
+	got, _, err := client.ExchangeWithConnContext(ctx, ask, conn)
+	return got, err
 }

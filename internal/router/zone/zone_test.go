@@ -5,7 +5,9 @@ import (
 	"net"
 	"net/netip"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/miekg/dns"
 
@@ -154,7 +156,8 @@ func TestForwardingPassesOverBadUpstreamsAndFitsTheTask(t *testing.T) {
 	if f.Admit(1) || !f.Admit(2) {
 		t.Fatal("one host's questions are not bounded by themselves")
 	}
-	reply := f.Ask(t.Context(), 1, query)
+	var reply *dns.Msg
+	f.Ask(t.Context(), 1, query, false, func(m *dns.Msg) { reply = m })
 	if len(reply.Answer) != 100 || reply.Id != query.Id || !f.Admit(1) {
 		t.Fatal(reply)
 	}
@@ -181,5 +184,28 @@ func TestATaskGetsAWholeAnswerOrAFailure(t *testing.T) {
 				t.Fatalf("%d addresses in %d bytes gave %v", n, size, got.MsgHdr.String())
 			}
 		}
+	}
+}
+
+func TestASlowAnswerIsKeptButHoldsUpNoTasksName(t *testing.T) {
+	release := make(chan struct{})
+	var asked atomic.Int32
+	slow := upstream(t, func(q *dns.Msg) *dns.Msg {
+		if asked.Add(1) > 1 {
+			return Failure(q, dns.RcodeServerFailure)
+		}
+		<-release
+		return Failure(q, dns.RcodeNameError)
+	})
+	f, query := NewForwarder([]netip.AddrPort{slow}), new(dns.Msg).SetQuestion("db.prod.", dns.TypeAAAA)
+	shared := f.join(t.Context(), query.Question[0])
+	f.Admit(1)
+	f.Ask(t.Context(), 1, query, true, func(reply *dns.Msg) {
+		if close(release); reply.Rcode != dns.RcodeServerFailure {
+			t.Errorf("before the upstream answered, the task got %v", reply)
+		}
+	})
+	if shared.answer == nil && time.Since(shared.began) < patience {
+		t.Error("the first try's answer was dropped")
 	}
 }
