@@ -41,7 +41,7 @@ func eventually(t *testing.T, what string, check func() bool) {
 }
 
 // resident serves a mover, and returns it as an agent sees it.
-func resident(t *testing.T, m stepper) Mover {
+func resident(t *testing.T, m Mover) Mover {
 	dir := must(os.MkdirTemp("", "")) // a socket's path is short
 	path := filepath.Join(dir, "mover")
 	l, stopped := must(Listen(path)), make(chan struct{})
@@ -71,7 +71,7 @@ func read(task Task, name string) string {
 }
 
 func TestStateStreamsBothWays(t *testing.T) {
-	want := Task{ID: 7, Dir: "d", Agent: must(addr.ParseLocator("127.0.0.1:1")), Namespace: "n", Container: "c"}
+	want := Task{ID: 7, Dir: "d", Agent: must(addr.ParseLocator("127.0.0.1:1")), Token: "t", Container: "c"}
 	state := func() io.Reader { return io.LimitReader(rand.NewChaCha8([32]byte{}), 20<<20) }
 	sum := func(fill func(io.Writer) error) []byte {
 		h := sha256.New()
@@ -82,7 +82,7 @@ func TestStateStreamsBothWays(t *testing.T) {
 		return func(w io.Writer) error { _, err := io.Copy(w, r); return err }
 	}
 	right := sum(copyOf(state()))
-	m := resident(t, func(_ context.Context, s step, got Task, in io.Reader, out io.Writer) error {
+	m := resident(t, stepper(func(_ context.Context, s step, got Task, in io.Reader, out io.Writer) error {
 		switch {
 		case got != want:
 			return errors.New("another task")
@@ -92,7 +92,7 @@ func TestStateStreamsBothWays(t *testing.T) {
 			return errors.New("another state")
 		}
 		return nil
-	})
+	}))
 	if !bytes.Equal(sum(func(w io.Writer) error { return m.Checkpoint(t.Context(), want, w) }), right) {
 		t.Error("the checkpoint changed on its way")
 	}
@@ -110,7 +110,7 @@ func TestStateStreamsBothWays(t *testing.T) {
 
 func TestNextStepWaitsForACancelledOne(t *testing.T) {
 	events, undo := make(chan string, 9), make(chan struct{})
-	m := resident(t, func(ctx context.Context, s step, task Task, _ io.Reader, _ io.Writer) error {
+	m := resident(t, stepper(func(ctx context.Context, s step, task Task, _ io.Reader, _ io.Writer) error {
 		if events <- string(s); s == checkpoint {
 			<-ctx.Done()
 			events <- "told"
@@ -118,7 +118,7 @@ func TestNextStepWaitsForACancelledOne(t *testing.T) {
 			events <- "undone"
 		}
 		return ctx.Err()
-	})
+	}))
 	expect := func(want string) {
 		t.Helper()
 		if got := <-events; got != want {
@@ -145,10 +145,10 @@ func TestNextStepWaitsForACancelledOne(t *testing.T) {
 
 func TestStateThatIsCutShortFailsTheStep(t *testing.T) {
 	program, task := script(t, "cat >/dev/null")
-	trusting := resident(t, func(_ context.Context, _ step, _ Task, in io.Reader, _ io.Writer) error {
+	trusting := resident(t, stepper(func(_ context.Context, _ step, _ Task, in io.Reader, _ io.Writer) error {
 		_, err := io.Copy(io.Discard, in)
 		return err
-	})
+	}))
 	for _, m := range []Mover{program, trusting} {
 		if err := m.Restore(t.Context(), task, iotest.ErrReader(io.ErrClosedPipe)); !errors.Is(err, io.ErrClosedPipe) {
 			t.Errorf("got %v", err)

@@ -46,7 +46,7 @@ func NewNamespaceWithDevice(dir string, id addr.ID, device string) (*Namespace, 
 	return &Namespace{file, machine, a}, nil
 }
 
-// Path names the namespace to other processes. It becomes a Task's Namespace.
+// Path names the namespace to other processes.
 func (n *Namespace) Path() string { return n.attachment.Namespace }
 
 // Do runs f on a thread in the namespace. The sockets and processes that it makes stay there.
@@ -70,7 +70,8 @@ func (n *Namespace) Close() error {
 // Enter runs f on a thread in the network namespace that a path names.
 func Enter(namespace string, f func() error) error { return netns.InsidePath(namespace, f) }
 
-// Tasks lists the tasks that have a namespace on a machine, for a mover that has restarted.
+// Tasks lists the copies that have a namespace on a machine, for a mover that has restarted. None has its NetNS, and
+// each Namespace is the path by which it was attached.
 func Tasks(dir string) (tasks []Task, err error) {
 	machine, err := netns.Open(dir)
 	if err != nil {
@@ -81,17 +82,20 @@ func Tasks(dir string) (tasks []Task, err error) {
 		if a.Machine {
 			continue
 		}
-		tasks = append(tasks, Task{ID: a.ID, Dir: machine.Dir(), Agent: a.Agent, Namespace: a.Namespace, Container: a.Container})
+		tasks = append(tasks, Task{ID: a.ID, Token: a.CopyToken(), Epoch: a.Epoch, Dir: machine.Dir(), Agent: a.Agent, Namespace: a.Namespace, Container: a.Container})
 	}
 	return tasks, err
 }
 
-// Ended reports that the processes in t's namespace have died, so that the task is listed as lost. An agent that
-// is down hears of it when it starts. It does nothing if the namespace is no longer the task's.
+// Ended reports that the processes of the copy with t's Token have died, so that the task is listed as lost. An agent that
+// is down hears of it when it starts. It does nothing if that copy is no longer the task's.
 func Ended(t Task, cause string) error {
+	if t.Token == "" {
+		return errors.New("the task has no Token; pass one that a step or Tasks gave")
+	}
 	machine, err := netns.Open(t.Dir)
 	if err != nil {
 		return err
 	}
-	return machine.End(t.ID, t.Namespace, fmt.Sprintf("its program ended: %.*s", maxComplaint, cause))
+	return machine.End(t.ID, t.Token, fmt.Sprintf("its program ended: %.*s", maxComplaint, cause))
 }

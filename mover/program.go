@@ -13,14 +13,19 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
 )
 
 // ordinary starts a program without the agent's protection from the OOM killer. Only the new process can give
 // that up before it has children.
 const ordinary = `echo 0 2>/dev/null >/proc/self/oom_score_adj; exec "$0" "$@"`
 
+// exitUntouched is how a program says ErrUntouched.
+const exitUntouched = 100
+
 // Program returns a mover that runs a program for each step, with the argument checkpoint, restore, resume or
-// discard. It prepares nothing. The program runs in the agent's namespaces and cgroup, with an ordinary priority, time
+// discard. It checks and prepares nothing. The program runs in the agent's namespaces and cgroup, with an ordinary priority, time
 // slice and OOM score. A cancellation signals it alone, and the next step waits for its whole process group.
 func Program(name string) (Mover, error) {
 	path, err := exec.LookPath(name)
@@ -44,7 +49,7 @@ func Program(name string) (Mover, error) {
 }
 
 func (t Task) environment() []string {
-	env := append(os.Environ(), "PERCH_ADDRESS="+t.ID.String(), "PERCH_NAMESPACE_DIR="+t.Dir)
+	env := append(os.Environ(), "PERCH_ADDRESS="+t.ID.String(), "PERCH_NAMESPACE_DIR="+t.Dir, netns.TokenVariable+"="+t.Token)
 	if t.Peer != 0 {
 		env = append(env, "PERCH_PEER="+t.Peer.String())
 	}
@@ -123,6 +128,9 @@ func runProgram(ctx context.Context, path string, s step, t Task, in io.Reader, 
 		text := make([]byte, maxComplaint)
 		n, _ := complaint.ReadAt(text, 0)
 		err = fmt.Errorf("%w: %q", err, bytes.TrimSpace(text[:n]))
+		if cmd.ProcessState.ExitCode() == exitUntouched {
+			err = Untouched(err)
+		}
 	}
 	return cmp.Or(state.finish(), err)
 }

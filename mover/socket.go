@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,14 +10,15 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/unixmsg"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/netns"
 )
 
 // ErrUnreachable says that a resident mover is not running, or stopped before it answered.
@@ -29,25 +31,91 @@ const (
 	maxComplaint = 1024
 )
 
-// Each step is a connection to a SOCK_SEQPACKET socket, with one request and one reply in JSON. A pipe for the
-// state comes with the request. The agent cancels by shutting down its side.
+// protocol is the version of the exchange. A mover of the first ignores what the second adds, and names none.
+const protocol = 2
+
+// Each step is a connection to a SOCK_SEQPACKET socket, with one request and one reply in JSON. The agent cancels by
+// shutting down its side.
 type request struct {
-	Step step `json:"step"`
+	Protocol int  `json:"protocol"`
+	Step     step `json:"step"`
 	Task
+	Needs []byte `json:"needs,omitempty"`
+	// Descriptors names those that come with the request, in order. The state's pipe is first.
+	Descriptors []string `json:"descriptors,omitempty"`
+}
+
+const stateDescriptor, namespaceDescriptor = "state", "namespace"
+
+func (r request) send(conn *net.UnixConn, state *os.File) error {
+	r.Protocol = protocol
+	if state != nil {
+		r.Descriptors = append(r.Descriptors, stateDescriptor)
+	}
+	if r.NetNS != nil {
+		r.Descriptors = append(r.Descriptors, namespaceDescriptor)
+	}
+	return unixmsg.Send(conn, r, state, r.NetNS)
 }
 
 type reply struct {
-	Error string `json:"error,omitempty"`
+	Protocol  int    `json:"protocol,omitempty"`
+	Error     string `json:"error,omitempty"`
+	Untouched bool   `json:"untouched,omitempty"`
+}
+
+func (r reply) err(s step) error {
+	if s.isCheck() && r.Protocol < protocol {
+		return ErrUnchecked
+	} else if r.Error == "" {
+		return nil
+	}
+	err := fmt.Errorf("the mover said %q", r.Error)
+	if r.Untouched {
+		return Untouched(err)
+	}
+	return err
 }
 
 // Socket returns the resident mover that listens at a path. It need not be running yet.
 func Socket(path string) Mover {
-	return stepper(func(ctx context.Context, s step, t Task, in io.Reader, out io.Writer) error {
-		if err := callSocket(ctx, path, request{s, t}, in, out); err != nil {
+	return socket{func(ctx context.Context, s step, t Task, in io.Reader, out io.Writer) error {
+		if err := callSocket(ctx, path, request{Step: s, Task: t}, in, out); err != nil {
 			return fmt.Errorf("%s: %w", s, err)
 		}
 		return nil
-	})
+	}, path}
+}
+
+type socket struct {
+	stepper
+	path string
+}
+
+func (s socket) Check(ctx context.Context, t Task) (Report, error) {
+	return s.askReport(ctx, request{Step: check, Task: t})
+}
+
+func (s socket) CheckTarget(ctx context.Context, t Task, needs []byte) ([]Obstacle, error) {
+	report, err := s.askReport(ctx, request{Step: checkTarget, Task: t, Needs: needs})
+	return report.Obstacles, err
+}
+
+func (s socket) askReport(ctx context.Context, r request) (Report, error) {
+	var text bytes.Buffer
+	if err := callSocket(ctx, s.path, r, nil, &text); err != nil {
+		return Report{}, fmt.Errorf("%s: %w", r.Step, err)
+	}
+	return parseReport(text.Bytes())
+}
+
+func (s step) isCheck() bool { return s == check || s == checkTarget }
+
+func (r request) run(ctx context.Context, m Mover, state *os.File) error {
+	if r.Step.isCheck() {
+		return r.writeReport(ctx, m, state)
+	}
+	return r.Step.call(ctx, m, r.Task, state, state)
 }
 
 func dial(ctx context.Context, path string) (*net.UnixConn, error) {
@@ -74,17 +142,17 @@ func callSocket(ctx context.Context, path string, r request, in io.Reader, out i
 		return err
 	}
 	var answer reply
-	if err = netns.Send(conn, r, state.file()); err == nil {
+	if err = r.send(conn, state.file()); err == nil {
 		_ = state.file().Close()
 		defer context.AfterFunc(ctx, func() { tell(nil) })()
-		var unwanted *os.File
-		unwanted, err = netns.Receive(conn, &answer)
-		_ = unwanted.Close()
+		var unwanted unixmsg.Files
+		unwanted, err = unixmsg.Receive(conn, &answer)
+		unwanted.Close()
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
-	} else if answer.Error != "" {
-		err = fmt.Errorf("the mover said %q", answer.Error)
+	} else {
+		err = answer.err(r.Step)
 	}
 	if err = cmp.Or(state.finish(), err); err != nil {
 		return errors.Join(context.Cause(ctx), err)
@@ -159,9 +227,13 @@ func (s *server) answer(ctx context.Context, conn *net.UnixConn) {
 	defer func() { _ = conn.Close() }()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetReadDeadline(time.Unix(1, 0)) })()
 	var r request
-	state, err := netns.Receive(conn, &r)
+	files, err := unixmsg.Receive(conn, &r)
 	if err != nil {
 		return
+	}
+	state := files.At(0)
+	if r.Protocol >= protocol { // or else the agent has only a path to give
+		r.Task = r.In(files.At(slices.Index(r.Descriptors, namespaceDescriptor)))
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -171,16 +243,18 @@ func (s *server) answer(ctx context.Context, conn *net.UnixConn) {
 	}()
 	end := s.turn(r.Task)
 	// A dead agent's request may be read after its successor's, and must not then begin.
-	if err = checkCaller(conn); err == nil {
-		err = r.Step.call(ctx, s.mover, r.Task, state, state)
+	if len(files) < len(r.Descriptors) {
+		err = errors.New("the mover has run out of descriptors")
+	} else if err = checkCaller(conn); err == nil {
+		err = r.run(ctx, s.mover, state)
 	}
 	end()
-	_ = state.Close()
-	var answer reply
+	files.Close()
+	answer := reply{Protocol: protocol, Untouched: errors.Is(err, ErrUntouched)}
 	if err != nil {
 		answer.Error = fmt.Sprintf("%.*s", maxComplaint, cmp.Or(err.Error(), "failed"))
 	}
-	_ = netns.Send(conn, answer, nil)
+	_ = unixmsg.Send(conn, answer)
 }
 
 // checkCaller fails if the caller is another user, or no longer wants its step.

@@ -52,7 +52,7 @@ func run(args []string) error {
 	if len(args) != 1 || err != nil {
 		return errUsage
 	}
-	t := mover.Task{ID: id, Dir: os.Getenv("PERCH_NAMESPACE_DIR"), Namespace: os.Getenv("PERCH_NETNS")}
+	t := mover.Task{ID: id, Token: os.Getenv("PERCH_TOKEN"), Dir: os.Getenv("PERCH_NAMESPACE_DIR"), Namespace: os.Getenv("PERCH_NETNS")}
 	switch args[0] {
 	case "checkpoint":
 		return carrier{}.Checkpoint(ctx, t, os.Stdout)

@@ -34,6 +34,7 @@ type runOptions struct {
 	dir, host  string
 	name       string
 	privileged bool
+	epoch      uint32
 	task       client.TaskRef // an existing one
 }
 
@@ -59,6 +60,7 @@ func (a *app) runCommand() *cobra.Command {
 		o.task.ID, o.task.Name, err = addr.ParseTask(text)
 		return err
 	})
+	flags.Uint32Var(&o.epoch, "epoch", 0, "with --address, the task's epoch; if this machine runs that one, the store is not asked")
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
 	nameFlag(cmd, &o.name)
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
@@ -83,6 +85,9 @@ func (a *app) openMachine(s session, dir string) (*netns.Machine, error) {
 }
 
 func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []string) (err error) {
+	if o.epoch != 0 && o.task == (client.TaskRef{}) {
+		return usagef("--epoch needs --address")
+	}
 	if _, err := exec.LookPath(args[0]); err != nil {
 		return err
 	}
@@ -116,6 +121,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	defer namespace.Close()
 	attachment := netns.Attachment{ID: id, Name: o.name, Namespace: namespace.Path, Device: "perch0"}
 	if id != 0 {
+		attachment.Copy, attachment.LeastEpoch = netns.QuotedToken(id), o.epoch
 		attachment, err = machine.Claim(ctx, keys, attachment)
 	} else {
 		attachment, err = machine.Allocate(ctx, keys, o.host, attachment)
@@ -144,7 +150,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		fmt.Fprintf(a.stderr, "perch: running as %v\n", attachment.ID)
 	}
 	var program *supervisor.Process
-	task := mover.Task{ID: attachment.ID, Dir: machine.Dir(), Namespace: attachment.Namespace}
+	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir()}
 	err = namespace.Do(func() (err error) {
 		program, err = supervisor.Start(task, attachment.Brand(), confinement, args, a.stdin, a.stdout, a.stderr)
 		return err

@@ -36,12 +36,13 @@ func (s *site) startAfresh(host int, command []string) {
 }
 
 // occupy starts a process in a namespace.
-func (s *site) occupy(namespace string) {
+func (s *site) occupy(namespace string) *process {
 	holder := s.start(exec.Command("nsenter", "--net="+namespace, "sleep", "3600"))
 	s.eventually("it is inside", func() bool {
 		name, _ := os.ReadFile("/proc/" + strconv.Itoa(holder.Process.Pid) + "/comm")
 		return string(name) == "sleep\n"
 	})
+	return holder
 }
 
 func TestFreshAgentEndsTheCopiesThatWereGivenUp(t *testing.T) {
@@ -159,15 +160,15 @@ func (r recorder) awaitDiscard(s *site) {
 	})
 }
 
-func TestOwedDiscardOutlivesTheAgent(t *testing.T) {
+func TestAGivenUpCopyEndsThoughItsMoverIsDown(t *testing.T) {
 	need(t)
 	t.Parallel()
 	for name, change := range map[string][]string{"device never opened": nil, "afresh": {"--rack", "another"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			r, s := newRecorder(t), newSite(t, "", 0)
+			s := newSite(t, "", 0)
 			h, c := s.Hosts[0], s.containerRuntime(0).add("c")
-			s.occupy(c.namespace)
+			p := s.occupy(c.namespace)
 			h.Stop()
 			if change == nil {
 				busy := os.NewFile(uintptr(must(must(s.machines[0].Find(c.id)).OpenDevice())), "tun")
@@ -181,39 +182,32 @@ func TestOwedDiscardOutlivesTheAgent(t *testing.T) {
 				_, err := s.machines[0].Find(c.id)
 				return errors.Is(err, netns.ErrNotAttached)
 			})
-			h.Stop()
-			h.Command = slices.Concat(command, []string{"--move-program", r.script})
-			s.startHost(0)
-			r.awaitDiscard(s)
+			s.eventually("its process ends", p.ended)
 		})
 	}
 }
 
-func TestOwedDiscardSparesTheRestartedCopy(t *testing.T) {
+func TestTheEndOfAGivenUpCopySparesTheRestartedOne(t *testing.T) {
 	need(t)
 	t.Parallel()
 	r, s := newRecorder(t), newSite(t, "", 0)
 	h, runtime := s.Hosts[0], s.containerRuntime(0)
-	restarted, other := runtime.add("restarted"), runtime.add("c")
-	s.occupy(restarted.namespace)
-	s.occupy(other.namespace)
+	c := runtime.add("restarted")
+	old := s.occupy(c.namespace)
 	h.Stop()
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: h.Name}))
 	command := slices.Concat(h.Command, []string{"--rack", "another"})
 	h.Command = slices.Concat(command, []string{"--mover", "/nonexistent/mover"})
 	s.startHost(0)
-	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: restarted.id, Host: h.Name}))
-	runtime.add("restarted", restarted.id.String())
+	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: c.id, Host: h.Name}))
+	next := s.occupy(runtime.add("restarted", c.id.String()).namespace)
+	s.eventually("the old copy ends", old.ended)
 
 	h.Stop()
 	h.Command = slices.Concat(command, []string{"--move-program", r.script})
 	s.startHost(0)
-	r.awaitDiscard(s)
-	s.eventually("nothing is owed", func() bool {
-		return len(must(netns.NotesOf[struct{}](s.machines[0], h.Locator, netns.EndingNotes).Load())) == 0
-	})
-	if calls := string(must(os.ReadFile(filepath.Join(r.dir, "calls")))); strings.Contains(calls, "discard:0:restarted") {
-		t.Errorf("the mover got:\n%s", calls)
+	if r.expectNoDiscard(s, ""); next.ended() {
+		t.Error("the restarted copy has ended")
 	}
 }
 

@@ -147,11 +147,15 @@ func TestCNI(t *testing.T) {
 	if err := r.DelNetworkList(s.ctx, r.network, peer.conf); cniCode(err) != types.ErrTryAgainLater {
 		t.Errorf("without the store DEL gave %v", err)
 	}
-	// The address of a task that runs here needs no store, here under an older version and by CNI_ARGS.
+	// The address of a task that runs here needs no store if its epoch is named, here under an older version and by CNI_ARGS.
 	old, spare := s.containerRuntime(0), must(netns.NewPrivate())
 	defer spare.Close()
 	old.network.CNIVersion = "0.4.0"
 	named := &libcni.RuntimeConf{ContainerID: "named", NetNS: spare.Path, IfName: "eth0", Args: [][2]string{{"K8S_POD_NAME", "p"}, {"IP", spareTask.String()}}}
+	if _, err := old.AddNetworkList(s.ctx, old.network, named); cniCode(err) != types.ErrTryAgainLater {
+		t.Errorf("without the store or an epoch ADD gave %v", err)
+	}
+	named.Args = append(named.Args, [2]string{"PERCH_EPOCH", "1"})
 	if got := must(current.GetResult(must(old.AddNetworkList(s.ctx, old.network, named)))).IPs[0].Address.String(); got != spareTask.String()+"/64" {
 		t.Errorf("ADD gave %v", got)
 	}

@@ -50,9 +50,9 @@ func TestMoverIsNotGivenAnotherNamespaceAtTheSamePath(t *testing.T) {
 		r.after(verb, `echo "$PERCH_NETNS" >>given; [ $1 != checkpoint ]`)
 	}
 	s.aborts(s.tryMove(id, 1), "checkpoint")
-	r.expect(s, "checkpoint:0:c", "resume:0:c")
+	r.expect(s, "checkpoint:0:", "resume:0:")
 	s.delete(id)
-	r.expect(s, "discard:0:c")
+	r.expect(s, "discard:0:")
 	s.Hosts[0].Stop() // which waits for the call
 	if given := string(must(os.ReadFile(filepath.Join(r.dir, "given")))); given != "\n\n\n" {
 		t.Errorf("the program was given %q", given)

@@ -129,7 +129,7 @@ func TestProgramThatDiedWaitingDoesNotLoseTheTask(t *testing.T) {
 	m := s.machines[0]
 	id := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind, Host: s.Hosts[1].Name}}})).First
 	waiter := s.containerRuntime(0).add("waiter", id.String())
-	s.check(m.End(id, waiter.namespace, "killed"))
+	s.check(m.End(waiter.id, must(m.Find(id)).Token, "killed"))
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[1].Name}))
 	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: id, Host: s.Hosts[0].Name}))
 	s.eventually("the record is removed, or the task lost", func() bool {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 	"perch.example/perch/tests/internal/binary"
 )
@@ -27,7 +28,7 @@ func newMovableSite(t *testing.T) *site {
 // steps returns the supervisor of the site's only task, and that.
 func (s *site) steps() (mover.Mover, mover.Task) {
 	t := must(mover.Tasks(s.machines[0].Dir()))[0]
-	return mover.Socket(filepath.Join(t.Dir, "criu", fmt.Sprintf("%x", uint64(t.ID)))), t
+	return mover.Socket(supervisor.SocketPath(t)), t
 }
 
 // holdCopy begins a checkpoint, which fails before it needs CRIU, and leaves its ending open.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -84,7 +85,7 @@ func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
 		defer cancel()
 		err := run(c, ctx)
 		passing := []client.Reason{client.NoMajority, client.Overloaded, client.Interrupted}
-		if errors.Is(err, netns.ErrNoAgent) || errors.Is(err, netns.ErrDiscardOwed) || slices.Contains(passing, client.ReasonOf(err)) {
+		if errors.Is(err, netns.ErrNoAgent) || slices.Contains(passing, client.ReasonOf(err)) {
 			return types.NewError(types.ErrTryAgainLater, err.Error(), "")
 		}
 		return err
@@ -225,7 +226,7 @@ func (c *call) add(ctx context.Context) error {
 	}
 	a := netns.Attachment{ID: id, Namespace: c.args.Netns, Device: c.args.IfName, Network: c.config.Name, Container: c.args.ContainerID}
 	if id != 0 {
-		a, err = c.machine.Claim(ctx, c.keys, a)
+		a, err = c.claim(ctx, a)
 	} else if a.Name, err = c.taskName(); err != nil {
 		return types.NewError(types.ErrInvalidNetworkConfig, "cannot name the task", err.Error())
 	} else {
@@ -241,6 +242,19 @@ func (c *call) add(ctx context.Context) error {
 	result.Interfaces = append(result.Interfaces, &current.Interface{Name: a.Device, Mac: noMAC, Mtu: netns.MTU, Sandbox: a.Namespace})
 	result.DNS = c.dns(result.DNS)
 	return types.PrintResult(result, c.config.CNIVersion)
+}
+
+// claim borrows an address, for the copy that the caller names if it names one.
+func (c *call) claim(ctx context.Context, a netns.Attachment) (netns.Attachment, error) {
+	a.Copy = cmp.Or(append(c.argument(netns.TokenVariable), netns.QuotedToken(a.ID))...)
+	for _, text := range c.argument("PERCH_EPOCH") {
+		epoch, err := strconv.ParseUint(text, 10, 32)
+		if err != nil || epoch == 0 {
+			return a, types.NewError(types.ErrInvalidEnvironmentVariables, "PERCH_EPOCH in CNI_ARGS is not an epoch", text)
+		}
+		a.LeastEpoch = uint32(epoch)
+	}
+	return c.machine.Claim(ctx, c.keys, a)
 }
 
 // attachments returns this network's attachments that match, those of unfinished ADDs first.

@@ -1,6 +1,7 @@
 package netguest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -51,6 +52,9 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 	}
 	isOpen := open != nil && open.Token == a.Token
 	if !isOpen && a.Epoch != 0 && (a.Epoch < epoch || newcomer) { // an old copy's, whose agent did not live to remove it
+		old := &ending{Task: r.taskFor(a.ID, 0), Epoch: a.Epoch, Moved: a.Epoch == epoch, Spontaneous: true}
+		old.attach(&a)
+		defer r.working.Go(func() { r.clearAway(old) })
 		return nil, machine.Unplug(a)
 	}
 	if !isOpen && a.Ended != "" && a.Epoch == 0 && !a.Disposable { // its program died while it waited, and never was the task
@@ -61,7 +65,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 			g.port.Fail(now, errors.New(a.Ended))
 		}
 	})
-	fd, recorded := -1, a.Identity
+	fd, recorded := -1, a
 	if !isOpen {
 		if fd, err = machine.OpenDevice(&a, r.cfg.Cluster, epoch, offer); errors.Is(err, netns.ErrNotAttached) {
 			return nil, nil // its record stays, for a DEL to find
@@ -70,9 +74,14 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 		}
 	}
 	used := a.Epoch != 0
-	if !used || a.Agent != r.cfg.Self || a.Identity != recorded {
-		a.Epoch, a.Agent = epoch, r.cfg.Self
-		err = machine.Update(a, func(now *netns.Attachment) { now.Epoch, now.Agent, now.Identity = a.Epoch, a.Agent, a.Identity })
+	a.Epoch, a.Agent = cmp.Or(a.Epoch, epoch), r.cfg.Self
+	if !used {
+		a.Copy = g.movingToken()
+	}
+	if recorded.Namespace = a.Namespace; a != recorded {
+		err = machine.Update(a, func(now *netns.Attachment) {
+			now.Epoch, now.Agent, now.Identity, now.Inode, now.Copy = a.Epoch, a.Agent, a.Identity, a.Inode, a.Copy
+		})
 	}
 	switch {
 	case isOpen:

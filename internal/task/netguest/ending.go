@@ -1,6 +1,7 @@
 package netguest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ const (
 	endingsAtOnce = 16
 )
 
-// A Parallel mover's steps for different tasks never wait for each other, so its Discards need not take turns.
+// A Parallel mover keeps every copy apart, by its token. So its Discards need not take turns, and cannot reach a later
+// copy with the same address.
 type Parallel interface{ StepsRunInParallel() }
 
 // turns limits how many calls run at once, unless it is nil.
@@ -35,8 +37,8 @@ func (t turns) do(call func()) {
 	call()
 }
 
-// An ending is the Resume or Discard that a mover is owed. It is saved before the first step of a move, and until the
-// mover has had it, so that the agent's next process can give it.
+// An ending is the Resume or Discard that is due to a copy. It is saved before the first step of a move, and until it
+// has been given, so that the agent's next process can give it.
 type ending struct {
 	Task       mover.Task        `json:"task"`
 	Epoch      uint32            `json:"epoch"`
@@ -48,8 +50,7 @@ type ending struct {
 	// Spontaneous says that no step began: the task was deleted or fenced.
 	Spontaneous bool `json:"-"`
 
-	refused   bool  // Checkpoint failed of its own accord
-	resumed   bool  // and Resume has followed, so that the move's abort could tell of its failure
+	resumed   bool  // Checkpoint failed of its own accord, and Resume has followed, so that the move's abort could tell of its failure
 	lost      error // by that failure
 	inherited bool  // from the agent's last process
 
@@ -62,17 +63,23 @@ func (e *ending) needless() bool {
 	return e.released != "" && !e.Moved && e.Attachment != nil && e.Attachment.Token == e.released
 }
 
-// leftByRestore reports whether an attachment is one that Restore made too late to be connected.
-func (e *ending) leftByRestore(a netns.Attachment) bool {
-	return e.Arriving && !e.Task.Untouched && !a.Disposable && a.Epoch == 0 && a.LeastEpoch <= e.Epoch
+// made reports whether one of the move's steps made an attachment that came too late to be connected.
+func (e *ending) made(a netns.Attachment) bool {
+	quoted := a.Copy != "" && a.Copy == e.Task.Token
+	return a.Epoch == 0 && (quoted || (e.Arriving && a.Disposable))
 }
 
-func (e *ending) name() string { return fmt.Sprint(netns.EndingPrefix(e.Task.ID), e.Epoch) }
+// keepsNamespace reports whether the copy never began, in a namespace that may serve the move's next try.
+func (e *ending) keepsNamespace() bool {
+	return e.Arriving && e.Task.Untouched && !e.Attachment.Disposable
+}
 
-// attach ignores nil, so that an ending has its variables even if the namespace has gone.
+func (e *ending) name() string { return netns.EndingName(e.Task.ID, e.Epoch) }
+
+// attach ignores nil, so that an ending knows its copy even if the namespace has gone.
 func (e *ending) attach(a *netns.Attachment) {
 	if a != nil {
-		e.Attachment, e.Task.Namespace, e.Task.Container = a, a.Namespace, a.Container
+		e.Attachment, e.Task.Token = a, cmp.Or(e.Task.Token, a.CopyToken())
 	}
 }
 
@@ -89,7 +96,7 @@ func (r *Runtime) saveEnding(e *ending) error {
 	return nil
 }
 
-// noteArrival reserves a task's unused disposable namespace for the move that may be making it, until its ending.
+// noteArrival reserves the namespace that a step makes for that step's move, until its ending.
 func (r *Runtime) noteArrival(e *ending) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -103,7 +110,7 @@ func (r *Runtime) reserved(a netns.Attachment, epoch uint32) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	arriving, open := r.arrivals[a.ID]
-	return open && arriving != epoch && a.Disposable && a.Epoch == 0
+	return open && arriving != epoch && madeByStep(a) && a.Epoch == 0
 }
 
 func (r *Runtime) forgetEnding(e *ending) {
@@ -120,59 +127,81 @@ func (r *Runtime) forgetEnding(e *ending) {
 // openEnding comes before a move's first step, in a chore.
 func (g *guest) openEnding(task mover.Task, a *netns.Attachment) error {
 	r := g.runtime
-	if r.discardOwed(task.ID) {
-		return fmt.Errorf("an earlier copy has yet to be discarded: %w", mover.ErrUnreachable)
-	}
 	e := &ending{Task: task, Epoch: g.port.Epoch(), Arriving: a == nil}
 	e.Task.Untouched = true
 	e.attach(a)
+	if e.Arriving {
+		e.Task.Token = r.arrivalToken(task.ID)
+	}
 	if err := r.saveEnding(e); err != nil {
 		return err
 	}
-	g.ending = e
+	g.setEnding(e)
 	r.noteArrival(e)
 	return nil
 }
+
+// arrivalToken returns that of the namespace which waits for a task, or else a new one.
+func (r *Runtime) arrivalToken(id addr.ID) string {
+	if a, err := r.cfg.Machine.Find(id); err == nil && a.Epoch == 0 && !madeByStep(a) {
+		return a.Token
+	}
+	return netns.NewToken()
+}
+
+func madeByStep(a netns.Attachment) bool { return a.Disposable || a.Copy != "" }
 
 // closeEnding follows resumeProcesses, in a chore.
 func (g *guest) closeEnding() {
 	if g.ending != nil {
 		g.runtime.forgetEnding(g.ending)
-		g.ending = nil
+		g.setEnding(nil)
 	}
 }
 
-// task returns the task as the mover is told of it, without a path that now leads to another's namespace.
-func (e *ending) task() (mover.Task, error) {
-	task := e.Task
+func (g *guest) setEnding(e *ending) {
+	g.ending = e
+	if e == nil {
+		g.moving.Store("")
+	} else {
+		g.moving.Store(e.Task.Token)
+	}
+}
+
+// movingToken returns the copy's token while a mover has it. It is safe anywhere.
+func (g *guest) movingToken() string {
+	token, _ := g.moving.Load().(string)
+	return token
+}
+
+// call runs a step with the copy's namespace open. It names the container only while that is kept, since a runtime
+// lets go of a container's namespace before it gives the id to another.
+func (e *ending) call(step func(mover.Task) error) error {
+	task := e.Task.In(nil)
+	task.Epoch, task.Container = e.Epoch, ""
 	if e.Attachment == nil {
-		return task, nil
+		return step(task)
 	}
-	reused, err := e.Attachment.PathReused()
-	if reused {
-		task.Namespace = ""
+	namespace, err := e.Attachment.OpenNamespace()
+	if err != nil { // so a Resume is tried again, as for a mover that is down
+		return fmt.Errorf("%w: open the namespace: %w", mover.ErrUnreachable, err)
+	} else if namespace != nil {
+		defer func() { _ = namespace.Close() }()
+		task.Container = e.Attachment.Container
 	}
-	return task, err
+	return step(task.In(namespace))
 }
 
-// run gives the mover a step.
+// run gives the mover a step that has a state.
 func run[S any](ctx context.Context, e *ending, step func(context.Context, mover.Task, S) error, state S) error {
-	task, err := e.task()
-	if err != nil {
-		return err
-	}
-	return step(ctx, task, state)
+	return e.call(func(task mover.Task) error { return step(ctx, task, state) })
 }
 
 // give gives the mover an ending. The agent's shutdown waits for it.
 func (e *ending) give(step func(context.Context, mover.Task) error) error {
-	task, err := e.task()
-	if err != nil { // so it is tried again, as for a mover that is down
-		return fmt.Errorf("%w: look at the namespace: %w", mover.ErrUnreachable, err)
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), endingPatience)
 	defer cancel()
-	return step(ctx, task)
+	return e.call(func(task mover.Task) error { return step(ctx, task) })
 }
 
 // resumeProcesses runs in a chore, and returns an error if the task is lost.
@@ -192,9 +221,9 @@ func (g *guest) resumeProcesses() error {
 // cannot handle a task fails both steps and has stopped nothing, so the task is lost only if a process is left stopped.
 func (g *guest) undoCheckpoint(refusal error) error {
 	e := g.ending
-	e.refused, e.resumed = true, true
+	e.resumed, e.Task.Untouched = true, errors.Is(refusal, mover.ErrUntouched)
 	err := g.giveResume()
-	if err == nil {
+	if err == nil || e.Task.Untouched {
 		return refusal
 	}
 	var d *device
@@ -249,8 +278,8 @@ func (g *guest) giveResume() error {
 }
 
 // checkAttached follows resumeProcesses. It fails if the namespace was taken away during the move and the mover has
-// attached no other, since the task's processes then run nowhere.
-func (g *guest) checkAttached() error {
+// attached no other, since the task's processes then run nowhere. frozen says that it had gone before the Resume.
+func (g *guest) checkAttached(frozen bool) error {
 	r, e := g.runtime, g.ending
 	if e == nil || e.Attachment == nil || e.Task.Untouched {
 		return nil
@@ -262,114 +291,11 @@ func (g *guest) checkAttached() error {
 	if a, err := g.connect(); a != nil || err != nil {
 		return nil // wake tries again
 	}
+	// A DEL in the freeze makes way for the target's copy, unless the checkpoint failed for it. Any other ends the task.
+	madeWay := frozen && !e.resumed && !e.inherited
+	if !madeWay && r.cfg.Machine.AwaitsDeletion(*e.Attachment) {
+		return nil
+	}
 	lost := errors.New("its namespace was detached during a move, and no other copy is left")
-	if e.refused { // its processes had ended, so the deletion that came with that may go ahead
-		return lost
-	}
 	return errors.Join(lost, r.cfg.Machine.Disown(*e.Attachment))
-}
-
-// owe gives an ending the record that is about to be removed. It saves one that no step has saved, since nothing else
-// would tell the next process of a Discard that the mover has yet to take.
-func (r *Runtime) owe(e *ending, a *netns.Attachment) {
-	if e.attach(a); !e.Spontaneous || e.needless() {
-		return
-	}
-	if err := r.saveEnding(e); err != nil {
-		r.cfg.Logger.Warn("cannot save the task's discard, which a restart would forget", "task", a.ID, "error", err)
-	}
-}
-
-// discard ends a copy whose device is closed. It runs in a chore.
-func (r *Runtime) discard(e *ending) {
-	if e.Attachment == nil {
-		a, err := r.cfg.Machine.Find(e.Task.ID)
-		if err != nil && !errors.Is(err, netns.ErrNotAttached) {
-			r.cfg.Logger.Warn("cannot find the task's device, to remove it", "task", e.Task.ID, "error", err)
-		} else if err == nil && (a.Agent == r.cfg.Self && a.Epoch == e.Epoch || e.leftByRestore(a)) { // or else it is a later copy's
-			r.owe(e, &a)
-		}
-	} else if !e.inherited && !e.Moved { // or else the task may have come back
-		if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && a.Agent == r.cfg.Self && a.Epoch == e.Epoch && a.Token != e.Attachment.Token {
-			r.owe(e, &a) // a step has replaced the namespace
-		}
-	}
-	if a := e.Attachment; a != nil {
-		if err := r.cutOff(*a, e); err != nil {
-			r.cfg.Logger.Warn("cannot remove the task's device", "task", a.ID, "error", err)
-		}
-		if a.Machine || e.needless() { // for the first, a mover would end every process on the machine
-			r.forgetEnding(e)
-			return
-		}
-	} else if e.Spontaneous {
-		return
-	}
-	if r.giveDiscard(e) && e.inherited && e.Attachment == nil { // the last process's Restore may have run until now
-		if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && e.leftByRestore(a) {
-			e.attach(&a)
-			r.discard(e)
-		}
-	}
-}
-
-// cutOff comes first, so that no reset or FIN from the dying processes can ever leave.
-func (r *Runtime) cutOff(a netns.Attachment, e *ending) error {
-	machine := r.cfg.Machine
-	switch {
-	case a.Disposable:
-		return machine.Forget(a)
-	case e.Task.Untouched && e.Arriving: // a runtime has attached it, for the next try too
-		return machine.Unbind(a)
-	case e.Moved:
-		return errors.Join(machine.MarkMoved(a), machine.Unplug(a), machine.Disown(a))
-	}
-	return machine.Unplug(a)
-}
-
-// giveDiscard reports false if the mover is down, and is still owed the ending.
-func (r *Runtime) giveDiscard(e *ending) bool {
-	var err error
-	if r.cfg.Mover != nil {
-		line := r.discarding
-		if !e.Spontaneous && !e.inherited { // moves come at the agent's own pace, and the task's next one waits for this
-			line = nil
-		}
-		line.do(func() {
-			withheld := r.cfg.Machine.Discarding(e.Task.ID, e.Epoch, e.Attachment, func() { err = e.give(r.cfg.Mover.Discard) })
-			if errors.Is(withheld, netns.ErrSuperseded) {
-				err = withheld
-			} else if withheld != nil {
-				err = fmt.Errorf("%w: %w", mover.ErrUnreachable, withheld)
-			}
-		})
-	}
-	if errors.Is(err, mover.ErrUnreachable) {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.owed[e.Task.ID] = append(r.owed[e.Task.ID], e)
-		return false
-	} else if err != nil {
-		r.cfg.Logger.Warn("the mover did not discard the task", "task", e.Task.ID, "error", err)
-	}
-	// A step that was cancelled may have attached one at any time until now.
-	if a, err := r.cfg.Machine.Find(e.Task.ID); err == nil && e.Arriving && a.Disposable && a.Epoch == 0 {
-		if err := r.cfg.Machine.Forget(a); err != nil {
-			r.cfg.Logger.Warn("cannot remove the task's device", "task", a.ID, "error", err)
-		}
-	}
-	r.forgetEnding(e)
-	return true
-}
-
-// discardOwed tries again to give a task's Discards, in a chore, and reports whether any is still owed.
-func (r *Runtime) discardOwed(id addr.ID) (owed bool) {
-	r.mu.Lock()
-	endings := r.owed[id]
-	delete(r.owed, id)
-	r.mu.Unlock()
-	for _, e := range endings {
-		owed = !r.giveDiscard(e) || owed
-	}
-	return owed
 }

@@ -42,7 +42,7 @@ func TestSomeDiscardsTakeNoTurns(t *testing.T) {
 		for id := range addr.ID(2 * endingsAtOnce) {
 			ended.Go(func() {
 				if !r.giveDiscard(&ending{Task: mover.Task{ID: id + 1}, Spontaneous: deleted}) {
-					t.Errorf("task %d is still owed its Discard", id+1)
+					t.Errorf("task %d was not discarded", id+1)
 				}
 			})
 		}
@@ -51,33 +51,21 @@ func TestSomeDiscardsTakeNoTurns(t *testing.T) {
 	}
 }
 
-func TestDiscardTakesWhatACancelledRestoreAttached(t *testing.T) {
-	for name, c := range map[string]struct {
-		untouched, inherited, taken bool
-		leastEpoch                  uint32
-	}{
-		"the restore's":        {leastEpoch: 1, taken: true},
-		"a later copy's":       {leastEpoch: 3},
-		"before any restore":   {leastEpoch: 1, untouched: true},
-		"while no agent lived": {leastEpoch: 1, inherited: true, taken: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			machine, err := netns.Open(t.TempDir() + "/machine")
-			if err != nil {
-				t.Skip(err)
-			}
-			if err := machine.Rewrite(netns.Attachment{ID: 1, LeastEpoch: c.leastEpoch, Token: "t", Container: "copy"}); err != nil {
-				t.Fatal(err)
-			}
-			r := NewRuntime(Config{Machine: machine, Logger: slog.New(slog.DiscardHandler)})
-			defer r.Close()
-			e := &ending{Task: mover.Task{ID: 1, Untouched: c.untouched}, Epoch: 2, Arriving: true, inherited: c.inherited}
-			r.discard(e)
-			_, err = machine.Find(1)
-			if told, removed := e.Task.Container == "copy", err != nil; told != c.taken || removed != c.taken {
-				t.Errorf("the mover is told: %v; the record is removed: %v (%v); want %v", told, removed, err, c.taken)
-			}
-		})
+func TestDiscardTakesOnlyWhatItsOwnStepsAttached(t *testing.T) {
+	for quoted, taken := range map[string]bool{"ours": true, "another move's": false, "": false} {
+		machine, err := netns.Open(t.TempDir() + "/machine")
+		if err != nil {
+			t.Skip(err)
+		}
+		if err := machine.Rewrite(netns.Attachment{ID: 1, Token: "t", Copy: quoted}); err != nil {
+			t.Fatal(err)
+		}
+		r := NewRuntime(Config{Machine: machine})
+		r.discard(&ending{Task: mover.Task{ID: 1, Token: "ours"}, Epoch: 2, Arriving: true})
+		if _, err = machine.Find(1); (err != nil) != taken {
+			t.Errorf("an attachment that quotes %q is looked up with %v", quoted, err)
+		}
+		r.Close()
 	}
 }
 
@@ -89,10 +77,10 @@ type lateMover struct {
 }
 
 func (m *lateMover) Discard(_ context.Context, task mover.Task) error {
-	if m.discarded = append(m.discarded, task.Container); len(m.discarded) > 1 {
+	if m.discarded = append(m.discarded, task.Token); len(m.discarded) > 1 {
 		return nil
 	}
-	return m.machine.Rewrite(netns.Attachment{ID: task.ID, Token: "t", Container: "copy"})
+	return m.machine.Rewrite(netns.Attachment{ID: task.ID, Token: "t", Copy: task.Token})
 }
 
 func TestDiscardFollowsARestoreThatOutlivedItsAgent(t *testing.T) {
@@ -103,26 +91,47 @@ func TestDiscardFollowsARestoreThatOutlivedItsAgent(t *testing.T) {
 	m := &lateMover{machine: machine}
 	r := NewRuntime(Config{Machine: machine, Mover: m, Logger: slog.New(slog.DiscardHandler)})
 	defer r.Close()
-	r.discard(&ending{Task: mover.Task{ID: 1}, Epoch: 2, Arriving: true, inherited: true})
-	if _, err := machine.Find(1); !errors.Is(err, netns.ErrNotAttached) || !slices.Equal(m.discarded, []string{"", "copy"}) {
+	r.discard(&ending{Task: mover.Task{ID: 1, Token: "ours"}, Epoch: 2, Arriving: true, inherited: true})
+	if _, err := machine.Find(1); !errors.Is(err, netns.ErrNotAttached) || !slices.Equal(m.discarded, []string{"ours", "ours"}) {
 		t.Errorf("the mover discarded %q, and the look for the record gave %v", m.discarded, err)
 	}
 }
 
-func TestDiscardTakesTheNamespaceThatAFailedStepPutInPlace(t *testing.T) {
-	for e, want := range map[*ending]string{{}: "second", {inherited: true}: "first", {Moved: true}: "first"} {
+type countingMover struct {
+	mover.Mover
+	discards int
+}
+
+func (m *countingMover) Discard(context.Context, mover.Task) error {
+	m.discards++
+	return nil
+}
+
+// A task that comes back, or whose move is tried again, keeps its epoch.
+func TestDiscardTellsItsCopysNewNamespaceFromAnotherCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		record         netns.Attachment
+		given, removed bool
+	}{
+		"one that a step put in place": {netns.Attachment{Epoch: 2, Copy: "a"}, true, true},
+		"one that came back":           {netns.Attachment{Epoch: 2}, false, false},
+		"a restarted one":              {netns.Attachment{LeastEpoch: 3}, false, false},
+		"one that waits":               {netns.Attachment{LeastEpoch: 2}, true, false},
+	} {
 		machine, err := netns.Open(t.TempDir() + "/machine")
 		if err != nil {
 			t.Skip(err)
 		}
-		if err := machine.Rewrite(netns.Attachment{ID: 1, Epoch: 2, Token: "b", Container: "second"}); err != nil {
+		c.record.ID, c.record.Token = 1, "b"
+		if err := machine.Rewrite(c.record); err != nil {
 			t.Fatal(err)
 		}
-		r := NewRuntime(Config{Machine: machine, Logger: slog.New(slog.DiscardHandler)})
-		e.Task.ID, e.Epoch = 1, 2
-		e.attach(&netns.Attachment{ID: 1, Epoch: 2, Token: "a", Container: "first"})
-		if r.discard(e); e.Task.Container != want {
-			t.Errorf("inherited %v and moved %v, it discards %q", e.inherited, e.Moved, e.Task.Container)
+		m, e := new(countingMover), &ending{Task: mover.Task{ID: 1}, Epoch: 2}
+		r := NewRuntime(Config{Machine: machine, Mover: m})
+		e.attach(&netns.Attachment{ID: 1, Epoch: 2, Token: "a"})
+		r.discard(e)
+		if _, err = machine.Find(1); (err != nil) != c.removed || (m.discards == 1) != c.given {
+			t.Errorf("beside %s, the mover got %d discards, and the record is looked up with %v", name, m.discards, err)
 		}
 		r.Close()
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
@@ -14,6 +15,7 @@ import (
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/tcpstate"
 	"perch.example/perch/internal/wire"
+	"perch.example/perch/mover"
 )
 
 const (
@@ -41,6 +43,7 @@ type guest struct {
 	running, stopped bool
 	peer             addr.Locator // the other host of its latest move
 	way              way          // how that move takes it
+	cold             bool         // that move leaves its memory and connections behind
 	unclaimed        bool         // it has not run, and no namespace here is its own yet
 	newcomer         bool         // it came from another machine, so a used namespace here is one that it left behind
 	dropped          string       // the token of an attachment that is being removed
@@ -66,10 +69,12 @@ type guest struct {
 	// peers are for any namespace that is attached before its sockets have been restored. connecting guards them.
 	peers tcpstate.Peers
 
+	moving atomic.Value // the token in ending, for those outside its chores
+
 	// These belong to its chores.
 	isMachine bool // it is the machine's own address
 
-	ending *ending  // nil unless the mover is owed one
+	ending *ending  // nil unless one is due
 	outbox [][]byte // to send before the device is read again
 }
 
@@ -112,7 +117,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 			g.mend()
 		}
 		if err = g.resumeProcesses(); err == nil {
-			err = g.checkAttached()
+			err = g.checkAttached(adopted)
 		}
 		if late {
 			time.Sleep(backlogWait - time.Since(now))
@@ -221,6 +226,10 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 // Stop implements agent.Guest.
 func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	r, d, id := g.runtime, g.device, g.port.ID()
+	fate := fates[why]
+	if fate == mover.Abandoned && g.running { // the source had released it, and its Resume has failed
+		fate = mover.Lost
+	}
 	g.running, g.stopped, g.pack = false, true, nil
 	g.dropWaiting()
 	g.cancel()
@@ -234,6 +243,7 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	g.setDevice(nil)
 	livesOn := why == agent.StopShutdown || g.unclaimed || why == agent.StopMoved && g.way == lent
 	last := &ending{Task: r.taskFor(id, g.peer), Epoch: g.port.Epoch(), Moved: why == agent.StopMoved, released: g.released}
+	last.Task.Fate = fate
 	if d != nil {
 		last.attach(&d.Attachment)
 	}
@@ -256,7 +266,7 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 			if e.Attachment == nil { // the record has the newer path
 				e.attach(last.Attachment)
 			}
-			e.Moved, last = last.Moved, e
+			e.Moved, e.Task.Fate, last = last.Moved, last.Task.Fate, e
 		} else {
 			last.Spontaneous = true
 		}

@@ -30,13 +30,16 @@ const (
 // has the peers that it has gained since, the mover's state in chunks, and then the TCP state. For lent it has TCP state alone, if any.
 const prefaceVersion = 4
 
+// coldBit marks the way in the preface of a cold move, whose TCP state is empty.
+const coldBit = 0x80
+
 var errNoMover = errors.New("the other host is on another machine, and this agent has no mover")
 
 // begin returns the context of a step, which Stop ends.
 func (g *guest) begin(ctx context.Context) context.Context {
 	g.cancel()
 	ctx, g.cancel = context.WithCancel(ctx)
-	return ctx
+	return mover.WithProgress(ctx, g.port.Progress)
 }
 
 // PrepareOut implements agent.Guest.
@@ -67,11 +70,21 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	case r.cfg.Mover == nil:
 		return errNoMover
 	}
-	r.cfg.Enter(func(time.Time) { g.way = how })
-	if _, err := preface.Write([]byte{prefaceVersion, byte(how)}); err != nil || how != carried {
+	head := []byte{prefaceVersion, byte(how)}
+	if task.Cold && how == carried {
+		if err := g.checkCold(ctx); err != nil {
+			return err
+		}
+		head[1] |= coldBit
+	}
+	r.cfg.Enter(func(time.Time) { g.way, g.cold = how, task.Cold })
+	if _, err := preface.Write(head); err != nil || how != carried {
 		return err
 	}
-	if err := cmp.Or(g.openEnding(task, a), g.tap.Prepare(ctx)); err != nil {
+	if err = g.openEnding(task, a); err == nil && !task.Cold {
+		err = g.tap.Prepare(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	if _, err := preface.Write(g.tap.NewPeers().Append(nil)); err != nil {
@@ -112,7 +125,11 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 	g.tap.Freeze()
 	ctx, g.frozenAt = g.begin(ctx), now
 	var packed atomic.Pointer[tcpstate.State]
+	cold := g.cold
 	pack := sync.OnceValues(func() (*tcpstate.State, error) {
+		if cold {
+			return new(tcpstate.State), nil
+		}
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
 		if packed.Store(l); err != nil && d.exists() {
 			return nil, fmt.Errorf("gather the connections: %w", err)
@@ -217,7 +234,8 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	if _, err := io.ReadFull(preface, head[:]); err != nil {
 		return err
 	}
-	how := way(head[1])
+	how := way(head[1] &^ coldBit)
+	task.Cold = head[1]&coldBit != 0
 	switch {
 	case head[0] != prefaceVersion || how < bare || how > carried:
 		return errors.New("the source's checkpoint is not in a format that this build reads")

@@ -32,13 +32,6 @@ func (r *Runtime) removeOutlived() {
 	}
 }
 
-// Discard ends a copy that an earlier incarnation left, as its fence would have. It comes before Serve.
-func (r *Runtime) Discard(a netns.Attachment) {
-	e := &ending{Task: r.taskFor(a.ID, 0), Epoch: a.Epoch, Spontaneous: true}
-	r.owe(e, &a)
-	r.discard(e)
-}
-
 // claimNew links a new task to the ADD or `perch run` that asked for it, or deletes it if that has been withdrawn.
 // The link is made on the loop, so that it is there before the keeper saves the task.
 func (r *Runtime) claimNew(id addr.ID, argument string) error {
@@ -56,7 +49,6 @@ func (r *Runtime) claimNew(id addr.ID, argument string) error {
 // detached without the store, or during a move that left them here. A runtime's others have a DEL or a GC.
 func (r *Runtime) reapAbandoned() {
 	all, _ := r.cfg.Machine.Intents() // the next round reads the rest
-	unplugged := map[string]bool{}
 	r.cfg.Enter(func(time.Time) {
 		// Until its ending, a mover may yet attach another namespace, or the task turn out to be lost.
 		all = slices.DeleteFunc(all, func(a netns.Attachment) bool {
@@ -67,7 +59,7 @@ func (r *Runtime) reapAbandoned() {
 		})
 		for _, g := range r.guests {
 			if a := g.attached; g.running && g.port.Peer() == 0 && a.Allocated {
-				all, unplugged[a.Token] = append(all, a), g.device == nil
+				all = append(all, a)
 			}
 		}
 	})
@@ -77,8 +69,6 @@ func (r *Runtime) reapAbandoned() {
 		}
 		if a.Detached || a.Abandoned() {
 			r.reap(a, r.cfg.Machine.Detach)
-		} else if a.Agent = r.cfg.Self; unplugged[a.Token] && r.cfg.Machine.Forsaken(a) {
-			r.reap(a, r.cfg.Machine.Finish)
 		}
 	}
 }

@@ -24,7 +24,7 @@ import (
 	"perch.example/perch/mover"
 )
 
-// tendEvery is how often the runtime looks at its directory, and tries a mover that was down.
+// tendEvery is how often the runtime looks at its directory.
 const tendEvery = time.Second
 
 // Config describes the runtime of one host.
@@ -68,7 +68,6 @@ type Runtime struct {
 
 	mu       sync.Mutex
 	chores   map[addr.ID]chan struct{} // closed when the task's latest chore is done
-	owed     map[addr.ID][]*ending     // Discards, for a mover that is down
 	arrivals map[addr.ID]uint32        // the epoch of each arriving copy that has yet to get its ending
 }
 
@@ -77,7 +76,7 @@ func NewRuntime(cfg Config) *Runtime {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	r := &Runtime{
 		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, netns.EndingNotes),
-		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{}, owed: map[addr.ID][]*ending{},
+		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{},
 		arrivals:   map[addr.ID]uint32{},
 		recovering: make(turns, endingsAtOnce), unasked: make(turns, endingsAtOnce/4), discarding: make(turns, endingsAtOnce),
 	}
@@ -93,6 +92,7 @@ func (r *Runtime) Recover() (err error) {
 	r.inherited, err = r.endings.Load()
 	for _, e := range r.inherited {
 		e.inherited = true
+		e.attach(e.Attachment) // which gives a token to those of release 0.4
 		r.noteArrival(e)
 	}
 	return err
@@ -128,12 +128,6 @@ func (r *Runtime) Serve() (err error) {
 }
 
 func (r *Runtime) tend() {
-	r.mu.Lock()
-	owed := slices.Collect(maps.Keys(r.owed))
-	r.mu.Unlock()
-	for _, id := range owed {
-		r.later(id, func() { r.discardOwed(id) }, nil)
-	}
 	if !r.server.Reachable() {
 		if err := r.mendDirectory(); err != nil {
 			r.cfg.Logger.Error("the agent's directory has gone, and cannot be made again", "error", err)
@@ -220,7 +214,8 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 	name := (&ending{Task: mover.Task{ID: id}, Epoch: port.Epoch()}).name()
 	if e := r.inherited[name]; e != nil {
 		delete(r.inherited, name)
-		g.ending, g.peer, g.way, g.unclaimed = e, e.Task.Peer, carried, false
+		g.setEnding(e)
+		g.peer, g.way, g.unclaimed = e.Task.Peer, carried, false
 		return g, nil
 	}
 	if g.peer != 0 {
@@ -247,7 +242,7 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 // loses nothing.
 func (g *guest) resumeUnasked() {
 	r := g.runtime
-	e := ending{Task: r.taskFor(g.port.ID(), 0)}
+	e := ending{Task: r.taskFor(g.port.ID(), 0), Epoch: g.port.Epoch()}
 	a, _ := g.connect() // wake tries again
 	running := false
 	r.cfg.Enter(func(time.Time) { running, e.Task.Peer = g.running, g.peer })
@@ -293,7 +288,7 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
 		if g != nil {
-			reply.Epoch, reply.Parked = g.port.Epoch(), g.running && g.port.Parked()
+			reply.Epoch, reply.Moving, reply.Parked = g.port.Epoch(), g.movingToken(), g.running && g.port.Parked()
 		}
 	}) {
 		return netns.Reply{Error: "the agent has stopped"}

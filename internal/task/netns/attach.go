@@ -1,10 +1,12 @@
 package netns
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 
 	"perch.example/perch/addr"
@@ -78,8 +80,29 @@ func (m *Machine) connect(a Attachment, device *os.File) (connected bool, err er
 
 const tokenPrefix = "perch-"
 
+// TokenVariable is where a mover's step quotes its token, in the environment or the arguments of what attaches for it.
+const TokenVariable = "PERCH_TOKEN"
+
+// QuotedToken returns the token of the step that started this process, if that is one of a task's.
+func QuotedToken(id addr.ID) string {
+	if of, err := addr.ParseID(os.Getenv("PERCH_ADDRESS")); err == nil && of != id {
+		return ""
+	}
+	return os.Getenv(TokenVariable)
+}
+
+// NewToken returns one that nothing else has.
+func NewToken() string { return tokenPrefix + rand.Text() }
+
+func isToken(text string) bool {
+	return strings.HasPrefix(text, tokenPrefix) && len(text) == len(NewToken()) && !strings.Contains(text, "/")
+}
+
+// CopyToken returns the token by which movers know the copy in the namespace.
+func (a Attachment) CopyToken() string { return cmp.Or(a.Copy, a.Token) }
+
 func (a Attachment) fresh() Attachment {
-	a.Token, a.Sight = tokenPrefix+rand.Text(), sight()
+	a.Token, a.Sight = NewToken(), sight()
 	return a
 }
 
@@ -93,6 +116,9 @@ func (m *Machine) Attach(a Attachment) (Attachment, error) {
 	}
 	if _, err := m.connect(a, device); err != nil {
 		return a, errors.Join(err, m.Remove(a))
+	}
+	if now, err := m.Find(a.ID); err == nil && now.Token == a.Token { // a move may have taken it
+		a.Copy = now.Copy
 	}
 	return a, nil
 }
@@ -116,10 +142,10 @@ func (m *Machine) Keep(id addr.ID) error {
 	return err
 }
 
-// End records that the processes in a task's namespace have died, and tells the agents that run.
-func (m *Machine) End(id addr.ID, namespace, cause string) error {
+// End records that the processes of the copy with a token have died, and tells the agents that run.
+func (m *Machine) End(id addr.ID, token, cause string) error {
 	a, err := m.Find(id)
-	if err == nil && a.Namespace == namespace {
+	if err == nil && (a.Token == token || a.Copy == token) {
 		if err = m.Update(a, func(a *Attachment) { a.Ended = cause }); err == nil {
 			_, err = m.ask(Request{Op: OpConnect, ID: id})
 		}

@@ -1,11 +1,14 @@
 package netns
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 
+	proc "github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 )
@@ -37,6 +40,7 @@ func (a *Attachment) identify(link netlink.Link) error {
 	if n != 0 {
 		a.Identity = Identity{n, link.Attrs().Index}
 	}
+	a.Inode = inodeAt(threadNamespace)
 	return err
 }
 
@@ -45,7 +49,7 @@ func (a Attachment) link() (link netlink.Link, err error) {
 	var ours bool
 	if a.Identity == (Identity{}) {
 		var links []netlink.Link // LinkByAlias is not safe for concurrent use
-		links, err = netlink.LinkList()
+		links, err = listLinks()
 		if at := slices.IndexFunc(links, func(l netlink.Link) bool { return l.Attrs().Alias == a.Token && l.Type() == "tuntap" }); at >= 0 {
 			link, ours, err = links[at], true, nil
 		}
@@ -61,18 +65,74 @@ func (a Attachment) link() (link netlink.Link, err error) {
 	return link, err
 }
 
-// PathReused reports whether another namespace now has the attachment's path.
-func (a Attachment) PathReused() (reused bool, err error) {
-	if a.Identity == (Identity{}) {
-		return false, nil
+// inodeAt returns zero if the path leads nowhere.
+func inodeAt(path string) uint64 {
+	var stat unix.Stat_t
+	_ = unix.Stat(path, &stat)
+	return stat.Ino
+}
+
+// OpenNamespace returns the attachment's own namespace, even if its device has gone or another has taken its path. It
+// returns nil if neither that path nor a process still keeps it.
+func (a Attachment) OpenNamespace() (*os.File, error) {
+	namespace, err := a.openAt(a.Namespace)
+	if namespace != nil || err != nil {
+		return namespace, err
 	}
-	err = InsidePath(a.Namespace, func() error {
-		n, err := cookie()
-		reused = err == nil && n != a.Identity.Cookie
+	all, err := proc.AllProcs()
+	tried := map[uint64]bool{0: true}
+	for _, p := range all {
+		path := fmt.Sprintf("/proc/%d/ns/net", p.PID)
+		inode := inodeAt(path)
+		if tried[inode] || cmp.Or(a.Inode, inode) != inode {
+			continue
+		}
+		if namespace, err := a.openAt(path); namespace != nil || err != nil {
+			return namespace, err
+		}
+		tried[inode] = inodeAt(path) == inode // or the process has just ended, and another may be there
+	}
+	return nil, err
+}
+
+// openAt returns nil if a path does not lead to the attachment's namespace.
+func (a Attachment) openAt(path string) (*os.File, error) {
+	namespace, err := openNamespace(path)
+	if err == nil {
+		if err = Inside(namespace, a.checkInside); err == nil {
+			return namespace, nil
+		}
+		_ = namespace.Close()
+	}
+	if processGone(err) || errors.Is(err, fs.ErrPermission) { // /proc says either of a process that is ending
+		return nil, nil
+	}
+	return nil, err
+}
+
+// checkInside returns fs.ErrNotExist unless the calling thread is in the attachment's namespace.
+func (a Attachment) checkInside() error {
+	if a.Identity.Cookie == 0 && a.Inode == 0 {
+		_, err := a.link()
 		return err
-	})
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) {
-		return false, nil
 	}
-	return reused, err
+	n, err := cookie()
+	if err != nil {
+		return err
+	}
+	if n != a.Identity.Cookie || (n == 0 && inodeAt(threadNamespace) != a.Inode) {
+		return fs.ErrNotExist
+	}
+	return nil
+}
+
+// listLinks lists those of the calling thread's namespace. The kernel flags a list during which one came or went,
+// since that may lack others.
+func listLinks() (links []netlink.Link, err error) {
+	for range 100 {
+		if links, err = netlink.LinkList(); !errors.Is(err, netlink.ErrDumpInterrupted) {
+			break
+		}
+	}
+	return links, err
 }

@@ -67,6 +67,12 @@ func (m *Machine) deleteLater(a Attachment) (owns bool, err error) {
 	return owns, err
 }
 
+// AwaitsDeletion reports whether an attachment's owner has ended, and left its task to the agent to delete.
+func (m *Machine) AwaitsDeletion(a Attachment) bool {
+	intent, err := m.readIntent(filepath.Base(m.intentPath(a.Token, a.ID)))
+	return err == nil && intent.Detached
+}
+
 // Disown makes sure that no Detach of an attachment, past or future, deletes its task. Its record must have gone.
 func (m *Machine) Disown(a Attachment) error {
 	return m.locked(a.ID, func() error { return m.forgetIntent(a) })
@@ -106,7 +112,7 @@ func (m *Machine) readIntent(name string) (a Attachment, err error) {
 // Created tells the intent that a new task's argument names, if any, of the task's address. It reports whether the
 // intent has been withdrawn, so that nobody else will delete the task.
 func (m *Machine) Created(id addr.ID, argument string) (orphan bool, err error) {
-	if !strings.HasPrefix(argument, tokenPrefix) || len(argument) != len(Attachment{}.fresh().Token) || strings.Contains(argument, "/") {
+	if !isToken(argument) {
 		return false, nil
 	}
 	if err := os.Rename(m.intentPath(argument, 0), m.intentPath(argument, id)); !errors.Is(err, fs.ErrNotExist) {

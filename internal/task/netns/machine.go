@@ -39,7 +39,6 @@ var ErrNotAttached = errors.New("the task has no namespace on this machine")
 //	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
 //	lock                  whose byte number ID guards that attachment
-//	discarding            whose byte number ID is held during that task's discard
 //	agents/IP:PORT/       one agent's socket, saved state and notes
 //
 // It should outlive processes but not the boot, as namespaces do.
@@ -108,6 +107,10 @@ type Attachment struct {
 	// Token is unique to this attachment, and is also the device's alias. A late teardown of an earlier
 	// attachment therefore cannot touch this one.
 	Token string `json:"token"`
+	// Copy is the token of the move's steps that attached the namespace, or that were given it.
+	Copy string `json:"copy,omitempty"`
+	// Inode is the namespace's. Unlike its cookie it can be read from outside, but a later namespace may get it.
+	Inode uint64 `json:"inode,omitempty"`
 	// Network and Container are a container runtime's names for it.
 	Network   string `json:"network,omitempty"`
 	Container string `json:"container,omitempty"`
@@ -251,7 +254,7 @@ func (m *Machine) Rewrite(a Attachment) error {
 // Unbind makes an attachment as it was before any copy used it.
 func (m *Machine) Unbind(a Attachment) error {
 	unnamed := a.dropEpoch()
-	if err := m.Update(a, func(a *Attachment) { a.Epoch, a.Agent = 0, 0 }); !errors.Is(err, ErrNotAttached) {
+	if err := m.Update(a, func(a *Attachment) { a.Epoch, a.Agent, a.Copy = 0, 0, "" }); !errors.Is(err, ErrNotAttached) {
 		return errors.Join(unnamed, err)
 	}
 	return unnamed
@@ -310,19 +313,12 @@ func (m *Machine) Forget(a Attachment) error {
 	return err
 }
 
-// Unplug removes an attachment's record and device, if they are still there. It first ends any processes that have
-// nobody else to end them, since only the record and the device show which they are.
-func (m *Machine) Unplug(a Attachment) error {
-	var err error
-	if recorded, missing := m.Find(a.ID); missing == nil && recorded.Token == a.Token && recorded.unattended() { // its path is its maker's
-		err = recorded.endProcesses()
-	}
-	return errors.Join(err, m.Forget(a), a.removeDevice())
-}
+// Unplug removes an attachment's record and device, if they are still there.
+func (m *Machine) Unplug(a Attachment) error { return errors.Join(m.Forget(a), a.removeDevice()) }
 
 // CheckRoom fails if no namespace could be attached, for want of TUN devices or of room for its record.
 func (m *Machine) CheckRoom() error {
-	probe := m.intentPath(Attachment{}.fresh().Token, 0) + unfinished
+	probe := m.intentPath(NewToken(), 0) + unfinished
 	if err := errors.Join(os.WriteFile(probe, []byte{0}, 0o600), removeFile(probe)); err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func TestPathOfASocketLeadsToNoNamespace(t *testing.T) {
 	socket := os.NewFile(uintptr(fd), "socket")
 	defer socket.Close()
 	a := Attachment{Namespace: PathOf(socket), Identity: Identity{Cookie: 1, Index: 2}}
-	if _, err := a.PathReused(); err != nil || a.exists() {
+	if found, err := a.OpenNamespace(); found != nil || err != nil || a.exists() {
 		t.Errorf("looking gave %v, and the device exists: %v", err, a.exists())
 	}
 }

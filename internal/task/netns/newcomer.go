@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	proc "github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -21,8 +21,6 @@ import (
 )
 
 const (
-	// stopPatience outlasts the time that `perch run` gives a program whose device has gone.
-	stopPatience = 11 * time.Second
 	// watchEvery is how often the store is asked about each stray.
 	watchEvery = 2 * time.Second
 	// watchMisses is how many looks in a row must miss a stray, since one does if the process that it follows ends.
@@ -34,8 +32,8 @@ type Newcomer struct {
 	Cluster, Name string
 	At            addr.Locator
 	Machine       *Machine // nil if it takes no namespaces
-	// Discard ends a copy that Machine has a record of, as this host's.
-	Discard   func(Attachment)
+	// Discard, unless it is nil, ends a copy with the mover's help. own says that Machine records it as this host's.
+	Discard   func(a Attachment, own bool)
 	CallStore func(func(*client.Client) error) error
 	// Failed is told why each attempt at the store has failed.
 	Failed func(error)
@@ -101,7 +99,7 @@ func (o occupant) is(a Attachment) bool {
 }
 
 // Watch ends each of Settle's strays once the store has given it up for good. It leaves one alone from when it sees an
-// agent serve it, and returns when none is left or ctx ends. It calls neither Discard nor Failed.
+// agent serve it, and returns when none is left or ctx ends. It does not call Failed.
 func (n Newcomer) Watch(ctx context.Context, strays []Attachment, log *slog.Logger) {
 	misses := map[Attachment]int{}
 	for _, a := range strays {
@@ -214,6 +212,9 @@ func (n Newcomer) occupants() (all []occupant, err error) {
 			record, _ = n.Machine.Find(id) // the device stands in for one that cannot be read
 		}
 		for _, path := range paths {
+			if inodeAt(path) == inodeAt(threadNamespace) { // the machine's own, whose links may never hold still
+				continue
+			}
 			o, err := n.occupantAt(path, id, record)
 			switch {
 			case processGone(err) || errors.Is(err, fs.ErrPermission): // no such device, or it belongs to another sandbox
@@ -229,7 +230,7 @@ func (n Newcomer) occupants() (all []occupant, err error) {
 
 func (n Newcomer) occupantAt(path string, id addr.ID, record Attachment) (o occupant, err error) {
 	err = InsidePath(path, func() error {
-		links, err := netlink.LinkList()
+		links, err := listLinks()
 		if err != nil {
 			return err
 		}
@@ -250,39 +251,33 @@ func (n Newcomer) occupantAt(path string, id addr.ID, record Attachment) (o occu
 	return o, err
 }
 
-// end removes a copy's device, at which `perch run` stops its program. Where no record leads to whoever else would
-// stop it, it sees to that itself, unless the namespace is a runtime's.
+// end cuts a copy off and ends its processes. Another agent's record stays, so that it calls its own mover if it returns.
 func (n Newcomer) end(o occupant) error {
-	namespace, err := openNamespace(o.path)
-	if processGone(err) { // others may live on
-		all, err := n.occupants()
-		if at := slices.IndexFunc(all, func(now occupant) bool { return now.is(o.Attachment) }); at >= 0 {
-			o.path = all[at].path
-			return n.end(o)
-		}
-		return err
-	} else if err != nil {
+	a := o.Attachment
+	a.Namespace = cmp.Or(a.Namespace, o.path)
+	namespace, err := a.OpenNamespace()
+	if namespace == nil {
 		return err
 	}
 	defer func() { _ = namespace.Close() }()
-	if o.own { // another's record stays, so that its agent calls its own mover when it returns
-		n.Discard(o.Attachment)
-	} else if o.recorded && o.unattended() { // only its device shows its processes
-		if err := o.endProcesses(); err != nil {
-			return err
-		}
+	o.Namespace = PathOf(namespace)
+	if o.own {
+		n.Discard(a, true)
+		return o.removeDevice()
 	}
-	if o.Namespace = PathOf(namespace); !o.exists() {
-		return nil
-	}
-	if err := o.removeDevice(); err != nil || o.Device != DefaultDevice || o.Network != "" {
+	if err := o.removeDevice(); err != nil {
 		return err
 	}
-	for began, left := time.Now(), true; left && time.Since(began) < stopPatience; time.Sleep(200 * time.Millisecond) {
-		left = false
-		if err := residents(namespace).each(func(proc.Proc) error { left = true; return nil }); err != nil {
+	if !o.recorded && o.Device == DefaultDevice { // a `perch run` may be stopping it, and a second SIGTERM would hurry it
+		if _, err := residents(namespace).outlast(StopGrace+time.Second, 0); err != nil {
 			return err
 		}
+		err = EndProcesses(namespace, 0)
 	}
-	return residents(namespace).end()
+	if n.Discard != nil {
+		n.Discard(a, false)
+	} else if !a.Attended() {
+		err = EndProcesses(namespace, StopGrace)
+	}
+	return err
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"perch.example/perch/addr"
 )
@@ -37,17 +36,14 @@ func (n Notes[T]) Save(name string, note T) error {
 func (n Notes[T]) Remove(name string) error { return removeFile(filepath.Join(n.dir, name)) }
 
 // Load returns every note by its name.
-func (n Notes[T]) Load() (map[string]*T, error) { return n.LoadSome("") }
-
-// LoadSome is Load for the names with a prefix.
-func (n Notes[T]) LoadSome(prefix string) (map[string]*T, error) {
+func (n Notes[T]) Load() (map[string]*T, error) {
 	entries, err := os.ReadDir(n.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	all := map[string]*T{}
 	for _, e := range entries {
-		if filepath.Ext(e.Name()) == unfinished || !strings.HasPrefix(e.Name(), prefix) {
+		if filepath.Ext(e.Name()) == unfinished {
 			continue
 		}
 		path, note := filepath.Join(n.dir, e.Name()), new(T)
@@ -63,6 +59,21 @@ func (n Notes[T]) LoadSome(prefix string) (map[string]*T, error) {
 		all[e.Name()] = note
 	}
 	return all, nil
+}
+
+// EndingNotes is the kind of an agent's notes of the copies that it has yet to resume or discard.
+const EndingNotes = "endings"
+
+// EndingName names one of those.
+func EndingName(id addr.ID, epoch uint32) string { return fmt.Sprintf("%x-%d", uint64(id), epoch) }
+
+// AwaitsEnding reports whether an agent has such a note.
+func (m *Machine) AwaitsEnding(agent addr.Locator, id addr.ID, epoch uint32) (bool, error) {
+	_, err := os.Stat(filepath.Join(m.AgentDir(agent), EndingNotes, EndingName(id, epoch)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // A Log is a file to which an agent appends for its next process. It exists only while it holds something.

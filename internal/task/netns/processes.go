@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,9 @@ func processGone(err error) bool {
 
 // lives reports whether all of a process's threads are in a namespace. Agents, movers and `perch run` only send one there.
 func lives(pid int, namespace fs.FileInfo) (inside bool, err error) {
+	if first, err := os.Stat(fmt.Sprintf("/proc/%d/ns/net", pid)); err == nil && !os.SameFile(first, namespace) {
+		return false, nil
+	}
 	dir := fmt.Sprintf("/proc/%d/task/", pid)
 	threads, err := os.ReadDir(dir)
 	if processGone(err) || errors.Is(err, fs.ErrPermission) { // what this process may not see, it has not started
@@ -71,53 +75,94 @@ func (c choice) each(visit func(proc.Proc) error) error {
 	return err
 }
 
-// endProcesses ends those that have the attachment's brand, or live with its device, whatever has become of its path.
-func (a Attachment) endProcesses() error {
-	branded := choice(a.Brand().On).end()
-	occupied, err := Occupied()
-	for _, path := range occupied[a.ID] {
-		namespace, failed := openNamespace(path)
-		if failed == nil {
-			if a.Namespace = PathOf(namespace); a.exists() {
-				failed = residents(namespace).end()
-			}
-			_ = namespace.Close()
+// StopGrace is how long a process has between SIGTERM and SIGKILL.
+const StopGrace = 10 * time.Second
+
+// EndProcesses ends all that live in a task's namespace. Unless grace is zero, they get SIGTERM and that long first.
+func EndProcesses(namespace *os.File, grace time.Duration) error {
+	home, err := homeNamespace()
+	if err != nil {
+		return err
+	} else if inodeAt(PathOf(home)) == inodeAt(PathOf(namespace)) {
+		return errors.New("the namespace is the machine's own")
+	}
+	inside := residents(namespace)
+	if grace > 0 {
+		left, err := inside.signal(unix.SIGTERM)
+		if left && err == nil {
+			left, err = inside.outlast(grace, 0)
 		}
-		if !processGone(failed) {
-			err = errors.Join(err, failed)
+		if !left && err == nil {
+			return nil
 		}
 	}
-	return errors.Join(branded, err)
+	left, err := inside.outlast(endPatience, unix.SIGKILL)
+	if left && err == nil {
+		return errors.New("a process that was killed has yet to end")
+	}
+	return err
 }
 
-// end kills the processes, and waits until none is left.
-func (c choice) end() error {
-	for began := time.Now(); time.Since(began) < endPatience; time.Sleep(time.Millisecond + time.Since(began)/4) {
-		found := false
-		if err := c.each(func(p proc.Proc) error {
-			found = true
-			process, _ := os.FindProcess(p.PID) // which holds on to it, so that the second look is at the one that is killed
-			defer func() { _ = process.Release() }()
-			if chosen, err := c(p.PID); !chosen {
-				return err
-			} else if err := process.Kill(); !errors.Is(err, os.ErrProcessDone) {
-				return err
-			}
-			return nil
-		}); err != nil || !found {
+// outlast repeats a signal until no process is left, and reports whether patience ran out first.
+func (c choice) outlast(patience time.Duration, sig unix.Signal) (left bool, err error) {
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(min(time.Millisecond+time.Since(began)/4, time.Second/2)) {
+		if left, err = c.signal(sig); !left || err != nil {
+			return left, err
+		}
+	}
+	return true, nil
+}
+
+func (c choice) signal(sig unix.Signal) (found bool, err error) {
+	var signalled []proc.Proc
+	err = c.each(func(p proc.Proc) error {
+		process, _ := os.FindProcess(p.PID) // which holds on to it, so that the second look is at the one that is signalled
+		defer func() { _ = process.Release() }()
+		found = true
+		if chosen, err := c(p.PID); !chosen {
 			return err
 		}
+		signalled = append(signalled, p)
+		if err := process.Signal(sig); !errors.Is(err, os.ErrProcessDone) {
+			return err
+		}
+		return nil
+	})
+	if sig == unix.SIGKILL && err == nil {
+		err = thawKilled(signalled)
 	}
-	return errors.New("a process that was killed has yet to end")
+	return found, err
 }
 
-// unattended reports whether the `perch run` that made an attachment has died. Only its paths are a thread's.
-func (a Attachment) unattended() bool {
-	if thread, _ := filepath.Match("/proc/*/task/*/ns/net", a.Namespace); !thread || a.Machine || a.Network != "" || a.Sight != sight() {
+// thawKilled lets killed processes end, which the freezer of cgroup v1 keeps them from. It leaves a cgroup frozen that
+// has any other.
+func thawKilled(killed []proc.Proc) (err error) {
+	members := map[string]int{}
+	for _, p := range killed {
+		groups, _ := p.Cgroups() // it may have ended
+		for _, group := range groups {
+			if group.HierarchyID != 0 && frozen(group) {
+				members[filepath.Join("/sys/fs/cgroup/freezer", group.Path)]++
+			}
+		}
+	}
+	for dir, ours := range members {
+		if all, _ := os.ReadFile(filepath.Join(dir, "cgroup.procs")); len(strings.Fields(string(all))) == ours {
+			err = errors.Join(err, os.WriteFile(filepath.Join(dir, "freezer.state"), []byte("THAWED"), 0))
+		}
+	}
+	return err
+}
+
+// Attended reports whether the `perch run` that made an attachment is alive. It stops its program by itself once the
+// device has gone, and may then still have output to pass on. Only its paths are a thread's.
+func (a Attachment) Attended() bool {
+	if thread, _ := filepath.Match("/proc/*/task/*/ns/net", a.Namespace); !thread || a.Network != "" {
 		return false
 	}
-	_, err := os.Stat(a.Namespace)
-	return errors.Is(err, fs.ErrNotExist)
+	namespace, err := a.openAt(a.Namespace)
+	_ = namespace.Close()
+	return namespace != nil || err != nil || cmp.Or(a.Sight, sight()) != sight()
 }
 
 // HasStopped reports whether a process that lives in a namespace has been stopped, by a signal, a tracer or its cgroup.

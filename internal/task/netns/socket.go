@@ -1,7 +1,6 @@
 package netns
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,12 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/unixmsg"
 )
 
 const (
 	// callPatience bounds one exchange, so that a paused process holds nobody up for long.
 	callPatience = 5 * time.Second
-	maxMessage   = 16 << 10
 	maxCalls     = 64
 )
 
@@ -66,6 +65,8 @@ type Reply struct {
 	HasTask bool `json:"hasTask,omitempty"`
 	// Epoch is then that copy's.
 	Epoch uint32 `json:"epoch,omitempty"`
+	// Moving is the token of that copy while a mover has it.
+	Moving string `json:"moving,omitempty"`
 	// Awaited says that a move is bringing it from another machine, and has no namespace for it yet.
 	Awaited bool `json:"awaited,omitempty"`
 	// Parked says that packets which the task has sent wait for a gateway.
@@ -134,10 +135,10 @@ func (m *Machine) Call(agent addr.Locator, request Request) (reply Reply, err er
 			return err
 		}
 		defer func() { _ = conn.Close() }()
-		if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), Send(conn, request, request.Device)); err != nil {
+		if err := errors.Join(conn.SetDeadline(time.Now().Add(callPatience)), unixmsg.Send(conn, request, request.Device)); err != nil {
 			return err
 		}
-		if reply.Device, err = Receive(conn, &reply); err == nil && reply.Error != "" {
+		if reply.Device, err = unixmsg.ReceiveOne(conn, &reply); err == nil && reply.Error != "" {
 			return errors.New(reply.Error)
 		}
 		return err
@@ -200,11 +201,11 @@ func answer(conn *net.UnixConn, handle func(Request) Reply) {
 	defer func() { _ = conn.Close() }()
 	_ = conn.SetDeadline(time.Now().Add(callPatience))
 	var request Request
-	offered, err := Receive(conn, &request)
+	offered, err := unixmsg.ReceiveOne(conn, &request)
 	if request.Device = offered; err == nil {
 		reply := handle(request)
 		_ = offered.Close()
-		_ = Send(conn, reply, reply.Device)
+		_ = unixmsg.Send(conn, reply, reply.Device)
 		_ = reply.Device.Close()
 	}
 }
@@ -219,37 +220,4 @@ func (s *Server) Reachable() bool {
 func (s *Server) Close() error {
 	defer s.running.Wait()
 	return s.listener.Close()
-}
-
-// Send writes one message to a SOCK_SEQPACKET socket, with a file unless that is nil.
-func Send(conn *net.UnixConn, v any, file *os.File) error {
-	body, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	var rights []byte
-	if file != nil {
-		rights = unix.UnixRights(int(file.Fd()))
-	}
-	_, _, err = conn.WriteMsgUnix(body, rights, nil)
-	return err
-}
-
-// Receive reads what Send wrote. The caller must close the file.
-func Receive(conn *net.UnixConn, v any) (file *os.File, err error) {
-	body, control := make([]byte, maxMessage), make([]byte, unix.CmsgLen(4))
-	n, controlLen, _, _, err := conn.ReadMsgUnix(body, control)
-	if err != nil {
-		return nil, err
-	}
-	if messages, _ := unix.ParseSocketControlMessage(control[:controlLen]); len(messages) > 0 {
-		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) > 0 {
-			file = os.NewFile(uintptr(fds[0]), "passed")
-		}
-	}
-	if err := json.Unmarshal(body[:n], v); err != nil {
-		_ = file.Close()
-		return nil, err
-	}
-	return file, nil
 }

@@ -17,12 +17,8 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-const (
-	// connectPatience is how long a new task's agent may take to hear of it.
-	connectPatience = 5 * time.Second
-	// epochPatience is how long Claim waits for a store that it can do without.
-	epochPatience = 2 * time.Second
-)
+// connectPatience is how long a new task's agent may take to hear of it.
+const connectPatience = 5 * time.Second
 
 // CallStore lends f a connection over which it may act as a host at an agent's IP address. Reading needs no agent.
 func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client) error) error {
@@ -34,40 +30,48 @@ func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client)
 	return f(store)
 }
 
-// Claim is Attach for an address that a user gave. It refuses one that no task has, since the namespace would later
-// answer for whichever task got it. It also learns the task's epoch, since an agent here may have yet to hear that
-// its copy was given up. It can do without the store if an agent here has the task, and does for one that is arriving.
+// Claim is Attach for an address that a user gave. It must know which copy is meant, since an agent here may have yet to
+// hear that its own was given up. The caller may say so, by LeastEpoch or by the token of an open move, and a move
+// that awaits a namespace says so too. Otherwise only the store can.
 func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment) (Attachment, error) {
+	if a.Copy != "" && !isToken(a.Copy) {
+		return a, fmt.Errorf("%s is %q, which is no step's token", TokenVariable, a.Copy)
+	}
 	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
-	here := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return !h.HasTask })
-	if err == nil && (len(here) != 1 || !here[0].Awaited) {
-		ctx := ctx
-		if len(here) > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, epochPatience)
-			defer cancel()
+	meant := func(h Host) bool {
+		if a.LeastEpoch != 0 {
+			return h.Epoch == a.LeastEpoch
 		}
-		var task client.Task
-		err = CallStore(keys, 0, func(store *client.Client) (err error) {
-			task, err = store.GetTask(ctx, a.ID)
-			return err
-		})
-		if a.LeastEpoch = task.Epoch; task.State == client.TaskDeleted {
-			err = errors.New("its task has been deleted")
-		} else if !slices.Contains([]string{Kind, wire.MachineKind, "unknown", ""}, task.Kind) { // a restore may leave it unknown
-			err = fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, Kind)
-		} else if len(here) > 0 && client.ReasonOf(err) != client.NotFound {
-			err = nil
-		}
+		return h.Awaited || (a.Copy != "" && h.Moving == a.Copy)
+	}
+	if err == nil && !slices.ContainsFunc(hosts, meant) {
+		a.LeastEpoch, err = currentEpoch(ctx, keys, a.ID, a.LeastEpoch)
 	}
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
-	epoch := a.LeastEpoch
-	for _, h := range here {
-		epoch = max(epoch, h.Epoch)
+	return m.Attach(a)
+}
+
+// currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no
+// task has, since the namespace would later answer for whichever task got it.
+func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want uint32) (uint32, error) {
+	var task client.Task
+	err := CallStore(keys, 0, func(store *client.Client) (err error) {
+		task, err = store.GetTask(ctx, id)
+		return err
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case task.State == client.TaskDeleted:
+		return 0, errors.New("its task has been deleted")
+	case !slices.Contains([]string{Kind, wire.MachineKind, "unknown", ""}, task.Kind): // a restore may leave it unknown
+		return 0, fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, Kind)
+	case want != 0 && want != task.Epoch:
+		return 0, fmt.Errorf("its task has epoch %d, not %d", task.Epoch, want)
 	}
-	return m.attachAfterDiscards(ctx, a, epoch, hosts)
+	return task.Epoch, nil
 }
 
 // RemoveOutlived removes the attachments that wait for a task which has been deleted, of which only its own host is told.
@@ -266,13 +270,13 @@ func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachme
 				return err
 			}
 			// The store may close a move while its checkpoint runs. This comes before owns, which the move's ending settles.
-			debts, err := m.debts(a.ID, task.Epoch+1, []Host{{Agent: task.Locator}})
+			open, err := m.AwaitsEnding(task.Locator, a.ID, task.Epoch)
 			if err != nil {
 				return err
 			}
 			if ours, err := owns(); !ours {
 				return err
-			} else if task.State == client.TaskMoving || slices.ContainsFunc(debts, func(d debt) bool { return d.Epoch == task.Epoch }) {
+			} else if task.State == client.TaskMoving || open {
 				return errUnsettled
 			}
 			if task.Locator.AddrPort().Addr() != from.AddrPort().Addr() {

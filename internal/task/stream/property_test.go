@@ -8,8 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"perch.example/perch/addr"
 	"pgregory.net/rapid"
+
+	"perch.example/perch/addr"
 )
 
 // model is what each end has sent.

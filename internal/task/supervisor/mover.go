@@ -53,8 +53,8 @@ func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) 
 		logger.Error("cannot watch every restored task", "err", err)
 	}
 	for _, a := range all {
-		if _, err := os.Lstat(socketPath(dir, a.ID)); err == nil && a.Disposable {
-			m.watch(mover.Task{ID: a.ID, Dir: machine.Dir(), Namespace: a.Namespace})
+		if t := (mover.Task{ID: a.ID, Token: a.CopyToken(), Dir: machine.Dir()}); a.Disposable && exists(SocketPath(t)) {
+			m.watch(t)
 		}
 	}
 	return m, nil
@@ -67,7 +67,7 @@ func (m *Mover) watch(t mover.Task) {
 			m.logger.Error("cannot report that a task has ended", "task", t.ID, "err", err)
 		}
 	}
-	conn, err := net.Dial("unixpacket", socketPath(t.Dir, t.ID))
+	conn, err := net.Dial("unixpacket", SocketPath(t))
 	if absent(err) {
 		report()
 		return
@@ -99,7 +99,7 @@ func (m *Mover) unwatch(id addr.ID, next net.Conn) {
 // absent reports whether a call failed because the task has no supervisor.
 func absent(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ECONNREFUSED) }
 
-func supervisorOf(t mover.Task) mover.Mover { return mover.Socket(socketPath(t.Dir, t.ID)) }
+func supervisorOf(t mover.Task) mover.Mover { return mover.Socket(SocketPath(t)) }
 
 // call runs a step at the task's supervisor. A container that runc started here gets one for the length of a move.
 func (m *Mover) call(t mover.Task, step func(mover.Mover) error) error {
@@ -162,7 +162,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
 	head, device, _ := strings.Cut(strings.TrimSpace(string(line)), deviceMark)
 	name, all := strings.CutSuffix(head, privileged)
-	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
+	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
 	if s.Kind != programKind && s.Kind != containerKind {
 		return fmt.Errorf("the source sent %.20q, so it does not have the CRIU mover", s.Kind)
 	}
@@ -182,8 +182,12 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	if err != nil {
 		return errors.Join(err, namespace.Close())
 	}
-	t.Namespace = namespace.Path()
-	return supervisorOf(t).PrepareRestore(ctx, t, rest)
+	opened, err := os.Open(namespace.Path())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = opened.Close() }()
+	return supervisorOf(t).PrepareRestore(ctx, t.In(opened), rest)
 }
 
 // Restore implements mover.Mover.
@@ -219,7 +223,7 @@ func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	t.Container = cmp.Or(t.Container, string(restored)) // for a new supervisor, if its own has died
 	err = m.call(t, func(s mover.Mover) error { return s.Discard(ctx, t) })
 	if absent(err) {
-		return nil
+		return os.RemoveAll(SocketPath(t))
 	}
 	return err
 }

@@ -25,20 +25,25 @@ var errEnding = errors.New("the program is ending")
 // steps runs a workload's steps for the agent.
 type steps struct{ *supervisor }
 
-func (s steps) do(t mover.Task, step func() error) error {
+func (s steps) do(step func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t.Namespace != "" {
-		s.Task.Namespace = t.Namespace // a target's supervisor starts before its name for that is known
-	}
 	return step()
+}
+
+// lasting returns the task with a namespace that stays open, for work that may outlast its step.
+func (s steps) lasting(t mover.Task) (_ mover.Task, err error) {
+	if s.namespace == nil && t.NetNS != nil {
+		s.namespace, err = duplicate(t.NetNS)
+	}
+	return t.In(s.namespace), err
 }
 
 func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	if s.behind() {
 		return errors.New("the dump of an aborted move is still running")
 	}
-	return s.do(t, func() error {
+	return s.do(func() error {
 		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
 			return errEnding
 		}
@@ -86,12 +91,15 @@ func (s steps) await(ctx context.Context, step func() error) (ended bool, err er
 
 // Checkpoint returns once it is cancelled, though a dump cannot be interrupted.
 func (s steps) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	_, err := s.await(ctx, func() error { return s.checkpoint(ctx, t, state) })
+	t, err := s.lasting(t)
+	if err == nil {
+		_, err = s.await(ctx, func() error { return s.checkpoint(ctx, t, state) })
+	}
 	return err
 }
 
 func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return s.do(t, func() error {
+	return s.do(func() error {
 		if s.rootEnded {
 			return errEnding
 		} else if err := cmp.Or(context.Cause(ctx), s.mail.obstacle()); err != nil {
@@ -123,7 +131,7 @@ func (s steps) readNetwork(t mover.Task) (network criu.Network, err error) {
 }
 
 func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
-	return s.do(t, func() error {
+	return s.do(func() error {
 		s.held = true
 		var network criu.Settings
 		rest := bufio.NewReader(preface)
@@ -139,7 +147,7 @@ func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Read
 }
 
 func (s steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
-	return s.do(t, func() error { return s.workload.Restore(ctx, t, state) })
+	return s.do(func() error { return s.workload.Restore(ctx, t, state) })
 }
 
 // Resume does not fail for a dump that outlasts it. The program then runs as soon as that has ended.
@@ -150,7 +158,7 @@ func (s steps) Resume(ctx context.Context, t mover.Task) error {
 	patience, cancel := context.WithTimeout(ctx, resumePatience)
 	defer cancel()
 	ended, err := s.await(patience, func() error {
-		err := s.resume(context.WithoutCancel(ctx), t)
+		err := s.resume(context.WithoutCancel(ctx), t.In(s.namespace))
 		if err != nil { // of which the agent may never hear
 			fmt.Fprintln(os.Stderr, "perch: after an aborted move:", err)
 		}
@@ -198,7 +206,7 @@ func (s steps) Discard(ctx context.Context, t mover.Task) error {
 		case <-time.After(2 * StopGrace): // even SIGKILL waits for some calls
 		}
 	}
-	return s.do(t, func() error {
+	return s.do(func() error {
 		defer s.leave()
 		return s.workload.Discard(ctx, t)
 	})
@@ -207,7 +215,7 @@ func (s steps) Discard(ctx context.Context, t mover.Task) error {
 // leave ends the supervisor, and frees its socket's name at once for the task's next one.
 func (s *supervisor) leave() {
 	s.discard.Do(func() {
-		_ = os.Remove(socketPath(s.Task.Dir, s.Task.ID)) // or the next one replaces it
+		_ = os.Remove(SocketPath(s.Task)) // or the next one replaces it
 		close(s.discarded)
 	})
 }

@@ -50,7 +50,8 @@ type supervisor struct {
 	discarded chan struct{}
 	discard   sync.Once
 	// late closes when a cancelled checkpoint has ended, and the resumes behind it. Only steps use it, which never overlap.
-	late chan struct{}
+	late      chan struct{}
+	namespace *os.File // the copy's, for those
 }
 
 // Main supervises a task until it ends or leaves, and returns its program's exit code.
