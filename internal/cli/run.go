@@ -150,7 +150,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		fmt.Fprintf(a.stderr, "perch: running as %v\n", attachment.ID)
 	}
 	var program *supervisor.Process
-	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir()}
+	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir(), Namespace: attachment.Namespace}
 	err = namespace.Do(func() (err error) {
 		program, err = supervisor.Start(task, attachment.Brand(), confinement, args, a.stdin, a.stdout, a.stderr)
 		return err
