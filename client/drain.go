@@ -27,6 +27,10 @@ type DrainRequest struct {
 	Mode   DrainMode // empty is MoveAll
 	Paused bool
 	Reason string // of its cordon; may be empty
+	// AllowCold has a task that cannot move live stopped, and started afresh at its target, unless it forbids that.
+	AllowCold bool
+	// Deadline, from the drain's start, does the same with whatever is left when time runs short. It implies AllowCold.
+	Deadline time.Duration
 }
 
 // A DrainMode says which tasks a drain moves. It waits for the others to be moved or deleted.
@@ -67,6 +71,9 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 	if r.Over < 0 {
 		return nil, invalid("the time to spread the drain over is negative")
 	}
+	if r.Deadline < 0 {
+		return nil, invalid("the drain's deadline is negative")
+	}
 	mode, err := enumOf[perchv1.DrainMode](r.Mode, "DRAIN_MODE_", perchv1.DrainMode_value)
 	if err != nil {
 		return nil, invalid(fmt.Sprintf("a drain has no mode %q", r.Mode))
@@ -75,6 +82,7 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
 		OverMs: uint64(r.Over.Milliseconds()), Parallel: count("the number of parallel moves", r.Parallel),
 		Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
+		AllowCold: r.AllowCold, DeadlineMs: uint64(max(r.Deadline.Milliseconds(), min(int64(r.Deadline), 1))), // none rounds to zero
 		Plan: each(r.Steps, func(s Step) *perchv1.PlanStep {
 			return &perchv1.PlanStep{Address: taskText(s.ID, s.Name), To: s.To, Order: count("an order", s.Order), Group: s.Group}
 		}),
@@ -102,6 +110,7 @@ type MoveStarted struct {
 	MoveID   addr.Revision
 	From, To string
 	Name     string // the task's, when the event was sent
+	Cold     bool   // the task is stopped, and started afresh
 }
 
 // MoveEnded says how a move ended. One that was refused or aborted is tried again.
@@ -114,6 +123,7 @@ type MoveEnded struct {
 	Detail       string
 	Cause        Cause
 	Name         string // the task's, when the event was sent
+	Cold         bool
 }
 
 // HostEmptied says that a host's last move has committed.
@@ -236,7 +246,7 @@ func (d *drain) deliver(event *perchv1.DrainEvent) {
 	switch e := event.Event.(type) {
 	case *perchv1.DrainEvent_MoveStarted:
 		m := e.MoveStarted
-		d.report(MoveStarted{idFrom(m.Address), addr.Revision(m.MoveId), m.From, m.To, m.Name})
+		d.report(MoveStarted{idFrom(m.Address), addr.Revision(m.MoveId), m.From, m.To, m.Name, m.Cold})
 	case *perchv1.DrainEvent_MoveEnded:
 		ended := moveEndedFrom(e.MoveEnded)
 		switch ended.Outcome {
@@ -267,6 +277,7 @@ func moveEndedFrom(m *perchv1.MoveEnded) MoveEnded {
 		Mapping: addr.Mapping{ID: idFrom(m.Address), Locator: locatorFrom(m.Locator), Version: addr.Revision(m.Version), Epoch: m.Epoch},
 		MoveID:  addr.Revision(m.MoveId),
 		Name:    m.Name,
+		Cold:    m.Cold,
 		From:    m.From,
 		To:      m.To,
 		Outcome: outcomeFrom(m.Result.GetOutcome()),

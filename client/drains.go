@@ -23,12 +23,13 @@ const (
 // An Obstacle is a kind of thing that a drain waits for.
 type Obstacle string
 
-// The first four are faults. The rest are what a caller asked for.
+// The first five are faults. The rest are what a caller asked for.
 const (
 	WaitsForRouter Obstacle = "no_router"
 	WaitsForHost   Obstacle = "silent_host"
 	WaitsUnmovable Obstacle = "unmovable"
 	WaitsForTarget Obstacle = "no_target"
+	WaitsOverdue   Obstacle = "overdue"
 	WaitsPaused    Obstacle = "paused"
 	WaitsForDrain  Obstacle = "other_drain"
 	WaitsForGroup  Obstacle = "group_held"
@@ -71,6 +72,7 @@ func drainInfoFrom(d *perchv1.Drain) DrainInfo {
 			RequestID: d.GetId(), Rack: d.GetRack(), Hosts: each(d.GetHosts(), (*perchv1.Host).GetName), Targets: d.GetTargets(),
 			ExcludeRacks: d.GetExcludeRacks(), Over: time.Duration(d.GetOverMs()) * time.Millisecond, Parallel: int(d.GetParallel()),
 			Mode: nameOf[DrainMode](d.GetMode(), "DRAIN_MODE_"), Reason: d.GetReason(), Paused: d.GetState() == perchv1.DrainState_DRAIN_STATE_PAUSED,
+			AllowCold: d.GetAllowCold(), Deadline: time.Duration(d.GetDeadlineMs()) * time.Millisecond,
 			Plan: Plan{GroupLimits: make(map[string]int)},
 		},
 		State: nameOf[DrainState](d.GetState(), "DRAIN_STATE_"), Detail: d.GetDetail(),
@@ -123,9 +125,11 @@ type DrainUpdate struct {
 	Unplan      []addr.ID
 	UnplanNames []string
 	// Nil leaves each of the rest as it is. Setting Paused to false also has unmovable tasks tried afresh.
-	Over     *time.Duration
-	Parallel *int
-	Paused   *bool
+	Over      *time.Duration
+	Parallel  *int
+	Paused    *bool
+	AllowCold *bool
+	Deadline  *time.Duration // from now; zero removes it
 }
 
 // UpdateDrain changes a drain's plan or pace, or pauses or resumes it.
@@ -137,11 +141,17 @@ func (c *Client) UpdateDrain(ctx context.Context, u DrainUpdate) error {
 	if u.Parallel != nil {
 		settings.Parallel = *u.Parallel
 	}
+	if u.Deadline != nil {
+		settings.Deadline = *u.Deadline
+	}
 	m, err := settings.message()
 	if err != nil {
 		return err
 	}
 	request := &perchv1.UpdateDrainRequest{Id: u.ID, Plan: m.Plan, GroupLimits: m.GroupLimits, Unplan: append(each(u.Unplan, addr.ID.String), u.UnplanNames...), Paused: u.Paused}
+	if request.AllowCold = u.AllowCold; u.Deadline != nil {
+		request.DeadlineMs = &m.DeadlineMs
+	}
 	if u.Over != nil {
 		request.OverMs = &m.OverMs
 	}

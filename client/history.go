@@ -23,6 +23,7 @@ type Change struct {
 	Cause             Cause // of an abort or a loss
 	Detail            string
 	Frozen            time.Duration // for the move that the change ends, if a host said
+	Cold              bool          // that move is
 }
 
 // A History is a task's changes in the revisions above After and up to Through, oldest first.
@@ -85,7 +86,7 @@ func (c *Client) FindHistory(ctx context.Context, task string) (History, error) 
 func changeFrom(c *perchv1.TaskChange) Change {
 	change := Change{
 		Event: eventFrom(c.Event), Host: c.Host, Caller: c.Caller, RequestID: c.RequestId, Term: c.Term, Drain: c.Drain,
-		Cause: causeFrom(c.Cause), Detail: c.Detail, Frozen: time.Duration(c.FrozenUs) * time.Microsecond,
+		Cause: causeFrom(c.Cause), Detail: c.Detail, Frozen: time.Duration(c.FrozenUs) * time.Microsecond, Cold: c.Cold,
 	}
 	if c.AppliedAt != 0 {
 		change.Time = time.Unix(c.AppliedAt, 0)

@@ -22,6 +22,8 @@ type MoveRequest struct {
 	// AllowEmptyRacks lets ExcludeRacks name racks that have been retired or are yet to be filled.
 	// Without it those are a NotFound error, since they may be typing mistakes.
 	AllowEmptyRacks bool
+	// Cold stops the task, and starts it afresh at the target under the same address.
+	Cold bool
 }
 
 // Moved describes a move that has ended.
@@ -37,7 +39,7 @@ func (c *Client) Move(ctx context.Context, r MoveRequest) (Moved, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Move, &perchv1.MoveRequest{
 		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), To: r.To,
-		ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
+		ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks), Cold: r.Cold,
 	})
 	return Moved{addr.Revision(answer.GetMoveId()), taskFrom(answer.GetTask()), answer.GetFrom(), answer.GetTo()}, err
 }
@@ -58,7 +60,10 @@ const (
 	RestoreFailed    Cause = "restore_failed"
 	ResumeFailed     Cause = "resume_failed"
 	CheckpointFailed Cause = "checkpoint_failed"
-	TaskFailed       Cause = "task_failed" // the task ended by itself
+	TaskFailed       Cause = "task_failed"   // the task ended by itself
+	HasObstacle      Cause = "obstacle"      // found before any freeze
+	NoRoom           Cause = "no_room"       // at the target
+	DeadlineNear     Cause = "deadline_near" // the store cancelled it, to move the task cold
 )
 
 func causeFrom(c perchv1.Cause) Cause { return nameOf[Cause](c, "CAUSE_") }

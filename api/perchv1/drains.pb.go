@@ -78,6 +78,59 @@ func (DrainState) EnumDescriptor() ([]byte, []int) {
 	return file_perch_v1_drains_proto_rawDescGZIP(), []int{0}
 }
 
+type MoveMethod int32
+
+const (
+	MoveMethod_MOVE_METHOD_UNSPECIFIED MoveMethod = 0
+	MoveMethod_MOVE_METHOD_LIVE        MoveMethod = 1
+	// It is stopped, and started afresh under the same address.
+	MoveMethod_MOVE_METHOD_COLD    MoveMethod = 2
+	MoveMethod_MOVE_METHOD_BLOCKED MoveMethod = 3
+)
+
+// Enum value maps for MoveMethod.
+var (
+	MoveMethod_name = map[int32]string{
+		0: "MOVE_METHOD_UNSPECIFIED",
+		1: "MOVE_METHOD_LIVE",
+		2: "MOVE_METHOD_COLD",
+		3: "MOVE_METHOD_BLOCKED",
+	}
+	MoveMethod_value = map[string]int32{
+		"MOVE_METHOD_UNSPECIFIED": 0,
+		"MOVE_METHOD_LIVE":        1,
+		"MOVE_METHOD_COLD":        2,
+		"MOVE_METHOD_BLOCKED":     3,
+	}
+)
+
+func (x MoveMethod) Enum() *MoveMethod {
+	p := new(MoveMethod)
+	*p = x
+	return p
+}
+
+func (x MoveMethod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (MoveMethod) Descriptor() protoreflect.EnumDescriptor {
+	return file_perch_v1_drains_proto_enumTypes[1].Descriptor()
+}
+
+func (MoveMethod) Type() protoreflect.EnumType {
+	return &file_perch_v1_drains_proto_enumTypes[1]
+}
+
+func (x MoveMethod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use MoveMethod.Descriptor instead.
+func (MoveMethod) EnumDescriptor() ([]byte, []int) {
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{1}
+}
+
 // A drain is kept while it is open, and for ten minutes after.
 type Drain struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -101,10 +154,13 @@ type Drain struct {
 	Term   uint64 `protobuf:"varint,13,opt,name=term,proto3" json:"term,omitempty"`
 	AgeMs  uint64 `protobuf:"varint,14,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Its settings, as in DrainRequest.
-	Mode     DrainMode `protobuf:"varint,15,opt,name=mode,proto3,enum=perch.v1.DrainMode" json:"mode,omitempty"`
-	Reason   string    `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
-	OverMs   uint64    `protobuf:"varint,17,opt,name=over_ms,json=overMs,proto3" json:"over_ms,omitempty"`
-	Parallel uint32    `protobuf:"varint,18,opt,name=parallel,proto3" json:"parallel,omitempty"`
+	Mode      DrainMode `protobuf:"varint,15,opt,name=mode,proto3,enum=perch.v1.DrainMode" json:"mode,omitempty"`
+	Reason    string    `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
+	OverMs    uint64    `protobuf:"varint,17,opt,name=over_ms,json=overMs,proto3" json:"over_ms,omitempty"`
+	Parallel  uint32    `protobuf:"varint,18,opt,name=parallel,proto3" json:"parallel,omitempty"`
+	AllowCold bool      `protobuf:"varint,24,opt,name=allow_cold,json=allowCold,proto3" json:"allow_cold,omitempty"`
+	// From its start, as age_ms is.
+	DeadlineMs uint64 `protobuf:"varint,25,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// Only GetDrain gives the rest.
 	Hosts        []*Host  `protobuf:"bytes,19,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	Targets      []string `protobuf:"bytes,20,rep,name=targets,proto3" json:"targets,omitempty"`
@@ -272,6 +328,20 @@ func (x *Drain) GetParallel() uint32 {
 	return 0
 }
 
+func (x *Drain) GetAllowCold() bool {
+	if x != nil {
+		return x.AllowCold
+	}
+	return false
+}
+
+func (x *Drain) GetDeadlineMs() uint64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
 func (x *Drain) GetHosts() []*Host {
 	if x != nil {
 		return x.Hosts
@@ -360,6 +430,190 @@ func (x *StartDrainResponse) GetId() string {
 	return ""
 }
 
+type CheckDrainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refused if the drain would be, except for the want of a target. Otherwise committed.
+	Result *Result `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// No task is blocked, and there are no obstacles.
+	CanFinish bool `protobuf:"varint,2,opt,name=can_finish,json=canFinish,proto3" json:"can_finish,omitempty"`
+	// In the plan's order.
+	Tasks []*TaskForecast `protobuf:"bytes,3,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Those that are no single task's, for people.
+	Obstacles     []string `protobuf:"bytes,4,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckDrainResponse) Reset() {
+	*x = CheckDrainResponse{}
+	mi := &file_perch_v1_drains_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckDrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckDrainResponse) ProtoMessage() {}
+
+func (x *CheckDrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_drains_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckDrainResponse.ProtoReflect.Descriptor instead.
+func (*CheckDrainResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckDrainResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *CheckDrainResponse) GetCanFinish() bool {
+	if x != nil {
+		return x.CanFinish
+	}
+	return false
+}
+
+func (x *CheckDrainResponse) GetTasks() []*TaskForecast {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *CheckDrainResponse) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
+// What a drain would do with one task.
+type TaskForecast struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	From    string                 `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// Empty if it is blocked. A drain may choose another, unless its plan names one.
+	To     string     `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
+	Method MoveMethod `protobuf:"varint,5,opt,name=method,proto3,enum=perch.v1.MoveMethod" json:"method,omitempty"`
+	// Zero if the task's host cannot tell.
+	MemoryBytes uint64 `protobuf:"varint,6,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	DiskBytes   uint64 `protobuf:"varint,7,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Why it is blocked or would move cold, and what would mend that. They are for people.
+	Obstacle      string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Remedy        string `protobuf:"bytes,9,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TaskForecast) Reset() {
+	*x = TaskForecast{}
+	mi := &file_perch_v1_drains_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TaskForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TaskForecast) ProtoMessage() {}
+
+func (x *TaskForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_drains_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TaskForecast.ProtoReflect.Descriptor instead.
+func (*TaskForecast) Descriptor() ([]byte, []int) {
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TaskForecast) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetMethod() MoveMethod {
+	if x != nil {
+		return x.Method
+	}
+	return MoveMethod_MOVE_METHOD_UNSPECIFIED
+}
+
+func (x *TaskForecast) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *TaskForecast) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *TaskForecast) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *TaskForecast) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
 type GetDrainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -369,7 +623,7 @@ type GetDrainRequest struct {
 
 func (x *GetDrainRequest) Reset() {
 	*x = GetDrainRequest{}
-	mi := &file_perch_v1_drains_proto_msgTypes[2]
+	mi := &file_perch_v1_drains_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +635,7 @@ func (x *GetDrainRequest) String() string {
 func (*GetDrainRequest) ProtoMessage() {}
 
 func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[2]
+	mi := &file_perch_v1_drains_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +648,7 @@ func (x *GetDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainRequest.ProtoReflect.Descriptor instead.
 func (*GetDrainRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{2}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetDrainRequest) GetId() string {
@@ -414,7 +668,7 @@ type GetDrainResponse struct {
 
 func (x *GetDrainResponse) Reset() {
 	*x = GetDrainResponse{}
-	mi := &file_perch_v1_drains_proto_msgTypes[3]
+	mi := &file_perch_v1_drains_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +680,7 @@ func (x *GetDrainResponse) String() string {
 func (*GetDrainResponse) ProtoMessage() {}
 
 func (x *GetDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[3]
+	mi := &file_perch_v1_drains_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +693,7 @@ func (x *GetDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDrainResponse.ProtoReflect.Descriptor instead.
 func (*GetDrainResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{3}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetDrainResponse) GetDrain() *Drain {
@@ -470,7 +724,7 @@ type ListDrainsRequest struct {
 
 func (x *ListDrainsRequest) Reset() {
 	*x = ListDrainsRequest{}
-	mi := &file_perch_v1_drains_proto_msgTypes[4]
+	mi := &file_perch_v1_drains_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +736,7 @@ func (x *ListDrainsRequest) String() string {
 func (*ListDrainsRequest) ProtoMessage() {}
 
 func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[4]
+	mi := &file_perch_v1_drains_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +749,7 @@ func (x *ListDrainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsRequest.ProtoReflect.Descriptor instead.
 func (*ListDrainsRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{4}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListDrainsRequest) GetOpen() bool {
@@ -531,7 +785,7 @@ type ListDrainsResponse struct {
 
 func (x *ListDrainsResponse) Reset() {
 	*x = ListDrainsResponse{}
-	mi := &file_perch_v1_drains_proto_msgTypes[5]
+	mi := &file_perch_v1_drains_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +797,7 @@ func (x *ListDrainsResponse) String() string {
 func (*ListDrainsResponse) ProtoMessage() {}
 
 func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[5]
+	mi := &file_perch_v1_drains_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +810,7 @@ func (x *ListDrainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDrainsResponse.ProtoReflect.Descriptor instead.
 func (*ListDrainsResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{5}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListDrainsResponse) GetDrains() []*Drain {
@@ -591,7 +845,7 @@ type WatchDrainRequest struct {
 
 func (x *WatchDrainRequest) Reset() {
 	*x = WatchDrainRequest{}
-	mi := &file_perch_v1_drains_proto_msgTypes[6]
+	mi := &file_perch_v1_drains_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +857,7 @@ func (x *WatchDrainRequest) String() string {
 func (*WatchDrainRequest) ProtoMessage() {}
 
 func (x *WatchDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[6]
+	mi := &file_perch_v1_drains_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +870,7 @@ func (x *WatchDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchDrainRequest.ProtoReflect.Descriptor instead.
 func (*WatchDrainRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{6}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchDrainRequest) GetId() string {
@@ -647,7 +901,10 @@ type UpdateDrainRequest struct {
 	OverMs      *uint64           `protobuf:"varint,6,opt,name=over_ms,json=overMs,proto3,oneof" json:"over_ms,omitempty"`
 	Parallel    *uint32           `protobuf:"varint,7,opt,name=parallel,proto3,oneof" json:"parallel,omitempty"`
 	// True starts no more moves. False resumes, and has the tasks that could not be moved tried afresh.
-	Paused *bool `protobuf:"varint,8,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	Paused    *bool `protobuf:"varint,8,opt,name=paused,proto3,oneof" json:"paused,omitempty"`
+	AllowCold *bool `protobuf:"varint,9,opt,name=allow_cold,json=allowCold,proto3,oneof" json:"allow_cold,omitempty"`
+	// From now. Zero removes the deadline.
+	DeadlineMs *uint64 `protobuf:"varint,10,opt,name=deadline_ms,json=deadlineMs,proto3,oneof" json:"deadline_ms,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -656,7 +913,7 @@ type UpdateDrainRequest struct {
 
 func (x *UpdateDrainRequest) Reset() {
 	*x = UpdateDrainRequest{}
-	mi := &file_perch_v1_drains_proto_msgTypes[7]
+	mi := &file_perch_v1_drains_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +925,7 @@ func (x *UpdateDrainRequest) String() string {
 func (*UpdateDrainRequest) ProtoMessage() {}
 
 func (x *UpdateDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[7]
+	mi := &file_perch_v1_drains_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +938,7 @@ func (x *UpdateDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrainRequest.ProtoReflect.Descriptor instead.
 func (*UpdateDrainRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{7}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateDrainRequest) GetRequestId() string {
@@ -740,6 +997,20 @@ func (x *UpdateDrainRequest) GetPaused() bool {
 	return false
 }
 
+func (x *UpdateDrainRequest) GetAllowCold() bool {
+	if x != nil && x.AllowCold != nil {
+		return *x.AllowCold
+	}
+	return false
+}
+
+func (x *UpdateDrainRequest) GetDeadlineMs() uint64 {
+	if x != nil && x.DeadlineMs != nil {
+		return *x.DeadlineMs
+	}
+	return 0
+}
+
 func (x *UpdateDrainRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -756,7 +1027,7 @@ type UpdateDrainResponse struct {
 
 func (x *UpdateDrainResponse) Reset() {
 	*x = UpdateDrainResponse{}
-	mi := &file_perch_v1_drains_proto_msgTypes[8]
+	mi := &file_perch_v1_drains_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +1039,7 @@ func (x *UpdateDrainResponse) String() string {
 func (*UpdateDrainResponse) ProtoMessage() {}
 
 func (x *UpdateDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[8]
+	mi := &file_perch_v1_drains_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +1052,7 @@ func (x *UpdateDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateDrainResponse.ProtoReflect.Descriptor instead.
 func (*UpdateDrainResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{8}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UpdateDrainResponse) GetResult() *Result {
@@ -806,7 +1077,7 @@ type CancelDrainRequest struct {
 
 func (x *CancelDrainRequest) Reset() {
 	*x = CancelDrainRequest{}
-	mi := &file_perch_v1_drains_proto_msgTypes[9]
+	mi := &file_perch_v1_drains_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +1089,7 @@ func (x *CancelDrainRequest) String() string {
 func (*CancelDrainRequest) ProtoMessage() {}
 
 func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[9]
+	mi := &file_perch_v1_drains_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +1102,7 @@ func (x *CancelDrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDrainRequest.ProtoReflect.Descriptor instead.
 func (*CancelDrainRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{9}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelDrainRequest) GetRequestId() string {
@@ -871,7 +1142,7 @@ type CancelDrainResponse struct {
 
 func (x *CancelDrainResponse) Reset() {
 	*x = CancelDrainResponse{}
-	mi := &file_perch_v1_drains_proto_msgTypes[10]
+	mi := &file_perch_v1_drains_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +1154,7 @@ func (x *CancelDrainResponse) String() string {
 func (*CancelDrainResponse) ProtoMessage() {}
 
 func (x *CancelDrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_drains_proto_msgTypes[10]
+	mi := &file_perch_v1_drains_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1167,7 @@ func (x *CancelDrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelDrainResponse.ProtoReflect.Descriptor instead.
 func (*CancelDrainResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_drains_proto_rawDescGZIP(), []int{10}
+	return file_perch_v1_drains_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelDrainResponse) GetResult() *Result {
@@ -910,7 +1181,7 @@ var File_perch_v1_drains_proto protoreflect.FileDescriptor
 
 const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xfb\x05\n" +
+	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xbb\x06\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.perch.v1.DrainStateR\x05state\x12\x16\n" +
@@ -932,7 +1203,11 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\x04mode\x18\x0f \x01(\x0e2\x13.perch.v1.DrainModeR\x04mode\x12\x16\n" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12\x17\n" +
 	"\aover_ms\x18\x11 \x01(\x04R\x06overMs\x12\x1a\n" +
-	"\bparallel\x18\x12 \x01(\rR\bparallel\x12$\n" +
+	"\bparallel\x18\x12 \x01(\rR\bparallel\x12\x1d\n" +
+	"\n" +
+	"allow_cold\x18\x18 \x01(\bR\tallowCold\x12\x1f\n" +
+	"\vdeadline_ms\x18\x19 \x01(\x04R\n" +
+	"deadlineMs\x12$\n" +
 	"\x05hosts\x18\x13 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x18\n" +
 	"\atargets\x18\x14 \x03(\tR\atargets\x12#\n" +
 	"\rexclude_racks\x18\x15 \x03(\tR\fexcludeRacks\x12&\n" +
@@ -943,7 +1218,24 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"N\n" +
 	"\x12StartDrainResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"!\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xa9\x01\n" +
+	"\x12CheckDrainResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x1d\n" +
+	"\n" +
+	"can_finish\x18\x02 \x01(\bR\tcanFinish\x12,\n" +
+	"\x05tasks\x18\x03 \x03(\v2\x16.perch.v1.TaskForecastR\x05tasks\x12\x1c\n" +
+	"\tobstacles\x18\x04 \x03(\tR\tobstacles\"\x84\x02\n" +
+	"\fTaskForecast\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\tR\x02to\x12,\n" +
+	"\x06method\x18\x05 \x01(\x0e2\x14.perch.v1.MoveMethodR\x06method\x12!\n" +
+	"\fmemory_bytes\x18\x06 \x01(\x04R\vmemoryBytes\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\a \x01(\x04R\tdiskBytes\x12\x1a\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\x12\x16\n" +
+	"\x06remedy\x18\t \x01(\tR\x06remedy\"!\n" +
 	"\x0fGetDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"U\n" +
 	"\x10GetDrainResponse\x12%\n" +
@@ -960,7 +1252,7 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"J\n" +
 	"\x11WatchDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xa9\x03\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\x92\x04\n" +
 	"\x12UpdateDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
@@ -970,7 +1262,12 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\fgroup_limits\x18\x05 \x03(\v2-.perch.v1.UpdateDrainRequest.GroupLimitsEntryR\vgroupLimits\x12\x1c\n" +
 	"\aover_ms\x18\x06 \x01(\x04H\x00R\x06overMs\x88\x01\x01\x12\x1f\n" +
 	"\bparallel\x18\a \x01(\rH\x01R\bparallel\x88\x01\x01\x12\x1b\n" +
-	"\x06paused\x18\b \x01(\bH\x02R\x06paused\x88\x01\x01\x12\x12\n" +
+	"\x06paused\x18\b \x01(\bH\x02R\x06paused\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"allow_cold\x18\t \x01(\bH\x03R\tallowCold\x88\x01\x01\x12$\n" +
+	"\vdeadline_ms\x18\n" +
+	" \x01(\x04H\x04R\n" +
+	"deadlineMs\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -978,7 +1275,9 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
 	"\b_over_msB\v\n" +
 	"\t_parallelB\t\n" +
-	"\a_paused\"?\n" +
+	"\a_pausedB\r\n" +
+	"\v_allow_coldB\x0e\n" +
+	"\f_deadline_ms\"?\n" +
 	"\x13UpdateDrainResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"s\n" +
 	"\x12CancelDrainRequest\x12\x1d\n" +
@@ -995,7 +1294,13 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\x13DRAIN_STATE_RUNNING\x10\x01\x12\x16\n" +
 	"\x12DRAIN_STATE_PAUSED\x10\x02\x12\x14\n" +
 	"\x10DRAIN_STATE_SAFE\x10\x03\x12\x17\n" +
-	"\x13DRAIN_STATE_ABORTED\x10\x04B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x13DRAIN_STATE_ABORTED\x10\x04*n\n" +
+	"\n" +
+	"MoveMethod\x12\x1b\n" +
+	"\x17MOVE_METHOD_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10MOVE_METHOD_LIVE\x10\x01\x12\x14\n" +
+	"\x10MOVE_METHOD_COLD\x10\x02\x12\x17\n" +
+	"\x13MOVE_METHOD_BLOCKED\x10\x03B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_drains_proto_rawDescOnce sync.Once
@@ -1009,48 +1314,54 @@ func file_perch_v1_drains_proto_rawDescGZIP() []byte {
 	return file_perch_v1_drains_proto_rawDescData
 }
 
-var file_perch_v1_drains_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_drains_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_perch_v1_drains_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_perch_v1_drains_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_perch_v1_drains_proto_goTypes = []any{
 	(DrainState)(0),             // 0: perch.v1.DrainState
-	(*Drain)(nil),               // 1: perch.v1.Drain
-	(*StartDrainResponse)(nil),  // 2: perch.v1.StartDrainResponse
-	(*GetDrainRequest)(nil),     // 3: perch.v1.GetDrainRequest
-	(*GetDrainResponse)(nil),    // 4: perch.v1.GetDrainResponse
-	(*ListDrainsRequest)(nil),   // 5: perch.v1.ListDrainsRequest
-	(*ListDrainsResponse)(nil),  // 6: perch.v1.ListDrainsResponse
-	(*WatchDrainRequest)(nil),   // 7: perch.v1.WatchDrainRequest
-	(*UpdateDrainRequest)(nil),  // 8: perch.v1.UpdateDrainRequest
-	(*UpdateDrainResponse)(nil), // 9: perch.v1.UpdateDrainResponse
-	(*CancelDrainRequest)(nil),  // 10: perch.v1.CancelDrainRequest
-	(*CancelDrainResponse)(nil), // 11: perch.v1.CancelDrainResponse
-	nil,                         // 12: perch.v1.Drain.GroupLimitsEntry
-	nil,                         // 13: perch.v1.UpdateDrainRequest.GroupLimitsEntry
-	(*DrainWait)(nil),           // 14: perch.v1.DrainWait
-	(DrainMode)(0),              // 15: perch.v1.DrainMode
-	(*Host)(nil),                // 16: perch.v1.Host
-	(*PlanStep)(nil),            // 17: perch.v1.PlanStep
-	(*Result)(nil),              // 18: perch.v1.Result
+	(MoveMethod)(0),             // 1: perch.v1.MoveMethod
+	(*Drain)(nil),               // 2: perch.v1.Drain
+	(*StartDrainResponse)(nil),  // 3: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),  // 4: perch.v1.CheckDrainResponse
+	(*TaskForecast)(nil),        // 5: perch.v1.TaskForecast
+	(*GetDrainRequest)(nil),     // 6: perch.v1.GetDrainRequest
+	(*GetDrainResponse)(nil),    // 7: perch.v1.GetDrainResponse
+	(*ListDrainsRequest)(nil),   // 8: perch.v1.ListDrainsRequest
+	(*ListDrainsResponse)(nil),  // 9: perch.v1.ListDrainsResponse
+	(*WatchDrainRequest)(nil),   // 10: perch.v1.WatchDrainRequest
+	(*UpdateDrainRequest)(nil),  // 11: perch.v1.UpdateDrainRequest
+	(*UpdateDrainResponse)(nil), // 12: perch.v1.UpdateDrainResponse
+	(*CancelDrainRequest)(nil),  // 13: perch.v1.CancelDrainRequest
+	(*CancelDrainResponse)(nil), // 14: perch.v1.CancelDrainResponse
+	nil,                         // 15: perch.v1.Drain.GroupLimitsEntry
+	nil,                         // 16: perch.v1.UpdateDrainRequest.GroupLimitsEntry
+	(*DrainWait)(nil),           // 17: perch.v1.DrainWait
+	(DrainMode)(0),              // 18: perch.v1.DrainMode
+	(*Host)(nil),                // 19: perch.v1.Host
+	(*PlanStep)(nil),            // 20: perch.v1.PlanStep
+	(*Result)(nil),              // 21: perch.v1.Result
 }
 var file_perch_v1_drains_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.Drain.state:type_name -> perch.v1.DrainState
-	14, // 1: perch.v1.Drain.waits:type_name -> perch.v1.DrainWait
-	15, // 2: perch.v1.Drain.mode:type_name -> perch.v1.DrainMode
-	16, // 3: perch.v1.Drain.hosts:type_name -> perch.v1.Host
-	17, // 4: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
-	12, // 5: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
-	18, // 6: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
-	1,  // 7: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
-	1,  // 8: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
-	17, // 9: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
-	13, // 10: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
-	18, // 11: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
-	18, // 12: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 1: perch.v1.Drain.waits:type_name -> perch.v1.DrainWait
+	18, // 2: perch.v1.Drain.mode:type_name -> perch.v1.DrainMode
+	19, // 3: perch.v1.Drain.hosts:type_name -> perch.v1.Host
+	20, // 4: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
+	15, // 5: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
+	21, // 6: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
+	21, // 7: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
+	5,  // 8: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
+	1,  // 9: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
+	2,  // 10: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
+	2,  // 11: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
+	20, // 12: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
+	16, // 13: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
+	21, // 14: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
+	21, // 15: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_drains_proto_init() }
@@ -1060,14 +1371,14 @@ func file_perch_v1_drains_proto_init() {
 	}
 	file_perch_v1_moves_proto_init()
 	file_perch_v1_types_proto_init()
-	file_perch_v1_drains_proto_msgTypes[7].OneofWrappers = []any{}
+	file_perch_v1_drains_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_drains_proto_rawDesc), len(file_perch_v1_drains_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

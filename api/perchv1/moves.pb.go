@@ -77,7 +77,7 @@ func (DrainMode) EnumDescriptor() ([]byte, []int) {
 	return file_perch_v1_moves_proto_rawDescGZIP(), []int{0}
 }
 
-// The first four are faults. The rest are what a caller asked for.
+// The first four and OVERDUE are faults. The rest are what a caller asked for.
 type Obstacle int32
 
 const (
@@ -94,6 +94,8 @@ const (
 	Obstacle_OBSTACLE_GROUP_HELD Obstacle = 7
 	// The drain's mode, or explicit placement, leaves them to the caller.
 	Obstacle_OBSTACLE_UNPLANNED Obstacle = 8
+	// The deadline has passed.
+	Obstacle_OBSTACLE_OVERDUE Obstacle = 9
 )
 
 // Enum value maps for Obstacle.
@@ -108,6 +110,7 @@ var (
 		6: "OBSTACLE_OTHER_DRAIN",
 		7: "OBSTACLE_GROUP_HELD",
 		8: "OBSTACLE_UNPLANNED",
+		9: "OBSTACLE_OVERDUE",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_UNSPECIFIED": 0,
@@ -119,6 +122,7 @@ var (
 		"OBSTACLE_OTHER_DRAIN": 6,
 		"OBSTACLE_GROUP_HELD":  7,
 		"OBSTACLE_UNPLANNED":   8,
+		"OBSTACLE_OVERDUE":     9,
 	}
 )
 
@@ -162,6 +166,8 @@ type MoveRequest struct {
 	// Unless this is false, an excluded rack that has no host, as when it is mistyped,
 	// fails the call with NOT_FOUND. It is no part of the request's identity.
 	CheckRacks *bool `protobuf:"varint,6,opt,name=check_racks,json=checkRacks,proto3,oneof" json:"check_racks,omitempty"`
+	// Stop the task, and start it afresh at the target under the same address.
+	Cold bool `protobuf:"varint,7,opt,name=cold,proto3" json:"cold,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -236,6 +242,13 @@ func (x *MoveRequest) GetExcludeRacks() []string {
 func (x *MoveRequest) GetCheckRacks() bool {
 	if x != nil && x.CheckRacks != nil {
 		return *x.CheckRacks
+	}
+	return false
+}
+
+func (x *MoveRequest) GetCold() bool {
+	if x != nil {
+		return x.Cold
 	}
 	return false
 }
@@ -468,6 +481,11 @@ type DrainRequest struct {
 	Paused bool `protobuf:"varint,13,opt,name=paused,proto3" json:"paused,omitempty"`
 	// The reason for its cordon. May be empty.
 	Reason string `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Move a task cold if it cannot move live, unless it forbids that.
+	AllowCold bool `protobuf:"varint,15,opt,name=allow_cold,json=allowCold,proto3" json:"allow_cold,omitempty"`
+	// The hosts are to be empty in this long. Whatever is left when time runs short
+	// moves cold, unless it forbids that. It implies allow_cold. Zero is no deadline.
+	DeadlineMs uint64 `protobuf:"varint,16,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -600,6 +618,20 @@ func (x *DrainRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *DrainRequest) GetAllowCold() bool {
+	if x != nil {
+		return x.AllowCold
+	}
+	return false
+}
+
+func (x *DrainRequest) GetDeadlineMs() uint64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 func (x *DrainRequest) GetTerm() uint64 {
@@ -1016,7 +1048,9 @@ type MoveStarted struct {
 	To      string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`
 	MoveId  uint64                 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	// The task's name when the event is sent.
-	Name          string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// The task is stopped, and started afresh.
+	Cold          bool `protobuf:"varint,6,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1086,6 +1120,13 @@ func (x *MoveStarted) GetName() string {
 	return ""
 }
 
+func (x *MoveStarted) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
+}
+
 // A move that was refused or aborted is tried again, with a new MoveStarted.
 type MoveEnded struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1099,7 +1140,9 @@ type MoveEnded struct {
 	Version uint64 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Epoch   uint32 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The task's name when the event is sent.
-	Name          string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	// As in MoveStarted. If it aborted after the stop, the source started the task afresh.
+	Cold          bool `protobuf:"varint,10,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1238,13 @@ func (x *MoveEnded) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *MoveEnded) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 // The host's last move has committed.
@@ -1645,7 +1695,7 @@ var File_perch_v1_moves_proto protoreflect.FileDescriptor
 
 const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xf0\x01\n" +
+	"\x14perch/v1/moves.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x84\x02\n" +
 	"\vMoveRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -1655,6 +1705,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\rexclude_racks\x18\x05 \x03(\tR\fexcludeRacks\x12$\n" +
 	"\vcheck_racks\x18\x06 \x01(\bH\x00R\n" +
 	"checkRacks\x88\x01\x01\x12\x12\n" +
+	"\x04cold\x18\a \x01(\bR\x04cold\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04termB\x0e\n" +
 	"\f_check_racks\"\x99\x01\n" +
 	"\fMoveResponse\x12(\n" +
@@ -1670,7 +1721,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\">\n" +
 	"\x12CancelMoveResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xc9\x04\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\x89\x05\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1688,7 +1739,11 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\fgroup_limits\x18\v \x03(\v2'.perch.v1.DrainRequest.GroupLimitsEntryR\vgroupLimits\x12'\n" +
 	"\x04mode\x18\f \x01(\x0e2\x13.perch.v1.DrainModeR\x04mode\x12\x16\n" +
 	"\x06paused\x18\r \x01(\bR\x06paused\x12\x16\n" +
-	"\x06reason\x18\x0e \x01(\tR\x06reason\x12\x12\n" +
+	"\x06reason\x18\x0e \x01(\tR\x06reason\x12\x1d\n" +
+	"\n" +
+	"allow_cold\x18\x0f \x01(\bR\tallowCold\x12\x1f\n" +
+	"\vdeadline_ms\x18\x10 \x01(\x04R\n" +
+	"deadlineMs\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1721,13 +1776,14 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\tDrainPlan\x12$\n" +
 	"\x05hosts\x18\x01 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\rR\x05tasks\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\tR\x02id\"x\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\"\x8c\x01\n" +
 	"\vMoveStarted\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x17\n" +
 	"\amove_id\x18\x04 \x01(\x04R\x06moveId\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"\xea\x01\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cold\x18\x06 \x01(\bR\x04cold\"\xfe\x01\n" +
 	"\tMoveEnded\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1737,7 +1793,9 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\alocator\x18\x06 \x01(\tR\alocator\x12\x18\n" +
 	"\aversion\x18\a \x01(\x04R\aversion\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04name\x18\t \x01(\tR\x04name\"!\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x12\x12\n" +
+	"\x04cold\x18\n" +
+	" \x01(\bR\x04cold\"!\n" +
 	"\vHostEmptied\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\"\x1e\n" +
 	"\bHostSafe\x12\x12\n" +
@@ -1769,7 +1827,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x16DRAIN_MODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDRAIN_MODE_ALL\x10\x01\x12\x16\n" +
 	"\x12DRAIN_MODE_PLANNED\x10\x02\x12\x13\n" +
-	"\x0fDRAIN_MODE_WAIT\x10\x03*\xe6\x01\n" +
+	"\x0fDRAIN_MODE_WAIT\x10\x03*\xfc\x01\n" +
 	"\bObstacle\x12\x18\n" +
 	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OBSTACLE_NO_ROUTER\x10\x01\x12\x18\n" +
@@ -1779,7 +1837,8 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x0fOBSTACLE_PAUSED\x10\x05\x12\x18\n" +
 	"\x14OBSTACLE_OTHER_DRAIN\x10\x06\x12\x17\n" +
 	"\x13OBSTACLE_GROUP_HELD\x10\a\x12\x16\n" +
-	"\x12OBSTACLE_UNPLANNED\x10\bB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x12OBSTACLE_UNPLANNED\x10\b\x12\x14\n" +
+	"\x10OBSTACLE_OVERDUE\x10\tB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_moves_proto_rawDescOnce sync.Once

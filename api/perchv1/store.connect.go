@@ -5,11 +5,12 @@
 package perchv1
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -88,6 +89,8 @@ const (
 	StoreServiceDrainProcedure = "/perch.v1.StoreService/Drain"
 	// StoreServiceStartDrainProcedure is the fully-qualified name of the StoreService's StartDrain RPC.
 	StoreServiceStartDrainProcedure = "/perch.v1.StoreService/StartDrain"
+	// StoreServiceCheckDrainProcedure is the fully-qualified name of the StoreService's CheckDrain RPC.
+	StoreServiceCheckDrainProcedure = "/perch.v1.StoreService/CheckDrain"
 	// StoreServiceWatchDrainProcedure is the fully-qualified name of the StoreService's WatchDrain RPC.
 	StoreServiceWatchDrainProcedure = "/perch.v1.StoreService/WatchDrain"
 	// StoreServiceGetDrainProcedure is the fully-qualified name of the StoreService's GetDrain RPC.
@@ -166,6 +169,10 @@ type StoreServiceClient interface {
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
 	StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error)
+	// A dry run. It asks the sources and targets about each task, and changes nothing.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	CheckDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[CheckDrainResponse], error)
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
 	WatchDrain(context.Context, *connect.Request[WatchDrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error)
@@ -340,6 +347,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("StartDrain")),
 			connect.WithClientOptions(opts...),
 		),
+		checkDrain: connect.NewClient[DrainRequest, CheckDrainResponse](
+			httpClient,
+			baseURL+StoreServiceCheckDrainProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CheckDrain")),
+			connect.WithClientOptions(opts...),
+		),
 		watchDrain: connect.NewClient[WatchDrainRequest, DrainResponse](
 			httpClient,
 			baseURL+StoreServiceWatchDrainProcedure,
@@ -452,6 +465,7 @@ type storeServiceClient struct {
 	cancelMove     *connect.Client[CancelMoveRequest, CancelMoveResponse]
 	drain          *connect.Client[DrainRequest, DrainResponse]
 	startDrain     *connect.Client[DrainRequest, StartDrainResponse]
+	checkDrain     *connect.Client[DrainRequest, CheckDrainResponse]
 	watchDrain     *connect.Client[WatchDrainRequest, DrainResponse]
 	getDrain       *connect.Client[GetDrainRequest, GetDrainResponse]
 	listDrains     *connect.Client[ListDrainsRequest, ListDrainsResponse]
@@ -583,6 +597,11 @@ func (c *storeServiceClient) StartDrain(ctx context.Context, req *connect.Reques
 	return c.startDrain.CallUnary(ctx, req)
 }
 
+// CheckDrain calls perch.v1.StoreService.CheckDrain.
+func (c *storeServiceClient) CheckDrain(ctx context.Context, req *connect.Request[DrainRequest]) (*connect.Response[CheckDrainResponse], error) {
+	return c.checkDrain.CallUnary(ctx, req)
+}
+
 // WatchDrain calls perch.v1.StoreService.WatchDrain.
 func (c *storeServiceClient) WatchDrain(ctx context.Context, req *connect.Request[WatchDrainRequest]) (*connect.ServerStreamForClient[DrainResponse], error) {
 	return c.watchDrain.CallServerStream(ctx, req)
@@ -696,6 +715,10 @@ type StoreServiceHandler interface {
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
 	StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error)
+	// A dry run. It asks the sources and targets about each task, and changes nothing.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_REQUEST_STANDARD_NAME
+	CheckDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[CheckDrainResponse], error)
 	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
 	WatchDrain(context.Context, *connect.Request[WatchDrainRequest], *connect.ServerStream[DrainResponse]) error
@@ -866,6 +889,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("StartDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceCheckDrainHandler := connect.NewUnaryHandler(
+		StoreServiceCheckDrainProcedure,
+		svc.CheckDrain,
+		connect.WithSchema(storeServiceMethods.ByName("CheckDrain")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceWatchDrainHandler := connect.NewServerStreamHandler(
 		StoreServiceWatchDrainProcedure,
 		svc.WatchDrain,
@@ -998,6 +1027,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceDrainHandler.ServeHTTP(w, r)
 		case StoreServiceStartDrainProcedure:
 			storeServiceStartDrainHandler.ServeHTTP(w, r)
+		case StoreServiceCheckDrainProcedure:
+			storeServiceCheckDrainHandler.ServeHTTP(w, r)
 		case StoreServiceWatchDrainProcedure:
 			storeServiceWatchDrainHandler.ServeHTTP(w, r)
 		case StoreServiceGetDrainProcedure:
@@ -1125,6 +1156,10 @@ func (UnimplementedStoreServiceHandler) Drain(context.Context, *connect.Request[
 
 func (UnimplementedStoreServiceHandler) StartDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[StartDrainResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.StartDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CheckDrain(context.Context, *connect.Request[DrainRequest]) (*connect.Response[CheckDrainResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.CheckDrain is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) WatchDrain(context.Context, *connect.Request[WatchDrainRequest], *connect.ServerStream[DrainResponse]) error {

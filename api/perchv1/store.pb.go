@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xd3\x14\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\x97\x15\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -50,7 +50,9 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"CancelMove\x12\x1b.perch.v1.CancelMoveRequest\x1a\x1c.perch.v1.CancelMoveResponse\x12:\n" +
 	"\x05Drain\x12\x16.perch.v1.DrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12B\n" +
 	"\n" +
-	"StartDrain\x12\x16.perch.v1.DrainRequest\x1a\x1c.perch.v1.StartDrainResponse\x12D\n" +
+	"StartDrain\x12\x16.perch.v1.DrainRequest\x1a\x1c.perch.v1.StartDrainResponse\x12B\n" +
+	"\n" +
+	"CheckDrain\x12\x16.perch.v1.DrainRequest\x1a\x1c.perch.v1.CheckDrainResponse\x12D\n" +
 	"\n" +
 	"WatchDrain\x12\x1b.perch.v1.WatchDrainRequest\x1a\x17.perch.v1.DrainResponse0\x01\x12A\n" +
 	"\bGetDrain\x12\x19.perch.v1.GetDrainRequest\x1a\x1a.perch.v1.GetDrainResponse\x12G\n" +
@@ -128,19 +130,20 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*CancelMoveResponse)(nil),     // 56: perch.v1.CancelMoveResponse
 	(*DrainResponse)(nil),          // 57: perch.v1.DrainResponse
 	(*StartDrainResponse)(nil),     // 58: perch.v1.StartDrainResponse
-	(*GetDrainResponse)(nil),       // 59: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),     // 60: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),    // 61: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),    // 62: perch.v1.CancelDrainResponse
-	(*BeginTermResponse)(nil),      // 63: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),   // 64: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),   // 65: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),      // 66: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 67: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 68: perch.v1.VouchResponse
-	(*ChangeReplicasResponse)(nil), // 69: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),         // 70: perch.v1.BackupResponse
-	(*ReconcileResponse)(nil),      // 71: perch.v1.ReconcileResponse
+	(*CheckDrainResponse)(nil),     // 59: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),       // 60: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),     // 61: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),    // 62: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),    // 63: perch.v1.CancelDrainResponse
+	(*BeginTermResponse)(nil),      // 64: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),   // 65: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),   // 66: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),      // 67: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),         // 68: perch.v1.StatusResponse
+	(*VouchResponse)(nil),          // 69: perch.v1.VouchResponse
+	(*ChangeReplicasResponse)(nil), // 70: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),         // 71: perch.v1.BackupResponse
+	(*ReconcileResponse)(nil),      // 72: perch.v1.ReconcileResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -166,59 +169,61 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	20, // 20: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
 	21, // 21: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
 	21, // 22: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
-	22, // 23: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
-	23, // 24: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
-	24, // 25: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
-	25, // 26: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
-	26, // 27: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
-	27, // 28: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
-	28, // 29: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
-	29, // 30: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
-	30, // 31: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	31, // 32: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	32, // 33: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	33, // 34: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	34, // 35: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	35, // 36: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	36, // 37: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	37, // 38: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	38, // 39: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	39, // 40: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	40, // 41: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	41, // 42: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	42, // 43: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	43, // 44: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	44, // 45: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	45, // 46: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	46, // 47: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	47, // 48: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	48, // 49: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	49, // 50: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	50, // 51: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	51, // 52: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	52, // 53: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	53, // 54: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	54, // 55: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	55, // 56: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	56, // 57: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	57, // 58: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	58, // 59: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	57, // 60: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	59, // 61: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	60, // 62: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	61, // 63: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	62, // 64: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	63, // 65: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	64, // 66: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	65, // 67: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	66, // 68: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	67, // 69: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	68, // 70: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	69, // 71: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	70, // 72: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	71, // 73: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	37, // [37:74] is the sub-list for method output_type
-	0,  // [0:37] is the sub-list for method input_type
+	21, // 23: perch.v1.StoreService.CheckDrain:input_type -> perch.v1.DrainRequest
+	22, // 24: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
+	23, // 25: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
+	24, // 26: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
+	25, // 27: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
+	26, // 28: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
+	27, // 29: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
+	28, // 30: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
+	29, // 31: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
+	30, // 32: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	31, // 33: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	32, // 34: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	33, // 35: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	34, // 36: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	35, // 37: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	36, // 38: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	37, // 39: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	38, // 40: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	39, // 41: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	40, // 42: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	41, // 43: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	42, // 44: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	43, // 45: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	44, // 46: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	45, // 47: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	46, // 48: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	47, // 49: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	48, // 50: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	49, // 51: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	50, // 52: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	51, // 53: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	52, // 54: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	53, // 55: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	54, // 56: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	55, // 57: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	56, // 58: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	57, // 59: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	58, // 60: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	59, // 61: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	57, // 62: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	60, // 63: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	61, // 64: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	62, // 65: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	63, // 66: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	64, // 67: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	65, // 68: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	66, // 69: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	67, // 70: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	68, // 71: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	69, // 72: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	70, // 73: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	71, // 74: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	72, // 75: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	38, // [38:76] is the sub-list for method output_type
+	0,  // [0:38] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

@@ -2424,7 +2424,9 @@ type TaskChange struct {
 	Cause  Cause  `protobuf:"varint,24,opt,name=cause,proto3,enum=perch.v1.Cause" json:"cause,omitempty"`
 	Detail string `protobuf:"bytes,25,opt,name=detail,proto3" json:"detail,omitempty"`
 	// How long the move that it ends froze the task, if a host said.
-	FrozenUs      uint64 `protobuf:"varint,26,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
+	FrozenUs uint64 `protobuf:"varint,26,opt,name=frozen_us,json=frozenUs,proto3" json:"frozen_us,omitempty"`
+	// The move that it begins or ends is cold.
+	Cold          bool `protobuf:"varint,27,opt,name=cold,proto3" json:"cold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2527,6 +2529,13 @@ func (x *TaskChange) GetFrozenUs() uint64 {
 		return x.FrozenUs
 	}
 	return 0
+}
+
+func (x *TaskChange) GetCold() bool {
+	if x != nil {
+		return x.Cold
+	}
+	return false
 }
 
 var File_perch_v1_tasks_proto protoreflect.FileDescriptor
@@ -2702,7 +2711,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04name\x18\x06 \x01(\tR\x04name\"\xa8\x02\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\"\xbc\x02\n" +
 	"\n" +
 	"TaskChange\x12*\n" +
 	"\x05event\x18\x01 \x01(\v2\x14.perch.v1.WatchEventR\x05event\x12\x12\n" +
@@ -2716,7 +2725,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05drain\x18\x17 \x01(\tR\x05drain\x12%\n" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs*\xb5\x04\n" +
+	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\xb5\x04\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +

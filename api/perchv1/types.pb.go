@@ -193,6 +193,12 @@ const (
 	Cause_CAUSE_CHECKPOINT_FAILED Cause = 11
 	// The task ended by itself.
 	Cause_CAUSE_TASK_FAILED Cause = 12
+	// The source found, before any freeze, that the task cannot move in this way.
+	Cause_CAUSE_OBSTACLE Cause = 13
+	// The target lacks the memory or the disk. The task was not frozen.
+	Cause_CAUSE_NO_ROOM Cause = 14
+	// The store cancelled it, to move the task cold before the drain's deadline.
+	Cause_CAUSE_DEADLINE_NEAR Cause = 15
 )
 
 // Enum value maps for Cause.
@@ -211,6 +217,9 @@ var (
 		10: "CAUSE_RESUME_FAILED",
 		11: "CAUSE_CHECKPOINT_FAILED",
 		12: "CAUSE_TASK_FAILED",
+		13: "CAUSE_OBSTACLE",
+		14: "CAUSE_NO_ROOM",
+		15: "CAUSE_DEADLINE_NEAR",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -226,6 +235,9 @@ var (
 		"CAUSE_RESUME_FAILED":     10,
 		"CAUSE_CHECKPOINT_FAILED": 11,
 		"CAUSE_TASK_FAILED":       12,
+		"CAUSE_OBSTACLE":          13,
+		"CAUSE_NO_ROOM":           14,
+		"CAUSE_DEADLINE_NEAR":     15,
 	}
 )
 
@@ -898,7 +910,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x0fREASON_CONFLICT\x10\b\x12\x14\n" +
 	"\x10REASON_FORGOTTEN\x10\t\x12\x15\n" +
 	"\x11REASON_STALE_TERM\x10\n" +
-	"*\xc2\x02\n" +
+	"*\x82\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_CANCELLED\x10\x01\x12\x17\n" +
@@ -913,7 +925,10 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x13CAUSE_RESUME_FAILED\x10\n" +
 	"\x12\x1b\n" +
 	"\x17CAUSE_CHECKPOINT_FAILED\x10\v\x12\x15\n" +
-	"\x11CAUSE_TASK_FAILED\x10\f*\x83\x01\n" +
+	"\x11CAUSE_TASK_FAILED\x10\f\x12\x12\n" +
+	"\x0eCAUSE_OBSTACLE\x10\r\x12\x11\n" +
+	"\rCAUSE_NO_ROOM\x10\x0e\x12\x17\n" +
+	"\x13CAUSE_DEADLINE_NEAR\x10\x0f*\x83\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_STATE_RUNNING\x10\x01\x12\x15\n" +

@@ -15,6 +15,8 @@ import (
 	"perch.example/perch/client"
 )
 
+const allowColdUsage = "stop a task that cannot move live, and start it afresh at its target, unless it forbids that"
+
 func (a *app) drainCommand() *cobra.Command {
 	var request client.DrainRequest
 	cmd := &cobra.Command{
@@ -22,7 +24,8 @@ func (a *app) drainCommand() *cobra.Command {
 		Short: "Move every task off a rack or some hosts",
 		Long: "Cordon the hosts, move their tasks away, and say when each is safe to switch off.\n" +
 			"The hosts stay cordoned until `perch uncordon`. The drain goes on without this command; see `perch drains`.",
-		Example: "  perch drain --rack rack-0\n  perch drain host-0 host-1 --to host-4,host-5 --over 30s",
+		Example: "  perch drain --rack rack-0\n  perch drain host-0 host-1 --to host-4,host-5 --over 30s\n" +
+			"  perch drain host-0 --dry-run\n  perch drain host-0 --deadline 2m",
 	}
 	hostsArguments(cmd, &request.Rack, &request.Hosts)
 	flags := cmd.Flags()
@@ -35,16 +38,27 @@ func (a *app) drainCommand() *cobra.Command {
 	flags.StringVar(&request.Reason, "reason", "", "the reason for its cordon")
 	flags.BoolVar(&request.Paused, "paused", false, "begin it paused")
 	detach := flags.Bool("detach", false, "print the drain's id and exit at once, when no host is safe yet")
+	flags.BoolVar(&request.AllowCold, "allow-cold", false, allowColdUsage)
+	flags.DurationVar(&request.Deadline, "deadline", 0, "empty the hosts within this long, by moving cold whatever is left when time runs short; implies --allow-cold")
+	dryRun := flags.Bool("dry-run", false, "change nothing: list each task's target, size and any obstacle, and exit 1 if the drain could not finish")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "detach")
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) (err error) {
-		if request.Over < 0 || request.Parallel < 0 {
-			return usagef("--over and --parallel cannot be negative")
+		if request.Over < 0 || request.Parallel < 0 || request.Deadline < 0 {
+			return usagef("--deadline, --over and --parallel cannot be negative")
 		}
 		if !slices.Contains([]client.DrainMode{client.MoveAll, client.MovePlanned, client.MoveNone}, request.Mode) {
 			return usagef("--mode must be all, planned or wait")
 		}
 		if request.Plan, err = readPlan(*plan); err != nil {
 			return err
+		}
+		if *dryRun {
+			forecast, err := s.CheckDrain(ctx, request)
+			if err != nil {
+				return err
+			}
+			return a.showForecast(forecast)
 		}
 		if !*detach {
 			return a.showDrain(func(report func(client.DrainEvent)) (client.Drained, error) { return s.Drain(ctx, request, report) })
@@ -119,6 +133,7 @@ type drainEventJSON struct {
 	Cause   client.Cause   `json:"cause,omitempty"`
 	ID      string         `json:"id,omitempty"`
 	Waits   []waitRow      `json:"waits,omitempty"`
+	Cold    bool           `json:"cold,omitempty"`
 }
 
 func (v *drainView) show(event client.DrainEvent) {
@@ -148,17 +163,19 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 		}
 		line = fmt.Sprintf("Draining %s from %s.", count(v.tasks, "task"), count(v.hosts, "host"))
 	case client.MoveStarted:
-		record = drainEventJSON{Event: "move_started", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To}
+		record = drainEventJSON{Event: "move_started", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To, Cold: e.Cold}
 	case client.MoveEnded:
 		record = drainEventJSON{
 			Event: "move_ended", Address: e.ID, Name: e.Name, MoveID: e.MoveID, From: e.From, To: e.To,
-			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail,
+			Version: e.Version, Outcome: e.Outcome, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Cold: e.Cold,
 		}
 		if e.Outcome == client.Committed || e.Outcome == client.Lost {
 			v.ended++
 		}
 		if e.Outcome != client.Committed {
 			line = fmt.Sprintf("%v on %s: %v", cmp.Or(e.Name, e.ID.String()), e.From, &client.Error{Outcome: e.Outcome, Reason: e.Reason, Detail: e.Detail})
+		} else if e.Cold {
+			line = fmt.Sprintf("%v was stopped on %s, and started afresh on %s.", cmp.Or(e.Name, e.ID.String()), e.From, e.To)
 		}
 	case client.HostEmptied:
 		record = drainEventJSON{Event: "host_emptied", Host: e.Host}

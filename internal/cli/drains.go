@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -67,6 +66,8 @@ type drainRow struct {
 	Reason       string            `json:"reason,omitempty"`
 	OverMs       int64             `json:"over_ms,omitempty"`
 	Parallel     int               `json:"parallel,omitempty"`
+	AllowCold    bool              `json:"allow_cold,omitempty"`
+	DeadlineMs   int64             `json:"deadline_ms,omitempty"`
 	Hosts        []hostRow         `json:"hosts,omitempty"`
 	Targets      []string          `json:"targets,omitempty"`
 	ExcludeRacks []string          `json:"exclude_racks,omitempty"`
@@ -78,6 +79,7 @@ func newDrainRow(d client.DrainInfo) drainRow {
 		ID: d.RequestID, State: d.State, Detail: d.Detail, Rack: d.Rack, HostCount: d.HostCount, SafeHosts: d.SafeHosts,
 		Tasks: d.Tasks, Moving: d.Moving, Moved: d.Moved, Lost: d.Lost, Waits: waitRows(d.Waits), Caller: d.Caller, Term: d.Term,
 		AgeMs: d.Age.Milliseconds(), Mode: d.Mode, Reason: d.Reason, OverMs: d.Over.Milliseconds(), Parallel: d.Parallel,
+		AllowCold: d.AllowCold, DeadlineMs: d.Deadline.Milliseconds(),
 		Targets: d.Targets, ExcludeRacks: d.ExcludeRacks, planFile: planFile{GroupLimits: map[string]*yamlfile.Whole{}},
 	}
 	for group, limit := range d.GroupLimits {
@@ -121,12 +123,15 @@ func planFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().String("plan", "", "a YAML or JSON `file` with each task's target, order and group, and each group's limit")
 }
 
+// maxPlanBytes is well above the text of the largest plan that a request can carry.
+const maxPlanBytes = 32 << 20
+
 // readPlan returns an empty plan for an empty path.
 func readPlan(path string) (client.Plan, error) {
 	if path == "" {
 		return client.Plan{}, nil
 	}
-	data, err := os.ReadFile(path)
+	data, err := yamlfile.Read(path, maxPlanBytes)
 	if err != nil {
 		return client.Plan{}, usageError{err}
 	}
@@ -201,13 +206,15 @@ func (a *app) drainsFollowCommand() *cobra.Command {
 
 func (a *app) drainsUpdateCommand() *cobra.Command {
 	var update client.DrainUpdate
-	cmd := &cobra.Command{Use: "update ID", Short: "Change a drain's plan or pace", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "update ID", Short: "Change a drain's plan, pace or deadline", Args: cobra.ExactArgs(1)}
 	flags := cmd.Flags()
 	plan := planFlag(cmd)
 	unplan := flags.StringSlice("unplan", nil, "`tasks` to take out of the plan")
 	over := flags.Duration("over", 0, "the time to spread all its moves over; 0 is as fast as possible")
 	parallel := flags.Int("parallel", 0, "the most moves open at once; 0 lets the store choose")
-	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel")
+	allowCold := flags.Bool("allow-cold", false, allowColdUsage)
+	deadline := flags.Duration("deadline", 0, "the time from now within which to empty its hosts; 0 removes the deadline")
+	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel", "allow-cold", "deadline")
 	requestIDFlag(cmd, &update.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		update.ID = args[0]
@@ -224,6 +231,12 @@ func (a *app) drainsUpdateCommand() *cobra.Command {
 		}
 		if flags.Changed("parallel") {
 			update.Parallel = parallel
+		}
+		if flags.Changed("allow-cold") {
+			update.AllowCold = allowCold
+		}
+		if flags.Changed("deadline") {
+			update.Deadline = deadline
 		}
 		if err := s.UpdateDrain(ctx, update); err != nil {
 			return err

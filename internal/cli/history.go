@@ -22,6 +22,7 @@ type changeRow struct {
 	Cause     client.Cause `json:"cause,omitempty"`
 	Detail    string       `json:"detail,omitempty"`
 	FrozenUs  int64        `json:"frozen_us,omitempty"`
+	Cold      bool         `json:"cold,omitempty"`
 }
 
 func (r changeRow) cells() []any {
@@ -39,7 +40,11 @@ func (r changeRow) cells() []any {
 	if r.Drain != "" {
 		request = "drain " + r.Drain
 	}
-	return []any{when, r.Revision, strings.ReplaceAll(string(r.Type), "_", " "), r.Host, r.Locator, epoch, r.Caller, request, frozen, r.Detail, r.Name}
+	event := strings.ReplaceAll(string(r.Type), "_", " ")
+	if r.Cold {
+		event += " (cold)"
+	}
+	return []any{when, r.Revision, event, r.Host, r.Locator, epoch, r.Caller, request, frozen, r.Detail, r.Name}
 }
 
 func (a *app) taskHistoryCommand() *cobra.Command {
@@ -63,7 +68,7 @@ func (a *app) taskHistoryCommand() *cobra.Command {
 		}
 		rows := make([]changeRow, len(h.Changes))
 		for i, c := range h.Changes {
-			rows[i] = changeRow{newEventJSON(c.Event), c.Host, c.Time.UTC(), c.Caller, c.RequestID, c.Term, c.Drain, c.Cause, c.Detail, c.Frozen.Microseconds()}
+			rows[i] = changeRow{newEventJSON(c.Event), c.Host, c.Time.UTC(), c.Caller, c.RequestID, c.Term, c.Drain, c.Cause, c.Detail, c.Frozen.Microseconds(), c.Cold}
 		}
 		return printSlice(a, []string{"TIME", "REVISION", "EVENT", "HOST", "LOCATOR", "EPOCH", "CALLER", "REQUEST", "FROZEN", "CAUSE", "NAME"}, rows...)
 	})

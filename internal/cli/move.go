@@ -24,8 +24,9 @@ func (a *app) moveCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.To, "to", "", "the target `host` (default: the store chooses)")
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	expectVersionFlag(cmd, &request.ExpectedVersion)
+	cmd.Flags().BoolVar(&request.Cold, "cold", false, "stop the task, and start it afresh at the target; its connections end")
 	cancel := cmd.Flags().Bool("cancel", false, "cancel the task's open move instead")
-	for _, other := range []string{"to", "exclude-rack", "expect-version"} {
+	for _, other := range []string{"to", "exclude-rack", "expect-version", "cold"} {
 		cmd.MarkFlagsMutuallyExclusive("cancel", other)
 	}
 	requestIDFlag(cmd, &request.RequestID)

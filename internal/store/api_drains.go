@@ -56,25 +56,44 @@ func (s service) WatchDrain(ctx context.Context, call *connect.Request[perchv1.W
 	return s.streamDrain(ctx, stream, key, plan, call.Msg.AfterSequence)
 }
 
-// startDrain begins a drain, or finds the one that the request began. It calls found on the log's thread if there is one.
-func (s service) startDrain(ctx context.Context, req *perchv1.DrainRequest, found func(*state.Machine, *state.Drain)) (state.Outcome, error) {
+func (s service) drainCommand(ctx context.Context, req *perchv1.DrainRequest) (state.Command, error) {
 	var names nameList
 	plan, err := names.parsePlan(req.Plan, req.GroupLimits)
 	if err != nil {
-		return state.Outcome{}, err
+		return state.Command{}, err
 	}
 	mode := slices.Index(drainModes[:], cmp.Or(req.Mode, perchv1.DrainMode_DRAIN_MODE_ALL))
 	if mode < 0 {
-		return state.Outcome{}, invalid(fmt.Errorf("there is no drain mode %d", req.Mode))
+		return state.Command{}, invalid(fmt.Errorf("there is no drain mode %d", req.Mode))
 	}
 	cmd, err := command(ctx, req, &state.StartDrain{
 		Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts},
 		Targets:   req.Targets, ExcludeRacks: req.ExcludeRacks, Over: parseOver(req.OverMs), Parallel: req.Parallel,
 		Plan: plan, Mode: state.DrainMode(mode), Paused: req.Paused, Reason: req.Reason,
+		AllowCold: req.AllowCold, Deadline: parseOver(req.DeadlineMs),
 	}, names...)
-	if err == nil {
-		err = s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
+	if err != nil {
+		return cmd, err
 	}
+	return cmd, cmp.Or(s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks), s.checkPlannedNames(ctx, cmd))
+}
+
+// checkPlannedNames tells a mistyped name in a plan from that of a task which has just gone.
+func (s service) checkPlannedNames(ctx context.Context, cmd state.Command) error {
+	if len(cmd.Names()) == 0 {
+		return nil
+	}
+	return s.checkNew(ctx, cmd, func(m *state.Machine) error {
+		if name := m.Unheard(cmd.Names()); name != "" {
+			return connect.NewError(connect.CodeNotFound, errors.New(state.NoSuchName(name).Detail))
+		}
+		return nil
+	})
+}
+
+// startDrain begins a drain, or finds the one that the request began. It calls found on the log's thread if there is one.
+func (s service) startDrain(ctx context.Context, req *perchv1.DrainRequest, found func(*state.Machine, *state.Drain)) (state.Outcome, error) {
+	cmd, err := s.drainCommand(ctx, req)
 	if err != nil {
 		return state.Outcome{}, err
 	}
@@ -278,6 +297,7 @@ func (s service) UpdateDrain(ctx context.Context, call *connect.Request[perchv1.
 	op := &state.UpdateDrain{
 		ID: drainID(req.Id), Plan: plan, Unplan: make([]addr.ID, len(req.Unplan)), Parallel: req.Parallel,
 		Pause: req.GetPaused(), Resume: req.Paused != nil && !*req.Paused,
+		AllowCold: req.GetAllowCold(), ForbidCold: req.AllowCold != nil && !*req.AllowCold,
 	}
 	for i, address := range req.Unplan {
 		ref, err := names.parseRef(address, 0)
@@ -289,8 +309,18 @@ func (s service) UpdateDrain(ctx context.Context, call *connect.Request[perchv1.
 	if req.OverMs != nil {
 		op.Over = new(parseOver(*req.OverMs))
 	}
-	r, err := s.write(ctx, req, op, nil, names...)
-	return respond(&perchv1.UpdateDrainResponse{Result: r}, err)
+	if req.DeadlineMs != nil {
+		op.Deadline = new(parseOver(*req.DeadlineMs))
+	}
+	cmd, err := command(ctx, req, op, names...)
+	if err == nil {
+		err = s.checkPlannedNames(ctx, cmd)
+	}
+	if err != nil {
+		return nil, err
+	}
+	o, err := s.submit(ctx, cmd, nil)
+	return respond(&perchv1.UpdateDrainResponse{Result: result(o)}, err)
 }
 
 func (s service) CancelDrain(ctx context.Context, call *connect.Request[perchv1.CancelDrainRequest]) (*connect.Response[perchv1.CancelDrainResponse], error) {

@@ -77,6 +77,9 @@ func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.Li
 	if _, isHost := rpc.HostCaller(ctx); isHost && req.Name == "" {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("a host may look a host up by its name, and not list them"))
 	}
+	if _, known := perchv1.HostState_name[int32(req.State)]; !known {
+		return nil, invalid(fmt.Errorf("there is no host state %d", req.State))
+	}
 	res := new(perchv1.ListHostsResponse)
 	return respond(res, s.read(ctx, func(_ time.Time, m *state.Machine) error {
 		res.Revision, res.Warning = m.Revision(), absence(m, req.Name, req.Rack)

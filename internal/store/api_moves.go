@@ -19,7 +19,7 @@ func (s service) Move(ctx context.Context, call *connect.Request[perchv1.MoveReq
 	if err != nil {
 		return nil, err
 	}
-	cmd, err := command(ctx, req, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks}, names...)
+	cmd, err := command(ctx, req, &state.Begin{Task: ref, To: req.To, ExcludeRacks: req.ExcludeRacks, Cold: req.Cold}, names...)
 	if err == nil {
 		err = s.checkRacks(ctx, cmd, req.ExcludeRacks, req.CheckRacks)
 	}
@@ -40,16 +40,23 @@ func (s service) checkRacks(ctx context.Context, cmd state.Command, racks []stri
 	if len(racks) == 0 || wanted != nil && !*wanted {
 		return nil
 	}
-	check := func(_ time.Time, m *state.Machine) error {
-		if _, repeated := m.Recall(cmd); repeated {
-			return nil
-		}
+	return s.checkNew(ctx, cmd, func(m *state.Machine) error {
 		for _, rack := range racks {
 			if m.Rack(rack) == nil {
 				return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no rack %q to exclude", rack))
 			}
 		}
 		return nil
+	})
+}
+
+// checkNew holds a request to a rule, unless it is a repeat.
+func (s service) checkNew(ctx context.Context, cmd state.Command, rule func(*state.Machine) error) error {
+	check := func(_ time.Time, m *state.Machine) error {
+		if _, repeated := m.Recall(cmd); repeated {
+			return nil
+		}
+		return rule(m)
 	}
 	// Only a failure needs a current view, so a request that is right waits for no other replica.
 	if s.inspect(ctx, func(now time.Time) error { return check(now, s.core.Machine) }) == nil {

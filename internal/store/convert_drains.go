@@ -23,6 +23,7 @@ var obstacles = map[driver.Obstacle]perchv1.Obstacle{
 	driver.OtherDrain:    perchv1.Obstacle_OBSTACLE_OTHER_DRAIN,
 	driver.GroupHeld:     perchv1.Obstacle_OBSTACLE_GROUP_HELD,
 	driver.Unplanned:     perchv1.Obstacle_OBSTACLE_UNPLANNED,
+	driver.Overdue:       perchv1.Obstacle_OBSTACLE_OVERDUE,
 }
 
 var causes = map[state.Cause]perchv1.Cause{
@@ -38,6 +39,9 @@ var causes = map[state.Cause]perchv1.Cause{
 	state.ResumeFailed:     perchv1.Cause_CAUSE_RESUME_FAILED,
 	state.CheckpointFailed: perchv1.Cause_CAUSE_CHECKPOINT_FAILED,
 	state.TaskFailed:       perchv1.Cause_CAUSE_TASK_FAILED,
+	state.Obstacle:         perchv1.Cause_CAUSE_OBSTACLE,
+	state.NoRoom:           perchv1.Cause_CAUSE_NO_ROOM,
+	state.DeadlineNear:     perchv1.Cause_CAUSE_DEADLINE_NEAR,
 }
 
 func waitMessage(w driver.Wait) *perchv1.DrainWait {
@@ -58,6 +62,7 @@ func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 		Id: d.ID(), Rack: d.Rack, HostCount: uint32(len(d.Hosts)), Moved: d.Moved, Lost: d.Lost, Waits: waitMessages(s.core.Waits(now, d)),
 		Caller: d.Origin.Caller, Term: d.Origin.Term, AgeMs: uint64(s.core.Machine.Since(d.Begun).Milliseconds()),
 		Mode: drainModes[d.Mode], Reason: d.Reason, OverMs: uint64(d.Over.Milliseconds()), Parallel: d.Parallel,
+		AllowCold: d.AllowCold, DeadlineMs: uint64(d.Deadline.Milliseconds()),
 	}
 	for _, id := range d.Hosts {
 		h := m.Host(id)
@@ -94,13 +99,13 @@ func drainEvent(e state.Event, name, from, to string) *perchv1.DrainEvent {
 	switch e.Type {
 	case state.MoveStarted:
 		out.Event = &perchv1.DrainEvent_MoveStarted{MoveStarted: &perchv1.MoveStarted{
-			Address: e.Task.ID.String(), Name: name, From: from, To: to, MoveId: uint64(e.Move),
+			Address: e.Task.ID.String(), Name: name, From: from, To: to, MoveId: uint64(e.Move), Cold: e.Cold,
 		}}
 	case state.MoveEnded:
 		out.Event = &perchv1.DrainEvent_MoveEnded{MoveEnded: &perchv1.MoveEnded{
 			Address: e.Task.ID.String(), Name: name, From: from, To: to, MoveId: uint64(e.Move),
 			Result:  result(state.Outcome{Status: e.Status, Reason: e.Reason, Cause: e.Cause, Detail: e.Detail, Revision: e.Revision}),
-			Locator: locatorText(e.Task.Locator), Version: uint64(e.Task.Version), Epoch: e.Task.Epoch,
+			Locator: locatorText(e.Task.Locator), Version: uint64(e.Task.Version), Epoch: e.Task.Epoch, Cold: e.Cold,
 		}}
 	case state.HostEmptied:
 		out.Event = &perchv1.DrainEvent_HostEmptied{HostEmptied: &perchv1.HostEmptied{Host: from}}
@@ -139,6 +144,6 @@ func (s service) describeDrains(now time.Time, res *perchv1.StatusResponse) {
 
 // explainChange adds who made a change, and why.
 func explainChange(c *perchv1.TaskChange, why state.Why) {
-	c.Caller, c.RequestId, c.Term, c.Drain = why.Caller, why.RequestID, why.Term, why.Drain
+	c.Caller, c.RequestId, c.Term, c.Drain, c.Cold = why.Caller, why.RequestID, why.Term, why.Drain, why.Cold
 	c.Cause, c.Detail, c.FrozenUs = causes[why.Cause], why.Detail, uint64(why.Frozen.Microseconds())
 }

@@ -21,9 +21,9 @@ const (
 	OpStart Op = iota + 1
 	// OpStop ends a task that was deleted or lost. Task is its new mapping, without a locator.
 	OpStop
-	// OpMoveOut opens a move at its source. It sets Move, Task (the current mapping) and Peer (the target).
+	// OpMoveOut opens a move at its source. It sets Move, Task (the current mapping), Peer (the target) and Args.
 	OpMoveOut
-	// OpMoveIn opens a move at its target. It sets Move, Task (the current mapping), Peer (the source) and Kind.
+	// OpMoveIn opens a move at its target. It sets Move, Task (the current mapping), Peer (the source), Kind and Args.
 	OpMoveIn
 	// OpPeerGone says that the other host of Move is gone. The host settles its side and reports it.
 	OpPeerGone
@@ -153,13 +153,15 @@ const (
 	CauseResumeFailed                      // it was given the task, and could not make it run
 	CauseCheckpointFailed                  // the source could not prepare or save the task, or not in time
 	CauseTaskGone                          // the source no longer has a live task
+	CauseObstacle                          // the source found, before the freeze, that the task cannot move in this way
+	CauseNoRoom                            // the target lacks the memory or the disk
 )
 
 func (c Cause) String() string {
 	names := [...]string{
 		"no cause was given", "the move was cancelled", "an agent restarted", "the target does not answer", "the target is too slow",
 		"the target could not prepare", "the restore failed", "the task could not be resumed", "the checkpoint failed",
-		"the task has ended on its source",
+		"the task has ended on its source", "the task cannot move", "the target has no room",
 	}
 	if int(c) >= len(names) {
 		return "a cause that this build does not know"
@@ -189,11 +191,7 @@ func moveReport(c *coder, r *MoveReport) {
 	u64(c, &r.Move)
 	enum(c, &r.State, Discarded)
 	u8(c, &r.Cause)
-	detail := []byte(r.Detail)
-	blob(c, &detail)
-	if c.reading {
-		r.Detail, c.bad = string(detail), c.bad || len(detail) > MaxDetail
-	}
+	detail(c, &r.Detail)
 	u64(c, &r.Frozen)
 }
 

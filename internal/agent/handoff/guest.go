@@ -135,6 +135,10 @@ func (p *Port) Move() addr.Revision {
 	return 0
 }
 
+// Cold reports whether the task's open move stops it, to start it afresh at the target. Freeze then ends the task's
+// processes, and Resume starts them, at whichever host. A guest that outlives its agent must remember that by itself.
+func (p *Port) Cold() bool { return p.task.move != nil && p.task.move.cold }
+
 // Progress says that a step is getting on, though no state has passed. It restarts the step's StepPatience.
 func (p *Port) Progress() { p.task.progress.Add(1) }
 

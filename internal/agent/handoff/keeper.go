@@ -68,9 +68,14 @@ type Keeper struct {
 	saved   saved
 	livesOn func(kind string) bool // nil until Leave
 
+	assessor Assessor // the runtime, if it is one
+
 	tasks    map[addr.ID]*task
 	moves    []*move // the open ones, by id
 	turns    turns
+	intake   intake
+	room     room
+	checks   []uint64 // the nonces of the leader's checks that are under way
 	lateness pace.Lateness
 	reporter reporter
 	count    *count // nil outside a census
@@ -88,6 +93,9 @@ func New(cfg Config) *Keeper {
 	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it
 	// compares its preparations with the quickest.
 	k.turns.preparing = pace.Limiter{Alike: true, Harmless: harmlessFreeze}
+	k.intake.timer.Fire, k.intake.limiter.Harmless = k.offerTurns, harmlessFreeze
+	k.room.poll.Fire = k.measure
+	k.assessor, _ = cfg.Runtime.(Assessor)
 	return k
 }
 
@@ -99,6 +107,8 @@ func (k *Keeper) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Handoff:
 		k.receiveHandoff(now, from, m)
+	case *wire.Check:
+		k.receiveCheck(now, from, m)
 	case *wire.Census:
 		k.receiveCensus(now, from, m)
 	case *wire.Orders:

@@ -128,7 +128,7 @@ func (k *Keeper) reportNews() { k.reporter.due, k.reporter.wait = true, firstRep
 
 // reportQueue lets a drain open moves only as fast as this host takes them up.
 func (k *Keeper) reportQueue() {
-	if r, queued := &k.reporter, len(k.turns.pending) > 0; queued != r.message.Queued {
+	if r, queued := &k.reporter, k.turns.queued(); queued != r.message.Queued {
 		r.message.Queued, r.due = queued, true
 	}
 }
@@ -166,6 +166,7 @@ func (k *Keeper) flushReport(now time.Time) {
 	}
 	k.sendReport(m)
 	m.Trip = 0
+	k.reportRoom(now)
 	switch {
 	case news:
 		k.timers.Set(&r.retry, now.Add(k.jittered(max(r.wait, firstReportRetry))))

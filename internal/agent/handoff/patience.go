@@ -69,12 +69,18 @@ func (k *Keeper) watchProgress(now time.Time, mv *move) {
 
 func (k *Keeper) checkProgress(now time.Time, mv *move) {
 	s, t := &mv.out.stall, mv.task
-	detail := "no progress for " + StepPatience.String()
+	limit := StepPatience
+	if mv.cold && t.state == freezing {
+		limit += mv.out.assessment.StopTimeout
+	}
+	detail := "no progress for " + limit.String()
 	switch {
 	case mv.progress() != s.seen:
 		k.watchProgress(now, mv)
-	case now.Sub(s.since) < StepPatience:
+	case now.Sub(s.since) < limit:
 		k.timers.Set(&s.timer, now.Add(progressEvery))
+	case mv.phase == assessing:
+		k.keep(now, mv, wire.CauseCheckpointFailed, "the task's check made "+detail)
 	case t.state == prepared || t.state == frozen || mv.streaming() && mv.out.stream.Waiting():
 		k.keep(now, mv, wire.CauseTargetSlow, detail)
 	case mv.out.stream == nil:

@@ -11,9 +11,13 @@ type phase uint8
 const (
 	// At the source.
 	pending    phase = iota + 1 // it waits for its turn to prepare
+	assessing                   // its runtime finds the task's size and obstacles
+	reserving                   // it waits for room here
+	applying                    // it waits for room at the target
 	asking                      // both hosts prepare, while the task runs
 	queued                      // both are ready, and it waits for its turn to freeze
 	confirming                  // it has its turn, and asks whether the target still lives
+	deferred                    // it waits for the target's turn
 	copying                     // the task is frozen, and its state is on its way
 	released                    // this host will never run that copy again
 	confirmed                   // and the target knows
@@ -21,6 +25,7 @@ const (
 
 	// At the target.
 	ordered   // the source has yet to ask
+	admitting // it waits for room
 	expecting // the guest prepares
 	ready
 	restoring
@@ -36,16 +41,21 @@ var phases = [...]struct {
 	name string
 	next []phase
 }{
-	pending:    {"pending", []phase{asking, kept}},
+	pending:    {"pending", []phase{assessing, asking, kept}},
+	assessing:  {"assessing", []phase{reserving, kept}},
+	reserving:  {"reserving", []phase{applying, asking, kept}},
+	applying:   {"applying", []phase{asking, kept}},
 	asking:     {"asking", []phase{queued, kept}},
-	queued:     {"queued", []phase{confirming, copying, kept}},
-	confirming: {"confirming", []phase{copying, kept}},
+	queued:     {"queued", []phase{confirming, deferred, copying, kept}},
+	confirming: {"confirming", []phase{deferred, copying, kept}},
+	deferred:   {"deferred", []phase{queued, kept}},
 	copying:    {"copying", []phase{released, kept}},
 	released:   {"released", []phase{confirmed}},
 	confirmed:  {"confirmed", nil},
 	kept:       {"kept", nil},
 
-	ordered:   {"ordered", []phase{expecting, refused}},
+	ordered:   {"ordered", []phase{admitting, refused}},
+	admitting: {"admitting", []phase{expecting, refused}},
 	expecting: {"expecting", []phase{ready, refused}},
 	ready:     {"ready", []phase{restoring, refused}},
 	restoring: {"restoring", []phase{restored, refused}},

@@ -74,6 +74,8 @@ type Job struct {
 	clock work
 	load  float64
 	place int // how many were open once it had begun
+	// before is the Limiter's since until it began.
+	before, began time.Time
 }
 
 // untimed stands for every job that is only counted.
@@ -112,11 +114,12 @@ func (l *Limiter) Begin(now time.Time) *Job {
 		l.extra++
 	}
 	l.advance(now)
+	before := l.since
 	l.open, l.since = l.open+1, now
 	if l.untimed++; l.untimed < l.open/timedAtOnce {
 		return untimed
 	}
-	j := &Job{l.clock, l.load, l.open}
+	j := &Job{l.clock, l.load, l.open, before, now}
 	l.timed, l.untimed = append(l.timed, j), 0
 	return j
 }
@@ -163,6 +166,17 @@ func (l *Limiter) Drop(now time.Time, j *Job) {
 		l.samples, l.limit, l.failedAfter = nil, 0, took
 	}
 	l.close(now, j)
+}
+
+// Undo closes a job as if it had not begun. Unlike an end, that does not restart the wait behind a job that hangs.
+func (l *Limiter) Undo(now time.Time, j *Job) {
+	l.advance(now)
+	since, extra := l.since, max(l.extra-1, 0)
+	if since.Equal(j.began) {
+		since = j.before
+	}
+	l.close(now, j)
+	l.since, l.extra = since, extra
 }
 
 func (l *Limiter) close(now time.Time, j *Job) {

@@ -53,6 +53,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRestartTasksProcedure:   schedulers,
 	perchv1.StoreServiceCancelMoveProcedure:     schedulers,
 	perchv1.StoreServiceStartDrainProcedure:     schedulers,
+	perchv1.StoreServiceCheckDrainProcedure:     schedulers,
 	perchv1.StoreServiceUpdateDrainProcedure:    schedulers,
 	perchv1.StoreServiceCancelDrainProcedure:    schedulers,
 	perchv1.StoreServiceBeginTermProcedure:      schedulers,

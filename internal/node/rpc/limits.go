@@ -109,11 +109,15 @@ func (g *gate) run(w pacedWriter, r *http.Request, next http.Handler) error {
 			return busy("watches")
 		}
 	}
-	if r.ContentLength > share.request+envelopeBytes {
+	most := share.request
+	if enveloped(r.Header.Get("Content-Type")) {
+		most += envelopeBytes
+	}
+	if r.ContentLength > most {
 		return tooLarge(share.request)
 	}
 
-	body := chargedReader{share: share, from: r.Body}
+	body := chargedReader{share: share, from: r.Body, most: most}
 	defer func() { share.held.Add(-body.charged) }()
 	_ = w.control.SetReadDeadline(time.Now().Add(g.read))
 	request, err := io.ReadAll(&body)
@@ -141,15 +145,15 @@ func (g *gate) run(w pacedWriter, r *http.Request, next http.Handler) error {
 // A chargedReader counts a request's bytes against a share as they arrive, so
 // that announcing a large request reserves nothing.
 type chargedReader struct {
-	share         *share
-	from          io.Reader
-	size, charged int64
+	share               *share
+	from                io.Reader
+	most, size, charged int64
 }
 
 func (c *chargedReader) Read(p []byte) (int, error) {
 	n, err := c.from.Read(p)
 	c.size += int64(n)
-	if c.size > c.share.request+envelopeBytes {
+	if c.size > c.most {
 		return n, tooLarge(c.share.request)
 	}
 	if more := c.size - smallRequest - c.charged; more > 0 {

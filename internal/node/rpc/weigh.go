@@ -43,6 +43,11 @@ func requestType(path string) protoreflect.MessageDescriptor {
 // A scale counts the list entries of one request.
 type scale struct{ entries int }
 
+func enveloped(contentType string) bool {
+	contentType = strings.ToLower(contentType)
+	return strings.HasPrefix(contentType, "application/grpc") || strings.HasPrefix(contentType, "application/connect")
+}
+
 // weigh reads a request's body, and fails if it is past a limit or cannot be read.
 func (s *scale) weigh(body []byte, contentType string, message protoreflect.MessageDescriptor) error {
 	contentType = strings.ToLower(contentType)
@@ -50,7 +55,7 @@ func (s *scale) weigh(body []byte, contentType string, message protoreflect.Mess
 	if strings.Contains(contentType, "json") {
 		one = s.weighJSON
 	}
-	if !strings.HasPrefix(contentType, "application/grpc") && !strings.HasPrefix(contentType, "application/connect") {
+	if !enveloped(contentType) {
 		return one(body)
 	}
 	for len(body) > 0 {

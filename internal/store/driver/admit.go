@@ -37,7 +37,7 @@ func (l *leader) hold(now time.Time, queue *[]heldCall, c *call) {
 func (l *leader) admit(now time.Time) {
 	l.endMusters(now)
 	if len(l.held) > 0 {
-		routed, refusal := l.mayMove(now), tooManyMoves
+		routed, refusal := l.MayMove(now), tooManyMoves
 		if !routed {
 			refusal = noRouterServes
 		}

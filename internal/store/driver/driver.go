@@ -94,6 +94,8 @@ type leader struct {
 	gate
 	courier
 	roll
+	checker
+	rooms
 	// counter is set if the state has lost history. The leader then does nothing else.
 	counter    *counter
 	stragglers map[addr.Locator]*straggler
@@ -144,6 +146,7 @@ func (d *Driver) resign(now time.Time) {
 	d.m.Track(nil)
 	l.endInquiry(now)
 	l.abandon(now)
+	l.abandonChecks(now)
 	d.abandonNames(now)
 }
 
@@ -173,6 +176,7 @@ func (d *Driver) lead(now time.Time) {
 		gateways:   make(map[addr.Locator]heardGateway),
 	}
 	l.stamped = now
+	l.checker, l.rooms = newChecker(d.state.Term), rooms{make(map[state.HostID]*hostRoom), make(map[addr.ID]promise)}
 	l.window = newMoveWindow()
 	d.leader = l
 	if d.m.Rewound() {
@@ -210,6 +214,14 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Gateways:
 		if l := d.leader; l != nil {
 			l.hearGateways(now, m)
+		}
+	case *wire.CheckReply:
+		if l := d.leader; l != nil {
+			l.hearCheck(now, from, m)
+		}
+	case *wire.Room:
+		if l := d.leader; l != nil {
+			l.hearRoom(now, from, m)
 		}
 	case *wire.Superseded:
 		if l := d.leader; l != nil {

@@ -85,6 +85,9 @@ func (r *drainer) roomAt(s *source) int {
 		return 0
 	}
 	wanted := s.evicting + s.credit.left
+	if s.hurried { // cold moves join no queue there
+		wanted = movesPerHost
+	}
 	if s.host.Outgoing() == 0 { // so no report is due
 		wanted = max(wanted, 1)
 	}
@@ -128,7 +131,7 @@ func (l *leader) groupBy(at time.Time) {
 }
 
 func (r *drainer) mayStart() bool {
-	return len(r.queue.ready) > 0 && !r.drain.Paused && !r.drain.Ended &&
+	return len(r.queue.ready) > 0 && !r.drain.Paused && !r.drain.Ended && !r.surveying() &&
 		r.open-len(r.stalled)+r.evicting < r.parallel()
 }
 
@@ -174,7 +177,7 @@ func (r *drainer) run(task addr.ID) int {
 
 // startGroup begins the moves that are due, one for each drain in turn.
 func (l *leader) startGroup(now time.Time) {
-	if !l.mayMove(now) {
+	if !l.MayMove(now) {
 		l.groupBy(now.Add(routerPoll))
 		return
 	}
@@ -203,9 +206,9 @@ func (l *leader) startGroup(now time.Time) {
 	l.turns = early
 }
 
-// mayMove reports whether a move may begin. A task that arrives on a host needs a router to find its peers
+// MayMove reports whether a move may begin. A task that arrives on a host needs a router to find its peers
 // from there, so with none in reach a move would stall streams that work.
-func (d *Driver) mayMove(now time.Time) bool { return d.routable(now) > 0 }
+func (d *Driver) MayMove(now time.Time) bool { return d.routable(now) > 0 }
 
 // drainStartsSoon reports whether a drain is about to need a round of the log, which commits can share.
 func (l *leader) drainStartsSoon(now time.Time) bool {

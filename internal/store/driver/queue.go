@@ -16,7 +16,7 @@ type candidate struct {
 	order  uint32
 	host   state.HostID // the source's, so that comparing follows no pointer
 	round  int          // the turn of its source in which it starts
-	again  bool         // a move of it was aborted, and has used its share of the drain's Over
+	again  bool         // it is not paced: an aborted move has used its share of the drain's Over, or time is short
 	void   bool         // a later candidate stands for the task
 }
 

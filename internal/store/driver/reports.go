@@ -40,7 +40,7 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		if l.words[mv.Move] {
 			continue
 		}
-		switch w := state.NewWord(h, r, mv); {
+		switch w := l.m.NewWord(h, r, mv); {
 		case w.Verdict(l.m) != state.Open:
 			l.closeMove(now, w)
 		case w.IsNews(l.m) && !l.noting[w.Move]:

@@ -81,6 +81,8 @@ func (r *drainer) watchStalls(now time.Time) {
 	r.routed, r.stalled = now, make(map[addr.Revision]bool)
 	r.sweep.Fire = func(now time.Time) {
 		if !r.drain.Ended {
+			r.keepDeadline(now)
+			r.wakeGroups()
 			r.sweepStalls(now)
 			r.timers.Set(&r.sweep, now.Add(stallPoll))
 		}
@@ -91,7 +93,7 @@ func (r *drainer) watchStalls(now time.Time) {
 // sweepStalls cancels the moves that hold the drain up to no purpose: its own off a hung host, and anybody's from a
 // hung host to one of its hosts.
 func (r *drainer) sweepStalls(now time.Time) {
-	if r.mayMove(now) {
+	if r.MayMove(now) {
 		r.routed = now
 	}
 	unrouted := r.unrouted(now)

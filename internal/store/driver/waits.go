@@ -8,17 +8,19 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
 )
 
 // Obstacle is a kind of thing that a drain waits for.
 type Obstacle uint8
 
-// Those up to NoTarget are faults, and need someone's attention. The rest are what a caller asked for.
+// Those up to Overdue are faults, and need someone's attention. The rest are what a caller asked for.
 const (
 	NoRouter Obstacle = iota + 1
 	HungHost
 	UnmovableTask
 	NoTarget
+	Overdue
 	Paused
 	OtherDrain
 	GroupHeld
@@ -35,7 +37,7 @@ type Wait struct {
 }
 
 // Fault reports whether the drain is blocked by something that nobody asked for.
-func (w Wait) Fault() bool { return w.Obstacle <= NoTarget }
+func (w Wait) Fault() bool { return w.Obstacle <= Overdue }
 
 const (
 	maxWaits  = 100 // that are listed for one drain
@@ -66,6 +68,9 @@ func (r *drainer) findWaits(now time.Time) []Wait {
 	places, searches := make(map[cause]int), make(map[search]string)
 	note := func(task addr.ID, on *state.Host) {
 		obstacle, subject := r.obstacle(now, task, on, searches)
+		if obstacle == 0 && r.drain.Deadline > 0 && r.timeLeft(now) < 0 {
+			obstacle, subject = Overdue, task
+		}
 		if obstacle == 0 {
 			return
 		}
@@ -95,6 +100,8 @@ func (r *drainer) findWaits(now time.Time) []Wait {
 // obstacle returns what keeps a task on one of the drain's hosts, or zero. Tasks with one subject share a Wait.
 func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known map[search]string) (_ Obstacle, subject any) {
 	t, mv := r.drain.Task(task), r.m.MoveOf(task)
+	a := r.known(task)
+	cold := r.goesCold(t, a)
 	switch {
 	case mv != nil && !mv.SourceGone && r.hung(now, mv.From):
 		return HungHost, r.m.Host(mv.From)
@@ -108,8 +115,8 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 		return 0, nil
 	case r.drain.Mode != state.MoveNone && on.MovedBy() != r.drain:
 		return OtherDrain, on.MovedBy()
-	case t.Unmovable:
-		return UnmovableTask, fmt.Sprintf("task %v cannot be moved: %s", task, t.Detail)
+	case t.Spent(cold):
+		return UnmovableTask, fmt.Sprintf("task %v cannot be moved: %s%s", task, t.Detail, coldHint(t, a))
 	case !r.m.Covers(r.drain, t):
 		return Unplanned, nil
 	case r.drain.Paused:
@@ -120,8 +127,22 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 		if why := r.whyNoTarget(t, on, known); why != "" {
 			return NoTarget, why
 		}
+		if _, lack, _ := r.place(now, t, a.AtTarget(cold)); lack != "" {
+			return NoTarget, lack
+		}
 	}
 	return 0, nil
+}
+
+// coldHint ends the reason why a task is unmovable.
+func coldHint(t state.DrainTask, a *assessed) string {
+	switch {
+	case a.Cold == wire.ColdForbidden && !t.Cold:
+		return "; " + a.Cold.WhyNot()
+	case a.Cold.Possible() && !t.Cold:
+		return "; the drain could move it cold, if that were allowed"
+	}
+	return ""
 }
 
 // A search for a target may visit every host, so tasks that are alike in these ways share one.
@@ -150,6 +171,8 @@ func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait
 		w.Detail = fmt.Sprint(subject, "; move or delete it, or resume the drain to try again")
 	case NoTarget:
 		w.Detail = fmt.Sprint("there is no target: ", subject)
+	case Overdue:
+		w.Detail = fmt.Sprintf("the deadline has passed, and task %v has not left", task)
 	case Paused:
 		w.Detail = "the drain is paused"
 	case OtherDrain:

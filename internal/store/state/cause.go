@@ -23,6 +23,10 @@ const (
 	ResumeFailed
 	CheckpointFailed
 	TaskFailed
+	// The rest need edition 3.
+	Obstacle
+	NoRoom
+	DeadlineNear
 )
 
 var hostCauses = map[wire.Cause]Cause{
@@ -35,7 +39,12 @@ var hostCauses = map[wire.Cause]Cause{
 	wire.CauseResumeFailed:     ResumeFailed,
 	wire.CauseCheckpointFailed: CheckpointFailed,
 	wire.CauseTaskGone:         TaskFailed,
+	wire.CauseObstacle:         Obstacle,
+	wire.CauseNoRoom:           NoRoom,
 }
+
+// causesBefore3 stand in for those that edition 2 lacks.
+var causesBefore3 = map[Cause]Cause{Obstacle: CheckpointFailed, NoRoom: PrepareFailed}
 
 // BlamesTarget reports whether other moves to the same host are likely to fail too.
 func (c Cause) BlamesTarget() bool { return c >= TargetSilent && c <= ResumeFailed }
@@ -65,6 +74,12 @@ func (c Cause) explain(from, to *Host) string {
 		return fmt.Sprintf("host %q could not checkpoint the task", from.Name)
 	case TaskFailed:
 		return fmt.Sprintf("the task ended on host %q", from.Name)
+	case Obstacle:
+		return fmt.Sprintf("host %q cannot move the task", from.Name)
+	case NoRoom:
+		return fmt.Sprintf("host %q has no room for the task", to.Name)
+	case DeadlineNear:
+		return "the drain's deadline leaves time only for a cold move"
 	default:
 		return ""
 	}

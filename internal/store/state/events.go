@@ -35,6 +35,7 @@ type Event struct {
 	Revision addr.Revision // the store's, after the event
 	Detail   string
 	Group    string // of the task, in the drain's plan
+	Cold     bool   // the move is
 }
 
 func codeEvent(c *codec, e *Event) {
@@ -51,6 +52,7 @@ func codeEvent(c *codec, e *Event) {
 		number(c, &e.Cause)
 		text(c, &e.Group)
 	})
+	added(c, edition3, func() { flag(c, &e.Cold) })
 }
 
 // Sequence returns the number of the latest event.

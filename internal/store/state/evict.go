@@ -16,6 +16,8 @@ const (
 	// provenAfter failures at targets, hosts that have no task come last. They are the emptiest, which is why
 	// they were chosen, and nothing shows that they work.
 	provenAfter = 2
+	// After liveTries failures a task may go cold. Each cold move that fails may have restarted it, so it gets coldTries.
+	liveTries, coldTries = 3, 3
 )
 
 // Setbacks is what has kept a drain from moving a task.
@@ -26,6 +28,7 @@ type Setbacks struct {
 	Unmovable bool
 	NoTarget  bool   // at the last try
 	Detail    string // of the last setback; empty if there was none
+	Cold      bool   // its last move was, and the counts are of such moves
 }
 
 func (s *Setbacks) code(c *codec) {
@@ -34,10 +37,25 @@ func (s *Setbacks) code(c *codec) {
 	flag(c, &s.Unmovable)
 	flag(c, &s.NoTarget)
 	text(c, &s.Detail)
+	added(c, edition3, func() { flag(c, &s.Cold) })
 }
 
 // Failures returns how many moves have counted against the task.
 func (s Setbacks) Failures() int { return int(s.Checkpoints) + len(s.FailedAt) }
+
+// LiveFailed reports whether live moves have been tried enough for the task to go cold, where that is allowed.
+func (s Setbacks) LiveFailed() bool { return s.Cold || s.Unmovable || s.Failures() >= liveTries }
+
+// Spent reports whether the drain has stopped trying to move the task in one way.
+func (s Setbacks) Spent(cold bool) bool { return s.Unmovable && (s.Cold || !cold) }
+
+// For returns the task as it stands for its next move. Failures of live moves do not count against a cold one.
+func (t DrainTask) For(cold bool) DrainTask {
+	if cold && !t.Cold {
+		t.Setbacks = Setbacks{Cold: true}
+	}
+	return t
+}
 
 func (s Setbacks) failuresAt(h *Host) (n int) {
 	for _, id := range s.FailedAt {
@@ -54,9 +72,9 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	if d == nil {
 		return
 	}
-	t := d.Task(mv.Task.ID)
+	t := d.Task(mv.Task.ID).For(mv.Cold())
 	switch e.Cause {
-	case CheckpointFailed:
+	case CheckpointFailed, Obstacle:
 		t.Checkpoints++
 	case TargetSlow, PrepareFailed, RestoreFailed:
 		t.FailedAt = append(slices.Clip(t.FailedAt), mv.To)
@@ -65,6 +83,9 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 	}
 	t.Detail = e.Detail
 	t.Unmovable = t.Checkpoints >= maxCheckpointFailures || len(t.FailedAt) >= maxTargetFailures
+	if e.Cause == Obstacle || (t.Cold && t.Failures() >= coldTries) {
+		t.Unmovable = true
+	}
 	m.setTask(d, t)
 	if t.Unmovable {
 		m.addEvent(d, m.Host(mv.From), Event{Type: TaskUnmovable, Cause: e.Cause, Detail: e.Detail, Task: mv.Task})
@@ -73,6 +94,14 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 
 // Target returns where a drain would move a task now, or nil and a refusal.
 func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
+	return m.TargetAmong(d, t, func(*Host) bool { return true })
+}
+
+// TargetAmong is Target, with only the hosts that fit.
+func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool) (*Host, Outcome) {
+	if to := m.byName[t.To]; to != nil && m.edition >= edition3 && d.rulesOut(to) { // it has changed its rack since the plan
+		return nil, Refusal(NoTarget, "host %q is in an excluded rack, or not among the drain's targets", t.To)
+	}
 	mapping, _ := m.feed.Table().Get(t.Task)
 	if refusal, held := m.heldBack(mapping, d); held {
 		return nil, refusal
@@ -82,7 +111,7 @@ func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
 	var refusal Outcome
 	// The best host of those that have failed the task least often.
 	for allowed := 0; allowed < maxFailuresAtOneHost; allowed++ {
-		unfit := func(h *Host) bool { return d.has(h) || t.failuresAt(h) > allowed }
+		unfit := func(h *Host) bool { return d.has(h) || t.failuresAt(h) > allowed || !fits(h) }
 		if len(t.FailedAt) >= provenAfter && t.To == "" {
 			w.except = func(h *Host) bool { return unfit(h) || h.Tasks() == 0 || h.Suspect }
 			if to, _ = m.target(mapping, "", w); to != nil {
@@ -119,6 +148,10 @@ func (m *Machine) WhyNoTarget(d *Drain, t DrainTask) string {
 type Evict struct {
 	Drain Key
 	Task  addr.ID
+	// The rest is what the leader has decided from hosts' words, which are not replicated.
+	Cold   bool
+	To     HostID // a target that has room; zero leaves the choice open
+	NoRoom string // why no target has
 }
 
 func (*Evict) opcode() opcode { return opEvict }
@@ -126,6 +159,11 @@ func (*Evict) opcode() opcode { return opEvict }
 func (op *Evict) code(c *codec) {
 	codeKey(c, &op.Drain)
 	number(c, &op.Task)
+	added(c, edition3, func() {
+		flag(c, &op.Cold)
+		number(c, &op.To)
+		text(c, &op.NoRoom)
+	})
 }
 
 func (*Evict) check() error { return nil }
@@ -140,11 +178,20 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 	if m.edition < edition2 {
 		return m.evict1(d, from, op)
 	}
-	t := d.Task(op.Task)
-	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && d.Room(t.Group) <= 0 || from.HeldGroup(op.Task) != "" {
+	t := d.Task(op.Task).For(op.Cold)
+	if from.MovedBy() != d || d.Paused || t.Unmovable || !m.Covers(d, t) || t.Group != "" && m.Room(d, t.Group) <= 0 || from.HeldGroup(op.Task) != "" {
 		return outdated
 	}
-	to, refusal := m.Target(d, t)
+	aimed := t
+	if chosen := m.Host(op.To); chosen != nil && t.To == "" {
+		aimed.To = chosen.Name
+	}
+	to, refusal := m.Target(d, aimed)
+	if to == nil && op.To != 0 {
+		return outdated
+	} else if to != nil && op.NoRoom != "" {
+		to, refusal = nil, Refusal(NoTarget, "%s", op.NoRoom)
+	}
 	if to == nil {
 		if refusal.Reason != Overloaded && !t.NoTarget {
 			t.NoTarget, t.Detail = true, refusal.Detail
@@ -157,5 +204,5 @@ func (op *Evict) apply(m *Machine, _ request) Outcome {
 		t.NoTarget = false
 		m.setTask(d, t)
 	}
-	return m.begin(&Move{Task: mapping, Drain: d.Key(), why: Why{Origin: d.Origin, Drain: d.ID()}}, to.Name, wish{})
+	return m.begin(&Move{Task: mapping, Drain: d.Key(), why: Why{Origin: d.Origin, Drain: d.ID(), Cold: op.Cold}}, to.Name, wish{})
 }

@@ -13,7 +13,15 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-var errNoLocator = errors.New("a locator is needed")
+func checkLocator(l addr.Locator) error {
+	switch {
+	case l == 0:
+		return errors.New("a locator is needed")
+	case l.AddrPort().Addr().As4() == [4]byte{255, 255, 255, 255}:
+		return fmt.Errorf("%v is the broadcast address, and no node's", l)
+	}
+	return nil
+}
 
 // RegisterHost starts a new incarnation of a host, so the last one is gone. A cordon stays. It is refused
 // while a host is in its way; see InTheWay.
@@ -45,10 +53,7 @@ func (op *RegisterHost) code(c *codec) {
 }
 
 func (op *RegisterHost) check() error {
-	if op.Locator == 0 {
-		return errNoLocator
-	}
-	return cmp.Or(checkText("a host name", op.Name, MaxName), checkOptional("a rack", op.Rack), checkOptional("a reason", op.Cordon),
+	return cmp.Or(checkLocator(op.Locator), checkText("a host name", op.Name, MaxName), checkOptional("a rack", op.Rack), checkOptional("a reason", op.Cordon),
 		checkTexts("a kind", op.Kinds, MaxKinds, wire.MaxKind))
 }
 
@@ -226,10 +231,10 @@ func (op *SetRouter) code(c *codec) {
 }
 
 func (op *SetRouter) check() error {
-	if op.Locator == 0 {
-		return errNoLocator
+	if op.Remove && op.Locator != 0 { // an earlier release may have registered any
+		return nil
 	}
-	return nil
+	return checkLocator(op.Locator)
 }
 
 func (op *SetRouter) apply(m *Machine, _ request) Outcome {

@@ -178,12 +178,6 @@ func (d *Drain) Task(id addr.ID) DrainTask {
 // Tasks yields those that are planned or have had a setback, in no order. Some may have been deleted.
 func (d *Drain) Tasks() iter.Seq[DrainTask] { return maps.Values(d.tasks) }
 
-// Room returns how many more tasks of a group may start to move.
-func (d *Drain) Room(group string) int {
-	most, _ := limitOf(d.Limits, group)
-	return int(most) - int(d.moving[group])
-}
-
 // Holds reports whether a group's limit lets none of its tasks move.
 func (d *Drain) Holds(group string) bool {
 	most, _ := limitOf(d.Limits, group)
@@ -208,7 +202,7 @@ func (m *Machine) heldBack(t addr.Mapping, except *Drain) (refusal Outcome, held
 	}
 	for _, d := range from.drains {
 		switch group := d.tasks[t.ID].Group; {
-		case d == except || group == "" || d.Room(group) > 0:
+		case d == except || group == "" || m.Room(d, group) > 0:
 		case d.Holds(group):
 			return Refusal(WrongState, "drain %s holds the group %q of task %v back", d.ID(), group, t.ID), true
 		default:
@@ -245,9 +239,14 @@ func (m *Machine) countInGroup(d *Drain, task addr.ID, n int) {
 	if group == "" {
 		return
 	}
-	if mv := m.MoveOf(task); mv != nil && slices.Contains(m.Host(mv.From).drains, d) {
-		d.moving[group] += uint32(n)
+	if mv := m.MoveOf(task); n < 0 || mv == nil || !slices.Contains(m.Host(mv.From).drains, d) {
+		delete(d.moving[group], task)
+		return
 	}
+	if d.moving[group] == nil {
+		d.moving[group] = make(map[addr.ID]bool)
+	}
+	d.moving[group][task] = true
 }
 
 // A Replan says that a drain's plan or settings have changed.
@@ -273,7 +272,9 @@ type UpdateDrain struct {
 	Parallel *uint32
 	Pause    bool
 	// Resume also has every task tried afresh, whether or not the drain was paused.
-	Resume bool
+	Resume                bool
+	AllowCold, ForbidCold bool           // the second takes the first back
+	Deadline              *time.Duration // from now; zero removes it
 }
 
 func (*UpdateDrain) opcode() opcode { return opUpdateDrain }
@@ -286,6 +287,11 @@ func (op *UpdateDrain) code(c *codec) {
 	optional(c, &op.Parallel)
 	flag(c, &op.Pause)
 	flag(c, &op.Resume)
+	added(c, edition3, func() {
+		flag(c, &op.AllowCold)
+		flag(c, &op.ForbidCold)
+		optional(c, &op.Deadline)
+	})
 }
 
 func optional[T integer](c *codec, v **T) {
@@ -306,7 +312,8 @@ func (op *UpdateDrain) check() error {
 	case len(op.Unplan) > MaxBulk:
 		return checkBulk(len(op.Unplan))
 	}
-	return cmp.Or(checkDrainID(op.ID), op.Plan.check(), checkOver(*cmp.Or(op.Over, new(time.Duration))))
+	return cmp.Or(checkDrainID(op.ID), op.Plan.check(), checkOver(*cmp.Or(op.Over, new(time.Duration))),
+		checkDeadline(*cmp.Or(op.Deadline, new(time.Duration))))
 }
 
 // overruled refuses a change that would have no effect, because an earlier drain moves the tasks.
@@ -330,6 +337,9 @@ func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool
 			return Outcome{}, false
 		}
 	}
+	if waiting != nil && (op.AllowCold || op.Deadline != nil) {
+		return refuse(waiting)
+	}
 	if waiting != nil {
 		if first := waiting.MovedBy(); op.Pause || op.Over != nil && *op.Over != first.Over || op.Parallel != nil && *op.Parallel != first.Parallel {
 			return refuse(waiting)
@@ -351,6 +361,12 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	}
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
+	d.AllowCold = (d.AllowCold || op.AllowCold) && !op.ForbidCold
+	if op.Deadline != nil {
+		if d.Deadline = *op.Deadline; d.Deadline > 0 {
+			d.Deadline += m.Since(d.Begun)
+		}
+	}
 	m.rehashHeader(d)
 	changed := append([]addr.ID{}, op.Unplan...)
 	for _, id := range op.Unplan {

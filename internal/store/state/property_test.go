@@ -103,8 +103,8 @@ func checkDrain(t failer, m *Machine, d *Drain) {
 		}
 	}
 	for _, g := range d.Limits {
-		if !d.Ended && d.moving[g.Name] != moving[g.Name] {
-			t.Fatalf("group %s has %d moves open, and counts %d", g.Name, moving[g.Name], d.moving[g.Name])
+		if !d.Ended && len(d.moving[g.Name]) != int(moving[g.Name]) {
+			t.Fatalf("group %s has %d moves open, and counts %d", g.Name, moving[g.Name], len(d.moving[g.Name]))
 		}
 	}
 }

@@ -116,7 +116,7 @@ func TestChangesSayWhoAskedAndWhy(t *testing.T) {
 	asker := Origin{Caller: "scheduler@10.0.0.9", RequestID: "d"}
 	w.from(asker, &StartDrain{Selection: Selection{Hosts: []string{"h0"}}})
 	move, h := w.as(Key{}, &Evict{Drain: KeyOf("d"), Task: task}).Move, w.host(0)
-	w.as(Key{}, NewWord(h, &wire.Report{Incarnation: h.Incarnation}, wire.MoveReport{
+	w.as(Key{}, w.NewWord(h, &wire.Report{Incarnation: h.Incarnation}, wire.MoveReport{
 		Move: move, State: wire.Kept, Cause: wire.CauseCheckpointFailed, Detail: "disk\x1b\xfffull\n", Frozen: 7,
 	}))
 	aborted := addr.Revision(w.Revision())
@@ -125,7 +125,7 @@ func TestChangesSayWhoAskedAndWhy(t *testing.T) {
 	w.Machine = restore(t, snapshot(t, w.Machine))
 	for revision, want := range map[addr.Revision]Why{
 		move:                 {Origin: asker, Drain: "d"},
-		aborted:              {asker, "d", CheckpointFailed, "host \"h0\" could not checkpoint the task: disk \ufffdfull", 7},
+		aborted:              {asker, "d", CheckpointFailed, "host \"h0\" could not checkpoint the task: disk \ufffdfull", 7, false},
 		w.task(task).Version: {Origin: killer, Cause: HostGone, Detail: `host "h0" is gone`},
 	} {
 		if got := w.Why(revision); got != want {

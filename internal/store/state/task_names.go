@@ -203,26 +203,68 @@ func checkBlanks(op Op, all []string) error {
 // applyByName fills in the tasks that a command gives by name, and applies it. The request is known by the names,
 // so a repeat gets the first outcome whoever has them by then.
 func (m *Machine) applyByName(c decoded) Outcome {
-	if len(c.names) == 0 {
-		return c.op.apply(m, c.request)
+	if refusal, ok := m.lookUpNames(c.op, c.names); !ok {
+		return refusal
 	}
-	ids, distinct := subjects(c.op)
-	seen, rest := make(map[addr.ID]bool, distinct), c.names
+	return c.op.apply(m, c.request)
+}
+
+// lookUpNames drops from a plan the names that no task has, since tasks go while a caller plans. The leader has refused
+// those that it takes for mistakes; see Unheard.
+func (m *Machine) lookUpNames(op Op, rest []string) (refusal Outcome, ok bool) {
+	if len(rest) == 0 {
+		return Outcome{}, true
+	}
+	ids, distinct := subjects(op)
+	plan, plans := op.(interface{ dropBlanks() })
+	seen := make(map[addr.ID]bool, distinct)
 	for i, id := range ids {
 		if *id == 0 && len(rest) > 0 {
-			if *id = m.feed.Names().Find(rest[0]); *id == 0 {
-				return NoSuchName(rest[0])
+			if *id = m.feed.Names().Find(rest[0]); *id == 0 && (!plans || m.edition < edition3) {
+				return NoSuchName(rest[0]), false
 			}
-			rest = rest[1:]
+			if rest = rest[1:]; *id == 0 {
+				continue
+			}
 		}
 		if i < distinct {
 			if seen[*id] {
-				return Refusal(Conflict, "task %v is given twice", *id)
+				return Refusal(Conflict, "task %v is given twice", *id), false
 			}
 			seen[*id] = true
 		}
 	}
-	return c.op.apply(m, c.request)
+	if plans && m.edition >= edition3 {
+		plan.dropBlanks()
+	}
+	return Outcome{}, true
+}
+
+func (p *Plan) dropBlanks() {
+	p.Steps = slices.DeleteFunc(p.Steps, func(s Step) bool { return s.Task == 0 })
+}
+
+// Unheard returns the first of some names that no task has, or had in the changes that this replica keeps, or "".
+func (m *Machine) Unheard(all []string) string {
+	missing := make(map[string]bool)
+	for _, name := range all {
+		if m.feed.Names().Find(name) == 0 {
+			missing[name] = true
+		}
+	}
+	const page = 4096
+	var changes []feed.Change
+	for end := m.log.Last(); end > m.log.Base() && len(missing) > 0; end -= addr.Revision(len(changes)) {
+		n := min(page, end-m.log.Base())
+		changes, _ = m.log.Read(changes[:0], end-n, int(n))
+		for i := range changes {
+			delete(missing, changes[i].Name)
+		}
+	}
+	if i := slices.IndexFunc(all, func(name string) bool { return missing[name] }); i >= 0 {
+		return all[i]
+	}
+	return ""
 }
 
 // latestNames returns those of the furthest view of the lost history. Hosts know none, so with no router's they are the backup's.

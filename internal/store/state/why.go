@@ -36,6 +36,7 @@ type Why struct {
 	Cause  Cause  // of an abort or a loss
 	Detail string
 	Frozen time.Duration // for the move that the change ends, if a host said
+	Cold   bool          // the move stops the task, and starts it afresh
 }
 
 func codeWhy(c *codec, w *Why) {
@@ -44,6 +45,7 @@ func codeWhy(c *codec, w *Why) {
 	number(c, &w.Cause)
 	text(c, &w.Detail)
 	number(c, &w.Frozen)
+	added(c, edition3, func() { flag(c, &w.Cold) })
 }
 
 // A note explains the changes from its revision up to the next note's. Notes are evidence for people and

@@ -23,17 +23,25 @@ type MoveReport struct {
 	Frozen      time.Duration
 }
 
-// NewWord returns what a host's report says of one move.
-func NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveReport {
-	printable := func(r rune) rune { // the detail may quote a user's program
+// Printable cleans a host's text, which may quote a user's program.
+func Printable(text string) string {
+	return strings.TrimSpace(strings.Map(func(r rune) rune {
 		if unicode.IsPrint(r) {
 			return r
 		}
 		return ' '
+	}, text))
+}
+
+// NewWord returns what a host's report says of one move.
+func (m *Machine) NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveReport {
+	cause := hostCauses[mv.Cause]
+	if m.edition < edition3 {
+		cause = cmp.Or(causesBefore3[cause], cause)
 	}
 	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
-		Cause: hostCauses[mv.Cause], Detail: strings.TrimSpace(strings.Map(printable, mv.Detail)), Frozen: max(mv.Frozen, 0),
+		Cause: cause, Detail: Printable(mv.Detail), Frozen: max(mv.Frozen, 0),
 	}
 }
 

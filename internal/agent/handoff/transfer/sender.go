@@ -94,6 +94,9 @@ func (s *Sender) Discard() {
 // Len returns the bytes that have been added.
 func (s *Sender) Len() uint64 { return s.written }
 
+// Confirmed returns how many of them the target is known to have.
+func (s *Sender) Confirmed() uint64 { return min(s.acked*wire.MaxChunk, s.written) }
+
 // chunks returns how many can be sent so far.
 func (s *Sender) chunks() uint64 {
 	if s.final {

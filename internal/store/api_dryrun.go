@@ -1,0 +1,64 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/store/dryrun"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/internal/wire"
+)
+
+var moveMethods = [...]perchv1.MoveMethod{
+	dryrun.Blocked: perchv1.MoveMethod_MOVE_METHOD_BLOCKED,
+	dryrun.Live:    perchv1.MoveMethod_MOVE_METHOD_LIVE,
+	dryrun.Cold:    perchv1.MoveMethod_MOVE_METHOD_COLD,
+}
+
+func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.DrainRequest]) (*connect.Response[perchv1.CheckDrainResponse], error) {
+	cmd, err := s.drainCommand(ctx, call.Msg)
+	if err != nil {
+		return nil, err
+	}
+	res := new(perchv1.CheckDrainResponse)
+	var preview *state.Preview
+	refusal := state.NeedsVersion(version.V5) // an earlier host would not answer
+	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+		if m.Version() >= version.V5 {
+			preview, refusal = m.Preview(cmd)
+		}
+		if !s.core.MayMove(now) {
+			res.Obstacles = append(res.Obstacles, "no router serves; start one")
+		}
+		return nil
+	})
+	if err != nil || preview == nil {
+		return respond(&perchv1.CheckDrainResponse{Result: result(refusal)}, err)
+	}
+	tasks, err := dryrun.Run(ctx, preview, s.checkHost)
+	res.Result, res.Obstacles = result(state.Outcome{Status: state.Committed}), append(res.Obstacles, preview.Obstacles...)
+	res.CanFinish = len(res.Obstacles) == 0
+	for _, f := range tasks {
+		res.CanFinish = res.CanFinish && f.Method != dryrun.Blocked
+		res.Tasks = append(res.Tasks, &perchv1.TaskForecast{
+			Address: f.Task.String(), Name: f.Name, From: f.From.Name, To: f.Target, Method: moveMethods[f.Method],
+			MemoryBytes: f.Size.Memory, DiskBytes: f.Size.Disk, Obstacle: f.Obstacle, Remedy: f.Remedy,
+		})
+	}
+	return respond(res, err)
+}
+
+func (s service) checkHost(ctx context.Context, host state.HostID, question wire.Check) (wire.CheckReply, error) {
+	var reply wire.CheckReply
+	err := s.await(ctx, func(now time.Time, done func(error)) func() {
+		return s.core.Check(now, host, question, func(_ time.Time, r wire.CheckReply, err error) {
+			reply = r
+			done(err)
+		})
+	})
+	return reply, err
+}

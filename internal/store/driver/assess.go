@@ -1,0 +1,175 @@
+package driver
+
+import (
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// This file decides how each of a drain's tasks goes: to which host, and live or cold.
+
+const (
+	// A drain waits up to surveyFor to hear of all its tasks, so that they can start in the plan's order.
+	surveyFor = time.Second
+	// A task that is offered again is assessed again, if it was last that long ago.
+	assessmentLife = 5 * time.Second
+
+	// Under a deadline, a cold move is allowed the task's stop timeout, the time for its host's files at coldRate bytes
+	// a second, and coldSlack to start the task and call the host safe.
+	coldRate  = 50 << 20
+	coldSlack = 5 * time.Second
+)
+
+// survey holds what a drain's sources have said of their tasks.
+type survey struct {
+	assessed   map[addr.ID]*assessed
+	unanswered int
+	surveyEnds time.Time
+}
+
+type assessed struct {
+	wire.Assessment
+	at      time.Time // zero while the source is being asked
+	hurried bool      // the deadline leaves no more time for a live move
+}
+
+// assessment returns nil while a task's host is being asked, and offers the task when it has answered. A task that has
+// no size gets a zero one, and so does a task whose host is silent: its move is checked there in any case.
+func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
+	if !r.measured(task, on) {
+		return unmeasured
+	}
+	a := r.assessed[task]
+	if a == nil {
+		a = new(assessed)
+		r.assessed[task] = a
+	} else if a.at.IsZero() {
+		return nil
+	} else if a.hurried || r.now.Sub(a.at) < assessmentLife {
+		return a
+	}
+	a.at = time.Time{}
+	r.unanswered++
+	r.Check(r.now, on.ID, wire.Check{Task: task}, func(now time.Time, reply wire.CheckReply, _ error) {
+		a.Assessment, a.at = reply.Assessment, now
+		if r.unanswered--; !r.ended {
+			a.hurried = r.outOfTime(now, r.source(on.ID), a)
+			r.offer(task)
+			r.kick(now)
+		}
+	})
+	return nil
+}
+
+// reassess has a task's host asked again when the task is next offered.
+func (r *drainer) reassess(task addr.ID) {
+	if a := r.assessed[task]; a != nil && !a.at.IsZero() {
+		delete(r.assessed, task)
+	}
+}
+
+var unmeasured = new(assessed)
+
+func (r *drainer) known(task addr.ID) *assessed {
+	if a := r.assessed[task]; a != nil {
+		return a
+	}
+	return unmeasured
+}
+
+func (r *drainer) surveying() bool { return r.unanswered > 0 && r.now.Before(r.surveyEnds) }
+
+// goesCold reports whether a task's next move is cold.
+func (r *drainer) goesCold(t state.DrainTask, a *assessed) bool {
+	needed := a.hurried || a.Pinned() || t.LiveFailed()
+	return needed && a.Cold.Allowed(r.drain.AllowsCold())
+}
+
+// eviction returns the command that begins a task's move, or nil if there is nothing to tell the log yet.
+func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host) *state.Evict {
+	a := r.known(t.Task)
+	op := &state.Evict{Drain: r.drain.Key(), Task: t.Task, Cold: r.goesCold(t, a)}
+	t = t.For(op.Cold)
+	if on.HeldGroup(t.Task) != "" || t.NoTarget {
+		// The log need not hear of a task that another drain holds, or again of one that has no target.
+		if to, _ := r.m.Target(r.drain, t); to == nil {
+			return nil
+		}
+	}
+	need := a.AtTarget(op.Cold)
+	if need == (wire.Resources{}) {
+		return op
+	}
+	to, lack, wait := r.place(now, t, need)
+	if to == nil {
+		if op.NoRoom = lack; wait || t.NoTarget {
+			return nil
+		}
+		return op
+	}
+	op.To = to.ID
+	if room := r.roomOf(to); room != nil {
+		r.endPromise(t.Task)
+		room.chosen++
+		room.promised, r.promises[t.Task] = room.promised.Plus(a.Size), promise{room, a.Size}
+	}
+	return op
+}
+
+// evicted follows the log's answer to an eviction.
+func (r *drainer) evicted(op *state.Evict, began bool) {
+	if room := r.room[op.To]; room != nil {
+		room.chosen = max(room.chosen-1, 0)
+	}
+	if !began {
+		r.endPromise(op.Task)
+	}
+}
+
+// timeLeft is for a drain that has a deadline.
+func (r *drainer) timeLeft(now time.Time) time.Duration {
+	return r.drain.Deadline - r.m.Since(r.drain.Begun) - now.Sub(r.stamped)
+}
+
+func (r *drainer) outOfTime(now time.Time, s *source, a *assessed) bool {
+	return r.drain.Deadline > 0 && a.Cold.Possible() && r.timeLeft(now) <= a.StopTimeout+s.copyTime+coldSlack
+}
+
+// keepDeadline has each task go cold when only the time for that is left, and takes back its live move.
+func (r *drainer) keepDeadline(now time.Time) {
+	if r.drain.Paused {
+		return
+	}
+	for _, s := range r.emptying() {
+		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.hurried) {
+			continue
+		}
+		tasks, files := r.m.TasksOn(s.host), wire.Resources{}
+		for _, task := range tasks {
+			if r.assessed[task] == nil { // as when an earlier leader began its move
+				r.assessment(task, s.host)
+			}
+			files = files.Plus(r.known(task).Size)
+		}
+		s.copyTime, s.hurried = time.Duration(files.Disk/coldRate)*time.Second, false
+		for _, task := range tasks {
+			if a := r.known(task); r.outOfTime(now, s, a) {
+				r.hurry(s, task, a)
+			} else if a.hurried { // the deadline was put off
+				a.hurried = false
+			}
+		}
+	}
+}
+
+func (r *drainer) hurry(s *source, task addr.ID, a *assessed) {
+	if mv := r.m.MoveOf(task); mv != nil && mv.Drain == r.drain.Key() && !mv.Cold() {
+		r.cancelMove(mv, state.DeadlineNear)
+	}
+	if s.hurried = true; !a.hurried {
+		a.hurried = true
+		r.offer(task)
+	}
+}

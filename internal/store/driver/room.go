@@ -1,0 +1,95 @@
+package driver
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/internal/wire"
+)
+
+// rooms is what the leader knows of hosts' memory and disk. It only steers placement: a target decides for itself what
+// it admits. So it is not replicated, and a host that has not said is taken to have room.
+type rooms struct {
+	room     map[state.HostID]*hostRoom
+	promises map[addr.ID]promise // of drains' moves that are open, or on their way through the log
+}
+
+type hostRoom struct {
+	incarnation uint64
+	kind        string // of the tasks that it measures
+	free        wire.Resources
+	promised    wire.Resources
+	chosen      int // starts on their way through the log, which its load does not show yet
+}
+
+type promise struct {
+	to   *hostRoom
+	size wire.Resources
+}
+
+// roomOf returns nil for a host that has not said.
+func (l *leader) roomOf(h *state.Host) *hostRoom {
+	if room := l.room[h.ID]; room != nil && room.incarnation == h.Incarnation {
+		return room
+	}
+	return nil
+}
+
+// measured reports whether a task's host can tell its size.
+func (l *leader) measured(task addr.ID, on *state.Host) bool {
+	room := l.roomOf(on)
+	return room != nil && room.kind == l.m.Kind(task)
+}
+
+func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
+	h := l.m.HostAt(from)
+	if m.Old || h == nil || h.Incarnation != m.Incarnation {
+		return
+	}
+	if l.m.Version() < version.V5 { // whose log could not hold what the leader would decide
+		return
+	}
+	if room := l.roomOf(h); room != nil {
+		room.free = m.Free
+		return
+	}
+	l.room[h.ID] = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), free: m.Free}
+	if r := l.drains[h.MovedBy()]; r != nil { // a task that was left as unmovable may now turn out to move cold
+		r.replan(now, l.m.TasksOn(h))
+	}
+}
+
+func (l *leader) endPromise(task addr.ID) {
+	if p, ok := l.promises[task]; ok {
+		p.to.promised = p.to.promised.Minus(p.size)
+		delete(l.promises, task)
+	}
+}
+
+// place returns the best target that has room for a need. With none, lack says why, unless room is not the reason.
+// wait says that moves which are still open may be.
+func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (to *state.Host, lack string, wait bool) {
+	best := func(fits func(*hostRoom) bool) *state.Host {
+		to, _ := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool { return r.roomOf(h) == nil || fits(r.roomOf(h)) })
+		return to
+	}
+	fits := func(room *hostRoom) bool { return room.free.Minus(room.promised).Holds(need) }
+	if to = best(fits); to != nil {
+		if room := r.roomOf(to); room != nil && room.chosen > 0 {
+			to = cmp.Or(best(func(room *hostRoom) bool { return fits(room) && room.chosen == 0 }), to)
+		}
+		return to, "", false
+	}
+	if best(func(room *hostRoom) bool { return room.promised != wire.Resources{} }) != nil {
+		return nil, "", true
+	}
+	if first, _ := r.m.Target(r.drain, t); first != nil {
+		r.check(now, first) // which has it measure again
+		lack = fmt.Sprintf("no host that qualifies has room for task %v; on host %q %s", t.Task, first.Name, r.roomOf(first).free.Lack(need))
+	}
+	return nil, lack, false
+}

@@ -1,0 +1,231 @@
+// Package dryrun works out what a drain would do with each task, by asking sources and targets. It changes nothing, and
+// runs off the log's thread.
+package dryrun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/store/driver"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// askedAtOnce is how many sources are.
+const askedAtOnce = 64
+
+// Ask puts a check to a host, as driver.Driver.Check does.
+type Ask func(ctx context.Context, host state.HostID, question wire.Check) (wire.CheckReply, error)
+
+// Method is how a task would go.
+type Method uint8
+
+// The methods.
+const (
+	Blocked Method = iota
+	Live
+	Cold
+)
+
+// A Forecast is what would become of one task.
+type Forecast struct {
+	state.PreviewTask
+	Method Method
+	Target string // empty if it is blocked
+	Size   wire.Resources
+	// Obstacle is why it is blocked, or goes cold.
+	Obstacle, Remedy string
+
+	assessment wire.Assessment
+}
+
+func (f *Forecast) block(obstacle, remedy string) {
+	f.Method, f.Obstacle, f.Remedy = Blocked, obstacle, remedy
+}
+
+type run struct {
+	ask       Ask
+	allowCold bool
+	targets   []*target // the best first
+}
+
+type target struct {
+	state.PreviewHost
+	taken   wire.Resources
+	replies map[string]wire.CheckReply // by the needs that were asked about
+	silent  bool
+}
+
+// Run returns a forecast for each of the preview's tasks.
+func Run(ctx context.Context, p *state.Preview, ask Ask) ([]Forecast, error) {
+	r, all := &run{ask: ask, allowCold: p.AllowCold}, make([]Forecast, len(p.Tasks))
+	for _, h := range p.Targets {
+		r.targets = append(r.targets, &target{PreviewHost: h})
+	}
+	slices.SortFunc(r.targets, byRank)
+	bySource := make(map[state.HostID][]*Forecast)
+	for i, t := range p.Tasks {
+		if all[i] = (Forecast{PreviewTask: t, Obstacle: t.Held, Remedy: t.Remedy}); t.Held == "" {
+			bySource[t.From.ID] = append(bySource[t.From.ID], &all[i])
+		}
+	}
+	sources, asking := errgroup.WithContext(ctx)
+	sources.SetLimit(askedAtOnce)
+	for _, tasks := range bySource {
+		sources.Go(func() error { return r.askSource(asking, tasks) })
+	}
+	if err := sources.Wait(); err != nil {
+		return nil, err
+	}
+	for i := range all {
+		if f := &all[i]; f.Method == Live {
+			if err := r.place(ctx, f); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return all, nil
+}
+
+func byRank(a, b *target) int {
+	if a.Suspect != b.Suspect {
+		if a.Suspect {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(cmp.Compare(a.Load, b.Load), cmp.Compare(a.ID, b.ID))
+}
+
+// askSource assesses one host's tasks, and leaves Live those that have yet to be placed.
+func (r *run) askSource(ctx context.Context, tasks []*Forecast) error {
+	var free wire.Resources
+	for i, f := range tasks {
+		reply, err := r.ask(ctx, f.From.ID, wire.Check{Task: f.Task})
+		if errors.Is(err, driver.ErrNoAnswer) {
+			for _, f := range tasks[i:] {
+				f.block(fmt.Sprintf("host %q does not answer", f.From.Name), "bring it back, or state that it is off")
+			}
+			break
+		} else if err != nil {
+			return err
+		}
+		f.Method, f.Size, f.assessment, free = Live, reply.Assessment.Size, reply.Assessment, reply.Free
+	}
+	// Each task that leaves makes room for the checkpoint of a larger one.
+	slices.SortStableFunc(tasks, func(a, b *Forecast) int {
+		return cmp.Compare(a.assessment.SourceExtra.Memory, b.assessment.SourceExtra.Memory)
+	})
+	for _, f := range tasks {
+		switch a := &f.assessment; {
+		case a.Pinned():
+		case free.Holds(a.SourceExtra):
+			free = free.Plus(a.Size)
+		default:
+			a.Obstacle = fmt.Sprintf("host %q has no room for the checkpoint: %s", f.From.Name, free.Lack(a.SourceExtra))
+			a.Remedy, a.Passing = "make room there", false
+		}
+	}
+	return nil
+}
+
+// place finds a task its target and its method.
+func (r *run) place(ctx context.Context, f *Forecast) error {
+	to, err := r.choose(ctx, f, false)
+	if err == nil && to != nil && f.assessment.Pinned() {
+		err = r.askAbout(ctx, f, to)
+	}
+	if err != nil {
+		return err
+	}
+	a := &f.assessment
+	if a.Pinned() {
+		f.block(a.Obstacle, a.Remedy)
+	}
+	if f.Method == Blocked && a.Cold.Allowed(r.allowCold) {
+		f.Method = Cold
+		if to, err = r.choose(ctx, f, true); err != nil {
+			return err
+		}
+	} else if a.Pinned() && a.Cold.Possible() {
+		f.Remedy = cmp.Or(f.Remedy, "remove that") + ", or allow a cold move"
+	}
+	if f.Method != Blocked {
+		f.Target = to.Name
+		r.take(to, f.Size)
+	}
+	return nil
+}
+
+// askAbout asks a task's source again, now that it has a target: a move within one machine meets no obstacle.
+func (r *run) askAbout(ctx context.Context, f *Forecast, to *target) error {
+	reply, err := r.ask(ctx, f.From.ID, wire.Check{Task: f.Task, Peer: to.Locator})
+	if a := reply.Assessment; err == nil && !a.Pinned() && reply.Free.Holds(a.SourceExtra) {
+		f.assessment = a
+	}
+	if errors.Is(err, driver.ErrNoAnswer) {
+		return nil
+	}
+	return err
+}
+
+// choose returns the best target that would take a task. If none would, it blocks the task, with the best one's reason.
+func (r *run) choose(ctx context.Context, f *Forecast, cold bool) (*target, error) {
+	var obstacle, remedy string
+	for _, t := range r.targets {
+		if (f.To != "" && f.To != t.Name) || !slices.Contains(t.Kinds, f.Kind) {
+			continue
+		}
+		why, cure, err := r.refusal(ctx, t, f, cold)
+		if err != nil || why == "" {
+			return t, err
+		}
+		if obstacle == "" {
+			obstacle, remedy = why, cure
+		}
+	}
+	if obstacle == "" {
+		obstacle, remedy = fmt.Sprintf("no host that qualifies is active and runs tasks of kind %q", f.Kind), "add or uncordon a host"
+	}
+	f.block(obstacle, remedy)
+	return nil, nil
+}
+
+// refusal returns why a target would not take a task, or "".
+func (r *run) refusal(ctx context.Context, t *target, f *Forecast, cold bool) (obstacle, remedy string, err error) {
+	needs := f.assessment.Needs
+	reply, known := t.replies[string(needs)]
+	if !known && !t.silent {
+		reply, err = r.ask(ctx, t.ID, wire.Check{Task: f.Task, AsTarget: true, Needs: needs, Peer: f.From.Locator})
+		if t.silent = errors.Is(err, driver.ErrNoAnswer); err != nil && !t.silent {
+			return "", "", err
+		}
+		if t.replies == nil {
+			t.replies = make(map[string]wire.CheckReply)
+		}
+		t.replies[string(needs)] = reply
+	}
+	switch free, need := reply.Free.Minus(t.taken), f.assessment.AtTarget(cold); {
+	case t.silent:
+		return fmt.Sprintf("host %q does not answer", t.Name), "bring it back, or add a host", nil
+	case reply.Assessment.Pinned() && (!cold || !reply.Assessment.Cold.Possible()):
+		return fmt.Sprintf("on host %q, %s", t.Name, reply.Assessment.Obstacle), reply.Assessment.Remedy, nil
+	case !free.Holds(need):
+		return fmt.Sprintf("host %q has no room: %s", t.Name, free.Lack(need)), "make room, or add a host", nil
+	}
+	return "", "", nil
+}
+
+// take counts a task on its target.
+func (r *run) take(t *target, size wire.Resources) {
+	rest := r.targets[slices.Index(r.targets, t):]
+	t.Load, t.taken = t.Load+1, t.taken.Plus(size)
+	ahead, _ := slices.BinarySearchFunc(rest[1:], t, byRank)
+	copy(rest, rest[1:1+ahead])
+	rest[ahead] = t
+}

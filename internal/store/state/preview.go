@@ -1,0 +1,90 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"perch.example/perch/addr"
+)
+
+// A Preview is what a drain would have to do if it began now. It shares nothing with the machine.
+type Preview struct {
+	Tasks     []PreviewTask // in the plan's order
+	Targets   []PreviewHost // all that the drain could move a task to
+	AllowCold bool
+	Obstacles []string // that are no task's
+}
+
+// A PreviewTask is a task on one of the drain's hosts, or on its way to one.
+type PreviewTask struct {
+	Step
+	Name, Kind string
+	From       PreviewHost // where it runs now
+	// Held is why the drain would leave the task alone, whatever its host says of it, or else empty.
+	Held, Remedy string
+}
+
+// A PreviewHost is a source or a target.
+type PreviewHost struct {
+	ID      HostID
+	Name    string
+	Locator addr.Locator
+	Kinds   []string
+	Load    int
+	Suspect bool
+}
+
+func (h *Host) preview() PreviewHost {
+	return PreviewHost{h.ID, h.Name, h.Locator, h.Kinds, h.load(), h.Suspect}
+}
+
+// Preview takes a command that was made from a StartDrain. It changes nothing. It returns nil and a refusal if the
+// drain would be refused for anything but the want of a target.
+func (m *Machine) Preview(c Command) (*Preview, Outcome) {
+	op := c.op.(*StartDrain)
+	if refusal, ok := m.lookUpNames(op, c.names); !ok {
+		return nil, refusal
+	}
+	d, hosts, refusal := op.draft(m, c.request)
+	if d == nil {
+		return nil, refusal
+	}
+	p, listed := &Preview{AllowCold: d.AllowsCold()}, make(map[addr.ID]bool)
+	for _, h := range m.hosts {
+		if h.active() && !d.has(h) && !d.rulesOut(h) {
+			p.Targets = append(p.Targets, h.preview())
+		}
+	}
+	standsIn := func(h *Host) bool { return h.IsGateway() && h.active() && !d.has(h) }
+	for _, h := range hosts {
+		if h.IsGateway() && !h.Off && !slices.ContainsFunc(m.hosts, standsIn) {
+			p.Obstacles = append(p.Obstacles, fmt.Sprintf("outside connections need gateway %q; start or uncordon another", h.Name))
+		}
+		for _, id := range m.ListedOn(h) {
+			if !h.Pins(id) && !listed[id] {
+				listed[id], p.Tasks = true, append(p.Tasks, m.previewTask(d, h, d.Task(id)))
+			}
+		}
+	}
+	slices.SortStableFunc(p.Tasks, func(a, b PreviewTask) int { return cmp.Compare(a.Order, b.Order) })
+	return p, Outcome{}
+}
+
+func (m *Machine) previewTask(d *Drain, on *Host, t DrainTask) PreviewTask {
+	p := PreviewTask{Step: t.Step, Name: m.Name(t.Task), Kind: m.Kind(t.Task), From: on.preview()}
+	if mv := m.MoveOf(t.Task); mv != nil {
+		p.From = m.Host(mv.From).preview()
+	}
+	switch {
+	case !m.Covers(d, t):
+		p.Held, p.Remedy = "it is not the drain's to move", "plan, move or delete it"
+	case (t.Group != "" && d.Holds(t.Group)) || on.HeldGroup(t.Task) != "":
+		p.Held, p.Remedy = "its group has a limit of 0", "raise the limit"
+	case t.To != "":
+		if to, refusal := m.place(t.To, wish{kind: p.Kind}); to == nil && refusal.Reason != Overloaded {
+			p.Held, p.Remedy = refusal.Detail, "plan another target"
+		}
+	}
+	return p
+}

@@ -1,0 +1,213 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"perch.example/perch/addr"
+)
+
+// Resources are amounts of a machine's memory and disk, in bytes.
+type Resources struct{ Memory, Disk uint64 }
+
+// MaxResource bounds each amount, so that no sum of them overflows.
+const MaxResource = 1 << 50
+
+// Unlimited is what a host that measures nothing has free.
+var Unlimited = Resources{MaxResource, MaxResource}
+
+// Plus returns the sum, up to MaxResource.
+func (r Resources) Plus(more Resources) Resources {
+	add := func(a, b uint64) uint64 { return min(min(a, MaxResource)+min(b, MaxResource), MaxResource) }
+	return Resources{add(r.Memory, more.Memory), add(r.Disk, more.Disk)}
+}
+
+// Minus returns what is left, down to zero.
+func (r Resources) Minus(taken Resources) Resources {
+	return Resources{r.Memory - min(r.Memory, taken.Memory), r.Disk - min(r.Disk, taken.Disk)}
+}
+
+// Holds reports whether there is enough of both.
+func (r Resources) Holds(need Resources) bool { return need.Memory <= r.Memory && need.Disk <= r.Disk }
+
+// Lack says, for people, what is short of a need that r does not hold.
+func (r Resources) Lack(need Resources) string {
+	if need.Memory > r.Memory {
+		return "it needs " + humanize.IBytes(need.Memory) + " of memory, and " + humanize.IBytes(r.Memory) + " is free"
+	}
+	return "it needs " + humanize.IBytes(need.Disk) + " of disk, and " + humanize.IBytes(r.Disk) + " is free"
+}
+
+func resources(c *coder, r *Resources) {
+	varint(c, &r.Memory)
+	varint(c, &r.Disk)
+}
+
+// ColdPolicy says whether a task may be moved cold: stopped, and started afresh at its target.
+type ColdPolicy uint8
+
+// The policies.
+const (
+	ColdImpossible ColdPolicy = iota // its runtime cannot start it elsewhere
+	ColdForbidden
+	ColdIfAsked // by the drain or the move
+	ColdAllowed // whenever it cannot move live
+)
+
+// Possible reports whether a caller may have the task moved cold.
+func (p ColdPolicy) Possible() bool { return p == ColdIfAsked || p == ColdAllowed }
+
+// Allowed reports whether a drain may move the task cold, given whether it has asked to.
+func (p ColdPolicy) Allowed(asked bool) bool { return p == ColdAllowed || (asked && p == ColdIfAsked) }
+
+// WhyNot explains a policy that is not Possible.
+func (p ColdPolicy) WhyNot() string {
+	if p == ColdForbidden {
+		return "the task forbids a cold move"
+	}
+	return "the task cannot be started afresh on another host"
+}
+
+// MaxNeeds is the longest Assessment.Needs.
+const MaxNeeds = 512
+
+// An Assessment is what a host knows of a task's move without disturbing the task.
+type Assessment struct {
+	// Size is what the task will hold on its target.
+	Size Resources
+	// SourceExtra and TargetExtra are held only during a live move.
+	SourceExtra, TargetExtra Resources
+	// Obstacle is why a live move would fail, or empty. Remedy is what would remove it.
+	Obstacle, Remedy string
+	// Passing says that the obstacle may go by itself.
+	Passing bool
+	Cold    ColdPolicy
+	// StopTimeout is how long the task may take to stop for a cold move.
+	StopTimeout time.Duration
+	// Needs is for a target's runtime to check.
+	Needs []byte
+}
+
+// AtSource returns the room that a move takes at its source.
+func (a *Assessment) AtSource(cold bool) Resources {
+	if cold {
+		return Resources{}
+	}
+	return a.SourceExtra
+}
+
+// AtTarget returns the room that a move takes at its target.
+func (a *Assessment) AtTarget(cold bool) Resources {
+	if cold {
+		return a.Size
+	}
+	return a.Size.Plus(a.TargetExtra)
+}
+
+// Pinned reports whether no live move can succeed until someone acts.
+func (a *Assessment) Pinned() bool { return a.Obstacle != "" && !a.Passing }
+
+func assessment(c *coder, a *Assessment) {
+	resources(c, &a.Size)
+	resources(c, &a.SourceExtra)
+	resources(c, &a.TargetExtra)
+	detail(c, &a.Obstacle)
+	detail(c, &a.Remedy)
+	flag(c, &a.Passing)
+	u8(c, &a.Cold)
+	u64(c, &a.StopTimeout)
+	blob(c, &a.Needs)
+}
+
+// detail codes a text of at most MaxDetail bytes.
+func detail(c *coder, v *string) {
+	text := []byte(*v)
+	blob(c, &text)
+	if c.reading {
+		*v, c.bad = string(text), c.bad || len(text) > MaxDetail
+	}
+}
+
+// The types of the messages by which the leader learns what hosts have room for.
+const (
+	TypeCheck      Type = 80
+	TypeCheckReply Type = 81
+	TypeRoom       Type = 82
+)
+
+var _ = []Type{register[Check](), register[CheckReply](), register[Room]()}
+
+// Check asks a host about a move that has not begun, and changes nothing. The leader repeats it until it has the result.
+type Check struct {
+	Age
+	Nonce uint64
+	Task  addr.ID
+	// AsTarget asks whether the host could take a task with those Needs. Otherwise it is the source.
+	AsTarget bool
+	Needs    []byte
+	// Peer is the other host, if one has been chosen.
+	Peer addr.Locator
+}
+
+// Type implements Message.
+func (*Check) Type() Type { return TypeCheck }
+
+func (m *Check) code(c *coder) {
+	u64(c, &m.Nonce)
+	u64(c, &m.Task)
+	flag(c, &m.AsTarget)
+	blob(c, &m.Needs)
+	u64(c, &m.Peer)
+}
+
+// CheckReply answers a Check. A target's Assessment has only an obstacle and its remedy.
+type CheckReply struct {
+	Nonce uint64
+	// Pending says only that the host is at work on it.
+	Pending    bool
+	Assessment Assessment
+	Free       Resources // as in Room
+}
+
+// Type implements Message.
+func (*CheckReply) Type() Type { return TypeCheckReply }
+
+func (m *CheckReply) code(c *coder) {
+	u64(c, &m.Nonce)
+	flag(c, &m.Pending)
+	assessment(c, &m.Assessment)
+	resources(c, &m.Free)
+}
+
+// Room tells the leader what a host has free. Only a host whose runtime assesses tasks sends it: beside its reports,
+// about once a second at most, and whenever it admits a move or refuses one.
+type Room struct {
+	Age
+	Incarnation uint64
+	Kind        []byte // of the tasks that it measures
+	Free        Resources
+}
+
+// Type implements Message.
+func (*Room) Type() Type { return TypeRoom }
+
+func (m *Room) code(c *coder) {
+	u64(c, &m.Incarnation)
+	blob(c, &m.Kind)
+	resources(c, &m.Free)
+}
+
+// coldArg is the Args of both hosts' orders for a cold move.
+const coldArg = "cold"
+
+// MoveArgs returns the Args of a move's OpMoveOut and OpMoveIn.
+func MoveArgs(cold bool) string {
+	if cold {
+		return coldArg
+	}
+	return ""
+}
+
+// Cold reports whether the order opens a cold move.
+func (o *Order) Cold() bool { return string(o.Args) == coldArg }

@@ -1,0 +1,28 @@
+package wire
+
+import "strings"
+
+var _ = pin([]layout{
+	{&Check{Nonce: 1, Task: 2, AsTarget: true, Needs: []byte{3}, Peer: 4}, "0000000000000001" + "0000000000000002" + "01" + "000103" + "0000000000000004"},
+	{
+		&CheckReply{Nonce: 1, Free: Resources{10, 11}, Assessment: Assessment{
+			Resources{2, 3}, Resources{4, 5}, Resources{6, 7}, "o", "r", true, ColdAllowed, 8, []byte{9},
+		}},
+		"0000000000000001" + "00" + "020304050607" + "00016f" + "000172" + "01" + "03" + "0000000000000008" + "000109" + "0a0b",
+	},
+	{&Room{Incarnation: 1, Kind: []byte("k"), Free: Resources{2, 3}}, "0000000000000001" + "00016b" + "0203"},
+	{&Handoff{Move: 1, Step: StepPrepare, Need: Resources{2, 3}, WantsTurn: true}, "0000000000000001" + "01" + "00000000" + "020301"},
+	{&Handoff{Move: 1, Step: StepReady, Later: true}, "0000000000000001" + "02" + "01"},
+	// As release 0.4 sends them.
+	{&Handoff{Move: 1, Step: StepPrepare}, "0000000000000001" + "01" + "00000000"},
+	{&Handoff{Move: 1, Step: StepReady}, "0000000000000001" + "02"},
+})
+
+var longestDetail = strings.Repeat("x", MaxDetail)
+
+var _ = mustFit(
+	&Check{Needs: make([]byte, MaxNeeds)},
+	&CheckReply{Free: Unlimited, Assessment: Assessment{
+		Size: Unlimited, SourceExtra: Unlimited, TargetExtra: Unlimited, Obstacle: longestDetail, Remedy: longestDetail, Needs: make([]byte, MaxNeeds),
+	}},
+)
