@@ -58,6 +58,7 @@ func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
 		go recordRoutes(ctx, agent, sample, out)
 	}
 
+	r := rand.New(rand.NewPCG(uint64(cfg.Listen), 0))
 	// Unless it is fenced, the agent is not closed: the record ends where the process does.
 	for sleep(ctx, 100*time.Millisecond) {
 		select {
@@ -69,7 +70,7 @@ func Host(ctx context.Context, cfg host.Config, out *record.Writer) error {
 			out.Troublef("the agent stopped: %v", agent.Err())
 			return agent.Err()
 		default:
-			askRouter(ctx, agent, out)
+			askRouter(ctx, agent, addr.ID(1+r.IntN(probeCount)), out)
 		}
 	}
 	return nil
@@ -92,8 +93,8 @@ func recordRoutes(ctx context.Context, agent *host.Agent, sample func(addr.ID) a
 }
 
 // askRouter looks up a task that is not cached, so the answer shows how fresh a router is.
-func askRouter(ctx context.Context, agent *host.Agent, out *record.Writer) {
-	id, start := addr.ID(1+rand.N(probeCount)), record.Now()
+func askRouter(ctx context.Context, agent *host.Agent, id addr.ID, out *record.Writer) {
+	start := record.Now()
 	if _, ok := agent.Lookup(id); ok {
 		return
 	}

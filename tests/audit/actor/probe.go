@@ -22,6 +22,7 @@ type flow struct {
 	Stream uint64 `json:",omitzero"`
 	Next   uint64 `json:",omitzero"`
 	Due    int64  `json:",omitzero"`
+	Turns  uint64 `json:",omitzero"` // seeds each wait, so that the schedule repeats and moves with the probe
 	// A Bulk flow has one large message on its way at a time. A Brief one opens a connection for each message.
 	Bulk, Brief, Datagrams, Lookups bool `json:",omitzero"`
 }
@@ -41,7 +42,9 @@ func peerOf(id addr.ID, r *rand.Rand) addr.ID {
 
 // schedule sets when the next message is due, and returns when this one was.
 func (f *flow) schedule(now int64) (due int64) {
-	due, f.Due = f.Due, now+int64(f.Every/2+rand.N(f.Every))
+	f.Turns++
+	r := rand.New(rand.NewPCG(uint64(f.Peer)+uint64(f.Every), f.Turns))
+	due, f.Due = f.Due, now+int64(f.Every/2)+r.Int64N(int64(f.Every))
 	return due
 }
 

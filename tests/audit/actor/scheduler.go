@@ -26,12 +26,13 @@ const (
 )
 
 type scheduler struct {
-	client *client.Client
-	out    *record.Writer
-	seed   uint64
-	hosts  []client.Host
-	kind   string // of the probes
-	args   map[addr.ID][]byte
+	answers atomic.Uint64 // that the store must remember
+	client  *client.Client
+	out     *record.Writer
+	seed    uint64
+	hosts   []client.Host
+	kind    string // of the probes
+	args    map[addr.ID][]byte
 	// nameServers are the routers' DNS addresses.
 	nameServers []string
 	churned     atomic.Uint64
@@ -139,7 +140,7 @@ func (s *scheduler) write(call record.Call, do func(context.Context, *record.Cal
 		call.Request, call.Repeat = try.Request, true
 		if try.Outcome != client.Unknown {
 			// One in eight of the answers that the store must remember are asked for again at the end.
-			if !forgettable(try.Reason) && call.Request != "" && rand.N(8) == 0 {
+			if !forgettable(try.Reason) && call.Request != "" && s.answers.Add(1)%8 == 0 {
 				s.mu.Lock()
 				s.repeats = append(s.repeats, func() { s.write(call, do) })
 				s.mu.Unlock()

@@ -130,7 +130,7 @@ func (p *socketProbe) callBack(outsider addr.ID) {
 }
 
 func (p *socketProbe) ask() {
-	q := drawQuestion(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	q := drawQuestion(rand.New(rand.NewPCG(uint64(p.id), p.Step)))
 	q.ID, q.Asked = uint16(p.Step), record.Now()
 	p.step(record.Event{Kind: record.Asked})
 	p.Questions = append(p.Questions[max(0, len(p.Questions)-31):], q)
