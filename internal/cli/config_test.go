@@ -3,7 +3,6 @@ package cli
 import (
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,7 +11,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
-	"perch.example/perch/tests/known"
 )
 
 const ownAddress, hostAddress = "127.0.0.1:7400", "127.0.0.1:7420" // nothing here listens on them
@@ -232,11 +230,9 @@ func TestThePackagedHostFileSaysWhatASharedNameDoes(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var symptom error
 	if strings.Contains(string(text), "replace each other") {
-		symptom = errors.New("it says that two hosts with one name replace each other")
+		t.Error("it says that two hosts with one name replace each other")
 	}
-	known.Fails(t, "packaged-host-file-has-an-old-comment", symptom)
 }
 
 func TestAHostNeedsARackThatIsNotEmpty(t *testing.T) {

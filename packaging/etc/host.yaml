@@ -6,7 +6,7 @@ cluster: /etc/perch/cluster
 #listen: 192.0.2.101:7420
 #rack: r1
 
-# The default is the machine's name. Two hosts with one name replace each other.
+# The default is the machine's name. A second host with a name is refused until the first is stated off.
 #name: web-1
 #metrics-listen: 192.0.2.101:7421
 #cache-entries: 65536

@@ -8,11 +8,6 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
-  - name: disks-go-back-in-time
-    kind: lost data
-    text: >-
-      If most replicas' disks go back in time, or one replica is reverted with its memory beside others that lag, and no running node remembers a later commit, those commits are lost without warning. Never roll replicas back: restore a backup instead, and reboot a machine that was reverted.
-    scripts: [disks-go-back-in-time]
   - name: move-loses-a-task-with-one-host
     kind: lost data
     text: >-
@@ -251,11 +246,6 @@ bugs:
       The end of a census takes over three times the store's steady memory. Leave that much room before a restore or vouch.
     tests:
       - {package: internal/store/state, name: TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory}
-  - name: full-link-stalls-a-stream
-    kind: other promise
-    text: >-
-      While other traffic keeps a host's link full, its streams stall for seconds and its moves can abort. Keep links under half full.
-    scripts: [full-link-stalls-a-stream]
   - name: own-backup-is-called-another-inits
     kind: other promise
     text: >-
@@ -307,12 +297,6 @@ bugs:
     text: >-
       If an agent restarts just after a pause of seconds, its tasks' TCP can stall for several times that pause. No byte is lost. Let an agent that was paused run for 15 s before you restart it.
     scripts: [tcp-sleeps-after-a-pause-and-a-restart]
-  - name: packaged-host-file-has-an-old-comment
-    kind: other promise
-    text: >-
-      A comment in the packaged `host.yaml` says that two hosts with one name replace each other. The second is refused until the first is stated off.
-    tests:
-      - {package: internal/cli, name: TestThePackagedHostFileSaysWhatASharedNameDoes}
   - name: criu-misses-a-copied-config
     kind: other promise
     text: >-
@@ -553,3 +537,6 @@ bugs:
     text: >-
       `exec` fails in a moved container, and a moved program's log cannot be rotated.
     scripts: [moved-podman-container-takes-no-exec, moved-programs-log-cannot-be-rotated]
+
+# These scripts break an assumption of docs/guarantees.md, and show what then happens.
+beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
