@@ -14,9 +14,10 @@ umask: 0o022
 scripts:
   postinstall: debian/postinst
   preremove: debian/prerm
+  postremove: debian/postrm
 contents:
   - {src: perch, dst: /usr/bin/perch}
-  - {src: etc/*.yaml, dst: /etc/perch/, type: config|noreplace}
+  - {src: etc/*.yaml, dst: /usr/share/perch/etc/}
   - {src: systemd/*.service, dst: /lib/systemd/system/}
   - {src: systemd/perch.slice, dst: /lib/systemd/system/}
   - {src: systemd/namespaces.conf, dst: /usr/share/perch/}

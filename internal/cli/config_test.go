@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -210,17 +208,11 @@ func FuzzConfig(f *testing.F) {
 	})
 }
 
-// Every installation adds to these files, so dpkg stops an upgrade with a question if the package changes one.
-func TestPackagedFilesStayAsTheyWereReleased(t *testing.T) {
-	for role, want := range map[string]string{
-		"host":   "8b0c7750518e0c55",
-		"router": "2e1ab35aeff19f68",
-		"store":  "362f2375efe0453d",
-	} {
-		text, err := os.ReadFile("../../packaging/etc/" + role + ".yaml")
-		if sum := sha256.Sum256(text); err != nil || hex.EncodeToString(sum[:8]) != want {
-			t.Errorf("%s.yaml has changed: %v", role, err)
-		}
+// Every installation adds to the settings, so dpkg would stop an upgrade with a question if the package changed them.
+func TestThePackageOwnsNoSettings(t *testing.T) {
+	text, err := os.ReadFile("../../packaging/nfpm.yaml")
+	if err != nil || strings.Contains(string(text), "dst: /etc/") {
+		t.Errorf("the package has a file under /etc, or cannot be read: %v", err)
 	}
 }
 
