@@ -54,21 +54,11 @@ bugs:
     text: >-
       A `discard` after a move, a fence or `perch task delete` can end a new container with the same id whose ADD has not begun. Give each run a new id.
     scripts: [discard-kills-a-container-before-its-add]
-  - name: paused-full-stream-drops-acknowledged-messages
-    kind: lost data
-    text: >-
-      When its peer goes, a Go task's stream that is paused and also full, or that times out, drops the acknowledged messages that it has not read, and reports the error. A `Conn` keeps them. Only a reply shows that a message was read.
-    scripts: [paused-full-stream-drops-acknowledged-messages, timeout-drops-acknowledged-messages]
   - name: rehearsals-spares-outnumber-the-fleet
     kind: lost data
     text: >-
       If a rehearsal's agents are left running, outnumber the fleet's hosts, and answer the census of a later restore for which the routers restarted, their copies replace live tasks. Stop a rehearsal's agents.
     scripts: [rehearsals-spares-outnumber-the-fleet]
-  - name: lost-last-ack-drops-a-paused-tasks-messages
-    kind: lost data
-    text: >-
-      If a Go task closes a stream that it has paused, and its peer's last packets are lost, the task can get `ErrReset` without its unread messages, though the peer saw a clean end. A `Conn` keeps them. Read before you close.
-    scripts: [lost-last-ack-drops-a-paused-tasks-messages]
   - name: node-takes-a-repeated-flag
     kind: wrong answer
     text: >-
@@ -165,11 +155,6 @@ bugs:
     text: >-
       A restored store takes no requests while a router is silent, or while a host is silent and another knows more than every router. Bring them back, start an empty router at the silent one's address, or pass `--give-up-silent`.
     scripts: [silent-router-stops-a-restored-store]
-  - name: paused-task-waits-for-a-deleted-peer
-    kind: crash or hang
-    text: >-
-      A Go task that keeps a stream paused with messages unread does not hear that its peer has gone, even if it sends or closes, until it reads or 15 minutes pass. Do not wait for `Delivered` on a paused stream without a timer.
-    scripts: [paused-task-waits-for-a-deleted-peer]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -190,12 +175,6 @@ bugs:
     text: >-
       On hosts that are short of CPU, streams stall for over 2 s, also if only a drain takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
     scripts: [short-of-cpu-stalls]
-  - name: large-messages-pass-the-tasks-budget
-    kind: other promise
-    text: >-
-      Past its 64 MiB, a Go task still holds one message each way on every stream, so many streams of large messages can take far more. Keep messages small, or limit the streams that you accept.
-    tests:
-      - {package: internal/task/stream, name: TestIncompleteMessagesCountAgainstTheTasksBudget}
   - name: unspread-name-fails-lists
     kind: other promise
     text: >-
@@ -437,11 +416,6 @@ bugs:
     text: >-
       With runc 1.1 and cgroup v2, a container is restored into the source's cgroup, and never moves again.
     scripts: [criu-restores-into-the-sources-cgroup]
-  - name: missing-name-is-called-temporary
-    kind: wrong answer
-    text: >-
-      A name that does not exist is called a temporary failure.
-    scripts: [missing-name-is-called-temporary]
   - name: routers-away-stalls-open-streams
     kind: other promise
     text: >-
@@ -492,11 +466,6 @@ bugs:
     text: >-
       Changing links stop an agent's start.
     scripts: [busy-links-stop-an-agents-start]
-  - name: dns-drops-a-slow-upstreams-answer
-    kind: other promise
-    text: >-
-      A slow upstream's answer is dropped, and a dead one delays a task's name by 4 s.
-    scripts: [dns-drops-a-slow-upstreams-answer, dead-upstream-hides-a-tasks-name]
   - name: two-drains-exceed-a-groups-limit
     kind: other promise
     text: >-
