@@ -37,8 +37,6 @@ type call struct {
 	harmless bool
 	// ownDate is set if this call dated the id, and may therefore date it again.
 	ownDate bool
-	// earlierStore is set if the leader had no date to give, being of the third release.
-	earlierStore bool
 	// route is nil for a call that goes to the leader.
 	route route
 	// stuckSince is when the call began to fail; zero while a leader works on it.
@@ -80,9 +78,7 @@ func (m method[Request, Response]) call(ctx context.Context, r *replica, request
 func unary[Request, Response any](ctx context.Context, k *call, m method[Request, Response], request *Request) (*Response, error) {
 	var response *Response
 	err := k.run(ctx, func(ctx context.Context, r *replica) (err error) {
-		if err := k.sign(any(request).(proto.Message)); err != nil {
-			return err
-		}
+		k.sign(any(request).(proto.Message))
 		if response, err = m.call(ctx, r, request); err != nil {
 			return err
 		}
@@ -166,7 +162,7 @@ func (k *call) try(ctx context.Context, v *view, send attempt) error {
 		return unsentError{err}
 	}
 	sent := time.Now()
-	err := send(ctx, v.leader)
+	err := v.leader.send(ctx, send)
 	// Waiting for a slow move uses up no patience. An attempt outlasts the limit
 	// on silence only if its leader was alive.
 	if !k.sent || time.Since(sent) > 2*silencePaces*k.client.leaders.pace {

@@ -39,9 +39,10 @@ func (c *Client) readDate(ctx context.Context, leader *replica) (string, error) 
 	if err != nil {
 		return "", err
 	}
-	if answer.RequestDate != "" { // an earlier release gives none, and may be upgraded at any moment
-		c.date.Store(&date{answer.RequestDate, asked})
+	if answer.RequestDate == "" {
+		return "", &Error{Outcome: Refused, Reason: WrongState, Detail: "the store runs release 0.3 or earlier; upgrade it first"}
 	}
+	c.date.Store(&date{answer.RequestDate, asked})
 	return answer.RequestDate, nil
 }
 
@@ -57,7 +58,6 @@ func (k *call) date(ctx context.Context, v *view) (err error) {
 		return err
 	}
 	k.requestID, k.undated, k.ownDate = k.requestID+text, false, true
-	k.earlierStore = text == ""
 	return nil
 }
 
@@ -77,8 +77,8 @@ func (k *call) redate() bool {
 	return true
 }
 
-// sign puts the call's id, as it now stands, and its term into a write's request. It fails if the store would misread it.
-func (k *call) sign(request proto.Message) error {
+// sign puts the call's id, as it now stands, and its term into a write's request.
+func (k *call) sign(request proto.Message) {
 	m := request.ProtoReflect()
 	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
 		m.Set(field, protoreflect.ValueOfString(k.requestID))
@@ -86,8 +86,4 @@ func (k *call) sign(request proto.Message) error {
 	if field := m.Descriptor().Fields().ByName("term"); field != nil {
 		m.Set(field, protoreflect.ValueOfUint64(k.term))
 	}
-	if k.earlierStore {
-		return checkForEarlierStore(m)
-	}
-	return nil
 }

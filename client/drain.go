@@ -175,9 +175,7 @@ func (c *Client) Drain(ctx context.Context, r DrainRequest, report func(DrainEve
 	}
 	d := &drain{call: c.newWrite(r.RequestID), report: report}
 	d.open = func(ctx context.Context, r *replica) (*drainStream, error) {
-		if err := d.sign(request); err != nil {
-			return nil, err
-		}
+		d.sign(request)
 		request.AfterSequence = d.after
 		return r.Drain(ctx, connect.NewRequest(request))
 	}

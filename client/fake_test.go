@@ -28,6 +28,7 @@ type fakeStore struct {
 	cluster *cluster.Cluster
 	servers []*rpc.Server
 	silent  [5]atomic.Bool
+	earlier atomic.Bool          // it is of the release before
 	batches chan context.Context // of calls that hold an unanswered write
 	// stale, while set, is the answer to every poll, as from replicas that have not heard of an election.
 	stale atomic.Pointer[perchv1.GetLeaderResponse]
@@ -56,7 +57,7 @@ func newFakeStore(tb testing.TB) *fakeStore {
 	f.cluster = must(cluster.Generate(testnet.Locators(len(f.silent))))
 	for i, at := range f.cluster.Replicas {
 		_, handler := perchv1.NewStoreServiceHandler(fakeReplica{fakeStore: f, index: i}, rpc.HandlerOptions())
-		server := must(rpc.Serve(rpc.ServerConfig{Cluster: f.cluster, Role: cluster.Replica, Listen: at, Handler: handler}))
+		server := must(rpc.Serve(rpc.ServerConfig{Cluster: f.cluster, Role: cluster.Replica, Listen: at, Handler: f.ofItsRelease(handler)}))
 		f.servers = append(f.servers, server)
 		tb.Cleanup(func() { server.Close() })
 	}

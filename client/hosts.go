@@ -122,7 +122,7 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 		k.harmless = true // a second copy expects an incarnation that the first has replaced
 		answer, err := unary(ctx, k, perchv1.StoreServiceClient.RegisterHost, &perchv1.RegisterHostRequest{
 			RequestId: k.requestID, Name: r.Name, Rack: r.Rack, Locator: r.Locator.String(), Kinds: r.Kinds, PreviousIncarnation: previous, Cordon: r.Cordon,
-			Machine: r.Machine, Supports: uint32(version.Latest),
+			Machine: r.Machine,
 		})
 		if err == nil {
 			return Registration{

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
@@ -34,13 +32,6 @@ var (
 )
 
 var getLeader = method[perchv1.GetLeaderRequest, perchv1.GetLeaderResponse](perchv1.StoreServiceClient.GetLeader)
-
-// A replica is the connection to one replica.
-type replica struct {
-	perchv1.StoreServiceClient
-	locator addr.Locator
-	conn    *rpc.Client
-}
 
 // A view is the client's belief about who leads. Attempts run under its
 // context, so ending the view frees those that wait on a dead leader.
@@ -110,7 +101,7 @@ func (t *tracker) replica(at addr.Locator) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &replica{&coalescer{StoreServiceClient: perchv1.NewStoreServiceClient(listening{conn, t, at}, conn.URL(), rpc.ClientOptions(), connect.WithCodec(codec{}))}, at, conn}
+	r := newReplica(listening{conn, t, at})
 	t.replicas[at] = r
 	return r, nil
 }

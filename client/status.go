@@ -126,7 +126,11 @@ func direct[Request, Response any](ctx context.Context, c *Client, at addr.Locat
 	}
 	patient, cancel := context.WithTimeout(ctx, c.patience)
 	defer cancel()
-	response, err := m.call(patient, r, request)
+	var response *Response
+	err = r.send(patient, func(ctx context.Context, r *replica) (err error) {
+		response, err = m.call(ctx, r, request)
+		return err
+	})
 	if err == nil {
 		return response, nil
 	}

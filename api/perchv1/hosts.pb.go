@@ -37,9 +37,7 @@ type RegisterHostRequest struct {
 	Cordon string `protobuf:"bytes,21,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	// A secret that the machine keeps across reboots, or empty. Until the host is off, only a call with the same one can
 	// move its name to another address. The store keeps a hash.
-	Machine []byte `protobuf:"bytes,22,opt,name=machine,proto3" json:"machine,omitempty"`
-	// The release of its agent: 5 for 0.5. One that is below the cluster version is refused. Zero stands for 0.4.
-	Supports      uint32 `protobuf:"varint,40,opt,name=supports,proto3" json:"supports,omitempty"`
+	Machine       []byte `protobuf:"bytes,22,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,13 +128,6 @@ func (x *RegisterHostRequest) GetMachine() []byte {
 	return nil
 }
 
-func (x *RegisterHostRequest) GetSupports() uint32 {
-	if x != nil {
-		return x.Supports
-	}
-	return 0
-}
-
 type RegisterHostResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -146,9 +137,10 @@ type RegisterHostResponse struct {
 	// No version that the host can have seen before is above this revision.
 	Floor uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	// Locators.
-	Routers        []string `protobuf:"bytes,4,rep,name=routers,proto3" json:"routers,omitempty"`
-	Replicas       []string `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	ClusterVersion uint32   `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Routers  []string `protobuf:"bytes,4,rep,name=routers,proto3" json:"routers,omitempty"`
+	Replicas []string `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// 5 for 0.5. A store of release 0.4 gives none.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1009,7 +1001,7 @@ var File_perch_v1_hosts_proto protoreflect.FileDescriptor
 
 const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x8d\x02\n" +
+	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xf1\x01\n" +
 	"\x13RegisterHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1019,8 +1011,7 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\x05kinds\x18\x05 \x03(\tR\x05kinds\x121\n" +
 	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\x12\x16\n" +
 	"\x06cordon\x18\x15 \x01(\tR\x06cordon\x12\x18\n" +
-	"\amachine\x18\x16 \x01(\fR\amachine\x12\x1a\n" +
-	"\bsupports\x18( \x01(\rR\bsupports\"\xd7\x01\n" +
+	"\amachine\x18\x16 \x01(\fR\amachine\"\xd7\x01\n" +
 	"\x14RegisterHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +

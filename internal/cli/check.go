@@ -61,9 +61,9 @@ func (a *app) checkNode(cmd *cobra.Command, n node, role nodeRole) error {
 // nodeWarnings returns what is amiss, but keeps no node from starting.
 func (a *app) nodeWarnings() []string {
 	if err := transport.CheckBuffers(); err != nil {
-		return append(a.overridden, err.Error())
+		return []string{err.Error()}
 	}
-	return a.overridden
+	return nil
 }
 
 // checkLocal reports an address that this machine does not have. None is fine.

@@ -172,9 +172,9 @@ func TestAnAgentWhoseMoveProgramIsNotThereYetIsRestarted(t *testing.T) {
 	}
 }
 
-func TestANodeWarnsOfAFlagThatIsOverridden(t *testing.T) {
+func TestANodeRefusesARepeatedFlag(t *testing.T) {
 	writeCluster(t)
-	if code, out := withFile(t, "", "host --check --listen 127.0.0.1:7420 --rack a --rack b"); code != exitOK || !strings.Contains(out, `"b" overrides "a"`) {
+	if code, out := withFile(t, "", "host --check --listen 127.0.0.1:7420 --rack a --rack b"); code != exitUsage || !strings.Contains(out, `both "a" and "b"`) {
 		t.Errorf("exit %d, %s", code, out)
 	}
 }

@@ -59,7 +59,7 @@ func (a *app) asDaemon(cmd *cobra.Command, role nodeRole) *cobra.Command {
 	cmd.Flags().Var(&n.metrics, "metrics-listen", "serve /metrics, /livez and /readyz over plain HTTP on this `IP:PORT` (default: none)")
 	checkOnly := cmd.Flags().Bool("check", false, "check the settings, print where each came from, and exit")
 	a.configurable(cmd, func() *cobra.Command { return cmd })
-	cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{layered: "yes"}
+	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if *checkOnly {
 			return a.checkNode(cmd, n, role)

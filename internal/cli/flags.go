@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -30,20 +29,14 @@ func (a *app) checkFlags(cmd *cobra.Command, line []string) error {
 		switch {
 		case f.Name != "args" && slices.ContainsFunc(values, func(v string) bool { return strings.TrimSpace(v) == "" }):
 			return usagef("--%s cannot be empty", f.Name)
-		case repeated && first != value && !isList(f) && cmd.Annotations[layered] == "":
+		case repeated && first != value && !isList(f):
 			return usagef("--%s takes one value, and was given both %q and %q", f.Name, first, value)
 		case strings.HasPrefix(f.Name, "expect-") && f.Value.String() == "0":
 			return usagef("--%s must be at least 1", f.Name)
-		case repeated && first != value && !isList(f):
-			a.overridden = append(a.overridden, fmt.Sprintf("--%s is given twice, and %q overrides %q", f.Name, value, first))
 		}
 		return nil
 	})
 }
-
-// layered marks a node's command. Its settings come from a file, the environment and flags, and a later one overrides.
-// Wrappers pass their defaults and then the caller's flags, and a refusal would keep their nodes down after an upgrade.
-const layered = "layered"
 
 func isList(f *pflag.Flag) bool {
 	switch f.Value.(type) {

@@ -20,7 +20,6 @@ type app struct {
 	clusterDir string
 	json       bool
 	settings   []setting // of a node
-	overridden []string  // warnings of the flags that a node was given twice
 	started    bool      // the arguments were accepted
 }
 

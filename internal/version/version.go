@@ -3,7 +3,10 @@
 // releases can run side by side, and a node can go back, until the operator raises it.
 package version
 
-import "strconv"
+import (
+	"strconv"
+	"strings"
+)
 
 // A Number is a release. Zero means that it is not known.
 type Number uint8
@@ -23,6 +26,16 @@ const (
 
 // String returns the release's name, such as "0.5".
 func (n Number) String() string { return "0." + strconv.Itoa(int(n)) }
+
+// Parse reads a release's name.
+func Parse(name string) (n Number, ok bool) {
+	digits, ok := strings.CutPrefix(name, "0.")
+	number, err := strconv.ParseUint(digits, 10, 8)
+	if !ok || err != nil {
+		return 0, false
+	}
+	return Number(number), true
+}
 
 // Reported returns the release that a node's word stands for, since 0.4 sends none.
 func Reported(n Number) Number { return max(n, V4) }

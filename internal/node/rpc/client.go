@@ -121,7 +121,7 @@ func (c *Client) Do(req *http.Request) (*http.Response, error) {
 		return nil, &DialError{c.server, err}
 	}
 	if c.isNode {
-		req.Header.Set(WireHeader, wireVersion)
+		introduce(req.Header)
 	}
 	return conn.RoundTrip(req)
 }

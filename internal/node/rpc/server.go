@@ -22,6 +22,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/transport"
 )
 
@@ -67,6 +68,8 @@ type ServerConfig struct {
 	// Handler sees only the calls that the peer's role allows; see rolesFor.
 	Handler http.Handler
 	Logger  *slog.Logger // nil discards
+	// ClusterVersion, if set, gives the earliest release whose nodes may join.
+	ClusterVersion func() version.Number
 }
 
 // Stats counts a server's work. Bytes are as on the wire, with TLS.
@@ -88,6 +91,8 @@ type Server struct {
 	cancel   context.CancelFunc
 	unfollow func()
 	done     chan struct{}
+
+	clusterVersion func() version.Number
 
 	connections, requests, denied, bytesIn, bytesOut atomic.Uint64
 
@@ -112,7 +117,7 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{handler: cfg.Handler, cancel: cancel, done: make(chan struct{}), open: make(map[*meteredConn]*share)}
-	s.gate = newGate(limits)
+	s.gate, s.clusterVersion = newGate(limits), cfg.ClusterVersion
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		HTTP2:             http2Config(),
@@ -143,7 +148,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r = scoped(r)
-	if !sameWire(w, r) {
+	if !s.compatible(w, r) {
 		s.gate.turnedAway.Add(1)
 		return
 	}

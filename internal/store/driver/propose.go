@@ -46,11 +46,18 @@ func (l *leader) enqueue(p proposal) {
 }
 
 // propose queues one of the leader's own commands. Callers keep their number bounded, by having one
-// at most for each host, move or task. Once leadership has ended, done is not called.
+// at most for each host, move or task. Once leadership has ended, done is not called. Fields that the cluster
+// version lacks are left out.
 func (l *leader) propose(op state.Op, done func(now time.Time, o state.Outcome, err error)) {
 	cmd, err := state.NewCommand(state.Key{}, op)
 	if err != nil {
 		panic(fmt.Sprintf("driver: made a malformed %T: %v", op, err))
+	}
+	if !cmd.KnownTo(l.version()) { // it would stop every replica of that release
+		l.logger.Error("the leader asked for more than the cluster version allows, which is a bug", "operation", fmt.Sprintf("%T", op))
+		refuse := func(now time.Time) { done(now, state.NeedsVersion(cmd.Needs()), nil) }
+		l.timers.Set(&timer.Timer{Fire: refuse}, l.now.Add(lazyDelay))
+		return
 	}
 	l.enqueue(proposal{cmd: cmd, done: func(now time.Time, o state.Outcome, err error) {
 		if !l.ended {

@@ -20,6 +20,10 @@ type codec struct {
 	edition edition
 	// needs is the earliest edition that holds all the added fields that were written.
 	needs edition
+	// upTo is set while an outcome is written, to the edition that the log has entered. Later fields are left out,
+	// since replicas of that edition's release must remember the same bytes. blanks counts the empty groups so far.
+	upTo   edition
+	blanks int
 }
 
 // bare is the form in which values are hashed. It leaves out added fields that are zero.

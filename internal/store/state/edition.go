@@ -74,6 +74,10 @@ func added(c *codec, in edition, fields func()) {
 		c.needs = max(c.needs, in)
 	}
 	switch {
+	case c.upTo != 0 && (!used || in > c.upTo):
+		c.out, c.blanks = c.out[:start], c.blanks+1
+	case c.upTo != 0: // or it would be read as the first of the empty groups
+		c.out, c.blanks = slices.Insert(c.out, start, make([]byte, c.blanks)...), 0
 	case used && (c.edition == bare || c.edition >= in):
 	case c.edition >= in:
 		c.out = append(c.out[:start], 0)

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/version"
 )
 
 // A recorded step is a log entry, and what the release that wrote it made of it.
@@ -20,9 +22,9 @@ type recordedStep struct {
 	snapshot []byte // taken after it, now and then
 }
 
-// readHistory reads a file that the code of commit 686155f wrote from random commands of every kind. Each
+// readHistory reads a file that an edition's first release wrote from random commands of every kind. Each
 // step is a blob with the entry, a blob with its outcomes, the digest, and a blob with a snapshot.
-func readHistory(t *testing.T, path string) (steps []recordedStep) {
+func readHistory(t *testing.T, path string, e edition) (steps []recordedStep) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
@@ -37,7 +39,7 @@ func readHistory(t *testing.T, path string) (steps []recordedStep) {
 	}
 	for in := packed.NewReader(data); in.Len() > 0; {
 		step, c := recordedStep{entry: in.Blob()}, reader(in.Blob())
-		for c.edition = edition1; c.in.Len() > 0; {
+		for c.edition = e; c.in.Len() > 0; {
 			var o Outcome
 			codeOutcome(c, &o)
 			step.outcomes = append(step.outcomes, o)
@@ -48,10 +50,15 @@ func readHistory(t *testing.T, path string) (steps []recordedStep) {
 	return steps
 }
 
-// A failure here means that a rule or a layout of edition 1 has changed. Put the new one behind a test of
-// Machine.edition, or in a call of added. The files are never made again.
-func TestEntriesOfEdition1ReplayAsTheyFirstRan(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/edition1/history-*.gz")
+func TestEntriesOfEdition1ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition1) }
+
+// Replicas of 0.4 run beside today's during an upgrade, and one whose digest differs exits.
+func TestEntriesOfEdition2ReplayAsTheyFirstRan(t *testing.T) { replayHistories(t, edition2) }
+
+// A failure here means that a rule, a refusal's wording or a layout of the edition has changed. Put the new one behind
+// a test of Machine.edition, or in a call of added. The files are never made again.
+func replayHistories(t *testing.T, e edition) {
+	paths, _ := filepath.Glob(fmt.Sprintf("testdata/edition%d/history-*.gz", e))
 	if len(paths) == 0 {
 		t.Fatal("there are no histories")
 	}
@@ -59,7 +66,7 @@ func TestEntriesOfEdition1ReplayAsTheyFirstRan(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			machines := map[string]*Machine{"the whole log": New(0)}
-			for i, step := range readHistory(t, path) {
+			for i, step := range readHistory(t, path, e) {
 				b, _ := decodeBatch(step.entry)
 				for from, m := range machines {
 					if got := m.Apply(0, step.entry); !reflect.DeepEqual(got, step.outcomes) || m.Digest() != step.digest {
@@ -74,6 +81,9 @@ func TestEntriesOfEdition1ReplayAsTheyFirstRan(t *testing.T) {
 				today := snapshot(t, old)
 				if old.Digest() != step.digest || !bytes.Equal(today, snapshot(t, machines["the whole log"])) {
 					t.Fatalf("the snapshot after entry %d opens to another state than the log gives", i)
+				}
+				if e.version() >= version.Oldest && !bytes.Equal(today, step.snapshot) {
+					t.Fatalf("after entry %d, today's snapshot is not the one that release %v writes", i, e.version())
 				}
 				machines["an old snapshot"], machines["a new snapshot"] = old, restore(t, today)
 				wantEqualAfterUpgrade(t, restore(t, step.snapshot), restore(t, today))

@@ -47,6 +47,11 @@ func (op *RaiseVersion) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
+// KnownTo reports whether a release has the command's operation, though perhaps not all of its fields.
+func (c Command) KnownTo(v version.Number) bool {
+	return c.op.opcode() <= opRaiseVersion || c.Needs() <= v
+}
+
 // NeedsVersion refuses a request that the cluster version does not yet allow.
 func NeedsVersion(v version.Number) Outcome {
 	return Refusal(WrongState, "this needs cluster version %v: upgrade every node, and run `perch upgrade finish`", v)

@@ -25,3 +25,21 @@ func TestSnapshotsFollowTheClusterVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutcomeKeepsTheAddedFieldsOfItsEditionApart(t *testing.T) {
+	layout := func(c *codec, fields *[2]int) {
+		added(c, edition2, func() { number(c, &fields[0]) })
+		added(c, edition3, func() { number(c, &fields[1]) })
+	}
+	for _, fields := range [][2]int{{0, 0}, {7, 0}, {0, 9}, {7, 9}} {
+		for upTo, want := range map[edition][2]int{edition2: {fields[0]}, edition3: fields} {
+			written := codec{upTo: upTo}
+			layout(&written, &fields)
+			var got [2]int
+			c := reader(written.out)
+			if layout(c, &got); c.in.Finish() != nil || got != want {
+				t.Errorf("in edition %d, %v reads as %v", upTo, fields, got)
+			}
+		}
+	}
+}
