@@ -40,8 +40,8 @@ func (o *moverOptions) check(ctx context.Context, namespaces host.Namespaces, wa
 	if o.mover != criuMover {
 		return nil
 	}
-	warning, err := criu.Check(ctx)
-	if warning != "" {
+	warnings, err := criu.Check(ctx)
+	for _, warning := range warnings {
 		warn(warning)
 	}
 	return cmp.Or(err, checkDirectory("task-log-dir", o.logDir))

@@ -1,7 +1,9 @@
 package criu
 
 import (
+	"errors"
 	"iter"
+	"strings"
 
 	"perch.example/perch/mover"
 )
@@ -23,19 +25,32 @@ const (
 type check struct {
 	at      moment
 	tree    func(Tree) error
-	network func(*Pipeline) error
+	network func(*Pipeline, mover.Task) error
 	remedy  string
 }
 
 // checks has all that hold for every workload. What lasts is looked for before the freeze, and again in it. What passes
 // by itself, such as an unread event, is looked for only in the freeze.
 var checks = []check{
+	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
+	{at: running | dumped, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
+	// The dump itself looks for these three again.
+	{at: running, tree: checkDescriptors, remedy: "close it"},
+	{at: running, tree: func(t Tree) error {
+		_, err := findServices(t)
+		return err
+	}, remedy: "close it"},
+	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
+	{at: running | paused, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumped, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumped, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoQueueOf), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
+	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
+		return checkNetwork(t.ID, !p.inside)
+	}, remedy: "remove it"},
 	{at: paused, tree: func(t Tree) error { return checkWatchesBeforeDump(t.Root) }},
-	{at: dumped, network: func(p *Pipeline) error {
+	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
 		if !p.loopback {
 			return nil
 		}
@@ -62,21 +77,31 @@ func ofContainer(f func(root int) error) func(Tree) error {
 	}
 }
 
+// withRemedy gives a failure a remedy, unless it has one of its own.
+func withRemedy(err error, remedy string) mover.Obstacle {
+	o, has := errors.AsType[mover.Obstacle](err)
+	if !has {
+		return mover.Obstacle{Reason: err.Error(), Remedy: remedy}
+	}
+	o.Reason = strings.TrimSuffix(err.Error(), "; "+o.Remedy) // with what its wrappers have added
+	return o
+}
+
 // failures runs the checks of a moment, and gives each that fails.
-func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq2[check, error] {
-	return func(yield func(check, error) bool) {
+func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq[mover.Obstacle] {
+	return func(yield func(mover.Obstacle) bool) {
 		for _, c := range checks {
 			if c.at&now == 0 {
 				continue
 			}
 			var err error
 			if c.network != nil {
-				err = p.inNetwork(t, func() error { return c.network(p) })
+				err = p.inNetwork(t, func() error { return c.network(p, t) })
 			}
 			for i := 0; c.tree != nil && err == nil && i < len(trees); i++ {
 				err = c.tree(trees[i])
 			}
-			if err != nil && !yield(c, err) {
+			if err != nil && !yield(withRemedy(err, c.remedy)) {
 				return
 			}
 		}
@@ -85,7 +110,7 @@ func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq2[ch
 
 // check returns the first failure among a moment's checks.
 func (p *Pipeline) check(t mover.Task, now moment) error {
-	for _, err := range p.failures(t, p.trees, now) {
+	for err := range p.failures(t, p.trees, now) {
 		return err
 	}
 	return nil

@@ -5,58 +5,25 @@
 // What CRIU would then drop without a word is either carried beside its images, or refused.
 // A dump leaves the processes stopped, with their sockets whole, so an abort only has to continue them.
 //
-// Before the freeze the target makes the task's namespaces, and both supervisors start CRIU, so the freeze holds only
-// the dump, the copy and the restore. What a Podman container wrote to its root is kept in the host's task-log-dir.
+// [Pipeline] lists the steps of a move, and checks.go what it refuses.
 package criu
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
-
-	gocriu "github.com/checkpoint-restore/go-criu/v8"
-	"golang.org/x/sys/unix"
+	"syscall"
 )
 
 const (
-	// minVersion is 4.2. Earlier ones cannot restore TCP connections on current kernels, or leave a restore stopped.
-	minVersion = 40200
 	// ghostLimit is the largest deleted file that a task may have open.
 	ghostLimit = 256 << 20
 	logName    = "criu.log"
 )
-
-// Check reports why this machine's CRIU cannot move tasks. The warning says what would only make moves slow.
-func Check(ctx context.Context) (warning string, err error) {
-	path, err := exec.LookPath("criu")
-	if err != nil {
-		return "", fmt.Errorf("moving tasks with CRIU needs version 4.2 or later: %w", err)
-	}
-	version, err := gocriu.MakeCriu().GetCriuVersion()
-	if err != nil {
-		return "", fmt.Errorf("ask %s for its version: %w", path, err)
-	}
-	if version < minVersion {
-		return "", fmt.Errorf("%s is version %d.%d, and moving tasks needs 4.2 or later", path, version/10000, version/100%100)
-	}
-	// This also has CRIU probe the kernel and cache what it finds, which no freeze then waits for.
-	if out, err := exec.CommandContext(ctx, path, "check").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("`criu check` fails on this machine: %w: %s", err, complaints(out))
-	}
-	var run unix.Statfs_t
-	if err := unix.Statfs("/run", &run); err != nil {
-		return "", os.NewSyscallError("statfs /run", err)
-	}
-	if run.Type != unix.TMPFS_MAGIC {
-		warning = "/run is not a tmpfs, so CRIU probes the kernel again in every freeze, which adds over 100 ms"
-	}
-	return warning, nil
-}
 
 // complaints returns the first errors in CRIU's output, which name the cause. Later ones only follow from it.
 func complaints(log []byte) string {
@@ -101,4 +68,19 @@ func (s scratch) path(name string) string { return filepath.Join(string(s), name
 
 func (s scratch) clear() error {
 	return errors.Join(os.RemoveAll(string(s)), os.Mkdir(string(s), 0o700))
+}
+
+// writeShim writes a program that runs this machine's CRIU without the machine's settings.
+func writeShim(path string) error {
+	criu, err := exec.LookPath("criu")
+	if errors.Is(err, exec.ErrNotFound) { // as whatever looks for it next will say
+		return nil
+	} else if err != nil {
+		return err
+	}
+	quoted := "'" + strings.ReplaceAll(criu, "'", `'\''`) + "'"
+	// A fork that had the file open for writing would keep it from running.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	return os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\nexec %s %s \"$@\"\n", quoted, noSettings), 0o700)
 }

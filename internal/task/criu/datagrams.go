@@ -5,13 +5,16 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/spare"
 )
 
 // CRIU's images have no UDP socket's queue. The source copies each without taking it, since the move may abort, and the
@@ -20,12 +23,19 @@ import (
 const (
 	udpHeader, udpChecksumAt = 8, 6
 	maxDatagram, maxControl  = 1 << 17, 16 << 10
-	// A task's datagrams beyond these are dropped, as by a full buffer. The kernel walks a queue from its head for each
-	// one that is copied, so the freeze grows with the square of their number.
-	mostDatagrams, mostDatagramBytes = 4096, 8 << 20
+	// A task with more datagrams than these must read some before it moves. The kernel walks a queue from its head for
+	// each one that is copied, so the freeze grows with the square of their number.
+	mostDatagrams, mostDatagramBytes = 8192, 8 << 20
+	// hidesEmpty marks a socket, as its SO_PEEK_OFF, that had an empty datagram at an earlier move. The kernel shows one
+	// to only one walk of the queue. Like the usual -1, it means that peeks have no offset.
+	hidesEmpty = -1 << 31
+	// deliveryPatience is for a kernel that leaves loopback's work to another thread.
+	deliveryPatience = 2 * time.Second
 )
 
-var errEnough = errors.New("enough datagrams have been copied")
+func unreadDatagram(why string) error {
+	return fmt.Errorf("a UDP socket has unread datagrams %s, which cannot be carried", why)
+}
 
 // A queue is what waits unread at one descriptor of the process that has an id in its own PID namespace.
 type queue struct {
@@ -60,7 +70,7 @@ func withOption(fd, level, name, value int, f func() error) error {
 }
 
 // addDatagrams checks a datagram socket, and notes its queue.
-func (s *sockets) addDatagrams(fd, process, theirs int) error {
+func (s *descriptors) addDatagrams(fd, process, theirs int) error {
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	protocol, protocolErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
 	events, pollErr := poll(fd, unix.POLLIN)
@@ -75,8 +85,17 @@ func (s *sockets) addDatagrams(fd, process, theirs int) error {
 		return os.NewSyscallError("ioctl", err)
 	} else if begun > 0 {
 		return errors.New("a UDP socket has yet to send a datagram that it has begun")
-	} else if !unread || events&unix.POLLERR != 0 { // a peek would take the error from a program that may yet stay
-		return nil
+	}
+	offset, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)
+	switch {
+	case !unread && offset == hidesEmpty:
+		return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, -1)
+	case !unread || err != nil:
+		return err
+	case offset == hidesEmpty:
+		return unreadDatagram("of which an aborted move has hidden an empty one")
+	case events&unix.POLLERR != 0: // a peek would take the error from a program that may yet stay
+		return unreadDatagram("behind an error")
 	}
 	q := queue{Process: process, FD: theirs}
 	copyAll := func() error {
@@ -90,6 +109,9 @@ func (s *sockets) addDatagrams(fd, process, theirs int) error {
 	})
 	if len(q.Datagrams) > 0 {
 		s.Queues = append(s.Queues, q)
+	}
+	if offset < 0 && slices.ContainsFunc(q.Datagrams, func(d datagram) bool { return len(d.Data) == 0 }) {
+		err = errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, hidesEmpty))
 	}
 	return err
 }
@@ -107,7 +129,7 @@ func checkNoSenders(fd int) error {
 	})
 }
 
-// peek visits a socket's unread datagrams until errEnough, with so much room for what comes with each.
+// peek visits a socket's unread datagrams, with so much room for what comes with each.
 func peek(fd, controlSize int, visit func(data, control []byte, from unix.Sockaddr) error) error {
 	data, control := make([]byte, maxDatagram), make([]byte, controlSize)
 	events, err := poll(fd, 0)
@@ -121,9 +143,7 @@ func peek(fd, controlSize int, visit func(data, control []byte, from unix.Sockad
 			case errors.Is(err, unix.EAGAIN):
 				return nil
 			case err == nil:
-				if err := visit(data[:n], control[:controlLen], from); errors.Is(err, errEnough) {
-					return nil
-				} else if err != nil {
+				if err := visit(data[:n], control[:controlLen], from); err != nil {
 					return err
 				}
 			case !refused: // the error that an earlier send drew comes first, and once
@@ -134,15 +154,17 @@ func peek(fd, controlSize int, visit func(data, control []byte, from unix.Sockad
 }
 
 // copyTo adds a datagram to a queue, if the task's queues have room.
-func (s *sockets) copyTo(q *queue, data, control []byte, from unix.Sockaddr) error {
+func (s *descriptors) copyTo(q *queue, data, control []byte, from unix.Sockaddr) error {
 	s.datagrams, s.datagramBytes = s.datagrams+1, s.datagramBytes+len(data)
 	if s.datagrams > mostDatagrams || s.datagramBytes > mostDatagramBytes {
-		return errEnough
+		return unreadDatagram(fmt.Sprintf("beyond %d or %d MiB", mostDatagrams, mostDatagramBytes>>20))
 	}
 	to, size, err := parseControl(control)
 	d := datagram{From: unmapped(addressOf(from)), To: to}
-	if err != nil || !d.travels() {
+	if err != nil {
 		return err
+	} else if !d.travels() {
+		return unreadDatagram("from another interface")
 	}
 	parts := [][]byte{bytes.Clone(data)}
 	if size > 0 {
@@ -181,11 +203,60 @@ func (q queue) refill(fd int) error {
 		return os.NewSyscallError("getsockopt", err)
 	}
 	const plenty = 1 << 30
-	err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, plenty)
-	for i := 0; i < len(q.Datagrams) && err == nil; i++ {
-		err = q.Datagrams[i].send()
+	if err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, plenty); err == nil {
+		err = spare.Thread(func() error { return q.deliver(fd) })
 	}
 	return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, room/2)) // which the kernel doubles
+}
+
+// deliver sends the datagrams to that socket and no other. Among those that share its port, the kernel prefers the one
+// that has asked for the sender's processor. It ties the calling thread to one.
+func (q queue) deliver(fd int) error {
+	var allowed, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return os.NewSyscallError("sched_getaffinity", err)
+	}
+	processor := 0
+	for !allowed.IsSet(processor) {
+		processor++
+	}
+	one.Set(processor)
+	if err := unix.SchedSetaffinity(0, &one); err != nil {
+		return os.NewSyscallError("sched_setaffinity", err)
+	}
+	return withOption(fd, unix.SOL_SOCKET, unix.SO_INCOMING_CPU, processor, func() error {
+		for _, d := range q.Datagrams {
+			if err := d.deliver(fd); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// deliver sends a datagram, and fails unless the socket gets it.
+func (d datagram) deliver(fd int) (err error) {
+	if peer, unconnected := unix.Getpeername(fd); unconnected == nil && unmapped(addressOf(peer)) != d.From {
+		var sender unix.Sockaddr = &unix.SockaddrInet6{Addr: d.From.Addr().As16(), Port: int(d.From.Port())}
+		if addressOf(peer).Addr().Is4() {
+			sender = &unix.SockaddrInet4{Addr: d.From.Addr().As4(), Port: int(d.From.Port())}
+		}
+		if err := unix.Connect(fd, sender); err != nil {
+			return os.NewSyscallError("connect", err)
+		}
+		defer func() { err = errors.Join(err, os.NewSyscallError("connect", unix.Connect(fd, peer))) }()
+	}
+	before, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
+	if err := cmp.Or(err, d.send()); err != nil {
+		return err
+	}
+	for waited := time.Duration(0); waited < deliveryPatience; waited += time.Millisecond {
+		if held, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC); err != nil || held != before {
+			return err
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return fmt.Errorf("one from %v no longer reaches the socket", d.From)
 }
 
 func (d datagram) send() error {

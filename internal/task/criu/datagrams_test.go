@@ -28,7 +28,7 @@ func TestUnreadDatagramsAreCopiedAndStay(t *testing.T) {
 	must(0, unix.Sendto(fd, []byte("abc"), 0, must(unix.Getsockname(fd))))
 	await(fd, unix.POLLIN)
 	found := must(inspect(t.Context(), pid, ""))
-	if must(0, found.complete(pid)); len(found.Queues) != 1 {
+	if must(0, found.completeSockets(must(idsIn(pid)))); len(found.Queues) != 1 {
 		t.Fatalf("found %+v", found)
 	}
 	for _, want := range []string{"abc", "ab", "c"} {
@@ -55,15 +55,19 @@ func receiver(t *testing.T) (fd, pid int) {
 	return fd, pid
 }
 
-func TestOnlyTheHeadOfALongQueueIsCopied(t *testing.T) {
-	for size, want := range map[int]int{8: 4096, 32 << 10: 256} {
+func TestAQueueIsCopiedWholeOrRefused(t *testing.T) {
+	for size, want := range map[int]int{8: mostDatagrams, 32 << 10: 256} {
 		fd, pid := receiver(t)
-		for range 2 * want {
-			must(0, unix.Sendto(fd, make([]byte, size), 0, must(unix.Getsockname(fd))))
+		own := addressOf(must(unix.Getsockname(fd)))
+		d := datagram{From: own, To: own, Data: make([]byte, size)}
+		for range want {
+			must(0, d.deliver(fd))
 		}
 		if got := len(must(inspect(t.Context(), pid, "")).Queues[0].Datagrams); got != want {
 			t.Errorf("copied %d datagrams of %d bytes, want %d", got, size, want)
 		}
+		must(0, d.deliver(fd))
+		refuses(t, pid, "", "beyond")
 	}
 }
 
@@ -78,7 +82,7 @@ func TestALookAtDatagramsLeavesAnError(t *testing.T) {
 	must(0, unix.Connect(fd, must(unix.Getsockname(peer))))
 	must(unix.Write(fd, []byte("y")))
 	await(fd, 0)
-	must(inspect(t.Context(), pid, ""))
+	refuses(t, pid, "", "behind an error")
 	if got := unix.Errno(must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR))); got != unix.ECONNREFUSED {
 		t.Errorf("the socket's error is %d", got)
 	}

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,16 +14,14 @@ import (
 	"perch.example/perch/mover/tcprepair"
 )
 
-// socketsName is the file among the images that holds a sockets.
-const socketsName = "sockets.json"
-
-// sockets is what a restore needs to know of a task's sockets, and CRIU's images omit.
-type sockets struct {
+// descriptors is what a restore needs to know of a tree's descriptors, and CRIU's images omit.
+type descriptors struct {
 	// Loopback has the ports of the connections with both ends in the task.
 	Loopback []uint16     `json:"loopback,omitempty"`
 	Options  []option     `json:"options,omitempty"`
 	Queues   []queue      `json:"queues,omitempty"`
 	Files    []socketFile `json:"files,omitempty"`
+	Timers   []timer      `json:"timers,omitempty"`
 
 	root   int  // the tree's first process
 	listed bool // by checkUnsigned
@@ -65,39 +62,58 @@ func nameOf(link string) (string, error) {
 	return name, os.NewSyscallError("statx", err)
 }
 
-// inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
-// input is the name of a pipe that stays behind, or empty.
-func inspect(ctx context.Context, root int, input string) (found sockets, err error) {
-	found.root = root
-	seen := map[string]bool{}
-	err = eachProcess(root, func(pid int, s status) error {
+// A descriptor is one of another process's.
+type descriptor struct {
+	pid, number int
+	process     status
+	name        string // as CRIU has it
+}
+
+func (d descriptor) borrow(f func(fd int) error) error { return borrow(d.pid, d.number, f) }
+
+// eachDescriptor visits a tree's. If that is running, any may be closed meanwhile.
+func eachDescriptor(root int, visit func(descriptor) error) error {
+	return eachProcess(root, func(pid int, s status) error {
 		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		entries, err := os.ReadDir(dir)
-		for _, e := range entries {
-			name, err := nameOf(dir + e.Name())
-			watch := isWatch(name) // all have one name
-			if err := cmp.Or(context.Cause(ctx), err); err != nil {
-				return err
-			} else if seen[name] || !watch && name != input && !strings.HasPrefix(name, "socket:") {
+		numbers, err := listNumbers(dir)
+		for _, number := range numbers {
+			link := dir + strconv.Itoa(number)
+			name, err := nameOf(link)
+			if err == nil {
+				err = visit(descriptor{pid, number, s, name})
+			}
+			if err == nil || gone(err) || errors.Is(err, unix.EBADF) {
 				continue
 			}
-			seen[name] = !watch
-			theirs, err := strconv.Atoi(e.Name())
-			if err != nil {
-				return err
-			}
-			if err := borrow(pid, theirs, func(fd int) error {
-				if name == input {
-					return checkRead(fd)
-				} else if watch {
-					return checkNoEvents(fd, false)
-				}
-				return found.add(fd, s.ownID, theirs)
-			}); err != nil {
-				return fmt.Errorf("descriptor %d of %q: %w", theirs, s.name, err)
+			if now, _ := nameOf(link); now == name { // or else the number is another descriptor's by now
+				return fmt.Errorf("descriptor %d of %q: %w", number, s.name, err)
 			}
 		}
 		return err
+	})
+}
+
+// inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
+// input is the name of a pipe that stays behind, or empty.
+func inspect(ctx context.Context, root int, input string) (found descriptors, err error) {
+	found.root = root
+	seen := map[string]bool{}
+	err = eachDescriptor(root, func(d descriptor) error {
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case d.name == input:
+			return d.borrow(checkRead)
+		case isWatch(d.name):
+			return d.borrow(func(fd int) error { return checkNoEvents(fd, false) })
+		case d.name == "anon_inode:[timerfd]":
+			found.Timers = append(found.Timers, timer{Process: d.process.ownID, FD: d.number})
+			return d.borrow(found.Timers[len(found.Timers)-1].read)
+		case strings.HasPrefix(d.name, "socket:") && !seen[d.name]:
+			seen[d.name] = true
+			return d.borrow(func(fd int) error { return found.add(fd, d.process.ownID, d.number) })
+		}
+		return nil
 	})
 	if err == nil && found.unseen != 0 {
 		err = errUnseenMessage
@@ -107,11 +123,17 @@ func inspect(ctx context.Context, root int, input string) (found sockets, err er
 
 // checkRead fails if a pipe holds input or may yet be given more, whose loss the program would take for its end.
 func checkRead(pipe int) error {
-	events, err := poll(pipe, unix.POLLIN)
-	if err == nil && events != unix.POLLHUP {
+	var copied [2]int
+	if err := unix.Pipe2(copied[:], unix.O_CLOEXEC); err != nil {
+		return os.NewSyscallError("pipe", err)
+	}
+	defer func() { _, _ = unix.Close(copied[0]), unix.Close(copied[1]) }()
+	// This is a read that takes nothing. A poll would show no end in a named pipe that has never had a writer.
+	n, err := unix.Tee(pipe, copied[1], 1, unix.SPLICE_F_NONBLOCK)
+	if n > 0 || errors.Is(err, unix.EAGAIN) {
 		return errors.New("its unread input would be left behind; give a program that reads none </dev/null")
 	}
-	return err
+	return os.NewSyscallError("tee", err)
 }
 
 // poll returns a descriptor's present events.
@@ -125,7 +147,7 @@ func poll(fd int, wanted int16) (int16, error) {
 }
 
 // add checks one socket, and notes what the restore needs.
-func (s *sockets) add(fd, process, theirs int) error {
+func (s *descriptors) add(fd, process, theirs int) error {
 	kind, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
 	if err != nil {
 		return err

@@ -96,11 +96,11 @@ func TestOmittedOptionsAreCarried(t *testing.T) {
 	fd, pid, _ := connection(t)
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 1234))
 	images := newImages(t)
-	must(0, images.writeJSON(socketsName, must(inspect(t.Context(), pid, ""))))
+	must(0, images.writeJSON(omittedName, must(inspect(t.Context(), pid, ""))))
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 0))
-	var found sockets
-	must(0, images.readJSON(socketsName, &found))
-	must(0, found.complete(pid))
+	var found descriptors
+	must(0, images.readJSON(omittedName, &found))
+	must(0, found.completeSockets(must(idsIn(pid))))
 	if got := must(unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT)); got != 1234 || len(found.Loopback) != 2 {
 		t.Errorf("the timeout is %d, from %+v", got, found)
 	}
@@ -150,16 +150,16 @@ func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
 	for _, domain := range []int{unix.AF_INET, unix.AF_INET6, unix.AF_UNIX} {
 		for _, kind := range []int{unix.SOCK_STREAM, unix.SOCK_DGRAM} {
 			fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
-			var found sockets
+			var found descriptors
 			if must(0, found.addOptions(fd, 0, 0)); len(found.Options) > 0 {
 				t.Errorf("a new socket of domain %d and type %d has %+v", domain, kind, found.Options)
 			}
 			must(0, unix.Close(fd))
-			for level, options := range omitted {
+			for level, options := range omittedOptions {
 				for name, usual := range options {
 					fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
 					if unix.SetsockoptInt(fd, level, name, usual^1) == nil {
-						var found sockets
+						var found descriptors
 						must(0, found.addOptions(fd, 0, 0))
 						carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{Level: level, Name: name, Value: usual ^ 1})
 					}
@@ -193,7 +193,7 @@ func TestAListenersOptionsAreCarriedAndNotSetOnAConnection(t *testing.T) {
 	must(0, errors.Join(unix.SetsockoptString(old, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"), unix.Listen(old, 1), unix.Listen(restored, 1)))
 	must(0, unix.Connect(connected, must(unix.Getsockname(old))))
 	for from, to := range map[int]int{old: restored, connected: connected} {
-		var found sockets
+		var found descriptors
 		must(0, found.addOptions(from, 0, 0))
 		for _, o := range found.Options {
 			must(0, o.set(to))

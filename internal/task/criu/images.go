@@ -1,25 +1,38 @@
 package criu
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
 )
 
 // These are CRIU's settings for which runc has no flag.
 const (
-	dumpSettings    = "skip-in-flight\nnetwork-lock skip\n"
-	restoreSettings = dumpSettings + "leave-stopped\n"
+	dumpSettings = "skip-in-flight\nnetwork-lock skip\n"
+	// With auto-dedup, CRIU frees the images' pages as it restores them.
+	restoreSettings = dumpSettings + "leave-stopped\nauto-dedup\n"
 )
 
 // Images is the place of one tree's dump, on either machine. Its paths are the supervisor's, whose mounts are private.
-type Images struct{ dir scratch }
+type Images struct {
+	dir scratch
+	// held is for a program's Dump to call once no thread can run, before CRIU has looked at any.
+	held func()
+	// early is work that must end before the first process that CRIU restores starts another.
+	early *sync.WaitGroup
+}
 
 // Dir is CRIU's directory of images.
 func (i Images) Dir() string { return i.dir.path("images") }
 
-// WorkDir is for CRIU's log, and all else that does not travel.
+// WorkDir is for CRIU's log, and all else that does not travel. The program criu in it ignores the machine's settings.
 func (i Images) WorkDir() string { return string(i.dir) }
 
 // Config is a file of settings that CRIU must be given.
@@ -28,7 +41,8 @@ func (i Images) Config() string { return i.dir.path("criu.conf") }
 func (i Images) path(name string) string { return scratch(i.Dir()).path(name) }
 
 func (i Images) create(settings string) error {
-	return errors.Join(os.Mkdir(i.WorkDir(), 0o700), os.Mkdir(i.Dir(), 0o700), os.WriteFile(i.Config(), []byte(settings), 0o600))
+	return errors.Join(os.Mkdir(i.WorkDir(), 0o700), os.Mkdir(i.Dir(), 0o700),
+		os.WriteFile(i.Config(), []byte(settings), 0o600), writeShim(i.dir.path("criu")))
 }
 
 func (i Images) writeJSON(name string, v any) error {
@@ -47,7 +61,30 @@ func (i Images) readJSON(name string, v any) error {
 	return json.Unmarshal(text, v)
 }
 
-// send writes the files in the directory.
+func (i Images) core(thread int) string { return i.path(fmt.Sprintf("core-%d.img", thread)) }
+
+// An image of one entry is two magic numbers, the entry's size and the entry.
+const magicSize, entryAt = 8, 12
+
+func readImage(path string, entry proto.Message) (magic []byte, err error) {
+	image, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if len(image) < entryAt || int(binary.NativeEndian.Uint32(image[magicSize:])) != len(image)-entryAt {
+		return nil, fmt.Errorf("CRIU's image %s is not one entry", filepath.Base(path))
+	}
+	if err := proto.Unmarshal(image[entryAt:], entry); err != nil {
+		return nil, fmt.Errorf("read CRIU's image %s: %w", filepath.Base(path), err)
+	}
+	return image[:magicSize:magicSize], nil
+}
+
+func encodeImage(magic []byte, entry proto.Message) ([]byte, error) {
+	return proto.MarshalOptions{}.MarshalAppend(binary.NativeEndian.AppendUint32(magic, uint32(proto.Size(entry))), entry)
+}
+
+// send writes the images that are ordinary files.
 func (i Images) send(out *sender, tree Tree) error {
 	entries, err := os.ReadDir(i.Dir())
 	for _, e := range entries {

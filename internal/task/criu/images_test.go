@@ -29,7 +29,7 @@ func sample(t testing.TB) (state []byte) {
 	for name, size := range map[string]int{"pages-1.img": 3000, "empty.img": 0} {
 		must(0, os.WriteFile(images.path(name), bytes.Repeat([]byte{7}, size), 0o600))
 	}
-	must(0, images.writeJSON(socketsName, sockets{}))
+	must(0, images.writeJSON(omittedName, descriptors{}))
 	var all bytes.Buffer
 	out := newSender(&all)
 	must(0, cmp.Or(images.send(out, Tree{}), out.close()))
@@ -117,8 +117,9 @@ func FuzzReceiveImages(f *testing.F) {
 	f.Add(sample(f))
 	f.Fuzz(func(t *testing.T, state []byte) {
 		images := newImages(t)
+		before := must(os.ReadDir(images.WorkDir()))
 		_ = receiveImages(bytes.NewReader(state), images)
-		if beside, _ := os.ReadDir(images.WorkDir()); len(beside) != 2 {
+		if beside, _ := os.ReadDir(images.WorkDir()); len(beside) != len(before) {
 			t.Fatalf("it wrote %v", beside)
 		}
 	})

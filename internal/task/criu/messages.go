@@ -18,11 +18,11 @@ import (
 var errUnseenMessage = errors.New("a Unix socket has an unread message that is empty, or whose other end is closed or outside the task, and that cannot be carried")
 
 // addUnix checks a socket if it is a Unix one, and notes what the restore needs.
-func (s *sockets) addUnix(fd, kind int) error {
+func (s *descriptors) addUnix(fd, kind int) error {
 	if family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN); err != nil || family != unix.AF_UNIX {
 		return os.NewSyscallError("getsockopt", err)
 	}
-	if err := cmp.Or(checkNonePassed(fd), s.addFile(fd)); err != nil || kind == unix.SOCK_STREAM {
+	if err := cmp.Or(checkNonePassed(fd), checkNoCredentials(fd), s.addFile(fd)); err != nil || kind == unix.SOCK_STREAM {
 		return err
 	}
 	return s.countMessages(fd, kind)
@@ -38,8 +38,23 @@ func checkNonePassed(fd int) error {
 	return err
 }
 
+// checkNoCredentials fails if a socket that asks who sent its messages has some unread. CRIU 4.2 refuses those, and 4.3
+// drops any whose sender it does not dump.
+func checkNoCredentials(fd int) error {
+	for _, name := range []int{unix.SO_PASSCRED, unix.SO_PASSPIDFD} {
+		_, asks, err := changed(fd, unix.SOL_SOCKET, name, 0)
+		if err != nil {
+			return err
+		}
+		if unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ); asks && unread > 0 { // which fails for a listener
+			return errors.New("a Unix socket has an unread message, whose sender's credentials cannot be carried")
+		}
+	}
+	return nil
+}
+
 // countMessages adds what a socket is charged to unseen, and takes off the charge for what it has to read.
-func (s *sockets) countMessages(fd, kind int) error {
+func (s *descriptors) countMessages(fd, kind int) error {
 	listens, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ACCEPTCONN)
 	if err != nil || listens != 0 {
 		return os.NewSyscallError("getsockopt", err)

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
@@ -21,21 +22,25 @@ type Network struct {
 	Settings Settings
 }
 
-// ReadNetwork reads the calling thread's namespace, which is a task's. It fails if that has anything else that the
-// target's new namespace would lack. With others, more interfaces may stay behind, as a runtime's do.
-func ReadNetwork(id addr.ID, others bool) (n Network, err error) {
-	device, err := checkLinks(id, others)
-	if err != nil {
+// ReadNetwork reads the calling thread's namespace, which is a task's.
+func ReadNetwork(id addr.ID) (n Network, err error) {
+	device, err := checkLinks(id, true)
+	if device == nil { // any other failure is checkNetwork's to report
 		return n, err
-	}
-	for _, check := range []func() error{checkFirewall, checkPolicies, func() error { return checkRoutes(id, device) }} {
-		if err := check(); err != nil {
-			return n, err
-		}
 	}
 	n.Device = device.Attrs().Name
 	n.Settings, err = changedSettings(n.Device)
 	return n, err
+}
+
+// checkNetwork fails if the calling thread's namespace has anything that the target's new one would lack. With others,
+// more interfaces may stay behind, as a runtime's do.
+func checkNetwork(id addr.ID, others bool) error {
+	device, err := checkLinks(id, others)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(checkFirewall(), checkPolicies(), checkRoutes(id, device))
 }
 
 func leftBehind(format string, args ...any) error {
@@ -71,7 +76,7 @@ func checkLinks(id addr.ID, others bool) (device netlink.Link, err error) {
 	}
 	for _, a := range addresses {
 		if goesAlong(a.LinkIndex, device) && !isOwn(a) && !a.IP.IsLinkLocalUnicast() && !a.IP.Equal(net.IPv6loopback) && !a.IP.Equal(net.IPv4(127, 0, 0, 1)) {
-			return nil, leftBehind("the address %v", a.IP)
+			return device, leftBehind("the address %v", a.IP)
 		}
 	}
 	return device, nil

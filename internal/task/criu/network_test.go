@@ -61,9 +61,9 @@ func TestWhatTheTargetWouldLackIsRefused(t *testing.T) {
 		"discipline pfifo":      "tc qdisc add dev perch0 root pfifo",
 	} {
 		inTask(t, "perch0", func() {
-			must(ReadNetwork(taskID, false))
+			must(0, checkNetwork(taskID, false))
 			shell(t, script)
-			if _, err := ReadNetwork(taskID, false); err == nil || !strings.Contains(err.Error(), want) {
+			if err := checkNetwork(taskID, false); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("after %q, want %q refused: %v", script, want, err)
 			}
 		})
@@ -75,7 +75,8 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 	inTask(t, "eth0", func() {
 		must(0, Settings{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"}.Apply())
 		must(0, Settings{"ipv4/ip_local_port_range": "100 200", "ipv4/ip_unprivileged_port_start": "0"}.Apply())
-		carried = must(ReadNetwork(taskID, true))
+		must(0, checkNetwork(taskID, true))
+		carried = must(ReadNetwork(taskID))
 	})
 	inTask(t, carried.Device, func() {
 		must(0, Settings{"ipv4/tcp_max_syn_backlog": "99", "ipv4/tcp_max_tw_buckets": "99"}.Apply()) // as on a smaller machine
@@ -86,7 +87,7 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 				t.Errorf("%s is %q, want %s", name, all[name], want)
 			}
 		}
-		if again := must(ReadNetwork(taskID, false)); !maps.Equal(again.Settings, carried.Settings) {
+		if again := must(ReadNetwork(taskID)); !maps.Equal(again.Settings, carried.Settings) {
 			t.Errorf("the next move would carry %q, and not %q", again, carried)
 		}
 	})
@@ -113,7 +114,7 @@ func TestBusyLoopbackIsHeld(t *testing.T) {
 			t.Errorf("while it was held, a read gave %v", err)
 		}
 		must(0, must(net.Dial("tcp4", l.Addr().String())).Close())
-		must(ReadNetwork(taskID, false))
+		must(0, checkNetwork(taskID, false))
 		must(0, errors.Join(releaseLoopback(), releaseLoopback(), read(time.Minute)))
 	})
 }

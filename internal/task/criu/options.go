@@ -24,8 +24,8 @@ const (
 	usualPreferences                         = 0x500 // IPV6_PREFER_SRC_PUBTMP_DEFAULT and IPV6_PREFER_SRC_HOME
 )
 
-// omitted are the options that CRIU would put back to their defaults, by level, with those defaults.
-var omitted = map[int]map[int]int{
+// omittedOptions are the options that CRIU would put back to their defaults, by level, with those defaults.
+var omittedOptions = map[int]map[int]int{
 	unix.SOL_SOCKET: {
 		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1, unix.SO_MAX_PACING_RATE: -1,
 		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0, unix.SO_TIMESTAMP_NEW: 0, unix.SO_TIMESTAMPNS_NEW: 0,
@@ -72,7 +72,7 @@ func changed(fd, level, name, usual int) (int, bool, error) {
 	return value, err == nil && value != usual, os.NewSyscallError("getsockopt", err)
 }
 
-func (s *sockets) addOptions(fd, process, theirs int) error {
+func checkCarriedOptions(fd int) error {
 	for _, o := range uncarried {
 		if _, set, err := changed(fd, o.level, o.name, 0); err != nil {
 			return err
@@ -80,17 +80,24 @@ func (s *sockets) addOptions(fd, process, theirs int) error {
 			return fmt.Errorf("a socket uses %s, which cannot be carried", o.what)
 		}
 	}
+	return nil
+}
+
+func (s *descriptors) addOptions(fd, process, theirs int) error {
+	if err := checkCarriedOptions(fd); err != nil {
+		return err
+	}
 	add := func(level int, options map[int]int) error {
 		for name, usual := range options {
 			if value, set, err := changed(fd, level, name, usual); err != nil {
 				return err
-			} else if set {
+			} else if set && [3]int{level, name, value} != [3]int{unix.SOL_SOCKET, unix.SO_PEEK_OFF, hidesEmpty} { // the target's queue hides nothing
 				s.Options = append(s.Options, option{Process: process, FD: theirs, Level: level, Name: name, Value: value})
 			}
 		}
 		return nil
 	}
-	for level, options := range omitted {
+	for level, options := range omittedOptions {
 		if err := add(level, options); err != nil {
 			return err
 		}
@@ -125,18 +132,8 @@ func (o option) set(fd int) error {
 	return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value)
 }
 
-// empty reports whether complete has nothing to do.
-func (s sockets) empty() bool { return len(s.Options) == 0 && len(s.Queues) == 0 }
-
-// complete gives a restored tree's sockets their options and their unread datagrams. It runs in the task's namespace.
-func (s sockets) complete(root int) error {
-	pids := map[int]int{}
-	if err := eachProcess(root, func(pid int, s status) error {
-		pids[s.ownID] = pid
-		return nil
-	}); err != nil {
-		return err
-	}
+// completeSockets gives a restored tree's sockets their options and their unread datagrams.
+func (s descriptors) completeSockets(pids map[int]int) error {
 	slices.SortFunc(s.Options, func(a, b option) int { return a.Name - b.Name }) // SO_TIMESTAMP_NEW undoes SO_TIMESTAMPNS_NEW
 	for _, o := range s.Options {
 		if err := borrow(pids[o.Process], o.FD, o.set); err != nil {

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	gocriu "github.com/checkpoint-restore/go-criu/v8"
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
@@ -37,11 +36,12 @@ const (
 //
 // It implements [Workload]. The supervisor collects every process that ends.
 type Program struct {
-	stdio Stdio
-	root  atomic.Int64
-	pipes [3]string // CRIU's names for the program's input and output
+	stdio   Stdio
+	keyring int
+	root    atomic.Int64
+	pipes   [3]string // CRIU's names for the program's input and output
 
-	criu *gocriu.Criu // started ahead of its step, or nil
+	criu *worker // started ahead of its step, or nil
 
 	held    bool  // by a checkpoint or a restore
 	stopped []int // the processes that were so before that, and stay so
@@ -55,6 +55,8 @@ type programNote struct {
 	LastPID int       `json:"last_pid"`
 	Pipes   [3]string `json:"pipes"`
 	Stopped []int     `json:"stopped,omitempty"`
+	// Adopted says that it is a subreaper, and has adopted a daemon.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 type programDescription struct {
@@ -65,10 +67,13 @@ type programDescription struct {
 // NewProgram returns a program that is yet to be started or restored.
 func NewProgram(stdio Stdio) *Program { return &Program{stdio: stdio} }
 
+// sharesNamespaces marks a program, and any workload that embeds one.
+func (*Program) sharesNamespaces() {}
+
 // Root returns the id of the process whose end is the program's, or zero if there is none yet.
 func (p *Program) Root() int { return int(p.root.Load()) }
 
-// Start runs a command as the program, in a session of its own.
+// Start runs a command as the program, in a session of its own. The caller has locked its thread.
 func (p *Program) Start(cmd *exec.Cmd) error {
 	files, err := p.openPipes()
 	if err != nil {
@@ -77,6 +82,9 @@ func (p *Program) Start(cmd *exec.Cmd) error {
 	defer closeAll(files)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if p.keyring, err = joinKeyring(); err != nil {
+		return err
+	}
 	// Programs that share a machine's files name them after their ids, so each namespace begins at another.
 	limit, err := readNumber(maxPID)
 	if err != nil {
@@ -131,30 +139,23 @@ func programOptions(images Images, work *os.File) *rpc.CriuOpts {
 }
 
 // startCRIU has a process ready for the next dump or restore.
-func (p *Program) startCRIU(inherited []*os.File) error {
+func (p *Program) startCRIU(inherited []*os.File) (err error) {
 	p.endCRIU()
-	c := gocriu.MakeCriu()
-	for i, f := range inherited {
-		c.AddInheritFd(strconv.Itoa(i), f) // the keys only set the order
-	}
-	if err := c.Prepare(); err != nil {
-		return fmt.Errorf("start CRIU: %w", err)
-	}
-	p.criu = c
-	return nil
+	p.criu, err = startWorker(inherited)
+	return err
 }
 
 // endCRIU waits until no CRIU process is left.
 func (p *Program) endCRIU() {
 	if p.criu != nil {
-		_ = p.criu.Cleanup() // its exit code says nothing more, and the supervisor may have collected it
+		p.criu.end()
 	}
 	p.criu = nil
 }
 
 // Trees implements Workload.
 func (p *Program) Trees(context.Context, mover.Task) ([]Tree, error) {
-	return []Tree{{Root: p.Root(), socketPath: func(f socketFile) string { return f.Path }}}, nil
+	return []Tree{{Root: p.Root(), keyring: p.keyring, socketPath: func(f socketFile) string { return f.Path }}}, nil
 }
 
 // Describe implements Workload.
@@ -174,14 +175,6 @@ func (p *Program) Pause(context.Context, mover.Task) (err error) {
 	return err
 }
 
-// afterDump runs a function once the images are complete, while CRIU still holds the processes.
-type afterDump struct {
-	gocriu.NoNotify
-	run func() error
-}
-
-func (a afterDump) PostDump() error { return a.run() }
-
 // Dump implements Workload.
 func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (d Dumped, err error) {
 	if p.criu == nil {
@@ -199,10 +192,14 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (
 		options.External = p.pipes[:1]
 	}
 	var stopping error
-	err = p.criu.Dump(options, afterDump{run: func() error {
-		stopping = stopHeld()
-		return nil // a refusal here would leave CRIU waiting, with the processes held
-	}})
+	err = p.criu.call(rpc.CriuReqType_DUMP, options, func(notice string) {
+		switch notice {
+		case heldNotice:
+			images.held()
+		case dumpedNotice:
+			stopping = stopHeld()
+		}
+	})
 	if err := cmp.Or(stopping, explain(err, images.dir.path(logName))); err != nil {
 		return d, err
 	}
@@ -211,6 +208,9 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (
 	}
 	note := programNote{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
 	if note.LastPID, err = readNumber(lastPID); err != nil {
+		return d, err
+	}
+	if note.Adopted, err = hasAdopted(p.Root(), images); err != nil {
 		return d, err
 	}
 	return d, images.writeJSON(programNoteName, note)
@@ -245,7 +245,7 @@ func stopHeld() error {
 	}
 	delete(free, tracer)
 	for _, name := range free {
-		return fmt.Errorf("process %q has detached itself from the program, and would be left behind; run it in the foreground", name)
+		return withRemedy(detached(name), "run it in the foreground")
 	}
 	return nil
 }
@@ -267,7 +267,10 @@ func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 		}
 	}
 	// The thread that starts CRIU becomes the program's parent.
-	if err := onLastingThread(func() error { return p.startCRIU(files[:]) }); err != nil {
+	if err := onLastingThread(func() (err error) {
+		p.keyring, err = joinKeyring()
+		return cmp.Or(err, p.startCRIU(files[:]))
+	}); err != nil {
 		return nil, err
 	}
 	return p.Trees(ctx, t)
@@ -285,19 +288,28 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	}
 	defer func() { _ = work.Close() }()
 	options := programOptions(images, work)
-	options.LeaveStopped, options.RstSibling = new(true), new(true)
-	const firstInherited = 3
+	// CRIU traces a sibling from its start, so nobody else can.
+	options.LeaveStopped, options.AutoDedup, options.RstSibling = new(true), new(true), new(!note.Adopted)
+	var unadopted error
+	if note.Adopted {
+		restoring, ended := context.WithCancel(ctx)
+		defer ended()
+		images.early.Go(func() { unadopted = adoptEarly(restoring, note.Root) })
+	}
 	for i, name := range note.Pipes {
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
 	if err := watchRestore(ctx, os.Getpid(), func() int { return 0 }, func() error {
-		return explain(p.criu.Restore(options, nil), images.dir.path(logName))
+		return explain(p.criu.call(rpc.CriuReqType_RESTORE, options, nil), images.dir.path(logName))
 	}); err != nil {
 		return 0, err
 	}
 	p.root.Store(int64(note.Root))
 	p.held, p.stopped = true, note.Stopped
-	return note.Root, setLastPID(max(note.LastPID, reservedPIDs))
+	if images.early.Wait(); note.Adopted {
+		p.endCRIU() // which leaves the program to the supervisor
+	}
+	return note.Root, cmp.Or(unadopted, setLastPID(max(note.LastPID, reservedPIDs)))
 }
 
 // Resume implements Workload.

@@ -7,12 +7,13 @@ import (
 	"maps"
 	"os"
 	"path"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // settingsDir shows the namespace of the thread that looks.
@@ -31,14 +32,13 @@ func readSettings(interfaces ...string) (Settings, error) {
 		if err != nil {
 			return err
 		} else if entry.IsDir() {
-			if parent := path.Base(path.Dir(name)); parent == "neigh" || parent == "conf" && !slices.Contains(interfaces, entry.Name()) {
+			if parent := path.Base(path.Dir(name)); (parent == "neigh" || parent == "conf") && !slices.Contains(interfaces, entry.Name()) {
 				return fs.SkipDir
 			}
 			return nil
 		}
 		info, err := entry.Info()
-		// A runtime's disable_ipv6 would take the task's address away, and the key of Fast Open appears by itself.
-		if err != nil || info.Mode()&0o600 != 0o600 || entry.Name() == "disable_ipv6" || entry.Name() == "tcp_fastopen_key" {
+		if err != nil || info.Mode()&0o600 != 0o600 || !travels(name) {
 			return err
 		}
 		if value, err := fs.ReadFile(root, name); err == nil { // a secret that was never set cannot be read
@@ -50,27 +50,26 @@ func readSettings(interfaces ...string) (Settings, error) {
 }
 
 var newSettings = sync.OnceValues(func() (all Settings, err error) {
-	onSpareThread(func() {
+	err = spare.Thread(func() (err error) {
 		if err = os.NewSyscallError("unshare", unix.Unshare(unix.CLONE_NEWNET)); err == nil {
 			all, err = readSettings("all", "default", "lo")
 		}
+		return err
 	})
 	return all, err
 })
 
-// onSpareThread runs f on a thread that then ends. That is never the first, whose namespace others take for the process's.
-func onSpareThread(f func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if runtime.LockOSThread(); unix.Gettid() != os.Getpid() {
-			f()
-			return
-		}
-		defer runtime.UnlockOSThread()
-		onSpareThread(f)
-	}()
-	<-done
+// travels reports whether a setting is carried.
+func travels(name string) bool {
+	switch path.Base(name) {
+	case "disable_ipv6": // a runtime's, for all or for the device, would take the task's address away
+		return name == "ipv6/conf/lo/disable_ipv6" || name == "ipv6/conf/default/disable_ipv6"
+	case "tcp_fastopen_key": // which appears by itself
+		return false
+	case "base_reachable_time", "retrans_time": // which are coarser names for others
+		return false
+	}
+	return true
 }
 
 func changedSettings(device string) (Settings, error) {
@@ -85,7 +84,7 @@ func changedSettings(device string) (Settings, error) {
 	changed := Settings{}
 	for name, value := range all {
 		on := func(other string) string { return strings.Replace(name, "/conf/"+device+"/", "/conf/"+other+"/", 1) }
-		was, known := usual[on("default")]
+		was, known := usual[strings.Replace(on("default"), "/neigh/"+device+"/", "/neigh/lo/", 1)]
 		// A device's setting may have to be put back after "all" or "default" has changed it.
 		overrides := on("all") != name && (all[on("all")] != usual[on("all")] || all[on("default")] != was)
 		if known && (value != was || overrides || slices.Contains(alwaysSent, name)) {

@@ -27,6 +27,8 @@ type socketFile struct {
 	Path     string
 	Resolved string // with no symbolic links
 	File     fileID
+	// BoundAs is the name in the same directory that the socket had first, if it has been renamed.
+	BoundAs string `json:",omitempty"`
 }
 
 // A fileID's Inode and Made are the same on all machines that share the file.
@@ -47,7 +49,7 @@ func identify(info fs.FileInfo) (fileID, error) {
 func ownLink(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
 
 // addFile notes a Unix socket's path, if it has one.
-func (s *sockets) addFile(fd int) error {
+func (s *descriptors) addFile(fd int) error {
 	at, err := unix.Getsockname(fd)
 	if err != nil {
 		return os.NewSyscallError("getsockname", err)
@@ -66,26 +68,46 @@ func (s *sockets) addFile(fd int) error {
 		return err
 	}
 	name := at.(*unix.SockaddrUnix).Name
-	if names := info.Sys().(*syscall.Stat_t).Nlink; names > 1 || names == 1 && !s.leadsTo(name, link) {
-		return fmt.Errorf("the Unix socket that was bound as %s has been renamed or linked, and its new name would lead nowhere after a move", name)
-	}
 	id, err := identify(info)
 	f := socketFile{Path: name, Resolved: filepath.Join(filepath.Dir(link), filepath.Base(name)), File: id}
 	if !filepath.IsAbs(name) {
 		f.Path = f.Resolved
 	}
-	if !slices.Contains(s.Files, f) { // every connection that a listener has accepted has its name
-		s.Files = append(s.Files, f)
+	if err != nil || slices.Contains(s.Files, f) { // every connection that a listener has accepted has its name
+		return err
 	}
-	return err
+	s.Files = append(s.Files, f)
+	// A socket that an aborted move has left aside is where it belongs again after the next.
+	now := strings.TrimSuffix(filepath.Base(link), asideSuffix)
+	renamed := now != filepath.Base(name)
+	followed := filepath.IsAbs(name) && !strings.HasSuffix(link, " (deleted)") // as it is if it was linked, and then removed
+	switch names := info.Sys().(*syscall.Stat_t).Nlink; {
+	case names == 0:
+	case names > 1, renamed && !followed, !s.leadsTo(name, link):
+		return fmt.Errorf("the Unix socket that was bound as %s has been renamed or linked, and its new name would lead nowhere after a move", name)
+	case renamed:
+		dir, first := filepath.Split(name)
+		s.Files = append(s.Files, socketFile{Path: dir + now, Resolved: filepath.Join(filepath.Dir(link), now), File: id, BoundAs: first})
+	}
+	return nil
 }
 
-// leadsTo reports whether a restore that binds a name would put the socket at link, which has no symbolic links.
-func (s *sockets) leadsTo(name, link string) bool {
-	// A socket that an aborted move has left aside is where it belongs again after the next.
-	if now, was := filepath.Base(link), filepath.Base(name); now != was && now != was+asideSuffix {
-		return false
+// rename gives a restored socket the name that it had been given, in the root of a process.
+func (f socketFile) rename(pid int) error {
+	root, err := os.OpenRoot(fmt.Sprintf("/proc/%d/root", pid))
+	if err != nil {
+		return err
 	}
+	defer func() { _ = root.Close() }()
+	path := strings.TrimPrefix(f.Resolved, "/")
+	if there, err := root.Lstat(path); err == nil && there.Mode().Type() != fs.ModeSocket {
+		return fmt.Errorf("the task's Unix socket would displace the file at %s on the target", f.Resolved)
+	}
+	return root.Rename(filepath.Join(filepath.Dir(path), filepath.Base(f.BoundAs)), path)
+}
+
+// leadsTo reports whether a restore that binds a name would put the socket beside link, which has no symbolic links.
+func (s *descriptors) leadsTo(name, link string) bool {
 	dir, _ := filepath.Split(name)
 	if !filepath.IsAbs(name) || filepath.Clean(dir) == filepath.Dir(link) { // CRIU binds a relative name from where the file is now
 		return true
@@ -301,20 +323,28 @@ func destinationOf(mount map[string]any) string {
 	return filepath.Join("/", fmt.Sprint(mount["destination"]))
 }
 
-// resolveIn follows a path's symbolic links as a process with that root would.
-func resolveIn(root *os.File, path string) (string, error) {
+// openIn follows a path's symbolic links as a process with that root would.
+func openIn(root *os.File, path string) (*os.File, error) {
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
 	for tries := 1; ; tries++ {
 		fd, err := unix.Openat2(int(root.Fd()), path, &how)
 		if errors.Is(err, unix.EAGAIN) && tries < 1000 { // any rename or mount on the machine disturbs a ".."
 			continue
 		} else if err != nil {
-			return "", os.NewSyscallError("openat2", err)
+			return nil, os.NewSyscallError("openat2", err)
 		}
-		file := os.NewFile(uintptr(fd), path)
-		resolved, err := os.Readlink(ownLink(file))
-		return resolved, errors.Join(err, file.Close())
+		return os.NewFile(uintptr(fd), path), nil
 	}
+}
+
+// resolveIn returns where openIn leads.
+func resolveIn(root *os.File, path string) (string, error) {
+	file, err := openIn(root, path)
+	if err != nil {
+		return "", err
+	}
+	resolved, err := os.Readlink(ownLink(file))
+	return resolved, errors.Join(err, file.Close())
 }
 
 // onMachine returns where the machine has a container's socket, or nothing if that is in a file system of its own.

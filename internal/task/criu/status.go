@@ -17,8 +17,10 @@ import (
 type status struct {
 	name           string
 	ended, stopped bool
-	tracer         int
-	ownID          int // in its own PID namespace, which a restore keeps
+	tracer, parent int
+	caught         uint64 // a bit for each signal that has a handler
+	resident       uint64 // bytes of private and shared memory, and of swap
+	ownID          int    // in its own PID namespace, which a restore keeps
 }
 
 // gone reports whether a call failed because its process, thread or descriptor no longer exists.
@@ -37,12 +39,21 @@ func readStatus(pid int) (s status, err error) {
 			s.name = value
 		case "State":
 			s.ended, s.stopped = strings.HasPrefix(value, "Z"), strings.HasPrefix(value, "T")
+		case "PPid":
+			s.parent, err = strconv.Atoi(value)
 		case "TracerPid":
-			if s.tracer, err = strconv.Atoi(value); err != nil {
-				return s, err
-			}
+			s.tracer, err = strconv.Atoi(value)
 		case "NSpid":
 			s.ownID, err = strconv.Atoi(value[strings.LastIndexByte(value, '\t')+1:])
+		case "RssAnon", "RssShmem", "VmSwap":
+			var kilobytes uint64
+			_, err = fmt.Sscan(value, &kilobytes)
+			s.resident += kilobytes << 10
+		case "SigCgt":
+			s.caught, err = strconv.ParseUint(value, 16, 64)
+			return s, err
+		}
+		if err != nil {
 			return s, err
 		}
 	}
@@ -90,17 +101,39 @@ func eachProcess(root int, visit func(pid int, s status) error) error {
 	return err
 }
 
-// eachThread visits the live threads of a process.
-func eachThread(pid int, visit func(tid int, s status) error) error {
-	entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+// listNumbers lists a directory of /proc whose names are numbers. It finds none if its process has gone.
+func listNumbers(dir string) (all []int, err error) {
+	entries, err := os.ReadDir(dir)
 	if gone(err) {
-		return nil
+		return nil, nil
 	}
 	for _, e := range entries {
-		tid, err := strconv.Atoi(e.Name())
+		number, err := strconv.Atoi(e.Name())
 		if err != nil {
-			return err
+			return nil, err
 		}
+		all = append(all, number)
+	}
+	return all, err
+}
+
+func threadsOf(pid int) ([]int, error) { return listNumbers(fmt.Sprintf("/proc/%d/task", pid)) }
+
+// idsIn gives the caller's id for each that a tree's threads have in their own PID namespace.
+func idsIn(root int) (map[int]int, error) {
+	ids := map[int]int{}
+	return ids, eachProcess(root, func(pid int, _ status) error {
+		return eachThread(pid, func(tid int, s status) error {
+			ids[s.ownID] = tid
+			return nil
+		})
+	})
+}
+
+// eachThread visits the live threads of a process.
+func eachThread(pid int, visit func(tid int, s status) error) error {
+	tids, err := threadsOf(pid)
+	for _, tid := range tids {
 		s, err := readStatus(tid)
 		if err == nil && !s.ended {
 			err = visit(tid, s)

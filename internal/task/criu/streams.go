@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -21,9 +23,11 @@ import (
 //	carrier/NAME     a carrier's stream
 //	tree/NAME/FILE   one of a tree's images
 //	FILE             the same, for the tree that has no name
+//	clock            the instant at which the next piece was written
 //	manifest.json    the end, which an archive that was cut short lacks
 const (
 	carrierPrefix = "carrier/"
+	clockName     = "clock"
 	endName       = "manifest.json"
 	pieceSize     = 256 << 10
 )
@@ -47,6 +51,7 @@ type sender struct {
 	mu      sync.Mutex
 	out     *bufio.Writer // joins small images to their headers
 	archive *tar.Writer
+	told    instant // the last that was sent
 }
 
 func newSender(to io.Writer) *sender {
@@ -87,10 +92,20 @@ func (p *pieces) Write(b []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.begun = true
-	if err := p.archive.WriteHeader(&tar.Header{Name: p.name, Size: int64(len(b))}); err != nil {
+	if at := now(); time.Duration(at-p.told) > time.Millisecond {
+		p.told = at
+		if _, err := p.entry(clockName, at.append(nil)); err != nil {
+			return 0, err
+		}
+	}
+	return p.entry(p.name, b)
+}
+
+func (s *sender) entry(name string, b []byte) (int, error) {
+	if err := s.archive.WriteHeader(&tar.Header{Name: name, Size: int64(len(b))}); err != nil {
 		return 0, err
 	}
-	return p.archive.Write(b)
+	return s.archive.Write(b)
 }
 
 // A sorter reads what a sender wrote.
@@ -98,8 +113,9 @@ type sorter struct {
 	carriers map[string]func(io.Reader) error // by their streams' names
 	images   map[string]Images                // by their prefixes
 
-	pipes map[string]*io.PipeWriter // to the carriers that have begun
-	jobs  errgroup.Group
+	source sourceClock
+	pipes  map[string]*io.PipeWriter // to the carriers that have begun
+	jobs   errgroup.Group
 }
 
 // receive returns once every carrier that it started has.
@@ -127,6 +143,11 @@ func (r *sorter) sort(archive *tar.Reader) error {
 			return nil
 		case header.Name == endName: // in which a supervisor of 0.4 sends its program's note
 			return r.save(programNoteName, archive, buffer)
+		case header.Name == clockName:
+			var theirs instant
+			if err = binary.Read(archive, binary.BigEndian, &theirs); err == nil {
+				r.source.hear(theirs, now())
+			}
 		case r.carriers[header.Name] != nil:
 			_, err = io.CopyBuffer(r.pipe(header.Name), archive, buffer)
 		default:

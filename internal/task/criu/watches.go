@@ -2,7 +2,6 @@ package criu
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"strconv"
 	"strings"
@@ -23,26 +22,11 @@ func isWatch(name string) bool {
 
 // checkWatchesBeforeDump looks at a tree that may be running, so any process or descriptor may go meanwhile.
 func checkWatchesBeforeDump(root int) error {
-	return eachProcess(root, func(pid int, s status) error {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		entries, err := os.ReadDir(dir)
-		if err != nil && !gone(err) {
-			return err
+	return eachDescriptor(root, func(d descriptor) error {
+		if !isWatch(d.name) {
+			return nil
 		}
-		for _, e := range entries {
-			theirs, err := strconv.Atoi(e.Name())
-			if err != nil {
-				return err
-			}
-			name, err := os.Readlink(dir + e.Name())
-			if isWatch(name) {
-				err = borrow(pid, theirs, func(fd int) error { return checkNoEvents(fd, true) })
-			}
-			if err != nil && !gone(err) && !errors.Is(err, unix.EBADF) {
-				return fmt.Errorf("descriptor %d of %q: %w", theirs, s.name, err)
-			}
-		}
-		return nil
+		return d.borrow(func(fd int) error { return checkNoEvents(fd, true) })
 	})
 }
 

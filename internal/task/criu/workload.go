@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"os"
 
 	"perch.example/perch/mover"
 )
@@ -17,8 +18,18 @@ type Tree struct {
 	// Container says that the tree has its own root and PID namespace, and that Pause freezes it.
 	Container bool
 
+	// keyring is the session keyring that a program was given.
+	keyring int
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.
 	socketPath func(socketFile) string
+}
+
+// viewer returns the process whose root the tree's paths are in. A program's are the supervisor's, even if it has changed its root.
+func (t Tree) viewer() int {
+	if t.Container {
+		return t.Root
+	}
+	return os.Getpid()
 }
 
 // A Workload is the part of a move that depends on how a task was started. A [Pipeline] calls it, and only the Dumps or
@@ -46,6 +57,12 @@ type Workload interface {
 	Tidy() error
 	// Root returns the caller's child whose end is the task's, or zero if it has none.
 	Root() int
+}
+
+// A Stopper is a Workload that can move cold. Its Adopt readies a fresh start, and its Resume makes one, on either machine.
+type Stopper interface {
+	// Stop ends the processes as their owner would. It takes the place of Pause and Dump, and no Restore follows.
+	Stop(ctx context.Context, t mover.Task) error
 }
 
 // Dumped is what only a dump tells of a tree.

@@ -142,11 +142,32 @@ func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) 
 // would each wait out the grace of those before them.
 func (*Mover) StepsRunInParallel() {}
 
+var errUnsupervised = mover.Obstacle{
+	Reason: "CRIU moves runc containers, and programs that `perch run` started once the machine had this mover", EvenCold: true,
+}
+
+// Check implements mover.Checker.
+func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
+	died := false
+	err = m.call(t, func(s mover.Mover) (err error) {
+		report, err = mover.Check(ctx, s, t)
+		died = died || errors.Is(err, unix.ECONNREFUSED)
+		return err
+	})
+	if absent(err) {
+		return mover.Report{Obstacles: []mover.Obstacle{errUnsupervised}}, nil
+	}
+	if died && !exists(SocketPath(t)) { // Resume must still find that out
+		err = errors.Join(err, os.WriteFile(SocketPath(t), nil, 0o600))
+	}
+	return report, err
+}
+
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(ctx, t, preface) })
 	if absent(err) {
-		return errors.New("CRIU moves runc containers, and programs that `perch run` started once the machine had this mover")
+		return errUnsupervised
 	}
 	return err
 }

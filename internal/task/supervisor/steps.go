@@ -20,7 +20,10 @@ import (
 // resumePatience is less than the time that the agent gives the step, after which the task would be lost.
 const resumePatience = 20 * time.Second
 
-var errEnding = errors.New("the program is ending")
+var (
+	errEnding = errors.New("the program is ending")
+	errBehind = errors.New("the dump of an aborted move is still running")
+)
 
 // steps runs a workload's steps for the agent.
 type steps struct{ *supervisor }
@@ -39,11 +42,27 @@ func (s steps) lasting(t mover.Task) (_ mover.Task, err error) {
 	return t.In(s.namespace), err
 }
 
+// Check implements mover.Checker.
+func (s steps) Check(ctx context.Context, t mover.Task) (report mover.Report, err error) {
+	if s.behind() {
+		return report, errBehind
+	}
+	err = s.do(func() (err error) {
+		if !s.moving && !s.held && s.Kind == containerKind && s.workload.Root() == 0 { // it was started only for this
+			defer s.leave()
+		}
+		report, err = s.workload.Check(ctx, t)
+		return err
+	})
+	return report, err
+}
+
 func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
 	if s.behind() {
-		return errors.New("the dump of an aborted move is still running")
+		return errBehind
 	}
 	return s.do(func() error {
+		s.moving = true
 		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
 			return errEnding
 		}
@@ -109,7 +128,7 @@ func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 		if err := s.workload.Checkpoint(ctx, t, state); err != nil {
 			return err
 		}
-		// These overlap the restore. No move commits unless this step succeeds.
+		// No move commits unless this step succeeds.
 		if network, err := s.readNetwork(t); err != nil {
 			return err
 		} else if network.Device != s.network.Device || !maps.Equal(network.Settings, s.network.Settings) {
@@ -121,10 +140,10 @@ func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 
 func (s steps) readNetwork(t mover.Task) (network criu.Network, err error) {
 	if s.Kind == programKind { // whose supervisor is in there
-		return criu.ReadNetwork(t.ID, false)
+		return criu.ReadNetwork(t.ID)
 	}
 	err = mover.Enter(t.Namespace, func() (err error) {
-		network, err = criu.ReadNetwork(t.ID, true)
+		network, err = criu.ReadNetwork(t.ID)
 		return err
 	})
 	return network, err

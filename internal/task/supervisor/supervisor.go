@@ -27,6 +27,7 @@ import (
 // A workload is the processes of a task that can move.
 type workload interface {
 	mover.Mover
+	mover.Checker
 	Root() int
 	Tidy() error
 	Workload() criu.Workload
@@ -42,6 +43,7 @@ type supervisor struct {
 	workload  workload // nil for a fixed program
 	fixed     int      // its id
 	held      bool     // a move may have stopped this copy, or has yet to start it
+	moving    bool     // a move has begun in this process
 	rootEnded bool
 	network   criu.Network // as the target was given it
 	orphans   orphans
@@ -169,7 +171,7 @@ func (s *supervisor) begin() error {
 	}
 	if s.Kind == containerKind {
 		s.workload = s.pipeline(scratch, criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay))
-		return adoptOrphans()
+		return errors.Join(criu.HideSettings(), adoptOrphans())
 	}
 	program := criu.NewProgram(&s.relay)
 	s.workload = s.pipeline(scratch, program)

@@ -1,0 +1,101 @@
+// Package hidden reads what the kernel knows of threads, and neither /proc nor CRIU shows. A BPF iterator copies it
+// out, so the threads are not stopped, and need not have been started in any special way.
+package hidden
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/cilium/ebpf/link"
+)
+
+// A Thread is what a [Probe] finds of one.
+type Thread struct {
+	// ID is in the caller's PID namespace.
+	ID int
+
+	// OwnKeys counts what its thread and process keyrings hold, and SessionKeys what its session keyring does.
+	OwnKeys, SessionKeys int
+	// Session and ParentSession are the session keyrings of itself and its parent, or zero.
+	Session, ParentSession int
+	// Landlocked says that it is in a Landlock domain, and DeniesWriteExecute that it has set PR_SET_MDWE.
+	Landlocked, DeniesWriteExecute bool
+	// StopSignal is the one that last stopped it.
+	StopSignal int
+
+	// Restart names the kernel's function that would carry on the thread's last interrupted wait. The rest is that
+	// function's data, of which only the part for that kind of call has a meaning. It outlasts Restart.
+	Restart string
+	// SleepEnd is by SleepClock, and the others by CLOCK_MONOTONIC, all as in the machine's first time namespace.
+	SleepClock                  int32
+	SleepEnd, PollEnd, FutexEnd time.Duration
+}
+
+// A Probe looks at the threads of one network namespace.
+type Probe struct {
+	iterator *link.Iter
+	landlock int // the word of record.Security that holds the domain, or -1 if the kernel has no Landlock
+}
+
+// NewProbe takes the inode of a network namespace. It needs CAP_BPF, CAP_PERFMON and a kernel with BTF.
+func NewProbe(network uint32) (*Probe, error) {
+	iterator, err := load(network)
+	if err != nil {
+		return nil, err
+	}
+	p := &Probe{iterator: iterator}
+	if p.landlock, err = p.findLandlock(); err != nil {
+		return nil, errors.Join(fmt.Errorf("find where the kernel keeps Landlock domains: %w", err), p.Close())
+	}
+	return p, nil
+}
+
+// Close frees the probe.
+func (p *Probe) Close() error { return p.iterator.Close() }
+
+// Threads returns those in the namespace and the caller's own, by their ids.
+func (p *Probe) Threads() (map[int]Thread, error) {
+	const hasMDWE, stopSignalMask = 1 << 28, 0xffff // MMF_HAS_MDWE and JOBCTL_STOP_SIGMASK
+	all := map[int]Thread{}
+	err := p.each(func(r *record, restart string) {
+		all[int(r.ID)] = Thread{
+			ID:      int(r.ID),
+			OwnKeys: int(r.Facts[threadKeys] + r.Facts[processKeys]), Session: int(r.Facts[session]), SessionKeys: int(r.Facts[sessionKeys]),
+			ParentSession:      int(r.Facts[parentSession]),
+			Landlocked:         p.landlock >= 0 && r.Security[p.landlock] != 0,
+			DeniesWriteExecute: r.Facts[memoryFlags]&hasMDWE != 0,
+			StopSignal:         int(r.Facts[jobControl] & stopSignalMask),
+			Restart:            restart,
+			SleepClock:         int32(r.Facts[sleepClock]), SleepEnd: time.Duration(r.Facts[sleepEnd]),
+			PollEnd:  time.Duration(r.Facts[pollSeconds])*time.Second + time.Duration(r.Facts[pollNanoseconds]),
+			FutexEnd: time.Duration(r.Facts[futexEnd]),
+		}
+	})
+	return all, err
+}
+
+func (p *Probe) each(visit func(r *record, restart string)) error {
+	output, err := p.iterator.Open()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = output.Close() }()
+	for in := bufio.NewReaderSize(output, 32<<10); ; {
+		var r record
+		if err := binary.Read(in, binary.NativeEndian, &r); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		restart, err := in.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		visit(&r, strings.TrimSpace(restart))
+	}
+}

@@ -1,0 +1,110 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+	"golang.org/x/term"
+)
+
+// This file finds, while a task runs, what would otherwise stop its move only in the freeze.
+
+// dumpable are the kinds of descriptor without a file that CRIU knows.
+var dumpable = []string{"[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[fanotify]", "[pidfd]", "inotify", "bpf-map"}
+
+// checkDescriptors fails if a tree has one that cannot be carried for as long as it is open.
+func checkDescriptors(tree Tree) error {
+	found := descriptors{root: tree.Root}
+	return eachDescriptor(tree.Root, func(d descriptor) error {
+		if kind, special := strings.CutPrefix(d.name, "anon_inode:"); special && !slices.Contains(dumpable, kind) {
+			return fmt.Errorf("CRIU cannot carry a descriptor of the kind %s", strings.Trim(kind, "[]"))
+		}
+		switch {
+		case strings.HasPrefix(d.name, "socket:"):
+			return d.borrow(found.checkSocket)
+		case strings.HasPrefix(d.name, "/dev/tty"), d.name == "/dev/console":
+			return d.borrow(checkNoTerminal)
+		}
+		return nil
+	})
+}
+
+func checkNoTerminal(fd int) error {
+	if term.IsTerminal(fd) {
+		return errors.New("a terminal cannot be carried")
+	}
+	return nil
+}
+
+func (s *descriptors) checkSocket(fd int) error {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	protocol, protocolErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
+	if err := errors.Join(err, protocolErr, checkCarriedOptions(fd)); err != nil {
+		return err
+	}
+	switch {
+	case family == unix.AF_UNIX:
+		return s.addFile(fd)
+	case family != unix.AF_INET && family != unix.AF_INET6:
+		return nil
+	case protocol == unix.IPPROTO_MPTCP:
+		return withRemedy(errors.New("a socket uses Multipath TCP, which cannot be carried"), "start it with the sysctl net.mptcp.enabled=0")
+	case protocol == unix.IPPROTO_TCP:
+		return s.checkUnsigned(fd)
+	}
+	return nil
+}
+
+// checkNoLease fails if a tree has a write lease. Whoever opened the file next would wait for the frozen holder to give it up.
+func checkNoLease(tree Tree) error {
+	return eachDescriptor(tree.Root, func(d descriptor) error {
+		if !strings.HasPrefix(d.name, "/") {
+			return nil
+		}
+		// A borrowed descriptor would tell too, but closing it could wait for a file server.
+		info, err := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", d.pid, d.number))
+		for line := range strings.Lines(string(info)) {
+			if words := strings.Fields(line); slices.Contains(words, "LEASE") && (slices.Contains(words, "WRITE") || slices.Contains(words, "BREAKING")) {
+				return fmt.Errorf("a write lease on %s cannot be carried", d.name)
+			}
+		}
+		return err
+	})
+}
+
+// checkLimitsReadable fails if CRIU could not read the limits of a process, as for another user's.
+func checkLimitsReadable(tree Tree) error {
+	return eachProcess(tree.Root, func(pid int, s status) error {
+		if errors.Is(unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, new(unix.Rlimit)), unix.EPERM) {
+			return fmt.Errorf("process %q is not root's, and CRIU needs CAP_SYS_RESOURCE to dump it", s.name)
+		}
+		return nil
+	})
+}
+
+// checkNoneDetached fails if a program has left a process to its supervisor, since only the program's tree is dumped.
+func checkNoneDetached(program Tree) error {
+	if program.Container {
+		return nil
+	}
+	own, err := unix.Getsid(0)
+	if err != nil {
+		return os.NewSyscallError("getsid", err)
+	}
+	return eachProcess(os.Getpid(), func(pid int, s status) error {
+		if session, err := unix.Getsid(pid); err != nil || session == own { // it has gone, or it is CRIU
+			return nil
+		} else if s.parent == os.Getpid() && pid != program.Root {
+			return detached(s.name)
+		}
+		return nil
+	})
+}
+
+func detached(name string) error {
+	return fmt.Errorf("process %q has detached itself from the program, and would be left behind", name)
+}

@@ -1,0 +1,76 @@
+package criu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+// omittedName is the file among a tree's images that holds an omitted.
+const omittedName = "sockets.json"
+
+// omitted is what CRIU's images leave out of a tree, or get wrong. Ids are those in the tree's own PID namespace.
+// A supervisor of 0.4 sends only the part about sockets.
+type omitted struct {
+	descriptors
+	Clocks     *clockReading `json:"clocks,omitempty"`
+	Sleeps     []sleep       `json:"sleeps,omitempty"`
+	Services   []service     `json:"services,omitempty"`
+	Affinities []affinity    `json:"affinities,omitempty"`
+	Code       []firstCode   `json:"code,omitempty"` // of every process
+}
+
+// read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
+func (o *omitted) read(ctx context.Context, root int, d Dumped) error {
+	var errs [4]error
+	o.descriptors, errs[0] = inspect(ctx, root, d.Input)
+	o.Clocks, errs[1] = readClocks(root)
+	o.Affinities, errs[2] = readAffinities(root)
+	o.Code, errs[3] = readFirstCode(root)
+	return errors.Join(errs[:]...)
+}
+
+// during runs a restore, and has it count the time since the dump.
+func (o omitted) during(restore func() error, images Images, source sourceClock) error {
+	if o.Clocks == nil {
+		return restore()
+	}
+	for _, c := range o.Code {
+		if err := shortenAlarms(images, c.Process, -source.until(o.Clocks.At)); err != nil {
+			return err
+		}
+	}
+	return o.Clocks.during(restore, images, source)
+}
+
+// complete gives a restored tree all but its sleeps and services. If there are datagrams, it runs in the task's network namespace.
+func (o omitted) complete(tree Tree, source sourceClock) error {
+	ids, err := idsIn(tree.Root)
+	if err != nil {
+		return err
+	}
+	for _, f := range o.Files {
+		if f.BoundAs == "" {
+			continue
+		}
+		if err := f.rename(tree.viewer()); err != nil {
+			return fmt.Errorf("give a Unix socket its name: %w", err)
+		}
+	}
+	for _, c := range o.Code {
+		if err := c.mend(ids[c.Process]); err != nil {
+			return fmt.Errorf("check the restored code: %w", err)
+		}
+	}
+	for _, a := range o.Affinities {
+		if err := a.set(ids[a.Thread]); err != nil {
+			return err
+		}
+	}
+	for _, t := range o.Timers {
+		if err := borrow(ids[t.Process], t.FD, func(fd int) error { return t.set(fd, source) }); err != nil {
+			return fmt.Errorf("restore a timer: %w", err)
+		}
+	}
+	return o.completeSockets(ids)
+}

@@ -1,0 +1,110 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unsafe"
+
+	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
+	"golang.org/x/sys/unix"
+)
+
+// A timer is a timerfd. CRIU leaves the freeze out of each, and 4.2 stops some and starts others, so all are set again.
+type timer struct {
+	Process, FD  int
+	Clock, Flags int
+	Ticks        uint64  // that have yet to be read
+	Next         instant // or zero if it is not running
+	Period       time.Duration
+}
+
+// setTicks is TFD_IOC_SET_TICKS, which package unix lacks.
+const setTicks = 0x40085400
+
+func (t *timer) read(fd int) error {
+	// A periodic timer rests once it has fired. Asking for its time counts the ticks since, and starts it again.
+	var setting unix.ItimerSpec
+	if err := unix.TimerfdGettime(fd, &setting); err != nil {
+		return os.NewSyscallError("timerfd_gettime", err)
+	}
+	info, err := os.ReadFile("/proc/self/fdinfo/" + strconv.Itoa(fd)) // which has the ticks and the time as of one moment
+	if err != nil {
+		return err
+	}
+	var left unix.Timespec
+	_, text, _ := strings.Cut(string(info), "clockid:")
+	if _, err := fmt.Sscanf(text, "%d\nticks: %d\nsettime flags: %o\nit_value: (%d, %d)", &t.Clock, &t.Ticks, &t.Flags, &left.Sec, &left.Nsec); err != nil {
+		return fmt.Errorf("read a timer's state: %w", err)
+	}
+	t.Period = time.Duration(setting.Interval.Nano())
+	resting := t.Period > 0 && t.Ticks > 0
+	firing := t.Ticks == 0 && setting.Value.Nano() > 0
+	if left.Nano() > 0 || firing {
+		t.Next = after(time.Duration(left.Nano()))
+	} else if resting {
+		t.Next = after(t.Period)
+	}
+	return nil
+}
+
+// advance returns the ticks to be read, and the time to the next or zero, given that until the next was left.
+func (t timer) advance(left time.Duration) (uint64, time.Duration) {
+	switch {
+	case t.Next == 0:
+		return t.Ticks, 0
+	case left > 0:
+		return t.Ticks, left
+	case t.Period == 0:
+		return t.Ticks + 1, 0
+	}
+	missed := -left/t.Period + 1
+	return t.Ticks + uint64(missed), left + missed*t.Period
+}
+
+func (t timer) set(fd int, source sourceClock) error {
+	ticks, left := t.advance(source.until(t.Next))
+	if left > 0 && t.Flags&unix.TFD_TIMER_ABSTIME != 0 {
+		left += readClock(int32(t.Clock)) // the kernel goes by the caller's time namespace
+	}
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left)), Interval: unix.NsecToTimespec(int64(t.Period))}
+	if err := unix.TimerfdSettime(fd, t.Flags, &setting, nil); err != nil || ticks == 0 {
+		return os.NewSyscallError("timerfd_settime", err)
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), setTicks, uintptr(unsafe.Pointer(&ticks))); errno != 0 {
+		return os.NewSyscallError("ioctl", errno)
+	}
+	return nil
+}
+
+// shortenAlarms takes the time that has passed off a dumped process's timers that send signals.
+func shortenAlarms(images Images, process int, passed time.Duration) error {
+	var entry core.CoreEntry
+	magic, err := readImage(images.core(process), &entry)
+	timers, changed := entry.GetTc().GetTimers(), false
+	if err != nil || timers == nil {
+		return err
+	}
+	shorten := func(seconds, rest *uint64, unit time.Duration) {
+		if *seconds+*rest == 0 || *seconds > uint64(forever/time.Second) {
+			return
+		}
+		left := max(unit, time.Duration(*seconds)*time.Second+time.Duration(*rest)*unit-passed)
+		*seconds, *rest, changed = uint64(left/time.Second), uint64(left%time.Second/unit), true
+	}
+	shorten(timers.Real.Vsec, timers.Real.Vusec, time.Microsecond)
+	for _, t := range timers.Posix {
+		switch t.GetClockId() {
+		case unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI:
+			shorten(t.Vsec, t.Vnsec, time.Nanosecond)
+		}
+	}
+	if !changed {
+		return nil
+	}
+	image, err := encodeImage(magic, &entry)
+	return errors.Join(err, os.WriteFile(images.core(process), image, 0o600))
+}

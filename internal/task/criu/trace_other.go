@@ -1,0 +1,17 @@
+//go:build !amd64
+
+package criu
+
+import "errors"
+
+// Other processors' kernels have set an interrupted call up to be made again before CRIU sees it.
+
+func readRestarts(int) (map[int]string, error) { return nil, nil }
+
+func readSleeps(int, map[int]string) ([]sleep, error) { return nil, nil }
+
+func resumeSleeps(_ []sleep, _ sourceClock, resume func() error) error { return resume() }
+
+func makeSubreaper(int) error {
+	return errors.New("the program has adopted a daemon, which can be carried only on x86-64")
+}
