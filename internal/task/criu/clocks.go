@@ -56,9 +56,9 @@ func clockOffsets(pid int) (c clocks, err error) {
 	if err != nil {
 		return c, err
 	}
-	var seconds clocks
-	_, err = fmt.Sscan(string(text), new(string), &seconds.Monotonic, &c.Monotonic, new(string), &seconds.Boottime, &c.Boottime)
-	return clocks{seconds.Monotonic*time.Second + c.Monotonic, seconds.Boottime*time.Second + c.Boottime}, err
+	var monotonic, boottime unix.Timespec
+	_, err = fmt.Sscan(string(text), new(string), &monotonic.Sec, &monotonic.Nsec, new(string), &boottime.Sec, &boottime.Nsec)
+	return clocks{time.Duration(monotonic.Nano()), time.Duration(boottime.Nano())}, err
 }
 
 // A clockReading is what a task's clocks showed at an instant.

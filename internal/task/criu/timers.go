@@ -61,8 +61,7 @@ func (t timer) advance(left time.Duration) (uint64, time.Duration) {
 	case t.Period == 0:
 		return t.Ticks + 1, 0
 	}
-	missed := -left/t.Period + 1
-	return t.Ticks + uint64(missed), left + missed*t.Period
+	return t.Ticks + 1 + uint64(-left/t.Period), t.Period + left%t.Period
 }
 
 func (t timer) set(fd int, source sourceClock) error {
