@@ -6,6 +6,8 @@ import "perch.example/perch/internal/agent/handoff"
 type (
 	Runtime     = handoff.Runtime
 	Adopter     = handoff.Adopter
+	Assessor    = handoff.Assessor
+	Assessed    = handoff.Assessed
 	Guest       = handoff.Guest
 	Done        = handoff.Done
 	StateWriter = handoff.StateWriter

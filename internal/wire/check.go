@@ -80,9 +80,9 @@ type Assessment struct {
 	SourceExtra, TargetExtra Resources
 	// Obstacle is why a live move would fail, or empty. Remedy is what would remove it.
 	Obstacle, Remedy string
-	// Passing says that the obstacle may go by itself.
-	Passing bool
-	Cold    ColdPolicy
+	// Failed says that the task could not be checked just now. Obstacle then says why, and the rest is zero.
+	Failed bool
+	Cold   ColdPolicy
 	// StopTimeout is how long the task may take to stop for a cold move.
 	StopTimeout time.Duration
 	// Needs is for a target's runtime to check.
@@ -106,7 +106,7 @@ func (a *Assessment) AtTarget(cold bool) Resources {
 }
 
 // Pinned reports whether no live move can succeed until someone acts.
-func (a *Assessment) Pinned() bool { return a.Obstacle != "" && !a.Passing }
+func (a *Assessment) Pinned() bool { return a.Obstacle != "" && !a.Failed }
 
 func assessment(c *coder, a *Assessment) {
 	resources(c, &a.Size)
@@ -114,7 +114,7 @@ func assessment(c *coder, a *Assessment) {
 	resources(c, &a.TargetExtra)
 	detail(c, &a.Obstacle)
 	detail(c, &a.Remedy)
-	flag(c, &a.Passing)
+	flag(c, &a.Failed)
 	u8(c, &a.Cold)
 	u64(c, &a.StopTimeout)
 	blob(c, &a.Needs)

@@ -77,7 +77,7 @@ func (k *Keeper) measure(now time.Time) {
 	for _, t := range r.holders {
 		held = held.Plus(t.reserved)
 	}
-	k.assessor.Free(now, func(now time.Time, free wire.Resources, err error) {
+	k.free(now, func(now time.Time, free wire.Resources, err error) {
 		r.measuring, r.measured = false, now
 		if k.stopped {
 			return

@@ -123,12 +123,14 @@ func (r *run) askSource(ctx context.Context, tasks []*Forecast) error {
 	})
 	for _, f := range tasks {
 		switch a := &f.assessment; {
+		case a.Failed:
+			f.block(a.Obstacle, "")
 		case a.Pinned():
 		case free.Holds(a.SourceExtra):
 			free = free.Plus(a.Size)
 		default:
 			a.Obstacle = fmt.Sprintf("host %q has no room for the checkpoint: %s", f.From.Name, free.Lack(a.SourceExtra))
-			a.Remedy, a.Passing = "make room there", false
+			a.Remedy = "make room there"
 		}
 	}
 	return nil

@@ -48,7 +48,9 @@ func (g *guest) PrepareOut(ctx context.Context, _ time.Time, preface agent.State
 	ctx, g.peer = g.begin(ctx), peer
 	w := preface.Writer(ctx, r.cfg.Enter)
 	var err error
-	r.later(g.port.ID(), func() { err = g.prepareOut(ctx, r.taskFor(g.port.ID(), peer), w) }, func(now time.Time) { done(now, err) })
+	task := r.taskFor(g.port.ID(), peer)
+	task.Cold = g.port.Cold()
+	r.later(g.port.ID(), func() { err = g.prepareOut(ctx, task, w) }, func(now time.Time) { done(now, err) })
 }
 
 func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writer) error {

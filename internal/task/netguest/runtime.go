@@ -65,6 +65,7 @@ type Runtime struct {
 	guests         map[addr.ID]*guest
 	machineAddress *guest             // the latest of wire.MachineKind, if any
 	inherited      map[string]*ending // by name: the last process's, which no task has claimed
+	uncheckedAt    time.Time          // when the mover last said that it checks no task
 
 	mu       sync.Mutex
 	chores   map[addr.ID]chan struct{} // closed when the task's latest chore is done
