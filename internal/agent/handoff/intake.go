@@ -15,6 +15,31 @@ type intake struct {
 	limiter pace.Limiter
 	line    []*move // ready, and waiting for a turn
 	timer   timer.Timer
+
+	// States that share a link do so unevenly, which hides its limit from the limiter. So turns are also spaced by the time
+	// that a state takes to arrive at the best rate.
+	given time.Time
+	best  float64 // bytes a second; it fades
+	gap   time.Duration
+}
+
+// gapSlack keeps a queue from building up at the link.
+const gapSlack = 1.25
+
+func (q *intake) next(now time.Time) time.Time {
+	next, spaced := q.limiter.Next(now), q.given.Add(q.gap)
+	if q.limiter.Open() > 0 && spaced.After(next) {
+		return spaced
+	}
+	return next
+}
+
+// received takes a state's size, and the time from its first chunk to its last.
+func (q *intake) received(size uint64, took time.Duration) {
+	if q.gap /= 2; size > smallState && took > 0 {
+		q.best = max(q.best*31/32, float64(size)/took.Seconds())
+		q.gap = max(q.gap, time.Duration(gapSlack*float64(size)/q.best*float64(time.Second)))
+	}
 }
 
 // hearWish takes a source's word on whether it wants a turn now.
@@ -39,13 +64,14 @@ func (k *Keeper) lineUp(now time.Time, mv *move) {
 func (k *Keeper) offerTurns(now time.Time) {
 	q := &k.intake
 	q.line = slices.DeleteFunc(q.line, func(mv *move) bool { return mv.phase != ready })
-	for len(q.line) > 0 && due(q.limiter.Next(now), now) {
+	for len(q.line) > 0 && due(q.next(now), now) {
 		mv := q.line[0]
 		q.line, mv.in.job = slices.Delete(q.line, 0, 1), q.limiter.Begin(now)
+		q.given = now
 		k.answerSoon(now, mv)
 	}
 	if k.timers.Stop(&q.timer); len(q.line) > 0 {
-		k.timers.Set(&q.timer, q.limiter.Next(now))
+		k.timers.Set(&q.timer, q.next(now))
 	}
 }
 
@@ -60,8 +86,10 @@ func (k *Keeper) leaveLine(now time.Time, mv *move) {
 	case mv.phase == restored:
 		size, _ := in.stream.Size()
 		q.limiter.Finish(now, in.job, float64(size))
+		q.received(size, in.lastChunk.Sub(in.firstChunk))
 	case mv.phase == ready:
 		q.limiter.Undo(now, in.job)
+		q.given = q.given.Add(-q.gap)
 	default:
 		q.limiter.Drop(now, in.job)
 	}

@@ -93,7 +93,7 @@ func New(cfg Config) *Keeper {
 	// A whole rack may queue for the same targets. One source's share of that is too small to find by trial, so it
 	// compares its preparations with the quickest.
 	k.turns.preparing = pace.Limiter{Alike: true, Harmless: harmlessFreeze}
-	k.intake.timer.Fire, k.intake.limiter = k.offerTurns, pace.Limiter{Harmless: harmlessFreeze, Cautious: true}
+	k.intake.timer.Fire, k.intake.limiter.Harmless = k.offerTurns, harmlessFreeze
 	k.room.poll.Fire = k.measure
 	k.assessor, _ = cfg.Runtime.(Assessor)
 	return k

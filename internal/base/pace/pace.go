@@ -49,8 +49,6 @@ type Limiter struct {
 	Harmless time.Duration
 	// Alike says that every job is the same work. As many are then let in as wait for about Harmless.
 	Alike bool
-	// Cautious has it try one more at a time, and not twice as many. It is for jobs so long that a trial costs much.
-	Cautious bool
 	// Least are let in whatever has been measured.
 	Least int
 
@@ -241,11 +239,7 @@ func (l *Limiter) estimate() int {
 			best, bar = i, fit
 		}
 	}
-	next := 2 * tried
-	if l.Cautious {
-		next = tried + 1
-	}
-	return int(max(min(capacities[best], next+0.5), within(l.Harmless.Seconds())))
+	return int(max(min(capacities[best], 2*tried+0.5), within(l.Harmless.Seconds())))
 }
 
 // evenness is the mean length of a job, over that of the jobs that are open at a given moment. It is 1 if all take as
