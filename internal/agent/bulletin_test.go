@@ -103,3 +103,18 @@ func TestTheNewsOfADeletionDoesNotOvertakeTheTasksLastPackets(t *testing.T) {
 	r.run(time.Second)
 	r.expectMover(hostA, "early last")
 }
+
+func TestTheHintOfADeletionDoesNotOvertakeTheTasksLastPackets(t *testing.T) {
+	for first, want := range map[wire.HintKind]string{wire.Deleted: "early last", wire.Lost: "early "} {
+		r := newRig(t)
+		r.say("early ")
+		r.run(10 * time.Millisecond)
+		for _, kind := range []wire.HintKind{first, wire.Deleted} {
+			r.inject(router1, hostA, &wire.Hints{Kind: kind, Hints: []wire.Hint{{Mapping: addr.Mapping{ID: peer.ID, Version: 30, Epoch: 2}, AsOf: 30}}})
+		}
+		r.run(time.Second)
+		r.say("last")
+		r.run(time.Second)
+		r.expectMover(hostA, want)
+	}
+}

@@ -63,8 +63,10 @@ func (l *Lane) place(now time.Time, t *slot, m *wire.Data) (fate wire.Fate, hop 
 func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 	if known := l.path.routes.Use(m.Src.ID); known.Epoch > m.Src.Epoch {
 		l.notify(now, m.Origin, wire.Stale, known) // which fences the old copy
-		l.drop(DropFenced)
-		return wire.SourceFenced
+		if !l.path.routes.JustDeleted(now, m.Src) {
+			l.drop(DropFenced)
+			return wire.SourceFenced
+		}
 	}
 	p := t.find(m.Src.ID, l.path.clock.meet(now, m.Number))
 	p.judgePacket(p.active, m)

@@ -17,10 +17,6 @@ const (
 	// fills it.
 	resendEvery = 100 * time.Millisecond
 	maxResends  = 6
-
-	// A host drops a task's packets once it has learnt of its deletion. The news can overtake the last ones, on the way or
-	// in this host's sockets, and nobody is left to repeat them. So it waits, from when this host has read it.
-	deletionGrace = 2 * time.Second
 )
 
 // news is this host's place in the routers' bulletins.
@@ -107,6 +103,7 @@ func (b *news) apply(now time.Time, n wire.News) {
 	case wire.Mapped:
 		t.Learn(now, n.Mapping)
 	case wire.Removed:
+		t.noteDeletion(now, n.ID)
 		t.timers.Set(&timer.Timer{Fire: func(now time.Time) { t.Learn(now, n.Mapping) }}, now.Add(deletionGrace))
 	case wire.Begun:
 		t.places.noteTarget(now, n.ID, Place{n.Locator, n.Version})

@@ -50,6 +50,9 @@ type notes struct {
 	number        uint64       // the highest that a router has answered
 	lost          bool         // by an answer to that number
 	deleted       bool
+	// Packets of a deleted task are taken until graceEnd, from graceEpoch on.
+	graceEnd   time.Time
+	graceEpoch uint32
 }
 
 // places keeps notes in two generations, so that it is bounded without a timer, and no busy task displaces the notes

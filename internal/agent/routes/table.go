@@ -200,6 +200,9 @@ func (t *Table) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 		case wire.Lead:
 			t.places.noteAnswer(now, from, h.ID, Place{h.Locator, h.Version}, m.Number, m.Kind)
 		case wire.Redirect, wire.Lost, wire.Deleted:
+			if m.Kind == wire.Deleted {
+				t.noteDeletion(now, h.ID)
+			}
 			// The place serves if the cache refuses the mapping, or soon evicts it.
 			t.places.noteAnswer(now, from, h.ID, Place{h.Locator, h.Version}, m.Number, m.Kind)
 			t.learn(now, h)
