@@ -148,9 +148,18 @@ func (c *Client) RegisterRouter(ctx context.Context, router addr.Locator) ([]add
 	return each(answer.GetRouters(), locatorFrom), err
 }
 
-// RemoveRouter takes a router out of the cluster.
+// RemoveRouter takes a running router out of the cluster. It is refused if the router does not answer.
 func (c *Client) RemoveRouter(ctx context.Context, router addr.Locator) error {
+	return c.removeRouter(ctx, router, false)
+}
+
+// RemoveStoppedRouter is RemoveRouter for one whose process has ended. One that still runs could give old names.
+func (c *Client) RemoveStoppedRouter(ctx context.Context, router addr.Locator) error {
+	return c.removeRouter(ctx, router, true)
+}
+
+func (c *Client) removeRouter(ctx context.Context, router addr.Locator, stopped bool) error {
 	k := c.newWrite("")
-	_, err := unary(ctx, k, perchv1.StoreServiceClient.RemoveRouter, &perchv1.RemoveRouterRequest{RequestId: k.requestID, Locator: router.String()})
+	_, err := unary(ctx, k, perchv1.StoreServiceClient.RemoveRouter, &perchv1.RemoveRouterRequest{RequestId: k.requestID, Locator: router.String(), Stopped: stopped})
 	return err
 }

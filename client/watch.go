@@ -34,6 +34,8 @@ const (
 	EventHostReachable   EventType = "host_reachable"
 	EventHostRetired     EventType = "host_retired"
 	EventHostChanged     EventType = "host_changed"
+	EventNoticeGiven     EventType = "notice_given"
+	EventNoticeWithdrawn EventType = "notice_withdrawn"
 )
 
 // An Event is one committed change.

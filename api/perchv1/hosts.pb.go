@@ -323,9 +323,11 @@ func (x *RegisterRouterResponse) GetRouters() []string {
 }
 
 type RemoveRouterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Locator       string                 `protobuf:"bytes,2,opt,name=locator,proto3" json:"locator,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Locator   string                 `protobuf:"bytes,2,opt,name=locator,proto3" json:"locator,omitempty"`
+	// States that the router's process has ended. Without it, a router that does not answer is not removed.
+	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *RemoveRouterRequest) GetLocator() string {
 		return x.Locator
 	}
 	return ""
+}
+
+func (x *RemoveRouterRequest) GetStopped() bool {
+	if x != nil {
+		return x.Stopped
+	}
+	return false
 }
 
 type RemoveRouterResponse struct {
@@ -1025,11 +1034,12 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\alocator\x18\x02 \x01(\tR\alocator\"\\\n" +
 	"\x16RegisterRouterResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x18\n" +
-	"\arouters\x18\x02 \x03(\tR\arouters\"N\n" +
+	"\arouters\x18\x02 \x03(\tR\arouters\"h\n" +
 	"\x13RemoveRouterRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
-	"\alocator\x18\x02 \x01(\tR\alocator\"@\n" +
+	"\alocator\x18\x02 \x01(\tR\alocator\x12\x18\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\"@\n" +
 	"\x14RemoveRouterResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xa1\x01\n" +
 	"\x10ListHostsRequest\x12\x12\n" +

@@ -45,6 +45,10 @@ const (
 	EventType_EVENT_TYPE_HOST_CHANGED EventType = 17
 	// The task was given a name, which any other task has lost, or now has none.
 	EventType_EVENT_TYPE_TASK_NAMED EventType = 18
+	// The task is about to lose its name, or the router to be removed, once the routers have heard this.
+	EventType_EVENT_TYPE_NOTICE_GIVEN EventType = 19
+	// That was called off.
+	EventType_EVENT_TYPE_NOTICE_WITHDRAWN EventType = 20
 )
 
 // Enum value maps for EventType.
@@ -69,6 +73,8 @@ var (
 		16: "EVENT_TYPE_HOST_RETIRED",
 		17: "EVENT_TYPE_HOST_CHANGED",
 		18: "EVENT_TYPE_TASK_NAMED",
+		19: "EVENT_TYPE_NOTICE_GIVEN",
+		20: "EVENT_TYPE_NOTICE_WITHDRAWN",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -90,6 +96,8 @@ var (
 		"EVENT_TYPE_HOST_RETIRED":     16,
 		"EVENT_TYPE_HOST_CHANGED":     17,
 		"EVENT_TYPE_TASK_NAMED":       18,
+		"EVENT_TYPE_NOTICE_GIVEN":     19,
+		"EVENT_TYPE_NOTICE_WITHDRAWN": 20,
 	}
 )
 
@@ -2726,7 +2734,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\xb5\x04\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\xf3\x04\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2747,7 +2755,9 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x19EVENT_TYPE_HOST_REACHABLE\x10\x0f\x12\x1b\n" +
 	"\x17EVENT_TYPE_HOST_RETIRED\x10\x10\x12\x1b\n" +
 	"\x17EVENT_TYPE_HOST_CHANGED\x10\x11\x12\x19\n" +
-	"\x15EVENT_TYPE_TASK_NAMED\x10\x12B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x15EVENT_TYPE_TASK_NAMED\x10\x12\x12\x1b\n" +
+	"\x17EVENT_TYPE_NOTICE_GIVEN\x10\x13\x12\x1f\n" +
+	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

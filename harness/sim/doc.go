@@ -63,6 +63,9 @@
 //     TestRestartedTargetRestoresNoSecondCopy, TestDeadProcessCannotRegisterOverItsSuccessor,
 //     TestAHostThatWasGivenUpStopsItsCopiesWhenItReturns.
 //   - Once: TestTheRuleOnceCatchesACopy; in internal/agent, TestAReplayReachesNoTask, TestNoPacketIsAdmittedTwice.
+//   - Acknowledged: TestAPausedStreamOutlivesItsSender.
+//   - TrueNames: TestNamesChangeHandsInAStorm, TestARouterThatIsCutOffInMidHandoverGivesNoOldName,
+//     TestRemovedRoutersComeBackWithoutTheirOldNames.
 //   - NoLoops: TestTrapStampsStrictlyRise.
 //   - Bounded: TestField12FullCacheLosesNothing.
 //   - TrulySafe: TestALateCallerIsToldWhatIsSafeNow, TestAHostThatJoinsADrainedRackGetsNoTask.

@@ -27,6 +27,7 @@ const (
 	OneCopy        Rule = "a task runs in one place, from its latest state"
 	OneStore       Rule = "a store that was replaced confirms nothing"
 	TrueHints      Rule = "hints say only what was committed"
+	TrueNames      Rule = "no router gives a name to a task that has lost it"
 	NoLoops        Rule = "packets do not loop"
 	Bounded        Rule = "memory is bounded"
 	Progress       Rule = "a healed cluster finishes its work"
@@ -48,15 +49,15 @@ func (v *Violation) Error() string {
 type Stats struct {
 	Simulated     time.Duration
 	Events        int
-	Changes       [feed.TaskPassed + 1]int // committed, by feed.Kind
-	Outcomes      [state.Open + 1]int      // of calls, by state.Status
-	Echoes        int                      // messages that made the round trip
-	Fenced        int                      // hosts that were wrongly said to be off, and stopped
-	Recoveries    int                      // agents that restarted under live tasks
-	BadDisks      int                      // returns of a replica with an empty or old disk
-	MemberChanges int                      // that the store confirmed
-	Censuses      int                      // that ended
-	Rejected      int                      // datagrams that did not open
+	Changes       [feed.NoticeWithdrawn + 1]int // committed, by feed.Kind
+	Outcomes      [state.Open + 1]int           // of calls, by state.Status
+	Echoes        int                           // messages that made the round trip
+	Fenced        int                           // hosts that were wrongly said to be off, and stopped
+	Recoveries    int                           // agents that restarted under live tasks
+	BadDisks      int                           // returns of a replica with an empty or old disk
+	MemberChanges int                           // that the store confirmed
+	Censuses      int                           // that ended
+	Rejected      int                           // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
 }

@@ -141,7 +141,8 @@ func (a *app) routerCommand() *cobra.Command {
 	var cfg router.Config
 	cmd := &cobra.Command{Use: "router", Short: "Run a router", Long: "Run a router. It adds itself to the cluster."}
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
-	runtimeDirFlag(cmd, &cfg.RuntimeDir)
+	cmd.Flags().String("runtime-dir", "", "ignored, so that the settings of release 0.4 still work")
+	cmd.Flags().Lookup("runtime-dir").Hidden = true
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "while moves keep coming, wake each host about this often (default and least: 60ms)")
 	cmd.Flags().Var((*dnsValue)(&cfg.DNS), "dns", "answer outside clients' DNS questions at this `IP[:PORT]`")
@@ -149,21 +150,14 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.AddCommand(a.routerRemoveCommand())
 	configure := func(n node) error {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
-		return errors.Join(cfg.Check(), checkApart(cfg.RuntimeDir, cfg.DataDir),
+		return errors.Join(cfg.Check(),
 			checkPorts(map[string]netip.AddrPort{"listen": n.listen.AddrPort(), "metrics-listen": n.metrics.addrPort(), "dns": cfg.DNS}))
 	}
 	check := func(node) error {
-		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkRuntimeDir(cfg.RuntimeDir), checkLocal("dns", cfg.DNS))
+		return errors.Join(checkDirectory("data-dir", cfg.DataDir), checkLocal("dns", cfg.DNS))
 	}
 	start := func(ctx context.Context, n node) (daemon, error) {
 		heap.Govern()
-		var err error
-		if cfg.RuntimeDir != "" { // another router may have been given the same, and its mark says nothing of this one
-			cfg.RuntimeDir = nodeDirectory(cfg.RuntimeDir, n.cluster, n.listen)
-		}
-		if cfg.RuntimeDir, err = runtimeDir(cfg.RuntimeDir, n.cluster, n.listen); err != nil {
-			n.logger.Warn("keeping no mark, so a restart without the store may end DNS", "error", err)
-		}
 		return router.Start(ctx, cfg)
 	}
 	return a.asDaemon(cmd, nodeRole{configure, check, start})
@@ -172,8 +166,13 @@ func (a *app) routerCommand() *cobra.Command {
 func (a *app) routerRemoveCommand() *cobra.Command {
 	var at addr.Locator
 	cmd := &cobra.Command{Use: "remove IP:PORT", Short: "Take a router out of the cluster", Args: locatorArgument(&at)}
+	stopped := cmd.Flags().Bool("stopped", false, "state that its process has ended, which a router that does not answer needs")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		if err := s.RemoveRouter(ctx, at); err != nil {
+		remove := s.RemoveRouter
+		if *stopped {
+			remove = s.RemoveStoppedRouter
+		}
+		if err := remove(ctx, at); err != nil {
 			return err
 		}
 		return a.result(committed, "Removed router %v.", at)

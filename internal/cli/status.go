@@ -227,7 +227,7 @@ func (h *health) addRouters(routers []client.RouterStatus) {
 		h.Routers = append(h.Routers, routerRow(r))
 		switch {
 		case !r.Reachable:
-			h.problem("router %v is unreachable from the store; start it, check its firewall and its keys.yaml, or run `perch router remove %[1]v`", r.Locator)
+			h.problem("router %v is unreachable from the store; start it, check its firewall and its keys.yaml, or stop it and run `perch router remove --stopped %[1]v`", r.Locator)
 		case r.Lag > worryingLag:
 			h.problem("router %v is %d revisions behind", r.Locator, r.Lag)
 		case !r.Serving:

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/version"
 )
 
-// backFor is how long a peer's status counts, and so how long a router that has just been cut off still gives names.
+// backFor is how long a peer's status counts, and so how long a router that has just been cut off still calls a name missing.
 const backFor = 500 * time.Millisecond
 
 // A backing is a peer's word that the table lacks nothing which that peer had. Hints correct a stale locator, but nothing
@@ -43,17 +44,24 @@ func (c *Core) back(now time.Time, p *peer, revision addr.Revision, lasts time.D
 	case b.goal == 0:
 		b.goal, b.goalUntil = revision, now.Add(lasts)
 	}
-	if !c.assured {
-		c.reviewNames(now)
+	if !c.trust.current && p.replica {
+		c.reviewNames(now, c.modeAt(now))
 	}
 }
 
-// reviewNames decides whether the table has every name that the store has shown to anyone. A router becomes a witness
-// only when others assure it or it reaches its mark, since its last process may have had names that it never saved.
-func (c *Core) reviewNames(now time.Time) {
-	registered := c.state.Routers()
-	var members, replicas, routers int
-	var leader, led bool
+// trust is what a router may conclude from its table.
+type trust struct {
+	// witness: the store takes no name from a task until this process has the notice, and the table has every earlier one.
+	// That lasts with nobody in reach. A saved table never gives it: the router may have been removed while it was stopped.
+	witness bool
+	current bool // the table has what the leader, or a majority, has lately had
+	led     bool // and the leader is heard now
+}
+
+// reviewNames decides how far the table's names are trusted.
+func (c *Core) reviewNames(now time.Time, mode Mode) {
+	var members, replicas int
+	var leader, led, byWitness bool
 	for _, p := range c.peers.all {
 		p.backing.reach(c.state.Revision())
 		backs := now.Before(p.backing.until)
@@ -64,31 +72,20 @@ func (c *Core) reviewNames(now time.Time) {
 			// A reply by way of a host renews the backing, but does not say who leads.
 			replicas, leader = replicas+1, leader || p.leader && now.Sub(p.heard) < backFor
 			led = led || p.leader && p.inReach(now)
-		} else if _, listed := slices.BinarySearch(registered, p.locator); backs && listed {
-			routers++
+		} else if backs && c.awaited(p.locator) {
+			byWitness = c.state.Version() >= version.V5 // a witness of release 0.4 may have missed a handover
 		}
 	}
-	c.witness = c.witness || c.marked() && c.state.Revision() >= c.mark.Revision
-	if c.witness && c.Listed() {
-		routers++
-	}
-	assured := leader || 2*replicas > members || names.Quorum(routers, len(registered), replicas > 0)
-	if c.witness = c.witness || assured; assured != c.assured || led != c.led {
-		c.assure(assured, led)
+	// A leader alone may have been deposed. While catching up, the router may lack a notice that its last process had.
+	majority := 2*replicas > members
+	joins := (majority || byWitness) && mode != CatchingUp
+	witness := (c.trust.witness || joins) && c.awaited(c.self) && !c.noNotices
+	if t := (trust{witness: witness, current: leader || majority, led: led}); t != c.trust {
+		c.setTrust(t)
 	}
 }
 
-// replicasHave returns the revision that every replica has applied, or zero if one is out of reach.
-func (s *peerSet) replicasHave(now time.Time) (have addr.Revision) {
-	for i, p := range s.all {
-		switch {
-		case !p.replica:
-			return have
-		case !p.inReach(now) || !p.current:
-			return 0
-		case i == 0 || p.applied < have:
-			have = p.applied
-		}
-	}
-	return have
+// awaited reports whether the store is sure to wait for a router before it takes a name from a task.
+func (c *Core) awaited(router addr.Locator) bool {
+	return slices.Contains(c.state.Routers(), router) && c.state.Noticed(feed.Notice{Router: router}) == 0
 }

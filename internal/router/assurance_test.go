@@ -13,6 +13,21 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
+// namedWorld has a task named db.
+func namedWorld(t *testing.T, routers ...addr.Locator) *world {
+	w := newWorld(t, 1, routers...)
+	w.commit(feed.Change{Kind: feed.TaskNamed, ID: 1, Name: "db"})
+	w.run(50 * ms)
+	return w
+}
+
+func (w *world) isolate(routers ...addr.Locator) {
+	w.cut(func(from, to addr.Locator) bool {
+		return slices.Contains(routers, from) != slices.Contains(routers, to)
+	})
+	w.run(backFor + 2*beatEvery)
+}
+
 func (w *world) expectNames(want bool, routers ...addr.Locator) {
 	w.t.Helper()
 	for _, l := range routers {
@@ -23,30 +38,44 @@ func (w *world) expectNames(want bool, routers ...addr.Locator) {
 	}
 }
 
-func TestOnlyAQuorumGivesNamesWithoutALeader(t *testing.T) {
+func TestARouterThatIsCutOffGivesTheNamesThatCannotHaveMoved(t *testing.T) {
 	for what, c := range map[string]struct {
-		routers int
-		side    []addr.Locator // cut off from the rest
+		changes []feed.Change
 		want    bool
 	}{
-		"a sole router":           {1, []addr.Locator{r0}, true},
-		"one of two":              {2, []addr.Locator{r0}, false},
-		"one of two, a replica":   {2, []addr.Locator{r0, s2}, true},
-		"one of three, a replica": {3, []addr.Locator{r0, s2}, false},
-		"two of three":            {3, []addr.Locator{r0, r1}, true},
-		"one of three, a store":   {3, []addr.Locator{r0, s1, s2}, true},
+		"no notice":               {nil, true},
+		"another task's notice":   {[]feed.Change{{Kind: feed.NoticeGiven, ID: 2}}, true},
+		"another router's notice": {[]feed.Change{{Kind: feed.NoticeGiven, Locator: r1}}, true},
+		"a withdrawn notice":      {[]feed.Change{{Kind: feed.NoticeGiven, ID: 1}, {Kind: feed.NoticeWithdrawn, ID: 1}}, true},
+		"the task's notice":       {[]feed.Change{{Kind: feed.NoticeGiven, ID: 1}}, false},
+		"its own notice":          {[]feed.Change{{Kind: feed.NoticeGiven, Locator: r0}}, false},
+		"its removal":             {[]feed.Change{{Kind: feed.RouterRemoved, Locator: r0}}, false},
+		"no holder":               {[]feed.Change{{Kind: feed.TaskNamed, ID: 1}}, false},
 	} {
 		t.Run(what, func(t *testing.T) {
-			w := newWorld(t, 1, routerNames[:c.routers]...)
-			w.cut(func(from, to addr.Locator) bool { return slices.Contains(c.side, from) != slices.Contains(c.side, to) })
-			w.run(backFor + 2*beatEvery)
+			w := namedWorld(t, r0, r1, r2)
+			for _, change := range c.changes {
+				w.commit(change)
+			}
+			w.run(50 * ms)
+			w.expectNames(true, r0)
+			w.isolate(r0)
 			w.expectNames(c.want, r0)
 		})
 	}
 }
 
+func TestALeaderThatGivesNoNoticesHasNoWitness(t *testing.T) {
+	w := namedWorld(t, r0, r1)
+	c := w.routers[r0]
+	w.flying = nil
+	c.Receive(w.now, w.leader, &wire.StoreStatus{Applied: c.Revision(), Leader: true})
+	w.isolate(r0)
+	w.expectNames(false, r0)
+}
+
 func TestNamesOutlastARevisionThatWentDownWithTheStore(t *testing.T) {
-	w := newWorld(t, 1, r0, r1)
+	w := namedWorld(t, r0, r1)
 	w.loseFeed = func(from, _ addr.Locator) bool { return from < r0 }
 	w.create(hostA)
 	w.run(100 * ms)
@@ -58,21 +87,36 @@ func TestNamesOutlastARevisionThatWentDownWithTheStore(t *testing.T) {
 	w.expectNames(true, r0, r1)
 }
 
-func TestARestartedRouterIsNoWitnessOfNames(t *testing.T) {
-	w := newWorld(t, 1, r0, r1, r2)
-	disk := w.routers[r1].Snapshot()
-	w.stop(r2)
-	w.commit(feed.Change{Kind: feed.TaskNamed, ID: 1, Name: "db"})
-	w.run(50 * ms)
-	w.stop(s0, s1, s2, r0)
-	w.start(r1, disk)
-	w.stopped[r2] = false
+func TestNamesOutlastRestartsInTurnWithoutTheStore(t *testing.T) {
+	w := namedWorld(t, r0, r1)
+	w.stop(replicaNames...)
+	for _, disk := range []*feed.State{w.routers[r0].Snapshot(), nil} {
+		l := r0
+		if disk == nil {
+			l = r1
+		}
+		w.stop(l)
+		w.run(time.Second)
+		w.start(l, disk)
+		w.run(time.Second)
+		w.expectNames(true, r0, r1)
+	}
+}
+
+// They cannot tell whether they were removed while they were stopped.
+func TestRestartedRoutersGiveNoNamesFromTheirDisks(t *testing.T) {
+	w := namedWorld(t, r0, r1, r2)
+	w.isolate(r0, r1)
+	w.stop(r0, r1)
+	w.run(time.Second)
+	w.start(r0, w.routers[r0].Snapshot())
+	w.start(r1, w.routers[r1].Snapshot())
 	for range 2000 {
 		w.run(ms)
-		w.expectNames(false, r1)
+		w.expectNames(false, r0, r1)
 	}
-	w.expectNames(false, r1, r2)
-	w.stopped[r0] = false
+	w.stop(replicaNames...)
+	w.cut(never)
 	w.run(time.Second)
 	w.expectNames(true, r0, r1, r2)
 }

@@ -23,18 +23,18 @@ type dnsCounts [zone.Results]atomic.Uint64
 // alsoTask says that a task has that name too. It reports false if it has no room. It is called in parallel.
 type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg, alsoTask bool) bool
 
-// trusted reports whether the table is good enough for a name. A stranded router may have heard of a revision that the
-// store took down with it, but nobody was shown a name that a quorum lacks. It needs the lock.
-func (v *view) trusted(now time.Time) bool { return v.assured && v.modeAt(now) != CatchingUp }
+// names returns the table, and how far its names hold. It needs the lock.
+func (v *view) names(now time.Time) zone.Table {
+	if t := v.trust; (t.witness || t.current) && v.modeAt(now) != CatchingUp {
+		return zone.Table{State: v.state, Current: t.current, Led: t.led}
+	}
+	return zone.Table{}
+}
 
 func (v *view) resolve(now time.Time, query *dns.Msg) (*dns.Msg, zone.Result) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	state := v.state
-	if !v.trusted(now) {
-		state = nil
-	}
-	reply, result := zone.Answer(query, state)
+	reply, result := zone.Answer(query, v.names(now))
 	v.questions[result].Add(1)
 	return reply, result
 }
@@ -106,13 +106,20 @@ func (r *Router) serveDNS() (err error) {
 	return nil
 }
 
+// FindTask returns the task that DNS would give for a name, or zero for none. It reports false if it cannot tell.
+func (v *view) FindTask(now time.Time, name string) (addr.ID, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	id := v.state.Names().Find(name)
+	return id, v.names(now).Sure(id)
+}
+
 func (r *Router) findTask(_ context.Context, name string) (addr.ID, error) {
-	r.core.mu.RLock()
-	defer r.core.mu.RUnlock()
-	if !r.core.trusted(time.Now()) {
+	id, sure := r.core.FindTask(time.Now(), name)
+	if !sure {
 		return 0, connect.NewError(connect.CodeUnavailable, errors.New("the router may be behind, so give the task's address"))
 	}
-	return r.core.state.Names().Find(name), nil
+	return id, nil
 }
 
 // DNSStats counts DNS questions, from tasks and from outside.

@@ -53,7 +53,6 @@ func TestReportsAChangeToTheLeaderWithoutWaitingForABeat(t *testing.T) {
 		w.run(ms)
 		told := w.routers[r0].bulletins.Progress()
 		want.Announced, want.Prompt, want.Room = told.Announced, told.Prompt, told.Room
-		want.ReplicasHave = w.routers[r0].peers.replicasHave(w.now)
 		if !slices.ContainsFunc(w.flying, func(d sent) bool { return reflect.DeepEqual(d, sent{r0, w.leader, &want}) }) {
 			t.Error("the leader was not told")
 		}

@@ -68,7 +68,8 @@ func (c *Core) hearRival(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	c.vouch(time.Time{})
 	c.bulletins.Reset(0)
 	c.identity, c.freshness, c.lead = identity{}, newFreshness(now), lead{from, now, m.Store}
-	c.sheet, c.membersAt, c.calls.behind, c.witness = nil, 0, nil, false
+	c.sheet, c.membersAt, c.calls.behind = nil, 0, nil
+	c.setTrust(trust{})
 	c.review(now)
 }
 
@@ -91,7 +92,9 @@ func (c *Core) hearStore(now time.Time, from addr.Locator, m *wire.StoreStatus) 
 	c.hearMembers(from, m)
 	if p := c.peers.find(from); p != nil && p.replica {
 		p.leader = m.Leader
-		c.raiseVersion(m.Version)
+		if c.raiseVersion(m.Version); m.Leader {
+			c.noNotices = m.Version == 0
+		}
 		c.hear(now, p, m.Applied, true)
 		c.back(now, p, m.Applied, backFor)
 	}

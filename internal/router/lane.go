@@ -237,7 +237,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	}
 	r.asOf, r.mode, r.number = v.state.Revision(), v.modeAt(now), m.Number
 	r.vouched = r.mode == Stranded && now.Before(v.vouched)
-	r.led = v.led
+	r.led = v.trust.led
 
 	ahead := m.Stamp > r.asOf
 	switch {

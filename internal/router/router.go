@@ -48,9 +48,6 @@ type Config struct {
 	// DataDir keeps a copy of the table, to forward by after a restart with nobody in reach. It may be
 	// lost or rolled back at any time. Empty means that no copy is kept.
 	DataDir string
-	// RuntimeDir keeps the router's Mark, and must be the same for every process at this address. It may be lost, but
-	// never rolled back. Empty means that none is kept.
-	RuntimeDir string
 	// Shards is how many sockets share the address, each served by its own goroutine. Zero means one
 	// for each core, up to 8. A network that is no transport.Spreader has one.
 	Shards int
@@ -80,7 +77,6 @@ type Router struct {
 	logger *slog.Logger
 	dir    vfs.FS // nil if no copy is kept
 	lock   io.Closer
-	mark   *markFile // nil if none is kept; guarded by the first loop
 
 	core    *Core
 	loops   []*loop.Loop // the first runs the core, and each other a lane
@@ -166,7 +162,7 @@ func (r *Router) open(ctx context.Context) error {
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas, Find: r.findTask})
 	r.core = NewCore(time.Now(), CoreConfig{
-		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx), Mark: r.loadMark(), KeepMark: r.keepMark,
+		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx),
 		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{
@@ -251,11 +247,8 @@ func (r *Router) closeSockets() (err error) {
 }
 
 func (r *Router) closeFiles() (err error) {
-	if r.mark != nil {
-		err = r.mark.file.Close()
-	}
 	if r.lock != nil {
-		err = errors.Join(err, r.lock.Close())
+		err = r.lock.Close()
 	}
 	return err
 }

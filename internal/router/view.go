@@ -21,8 +21,7 @@ type view struct {
 	until time.Time // when mode lapses, unless the core has run again
 	// vouched is until when a source stands behind the table, by way of a host.
 	vouched time.Time
-	assured bool // it lacks no name that the store has shown
-	led     bool // it hears a leader, and has what that has lately had
+	trust   trust
 
 	// These need no lock.
 	forward   Forward
@@ -105,10 +104,10 @@ func (v *view) vouch(until time.Time) {
 	v.vouched = until
 }
 
-func (v *view) assure(assured, led bool) {
+func (v *view) setTrust(t trust) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.assured, v.led = assured, led
+	v.trust = t
 }
 
 // modeAt keeps a router that was paused from answering the packets that waited in its socket, before any

@@ -10,6 +10,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/feed/feednet"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -129,18 +130,10 @@ func (w *world) outrun() {
 	}
 }
 
-// start starts or restarts a router with the given disk.
-func (w *world) start(l addr.Locator, disk *feed.State) *Core { return w.startFrom(l, disk, Mark{}) }
-
-// restartMarked is start in the same boot.
-func (w *world) restartMarked(l addr.Locator, disk *feed.State) {
-	w.startFrom(l, disk, w.routers[l].mark)
-}
-
-func (w *world) startFrom(l addr.Locator, disk *feed.State, mark Mark) *Core {
+func (w *world) start(l addr.Locator, disk *feed.State) *Core {
 	w.reset(l)
 	w.routers[l] = NewCore(w.now, CoreConfig{
-		Self: l, Replicas: replicaNames, Sender: port{w, l}, Feed: port{w, l}, State: disk, Mark: mark, LogSize: w.logSize, Rand: w.rand,
+		Self: l, Replicas: replicaNames, Sender: port{w, l}, Feed: port{w, l}, State: disk, LogSize: w.logSize, Rand: w.rand,
 	})
 	w.stopped[l] = false
 	return w.routers[l]
@@ -276,7 +269,7 @@ func (w *world) stepReplicas() {
 		}
 		if !s.unproven && w.now.UnixMilli()%25 == 0 {
 			for _, to := range s.met {
-				w.flying = append(w.flying, sent{l, to, &wire.StoreStatus{Applied: s.state.Revision(), Leader: l == w.leader}})
+				w.flying = append(w.flying, sent{l, to, &wire.StoreStatus{Applied: s.state.Revision(), Leader: l == w.leader, Version: version.Latest}})
 			}
 		}
 	}

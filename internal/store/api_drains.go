@@ -195,9 +195,8 @@ func (s service) follow(ctx context.Context, deadline time.Time, key state.Key, 
 	err := s.await(brief, func(now time.Time, done func(error)) func() {
 		return s.core.Follow(now, key, after, func(now time.Time, p driver.Page, err error) {
 			page = p
-			unsettled := s.core.UnsettledNames(now)
 			for _, e := range p.Events {
-				names = append(names, [3]string{unsettled.Label(s.core.Machine.Name(e.Task.ID)), hostName(s.core.Machine, e.From), hostName(s.core.Machine, e.To)})
+				names = append(names, [3]string{s.core.Machine.Name(e.Task.ID), hostName(s.core.Machine, e.From), hostName(s.core.Machine, e.To)})
 			}
 			done(err)
 		})

@@ -32,14 +32,13 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 	var id addr.ID
 	// Only a leader that a majority confirms knows that nothing is missing. Any other says what it has.
 	res.Leading = s.read(ctx, func(time.Time, *state.Machine) error { return nil }) == nil
-	err = s.readNames(ctx, s.readOwn, func(m *state.Machine, shown *shownNames) (err error) {
-		if id, err = shown.find(m, sought); err != nil && !res.Leading { // it may only be behind
+	err = s.readOwn(ctx, func(_ time.Time, m *state.Machine) (err error) {
+		if id, err = sought.find(m); err != nil && !res.Leading { // it may only be behind
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("the replica knows no task named %q", sought.name))
 		} else if err != nil {
 			return err
 		}
 		res.Address, res.Name = id.String(), m.Name(id)
-		shown.add(res.Name)
 		if _, status := m.Feed().Table().Get(id); status == table.Unissued && res.Leading {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", id))
 		}
@@ -62,9 +61,6 @@ func (s service) TaskHistory(ctx context.Context, call *connect.Request[perchv1.
 	}
 	if extra := len(found) - MaxHistory; extra > 0 {
 		first, found = found[extra-1].Revision, found[extra:]
-	}
-	if err := s.awaitNames(ctx, lastNaming(found)); err != nil {
-		return nil, err
 	}
 	res.AfterRevision, res.Revision = uint64(first), uint64(last)
 	places := make([]addr.Locator, len(found))

@@ -64,7 +64,7 @@ func (s service) RemoveRouter(ctx context.Context, call *connect.Request[perchv1
 	if err != nil {
 		return nil, err
 	}
-	r, err := s.write(ctx, req, &state.SetRouter{Locator: l, Remove: true}, nil)
+	r, err := s.write(ctx, req, &state.SetRouter{Locator: l, Remove: true, Stopped: req.Stopped}, nil)
 	return respond(&perchv1.RemoveRouterResponse{Result: r}, err)
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -10,9 +9,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
-	"perch.example/perch/internal/mapping/feed"
-	"perch.example/perch/internal/node/rpc"
-	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -31,23 +27,6 @@ func (s service) NameTask(ctx context.Context, call *connect.Request[perchv1.Nam
 	res.Result, err = s.write(ctx, req, &state.SetName{Task: ref, Name: name, Take: req.Take},
 		func(_ *state.Machine, o state.Outcome) { res.Address = o.Task.ID.String() }, names...)
 	return respond(res, err)
-}
-
-// awaitNames follows a read that saw names given up to a revision, or none for 0. It fails if DNS could still give their
-// previous holders.
-func (s service) awaitNames(ctx context.Context, revision addr.Revision) error {
-	if revision == 0 {
-		return nil
-	}
-	return s.await(ctx, func(now time.Time, done func(error)) func() {
-		s.core.AwaitNames(now, revision, func(_ time.Time, err error) {
-			if errors.Is(err, driver.ErrNamesUnsettled) {
-				err = rpc.Overloaded(err.Error())
-			}
-			done(err)
-		})
-		return func() {}
-	})
 }
 
 // parseName reads a name that is to be given, or none.
@@ -98,39 +77,6 @@ func (t soughtTask) find(m *state.Machine) (addr.ID, error) {
 	return 0, connect.NewError(connect.CodeNotFound, errors.New(state.NoSuchName(t.name).Detail))
 }
 
-// shownNames gathers what an answer needs to have spread.
-type shownNames struct {
-	now       time.Time
-	unsettled driver.UnsettledNames
-	needs     addr.Revision
-}
-
-func (n *shownNames) add(name string) { n.needs = max(n.needs, n.unsettled.Holder(name)) }
-
-func (n *shownNames) find(m *state.Machine, t soughtTask) (addr.ID, error) {
-	id, err := t.find(m)
-	if n.add(t.name); err != nil {
-		n.needs = max(n.needs, n.unsettled.NoHolder())
-	}
-	return id, err
-}
-
-// A reader is service.read or service.readOwn.
-type reader func(context.Context, func(time.Time, *state.Machine) error) error
-
-// readNames runs a read, and then waits until the names that it shows may be shown.
-func (s service) readNames(ctx context.Context, read reader, look func(*state.Machine, *shownNames) error) error {
-	var shown shownNames
-	err := read(ctx, func(now time.Time, m *state.Machine) error {
-		shown = shownNames{now: now, unsettled: s.core.UnsettledNames(now)}
-		return look(m, &shown)
-	})
-	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-		return err
-	}
-	return cmp.Or(s.awaitNames(ctx, shown.needs), err)
-}
-
 // readOwn is read for this replica's own table, so it needs no majority.
 func (s service) readOwn(ctx context.Context, look func(time.Time, *state.Machine) error) error {
 	return s.inspect(ctx, func(now time.Time) error {
@@ -144,19 +90,10 @@ func (s service) readOwn(ctx context.Context, look func(time.Time, *state.Machin
 	})
 }
 
-func lastNaming(changes []feed.Change) (last addr.Revision) {
-	for _, c := range changes {
-		if c.GivesName() {
-			last = c.Revision
-		}
-	}
-	return last
-}
-
 // findTask returns zero if no task has the name.
 func (s service) findTask(ctx context.Context, name string) (id addr.ID, err error) {
-	err = s.readNames(ctx, s.readOwn, func(m *state.Machine, shown *shownNames) error {
-		id, _ = shown.find(m, soughtTask{name: name}) // its only error is that there is none
+	err = s.readOwn(ctx, func(_ time.Time, m *state.Machine) error {
+		id = m.Feed().Names().Find(name)
 		return nil
 	})
 	return id, err

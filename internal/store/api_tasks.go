@@ -13,7 +13,6 @@ import (
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/node/rpc"
-	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -102,8 +101,8 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 		return nil, err
 	}
 	res := new(perchv1.GetTaskResponse)
-	err = s.readNames(ctx, s.read, func(m *state.Machine, shown *shownNames) error {
-		id, err := shown.find(m, sought)
+	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+		id, err := sought.find(m)
 		if err != nil {
 			return err
 		}
@@ -120,8 +119,7 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 			}
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
 		case table.Present:
-			res.Task = s.row(shown.now, t).message()
-			shown.add(res.Task.Name)
+			res.Task = s.row(now, t).message()
 		}
 		res.Revision = m.Revision()
 		return nil
@@ -157,9 +155,7 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	filter := state.Filter{Host: req.Host, Rack: req.Rack, Kind: req.Kind, State: state.TaskState(taskState)}
 	res := new(perchv1.ListTasksResponse)
 	var rows []taskRow
-	var unsettled driver.UnsettledNames
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
-		unsettled = s.core.UnsettledNames(now)
 		res.Warning = absence(m, req.Host, req.Rack)
 		room := min(limit, m.Counts().Tasks)
 		var each func(addr.Mapping)
@@ -172,13 +168,6 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		res.NextPageToken, res.Revision = pageToken(uint64(m.List(filter, addr.ID(first), limit, each))), m.Revision()
 		return nil
 	})
-	if err == nil {
-		var named addr.Revision
-		for _, r := range rows {
-			named = max(named, unsettled.Holder(r.name))
-		}
-		err = s.awaitNames(ctx, named)
-	}
 	if err != nil {
 		return nil, err
 	}

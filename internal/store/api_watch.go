@@ -49,6 +49,8 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.TaskPassed:      perchv1.EventType_EVENT_TYPE_TASK_MOVED,
 	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
+	feed.NoticeGiven:     perchv1.EventType_EVENT_TYPE_NOTICE_GIVEN,
+	feed.NoticeWithdrawn: perchv1.EventType_EVENT_TYPE_NOTICE_WITHDRAWN,
 }
 
 // Watch keeps no queue. A watcher reads the feed's log at its own pace, and is ended if it falls
@@ -62,10 +64,10 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 	var after addr.Revision
 	var pinned []string
 	only := make(map[addr.ID]bool, len(sought))
-	err = s.readNames(ctx, s.read, func(m *state.Machine, shown *shownNames) error {
+	err = s.read(ctx, func(_ time.Time, m *state.Machine) error {
 		after = m.Feed().Revision()
 		for _, t := range sought {
-			id, err := shown.find(m, t)
+			id, err := t.find(m)
 			if err != nil {
 				return err
 			}
@@ -100,9 +102,6 @@ func (s service) Watch(ctx context.Context, call *connect.Request[perchv1.WatchR
 		after += addr.Revision(len(changes))
 		full := len(changes) == watchPage
 		changes = slices.DeleteFunc(changes, func(c feed.Change) bool { return len(only) > 0 && !only[c.ID] })
-		if err := s.awaitNames(ctx, lastNaming(changes)); err != nil {
-			return err
-		}
 		// A burst that takes less than a beat could otherwise push the last revision sent out of the log.
 		if len(changes) > 0 || due || after-told >= watchStride {
 			err := watchTurns.take(ctx, len(changes), func() error {
@@ -167,8 +166,8 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 	if len(changes) == 0 {
 		return events, nil
 	}
-	return events, s.inspect(ctx, func(now time.Time) error {
-		m, unsettled := s.core.Machine, s.core.UnsettledNames(now)
+	return events, s.inspect(ctx, func(time.Time) error {
+		m := s.core.Machine
 		for i, c := range changes {
 			switch h := m.Host(state.HostID(c.Host())); {
 			case h != nil:
@@ -180,7 +179,7 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 					events[i].Kind = m.Kind(c.ID)
 				}
 			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted:
-				events[i].Name = unsettled.Label(m.Name(c.ID))
+				events[i].Name = m.Name(c.ID)
 			}
 		}
 		return nil

@@ -109,9 +109,6 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 // outcomeRow returns the task as a move or a restart left it.
 func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID)}
-	if r.name != "" {
-		r.name = s.core.UnsettledNames(time.Now()).Label(r.name)
-	}
 	switch o.Status {
 	case state.Committed:
 		r.host = hostName(m, o.To)

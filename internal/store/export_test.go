@@ -1,10 +1,8 @@
 package store
 
 import (
-	"context"
 	"time"
 
-	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
@@ -18,10 +16,4 @@ func (s *Store) Corrupt() {
 func (s *Store) Lapsed() func() bool {
 	v := s.view.Load()
 	return func() bool { return s.view.Load() != v }
-}
-
-// WatchLabel returns the name that a watch gives in a change's event.
-func (s *Store) WatchLabel(ctx context.Context, c feed.Change) (string, error) {
-	events, err := service{s}.describeChanges(ctx, []feed.Change{c})
-	return events[0].Name, err
 }

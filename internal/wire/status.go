@@ -28,10 +28,8 @@ type RouterStatus struct {
 	// Store is whose table it has. Unproven says that it has not heard that store since it started.
 	Store    StoreID
 	Unproven bool
-	// Witness says that it has every name that it may ever have reported, so that it counts towards a quorum for names.
+	// Witness says that it has every notice that the store has acted on, so another router that catches up with it has too.
 	Witness bool
-	// ReplicasHave is the revision that every replica has applied, or 0 if it does not hear them all.
-	ReplicasHave addr.Revision
 }
 
 // Type implements Message.
@@ -47,7 +45,8 @@ func (m *RouterStatus) code(c *coder) {
 	u64(c, &m.Store)
 	flag(c, &m.Unproven)
 	flag(c, &m.Witness)
-	u64(c, &m.ReplicasHave)
+	var unused uint64 // release 0.4 reads a revision here
+	u64(c, &unused)
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.

@@ -97,7 +97,8 @@
 //   - Gateways pass only their prefix: No datagram passes to or from the ninth outsider.
 //   - DNS never names another task: Each answer, forward, reverse or negative, was true at some time from 2 s before
 //     the question. The history has every name that was confirmed, and no other.
-//   - DNS answers without a majority: While any router is up, a client that asks them all has an answer within 2 s.
+//   - DNS answers without a majority: While any router is up, a client that asks them all has an answer within 2 s,
+//     for a name that a task has and is not about to lose.
 //   - A task runs in one place, and keeps its state: A task counts its steps in its checkpoint. No number is repeated
 //     or skipped.
 //   - An old copy is not heard after a new one: The epochs of the messages that a task gets from one peer never fall.

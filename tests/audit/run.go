@@ -190,7 +190,7 @@ func (f *fleet) build(seed uint64, disks bool) {
 	}
 	for i := range 3 {
 		n := addServer(fmt.Sprint("router", i), "router", "--shards", "1")
-		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--runtime-dir", f.path(n, "marks"), "--dns", n.nameServer())
+		n.argv = append(n.argv, "--listen", n.locator(), "--data-dir", f.path(n, "data"), "--dns", n.nameServer())
 		f.routers = append(f.routers, n)
 	}
 	for i := range 6 {

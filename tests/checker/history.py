@@ -114,7 +114,7 @@ class Judge:
             if kind in ("host_unreachable", "host_reachable"): put(s.silent, h, rev, kind == "host_unreachable")
             if kind in GONE: put(s.silent, h, rev, False)
             if kind.startswith("router") or kind.startswith("host") and kind not in GONE: continue
-            if kind == "task_named": s.named[id].append(rev); continue
+            if kind == "task_named" or kind.startswith("notice"): s.named[id].append(rev); continue
             if kind in GONE:
                 H[h] = (at, rev, False) if kind == "host_registered" else (at, H[h][1], True)
                 for m in s.moves.values():
@@ -798,6 +798,8 @@ class Judge:
             all, since = writes[r["name"]], r["t0"] - (0 if r["by"] == "store" else 1.2 * S)
             first = max(i for i, w in enumerate(all) if w["t"] < since and not (i and s.forgettable(w["t"]) and s.forgettable(w["t"]) < r["t"]))
             may = [w["id"] for w in all[first:] if w["t0"] < r["t"]]
+            if r["by"] != "store" and s.around(r["t"] - 3 * S, r["t"]):  # a router that is cut off may give a pod's deleted task
+                may += [p["id"] for p in s.R["pod"] if p["pod"] == r["name"] and p["t0"] < r["t"]]
             if r["by"] == "store": check("Names", r["id"] in may, "the store gave a name's wrong holder", r, may, s.when(r["t"]))
             else: check("DNS", r["id"] in may, "a router gave a name's wrong holder", r, may, s.when(r["t"]), s.when(all[first]["t"]), s.around(r["t"] - 3 * S, r["t"]))
 

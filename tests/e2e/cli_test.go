@@ -240,7 +240,7 @@ func TestClusterByHand(t *testing.T) {
 	nodes := []*process{
 		s.start("host", "--listen", at[2].String(), "--name", "a", "--rack", "r1"),
 		s.start("host", "--listen", at[3].String(), "--name", "b", "--rack", "r2"),
-		s.start("router", "--listen", at[1].String(), "--runtime-dir", filepath.Join(dir, "marks")),
+		s.start("router", "--listen", at[1].String()),
 		s.start(append([]string{"store"}, disk...)...),
 	}
 	s.awaitHealth()

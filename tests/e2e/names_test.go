@@ -9,8 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"perch.example/perch/cluster"
 )
 
 // resolve asks one router, and returns the address, "none" or "failed".
@@ -87,16 +85,5 @@ func TestNames(t *testing.T) {
 		if got := s.resolve(0, "udp", name); got != "failed" {
 			t.Errorf("a stranded router resolves %s to %s", name, got)
 		}
-	}
-}
-
-func TestALocalClusterKeepsItsRoutersMarksInItsHome(t *testing.T) {
-	s := up(t)
-	id := must(cluster.Load(s.Cluster)).ID()
-	if strays := must(filepath.Glob("/dev/shm/perch-*/" + id + "-*")); len(strays) > 0 {
-		t.Errorf("these would outlast the cluster: %v", strays)
-	}
-	if marks := must(filepath.Glob(filepath.Dir(s.Cluster) + "/nodes/*/run/*/reported")); len(marks) != len(s.DNS) {
-		t.Errorf("%d routers have the marks %v", len(s.DNS), marks)
 	}
 }

@@ -100,7 +100,7 @@ func TestEveryRouterIsReplacedWithoutRestartingHosts(t *testing.T) {
 	tasks := s.create(5, "host-0")
 	s.talkTo(tasks...)
 	stop := s.shuttle(tasks[0], "host-1", "host-0")
-	old, added := s.role("router"), s.newNode("added", "router", "router", "--runtime-dir", t.TempDir())
+	old, added := s.role("router"), s.newNode("added", "router", "router")
 	s.awaitStatus(added.Locator)
 	for _, n := range old {
 		s.run("router", "remove", n.Locator)

@@ -52,7 +52,7 @@ func TestUnitsRestartAfterCrashesButNotAfterBadSettings(t *testing.T) {
 		}
 
 		// Go ends the same way in every role, and for this signal as for a panic or a lack of memory.
-		router := under.command("router", "--cluster", dir, "--listen", at[1].String(), "--runtime-dir", t.TempDir())
+		router := under.command("router", "--cluster", dir, "--listen", at[1].String())
 		router.Dir = t.TempDir()
 		log := must(router.StderrPipe())
 		must(0, router.Start())

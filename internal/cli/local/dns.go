@@ -17,6 +17,5 @@ func (c *Cluster) serveDNS(router *Node) {
 	if c.cfg.NoDNS {
 		return
 	}
-	marks := c.cfg.Home.path("nodes", router.Name, "run") // so that they go with the cluster
-	router.Command = append(append(router.Command, "--dns="+router.DNS().String(), "--runtime-dir", marks), c.cfg.DNSFlags()...)
+	router.Command = append(append(router.Command, "--dns="+router.DNS().String()), c.cfg.DNSFlags()...)
 }

@@ -44,6 +44,9 @@ const (
 	HostFound  // as HostRegistered
 	TaskFound  // ID, Locator, Epoch
 	TaskPassed // as TaskMoved, but the move stays unsettled
+
+	NoticeGiven     // ID, or a router's Locator; see Notice
+	NoticeWithdrawn // likewise
 )
 
 var kindNames = [...]string{
@@ -55,6 +58,7 @@ var kindNames = [...]string{
 	HostCordoned: "host cordoned", HostUncordoned: "host uncordoned", HostUnreachable: "host unreachable",
 	HostReachable: "host reachable", HostRetired: "host retired", HostChanged: "host changed",
 	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
+	NoticeGiven: "notice given", NoticeWithdrawn: "notice withdrawn",
 }
 
 func (k Kind) String() string {
@@ -172,6 +176,3 @@ func DecodeChanges(dst []Change, b []byte) ([]Change, error) {
 	}
 	return dst, nil
 }
-
-// GivesName reports whether the change gives or changes the name of a task that then exists.
-func (c Change) GivesName() bool { return c.Kind == TaskNamed || c.Kind == TaskCreated && c.Name != "" }

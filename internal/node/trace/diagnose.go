@@ -120,7 +120,7 @@ func (d *diagnosis) contradicts(w *witness, of end) bool {
 func (d *diagnosis) checkRouter(w *witness) {
 	if w.silent() {
 		d.note("router_silent", fmt.Sprintf("router %v does not answer", w.node),
-			fmt.Sprintf("Hosts use the others. Start it again, or run `perch router remove %v`.", w.node))
+			fmt.Sprintf("Hosts use the others. Start it again, or run `perch router remove --stopped %v`.", w.node))
 		return
 	}
 	const catchUp = "If it stays so, check that it can reach the replicas over TCP and UDP, then restart it."

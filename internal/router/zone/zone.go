@@ -45,9 +45,27 @@ func (r Result) String() string {
 	return [Results]string{"answered", "no_such_name", "behind", "foreign", "rejected"}[r]
 }
 
-// Answer replies to a query from a state, which is nil if it may be behind. The reply does not refer to the state.
-// It is nil if none is due.
-func Answer(query *dns.Msg, state *feed.State) (*dns.Msg, Result) {
+// A Table is what a router answers from. The zero Table is sure of nothing.
+type Table struct {
+	// State has a notice for every task that may have lost its name since, other than by being deleted.
+	State *feed.State
+	// Current says that it lacks no new name either, and Led that it will hear at once how its notices end.
+	Current, Led bool
+}
+
+// Sure reports whether the table may be believed about a task's name or, for zero, about one that no task has.
+func (t Table) Sure(holder addr.ID) bool {
+	switch {
+	case t.State == nil:
+		return false
+	case holder == 0:
+		return t.Current
+	}
+	return t.Led || t.State.Noticed(feed.Notice{Task: holder}) == 0
+}
+
+// Answer replies to a query. The reply does not refer to the table. It is nil if none is due.
+func Answer(query *dns.Msg, table Table) (*dns.Msg, Result) {
 	if query.Response {
 		return nil, Rejected
 	}
@@ -55,7 +73,7 @@ func Answer(query *dns.Msg, state *feed.State) (*dns.Msg, Result) {
 	if reply.Rcode = screen(query); reply.Rcode != dns.RcodeSuccess {
 		return reply, Rejected
 	}
-	q := query.Question[0]
+	q, state := query.Question[0], table.State
 	apex, below, ok := cut(q.Name)
 	switch {
 	case !ok:
@@ -65,8 +83,12 @@ func Answer(query *dns.Msg, state *feed.State) (*dns.Msg, Result) {
 		reply.Rcode = dns.RcodeServerFailure
 		return reply, Behind
 	}
+	records, holder, exists := lookUp(state, q.Name, apex, below)
+	if below != "" && !table.Sure(holder) {
+		reply.Rcode = dns.RcodeServerFailure
+		return reply, Behind
+	}
 	reply.Authoritative = true
-	records, exists := lookUp(state, q.Name, apex, below)
 	for _, rr := range records {
 		if q.Qtype == rr.Header().Rrtype || q.Qtype == dns.TypeANY {
 			reply.Answer = append(reply.Answer, rr)
@@ -125,21 +147,21 @@ func cut(name string) (apex, below string, ok bool) {
 }
 
 // lookUp returns all the records of a name. One that has none exists if some name lies under it (RFC 8020).
-func lookUp(state *feed.State, owner, apex, below string) (records []dns.RR, exists bool) {
+func lookUp(state *feed.State, owner, apex, below string) (records []dns.RR, holder addr.ID, exists bool) {
 	switch names := state.Names(); {
 	case below == "":
-		return []dns.RR{soa(state, apex), &dns.NS{Hdr: header(apex, dns.TypeNS), Ns: forward}}, true
+		return []dns.RR{soa(state, apex), &dns.NS{Hdr: header(apex, dns.TypeNS), Ns: forward}}, 0, true
 	case apex == forward:
 		if id := names.Find(below); id != 0 {
-			return []dns.RR{&dns.AAAA{Hdr: header(owner, dns.TypeAAAA), AAAA: id.Addr().AsSlice()}}, true
+			return []dns.RR{&dns.AAAA{Hdr: header(owner, dns.TypeAAAA), AAAA: id.Addr().AsSlice()}}, id, true
 		}
-		return nil, names.IsParent(below)
+		return nil, 0, names.IsParent(below)
 	default:
 		id, nibbles := parseNibbles(below)
 		if name := names.Of(id); nibbles == idNibbles && name != "" {
-			return []dns.RR{&dns.PTR{Hdr: header(owner, dns.TypePTR), Ptr: name + "." + forward}}, true
+			return []dns.RR{&dns.PTR{Hdr: header(owner, dns.TypePTR), Ptr: name + "." + forward}}, id, true
 		}
-		return nil, nibbles > 0 && nibbles < idNibbles
+		return nil, 0, nibbles > 0 && nibbles < idNibbles
 	}
 }
 

@@ -10,11 +10,11 @@ import (
 // admitPatience is how long a request waits to begin before it is refused as overloaded.
 const admitPatience = 2 * time.Second
 
-// admission holds single moves until the window has room for them and a router serves, and namings until they can spread.
+// admission holds single moves until the window has room for them and a router serves.
 type admission struct {
-	held, namings []heldCall // oldest first
-	musters       []*muster
-	recheck       timer.Timer
+	held    []heldCall // oldest first
+	musters []*muster
+	recheck timer.Timer
 }
 
 type heldCall struct {
@@ -42,10 +42,6 @@ func (l *leader) admit(now time.Time) {
 			refusal = noRouterServes
 		}
 		l.admitFrom(now, &l.held, func() bool { return routed && l.admits(now, single) }, l.begin, refusal)
-	}
-	if len(l.namings) > 0 {
-		spreads := l.maySpread(now)
-		l.admitFrom(now, &l.namings, func() bool { return spreads }, l.enqueueCall, tooFewRouters)
 	}
 }
 

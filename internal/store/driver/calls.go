@@ -73,8 +73,8 @@ func (l *leader) start(now time.Time, c *call) {
 	case !l.vet(now, c), l.muster(now, c):
 	case cmd.BeginsMove():
 		l.hold(now, &l.held, c)
-	case cmd.GivesName():
-		l.hold(now, &l.namings, c)
+	case mayNeedNotice(cmd.Op()):
+		l.awaitNotice(now, c)
 	default:
 		l.enqueueCall(now, c)
 	}
@@ -118,7 +118,7 @@ func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
 	case l.ended && o.Status != state.Refused:
 		l.finish(now, c, unknown, nil)
 	case l.m.Drain(key) != nil:
-		l.finishShowing(now, c, o)
+		l.finish(now, c, o, nil)
 	case o.Status == state.Open:
 		l.calls[key] = append(l.calls[key], c)
 	case o.Status == state.Lost || o.Status == state.Committed && (o.Task.ID != 0 || o.Count > 0):
@@ -126,9 +126,9 @@ func (l *leader) answer(now time.Time, c *call, o state.Outcome) {
 		for _, p := range o.Placements {
 			hosts = append(hosts, p.Host)
 		}
-		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finishAnnounced(now, c, o) })
+		l.announce(now, o.Revision, hosts, func(now time.Time) { l.finish(now, c, o, nil) })
 	default:
-		l.finishShowing(now, c, o)
+		l.finish(now, c, o, nil)
 	}
 }
 
@@ -161,7 +161,8 @@ func (l *leader) abandon(now time.Time) {
 			l.finish(now, p.call, state.Outcome{}, replica.ErrNotLeader)
 		}
 	}
-	for _, h := range slices.Concat(l.held, l.namings) {
+	l.abandonNoticed(now)
+	for _, h := range l.held {
 		l.finish(now, h.call, state.Outcome{}, replica.ErrNotLeader)
 	}
 	for _, m := range l.musters {

@@ -205,7 +205,7 @@ func TestOnlyItsAddressesOrAnOperatorsWordGiveAStoreTheFleet(t *testing.T) {
 	for _, withRouter := range []bool{true, false} {
 		r := newCensusRig(t, 3)
 		if !withRouter {
-			r.do(&state.SetRouter{Locator: someRouter, Remove: true})
+			r.do(&state.SetRouter{Locator: someRouter, Remove: true, Stopped: true})
 		}
 		r.members, r.obeyed = []addr.Locator{1, 4, 5}, []addr.Locator{1, 2, 3}
 		r.m.Rewind()

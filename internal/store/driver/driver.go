@@ -29,8 +29,6 @@ type Config struct {
 	Self    addr.Locator
 	Machine *state.Machine
 	Log     Log
-	// MissesReplica, if set, reports whether a member is out of this replica's reach.
-	MissesReplica func() bool
 	// Sender is called only from Receive and Tick.
 	Sender wire.Sender
 	// SendFormat1, if set, is Sender for a fence in the format from before the upgrade.
@@ -60,8 +58,7 @@ type Driver struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 
-	missesReplica func() bool
-	sendFormat1   func(addr.Locator, *wire.Orders)
+	sendFormat1 func(addr.Locator, *wire.Orders)
 
 	state       replica.State
 	leader      *leader // nil unless leading
@@ -75,7 +72,6 @@ type Driver struct {
 	offers      uint64    // rounds of that so far
 	now         time.Time // of the latest Tick
 	stats       Stats
-	namer
 }
 
 // leader holds all that is dropped when leadership ends.
@@ -89,6 +85,7 @@ type leader struct {
 	window    moveWindow
 	roundRobin
 	admission
+	notifier
 	proposer
 	announcer
 	gate
@@ -100,7 +97,6 @@ type leader struct {
 	counter    *counter
 	stragglers map[addr.Locator]*straggler
 	finding    map[addr.Locator]bool // a FindHost is with the log
-	spreading  bool                  // a Spread is with the log
 	inquiry    inquiry
 	calls      map[state.Key][]*call // waiting for an open move
 	words      map[addr.Revision]bool
@@ -120,18 +116,13 @@ func New(now time.Time, cfg Config) *Driver {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger,
-		missesReplica: cfg.MissesReplica, sendFormat1: cfg.SendFormat1, now: now}
+		sendFormat1: cfg.SendFormat1, now: now}
 }
 
 // SetState must be given every change of the replica's state.
 func (d *Driver) SetState(now time.Time, s replica.State) {
 	old := d.state
-	if d.state = s; !old.Serving { // its table may have held commands that never committed
-		d.settled, d.reached = 0, 0
-	}
-	if !s.Serving {
-		d.abandonNames(now)
-	}
+	d.state = s
 	if l := d.leader; l != nil && (!s.Leading || s.Term != old.Term) {
 		d.resign(now)
 	}
@@ -147,7 +138,6 @@ func (d *Driver) resign(now time.Time) {
 	l.endInquiry(now)
 	l.abandon(now)
 	l.abandonChecks(now)
-	d.abandonNames(now)
 }
 
 // settle starts the leader's work afresh when the state has lost its history, or got it back.
@@ -267,15 +257,12 @@ func (d *Driver) account(q *wire.Query) *wire.Account {
 func (d *Driver) Tick(now time.Time) {
 	d.now = now
 	d.settle(now)
-	d.settleNames(now)
-	d.releaseNames(now)
 	// A beat comes a little early if the thread is awake anyway, and so falls in with the log's.
 	if d.state.Serving && !now.Before(d.beat.Add(-beatSlack)) {
 		d.beat = now.Add(beatInterval + beatSlack/2)
 		if !d.m.LacksID() {
 			d.tellRouters(now)
 			d.seekRouters(now)
-			d.everSpread(now) // a follower may have to repeat the leader's answers
 		}
 		d.probe(now)
 	}
@@ -286,7 +273,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.deliver(now)
 		l.openGate(now)
 		l.release(now)
-		l.noteSpread(now)
+		l.reviewNotices(now)
 		l.admit(now)
 		l.keepTime(now)
 		l.flush(now)

@@ -325,7 +325,6 @@ type fakeRouter struct {
 	lag           time.Duration
 	applied       addr.Revision
 	unannounced   bool // its hosts have been told nothing
-	missesReplica bool
 }
 
 func (r *rig) addRouter() *fakeRouter { return r.addRouterAt(1) }
@@ -341,9 +340,6 @@ func (r *rig) addRouterAt(at addr.Locator) *fakeRouter {
 			status := &wire.RouterStatus{Applied: f.applied, Room: routerRoom, Ready: true, Store: r.m.StoreID()}
 			if !f.unannounced {
 				status.Announced, status.Prompt = r.m.Feed().Revision(), r.m.Feed().Revision()
-			}
-			if !f.missesReplica {
-				status.ReplicasHave = r.m.Feed().Revision()
 			}
 			r.Receive(r.now, at, status)
 		}

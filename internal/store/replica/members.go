@@ -33,11 +33,6 @@ var errCancelled = fmt.Errorf("%w: the newcomer was removed, so its addition is 
 // Members returns the addresses of the replicas that vote.
 func (c *Core) Members() []addr.Locator { return c.roster.Seats() }
 
-// MissesMember reports whether any other replica that has a seat is silent.
-func (c *Core) MissesMember() bool {
-	return slices.ContainsFunc(c.Members(), func(at addr.Locator) bool { return at != c.cfg.Self && c.fresh(at) == nil })
-}
-
 // ChangeMembers gives a seat to joining, which must be running, and takes that of leaving; either may be 0. It calls
 // done once the newcomer has caught up and votes, and until then the other keeps its seat. Naming a newcomer as
 // leaving cancels its addition. It is refused if those that are left and running would make no majority.

@@ -69,6 +69,7 @@ const (
 	opFindHost
 	opSpread
 	opRaiseVersion // and every later one needs edition 3
+	opSetNotices
 )
 
 var newOp = [...]func() Op{
@@ -105,6 +106,7 @@ var newOp = [...]func() Op{
 	opFindHost:      func() Op { return new(FindHost) },
 	opSpread:        func() Op { return new(Spread) },
 	opRaiseVersion:  func() Op { return new(RaiseVersion) },
+	opSetNotices:    func() Op { return new(SetNotices) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -96,7 +96,7 @@ type section interface {
 
 // sections freeze one section each, in the stored order. A census carries them over, but for the unsettled moves.
 var sections = []func(*Machine) section{
-	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeUnspread,
+	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeSpread,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.

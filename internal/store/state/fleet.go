@@ -221,6 +221,8 @@ func noHost(name string) Outcome { return Refusal(NotFound, "there is no host %q
 type SetRouter struct {
 	Locator addr.Locator
 	Remove  bool
+	// Stopped is the operator's word that the router needs no notice. It is for the leader, and is not logged.
+	Stopped bool
 }
 
 func (*SetRouter) opcode() opcode { return opRouter }
@@ -244,7 +246,6 @@ func (op *SetRouter) apply(m *Machine, _ request) Outcome {
 	case op.Remove:
 		m.change(feed.RouterRemoved, 0, op.Locator, 0)
 		m.sum -= hashRouter(op.Locator)
-		m.unspread.dropNewcomers(func(n Newcomer) bool { return n.Locator == op.Locator })
 	case known:
 	case m.byLocator[op.Locator] != nil:
 		return Refusal(Conflict, "%v belongs to host %q", op.Locator, m.byLocator[op.Locator].Name)
@@ -253,7 +254,6 @@ func (op *SetRouter) apply(m *Machine, _ request) Outcome {
 	default:
 		m.change(feed.RouterAdded, 0, op.Locator, 0)
 		m.sum += hashRouter(op.Locator)
-		m.noteNewcomer(op.Locator)
 	}
 	return Outcome{Status: Committed}
 }

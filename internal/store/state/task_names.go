@@ -53,6 +53,9 @@ func (op *SetName) apply(m *Machine, _ request) Outcome {
 		if op.Name != "" && holder == 0 && !m.roomForNames(names.Cost(op.Name)) {
 			return noRoomForNames
 		}
+		if op.unnoticed(m) {
+			return Unnoticed
+		}
 		m.commit(feed.Change{Kind: feed.TaskNamed, ID: t.ID, Name: op.Name})
 		if holder != 0 { // it has already lost the name, and this tells its watchers
 			m.commit(feed.Change{Kind: feed.TaskNamed, ID: holder})
@@ -117,33 +120,6 @@ func (op *Create) namesFree(m *Machine) (refusal Outcome, ok bool) {
 // deleteTask commits a deletion, which carries the name that it frees.
 func (m *Machine) deleteTask(t addr.Mapping) addr.Mapping {
 	return m.commit(feed.Change{Kind: feed.TaskDeleted, ID: t.ID, Epoch: m.nextEpoch(t), Name: strings.Clone(m.Name(t.ID))})
-}
-
-// NamesAsked returns the names that a command would give. An empty one removes a name.
-func (c Command) NamesAsked() (asked []string) {
-	switch op := c.op.(type) {
-	case *SetName:
-		asked = append(asked, op.Name)
-	case *Create:
-		for _, g := range op.Groups {
-			if g.Name != "" {
-				asked = append(asked, g.Name)
-			}
-		}
-	}
-	return asked
-}
-
-// GivesName reports whether a command would give or change the name of a task.
-func (c Command) GivesName() bool { return len(c.NamesAsked()) > 0 }
-
-// ChangedNames reports whether a command that committed may have given or freed a name.
-func (m *Machine) ChangedNames(c Command, o Outcome) bool {
-	if _, deletes := c.op.(*Delete); deletes {
-		deletions, kept := m.log.Read(nil, o.Revision-addr.Revision(o.Count), int(o.Count))
-		return !kept || slices.ContainsFunc(deletions, func(c feed.Change) bool { return c.Name != "" })
-	}
-	return c.GivesName()
 }
 
 // subjects returns where an operation holds the tasks that it acts on. No task may be twice among the first distinct.

@@ -57,8 +57,8 @@ func TestARepeatKeepsItsOutcomeWhenANameChangesHands(t *testing.T) {
 
 func TestTakingANameLeavesNoGap(t *testing.T) {
 	w := newWorld(t, 1)
-	w.createNamed(0, "db")
-	green := w.createNamed(0, "green")
+	blue, green := w.createNamed(0, "db"), w.createNamed(0, "green")
+	w.notify(blue, green)
 	w.must(&SetName{Task: Ref{ID: green}, Name: "db"}, Refused)
 	follower := w.Feed().Clone()
 	w.do(&SetName{Name: "db", Take: true}, "green")
@@ -76,6 +76,7 @@ func TestACensusFindsTheNamesGivenSince(t *testing.T) {
 	kept, deleted, removed := w.createNamed(0, "kept"), w.createNamed(0, "reused"), w.createNamed(0, "removed")
 	informed, blind := w.rewound(), w.rewound()
 	w.must(&Delete{[]Ref{{ID: deleted}}}, Committed)
+	w.notify(removed)
 	w.must(&SetName{Task: Ref{ID: removed}}, Committed)
 	heir := w.createNamed(0, "reused")
 	f := w.find()
@@ -126,14 +127,5 @@ func BenchmarkDeleteWithNames(b *testing.B) {
 				w.must(op, Committed)
 			}
 		})
-	}
-}
-
-func TestACensusLeavesNoNameWaitingForRoutersThatHaveGone(t *testing.T) {
-	w := newWorld(t, 1)
-	w.createNamed(0, "just-before-the-backup")
-	old := w.rewound()
-	if old.reconcile(someBase, w.find()); old.LastNamed() != 0 || w.LastNamed() == 0 {
-		t.Errorf("a naming at revision %d has yet to spread, and before the census one at %d", old.LastNamed(), w.LastNamed())
 	}
 }

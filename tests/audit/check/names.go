@@ -9,11 +9,15 @@ import (
 	"perch.example/perch/tests/audit/record"
 )
 
+// The scheduler may hear of a change only after an outage.
+const heardWithin = 5 * bound
+
 // A tenure is a time for which a task had a name, by when the scheduler heard of each change.
 type tenure struct {
 	name string
 	task addr.ID
 	span
+	deleted bool // that is how it ended
 }
 
 func (h *history) findTenures() (all []tenure) {
@@ -22,13 +26,13 @@ func (h *history) findTenures() (all []tenure) {
 		if c.Type != client.EventTaskCreated && c.Type != client.EventTaskNamed && c.Type != client.EventTaskDeleted {
 			continue
 		}
-		t := tenure{h.named[c.Version], addr.ID(c.ID), span{h.known[c.Version], never}}
+		t := tenure{name: h.named[c.Version], task: addr.ID(c.ID), span: span{h.known[c.Version], never}}
 		if c.Type == client.EventTaskDeleted {
 			t.name = ""
 		}
 		open = slices.DeleteFunc(open, func(i int) bool {
 			if all[i].task == t.task || all[i].name == t.name {
-				all[i].end = t.start
+				all[i].end, all[i].deleted = t.start, c.Type == client.EventTaskDeleted
 			}
 			return all[i].end != never
 		})
@@ -40,13 +44,12 @@ func (h *history) findTenures() (all []tenure) {
 }
 
 // checkAnswers: what DNS says was true at some time from 2 s before the question. That goes for "no such name" too.
-// The history has only names that were asked for, and every one that was confirmed.
+// In a fault, a router may also give a task that has been deleted. The history has only names that were asked for, and every one that was confirmed.
 func checkAnswers(h *history, r *Result) {
 	r.moot = len(h.of[record.LookedUp]) == 0
 	if !h.finished {
 		return
 	}
-	const heardWithin = 5 * bound // the scheduler may hear of a change only after an outage
 	tenures, inTasks := h.findTenures(), 0
 	for _, e := range h.of[record.Answered] {
 		window := span{e.Start - bound - h.skew, e.At + h.skew}
@@ -54,7 +57,7 @@ func checkAnswers(h *history, r *Result) {
 		if e.Name != "" && e.Peer != 0 {
 			for _, t := range tenures {
 				if t.name == e.Name && t.task == e.Peer && t.start-heardWithin <= window.end {
-					right, once = right || window.start <= t.end, true
+					right, once = right || window.start <= t.end || t.deleted && h.duringFault(window), true
 				}
 			}
 		} else {
@@ -95,16 +98,46 @@ func checkAnswers(h *history, r *Result) {
 	}
 }
 
-// checkLookups: while any router is up, one answers within 2 s. Only lookups without a store majority count as cases.
+func (h *history) duringFault(s span) bool {
+	return slices.ContainsFunc(slices.Concat(h.faults(record.NoMajority), h.faults(record.CutOff)), s.overlaps)
+}
+
+// settled reports whether a lookup was of a name that its task kept throughout, with no notice that it might leave.
+func (h *history) settled(tenures []tenure, e record.Event) bool {
+	around := span{e.Start - bound, e.At + heardWithin}
+	i := slices.IndexFunc(tenures, func(t tenure) bool {
+		return (t.name == e.Name || t.task == e.Peer) && t.start <= around.start && around.end <= t.end
+	})
+	if i < 0 {
+		return false
+	}
+	noticed := false
+	for _, c := range h.log {
+		switch at := h.known[c.Version]; {
+		case addr.ID(c.ID) != tenures[i].task:
+		case c.Type == client.EventNoticeGiven && at <= around.end:
+			noticed = true
+		case (c.Type == client.EventNoticeWithdrawn || c.Type == client.EventTaskNamed) && at <= around.start:
+			noticed = false
+		}
+	}
+	return !noticed
+}
+
+// checkLookups: while any router is up, one answers for a settled name within 2 s. Only lookups without a store majority count as cases.
 func checkLookups(h *history, r *Result) {
 	r.moot = len(h.of[record.LookedUp]) == 0
 	noRouter, noMajority := h.faults(record.NoRouter), h.faults(record.NoMajority)
+	tenures := h.findTenures()
 	for _, e := range h.of[record.LookedUp] {
 		s := span{e.Start - h.skew, e.At + h.skew}
 		answered := e.What != record.Unanswered
+		if !answered && !h.settled(tenures, e) {
+			continue
+		}
 		if !slices.ContainsFunc(noRouter, s.overlaps) && (!answered || slices.ContainsFunc(noMajority, s.overlaps)) {
 			r.expectTimely(answered, h.starvedFor(s) >= blameless, e, "no router answered for %q or task %d", e.Name, uint64(e.Peer))
 		}
 	}
-	r.Note = fmt.Sprint("of ", len(h.of[record.LookedUp]), " lookups, which must all be answered")
+	r.Note = fmt.Sprint("of ", len(h.of[record.LookedUp]), " lookups")
 }

@@ -1,0 +1,152 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
+)
+
+// reviewCost spaces the reviews by the number of calls, so that thousands of them leave the leader's thread free.
+const reviewCost = 10 * time.Microsecond
+
+// A notifier holds back the calls that take a name from a task, or remove a router that may be running, until the routers
+// have notice. Routers answer for names with nobody in reach, and could otherwise give a former holder for ever.
+type notifier struct {
+	noticed     []*noticedCall // oldest first
+	setting     bool           // a SetNotices is with the log
+	nextReview  time.Time
+	reviewTimer timer.Timer
+}
+
+type noticedCall struct {
+	heldCall
+	proposed bool // its notices stand until the log is done with it
+}
+
+// mayNeedNotice reports whether a command is one for the notifier.
+func mayNeedNotice(op state.Op) bool {
+	switch op := op.(type) {
+	case *state.SetName:
+		return true
+	case *state.SetRouter:
+		return op.Remove
+	}
+	return false
+}
+
+func (l *leader) awaitNotice(now time.Time, c *call) {
+	l.noticed = append(l.noticed, &noticedCall{heldCall: heldCall{c, now.Add(admitPatience)}})
+	l.wakeAt(&l.reviewTimer, now)
+}
+
+// reviewNotices lets calls go on, and keeps standing just the notices that calls need. That also withdraws an earlier leader's.
+func (l *leader) reviewNotices(now time.Time) {
+	if len(l.noticed) == 0 && !l.m.Feed().HasNotices() || l.m.Rewound() {
+		return
+	}
+	if l.wakeAt(&l.reviewTimer, now.Add(routerPoll)); l.setting {
+		return
+	}
+	if now.Before(l.nextReview) {
+		l.wakeAt(&l.reviewTimer, l.nextReview)
+		return
+	}
+	l.nextReview = now.Add(time.Duration(len(l.noticed)) * reviewCost)
+	l.noticed = slices.DeleteFunc(l.noticed, func(c *noticedCall) bool { return !c.open() })
+	var wanted []feed.Notice
+	for _, c := range l.noticed {
+		needed := l.m.NoticesFor(c.cmd)
+		if !c.proposed {
+			l.advance(now, c, needed)
+		}
+		if !c.open() || l.futile(now, needed) {
+			continue
+		}
+		if wanted = append(wanted, needed...); c.proposed && l.version() < version.V5 {
+			return // that log does not check, so each naming must see the outcome of the last
+		}
+	}
+	slices.SortFunc(wanted, feed.Notice.Compare)
+	if wanted = slices.Compact(wanted); l.version() >= version.V5 && !slices.Equal(wanted, l.m.Feed().Notices()) {
+		l.setting = true
+		l.propose(&state.SetNotices{Notices: wanted}, func(time.Time, state.Outcome, error) { l.setting = false })
+	}
+}
+
+// futile reports whether notices that have yet to be given would not reach some router. They would only put a name in doubt.
+func (l *leader) futile(now time.Time, notices []feed.Notice) bool {
+	lacking, _, _ := l.haveNotice(now, notices)
+	return lacking != 0 && l.m.Feed().Noticed(notices[0]) == 0
+}
+
+func (c *noticedCall) open() bool { return c.proposed || c.place != nil && !c.applied }
+
+// advance proposes a call if the routers have its notices, and refuses it once it has waited too long.
+func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
+	lacking, latest, had := l.haveNotice(now, needed)
+	takesName := len(needed) > 0 && needed[0].Task != 0
+	switch o, known := l.m.Recall(c.cmd); {
+	case known: // another copy of the request went ahead
+		l.answer(now, c.call, o)
+	case takesName && l.version() < version.V5:
+		l.finish(now, c.call, state.NeedsVersion(version.V5), nil)
+	case had:
+		if takesName {
+			l.propose(&state.Spread{Revision: latest}, func(time.Time, state.Outcome, error) {})
+		}
+		l.proposeNoticed(c)
+	case now.Before(c.giveUp):
+	case lacking == 0:
+		l.finish(now, c.call, state.Unnoticed, nil)
+	case takesName:
+		l.finish(now, c.call, state.Refusal(state.Overloaded, "router %v does not follow the store, and could go on giving the name's old holder; "+
+			"bring it back, or stop it and run `perch router remove --stopped %[1]v`", lacking), nil)
+	default:
+		l.finish(now, c.call, state.Refusal(state.Overloaded, "router %v does not follow the store, so it would not hear of its removal, "+
+			"and could go on giving old names; stop it, and repeat this with --stopped", lacking), nil)
+	}
+}
+
+func (l *leader) proposeNoticed(c *noticedCall) {
+	c.proposed = true
+	l.enqueue(proposal{cmd: c.cmd, call: c.call, done: func(now time.Time, o state.Outcome, err error) {
+		c.proposed = false
+		overtaken := err == nil && o.Detail == state.Unnoticed.Detail // by another naming, so it needs other notices
+		if !overtaken || l.ended {
+			l.applied(now, c.call, o, err)
+		}
+	}})
+}
+
+// haveNotice reports whether some notices stand, and each router that they concern has just said that it has them. It
+// returns a router that has not, if that is why, and else the revision of the latest.
+func (l *leader) haveNotice(now time.Time, notices []feed.Notice) (lacking addr.Locator, latest addr.Revision, had bool) {
+	had = true
+	for _, n := range notices {
+		given, concerned := l.m.Feed().Noticed(n), l.m.Feed().Routers()
+		if n.Router != 0 {
+			concerned = []addr.Locator{n.Router}
+		}
+		for _, at := range concerned {
+			if r := l.router(at); r == nil || r.Applied < given || now.Sub(r.heard) >= routerSilence {
+				return at, 0, false
+			}
+		}
+		latest, had = max(latest, given), had && (given != 0 || l.version() < version.V5)
+	}
+	return 0, latest, had
+}
+
+func (l *leader) abandonNoticed(now time.Time) {
+	for _, c := range l.noticed {
+		if c.open() && !c.proposed {
+			l.finish(now, c.call, state.Outcome{}, replica.ErrNotLeader)
+		}
+	}
+}
