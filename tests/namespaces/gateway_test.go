@@ -123,7 +123,7 @@ func TestGatewayPassesOnlyItsPrefixes(t *testing.T) {
 	s.flow(o.dial(inner), 500).flows()
 	refused("a dial to another prefix", a.tryDial(a.id.Addr(), far), syscall.ENETUNREACH)
 	refused("a dial from another prefix", o.tryDial(stranger, inner), syscall.EACCES)
-	refused("a dial to an identifier that cannot be", o.tryDial(outsider, netip.AddrPortFrom(addr.ID(1<<60).Addr(), 7)), syscall.ENETUNREACH)
+	refused("a dial to an identifier that cannot be", o.tryDial(outsider, netip.AddrPortFrom(addr.ID(1<<63).Addr(), 7)), syscall.ENETUNREACH)
 
 	// Datagrams over the MTU pass once their sender has learnt it, and those from a task's address never do.
 	udp := must(inside(a, func() (*net.UDPConn, error) { return net.ListenUDP("udp6", net.UDPAddrFromAddrPort(a.at(9))) }))
