@@ -1,0 +1,393 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// These make and remove names at the target. In a private tree, whatever is in the way is removed. Among the machine's
+// files, only what this arrival made is removed, what the task left is set aside, and the rest is borrowed or refused.
+
+// isLeftover reports whether a file is as the task left it, and nobody else has taken it up.
+func (r *Receiver) isLeftover(s spot, now status) (bool, error) {
+	if was, ok := r.left[s.path]; !ok || was != stampOf(now) {
+		return false, nil
+	}
+	return true, r.checkUnused(s, now)
+}
+
+func (r *Receiver) checkUnused(s spot, now status) error {
+	u, err := r.users()
+	if err != nil {
+		return err
+	}
+	if who := u.rival(s.path, now, true); who != "" {
+		return taken(who, s.path)
+	}
+	return nil
+}
+
+func taken(who, path string) error {
+	return obstacle("choose another host, or stop the other", "%s uses %s on the target", who, path)
+}
+
+// checkUnmounted keeps a container from joining another in a path that the target has already.
+func (r *Receiver) checkUnmounted(p *place, s spot) error {
+	if s.path != p.path || p.flags.has(flagPrivate|flagProgram|flagReadOnly) {
+		return nil
+	}
+	u, err := r.users()
+	if err != nil {
+		return err
+	}
+	if who := u.mounter(p.path, false); who != "" {
+		return taken(who, s.path)
+	}
+	return nil
+}
+
+// changing notes that a name is about to come or go.
+func (r *Receiver) changing(s spot) {
+	path := filepath.Dir(s.path)
+	if dir := r.arrived[path]; dir != nil && dir.borrowed == nil {
+		r.touched[path] = dir
+	} else {
+		r.unsynced[path] = func(f func(spot) error) error { return atPath(path, f) }
+	}
+}
+
+// clear removes a name, and all below it.
+func (r *Receiver) clear(p *place, s spot) error {
+	now, err := s.stat()
+	if err != nil {
+		return unlessDisplaced(err)
+	}
+	a := r.arrived[s.path]
+	r.changing(s)
+	defer func() {
+		delete(r.arrived, s.path)
+		delete(r.touched, s.path)
+		delete(r.unchecked, s.path)
+	}()
+	if p.flags.has(flagPrivate) {
+		if s.path == p.path {
+			return errors.New("the source would replace the root of " + p.path)
+		}
+		return removeAll(s)
+	}
+	leftover, err := r.isLeftover(s, now)
+	made := a != nil && a.made
+	switch {
+	case err != nil && !made:
+		return err
+	case !made && !leftover && now.isSocket(): // which holds nothing, and which a restore judges
+		return nil
+	case !made && !leftover:
+		return inTheWay(s.path)
+	case now.isDir():
+		if err := s.each(func(child spot) error { return r.clear(p, child) }); err != nil {
+			return err
+		}
+	}
+	if !made {
+		return r.setAside(p, s, now)
+	}
+	if err := s.remove(now.isDir()); err != nil {
+		return err
+	}
+	return r.journal.add(message{op: opRemove, path: s.path})
+}
+
+// clearExtra deals with a name in a directory that must hold only what the source's does.
+func (r *Receiver) clearExtra(p *place, s spot) error {
+	if r.arrived[s.path] != nil {
+		return nil
+	}
+	now, err := s.stat()
+	dir, dirErr := statAt(s.dir, "", unix.AT_EMPTY_PATH)
+	if err := cmp.Or(err, dirErr); err != nil || now.mount != dir.mount {
+		return unlessDisplaced(err)
+	}
+	if p.flags.has(flagPrivate) {
+		return r.clear(p, s)
+	}
+	for _, other := range r.places { // where the source has a mount
+		if other.path == s.path {
+			return nil
+		}
+	}
+	if isNobodys(p, s.name) || p.flags.has(flagProgram) && r.checkUnused(s, now) != nil { // a neighbour's, in a directory of both
+		return nil
+	}
+	return r.clear(p, s)
+}
+
+func isNobodys(p *place, name string) bool {
+	return strings.HasPrefix(name, movePrefix) || name == "lost+found" || p.flags.has(flagProgram) && name == cacheDir
+}
+
+// setAside keeps an earlier state of the task's until the move has ended. That is beside its region, if the mount allows.
+func (r *Receiver) setAside(p *place, s spot, now status) error {
+	dir := r.asides[now.mount]
+	if dir == "" {
+		dir = filepath.Dir(p.path)
+		if outer, err := lstat(dir); err != nil || outer.mount != now.mount || p.flags.has(flagPartial) {
+			dir = p.path
+		}
+		dir = filepath.Join(dir, asidePrefix+rand.Text())
+		if err := atPath(dir, func(s spot) error { return r.record(s, unix.S_IFDIR, 0, mkdir) }); err != nil {
+			return err
+		}
+		r.asides[now.mount] = dir
+	}
+	aside := filepath.Join(dir, rand.Text())
+	if err := r.journal.add(message{op: opSetAway, path: s.path, other: aside}); err != nil {
+		return err
+	}
+	return rename(s.path, aside)
+}
+
+func mkdir(s spot) error { return s.failed("mkdir", unix.Mkdirat(s.dir, s.name, 0o700)) }
+
+// record makes one of the machine's files, in the journal. ino is its inode if that is known beforehand.
+func (r *Receiver) record(s spot, kind uint32, ino uint64, create func(spot) error) error {
+	if err := r.journal.add(stamp{ino: ino, mode: kind}.message(opMade, s.path)); err != nil {
+		return err
+	}
+	if err := create(s); err != nil {
+		return errors.Join(err, r.journal.add(message{op: opRemove, path: s.path}))
+	}
+	return r.restamp(s)
+}
+
+func (r *Receiver) restamp(s spot) error {
+	now, err := s.stat()
+	if err != nil {
+		return err
+	}
+	return r.journal.add(stampOf(now).message(opMade, s.path))
+}
+
+// create makes a name where there is none.
+func (r *Receiver) create(p *place, s spot, m message, ino uint64, create func(spot) error) (*arrived, error) {
+	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
+		return nil, obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
+	}
+	r.changing(s)
+	a := &arrived{place: p, rel: m.path, attrs: m.attrs, made: !p.flags.has(flagPrivate)}
+	if r.arrived[s.path] = a; !a.made {
+		return a, create(s)
+	}
+	return a, r.record(s, m.kind(), ino, create)
+}
+
+func (r *Receiver) borrow(p *place, s spot, m message, now status) *arrived {
+	r.arrived[s.path] = &arrived{place: p, rel: m.path, attrs: m.attrs, borrowed: new(stampOf(now))}
+	return r.arrived[s.path]
+}
+
+// vacate frees a name if it may, or else returns the machine's file that has it.
+func (r *Receiver) vacate(p *place, s spot) (occupant *status, err error) {
+	now, err := s.stat()
+	if err != nil {
+		return nil, unlessDisplaced(err)
+	}
+	if a := r.arrived[s.path]; p.flags.has(flagPrivate) || a != nil && a.made {
+		return nil, r.clear(p, s)
+	}
+	leftover, err := r.isLeftover(s, now)
+	if err := cmp.Or(err, r.checkUnmounted(p, s)); err != nil || !leftover {
+		return &now, err
+	}
+	return nil, r.clear(p, s)
+}
+
+func (r *Receiver) makeAncestor(p *place, m message) error {
+	if p.flags.has(flagPrivate) || !isAbsolute(m.path) || !within(p.given, m.path) || !m.isDir() {
+		return malformed(m)
+	}
+	if _, err := stat(m.path); !absent(err) {
+		return err
+	}
+	path := m.path
+	if !p.flags.has(flagProgram) {
+		path, _ = resolve(path)
+	}
+	return atPath(path, func(s spot) error {
+		r.changing(s)
+		if err := r.record(s, unix.S_IFDIR, 0, mkdir); errors.Is(err, unix.EEXIST) { // another arrival needs it too
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return s.setAttrs(m.attrs)
+	})
+}
+
+func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
+	if !m.isDir() {
+		return malformed(m)
+	}
+	a := r.arrived[s.path]
+	now, missing := s.stat()
+	switch {
+	case missing != nil || !now.isDir():
+		if occupant, err := r.vacate(p, s); err != nil || occupant != nil {
+			return cmp.Or(err, inTheWay(s.path))
+		}
+		a, err = r.create(p, s, m, 0, mkdir)
+		m.flags &^= flagExact
+	case a == nil && p.flags.has(flagPrivate):
+		a = &arrived{place: p, rel: m.path}
+		r.arrived[s.path] = a
+	case a == nil:
+		a, err = r.joinDir(p, s, m, now)
+	}
+	if err != nil {
+		return err
+	}
+	if a.attrs = m.attrs; m.flags.has(flagExact) {
+		r.unchecked[s.path] = a
+	}
+	if a.borrowed == nil {
+		r.touched[s.path] = a
+	} else if !now.sameAccess(m.attrs) {
+		return obstacle("make them equal, or choose another host", "%s has another owner or mode on the target", s.path)
+	}
+	return nil
+}
+
+// joinDir takes up a directory that the machine has. It gets the task's attributes if it is empty, or was the task's.
+func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, error) {
+	leftover, err := r.isLeftover(s, now)
+	if err := cmp.Or(err, r.checkUnmounted(p, s)); err != nil {
+		return nil, err
+	}
+	inhabited := s.each(func(child spot) error {
+		if isNobodys(p, child.name) || r.arrived[child.path] != nil && r.arrived[child.path].made {
+			return nil
+		}
+		return errFound
+	})
+	if !leftover && (inhabited != nil || p.flags.has(flagReadOnly)) {
+		return r.borrow(p, s, m, now), nil
+	}
+	if now.xattrs, err = s.dirXattrs(); err != nil {
+		return nil, err
+	}
+	r.arrived[s.path] = &arrived{place: p, rel: m.path}
+	return r.arrived[s.path], r.journal.add(message{op: opAdopted, path: s.path, attrs: now.attrs})
+}
+
+// known returns the file that a message updates.
+func (r *Receiver) known(s spot, m message) (*arrived, error) {
+	a := r.arrived[s.path]
+	if a == nil || a.attrs.kind() != m.kind() {
+		return nil, malformed(m)
+	} else if a.borrowed != nil {
+		return nil, inTheWay(s.path)
+	}
+	a.attrs = m.attrs
+	return a, nil
+}
+
+// finish gives a file that is not a directory its attributes.
+func (r *Receiver) finish(a *arrived, s spot) error {
+	if err := s.setAttrs(a.attrs); err != nil || !a.made {
+		return err
+	}
+	return r.restamp(s)
+}
+
+func (r *Receiver) makeNode(p *place, s spot, m message) error {
+	if m.isDir() || m.isRegular() || m.kind() == 0 {
+		return malformed(m)
+	}
+	if !m.flags.has(flagFresh) {
+		a, err := r.known(s, m)
+		if was := r.arrived[s.path]; err != nil && was != nil && was.attrs.sameAccess(m.attrs) { // a pipe's time changes with its use
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return r.finish(a, s)
+	}
+	occupant, err := r.vacate(p, s)
+	if err != nil {
+		return err
+	} else if occupant != nil {
+		if target, _ := s.readlink(); occupant.kind() != m.kind() || occupant.rdev != m.rdev || target != m.other {
+			return inTheWay(s.path)
+		}
+		r.borrow(p, s, m, *occupant)
+		return nil
+	}
+	a, err := r.create(p, s, m, 0, func(s spot) error {
+		if m.kind() == unix.S_IFLNK {
+			return s.failed("symlink", unix.Symlinkat(m.other, s.dir, s.name))
+		}
+		return s.failed("mknod", unix.Mknodat(s.dir, s.name, m.kind()|0o600, int(m.rdev)))
+	})
+	if err != nil {
+		return err
+	}
+	return r.finish(a, s)
+}
+
+func (r *Receiver) makeLink(p *place, s spot, m message) error {
+	if m.offset >= uint64(len(r.places)) || !isRelative(m.other) {
+		return malformed(m)
+	}
+	first := r.arrived[filepath.Join(r.places[m.offset].path, m.other)]
+	if first == nil || first.attrs.isDir() || first.place.flags.has(flagPrivate) != p.flags.has(flagPrivate) {
+		return obstacle("remove the link", "%s is a hard link to a file that does not move with it", s.path)
+	}
+	m.attrs = first.attrs
+	occupant, err := r.vacate(p, s)
+	if err != nil {
+		return err
+	}
+	return first.at(func(from spot) error {
+		file, err := from.stat()
+		if err != nil {
+			return err
+		}
+		if occupant != nil {
+			if first.borrowed == nil || occupant.inode != file.inode && !sameContents(from, s) {
+				return inTheWay(s.path)
+			}
+			r.borrow(p, s, m, *occupant)
+			return nil
+		}
+		a, err := r.create(p, s, m, file.ino, func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) })
+		if err == nil {
+			a.borrowed = first.borrowed
+		}
+		return err
+	})
+}
+
+func sameContents(spots ...spot) bool {
+	var sums [][]byte
+	for _, s := range spots {
+		if now, err := s.stat(); err != nil || !now.isRegular() {
+			return false
+		}
+		f, err := s.open(unix.O_RDONLY)
+		if err != nil {
+			return false
+		}
+		sum, err := hashOf(context.Background(), f)
+		if sums = append(sums, sum); errors.Join(err, f.Close()) != nil || !bytes.Equal(sum, sums[0]) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,93 @@
+package files
+
+import (
+	"encoding/binary"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A file's times do not show every change. Two writes in one tick of the clock have one time. A write through a mapping
+// sets none if its page is dirty already, and in a tmpfs never does. So a file is passed over only if no process of
+// the task can write to it now, and one of these shows that none could since it was read:
+//
+//   - It has a watch, which the last close or unmapping of any writer would have set off.
+//   - It is on a disk, had no writer when it was read, and was old enough then that a new one would change its time.
+
+const (
+	// coarsest is the longest tick of any file system's clock.
+	coarsest = 2 * time.Second
+	// minWatched is the size from which a watch is cheaper than reading the file again.
+	minWatched = 64 << 10
+	// maxWatches leaves the machine most of the 8,192 that are the kernel's least.
+	maxWatches = 4096
+)
+
+// A watcher tells which files a writer has let go of. Without inotify it watches nothing.
+type watcher struct {
+	fd    int // or zero, before the first watch
+	quiet map[int]bool
+}
+
+// add returns a file's watch, or zero.
+func (w *watcher) add(f *os.File) int {
+	if w.quiet == nil {
+		w.quiet = map[int]bool{}
+		w.fd, _ = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	}
+	if len(w.quiet) >= maxWatches {
+		return 0
+	}
+	watch, err := unix.InotifyAddWatch(w.fd, fdPath(int(f.Fd())), unix.IN_MODIFY|unix.IN_ATTRIB|unix.IN_CLOSE_WRITE|unix.IN_ONESHOT)
+	if err != nil {
+		return 0
+	}
+	w.quiet[watch] = true
+	return watch
+}
+
+// collect forgets the watches that have been set off.
+func (w *watcher) collect() {
+	var buf [4096]byte
+	for w.fd > 0 {
+		n, err := unix.Read(w.fd, buf[:])
+		if err != nil {
+			return
+		}
+		for events := buf[:n]; len(events) > 0; events = events[unix.SizeofInotifyEvent+binary.NativeEndian.Uint32(events[12:]):] {
+			if binary.NativeEndian.Uint32(events[4:])&unix.IN_Q_OVERFLOW != 0 {
+				clear(w.quiet)
+			}
+			delete(w.quiet, int(int32(binary.NativeEndian.Uint32(events))))
+		}
+	}
+}
+
+func (w *watcher) close() {
+	if w.fd > 0 {
+		_ = unix.Close(w.fd)
+	}
+	*w = watcher{}
+}
+
+// A copied file is one as the target has it.
+type copied struct {
+	status                  // from before it was read, with its extended attributes
+	target string           // of a symbolic link
+	blocks map[int64]uint64 // a hash of each that is not a hole, by its offset
+	watch  int
+	// settled says that its times will show any change.
+	settled bool
+}
+
+// unchanged reports whether a file is certainly as it was sent.
+func (p *pass) unchanged(c *copied, now status) bool {
+	return c.inode == now.inode && c.ctime == now.ctime && c.size == now.size && !p.writable[now.inode] && (c.settled || p.watcher.quiet[c.watch])
+}
+
+// settled reports whether the times of a file that this round reads will show any later change.
+func (p *pass) settled(s status, inMemory bool) bool {
+	old := time.Unix(s.ctime.Unix()).Before(p.began.Add(-coarsest))
+	return old && !p.writable[s.inode] && (!inMemory || !s.isRegular())
+}

@@ -1,0 +1,262 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A journal lists what an arrival does to the machine's files, each step before it is taken. Its writer keeps it locked.
+type journal struct {
+	ledger Ledger
+	file   *os.File // nil until the first step
+	out    *encoder
+	dirty  bool
+}
+
+// lockJournal reports false if another process has a journal, or has just ended it.
+func lockJournal(f *os.File, how int) (bool, error) {
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|how); errors.Is(err, unix.EWOULDBLOCK) || errors.Is(err, unix.EINTR) {
+		return false, nil
+	} else if err != nil {
+		return false, os.NewSyscallError("flock", err)
+	}
+	s, err := fstat(f)
+	return err == nil && s.links > 0, err
+}
+
+func (j *journal) add(m message) error {
+	for j.file == nil {
+		f, err := j.ledger.create(journalSuffix, os.O_EXCL)
+		if err != nil {
+			return err
+		}
+		if locked, err := lockJournal(f, 0); locked {
+			j.file, j.out = f, newEncoder(f)
+			j.out.err = syncPath(j.ledger.dir())
+		} else if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		}
+	}
+	j.out.put(m)
+	j.dirty = true
+	return j.out.flush()
+}
+
+func (j *journal) sync() error {
+	if !j.dirty {
+		return nil
+	}
+	j.dirty = false
+	return j.file.Sync()
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// end settles the journal's steps. If that fails, it stays for a later recovery.
+func (j *journal) end(settle func([]message) error) error {
+	f := j.file
+	if j.file, j.dirty = nil, false; f == nil {
+		return nil
+	}
+	defer func() { _ = f.Close() }()
+	if _, err := f.Seek(0, 0); err != nil {
+		return err
+	}
+	steps, err := readAll(f)
+	if err == nil {
+		err = settle(steps)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Remove(f.Name())
+}
+
+// Recover ends an arrival whose process has died. Its files are removed, unless the task has run here and changed them.
+// It does nothing while that process lives.
+func (l Ledger) Recover() error {
+	f, err := os.Open(string(l) + journalSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if locked, err := lockJournal(f, unix.LOCK_NB); !locked {
+		return errors.Join(err, f.Close())
+	}
+	return (&journal{file: f}).end(func(steps []message) error {
+		if hasRun(steps) {
+			return keep(steps)
+		}
+		return undo(steps)
+	})
+}
+
+// arriving returns the paths that other tasks' arrivals have made, and may yet remove.
+func (l Ledger) arriving() (map[string]bool, error) {
+	others, err := ledgersIn(l.dir(), journalSuffix)
+	paths := map[string]bool{}
+	for _, other := range others {
+		if other == l {
+			continue
+		}
+		f, unopened := os.Open(string(other) + journalSuffix)
+		if unopened != nil { // it has just ended
+			continue
+		}
+		steps, unread := readAll(f)
+		for _, m := range steps {
+			paths[m.path] = true
+		}
+		err = errors.Join(err, unread, f.Close())
+	}
+	return paths, err
+}
+
+// lastMade returns the stamp of each file that an arrival has made and not removed. One with no inode was being made.
+func lastMade(steps []message) map[string]stamp {
+	made := map[string]stamp{}
+	for _, m := range steps {
+		switch m.op {
+		case opMade:
+			made[m.path] = m.stamp()
+		case opRemove:
+			delete(made, m.path)
+		}
+	}
+	return made
+}
+
+var errFound = errors.New("found")
+
+func hasRun(steps []message) bool {
+	if !slices.ContainsFunc(steps, func(m message) bool { return m.op == opPlaced }) {
+		return false
+	}
+	made := lastMade(steps)
+	for path, was := range made {
+		changed := atPath(path, func(s spot) error {
+			now, err := s.stat()
+			if err != nil || stampOf(now) != was {
+				return errFound
+			} else if !now.isDir() || isAside(path) {
+				return nil
+			}
+			return s.each(func(child spot) error {
+				if _, ours := made[child.path]; ours {
+					return nil
+				} else if now, _ := child.stat(); now.isSocket() {
+					return nil
+				}
+				return errFound
+			})
+		})
+		if changed != nil && was.mode&unix.S_IFMT != unix.S_IFSOCK { // a restore binds those afresh
+			return true
+		}
+	}
+	return false
+}
+
+const asidePrefix = movePrefix + "old-"
+
+func isAside(path string) bool {
+	matched, _ := filepath.Match(asidePrefix+"*", filepath.Base(path))
+	return matched
+}
+
+// keep removes the earlier states that an arrival has replaced.
+func keep(steps []message) (err error) {
+	for path := range lastMade(steps) {
+		if isAside(path) {
+			err = errors.Join(err, unlessDisplaced(atPath(path, removeAll)))
+		}
+	}
+	return err
+}
+
+func unlessDisplaced(err error) error {
+	if displaced(err) {
+		return nil
+	}
+	return err
+}
+
+// undo leaves whatever another has put in the place of the arrival's files, or beside them.
+func undo(steps []message) (failed error) {
+	made := lastMade(steps)
+	for _, path := range slices.Backward(sortedKeys(made)) {
+		if !isAside(path) {
+			failed = cmp.Or(failed, unmake(path, made[path]))
+		}
+	}
+	for _, m := range slices.Backward(steps) {
+		var err error
+		switch {
+		case m.op == opMade && isAside(m.path):
+			err = unmake(m.path, made[m.path])
+		case m.op == opSetAway:
+			if err = rename(m.other, m.path); errors.Is(err, unix.EEXIST) {
+				err = nil
+			}
+		case m.op == opAdopted:
+			err = atPath(m.path, func(s spot) error { return s.setAttrs(m.attrs) })
+		}
+		failed = cmp.Or(failed, unlessDisplaced(err))
+	}
+	return failed
+}
+
+func unmake(path string, was stamp) error {
+	return unlessDisplaced(atPath(path, func(s spot) error {
+		now, err := s.stat()
+		if err != nil {
+			return err
+		}
+		ours := now.ino == was.ino || now.isSocket() || was.ino == 0 && now.size == 0
+		if !ours || now.kind() != was.mode&unix.S_IFMT {
+			return nil
+		}
+		if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
+			return err
+		}
+		return nil
+	}))
+}
+
+func rename(from, to string) error {
+	return atPath(from, func(old spot) error {
+		return atPath(to, func(s spot) error {
+			err := unix.Renameat2(old.dir, old.name, s.dir, s.name, unix.RENAME_NOREPLACE)
+			if _, missing := s.stat(); errors.Is(err, unix.EINVAL) && absent(missing) { // the file system lacks that flag
+				err = unix.Renameat(old.dir, old.name, s.dir, s.name)
+			}
+			return old.failed("rename", err)
+		})
+	})
+}
+
+// removeAll fails at a mount, before it has removed anything in there.
+func removeAll(s spot) error {
+	err := s.remove(false)
+	if errors.Is(err, unix.EISDIR) {
+		if err = s.remove(true); errors.Is(err, unix.ENOTEMPTY) {
+			if err = s.each(removeAll); err == nil {
+				err = s.remove(true)
+			}
+		}
+	}
+	return unlessDisplaced(err)
+}

@@ -1,0 +1,140 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Ledger is the path, without a suffix, of one task's records on a machine. Its directory holds only ledgers, and
+// should outlast a reboot.
+type Ledger string
+
+const (
+	recordSuffix  = ".left"
+	journalSuffix = ".undo"
+)
+
+// A stamp shows that nobody has written to a file. It leaves out the time of the last change, which a rename sets.
+type stamp struct {
+	ino   uint64
+	mode  uint32
+	size  int64
+	mtime unix.Timespec
+}
+
+func stampOf(s status) stamp {
+	if s.isDir() || s.kind() == unix.S_IFIFO {
+		return stamp{ino: s.ino, mode: s.kind()}
+	}
+	return stamp{s.ino, s.mode, s.size, s.mtime}
+}
+
+func (s stamp) message(o op, path string) message {
+	return message{op: o, path: path, offset: s.ino, attrs: attrs{mode: s.mode, size: s.size, mtime: s.mtime}}
+}
+
+func (m *message) stamp() stamp { return stamp{m.offset, m.mode, m.size, m.mtime} }
+
+// A record is what a machine remembers of a task's files.
+type record struct {
+	// history has the tokens of the moves that led to the files here.
+	history []string
+	// token is that of the move that took them away. Only a task with that in its history has a later state of what was left.
+	token string
+	left  map[string]stamp
+}
+
+func (l Ledger) read() (r record, err error) {
+	f, err := os.Open(string(l) + recordSuffix)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r, nil
+	} else if err != nil {
+		return r, err
+	}
+	all, err := readAll(f)
+	r.left = map[string]stamp{}
+	for _, m := range all {
+		if m.op == opHistory {
+			r.history, r.token = m.names, m.other
+		} else {
+			r.left[m.path] = m.stamp()
+		}
+	}
+	return r, errors.Join(err, f.Close())
+}
+
+// write need not sync: without its record, a task that comes back is refused.
+func (l Ledger) write(r record) error {
+	f, err := l.create(recordSuffix+".new", os.O_TRUNC)
+	if err != nil {
+		return err
+	}
+	out := newEncoder(f)
+	out.put(message{op: opHistory, names: r.history, other: r.token})
+	for path, s := range r.left {
+		out.put(s.message(opLeft, path))
+	}
+	if err := errors.Join(out.flush(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), string(l)+recordSuffix)
+}
+
+func (l Ledger) dir() string { return filepath.Dir(string(l)) }
+
+func (l Ledger) create(suffix string, flag int) (*os.File, error) {
+	if err := os.MkdirAll(l.dir(), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(string(l)+suffix, os.O_RDWR|os.O_CREATE|flag, 0o600)
+}
+
+// ledgersIn returns those in a directory that have a file with the suffix.
+func ledgersIn(dir, suffix string) (all []Ledger, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if name, ok := strings.CutSuffix(e.Name(), suffix); ok {
+			all = append(all, Ledger(filepath.Join(dir, name)))
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return all, err
+}
+
+// Sweep calls [Ledger.Recover] for every ledger in a directory.
+func Sweep(dir string) error {
+	all, err := ledgersIn(dir, journalSuffix)
+	for _, l := range all {
+		err = errors.Join(err, l.Recover())
+	}
+	return err
+}
+
+// Forget removes the records of tasks that have left a machine, once their files there have gone.
+func Forget(dir string) error {
+	all, err := ledgersIn(dir, recordSuffix)
+	for _, l := range all {
+		r, unread := l.read()
+		if err = cmp.Or(err, unread); r.token != "" && !r.anyLeft() {
+			err = cmp.Or(err, os.RemoveAll(string(l)+recordSuffix))
+		}
+	}
+	return err
+}
+
+func (r record) anyLeft() bool {
+	for path := range r.left {
+		if _, err := lstat(path); !absent(err) {
+			return true
+		}
+	}
+	return false
+}

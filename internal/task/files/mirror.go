@@ -1,0 +1,349 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"hash/maphash"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// blockSize is the unit in which a file's changes are found.
+const blockSize = 64 << 10
+
+// A name is an entry that a round mirrors.
+type name struct {
+	entry
+	channel *channel
+	use     use
+	mine    bool // the task changes it, or may
+	// compared says that it is not copied: the target must have its equal.
+	compared bool
+}
+
+// A fileKey is the same for all the hard links of a file that a task could have made.
+type fileKey struct {
+	inode
+	mount uint64
+	kind  uint32
+}
+
+func (n *name) key() fileKey { return fileKey{n.inode, n.mount, n.kind()} }
+
+// mirror sends the difference between what the target has and the names of a scan.
+func (p *pass) mirror(names []*name) error {
+	now, wanted := make(map[string]*name, len(names)), map[fileKey]*name{}
+	for _, n := range names {
+		now[n.path], wanted[n.key()] = n, n
+	}
+	// homes has a name that the target keeps for each file.
+	homes, stale := map[fileKey]*name{}, map[string]*name{}
+	for path, old := range p.names {
+		if n := now[path]; n != nil && (n.key() == old.key() && p.sameLink(n) || n.isDir() && old.isDir()) {
+			homes[old.key()] = old
+		} else {
+			stale[path] = old
+		}
+	}
+	var parked []*name
+	for _, old := range stale { // a file that was renamed need not be sent again
+		c, key := old.channel, old.key()
+		if n := wanted[key]; old.isRegular() && homes[key] == nil && n != nil && n.channel == c && old.rel != "" {
+			homes[key] = &name{entry: entry{rel: movePrefix + rand.Text()}, channel: c}
+			p.link(homes[key], old)
+			parked = append(parked, homes[key])
+		}
+	}
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(stale))) {
+		if old := stale[path]; old.mode != 0 && !old.channel.silent {
+			p.put(old.channel, message{op: opRemove, path: old.rel})
+		}
+		delete(p.names, path)
+	}
+	maps.DeleteFunc(p.files, func(key fileKey, _ *copied) bool { return homes[key] == nil })
+	updated := map[fileKey]bool{}
+	for _, n := range names {
+		if n.channel.silent {
+			continue
+		}
+		err := p.send(n, homes, updated)
+		if displaced(err) && !p.final {
+			continue
+		}
+		if err := p.refuse(n.channel, err); err != nil {
+			return err
+		}
+	}
+	for _, n := range parked {
+		p.put(n.channel, message{op: opRemove, path: n.rel})
+	}
+	return nil
+}
+
+// sameLink reports whether a symbolic link or a device is what it was. A new one often gets the old one's inode.
+func (p *pass) sameLink(n *name) (same bool) {
+	c := p.files[n.key()]
+	if c == nil || n.kind() != unix.S_IFLNK || p.unchanged(c, n.status) {
+		return c == nil || c.rdev == n.rdev
+	}
+	_ = n.channel.at(n.rel, func(s spot) error {
+		target, err := s.readlink()
+		same = err == nil && target == c.target
+		return nil
+	})
+	return same
+}
+
+func (p *pass) link(n, to *name) {
+	p.put(n.channel, message{op: opLink, path: n.rel, other: to.rel, offset: to.channel.number})
+}
+
+// send brings one name up to date.
+func (p *pass) send(n *name, homes map[fileKey]*name, updated map[fileKey]bool) error {
+	key, old := n.key(), p.names[n.path]
+	switch {
+	case n.compared && old == nil:
+		return p.sendHash(n)
+	case n.mode == 0:
+		if old == nil {
+			p.put(n.channel, message{op: opRemove, path: n.rel})
+		}
+		p.names[n.path] = n
+		return nil
+	case n.isDir():
+		return p.sendDir(n, old)
+	}
+	if home := homes[key]; home != nil {
+		if old == nil {
+			p.link(n, home)
+		}
+		p.names[n.path] = n
+	}
+	c := p.files[key]
+	if updated[key] || c != nil && p.unchanged(c, n.status) {
+		return nil
+	}
+	send := p.sendNode
+	if n.isRegular() {
+		send = p.sendFile
+	}
+	if err := n.channel.at(n.rel, func(s spot) error { return send(n, s, c) }); err != nil {
+		return err
+	}
+	p.names[n.path], homes[key], updated[key] = n, n, true
+	return nil
+}
+
+// sendDir sends even one that has just gone, since what it held may be found again.
+func (p *pass) sendDir(n, old *name) error {
+	p.names[n.path] = n
+	known := old != nil && old.exact == n.exact
+	if c := p.files[n.key()]; known && old.inode == n.inode && c != nil && p.unchanged(c, n.status) {
+		n.xattrs = old.xattrs
+		return nil
+	}
+	err := n.channel.at(n.rel, func(s spot) (err error) {
+		n.xattrs, err = s.dirXattrs()
+		return err
+	})
+	if !known || !old.equal(n.attrs) {
+		p.put(n.channel, message{op: opDir, flags: flagIf(n.exact, flagExact), path: n.rel, attrs: n.attrs})
+	}
+	p.files[n.key()] = &copied{status: n.status, settled: err == nil && p.settled(n.status, false)}
+	return err
+}
+
+func (p *pass) sendNode(n *name, s spot, old *copied) error {
+	c := new(copied)
+	if err := s.pinned(n.kind(), func(node pin, now status) (err error) {
+		c.status, c.settled = now, p.settled(now, false)
+		if c.xattrs, err = node.xattrs(); err == nil && n.kind() == unix.S_IFLNK {
+			c.target, err = node.readlink()
+		}
+		return err
+	}); err != nil {
+		return err
+	}
+	if c.inode != n.inode || c.rdev != n.rdev || old != nil && old.target != c.target {
+		return errOvertaken
+	}
+	if old == nil || !old.equal(c.attrs) {
+		p.put(n.channel, message{op: opNode, flags: flagIf(old == nil, flagFresh), path: n.rel, other: c.target, attrs: c.attrs})
+	}
+	p.files[n.key()] = c
+	return nil
+}
+
+// openScanned opens the file that a scan found, and returns its present status.
+func openScanned(n *name, s spot) (*os.File, status, error) {
+	f, err := s.open(unix.O_RDONLY)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, status{}, obstacle("wait until it is given up", "there is a lease on %s", s.path)
+	} else if errors.Is(err, unix.ENXIO) {
+		return nil, status{}, errOvertaken
+	} else if err != nil {
+		return nil, status{}, err
+	}
+	now, err := fstat(f)
+	if err == nil && (now.inode != n.inode || !now.isRegular()) {
+		err = errOvertaken
+	}
+	if err != nil {
+		return nil, status{}, errors.Join(err, f.Close())
+	}
+	return f, now, nil
+}
+
+func (p *pass) sendFile(n *name, s spot, old *copied) error {
+	f, now, err := openScanned(n, s)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = f.Close() }()
+	c := new(copied)
+	if now.size >= minWatched && !p.final {
+		c.watch = p.watcher.add(f)
+		if now, err = fstat(f); err != nil {
+			return err
+		}
+	}
+	c.status, c.settled = now, p.settled(now, n.channel.inMemory)
+	if c.xattrs, err = pinOf(int(f.Fd()), s.path).xattrs(); err != nil {
+		return err
+	}
+	opened := false
+	put := func(m message) {
+		if !opened {
+			opened = true
+			p.put(n.channel, message{op: opFile, flags: flagIf(old == nil, flagFresh) | flagIf(n.mine, flagMine), path: n.rel, attrs: c.attrs})
+		}
+		p.sent += uint64(len(m.data))
+		p.put(n.channel, m)
+	}
+	var had map[int64]uint64
+	if old != nil {
+		had = old.blocks
+	}
+	c.blocks, err = p.sendBlocks(n.channel, f, now.size, had, put)
+	if opened || old == nil || !old.equal(c.attrs) {
+		put(message{op: opClose})
+	}
+	p.files[n.key()] = c
+	return err
+}
+
+// An extent is a range of a file that is not a hole.
+type extent struct{ start, end int64 }
+
+// extentsOf returns those of a file's first bytes, cut at the ends of blocks, one block's at a time.
+func extentsOf(f *os.File, size int64, block func([]extent) error) error {
+	var pending []extent
+	for at := int64(0); at < size; {
+		start, err := f.Seek(at, unix.SEEK_DATA)
+		end := start
+		if err == nil {
+			end, err = f.Seek(start, unix.SEEK_HOLE)
+		}
+		if errors.Is(err, unix.ENXIO) {
+			break
+		} else if err != nil {
+			return err
+		}
+		for at = start; at < min(end, size); at = pending[len(pending)-1].end {
+			if len(pending) > 0 && pending[0].start/blockSize != at/blockSize {
+				if err := block(pending); err != nil {
+					return err
+				}
+				pending = pending[:0]
+			}
+			pending = append(pending, extent{at, min(end, size, at-at%blockSize+blockSize)})
+		}
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	return block(pending)
+}
+
+// sendBlocks sends the blocks that differ from those that the target had, and returns what it then has.
+func (p *pass) sendBlocks(c *channel, f *os.File, size int64, had map[int64]uint64, put func(message)) (map[int64]uint64, error) {
+	if p.buf == nil {
+		p.buf = make([]byte, blockSize)
+	}
+	has := make(map[int64]uint64, len(had))
+	err := extentsOf(f, size, func(extents []extent) error {
+		start := extents[0].start - extents[0].start%blockSize
+		if len(has)%16 == 0 && c.done() {
+			return io.EOF
+		}
+		var sum uint64
+		for _, e := range extents {
+			data := p.buf[e.start-start : e.end-start]
+			n, err := f.ReadAt(data, e.start)
+			if err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+			clear(data[n:]) // it has just shrunk, as the next round will find
+			sum = maphash.Comparable(p.seed, [...]uint64{sum, uint64(e.start), uint64(e.end), maphash.Bytes(p.seed, data)})
+		}
+		has[start] = sum
+		old, known := had[start]
+		if known && old == sum {
+			return context.Cause(p.ctx)
+		}
+		if whole := extents[0] == (extent{start, min(start+blockSize, size)}); known && !whole {
+			put(message{op: opHole, offset: uint64(start), attrs: attrs{size: blockSize}})
+		}
+		for _, e := range extents {
+			put(message{op: opData, offset: uint64(e.start), data: p.buf[e.start-start : e.end-start]})
+		}
+		return cmp.Or(context.Cause(p.ctx), p.out.err)
+	})
+	if errors.Is(err, io.EOF) {
+		return has, nil
+	}
+	for start := range had {
+		if _, kept := has[start]; !kept && start < size && err == nil {
+			put(message{op: opHole, offset: uint64(start), attrs: attrs{size: blockSize}})
+		}
+	}
+	return has, err
+}
+
+func (p *pass) sendHash(n *name) error {
+	if old, ok := p.hashed[n.path]; ok && old.inode == n.inode && old.ctime == n.ctime || n.channel.done() {
+		return nil
+	}
+	return n.channel.at(n.rel, func(s spot) error {
+		f, now, err := openScanned(n, s)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = f.Close() }()
+		sum, err := hashOf(p.ctx, f)
+		if err == nil {
+			p.put(n.channel, message{op: opSame, path: n.rel, attrs: now.attrs, data: sum})
+			p.hashed[n.path] = now
+		}
+		return err
+	})
+}
+
+func hashOf(ctx context.Context, f *os.File) ([]byte, error) {
+	h := sha256.New()
+	for ctx.Err() == nil {
+		if _, err := io.CopyN(h, f, 16<<20); errors.Is(err, io.EOF) {
+			return h.Sum(nil), nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return nil, context.Cause(ctx)
+}

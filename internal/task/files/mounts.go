@@ -1,0 +1,78 @@
+package files
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// kernelTypes are the file systems that show a machine's state, and store no files.
+var kernelTypes = []string{
+	"autofs", "binfmt_misc", "bpf", "cgroup", "cgroup2", "configfs", "debugfs", "devpts", "devtmpfs", "efivarfs", "fuse.gvfsd-fuse", "fuse.lxcfs",
+	"fuse.portal", "fusectl", "hugetlbfs", "mqueue", "nfsd", "nsfs", "proc", "pstore", "resctrl", "rpc_pipefs", "securityfs", "selinuxfs", "sysfs", "tracefs",
+}
+
+// remoteTypes are those that other machines may be using. They are never copied.
+var remoteTypes = []string{"9p", "afs", "beegfs", "ceph", "cifs", "fuse", "gfs2", "gpfs", "lustre", "nfs", "nfs4", "ocfs2", "smb3", "virtiofs", "wekafs"}
+
+func isKernels(m *mountinfo.Info) bool { return slices.Contains(kernelTypes, m.FSType) }
+
+func isRemote(m *mountinfo.Info) bool {
+	family, _, _ := strings.Cut(m.FSType, ".")
+	return slices.Contains(remoteTypes, family)
+}
+
+func inMemory(path string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(path, &s) == nil && (s.Type == unix.TMPFS_MAGIC || s.Type == unix.RAMFS_MAGIC)
+}
+
+func isReadOnly(m *mountinfo.Info) bool { return strings.HasPrefix(m.Options, "ro") }
+
+// A mountTable lists a namespace's mounts.
+type mountTable []*mountinfo.Info
+
+func readMounts() (mountTable, error) { return mountinfo.GetMounts(nil) }
+
+// of returns the mount that has a file, or an empty one if that is in another namespace.
+func (t mountTable) of(s status) *mountinfo.Info {
+	if i := slices.IndexFunc(t, func(m *mountinfo.Info) bool { return uint64(m.ID) == s.mount }); i >= 0 {
+		return t[i]
+	}
+	return new(mountinfo.Info)
+}
+
+// shown reports whether no other mount hides one.
+func shown(m *mountinfo.Info) bool {
+	s, err := statAt(atCwd, m.Mountpoint, cachedOnly)
+	return err == nil && s.mount == uint64(m.ID)
+}
+
+// under returns the points of the mounts that are seen below a directory, relative to it.
+func (t mountTable) under(dir string) (points []string) {
+	for _, m := range t {
+		if rest, ok := below(m.Mountpoint, dir); ok && rest != "" && shown(m) {
+			points = append(points, rest)
+		}
+	}
+	slices.Sort(points)
+	return points
+}
+
+// A location is a path within a file system, wherever that is mounted.
+type location struct {
+	major, minor int
+	path         string
+}
+
+func locate(m *mountinfo.Info, path string) location {
+	rest, _ := below(path, m.Mountpoint)
+	return location{m.Major, m.Minor, filepath.Join(m.Root, rest)}
+}
+
+func (l location) within(outer location) bool {
+	return l.major == outer.major && l.minor == outer.minor && within(l.path, outer.path)
+}

@@ -1,0 +1,123 @@
+package files
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A machine's recorders tell each other what their programs use, since a file that is closed is still somebody's.
+
+const peerPatience = 10 * time.Second
+
+type peerUse struct {
+	task string
+	use  use
+}
+
+// withSockets gives f a path to the directory of the machine's recorders that is short enough for their sockets.
+func (r *Recorder) withSockets(f func(dir string) error) error {
+	path := filepath.Join(r.dir, "files")
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f(fdPath(int(dir.Fd()))), dir.Close())
+}
+
+func (r *Recorder) serve() error {
+	return r.withSockets(func(dir string) (err error) {
+		// It gets its name once it listens, so one that refuses a call is dead.
+		early := filepath.Join(dir, "."+r.socket)
+		if r.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: early}); err != nil {
+			return err
+		}
+		r.listener.SetUnlinkOnClose(false)
+		go func() {
+			for conn, err := r.listener.Accept(); !errors.Is(err, net.ErrClosed); conn, err = r.listener.Accept() {
+				if err == nil {
+					go r.answer(conn)
+				} else {
+					time.Sleep(nap)
+				}
+			}
+		}()
+		return os.Rename(early, filepath.Join(dir, r.socket))
+	})
+}
+
+// Close says that the program uses no file here any more.
+func (r *Recorder) Close() error {
+	if err := r.listener.Close(); err != nil {
+		return nil // it has been closed before
+	}
+	return os.RemoveAll(filepath.Join(r.dir, "files", r.socket))
+}
+
+func (r *Recorder) answer(conn net.Conn) {
+	defer func() { _ = conn.Close() }()
+	table, err := readMounts()
+	if err != nil {
+		return
+	}
+	h, _ := r.snapshot(table) // what it has found is still true
+	out := newEncoder(conn)
+	for dir, d := range h.dirs {
+		for name, u := range d.names {
+			out.put(message{op: opNote, path: filepath.Join(dir, name), other: r.task, offset: uint64(u)})
+		}
+	}
+	_ = out.flush() // the asker has gone
+}
+
+// peers returns what the machine's other programs have done to files, by path.
+func (r *Recorder) peers() (map[string]peerUse, error) {
+	if r == nil {
+		return nil, nil
+	}
+	all := map[string]peerUse{}
+	return all, r.withSockets(func(dir string) error {
+		entries, err := os.ReadDir(dir)
+		for _, e := range entries {
+			if e.Name() == r.socket || e.Name()[0] == '.' {
+				continue
+			}
+			notes, err := askPeer(filepath.Join(dir, e.Name()))
+			if err != nil {
+				return fmt.Errorf("ask another task's supervisor which files it uses: %w", err)
+			}
+			for _, m := range notes {
+				if m.other != r.task && !all[m.path].use.has(changed) { // its own copy that has left may not have ended yet
+					all[m.path] = peerUse{m.other, use(m.offset)}
+				}
+			}
+		}
+		return err
+	})
+}
+
+func askPeer(socket string) ([]message, error) {
+	conn, err := net.DialTimeout("unix", socket, peerPatience)
+	if errors.Is(err, unix.ECONNREFUSED) || absent(err) {
+		return nil, os.RemoveAll(socket)
+	} else if err != nil {
+		return nil, err
+	}
+	defer func() { _ = conn.Close() }()
+	if err := conn.SetDeadline(time.Now().Add(peerPatience)); err != nil {
+		return nil, err
+	}
+	notes, err := readAll(conn)
+	if errors.Is(err, unix.ECONNRESET) { // it has just ended
+		return nil, nil
+	}
+	return notes, err
+}

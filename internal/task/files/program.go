@@ -1,0 +1,196 @@
+package files
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A program sees all of its machine's files. These are its own, or matter to it:
+//
+//   - A directory in which it has changed anything is its own, with all below, since a database needs the files that it
+//     has not opened yet. So is its working directory, if it has changed anything below that.
+//   - In a directory that is common to all programs, only the names that it has changed are.
+//   - What it has only read is copied if it is small, and otherwise must be the same on the target. What lies beside that
+//     must exist there.
+//   - The system's files are each machine's own. Only those that it holds open must be the same.
+
+// maxCopiedInput is the largest file that is copied though the program only reads it.
+const maxCopiedInput = 1 << 20
+
+// cacheDir is where Python keeps compiled code, which it checks against the source.
+const cacheDir = "__pycache__"
+
+var (
+	systemDirs    = []string{"/bin", "/boot", "/etc", "/lib", "/lib32", "/lib64", "/nix", "/run", "/sbin", "/snap", "/usr", "/var/cache", "/var/lib/sss"}
+	temporaryDirs = []string{"/tmp", "/dev/shm", "/tmp/hsperfdata_*"}
+	commonDirs    = slices.Concat(systemDirs, temporaryDirs, []string{
+		"/", "/home", "/home/*", "/home/*/.cache", "/home/*/.config", "/home/*/.local", "/home/*/.local/*", "/media", "/mnt", "/opt",
+		"/root", "/root/.cache", "/root/.config", "/root/.local", "/root/.local/*", "/run/lock", "/run/user", "/run/user/*", "/srv", "/usr/*",
+		"/usr/local/bin", "/usr/local/etc", "/usr/local/lib", "/usr/local/sbin", "/usr/local/share", "/usr/local/var",
+		"/var", "/var/lib", "/var/local", "/var/lock", "/var/log", "/var/mail", "/var/opt", "/var/run", "/var/spool", "/var/tmp",
+	})
+)
+
+func matchesAny(patterns []string, path string) bool {
+	return slices.ContainsFunc(patterns, func(pattern string) bool {
+		matched, _ := filepath.Match(pattern, path)
+		return matched
+	})
+}
+
+func isSystems(path string) bool {
+	return slices.ContainsFunc(systemDirs, func(dir string) bool { return within(path, dir) })
+}
+
+func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
+
+func isCommon(dir string) bool {
+	s, err := lstat(dir)
+	return err == nil && s.mode&unix.S_ISVTX != 0 || matchesAny(commonDirs, dir)
+}
+
+// isCache also knows the one in which CRIU, which runs among the program's processes, keeps what the kernel supports.
+func isCache(dir, name string) bool {
+	return name == cacheDir || dir == "/run" && strings.Contains(name, "criu.kdat")
+}
+
+// note passes a program's record on, for its next move.
+func (p *pass) note(h history) {
+	for dir, d := range h.dirs {
+		for name, u := range d.names {
+			if key := [2]string{dir, name}; p.noted[key] != u {
+				p.out.put(message{op: opNote, path: dir, other: name, offset: uint64(u)})
+				p.noted[key] = u
+			}
+		}
+	}
+}
+
+// dropLateReads keeps the freeze from waiting for files that the program has read and closed since the last round.
+func (p *pass) dropLateReads(h history) {
+	for dir, d := range h.dirs {
+		for name, u := range d.names {
+			if !u.has(changed) && p.noted[[2]string{dir, name}] == 0 {
+				delete(d.names, name)
+			}
+		}
+	}
+}
+
+func (h history) add(dir, name string, u use) {
+	if _, ok := h.dirs[dir]; !ok {
+		h.dirs[dir] = usedDir{map[string]use{}, isCommon(dir), isSystems(dir)}
+	}
+	h.dirs[dir].names[name] |= u
+}
+
+func (h history) use(path string) use {
+	names := h.dirs[filepath.Dir(path)].names
+	return names[filepath.Base(path)] | names[anyName]
+}
+
+// addHolds adds the files that the program has open, and returns its open and working directories.
+func (p *pass) addHolds(h history, holds []hold) (dirs []string) {
+	for _, held := range holds {
+		there, err := lstat(held.path)
+		mount := p.mounts.of(there)
+		switch {
+		case err != nil || there.inode != held.status.inode: // CRIU carries a file that has no name
+		case p.task.Recorder.ignores(mount) || within(held.path, p.task.Recorder.dir):
+		case there.isDir():
+			h.add(held.path, ".", read)
+			dirs = append(dirs, held.path)
+		case !there.isRegular() || mount.Mountpoint == held.path:
+		case held.writes:
+			h.add(filepath.Dir(held.path), filepath.Base(held.path), changed)
+		default:
+			h.add(filepath.Dir(held.path), filepath.Base(held.path), read)
+		}
+	}
+	return dirs
+}
+
+// ownDirs returns the directories that are wholly the program's, outer ones first.
+func (h history) ownDirs(held []string) (own []string) {
+	for dir, d := range h.dirs {
+		for name, u := range d.names {
+			if !u.has(changed) {
+				continue
+			} else if !d.common {
+				own = append(own, dir)
+				break
+			}
+			path := filepath.Join(dir, name)
+			if s, err := lstat(path); err == nil && s.isDir() && name != "." && !isCommon(path) && !h.dirs[path].common {
+				own = append(own, path)
+			}
+		}
+	}
+	for _, dir := range held {
+		if !h.dirs[dir].common && slices.ContainsFunc(own, func(inner string) bool { return within(inner, dir) }) {
+			own = append(own, dir)
+		}
+	}
+	slices.Sort(own)
+	return slices.Compact(own)
+}
+
+func (p *pass) programRegions(h history, holds []hold) (all []*region) {
+	add := func(path string, f flags) *region {
+		all = append(all, &region{root: root{path: path}, given: path, flags: flagProgram | f, uses: h.use, exclusive: true})
+		return all[len(all)-1]
+	}
+	// absorbed reports whether a region has a directory already.
+	absorbed := func(dir string) bool {
+		i := slices.IndexFunc(all, func(r *region) bool { return r.covers(dir) })
+		if i >= 0 {
+			rel, _ := below(dir, all[i].path)
+			all[i].used = append(all[i].used, rel)
+		}
+		return i >= 0
+	}
+	for _, m := range h.blind {
+		if s, err := lstat(m.Mountpoint); err == nil && s.isDir() && (m.FSType != "overlay" || m.Mountpoint == "/") { // other overlays are containers' roots
+			add(m.Mountpoint, 0).refusal = obstacle("run it as a container, or keep it on that host",
+				"what the program writes in %s could not be recorded (%v), and the target does not share that", m.Mountpoint, m.blind)
+		}
+	}
+	for _, dir := range h.ownDirs(p.addHolds(h, holds)) {
+		if !absorbed(dir) {
+			add(dir, 0)
+		}
+	}
+	var partial []*region
+	for _, dir := range sortedKeys(h.dirs) {
+		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) {
+			r := add(dir, flagPartial)
+			r.names = slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })
+			if _, known := p.channels[r.key()]; !known && !d.common && !d.systems {
+				partial = append(partial, r)
+			}
+		}
+	}
+	for _, r := range partial {
+		r.findOthers(all)
+	}
+	return all
+}
+
+// findOthers lists what lies beside the files that the program has read.
+func (r *region) findOthers(all []*region) {
+	entries, _ := os.ReadDir(r.path) // a scan reports a failure
+	for _, e := range entries {
+		_, listed := slices.BinarySearch(r.names, e.Name())
+		path := filepath.Join(r.path, e.Name())
+		if listed || e.Type() == os.ModeSocket || e.Name() == cacheDir || strings.HasPrefix(e.Name(), ".") {
+			continue
+		}
+		if !e.IsDir() || !slices.ContainsFunc(all, func(other *region) bool { return within(other.path, path) }) {
+			r.others = append(r.others, e.Name())
+		}
+	}
+}

@@ -1,0 +1,396 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Receiver puts one move's files in place.
+type Receiver struct {
+	task    Task
+	trees   func() ([]Tree, error)
+	mounts  func() (mountTable, error) // as of this round
+	users   func() (*users, error)
+	history []string
+	left    map[string]stamp          // what the task left here, if it has a later state of that
+	notes   map[string]map[string]use // by directory and name
+	journal journal
+
+	places   []*place
+	bells    []*os.File
+	arrived  map[string]*arrived // by path
+	asides   map[uint64]string   // by mount
+	file     *incoming
+	complete bool
+
+	// These are emptied by each round.
+	unchecked map[string]*arrived // directories that may hold more than was sent
+	touched   map[string]*arrived // directories whose attributes are to be set
+	unsynced  map[string]func(func(spot) error) error
+}
+
+// A place is a region at the target.
+type place struct {
+	root
+	given  string
+	flags  flags
+	proof  proof
+	shared bool
+}
+
+// An arrived file is one that the task has here.
+type arrived struct {
+	place *place
+	rel   string
+	attrs attrs
+	made  bool // among the machine's files, and so in the journal
+	// borrowed is set for one that the machine had already. It is never written to.
+	borrowed *stamp
+}
+
+func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
+
+// NewReceiver begins an arrival. It must end with Keep or Discard, or else with [Ledger.Recover].
+func NewReceiver(task Task) *Receiver {
+	return &Receiver{
+		task: task, trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
+		users:   sync.OnceValues(func() (*users, error) { return task.findUsers(nil) }),
+		arrived: map[string]*arrived{}, asides: map[uint64]string{},
+		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: map[string]func(func(spot) error) error{},
+	}
+}
+
+// Receive applies what one call of a Sender's wrote. When it returns, all of that is on stable storage. final says
+// that it must be the last.
+func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) error {
+	r.mounts = sync.OnceValues(readMounts)
+	for in := newDecoder(from); ; {
+		m, err := in.next()
+		if err := cmp.Or(context.Cause(ctx), err); err != nil {
+			return err
+		}
+		if inFile := m.op == opData || m.op == opHole || m.op == opClose; inFile != (r.file != nil) {
+			return malformed(m)
+		}
+		if m.op != opEnd {
+			err = r.apply(ctx, m)
+		} else if m.flags.has(flagFinal) != final {
+			err = malformed(m)
+		} else if err = r.endRound(final); !m.flags.has(flagMore) {
+			r.complete = final && err == nil
+			return err
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func malformed(m message) error {
+	return fmt.Errorf("the source sent a malformed message about the task's files: type %d, region %d, path %.200q", m.op, m.region, m.path)
+}
+
+func isAbsolute(path string) bool { return filepath.IsAbs(path) && filepath.Clean(path) == path }
+
+func isRelative(path string) bool {
+	return path == "" || path != "." && filepath.IsLocal(path) && filepath.Clean(path) == path
+}
+
+func (r *Receiver) apply(ctx context.Context, m message) error {
+	switch m.op {
+	case opHistory:
+		return r.begin(m.names)
+	case opRegion:
+		return r.addPlace(m)
+	case opNote:
+		if !isAbsolute(m.path) || !filepath.IsLocal(m.other) || strings.Contains(m.other, "/") {
+			return malformed(m)
+		} else if r.notes[m.path] == nil {
+			r.notes[m.path] = map[string]use{}
+		}
+		r.notes[m.path][m.other] = use(m.offset)
+		return nil
+	case opData, opHole:
+		return r.file.write(m)
+	case opClose:
+		return r.closeFile()
+	}
+	if m.region >= uint64(len(r.places)) || m.op != opAncestor && !isRelative(m.path) {
+		return malformed(m)
+	}
+	p := r.places[m.region]
+	switch {
+	case m.op == opMounts:
+		return r.checkMounts(p, m)
+	case m.op == opAlias:
+		if found, _ := resolve(m.other); found != filepath.Join(p.path, m.path) {
+			return obstacle("mount those files by one path", "%s does not lead to %s on the target, as it does on the source", m.other, filepath.Join(p.path, m.path))
+		}
+		return nil
+	case p.shared:
+		if m.op == opFile {
+			r.file = new(incoming)
+		}
+		return nil
+	}
+	err := r.applyUnshared(ctx, p, m)
+	if errors.Is(err, unix.ELOOP) || errors.Is(err, unix.EXDEV) {
+		return obstacle("give the target the same layout, or choose another host", "a symbolic link or a mount is in the way on the target: %v", err)
+	}
+	return err
+}
+
+func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error {
+	var act func(*place, spot, message) error
+	switch m.op {
+	case opRefuse:
+		return &Obstacle{Reason: m.other, Remedy: strings.Join(m.names, " ")}
+	case opAncestor:
+		return r.makeAncestor(p, m)
+	case opExpect:
+		return p.expect(m.names)
+	case opSame:
+		return r.checkSame(ctx, p, m)
+	case opRemove:
+		return unlessDisplaced(p.at(m.path, func(s spot) error { return r.clear(p, s) }))
+	case opDir:
+		act = r.makeDir
+	case opNode:
+		act = r.makeNode
+	case opLink:
+		act = r.makeLink
+	case opFile:
+		act = r.openFile
+	default:
+		return malformed(m)
+	}
+	return p.at(m.path, func(s spot) error { return act(p, s, m) })
+}
+
+func (r *Receiver) begin(history []string) error {
+	if err := Sweep(r.task.Ledger.dir()); err != nil {
+		return fmt.Errorf("clear up after an earlier move: %w", err)
+	}
+	record, err := r.task.Ledger.read()
+	if r.history = history; slices.Contains(history, record.token) {
+		r.left = record.left
+	}
+	return err
+}
+
+// resolve follows the links in as much of an absolute path as exists.
+func resolve(path string) (string, error) {
+	found, err := filepath.EvalSymlinks(path)
+	if dir := filepath.Dir(path); absent(err) && dir != path {
+		found, err = resolve(dir)
+		found = filepath.Join(found, filepath.Base(path))
+	}
+	return found, err
+}
+
+func (r *Receiver) addPlace(m message) (err error) {
+	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags}
+	if isProgram := r.task.Recorder != nil; isProgram != p.flags.has(flagProgram) || isProgram && p.flags.has(flagPrivate) {
+		return malformed(m)
+	}
+	if p.flags.has(flagPrivate) {
+		p.root, err = r.privateRoot(m.path)
+	} else if !isAbsolute(m.path) || json.Unmarshal(m.data, &p.proof) != nil {
+		err = malformed(m)
+	} else {
+		err = r.locate(p)
+	}
+	if err == nil {
+		r.places = append(r.places, p)
+	}
+	return err
+}
+
+func (r *Receiver) privateRoot(key string) (root, error) {
+	trees, err := r.trees()
+	if err != nil {
+		return root{}, err
+	}
+	i := slices.IndexFunc(trees, func(t Tree) bool { return t.Key == key && t.Kind != Bind })
+	if i < 0 {
+		return root{}, fmt.Errorf("the target has no place for the container's files %.200q", key)
+	}
+	return trees[i].root()
+}
+
+// locate finds a region among the machine's files, and whether they are the source's.
+func (r *Receiver) locate(p *place) (err error) {
+	if !p.flags.has(flagProgram) { // the runtime will follow its links too
+		if p.path, err = resolve(p.given); err != nil {
+			return err
+		}
+	}
+	if p.shared, err = p.proof.holds(p.path, r.mounts); err != nil {
+		return err
+	}
+	if p.shared {
+		bell, err := p.proof.ring(p.path)
+		if bell != nil {
+			r.bells = append(r.bells, bell)
+		}
+		return err
+	}
+	// Both machines may show one directory in two places. It is filled once.
+	p.shared = slices.ContainsFunc(r.places, func(other *place) bool {
+		if other.flags != p.flags || other.proof.Dev != p.proof.Dev || other.proof.Ino != p.proof.Ino {
+			return false
+		}
+		a, _ := lstat(other.path)
+		b, err := lstat(p.path)
+		return err == nil && a.inode == b.inode
+	})
+	return nil
+}
+
+// checkMounts fails if the task would see a mount that it does not see on the source. A program sees them all, so only
+// those count that hide a directory that it uses.
+func (r *Receiver) checkMounts(p *place, m message) error {
+	table, err := r.mounts()
+	for _, point := range table.under(p.path) {
+		if !slices.Contains(m.names, point) && (!p.flags.has(flagProgram) || within(m.other, point)) {
+			return obstacle("unmount it, or choose another host", "only the target has a file system mounted at %s", filepath.Join(p.path, point))
+		}
+	}
+	return err
+}
+
+func (p *place) expect(names []string) error {
+	for _, name := range names {
+		if _, err := lstat(filepath.Join(p.path, name)); err != nil {
+			return obstacle(remedyInstall, "the program reads files in %s, and the target lacks %s there", p.path, name)
+		}
+	}
+	return nil
+}
+
+func (r *Receiver) checkSame(ctx context.Context, p *place, m message) error {
+	err := p.at(m.path, func(s spot) error {
+		now, err := s.stat()
+		if err != nil {
+			return err
+		} else if !now.isRegular() || now.size != m.size {
+			return differs(s.path)
+		}
+		f, err := s.open(unix.O_RDONLY)
+		if err != nil {
+			return err
+		}
+		sum, err := hashOf(ctx, f)
+		if err := errors.Join(err, f.Close()); err != nil {
+			return err
+		} else if !bytes.Equal(sum, m.data) {
+			return differs(s.path)
+		}
+		r.arrived[s.path] = &arrived{place: p, rel: m.path, attrs: now.attrs, borrowed: new(stampOf(now))}
+		return nil
+	})
+	if absent(err) {
+		return obstacle(remedyInstall, "the target lacks %s, which the task reads", filepath.Join(p.path, m.path))
+	}
+	return err
+}
+
+func differs(path string) error {
+	return obstacle(remedyInstall, "the task reads %s, and the target's differs", path)
+}
+
+func inTheWay(path string) error { return occupied(path) }
+
+func occupied(path string) *Obstacle {
+	return obstacle(remedyClear, "the target has another %s, which is not the task's", path)
+}
+
+func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+
+func (r *Receiver) endRound(final bool) error {
+	for _, dir := range r.unchecked {
+		if err := dir.at(func(s spot) error { return s.each(func(child spot) error { return r.clearExtra(dir.place, child) }) }); err != nil {
+			return err
+		}
+	}
+	for _, path := range slices.Backward(sortedKeys(r.touched)) {
+		dir := r.touched[path]
+		if err := dir.at(func(s spot) error { return s.setAttrs(dir.attrs) }); err != nil {
+			return err
+		}
+		r.unsynced[path] = dir.at
+	}
+	clear(r.unchecked)
+	clear(r.touched)
+	if err := r.checkBorrowed(); err != nil {
+		return err
+	}
+	if final {
+		if err := r.task.Recorder.inherit(r.notes); err != nil {
+			return err
+		}
+	}
+	if final && r.journal.file != nil {
+		if err := r.journal.add(message{op: opPlaced}); err != nil {
+			return err
+		}
+	}
+	return r.sync(final)
+}
+
+// checkBorrowed fails if a file that the machine had is no longer the task's equal, or may go away.
+func (r *Receiver) checkBorrowed() error {
+	arriving := sync.OnceValues(r.task.Ledger.arriving)
+	for path, a := range r.arrived {
+		if a.borrowed == nil || a.attrs.isDir() || a.attrs.isSocket() {
+			continue
+		}
+		if others, err := arriving(); err != nil {
+			return err
+		} else if others[path] {
+			return obstacle(remedyRetry, "another task is bringing %s to the target", path)
+		}
+		if now, err := lstat(path); err != nil || stampOf(now) != *a.borrowed {
+			return obstacle(remedyRetry, "%s changed on the target during the move", path)
+		}
+	}
+	return nil
+}
+
+// Complete reports whether every file has arrived.
+func (r *Receiver) Complete() bool { return r.complete }
+
+// Keep ends an arrival whose task now runs here.
+func (r *Receiver) Keep() (err error) {
+	if r.journal.file != nil {
+		err = r.task.Ledger.write(record{history: r.history})
+	}
+	return errors.Join(err, r.journal.end(keep), r.close())
+}
+
+// Discard ends one whose task has not run here. The machine's files are as they were. Private trees are left to their runtime.
+func (r *Receiver) Discard() error { return errors.Join(r.close(), r.journal.end(undo)) }
+
+func (r *Receiver) close() (err error) {
+	if r.file != nil && r.file.file != nil {
+		err = r.file.file.Close()
+	}
+	for _, bell := range r.bells {
+		err = errors.Join(err, bell.Close())
+	}
+	r.file, r.bells = nil, nil
+	return err
+}

@@ -1,0 +1,469 @@
+package files
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// A use is what a program has done to a name.
+type use uint8
+
+const (
+	read    use = 1 << iota
+	changed     // it has opened it for writing, or made, removed, renamed or truncated it, or set its attributes
+	made        // and nothing had that name before
+	brought     // on another machine, which may still have such a file
+)
+
+func (u use) has(other use) bool { return u&other != 0 }
+
+const (
+	// Only a mark on a whole file system shows a name's changes, or a truncation by path. So each recorder hears of the
+	// whole machine's, and the kernel gives a process id only to those of its own PID namespace.
+	changeEvents = unix.FAN_MODIFY | unix.FAN_ATTRIB | unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE
+	// These are marked on mounts, which are the task's own.
+	openEvents = unix.FAN_OPEN | unix.FAN_CLOSE_WRITE
+	// nap lets the kernel merge events, and so bounds what a busy file costs.
+	nap = 100 * time.Millisecond
+	// maxNames bounds a directory's record, unless it is a common one. Beyond that, every name in it counts as used.
+	maxNames = 4096
+)
+
+// A Recorder notes every file that the processes of this PID namespace open or change. It must be in its first process,
+// which has a mount namespace of its own, and whose own doings are left out.
+type Recorder struct {
+	dir    string   // the machine's, in which nothing is a task's
+	task   string   // its name among the machine's recorders
+	proc   *os.File // the machine's procfs
+	events *os.File // nil if the kernel gave none
+	self   int32
+
+	socket   string // its name, which no other has had
+	listener *net.UnixListener
+
+	mu       sync.Mutex
+	broken   error
+	mounts   map[mountKey]*watchedMount
+	dirs     map[dirKey]*dirRecord
+	names    int
+	pruneAt  int
+	buf      []byte
+	eventsFD int
+}
+
+type mountKey struct {
+	id           int
+	major, minor int
+	point        string
+}
+
+type watchedMount struct {
+	*mountinfo.Info
+	system [8]byte
+	// blind says why it is not watched.
+	blind error
+}
+
+// A dirKey is a file system's id and a directory's handle, which outlast a rename.
+type dirKey struct {
+	system [8]byte
+	kind   int32
+	handle string
+}
+
+type dirRecord struct {
+	names map[string]use // "." is the directory itself, and anyName stands for all
+}
+
+const anyName = "\x01*"
+
+var errMarking = errors.New("its server has not answered")
+
+// Record begins to record, before the program starts or is restored. /proc must still be the machine's. dir is the
+// machine's directory, and task names the program among those of that machine.
+//
+// If the kernel cannot watch a file system, the program can move only to a machine that shares it.
+func Record(dir, task string) (*Recorder, error) {
+	dir, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &Recorder{
+		dir: dir, task: task, socket: rand.Text(), self: int32(os.Getpid()), mounts: map[mountKey]*watchedMount{}, dirs: map[dirKey]*dirRecord{},
+		pruneAt: maxNames, buf: make([]byte, 16<<10),
+	}
+	if r.proc, err = os.OpenFile("/proc", unix.O_PATH, 0); err != nil {
+		return nil, err
+	}
+	const how = unix.FAN_CLOEXEC | unix.FAN_NONBLOCK | unix.FAN_UNLIMITED_QUEUE | unix.FAN_REPORT_DFID_NAME
+	// The files' own ids keep the removal of one from being merged with the making of the next. They need Linux 5.17.
+	if r.eventsFD, err = unix.FanotifyInit(how|unix.FAN_REPORT_FID|unix.FAN_REPORT_TARGET_FID, 0); errors.Is(err, unix.EINVAL) {
+		r.eventsFD, err = unix.FanotifyInit(how, 0)
+	}
+	if errors.Is(err, unix.EMFILE) {
+		r.broken = errors.New("the machine had reached fs.fanotify.max_user_groups")
+	} else if r.broken = os.NewSyscallError("fanotify_init", err); err == nil {
+		r.events = os.NewFile(uintptr(r.eventsFD), "fanotify")
+		go r.follow()
+	}
+	table, err := unix.Open("/proc/self/mountinfo", unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, os.NewSyscallError("open /proc/self/mountinfo", err)
+	}
+	mounts, err := readMounts()
+	if err != nil {
+		return nil, err
+	}
+	r.watch(mounts)
+	go r.followMounts(table)
+	return r, r.serve()
+}
+
+// machineProc returns the procfs that shows all the machine's processes.
+func (r *Recorder) machineProc() string {
+	if r == nil {
+		return "/proc"
+	}
+	return fdPath(int(r.proc.Fd()))
+}
+
+func (r *Recorder) follow() {
+	conn, err := r.events.SyscallConn()
+	for ; err == nil; time.Sleep(nap) {
+		err = conn.Read(func(uintptr) bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return r.drain()
+		})
+	}
+}
+
+func (r *Recorder) followMounts(table int) {
+	for {
+		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); err != nil {
+			continue
+		}
+		if mounts, err := readMounts(); err == nil { // or a move finds the new ones
+			r.watch(mounts)
+		}
+		time.Sleep(nap)
+	}
+}
+
+// ignores reports whether a mount holds nothing of a program's.
+func (r *Recorder) ignores(m *mountinfo.Info) bool {
+	return isKernels(m) || within(m.Mountpoint, r.dir) || within(m.Mountpoint, "/sys") || within(m.Mountpoint, "/proc")
+}
+
+// watch marks the mounts that are new, and forgets those that have gone.
+func (r *Recorder) watch(table mountTable) {
+	r.mu.Lock()
+	old := r.mounts
+	r.mounts = make(map[mountKey]*watchedMount, len(old))
+	var remote sync.WaitGroup
+	for _, info := range table {
+		key := mountKey{info.ID, info.Major, info.Minor, info.Mountpoint}
+		if r.ignores(info) {
+			continue
+		}
+		if r.mounts[key] = old[key]; old[key] != nil {
+			continue
+		}
+		m := &watchedMount{Info: info, blind: errMarking}
+		if r.mounts[key] = m; !isRemote(info) {
+			if m.system, m.blind = r.mark(info); errors.Is(m.blind, errHidden) {
+				delete(r.mounts, key)
+			}
+			continue
+		}
+		remote.Go(func() {
+			system, err := r.mark(info)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			m.system, m.blind = system, err
+		})
+	}
+	r.mu.Unlock()
+	marked := make(chan struct{})
+	go func() { remote.Wait(); close(marked) }()
+	select {
+	case <-marked:
+	case <-time.After(time.Second): // a dead server must not keep every program from starting
+	}
+}
+
+var errHidden = errors.New("another mount hides it")
+
+func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
+	var s unix.Statfs_t
+	if !shown(m) {
+		return system, errHidden
+	} else if err := unix.Statfs(m.Mountpoint, &s); err != nil {
+		return system, os.NewSyscallError("statfs", err)
+	}
+	binary.NativeEndian.PutUint32(system[:], uint32(s.Fsid.Val[0]))
+	binary.NativeEndian.PutUint32(system[4:], uint32(s.Fsid.Val[1]))
+	if r.events == nil {
+		return system, r.broken
+	}
+	if handle, _, err := unix.NameToHandleAt(atCwd, m.Mountpoint, 0); err != nil || handle.Size() == 0 {
+		return system, fmt.Errorf("%s has no file handles", m.FSType)
+	}
+	err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, openEvents, atCwd, m.Mountpoint)
+	if err == nil && !isReadOnly(m) {
+		err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changeEvents|unix.FAN_ONDIR, atCwd, m.Mountpoint)
+	}
+	return system, os.NewSyscallError("fanotify_mark", err)
+}
+
+// drain takes in the events that are queued now, and reports whether there were any.
+func (r *Recorder) drain() bool {
+	if r.events == nil {
+		return false
+	}
+	// The kernel counts each event as its header. A busy machine would never leave the queue empty.
+	queued, _ := unix.IoctlGetInt(r.eventsFD, unix.TIOCINQ)
+	for left := queued / unix.FAN_EVENT_METADATA_LEN; left > 0; {
+		n, err := unix.Read(r.eventsFD, r.buf)
+		if errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			r.broken = os.NewSyscallError("read fanotify's events", err)
+			break
+		}
+		for events := r.buf[:n]; len(events) > 0; left-- {
+			size := binary.NativeEndian.Uint32(events)
+			r.take(events[:size])
+			events = events[size:]
+		}
+	}
+	if r.names >= r.pruneAt {
+		r.prune()
+	}
+	return queued > 0
+}
+
+func (r *Recorder) take(event []byte) {
+	mask, pid := binary.NativeEndian.Uint64(event[8:]), int32(binary.NativeEndian.Uint32(event[20:]))
+	if mask&unix.FAN_Q_OVERFLOW != 0 {
+		r.broken = errors.New("the kernel dropped some of its events")
+	}
+	if pid == 0 || pid == r.self {
+		return
+	}
+	u := read
+	if mask&(changeEvents|unix.FAN_CLOSE_WRITE) != 0 {
+		u = changed
+	}
+	if mask&unix.FAN_CREATE != 0 {
+		u |= made
+	}
+	for info := event[unix.FAN_EVENT_METADATA_LEN:]; len(info) > 0; info = info[binary.NativeEndian.Uint16(info[2:]):] {
+		if info[0] == unix.FAN_EVENT_INFO_TYPE_DFID_NAME {
+			size := binary.NativeEndian.Uint32(info[12:])
+			name, _, _ := bytes.Cut(info[20+size:], []byte{0})
+			r.add(dirKey{[8]byte(info[4:]), int32(binary.NativeEndian.Uint32(info[16:])), string(info[20 : 20+size])}, string(name), u)
+		}
+	}
+}
+
+func (r *Recorder) add(key dirKey, name string, u use) {
+	d := r.dirs[key]
+	if d == nil {
+		d = &dirRecord{names: map[string]use{}}
+		r.dirs[key] = d
+	}
+	old := d.names[name]
+	if old == 0 {
+		r.names++
+	} else if !u.has(brought) {
+		u &^= made
+	}
+	d.names[name] = old | u
+}
+
+// pathsOf returns every path that leads to a directory. Events do not say by which mount a file was reached.
+func (r *Recorder) pathsOf(key dirKey) (paths []string, err error) {
+	for _, m := range r.mounts {
+		if m.system != key.system {
+			continue
+		}
+		path, failed := m.pathOf(key)
+		if path != "" && !slices.Contains(paths, path) {
+			paths = append(paths, path)
+		} else if failed != nil && !displaced(failed) && !errors.Is(failed, unix.ESTALE) {
+			err = fmt.Errorf("find a directory that the program has used in %s: %w", m.Mountpoint, failed)
+		}
+	}
+	return paths, err
+}
+
+func (m *watchedMount) open(key dirKey) (int, error) {
+	top, err := unix.Open(m.Mountpoint, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = unix.Close(top) }()
+	return unix.OpenByHandleAt(top, unix.NewFileHandle(key.kind, []byte(key.handle)), unix.O_PATH|unix.O_CLOEXEC)
+}
+
+// pathOf returns nothing if the directory is outside the mount, hidden, or removed.
+func (m *watchedMount) pathOf(key dirKey) (string, error) {
+	fd, err := m.open(key)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	path, err := os.Readlink(fdPath(fd))
+	if err != nil {
+		return "", err
+	}
+	dir, err := statAt(fd, "", unix.AT_EMPTY_PATH)
+	if there, missing := lstat(path); err != nil || missing != nil || there.inode != dir.inode {
+		return "", err
+	}
+	return path, nil
+}
+
+// prune forgets what no move needs to know.
+func (r *Recorder) prune() {
+	r.names = 0
+	for key, d := range r.dirs {
+		if paths, err := r.pathsOf(key); len(paths) > 0 {
+			d.prune(paths)
+		} else if err == nil && r.removed(key) {
+			clear(d.names)
+		}
+		if r.names += len(d.names); len(d.names) == 0 {
+			delete(r.dirs, key)
+		}
+	}
+	r.pruneAt = max(2*r.names, maxNames)
+}
+
+// removed tells a directory that has gone from one that was being renamed while its path was sought.
+func (r *Recorder) removed(key dirKey) bool {
+	for _, m := range r.mounts {
+		if m.system != key.system {
+			continue
+		}
+		fd, err := m.open(key)
+		if displaced(err) { // the mount is of one file, or has gone
+			continue
+		} else if err != nil {
+			return errors.Is(err, unix.ESTALE)
+		}
+		dir, err := statAt(fd, "", unix.AT_EMPTY_PATH)
+		_ = unix.Close(fd)
+		return err == nil && dir.links == 0
+	}
+	return true
+}
+
+func (d *dirRecord) prune(paths []string) {
+	common, systems, crowded := slices.ContainsFunc(paths, isCommon), slices.ContainsFunc(paths, isSystems), len(d.names) > maxNames
+	for name, u := range d.names {
+		if name == "." || name == anyName {
+			continue
+		}
+		_, err := lstat(filepath.Join(paths[0], name))
+		switch gone := absent(err); {
+		case !u.has(changed) && (gone || systems), gone && common && u.has(made) && !u.has(brought):
+		case common:
+			continue
+		case gone:
+			d.names["."] |= changed
+		case crowded:
+			d.names[anyName] |= u &^ made
+		default:
+			continue
+		}
+		delete(d.names, name)
+	}
+}
+
+// A history is what a program has done to files so far.
+type history struct {
+	// dirs has the names in each directory, by every path that leads there.
+	dirs map[string]usedDir
+	// blind are the writable mounts that could not be watched.
+	blind []watchedMount
+}
+
+type usedDir struct {
+	names           map[string]use
+	common, systems bool
+}
+
+// snapshot is complete if the program has stopped.
+func (r *Recorder) snapshot(table mountTable) (h history, err error) {
+	r.watch(table)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drain()
+	h.dirs = map[string]usedDir{}
+	for key, d := range r.dirs {
+		paths, err := r.pathsOf(key)
+		if err != nil {
+			return h, err
+		}
+		if slices.ContainsFunc(paths, func(path string) bool { return within(path, r.dir) || filepath.Base(path) == cacheDir }) {
+			delete(r.dirs, key)
+			continue
+		}
+		common, systems := slices.ContainsFunc(paths, isCommon), slices.ContainsFunc(paths, isSystems)
+		for _, path := range paths {
+			maps.DeleteFunc(d.names, func(name string, u use) bool { return systems && !u.has(changed) || isCache(path, name) })
+			h.dirs[path] = usedDir{maps.Clone(d.names), common, systems}
+		}
+		if len(d.names) == 0 {
+			delete(r.dirs, key)
+		}
+	}
+	for _, m := range r.mounts {
+		if why := cmp.Or(m.blind, r.broken); why != nil && !errors.Is(why, errHidden) && !isReadOnly(m.Info) {
+			h.blind = append(h.blind, watchedMount{Info: m.Info, blind: why})
+		}
+	}
+	return h, nil
+}
+
+// inherit adds what the program did on other machines.
+func (r *Recorder) inherit(notes map[string]map[string]use) error {
+	if r == nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for dir, names := range notes {
+		handle, mount, err := unix.NameToHandleAt(atCwd, dir, 0)
+		if absent(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind
+			continue
+		} else if err != nil {
+			return fmt.Errorf("note the program's use of %s: %w", dir, err)
+		}
+		for _, m := range r.mounts {
+			if m.ID != mount {
+				continue
+			}
+			for name, u := range names {
+				r.add(dirKey{m.system, handle.Type(), string(handle.Bytes())}, name, u|brought)
+			}
+		}
+	}
+	return nil
+}

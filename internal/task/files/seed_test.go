@@ -1,0 +1,3 @@
+package files
+
+import _ "perch.example/perch/internal/testkit/seeded"

@@ -1,0 +1,418 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/internal/base/wait"
+)
+
+const (
+	// Rounds are repeated before the freeze until one sends less than smallRound, or no less than the last.
+	maxRounds  = 8
+	smallRound = 1 << 20
+	// Before it sends over largeCopy, a source gives the target bellTime to say that it shares the files.
+	largeCopy = 8 << 20
+	bellTime  = 200 * time.Millisecond
+	// maxHistory is how many moves ago a task may have left a machine, and still know its files there.
+	maxHistory = 1024
+)
+
+// A Sender sends a task's files for one move.
+type Sender struct {
+	task    Task
+	history []string // the last token is this move's
+	seed    maphash.Seed
+	watcher watcher
+	users   *users
+
+	channels map[channelKey]*channel
+	names    map[string]*name // by path
+	files    map[fileKey]*copied
+	hashed   map[string]status // files that the target must have its own of
+	noted    map[[2]string]use // by directory and name
+
+	recording sync.WaitGroup
+	recordErr error
+	recorded  bool
+}
+
+// A channel is a region that the target has been told of.
+type channel struct {
+	*region
+	number   uint64
+	offer    offer
+	inMemory bool
+	// ahead says that it was announced before the freeze, so the last round has heard whether it is shared.
+	ahead bool
+	// silent says that nothing more need be sent: the target shares it, or else refuses the move.
+	silent bool
+}
+
+type channelKey struct {
+	path, given string
+	flags       flags
+}
+
+func (r *region) key() channelKey { return channelKey{r.path, r.given, r.flags} }
+
+// NewSender begins a move. It must end with Stayed or Left.
+func NewSender(task Task) *Sender {
+	return &Sender{
+		task: task, seed: maphash.MakeSeed(), channels: map[channelKey]*channel{}, names: map[string]*name{},
+		files: map[fileKey]*copied{}, hashed: map[string]status{}, noted: map[[2]string]use{},
+	}
+}
+
+// SendAhead copies the files while the task runs. It may be repeated, and each call is for one [Receiver.Receive].
+func (s *Sender) SendAhead(ctx context.Context, to io.Writer) error {
+	out := newEncoder(to)
+	for round, last := 1, uint64(0); ; round++ {
+		sent, err := s.round(ctx, out, false)
+		if err != nil {
+			return err
+		}
+		more := round < maxRounds && sent >= smallRound && (round == 1 || sent < last)
+		out.put(message{op: opEnd, flags: flagIf(more, flagMore)})
+		if err := out.flush(); err != nil || !more {
+			return err
+		}
+		last = sent
+	}
+}
+
+// Send sends what has changed since. The task's processes must have stopped or ended.
+func (s *Sender) Send(ctx context.Context, to io.Writer) error {
+	out := newEncoder(to)
+	if _, err := s.round(ctx, out, true); err != nil {
+		return err
+	}
+	out.put(message{op: opEnd, flags: flagFinal})
+	if err := out.flush(); err != nil {
+		return err
+	}
+	s.recording.Go(s.recordLeftovers) // now, since this process may not live to hear the outcome
+	return nil
+}
+
+// A pass is the state of one round.
+type pass struct {
+	*Sender
+	ctx      context.Context
+	out      *encoder
+	final    bool
+	hurried  bool // it is the last of several
+	began    time.Time
+	pids     []int
+	mounts   mountTable
+	writable map[inode]bool // has all that the task's processes hold
+	sent     uint64
+	buf      []byte
+}
+
+// begin finds the task's regions. What it learns of writers must come before any file is looked at.
+func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
+	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.history != nil, began: time.Now(), writable: map[inode]bool{}}
+	if p.pids, err = s.task.Processes(); err != nil {
+		return nil, nil, err
+	}
+	var holds []hold
+	for _, pid := range p.pids {
+		holds = append(holds, holdsOf(fmt.Sprint("/proc/", pid), false)...)
+	}
+	for _, h := range holds {
+		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
+	}
+	s.watcher.collect()
+	if p.mounts, err = readMounts(); err != nil {
+		return nil, nil, err
+	}
+	if s.history == nil {
+		record, err := s.task.Ledger.read()
+		if err != nil {
+			return nil, nil, err
+		}
+		s.history = append(record.history[max(len(record.history)-maxHistory, 0):], rand.Text())
+		out.put(message{op: opHistory, names: s.history})
+	}
+	if s.task.Recorder != nil {
+		h, err := s.task.Recorder.snapshot(p.mounts)
+		if err != nil {
+			return nil, nil, err
+		}
+		if p.hurried {
+			p.dropLateReads(h)
+		}
+		p.note(h)
+		return p, p.programRegions(h, holds), nil
+	}
+	trees, err := s.task.Trees()
+	if err == nil {
+		regions, err = regionsOf(trees, p.mounts)
+	}
+	return p, regions, err
+}
+
+func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint64, err error) {
+	p, regions, err := s.begin(ctx, out, final)
+	if err != nil {
+		return 0, err
+	}
+	var names []*name
+	var unanswered []*channel
+	for _, r := range regions {
+		c, isNew, err := p.open(r)
+		if displaced(err) && r.flags.has(flagProgram) {
+			continue
+		} else if err != nil {
+			return 0, err
+		}
+		found, err := p.list(c)
+		if isNew && !r.flags.has(flagPrivate) && sizeOf(found) > largeCopy {
+			if unanswered = append(unanswered, c); p.hurried {
+				err = obstacle(remedyRetry, "the task began to use %s during the move", r.path)
+			}
+		}
+		if err := p.refuse(c, err); err != nil {
+			return 0, err
+		}
+		names = append(names, found...)
+	}
+	if err := out.flush(); err != nil {
+		return 0, err
+	}
+	for end := time.Now().Add(bellTime); time.Now().Before(end); {
+		if unanswered = slices.DeleteFunc(unanswered, (*channel).done); len(unanswered) == 0 || !wait.For(ctx, time.Millisecond) {
+			break
+		}
+	}
+	err = p.mirror(names)
+	return p.sent, err
+}
+
+func sizeOf(names []*name) (total uint64) {
+	seen := map[inode]bool{}
+	for _, n := range names {
+		if !n.compared && !seen[n.inode] {
+			total += n.stored
+		}
+		if n.links > 1 {
+			seen[n.inode] = true
+		}
+	}
+	return total
+}
+
+// done reports whether nothing more need be sent.
+func (c *channel) done() bool {
+	c.silent = c.silent || c.offer.answered()
+	return c.silent
+}
+
+func (p *pass) put(c *channel, m message) {
+	m.region = c.number
+	p.out.put(m)
+}
+
+// open tells the target of a region, and of what it must check there in this round.
+func (p *pass) open(r *region) (c *channel, isNew bool, err error) {
+	key := r.key()
+	if c = p.channels[key]; c == nil {
+		if c, err = p.announce(r); err != nil {
+			return nil, false, err
+		}
+		p.channels[key], isNew = c, true
+	}
+	c.region = r
+	if !r.flags.has(flagPrivate | flagPartial) {
+		mounts := p.mounts.under(r.path)
+		for _, dir := range append([]string{""}, r.used...) {
+			p.put(c, message{op: opMounts, other: dir, names: mounts})
+		}
+	}
+	return c, isNew, nil
+}
+
+func (p *pass) announce(r *region) (*channel, error) {
+	top, err := lstat(r.path)
+	if err != nil {
+		return nil, err
+	}
+	mount := p.mounts.of(top)
+	c := &channel{region: r, number: uint64(len(p.channels)), ahead: !p.final, inMemory: inMemory(cmp.Or(r.upper, r.path))}
+	var proof []byte
+	if !r.flags.has(flagPrivate) {
+		if c.offer, err = newOffer(r.path, top, mount); err != nil {
+			return nil, err
+		}
+		proof, _ = json.Marshal(c.offer.proof)
+	}
+	p.put(c, message{op: opRegion, flags: r.flags, path: r.given, data: proof})
+	for _, a := range r.aliases {
+		p.put(c, message{op: opAlias, path: a.rel, other: a.given})
+	}
+	switch {
+	case r.flags.has(flagPrivate):
+		return c, nil
+	case r.refusal != nil:
+		return c, p.refuse(c, r.refusal)
+	case isRemote(mount):
+		return c, p.refuse(c, obstacle(remedyMount, "%s is on %s storage, and the target cannot prove that it has the same", r.given, mount.FSType))
+	}
+	above := ancestors(r.given)
+	if r.flags.has(flagPartial) && r.given != "/" {
+		above = append(above, r.given)
+	}
+	for _, dir := range above {
+		if s, err := stat(dir); err == nil {
+			p.put(c, message{op: opAncestor, path: dir, attrs: s.attrs})
+		}
+	}
+	for names := range slices.Chunk(r.others, 1024) {
+		p.put(c, message{op: opExpect, names: names})
+	}
+	return c, nil
+}
+
+// refuse leaves a failure in the machine's files to the target, where it does not count if they are shared.
+func (p *pass) refuse(c *channel, err error) error {
+	if err := cmp.Or(context.Cause(p.ctx), p.out.err); err != nil {
+		return err
+	}
+	if err == nil || c.flags.has(flagPrivate) {
+		return err
+	}
+	o, ok := errors.AsType[*Obstacle](err)
+	if !ok {
+		o = obstacle(remedyRetry, "the source cannot read the task's files: %v", err)
+	}
+	p.put(c, message{op: opRefuse, other: o.Reason, names: []string{o.Remedy}})
+	c.silent = true
+	return nil
+}
+
+// list returns what is to be mirrored of a region.
+func (p *pass) list(c *channel) (names []*name, err error) {
+	if c.done() {
+		return nil, nil
+	}
+	entries, err := c.scan()
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		n := &name{entry: e, channel: c, mine: !c.flags.has(flagReadOnly)}
+		if c.uses != nil {
+			n.use = c.uses(e.path)
+			if n.mine = n.use.has(changed); e.mode == 0 && (!n.mine || n.use&(made|brought) == made) {
+				continue // it is no file that the program has removed
+			}
+			n.compared = c.flags.has(flagPartial) && !n.mine && e.isRegular() && (e.size > maxCopiedInput || isSystems(e.path))
+		}
+		if e.pinned && n.mine {
+			return nil, obstacle("clear that with chattr", "%s is immutable or append-only, which a move does not keep", e.path)
+		}
+		names = append(names, n)
+	}
+	contested := func(n *name) bool {
+		_, held := p.writable[n.inode]
+		return n.isRegular() && !n.compared && (n.mine || held)
+	}
+	if !c.exclusive || c.flags.has(flagPartial) && !slices.ContainsFunc(names, contested) {
+		return names, nil
+	}
+	return p.withoutOthers(c, names)
+}
+
+// withoutOthers fails if a copy would part the task from another that uses its files. It leaves out the files that others
+// keep in a program's directory. The freeze does not wait for a new look at every process.
+func (p *pass) withoutOthers(c *channel, names []*name) (_ []*name, err error) {
+	if p.users == nil {
+		if p.users, err = p.task.findUsers(p.pids); err != nil {
+			return nil, err
+		}
+	}
+	if !c.flags.has(flagProgram) {
+		if who := p.users.mounter(c.path, c.flags.has(flagReadOnly)); who != "" {
+			return nil, obstacle(remedyShare, "%s also uses %s", who, c.path)
+		}
+	}
+	kept := names[:0]
+	for _, n := range names {
+		who := p.users.rival(n.path, n.status, n.mine)
+		if who == "" {
+			kept = append(kept, n)
+		} else if c.uses == nil || n.use != 0 {
+			return nil, obstacle(remedyShare, "%s also uses %s", who, n.path)
+		}
+	}
+	return kept, nil
+}
+
+// leftovers returns the machine's files that the task has taken with it.
+func (s *Sender) leftovers() (all []*name) {
+	for _, n := range s.names {
+		if n.mode != 0 && !n.channel.flags.has(flagPrivate|flagReadOnly) && !n.channel.silent {
+			all = append(all, n)
+		}
+	}
+	return all
+}
+
+func (s *Sender) recordLeftovers() {
+	left := map[string]stamp{}
+	for _, n := range s.leftovers() {
+		left[n.path] = stampOf(n.status)
+	}
+	if last := len(s.history) - 1; len(left) > 0 {
+		s.recorded, s.recordErr = true, s.task.Ledger.write(record{history: s.history[:last], token: s.history[last], left: left})
+	}
+}
+
+// Stayed ends a move that has aborted.
+func (s *Sender) Stayed() error {
+	err := s.close()
+	if s.recorded {
+		err = errors.Join(err, s.task.Ledger.write(record{history: s.history[:len(s.history)-1]}))
+	}
+	return err
+}
+
+// Left ends a move after which the task does not run here. If it certainly runs at the target, the temporary files that a
+// program had made are removed. All others stay, and a move back replaces them.
+func (s *Sender) Left(certainly bool) error {
+	s.recording.Wait()
+	var err error
+	for _, n := range s.leftovers() {
+		temporary := n.use.has(made) && n.isRegular() && (n.channel.inMemory || isTemporary(filepath.Dir(n.path)))
+		if certainly && s.recorded && temporary && n.channel.ahead {
+			err = errors.Join(err, n.channel.at(n.rel, func(at spot) error {
+				if now, err := at.stat(); err != nil || stampOf(now) != stampOf(n.status) {
+					return nil
+				}
+				return at.remove(false)
+			}))
+		}
+	}
+	return errors.Join(err, s.close())
+}
+
+func (s *Sender) close() error {
+	s.recording.Wait()
+	s.watcher.close()
+	err := s.recordErr
+	for _, c := range s.channels {
+		err = errors.Join(err, c.offer.withdraw())
+	}
+	return err
+}

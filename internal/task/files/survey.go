@@ -1,0 +1,127 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"perch.example/perch/internal/base/packed"
+)
+
+// A Survey tells beforehand what moving a task's files would take.
+type Survey struct {
+	// Size is what a target that shares nothing but remote storage needs.
+	Size
+	// Obstacles hold for every target.
+	Obstacles []*Obstacle
+	// Needs is for [CheckTarget].
+	Needs []byte
+}
+
+// A claim is a path that a target must share, or else have free. With a refusal, it must share it.
+type claim struct {
+	path    string
+	inode   // of the directory that holds it, which outlasts a rename; with a refusal, its own
+	size    int64
+	refusal Obstacle
+}
+
+// Look surveys a running task's files, and changes nothing. Needs gets as many claims as fit in maxNeeds bytes, the
+// weightiest first. A move checks them all before the freeze.
+func Look(ctx context.Context, task Task, maxNeeds int) (survey Survey, err error) {
+	p, regions, err := NewSender(task).begin(ctx, newEncoder(io.Discard), false)
+	if o, ok := errors.AsType[*Obstacle](err); ok {
+		return Survey{Obstacles: []*Obstacle{o}}, nil
+	} else if err != nil {
+		return survey, err
+	}
+	var claims []claim
+	for _, r := range regions {
+		found, err := p.survey(r, &survey)
+		if err := cmp.Or(context.Cause(ctx), unlessDisplaced(err)); err != nil {
+			return survey, err
+		}
+		claims = append(claims, found...)
+	}
+	if len(claims) == 0 {
+		return survey, nil
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int {
+		return cmp.Or(cmp.Compare(len(b.refusal.Reason), len(a.refusal.Reason)), cmp.Compare(b.size, a.size))
+	})
+	boot, err := bootID()
+	survey.Needs = packed.AppendUints(nil, uint64(crc32.ChecksumIEEE([]byte(boot))))
+	for _, c := range claims {
+		more := appendString(appendString(appendString(packed.AppendUints(survey.Needs, c.dev, c.ino, uint64(c.size)), c.path), c.refusal.Reason), c.refusal.Remedy)
+		if len(more) <= maxNeeds {
+			survey.Needs = more
+		}
+	}
+	return survey, err
+}
+
+func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
+	top, err := lstat(r.path)
+	private := r.flags.has(flagPrivate)
+	if err != nil || !private && isRemote(p.mounts.of(top)) {
+		return nil, err
+	} else if r.refusal != nil {
+		return []claim{{r.given, top.inode, 0, *r.refusal}}, nil
+	}
+	names, err := p.list(&channel{region: r})
+	if o, ok := errors.AsType[*Obstacle](err); ok && private {
+		survey.Obstacles = append(survey.Obstacles, o)
+		return nil, nil
+	} else if ok {
+		return []claim{{r.given, top.inode, 0, *o}}, nil
+	}
+	if inMemory(cmp.Or(r.upper, r.path)) {
+		survey.Memory += sizeOf(names)
+	} else {
+		survey.Disk += sizeOf(names)
+	}
+	dirs := map[string]status{}
+	for _, n := range names {
+		if !private && n.mine && n.isRegular() {
+			dir := filepath.Dir(n.path)
+			if _, known := dirs[dir]; !known {
+				dirs[dir], _ = lstat(dir)
+			}
+			claims = append(claims, claim{path: filepath.Join(r.given, n.rel), inode: dirs[dir].inode, size: n.size})
+		}
+	}
+	return claims, err
+}
+
+// CheckTarget returns what on this machine is certainly in the way of the task whose survey had those needs.
+func CheckTarget(ledger Ledger, needs []byte) (obstacles []*Obstacle, err error) {
+	if len(needs) == 0 {
+		return nil, nil
+	}
+	record, err := ledger.read()
+	boot, bootErr := bootID()
+	r := packed.NewReader(needs)
+	sameKernel := r.Uint() == uint64(crc32.ChecksumIEEE([]byte(boot)))
+	arriving, _ := lstat(string(ledger) + journalSuffix) // then what is there may be its own, from a move that is ending
+	for r.Len() > 0 && r.Err() == nil {
+		c := claim{inode: inode{r.Uint(), r.Uint()}, size: int64(r.Uint()), path: string(r.Blob()), refusal: Obstacle{string(r.Blob()), string(r.Blob())}}
+		path, _ := resolve(c.path)
+		there, missing := lstat(path)
+		proved := there
+		if c.refusal.Reason == "" {
+			proved, _ = lstat(filepath.Dir(path))
+		}
+		switch {
+		case r.Err() != nil, sameKernel && proved.inode == c.inode:
+		case c.refusal.Reason != "":
+			obstacles = append(obstacles, &c.refusal)
+		case missing == nil && there.size != 0 && there.size != c.size && record.left[path] != stampOf(there) && arriving.mode == 0:
+			obstacles = append(obstacles, occupied(c.path))
+		}
+	}
+	return obstacles, errors.Join(err, bootErr, r.Err())
+}
