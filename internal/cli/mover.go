@@ -20,11 +20,12 @@ import (
 const criuMover = "criu"
 
 // moverOptions say how a host's tasks change machines.
-type moverOptions struct{ mover, logDir string }
+type moverOptions struct{ mover, logDir, dataDir string }
 
 func (o *moverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.mover, "mover", "", "what moves processes between machines: criu, or the `socket` of a resident mover")
 	flags.StringVar(&o.logDir, "task-log-dir", "/var/log/perch", "the `directory` for the output of tasks that CRIU has restored")
+	flags.StringVar(&o.dataDir, "task-data-dir", "/var/lib/perch-tasks", "the `directory` for records of the files that tasks bring and leave")
 }
 
 // check reports what would keep the mover from working, and warns of what would slow it. It changes nothing.
@@ -44,7 +45,7 @@ func (o *moverOptions) check(ctx context.Context, namespaces host.Namespaces, wa
 	for _, warning := range warnings {
 		warn(warning)
 	}
-	return cmp.Or(err, checkDirectory("task-log-dir", o.logDir))
+	return cmp.Or(err, checkDirectory("task-log-dir", o.logDir), checkDirectory("task-data-dir", o.dataDir))
 }
 
 // open returns the mover, or nil if there is none.
@@ -53,7 +54,11 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 	case "":
 		return nil, nil
 	case criuMover:
-		m, err := supervisor.NewMover(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())), o.logDir, n.cluster.Dir(), n.logger)
+		dir = cmp.Or(dir, netns.DefaultDir(n.cluster.ID()))
+		m, err := supervisor.NewMover(dir, o.logDir, n.cluster.Dir(), n.logger)
+		if err == nil {
+			err = m.KeepLedgers(dir, o.dataDir)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("start the CRIU mover: %w", err)
 		}

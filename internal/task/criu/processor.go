@@ -62,4 +62,4 @@ func (processor) ReceiveAhead(_ context.Context, _ []Tree, from io.Reader) error
 func (processor) Send(context.Context, []Tree, io.Writer) error    { return nil }
 func (processor) Receive(context.Context, []Tree, io.Reader) error { return nil }
 func (processor) Keep() error                                      { return nil }
-func (processor) Discard() error                                   { return nil }
+func (processor) Discard(mover.Fate) error                         { return nil }

@@ -90,5 +90,5 @@ type Carrier interface {
 	// Keep says that this machine's copy runs: the target's after a move, or the source's after an abort.
 	Keep() error
 	// Discard says that this machine's copy has ended, perhaps with no move at all. Both may be repeated.
-	Discard() error
+	Discard(fate mover.Fate) error
 }

@@ -55,11 +55,11 @@ func (r *Recorder) serve() error {
 }
 
 // Close says that the program uses no file here any more.
-func (r *Recorder) Close() error {
-	if err := r.listener.Close(); err != nil {
-		return nil // it has been closed before
+func (r *Recorder) Close() {
+	if r != nil {
+		_ = r.listener.Close()
+		_ = os.Remove(filepath.Join(r.dir, "files", r.socket)) // or the next to ask does
 	}
-	return os.RemoveAll(filepath.Join(r.dir, "files", r.socket))
 }
 
 func (r *Recorder) answer(conn net.Conn) {

@@ -1,12 +1,77 @@
 package supervisor
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
 	"path/filepath"
+	"strconv"
 
 	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/files"
+	"perch.example/perch/mover"
 )
 
 // pipeline returns a workload's mover, with all that travels beside its images.
 func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
-	return criu.NewPipeline(filepath.Join(scratch, "images"), w)
+	task := files.Task{Recorder: s.recorder}
+	if container, ok := w.(interface{ Files() ([]files.Tree, error) }); ok {
+		task.Trees = container.Files
+	}
+	var carriers []criu.Carrier
+	if task.Recorder != nil || task.Trees != nil {
+		carriers = append(carriers, criu.CarryFiles(func() (_ files.Task, err error) {
+			task.Ledger, err = ledgerOf(s.Task)
+			return task, err
+		}))
+	}
+	return criu.NewPipeline(filepath.Join(scratch, "images"), w, carriers...)
+}
+
+// recordFiles is for a program that can move. It must run while /proc is still the machine's.
+func (s *supervisor) recordFiles() (err error) {
+	if s.Kind != programKind {
+		return nil
+	}
+	if s.recorder, err = files.Record(s.Task.Dir, s.Task.ID.String()); err != nil {
+		return fmt.Errorf("record which files the program uses: %w", err)
+	}
+	return nil
+}
+
+// ledgersLink tells a machine's supervisors, which `perch run` starts too, where its agents keep the records of files.
+func ledgersLink(dir string) string { return filepath.Join(dir, "ledgers") }
+
+func ledgerOf(t mover.Task) (files.Ledger, error) {
+	dir, err := os.Readlink(ledgersLink(t.Dir))
+	if err != nil {
+		return "", fmt.Errorf("the agent is too old to carry the task's files: %w", err)
+	}
+	return files.Ledger(filepath.Join(dir, strconv.FormatUint(uint64(t.ID), 16))), nil
+}
+
+// KeepLedgers has the machine whose directory is dir keep its records of tasks' files in dataDir. It clears up after the
+// arrivals that a crash has cut short.
+func (m *Mover) KeepLedgers(dir, dataDir string) error {
+	// Machines that share a disk may share dataDir too.
+	ledgers, err := filepath.Abs(filepath.Join(dataDir, fmt.Sprintf("files-%08x", crc32.ChecksumIEEE([]byte(dir)))))
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(files.Sweep(ledgers), files.Forget(ledgers)); err != nil {
+		m.logger.Error("cannot clear up the files of earlier moves", "err", err)
+	}
+	fresh := fmt.Sprint(ledgersLink(dir), ".", os.Getpid())
+	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, ledgersLink(dir)))
+}
+
+// recoverFiles ends an arrival whose supervisor has died.
+func (m *Mover) recoverFiles(t mover.Task) {
+	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived
+		if err := ledger.Recover(); err != nil {
+			m.logger.Error("cannot clear up the files of a move", "task", t.ID, "err", err)
+		}
+	}
 }

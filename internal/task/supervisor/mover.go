@@ -123,6 +123,11 @@ func onGoroutine(f func() error) error {
 func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) (pid int, err error) {
 	// Machines that share a disk may share logDir too.
 	s.Disk = filepath.Join(m.logDir, fmt.Sprintf("%x-%08x.files", uint64(s.Task.ID), crc32.ChecksumIEEE([]byte(s.Task.Dir))))
+	if output != nil {
+		if s.Log, err = filepath.Abs(output.Name()); err != nil {
+			return 0, err
+		}
+	}
 	cmd, err := s.command()
 	if err != nil {
 		return 0, err
@@ -237,6 +242,7 @@ func (m *Mover) Resume(ctx context.Context, t mover.Task) error {
 // Discard implements mover.Mover.
 func (m *Mover) Discard(ctx context.Context, t mover.Task) error {
 	m.unwatch(t.ID, nil)
+	defer m.recoverFiles(t)
 	restored, err := os.ReadFile(containerNote(t))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -7,6 +7,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,7 @@ import (
 // A relay joins a workload's pipes to the supervisor's own input and output.
 type relay struct {
 	output sync.WaitGroup
+	log    taskLog
 	lost   atomic.Bool // some input could not be read, or some output written
 	settle func()      // advances the input's offset by what was read, if it is a file
 }
@@ -41,7 +43,7 @@ func (r *relay) outputTo(to *os.File) (*os.File, error) {
 	from, theirs, err := os.Pipe()
 	if err == nil {
 		r.output.Go(func() {
-			_, _ = io.Copy(&outlet{to: to, lost: &r.lost}, struct{ io.Reader }{from})
+			_, _ = io.Copy(&outlet{to: to, lost: &r.lost, log: &r.log}, struct{ io.Reader }{from})
 			_ = from.Close()
 		})
 	}
@@ -51,12 +53,14 @@ func (r *relay) outputTo(to *os.File) (*os.File, error) {
 // An outlet drops what cannot be written, as on a full disk. A pipe cannot pass that error on, and closing it would kill the workload.
 type outlet struct {
 	to      *os.File
+	log     *taskLog
 	lost    *atomic.Bool
 	failing bool
 	untold  error // the notice may have met the same disk
 }
 
 func (o *outlet) Write(b []byte) (int, error) {
+	o.log.follow(time.Now(), unix.Stdout, unix.Stderr)
 	n, err := patient{o.to}.Write(b)
 	if errors.Is(err, unix.EPIPE) {
 		return n, err

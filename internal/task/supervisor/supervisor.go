@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/mover"
 )
@@ -36,8 +37,9 @@ type workload interface {
 // A supervisor is the state of Main.
 type supervisor struct {
 	spec
-	relay relay
-	mail  mailbox
+	relay    relay
+	recorder *files.Recorder // of a program that can move
+	mail     mailbox
 	// mu is held for each step of a move, and to collect or signal processes. So a step's own children are its to wait for.
 	mu        sync.Mutex
 	workload  workload // nil for a fixed program
@@ -66,7 +68,7 @@ func Main(args []string) (code int, err error) {
 	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
 		return 0, fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
-	s.Args = args[1:]
+	s.Args, s.relay.log.path = args[1:], s.Log
 	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, unix.SIGCHLD)
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
@@ -74,6 +76,7 @@ func Main(args []string) (code int, err error) {
 	if err := s.begin(); err != nil {
 		return 0, err
 	}
+	defer s.recorder.Close()
 	stopServing, err := s.serve()
 	if err != nil {
 		return 0, err
@@ -138,6 +141,9 @@ func (s *supervisor) exit(code int) int {
 func (s *supervisor) begin() error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("set up the task's mounts: %w", err)
+	}
+	if err := s.recordFiles(); err != nil {
+		return err
 	}
 	if s.Kind != containerKind { // which has its runtime's settings
 		if err := useResolver(s.Task.Dir); err != nil {

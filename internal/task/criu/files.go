@@ -1,0 +1,111 @@
+package criu
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"perch.example/perch/internal/task/files"
+	"perch.example/perch/mover"
+)
+
+// A fileCarrier takes a task's files along.
+type fileCarrier struct {
+	task     func() (files.Task, error)
+	sender   *files.Sender   // of a departure that has not ended
+	receiver *files.Receiver // and of an arrival
+}
+
+// CarryFiles returns the carrier of a task's files. It calls task for each move, and finds the processes itself.
+func CarryFiles(task func() (files.Task, error)) Carrier { return &fileCarrier{task: task} }
+
+func (*fileCarrier) Name() string { return "files" }
+
+func (c *fileCarrier) taskOf(trees []Tree) (files.Task, error) {
+	task, err := c.task()
+	task.Processes = func() (all []int, err error) {
+		for _, t := range trees {
+			pids, err := tree(t.Root)
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, pids...)
+		}
+		return all, nil
+	}
+	return task, err
+}
+
+func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Report) error {
+	task, err := c.taskOf(trees)
+	if err != nil {
+		return err
+	}
+	survey, err := files.Look(ctx, task, 0)
+	report.Disk += survey.Disk
+	report.Memory += survey.Memory
+	for _, o := range survey.Obstacles {
+		report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: true})
+	}
+	return err
+}
+
+func (c *fileCarrier) SendAhead(ctx context.Context, trees []Tree, to io.Writer) error {
+	if c.sender == nil {
+		task, err := c.taskOf(trees)
+		if err != nil {
+			return err
+		}
+		c.sender = files.NewSender(task)
+	}
+	return c.sender.SendAhead(ctx, to)
+}
+
+var errNoFilesAhead = errors.New("the move of the task's files was not prepared")
+
+func (c *fileCarrier) Send(ctx context.Context, _ []Tree, to io.Writer) error {
+	if c.sender == nil {
+		return errNoFilesAhead
+	}
+	return c.sender.Send(ctx, to)
+}
+
+func (c *fileCarrier) ReceiveAhead(ctx context.Context, _ []Tree, from io.Reader) error {
+	if c.receiver == nil {
+		task, err := c.task()
+		if err != nil {
+			return err
+		}
+		c.receiver = files.NewReceiver(task)
+	}
+	return c.receiver.Receive(ctx, from, false)
+}
+
+func (c *fileCarrier) Receive(ctx context.Context, _ []Tree, from io.Reader) error {
+	if c.receiver == nil {
+		return errNoFilesAhead
+	}
+	return c.receiver.Receive(ctx, from, true)
+}
+
+func (c *fileCarrier) Keep() error { return c.end((*files.Sender).Stayed, (*files.Receiver).Keep) }
+
+func (c *fileCarrier) Discard(fate mover.Fate) error {
+	return c.end(func(s *files.Sender) error { return s.Left(fate == mover.Moved) }, func(r *files.Receiver) error {
+		if fate == mover.Lost && r.Complete() { // the move may have committed, and its source be switched off
+			return r.Keep()
+		}
+		return r.Discard()
+	})
+}
+
+func (c *fileCarrier) end(departure func(*files.Sender) error, arrival func(*files.Receiver) error) (err error) {
+	if c.receiver != nil {
+		err = arrival(c.receiver)
+	}
+	if c.sender != nil {
+		err = errors.Join(err, departure(c.sender))
+	}
+	c.sender, c.receiver = nil, nil
+	return err
+}
