@@ -235,12 +235,14 @@ func (r *Recorder) drain() bool {
 	if r.events == nil {
 		return false
 	}
-	// The kernel counts each event as its header. A busy machine would never leave the queue empty.
+	// A busy machine might never leave the queue empty. Each event counts for at least its header.
 	queued, _ := unix.IoctlGetInt(r.eventsFD, unix.TIOCINQ)
 	for left := queued / unix.FAN_EVENT_METADATA_LEN; left > 0; {
 		n, err := unix.Read(r.eventsFD, r.buf)
 		if errors.Is(err, unix.EINTR) {
 			continue
+		} else if errors.Is(err, unix.EAGAIN) {
+			break
 		} else if err != nil {
 			r.broken = os.NewSyscallError("read fanotify's events", err)
 			break
