@@ -6,7 +6,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
-	"perch.example/perch/internal/version"
 )
 
 // backFor is how long a peer's status counts, and so how long a router that has just been cut off still calls a name missing.
@@ -73,7 +72,7 @@ func (c *Core) reviewNames(now time.Time, mode Mode) {
 			replicas, leader = replicas+1, leader || p.leader && now.Sub(p.heard) < backFor
 			led = led || p.leader && p.inReach(now)
 		} else if backs && c.awaited(p.locator) {
-			byWitness = c.state.Version() >= version.V5 // a witness of release 0.4 may have missed a handover
+			byWitness = true
 		}
 	}
 	// A leader alone may have been deposed. While catching up, the router may lack a notice that its last process had.

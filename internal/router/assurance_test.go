@@ -65,6 +65,19 @@ func TestARouterThatIsCutOffGivesTheNamesThatCannotHaveMoved(t *testing.T) {
 	}
 }
 
+func TestAWitnessThatKnowsNoNoticesVouchesForNobody(t *testing.T) {
+	for _, notices := range []bool{false, true} {
+		w := namedWorld(t, r0, r1)
+		w.isolate(r0)
+		c := w.start(r0, w.routers[r0].Snapshot())
+		for range 20 {
+			c.Receive(w.now, r1, &wire.RouterStatus{Applied: c.Revision(), Store: c.StoreID(), Witness: true, Notices: notices})
+			w.run(beatEvery)
+		}
+		w.expectNames(notices, r0)
+	}
+}
+
 func TestALeaderThatGivesNoNoticesHasNoWitness(t *testing.T) {
 	w := namedWorld(t, r0, r1)
 	c := w.routers[r0]

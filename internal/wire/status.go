@@ -30,6 +30,8 @@ type RouterStatus struct {
 	Unproven bool
 	// Witness says that it has every notice that the store has acted on, so another router that catches up with it has too.
 	Witness bool
+	// Notices is false for a router of release 0.4, which calls itself a witness though it may have missed a handover.
+	Notices bool
 }
 
 // Type implements Message.
@@ -47,6 +49,7 @@ func (m *RouterStatus) code(c *coder) {
 	flag(c, &m.Witness)
 	var unused uint64 // release 0.4 reads a revision here
 	u64(c, &unused)
+	later(c, func() { flag(c, &m.Notices) })
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.
