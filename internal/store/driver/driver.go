@@ -177,6 +177,7 @@ func (d *Driver) lead(now time.Time) {
 	l.awaitStragglers(now)
 	for _, h := range d.m.Hosts() {
 		l.inheritFence(now, h)
+		l.watchStandIns(now, h, now.Add(-gatewayDoubt))
 		if h.LastOrder() > h.Acked || len(h.Moves()) > 0 || h.Suspect {
 			l.contact(now, h)
 		}

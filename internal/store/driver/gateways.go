@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -20,6 +22,7 @@ const (
 	gatewayDoubt = wire.GatewayLife + 100*time.Millisecond
 	// gatewayFresh is how long an answer stands.
 	gatewayFresh = 500 * time.Millisecond
+	standInPoll  = 100 * time.Millisecond
 )
 
 type heardGateway struct {
@@ -71,22 +74,22 @@ func (l *leader) gatewayAnswered(now time.Time, from addr.Locator) {
 
 // gatewayNeeded reports whether an emptied host is a gateway that outside connections may need. It gives no reason
 // while it is too early to tell.
-func (r *drainer) gatewayNeeded(now time.Time, s *source) (why Wait, needed bool) {
-	h, settled := s.host, s.emptied.Add(gatewayDoubt)
+func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time) (why Wait, needed bool) {
+	settled := since.Add(gatewayDoubt)
 	if h.Off || !h.IsGateway() {
 		return Wait{}, false
 	}
 	recent := func(heard time.Time) bool { return heard.After(settled) && now.Sub(heard) < gatewayFresh }
 	passes := func(at addr.Locator) []netip.Prefix {
-		if g := r.gateways[at]; recent(g.at) {
+		if g := l.gateways[at]; recent(g.at) {
 			return g.prefixes
 		}
 		return nil
 	}
 	// A gateway with a wider prefix may filter, or lack this one's NAT.
 	covered := func(p netip.Prefix) bool {
-		for at, g := range r.gateways {
-			if r.standIn(at) != nil && recent(g.answered) && slices.Contains(passes(at), p) {
+		for at, g := range l.gateways {
+			if l.standIn(at) != nil && recent(g.answered) && slices.Contains(passes(at), p) {
 				return true
 			}
 		}
@@ -105,7 +108,7 @@ func (r *drainer) gatewayNeeded(now time.Time, s *source) (why Wait, needed bool
 		why.Obstacle = NoTarget
 		why.Detail = fmt.Sprintf("outside connections need gateway %q for %v; start or uncordon another with that prefix, or stop this one to end them", h.Name, alone[0])
 	}
-	if tasks := r.m.ListedOn(h); len(tasks) > 0 {
+	if tasks := l.m.ListedOn(h); len(tasks) > 0 {
 		why.Task, why.Tasks = tasks[0], len(tasks)
 	}
 	why.Host = h.Name
@@ -118,9 +121,31 @@ func (r *drainer) gatewayWaits(now time.Time) (all []Wait) {
 		if r.drain.Stages[i] != state.Empty {
 			continue
 		}
-		if why, _ := r.gatewayNeeded(now, r.source(id)); why.Obstacle != 0 {
+		s := r.source(id)
+		if why, _ := r.gatewayNeeded(now, s.host, s.emptied); why.Obstacle != 0 {
 			all = append(all, why)
 		}
 	}
 	return all
+}
+
+// watchStandIns follows a running gateway for as long as it is called safe, and takes that back if it is needed again.
+func (l *leader) watchStandIns(now time.Time, h *state.Host, since time.Time) {
+	watched := func() bool { return h.Safe && !h.Off && h.IsGateway() }
+	if !watched() {
+		return
+	}
+	poll := new(timer.Timer)
+	poll.Fire = func(now time.Time) {
+		again := func(now time.Time, _ state.Outcome, _ error) { l.timers.Set(poll, now.Add(standInPoll)) }
+		switch why, _ := l.gatewayNeeded(now, h, since); {
+		case !watched():
+		case why.Obstacle == NoTarget && l.m.Version() >= version.V5:
+			l.propose(&state.GatewayNeeded{Host: h.ID, Incarnation: h.Incarnation}, again)
+		default:
+			l.askForGateways(now)
+			l.timers.Set(poll, now.Add(standInPoll))
+		}
+	}
+	l.timers.Set(poll, now)
 }

@@ -92,3 +92,29 @@ func TestADeadGatewayThatARouterStillListsIsNoStandIn(t *testing.T) {
 	r.at[at] = dead
 	d.ends(state.Committed)
 }
+
+func TestASafeGatewayIsNeededAgain(t *testing.T) {
+	for what, event := range map[string]func(r *rig, g, standIn *state.Host){
+		"its stand-in stops":       func(r *rig, _, _ *state.Host) { r.do(&state.SwitchOff{Host: "other"}) },
+		"its stand-in is cordoned": func(r *rig, _, _ *state.Host) { r.do(&state.Cordon{Selection: hosts("other")}) },
+		"its stand-in dies with the leader": func(r *rig, _, standIn *state.Host) {
+			delete(r.at, standIn.Locator)
+			r.elect()
+		},
+		"it restarts": func(r *rig, g, _ *state.Host) {
+			r.do(&state.RegisterHost{Name: g.Name, Rack: g.Rack, Locator: g.Locator, Kinds: g.Kinds, Previous: g.Incarnation})
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			r := newRig(t, 0, 1)
+			r.addRouter()
+			g, standIn := r.bootGateway("g", "r0", onePrefix), r.bootGateway("other", "r1", onePrefix)
+			r.drain(state.StartDrain{}).ends(state.Committed)
+			if r.run(3 * time.Second); !g.Safe {
+				t.Fatal("the gateway did not stay safe")
+			}
+			event(r, g, standIn)
+			r.until(time.Second, func() bool { return !g.Safe })
+		})
+	}
+}

@@ -50,6 +50,8 @@ func (r *drainer) checkSafe(now time.Time, s *source) {
 	r.propose(&state.Safe{Drain: r.drain.Key(), Host: s.host.ID}, func(now time.Time, _ state.Outcome, err error) {
 		if err != nil {
 			r.timers.Set(&s.poll, now.Add(quietPoll))
+		} else {
+			r.watchStandIns(now, s.host, s.emptied)
 		}
 	})
 }
@@ -61,7 +63,7 @@ func (r *drainer) isSafe(now time.Time, s *source) bool {
 	if s.host.Off {
 		return true
 	}
-	if _, needed := r.gatewayNeeded(now, s); needed {
+	if _, needed := r.gatewayNeeded(now, s.host, s.emptied); needed {
 		return false
 	}
 	k := r.links.of(s.host.ID)

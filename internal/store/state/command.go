@@ -70,6 +70,7 @@ const (
 	opSpread
 	opRaiseVersion // and every later one needs edition 3
 	opSetNotices
+	opGatewayNeeded
 )
 
 var newOp = [...]func() Op{
@@ -107,6 +108,7 @@ var newOp = [...]func() Op{
 	opSpread:        func() Op { return new(Spread) },
 	opRaiseVersion:  func() Op { return new(RaiseVersion) },
 	opSetNotices:    func() Op { return new(SetNotices) },
+	opGatewayNeeded: func() Op { return new(GatewayNeeded) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

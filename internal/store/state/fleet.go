@@ -102,6 +102,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 			h.Fenced = FencedIncarnation{}
 		}
 	})
+	m.needGateway(h)
 	m.tellCordon(h)
 	if newcomer && op.Cordon != "" {
 		m.cordon("", []*Host{h}, CordonEntry{Reason: op.Cordon})

@@ -10,7 +10,8 @@ import (
 
 // "Safe to switch off" is Host.Safe, and nothing else: the host is cordoned, has no task and no open move, and
 // no sender needs it. A cordoned host is given no task, so only lifting its last cordon can make that false, and
-// setCordons then clears it. Events and outcomes record the past, and are shown only through AsOfNow and DrainOutcome.
+// setCordons then clears it. For gateways, see needGateway.
+// Events and outcomes record the past, and are shown only through AsOfNow and DrainOutcome.
 
 // Incoming returns how many open moves are bringing a task to the host. Such a task may already run there.
 func (h *Host) Incoming() int { return h.incoming }
@@ -139,7 +140,7 @@ func (m *Machine) leaveDrain(d *Drain, h *Host, as Stage) {
 // can also end a host's or a rack's cordon, and DrainOutcome adds that.
 const (
 	storedUndoing = " was emptied, but an uncordon or a restore has come since, so it is not safe to switch off; drain it again"
-	shownUndoing  = " was emptied, but an uncordon, a restore or a registration after a retirement has come since, so it is not safe to switch off; drain it again"
+	shownUndoing  = " was emptied, but an uncordon, a restore, a change among gateways or a registration after a retirement has come since, so it is not safe to switch off; drain it again"
 )
 
 // unlessInService returns a drain's success only if all that it names is safe now.
