@@ -18,11 +18,20 @@ type detour struct {
 	turn uint64
 	// caller is a host that has just turned to the router, whose table may be too old to list any that lives.
 	caller addr.Locator
+	// sought are the packets of this beat for which the table may be too old.
+	sought []wire.Sought
+}
+
+func (d *detour) seek(m *wire.Data) {
+	if s := (wire.Sought{Task: m.Dst, Sender: m.Origin}); len(d.sought) < wire.MaxSought && !slices.Contains(d.sought, s) {
+		d.sought = append(d.sought, s)
+	}
 }
 
 // askAround tries one host each beat, for as long as the router may be missing changes, or the leader its status.
 func (c *Core) askAround(now time.Time) {
-	applied := c.state.Revision()
+	applied, sought := c.state.Revision(), c.detour.sought
+	c.detour.sought = nil
 	bothWays := func(p *peer) bool { return p.inReach(now) && c.prober.Reaches(p.locator) }
 	withLeader := slices.ContainsFunc(c.peers.all, func(p *peer) bool { return p.leader && bothWays(p) })
 	inTouch := withLeader && c.mode != Stranded && (!c.freshness.stale(applied) || c.following(now))
@@ -37,7 +46,18 @@ func (c *Core) askAround(now time.Time) {
 	for _, p := range c.peers.all {
 		if via != 0 && (!bothWays(p) || p.applied > applied || c.mode == Stranded) {
 			c.askThrough(via, p.locator)
+			c.seekThrough(via, p.locator, sought)
 		}
+	}
+	if via != 0 && applied == 0 {
+		c.seekThrough(via, 0, sought)
+	}
+}
+
+// seekThrough has a host find what the senders need, since a detour carries no snapshot.
+func (c *Core) seekThrough(host, source addr.Locator, sought []wire.Sought) {
+	if len(sought) > 0 {
+		c.sender.Send(host, &wire.Seek{Router: c.self, Source: source, Sought: sought})
 	}
 }
 

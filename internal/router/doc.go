@@ -73,7 +73,7 @@
 // So routers that are cut off from the store still learn of moves and restarts within tens of milliseconds, if hosts
 // reach both. A request carries the router's status, so moves begin and commit as long as one of them serves.
 // A detour carries no snapshot: a router that is too far behind learns only that it lags, and stops
-// serving.
+// serving. Its host of each turn then looks up eight of the tasks that it has packets for, and tells their senders.
 //
 // # The feed
 //

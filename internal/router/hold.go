@@ -90,6 +90,9 @@ func (q *holdQueue) deadline() time.Time {
 // admit takes a packet that a lane could not finish.
 func (c *Core) admit(now time.Time, m *wire.Data) {
 	r := c.route(now, m)
+	if r.asOf == 0 || c.freshness.stale(r.asOf) {
+		c.detour.seek(m)
+	}
 	if c.place(now, m, &r) {
 		return
 	}

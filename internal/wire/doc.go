@@ -74,6 +74,7 @@
 //   - 17, [Holdings]: host or router to leader.
 //   - 18, [KeyCheck]: "perch keys check" and any node.
 //   - 19, [Detour]: router and its source, by way of a host, or of two for a request at revision 0.
+//   - 44, [Seek]: router to a host, and on to one more if it names no source.
 //   - 20, [Subscribe]: host to router.
 //   - 21, [Receipt]: router to host.
 //   - 22, [Gateway]: gateway to router.

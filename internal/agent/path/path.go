@@ -108,6 +108,10 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		p.sendProbe(now, from, m)
 	case *wire.DNS:
 		p.receiveDNS(now, from, m)
+	case *wire.Seek:
+		p.seek(from, m)
+	case *wire.Account:
+		p.passGuess(now, m)
 	case *wire.Detour:
 		p.passDetour(now, from, m)
 	case *wire.Ping:
@@ -117,7 +121,7 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		}
 	case *wire.Handoff: // the keeper's
 		p.met.add(from)
-	case *wire.Census, *wire.Orders, *wire.Account: // the keeper's
+	case *wire.Census, *wire.Orders: // the keeper's
 	default:
 		if !p.routes.Receive(now, from, m) {
 			p.unexpected++

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"perch.example/perch/tests/known"
 )
 
 // stall sends a first message, and returns an error unless its echo comes within the bound.
@@ -56,7 +54,9 @@ func TestAnEmptyRouterFindsAnotherThroughHosts(t *testing.T) {
 	if err := play(false); err != nil {
 		t.Fatalf("it stalls with a table too, so the test shows nothing: %v", err)
 	}
-	known.Fails(t, "cut-off-router-names-no-host", play(true))
+	if err := play(true); err != nil {
+		t.Error(err)
+	}
 }
 
 // The sender's only router falls behind, and then reaches the other router only through hosts. Those relay changes, and no
@@ -80,5 +80,7 @@ func TestALaggingRouterGetsASnapshotThroughHosts(t *testing.T) {
 	if err := play(1000); err != nil {
 		t.Fatalf("it stalls with every change kept too, so the test shows nothing: %v", err)
 	}
-	known.Fails(t, "cut-off-router-names-no-host", play(2))
+	if err := play(2); err != nil {
+		t.Error(err)
+	}
 }
