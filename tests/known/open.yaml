@@ -24,11 +24,6 @@ bugs:
       The last release's files name no cluster. Its backup of another init is restored with no question unless a router contradicts it, and during the upgrade a majority of another cluster's disks wins. Check which files you use.
     tests:
       - {package: internal/store/driver, name: TestABackupOfTheLastReleaseIsKnownFromAnotherInitThatIsAlike}
-  - name: criu-move-drops-kernel-keys
-    kind: lost data
-    text: >-
-      A CRIU move drops the keys that a program holds in the kernel's keyrings. Have it load them again, or do not move it.
-    scripts: [criu-move-drops-kernel-keys]
   - name: rehearsals-host-outlasts-two-restores
     kind: lost data
     text: >-
@@ -160,11 +155,6 @@ bugs:
     text: >-
       A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
     scripts: [run-can-open-a-copy-of-the-keys]
-  - name: criu-move-lifts-a-landlock-sandbox
-    kind: hole
-    text: >-
-      A CRIU move lifts a Landlock sandbox that a program has put itself in. Restart such a program, and do not move it.
-    scripts: [criu-move-lifts-a-landlock-sandbox]
   - name: tcp-outwaits-an-agents-restart
     kind: other promise
     text: >-
@@ -235,21 +225,11 @@ bugs:
     text: >-
       After an outage, an outside client's TCP through a gateway can wait about as long again, since nothing resends for it, or five times as long as its handshake was delayed. No byte is lost.
     scripts: [outside-tcp-outwaits-an-outage]
-  - name: criu-move-cuts-a-sleep-short
-    kind: other promise
-    text: >-
-      A CRIU move interrupts calls that wait for a time, so C's `sleep` returns early and others fail with `EINTR`. It also resets CPU affinity, CPU time and `PR_SET_MDWE`. Repeat interrupted calls, as Go, Python and most servers do.
-    scripts: [criu-move-cuts-a-sleep-short]
   - name: tcp-beyond-a-gateway-sleeps
     kind: other promise
     text: >-
       After an agent's pause of seconds, on a path that loses packets, a TCP sender beyond a gateway, or one that sends little in the next 15 s, can stall for seconds more. So can one beyond a gateway with no timestamps, after a long freeze. No byte is lost. Keep pauses and checkpoints short on such paths.
     scripts: [tcp-beyond-a-gateway-sleeps]
-  - name: criu-move-drops-some-unread-datagrams
-    kind: other promise
-    text: >-
-      A CRIU move drops some unread UDP datagrams: those beyond 4,096 or 8 MiB, those of a socket that has an error to report or has since connected elsewhere, some in a busy `SO_REUSEPORT` group, and empty ones after an aborted move. Have their senders repeat them.
-    scripts: [criu-move-drops-some-unread-datagrams]
   - name: large-census-restarts-with-each-leader
     kind: other promise
     text: >-
@@ -281,16 +261,6 @@ bugs:
     text: >-
       If a running container's `config.json` is overwritten by `cp -p` with an earlier file that names the same volumes, a CRIU move restores it with that file's other settings, such as hooks. Leave the file alone.
     scripts: [criu-misses-a-copied-config]
-  - name: criu-refuses-a-fifo-with-no-writer
-    kind: other promise
-    text: >-
-      A program whose input is a named pipe that has never had a writer cannot move with CRIU. Open the pipe for writing and close it, or give the program `</dev/null`.
-    scripts: [criu-refuses-a-fifo-with-no-writer]
-  - name: criu-move-resets-neighbour-sysctls
-    kind: other promise
-    text: >-
-      A CRIU move resets `disable_ipv6` and the neighbour table's sysctls. Set them again.
-    scripts: [criu-move-resets-neighbour-sysctls]
   - name: criu-freezes-a-spawning-container
     kind: other promise
     text: >-
@@ -316,11 +286,6 @@ bugs:
     text: >-
       While a resident mover is down, the `discard` calls that it is owed keep the agent busy: half a core for 150 owed and 150 containers. Start the mover.
     scripts: [owed-discards-keep-an-agent-busy]
-  - name: plan-enters-an-excluded-rack-later
-    kind: other promise
-    text: >-
-      A plan's targets are checked only when it is given, so one that later registers in an excluded rack still gets its task. Update the plan.
-    scripts: [plan-enters-an-excluded-rack-later]
   - name: namesake-runs-no-program
     kind: other promise
     text: >-
@@ -346,11 +311,6 @@ bugs:
     text: >-
       It takes another task's file or volume of the same name, and overwrites it.
     scripts: [criu-move-joins-anothers-shared-memory, podman-move-swaps-a-named-volume]
-  - name: drain-runs-its-source-out-of-memory
-    kind: lost data
-    text: >-
-      A drain runs a host out of memory. Parallel checkpoints kill a task on a source that is 64% full, and the second copy kills a bystander on the target.
-    scripts: [drain-runs-its-source-out-of-memory, move-kills-a-task-on-its-target]
   - name: podman-prune-empties-a-moved-container
     kind: lost data
     text: >-
@@ -376,36 +336,11 @@ bugs:
     text: >-
       `podman network reload` deletes the task.
     scripts: [podman-network-reload-deletes-the-task]
-  - name: criu-drops-messages-of-a-sender-that-has-ended
-    kind: lost data
-    text: >-
-      With CRIU 4.3, queued Unix messages from a process that has ended are dropped. It holds with 4.2.1.
-    scripts: [criu-drops-messages-of-a-sender-that-has-ended]
-  - name: criu-obeys-the-machines-settings
-    kind: lost data
-    text: >-
-      The machine's CRIU settings apply, and `tcp-close` there resets every connection.
-    scripts: [criu-obeys-the-machines-settings]
   - name: one-blocked-path-stops-a-drain
     kind: lost data
     text: >-
       Only the leader cannot reach a host. Its drain never ends, and `host off --if-silent` loses a task that everyone else reaches.
     scripts: [one-blocked-path-stops-a-drain]
-  - name: criu-move-stops-a-periodic-timer
-    kind: wrong answer
-    text: >-
-      A periodic timerfd never fires again, and a disarmed one fires. CRIU 4.3 mends both, but Perch accepts 4.2, which is what Debian has.
-    scripts: [criu-move-stops-a-periodic-timer]
-  - name: criu-move-stops-the-monotonic-clock
-    kind: wrong answer
-    text: >-
-      The monotonic clock leaves the freeze out, so a lease seems to last longer than it does.
-    scripts: [criu-move-stops-the-monotonic-clock]
-  - name: criu-move-orphans-a-daemon
-    kind: wrong answer
-    text: >-
-      A subreaper loses its daemon. A process that SIGTSTP had stopped comes back as if SIGSTOP had.
-    scripts: [criu-move-orphans-a-daemon]
   - name: podman-move-lifts-the-shm-limit
     kind: wrong answer
     text: >-
@@ -426,26 +361,11 @@ bugs:
     text: >-
       A hot task's retransmissions outlast its moves by 8 to 16 s, with a third of the CPU to spare. It holds with more.
     scripts: [hot-task-storm-outlasts-its-moves]
-  - name: empty-host-freezes-a-whole-rack
-    kind: other promise
-    text: >-
-      Every source freezes a task for the one empty host at once, for 3.5 s.
-    scripts: [empty-host-freezes-a-whole-rack]
   - name: state-crawls-when-delay-varies
     kind: other promise
     text: >-
       A state's transfer takes varying delay for its own queue. 32 MiB took up to 42 s, where TCP takes 0.7.
     scripts: [state-crawls-when-delay-varies]
-  - name: slow-target-holds-up-other-moves
-    kind: other promise
-    text: >-
-      One slow target holds up its source's other moves.
-    scripts: [slow-target-holds-up-other-moves]
-  - name: criu-file-lease-freezes-the-task
-    kind: other promise
-    text: >-
-      A file lease freezes a task for 31 s before the move aborts.
-    scripts: [criu-file-lease-freezes-the-task]
   - name: podman-grown-log-lengthens-the-freeze
     kind: other promise
     text: >-
@@ -466,11 +386,6 @@ bugs:
     text: >-
       Changing links stop an agent's start.
     scripts: [busy-links-stop-an-agents-start]
-  - name: two-drains-exceed-a-groups-limit
-    kind: other promise
-    text: >-
-      Two drains together pass a group's limit. A plan by name is refused whole if one task has gone.
-    scripts: [two-drains-exceed-a-groups-limit, plan-with-a-task-that-has-gone]
   - name: criu-never-moves-a-jvm
     kind: other promise
     text: >-
@@ -486,11 +401,6 @@ bugs:
     text: >-
       This cannot move: a mount whose source is a link, as `/etc/localtime` is.
     scripts: [podman-linked-mount-never-moves]
-  - name: criu-never-moves-a-syslog-user
-    kind: other promise
-    text: >-
-      This cannot move: a program that logs to syslog.
-    scripts: [criu-never-moves-a-syslog-user]
   - name: podman-watcher-never-moves
     kind: other promise
     text: >-
