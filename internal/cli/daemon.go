@@ -82,6 +82,9 @@ func (a *app) asDaemon(cmd *cobra.Command, role nodeRole) *cobra.Command {
 }
 
 func (a *app) runNode(cmd *cobra.Command, n node, role nodeRole) (err error) {
+	if err := heedCoreLimit(); err != nil {
+		return err
+	}
 	if n.cluster, err = a.loadCluster(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -15,7 +16,8 @@ type affinity struct {
 }
 
 // readAffinities leaves out threads that have just what the machine gave them: their parent's, or their whole cgroup's.
-func readAffinities(root int) (all []affinity, err error) {
+func readAffinities(tree Tree) (all []affinity, err error) {
+	root := tree.Root
 	first, err := readStatus(root)
 	if err != nil {
 		return nil, err
@@ -33,15 +35,16 @@ func readAffinities(root int) (all []affinity, err error) {
 	if err != nil {
 		return nil, os.NewSyscallError("sched_setaffinity", err)
 	}
-	err = eachProcess(root, func(pid int, _ status) error {
-		return eachThread(pid, func(tid int, s status) error {
-			a := affinity{Thread: s.ownID}
-			err := unix.SchedGetaffinity(tid, &a.Processors)
-			if a.Processors != inherited && a.Processors != allowed {
-				all = append(all, a)
+	err = tree.eachProcess(func(pid int, _ status) error {
+		tids, err := threadsOf(pid)
+		for _, tid := range tids {
+			if err := unix.SchedGetaffinity(tid, &own); gone(err) || own == inherited || own == allowed {
+				continue
 			}
-			return os.NewSyscallError("sched_getaffinity", err)
-		})
+			s, unread := readStatus(tid)
+			all, err = append(all, affinity{s.ownID, own}), cmp.Or(err, unread)
+		}
+		return err
 	})
 	return all, err
 }

@@ -49,7 +49,7 @@ var checks = []check{
 	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
 		return checkNetwork(t.ID, !p.inside)
 	}, remedy: "remove it"},
-	{at: paused, tree: func(t Tree) error { return checkWatchesBeforeDump(t.Root) }},
+	{at: paused, tree: checkWatchesBeforeDump},
 	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
 		if !p.loopback {
 			return nil

@@ -32,7 +32,7 @@ func readClock(id int32) time.Duration {
 }
 
 // A sourceClock tells the time at the source, from readings that it has sent. The one that came soonest counts, so the
-// clock is behind by that one's journey, and never ahead. The zero value is the caller's own clock.
+// clock is behind by that one's journey, and never ahead.
 type sourceClock struct {
 	behind instant
 	heard  bool
@@ -70,8 +70,15 @@ type clockReading struct {
 func readClocks(pid int) (*clockReading, error) {
 	theirs, err := clockOffsets(pid)
 	ours, ourErr := clockOffsets(os.Getpid())
-	monotonic, at := readClock(unix.CLOCK_MONOTONIC), now()
+	at, monotonic := now(), readClock(unix.CLOCK_MONOTONIC)
 	return &clockReading{clocks{monotonic - ours.Monotonic + theirs.Monotonic, time.Duration(at) - ours.Boottime + theirs.Boottime}, at}, errors.Join(err, ourErr)
+}
+
+// asRestored returns the source's clock as a restored process has it. That is a little further behind, since CRIU takes
+// time to set it. Timers and sleeps go by it, so none ends before the process's own clock says so.
+func (r clockReading) asRestored(pid int) (sourceClock, error) {
+	here, err := readClocks(pid)
+	return sourceClock{behind: here.At - r.At - instant(here.Boottime-r.Boottime)}, err
 }
 
 func (r clockReading) entry(source sourceClock) *timens.TimensEntry {

@@ -27,8 +27,8 @@ func TestUnreadDatagramsAreCopiedAndStay(t *testing.T) {
 	must(0, unix.SetsockoptInt(fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2))
 	must(0, unix.Sendto(fd, []byte("abc"), 0, must(unix.Getsockname(fd))))
 	await(fd, unix.POLLIN)
-	found := must(inspect(t.Context(), pid, ""))
-	if must(0, found.completeSockets(must(idsIn(pid)))); len(found.Queues) != 1 {
+	found := must(inspect(t.Context(), Tree{Root: pid}, ""))
+	if must(0, found.completeSockets(must(Tree{Root: pid}.ids(false)))); len(found.Queues) != 1 {
 		t.Fatalf("found %+v", found)
 	}
 	for _, want := range []string{"abc", "ab", "c"} {
@@ -63,7 +63,7 @@ func TestAQueueIsCopiedWholeOrRefused(t *testing.T) {
 		for range want {
 			must(0, d.deliver(fd))
 		}
-		if got := len(must(inspect(t.Context(), pid, "")).Queues[0].Datagrams); got != want {
+		if got := len(must(inspect(t.Context(), Tree{Root: pid}, "")).Queues[0].Datagrams); got != want {
 			t.Errorf("copied %d datagrams of %d bytes, want %d", got, size, want)
 		}
 		must(0, d.deliver(fd))
@@ -92,10 +92,10 @@ func TestAWatchThatSeesTheDumpIsCheckedBeforeIt(t *testing.T) {
 	watch, dir := must(unix.InotifyInit1(unix.IN_CLOEXEC)), t.TempDir()
 	pid := shared(t, watch)
 	must(unix.InotifyAddWatch(watch, dir, unix.IN_ALL_EVENTS))
-	must(0, checkWatchesBeforeDump(pid))
+	must(0, checkWatchesBeforeDump(Tree{Root: pid}))
 	must(0, must(os.Open(dir)).Close())
-	must(inspect(t.Context(), pid, ""))
-	if checkWatchesBeforeDump(pid) == nil {
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
+	if checkWatchesBeforeDump(Tree{Root: pid}) == nil {
 		t.Error("an unread event was not refused")
 	}
 }
@@ -107,7 +107,7 @@ func TestAHalfWrittenDatagramIsRefused(t *testing.T) {
 	must(0, unix.Sendto(fd, []byte("ab"), unix.MSG_MORE, must(unix.Getsockname(fd))))
 	refuses(t, pid, "", "has begun")
 	must(unix.Write(fd, []byte("cd")))
-	must(inspect(t.Context(), pid, ""))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
 }
 
 func TestAUnixDatagramIsRefusedIfItsSenderHasAName(t *testing.T) {
@@ -117,7 +117,7 @@ func TestAUnixDatagramIsRefusedIfItsSenderHasAName(t *testing.T) {
 	pid, at := holder(t, files...), &unix.SockaddrUnix{Name: filepath.Join(dir, "s")}
 	must(0, unix.Bind(server, at))
 	must(0, unix.Sendto(client, []byte("log"), 0, at))
-	must(inspect(t.Context(), pid, ""))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
 	must(0, unix.Bind(client, &unix.SockaddrUnix{Name: filepath.Join(dir, "c")}))
 	must(0, unix.Sendto(client, []byte("ask"), 0, at))
 	refuses(t, pid, "", "sender's name")
@@ -130,7 +130,7 @@ func TestUnreadEventsOfFilesAreRefused(t *testing.T) {
 	must(0, os.WriteFile(filepath.Join(dir, "job"), nil, 0o600))
 	refuses(t, pid, "", "watches")
 	must(unix.Read(watch, make([]byte, 1024)))
-	must(inspect(t.Context(), pid, ""))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
 }
 
 func TestASocketThatSignsIsRefused(t *testing.T) {
@@ -143,4 +143,29 @@ func TestASocketThatSignsIsRefused(t *testing.T) {
 		t.Skip(err)
 	}
 	refuses(t, pid, "", "sign")
+}
+
+func TestAnEmptyDatagramIsNotLostAfterAnAbortedMove(t *testing.T) {
+	fd, pid := receiver(t)
+	must(0, unix.Sendto(fd, nil, 0, must(unix.Getsockname(fd))))
+	await(fd, unix.POLLIN)
+	if found := must(inspect(t.Context(), Tree{Root: pid}, "")); len(found.Queues) != 1 || len(found.Options) > 0 {
+		t.Errorf("found %+v", found)
+	}
+	refuses(t, pid, "", "an empty one")
+	must(unix.Read(fd, make([]byte, 1)))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
+	if offset := must(unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF)); offset != -1 {
+		t.Errorf("peeks begin at %d", offset)
+	}
+}
+
+func TestUnreadMessagesWithCredentialsAreRefused(t *testing.T) {
+	pair := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0))
+	defer func() { _ = unix.Close(pair[1]) }()
+	pid := shared(t, pair[0])
+	must(0, unix.SetsockoptInt(pair[0], unix.SOL_SOCKET, unix.SO_PASSCRED, 1))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
+	must(unix.Write(pair[1], []byte("one")))
+	refuses(t, pid, "", "credentials")
 }

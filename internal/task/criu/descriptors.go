@@ -72,8 +72,8 @@ type descriptor struct {
 func (d descriptor) borrow(f func(fd int) error) error { return borrow(d.pid, d.number, f) }
 
 // eachDescriptor visits a tree's. If that is running, any may be closed meanwhile.
-func eachDescriptor(root int, visit func(descriptor) error) error {
-	return eachProcess(root, func(pid int, s status) error {
+func eachDescriptor(tree Tree, visit func(descriptor) error) error {
+	return tree.eachProcess(func(pid int, s status) error {
 		dir := fmt.Sprintf("/proc/%d/fd/", pid)
 		numbers, err := listNumbers(dir)
 		for _, number := range numbers {
@@ -95,10 +95,10 @@ func eachDescriptor(root int, visit func(descriptor) error) error {
 
 // inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
 // input is the name of a pipe that stays behind, or empty.
-func inspect(ctx context.Context, root int, input string) (found descriptors, err error) {
-	found.root = root
+func inspect(ctx context.Context, tree Tree, input string) (found descriptors, err error) {
+	found.root = tree.Root
 	seen := map[string]bool{}
-	err = eachDescriptor(root, func(d descriptor) error {
+	err = eachDescriptor(tree, func(d descriptor) error {
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -58,7 +58,7 @@ func await(fd int, event int16) {
 
 func refuses(t *testing.T, pid int, input, why string) {
 	t.Helper()
-	if _, err := inspect(t.Context(), pid, input); err == nil || !strings.Contains(err.Error(), why) {
+	if _, err := inspect(t.Context(), Tree{Root: pid}, input); err == nil || !strings.Contains(err.Error(), why) {
 		t.Errorf("want a refusal for %q: %v", why, err)
 	}
 }
@@ -71,7 +71,7 @@ func TestAResetThatIsUnreadIsRefusedAndKept(t *testing.T) {
 	if _, err := unix.Read(fd, []byte{0}); !errors.Is(err, unix.ECONNRESET) {
 		t.Errorf("a read then gave %v", err)
 	}
-	must(inspect(t.Context(), pid, ""))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
 }
 
 func TestAnUrgentMarkIsRefusedUntilItIsPassed(t *testing.T) {
@@ -89,18 +89,18 @@ func TestAnUrgentMarkIsRefusedUntilItIsPassed(t *testing.T) {
 			t.Errorf("read %q, want %q", got, want)
 		}
 	}
-	must(inspect(t.Context(), pid, ""))
+	must(inspect(t.Context(), Tree{Root: pid}, ""))
 }
 
 func TestOmittedOptionsAreCarried(t *testing.T) {
 	fd, pid, _ := connection(t)
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 1234))
 	images := newImages(t)
-	must(0, images.writeJSON(omittedName, must(inspect(t.Context(), pid, ""))))
+	must(0, images.writeJSON(omittedName, must(inspect(t.Context(), Tree{Root: pid}, ""))))
 	must(0, unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, 0))
 	var found descriptors
 	must(0, images.readJSON(omittedName, &found))
-	must(0, found.completeSockets(must(idsIn(pid))))
+	must(0, found.completeSockets(must(Tree{Root: pid}.ids(false))))
 	if got := must(unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT)); got != 1234 || len(found.Loopback) != 2 {
 		t.Errorf("the timeout is %d, from %+v", got, found)
 	}
@@ -118,7 +118,7 @@ func TestUnreadInputIsRefused(t *testing.T) {
 	must(0, to.Close())
 	refuses(t, pid, name, "unread input")
 	must(io.ReadAll(from))
-	must(inspect(t.Context(), pid, name))
+	must(inspect(t.Context(), Tree{Root: pid}, name))
 }
 
 func TestARestoreThatWouldWaitForEverIsEnded(t *testing.T) {

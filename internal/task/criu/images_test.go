@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -15,7 +16,7 @@ import (
 )
 
 func newImages(t testing.TB) Images {
-	images := Images{dir: scratch(filepath.Join(t.TempDir(), "tree"))}
+	images := Images{dir: scratch(filepath.Join(t.TempDir(), "tree")), early: new(sync.WaitGroup)}
 	must(0, images.create(""))
 	return images
 }

@@ -19,7 +19,7 @@ var dumpable = []string{"[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "
 // checkDescriptors fails if a tree has one that cannot be carried for as long as it is open.
 func checkDescriptors(tree Tree) error {
 	found := descriptors{root: tree.Root}
-	return eachDescriptor(tree.Root, func(d descriptor) error {
+	return eachDescriptor(tree, func(d descriptor) error {
 		if kind, special := strings.CutPrefix(d.name, "anon_inode:"); special && !slices.Contains(dumpable, kind) {
 			return fmt.Errorf("CRIU cannot carry a descriptor of the kind %s", strings.Trim(kind, "[]"))
 		}
@@ -61,7 +61,7 @@ func (s *descriptors) checkSocket(fd int) error {
 
 // checkNoLease fails if a tree has a write lease. Whoever opened the file next would wait for the frozen holder to give it up.
 func checkNoLease(tree Tree) error {
-	return eachDescriptor(tree.Root, func(d descriptor) error {
+	return eachDescriptor(tree, func(d descriptor) error {
 		if !strings.HasPrefix(d.name, "/") {
 			return nil
 		}

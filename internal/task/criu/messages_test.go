@@ -30,9 +30,9 @@ func TestAnEmptyMessageIsRefusedUntilItIsRead(t *testing.T) {
 				refuses(t, pid, "", "empty") // the kernel now hides it from a walk
 				must(unix.Read(int(to.Fd()), make([]byte, 9)))
 			}
-			must(inspect(t.Context(), pid, ""))
+			must(inspect(t.Context(), Tree{Root: pid}, ""))
 			must(0, unix.Shutdown(int(from.Fd()), unix.SHUT_WR))
-			must(inspect(t.Context(), pid, ""))
+			must(inspect(t.Context(), Tree{Root: pid}, ""))
 		}
 	}
 }
@@ -44,6 +44,6 @@ func TestAPassedDescriptorIsRefusedUntilItIsReceived(t *testing.T) {
 		must(0, unix.Sendmsg(int(from.Fd()), []byte("!"), unix.UnixRights(fd), nil, 0))
 		refuses(t, pid, "", "passed")
 		must(unix.Read(int(to.Fd()), []byte{0}))
-		must(inspect(t.Context(), pid, ""))
+		must(inspect(t.Context(), Tree{Root: pid}, ""))
 	}
 }

@@ -21,12 +21,12 @@ type omitted struct {
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
-func (o *omitted) read(ctx context.Context, root int, d Dumped) error {
+func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	var errs [4]error
-	o.descriptors, errs[0] = inspect(ctx, root, d.Input)
-	o.Clocks, errs[1] = readClocks(root)
-	o.Affinities, errs[2] = readAffinities(root)
-	o.Code, errs[3] = readFirstCode(root)
+	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
+	o.Clocks, errs[1] = readClocks(tree.Root)
+	o.Affinities, errs[2] = readAffinities(tree)
+	o.Code, errs[3] = readFirstCode(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -43,11 +43,21 @@ func (o omitted) during(restore func() error, images Images, source sourceClock)
 	return o.Clocks.during(restore, images, source)
 }
 
-// complete gives a restored tree all but its sleeps and services. If there are datagrams, it runs in the task's network namespace.
-func (o omitted) complete(tree Tree, source sourceClock) error {
-	ids, err := idsIn(tree.Root)
+// complete gives a restored tree all but its services, and finds its sleepers. If there are datagrams, it runs in the task's network namespace.
+func (o omitted) complete(tree Tree) error {
+	ids, err := tree.ids(len(o.Sleeps)+len(o.Affinities) > 0)
+	var source sourceClock
+	if err == nil && o.Clocks != nil {
+		source, err = o.Clocks.asRestored(tree.Root)
+	}
 	if err != nil {
 		return err
+	}
+	for i, s := range o.Sleeps {
+		if s.End != 0 {
+			o.Sleeps[i].End += source.behind
+		}
+		o.Sleeps[i].tid = ids[s.Thread]
 	}
 	for _, f := range o.Files {
 		if f.BoundAs == "" {

@@ -147,8 +147,8 @@ type firstCode struct {
 	Bytes   [16]byte
 }
 
-func readFirstCode(root int) (all []firstCode, err error) {
-	err = eachProcess(root, func(pid int, s status) error {
+func readFirstCode(tree Tree) (all []firstCode, err error) {
+	err = tree.eachProcess(func(pid int, s status) error {
 		maps, err := os.Open(fmt.Sprintf("/proc/%d/maps", pid))
 		if err != nil {
 			return err

@@ -42,15 +42,15 @@ func hiddenThreads(pid int) (map[int]hidden.Thread, error) {
 }
 
 // eachHidden visits the threads of a tree, each with its process's status. The first thread is given too.
-func eachHidden(root int, visit func(t, first hidden.Thread, process status) error) error {
-	all, err := hiddenThreads(root)
+func eachHidden(tree Tree, visit func(t, first hidden.Thread, process status) error) error {
+	all, err := hiddenThreads(tree.Root)
 	if err != nil {
 		return err
 	}
-	return eachProcess(root, func(pid int, process status) error {
+	return tree.eachProcess(func(pid int, process status) error {
 		tids, err := threadsOf(pid)
 		for _, tid := range tids {
-			if err := visit(all[tid], all[root], process); err != nil {
+			if err := visit(all[tid], all[tree.Root], process); err != nil {
 				return err
 			}
 		}
@@ -60,7 +60,7 @@ func eachHidden(root int, visit func(t, first hidden.Thread, process status) err
 
 // checkNothingHidden fails if a tree has keys, a sandbox, or a stop that would come back as SIGSTOP's.
 func checkNothingHidden(tree Tree) error {
-	return eachHidden(tree.Root, func(t, first hidden.Thread, process status) error {
+	return eachHidden(tree, func(t, first hidden.Thread, process status) error {
 		switch {
 		case t.OwnKeys > 0 || t.SessionKeys > givenKeys(tree, t, first):
 			return fmt.Errorf("process %q has keys in the kernel's keyrings, which cannot be carried", process.name)

@@ -23,7 +23,7 @@ type service struct {
 // findServices may look at a tree that is running.
 func findServices(tree Tree) (all []service, err error) {
 	var own []string
-	err = eachDescriptor(tree.Root, func(d descriptor) error {
+	err = eachDescriptor(tree, func(d descriptor) error {
 		if !strings.HasPrefix(d.name, "socket:") {
 			return nil
 		}
@@ -86,7 +86,7 @@ func eachService(tree Tree, all []service, f func(s service, fd int) error) erro
 	if len(all) == 0 {
 		return nil
 	}
-	ids, err := idsIn(tree.Root)
+	ids, err := tree.ids(false)
 	for _, s := range all {
 		err = errors.Join(err, borrow(ids[s.Process], s.FD, func(fd int) error { return f(s, fd) }))
 	}

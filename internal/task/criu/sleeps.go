@@ -9,4 +9,6 @@ type sleep struct {
 	Stack, Next uint64
 	// End is zero if the call has no timeout, or an absolute one, and so need only be made again.
 	End instant
+
+	tid int // Thread, in the supervisor's PID namespace
 }

@@ -32,12 +32,12 @@ func readRestarts(root int) (map[int]string, error) {
 }
 
 // readSleeps finds those of a tree that has been dumped.
-func readSleeps(root int, restarts map[int]string) (all []sleep, err error) {
+func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 	offsets, err := clockOffsets(os.Getpid())
 	if err != nil {
 		return nil, err
 	}
-	err = eachHidden(root, func(t, _ hidden.Thread, _ status) error {
+	err = eachHidden(tree, func(t, _ hidden.Thread, _ status) error {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t.ID))
 		var s sleep
 		var args [6]uint64
@@ -51,7 +51,7 @@ func readSleeps(root int, restarts map[int]string) (all []sleep, err error) {
 			return nil
 		}
 		own, err := readStatus(t.ID)
-		s.Thread = own.ownID
+		s.Thread, s.tid = own.ownID, t.ID
 		all = append(all, s)
 		return err
 	})
@@ -101,16 +101,16 @@ func (s *sleep) findEnd(t hidden.Thread, args [6]uint64, offsets clocks) bool {
 	return false
 }
 
-// resumeSleeps lets a task run by calling resume, and puts its sleepers back to sleep before they can notice. The
-// sleeps have the caller's ids for threads. One that cannot be carried on ends as CRIU left it, with EINTR.
-func resumeSleeps(all []sleep, source sourceClock, resume func() error) error {
+// resumeSleeps lets a task run by calling resume, and puts its sleepers back to sleep before they can notice.
+// One that cannot be carried on ends as CRIU left it, with EINTR.
+func resumeSleeps(all []sleep, resume func() error) error {
 	if len(all) == 0 {
 		return resume()
 	}
 	return spare.Thread(func() error { // whose end frees any thread that is still traced
 		seized := map[tracee]sleep{}
 		for _, s := range all {
-			if t, err := seize(s.Thread); err == nil {
+			if t, err := seize(s.tid); err == nil {
 				seized[t] = s
 			}
 		}
@@ -120,7 +120,7 @@ func resumeSleeps(all []sleep, source sourceClock, resume func() error) error {
 			return err
 		}
 		for t, s := range seized {
-			_ = s.carryOn(t, source)
+			_ = s.carryOn(t)
 		}
 		return nil
 	})
@@ -128,7 +128,7 @@ func resumeSleeps(all []sleep, source sourceClock, resume func() error) error {
 
 // carryOn makes the call again for the time that is left, and interrupts it, so that the kernel makes its own note. The
 // thread then has its own arguments back.
-func (s sleep) carryOn(t tracee, source sourceClock) error {
+func (s sleep) carryOn(t tracee) error {
 	var regs unix.PtraceRegs
 	stop, err := t.wait()
 	if err := errors.Join(err, unix.PtraceGetRegs(int(t), &regs)); err != nil {
@@ -145,7 +145,7 @@ func (s sleep) carryOn(t tracee, source sourceClock) error {
 		return t.release(&regs, stop)
 	}
 	for _, do := range []func() error{
-		func() error { return s.shorten(t, &call, max(0, source.until(s.End))) },
+		func() error { return s.shorten(t, &call, max(0, time.Duration(s.End-now()))) },
 		func() error { return unix.PtraceSetRegs(int(t), &call) },
 		func() error { return t.step(&stop) }, // to the call's start
 		func() error { return unix.PtraceInterrupt(int(t)) },

@@ -46,7 +46,7 @@ func TestAPathThatAnotherHasIsNotTaken(t *testing.T) {
 func TestAnAbortGivesTheSourceItsPathBack(t *testing.T) {
 	dir := t.TempDir()
 	t.Chdir(dir)
-	files, before := must(inspect(t.Context(), shared(t, bound(unix.SOCK_STREAM, "s")), "")).Files, must(os.Stat("s"))
+	files, before := must(inspect(t.Context(), Tree{Root: shared(t, bound(unix.SOCK_STREAM, "s"))}, "")).Files, must(os.Stat("s"))
 	var c claim
 	for _, commits := range []bool{false, true} {
 		must(0, c.take(files, asBound))
@@ -66,7 +66,7 @@ func TestAnAbortGivesTheSourceItsPathBack(t *testing.T) {
 func TestALateAbortLeavesAnothersSocketAlone(t *testing.T) {
 	t.Chdir(t.TempDir())
 	var c claim
-	must(0, c.take(must(inspect(t.Context(), shared(t, bound(unix.SOCK_STREAM, "s")), "")).Files, asBound))
+	must(0, c.take(must(inspect(t.Context(), Tree{Root: shared(t, bound(unix.SOCK_STREAM, "s"))}, "")).Files, asBound))
 	must(0, unix.Close(bound(unix.SOCK_STREAM, "s")))
 	must(0, c.noteMade())
 	must(0, os.Remove("s"))
@@ -99,7 +99,7 @@ func TestARenamedSocketIsRefused(t *testing.T) {
 			t.Chdir(top + "/dir")
 			pid := shared(t, bound(unix.SOCK_STREAM, top+"/link/s"))
 			must(0, c.change())
-			if _, err := inspect(t.Context(), pid, ""); (err != nil) != c.refused {
+			if _, err := inspect(t.Context(), Tree{Root: pid}, ""); (err != nil) != c.refused {
 				t.Errorf("got %v, want a refusal: %v", err, c.refused)
 			}
 		})
@@ -109,11 +109,11 @@ func TestARenamedSocketIsRefused(t *testing.T) {
 func TestARenamedSocketWithARelativeNameIsRefused(t *testing.T) {
 	t.Chdir(t.TempDir())
 	pid := shared(t, bound(unix.SOCK_STREAM, "s"))
-	if _, err := inspect(t.Context(), pid, ""); err != nil {
+	if _, err := inspect(t.Context(), Tree{Root: pid}, ""); err != nil {
 		t.Fatalf("refused before it was renamed: %v", err)
 	}
 	must(0, os.Rename("s", "new"))
-	if _, err := inspect(t.Context(), pid, ""); err == nil {
+	if _, err := inspect(t.Context(), Tree{Root: pid}, ""); err == nil {
 		t.Error("accepted after it was renamed")
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -62,12 +61,12 @@ func readStatus(pid int) (s status, err error) {
 
 // tree lists a process and all below it, with children before their parents.
 func tree(pid int) (all []int, err error) {
-	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	threads, err := threadsOf(pid)
 	if err != nil {
 		return nil, err
 	}
-	for _, thread := range threads {
-		children, err := os.ReadFile(thread)
+	for _, tid := range threads {
+		children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, tid))
 		if err != nil && !gone(err) {
 			return nil, err
 		}
@@ -119,15 +118,43 @@ func listNumbers(dir string) (all []int, err error) {
 
 func threadsOf(pid int) ([]int, error) { return listNumbers(fmt.Sprintf("/proc/%d/task", pid)) }
 
-// idsIn gives the caller's id for each that a tree's threads have in their own PID namespace.
-func idsIn(root int) (map[int]int, error) {
-	ids := map[int]int{}
-	return ids, eachProcess(root, func(pid int, _ status) error {
-		return eachThread(pid, func(tid int, s status) error {
-			ids[s.ownID] = tid
-			return nil
-		})
+type process struct {
+	pid int
+	status
+}
+
+// settle notes the processes of a tree that cannot run.
+func (t *Tree) settle() error {
+	t.still = nil
+	return eachProcess(t.Root, func(pid int, s status) error {
+		t.still = append(t.still, process{pid, s})
+		return nil
 	})
+}
+
+func (t Tree) eachProcess(visit func(pid int, s status) error) error {
+	if t.still == nil {
+		return eachProcess(t.Root, visit)
+	}
+	for _, p := range t.still {
+		if err := visit(p.pid, p.status); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ids gives the caller's id for each that a tree's processes have in their own PID namespace, and perhaps its threads.
+func (t Tree) ids(threads bool) (map[int]int, error) {
+	ids := map[int]int{}
+	note := func(id int, s status) error {
+		ids[s.ownID] = id
+		return nil
+	}
+	if !threads {
+		return ids, t.eachProcess(note)
+	}
+	return ids, t.eachProcess(func(pid int, _ status) error { return eachThread(pid, note) })
 }
 
 // eachThread visits the live threads of a process.

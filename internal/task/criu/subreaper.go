@@ -16,6 +16,10 @@ import (
 
 // hasAdopted reports whether a dumped program has a child in a session that neither of them began.
 func hasAdopted(root int, images Images) (adopted bool, err error) {
+	var entry core.CoreEntry
+	if _, err := readImage(images.core(root), &entry); err != nil || !entry.GetTc().GetChildSubreaper() {
+		return false, err
+	}
 	err = eachProcess(root, func(pid int, s status) error {
 		session, err := unix.Getsid(pid)
 		if s.parent == root && session != root && session != pid {
@@ -26,14 +30,10 @@ func hasAdopted(root int, images Images) (adopted bool, err error) {
 	if err != nil || !adopted {
 		return false, err
 	}
-	var entry core.CoreEntry
-	if _, err := readImage(images.core(root), &entry); err != nil {
-		return false, err
-	}
 	if entry.GetThreadCore().GetPdeathSig() != 0 { // its parent has to be CRIU, which ends
 		return false, errors.New("the program has both adopted a daemon and asked for a signal at its parent's death, and only one can be carried")
 	}
-	return entry.GetTc().GetChildSubreaper(), nil
+	return true, nil
 }
 
 // adoptEarly makes a process that CRIU is restoring a subreaper. It gives up if ctx ends before there is one.

@@ -8,9 +8,9 @@ import "errors"
 
 func readRestarts(int) (map[int]string, error) { return nil, nil }
 
-func readSleeps(int, map[int]string) ([]sleep, error) { return nil, nil }
+func readSleeps(Tree, map[int]string) ([]sleep, error) { return nil, nil }
 
-func resumeSleeps(_ []sleep, _ sourceClock, resume func() error) error { return resume() }
+func resumeSleeps(_ []sleep, resume func() error) error { return resume() }
 
 func makeSubreaper(int) error {
 	return errors.New("the program has adopted a daemon, which can be carried only on x86-64")

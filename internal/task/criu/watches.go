@@ -21,8 +21,8 @@ func isWatch(name string) bool {
 }
 
 // checkWatchesBeforeDump looks at a tree that may be running, so any process or descriptor may go meanwhile.
-func checkWatchesBeforeDump(root int) error {
-	return eachDescriptor(root, func(d descriptor) error {
+func checkWatchesBeforeDump(tree Tree) error {
+	return eachDescriptor(tree, func(d descriptor) error {
 		if !isWatch(d.name) {
 			return nil
 		}

@@ -18,6 +18,8 @@ type Tree struct {
 	// Container says that the tree has its own root and PID namespace, and that Pause freezes it.
 	Container bool
 
+	// still has its processes while none can run, since listing them takes a look at every thread.
+	still []process
 	// keyring is the session keyring that a program was given.
 	keyring int
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.

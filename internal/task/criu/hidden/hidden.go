@@ -4,12 +4,12 @@ package hidden
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/cilium/ebpf/link"
 )
@@ -87,7 +87,7 @@ func (p *Probe) each(visit func(r *record, restart string)) error {
 	defer func() { _ = output.Close() }()
 	for in := bufio.NewReaderSize(output, 32<<10); ; {
 		var r record
-		if err := binary.Read(in, binary.NativeEndian, &r); errors.Is(err, io.EOF) {
+		if _, err := io.ReadFull(in, unsafe.Slice((*byte)(unsafe.Pointer(&r)), recordSize)); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err

@@ -158,12 +158,14 @@ func (b *builder) readID() {
 // A field is so many bytes, at an offset from a pointer.
 type field struct{ offset, size int32 }
 
-// copy copies a field of what R3 points to onto the stack. Behind a nil pointer it finds zeros.
+// copy copies a field of what R3 points to onto the stack, and into R3. Behind a nil pointer it finds zeros.
 func (b *builder) copy(to int16, f field) {
+	done := fmt.Sprint("copied-", len(b.code))
 	b.add(
-		asm.Mov.Imm(asm.R1, 0), asm.StoreMem(asm.RFP, to, asm.R1, asm.DWord),
+		asm.Mov.Imm(asm.R1, 0), asm.StoreMem(asm.RFP, to, asm.R1, asm.DWord), asm.JEq.Imm(asm.R3, 0, done),
 		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(to)), asm.Mov.Imm(asm.R2, f.size), asm.Add.Imm(asm.R3, f.offset),
 		asm.FnProbeReadKernel.Call(),
+		asm.LoadMem(asm.R3, asm.RFP, to, asm.DWord).WithSymbol(done),
 	)
 }
 
@@ -172,7 +174,6 @@ func (b *builder) read(to int16, from asm.Register, names ...string) {
 	b.add(asm.Mov.Reg(asm.R3, from))
 	for _, f := range b.find(names...) {
 		b.copy(to, f)
-		b.add(asm.LoadMem(asm.R3, asm.RFP, to, asm.DWord))
 	}
 }
 

@@ -1,0 +1,62 @@
+package criu
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// dumpPages writes images as CRIU does, and skips some numbers as it does for a mapping without pages.
+func dumpPages(images Images, written map[string][]byte) {
+	for number := 1; number < 4*pipesAhead; number += 7 {
+		written[pagesName(number)] = bytes.Repeat([]byte{byte(number)}, 2*pagePipeSize)
+		must(0, os.WriteFile(images.path(pagesName(number)), written[pagesName(number)], 0o600))
+	}
+}
+
+func newPagePipes(t *testing.T) *pagePipes {
+	pages := &pagePipes{images: newImages(t)}
+	t.Cleanup(pages.close)
+	must(0, pages.grow(pipesAhead))
+	return pages
+}
+
+func TestPagesNeverRestAtTheSource(t *testing.T) {
+	pages, written := newPagePipes(t), map[string][]byte{}
+	var sent sync.Map
+	must(0, pages.during(func() { dumpPages(pages.images, written) }, func(name string, write func(io.Writer) error) error {
+		to := new(bytes.Buffer)
+		sent.Store(name, to)
+		return write(to)
+	}))
+	for name, want := range written {
+		if got, _ := sent.Load(name); got == nil || !bytes.Equal(got.(*bytes.Buffer).Bytes(), want) {
+			t.Errorf("%s was not sent as it was written", name)
+		}
+	}
+}
+
+func TestADumpEndsThoughItsMoveHas(t *testing.T) {
+	pages := newPagePipes(t)
+	err := pages.during(func() { dumpPages(pages.images, map[string][]byte{}) }, func(string, func(io.Writer) error) error { return io.ErrClosedPipe })
+	if !errors.Is(err, io.ErrClosedPipe) {
+		t.Error(err)
+	}
+}
+
+func TestCodeThatCRIUHadBorrowedIsMended(t *testing.T) {
+	pid := holder(t)
+	must(0, unix.Kill(pid, unix.SIGSTOP))
+	must(0, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+	code := must(readFirstCode(Tree{Root: pid}))[0]
+	must(0, accessMemory(pid, (*os.File).WriteAt, []byte{^code.Bytes[0]}, code.Address))
+	must(0, code.mend(pid))
+	if again := must(readFirstCode(Tree{Root: pid}))[0]; again != code {
+		t.Errorf("it has %x, want %x", again.Bytes, code.Bytes)
+	}
+}

@@ -1,0 +1,56 @@
+package criu
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/mover"
+)
+
+// surveyed is a workload that can only be looked at.
+type surveyed struct {
+	Workload
+	root int
+}
+
+func (s surveyed) Trees(context.Context, mover.Task) ([]Tree, error) {
+	return []Tree{{Root: s.root, Container: true}}, nil
+}
+
+func (surveyed) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
+	report.Disk += 77
+	return nil
+}
+
+func TestACheckNamesEveryObstacleWithItsRemedy(t *testing.T) {
+	fd := socket(unix.AF_UNIX, unix.SOCK_STREAM)
+	pid, path := shared(t, fd), filepath.Join(t.TempDir(), "s")
+	must(0, unix.Bind(fd, &unix.SockaddrUnix{Name: path}))
+	must(0, os.Link(path, path+"2"))
+	must(0, unix.Kill(pid, unix.SIGSTOP))
+	must(0, unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED, nil))
+
+	report := must(NewPipeline("", surveyed{root: pid}).Check(t.Context(), mover.Task{}))
+	for reason, remedy := range map[string]string{"renamed or linked": "close it", "is stopped": "send it SIGCONT"} {
+		if !slices.ContainsFunc(report.Obstacles, func(o mover.Obstacle) bool { return strings.Contains(o.Reason, reason) && o.Remedy == remedy }) {
+			t.Errorf("%q is not among %q", reason, report.Obstacles)
+		}
+	}
+	if want := must(readStatus(pid)).resident; report.Memory != want || report.Disk != 77 {
+		t.Errorf("the task takes %d bytes of memory and %d of disk, want %d and 77", report.Memory, report.Disk, want)
+	}
+}
+
+func TestATargetNeedsEveryFeatureOfTheSourcesProcessors(t *testing.T) {
+	must(0, checkFeatures(features()))
+	must(0, checkFeatures(features()[:1]))
+	if err := checkFeatures(append(features(), "AVX1024")); err == nil || !strings.Contains(err.Error(), "lack AVX1024,") {
+		t.Error(err)
+	}
+}
