@@ -79,8 +79,9 @@ calls = {
 }
 early = []
 def sleep(name, seconds):
-    end = time.monotonic() + seconds; result = calls[name](seconds)
-    if time.monotonic() < end: early.append((name, seconds, result, ctypes.get_errno()))
+    clock = time.time if name == "semaphore" else time.monotonic
+    end = clock() + seconds; result = calls[name](seconds)
+    if clock() < end: early.append((name, seconds, result, ctypes.get_errno()))
 def start(seconds):
     threads = [threading.Thread(target=sleep, args=(name, seconds), daemon=True) for name in calls]
     for thread in threads: thread.start()

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,10 +39,13 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		return nil, err
 	}
 	err = eachHidden(tree, func(t, _ hidden.Thread, _ status) error {
-		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", t.ID))
+		call, err := callOf(t.ID)
+		if err != nil {
+			return err
+		}
 		var s sleep
 		var args [6]uint64
-		if _, err := fmt.Sscan(string(call), &s.Call, &args[0], &args[1], &args[2], &args[3], &args[4], &args[5], &s.Stack, &s.Next); err != nil {
+		if _, err := fmt.Sscan(call, &s.Call, &args[0], &args[1], &args[2], &args[3], &args[4], &args[5], &s.Stack, &s.Next); err != nil {
 			return nil // it is in no call
 		}
 		if s.Call == unix.SYS_RESTART_SYSCALL {
@@ -56,6 +60,20 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		return err
 	})
 	return all, err
+}
+
+// callOf returns what /proc says of a thread's system call. One that CRIU has just let go is still on its way to a stop.
+func callOf(tid int) (string, error) {
+	const patience = 10 * time.Second
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
+		call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
+		if gone(err) {
+			return "", nil
+		} else if !bytes.HasPrefix(call, []byte("running")) {
+			return string(call), err
+		}
+	}
+	return "", fmt.Errorf("thread %d has not stopped", tid)
 }
 
 // restartedCall returns the call that a function of the kernel's carries on. Its arguments are still in their registers.
