@@ -92,7 +92,7 @@ func standBy(t mover.Task) (namespace string, err error) {
 		return t.Namespace, err
 	}
 	// It outlives the step, so it gets a session, an input and an output of its own.
-	server := exec.Command("perch", "run", "--namespace-dir", t.Dir, "--address", t.ID.String(), "--", self, "standby")
+	server := exec.Command("perch", "run", "--user", "root", "--namespace-dir", t.Dir, "--address", t.ID.String(), "--", self, "standby")
 	server.Env = append(os.Environ(), "PERCH_TOKEN="+t.Token) // so that it ends with the move, however late it attaches
 	server.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	output, err := server.StdoutPipe()

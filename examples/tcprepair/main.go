@@ -6,7 +6,7 @@
 //
 // and on one of them:
 //
-//	perch run -- tcprepair serve
+//	perch run --user root -- tcprepair serve
 //
 // It is also a move program, for `perch host --move-program tcprepair`. That is slower, since the new server and its
 // namespace are then made while the task is frozen.

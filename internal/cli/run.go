@@ -33,7 +33,9 @@ func namespaceDirFlag(cmd *cobra.Command, dir *string) {
 type runOptions struct {
 	dir, host  string
 	name       string
+	user       string
 	privileged bool
+	stdin      bool
 	epoch      uint32
 	task       client.TaskRef // an existing one
 }
@@ -48,8 +50,8 @@ func (a *app) runCommand() *cobra.Command {
 			"A task that is created for the program ends with it. The program is stopped if its task is\n" +
 			"deleted or fenced. Signals are passed on. The exit code is the program's, or 0 once the task\n" +
 			"has moved to another machine.\n\n" +
-			"Unless it is --privileged, the program cannot open the cluster's keys, mount, or enter other\n" +
-			"namespaces. It is still root in the machine's files, so drop that with setpriv if you distrust it.",
+			"The program runs as nobody, who cannot reach the cluster's keys, unless --user names another.\n" +
+			"Root cannot mount or enter other namespaces unless it is --privileged, but owns the machine's files.",
 		Example: "  perch run --name perf -- iperf3 --server\n  perch run -- iperf3 --client perf",
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -61,8 +63,11 @@ func (a *app) runCommand() *cobra.Command {
 		return err
 	})
 	flags.Uint32Var(&o.epoch, "epoch", 0, "with --address, the task's epoch; if this machine runs that one, the store is not asked")
+	flags.StringVar(&o.user, "user", "", "run the program as this `user` or USER:GROUP (default $PERCH_RUN_USER, or else nobody)")
+	flags.BoolVar(&o.stdin, "stdin", false, "pass a terminal or socket on to a program that CRIU can move, which reads ahead of it")
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
 	nameFlag(cmd, &o.name)
+	cmd.MarkFlagsMutuallyExclusive("user", "privileged")
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
 	cmd.MarkFlagsMutuallyExclusive("name", "address")
 	namespaceDirFlag(cmd, &o.dir)
@@ -99,6 +104,16 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		return err
 	}
 	confinement := supervisor.Confinement{Privileged: o.privileged, Cluster: s.cluster.Dir()}
+	named := cmp.Or(o.user, os.Getenv("PERCH_RUN_USER"))
+	switch {
+	case o.privileged:
+	case named == "":
+		confinement.User = supervisor.DefaultUser(machine.Dir())
+	default:
+		if confinement.User, err = supervisor.LookupUser(named); err != nil {
+			return usagef("cannot run as %q: %v", named, err)
+		}
+	}
 	if err := confinement.Check(machine.Dir()); err != nil {
 		return err
 	}
@@ -149,10 +164,13 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	if id == 0 {
 		fmt.Fprintf(a.stderr, "perch: running as %v\n", attachment.ID)
 	}
+	if confinement.User == nil && named == "" && !o.privileged {
+		fmt.Fprintln(a.stderr, "perch: warning: the program is root, since CRIU moves no other user without CAP_SYS_RESOURCE; choose with --user")
+	}
 	var program *supervisor.Process
-	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir(), Namespace: attachment.Namespace}
+	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir()}
 	err = namespace.Do(func() (err error) {
-		program, err = supervisor.Start(task, attachment.Brand(), confinement, args, a.stdin, a.stdout, a.stderr)
+		program, err = supervisor.Start(task, confinement, args, o.stdin, a.stdin, a.stdout, a.stderr)
 		return err
 	})
 	if err != nil {

@@ -166,7 +166,7 @@ func act(ctx context.Context, role string, flags *flag.FlagSet, args []string) e
 					"--cache-entries", fmt.Sprint(cfg.CacheEntries), "--namespaces", "--namespace-dir", runDir, "--mover", "criu", "--task-log-dir", runDir+".logs")
 			}
 			m.Program = func(t client.Task) *exec.Cmd {
-				return exec.Command(perch, "run", "--cluster", *keys, "--namespace-dir", runDir, "--address", t.ID.String(), "--",
+				return exec.Command("env", "PERCH_RUN_USER=root", perch, "run", "--cluster", *keys, "--namespace-dir", runDir, "--address", t.ID.String(), "--",
 					self, "probe", "--record", *dir, "--epoch", fmt.Sprint(t.Epoch))
 			}
 		}

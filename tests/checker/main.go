@@ -47,6 +47,7 @@ func main() {
 	record = must(os.Create("record.jsonl"))
 	put("round", M{"seed": *seed, "exact": *exact})
 	ensure(os.Setenv("PERCH_CLUSTER", must(os.Getwd())+"/cluster"))
+	ensure(os.Setenv("PERCH_RUN_USER", "root"))
 	for i := range 9 {
 		stores = append(stores, newNode(fmt.Sprint("s", i), "store", 7400))
 	}

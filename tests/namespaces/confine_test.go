@@ -66,6 +66,32 @@ func TestAProgramHasTheKeysOnlyIfItIsPrivileged(t *testing.T) {
 	}
 }
 
+func TestAProgramIsNobodyUnlessItsUserIsNamed(t *testing.T) {
+	t.Parallel()
+	need(t)
+	s := newSite(t, "", 0)
+	const program = `echo $(grep -E '^(Uid|Gid|CapEff|NoNewPrivs)' /proc/self/status | cut -f2-) $(id -G) $USER $(ulimit -Sn)`
+	run := func(flags ...string) *process {
+		cmd := s.runCommand(0, append(flags, "sh", "-c", program)...)
+		return s.start(exec.Command("sh", append([]string{"-c", `unset PERCH_RUN_USER; ulimit -Sn 777; exec "$@"`, "-"}, cmd.Args...)...))
+	}
+	expect := func(flag, want string) {
+		t.Helper()
+		p := run(flag)
+		if s.exits(p, 0); p.stdout.String() != want {
+			t.Errorf("with %s it is %q, want %q", flag, p.stdout.String(), want)
+		}
+	}
+	const named = "54321 54321 54321 54321 7 7 7 7 0000000000002400 1 7 54321 777\n"
+	expect("--", strings.Repeat("65534 ", 8)+"0000000000002400 1 65534 nobody 777\n")
+	expect("--user=54321:7", named)
+	for _, bad := range []string{"no-such-user", "4294967295", "1:4294967295", "1:", ":1"} {
+		s.exits(run("--user="+bad), 2)
+	}
+	s.check(os.Mkdir(filepath.Join(s.machines[0].Dir(), "criu"), 0o700)) // so that programs can move
+	expect("--user=54321:7", named)
+}
+
 func TestCRIUKeepsAProgramConfinedOrPrivileged(t *testing.T) {
 	need(t, "ip", "setpriv", "unshare")
 	s := newCRIUSite(t, 0, 1)

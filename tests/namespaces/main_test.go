@@ -86,7 +86,7 @@ func newSiteWithAgents(t *testing.T, agent, moveProgram string, layout ...int) *
 	s := &site{T: t, ctx: t.Context(), home: local.Home(filepath.Join(dir, "local"))}
 	s.Cluster = must(local.Start(s.ctx, local.Config{
 		Shape: local.Shape{Replicas: 3, Routers: 2, Racks: 1, HostsPerRack: len(layout)},
-		Home:  s.home, Binary: binary.Path, NoDNS: binary.Path == os.Getenv("PERCH_UPGRADE_FROM"),
+		Home:  s.home, Binary: binary.Path,
 	}))
 	s.store = must(client.New(client.Config{Cluster: s.Keys, Patience: hung}))
 	t.Cleanup(func() {

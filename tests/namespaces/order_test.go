@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/containernetworking/cni/libcni"
+
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -19,7 +21,7 @@ func TestRetriedMoveWaitsForTheFirstRestoreToBeDiscarded(t *testing.T) {
 	r := newRecorder(t)
 	s := newSite(t, r.script, 0, 1)
 	c, there := s.containerRuntime(0).add("first"), s.containerRuntime(1)
-	r.after("restore", "trap '' TERM; until [ -e finish ]; do sleep 0.01; done") // it outlasts its move
+	r.after("restore", "trap '' TERM; ln -s $PERCH_TOKEN token; until [ -e finish ]; do sleep 0.01; done") // it outlasts its move
 	first := s.beginMove(c.id, 1)
 	r.expect(s, "checkpoint:0:first", "restore:1:")
 	s.Hosts[0].Kill()
@@ -27,7 +29,13 @@ func TestRetriedMoveWaitsForTheFirstRestoreToBeDiscarded(t *testing.T) {
 	s.aborts(<-first, "")
 	r.expect(s, "resume:0:first")
 
-	abandoned := there.add("abandoned", c.id.String())
+	// This is the first restore's container, since it quotes that step's token.
+	var token string
+	s.eventually("the restore has begun", func() bool { token, _ = os.Readlink(filepath.Join(r.dir, "token")); return token != "" })
+	abandoned := container{conf: &libcni.RuntimeConf{
+		ContainerID: "abandoned", NetNS: s.namespace().namespace, IfName: "eth0", Args: [][2]string{{"IP", c.id.String()}, {"PERCH_TOKEN", token}},
+	}}
+	must(there.AddNetworkList(s.ctx, there.network, abandoned.conf))
 	second := s.beginMove(c.id, 1)
 	s.becomes(c.id, client.TaskMoving)
 	time.Sleep(100 * time.Millisecond) // in which it would freeze the task, if it did not wait

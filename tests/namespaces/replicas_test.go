@@ -50,26 +50,3 @@ func TestRunAndCNIFindTheReplicasThatTheirAgentKnows(t *testing.T) {
 		t.Errorf("a dead agent's note gave %v", replicas)
 	}
 }
-
-// That `perch run` cannot reach a store with a new authority, and then only removes its attachment.
-func TestTheAgentDeletesATaskThatTheThirdReleasesRunGaveUpOn(t *testing.T) {
-	t.Parallel()
-	need(t)
-	s := newSite(t, "", 0)
-	m := s.machines[0]
-	attach := func() netns.Attachment {
-		ns := must(netns.NewPrivate())
-		t.Cleanup(ns.Close)
-		a := must(m.Allocate(s.ctx, s.Keys, "", netns.Attachment{Namespace: ns.Path, Device: netns.DefaultDevice}))
-		s.check(m.Update(a, func(a *netns.Attachment) { a.Sight = "" }))
-		must(m.Call(s.Hosts[0].Locator, netns.Request{Op: netns.OpConnect, ID: a.ID}))
-		return a
-	}
-	unrecorded, ended := attach(), attach()
-	s.check(m.Forget(unrecorded))
-	s.check(m.Unplug(ended))
-	s.eventually("the task is deleted", func() bool { return must(s.store.GetTask(s.ctx, ended.ID)).State == client.TaskDeleted })
-	if state := must(s.store.GetTask(s.ctx, unrecorded.ID)).State; state != client.TaskRunning {
-		t.Errorf("a task that has lost only its record is %v", state)
-	}
-}

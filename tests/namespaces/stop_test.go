@@ -1,19 +1,20 @@
 package namespaces
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -29,12 +30,11 @@ func TestEveryProcessEndsWithItsTask(t *testing.T) {
 	// The wrapper passes nothing on, and the daemon's shell ignores SIGTERM.
 	service := s.run(0, "sh", "-c", `(setsid sh -c 'trap "" TERM; sleep 100 & echo $!; wait' &); sleep 100 & echo $!; wait`)
 	s.eventually("both have begun", func() bool { return strings.Count(service.stdout.String(), "\n") == 2 })
+	ended := s.holdAll(service.process)
 	must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
 	s.exits(service.process, 1)
-	for pid := range strings.FieldsSeq(service.stdout.String()) {
-		if syscall.Kill(must(strconv.Atoi(pid)), 0) == nil {
-			t.Errorf("process %s outlived its task", pid)
-		}
+	if !ended() {
+		t.Error("a process outlived its task")
 	}
 }
 
@@ -142,10 +142,13 @@ func TestWhatAProgramLeavesAtWorkMayFinish(t *testing.T) {
 	t.Parallel()
 	need(t)
 	s := newSite(t, "", 0)
-	job := s.run(0, "sh", "-c", "(sleep 0.3; echo finished) & sleep 100 & echo $!")
+	held := filepath.Join(t.TempDir(), "held")
+	job := s.run(0, "sh", "-c", "sleep 3600 & echo ready; until [ -e $0 ]; do sleep 0.01; done; (sleep 0.3; echo finished) &", held)
+	s.prints(job.process, "ready")
+	ended := s.holdAll(job.process)
+	s.check(os.WriteFile(held, nil, 0o600))
 	s.exits(job.process, 0)
-	daemon, last, _ := strings.Cut(job.stdout.String(), "\n")
-	if last != "finished\n" || syscall.Kill(must(strconv.Atoi(daemon)), 0) == nil || !strings.Contains(job.stderr.String(), "left running") {
+	if job.stdout.String() != "ready\nfinished\n" || !ended() || !strings.Contains(job.stderr.String(), "left running") {
 		t.Errorf("it printed %q and %q", job.stdout.String(), job.stderr.String())
 	}
 }
@@ -165,77 +168,68 @@ func TestWhatAMovableProgramLeavesAtWorkFinishesHere(t *testing.T) {
 	}
 }
 
-func TestNoProcessOutlivesAKilledSupervisorsTask(t *testing.T) {
+func TestNoProcessOutlivesAKilledSupervisor(t *testing.T) {
 	t.Parallel()
 	need(t, "setsid", "unshare", "prlimit")
 	s := newSite(t, "", 0)
-	const network, unbranded = "unshare --user --net", "prlimit --locks=unlimited"
-	for sandbox, withRun := range map[string]bool{unbranded + " " + network: false, unbranded: true, network: true} {
-		service := s.run(0, "sh", "-c", `(setsid $0 sh -c 'echo $$ $0; exec sleep 3600 <&- >&- 2>&-' $PPID &); exec sleep 3600`, sandbox)
-		s.prints(service.process, "\n")
-		pids := strings.Fields(service.stdout.String())
-		daemon := s.hold(pids[0])
-		if withRun {
-			s.killWithSupervisor(service, pids[1])
-			must(s.store.DeleteTasks(s.ctx, client.DeleteRequest{IDs: []addr.ID{service.id}}))
-		} else {
-			s.check(syscall.Kill(must(strconv.Atoi(pids[1])), syscall.SIGKILL))
-			s.exits(service.process, 137)
+	const program = `(setsid prlimit --locks=unlimited unshare --user --net sh -c 'echo ready; exec sleep 3600 <&- >&- 2>&-' &); echo alone; exec sleep 3600`
+	services := []*task{s.run(0, "sh", "-c", program), s.run(0, "sh", "-c", program)}
+	s.Hosts[0].Kill() // it takes no agent
+	for i, service := range services {
+		s.prints(service.process, "ready")
+		s.prints(service.process, "alone")
+		ended, supervisor := s.holdAll(service.process), below(service.Process.Pid)[0]
+		if i == 1 { // and no perch run
+			s.check(service.Process.Signal(syscall.SIGSTOP))
 		}
-		s.eventually("the daemon ends", daemon)
+		s.check(syscall.Kill(supervisor, syscall.SIGKILL))
+		s.eventually("all its processes end", ended)
 	}
+	s.exits(services[0].process, 137)
 }
 
 func TestAKilledSupervisorCostsRunsOtherChildrenNothing(t *testing.T) {
 	t.Parallel()
-	need(t, "bash", "unshare")
+	need(t, "bash")
 	s := newSite(t, "", 0)
-	// The side job leaves its reader, which has mounts of its own, for perch run to adopt.
-	const wrapper = `exec "$@" > >(until [ -e begun ]; do sleep 0.01; done; exec 8<&0; (unshare --mount sh -c 'sleep 0.2; : >adopted; cat <&8; echo survived' &))`
-	cmd := exec.Command("bash", "-c", wrapper, "-", binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(),
-		"sh", "-c", `unshare --user --net sh -c 'echo $$ >sandbox; : >begun; exec sleep 3600' <&- >&- 2>&- &
-		until [ -e held ]; do sleep 0.01; done; kill -KILL $PPID; exec sleep 3600`)
-	cmd.Dir = t.TempDir()
-	p := s.start(cmd)
-	s.eventually("the reader is adopted", func() bool { _, err := os.Stat(filepath.Join(cmd.Dir, "adopted")); return err == nil })
-	sandbox := s.hold(strings.TrimSpace(string(must(os.ReadFile(filepath.Join(cmd.Dir, "sandbox"))))))
-	s.check(os.WriteFile(filepath.Join(cmd.Dir, "held"), nil, 0o600))
-	s.eventually("the task's own sandbox ends", sandbox)
+	p := s.start(exec.Command("bash", "-c", `exec "$@" > >(cat; echo survived)`, "-",
+		binary.Path, "run", "--cluster", s.home.ClusterDir(), "--namespace-dir", s.machines[0].Dir(), "sh", "-c", "echo $$; exec sleep 3600"))
+	s.prints(p, "\n")
+	stat := must(must(procfs.NewProc(must(strconv.Atoi(strings.TrimSpace(p.stdout.String()))))).Stat())
+	if !slices.Contains(below(p.Process.Pid), stat.PPID) {
+		t.Fatal("the program's id is another process's on the machine")
+	}
+	s.check(syscall.Kill(stat.PPID, syscall.SIGKILL))
 	s.exits(p, 137)
 	s.prints(p, "survived")
 }
 
-func TestProcessesEndThoughTheirAgentHearsOfItAsItStarts(t *testing.T) {
-	t.Parallel()
-	need(t)
-	s := newSite(t, "", 0)
-	service := s.run(0, "sh", "-c", `sleep 3600 <&- >&- 2>&- & echo $! $PPID; wait`)
-	s.prints(service.process, "\n")
-	pids := strings.Fields(service.stdout.String())
-	child := s.hold(pids[0])
-	a := must(s.machines[0].Find(service.id))
-	s.Hosts[0].Kill()
-	s.killWithSupervisor(service, pids[1])
-	s.check(s.machines[0].Unplug(a)) // as an agent does that has yet to open the device
-	s.eventually("the child ends", child)
-}
-
-// hold returns whether a process has ended, and ends it with the test.
-func (s *site) hold(pid string) (ended func() bool) {
-	fd := must(unix.PidfdOpen(must(strconv.Atoi(pid)), 0))
-	s.Cleanup(func() { _, _ = unix.PidfdSendSignal(fd, unix.SIGKILL, nil, 0), unix.Close(fd) })
-	return func() bool {
-		n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-		return n == 1
+// below lists a process's descendants, each before its own.
+func below(pid int) (all []int) {
+	for _, list := range must(filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))) {
+		text, _ := os.ReadFile(list)
+		for field := range strings.FieldsSeq(string(text)) {
+			child := must(strconv.Atoi(field))
+			all = append(append(all, child), below(child)...)
+		}
 	}
+	return all
 }
 
-// killWithSupervisor lets neither see the other go.
-func (s *site) killWithSupervisor(run *task, supervisor string) {
-	s.check(run.Process.Signal(syscall.SIGSTOP))
-	s.eventually("perch run has stopped", func() bool {
-		return strings.Contains(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/stat", run.Process.Pid)))), ") T ")
-	})
-	s.check(errors.Join(syscall.Kill(must(strconv.Atoi(supervisor)), syscall.SIGKILL), run.Process.Kill()))
-	s.eventually("perch run ends", run.ended)
+// holdAll returns whether the processes that are now below a `perch run` have all ended.
+func (s *site) holdAll(run *process) (ended func() bool) {
+	var held []unix.PollFd
+	for _, pid := range below(run.Process.Pid) {
+		if fd, err := unix.PidfdOpen(pid, 0); err == nil {
+			s.Cleanup(func() { _ = unix.Close(fd) })
+			held = append(held, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+		}
+	}
+	if len(held) < 3 {
+		s.Fatalf("it has only %d processes", len(held))
+	}
+	return func() bool {
+		n, _ := unix.Poll(held, 0)
+		return n == len(held)
+	}
 }

@@ -116,7 +116,7 @@ func TestAFrozenTaskIsKeptOnRequest(t *testing.T) {
 func (s *site) shell(script string) string {
 	cmd := exec.CommandContext(s.ctx, "sh", "-c", script)
 	cmd.Dir = s.TempDir()
-	cmd.Env = append(os.Environ(), fmt.Sprintf("RUN=%s run --cluster %s --namespace-dir %s --", binary.Path, s.home.ClusterDir(), s.machines[0].Dir()))
+	cmd.Env = append(os.Environ(), fmt.Sprintf("RUN=%s run --cluster %s --namespace-dir %s", binary.Path, s.home.ClusterDir(), s.machines[0].Dir()))
 	out, _ := cmd.CombinedOutput() // the script prints what matters
 	return string(out)
 }
@@ -193,7 +193,7 @@ func TestAMovableProgramTakesOnlyWhatItReadsOfANamedPipe(t *testing.T) {
 func TestAMovableProgramReadsItsTerminalOnlyInTheForeground(t *testing.T) {
 	need(t, "script", "bash")
 	s := newMovableSite(t)
-	const job = `set -m; $RUN sh -c 'echo >began; read x; echo program got $x' & until [ -e began ]; do sleep 0.01; done; sleep 0.1; jobs -s; read x; echo shell got $x; fg`
+	const job = `set -m; $RUN --stdin sh -c 'echo >began; read x; echo program got $x' & until [ -e began ]; do sleep 0.01; done; sleep 0.1; jobs -s; read x; echo shell got $x; fg`
 	out := s.shell(`cat >job <<'END'` + "\n" + job + "\nEND\n" + `{ until [ -e began ]; do sleep 0.01; done; printf 'one\ntwo\n'; until [ -e over ]; do sleep 0.01; done; } | script -qec 'bash job; : >over' /dev/null`)
 	if !strings.Contains(out, "shell got one") || !strings.Contains(out, "program got two") || strings.Contains(out, "Stopped") {
 		t.Error(out)

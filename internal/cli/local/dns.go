@@ -14,8 +14,5 @@ func (cfg *Config) DNSFlags() (flags []string) {
 }
 
 func (c *Cluster) serveDNS(router *Node) {
-	if c.cfg.NoDNS {
-		return
-	}
 	router.Command = append(append(router.Command, "--dns="+router.DNS().String()), c.cfg.DNSFlags()...)
 }

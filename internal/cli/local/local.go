@@ -60,8 +60,6 @@ type Config struct {
 	Namespaces bool
 	// Gateway adds one, through which this machine is GatewayAddress to the namespaces.
 	Gateway bool
-	// NoDNS is for a Binary of the last release, whose routers have none.
-	NoDNS bool
 	// DNSUpstreams are as in router.Config.
 	DNSUpstreams []netip.AddrPort
 	// Exited, if set, is told when a node of the running cluster ends by itself.

@@ -1,15 +1,16 @@
 package supervisor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,7 +18,7 @@ import (
 // usualCluster is where the packages keep a machine's keys, whichever directory `perch run` was given.
 const usualCluster = "/etc/perch/cluster"
 
-// kept are the capabilities that a program has unless it is privileged. They are those that servers use on files, users
+// kept are the capabilities that a program of root has unless it is privileged. They are those that servers use on files, users
 // and their own network. With none of the others it can enter no namespace, undo no mount, and look into no process that
 // has more, such as an agent or its own supervisor.
 var kept = []int{
@@ -31,6 +32,8 @@ var kept = []int{
 type Confinement struct {
 	// Privileged leaves it all that its parent has.
 	Privileged bool `json:"privileged,omitempty"`
+	// User is nil for root.
+	User *User `json:"user,omitempty"`
 	// Cluster is the directory of the keys.
 	Cluster string `json:"cluster,omitempty"`
 }
@@ -234,36 +237,20 @@ func otherWays(dirs []string) (others []string, err error) {
 	return others, nil
 }
 
-// seclude keeps the programs that the calling thread starts from looking into any process but their own. Capabilities do
-// not: root may become any user, and see the machine's files through a process of that user's. Any Landlock domain
-// does, so this one restricts as little else as it can. A program that CRIU can move has a PID namespace instead.
-func (c Confinement) seclude() error {
-	if c.Privileged {
-		return nil
-	}
-	// Each domain handles this right, and would otherwise refuse renames between directories.
-	handled := unix.LandlockRulesetAttr{Handled_access_fs: unix.LANDLOCK_ACCESS_FS_REFER}
-	ruleset, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&handled)), unsafe.Sizeof(handled), 0)
-	if errno == unix.ENOSYS || errno == unix.EOPNOTSUPP || errno == unix.EINVAL {
-		fmt.Fprintln(os.Stderr, "perch: warning: the program can reach the keys through other processes, since the kernel lacks the Landlock of Linux 5.19")
-		return nil
-	} else if errno != 0 {
-		return os.NewSyscallError("landlock_create_ruleset", errno)
-	}
-	defer func() { _ = unix.Close(int(ruleset)) }()
-	root, err := os.Open("/")
-	if err != nil {
-		return err
-	}
-	defer func() { _ = root.Close() }()
-	everywhere := unix.LandlockPathBeneathAttr{Allowed_access: handled.Handled_access_fs, Parent_fd: int32(root.Fd())}
-	if _, _, errno := unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, ruleset, unix.LANDLOCK_RULE_PATH_BENEATH, uintptr(unsafe.Pointer(&everywhere)), 0, 0, 0); errno != 0 {
-		return os.NewSyscallError("landlock_add_rule", errno)
-	}
-	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, ruleset, 0, 0); errno != 0 {
-		return os.NewSyscallError("landlock_restrict_self", errno)
-	}
-	return nil
+// start runs f on a thread whose children are confined. That thread never ends, since they may ask for a signal at its end.
+// CRIU is started by other threads, and restores a program's user and capabilities.
+func (c Confinement) start(f func() error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		if err := cmp.Or(c.limitChildren(), c.User.become()); err != nil {
+			result <- fmt.Errorf("confine the task: %w", err)
+			return
+		}
+		result <- f()
+		select {}
+	}()
+	return <-result
 }
 
 // limitChildren keeps all but the kept capabilities from the programs that the calling thread starts. The thread

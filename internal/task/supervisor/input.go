@@ -28,6 +28,9 @@ func (r *relay) input() (*os.File, error) {
 	switch {
 	case info.Mode().IsRegular():
 		return theirs, r.passFile(ours, theirs)
+	case !r.readAhead && (info.Mode().Type() == os.ModeSocket || term.IsTerminal(unix.Stdin)):
+		fmt.Fprintln(os.Stderr, "perch: ignoring input; pass --stdin if the program reads it")
+		return theirs, ours.Close()
 	case term.IsTerminal(unix.Stdin):
 		go r.passTerminal(ours)
 	default:

@@ -18,6 +18,8 @@ type relay struct {
 	log    taskLog
 	lost   atomic.Bool // some input could not be read, or some output written
 	settle func()      // advances the input's offset by what was read, if it is a file
+
+	readAhead bool // input that cannot be put back is passed on all the same
 }
 
 // Pipes implements criu.Stdio.

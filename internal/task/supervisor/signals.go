@@ -128,9 +128,7 @@ func (s *supervisor) listenForSignals() <-chan struct{} {
 // kill waits for no step of a move, since one may hang.
 func (s *supervisor) kill() {
 	s.mail.end(unix.SIGKILL)
-	if s.Kind == programKind && os.Getpid() == 1 { // so all other processes are the task's, or CRIU
-		_ = unix.Kill(-1, unix.SIGKILL) // fails if there is none
-	}
+	signalAll(unix.SIGKILL) // they are the task's, or CRIU
 }
 
 // deliver passes on the signals that are due.

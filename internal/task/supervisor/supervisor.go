@@ -61,14 +61,14 @@ type supervisor struct {
 // Main supervises a task until it ends or leaves, and returns its program's exit code.
 func Main(args []string) (code int, err error) {
 	runtime.GOMAXPROCS(2)       // few threads, since they take process ids
-	runtime.LockOSThread()      // the end of this thread is a signal to a fixed program
+	runtime.LockOSThread()      // others take the first thread's user and namespaces for the process's
 	debug.SetTraceback("crash") // so that no crash passes for the program's exit
 	s := &supervisor{stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{})}
 	s.mail.posted = make(chan struct{}, 1)
 	if err := json.Unmarshal([]byte(args[0]), &s.spec); err != nil {
 		return 0, fmt.Errorf("only Perch itself runs this command: %w", err)
 	}
-	s.Args, s.relay.log.path = args[1:], s.Log
+	s.Args, s.relay.log.path, s.relay.readAhead = args[1:], s.Log, s.Stdin
 	ended := make(chan os.Signal, 1)
 	signal.Notify(ended, unix.SIGCHLD)
 	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
@@ -116,14 +116,10 @@ func Main(args []string) (code int, err error) {
 		if status == nil {
 			continue
 		}
-		left := false
-		if s.Kind != containerKind { // whose processes end with its first
-			left, err = s.orphans.end()
-		}
-		if !left {
+		if s.Kind == containerKind || !s.orphans.end() { // a container's processes end with its first
 			s.keepHere() // a SIGKILL may have overtaken its notice
 			close(s.over)
-			err = errors.Join(err, s.end(*status, abandoned))
+			err = s.end(*status, abandoned)
 			return s.exit(exitCode(*status)), err
 		}
 	}
@@ -152,14 +148,12 @@ func (s *supervisor) begin() error {
 		if err := s.hideKeys(s.Task.Dir); err != nil {
 			return fmt.Errorf("hide the keys from the task: %w", err)
 		}
-	}
-	if len(s.Args) > 0 { // CRIU is started by other threads, and restores a program's limits
-		if err := s.limitChildren(); err != nil {
-			return fmt.Errorf("limit the task's capabilities: %w", err)
+		if err := s.mountOwnProc(); err != nil {
+			return fmt.Errorf("set up the task's mounts: %w", err)
 		}
 	}
 	if s.Kind == fixedKind {
-		return s.startFixed()
+		return s.start(s.startFixed)
 	}
 	// No descriptor but its pipes may reach a workload, since no other could be restored.
 	if err := unix.CloseRange(listenerFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
@@ -184,34 +178,11 @@ func (s *supervisor) begin() error {
 	if len(s.Args) == 0 {
 		return nil
 	}
-	return program.Start(exec.Command(s.Args[0], s.Args[1:]...))
+	return s.start(func() error { return program.Start(exec.Command(s.Args[0], s.Args[1:]...)) })
 }
 
-func (s *supervisor) startFixed() error {
-	if err := errors.Join(adoptOrphans(), s.Brand.Take()); err != nil {
-		return err
-	}
-	if err := s.seclude(); err != nil {
-		return fmt.Errorf("keep the task out of other processes: %w", err)
-	}
-	cmd := exec.Command(s.Args[0], s.Args[1:]...)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	s.fixed = cmd.Process.Pid
-	return cmd.Process.Release()
-}
-
-// mount gives a program the /proc of its PID namespace, and returns a directory in memory that no other
-// process sees and that ends with this one.
+// mount returns a directory in memory that no other process sees and that ends with this one.
 func (s *supervisor) mount() (scratch string, err error) {
-	if s.Kind == programKind {
-		if err := s.mountOwnProc(); err != nil {
-			return "", err
-		}
-	}
 	scratch = filepath.Join(socketDir(s.Task.Dir), "scratch")
 	if err := os.MkdirAll(scratch, 0o700); err != nil {
 		return "", err

@@ -37,5 +37,6 @@ func Main(m *testing.M) int {
 		fmt.Fprintf(os.Stderr, "build perch: %v\n%s", err, out)
 		return 1
 	}
+	_ = os.Setenv("PERCH_RUN_USER", "root") // the tests' programs share directories that only root may use
 	return m.Run()
 }
