@@ -81,3 +81,17 @@ mount when the machine renames a new file over the old, so the supervisor watche
 
 Clients shared the router's cores. In a task, 1,000 calls of glibc's `getaddrinfo` took 0.69 ms at the median and 1.1 ms at p99. With two of three replicas killed, and then one of two routers,
 none of 1,000 failed and the longest took 21 ms.
+
+## Missing names and slow upstreams
+
+A resolver tries `typo` in the zone and then by itself. The second drew REFUSED, which glibc reports as "try again". With no upstream, tasks now get NXDOMAIN for every outside name.
+
+Each of three tries had a socket for 1 s, so an upstream that took 1.2 s was never heard. Tries now stay open, and the script's lookup takes 1.3 s. Equal questions share one lookup, since some resolvers start afresh each second.
+
+| For `db.prod` beside a dead upstream, which took 4 s | Verdict |
+|---|---|
+| `ndots`, so that the zone comes first | Not built. With the store down, every outside lookup would first wait for a SERVFAIL. |
+| The router answers with the task | Not built. Any host could then take `example.com` from all tasks. |
+| The outside question fails after 1.5 s if a task has that name | Built. It takes 1.6 s. |
+
+The quorums and waits above were replaced by [notices](notices.md).

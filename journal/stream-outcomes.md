@@ -52,3 +52,21 @@ Deleted clients left their streams behind, and at 131,072 a server refused every
 
 A leak grows only with new streams, so they pay for it: each looks at two old ones. Nothing is probed within ten
 minutes unless the task is half full.
+
+## An error follows all that was acknowledged
+
+A paused stream used to keep its error until the task had read. That hung a task that waited for `Writable` or `Delivered`, and each exception for one of those dropped acknowledged messages.
+Three bugs were open. A `Conn` had none, since it took everything through the pause. Now every stream does, which deletes the saved error and its bit in checkpoints.
+The cost is that a paused task may get a last 1.2 MiB. The simulation's rule `Acknowledged` breaks at the first seed without it.
+
+## Room for large messages
+
+Half-received messages were outside the task's budget, so 80 streams held 80 MiB. A stream now reserves a large message's length, from 32 MiB, or waits in line.
+
+| When the room is full | Verdict |
+|---|---|
+| Always admit one more | Not enough. A dead sender can hold that place too, and an idle stream has no timer. |
+| Share one budget with queued segments | Not built. The streams in line would fill it, and only one message would arrive at a time. |
+| Admit one more once the last has not grown for 2 s | Built. Memory then grows by at most 1 MiB in 2 s, and only while each new sender stalls too. |
+
+`Send` still takes one message on each stream past the budget. Refusing it while `Full` is false would lose the replies of tasks that follow the manual.

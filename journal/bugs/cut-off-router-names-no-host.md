@@ -21,3 +21,6 @@ and rests. A guess is noted apart, so the host goes on to other routers exactly 
 
 A guess can name a copy that was wrongly given up and is not yet fenced. That is the copy to which the same router forwards the packet, and *one copy* in the guarantees allows for it. Any later word on the task overrides the guess
 (`TestAGuessYieldsToWordThatItsCopyWasGivenUp`). This was read and tested in the host's table, and not played on real processes.
+
+**Fixed in 0.5.** The router now has a host look up the few tasks that it holds packets for, and not the table. The host uses the query of `perch trace`, which routers and replicas already
+answer, and sends each sender a guess. Both tests pass.

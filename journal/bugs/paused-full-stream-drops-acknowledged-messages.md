@@ -11,3 +11,5 @@ deleted. The task got `ErrPeerGone` and none of them. A `Conn` keeps them.
 on counting them. But a task that sends until it is full would then never stop, and the state would have to survive a move.
 
 **Test.** The script of this name, which fails.
+
+**Fixed in 0.5.** A stream now delivers [all that it acknowledged](../stream-outcomes.md#an-error-follows-all-that-was-acknowledged) before its error.

@@ -13,3 +13,5 @@ Failing at once if anything is unacknowledged was rejected by argument: every pa
 acknowledged messages, which is worse than the wait. A cure needs a way to report that only the sending direction has failed.
 
 **Test.** `TestAPausedStreamThatTimesOutReportsItsPeersEnd`. The script of this name still fails.
+
+**Fixed in 0.5.** The error [no longer waits](../stream-outcomes.md#an-error-follows-all-that-was-acknowledged) for the task to read.

@@ -32,7 +32,7 @@ func (p *Path) seek(from addr.Locator, m *wire.Seek) {
 	}
 }
 
-// passGuess takes the answer to one of seek's queries.
+// passGuess takes the answer to one of seek's queries. The keeper's have no nonce.
 func (p *Path) passGuess(now time.Time, m *wire.Account) {
 	const locatorBits = 48
 	if m.Known.Locator == 0 || m.Nonce == 0 || m.Nonce>>locatorBits != 0 {
