@@ -82,7 +82,7 @@ func (h *history) moves() map[addr.ID][]move {
 		if c.Type == client.EventMoveBegun {
 			moves[addr.ID(c.ID)] = append(own, move{from: h.hostAt[h.before(c.ID, c.Version).Locator], to: h.hostAt[c.Locator],
 				epoch: c.Epoch, after: h.known[c.Version-1] - blameless, ended: never})
-		} else if c.Type != client.EventTaskNamed && len(own) > 0 && own[len(own)-1].ended == never {
+		} else if !aboutName(c) && len(own) > 0 && own[len(own)-1].ended == never {
 			own[len(own)-1].ended, own[len(own)-1].aborted = h.known[c.Version], c.Type == client.EventMoveAborted
 		}
 	}

@@ -111,7 +111,7 @@ func newHistory(events []record.Event, skew int64) *history {
 }
 
 func remaps(c record.Change) bool {
-	return c.ID != 0 && c.Type != client.EventMoveBegun && c.Type != client.EventMoveAborted && c.Type != client.EventTaskNamed
+	return c.ID != 0 && c.Type != client.EventMoveBegun && c.Type != client.EventMoveAborted && !aboutName(c)
 }
 
 // before returns a task's mapping just before a revision.
@@ -187,4 +187,9 @@ func covered(s span, spans []span) (total int64) {
 		}
 	}
 	return total
+}
+
+// aboutName reports whether a change leaves its task's mapping and move alone.
+func aboutName(c record.Change) bool {
+	return c.Type == client.EventTaskNamed || c.Type == client.EventNoticeGiven || c.Type == client.EventNoticeWithdrawn
 }

@@ -193,7 +193,7 @@ func (h *history) occupant(host string, from, to uint64) (addr.ID, uint64) {
 		if c.Version > to {
 			break
 		}
-		if c.Type == client.EventTaskNamed {
+		if aboutName(c) {
 			continue
 		}
 		delete(coming, c.ID)

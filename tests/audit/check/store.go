@@ -118,7 +118,7 @@ func (h *history) endOf(task, move uint64) client.Outcome {
 		return ""
 	}
 	for _, c := range h.log {
-		if c.ID == task && c.Version > move && c.Type != client.EventTaskNamed {
+		if c.ID == task && c.Version > move && !aboutName(c) {
 			return map[client.EventType]client.Outcome{
 				client.EventTaskMoved: client.Committed, client.EventMoveAborted: client.Aborted, client.EventTaskLost: client.Lost,
 			}[c.Type]
