@@ -37,6 +37,7 @@ func (w *world) startDrain(op *state.StartDrain, on func(state.Event, *hostNode)
 	if len(w.drains) == 0 {
 		w.watchers = append(w.watchers, w.checkPlacement)
 	}
+	w.askedCold = w.askedCold || op.AllowCold || op.Deadline > 0
 	d := &drain{call: w.ask(w.scheduler, op, forever), rack: op.Rack, on: on}
 	d.hosts = slices.DeleteFunc(slices.Clone(w.hosts), func(h *hostNode) bool { return !slices.Contains(op.Hosts, h.name) })
 	d.then(func(c *call) {
@@ -190,6 +191,9 @@ func (w *world) randomDrain() {
 	}
 	if w.chance(0.3) {
 		op.Plan = w.randomPlan()
+	}
+	if w.sized {
+		op.AllowCold, op.Deadline = w.chance(0.3), pick(w, 0, 0, time.Second, 5500*ms)
 	}
 	strikeAt := pick(w, state.HostEmptied, state.HostSafe, 0)
 	if len(w.drains) == 0 {

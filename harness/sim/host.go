@@ -86,7 +86,7 @@ func (h *hostNode) registered(c *call) {
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
 		Runtime: guest.NewRuntime(guest.Config{
-			Kinds:   map[string]guest.Kind{kindName: {New: h.newTask, Restore: h.restoreTask}},
+			Kinds:   map[string]guest.Kind{kindName: {New: h.createTask, Restore: h.restoreTask}},
 			Offload: h.offload, Enter: func(f func(time.Time)) { f(h.now()) }, Logger: h.logger(),
 		}),
 		Fenced: func() {
@@ -99,6 +99,7 @@ func (h *hostNode) registered(c *call) {
 		h.keeper = &keeper{Runtime: h.config.Runtime, guests: map[addr.ID]*keptGuest{}, floor: c.Revision}
 		h.config.Runtime, h.config.Journal, h.config.Marks = h.keeper, h.keeper, new(agent.Marks)
 	}
+	h.config.Runtime = h.withAssessor(h.config.Runtime)
 	h.run(agent.New(h.now(), h.config))
 }
 

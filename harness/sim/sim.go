@@ -57,7 +57,8 @@ type Stats struct {
 	BadDisks      int                           // returns of a replica with an empty or old disk
 	MemberChanges int                           // that the store confirmed
 	Censuses      int                           // that ended
-	Rejected      int                           // datagrams that did not open
+	ColdStops     int
+	Rejected      int // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
 }
@@ -78,6 +79,7 @@ func (s *Stats) Add(t Stats) {
 	s.BadDisks += t.BadDisks
 	s.MemberChanges += t.MemberChanges
 	s.Censuses += t.Censuses
+	s.ColdStops += t.ColdStops
 	s.Rejected += t.Rejected
 	s.LongestWait = max(s.LongestWait, t.LongestWait)
 }

@@ -37,6 +37,8 @@ type task struct {
 	timer *guest.Timer
 	// steps is the copy's state. It counts callbacks, so a copy that runs from an old checkpoint shows.
 	steps uint64
+	// extra is the memory that its move takes on this host.
+	extra uint64
 }
 
 func (h *hostNode) newTask(env *guest.Env, _ []byte) (guest.Task, error) {
@@ -57,6 +59,7 @@ func (h *hostNode) restoreTask(env *guest.Env, state []byte) (guest.Task, error)
 	}
 	t, err := h.newTask(env, nil)
 	t.(*task).steps = steps
+	h.takeForMove(t.(*task), false)
 	return t, err
 }
 
@@ -86,6 +89,7 @@ func pad(b []byte, n int, salt uint64) []byte {
 
 // Resume implements guest.Task.
 func (t *task) Resume() {
+	t.extra = 0
 	t.w.resumed(t)
 	t.step()
 	t.rest()
@@ -96,6 +100,7 @@ func (t *task) Suspend() {
 	t.step()
 	t.w.note(t.host.node, "freezes %v", t.life)
 	t.frozen = true
+	t.host.takeForMove(t, true)
 }
 
 // Checkpoint implements guest.Task.

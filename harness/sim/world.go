@@ -33,6 +33,7 @@ type world struct {
 	shape
 	network
 	ledger
+	sizes
 	history
 	operator
 
@@ -49,6 +50,7 @@ type world struct {
 
 	packets packetCounts
 
+	sized    bool     // tasks have sizes and obstacles
 	biased   bool     // toward the faults that stall streams
 	outlive  bool     // tasks outlive their agents
 	badDisks bool     // random crashes may spoil replicas' disks
@@ -70,6 +72,7 @@ type halted struct{}
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0x7065726368)), ledger: newLedger(), history: newHistory()}
 	w.biased, w.packets = seed >= FirstBiased, packetCounts{map[content]int{}, map[delivery]int{}}
+	w.sized = seed >= FirstSized && !w.biased
 	w.byPlace = map[addr.Locator]*node{}
 	w.weather = weather{delay: 100 * time.Microsecond, jitter: 50 * time.Microsecond}
 	if trace != nil {
@@ -90,6 +93,9 @@ func (w *world) build(s shape) {
 	}
 	for i := range s.hosts {
 		w.hosts = append(w.hosts, newHostNode(w.addNode("host", 3, i), fmt.Sprint("rack", i/2)))
+	}
+	if w.sized {
+		w.randomSizes()
 	}
 	w.scheduler = w.addNode("scheduler", 4, 0)
 	w.scheduler.up = true

@@ -24,9 +24,10 @@ const (
 
 // survey holds what a drain's sources have said of their tasks.
 type survey struct {
-	assessed   map[addr.ID]*assessed
-	unanswered int
-	surveyEnds time.Time
+	assessed    map[addr.ID]*assessed
+	unanswered  int
+	surveyEnds  time.Time
+	allowedCold bool // as of the last replan
 }
 
 type assessed struct {
@@ -61,6 +62,15 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 		}
 	})
 	return nil
+}
+
+// askWhoMeasures saves a new leader the wait for the roll call.
+func (r *drainer) askWhoMeasures(now time.Time) {
+	for _, s := range r.emptying() {
+		if r.roomOf(s.host) == nil {
+			r.contact(now, s.host)
+		}
+	}
 }
 
 // reassess has a task's host asked again when the task is next offered.
