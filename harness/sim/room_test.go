@@ -90,6 +90,10 @@ func TestHostsThatSwapTasksDoNotWaitForEachOthersRoom(t *testing.T) {
 	direct(t, small, func(s stage) {
 		s.measure(func(addr.ID) wire.Assessment { return wire.Assessment{Size: memory(50), SourceExtra: memory(50)} }, 60, 60, 0, 0)
 		x, y := s.start(s.a), s.start(s.b)
+		reserved := s.now + 100*ms // by when each source has, and neither target has been asked to
+		s.filters = append(s.filters, func(_ *packet, m wire.Message) bool {
+			return s.now > reserved || m == nil || m.Type() != wire.TypeHandoff
+		})
 		there, back := s.move(x.id, s.b, forever), s.move(y.id, s.a, forever)
 		s.demand(5*time.Second, "both moves to end", func() bool { return there.ended() && back.ended() })
 		refused := s.ends(s.move(x.id, s.c, forever), state.Aborted)

@@ -56,3 +56,9 @@ func TestAPlanMayBeTheAPIsJSON(t *testing.T) {
 		t.Error("both spellings were taken")
 	}
 }
+
+func TestAnEndlessPlanIsRefused(t *testing.T) {
+	if _, err := readPlan("/dev/zero"); err == nil || !strings.Contains(err.Error(), "larger than") {
+		t.Errorf("it gave %v", err)
+	}
+}

@@ -120,16 +120,12 @@ func (r *Runtime) free() (wire.Resources, error) {
 	}
 	free := wire.Resources{Memory: memory, Disk: wire.MaxResource}
 	if m, ok := r.cfg.Mover.(DiskUser); ok {
-		for _, dir := range m.DataDirs() {
-			disk, err := headroom.Disk(dir)
-			if err != nil {
-				return wire.Resources{}, err
-			}
-			free.Disk = min(free.Disk, disk)
+		if free.Disk, err = headroom.Disk(m.DataDir()); err != nil {
+			return wire.Resources{}, err
 		}
 	}
 	return free, nil
 }
 
-// A DiskUser is a mover that writes arriving tasks' files in some directories.
-type DiskUser interface{ DataDirs() []string }
+// A DiskUser is a mover that writes arriving tasks' files on the file system of a directory.
+type DiskUser interface{ DataDir() string }

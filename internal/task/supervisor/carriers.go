@@ -55,6 +55,7 @@ func ledgerOf(t mover.Task) (files.Ledger, error) {
 // KeepLedgers has the machine whose directory is dir keep its records of tasks' files in dataDir. It clears up after the
 // arrivals that a crash has cut short.
 func (m *Mover) KeepLedgers(dir, dataDir string) error {
+	m.dataDir = dataDir
 	// Machines that share a disk may share dataDir too.
 	ledgers, err := filepath.Abs(filepath.Join(dataDir, fmt.Sprintf("files-%08x", crc32.ChecksumIEEE([]byte(dir)))))
 	if err != nil {
@@ -66,6 +67,9 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	fresh := fmt.Sprint(ledgersLink(dir), ".", os.Getpid())
 	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, ledgersLink(dir)))
 }
+
+// DataDir implements netguest.DiskUser.
+func (m *Mover) DataDir() string { return m.dataDir }
 
 // recoverFiles ends an arrival whose supervisor has died.
 func (m *Mover) recoverFiles(t mover.Task) {

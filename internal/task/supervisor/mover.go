@@ -27,6 +27,7 @@ import (
 // task is to arrive. It keeps nothing that its next process needs.
 type Mover struct {
 	logDir  string
+	dataDir string
 	cluster string
 	logger  *slog.Logger
 
