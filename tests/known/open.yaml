@@ -59,11 +59,6 @@ bugs:
     text: >-
       If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins with a warning, where other commands refuse. `--check` prints the values in force.
     scripts: [node-takes-a-repeated-flag]
-  - name: removed-routers-give-the-old-name
-    kind: wrong answer
-    text: >-
-      Routers that are removed while they are cut off together keep giving the names that they last had. Stop the routers that you remove, or take them out of your resolvers.
-    scripts: [removed-routers-give-the-old-name]
   - name: blind-add-joins-a-given-up-copy
     kind: wrong answer
     text: >-
@@ -115,21 +110,11 @@ bugs:
     text: >-
       A host that missed the upgrade, and whose tasks send nothing, is fenced up to 10 s after its return, and not at all once it is retired, its name is registered elsewhere, or the datagram key is replaced. Keep it listed as off until it is back or gone for good.
     scripts: [retired-host-that-missed-the-upgrade]
-  - name: router-returns-to-an-old-mark
-    kind: wrong answer
-    text: >-
-      If a router with no `--data-dir`, or an emptied one, goes back to an earlier `--runtime-dir` while the store is down, it and a router that was cut off can give a name's previous holder. Empty a runtime directory before going back to it.
-    scripts: [router-returns-to-an-old-mark]
   - name: fresh-agent-gives-no-discard
     kind: wrong answer
     text: >-
       An agent that returns with another directory, without `--namespaces`, or with both another name and another address, cuts its given-up containers off but does not have the mover stop them. Remove them with their runtime.
     scripts: [fresh-agent-gives-no-discard]
-  - name: restarted-gateway-is-listed-as-safe
-    kind: wrong answer
-    text: >-
-      A gateway that was called safe, even just for being stopped during its drain, stays listed as safe after it restarts or its stand-in stops. Drain it again just before switching it off.
-    scripts: [restarted-gateway-is-listed-as-safe]
   - name: answering-host-is-called-silent
     kind: wrong answer
     text: >-
@@ -165,11 +150,6 @@ bugs:
     text: >-
       On hosts that are short of CPU, streams stall for over 2 s, also if only a drain takes the last of it, and a drain crawls if the store or routers share those cores. Nothing is lost, and traffic recovers when the load falls. Leave hosts a third of their CPU, and give the store and routers cores of their own.
     scripts: [short-of-cpu-stalls]
-  - name: unspread-name-fails-lists
-    kind: other promise
-    text: >-
-      With two routers, if one dies together with a replica just as a name is given, lists and watches that show that name fail as overloaded, though writes commit. Bring either back, remove the dead router, or run three routers.
-    scripts: [one-name-stops-all-reads]
   - name: tcp-waits-for-a-timer
     kind: other promise
     text: >-
@@ -190,13 +170,6 @@ bugs:
     text: >-
       With `mover: criu`, `perch run` takes input from a terminal or a socket even if its program reads none, so a pager or the next reader misses it. Give such a program `</dev/null`.
     scripts: [run-takes-keys-meant-for-a-pager]
-  - name: cut-off-router-names-no-host
-    kind: other promise
-    text: >-
-      A sender with no current mapping stalls while its only router lacks the mapping, needs a whole table, and reaches the others only through hosts. Run routers in several racks.
-    tests:
-      - {package: harness/sim, name: TestAnEmptyRouterFindsAnotherThroughHosts}
-      - {package: harness/sim, name: TestALaggingRouterGetsASnapshotThroughHosts}
   - name: second-fault-costs-a-second
     kind: other promise
     text: >-
@@ -204,11 +177,6 @@ bugs:
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
-  - name: rebooted-router-ends-dns
-    kind: other promise
-    text: >-
-      With every replica down, if one of two routers boots again, or gets a new container without its `--runtime-dir`, DNS fails on both until a replica is back. Run three routers.
-    scripts: [rebooted-router-ends-dns]
   - name: census-triples-memory
     kind: other promise
     text: >-
@@ -236,11 +204,6 @@ bugs:
       Each new leader starts a census again, so a restore or vouch does not end while leaders change faster than the hosts' accounts are read (about 10 s for 930,000 tasks on one host). `store reconcile` meanwhile waits for hosts that are answering. Take other load off the replicas, and wait.
     tests:
       - {package: internal/store/driver, name: TestALargeAccountIsReadThoughNoTermLastsAsLong}
-  - name: deleted-hint-overtakes-last-packets
-    kind: other promise
-    text: >-
-      If a task is deleted just after its last datagrams, a receiver whose agent is behind can drop them, above all if it answers them. Have the task wait for an answer before it exits.
-    scripts: [deleted-hint-overtakes-last-packets]
   - name: cut-off-routers-lift-a-cordon
     kind: other promise
     text: >-
