@@ -32,6 +32,8 @@ type RouterStatus struct {
 	Witness bool
 	// Notices is false for a router of release 0.4, which calls itself a witness though it may have missed a handover.
 	Notices bool
+	// Unused is a revision that only release 0.4 sets and reads.
+	Unused addr.Revision
 }
 
 // Type implements Message.
@@ -47,8 +49,7 @@ func (m *RouterStatus) code(c *coder) {
 	u64(c, &m.Store)
 	flag(c, &m.Unproven)
 	flag(c, &m.Witness)
-	var unused uint64 // release 0.4 reads a revision here
-	u64(c, &unused)
+	u64(c, &m.Unused)
 	later(c, func() { flag(c, &m.Notices) })
 }
 
