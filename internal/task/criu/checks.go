@@ -34,12 +34,13 @@ type check struct {
 var checks = []check{
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
 	{at: running | dumped, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
-	// The dump itself looks for these three again.
+	// The dump itself looks for these four again.
 	{at: running, tree: checkDescriptors, remedy: "close it"},
 	{at: running, tree: func(t Tree) error {
 		_, err := findServices(t)
 		return err
 	}, remedy: "close it"},
+	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
 	{at: running | paused, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumped, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},

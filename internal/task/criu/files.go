@@ -41,7 +41,8 @@ func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Re
 	if err != nil {
 		return err
 	}
-	survey, err := files.Look(ctx, task, 0)
+	survey, err := files.Look(ctx, task, mover.MaxNeeds-len(report.Needs))
+	report.Needs = append(report.Needs, survey.Needs...)
 	report.Disk += survey.Disk
 	report.Memory += survey.Memory
 	for _, o := range survey.Obstacles {

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"golang.org/x/term"
+
+	"perch.example/perch/mover"
 )
 
 // This file finds, while a task runs, what would otherwise stop its move only in the freeze.
@@ -57,6 +59,19 @@ func (s *descriptors) checkSocket(fd int) error {
 		return s.checkUnsigned(fd)
 	}
 	return nil
+}
+
+// checkInputRead fails if a program's input has yet to end.
+func checkInputRead(tree Tree) error {
+	return eachDescriptor(tree, func(d descriptor) error {
+		if d.name != tree.input {
+			return nil
+		}
+		if err := d.borrow(checkRead); err != nil {
+			return mover.Obstacle{Reason: err.Error(), Passing: true}
+		}
+		return nil
+	})
 }
 
 // checkNoLease fails if a tree has a write lease. Whoever opened the file next would wait for the frozen holder to give it up.

@@ -2,8 +2,11 @@ package criu
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"reflect"
 	"runtime"
 	"slices"
@@ -14,31 +17,66 @@ import (
 	"perch.example/perch/mover"
 )
 
-// features lists what this machine's processors can do. A program picks its instructions by these as it starts, and
-// would crash on a target that lacks one. CRIU compares only the registers.
-func features() []string {
-	all := []string{runtime.GOARCH}
+// features says which this machine's processors have. A program picks its instructions by these as it starts, and would
+// crash on a target that lacks one. CRIU compares only the registers.
+func features() map[string]bool {
+	all := map[string]bool{"amd64": false, "arm64": false}
+	all[runtime.GOARCH] = true
 	for _, family := range []any{cpu.X86, cpu.ARM64} {
 		for field, value := range reflect.ValueOf(family).Fields() {
-			if name, is := strings.CutPrefix(field.Name, "Has"); is && value.Bool() {
-				all = append(all, name)
+			if name, is := strings.CutPrefix(field.Name, "Has"); is {
+				all[name] = all[name] || value.Bool()
 			}
 		}
 	}
+	delete(all, "ERMS") // which says only that a copy is fast
 	return all
 }
 
-// checkFeatures fails unless this machine has all of a source's.
-func checkFeatures(theirs []string) error {
-	// The last two say only that a copy is fast.
-	ours := append(features(), "ERMS", "FSRM")
-	if lacking := slices.DeleteFunc(theirs, func(name string) bool { return slices.Contains(ours, name) }); len(lacking) > 0 {
-		return mover.Obstacle{
+// A feature travels as a short hash of its name, since a report has little room.
+type featureHash [3]byte
+
+func hashFeature(name string) featureHash {
+	sum := sha256.Sum256([]byte(name))
+	return featureHash(sum[:])
+}
+
+// encodeFeatures returns a count, and a hash of each that a machine has.
+func encodeFeatures(all map[string]bool) []byte {
+	encoded := []byte{0}
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		if hash := hashFeature(name); all[name] {
+			encoded[0]++
+			encoded = append(encoded, hash[:]...)
+		}
+	}
+	return encoded
+}
+
+// CheckProcessor reads the features with which a report's needs begin, and returns the rest. If this machine lacks one,
+// the error is a [mover.Obstacle].
+func CheckProcessor(needs []byte) (rest []byte, err error) {
+	const size = len(featureHash{})
+	if len(needs) == 0 || len(needs) <= int(needs[0])*size {
+		return nil, errors.New("the source's list of its processors' features is cut short")
+	}
+	end, ours, names := 1+int(needs[0])*size, features(), map[featureHash]string{}
+	for name := range ours {
+		names[hashFeature(name)] = name
+	}
+	var lacking []string
+	for hash := range slices.Chunk(needs[1:end], size) {
+		if name, known := names[featureHash(hash)]; known && !ours[name] { // a later build may know more
+			lacking = append(lacking, name)
+		}
+	}
+	if len(lacking) > 0 {
+		err = mover.Obstacle{
 			Reason: fmt.Sprintf("the target's processors lack %.200s, which the task may be using", strings.Join(lacking, ", ")),
 			Remedy: "choose another target, or stop it and start it there",
 		}
 	}
-	return nil
+	return needs[end:], err
 }
 
 // processor is the carrier that refuses such a target before the freeze.
@@ -46,17 +84,22 @@ type processor struct{}
 
 func (processor) Name() string { return "processor" }
 
+func (processor) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
+	report.Needs = encodeFeatures(features())
+	return nil
+}
+
 func (processor) SendAhead(_ context.Context, _ []Tree, to io.Writer) error {
-	_, err := io.WriteString(to, strings.Join(features(), " "))
+	_, err := to.Write(encodeFeatures(features()))
 	return err
 }
 
 func (processor) ReceiveAhead(_ context.Context, _ []Tree, from io.Reader) error {
 	theirs, err := io.ReadAll(io.LimitReader(from, pieceSize))
-	if err != nil {
-		return err
+	if err == nil {
+		_, err = CheckProcessor(theirs)
 	}
-	return checkFeatures(strings.Fields(string(theirs)))
+	return err
 }
 
 func (processor) Send(context.Context, []Tree, io.Writer) error    { return nil }

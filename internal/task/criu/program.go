@@ -155,7 +155,14 @@ func (p *Program) endCRIU() {
 
 // Trees implements Workload.
 func (p *Program) Trees(context.Context, mover.Task) ([]Tree, error) {
-	return []Tree{{Root: p.Root(), keyring: p.keyring, socketPath: func(f socketFile) string { return f.Path }}}, nil
+	return []Tree{{Root: p.Root(), keyring: p.keyring, input: p.input(), socketPath: func(f socketFile) string { return f.Path }}}, nil
+}
+
+func (p *Program) input() string {
+	if term.IsTerminal(unix.Stdin) { // whoever typed it sees that the program has left
+		return ""
+	}
+	return p.pipes[0]
 }
 
 // Describe implements Workload.
@@ -203,9 +210,7 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (
 	if err := cmp.Or(stopping, explain(err, images.dir.path(logName))); err != nil {
 		return d, err
 	}
-	if !term.IsTerminal(unix.Stdin) { // or else whoever typed it sees that the program has left
-		d.Input = p.pipes[0]
-	}
+	d.Input = p.input()
 	note := programNote{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
 	if note.LastPID, err = readNumber(lastPID); err != nil {
 		return d, err

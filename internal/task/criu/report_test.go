@@ -48,9 +48,23 @@ func TestACheckNamesEveryObstacleWithItsRemedy(t *testing.T) {
 }
 
 func TestATargetNeedsEveryFeatureOfTheSourcesProcessors(t *testing.T) {
-	must(0, checkFeatures(features()))
-	must(0, checkFeatures(features()[:1]))
-	if err := checkFeatures(append(features(), "AVX1024")); err == nil || !strings.Contains(err.Error(), "lack AVX1024,") {
-		t.Error(err)
+	theirs, hashes := features(), map[featureHash]string{}
+	if rest := must(CheckProcessor(append(encodeFeatures(theirs), "files"...))); string(rest) != "files" {
+		t.Errorf("the rest is %q", rest)
+	}
+	for name, has := range theirs {
+		if other := hashes[hashFeature(name)]; other != "" {
+			t.Errorf("%s and %s have one hash", name, other)
+		}
+		hashes[hashFeature(name)] = name
+		_, err := CheckProcessor(encodeFeatures(map[string]bool{name: true}))
+		if refused := err != nil && strings.Contains(err.Error(), "lack "+name+","); refused == has {
+			t.Errorf("this machine has %s: %v, and a source with it gives: %v", name, has, err)
+		}
+	}
+	for _, short := range [][]byte{nil, {1}, {1, 2, 3}} {
+		if _, err := CheckProcessor(short); err == nil {
+			t.Errorf("%v was taken", short)
+		}
 	}
 }

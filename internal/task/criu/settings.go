@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -112,7 +113,7 @@ func (s Settings) applyEach() (failed error) {
 		if errors.Is(err, fs.ErrNotExist) && slices.Contains(alwaysSent, name) { // as in a kernel without Multipath TCP
 			continue
 		}
-		if string(value) != s[name] {
+		if string(value) != s[name] && !raisesMTU(name, string(value), s[name]) {
 			err = os.WriteFile(file, []byte(s[name]), 0)
 		}
 		if err != nil {
@@ -120,4 +121,11 @@ func (s Settings) applyEach() (failed error) {
 		}
 	}
 	return failed
+}
+
+// raisesMTU reports whether a setting would pass its interface's MTU, as that of a device which 0.4 made does.
+func raisesMTU(name, from, to string) bool {
+	limit, _ := strconv.Atoi(strings.TrimSpace(from))
+	wanted, _ := strconv.Atoi(strings.TrimSpace(to))
+	return path.Base(name) == "mtu" && !slices.Contains([]string{"all", "default"}, path.Base(path.Dir(name))) && wanted > limit
 }

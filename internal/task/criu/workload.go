@@ -20,6 +20,8 @@ type Tree struct {
 
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
+	// input is a program's Dumped.Input, which is known beforehand.
+	input string
 	// keyring is the session keyring that a program was given.
 	keyring int
 	// socketPath gives where the target has a Unix socket's file, or nothing if no other task could have it.

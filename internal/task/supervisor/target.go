@@ -1,0 +1,33 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+
+	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/files"
+	"perch.example/perch/mover"
+)
+
+// CheckTarget implements mover.TargetChecker. A task's needs are its processors' features, and then those of its files.
+func (*Mover) CheckTarget(_ context.Context, t mover.Task, needs []byte) (all []mover.Obstacle, err error) {
+	if len(needs) == 0 { // its source could not look at it
+		return nil, nil
+	}
+	needs, err = criu.CheckProcessor(needs)
+	if o, is := errors.AsType[mover.Obstacle](err); is {
+		all, err = append(all, o), nil
+	}
+	if err != nil || len(needs) == 0 {
+		return all, err
+	}
+	ledger, err := ledgerOf(t)
+	if err != nil {
+		return nil, err
+	}
+	inTheWay, err := files.CheckTarget(ledger, needs)
+	for _, o := range inTheWay {
+		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: true})
+	}
+	return all, err
+}
