@@ -16,6 +16,8 @@ const (
 	running moment = 1 << iota
 	// paused is just before the dump. Containers are frozen, and a program is not.
 	paused
+	// dumping is beside the dump, when nothing runs. It is for slow checks of what CRIU does not touch.
+	dumping
 	// dumped is after the dump, when nothing runs.
 	dumped
 )
@@ -50,6 +52,7 @@ var checks = []check{
 	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
 		return checkNetwork(t.ID, !p.inside)
 	}, remedy: "remove it"},
+	{at: dumping, network: (*Pipeline).checkSettings},
 	{at: paused, tree: checkWatchesBeforeDump},
 	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
 		if !p.loopback {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"slices"
@@ -14,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
 )
 
 // A Network is what travels of a task's network namespace.
@@ -31,6 +33,24 @@ func ReadNetwork(id addr.ID) (n Network, err error) {
 	n.Device = device.Attrs().Name
 	n.Settings, err = changedSettings(n.Device)
 	return n, err
+}
+
+// Network reads what the target must be given ahead of the preface.
+func (p *Pipeline) Network(t mover.Task) (Network, error) {
+	err := p.inNetwork(t, func() (err error) {
+		p.network, err = ReadNetwork(t.ID)
+		return err
+	})
+	return p.network, err
+}
+
+// checkSettings fails if that has changed since.
+func (p *Pipeline) checkSettings(t mover.Task) error {
+	now, err := ReadNetwork(t.ID)
+	if err == nil && (now.Device != p.network.Device || !maps.Equal(now.Settings, p.network.Settings)) {
+		return errors.New("the task's network settings changed during the move")
+	}
+	return err
 }
 
 // checkNetwork fails if the calling thread's namespace has anything that the target's new one would lack. With others,

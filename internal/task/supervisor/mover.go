@@ -183,11 +183,14 @@ func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) e
 	return supervisorOf(t).Checkpoint(ctx, t, state)
 }
 
+// formatMark begins a preface, so that a target of 0.4 refuses it before the freeze. A supervisor of 0.4 sends none.
+const formatMark = "Perch 0.5's "
+
 // PrepareRestore implements mover.Mover.
 func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	rest := bufio.NewReader(preface)
 	line, _ := rest.ReadSlice('\n') // a failure shows as an unknown kind
-	head, device, _ := strings.Cut(strings.TrimSpace(string(line)), deviceMark)
+	head, device, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(string(line)), formatMark), deviceMark)
 	name, all := strings.CutSuffix(head, privileged)
 	s := spec{Kind: kind(name), Task: mover.Task{ID: t.ID, Token: t.Token, Dir: t.Dir}, Confinement: Confinement{Privileged: all, Cluster: m.cluster}}
 	if s.Kind != programKind && s.Kind != containerKind {

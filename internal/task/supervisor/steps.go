@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"time"
 
@@ -66,21 +65,21 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
 			return errEnding
 		}
-		var err error
-		if s.network, err = s.readNetwork(t); err != nil {
+		network, err := s.workload.Network(t)
+		if err != nil {
 			return err
 		}
 		head := string(s.Kind)
 		if s.Privileged {
 			head += privileged
 		}
-		if s.network.Device != netns.DefaultDevice {
-			head += deviceMark + s.network.Device
+		if network.Device != netns.DefaultDevice {
+			head += deviceMark + network.Device
 		}
-		if _, err := fmt.Fprintln(preface, head); err != nil {
+		if _, err := fmt.Fprintln(preface, formatMark+head); err != nil {
 			return err
 		}
-		if err := json.NewEncoder(preface).Encode(s.network.Settings); err != nil {
+		if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
 			return err
 		}
 		return s.workload.PrepareCheckpoint(ctx, t, preface)
@@ -128,25 +127,8 @@ func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 		if err := s.workload.Checkpoint(ctx, t, state); err != nil {
 			return err
 		}
-		// No move commits unless this step succeeds.
-		if network, err := s.readNetwork(t); err != nil {
-			return err
-		} else if network.Device != s.network.Device || !maps.Equal(network.Settings, s.network.Settings) {
-			return errors.New("the task's network settings changed during the move")
-		}
 		return s.mail.obstacle()
 	})
-}
-
-func (s steps) readNetwork(t mover.Task) (network criu.Network, err error) {
-	if s.Kind == programKind { // whose supervisor is in there
-		return criu.ReadNetwork(t.ID)
-	}
-	err = mover.Enter(t.Namespace, func() (err error) {
-		network, err = criu.ReadNetwork(t.ID)
-		return err
-	})
-	return network, err
 }
 
 func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {

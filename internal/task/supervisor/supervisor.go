@@ -31,6 +31,7 @@ type workload interface {
 	mover.Checker
 	Root() int
 	Tidy() error
+	Network(mover.Task) (criu.Network, error)
 	Workload() criu.Workload
 }
 
@@ -47,7 +48,6 @@ type supervisor struct {
 	held      bool     // a move may have stopped this copy, or has yet to start it
 	moving    bool     // a move has begun in this process
 	rootEnded bool
-	network   criu.Network // as the target was given it
 	orphans   orphans
 	stop      chan struct{} // asks for a running program's end, and has room for one
 	over      chan struct{} // closed once all its processes have ended
