@@ -143,6 +143,7 @@ func (a Attachment) fitContainer(link netlink.Link) error {
 	if a.Network == "" {
 		return nil
 	}
+	repeatSYNs()
 	// The container reaches its own address through the loopback device.
 	if err := netlink.LinkSetUp(loopback()); err != nil {
 		return err
