@@ -289,7 +289,10 @@ func (c *call) ours() ([]netns.Attachment, error) {
 func (c *call) del(ctx context.Context) error {
 	found, err := c.ours()
 	if err != nil || len(found) > 0 || !c.mayOwn() {
-		return cmp.Or(err, c.detach(ctx, found))
+		for _, a := range found {
+			err = errors.Join(err, c.machine.Disconnect(ctx, c.keys, a))
+		}
+		return err
 	}
 	ours := c.owner(c.args.ContainerID, c.args.IfName)
 	return c.machine.ReleaseOwned(ctx, c.keys, func(o netns.Owner, _ bool) bool { return o == ours })

@@ -23,8 +23,8 @@ const settingsDir = "/proc/sys/net"
 // Settings are the sysctls in which a task's network namespace may differ from a new one, by their paths below net.
 type Settings map[string]string
 
-// alwaysSent may begin otherwise at the target: the first two go by its memory, and its namespace is made with the last off.
-var alwaysSent = []string{"ipv4/tcp_max_syn_backlog", "ipv4/tcp_max_tw_buckets", "mptcp/enabled"}
+// alwaysSent may begin otherwise at the target: the first two go by its memory, and Perch sets the others.
+var alwaysSent = []string{"ipv4/tcp_max_syn_backlog", "ipv4/tcp_max_tw_buckets", "mptcp/enabled", "ipv4/tcp_syn_linear_timeouts"}
 
 // readSettings reads those that can be set. Of the ones for each interface it reads only the directories in interfaces.
 func readSettings(interfaces ...string) (Settings, error) {

@@ -49,6 +49,7 @@ func (r *Runtime) claimNew(id addr.ID, argument string) error {
 // detached without the store, or during a move that left them here. A runtime's others have a DEL or a GC.
 func (r *Runtime) reapAbandoned() {
 	all, _ := r.cfg.Machine.Intents() // the next round reads the rest
+	all = slices.DeleteFunc(all, r.cfg.Machine.MayReload)
 	r.cfg.Enter(func(time.Time) {
 		// Until its ending, a mover may yet attach another namespace, or the task turn out to be lost.
 		all = slices.DeleteFunc(all, func(a netns.Attachment) bool {

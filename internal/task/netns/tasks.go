@@ -50,7 +50,7 @@ func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
-	return m.Attach(a)
+	return m.attachAgain(a)
 }
 
 // currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no
