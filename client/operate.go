@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -80,49 +81,101 @@ func (c *Client) Backup(ctx context.Context) (file []byte, err error) {
 	return file, nil
 }
 
-// A Census is how far a store that has lost part of its history is with asking
-// hosts and routers for it. The store refuses other calls meanwhile, unless Serving is set.
+// FollowBackup passes on a backup, and then every commit, until take or the call fails. It follows the leader, and begins
+// another file whenever it cannot go on from the last. It needs the admin's or a router's role.
+func (c *Client) FollowBackup(ctx context.Context, from BackupPosition, take func(BackupPart) error) error {
+	k := c.newRead()
+	var failure error
+	err := k.run(ctx, func(ctx context.Context, leader *replica) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		request := &perchv1.FollowBackupRequest{StoreId: from.StoreID, Timeline: from.Timeline, Digest: from.Digest}
+		stream, err := leader.FollowBackup(ctx, connect.NewRequest(request))
+		if err != nil {
+			return err
+		}
+		defer func() { cancel(); _ = stream.Close() }()
+		for ; failure == nil && stream.Receive(); k.progress() {
+			m := stream.Msg()
+			from = BackupPosition{m.StoreId, m.Timeline, m.Digest}
+			failure = take(BackupPart{m.Part, m.First, m.Whole, from})
+		}
+		return stream.Err()
+	})
+	return cmp.Or(failure, err)
+}
+
+// A BackupPosition names a state of the store. The zero BackupPosition is none.
+type BackupPosition struct{ StoreID, Timeline, Digest uint64 }
+
+// A BackupPart is the next bytes of a backup file that keeps growing.
+type BackupPart struct {
+	Bytes []byte
+	// First says that they begin another file, and Whole that the file can now be restored, to Position.
+	First, Whole bool
+	Position     BackupPosition
+}
+
+// A Census is how far a store is with making up for lost history. It refuses
+// other calls meanwhile, unless Serving is set.
 type Census struct {
 	// Halted says that the store found the loss by itself, and waits for Reconcile.
-	Halted      bool           `json:"halted"`
+	Halted bool `json:"halted"`
+	// Answered and SilentCount are the hosts that have yet to rejoin.
 	Answered    int            `json:"answered"`
 	SilentCount int            `json:"silent_count"`
 	Silent      []addr.Locator `json:"silent,omitempty"` // at most 100
-	// Blind says that no router can tell which hosts were added in the lost part.
+	SilentNames []string       `json:"silent_names,omitempty"`
+	// Blind says that no node has answered, so another store may have the fleet.
 	Blind bool `json:"blind"`
-	// Rival is a replica of the store that had the fleet, if that is why this one halted.
+	// Rival is a replica of another store, which the fleet obeys.
 	Rival addr.Locator `json:"rival,omitempty"`
-	// OtherHistory says that it halted because the backup comes from another init than the fleet.
-	OtherHistory bool `json:"other_history,omitempty"`
-	// Serving says that the store takes calls, except for the tasks of the silent hosts.
+	// OtherHistory says that the backup comes from another init than the fleet, whose store has FleetStoreID.
+	OtherHistory bool   `json:"other_history,omitempty"`
+	FleetStoreID uint64 `json:"fleet_store_id,omitempty,string"`
+	// Serving says that the store takes calls, except for the tasks of hosts that have yet to rejoin.
 	Serving bool `json:"serving"`
+	// Closed says that it places no task and begins no drain until Reopen.
+	Closed bool `json:"closed"`
 }
 
 func censusFrom(c *perchv1.Census) *Census {
 	if c == nil {
 		return nil
 	}
-	return &Census{c.Halted, int(c.Answered), int(c.SilentCount), each(c.Silent, locatorFrom), c.Blind, locatorFrom(c.Rival), c.OtherHistory, c.Serving}
+	return &Census{
+		Halted: c.Halted, Answered: int(c.Answered), SilentCount: int(c.SilentCount), Silent: each(c.Silent, locatorFrom), SilentNames: c.SilentNames,
+		Blind: c.Blind, Rival: locatorFrom(c.Rival), OtherHistory: c.OtherHistory, FleetStoreID: c.FleetStoreId, Serving: c.Serving, Closed: c.Closed,
+	}
 }
 
-// A ReconcileRequest steers a census.
+// A ReconcileRequest is an operator's word to a store that has lost history.
 type ReconcileRequest struct {
-	// Ask names hosts and routers beside those that the store finds by itself.
+	// Ask names hosts to await, beside those that the store finds by itself.
 	Ask []addr.Locator
-	// GiveUp states that the hosts which stay silent are switched off. Their tasks are lost.
-	GiveUp bool
-	// AcceptOtherHistory lets a backup that comes from another init take the fleet.
-	AcceptOtherHistory bool
-	// TakeOver states that the store which the fleet last obeyed, at other addresses, is stopped for good.
+	// TakeOver states that no other store has the fleet, or ever will again.
 	TakeOver bool
 }
 
-// Reconcile lets a census go ahead, and returns how far it is, or nil once the
-// store is whole. It holds only for the present leader, so repeat it until then.
-// It needs the admin role.
+// Reconcile lets a store that has lost history go on, and returns how far it is, or
+// nil once every host has rejoined. It holds only for the present leader, so repeat
+// it until then. It needs the admin role.
 func (c *Client) Reconcile(ctx context.Context, r ReconcileRequest) (*Census, error) {
-	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.Reconcile, &perchv1.ReconcileRequest{
-		Ask: each(r.Ask, addr.Locator.String), GiveUp: r.GiveUp, AcceptOtherHistory: r.AcceptOtherHistory, TakeOver: r.TakeOver,
-	})
+	answer, err := unary(ctx, c.newRead(), perchv1.StoreServiceClient.Reconcile, &perchv1.ReconcileRequest{Ask: each(r.Ask, addr.Locator.String), TakeOver: r.TakeOver})
 	return censusFrom(answer.GetCensus()), err
+}
+
+// A ReopenRequest ends a restore or a vouch.
+type ReopenRequest struct {
+	RequestID string
+	// LeaveSilent goes on without the hosts that have yet to rejoin. They keep their tasks.
+	LeaveSilent bool
+}
+
+// Reopen lets a store that has lost history place tasks again, so repeat recent cordons
+// first. It returns how many tasks no host had claimed, which are now lost.
+func (c *Client) Reopen(ctx context.Context, r ReopenRequest) (lost int, err error) {
+	k := c.newWrite(r.RequestID)
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{RequestId: k.requestID, LeaveSilent: r.LeaveSilent})
+	return int(answer.GetLost()), err
 }

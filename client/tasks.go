@@ -20,6 +20,8 @@ const (
 	TaskMoving  TaskState = "moving"
 	TaskLost    TaskState = "lost"
 	TaskDeleted TaskState = "deleted"
+	// TaskUnknown is a task that no host has claimed since the store lost history.
+	TaskUnknown TaskState = "unknown"
 )
 
 // A Task is the store's record of a task.

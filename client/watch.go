@@ -19,6 +19,8 @@ const (
 	EventTaskCreated     EventType = "task_created"
 	EventTaskMoved       EventType = "task_moved"
 	EventTaskLost        EventType = "task_lost"
+	EventTaskUnknown     EventType = "task_unknown"
+	EventStoreReopened   EventType = "store_reopened"
 	EventTaskRestarted   EventType = "task_restarted"
 	EventTaskDeleted     EventType = "task_deleted"
 	EventTaskNamed       EventType = "task_named"

@@ -102,15 +102,159 @@ func (x *BackupResponse) GetPart() []byte {
 	return nil
 }
 
+// All zero at first, and after a break the fields of the last response, to go on from there.
+type FollowBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Timeline      uint64                 `protobuf:"varint,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Digest        uint64                 `protobuf:"varint,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowBackupRequest) Reset() {
+	*x = FollowBackupRequest{}
+	mi := &file_perch_v1_operate_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowBackupRequest) ProtoMessage() {}
+
+func (x *FollowBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_operate_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowBackupRequest.ProtoReflect.Descriptor instead.
+func (*FollowBackupRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FollowBackupRequest) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FollowBackupRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *FollowBackupRequest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+// The parts, joined in order from one that has `first`, are a backup file that
+// keeps growing. One comes at least every second, and may be empty.
+type FollowBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Part  []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
+	First bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// The file so far can be restored, and the rest names its state.
+	Whole         bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	StoreId       uint64 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Timeline      uint64 `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Digest        uint64 `protobuf:"varint,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FollowBackupResponse) Reset() {
+	*x = FollowBackupResponse{}
+	mi := &file_perch_v1_operate_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FollowBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FollowBackupResponse) ProtoMessage() {}
+
+func (x *FollowBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_operate_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FollowBackupResponse.ProtoReflect.Descriptor instead.
+func (*FollowBackupResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FollowBackupResponse) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *FollowBackupResponse) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *FollowBackupResponse) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *FollowBackupResponse) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *FollowBackupResponse) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *FollowBackupResponse) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 type ReconcileRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Locators of hosts and routers to ask, beside those that the store finds by itself.
+	// Locators of hosts to await, beside those that the store finds by itself.
 	Ask []string `protobuf:"bytes,1,rep,name=ask,proto3" json:"ask,omitempty"`
-	// States that the hosts which stay silent are switched off. Their tasks are lost.
-	GiveUp bool `protobuf:"varint,2,opt,name=give_up,json=giveUp,proto3" json:"give_up,omitempty"`
-	// Lets a backup of another history take the fleet. Tasks that it has as deleted are stopped.
-	AcceptOtherHistory bool `protobuf:"varint,3,opt,name=accept_other_history,json=acceptOtherHistory,proto3" json:"accept_other_history,omitempty"`
-	// States that the store which the fleet last obeyed, at other addresses, is stopped for good.
+	// States that no other store has the fleet, or ever will again.
 	TakeOver      bool `protobuf:"varint,4,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,7 +262,7 @@ type ReconcileRequest struct {
 
 func (x *ReconcileRequest) Reset() {
 	*x = ReconcileRequest{}
-	mi := &file_perch_v1_operate_proto_msgTypes[2]
+	mi := &file_perch_v1_operate_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +274,7 @@ func (x *ReconcileRequest) String() string {
 func (*ReconcileRequest) ProtoMessage() {}
 
 func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[2]
+	mi := &file_perch_v1_operate_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,7 +287,7 @@ func (x *ReconcileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileRequest.ProtoReflect.Descriptor instead.
 func (*ReconcileRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{2}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReconcileRequest) GetAsk() []string {
@@ -151,20 +295,6 @@ func (x *ReconcileRequest) GetAsk() []string {
 		return x.Ask
 	}
 	return nil
-}
-
-func (x *ReconcileRequest) GetGiveUp() bool {
-	if x != nil {
-		return x.GiveUp
-	}
-	return false
-}
-
-func (x *ReconcileRequest) GetAcceptOtherHistory() bool {
-	if x != nil {
-		return x.AcceptOtherHistory
-	}
-	return false
 }
 
 func (x *ReconcileRequest) GetTakeOver() bool {
@@ -176,7 +306,7 @@ func (x *ReconcileRequest) GetTakeOver() bool {
 
 type ReconcileResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset once the store is whole.
+	// Unset once every host has rejoined.
 	Census        *Census `protobuf:"bytes,1,opt,name=census,proto3" json:"census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -184,7 +314,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_perch_v1_operate_proto_msgTypes[3]
+	mi := &file_perch_v1_operate_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -196,7 +326,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[3]
+	mi := &file_perch_v1_operate_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -209,7 +339,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{3}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReconcileResponse) GetCensus() *Census {
@@ -219,32 +349,36 @@ func (x *ReconcileResponse) GetCensus() *Census {
 	return nil
 }
 
-// How far a store that has lost part of its history is with finding it out.
-// It refuses other calls meanwhile, unless serving is set.
+// How far a store is with making up for lost history. It refuses other calls
+// meanwhile, unless serving is set. Only the leader knows of silence and rivals.
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The store found the loss by itself, and waits for Reconcile before it asks anyone.
 	Halted bool `protobuf:"varint,1,opt,name=halted,proto3" json:"halted,omitempty"`
-	// Only the leader knows the rest.
+	// The hosts that have yet to rejoin: those that answer, and those that do not.
 	Answered    uint32 `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
 	SilentCount uint32 `protobuf:"varint,3,opt,name=silent_count,json=silentCount,proto3" json:"silent_count,omitempty"`
-	// The locators of at most 100 of the hosts and routers that it waits for.
-	Silent []string `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
-	// No router that answered is as recent as the store, so hosts that were added since may be missed.
+	// The locators and names of at most 100 of the silent.
+	Silent      []string `protobuf:"bytes,4,rep,name=silent,proto3" json:"silent,omitempty"`
+	SilentNames []string `protobuf:"bytes,9,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
+	// No node has answered, so another store may have the fleet.
 	Blind bool `protobuf:"varint,5,opt,name=blind,proto3" json:"blind,omitempty"`
-	// If halted because the fleet has another store, the locator of one of its replicas.
+	// If the fleet has another store, the locator of one of its replicas.
 	Rival string `protobuf:"bytes,6,opt,name=rival,proto3" json:"rival,omitempty"`
-	// It halted because the backup comes from another init than the fleet.
-	OtherHistory bool `protobuf:"varint,7,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
-	// The store takes calls, except for the tasks of the silent hosts.
-	Serving       bool `protobuf:"varint,8,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The backup comes from another init than the fleet, whose store has this id.
+	OtherHistory bool   `protobuf:"varint,7,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
+	FleetStoreId uint64 `protobuf:"varint,10,opt,name=fleet_store_id,json=fleetStoreId,proto3" json:"fleet_store_id,omitempty"`
+	// The store takes calls, except for the tasks of hosts that have yet to rejoin.
+	Serving bool `protobuf:"varint,8,opt,name=serving,proto3" json:"serving,omitempty"`
+	// It places no task and begins no drain until Reopen.
+	Closed        bool `protobuf:"varint,11,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Census) Reset() {
 	*x = Census{}
-	mi := &file_perch_v1_operate_proto_msgTypes[4]
+	mi := &file_perch_v1_operate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -256,7 +390,7 @@ func (x *Census) String() string {
 func (*Census) ProtoMessage() {}
 
 func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[4]
+	mi := &file_perch_v1_operate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -269,7 +403,7 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Census.ProtoReflect.Descriptor instead.
 func (*Census) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{4}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Census) GetHalted() bool {
@@ -300,6 +434,13 @@ func (x *Census) GetSilent() []string {
 	return nil
 }
 
+func (x *Census) GetSilentNames() []string {
+	if x != nil {
+		return x.SilentNames
+	}
+	return nil
+}
+
 func (x *Census) GetBlind() bool {
 	if x != nil {
 		return x.Blind
@@ -321,11 +462,140 @@ func (x *Census) GetOtherHistory() bool {
 	return false
 }
 
+func (x *Census) GetFleetStoreId() uint64 {
+	if x != nil {
+		return x.FleetStoreId
+	}
+	return 0
+}
+
 func (x *Census) GetServing() bool {
 	if x != nil {
 		return x.Serving
 	}
 	return false
+}
+
+func (x *Census) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+type ReopenRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Goes on without the hosts that have yet to rejoin. They keep their tasks.
+	LeaveSilent bool `protobuf:"varint,2,opt,name=leave_silent,json=leaveSilent,proto3" json:"leave_silent,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenRequest) Reset() {
+	*x = ReopenRequest{}
+	mi := &file_perch_v1_operate_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenRequest) ProtoMessage() {}
+
+func (x *ReopenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_operate_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenRequest.ProtoReflect.Descriptor instead.
+func (*ReopenRequest) Descriptor() ([]byte, []int) {
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReopenRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ReopenRequest) GetLeaveSilent() bool {
+	if x != nil {
+		return x.LeaveSilent
+	}
+	return false
+}
+
+func (x *ReopenRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+type ReopenResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// The tasks that no host had claimed, which are now lost.
+	Lost          uint32 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReopenResponse) Reset() {
+	*x = ReopenResponse{}
+	mi := &file_perch_v1_operate_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReopenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReopenResponse) ProtoMessage() {}
+
+func (x *ReopenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_operate_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReopenResponse.ProtoReflect.Descriptor instead.
+func (*ReopenResponse) Descriptor() ([]byte, []int) {
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReopenResponse) GetResult() *Result {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ReopenResponse) GetLost() uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return 0
 }
 
 // Names a replica to add, one to remove, or both for a replacement. It takes no
@@ -343,7 +613,7 @@ type ChangeReplicasRequest struct {
 
 func (x *ChangeReplicasRequest) Reset() {
 	*x = ChangeReplicasRequest{}
-	mi := &file_perch_v1_operate_proto_msgTypes[5]
+	mi := &file_perch_v1_operate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +625,7 @@ func (x *ChangeReplicasRequest) String() string {
 func (*ChangeReplicasRequest) ProtoMessage() {}
 
 func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[5]
+	mi := &file_perch_v1_operate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +638,7 @@ func (x *ChangeReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ChangeReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{5}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeReplicasRequest) GetAdd() string {
@@ -403,7 +673,7 @@ type ChangeReplicasResponse struct {
 
 func (x *ChangeReplicasResponse) Reset() {
 	*x = ChangeReplicasResponse{}
-	mi := &file_perch_v1_operate_proto_msgTypes[6]
+	mi := &file_perch_v1_operate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +685,7 @@ func (x *ChangeReplicasResponse) String() string {
 func (*ChangeReplicasResponse) ProtoMessage() {}
 
 func (x *ChangeReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[6]
+	mi := &file_perch_v1_operate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +698,7 @@ func (x *ChangeReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ChangeReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{6}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeReplicasResponse) GetResult() *Result {
@@ -459,7 +729,7 @@ type RetireHostsRequest struct {
 
 func (x *RetireHostsRequest) Reset() {
 	*x = RetireHostsRequest{}
-	mi := &file_perch_v1_operate_proto_msgTypes[7]
+	mi := &file_perch_v1_operate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +741,7 @@ func (x *RetireHostsRequest) String() string {
 func (*RetireHostsRequest) ProtoMessage() {}
 
 func (x *RetireHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[7]
+	mi := &file_perch_v1_operate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +754,7 @@ func (x *RetireHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireHostsRequest.ProtoReflect.Descriptor instead.
 func (*RetireHostsRequest) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{7}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetireHostsRequest) GetRequestId() string {
@@ -524,7 +794,7 @@ type RetireHostsResponse struct {
 
 func (x *RetireHostsResponse) Reset() {
 	*x = RetireHostsResponse{}
-	mi := &file_perch_v1_operate_proto_msgTypes[8]
+	mi := &file_perch_v1_operate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +806,7 @@ func (x *RetireHostsResponse) String() string {
 func (*RetireHostsResponse) ProtoMessage() {}
 
 func (x *RetireHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_operate_proto_msgTypes[8]
+	mi := &file_perch_v1_operate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +819,7 @@ func (x *RetireHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireHostsResponse.ProtoReflect.Descriptor instead.
 func (*RetireHostsResponse) Descriptor() ([]byte, []int) {
-	return file_perch_v1_operate_proto_rawDescGZIP(), []int{8}
+	return file_perch_v1_operate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetireHostsResponse) GetResult() *Result {
@@ -566,23 +836,44 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x16perch/v1/operate.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"\x8c\x01\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"d\n" +
+	"\x13FollowBackupRequest\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x04R\btimeline\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x04R\x06digest\"\xa5\x01\n" +
+	"\x14FollowBackupResponse\x12\x12\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x12\x14\n" +
+	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x19\n" +
+	"\bstore_id\x18\x04 \x01(\x04R\astoreId\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x04R\btimeline\x12\x16\n" +
+	"\x06digest\x18\x06 \x01(\x04R\x06digest\"l\n" +
 	"\x10ReconcileRequest\x12\x10\n" +
-	"\x03ask\x18\x01 \x03(\tR\x03ask\x12\x17\n" +
-	"\agive_up\x18\x02 \x01(\bR\x06giveUp\x120\n" +
-	"\x14accept_other_history\x18\x03 \x01(\bR\x12acceptOtherHistory\x12\x1b\n" +
-	"\ttake_over\x18\x04 \x01(\bR\btakeOver\"=\n" +
+	"\x03ask\x18\x01 \x03(\tR\x03ask\x12\x1b\n" +
+	"\ttake_over\x18\x04 \x01(\bR\btakeOverJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04R\agive_upR\x14accept_other_history\"=\n" +
 	"\x11ReconcileResponse\x12(\n" +
-	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xe2\x01\n" +
+	"\x06census\x18\x01 \x01(\v2\x10.perch.v1.CensusR\x06census\"\xc3\x02\n" +
 	"\x06Census\x12\x16\n" +
 	"\x06halted\x18\x01 \x01(\bR\x06halted\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\rR\banswered\x12!\n" +
 	"\fsilent_count\x18\x03 \x01(\rR\vsilentCount\x12\x16\n" +
-	"\x06silent\x18\x04 \x03(\tR\x06silent\x12\x14\n" +
+	"\x06silent\x18\x04 \x03(\tR\x06silent\x12!\n" +
+	"\fsilent_names\x18\t \x03(\tR\vsilentNames\x12\x14\n" +
 	"\x05blind\x18\x05 \x01(\bR\x05blind\x12\x14\n" +
 	"\x05rival\x18\x06 \x01(\tR\x05rival\x12#\n" +
-	"\rother_history\x18\a \x01(\bR\fotherHistory\x12\x18\n" +
-	"\aserving\x18\b \x01(\bR\aserving\"Y\n" +
+	"\rother_history\x18\a \x01(\bR\fotherHistory\x12$\n" +
+	"\x0efleet_store_id\x18\n" +
+	" \x01(\x04R\ffleetStoreId\x12\x18\n" +
+	"\aserving\x18\b \x01(\bR\aserving\x12\x16\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\"e\n" +
+	"\rReopenRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
+	"\fleave_silent\x18\x02 \x01(\bR\vleaveSilent\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"N\n" +
+	"\x0eReopenResponse\x12(\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +
+	"\x04lost\x18\x02 \x01(\rR\x04lost\"Y\n" +
 	"\x15ChangeReplicasRequest\x12\x10\n" +
 	"\x03add\x18\x01 \x01(\tR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x16\n" +
@@ -611,28 +902,33 @@ func file_perch_v1_operate_proto_rawDescGZIP() []byte {
 	return file_perch_v1_operate_proto_rawDescData
 }
 
-var file_perch_v1_operate_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_perch_v1_operate_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_perch_v1_operate_proto_goTypes = []any{
 	(*BackupRequest)(nil),          // 0: perch.v1.BackupRequest
 	(*BackupResponse)(nil),         // 1: perch.v1.BackupResponse
-	(*ReconcileRequest)(nil),       // 2: perch.v1.ReconcileRequest
-	(*ReconcileResponse)(nil),      // 3: perch.v1.ReconcileResponse
-	(*Census)(nil),                 // 4: perch.v1.Census
-	(*ChangeReplicasRequest)(nil),  // 5: perch.v1.ChangeReplicasRequest
-	(*ChangeReplicasResponse)(nil), // 6: perch.v1.ChangeReplicasResponse
-	(*RetireHostsRequest)(nil),     // 7: perch.v1.RetireHostsRequest
-	(*RetireHostsResponse)(nil),    // 8: perch.v1.RetireHostsResponse
-	(*Result)(nil),                 // 9: perch.v1.Result
+	(*FollowBackupRequest)(nil),    // 2: perch.v1.FollowBackupRequest
+	(*FollowBackupResponse)(nil),   // 3: perch.v1.FollowBackupResponse
+	(*ReconcileRequest)(nil),       // 4: perch.v1.ReconcileRequest
+	(*ReconcileResponse)(nil),      // 5: perch.v1.ReconcileResponse
+	(*Census)(nil),                 // 6: perch.v1.Census
+	(*ReopenRequest)(nil),          // 7: perch.v1.ReopenRequest
+	(*ReopenResponse)(nil),         // 8: perch.v1.ReopenResponse
+	(*ChangeReplicasRequest)(nil),  // 9: perch.v1.ChangeReplicasRequest
+	(*ChangeReplicasResponse)(nil), // 10: perch.v1.ChangeReplicasResponse
+	(*RetireHostsRequest)(nil),     // 11: perch.v1.RetireHostsRequest
+	(*RetireHostsResponse)(nil),    // 12: perch.v1.RetireHostsResponse
+	(*Result)(nil),                 // 13: perch.v1.Result
 }
 var file_perch_v1_operate_proto_depIdxs = []int32{
-	4, // 0: perch.v1.ReconcileResponse.census:type_name -> perch.v1.Census
-	9, // 1: perch.v1.ChangeReplicasResponse.result:type_name -> perch.v1.Result
-	9, // 2: perch.v1.RetireHostsResponse.result:type_name -> perch.v1.Result
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6,  // 0: perch.v1.ReconcileResponse.census:type_name -> perch.v1.Census
+	13, // 1: perch.v1.ReopenResponse.result:type_name -> perch.v1.Result
+	13, // 2: perch.v1.ChangeReplicasResponse.result:type_name -> perch.v1.Result
+	13, // 3: perch.v1.RetireHostsResponse.result:type_name -> perch.v1.Result
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_operate_proto_init() }
@@ -647,7 +943,7 @@ func file_perch_v1_operate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_operate_proto_rawDesc), len(file_perch_v1_operate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -121,8 +121,13 @@ const (
 	StoreServiceChangeReplicasProcedure = "/perch.v1.StoreService/ChangeReplicas"
 	// StoreServiceBackupProcedure is the fully-qualified name of the StoreService's Backup RPC.
 	StoreServiceBackupProcedure = "/perch.v1.StoreService/Backup"
+	// StoreServiceFollowBackupProcedure is the fully-qualified name of the StoreService's FollowBackup
+	// RPC.
+	StoreServiceFollowBackupProcedure = "/perch.v1.StoreService/FollowBackup"
 	// StoreServiceReconcileProcedure is the fully-qualified name of the StoreService's Reconcile RPC.
 	StoreServiceReconcileProcedure = "/perch.v1.StoreService/Reconcile"
+	// StoreServiceReopenProcedure is the fully-qualified name of the StoreService's Reopen RPC.
+	StoreServiceReopenProcedure = "/perch.v1.StoreService/Reopen"
 )
 
 // StoreServiceClient is a client for the perch.v1.StoreService service.
@@ -193,8 +198,12 @@ type StoreServiceClient interface {
 	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
 	// Streams a backup that holds every commit from before the call.
 	Backup(context.Context, *connect.Request[BackupRequest]) (*connect.ServerStreamForClient[BackupResponse], error)
-	// Steers the census of a store that was restored or vouched for, and says how far it is.
+	// Streams a backup, and then every commit.
+	FollowBackup(context.Context, *connect.Request[FollowBackupRequest]) (*connect.ServerStreamForClient[FollowBackupResponse], error)
+	// Lets a store that has lost history go on, and says how far its hosts are with rejoining.
 	Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error)
+	// Lets a store that has lost history place tasks again. Repeat recent cordons first.
+	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 }
 
 // NewStoreServiceClient constructs a client for the perch.v1.StoreService service. By default, it
@@ -430,10 +439,22 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		followBackup: connect.NewClient[FollowBackupRequest, FollowBackupResponse](
+			httpClient,
+			baseURL+StoreServiceFollowBackupProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("FollowBackup")),
+			connect.WithClientOptions(opts...),
+		),
 		reconcile: connect.NewClient[ReconcileRequest, ReconcileResponse](
 			httpClient,
 			baseURL+StoreServiceReconcileProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("Reconcile")),
+			connect.WithClientOptions(opts...),
+		),
+		reopen: connect.NewClient[ReopenRequest, ReopenResponse](
+			httpClient,
+			baseURL+StoreServiceReopenProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Reopen")),
 			connect.WithClientOptions(opts...),
 		),
 	}
@@ -478,7 +499,9 @@ type storeServiceClient struct {
 	vouch          *connect.Client[VouchRequest, VouchResponse]
 	changeReplicas *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
 	backup         *connect.Client[BackupRequest, BackupResponse]
+	followBackup   *connect.Client[FollowBackupRequest, FollowBackupResponse]
 	reconcile      *connect.Client[ReconcileRequest, ReconcileResponse]
+	reopen         *connect.Client[ReopenRequest, ReopenResponse]
 }
 
 // RegisterHost calls perch.v1.StoreService.RegisterHost.
@@ -666,9 +689,19 @@ func (c *storeServiceClient) Backup(ctx context.Context, req *connect.Request[Ba
 	return c.backup.CallServerStream(ctx, req)
 }
 
+// FollowBackup calls perch.v1.StoreService.FollowBackup.
+func (c *storeServiceClient) FollowBackup(ctx context.Context, req *connect.Request[FollowBackupRequest]) (*connect.ServerStreamForClient[FollowBackupResponse], error) {
+	return c.followBackup.CallServerStream(ctx, req)
+}
+
 // Reconcile calls perch.v1.StoreService.Reconcile.
 func (c *storeServiceClient) Reconcile(ctx context.Context, req *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error) {
 	return c.reconcile.CallUnary(ctx, req)
+}
+
+// Reopen calls perch.v1.StoreService.Reopen.
+func (c *storeServiceClient) Reopen(ctx context.Context, req *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
+	return c.reopen.CallUnary(ctx, req)
 }
 
 // StoreServiceHandler is an implementation of the perch.v1.StoreService service.
@@ -739,8 +772,12 @@ type StoreServiceHandler interface {
 	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
 	// Streams a backup that holds every commit from before the call.
 	Backup(context.Context, *connect.Request[BackupRequest], *connect.ServerStream[BackupResponse]) error
-	// Steers the census of a store that was restored or vouched for, and says how far it is.
+	// Streams a backup, and then every commit.
+	FollowBackup(context.Context, *connect.Request[FollowBackupRequest], *connect.ServerStream[FollowBackupResponse]) error
+	// Lets a store that has lost history go on, and says how far its hosts are with rejoining.
 	Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error)
+	// Lets a store that has lost history place tasks again. Repeat recent cordons first.
+	Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error)
 }
 
 // NewStoreServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -972,10 +1009,22 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceFollowBackupHandler := connect.NewServerStreamHandler(
+		StoreServiceFollowBackupProcedure,
+		svc.FollowBackup,
+		connect.WithSchema(storeServiceMethods.ByName("FollowBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceReconcileHandler := connect.NewUnaryHandler(
 		StoreServiceReconcileProcedure,
 		svc.Reconcile,
 		connect.WithSchema(storeServiceMethods.ByName("Reconcile")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceReopenHandler := connect.NewUnaryHandler(
+		StoreServiceReopenProcedure,
+		svc.Reopen,
+		connect.WithSchema(storeServiceMethods.ByName("Reopen")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/perch.v1.StoreService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -1054,8 +1103,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceChangeReplicasHandler.ServeHTTP(w, r)
 		case StoreServiceBackupProcedure:
 			storeServiceBackupHandler.ServeHTTP(w, r)
+		case StoreServiceFollowBackupProcedure:
+			storeServiceFollowBackupHandler.ServeHTTP(w, r)
 		case StoreServiceReconcileProcedure:
 			storeServiceReconcileHandler.ServeHTTP(w, r)
+		case StoreServiceReopenProcedure:
+			storeServiceReopenHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1213,6 +1266,14 @@ func (UnimplementedStoreServiceHandler) Backup(context.Context, *connect.Request
 	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Backup is not implemented"))
 }
 
+func (UnimplementedStoreServiceHandler) FollowBackup(context.Context, *connect.Request[FollowBackupRequest], *connect.ServerStream[FollowBackupResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.FollowBackup is not implemented"))
+}
+
 func (UnimplementedStoreServiceHandler) Reconcile(context.Context, *connect.Request[ReconcileRequest]) (*connect.Response[ReconcileResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Reconcile is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Reopen(context.Context, *connect.Request[ReopenRequest]) (*connect.Response[ReopenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Reopen is not implemented"))
 }

@@ -49,6 +49,9 @@ const (
 	EventType_EVENT_TYPE_NOTICE_GIVEN EventType = 19
 	// That was called off.
 	EventType_EVENT_TYPE_NOTICE_WITHDRAWN EventType = 20
+	// As TASK_LOST, but before Reopen, so a host may still claim the task.
+	EventType_EVENT_TYPE_TASK_UNKNOWN   EventType = 21
+	EventType_EVENT_TYPE_STORE_REOPENED EventType = 22
 )
 
 // Enum value maps for EventType.
@@ -75,6 +78,8 @@ var (
 		18: "EVENT_TYPE_TASK_NAMED",
 		19: "EVENT_TYPE_NOTICE_GIVEN",
 		20: "EVENT_TYPE_NOTICE_WITHDRAWN",
+		21: "EVENT_TYPE_TASK_UNKNOWN",
+		22: "EVENT_TYPE_STORE_REOPENED",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -98,6 +103,8 @@ var (
 		"EVENT_TYPE_TASK_NAMED":       18,
 		"EVENT_TYPE_NOTICE_GIVEN":     19,
 		"EVENT_TYPE_NOTICE_WITHDRAWN": 20,
+		"EVENT_TYPE_TASK_UNKNOWN":     21,
+		"EVENT_TYPE_STORE_REOPENED":   22,
 	}
 )
 
@@ -2734,7 +2741,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\xf3\x04\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\xaf\x05\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2757,7 +2764,9 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x17EVENT_TYPE_HOST_CHANGED\x10\x11\x12\x19\n" +
 	"\x15EVENT_TYPE_TASK_NAMED\x10\x12\x12\x1b\n" +
 	"\x17EVENT_TYPE_NOTICE_GIVEN\x10\x13\x12\x1f\n" +
-	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14\x12\x1b\n" +
+	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
+	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

@@ -18,7 +18,7 @@ func (w *world) newsAt(r addr.Revision) (wire.News, bool) {
 	c := w.change(r)
 	mapping, _ := c.Mapping()
 	switch c.Kind {
-	case feed.TaskMoved, feed.TaskLost, feed.TaskRestarted, feed.TaskFound, feed.TaskPassed:
+	case feed.TaskMoved, feed.TaskLost, feed.TaskUnknown, feed.TaskRestarted, feed.TaskFound, feed.TaskPassed:
 		return wire.News{Kind: wire.Mapped, Mapping: mapping}, true
 	case feed.TaskDeleted:
 		return wire.News{Kind: wire.Removed, Mapping: mapping}, true

@@ -149,6 +149,7 @@ func (w *world) checkAnswers(m *state.Machine) {
 	for _, c := range w.calls {
 		switch final, known := m.Recall(c.command); {
 		case !c.ended() || c.Status == state.Unknown || c.Status == state.Open:
+		case decided(c.Outcome) && c.Revision != 0 && c.Revision < m.Timeline(): // the answer was on its way when that history was lost
 		case c.Status == state.Refused && known && final.Status != state.Refused:
 			w.fail(RefusalsHold, "%v was refused, and is now %s", c, statusNames[final.Status])
 		case decided(c.Outcome) && (final.Status != c.Status || final.Task != c.Task || final.Revision != c.Revision):

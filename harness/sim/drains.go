@@ -131,7 +131,7 @@ func (d *drain) checkSafe(past []feed.Change, h *hostNode) {
 		default:
 		}
 	}
-	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+	for _, id := range w.ids {
 		if at[id] == h.locator || moving[id] == h.locator {
 			w.fail(TrulySafe, "%v calls %v safe at revision %d, when task %d is on it or on its way", d.call, h, len(past), uint64(id))
 		}
@@ -243,7 +243,7 @@ func (w *world) randomDrain() {
 
 func (w *world) randomPlan() state.Plan {
 	plan := state.Plan{Groups: []state.GroupLimit{{Name: "g", Most: 1 + w.rand.Uint32N(2)}}}
-	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+	for _, id := range w.ids {
 		if w.chance(0.6) {
 			plan.Steps = append(plan.Steps, state.Step{Task: id, To: pick(w, "", w.hosts[len(w.hosts)-1].name), Order: w.rand.Uint32N(3), Group: pick(w, "", "g")})
 		}

@@ -104,6 +104,9 @@ func (w *world) appendHosts(hosts []*hostNode, l *life) []*hostNode {
 // findable reports whether one task's host has a current entry for another, or can reach a router.
 func (w *world) findable(from, to *life) bool {
 	sender, receiver, m := from.owner.host, to.owner.host, w.mapping(to.id)
+	if receiver.rejoining && m.Locator != receiver.locator { // it came there after the state that was restored
+		return false
+	}
 	// A move's begin says enough, and checkRoutable demands that some router had that.
 	needed := m.Version
 	if begun, moved := w.begun[m.Version]; moved {

@@ -156,7 +156,7 @@ func (w *world) closed(t *task, s *stream.Stream, err error) {
 
 // mayHaveMetTheDead reports whether the dialer can be bound to a life of its peer that died before it had a whole message.
 func (w *world) mayHaveMetTheDead(f *flow) bool {
-	if slices.ContainsFunc(f.delivered, func(r receipt) bool { return r.count > 0 }) || f.sole != nil && !f.sole.over() {
+	if slices.ContainsFunc(f.delivered, func(r receipt) bool { return r.count > 0 }) || f.sole != nil && !f.sole.over() && !f.sole.writtenOff {
 		return false
 	}
 	return w.mapping(f.to).Epoch != 1 || w.mislaid(f.to)
@@ -164,7 +164,8 @@ func (w *world) mayHaveMetTheDead(f *flow) bool {
 
 // orphaned reports whether one of the stream's tasks has died, which excuses it from everything.
 func (f *flow) orphaned() bool {
-	return f.from.over() || slices.ContainsFunc(f.delivered, func(r receipt) bool { return r.by.over() })
+	ended := func(l *life) bool { return l.over() || l.writtenOff }
+	return ended(f.from) || slices.ContainsFunc(f.delivered, func(r receipt) bool { return ended(r.by) })
 }
 
 // waiting reports whether the stream has a message out that must still be echoed.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store/state"
@@ -170,7 +169,7 @@ func (w *world) hostUnrest() string {
 }
 
 func (w *world) taskUnrest() string {
-	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+	for _, id := range w.ids {
 		if m := w.mapping(id); m.Locator != 0 && w.currentLife(id).host() != w.hostAt(m.Locator) {
 			return fmt.Sprintf("%s is not running there", w.mappingText(m))
 		}

@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -16,11 +17,11 @@ type history struct {
 	truth         *feed.State
 	subscriptions map[wire.Ticket]*subscription
 	digests       []uint64                        // of truth, by place
-	versions      [][]addr.Mapping                // each task's mappings in order, by id
+	ids           []addr.ID                       // those that have been issued
+	versions      map[addr.ID][]addr.Mapping      // each task's mappings in order
 	begun         map[addr.Revision]addr.Revision // each committed move's id, by its commit
 	routed        addr.Revision                   // the highest that any router has had
-	leap          *leap                           // nil until a census has ended
-	swept         []addr.ID                       // the tasks that its table has as deleted
+	leaps         []leap
 	// tentative holds histories that went past the committed one on a replica that was not serving.
 	tentative [][]feed.Change
 
@@ -31,12 +32,12 @@ type history struct {
 func newHistory() history {
 	truth := feed.NewState()
 	return history{
-		truth: truth, digests: []uint64{truth.Digest()}, versions: make([][]addr.Mapping, 1),
+		truth: truth, digests: []uint64{truth.Digest()}, versions: map[addr.ID][]addr.Mapping{},
 		begun: map[addr.Revision]addr.Revision{}, subscriptions: map[wire.Ticket]*subscription{},
 	}
 }
 
-// A leap is the commit that ends a census. It has no change, and skips many revisions.
+// A leap is the commit that begins a timeline. It has no change, and skips many revisions.
 type leap struct {
 	from, to addr.Revision
 	table    *feed.State
@@ -44,8 +45,10 @@ type leap struct {
 
 // place numbers the revisions that exist, from 1.
 func (h *history) place(r addr.Revision) int {
-	if h.leap != nil && r >= h.leap.to {
-		r -= h.leap.to - h.leap.from - 1
+	for _, l := range slices.Backward(h.leaps) {
+		if r >= l.to {
+			r -= l.to - l.from - 1
+		}
 	}
 	return int(r)
 }
@@ -56,19 +59,17 @@ func (h *history) change(r addr.Revision) feed.Change { return h.changes[h.place
 func (h *history) mapping(id addr.ID) addr.Mapping { return h.mappingAt(id, h.truth.Revision()) }
 
 func (h *history) mappingAt(id addr.ID, r addr.Revision) addr.Mapping {
-	if id < addr.ID(len(h.versions)) {
-		for _, m := range slices.Backward(h.versions[id]) {
-			if m.Version <= r {
-				return m
-			}
+	for _, m := range slices.Backward(h.versions[id]) {
+		if m.Version <= r {
+			return m
 		}
 	}
 	return addr.Mapping{ID: id}
 }
 
 func (h *history) deleted(id addr.ID) bool {
-	v := h.mapping(id).Version
-	return v != 0 && h.change(v).Kind == feed.TaskDeleted || slices.Contains(h.swept, id)
+	_, status := h.truth.Table().Get(id)
+	return status == table.Deleted && !h.truth.Table().Missing(id)
 }
 
 // shown checks the changes that a serving replica has applied, and commits those that are new.
@@ -92,8 +93,10 @@ func (w *world) explain(s *storeNode) []feed.Change {
 		}
 		changes, _ := log.Read(slices.Clone(known[:w.place(log.Base())]), log.Base(), math.MaxInt)
 		table, since := feed.NewState(), 0
-		if w.leap != nil && log.Base() >= w.leap.to {
-			table, since = w.leap.table.Clone(), w.place(w.leap.to)
+		for _, l := range w.leaps {
+			if log.Base() >= l.to {
+				table, since = l.table.Clone(), w.place(l.to)
+			}
 		}
 		for _, c := range changes[since:] {
 			_ = table.Apply(c) // the digest tells
@@ -128,12 +131,13 @@ func (w *world) commit(c feed.Change) {
 	w.changes, w.digests = append(w.changes, c), append(w.digests, w.truth.Digest())
 	if m, ok := c.Mapping(); ok {
 		if c.Kind == feed.TaskCreated {
-			w.versions = append(w.versions, nil)
+			w.issue(c.ID)
 		}
 		w.versions[m.ID] = append(w.versions[m.ID], m)
 	}
 	w.stats.Changes[c.Kind]++
 	w.checkChange(c)
+	w.checkClosed(c)
 	for _, watch := range w.watchers {
 		watch(c)
 	}
@@ -157,6 +161,7 @@ func (w *world) checkSent(from *node, m wire.Message) {
 		for _, h := range m.Hints {
 			if m.Kind != wire.Moving {
 				w.checkHint(from, h.Mapping, h.AsOf)
+				w.checkDenial(from, m.Kind, h)
 			}
 		}
 	}

@@ -29,6 +29,7 @@ type hostNode struct {
 	// libelled is set when the scheduler says that this process is switched off, and disowned once the store
 	// has given it up.
 	libelled, disowned bool
+	rejoining          bool // the present timeline has yet to count it
 
 	// highest is the highest version of each task that the host has used, in any of its lives.
 	highest map[addr.ID]addr.Revision
@@ -80,7 +81,7 @@ func (h *hostNode) registered(c *call) {
 		return
 	}
 	h.incarnation = c.Incarnation
-	h.disowned = slices.ContainsFunc(w.changes[h.incarnation:], h.endedBy)
+	h.disowned = slices.ContainsFunc(w.changes[w.place(addr.Revision(h.incarnation)):], h.endedBy)
 	h.config = agent.Config{
 		Name: h.name, Rack: h.rack, Kinds: []string{kindName}, Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,

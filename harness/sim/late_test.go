@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -11,14 +10,8 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-func (s stage) backup() []byte {
-	var backup bytes.Buffer
-	must(s.leader().core.Machine.Snapshot()(&backup))
-	return backup.Bytes()
-}
-
 func (s stage) untilWhole() {
-	s.demand(recoverWithin, "the store to serve", func() bool { return s.leap != nil && s.leader() != nil })
+	s.demand(recoverWithin, "the store to serve", func() bool { return s.leaps != nil && s.leader() != nil && !s.leader().core.Machine.Rewound() })
 }
 
 func (s stage) untilCounted(h *hostNode) {
@@ -28,14 +21,8 @@ func (s stage) untilCounted(h *hostNode) {
 	})
 }
 
-func (s stage) uncordonAll() {
-	for _, h := range s.hosts {
-		s.commits(s.ask(s.scheduler, &state.Cordon{Selection: state.Selection{Rack: h.rack}, Undo: true, All: true}, forever))
-	}
-}
-
 // The host was off at the backup, and no router remembers that it came back.
-func TestAHostThatACensusMissedKeepsTheTasksThatNobodyRestarted(t *testing.T) {
+func TestAHostThatTurnsUpLateKeepsTheTasksThatNobodyRestarted(t *testing.T) {
 	direct(t, small, func(s stage) {
 		moved, restarted, deleted, peer := s.start(s.a), s.start(s.a), s.start(s.a), s.start(s.a)
 		s.d.crash()
@@ -56,9 +43,9 @@ func TestAHostThatACensusMissedKeepsTheTasksThatNobodyRestarted(t *testing.T) {
 		for _, r := range s.routers {
 			r.start()
 		}
-		s.demand(recoverWithin, "a blind census", func() bool { return s.leader() != nil && s.leader().core.Progress().Blind })
-		s.leader().do(func(now time.Time) { must(s.leader().core.Reconcile(now, nil, true)) })
 		s.untilWhole()
+		s.untilCounted(s.a)
+		s.commits(s.reopen(true, forever))
 		s.d.libelled = true
 		s.commits(s.restartTask(restarted.id, s.a, forever))
 		s.commits(s.ask(s.scheduler, &state.Delete{Tasks: []state.Ref{{ID: deleted.id}}}, forever))
@@ -68,7 +55,6 @@ func TestAHostThatACensusMissedKeepsTheTasksThatNobodyRestarted(t *testing.T) {
 		s.untilCounted(s.d)
 		s.d.libelled = false
 		s.expect(restarted.died && deleted.died, "an old copy runs on")
-		s.uncordonAll()
 		for _, l := range []*life{moved, created} {
 			s.expect(l.host() == s.d && !l.over(), "%v has ended", l)
 			f := s.connect(peer, l)
@@ -110,7 +96,9 @@ func restoreInMidMove(s stage, stuckAt wire.Step, absence string) {
 	s.restoreStore(backup)
 	unreported.stop()
 	s.untilWhole()
-	s.commits(s.ask(s.scheduler, &state.Cordon{Selection: state.Selection{Hosts: []string{s.d.name}}, Undo: true, All: true}, forever))
+	s.untilCounted(s.c)
+	s.untilCounted(s.d)
+	s.commits(s.reopen(true, forever))
 	s.moves(bystander, s.d)
 
 	mendFirst()
@@ -121,7 +109,6 @@ func restoreInMidMove(s stage, stuckAt wire.Step, absence string) {
 	held.stop()
 	s.run(time.Second)
 	s.expect(x.host() != nil && s.mapping(x.id).Locator == x.host().locator && s.stats.Changes[feed.TaskLost] == 0, "%v is at %s", x, s.mappingText(s.mapping(x.id)))
-	s.uncordonAll()
 	f := s.connect(bystander, x)
 	s.moves(x, s.c)
 	s.echoes(f)

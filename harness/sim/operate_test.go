@@ -37,7 +37,7 @@ func TestOperations(t *testing.T) {
 			})
 		}
 	})
-	if total.MemberChanges == 0 || total.Censuses == 0 || total.BadDisks == 0 {
+	if total.MemberChanges == 0 || total.Timelines == 0 || total.BadDisks == 0 {
 		t.Errorf("the seeds test less than they should: %+v", total)
 	}
 }
@@ -58,7 +58,7 @@ func TestARestoreDrillLeavesTheFleetAloneThroughAnOutage(t *testing.T) {
 		s.run(10 * time.Second)
 		mend()
 		s.moves(x, s.a)
-		s.expect(drill.core.Machine.Rival() != 0, "the drill has not halted")
+		s.expect(drill.core.Progress().Rival != 0, "the drill has not halted")
 	})
 }
 
@@ -76,10 +76,10 @@ func TestARestoreDrillThatBeginsInAnOutageLeavesTheFleetAlone(t *testing.T) {
 		drill.start()
 		for range 5 {
 			s.run(2 * time.Second)
-			drill.do(func(now time.Time) { _ = drill.core.Reconcile(now, nil, true) }) // it is asked again
+			drill.do(func(now time.Time) { _ = drill.core.Reconcile(now, nil, false) }) // it is asked again
 		}
 		s.run(time.Second)
-		s.expect(drill.core.Machine.Rival() != 0, "the drill has not halted")
+		s.expect(drill.core.Progress().Rival != 0, "the drill has not halted")
 		mend()
 		s.moves(x, s.b)
 	})
@@ -134,7 +134,8 @@ func TestAPowerCutBeforeAVouchedEraHasSpreadNeedsASecondVouch(t *testing.T) {
 		}
 		mend()
 		s.untilWhole()
-		s.uncordonAll()
+		s.untilRejoined()
+		s.commits(s.reopen(false, forever))
 		s.moves(x, s.b)
 	})
 }

@@ -22,7 +22,7 @@ func (w *world) move(id addr.ID, to *hostNode, patience time.Duration) *call {
 }
 
 func (w *world) restartTask(id addr.ID, on *hostNode, patience time.Duration) *call {
-	return w.ask(w.scheduler, &state.Restart{Task: state.Ref{ID: id}, Host: on.nameOrAny()}, patience)
+	return w.ask(w.scheduler, &state.Restart{Task: state.Ref{ID: id}, Host: on.nameOrAny(), Kind: kindName}, patience)
 }
 
 func (h *hostNode) nameOrAny() string {
@@ -46,7 +46,7 @@ func (w *world) switchOff(h *hostNode, patience time.Duration) *call {
 
 func (w *world) lostTasks() []addr.ID {
 	var lost []addr.ID
-	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+	for _, id := range w.ids {
 		if w.mapping(id).Locator == 0 && !w.deleted(id) {
 			lost = append(lost, id)
 		}
@@ -57,7 +57,7 @@ func (w *world) lostTasks() []addr.ID {
 // tasksOn returns the tasks that were mapped to a host at a revision.
 func (w *world) tasksOn(h *hostNode, at addr.Revision) []addr.ID {
 	var ids []addr.ID
-	for id := addr.ID(1); id < addr.ID(len(w.versions)); id++ {
+	for _, id := range w.ids {
 		if w.mappingAt(id, at).Locator == h.locator {
 			ids = append(ids, id)
 		}
@@ -112,7 +112,7 @@ func (w *world) randomHops() {
 }
 
 func (w *world) randomCreate() {
-	if len(w.versions) < maxTasks {
+	if len(w.ids)+1 < maxTasks*(1+len(w.leaps)) {
 		w.create(w.hostOrAny(), w.patience())
 	}
 }

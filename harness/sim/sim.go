@@ -3,10 +3,10 @@ package sim
 import (
 	"fmt"
 	"io"
+	"math"
 	"runtime/debug"
 	"time"
 
-	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -49,14 +49,14 @@ func (v *Violation) Error() string {
 type Stats struct {
 	Simulated     time.Duration
 	Events        int
-	Changes       [feed.NoticeWithdrawn + 1]int // committed, by feed.Kind
-	Outcomes      [state.Open + 1]int           // of calls, by state.Status
-	Echoes        int                           // messages that made the round trip
-	Fenced        int                           // hosts that were wrongly said to be off, and stopped
-	Recoveries    int                           // agents that restarted under live tasks
-	BadDisks      int                           // returns of a replica with an empty or old disk
-	MemberChanges int                           // that the store confirmed
-	Censuses      int                           // that ended
+	Changes       [math.MaxUint8 + 1]int // committed, by feed.Kind
+	Outcomes      [state.Open + 1]int    // of calls, by state.Status
+	Echoes        int                    // messages that made the round trip
+	Fenced        int                    // hosts that were wrongly said to be off, and stopped
+	Recoveries    int                    // agents that restarted under live tasks
+	BadDisks      int                    // returns of a replica with an empty or old disk
+	MemberChanges int                    // that the store confirmed
+	Timelines     int                    // that began
 	ColdStops     int
 	Rejected      int // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
@@ -78,7 +78,7 @@ func (s *Stats) Add(t Stats) {
 	s.Recoveries += t.Recoveries
 	s.BadDisks += t.BadDisks
 	s.MemberChanges += t.MemberChanges
-	s.Censuses += t.Censuses
+	s.Timelines += t.Timelines
 	s.ColdStops += t.ColdStops
 	s.Rejected += t.Rejected
 	s.LongestWait = max(s.LongestWait, t.LongestWait)

@@ -10,7 +10,6 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/vfs"
-	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
@@ -108,11 +107,11 @@ func (s *storeNode) review() {
 	if s.core.Machine.Rewound() {
 		serving = false // it shows nothing
 	}
-	if revision > w.truth.Revision() && w.restore != nil && w.leap == nil && revision > w.restore.lostAt+census.Margin {
+	if s.core.Machine.Timeline() > w.truth.Timeline() {
 		if !serving {
 			return
 		}
-		w.checkCensus(s)
+		w.branch(s)
 	}
 	if !serving && !s.feed.catchingUp && revision > s.seen && !s.core.Machine.Rewound() { // it has just applied its own removal
 		w.shown(s, w.explain(s))

@@ -2,15 +2,11 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/store/state"
 )
 
 func cordonFlags(name, short, reason string, request *client.CordonRequest) *cobra.Command {
@@ -54,11 +50,6 @@ func (a *app) uncordonCommand() *cobra.Command {
 			StillCordoned int    `json:"still_cordoned,omitempty"`
 			Detail        string `json:"detail,omitempty"`
 		}{committed, lifted.StillCordoned, lifted.Detail}
-		if lifted.StillCordoned > 0 && request.Reason == "" {
-			if err := checkNoneRestored(ctx, s, request); err != nil {
-				return err
-			}
-		}
 		if lifted.StillCordoned > 0 {
 			return a.result(record, "Other reasons keep %s cordoned: %s. Lift those with --reason or --all.", count(lifted.StillCordoned, "host"), lifted.Detail)
 		}
@@ -67,27 +58,6 @@ func (a *app) uncordonCommand() *cobra.Command {
 		}
 		return a.result(record, "Uncordoned %s.", named(request))
 	})
-}
-
-// checkNoneRestored fails an uncordon that a census may have foiled: it gives its own reason to a cordon that the store had lost.
-// That is not lifted unasked, since it may stand for someone else's.
-func checkNoneRestored(ctx context.Context, s session, request client.CordonRequest) error {
-	filter := client.HostFilter{}
-	if len(request.Hosts) == 0 {
-		filter.Rack = request.Rack
-	} else if len(request.Hosts) == 1 && request.Rack == "" {
-		filter.Name = request.Hosts[0]
-	}
-	for h, err := range s.ListHosts(ctx, filter) {
-		if err != nil { // not wrapped, since the write was not refused
-			return errors.New("the cordon is lifted, but others remain, which cannot be listed: " + err.Error())
-		}
-		chosen := request.Rack != "" && h.Rack == request.Rack || slices.Contains(request.Hosts, h.Name)
-		if chosen && slices.Contains(h.Cordons, state.RestoredReason) {
-			return fmt.Errorf("host %q stays cordoned since the store was restored; if nobody else has it out of service, lift that with --reason %s", h.Name, state.RestoredReason)
-		}
-	}
-	return nil
 }
 
 func (a *app) hostRetireCommand() *cobra.Command {

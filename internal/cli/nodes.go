@@ -39,7 +39,7 @@ func (a *app) storeCommand() *cobra.Command {
 	}
 	storeFlags(cmd, &cfg)
 	cmd.Flags().BoolVar(&cfg.Join, "join", false, "start a new replica that is not in cluster.yaml, and wait to be added")
-	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand())
+	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand(), a.storeReopenCommand())
 	configure := func(n node) error {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		return errors.Join(checkApart(cfg.RuntimeDir, cfg.DataDir),
@@ -133,7 +133,7 @@ func (a *app) storeVouchCommand() *cobra.Command {
 			}
 		}
 		return a.result(replicaRow{r.Locator, r.Role, r.Term, r.Revision, r.Digest, r.WaitingFor},
-			"Vouched for the disks that %v can reach, and the store has started again. Follow its census with `perch store reconcile`.", replica)
+			"Vouched for the disks that %v can reach, and the store has started again. Go on with `perch store reconcile` and `perch store reopen`.", replica)
 	})
 }
 

@@ -56,8 +56,12 @@ func (r *Router) registerUntilListed(ctx context.Context) {
 	}
 }
 
+func (r *Router) storeClient() (*client.Client, error) {
+	return client.New(client.Config{Cluster: r.cfg.Cluster.WithReplicas(r.replicas()), Role: cluster.Router, From: r.cfg.Listen, Network: r.cfg.Network})
+}
+
 func (r *Router) registerOnce(ctx context.Context) error {
-	store, err := client.New(client.Config{Cluster: r.cfg.Cluster.WithReplicas(r.replicas()), Role: cluster.Router, From: r.cfg.Listen, Network: r.cfg.Network})
+	store, err := r.storeClient()
 	if err != nil {
 		return err
 	}

@@ -140,7 +140,7 @@ func (l *Lane) redirect(now time.Time, to addr.Locator, m addr.Mapping, r *route
 	case r.mode != Serving:
 	case r.verdict == nowhere && r.deleted:
 		l.hint(now, to, wire.Deleted, m, r)
-	case r.verdict == nowhere && r.led:
+	case r.verdict == nowhere && r.led && !r.unknown:
 		l.hint(now, to, wire.Lost, m, r)
 	default:
 		l.hint(now, to, wire.Redirect, m, r)
@@ -218,6 +218,7 @@ type route struct {
 	vouched  bool // stranded, but caught up
 	led      bool // it keeps up with the leader
 	deleted  bool // dst is
+	unknown  bool // if dst is mapped nowhere, a host that has yet to rejoin may have it
 	verdict  verdict
 }
 
@@ -231,7 +232,8 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	var status table.Status
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
-	r.deleted = status == table.Deleted
+	missing := status == table.Deleted && v.state.Table().Missing(m.Dst)
+	r.deleted, r.unknown = status == table.Deleted && !missing, missing || v.state.Closed()
 	if move, open := v.state.Move(m.Dst); open {
 		r.target, r.move = move.Target, move.ID
 	}

@@ -20,7 +20,7 @@ func (n coreNode) Tick(now time.Time) {
 	if revision := n.Revision(); revision != r.revision {
 		r.revision = revision
 		r.source.Notify()
-		if r.listing.follow(revision, n.Listed(), n.state.BlindSpot()) {
+		if r.listing.follow(n.self, revision, n.Listed(), n.state.BlindSpot()) {
 			r.enrolled = false
 		}
 	}
@@ -43,14 +43,14 @@ func (n coreNode) Tick(now time.Time) {
 	}
 }
 
-// A listing tells a census that never heard of the router's registration from an operator's removal, which must stand.
+// A listing tells a timeline that never heard of the router's registration from an operator's removal, which must stand.
 type listing struct {
 	since addr.Revision // at which the router first saw that the present history lists it, or 0
 }
 
-// follow takes each new view of the store, and reports whether a census has dropped the router.
-func (l *listing) follow(revision addr.Revision, listed bool, blind feed.BlindSpot) (missed bool) {
-	unseen := blind.Covers(l.since)
+// follow takes each new view of the store, and reports whether a new timeline has dropped the router.
+func (l *listing) follow(self addr.Locator, revision addr.Revision, listed bool, blind feed.BlindSpot) (missed bool) {
+	unseen := blind.Hides(self, uint64(l.since))
 	if !listed {
 		l.since = 0
 	} else if l.since == 0 || unseen {

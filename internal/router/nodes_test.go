@@ -32,7 +32,7 @@ func TestARouterTellsACensusThatMissedItFromARemoval(t *testing.T) {
 			} else if v.revision >= 100 {
 				blind = census
 			}
-			missed = l.follow(v.revision, v.listed, blind) || missed
+			missed = l.follow(1, v.revision, v.listed, blind) || missed
 		}
 		if missed != c.missed {
 			t.Errorf("%s: missed is %v", name, missed)

@@ -22,6 +22,7 @@ import (
 	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/feed/feednet"
+	"perch.example/perch/internal/node/archive"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/node/trace"
@@ -45,7 +46,7 @@ type Config struct {
 	Listen  addr.Locator
 	Network transport.Network // nil means transport.OS
 	Logger  *slog.Logger      // nil discards
-	// DataDir keeps a copy of the table, to forward by after a restart with nobody in reach. It may be
+	// DataDir keeps a continuous backup of the store, and a copy of the table to forward by after a restart. It may be
 	// lost or rolled back at any time. Empty means that no copy is kept.
 	DataDir string
 	// Shards is how many sockets share the address, each served by its own goroutine. Zero means one
@@ -68,15 +69,17 @@ type Stats struct {
 	Feed         feednet.Stats // as a source for other routers
 	Control      rpc.Stats     // the connections that carry it
 	SaveFailures uint64
+	BackupAge    time.Duration // as in archive.Archive.Age; zero with no DataDir
 	DNS          DNSStats
 }
 
 // Router runs a Core on real sockets.
 type Router struct {
-	cfg    Config
-	logger *slog.Logger
-	dir    vfs.FS // nil if no copy is kept
-	lock   io.Closer
+	cfg     Config
+	logger  *slog.Logger
+	dir     vfs.FS // nil if no copy is kept
+	lock    io.Closer
+	backups *archive.Archive // nil if none is kept
 
 	core    *Core
 	loops   []*loop.Loop // the first runs the core, and each other a lane
@@ -218,6 +221,7 @@ func (r *Router) run(ctx context.Context) {
 	r.running.Go(func() { r.register(ctx) })
 	if r.dir != nil {
 		r.running.Go(func() { r.keepSaved(ctx, saved) })
+		r.keepBackup(ctx)
 	}
 	go func() {
 		<-ctx.Done()
@@ -270,6 +274,9 @@ func (r *Router) WaitReady(ctx context.Context) error {
 func (r *Router) Stats() Stats {
 	s := Stats{Feed: r.source.Stats(), Control: r.control.Stats(), DNS: r.dnsStats()}
 	r.loops[0].Read(func() { s.CoreStats, s.SaveFailures = r.core.Stats(), r.saveFailures })
+	if r.backups != nil {
+		s.BackupAge = r.backups.Age()
+	}
 	for i, lane := range r.lanes {
 		r.loops[i+1].Read(func() { s.add(lane.Counters()) })
 	}

@@ -13,7 +13,6 @@ import (
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/node/rpc"
-	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -38,9 +37,6 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.members())
 		res.ClusterVersion = uint32(m.Version())
 	})
-	if o.Detail == state.NotWhole.Detail {
-		s.replica.Do(func(now time.Time, _ *replica.Core) { s.core.Restarted(now, l) })
-	}
 	res.Result, res.Incarnation = result(o), o.Incarnation
 	return respond(res, err)
 }

@@ -3,8 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"io"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,15 +11,11 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/node/rpc"
-	"perch.example/perch/internal/store/backup"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
 
-const (
-	backupPart   = 256 << 10
-	listedSilent = 100
-)
+const listedSilent = 100
 
 var errNotWhole = rpc.Overloaded(state.NotWhole.Detail)
 
@@ -29,38 +23,6 @@ func (s service) RetireHosts(ctx context.Context, call *connect.Request[perchv1.
 	req := call.Msg
 	r, err := s.write(ctx, req, &state.Retire{Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts}}, nil)
 	return respond(&perchv1.RetireHostsResponse{Result: r}, err)
-}
-
-// Backup serves one caller at a time, since each holds a whole snapshot in memory.
-func (s service) Backup(ctx context.Context, _ *connect.Request[perchv1.BackupRequest], stream *connect.ServerStream[perchv1.BackupResponse]) error {
-	if !s.backingUp.TryLock() {
-		return connect.NewError(connect.CodeUnavailable, errors.New("another backup is being taken"))
-	}
-	defer s.backingUp.Unlock()
-	var write func(io.Writer) error
-	err := s.read(ctx, func(now time.Time, m *state.Machine) error {
-		s.core.mu.Lock() // a snapshot counts as a write to the feed
-		defer s.core.mu.Unlock()
-		write = backup.Take(s.cfg.Cluster.ID(), now, m)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return write(backupStream{stream})
-}
-
-type backupStream struct {
-	*connect.ServerStream[perchv1.BackupResponse]
-}
-
-func (s backupStream) Write(b []byte) (int, error) {
-	for part := range slices.Chunk(b, backupPart) {
-		if err := s.Send(&perchv1.BackupResponse{Part: part}); err != nil {
-			return 0, err
-		}
-	}
-	return len(b), nil
 }
 
 func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.ReconcileRequest]) (*connect.Response[perchv1.ReconcileResponse], error) {
@@ -76,30 +38,34 @@ func (s service) Reconcile(ctx context.Context, call *connect.Request[perchv1.Re
 	}
 	res := new(perchv1.ReconcileResponse)
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
-		if call.Msg.AcceptOtherHistory {
-			s.core.AcceptOtherHistory()
+		err := s.core.Reconcile(now, ask, call.Msg.TakeOver)
+		if c := s.census(); !c.GetServing() || c.Answered+c.SilentCount > 0 {
+			res.Census = c
 		}
-		s.core.TakeOver(call.Msg.TakeOver)
-		err := s.core.Reconcile(now, ask, call.Msg.GiveUp)
-		res.Census = s.census()
 		return err
 	}))
 }
 
 func (s service) census() *perchv1.Census {
-	p := s.core.Progress()
-	if p.History == state.Whole && len(p.Silent) == 0 {
+	p, m := s.core.Progress(), s.core.Machine
+	c := &perchv1.Census{
+		Halted: p.History == state.Doubted, Blind: p.Unanswered, Rival: locatorText(p.Rival), OtherHistory: p.Foreign != 0, FleetStoreId: uint64(p.Foreign),
+		Serving: p.History == state.Whole && !p.Unanswered, Closed: m.Closed(), Answered: uint32(p.Awaited - len(p.Silent)), SilentCount: uint32(len(p.Silent)),
+	}
+	if c.Serving && !c.Closed && p.Awaited == 0 {
 		return nil
 	}
-	c := &perchv1.Census{
-		Halted: p.History == state.Doubted, Answered: uint32(p.Answered), Blind: p.Blind,
-		OtherHistory: p.Foreign, Serving: p.History == state.Whole,
-		SilentCount: uint32(len(p.Silent)), Silent: locatorTexts(p.Silent[:min(len(p.Silent), listedSilent)]),
-	}
-	if p.Rival != 0 {
-		c.Rival = p.Rival.String()
+	for _, at := range p.Silent[:min(len(p.Silent), listedSilent)] {
+		c.Silent, c.SilentNames = append(c.Silent, at.String()), append(c.SilentNames, m.HostAt(at).Name)
 	}
 	return c
+}
+
+func (s service) Reopen(ctx context.Context, call *connect.Request[perchv1.ReopenRequest]) (*connect.Response[perchv1.ReopenResponse], error) {
+	res := new(perchv1.ReopenResponse)
+	var err error
+	res.Result, err = s.write(ctx, call.Msg, &state.Reopen{LeaveSilent: call.Msg.LeaveSilent}, func(_ *state.Machine, o state.Outcome) { res.Lost = o.Count })
+	return respond(res, err)
 }
 
 func (s service) ChangeReplicas(ctx context.Context, call *connect.Request[perchv1.ChangeReplicasRequest]) (*connect.Response[perchv1.ChangeReplicasResponse], error) {
@@ -117,6 +83,9 @@ func (s service) ChangeReplicas(ctx context.Context, call *connect.Request[perch
 		return nil, invalid(errors.New("name a replica to add, one to remove, or two different ones"))
 	}
 	res := new(perchv1.ChangeReplicasResponse)
+	if err := s.confirm(ctx); err != nil {
+		return nil, err
+	}
 	return respond(res, s.await(ctx, func(now time.Time, done func(error)) func() {
 		cancelled := false
 		change := s.core.Replica.ChangeMembers

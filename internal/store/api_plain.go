@@ -12,11 +12,12 @@ import (
 
 // plainWays says what a caller with plain JSON can use in place of each method that streams.
 var plainWays = map[string]string{
-	perchv1.StoreServiceDrainProcedure:      "call StartDrain with the same request, and poll GetDrain",
-	perchv1.StoreServiceWatchDrainProcedure: "poll GetDrain",
-	perchv1.StoreServiceWatchProcedure:      "poll ListTasks and ListHosts",
-	perchv1.StoreServiceBatchProcedure:      "send each write by itself",
-	perchv1.StoreServiceBackupProcedure:     "run `perch backup save`",
+	perchv1.StoreServiceDrainProcedure:        "call StartDrain with the same request, and poll GetDrain",
+	perchv1.StoreServiceWatchDrainProcedure:   "poll GetDrain",
+	perchv1.StoreServiceWatchProcedure:        "poll ListTasks and ListHosts",
+	perchv1.StoreServiceBatchProcedure:        "send each write by itself",
+	perchv1.StoreServiceFollowBackupProcedure: "run `perch backup follow`",
+	perchv1.StoreServiceBackupProcedure:       "run `perch backup save`",
 }
 
 // refusePlainStream explains a refusal that would otherwise have no body.

@@ -107,19 +107,25 @@ func (s service) GetTask(ctx context.Context, call *connect.Request[perchv1.GetT
 			return err
 		}
 		// A host would take "lost" or "not found" as final, and forget to delete a task that its account then brings back.
-		if from, isHost := rpc.HostCaller(ctx); isHost && m.MayClaim(from, id) {
+		from, isHost := rpc.HostCaller(ctx)
+		if isHost && m.MayClaim(from, id) {
 			return rpc.Overloaded(rpc.MachineUncounted)
 		}
 		switch t, status := m.Feed().Table().Get(id); status {
 		case table.Unissued:
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no task %v", id))
 		case table.Deleted:
-			if m.Feed().Table().Missing(id) {
-				return connect.NewError(connect.CodeNotFound, fmt.Errorf("no task %v has been found since the store was restored", id))
-			}
 			res.Task = taskRow{Mapping: t, state: state.TaskDeleted}.message()
+			if missing := m.Feed().Table().Missing(id); missing && isHost {
+				return unclaimed(id)
+			} else if missing {
+				res.Task.State = perchv1.TaskState_TASK_STATE_UNKNOWN
+			}
 		case table.Present:
 			res.Task = s.row(now, t).message()
+		}
+		if isHost && res.Task.State == perchv1.TaskState_TASK_STATE_UNKNOWN { // wherever it is, it is not on the caller's machine
+			res.Task.State = perchv1.TaskState_TASK_STATE_LOST
 		}
 		res.Revision = m.Revision()
 		return nil
@@ -179,4 +185,9 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		res.Tasks = append(res.Tasks, r.message())
 	}
 	return connect.NewResponse(res), nil
+}
+
+// unclaimed tells a host that a task which only the lost history knew is not its own.
+func unclaimed(id addr.ID) error {
+	return connect.NewError(connect.CodeNotFound, fmt.Errorf("no task %v has been found since the store was restored", id))
 }

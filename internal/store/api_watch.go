@@ -48,6 +48,8 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.HostFound:       perchv1.EventType_EVENT_TYPE_HOST_REGISTERED,
 	feed.TaskPassed:      perchv1.EventType_EVENT_TYPE_TASK_MOVED,
 	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
+	feed.TaskUnknown:     perchv1.EventType_EVENT_TYPE_TASK_UNKNOWN,
+	feed.StoreReopened:   perchv1.EventType_EVENT_TYPE_STORE_REOPENED,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 	feed.NoticeGiven:     perchv1.EventType_EVENT_TYPE_NOTICE_GIVEN,
 	feed.NoticeWithdrawn: perchv1.EventType_EVENT_TYPE_NOTICE_WITHDRAWN,

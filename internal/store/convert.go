@@ -35,6 +35,7 @@ var taskStates = [...]perchv1.TaskState{
 	state.TaskRunning: perchv1.TaskState_TASK_STATE_RUNNING,
 	state.TaskMoving:  perchv1.TaskState_TASK_STATE_MOVING,
 	state.TaskLost:    perchv1.TaskState_TASK_STATE_LOST,
+	state.TaskUnknown: perchv1.TaskState_TASK_STATE_UNKNOWN,
 	state.TaskDeleted: perchv1.TaskState_TASK_STATE_DELETED,
 }
 

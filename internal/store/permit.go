@@ -84,6 +84,11 @@ func (s hostScope) permitDelete(m *state.Machine, tasks []state.Ref) error {
 		if ref.ID == 0 { // a name could change hands between this check and the deletion
 			return connect.NewError(connect.CodePermissionDenied, errors.New("a host may delete tasks only by address"))
 		}
+		if missing := m.Feed().Table().Missing(ref.ID); missing && m.MayClaim(s.from, ref.ID) {
+			return rpc.Overloaded(rpc.MachineUncounted)
+		} else if missing { // it may be another host's
+			return unclaimed(ref.ID)
+		}
 		if t, status := m.Feed().Table().Get(ref.ID); status == table.Deleted || s.has(t.Locator) {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/api/perchv1"
 	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 )
@@ -86,6 +87,8 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 			}
 			if err == nil && s.core.Machine.Rewound() {
 				err = errNotWhole
+			} else if _, isHost := rpc.HostCaller(ctx); err == nil && s.core.MayBeReplaced() && !isHost { // a host reads in order to register
+				err = errUnconfirmed
 			} else if err == nil {
 				err = look(now, s.core.Machine)
 			}
@@ -99,6 +102,21 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 			}
 		})
 		return func() { cancelled = true }
+	})
+}
+
+var errUnconfirmed = rpc.Overloaded(driver.Unconfirmed.Detail)
+
+// confirm fails if this replica leads a store that another may have replaced.
+func (s service) confirm(ctx context.Context) error {
+	return s.await(ctx, func(now time.Time, done func(error)) func() {
+		s.core.Confirm(now, func(_ time.Time, err error) {
+			if err == nil && s.core.MayBeReplaced() && s.core.Replica.State().Leading {
+				err = errUnconfirmed
+			}
+			done(err)
+		})
+		return func() {}
 	})
 }
 
@@ -123,6 +141,8 @@ func command(ctx context.Context, req writeRequest, op state.Op, names ...string
 	}
 	if dated {
 		cmd = cmd.Dated(since.Clock, since.Census)
+	} else if req.GetRequestId() != "" {
+		cmd = cmd.Undated()
 	}
 	return cmd, nil
 }

@@ -20,8 +20,8 @@ func TestAnUnreadableEntryStopsTheReplicaAndIsNamed(t *testing.T) {
 	laterFormat := create("later")
 	laterFormat[0]++
 	for cause, later := range map[string][]byte{
-		"has format":    laterFormat,
-		"operation 100": append(create("later"), 100, 0, 0),
+		"has format":   laterFormat,
+		"operation 63": append(create("later"), 63, 0, 0),
 	} {
 		t.Run(cause, func(t *testing.T) {
 			dir := t.TempDir()

@@ -13,12 +13,7 @@ type Census struct {
 	Incarnation uint64
 	// Final asks a host for a fresh account, after which it runs no arriving copy until the store has decided.
 	Final bool
-	// About, if set, asks a router for what it has on these hosts instead.
-	About []addr.Locator
 }
-
-// MaxAbout is the most hosts that a Census can ask about.
-const MaxAbout = 200
 
 // Type implements Message.
 func (*Census) Type() Type { return TypeCensus }
@@ -28,11 +23,13 @@ func (m *Census) code(c *coder) {
 	u32(c, &m.Offset)
 	u64(c, &m.Incarnation)
 	flag(c, &m.Final)
-	list(c, &m.About, locator)
+	var none []addr.Locator // release 0.4 asked routers about these hosts
+	list(c, &none, locator)
+	c.bad = c.bad || len(none) > 0
 }
 
 // MaxHoldings is the most of an account that fits one datagram.
-const MaxHoldings = MaxBody - 39 - 2 - 9*6 // with nine replicas
+const MaxHoldings = MaxBody - 39 - 2 - 9 - 9*6 // with nine replicas
 
 // Holdings is one page of an account, which package census lays out. A node that finds a Census's base
 // too low sends no page, and names the least that it would take.
@@ -50,6 +47,8 @@ type Holdings struct {
 	Replicas []addr.Locator
 	// Routers come with a host's Incarnation, since the backup may list none that is left.
 	Routers []addr.Locator
+	// Digest, with a router's page, is that of its table.
+	Digest uint64
 }
 
 // Type implements Message.
@@ -66,4 +65,5 @@ func (m *Holdings) code(c *coder) {
 	locator(c, &m.Rival)
 	list(c, &m.Replicas, locator)
 	list(c, &m.Routers, locator)
+	later(c, func() { u64(c, &m.Digest) })
 }

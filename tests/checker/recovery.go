@@ -3,6 +3,7 @@ package main
 // Restores and vouches, which leave gaps in the store's history, and the operator who carries them out.
 
 import (
+	"encoding/json"
 	"fmt"
 	"os/exec"
 	"slices"
@@ -191,12 +192,12 @@ func vouch(d dice) {
 	end()
 }
 
-// reconcile waits for the census, and gives up the silent hosts only after 10 s.
+// reconcile waits for the hosts to rejoin, and states that the silent ones are off only after 10 s. It then reopens the store.
 func reconcile(d dice, again func(), flags ...string) {
 	run := func(more ...string) bool {
 		return operate(slices.Concat([]string{"store", "reconcile"}, flags, more)...)
 	}
-	for on("again") && d.one(3) { // the operator starts over with another backup, at any point of the census
+	for on("again") && d.one(3) { // the operator starts over with another backup, at any point
 		if d.nap(0, 1200); d.one(2) {
 			run("--wait", fmt.Sprint(d.IntN(1000), "ms"), "--patience", "1s")
 		}
@@ -210,14 +211,41 @@ func reconcile(d dice, again func(), flags ...string) {
 		}
 	}
 	aftershocks(d, current(), 0)
+	defer reopenStore()
 	if within(10*time.Second, func() bool { again(); return run("--wait", "4s", "--patience", "1s") }) {
 		return
 	}
 	t0 := now()
-	if !within(20*time.Second, func() bool { return run("--wait", "10s", "--give-up-silent") }) {
-		put("problem", M{"id": "R5", "what": "the census did not end"})
+	if !within(20*time.Second, func() bool { giveUpSilent(); return run("--wait", "4s") }) {
+		put("problem", M{"id": "R5", "what": "the hosts did not rejoin"})
 	}
 	put("gaveup", M{"t0": t0})
+}
+
+func giveUpSilent() {
+	out, _ := exec.Command(*perch, "status", "--json").Output() // it exits 1 while the store waits
+	var status struct {
+		Census struct {
+			Silent []string `json:"silent_names"`
+		}
+	}
+	if json.Unmarshal(out, &status) == nil && len(status.Census.Silent) > 0 {
+		operate(append([]string{"host", "off"}, status.Census.Silent...)...)
+	}
+}
+
+// shut holds the racks that a porter has out of service, as a scheduler's own records would.
+var shut sync.Map
+
+// reopenStore first repeats the cordons that the store may have lost.
+func reopenStore() {
+	shut.Range(func(rack, _ any) bool {
+		settle(&pb.CordonRequest{RequestId: newID(), Rack: rack.(string)})
+		return true
+	})
+	if !within(30*time.Second, func() bool { return operate("store", "reopen", "--leave-silent") }) {
+		put("problem", M{"id": "R5", "what": "the store did not reopen"})
+	}
 }
 
 // porter is the keeper of a store that may forget its drains. It polls, and leaves a rack that was called safe
@@ -226,6 +254,7 @@ func porter(d dice, rack string) {
 	for d.nap(0, 4000); !calm.Load(); d.nap(1000, 4000) {
 		reopen(rack)
 		busy <- struct{}{}
+		shut.Store(rack, true)
 		r := settle(&pb.DrainRequest{RequestId: newID(), Rack: rack}).(*pb.StartDrainResponse)
 		safe := false
 		within(10*time.Second, func() bool {
@@ -243,5 +272,8 @@ func porter(d dice, rack string) {
 	}
 }
 
-// reopen lifts every cordon of a rack, those that a census left too.
-func reopen(rack string) { settle(&pb.UncordonRequest{RequestId: newID(), Rack: rack, All: true}) }
+// reopen lifts every cordon of a rack.
+func reopen(rack string) {
+	shut.Delete(rack)
+	settle(&pb.UncordonRequest{RequestId: newID(), Rack: rack, All: true})
+}

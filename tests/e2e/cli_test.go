@@ -291,6 +291,8 @@ func TestVouchRestartsAStoreThatWaits(t *testing.T) {
 	if answer := s.run("store", "vouch", survivor.Locator, "--accept-data-loss", "--json"); !strings.Contains(answer, "leader") && !strings.Contains(answer, "follower") {
 		t.Errorf("the vouch returned before it had had its effect: %s", answer)
 	}
+	s.run("store", "reconcile", "--wait", "1m")
+	s.run("store", "reopen")
 	s.awaitHealth()
 	s.run("move", task)
 }

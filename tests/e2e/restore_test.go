@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/testkit/testnet"
 )
 
@@ -22,6 +24,8 @@ type lostHistory struct {
 	lastID  addr.ID
 	// revision is above every version and incarnation.
 	revision addr.Revision
+	// nameless says that the store goes back to before the names, and before the deletion of deleted[0].
+	nameless bool
 }
 
 // diverge moves and creates 100 tasks each, some onto a new host, deletes some and restarts a host.
@@ -34,7 +38,7 @@ func (s *busySite) diverge(old []addr.ID) lostHistory {
 	s.talkTo(created[0], created[99])
 	h := lostHistory{deleted: []addr.ID{old[100], s.create(1, "host-1")[0]}}
 	must(s.api.DeleteTasks(s.ctx, client.DeleteRequest{IDs: h.deleted}))
-	for i, id := range slices.Concat(old[:100], created) { // more than one page of a router's account
+	for i, id := range slices.Concat(old[:100], created) {
 		must(s.api.NameTask(s.ctx, client.NameRequest{ID: id, NewName: fmt.Sprintf("n%d-%x.since", i, uint64(i)*0x9e3779b97f4a7c15)}))
 	}
 	s.restartHost("host-3")
@@ -57,12 +61,25 @@ func (s *busySite) restartHost(name string) {
 	s.eventually(name+" registers again", func() bool { return s.incarnation(name) > before })
 }
 
-// expectWhole checks that the store has found everything, and repeats nothing.
+// expectWhole reopens the store, and checks that it has found everything, and repeats nothing.
 func (s *busySite) expectWhole(h lostHistory) {
 	s.Helper()
+	s.run("store", "reconcile", "--wait", "1m")
+	s.contains(s.exits(exitRefused, "task", "create").stderr, "perch store reopen")
+	s.contains(s.exits(exitRefused, "drain", "host-3").stderr, "perch store reopen")
+	if h.nameless {
+		for _, id := range h.deleted {
+			s.contains(s.run("task", "get", id.String()), "unknown")
+			s.run("task", "delete", id.String())
+		}
+	}
+	s.contains(s.run("store", "reopen"), "0 lost tasks")
 	s.awaitHealth()
 	now := s.tasks()
 	for id, was := range h.tasks {
+		if h.nameless {
+			was.Name = ""
+		}
 		if is := now[id]; is.Host != was.Host || is.Epoch != was.Epoch || is.Kind != was.Kind || is.Name != was.Name || is.Version <= h.revision {
 			s.Fatalf("before the loss, at revision %d: %+v\nafter it: %+v", h.revision, was, is)
 		}
@@ -83,6 +100,16 @@ func (s *busySite) expectWhole(h lostHistory) {
 	s.streamsFlow()
 }
 
+// awaitBackup returns the directory of a router's continuous backup, once that has a revision.
+func (s *busySite) awaitBackup(revision addr.Revision) string {
+	dir := filepath.Join(s.nodeDir(s.role("router")[0]), "data", router.BackupDir)
+	s.eventually("the router's backup is current", func() bool {
+		var saved struct{ Revision addr.Revision }
+		return json.Unmarshal([]byte(s.try("", "backup", "verify", dir, "--json").stdout), &saved) == nil && saved.Revision >= revision
+	})
+	return dir
+}
+
 func (s *busySite) loseStore() []node {
 	replicas := s.role("replica")
 	for _, n := range replicas {
@@ -95,6 +122,8 @@ func (s *busySite) loseStore() []node {
 func (s *busySite) restore(file string, replicas []node) {
 	for _, n := range replicas {
 		s.run(slices.Concat([]string{"store", "restore", file}, n.Command[2:])...)
+	}
+	for _, n := range replicas {
 		s.launch(n)
 	}
 }
@@ -121,27 +150,24 @@ func TestField15RestoreFindsTasksWhereTheyRun(t *testing.T) {
 	s.contains(s.run("backup", "verify", file), "111 tasks")
 	h := s.diverge(old)
 
+	continuous := s.awaitBackup(h.revision)
 	replicas := s.loseStore()
 	s.streamsFlow()
-	s.restore(file, replicas)
-	s.contains(s.exits(0, "store", "reconcile", "--wait", "1m").stdout, "--state lost`.\nHosts")
-	const missed = "127.0.0.1:9" // named too late for the census to ask it
-	s.contains(s.exits(exitFailed, "store", "reconcile", missed, "--wait", "200ms").stderr, missed)
-	s.run("store", "reconcile", s.role("host")[0].Locator, s.role("router")[0].Locator)
+	s.restore(s.copyDir(continuous), replicas)
 	s.expectWhole(h)
 
-	// The same backup again, which now lacks a whole recovery too.
-	h.tasks = s.tasks()
+	// The saved backup lacks all that, and a whole timeline too.
+	h.tasks, h.nameless = s.tasks(), true
 	for id, task := range h.tasks {
 		h.lastID, h.revision = max(h.lastID, id), max(h.revision, task.Version)
 	}
 	s.restore(file, s.loseStore())
 	s.run("store", "reconcile", "--wait", "1m")
-	s.exits(exitRefused, "task", "create", "--host", "host-new") // it was drained
-	s.contains(s.exits(exitFailed, "uncordon", "host-new").stderr, "--reason restored")
-	for _, rack := range []string{"rack-0", "rack-1", "rack-2"} {
-		s.run("uncordon", "--rack", rack, "--all")
-	}
+	const missed = "127.0.0.1:9"
+	s.contains(s.exits(exitFailed, "store", "reconcile", missed, "--wait", "1s").stderr, "host")
+	s.awaitStatus(missed)
+	s.contains(s.exits(exitRefused, "store", "reopen").stderr, missed)
+	s.run("host", "off", missed)
 	s.expectWhole(h)
 }
 
@@ -164,6 +190,7 @@ func TestAVouchThatLosesCommitsRepeatsNothing(t *testing.T) {
 	}
 	s.awaitStatus("vouch")
 	s.run("store", "vouch", stale.Locator, "--accept-data-loss")
+	h.nameless = true
 	s.expectWhole(h)
 }
 
@@ -186,20 +213,24 @@ func TestRestoreOntoNewMachinesInMidDrainWithASilentHost(t *testing.T) {
 
 	s.restore(file, s.moveStore())
 	s.awaitStatus("--take-over")
-	s.exits(exitFailed, "store", "reconcile", "--take-over", "--wait", "1s") // it waits for the host
-	s.awaitStatus("among them " + silent.Locator)
-	s.contains(s.exits(exitFailed, "store", "reconcile", "--wait", "200ms").stderr, silent.Locator)
+	s.eventually("the store waits for the host", func() bool {
+		return strings.Contains(s.try("", "store", "reconcile", "--take-over", "--wait", "1s").stderr, silent.Name)
+	})
+	s.awaitStatus("1 host, among them " + silent.Name)
+	s.contains(s.exits(exitFailed, "store", "reconcile", "--wait", "200ms").stderr, silent.Name)
 	s.streamsFlow()
 	early := s.try("", "task", "get", moving[0].String(), "--json", "--patience", "200ms")
 
-	s.run("store", "reconcile", "--give-up-silent", "--wait", "1m")
+	s.run("host", "off", silent.Name)
+	s.run("store", "reconcile", "--wait", "1m")
+	s.run("store", "reopen")
 	// The backup has it on a host that it has left. Nothing has moved since the restore.
 	if now := s.records(0, "task", "get", moving[0].String())[0]; now.Host == "host-0" || early.code != exitRefused && parseRecord(s.shell, early.stdout).Host != now.Host {
 		t.Fatalf("the task is on %s, and while a host was silent the store said %+v", now.Host, early)
 	}
 	lost := s.records(0, "task", "list", "--state", "lost")
-	if len(lost) != 1 || lost[0].Address != stranded.String() || lost[0].Epoch <= int(epoch) {
-		t.Fatalf("want only %v lost, at an epoch that fences its copy: %+v", stranded, lost)
+	if len(lost) != 1 || lost[0].Address != stranded.String() {
+		t.Fatalf("want only %v lost: %+v", stranded, lost)
 	}
 	s.run("task", "restart", stranded.String())
 	if again := s.tasks()[stranded]; again.Epoch <= epoch+1 {
@@ -248,10 +279,13 @@ func TestAnOldStoreThatTurnsUpAfterARestoreHalts(t *testing.T) {
 	}
 	s.restore(file, s.moveStore())
 	s.run("store", "reconcile", "--take-over", "--wait", "1m")
+	s.run("store", "reopen")
 	s.awaitHealth()
 
 	for _, n := range old {
-		s.start(slices.Concat(n.Command[1:], []string{"--cluster", oldCluster})...)
+		args := slices.Clone(n.Command[1:])
+		args[slices.Index(args, "--cluster")+1] = oldCluster
+		s.start(args...)
 	}
 	s.eventually("the old store halts", func() bool {
 		return strings.Contains(s.try("", "status", "--cluster", oldCluster).stdout, "a router is ahead of the store")
@@ -272,7 +306,7 @@ func TestARestoreDrillLeavesTheLiveClusterAlone(t *testing.T) {
 	flags := []string{"--cluster", drill, "--listen", spare[0].String(), "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir()}
 	s.run(append([]string{"store", "restore", file}, flags...)...)
 	s.start(append([]string{"store"}, flags...)...)
-	s.contains(s.exits(exitFailed, "store", "reconcile", "--give-up-silent", "--cluster", drill).stderr, "was serving the fleet")
+	s.contains(s.exits(exitFailed, "store", "reconcile", "--cluster", drill).stderr, "was serving the fleet")
 	s.contains(s.exits(exitFailed, "store", "reconcile", "--take-over", "--cluster", drill).stderr, "was serving the fleet")
 	s.move("host-1", task)
 	s.streamsFlow()
@@ -281,17 +315,19 @@ func TestARestoreDrillLeavesTheLiveClusterAlone(t *testing.T) {
 
 func TestAfterARestoreAPausedHostKeepsItsTasksAndStopsNoOthers(t *testing.T) {
 	s := upBusy(t)
-	file := filepath.Join(t.TempDir(), "backup")
-	s.run("backup", "save", file)
 	held, free := s.create(3, "host-3"), s.create(1, "host-0")[0]
 	s.talkTo(held[0], free)
 	before, paused := s.tasks()[held[0]], s.node("host-3")
 	s.signal(paused, syscall.SIGSTOP)
 	defer func() { _ = syscall.Kill(paused.PID, syscall.SIGCONT) }()
-	s.restore(file, s.loseStore())
-	s.awaitStatus("whose tasks cannot change")
+	s.restore(s.copyDir(s.awaitBackup(s.tasks()[free].Version)), s.loseStore())
+	s.eventually("the other hosts rejoin", func() bool {
+		c, err := s.api.Reconcile(s.ctx, client.ReconcileRequest{})
+		return err == nil && c != nil && c.SilentCount == 1 && c.Answered == 0
+	})
+	s.run("store", "reopen", "--leave-silent")
 	s.move("host-1", free)
-	s.contains(s.exits(exitRefused, "task", "delete", held[0].String()).stderr, "has not answered since the store was restored")
+	s.contains(s.exits(exitRefused, "task", "delete", held[0].String()).stderr, "has not rejoined since the store was restored")
 
 	s.signal(paused, syscall.SIGCONT)
 	s.run("store", "reconcile", "--wait", "1m")
@@ -300,5 +336,27 @@ func TestAfterARestoreAPausedHostKeepsItsTasksAndStopsNoOthers(t *testing.T) {
 	}
 	s.run("drain", "host-3")
 	s.streamsFlow()
+	s.awaitHealth()
+}
+
+func TestARehearsalIsAnotherCluster(t *testing.T) {
+	s := upBusy(t)
+	task, followed := s.create(1, "host-0")[0], t.TempDir()
+	s.start("backup", "follow", followed)
+	s.run("task", "name", task.String(), "web")
+	s.run("task", "create", "--count", "40")
+	tasks := fmt.Sprint(" ", len(s.tasks()))
+	s.eventually("the backup follows", func() bool { return strings.Contains(s.try("", "backup", "verify", followed).stdout, tasks+" tasks") })
+	spare, copied, own := testnet.Locators(1), s.copyDir(s.Cluster), filepath.Join(t.TempDir(), "own")
+	s.check(cluster.SaveReplicas(copied, spare))
+	s.run("keygen", own, "--replicas", spare[0].String())
+	flags := []string{"--listen", spare[0].String(), "--data-dir", t.TempDir(), "--runtime-dir", t.TempDir()}
+	s.contains(s.exits(exitFailed, append([]string{"store", "restore", followed, "--rehearse", "--cluster", copied}, flags...)...).stderr, "keys of its own")
+	s.run(append([]string{"store", "restore", followed, "--rehearse", "--cluster", own}, flags...)...)
+	s.start(append([]string{"store", "--cluster", own}, flags...)...)
+	s.run("store", "reconcile", "--cluster", own, "--wait", "1m")
+	s.contains(s.run("store", "reopen", "--cluster", own), tasks+" lost tasks")
+	s.contains(s.run("task", "get", "web", "--cluster", own), task.String())
+	s.move("host-1", task)
 	s.awaitHealth()
 }

@@ -34,7 +34,7 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 		r.applied, r.counted, r.leader = m.Base, m.Base, from
 		for _, mv := range k.moves {
 			if mv.phase.leadsTo(kept) || mv.phase.leadsTo(refused) {
-				k.giveUp(now, mv, wire.CauseCancelled, "the store took a census")
+				k.giveUp(now, mv, wire.CauseCancelled, "the store has lost part of its history")
 			}
 		}
 		r.failed = nil // the account says as much
@@ -65,7 +65,7 @@ func (k *Keeper) takeCount(base uint64) *count {
 		default:
 		}
 		if t.move != nil {
-			c.Move = t.move.id
+			c.Move, c.Peer = t.move.id, t.move.peer
 		}
 		h.Merge(census.Highest{Revision: max(c.Version, c.Move), ID: id, Epoch: c.Epoch})
 		h.Copies, epochs[id] = append(h.Copies, c), c.Epoch

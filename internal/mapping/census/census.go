@@ -1,5 +1,6 @@
-// Package census owns what hosts and routers tell a store that has lost part of its history, and the
-// rule that decides from it where each task runs. It is pure.
+// Package census owns what hosts and routers tell a store that has lost part of its history. It is pure.
+//
+// Findings and Owners are of the census that releases up to 0.4 took, and serve only to replay their logs.
 package census
 
 import (
@@ -16,7 +17,7 @@ import (
 
 // Margin is the least step from one numbering of a host's orders to the next. It is more than a leader
 // ever has in flight, so a delayed order from the lost history cannot fit the new sequence.
-const Margin = 1 << 24
+const Margin = 1 << 16
 
 // Highest is the furthest that the lost history is known to have got.
 type Highest struct {
@@ -53,6 +54,7 @@ type Copy struct {
 	Kind    string
 	Stage   Stage
 	Move    addr.Revision // the open one, or 0
+	Peer    addr.Locator  // its other host, which release 0.4 does not name
 }
 
 // A Host is a host's account of itself.
@@ -132,8 +134,8 @@ func (r *Router) TaskNames() (*names.Index, error) {
 // A Run is the identifiers from First to Last.
 type Run = table.Run
 
-// extend adds the next run, which may adjoin the last.
-func extend(runs []Run, first, last addr.ID) []Run {
+// Extend adds the next run, which may adjoin the last.
+func Extend(runs []Run, first, last addr.ID) []Run {
 	if n := len(runs); n > 0 && runs[n-1].Last+1 == first {
 		runs[n-1].Last = last
 		return runs
@@ -142,15 +144,16 @@ func extend(runs []Run, first, last addr.ID) []Run {
 }
 
 // Unseen returns the identifiers that may be of tasks which the router never heard of.
-func (r *Router) Unseen() []Run { return extend(slices.Clone(r.Missing), r.ID+1, wire.MaxID) }
+func (r *Router) Unseen() []Run { return Extend(slices.Clone(r.Missing), r.ID+1, wire.MaxID) }
 
 // Has reports whether a task exists.
-func (r *Router) Has(id addr.ID) bool { return covers(r.Tasks, id) }
+func (r *Router) Has(id addr.ID) bool { return Covers(r.Tasks, id) }
 
 // Deleted reports whether a task is known to have ended.
-func (r *Router) Deleted(id addr.ID) bool { return id <= r.ID && !r.Has(id) && !covers(r.Missing, id) }
+func (r *Router) Deleted(id addr.ID) bool { return id <= r.ID && !r.Has(id) && !Covers(r.Missing, id) }
 
-func covers(runs []Run, id addr.ID) bool {
+// Covers reports whether an identifier is in one of some runs, which are in order.
+func Covers(runs []Run, id addr.ID) bool {
 	_, ok := slices.BinarySearchFunc(runs, id, func(run Run, id addr.ID) int {
 		switch {
 		case run.Last < id:
@@ -214,7 +217,7 @@ func RouterOf(s *feed.State) *Router {
 	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Cordoned: s.Cordoned(), Store: s.Store()}
 	r.Blind = s.BlindSpot()
 	for first, last := range s.Table().MissingRuns() {
-		r.Missing = extend(r.Missing, first, last)
+		r.Missing = Extend(r.Missing, first, last)
 	}
 	for _, at := range r.Hosts {
 		r.Occupants = append(r.Occupants, s.Occupant(at))
@@ -223,7 +226,7 @@ func RouterOf(s *feed.State) *Router {
 		if r.Note(t); t.Epoch > 1 {
 			r.Lives = append(r.Lives, Life{t.ID, t.Epoch})
 		}
-		r.Tasks = extend(r.Tasks, t.ID, t.ID)
+		r.Tasks = Extend(r.Tasks, t.ID, t.ID)
 	}
 	return r
 }
@@ -233,4 +236,9 @@ func (r *Router) AddNames(s *feed.State) {
 	if s.Names().Len() > 0 {
 		r.Names = s.Names().Append(nil)
 	}
+}
+
+// Outline returns what a router tells a store that has lost history: whose table it has, how far that got, and where the nodes are.
+func Outline(s *feed.State) *Router {
+	return &Router{Highest: Highest{Revision: s.Revision()}, Hosts: s.Hosts(), Routers: s.Routers(), Store: s.Store()}
 }

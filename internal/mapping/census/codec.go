@@ -16,7 +16,7 @@ import (
 
 // The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
 //
-//	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move)...
+//	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move [peer])...
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count occupant... count (gap epochDelta)... blind count (gap length)...
@@ -38,6 +38,9 @@ const (
 	witnessRouterLayout
 	ruledFindingsLayout
 )
+
+// hasPeer is added to the stage of a copy that names one.
+const hasPeer = 4
 
 // The limits leave room to count on from any number that is read.
 const (
@@ -88,17 +91,26 @@ func (h *Host) Append(b []byte) []byte {
 	b = packed.AppendUints(b, h.Incarnation, uint64(len(copies)))
 	for _, c := range copies {
 		b = appendText(packed.AppendUints(b, uint64(c.ID), uint64(c.Version), uint64(c.Epoch)), c.Kind)
-		b = packed.AppendUints(b, uint64(c.Stage), uint64(c.Move))
+		if c.Peer == 0 {
+			b = packed.AppendUints(b, uint64(c.Stage), uint64(c.Move))
+		} else {
+			b = packed.AppendUints(b, uint64(c.Stage)|hasPeer, uint64(c.Move), uint64(c.Peer))
+		}
 	}
 	return b
 }
 
-func readHost(r *packed.Reader) *Host {
+func readHeader(r *packed.Reader) *Host {
 	h := &Host{Highest: readHighest(r), Name: string(r.Blob()), Rack: string(r.Blob())}
 	for range r.Count(1) {
 		h.Kinds = append(h.Kinds, string(r.Blob()))
 	}
 	h.Incarnation = r.UpTo(uint64(h.Revision))
+	return h
+}
+
+func readHost(r *packed.Reader) *Host {
+	h := readHeader(r)
 	var c Copy
 	copies, start := r.Count(6), *r
 	for ; copies > 0 && r.Err() == nil; copies-- {
@@ -119,7 +131,10 @@ func (c *Copy) read(r *packed.Reader) {
 	if kind := r.Blob(); string(kind) != c.Kind { // most are alike, and share one string
 		c.Kind = string(kind)
 	}
-	c.Stage, c.Move = Stage(r.UpTo(uint64(Released))), addr.Revision(r.Uint())
+	stage := r.UpTo(uint64(Released) | hasPeer)
+	if c.Stage, c.Move, c.Peer = Stage(stage&^hasPeer), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
+		c.Peer = addr.Locator(r.Uint())
+	}
 }
 
 // A cursor goes through a host's copies, in whichever form it has them.
@@ -210,7 +225,7 @@ func readRuns(in *packed.Reader, last addr.ID) (runs []Run) {
 	var run Run
 	for range in.Count(2) {
 		run.First = run.Last + 1 + addr.ID(in.UpTo(maxID))
-		if run.Last = run.First + addr.ID(in.UpTo(maxID)); run.Last > last {
+		if run.Last = run.First + addr.ID(in.UpTo(maxID)); max(run.First, run.Last) > last {
 			in.Failf("tasks past the last identifier")
 			break
 		}

@@ -7,10 +7,10 @@ import (
 	"perch.example/perch/internal/base/packed"
 )
 
-// A Span is the revisions between two others, which a census may not have seen.
+// A Span is the revisions between the place where one timeline was left and the start of the next.
 type Span struct {
 	After, Before addr.Revision
-	// Decided are the locators of the hosts that the store has taken or given up all the same, sorted. That holds for
+	// Decided are the locators of the nodes that the store has taken or given up all the same, sorted. That holds for
 	// the earlier spans too.
 	Decided []addr.Locator
 	// Reach is as far as the history that the census's witnesses knew can have gone without another census, or 0 if
@@ -23,24 +23,16 @@ func (s Span) Strange(incarnation uint64) bool {
 	return s.Reach != 0 && uint64(s.Reach) < incarnation && incarnation < uint64(s.Before)
 }
 
-// A BlindSpot is the part of the lost histories that no census may have seen. A host that registered in it was never
+// A BlindSpot is the revisions that lost histories may have used. A host that registered in it was never
 // given up, and keeps its tasks if it turns up. Those are Missing in the table. The zero BlindSpot is none.
 type BlindSpot struct {
-	Span           // of the last census
+	Span           // up to the present timeline
 	Earlier []Span // latest first
 	// Current says that the last census knew of every move that committed.
 	Current bool
 	// Unsettled are the moves of which the census could not learn the end, sorted by task. A target that has the mapping
 	// may have no release. They are kept for the next census, until their tasks change in another way than TaskPassed.
 	Unsettled []Move
-}
-
-// Unsettled returns a task's unsettled move.
-func (s *State) Unsettled(task addr.ID) (Move, bool) {
-	if i, found := findMove(s.blind.Unsettled, task); found {
-		return s.blind.Unsettled[i], true
-	}
-	return Move{}, false
 }
 
 func (b *BlindSpot) settle(task addr.ID) {
@@ -55,19 +47,13 @@ func (s *State) BlindSpot() BlindSpot { return s.blind }
 // SetBlindSpot takes over its argument, and counts as a write.
 func (s *State) SetBlindSpot(b BlindSpot) { s.blind = b }
 
-// MissedHost reports whether an incarnation is one that no census knew of.
+// MissedHost reports whether an unlisted incarnation is of a history that this one never saw.
 func (s *State) MissedHost(at addr.Locator, incarnation uint64) bool {
 	_, listed := slices.BinarySearch(s.hosts, at)
-	return !listed && s.blind.Hides(at, incarnation)
+	return !listed && (s.blind.Hides(at, incarnation) || s.Timeline() != 0 && incarnation > uint64(s.revision))
 }
 
-// Covers reports whether a revision is one that a census may not have seen.
-func (b *BlindSpot) Covers(r addr.Revision) bool {
-	within := func(s Span) bool { return s.After < r && r < s.Before }
-	return within(b.Span) || slices.ContainsFunc(b.Earlier, within)
-}
-
-// Widen returns the blind spot after another census.
+// Widen returns the blind spot of the next timeline.
 func (b *BlindSpot) Widen(next Span) BlindSpot {
 	wider := BlindSpot{Span: next}
 	for _, s := range b.spans() {
@@ -119,6 +105,9 @@ func (b *BlindSpot) SeenThrough(at addr.Locator) (incarnation uint64, hides bool
 
 // decide, like settle, never changes a list in place, so clones share them.
 func (b *BlindSpot) decide(at addr.Locator) {
+	if b.Before == 0 || b.decided(at) {
+		return
+	}
 	decided := locatorSet(slices.Clone(b.Decided))
 	decided.add(at)
 	b.Decided = decided

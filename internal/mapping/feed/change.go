@@ -47,6 +47,8 @@ const (
 
 	NoticeGiven     // ID, or a router's Locator; see Notice
 	NoticeWithdrawn // likewise
+	TaskUnknown     // as TaskLost, while the store is closed
+	StoreReopened   // nothing
 )
 
 var kindNames = [...]string{
@@ -59,6 +61,7 @@ var kindNames = [...]string{
 	HostReachable: "host reachable", HostRetired: "host retired", HostChanged: "host changed",
 	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
 	NoticeGiven: "notice given", NoticeWithdrawn: "notice withdrawn",
+	TaskUnknown: "task unknown", StoreReopened: "store reopened",
 }
 
 func (k Kind) String() string {
@@ -83,7 +86,7 @@ func (c Change) Mapping() (addr.Mapping, bool) {
 	switch c.Kind {
 	case TaskCreated, TaskMoved, TaskRestarted, TaskFound, TaskPassed:
 		return addr.Mapping{ID: c.ID, Locator: c.Locator, Version: c.Revision, Epoch: c.Epoch}, true
-	case TaskLost, TaskDeleted:
+	case TaskLost, TaskUnknown, TaskDeleted:
 		return addr.Mapping{ID: c.ID, Version: c.Revision, Epoch: c.Epoch}, true
 	default:
 		return addr.Mapping{}, false

@@ -26,8 +26,8 @@ type entry struct {
 	deleted bool
 }
 
-func (e *entry) mapping(id addr.ID) addr.Mapping {
-	return addr.Mapping{ID: id, Locator: e.locator, Version: e.version, Epoch: e.epoch}
+func (e *entry) mapping(id addr.ID, floor addr.Revision) addr.Mapping {
+	return addr.Mapping{ID: id, Locator: e.locator, Version: max(e.version, floor), Epoch: e.epoch}
 }
 
 func (e *entry) digest(index int) uint64 {

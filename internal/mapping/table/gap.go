@@ -1,10 +1,12 @@
 package table
 
+import "sort"
+
 // minGap empty chunks in a row are worth keeping as one.
 const minGap = 16
 
 // A gap is a run of chunks in which no task is left, as when a restored store skips identifiers. It is stored as one
-// chunk with only a tombstone. Gaps never change in place, so clones share them.
+// chunk with only a tombstone.
 type gap struct {
 	first, end int // the indexes that it covers
 	place      int // in Table.chunks
@@ -12,14 +14,14 @@ type gap struct {
 
 // locate returns where a chunk is stored, and the index of the one that is stored next.
 func (t *Table) locate(index int) (place, next int) {
-	for i := len(t.gaps) - 1; i >= 0; i-- {
-		if g := t.gaps[i]; index >= g.end {
-			return g.place + 1 + index - g.end, index + 1
-		} else if index >= g.first {
-			return g.place, g.end
-		}
+	if len(t.gaps) == 0 || index < t.gaps[0].first {
+		return index, index + 1
 	}
-	return index, index + 1
+	g := t.gaps[sort.Search(len(t.gaps), func(i int) bool { return t.gaps[i].first > index })-1]
+	if index < g.end {
+		return g.place, g.end
+	}
+	return g.place + 1 + index - g.end, index + 1
 }
 
 func (t *Table) chunk(index int) *chunk {

@@ -42,6 +42,7 @@ type Table struct {
 	chunks  []chunk
 	gaps    []gap
 	last    addr.ID
+	floor   addr.Revision // no version reads as lower; see RaiseVersions
 	present int
 	digest  uint64 // wrapping sum of the chunks' digests
 }
@@ -54,7 +55,7 @@ func (t *Table) Len() int { return t.present }
 
 // Digest returns a checksum of the contents in constant time. It exposes
 // accidental divergence and is not cryptographic.
-func (t *Table) Digest() uint64 { return t.digest }
+func (t *Table) Digest() uint64 { return t.digest + uint64(t.floor) }
 
 // Get returns id's mapping. An unissued identifier has version 0. A deleted one
 // has locator 0, and a version and epoch no lower than its deletion's: they rise
@@ -70,9 +71,9 @@ func (t *Table) Get(id addr.ID) (addr.Mapping, Status) {
 		e = &c.entries[i]
 	}
 	if e.deleted {
-		return e.mapping(id), Deleted
+		return e.mapping(id, t.floor), Deleted
 	}
-	return e.mapping(id), Present
+	return e.mapping(id, t.floor), Present
 }
 
 // Put creates the task Last()+1, or replaces the mapping of one that exists.
@@ -158,7 +159,7 @@ func (t *Table) From(first addr.ID) iter.Seq[addr.Mapping] {
 			c := &t.chunks[place]
 			start, _ := c.find(slot)
 			for _, e := range c.entries[start:] {
-				if !e.deleted && !yield(e.mapping(join(index, e.slot))) {
+				if !e.deleted && !yield(e.mapping(join(index, e.slot), t.floor)) {
 					return
 				}
 			}
@@ -174,6 +175,6 @@ func (t *Table) Clone() *Table {
 		t.chunks[i].owned = false
 	}
 	clone := *t
-	clone.chunks = slices.Clone(t.chunks)
+	clone.chunks, clone.gaps = slices.Clone(t.chunks), slices.Clone(t.gaps)
 	return &clone
 }

@@ -67,6 +67,8 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRemoveRouterProcedure:   admins,
 	perchv1.StoreServiceChangeReplicasProcedure: admins,
 	perchv1.StoreServiceBackupProcedure:         admins,
+	perchv1.StoreServiceFollowBackupProcedure:   {cluster.Admin, cluster.Router},
+	perchv1.StoreServiceReopenProcedure:         schedulers,
 	perchv1.StoreServiceReconcileProcedure:      admins,
 	perchv1.StoreServiceVouchProcedure:          admins,
 }

@@ -29,7 +29,7 @@ type serial uint32
 func newsOf(c feed.Change) (wire.News, bool) {
 	n := wire.News{Mapping: addr.Mapping{ID: c.ID, Version: c.Revision}}
 	switch c.Kind {
-	case feed.TaskMoved, feed.TaskLost, feed.TaskRestarted, feed.TaskFound, feed.TaskPassed:
+	case feed.TaskMoved, feed.TaskLost, feed.TaskUnknown, feed.TaskRestarted, feed.TaskFound, feed.TaskPassed:
 		n.Kind = wire.Mapped
 		n.Mapping, _ = c.Mapping()
 	case feed.TaskDeleted:

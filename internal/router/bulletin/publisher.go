@@ -142,7 +142,7 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 	if c.Kind == feed.TaskDeleted && !p.deletions.affords(now) {
 		urgency = bulk
 	}
-	fault := c.Kind == feed.TaskLost || c.Kind == feed.TaskRestarted
+	fault := c.Kind == feed.TaskLost || c.Kind == feed.TaskUnknown || c.Kind == feed.TaskRestarted
 	if n, ok := newsOf(c); ok && (!fault || p.faults.affords(now)) {
 		p.publish(n, urgency)
 		p.noteLull(now)

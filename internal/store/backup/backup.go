@@ -1,8 +1,13 @@
-// Package backup owns the backup file: one snapshot of the store's state, and what is needed to check it.
+// Package backup owns the backup file: one snapshot of the store's state, perhaps the log's entries since, and what is needed to check them.
 //
 // With integers as varints, and a blob as its length and its bytes:
 //
-//	file = "perchbackup" format cluster-id-blob unix-milliseconds digest snapshot sha-256
+//	file      = saved | following
+//	saved     = "perchbackup" format cluster-id-blob unix-milliseconds digest snapshot sha-256
+//	following = "perchfollow" frame...
+//	frame     = blob crc-32c
+//
+// The first frames hold a saved file, and an empty one ends that. Each later one is unix-milliseconds digest entry.
 package backup
 
 import (
@@ -28,6 +33,8 @@ type Backup struct {
 	Cluster string
 	Taken   time.Time
 	Machine *state.Machine
+	// Ignored counts the bytes from the first frame that is cut short or damaged, as the last is after a crash.
+	Ignored int
 }
 
 // Take captures a machine cheaply, on its own thread. The function that it returns writes the file, and
@@ -55,7 +62,7 @@ func Take(cluster string, now time.Time, m *state.Machine) func(io.Writer) error
 func Load(r io.Reader) (*Backup, error) {
 	var file bytes.Buffer
 	_, err := file.ReadFrom(io.LimitReader(r, int64(len(magic))))
-	if err == nil && file.String() == magic {
+	if err == nil && (file.String() == magic || file.String() == followMagic) {
 		_, err = file.ReadFrom(r)
 	}
 	if err != nil {
@@ -67,6 +74,13 @@ func Load(r io.Reader) (*Backup, error) {
 // Read checks a file's checksum, rebuilds the state from it as a restore would, and checks that the
 // result has the digest that the store had.
 func Read(file []byte) (*Backup, error) {
+	if frames, ok := bytes.CutPrefix(file, []byte(followMagic)); ok {
+		return readFollowing(frames)
+	}
+	return readSaved(file)
+}
+
+func readSaved(file []byte) (*Backup, error) {
 	end := len(file) - sha256.Size
 	if end <= len(magic) || !bytes.HasPrefix(file, []byte(magic)) {
 		return nil, errors.New("not a Perch backup")

@@ -7,7 +7,7 @@ import "time"
 const clockTick = time.Second
 
 func (l *leader) keepTime(now time.Time) {
-	if l.counter == nil && (l.m.Aging() && now.Sub(l.stamped) >= clockTick || l.m.LacksID() && l.inFlight == 0 && now.Sub(l.stamped) >= beatInterval) {
+	if l.recovery == nil && (l.m.Aging() && now.Sub(l.stamped) >= clockTick || l.m.LacksID() && l.inFlight == 0 && now.Sub(l.stamped) >= beatInterval) {
 		l.urgent = true
 	}
 }

@@ -37,7 +37,7 @@ func (d *Driver) Submit(now time.Time, cmd state.Command, done func(now time.Tim
 	c := &call{cmd: cmd, done: done}
 	c.place = l.pending.PushBack(c)
 	switch {
-	case l.counter != nil:
+	case l.recovery != nil:
 		l.finish(now, c, state.NotWhole, nil)
 	case l.pending.Len() > maxCalls:
 		l.finish(now, c, state.Refusal(state.Overloaded, "%d calls are already waiting", maxCalls), nil)
@@ -64,10 +64,12 @@ func (l *leader) start(now time.Time, c *call) {
 		l.answer(now, c, o)
 	case l.m.MayHaveForgotten(cmd):
 		l.finish(now, c, state.TooLate, nil)
+	case l.m.MayRepeat(cmd, now):
+		l.finish(now, c, state.Undated, nil)
 	case cmd.Needs() > l.version():
 		l.finish(now, c, state.NeedsVersion(cmd.Needs()), nil)
 	case l.needsHost(cmd.Op()):
-		l.finish(now, c, noHostAnswers, nil)
+		l.finish(now, c, Unconfirmed, nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
 	case !l.vet(now, c), l.muster(now, c):

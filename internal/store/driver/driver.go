@@ -93,13 +93,14 @@ type leader struct {
 	roll
 	checker
 	rooms
-	// counter is set if the state has lost history. The leader then does nothing else.
-	counter    *counter
-	stragglers map[addr.Locator]*straggler
-	finding    map[addr.Locator]bool // a FindHost is with the log
-	inquiry    inquiry
-	calls      map[state.Key][]*call // waiting for an open move
-	words      map[addr.Revision]bool
+	// recovery is set if the state has lost history. The leader then does nothing else.
+	recovery  *recovery
+	rejoining map[addr.Locator]*rejoiner
+	seeking   map[addr.Locator]bool // a Seek is with the log
+	tookOver  time.Time             // when an operator last said that no other store has the fleet
+	inquiry   inquiry
+	calls     map[state.Key][]*call // waiting for an open move
+	words     map[addr.Revision]bool
 	// noting and cancelling hold the moves for which such a command is on its way through the log.
 	noting, cancelling map[addr.Revision]bool
 	failing            map[state.HostID]*FailingTarget
@@ -143,7 +144,7 @@ func (d *Driver) resign(now time.Time) {
 // settle starts the leader's work afresh when the state has lost its history, or got it back.
 func (d *Driver) settle(now time.Time) {
 	d.upgrading = d.upgrading || d.m.LacksID()
-	if l := d.leader; l != nil && (l.counter != nil) != d.m.Rewound() {
+	if l := d.leader; l != nil && (l.recovery != nil) != d.m.Rewound() {
 		d.resign(now)
 		d.lead(now)
 	}
@@ -170,11 +171,11 @@ func (d *Driver) lead(now time.Time) {
 	l.window = newMoveWindow()
 	d.leader = l
 	if d.m.Rewound() {
-		l.startCensus(now)
+		l.startRecovery(now)
 		return
 	}
 	d.m.Track(&l.effects)
-	l.awaitStragglers(now)
+	l.awaitHosts(now)
 	for _, h := range d.m.Hosts() {
 		l.inheritFence(now, h)
 		l.watchStandIns(now, h, now.Add(-gatewayDoubt))
@@ -219,23 +220,21 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 			l.superseded(from, addr.Revision(m.Token))
 		}
 	case *wire.Hello:
-		if l := d.leader; l != nil && l.counter != nil && m.Verdict == 0 && m.Incarnation != 0 {
-			l.counter.meet(now, from) // the routers that answer may all be older than it
+		if l := d.leader; l != nil && l.recovery != nil && m.Verdict == 0 && m.Incarnation != 0 {
+			l.recovery.hear(now, from)
 		}
 		d.hello(now, from, m)
 	case *wire.Query:
 		d.sender.Send(from, d.account(m))
 	case *wire.Holdings:
-		if l := d.leader; l != nil && l.counter != nil {
-			l.counter.receive(now, from, m)
-		} else if l != nil {
-			l.hearStraggler(now, from, m)
+		if l := d.leader; l != nil {
+			l.hearHoldings(now, from, m)
 		}
 	case *wire.Report:
 		if h := d.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
 			return
 		}
-		if l := d.leader; l != nil && l.counter == nil {
+		if l := d.leader; l != nil && l.recovery == nil {
 			l.absorb(now)
 			l.report(now, from, m)
 		}

@@ -48,7 +48,7 @@ type follower struct {
 // ErrForgotten.
 func (d *Driver) Follow(now time.Time, key state.Key, after uint64, done func(now time.Time, p Page, err error)) (cancel func()) {
 	l, drain := d.leader, d.m.Drain(key)
-	if l == nil || l.counter != nil {
+	if l == nil || l.recovery != nil {
 		done(now, Page{}, replica.ErrNotLeader)
 		return func() {}
 	}

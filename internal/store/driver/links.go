@@ -178,7 +178,7 @@ func (l *leader) send(now time.Time, k *link) {
 	k.acked = max(k.acked, h.Acked) // an earlier leader's Progress never outruns the host
 	k.sent = max(k.sent, k.acked)
 	token := max(l.m.Revision(), h.Acked) // a host that was counted late may have had a base above the revision
-	for n := 0; n < burst && (k.probe || k.sent < min(h.LastOrder(), k.acked+window)); n++ {
+	for n := 0; n < burst && (k.probe || h.Uncounted == 0 && k.sent < min(h.LastOrder(), k.acked+window)); n++ {
 		*m = wire.Orders{Incarnation: k.incarnation, Token: token, First: k.sent + 1, NoGap: k.sent == k.acked && h.Uncounted == 0, Orders: m.Orders[:0]}
 		m.Version = l.version()
 		if c := l.claims[h.ID]; c != nil {
@@ -186,7 +186,7 @@ func (l *leader) send(now time.Time, k *link) {
 		}
 		room := wire.OrdersRoom
 		for o := range h.OrdersAfter(k.sent) {
-			if room -= o.Size(); room < 0 {
+			if room -= o.Size(); room < 0 || h.Uncounted != 0 { // an order would change the account that it is giving
 				break
 			}
 			m.Orders = append(m.Orders, o)

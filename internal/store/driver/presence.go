@@ -45,7 +45,7 @@ type roll struct {
 
 // probe runs at each beat of a replica that serves.
 func (d *Driver) probe(now time.Time) {
-	if l := d.leader; l != nil && l.counter == nil {
+	if l := d.leader; l != nil && l.recovery == nil {
 		l.callRoll(now)
 		l.forgetHosts(now)
 	}
@@ -82,11 +82,11 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	reply := wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest}
 	switch h := d.m.HostAt(from); {
 	case m.Incarnation != 0 && d.m.Rewound() && !d.state.Leading && d.state.Leader != 0:
-		return // so the host asks them all, and the census hears of it
+		return // so the host asks them all, and the leader hears of it
 	case m.Incarnation == 0 || !d.state.Serving || d.m.Rewound():
 	case d.m.Feed().MissedHost(from, m.Incarnation):
 		if l := d.leader; l != nil && !m.Old {
-			l.find(from, m.Incarnation)
+			l.seek(from, m.Incarnation)
 		} else if d.state.Leader != 0 {
 			return // likewise
 		}
@@ -97,7 +97,7 @@ func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	case h == nil || h.Incarnation != m.Incarnation || d.state.Leader == 0 && !d.state.Leading:
 	case h.Unreachable:
 		reply.Verdict = wire.Unheard
-		if l := d.leader; l != nil && l.counter == nil && !m.Old {
+		if l := d.leader; l != nil && l.recovery == nil && !m.Old {
 			l.contact(now, h)
 		}
 	default:
@@ -193,8 +193,8 @@ func (l *leader) changed(now time.Time, h *state.Host) {
 	if c := l.claims[h.ID]; c != nil && (h.Off || h.Incarnation != c.incarnation) {
 		delete(l.claims, h.ID)
 	}
-	if h.Uncounted != 0 && l.stragglers[h.Locator] == nil {
-		l.awaitStraggler(now, h)
+	if h.Uncounted != 0 && l.rejoining[h.Locator] == nil {
+		l.awaitHost(now, h)
 	}
 	if !h.Off && h.LastOrder() == 0 {
 		l.check(now, h)

@@ -15,10 +15,12 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		if l.givenUp(from, r.Incarnation) {
 			l.stats.Fenced++
 			l.sender.Send(from, wire.Fence(r.Incarnation, l.m.Feed().Revision()))
+		} else if !r.Old { // a host of a lost history may take its predecessor's fence for the roll call, and never ask
+			l.seek(from, r.Incarnation)
 		}
 		return
 	}
-	counted := h.Uncounted == 0 && l.counter == nil
+	counted := h.Uncounted == 0 && l.recovery == nil
 	if counted && r.Applied > h.LastOrder() { // it has obeyed commits that this replica lacks
 		l.challenge(l.m.Feed().Revision() + census.Margin)
 		return

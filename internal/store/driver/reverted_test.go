@@ -65,6 +65,8 @@ func TestAStoreThatNoHostHasAnsweredSinceItWasAwayConfirmsOnlyWhatBringsAFleetBa
 	r.run(time.Hour)
 	r.elect()
 	cordon(state.Refused)
+	r.addRouter()
+	cordon(state.Refused)
 	r.await(r.ask(&state.SwitchOff{Host: r.hosts[0].name}), state.Committed)
 	r.hosts[1].down = false
 	cordon(state.Committed)

@@ -71,6 +71,11 @@ const (
 	opRaiseVersion // and every later one needs edition 3
 	opSetNotices
 	opGatewayNeeded
+	opBranch
+	opSeek
+	opRejoin
+	opOutrun
+	opReopen
 )
 
 var newOp = [...]func() Op{
@@ -109,6 +114,11 @@ var newOp = [...]func() Op{
 	opRaiseVersion:  func() Op { return new(RaiseVersion) },
 	opSetNotices:    func() Op { return new(SetNotices) },
 	opGatewayNeeded: func() Op { return new(GatewayNeeded) },
+	opBranch:        func() Op { return new(Branch) },
+	opSeek:          func() Op { return new(Seek) },
+	opRejoin:        func() Op { return new(Rejoin) },
+	opOutrun:        func() Op { return new(Outrun) },
+	opReopen:        func() Op { return new(Reopen) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

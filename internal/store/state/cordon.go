@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/feed"
 )
 
@@ -117,44 +116,6 @@ func (m *Machine) retiredFrom(rack string) {
 	}
 }
 
-// RestoredReason is that of the cordons which a census leaves.
-const RestoredReason = "restored"
-
-// cordonAfterCensus cordons the empty hosts that the lost history may have cordoned, and so called safe to switch
-// off. Routers keep no cordons of racks, so it also cordons each rack whose hosts may all have been cordoned with it.
-// The drains that were open are gone, and their cordons stand by themselves.
-func (m *Machine) cordonAfterCensus(rules census.Rules, perhapsCordoned, seenCordoned func(*Host) bool, formerRacks map[string][]HostID) {
-	drained := func(h *Host) bool { return h.empty() && !h.Retired && perhapsCordoned(h) }
-	closed := func(h *Host) bool {
-		return drained(h) || rules >= census.BusyRacksClose && h.takesWork() && seenCordoned(h) && slices.Contains(h.CordonReasons(), RestoredReason)
-	}
-	standing := func(all []CordonEntry, restored bool) (kept []CordonEntry) {
-		for _, reason := range reasons(all) {
-			kept = append(kept, CordonEntry{Reason: reason})
-		}
-		if restored { // even beside other reasons, which the lost history may have replaced
-			return withEntries(kept, CordonEntry{Reason: RestoredReason})
-		}
-		return kept
-	}
-	for _, h := range m.hosts {
-		m.setCordons(h, standing(h.Cordons, drained(h)))
-	}
-	racks := maps.Clone(m.racks)
-	for rack, ids := range formerRacks { // of hosts that may still be there
-		for _, id := range ids {
-			if h := m.Host(id); closed(h) { // any other may have left, and so says nothing of the rack
-				racks[rack] = append(slices.Clip(racks[rack]), h)
-			}
-		}
-	}
-	for rack, hosts := range racks {
-		// Hosts that are merely off say nothing of their rack: short-lived programs leave nothing else in theirs.
-		shut := rack != "" && slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off || seenCordoned(h) }) && !slices.ContainsFunc(hosts, func(h *Host) bool { return !closed(h) })
-		m.setRackCordons(rack, standing(m.rackCordons[rack], shut))
-	}
-}
-
 // A Selection names a rack, some hosts, or both.
 type Selection struct {
 	Rack  string
@@ -238,6 +199,9 @@ func (op *Cordon) apply(m *Machine, _ request) Outcome {
 		return Outcome{Status: Committed}
 	case op.Undo:
 		return op.lift(m, hosts)
+	}
+	if i := slices.IndexFunc(hosts, (*Host).nameless); i >= 0 && m.branched() { // its record ends when it gives its name
+		return uncounted(hosts[i])
 	}
 	if refusal, full := m.tooManyReasons(op.Rack, hosts, op.Reason); full {
 		return refusal

@@ -97,6 +97,7 @@ type section interface {
 // sections freeze one section each, in the stored order. A census carries them over, but for the unsettled moves.
 var sections = []func(*Machine) section{
 	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeSpread,
+	freezeReleases,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.

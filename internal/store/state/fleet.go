@@ -64,7 +64,12 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 		latest = h.Incarnation
 	}
 	if other := m.byLocator[op.Locator]; other != nil && other.nameless() && op.Previous == latest {
-		m.giveName(other, op.Name) // the caller has its socket
+		if m.branched() { // the caller has its socket
+			m.changeHost(feed.HostOff, other, op.Locator)
+			m.vacate(other)
+		} else {
+			m.giveName(other, op.Name)
+		}
 		h = m.byName[op.Name]
 	}
 	switch other := m.byLocator[op.Locator]; {
@@ -187,6 +192,9 @@ func (m *Machine) gone(h *Host) uint32 {
 	tasks, pinned, moves, lose := m.TasksOn(h), h.pinned, h.moves, m.lose
 	if h.Uncounted != 0 {
 		lose = m.loseUnseen
+	}
+	if h.account != nil {
+		m.disownUnless(h, h.account.runs)
 	}
 	m.dropOrders(h, h.LastOrder())
 	m.edit(h, func() {

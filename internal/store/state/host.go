@@ -32,9 +32,12 @@ type Host struct {
 	Suspect bool
 	// Unreachable hosts have stopped answering the leader's datagrams. They keep their tasks and get no more.
 	Unreachable bool
-	// Uncounted is the version at which a census kept the tasks of this host without its word, or 0. Until it gives
+	// Uncounted is the timeline that this host has yet to rejoin, or 0. Until it has given
 	// its account it gets no work, its tasks cannot change, and its incarnation may be later than the one here.
 	Uncounted addr.Revision
+	account   *account
+	// statedOff says that it went off on this timeline without having rejoined.
+	statedOff bool
 	// Fenced is the latest incarnation that is gone and yet may still be running, since no newer one
 	// has taken its socket.
 	Fenced FencedIncarnation
@@ -89,6 +92,20 @@ func codeHost(c *codec, h *Host) {
 		text(c, &h.machine)
 		list(c, &h.owned, codeOwnership)
 	})
+	added(c, edition3, func() {
+		codeAccount(c, &h.account)
+		flag(c, &h.statedOff)
+	})
+}
+
+// stored returns the host with no orders, and none of what follows from the rest of the state.
+func (h *Host) stored() Host {
+	out, copied := codec{edition: latestEdition}, Host{ID: h.ID}
+	codeHost(&out, h)
+	in := reader(out.out)
+	in.edition = latestEdition
+	codeHost(in, &copied)
+	return copied
 }
 
 // Tasks returns how many tasks are mapped to the host, without the pinned ones.
@@ -148,7 +165,7 @@ func (m *Machine) edit(h *Host, change func()) {
 	if change(); h.Off && !wasOff {
 		m.noteGone(h)
 		if h.Uncounted != 0 {
-			h.Fenced.Incarnation, h.Uncounted = uint64(h.Uncounted)-1, 0
+			h.giveUpUncounted()
 		}
 	}
 	m.index(h)

@@ -24,9 +24,12 @@ func (m *Machine) UpgradeID() wire.StoreID {
 }
 
 // identify names a new history after its first entry, which holds the time, the nanoseconds since its leader's election,
-// and mostly a random request id. A restored state waits for its census, which may find the fleet's.
+// and mostly a random request id. A restored state waits for its timeline, which may find the fleet's.
 func (m *Machine) identify(entry []byte, upgradeID wire.StoreID) {
 	if m.feed.Store() == 0 && m.edition >= edition2 && !m.Rewound() {
 		m.feed.SetStore(cmp.Or(upgradeID, wire.StoreID(xxhash.Sum64(entry)|1)))
 	}
 }
+
+// Stamp gives a state that LacksID the id that an operator says it has.
+func (m *Machine) Stamp(id wire.StoreID) { m.feed.SetStore(id) }

@@ -46,24 +46,32 @@ func (m *Machine) setKind(first addr.ID, kind string) {
 	}
 }
 
-// changeKinds gives single tasks other kinds, in order. It copies the runs, and is only for tasks that a restore
-// left without one.
-func (m *Machine) changeKinds(tasks ...kindRun) {
-	old := m.kinds.runs
-	changed := slices.Clone(old)
+// with returns the runs after single tasks, which are in order, have been given other kinds.
+func (k *kindIndex) with(tasks []kindRun) (runs []kindRun) {
+	changed := slices.Clone(k.runs)
 	for _, t := range tasks {
-		changed = append(changed, kindRun{t.first + 1, m.Kind(t.first + 1)})
+		changed = append(changed, kindRun{t.first + 1, k.of(t.first + 1)})
 	}
 	changed = append(changed, tasks...)
 	slices.SortStableFunc(changed, func(a, b kindRun) int { return cmp.Compare(a.first, b.first) })
+	for i, r := range changed {
+		stands := i+1 == len(changed) || changed[i+1].first != r.first
+		if stands && (len(runs) == 0 || runs[len(runs)-1].kind != r.kind) {
+			runs = append(runs, r)
+		}
+	}
+	return runs
+}
+
+// changeKinds copies the runs, and is only for tasks that a restore left without a kind.
+func (m *Machine) changeKinds(tasks ...kindRun) {
+	old, changed := m.kinds.runs, m.kinds.with(tasks)
 	for i := range old {
 		m.sum -= hash(m, 0, &old[i], codeKindRun)
 	}
 	m.kinds.runs = nil
-	for i, r := range changed {
-		if i+1 == len(changed) || changed[i+1].first != r.first {
-			m.setKind(r.first, r.kind)
-		}
+	for _, r := range changed {
+		m.setKind(r.first, r.kind)
 	}
 }
 

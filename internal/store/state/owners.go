@@ -20,6 +20,8 @@ type ownership struct {
 	owner uint64
 }
 
+func (o ownership) listens() bool { return o.owner == wire.ListenerOwner }
+
 func codeOwnership(c *codec, o *ownership) {
 	codeRef(c, &o.Ref)
 	number(c, &o.owner)
@@ -65,21 +67,7 @@ func (m *Machine) keepOwners(h *Host, lose func()) {
 	m.edit(h, func() { h.owned = owned })
 }
 
-// ownerships returns those of a host of the backup that still hold, as far as a census can tell.
-func (r *reconciler) ownerships(old *Host, im *image) (kept []ownership) {
-	for _, o := range old.owned {
-		was, _ := r.old.feed.Table().Get(o.ID)
-		is, status := im.feed.Table().Get(o.ID)
-		// A container that is lost now may have moved first, and be a scheduler's. A listener never moves.
-		stayed := was.Version <= r.committed && was.Locator != 0 && is.Locator == was.Locator && is.Epoch == was.Epoch
-		if was.Version == o.Version && (stayed || o.owner == wire.ListenerOwner && status == table.Present && is.Locator == 0) {
-			kept = append(kept, ownership{Ref{o.ID, is.Version}, o.owner})
-		}
-	}
-	return kept
-}
-
-// withPrograms adds the programs that a census has mapped to a host. It cannot tell which of them listen, so each may.
+// withPrograms adds the programs that a host's account has mapped to it. That does not tell which of them listen, so each may.
 func withPrograms(owned []ownership, at addr.Locator, found *census.Host, tasks *table.Table) []ownership {
 	known := len(owned)
 	for c := range found.All() {

@@ -220,6 +220,8 @@ func (h *Host) placement(n int) Placement { return Placement{h.ID, h.Locator, ui
 func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 	h := m.byName[name]
 	switch {
+	case m.Closed() && (h == nil || h.takesWork()):
+		return nil, storeClosed
 	case w.rack != "" && m.racks[w.rack] == nil:
 		return nil, noRack(w.rack)
 	case name == "" && m.scheduler.ExplicitPlacement:

@@ -22,6 +22,8 @@ const (
 	TaskMoving
 	TaskLost
 	TaskDeleted
+	// TaskUnknown stands for TaskLost while the store is closed.
+	TaskUnknown
 )
 
 // maxScan bounds the tasks that one call of List looks at.
@@ -30,7 +32,9 @@ const maxScan = 1 << 17
 // Describe returns the state of a task that is not deleted, its host unless it is lost, and its
 // open move if it has one.
 func (m *Machine) Describe(t addr.Mapping) (TaskState, *Host, *Move) {
-	if t.Locator == 0 {
+	if t.Locator == 0 && m.Closed() {
+		return TaskUnknown, nil, nil
+	} else if t.Locator == 0 {
 		return TaskLost, nil, nil
 	}
 	if mv := m.MoveOf(t.ID); mv != nil {
@@ -73,7 +77,7 @@ func (m *Machine) candidates(f Filter) (ids []addr.ID, ok bool) {
 		for _, mv := range m.feed.Moves() {
 			ids = append(ids, mv.Task)
 		}
-	case f.State == TaskDeleted, f.State == TaskLost && m.counts.LostTasks == 0:
+	case f.State == TaskDeleted, (f.State == TaskLost || f.State == TaskUnknown) && m.counts.LostTasks == 0:
 	case f.Host != "":
 		if h := m.byName[f.Host]; h != nil {
 			ids = m.ListedOn(h)

@@ -217,7 +217,7 @@ func TestAPreparedCensusEndsAsAnyOtherAndLeavesApplyNoWork(t *testing.T) {
 	if work(); !bytes.Equal(snapshot(t, m), before) || m.Prepare(last) != nil {
 		t.Fatal("preparing changed the state, or never ends")
 	}
-	table := m.prepared.whole.Load().Feed().Table()
+	table := m.prepared.made.Load().Feed().Table()
 	got, want := m.Apply(0, last).([]Outcome), plain.Apply(0, last).([]Outcome)
 	if !reflect.DeepEqual(got, want) || !bytes.Equal(snapshot(t, m), snapshot(t, plain.Machine)) || m.Digest() != plain.Digest() || m.Rewound() {
 		t.Errorf("the states differ, or the outcomes: %+v and %+v", got, want)
@@ -292,7 +292,7 @@ func TestAHostThatTheBackupLacksIsCountedLate(t *testing.T) {
 	f := w.find()
 	account := f.Hosts[locator(2)]
 	delete(f.Hosts, locator(2))
-	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(2)}).Uncounted
+	f.Uncounted = hearsay(w.Feed(), []addr.Locator{locator(2)}).Uncounted
 	old.reconcile(someBase, f)
 	old.must(&Begin{Task: Ref{ID: first}}, Refused)
 	// It may stand in any rack, so none can be called safe.
@@ -400,7 +400,7 @@ func withoutItsWord(t *testing.T, wasOff bool) (old *world, account *census.Host
 	w.register(1)
 	w.createOn(1, 1)
 	f := w.find()
-	account, f.Uncounted = f.Hosts[locator(1)], census.Hearsay(w.Feed(), []addr.Locator{locator(1)}).Uncounted
+	account, f.Uncounted = f.Hosts[locator(1)], hearsay(w.Feed(), []addr.Locator{locator(1)}).Uncounted
 	delete(f.Hosts, locator(1))
 	old.reconcile(someBase, f)
 	return old, account
@@ -452,7 +452,7 @@ func TestNoRackIsDrainedWhileASilentHostMayHaveMovedIntoIt(t *testing.T) {
 	w.must(&RegisterHost{Name: name(0), Rack: "r1", Locator: locator(0), Kinds: []string{kind}, Previous: w.host(0).Incarnation}, Committed)
 	w.createOn(0, 1)
 	f := w.find()
-	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(0)}).Uncounted
+	f.Uncounted = hearsay(w.Feed(), []addr.Locator{locator(0)}).Uncounted
 	delete(f.Hosts, locator(0))
 	old.reconcile(someBase, f)
 	old.must(&StartDrain{Selection: Selection{Rack: "r1"}}, Refused)

@@ -13,7 +13,7 @@ import (
 // without returns the findings of a census that a host does not answer.
 func (w *world) without(host int) *census.Findings {
 	f := w.find()
-	f.Uncounted = census.Hearsay(w.Feed(), []addr.Locator{locator(host)}).Uncounted
+	f.Uncounted = hearsay(w.Feed(), []addr.Locator{locator(host)}).Uncounted
 	delete(f.Hosts, locator(host))
 	return f
 }
@@ -173,7 +173,7 @@ func TestASecondCensusKeepsAnUnsettledMove(t *testing.T) {
 		move, last, silent := w.begin(id, 1), w, []addr.Locator{locator(0), locator(1)}
 		for i := range uint64(2) {
 			f, next := last.find(), backup.rewound()
-			f.Hosts, f.Uncounted = nil, census.Hearsay(last.Feed(), silent).Settle(func(addr.Locator) *census.Host { return nil })
+			f.Hosts, f.Uncounted = nil, settleHearsay(hearsay(last.Feed(), silent), func(addr.Locator) *census.Host { return nil })
 			if next.reconcile(someBase<<i, f); sourceIsOff && i == 0 {
 				next.must(&SwitchOff{Host: name(0)}, Committed)
 				silent = silent[1:]

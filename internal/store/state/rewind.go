@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,7 +20,7 @@ const (
 	Whole History = iota
 	// Doubted is a state that turned out to be behind a router, or to have a rival. It waits for an operator.
 	Doubted
-	// Rewound is a state that was restored or vouched for. A census makes it whole again.
+	// Rewound is a state that was restored or vouched for. Branch makes it whole again.
 	Rewound
 )
 
@@ -29,13 +28,17 @@ const (
 // command, and nobody may be shown its mappings.
 type recovery struct {
 	history History
-	base    uint64   // of the present census, or 0 before the first
-	staged  []string // the census's findings, in pieces; they never change, so snapshots share them
 	// leastEpoch is above every epoch that a lost history may have issued.
 	leastEpoch uint32
-	rival      addr.Locator // what made the history Doubted, if that was another store's replica
-	foreign    bool         // or else that the fleet has another history
 	sure       certainty
+	ahead      addr.Revision // that a node is known to have seen
+	rehearsal  bool
+
+	// The rest is for replay.go.
+	base    uint64       // of the present census, or 0 before the first
+	staged  []string     // its findings, in pieces; they never change, so snapshots share them
+	rival   addr.Locator // another store's replica, if that halted it
+	foreign bool         // or else that the fleet has another history
 }
 
 // A certainty is the last point at which a state that was vouched for is known to have committed. The entries after it
@@ -48,7 +51,7 @@ type certainty struct {
 
 // afresh returns what outlasts one attempt at a census.
 func (r recovery) afresh(history History) recovery {
-	return recovery{history: history, leastEpoch: r.leastEpoch, sure: r.sure}
+	return recovery{history: history, leastEpoch: r.leastEpoch, sure: r.sure, ahead: r.ahead, rehearsal: r.rehearsal}
 }
 
 func codeRecovery(c *codec, r *recovery) {
@@ -62,6 +65,10 @@ func codeRecovery(c *codec, r *recovery) {
 		number(c, &r.sure.revision)
 		number(c, &r.sure.clock)
 		text(c, &r.sure.account)
+	})
+	added(c, edition3, func() {
+		number(c, &r.ahead)
+		flag(c, &r.rehearsal)
 	})
 }
 
@@ -77,15 +84,6 @@ func (m *Machine) setRecovery(r recovery) {
 
 // History says whether the state can be believed.
 func (m *Machine) History() History { return m.recovery.history }
-
-// Rival returns a replica of the store that had the fleet when a census was halted, or 0.
-func (m *Machine) Rival() addr.Locator { return m.recovery.rival }
-
-// Foreign reports whether a census was halted because the fleet comes from another init than this state.
-func (m *Machine) Foreign() bool { return m.recovery.foreign }
-
-// CensusBase returns the number that names the present census, or 0 if none has begun.
-func (m *Machine) CensusBase() uint64 { return m.recovery.base }
 
 // Rewind says that commits may be missing.
 func (m *Machine) Rewind() { m.setRecovery(m.recovery.afresh(Rewound)) }
@@ -124,7 +122,7 @@ var NotWhole = Refusal(Overloaded, "the store has lost part of its history and i
 // recovers reports whether an operation may run while the history is not whole.
 func recovers(op Op) bool {
 	switch op.(type) {
-	case *Halt, *BeginCensus, *StageFindings, *Reconcile:
+	case *RaiseVersion, *Branch, *Halt, *BeginCensus, *StageFindings, *Reconcile:
 		return true
 	}
 	return false
@@ -143,77 +141,5 @@ func (op *Doubt) apply(m *Machine, _ request) Outcome {
 		return outdated
 	}
 	m.setRecovery(m.recovery.afresh(Doubted))
-	return Outcome{Status: Committed}
-}
-
-// BeginCensus starts a census, or starts it again under a higher base. The base is committed before any
-// host hears it, so that a deposed leader cannot renumber a host's orders after its successor has.
-type BeginCensus struct{ Base uint64 }
-
-func (*BeginCensus) opcode() opcode   { return opBeginCensus }
-func (op *BeginCensus) code(c *codec) { number(c, &op.Base) }
-func (*BeginCensus) check() error     { return nil }
-
-func (op *BeginCensus) apply(m *Machine, _ request) Outcome {
-	if !m.Rewound() || op.Base <= m.recovery.base || op.Base > maxBase {
-		return outdated
-	}
-	r := m.recovery.afresh(Rewound)
-	r.base = op.Base
-	m.setRecovery(r)
-	return Outcome{Status: Committed}
-}
-
-const maxBase = 1 << 61
-
-// Halt ends a census that found that the fleet has another store, or with no Rival, a fleet of another history. It is
-// committed so that a store which was restored only as a drill does not take the fleet at the other's next outage.
-type Halt struct {
-	Base  uint64
-	Rival addr.Locator
-}
-
-func (*Halt) opcode() opcode { return opHalt }
-func (*Halt) check() error   { return nil }
-
-func (op *Halt) code(c *codec) {
-	number(c, &op.Base)
-	number(c, &op.Rival)
-}
-
-func (op *Halt) apply(m *Machine, _ request) Outcome {
-	if m.recovery.base == 0 || op.Base != m.recovery.base {
-		return outdated
-	}
-	r := m.recovery.afresh(Doubted)
-	r.rival, r.foreign = op.Rival, op.Rival == 0
-	m.setRecovery(r)
-	return Outcome{Status: Committed}
-}
-
-// StageFindings carries one piece of a census's findings, which are too large for one command. Piece 0
-// starts them afresh.
-type StageFindings struct {
-	Base  uint64
-	Piece int
-	Bytes string
-}
-
-func (*StageFindings) opcode() opcode { return opStageFindings }
-func (*StageFindings) check() error   { return nil }
-
-func (op *StageFindings) code(c *codec) {
-	number(c, &op.Base)
-	number(c, &op.Piece)
-	text(c, &op.Bytes)
-}
-
-func (op *StageFindings) apply(m *Machine, _ request) Outcome {
-	r := m.recovery
-	if r.base == 0 || op.Base != r.base || op.Piece > len(r.staged) {
-		return outdated
-	}
-	r.staged = append(slices.Clip(r.staged[:op.Piece]), op.Bytes)
-	m.setRecovery(r)
 	return Outcome{Status: Committed}
 }

@@ -2,8 +2,6 @@ package state
 
 import (
 	"errors"
-
-	"perch.example/perch/internal/mapping/feed"
 )
 
 // SwitchOff is the scheduler's statement that a host is switched off, or all that More names. It is refused
@@ -83,8 +81,7 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 	o := Outcome{Status: Committed}
 	for _, h := range hosts {
 		if !h.Off {
-			m.changeHost(feed.HostOff, h, h.Locator)
-			o.Count += m.gone(h)
+			o.Count += m.switchOff(h)
 		}
 	}
 	for mv := range moves {

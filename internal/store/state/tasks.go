@@ -142,6 +142,8 @@ func codeRef(c *codec, r *Ref) {
 func (m *Machine) existing(r Ref) (t addr.Mapping, refusal Outcome, ok bool) {
 	t, status := m.feed.Table().Get(r.ID)
 	switch {
+	case m.branched() && m.feed.Table().Missing(r.ID):
+		refusal = Refusal(WrongState, "task %v is unknown: no host has claimed it since the store was restored", r.ID)
 	case status == table.Unissued || m.feed.Table().Missing(r.ID):
 		refusal = Refusal(NotFound, "there is no task %v", r.ID)
 	case status == table.Deleted:
@@ -181,7 +183,7 @@ func (op *Delete) check() error  { return checkBulk(len(op.Tasks)) }
 func (op *Delete) apply(m *Machine, _ request) Outcome {
 	ids := make([]addr.ID, len(op.Tasks))
 	for i, r := range op.Tasks {
-		if _, refusal, ok := m.still(r); !ok {
+		if _, refusal, ok := m.stillOrUnknown(r); !ok {
 			return refusal
 		}
 		ids[i] = r.ID
@@ -189,6 +191,7 @@ func (op *Delete) apply(m *Machine, _ request) Outcome {
 	slices.Sort(ids)
 	ids = slices.Compact(ids)
 	for _, id := range ids {
+		m.adopt(id)
 		t, _ := m.feed.Table().Get(id)
 		deleted := m.deleteTask(t)
 		if t.Locator == 0 {
@@ -209,10 +212,17 @@ func (m *Machine) stop(h *Host, t addr.Mapping) {
 }
 
 // lose maps a task nowhere, under a new epoch, which fences any copy that is left.
-func (m *Machine) lose(t addr.Mapping) addr.Mapping { return m.loseAt(t, m.nextEpoch(t)) }
+func (m *Machine) lose(t addr.Mapping) addr.Mapping {
+	if m.branched() { // but not a later life, which the lost history may have given it
+		return m.loseAt(t, t.Epoch+1)
+	}
+	return m.loseAt(t, m.nextEpoch(t))
+}
 
 func (m *Machine) loseAt(t addr.Mapping, epoch uint32) addr.Mapping {
-	m.counts.LostTasks++
+	if m.counts.LostTasks++; m.Closed() {
+		return m.change(feed.TaskUnknown, t.ID, 0, epoch)
+	}
 	if m.effects != nil {
 		m.losses++
 	}
@@ -250,7 +260,7 @@ func (op *Restart) apply(m *Machine, _ request) Outcome {
 
 // place returns where the task may restart, or nil and a refusal.
 func (op *Restart) place(m *Machine) (*Host, Outcome) {
-	t, refusal, ok := m.still(op.Task)
+	t, refusal, ok := m.stillOrUnknown(op.Task)
 	if !ok {
 		return nil, refusal
 	}
@@ -258,6 +268,9 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 		return nil, Refusal(WrongState, "task %v is not lost: it is on host %q", t.ID, m.byLocator[t.Locator].Name)
 	}
 	known := m.Kind(t.ID)
+	if m.feed.Table().Missing(t.ID) {
+		known = UnknownKind
+	}
 	kind := cmp.Or(op.Kind, known)
 	if kind != known && known != UnknownKind {
 		return nil, Refusal(WrongState, "task %v is of kind %q, not %q", t.ID, known, kind)
@@ -276,6 +289,7 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 }
 
 func (op *Restart) start(m *Machine, h *Host) Outcome {
+	m.adopt(op.Task.ID)
 	t, _ := m.feed.Table().Get(op.Task.ID)
 	kind := cmp.Or(op.Kind, m.Kind(t.ID))
 	if kind != m.Kind(t.ID) {

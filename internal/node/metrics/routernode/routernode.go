@@ -50,5 +50,6 @@ func (n node) Report(s metrics.Sink) {
 	s.Counter("router_snapshots", "Whole tables fetched.", st.Snapshots)
 	s.Counter("router_feeds_lost", "Feeds that broke, fell silent or could not be opened.", st.SourcesLost)
 	s.Counter("router_detoured_changes", "Changes that came by way of a host, while the router was cut off from its sources.", st.Detoured)
+	s.Gauge("router_backup_age_seconds", "How long it is since the continuous backup was known to hold every commit.", st.BackupAge.Seconds())
 	s.Counter("router_save_failures", "Failures to save the table to disk.", st.SaveFailures)
 }

@@ -46,7 +46,8 @@ func (n node) Report(s metrics.Sink) {
 
 	c := st.Counts
 	s.Gauges("store_tasks", "Tasks by state.", "state",
-		map[string]float64{"running": float64(c.Tasks - c.LostTasks - c.Moves), "moving": float64(c.Moves), "lost": float64(c.LostTasks)})
+		map[string]float64{"running": float64(c.Tasks - c.LostTasks - c.UnknownTasks - c.Moves), "moving": float64(c.Moves),
+			"lost": float64(c.LostTasks), "unknown": float64(c.UnknownTasks)})
 	s.Gauges("store_hosts", "Hosts by state.", "state",
 		map[string]float64{"active": float64(c.Hosts - c.CordonedHosts - c.OffHosts), "cordoned": float64(c.CordonedHosts), "off": float64(c.OffHosts)})
 	s.Gauge("store_unreachable_hosts", "Hosts that are neither off nor drained, and do not answer the leader's datagrams.", float64(c.MissingHosts()))

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"unicode"
 	"unicode/utf8"
 
@@ -25,15 +24,11 @@ const (
 	revisionLeap = 1 << 28
 	idLeap       = 1 << 24
 	epochLeap    = 1 << 10
-	epochZero    = 1_700_000_000 // the second at which epochs would have reached 0
 	// An identifier every 16 µs is more than a store issues for long, and leaves half of them for 70 years.
 	idEvery = 16
 	// If the clock is behind the identifiers, they leap by up to idScatter more. That is a 256th of them.
 	idScatter = 1 << 40
 )
-
-// UnknownKind is the kind of a task that a router remembers and no host runs.
-const UnknownKind = "unknown"
 
 // Reconcile makes the state whole again from the staged findings. Every task gets one new version, where
 // its host says that it runs, and is lost if none does. Open moves and drains are dropped.
@@ -54,59 +49,9 @@ func (op *Reconcile) current(m *Machine) bool {
 	return m.recovery.base != 0 && op.Base == m.recovery.base && op.Pieces == len(m.recovery.staged)
 }
 
-func (op *Reconcile) apply(m *Machine, _ request) Outcome {
-	if !op.current(m) {
-		return outdated
-	}
-	whole, err := m.freeze().reconcile(m.logSize)
-	if err != nil {
-		return Refusal(WrongState, "%v", err)
-	}
-	*m = *whole
-	return Outcome{Status: Committed}
-}
+func (op *Reconcile) apply(m *Machine, _ request) Outcome { return m.remake(op) }
 
-// prepared is the machine that a Reconcile will make of the one with a digest.
-type prepared struct {
-	digest uint64
-	whole  atomic.Pointer[Machine]
-}
-
-// Prepare implements replica.Preparer, for an entry that ends a census, which takes time in proportion to the fleet.
-func (m *Machine) Prepare(entry []byte) (work func()) {
-	if !m.Rewound() || m.prepared != nil && m.prepared.digest == m.Digest() {
-		return nil
-	}
-	b, err := decodeBatch(entry)
-	if err != nil || !m.endsCensus(b) {
-		return nil
-	}
-	p, im, logSize := &prepared{digest: m.Digest()}, m.freeze(), m.logSize
-	m.prepared = p
-	return func() {
-		if whole, err := im.reconcile(logSize); err == nil { // or Apply meets the error again
-			p.whole.Store(whole)
-		}
-	}
-}
-
-func (m *Machine) endsCensus(b batch) bool {
-	if len(b.commands) != 1 || b.edition != m.edition {
-		return false
-	}
-	op, ok := b.commands[0].op.(*Reconcile)
-	return ok && op.current(m)
-}
-
-// takePrepared does the work of a batch's only command, if Prepare has. That may come before the batch advances the
-// clock, since a census neither reads the clock nor changes what the clock expires.
-func (m *Machine) takePrepared(b batch) bool {
-	if p := m.prepared; p != nil && p.digest == m.Digest() && p.whole.Load() != nil && m.endsCensus(b) {
-		*m = *p.whole.Load()
-		return true
-	}
-	return false
-}
+func (*Reconcile) remake(im *image, logSize int) (*Machine, error) { return im.reconcile(logSize) }
 
 // reconcile uses the image up.
 func (im *image) reconcile(logSize int) (*Machine, error) {
@@ -154,9 +99,6 @@ func noteOccupants(m *Machine) {
 		m.feed.SetOccupant(at, t)
 	}
 }
-
-// takesWork is false for a host that runs only its own program. It is given nothing, and that program could not dial under a cordon.
-func (h *Host) takesWork() bool { return !slices.Equal(h.Kinds, []string{wire.ProgramKind}) }
 
 // keepCordons cordons the hosts that a router saw cordoned. Unless it is sure to have seen all, any empty
 // host may have been drained.
@@ -269,7 +211,7 @@ func idAt(clock uint64) addr.ID {
 func (r *reconciler) image(im *image, named *names.Index) *image {
 	im.recent, im.moves, im.recovery = nil, nil, recovery{leastEpoch: r.dead.Epoch}
 	im.drains = slices.DeleteFunc(im.drains, func(d Drain) bool { return !d.Ended })
-	r.doubtOutcomes(im)
+	im.doubtOutcomes(r.old.recovery.sure)
 	r.span = feed.Span{After: r.latest.Revision, Before: r.dead.Version, Reach: r.reach()}
 	r.chooseHosts()
 	r.keepUncounted()
@@ -315,31 +257,6 @@ func (r *reconciler) findUnsettled(im *image) (all unsettledMoves) {
 		}
 	}
 	return all
-}
-
-// doubtOutcomes makes those of the entries that may never have committed unknown. A drain's is judged when it is read.
-func (r *reconciler) doubtOutcomes(im *image) {
-	sure := r.old.recovery.sure
-	if sure.account == "" {
-		return
-	}
-	drains := make(map[Key]bool, len(im.drains))
-	for i := range im.drains {
-		drains[im.drains[i].Key()] = true
-	}
-	unknown, c := TooLate, codec{}
-	codeOutcome(&c, &unknown)
-	var records paged[record]
-	for i := im.records.first; i < im.records.end; i++ {
-		rec := *im.records.at(i)
-		if rec.at >= sure.clock && !drains[rec.key] {
-			if o, _ := rec.decode(); rec.at > sure.clock || o.Revision > sure.revision { // rebuild checks those that stay
-				rec.outcome = string(c.out)
-			}
-		}
-		records.push(rec)
-	}
-	im.records = records
 }
 
 // chooseHosts leaves out the incarnations that are known to have been given up.

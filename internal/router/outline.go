@@ -1,7 +1,6 @@
 package router
 
 import (
-	"slices"
 	"time"
 
 	"perch.example/perch/addr"
@@ -23,19 +22,16 @@ type lead struct {
 	store wire.StoreID
 }
 
-// A sheet is the last answer to a census, and the hosts that it was about.
+// A sheet is the last outline that the router gave.
 type sheet struct {
 	*census.Sheet
-	about []addr.Locator
+	revision addr.Revision
+	digest   uint64
 }
 
 // answerCensus tells a store that has lost part of its history how far that history went, unless another is serving.
 func (c *Core) answerCensus(now time.Time, from addr.Locator, m *wire.Census) {
-	least := uint64(c.state.Revision()) + 1
-	if c.sheet != nil {
-		least = max(least, c.sheet.Base)
-	}
-	if m.Base < least {
+	if least := uint64(c.state.Revision()) + 1; m.Base < least {
 		c.sender.Send(from, &wire.Holdings{Base: least})
 		return
 	}
@@ -47,18 +43,12 @@ func (c *Core) answerCensus(now time.Time, from addr.Locator, m *wire.Census) {
 		c.sender.Send(from, wait)
 		return
 	}
-	switch {
-	case c.sheet != nil && c.sheet.Base == m.Base && slices.Equal(c.sheet.about, m.About):
-	case len(m.About) > 0:
-		c.sheet = &sheet{census.NewSheet(m.Base, census.Hearsay(c.state, m.About).Append(nil)), slices.Clone(m.About)}
-	default:
-		c.logger.Warn("the store has lost part of its history, and asks for this router's", "revision", c.state.Revision())
-		account := census.RouterOf(c.state)
-		account.AddNames(c.state)
-		account.Unproven = !c.identity.proven
-		c.sheet = &sheet{Sheet: census.NewSheet(m.Base, account.Append(nil))}
+	if c.sheet == nil || c.sheet.Base != m.Base || c.sheet.revision != c.state.Revision() {
+		outline := census.Outline(c.state)
+		outline.Unproven = !c.identity.proven
+		c.sheet = &sheet{census.NewSheet(m.Base, outline.Append(nil)), c.state.Revision(), c.state.Digest()}
 	}
 	page := c.sheet.Page(m.Offset)
-	page.Replicas = c.Replicas()
+	page.Replicas, page.Digest = c.Replicas(), c.sheet.digest
 	c.sender.Send(from, page)
 }

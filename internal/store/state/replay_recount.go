@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"net/netip"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -11,23 +10,6 @@ import (
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
-
-func uncounted(h *Host) Outcome {
-	if !h.Unreachable {
-		return Refusal(WrongState, "host %q has a task from a move that was open when the store was restored, and waits for that move's source; "+
-			"bring that back, or state that it is off", h.Name)
-	}
-	return Refusal(WrongState, "host %q has not answered since the store was restored, so what runs there is unknown; "+
-		"bring it back, or state that it is off", h.Name)
-}
-
-// Uncounted returns the hosts that have yet to answer the last census.
-func (m *Machine) Uncounted() (hosts []*Host) {
-	if m.uncounted > 0 {
-		hosts = slices.DeleteFunc(slices.Clone(m.hosts), func(h *Host) bool { return h.Uncounted == 0 })
-	}
-	return hosts
-}
 
 // FindHost is the leader's finding that a host runs which a census missed. The host becomes an uncounted one,
 // with no name and no tasks. It is cordoned, since it may have been drained.
@@ -47,7 +29,8 @@ func (op *FindHost) code(c *codec) {
 // Applies reports whether the command would change anything. A drain that has the address as an empty host must end first.
 func (op *FindHost) Applies(m *Machine) bool {
 	h := m.byName[op.Locator.String()]
-	return m.feed.MissedHost(op.Locator, op.Incarnation) && (h == nil || h.Off && len(h.drains) == 0) && !m.fleetFull(h) && !slices.Contains(m.feed.Routers(), op.Locator)
+	missed := op.Incarnation <= m.Revision() && m.feed.MissedHost(op.Locator, op.Incarnation)
+	return missed && (h == nil || h.Off && len(h.drains) == 0) && !m.fleetFull(h) && !slices.Contains(m.feed.Routers(), op.Locator)
 }
 
 func (op *FindHost) apply(m *Machine, _ request) Outcome {
@@ -137,9 +120,6 @@ func (op *Recount) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
-// nameless reports whether a census kept the host's tasks without knowing who it is.
-func (h *Host) nameless() bool { return h.Uncounted != 0 && h.Name == h.Locator.String() }
-
 // giveName tells an uncounted host who it is, unless one that has answered has that name. The backup's record of the name
 // is retired if it is off, and is nameless again if it is uncounted too.
 func (m *Machine) giveName(h *Host, name string) {
@@ -228,12 +208,6 @@ func (m *Machine) takeCopies(h *Host, incarnation uint64, copies []census.Copy) 
 	})
 }
 
-// outlivesAMove reports whether a copy is of a later life than one that is moving, which it can replace only after the move.
-func (m *Machine) outlivesAMove(c census.Copy) bool {
-	_, moving := m.feed.Move(c.ID)
-	return moving && c.Stage == census.Running && c.Epoch > m.mapping(c.ID).Epoch
-}
-
 // claim maps a task to a host that turns out to run it, unless the store has since given the task a later life, or
 // ended it, or has a counted host's word for the same life.
 func (m *Machine) claim(h *Host, c census.Copy) bool {
@@ -264,17 +238,6 @@ func (m *Machine) claim(h *Host, c census.Copy) bool {
 	return true
 }
 
-// MayClaim reports whether a task that is not mapped to a machine may yet turn out to be there, once its host is counted.
-func (m *Machine) MayClaim(machine netip.Addr, id addr.ID) bool {
-	t, status := m.feed.Table().Get(id)
-	holder, blind := m.byLocator[t.Locator], m.feed.BlindSpot()
-	open := m.feed.Table().Missing(id) || status == table.Present && t.Epoch < m.recovery.leastEpoch &&
-		(t.Locator == 0 || holder != nil && holder.Uncounted != 0 && t.Locator.AddrPort().Addr() != machine)
-	return open && blind.Before != 0 && !slices.ContainsFunc(m.hosts, func(h *Host) bool {
-		return h.Locator.AddrPort().Addr() == machine && h.Uncounted == 0 && !m.feed.MissedHost(h.Locator, uint64(blind.After)+1)
-	})
-}
-
 // loseUnseen loses the task of an uncounted host that is gone. Its copy there is fenced, if no other host can have the same
 // life, but not a later life on a host that has yet to be counted.
 func (m *Machine) loseUnseen(t addr.Mapping) addr.Mapping {
@@ -282,13 +245,4 @@ func (m *Machine) loseUnseen(t addr.Mapping) addr.Mapping {
 		return m.loseAt(t, t.Epoch+1)
 	}
 	return m.mislay(t)
-}
-
-// mislay loses a task that a host which has yet to be counted may be running. Its epoch rises only when it is
-// restarted or deleted, so until then nothing fences that copy, and its host can claim it.
-func (m *Machine) mislay(t addr.Mapping) addr.Mapping {
-	if m.feed.BlindSpot().Before == 0 || t.Epoch >= m.recovery.leastEpoch {
-		return m.lose(t)
-	}
-	return m.loseAt(t, t.Epoch)
 }

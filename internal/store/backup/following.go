@@ -1,0 +1,91 @@
+package backup
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math"
+	"time"
+
+	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/store/state"
+)
+
+const followMagic = "perchfollow" // as long as magic
+
+// Begin is Take for a file to which a Tail's frames can be added.
+func Begin(cluster string, now time.Time, m *state.Machine) func(io.Writer) error {
+	save := Take(cluster, now, m)
+	return func(w io.Writer) error {
+		if _, err := io.WriteString(w, followMagic); err != nil {
+			return err
+		}
+		if err := save(framer{w}); err != nil {
+			return err
+		}
+		_, err := w.Write(frame(nil))
+		return err
+	}
+}
+
+func frame(body []byte) []byte {
+	return packed.AppendChecksum(packed.AppendBlob(make([]byte, 0, len(body)+binary.MaxVarintLen32+crc32.Size), body))
+}
+
+type framer struct{ to io.Writer }
+
+func (f framer) Write(b []byte) (n int, err error) {
+	if len(b) > 0 {
+		_, err = f.to.Write(frame(b))
+	}
+	return len(b), err
+}
+
+func cutFrame(frames []byte) (body, rest []byte, ok bool) {
+	in := packed.NewReader(frames)
+	body = in.Blob()
+	if in.Bytes(crc32.Size); in.Err() != nil {
+		return nil, frames, false
+	}
+	end := len(frames) - in.Len()
+	if _, ok := packed.CutChecksum(frames[:end]); !ok {
+		return nil, frames, false
+	}
+	return body, frames[end:], true
+}
+
+func readFollowing(frames []byte) (*Backup, error) {
+	var saved []byte
+	body, frames, ok := cutFrame(frames)
+	for ; len(body) > 0; body, frames, ok = cutFrame(frames) {
+		saved = append(saved, body...)
+	}
+	if !ok {
+		return nil, errors.New("the backup is damaged or cut short: it fails its checksum")
+	}
+	b, err := readSaved(saved)
+	for body, frames, ok = cutFrame(frames); ok && err == nil; body, frames, ok = cutFrame(frames) {
+		err = b.replay(body)
+	}
+	if err != nil {
+		return nil, err
+	}
+	b.Ignored = len(frames)
+	return b, nil
+}
+
+func (b *Backup) replay(body []byte) error {
+	in := packed.NewReader(body)
+	taken, digest, entry := time.UnixMilli(int64(in.UpTo(math.MaxInt64))).UTC(), in.Uint(), in.Bytes(in.Len())
+	err, _ := b.Machine.Apply(0, entry).(error)
+	if err = cmp.Or(in.Finish(), err); err != nil {
+		return fmt.Errorf("the backup's entry after revision %d: %w", b.Machine.Revision(), err)
+	}
+	if b.Taken = taken; b.Machine.Digest() != digest {
+		return fmt.Errorf("the backup replays to digest %016x at revision %d, where the store had %016x", b.Machine.Digest(), b.Machine.Revision(), digest)
+	}
+	return nil
+}
