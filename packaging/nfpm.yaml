@@ -17,6 +17,8 @@ scripts:
   postremove: debian/postrm
 contents:
   - {src: perch, dst: /usr/bin/perch}
+  - {src: perch, dst: /usr/bin/perch-runc, type: symlink}
+  - {src: ../../bin/perch, dst: /usr/libexec/netavark/perch-netavark, type: symlink}
   - {src: etc/*.yaml, dst: /usr/share/perch/etc/}
   - {src: systemd/*.service, dst: /lib/systemd/system/}
   - {src: systemd/perch.slice, dst: /lib/systemd/system/}

@@ -7,10 +7,16 @@ import (
 	"perch.example/perch/harness/bench"
 	"perch.example/perch/internal/cli"
 	"perch.example/perch/internal/task/cni"
+	"perch.example/perch/internal/task/wrapper"
 )
 
 func main() {
-	if cni.Called() {
+	switch {
+	case wrapper.Called():
+		os.Exit(wrapper.Main())
+	case cni.CalledByNetavark():
+		os.Exit(cni.Netavark(os.Args[1:], os.Stdin, os.Stdout))
+	case cni.Called():
 		cni.Main()
 		return
 	}

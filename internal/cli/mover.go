@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/host"
 	"perch.example/perch/internal/task/criu"
+	"perch.example/perch/internal/task/engine"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
@@ -62,8 +63,22 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 		if err != nil {
 			return nil, fmt.Errorf("start the CRIU mover: %w", err)
 		}
-		return m, nil
+		return o.withEngines(n, dir, m)
 	default:
 		return mover.Socket(o.mover), nil
 	}
+}
+
+// withEngines adds the machine's container runtimes to the CRIU mover, for as long as this process lasts.
+func (o *moverOptions) withEngines(n node, dir string, inner mover.Mover) (mover.Mover, error) {
+	machine, err := netns.Open(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())))
+	if err != nil {
+		return nil, err
+	}
+	m := engine.NewMover(engine.Config{
+		Inner: inner, Machine: machine, LogDir: o.logDir, Start: supervisor.StartOrdinary, Logger: n.logger,
+		Store: engine.StoreOf(machine, n.cluster.Dir()),
+	})
+	go m.Tend(context.Background())
+	return m, nil
 }

@@ -173,7 +173,7 @@ func TestCRIURefusesAContainerWithAStoppedProcess(t *testing.T) {
 
 	// The first time it stops as late as it can, just before the pause.
 	plain := string(must(os.ReadFile(runc[0])))
-	late := fmt.Sprintf("\nif [ \"$5\" = pause ]; then kill -STOP %d; until grep -q stopped /proc/%[1]d/status; do :; done; fi\n", job)
+	late := fmt.Sprintf("\nif [ \"$1\" = pause ]; then kill -STOP %d; until grep -q stopped /proc/%[1]d/status; do :; done; fi\n", job)
 	for _, script := range []string{strings.Replace(plain, "\n", late, 1), plain} {
 		s.check(os.WriteFile(runc[0], []byte(script), 0o700))
 		s.aborts(s.tryMove(id, 1), "is stopped")
@@ -190,7 +190,7 @@ func TestCRIURefusesAContainerWhoseBundleWasEdited(t *testing.T) {
 	id, started, bundle := s.box(runc[0], "busybox", "sh", "-c", "busybox sleep 0.05; "+ticker) // files' times lag a little
 	config := filepath.Join(bundle, "config.json")
 	s.check(os.WriteFile(config, append(must(os.ReadFile(config)), '\n'), 0o600))
-	s.aborts(s.tryMove(id, 1), "has changed since")
+	s.aborts(s.tryMove(id, 1), "has been touched since")
 	s.ticks(started)
 }
 

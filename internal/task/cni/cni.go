@@ -1,5 +1,5 @@
 // Package cni is the plugin by which a container runtime makes a container's namespace a task. It
-// translates the CNI specification to package netns, and keeps no state of its own.
+// translates the CNI specification, and netavark's, to package netns, and keeps no state of its own.
 package cni
 
 import (
@@ -26,6 +26,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/transit"
 )
 
 const (
@@ -207,33 +208,48 @@ func (c *call) previous() (*current.Result, error) {
 }
 
 func (c *call) add(ctx context.Context) error {
+	result, err := c.attach(ctx)
+	if err != nil {
+		return err
+	}
+	return types.PrintResult(result, c.config.CNIVersion)
+}
+
+func (c *call) attach(ctx context.Context) (*current.Result, error) {
 	id, err := c.requested()
 	if err != nil {
-		return types.NewError(types.ErrInvalidNetworkConfig, "cannot use the requested address", err.Error())
+		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot use the requested address", err.Error())
 	}
 	result, err := c.previous()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if _, err := os.Stat(c.args.Netns); err != nil {
-		return types.NewError(types.ErrInvalidEnvironmentVariables, "CNI_NETNS names no namespace", err.Error())
+		return nil, types.NewError(types.ErrInvalidEnvironmentVariables, "CNI_NETNS names no namespace", err.Error())
 	}
 	// The library checks this too, but only once the harm is done.
 	if own, err := ns.CheckNetNS(c.args.Netns); err != nil {
-		return err
+		return nil, err
 	} else if own {
-		return types.NewError(types.ErrInvalidNetNS, "the machine's own namespace cannot be a task", "")
+		return nil, types.NewError(types.ErrInvalidNetNS, "the machine's own namespace cannot be a task", "")
 	}
 	a := netns.Attachment{ID: id, Namespace: c.args.Netns, Device: c.args.IfName, Network: c.config.Name, Container: c.args.ContainerID}
-	if id != 0 {
+	moving, err := transit.Machine.Admit(transit.Ref{Engine: transit.Podman, ID: a.Container})
+	if err != nil {
+		return nil, err
+	}
+	if moving != nil {
+		a.ID, a.Copy, a.LeastEpoch = moving.Task, moving.Token, moving.Epoch
+		a, err = c.machine.Claim(ctx, c.keys, a)
+	} else if id != 0 {
 		a, err = c.claim(ctx, a)
 	} else if a.Name, err = c.taskName(); err != nil {
-		return types.NewError(types.ErrInvalidNetworkConfig, "cannot name the task", err.Error())
+		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot name the task", err.Error())
 	} else {
 		a, err = c.machine.Allocate(ctx, c.keys, c.config.Host, a)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	mask := net.CIDRMask(addr.Prefix().Bits(), 128)
 	result.IPs = append(result.IPs, &current.IPConfig{
@@ -241,7 +257,7 @@ func (c *call) add(ctx context.Context) error {
 	})
 	result.Interfaces = append(result.Interfaces, &current.Interface{Name: a.Device, Mac: noMAC, Mtu: netns.MTU, Sandbox: a.Namespace})
 	result.DNS = c.dns(result.DNS)
-	return types.PrintResult(result, c.config.CNIVersion)
+	return result, nil
 }
 
 // claim borrows an address, for the copy that the caller names if it names one.

@@ -37,13 +37,13 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bin, dir := t.TempDir(), t.TempDir()
-			script := fmt.Sprintf("#!/bin/sh\ncase $5 in\nrestore) printf 77 >%q/pid; exit %d;;\ndelete) : >%q/deleted;;\nesac\n", dir, c.exit, dir)
+			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf 77 >%q/note.d/0/pid; exit %d;;\ndelete*) : >%q/deleted;;\nesac\n", dir, c.exit, dir)
 			if err := os.WriteFile(filepath.Join(bin, "runc"), []byte(script), 0o700); err != nil {
 				t.Fatal(err)
 			}
 			t.Setenv("PATH", bin)
 
-			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(dir, filepath.Join(dir, "disk"), filepath.Join(bin, "note"), "", nullStdio{})), `{"id": "web", "config": {"root": {"path": "/"}}}`
+			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(filepath.Join(dir, "note"), "", nullStdio{})), `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {}}}`
 			if err := container.PrepareRestore(t.Context(), mover.Task{}, strings.NewReader(preface)); err != nil {
 				t.Fatal(err)
 			}
@@ -64,9 +64,9 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 
 func TestRuncIsNotAskedToSetNetworkSysctls(t *testing.T) {
 	dir := t.TempDir()
-	preface := `{"id": "web", "config": {"root": {"path": "/"}, "linux": {"sysctl": {"net.core.somaxconn": "9", "net/ipv4/tcp_sack": "0", "kernel.msgmax": "9"}}}}`
-	must(NewContainer(dir, "", "", "", nullStdio{}).Adopt(t.Context(), mover.Task{}, []byte(preface)))
-	if config := string(must(os.ReadFile(filepath.Join(dir, "config.json")))); !strings.Contains(config, `"sysctl":{"kernel.msgmax":"9"}`) {
+	preface := `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {"sysctl": {"net.core.somaxconn": "9", "net/ipv4/tcp_sack": "0", "kernel.msgmax": "9"}}}}`
+	must(NewContainer(dir+"/note", "", nullStdio{}).Adopt(t.Context(), mover.Task{}, []byte(preface)))
+	if config := string(must(os.ReadFile(filepath.Join(dir, "note.d/0/config.json")))); !strings.Contains(config, `"sysctl":{"kernel.msgmax":"9"}`) {
 		t.Error("runc is given", config)
 	}
 }

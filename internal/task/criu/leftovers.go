@@ -1,22 +1,33 @@
 package criu
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
+
+	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/mover"
 )
 
 // This file finds what runc's checkpoint of a container would leave behind in silence.
 
 // checkOneTree fails if a paused container has a process that its first did not start, since only that one's are dumped.
-func (c *Container) checkOneTree() error {
-	var all []int
-	if err := c.ask(&all, "ps", "--format", "json", "--", c.id); err != nil {
+func (m *member) checkOneTree(ctx context.Context) error {
+	all, err := m.runtime.Client().Ps(ctx, m.ID)
+	if err != nil {
 		return err
 	}
-	dumped, err := tree(c.first)
+	dumped, err := tree(m.root)
 	if err != nil {
 		return err
 	}
@@ -33,9 +44,9 @@ func (c *Container) checkOneTree() error {
 	return nil
 }
 
-// input returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have
+// containerInput returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have
 // moved it to any descriptor, so only runc's note among the images tells.
-func (c *Container) input(images Images) (string, error) {
+func containerInput(images Images) (string, error) {
 	text, err := os.ReadFile(images.path("descriptors.json"))
 	if err != nil {
 		return "", err
@@ -45,4 +56,62 @@ func (c *Container) input(images Images) (string, error) {
 		return "", err
 	}
 	return names[0], nil
+}
+
+// checkSettled fails if a paused container was caught between a vfork and its exec, or with a process that is ending. CRIU
+// would wait in vain for such a process to stop.
+func checkSettled(root int) error {
+	const exiting, compareMemory = 0x4, 1 // PF_EXITING and KCMP_VM
+	return eachProcess(root, func(pid int, s status) error {
+		process, err := procfs.NewProc(pid)
+		var stat procfs.ProcStat
+		if err == nil {
+			stat, err = process.Stat()
+		}
+		if err != nil && !gone(err) {
+			return err
+		}
+		order, _, failure := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(stat.PPID), compareMemory, 0, 0, 0)
+		if err != nil || stat.Flags&exiting != 0 || failure == 0 && order == 0 {
+			return fmt.Errorf("process %q was starting or ending whenever the container was paused", s.name)
+		}
+		return nil
+	})
+}
+
+// checkOwnConnections fails if the calling thread's namespace has a connection through a second interface. The target's
+// may get the same address, and the connection would then be restored, only to be reset.
+func checkOwnConnections() error {
+	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) <= 2 {
+		return err
+	}
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		all, err := netlink.SocketDiagTCP(family)
+		if err != nil {
+			return err
+		}
+		for _, s := range all {
+			own, _ := netip.AddrFromSlice(s.ID.Source)
+			if s.INode != 0 && s.State != netlink.TCP_LISTEN && !own.Unmap().IsLoopback() && !addr.Prefix().Contains(own) {
+				return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", s.ID.Destination), Remedy: "close it", Passing: true}
+			}
+		}
+	}
+	return nil
+}
+
+// checkEmpty fails if a tree's pipe with a name has bytes to read.
+func checkEmpty(tree Tree, pipe string) error {
+	return eachDescriptor(tree, func(d descriptor) error {
+		if d.name != pipe {
+			return nil
+		}
+		return d.borrow(func(fd int) error {
+			unread, err := unix.IoctlGetInt(fd, unix.TIOCINQ)
+			if unread > 0 {
+				return errors.New("its unread input would be left behind")
+			}
+			return os.NewSyscallError("ioctl", err)
+		})
+	})
 }

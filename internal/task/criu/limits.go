@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -14,77 +15,55 @@ import (
 	"strings"
 	"time"
 
+	gorunc "github.com/containerd/go-runc"
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/mover"
 )
 
 // A container's config.json says how it was started. It may have been edited since, and `runc update` does not edit it.
 
-// checkUnedited fails if a container's configuration may have changed since its creation. Nothing tells what it said then.
-// If the file's times leave that open, agrees has the last word.
-func checkUnedited(config string, created time.Time, agrees func() error) error {
-	target, err := filepath.EvalSymlinks(config)
+// startingConfig returns the configuration that a container was started with. Unless perch-runc kept a copy or the bundle
+// is our own, nothing tells what a file said that has been touched since.
+func startingConfig(state *gorunc.Container, ownBundle bool) (*specs.Spec, error) {
+	records, err := wrapper.Records()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	at := func(t unix.StatxTimestamp) time.Time { return time.Unix(t.Sec, int64(t.Nsec)) }
-	for _, path := range []string{config, target} {
-		var file unix.Statx_t
-		if err := unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &file); err != nil {
-			return &fs.PathError{Op: "statx", Path: path, Err: err}
+	for _, r := range records {
+		if r.ID == state.ID && r.Root() == state.Pid {
+			return r.Config()
 		}
-		dir, err := os.Stat(filepath.Dir(path))
-		if err != nil {
-			return err
-		}
-		if !at(file.Ctime).After(created) {
-			continue
-		}
-		// A chmod or a hard link changes the ctime too, so it takes a second sign: of a write, a copy that kept its time, or a rename.
-		if at(file.Mtime).After(created) || at(file.Mtime).Before(at(file.Btime)) || dir.ModTime().After(created) {
-			return fmt.Errorf("by its times, %s has changed since the container was created, which could be restored with other settings; give each container a bundle of its own", config)
-		}
-		if err := agrees(); err != nil {
-			return fmt.Errorf("%s may have changed since the container was created: %w; give each container a bundle of its own", config, err)
+	}
+	config, err := runc.ReadConfig(state.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	runc.Anchor(config, state.Bundle)
+	if ownBundle {
+		return config, nil
+	}
+	return config, checkUntouched(filepath.Join(state.Bundle, runc.ConfigName), state.Created)
+}
+
+// checkUntouched goes by the one time of a file that cannot be set.
+func checkUntouched(config string, created time.Time) error {
+	for _, stat := range []func(string, *unix.Stat_t) error{unix.Lstat, unix.Stat} {
+		var file unix.Stat_t
+		if err := stat(config, &file); err != nil {
+			return &fs.PathError{Op: "stat", Path: config, Err: err}
+		} else if time.Unix(file.Ctim.Unix()).After(created) {
+			return mover.Obstacle{
+				Reason: config + " has been touched since the container was created, which could be restored with other settings",
+				Remedy: "start it with perch-runc, which keeps a copy", EvenCold: true,
+			}
 		}
 	}
 	return nil
-}
-
-// checkVolumes fails unless a running container has the files that a configuration binds, from its bundle in dir.
-func (b bundle) checkVolumes(pid int, dir string) error {
-	root, err := openRoot(pid)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = root.Close() }()
-	var later []string // each covers earlier mounts
-	mounts, _ := b.Config["mounts"].([]any)
-	for _, entry := range slices.Backward(mounts) {
-		mount, _ := entry.(map[string]any)
-		destination, source := destinationOf(mount), fmt.Sprint(mount["source"])
-		destination = cmp.Or(b.Links[destination], destination)
-		covered := slices.ContainsFunc(later, func(over string) bool { return strings.HasPrefix(destination+"/", over+"/") })
-		if later = append(later, destination); covered || !isBind(mount) {
-			continue
-		}
-		if !filepath.IsAbs(source) {
-			source = filepath.Join(dir, source)
-		}
-		named, err := os.Stat(source)
-		has, hasErr := os.Stat(ownLink(root) + destination)
-		if err := cmp.Or(err, hasErr); err != nil {
-			return err
-		} else if !os.SameFile(named, has) {
-			return fmt.Errorf("it names %s, which is not what the container has at %s", source, destination)
-		}
-	}
-	return nil
-}
-
-func isBind(mount map[string]any) bool {
-	options, _ := mount["options"].([]any)
-	return mount["type"] == "bind" || slices.Contains(options, "bind") || slices.Contains(options, "rbind")
 }
 
 // A limit is a file of a cgroup, in each version that has it, and its place among a configuration's resources.
@@ -164,15 +143,27 @@ func (s setting) read(dir string) (value string, unusual bool, err error) {
 
 // updateLimits gives a configuration the limits that a container has now.
 func (b bundle) updateLimits(pid int, id string) error {
-	linux := object(b.Config, "linux")
-	if path, _ := linux["cgroupsPath"].(string); path != "" {
+	if path := b.Config.Linux.CgroupsPath; path != "" {
 		id = path[strings.LastIndexAny(strings.TrimRight(path, "/"), "/:")+1:]
 	}
 	groups, err := findCgroups(pid, strings.TrimRight(id, "/"))
 	if err != nil {
 		return fmt.Errorf("find the container's cgroups: %w", err)
 	}
-	return groups.copyTo(object(linux, "resources"))
+	// The table of limits goes by the names that they have in JSON.
+	resources := map[string]any{}
+	if err := cmp.Or(convert(cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources)), &resources), groups.copyTo(resources)); err != nil {
+		return err
+	}
+	return convert(resources, &b.Config.Linux.Resources)
+}
+
+// convert keeps numbers as they are written, since limits take all 64 bits.
+func convert(from, to any) error {
+	text, err := json.Marshal(from)
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	return cmp.Or(err, decoder.Decode(to))
 }
 
 func (c cgroups) copyTo(resources map[string]any) error {

@@ -9,15 +9,14 @@ import (
 	"time"
 )
 
-func TestOnlyAnEditedConfigurationIsRefused(t *testing.T) {
+func TestATouchedConfigurationIsRefused(t *testing.T) {
 	const config, tick = "config.json", 25 * time.Millisecond // files' times lag by up to 10 ms
 	write := func() error { return os.WriteFile(config, []byte("{}"), 0o600) }
 	for name, c := range map[string]struct {
 		change  func() error
 		refused bool
 	}{
-		"chmod":     {func() error { return os.Chmod(config, 0o600) }, false},
-		"hard link": {func() error { return os.Link(config, filepath.Join(t.TempDir(), config)) }, false},
+		"chmod":     {func() error { return os.Chmod(config, 0o600) }, true},
 		"neighbour": {func() error { return os.WriteFile("pid", nil, 0o600) }, false},
 		"write":     {write, true},
 		"rename":    {func() error { return os.Rename("next", config) }, true},
@@ -29,30 +28,10 @@ func TestOnlyAnEditedConfigurationIsRefused(t *testing.T) {
 			created := time.Now()
 			time.Sleep(tick)
 			must(0, c.change())
-			if err := checkUnedited(config, created, func() error { return nil }); (err != nil) != c.refused {
+			if err := checkUntouched(config, created); (err != nil) != c.refused {
 				t.Errorf("got %v, want a refusal: %v", err, c.refused)
 			}
 		})
-	}
-}
-
-// By its times, a `cp -p` of a file that is younger than the configuration is a chmod.
-func TestAConfigurationWithALaterCtimeMustNameTheContainersVolumes(t *testing.T) {
-	dir := must(filepath.EvalSymlinks(t.TempDir()))
-	t.Chdir(dir)
-	must(0, errors.Join(os.Mkdir("own", 0o700), os.Mkdir("others", 0o700), os.WriteFile("config.json", nil, 0o600)))
-	created := time.Now()
-	time.Sleep(25 * time.Millisecond)
-	must(0, os.Chmod("config.json", 0o400))
-	for source, refused := range map[string]bool{"own": false, dir + "/own": false, "others": true, "missing": true} {
-		b := bundle{Config: map[string]any{"mounts": []any{
-			map[string]any{"destination": dir + "/own/covered", "type": "bind", "source": "others"},
-			map[string]any{"destination": dir + "/own", "type": "bind", "source": source},
-			map[string]any{"destination": dir + "/others", "type": "tmpfs"},
-		}}}
-		if err := checkUnedited("config.json", created, func() error { return b.checkVolumes(os.Getpid(), dir) }); (err != nil) != refused {
-			t.Errorf("%s: got %v, want a refusal: %v", source, err, refused)
-		}
 	}
 }
 

@@ -14,7 +14,10 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/runc"
 )
 
 // A restore removes whatever socket is at the path of each one that the task has bound, whoever is using it.
@@ -304,9 +307,7 @@ func (b *bundle) findLinks(pid int) error {
 	}
 	defer func() { _ = root.Close() }()
 	b.Links = map[string]string{}
-	mounts, _ := b.Config["mounts"].([]any)
-	for _, entry := range mounts {
-		mount, _ := entry.(map[string]any)
+	for _, mount := range b.Config.Mounts {
 		destination := destinationOf(mount)
 		switch resolved, err := resolveIn(root, destination); {
 		case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ENOTDIR): // a later mount covers it
@@ -319,9 +320,7 @@ func (b *bundle) findLinks(pid int) error {
 	return nil
 }
 
-func destinationOf(mount map[string]any) string {
-	return filepath.Join("/", fmt.Sprint(mount["destination"]))
-}
+func destinationOf(mount specs.Mount) string { return filepath.Join("/", mount.Destination) }
 
 // openIn follows a path's symbolic links as a process with that root would.
 func openIn(root *os.File, path string) (*os.File, error) {
@@ -349,11 +348,8 @@ func resolveIn(root *os.File, path string) (string, error) {
 
 // onMachine returns where the machine has a container's socket, or nothing if that is in a file system of its own.
 func (b bundle) onMachine(f socketFile) string {
-	root, _ := b.Config["root"].(map[string]any)
-	found := filepath.Join(fmt.Sprint(root["path"]), f.Resolved)
-	mounts, _ := b.Config["mounts"].([]any)
-	for _, entry := range mounts { // a later one covers an earlier
-		mount, _ := entry.(map[string]any)
+	found := filepath.Join(b.Config.Root.Path, f.Resolved)
+	for _, mount := range b.Config.Mounts { // a later one covers an earlier
 		destination := destinationOf(mount)
 		rest, below := strings.CutPrefix(f.Resolved, cmp.Or(b.Links[destination], destination)+"/")
 		if !below { // the destination may have the same symbolic link as the name
@@ -361,8 +357,8 @@ func (b bundle) onMachine(f socketFile) string {
 		}
 		switch {
 		case !below:
-		case isBind(mount):
-			found = filepath.Join(fmt.Sprint(mount["source"]), rest)
+		case runc.IsBind(mount):
+			found = filepath.Join(mount.Source, rest)
 		default:
 			found = ""
 		}

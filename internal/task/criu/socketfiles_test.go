@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/opencontainers/runtime-spec/specs-go"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -122,9 +124,9 @@ func TestAContainersSocketIsFoundBehindALinkedMount(t *testing.T) {
 	dir := must(filepath.EvalSymlinks(t.TempDir()))
 	t.Chdir(dir)
 	must(0, errors.Join(os.MkdirAll("run/db", 0o700), os.Mkdir("var", 0o700), os.Symlink("../run", "var/run")))
-	b := bundle{Config: map[string]any{"mounts": []any{
-		map[string]any{"destination": dir + "/covered", "type": "tmpfs"},
-		map[string]any{"destination": dir + "/var/run/db", "type": "bind", "source": "/srv/db"},
+	b := bundle{Config: &specs.Spec{Root: &specs.Root{}, Mounts: []specs.Mount{
+		{Destination: dir + "/covered", Type: "tmpfs"},
+		{Destination: dir + "/var/run/db", Type: "bind", Source: "/srv/db"},
 	}}}
 	must(0, b.findLinks(os.Getpid()))
 	if got := b.onMachine(socketFile{Path: dir + "/run/db/s", Resolved: dir + "/run/db/s"}); got != "/srv/db/s" {

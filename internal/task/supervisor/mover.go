@@ -6,12 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"log/slog"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -20,6 +20,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
 
@@ -108,10 +109,27 @@ func (m *Mover) call(t mover.Task, step func(mover.Mover) error) error {
 	if !absent(err) || t.Container == "" {
 		return err
 	}
-	if _, err := m.launch(spec{Kind: containerKind, Task: t}, onGoroutine, nil); err != nil {
+	enter, output := onGoroutine, (*os.File)(nil)
+	if t.Cold && t.NetNS != nil { // an abort may make it the container's parent
+		if output, err = m.openLog(t); err != nil {
+			return err
+		}
+		defer func() { _ = output.Close() }()
+		enter = t.Enter
+	}
+	if _, err := m.launch(spec{Kind: containerKind, Task: t}, enter, output); err != nil {
 		return err
 	}
 	return step(supervisorOf(t))
+}
+
+func (m *Mover) openLog(t mover.Task) (*os.File, error) {
+	return os.OpenFile(filepath.Join(m.logDir, t.ID.String()+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+}
+
+// StartOrdinary starts any command as a supervisor is started: without the agent's priority or cgroup. It closes its ExtraFiles.
+func StartOrdinary(cmd *exec.Cmd) error {
+	return onGoroutine(func() error { return startOrdinary(cmd) })
 }
 
 func onGoroutine(f func() error) error {
@@ -122,8 +140,6 @@ func onGoroutine(f func() error) error {
 
 // launch starts a supervisor that outlives the agent, from the thread that enter chooses.
 func (m *Mover) launch(s spec, enter func(func() error) error, output *os.File) (pid int, err error) {
-	// Machines that share a disk may share logDir too.
-	s.Disk = filepath.Join(m.logDir, fmt.Sprintf("%x-%08x.files", uint64(s.Task.ID), crc32.ChecksumIEEE([]byte(s.Task.Dir))))
 	if output != nil {
 		if s.Log, err = filepath.Abs(output.Name()); err != nil {
 			return 0, err
@@ -196,7 +212,13 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	if s.Kind != programKind && s.Kind != containerKind {
 		return fmt.Errorf("the source sent %.20q, so it does not have the CRIU mover", s.Kind)
 	}
-	output, err := os.OpenFile(filepath.Join(m.logDir, t.ID.String()+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o640)
+	if hasEngine(t) {
+		if _, err := m.launch(s, t.Enter, nil); err != nil {
+			return err
+		}
+		return supervisorOf(t).PrepareRestore(ctx, t, rest)
+	}
+	output, err := m.openLog(t)
 	if err != nil {
 		return err
 	}
@@ -225,8 +247,16 @@ func (m *Mover) Restore(ctx context.Context, t mover.Task, state io.Reader) erro
 	if err := supervisorOf(t).Restore(ctx, t, state); err != nil {
 		return err
 	}
-	m.watch(t)
+	if !hasEngine(t) {
+		m.watch(t)
+	}
 	return nil
+}
+
+// hasEngine reports whether a container runtime keeps an arriving task and its namespace. Its supervisor ends with the move.
+func hasEngine(t mover.Task) bool {
+	note, _ := transit.Machine.Get(t.Token) // the workload reports a failure
+	return note != nil
 }
 
 // Resume implements mover.Mover.

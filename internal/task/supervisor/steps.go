@@ -124,7 +124,7 @@ func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 			return err
 		}
 		s.held = true
-		if err := s.workload.Checkpoint(ctx, t, state); err != nil {
+		if err := s.workload.Checkpoint(ctx, t, state); err != nil || t.Cold {
 			return err
 		}
 		return s.mail.obstacle()
@@ -194,7 +194,7 @@ func (s steps) Discard(ctx context.Context, t mover.Task) error {
 	s.mu.Lock()
 	running, ours := !s.held && !isClosed(s.discarded), s.workload.Root() != 0
 	if c, ok := s.workload.Workload().(*criu.Container); ok && running && !ours {
-		c.Stop(StopGrace)
+		c.Terminate(ctx, t, StopGrace)
 	}
 	s.mu.Unlock()
 	if running && ours {

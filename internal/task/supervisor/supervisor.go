@@ -94,6 +94,7 @@ func Main(args []string) (code int, err error) {
 			s.mail.end(unix.SIGTERM)
 			startGrace()
 		case <-s.discarded:
+			s.collect() // which waits for a move's tidying
 			s.relay.wait()
 			s.reportMissed()
 			return s.exit(128 + int(unix.SIGKILL)), nil
@@ -170,7 +171,7 @@ func (s *supervisor) begin() error {
 		return fmt.Errorf("set up the task's mounts: %w", err)
 	}
 	if s.Kind == containerKind {
-		s.workload = s.pipeline(scratch, criu.NewContainer(scratch, s.Disk, containerNote(s.Task), s.Task.Container, &s.relay))
+		s.workload = s.pipeline(scratch, criu.NewContainer(containerNote(s.Task), s.Task.Container, &s.relay))
 		return errors.Join(criu.HideSettings(), adoptOrphans())
 	}
 	program := criu.NewProgram(&s.relay)

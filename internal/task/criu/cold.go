@@ -1,0 +1,68 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/moby/sys/signal"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/transit"
+	"perch.example/perch/mover"
+)
+
+// This file has the cold moves of containers that have no engine. Their annotations stand for an engine's labels.
+
+const stopSignalKey = "org.opencontainers.image.stopSignal"
+
+// Assess implements Assessor.
+func (c *Container) Assess(_ context.Context, _ []Tree, report *mover.Report) error {
+	var facts transit.Facts
+	for _, m := range c.members {
+		if m.record != nil {
+			return nil
+		}
+		_, timeout, err := m.stopping()
+		if err != nil {
+			return err
+		}
+		facts.Labels, facts.StopTimeout = append(facts.Labels, m.Config.Annotations), max(facts.StopTimeout, timeout)
+	}
+	report.Cold, report.ColdPolicy, report.StopTimeout = true, mover.ColdPolicy(facts.ColdPolicy()), facts.StopTimeout
+	return nil
+}
+
+func (m *member) stopping() (unix.Signal, time.Duration, error) {
+	sig, err := signal.ParseSignal(cmp.Or(m.Config.Annotations[stopSignalKey], "TERM"))
+	if err != nil {
+		return 0, 0, fmt.Errorf("%s: %w", stopSignalKey, err)
+	}
+	timeout, err := transit.StopTimeout(m.Config.Annotations)
+	return sig, timeout, err
+}
+
+// Stop implements Stopper. The supervisor is in the task's network namespace, and starts the containers there if the move aborts.
+func (c *Container) Stop(ctx context.Context, _ mover.Task) error {
+	if c.members[0].record != nil { // whose engine has stopped them, and would start them
+		return nil
+	}
+	ctx = context.WithoutCancel(ctx)
+	for i, m := range c.members {
+		m.home = filepath.Join(c.bundles(), fmt.Sprint(i))
+	}
+	c.root.Store(0) // since its end is not the task's
+	return c.each(func(m *member) error {
+		sig, timeout, err := m.stopping()
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(m.signal(ctx, sig, timeout), m.end(ctx)); err != nil {
+			return err
+		}
+		m.ours, m.root = false, 0
+		return m.adopt(m.bundle)
+	})
+}

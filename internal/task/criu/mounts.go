@@ -1,0 +1,70 @@
+package criu
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+
+	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/runc"
+)
+
+// Files lists all that the containers see of the machine's files. It follows Trees or Adopt.
+func (c *Container) Files() (all []files.Tree, err error) {
+	add := func(tree files.Tree) {
+		at := slices.IndexFunc(all, func(other files.Tree) bool { return other.Path == tree.Path && other.Kind == tree.Kind })
+		if at < 0 {
+			all = append(all, tree)
+		} else { // containers share it
+			all[at].ReadOnly = all[at].ReadOnly && tree.ReadOnly
+		}
+	}
+	for _, m := range c.members {
+		root, err := m.rootTree()
+		if err != nil {
+			return nil, err
+		}
+		add(root)
+		for _, mount := range m.Config.Mounts {
+			tree := files.Tree{Key: m.ID + ":" + mount.Destination, Path: mount.Source, Kind: files.Bind, ReadOnly: runc.IsReadOnly(mount)}
+			if slices.Contains(m.noted.Volumes, mount.Destination) {
+				tree.Kind = files.Volume
+			} else if slices.Contains(m.noted.Private, mount.Destination) {
+				tree.Kind = files.Own
+			}
+			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
+				add(tree)
+			}
+		}
+		if m.noted.Log != "" {
+			add(files.Tree{Key: m.ID + ":log", Path: m.noted.Log, Kind: files.Own})
+		}
+	}
+	return all, nil
+}
+
+func (m *member) rootTree() (files.Tree, error) {
+	root := files.Tree{Key: m.ID + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
+	if !m.noted.Layer {
+		return root, nil
+	}
+	root.Kind, root.ReadOnly = files.Own, false // unless it is an overlay, as under the drivers vfs and btrfs
+	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(root.Path))
+	if len(mounts) == 0 || mounts[0].FSType != "overlay" {
+		return root, err
+	}
+	for option := range strings.SplitSeq(mounts[0].VFSOptions, ",") {
+		if upper, found := strings.CutPrefix(option, "upperdir="); found && filepath.IsAbs(upper) {
+			root.Kind, root.Upper = files.Layer, upper
+		} else if found { // Podman mounts from its store if the list of layers would be too long
+			root.Kind, root.Upper = files.Layer, filepath.Join(root.Path, "../..", upper)
+		}
+	}
+	if root.Upper == "" {
+		return root, fmt.Errorf("the root of container %s has no writable layer", m.ID)
+	}
+	return root, nil
+}

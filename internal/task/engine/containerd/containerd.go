@@ -1,0 +1,214 @@
+// Package containerd copies containers from one machine's containerd to another's, through its API.
+package containerd
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/containerd/containerd/v2/client"
+	"github.com/containerd/containerd/v2/core/containers"
+	"github.com/containerd/containerd/v2/defaults"
+	"github.com/containerd/containerd/v2/pkg/cio"
+	"github.com/containerd/errdefs"
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/task/transit"
+	"perch.example/perch/internal/task/wrapper"
+)
+
+const (
+	// killPatience is how long a container may take to die.
+	killPatience = time.Minute
+	// restartLabel has containerd start a container by itself. Until one has arrived, it goes by heldRestartLabel.
+	restartLabel, heldRestartLabel = "containerd.io/restart.status", "perch.example/restart.status"
+)
+
+// An Engine is the machine's containerd.
+type Engine struct {
+	// LogDir takes the output of a container that wrote to its client, which stays behind.
+	LogDir string
+}
+
+// connect lends f a client in a note's namespace.
+func connect(n *transit.Note, f func(*client.Client) error) error {
+	address := cmp.Or(os.Getenv("CONTAINERD_ADDRESS"), defaults.DefaultAddress)
+	c, err := client.New(address, client.WithDefaultNamespace(n.Containers[0].Namespace))
+	if err == nil {
+		err = errors.Join(f(c), c.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("containerd: %w", err)
+	}
+	return nil
+}
+
+// each visits a note's containers at once. It passes over any that has gone, or is another with that id.
+func each(ctx context.Context, n *transit.Note, visit func(client.Container, map[string]string) error) error {
+	return connect(n, func(c *client.Client) error {
+		var jobs errgroup.Group
+		for _, noted := range n.Containers {
+			jobs.Go(func() error {
+				container, err := c.LoadContainer(ctx, noted.ID)
+				if err != nil {
+					return ignoreMissing(err)
+				}
+				info, err := container.Info(ctx, client.WithoutRefreshedMetadata)
+				if err != nil || info.Labels[transit.Label] != n.Token {
+					return err
+				}
+				return visit(container, info.Labels)
+			})
+		}
+		return jobs.Wait()
+	})
+}
+
+func ignoreMissing(err error) error {
+	if errdefs.IsNotFound(err) {
+		return nil
+	}
+	return err
+}
+
+// Describe implements engine.Engine.
+func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Facts, err error) {
+	err = connect(n, func(c *client.Client) error {
+		for i, noted := range n.Containers {
+			info, err := c.ContainerService().Get(ctx, noted.ID)
+			if err != nil {
+				return err
+			} else if keeper := otherKeeper(noted.Namespace, info); keeper != "" {
+				return fmt.Errorf("container %s belongs to %s, whose own records cannot be copied", noted.ID, keeper)
+			}
+			n.Containers[i].Layer = info.SnapshotKey != ""
+			timeout, err := transit.StopTimeout(info.Labels)
+			if err != nil {
+				return err
+			}
+			facts.Labels, facts.StopTimeout = append(facts.Labels, info.Labels), max(facts.StopTimeout, timeout)
+		}
+		return nil
+	})
+	return facts, err
+}
+
+// otherKeeper names a client of containerd that keeps more about a container than containerd does.
+func otherKeeper(namespace string, info containers.Container) string {
+	switch {
+	case info.Labels["io.cri-containerd.kind"] != "" || info.SandboxID != "":
+		return "Kubernetes"
+	case info.Labels["nerdctl/state-dir"] != "":
+		return "nerdctl"
+	case namespace == "moby":
+		return "Docker"
+	}
+	return ""
+}
+
+// Settle implements engine.Engine.
+func (Engine) Settle(ctx context.Context, n *transit.Note) error {
+	return each(ctx, n, func(c client.Container, labels map[string]string) (err error) {
+		if held := labels[heldRestartLabel]; held != "" {
+			_, err = c.SetLabels(ctx, map[string]string{restartLabel: held, heldRestartLabel: ""})
+		}
+		return err
+	})
+}
+
+// Exists implements engine.Engine.
+func (Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
+	found := errors.New("found")
+	err := each(ctx, n, func(client.Container, map[string]string) error { return found })
+	if errors.Is(err, found) {
+		return true, nil
+	}
+	return false, err
+}
+
+// Remove implements engine.Engine.
+func (Engine) Remove(ctx context.Context, n *transit.Note) error {
+	return each(ctx, n, func(c client.Container, _ map[string]string) error {
+		task, err := c.Task(ctx, nil)
+		if err == nil {
+			_, err = task.Delete(ctx, client.WithProcessKill)
+		}
+		if ignoreMissing(err) != nil {
+			return err
+		}
+		return c.Delete(ctx, client.WithSnapshotCleanup)
+	})
+}
+
+// Stop implements engine.Engine.
+func (Engine) Stop(ctx context.Context, n *transit.Note) error {
+	return each(ctx, n, func(c client.Container, labels map[string]string) error {
+		task, err := c.Task(ctx, nil)
+		if err != nil {
+			return err
+		}
+		timeout, err := transit.StopTimeout(labels)
+		if err != nil {
+			return err
+		}
+		// A container that has had its signal is of no more use, so it is seen to its end even if the move aborts.
+		lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout+killPatience)
+		defer cancel()
+		signal, err := client.GetStopSignal(ctx, c, syscall.SIGTERM)
+		if err != nil {
+			return err
+		}
+		exited, err := task.Wait(lasting)
+		if err := cmp.Or(err, ignoreMissing(task.Kill(lasting, signal))); err != nil {
+			return err
+		}
+		overdue := time.AfterFunc(timeout, func() { _ = task.Kill(lasting, syscall.SIGKILL, client.WithKillAll) }) // it may have just ended
+		defer overdue.Stop()
+		status := <-exited
+		return status.Error()
+	})
+}
+
+// Start implements engine.Engine.
+func (e Engine) Start(ctx context.Context, n *transit.Note) error {
+	return each(ctx, n, func(c client.Container, labels map[string]string) error {
+		if task, err := c.Task(ctx, nil); err == nil {
+			if status, err := task.Status(ctx); err != nil || status.Status == client.Running {
+				return err
+			} else if _, err := task.Delete(ctx, client.WithProcessKill); ignoreMissing(err) != nil {
+				return err
+			}
+		}
+		if n.Namespace != "" {
+			config, err := c.Spec(ctx)
+			if err := cmp.Or(err, runc.CheckConfig(config)); err != nil {
+				return err
+			}
+			runc.JoinNetwork(config, n.Namespace)
+			if err := c.Update(ctx, client.UpdateContainerOpts(client.WithSpec(config))); err != nil {
+				return err
+			}
+		}
+		io, err := e.newStdio(n, labels)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = io.Close() }()
+		task, err := c.NewTask(ctx, func(string) (cio.IO, error) { return io, nil })
+		if err != nil {
+			return err
+		}
+		record, err := wrapper.Find(transit.Ref{Engine: transit.Containerd, Namespace: n.Containers[0].Namespace, ID: c.ID()})
+		if err != nil {
+			return err
+		} else if n.Awaited() && !record.Waiting() { // it would run afresh
+			return fmt.Errorf("container %s got no stand-in", c.ID())
+		}
+		return task.Start(ctx)
+	})
+}

@@ -1,0 +1,88 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/transit"
+)
+
+// containerd leaves networks to its client, which stays behind. So this file takes that client's part.
+
+// namespacesDir is where `ip netns` looks.
+const namespacesDir = "/run/netns"
+
+// attachment returns that of a note's copy, or netns.ErrNotAttached.
+func (m *Mover) attachment(n *transit.Note) (netns.Attachment, error) {
+	a, err := m.Machine.Find(n.Task)
+	if err == nil && a.CopyToken() != n.Token {
+		err = netns.ErrNotAttached
+	}
+	return a, err
+}
+
+// allocate says whether the task ends with its attachment, if it has one.
+func (m *Mover) allocate(n *transit.Note, allocated bool) error {
+	a, err := m.attachment(n)
+	if err == nil && a.Allocated != allocated {
+		err = m.Machine.Update(a, func(a *netns.Attachment) { a.Allocated = allocated })
+	}
+	if errors.Is(err, netns.ErrNotAttached) {
+		return nil
+	}
+	return err
+}
+
+// saveWithNamespace saves a note, and gives containerd's containers a namespace if they have none.
+func (m *Mover) saveWithNamespace(n *transit.Note) error {
+	if n.Engine() != transit.Containerd {
+		return m.notes.Save(n)
+	}
+	if a, err := m.attachment(n); err == nil && a.Check() == nil {
+		return m.notes.Save(n)
+	} else if err == nil { // its path was a process's
+		if err := m.Machine.Remove(a); err != nil {
+			return err
+		}
+	}
+	n.Namespace = filepath.Join(namespacesDir, n.Token)
+	if err := errors.Join(m.notes.Save(n), unpin(n.Namespace), os.MkdirAll(namespacesDir, 0o755), os.WriteFile(n.Namespace, nil, 0)); err != nil {
+		return err
+	}
+	namespace, err := netns.Create()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(unix.Mount(netns.PathOf(namespace), n.Namespace, "", unix.MS_BIND, ""), namespace.Close()); err != nil {
+		return err
+	}
+	_, err = m.Machine.Attach(netns.Attachment{
+		ID: n.Task, Copy: n.Token, LeastEpoch: n.Epoch, Namespace: n.Namespace, Device: n.Device, Network: n.Network, Container: n.Attached,
+	})
+	return err
+}
+
+// removeNamespace removes one that is ours.
+func (m *Mover) removeNamespace(ctx context.Context, n *transit.Note) error {
+	if n.Namespace == "" {
+		return nil
+	}
+	a, err := m.attachment(n)
+	if err == nil {
+		err = m.Store.Detach(ctx, a)
+	}
+	if err != nil && !errors.Is(err, netns.ErrNotAttached) {
+		return err
+	}
+	return unpin(n.Namespace)
+}
+
+func unpin(path string) error {
+	_ = unix.Unmount(path, unix.MNT_DETACH) // if it is still mounted, the removal fails
+	return os.RemoveAll(path)
+}

@@ -1,0 +1,275 @@
+// Package podman copies containers from one machine's Podman to another's, through its command line.
+//
+// A container's record travels as Podman's own checkpoints carry it, so it keeps its id, name and every setting. The
+// checkpoint has no processes or files: perch-runc refuses the dump, and answers the restore with a stand-in.
+package podman
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/task/transit"
+	"perch.example/perch/internal/task/wrapper"
+)
+
+// An Engine is the machine's Podman. It runs one command, and returns its output.
+type Engine func(ctx context.Context, args ...string) ([]byte, error)
+
+func (e Engine) do(ctx context.Context, args ...string) error {
+	_, err := e(ctx, args...)
+	return err
+}
+
+// list returns the words that a command prints. Podman fails a listing if a container goes meanwhile, so it tries again.
+func (e Engine) list(ctx context.Context, args ...string) ([]string, error) {
+	out, err := e(ctx, args...)
+	for tries := 1; err != nil && ctx.Err() == nil && tries < listTries; tries++ {
+		out, err = e(ctx, args...)
+	}
+	return strings.Fields(string(out)), err
+}
+
+const listTries = 5
+
+// has reports whether there is a container, pod, volume, image or network with a name.
+func (e Engine) has(ctx context.Context, kind, name string) (bool, error) {
+	err := e.do(ctx, kind, "exists", "--", name)
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == 1 {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func inspect[T any](ctx context.Context, e Engine, kind string, names ...string) (all []T, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	out, err := e(ctx, append([]string{kind, "inspect", "--"}, names...)...)
+	if err != nil {
+		return nil, err
+	}
+	if strings.HasPrefix(string(out), "{") { // a pod, before Podman 5
+		out = fmt.Appendf(nil, "[%s]", out)
+	}
+	if err := json.Unmarshal(out, &all); err != nil || len(all) != len(names) {
+		return nil, errors.Join(fmt.Errorf("cannot read what Podman says of %s %q", kind, names), err)
+	}
+	return all, nil
+}
+
+type container struct {
+	ID, Name, Pod    string
+	Image, ImageName string
+	Rootfs           string // unless it has an image
+	StaticDir        string // its bundle
+	Path             string
+	Args             []string
+	IsInfra          bool
+	Dependencies     []string
+	Mounts           []mount
+	State            struct {
+		Status string
+		Pid    int
+	}
+	Config struct {
+		Labels      map[string]string
+		StopTimeout int
+	}
+	HostConfig struct {
+		AutoRemove bool
+		ShmSize    int64
+		LogConfig  struct{ Type, Path string }
+	}
+}
+
+type mount struct {
+	Type, Name, Source, Destination string
+	RW                              bool
+}
+
+// ids returns those of a note's containers, but for its pause container.
+func ids(n *transit.Note) (all []string) {
+	for _, c := range n.Containers {
+		if !c.Pause {
+			all = append(all, c.ID)
+		}
+	}
+	return all
+}
+
+func allIDs(n *transit.Note) (all []string) {
+	for _, c := range n.Containers {
+		all = append(all, c.ID)
+	}
+	return all
+}
+
+// Describe implements engine.Engine.
+func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Facts, err error) {
+	members, err := inspect[container](ctx, e, "container", allIDs(n)...)
+	if err != nil {
+		return facts, err
+	}
+	idle, err := e.idle(ctx)
+	if err != nil {
+		return facts, err
+	}
+	if n.Volumes, err = e.ownVolumes(ctx, members, idle); err != nil {
+		return facts, err
+	}
+	n.Pod = members[0].Pod
+	for i, c := range members {
+		record, err := wrapper.Find(n.Containers[i].Ref)
+		if err != nil {
+			return facts, err
+		}
+		config, err := record.Config()
+		if err := cmp.Or(err, c.obstacle(n, idle)); err != nil {
+			return facts, err
+		}
+		n.Containers[i] = c.describe(n, config)
+		if !c.IsInfra {
+			facts.Labels = append(facts.Labels, c.Config.Labels)
+			facts.StopTimeout = max(facts.StopTimeout, time.Duration(c.Config.StopTimeout)*time.Second)
+		}
+		if c.HostConfig.AutoRemove {
+			facts.Fleeting = c.Name
+		}
+	}
+	if n.Pod != "" && !members[0].IsInfra {
+		return facts, fmt.Errorf("container %s is in a pod that does not share its network", members[0].Name)
+	}
+	return facts, nil
+}
+
+// idle returns the containers that do not run, of which only Podman knows.
+func (e Engine) idle(ctx context.Context) (all []container, err error) {
+	args := []string{"ps", "--all", "--quiet", "--no-trunc"}
+	for _, status := range []string{"created", "initialized", "stopped", "exited"} {
+		args = append(args, "--filter", "status="+status)
+	}
+	for range listTries { // one may go between the two calls
+		var names []string
+		if names, err = e.list(ctx, args...); err != nil {
+			return nil, err
+		}
+		if all, err = inspect[container](ctx, e, "container", names...); err == nil {
+			break
+		}
+	}
+	return all, err
+}
+
+// obstacle returns what ties a container to this machine.
+func (c container) obstacle(n *transit.Note, idle []container) error {
+	if unit := c.Config.Labels["PODMAN_SYSTEMD_UNIT"]; unit != "" {
+		return fmt.Errorf("container %s belongs to the systemd unit %s, which would start it again here", c.Name, unit)
+	} else if c.Pod != n.Pod {
+		return fmt.Errorf("container %s shares its network with one of another pod", c.Name)
+	}
+	for _, id := range c.Dependencies {
+		if !slices.Contains(allIDs(n), id) {
+			return fmt.Errorf("container %s depends on container %.12s, which is not in its network namespace", c.Name, id)
+		}
+	}
+	for _, other := range idle {
+		if slices.Contains(other.Dependencies, c.ID) || c.Pod != "" && other.Pod == c.Pod {
+			return fmt.Errorf("container %s does not run, and would be left without %s; start or remove it", other.Name, c.Name)
+		}
+	}
+	return nil
+}
+
+// describe tells a container's mounts apart. Podman keeps a container's own files in directories that are named by its id.
+func (c container) describe(n *transit.Note, config *specs.Spec) transit.Container {
+	d := transit.Container{Ref: transit.Ref{Engine: transit.Podman, ID: c.ID}, Pause: c.IsInfra, Layer: c.Rootfs == ""}
+	for _, m := range config.Mounts {
+		if runc.IsBind(m) && isPrivate(n, m.Source) {
+			d.Private = append(d.Private, m.Destination)
+		}
+	}
+	for _, m := range c.Mounts {
+		if m.Type == "volume" && slices.ContainsFunc(n.Volumes, func(v transit.Volume) bool { return v.Name == m.Name }) {
+			d.Volumes = append(d.Volumes, m.Destination)
+		}
+	}
+	if log := c.HostConfig.LogConfig; log.Type == "k8s-file" && filepath.Dir(log.Path) == c.StaticDir {
+		d.Log = log.Path
+	}
+	return d
+}
+
+func isPrivate(n *transit.Note, path string) bool {
+	return slices.ContainsFunc(allIDs(n), func(id string) bool { return strings.Contains(filepath.Clean(path), "/"+id+"/userdata/") })
+}
+
+// Settle implements engine.Engine. Podman finds a container's cgroups by its process id. Version 4 can be told the true
+// one. Later ones keep the stand-in's.
+func (e Engine) Settle(ctx context.Context, n *transit.Note) error {
+	for _, c := range n.Containers {
+		record, err := wrapper.Find(c.Ref)
+		if errors.Is(err, fs.ErrNotExist) || err == nil && record.StandIn() == 0 {
+			continue
+		} else if err != nil {
+			return err
+		}
+		pids, err := e.list(ctx, "ps", "--sync", "--filter", "id="+c.ID, "--format", "{{.Pid}}")
+		if err == nil && slices.Contains(pids, fmt.Sprint(record.StandIn())) {
+			err = record.Mingle()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Exists implements engine.Engine.
+func (e Engine) Exists(ctx context.Context, n *transit.Note) (bool, error) {
+	for _, id := range allIDs(n) {
+		if found, err := e.has(ctx, "container", id); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
+}
+
+// Remove implements engine.Engine.
+func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
+	for _, id := range slices.Backward(ids(n)) {
+		if err := e.do(ctx, "rm", "--force", "--ignore", "--time", "0", id); err != nil {
+			return err
+		}
+	}
+	if n.Containers[0].Pause {
+		if err := e.removePod(ctx, n); err != nil {
+			return err
+		}
+	}
+	return e.removeVolumes(ctx, n)
+}
+
+// Stop implements engine.Engine.
+func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
+	if err := e.do(ctx, append([]string{"mount"}, ids(n)...)...); err != nil { // so that their roots stay mounted
+		return err
+	}
+	return e.do(ctx, append([]string{"stop"}, ids(n)...)...)
+}
+
+// Start implements engine.Engine.
+func (e Engine) Start(ctx context.Context, n *transit.Note) error {
+	return e.do(ctx, append([]string{"start"}, ids(n)...)...)
+}

@@ -1,0 +1,148 @@
+package podman
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/transit"
+)
+
+type volume struct {
+	Name, Driver, Mountpoint, CreatedAt string
+	Labels, Options                     map[string]string
+	Anonymous                           bool
+}
+
+func volumeNames(n *transit.Note) (names []string) {
+	for _, v := range n.Volumes {
+		names = append(names, v.Name)
+	}
+	return names
+}
+
+func volumesOf(containers []container) (names []string) {
+	for _, c := range containers {
+		for _, m := range c.Mounts {
+			if m.Type == "volume" && !slices.Contains(names, m.Name) {
+				names = append(names, m.Name)
+			}
+		}
+	}
+	return names
+}
+
+// ownVolumes returns those that go with a task: plain directories of this machine. It fails if another container has one
+// of them too, since the two would part ways.
+func (e Engine) ownVolumes(ctx context.Context, members, idle []container) (own []transit.Volume, err error) {
+	volumes, err := inspect[volume](ctx, e, "volume", volumesOf(members)...)
+	for _, v := range volumes {
+		if v.Driver != "local" || v.Options["device"] != "" && v.Options["type"] != "tmpfs" {
+			continue
+		}
+		if user := v.userAmong(idle); user != "" { // the copying of files finds those that run
+			return nil, fmt.Errorf("container %s has the volume %s too, and would be left with a stale copy", user, v.Name)
+		}
+		own = append(own, transit.Volume{Name: v.Name, Created: v.CreatedAt})
+	}
+	return own, err
+}
+
+// userAmong names a container that mounts any of a volume, by its name or by a path.
+func (v volume) userAmong(containers []container) string {
+	dir := resolve(v.Mountpoint)
+	for _, c := range containers {
+		for _, m := range c.Mounts {
+			if m.Type == "volume" && m.Name == v.Name || m.Type == "bind" && strings.HasPrefix(resolve(m.Source)+"/", filepath.Dir(dir)+"/") {
+				return c.Name
+			}
+		}
+	}
+	return ""
+}
+
+func resolve(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		return target
+	}
+	return path
+}
+
+// createVolume leaves an anonymous one to the restore, which alone can make it so.
+func (e Engine) createVolume(ctx context.Context, v volume, token string) error {
+	if v.Anonymous {
+		return nil
+	}
+	args := append([]string{"volume", "create"}, labelFlags(v.Labels, token)...)
+	for _, key := range []string{"type", "device", "o"} { // Podman derives the others from these
+		if value := v.Options[key]; value != "" {
+			args = append(args, fmt.Sprintf("--opt=%s=%s", key, value))
+		}
+	}
+	return e.do(ctx, append(args, v.Name)...)
+}
+
+// keepAnonymous returns a container's record with its anonymous volumes marked, since they have names by now.
+func keepAnonymous(dump map[string]json.RawMessage, volumes []volume) (_ []byte, err error) {
+	const key = "namedVolumes"
+	var mounts []map[string]any
+	if dump[key] == nil {
+		return json.Marshal(dump)
+	} else if err := json.Unmarshal(dump[key], &mounts); err != nil {
+		return nil, err
+	}
+	for _, m := range mounts {
+		if slices.ContainsFunc(volumes, func(v volume) bool { return v.Anonymous && m["volumeName"] == v.Name }) {
+			m["setAnonymous"] = true
+		}
+	}
+	if dump[key], err = json.Marshal(mounts); err != nil {
+		return nil, err
+	}
+	return json.Marshal(dump)
+}
+
+func labelFlags(labels map[string]string, token string) (flags []string) {
+	for key, value := range labels {
+		if key != transit.Label {
+			flags = append(flags, "--label="+key+"="+value)
+		}
+	}
+	return append(flags, "--label="+transit.Label+"="+token)
+}
+
+// removeVolumes spares one that has taken the name of the note's, and one that another has begun to use.
+func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
+	if len(n.Volumes) == 0 {
+		return nil
+	}
+	idle, err := e.idle(ctx)
+	if err != nil {
+		return err
+	}
+	for _, noted := range n.Volumes {
+		found, err := inspect[volume](ctx, e, "volume", noted.Name)
+		if err != nil {
+			if exists, unknown := e.has(ctx, "volume", noted.Name); exists || unknown != nil {
+				return err
+			}
+			continue
+		}
+		v := found[0]
+		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(idle) != "" {
+			continue
+		}
+		user, err := files.UsedByOthers(v.Mountpoint)
+		if err == nil && user == "" {
+			err = e.do(ctx, "volume", "rm", v.Name)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

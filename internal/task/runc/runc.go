@@ -1,0 +1,163 @@
+// Package runc calls runc, from version 1.1 on, and makes up for what its versions leave CRIU to get wrong.
+package runc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+
+	gorunc "github.com/containerd/go-runc"
+	"github.com/opencontainers/runtime-spec/specs-go"
+)
+
+// ConfigName is that of a bundle's configuration.
+const ConfigName = "config.json"
+
+// A Runtime is a runc, with the flags that all calls for a container must have.
+type Runtime struct {
+	Path    string `json:"path"`
+	Root    string `json:"root,omitempty"`
+	Systemd bool   `json:"systemd,omitempty"`
+}
+
+// Default is the runtime of a container that has no engine.
+var Default = Runtime{Path: "runc"}
+
+// Client makes the calls that need no descriptors.
+func (r Runtime) Client() *gorunc.Runc {
+	return &gorunc.Runc{Command: r.Path, Root: r.Root, SystemdCgroup: r.Systemd}
+}
+
+// Command returns a call whose complaints go to a file, because a container that it starts keeps its output.
+func (r Runtime) Command(log string, args ...string) *exec.Cmd {
+	flags := []string{"--log", log, "--log-format", "json"}
+	if r.Root != "" {
+		flags = append(flags, "--root", r.Root)
+	}
+	if r.Systemd {
+		flags = append(flags, "--systemd-cgroup")
+	}
+	return exec.Command(r.Path, append(flags, args...)...)
+}
+
+// Detached returns a Command whose verb, with its flags, leaves a container running.
+func (r Runtime) Detached(log, id, bundle, pidFile string, verb []string) *exec.Cmd {
+	return r.Command(log, slices.Concat(verb, []string{"--detach", "--bundle", bundle, "--pid-file", pidFile, "--", id})...)
+}
+
+// A Complaint is a line of runc's log.
+type Complaint struct {
+	Level   string `json:"level"`
+	Message string `json:"msg"`
+}
+
+// Explain replaces the failure of a Command with what its log says.
+func Explain(err error, log string) error {
+	if err == nil {
+		return nil
+	}
+	text, _ := os.ReadFile(log) // err stands without it
+	for line := range bytes.Lines(text) {
+		var c Complaint
+		if json.Unmarshal(line, &c) == nil && c.Level == "error" {
+			err = errors.New(c.Message)
+		}
+	}
+	return fmt.Errorf("runc: %w", err)
+}
+
+// SkipInFlight returns the flag that leaves unaccepted connections to the agents. A runc that has it overrides CRIU's setting.
+func (r Runtime) SkipInFlight() []string {
+	const flag = "--tcp-skip-in-flight"
+	help, _ := exec.Command(r.Path, "help", "checkpoint", "-").CombinedOutput() // a runc that cannot run fails the dump too
+	if bytes.Contains(help, []byte(flag)) {
+		return []string{flag}
+	}
+	return nil
+}
+
+// ReadConfig reads a bundle's configuration.
+func ReadConfig(bundle string) (*specs.Spec, error) {
+	path, config := filepath.Join(bundle, ConfigName), new(specs.Spec)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(json.Unmarshal(text, config), CheckConfig(config)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// CheckConfig fails unless a configuration has the parts that every container's has.
+func CheckConfig(config *specs.Spec) error {
+	if config == nil || config.Root == nil || config.Process == nil || config.Linux == nil {
+		return errors.New("the container's configuration lacks root, process or linux")
+	}
+	return nil
+}
+
+// WriteConfig replaces a bundle's configuration.
+func WriteConfig(bundle string, config *specs.Spec) error {
+	text, err := json.Marshal(config)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(bundle, ConfigName)
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// Anchor makes a configuration's paths absolute, so that it serves in another bundle than its own.
+func Anchor(config *specs.Spec, bundle string) {
+	anchor := func(path *string) {
+		if !filepath.IsAbs(*path) {
+			*path = filepath.Join(bundle, *path)
+		}
+	}
+	anchor(&config.Root.Path)
+	for i, m := range config.Mounts {
+		if IsBind(m) {
+			anchor(&config.Mounts[i].Source)
+		}
+	}
+}
+
+// IsBind reports whether a mount's source is a path of the machine.
+func IsBind(m specs.Mount) bool {
+	return m.Type == "bind" || slices.Contains(m.Options, "bind") || slices.Contains(m.Options, "rbind")
+}
+
+// Namespace returns a configuration's entry for a kind of namespace, or nil if the container has the machine's.
+func Namespace(config *specs.Spec, kind specs.LinuxNamespaceType) *specs.LinuxNamespace {
+	for i, n := range config.Linux.Namespaces {
+		if n.Type == kind {
+			return &config.Linux.Namespaces[i]
+		}
+	}
+	return nil
+}
+
+// JoinNetwork has a container use the network namespace at a path.
+func JoinNetwork(config *specs.Spec, path string) {
+	if n := Namespace(config, specs.NetworkNamespace); n != nil {
+		n.Path = path
+	}
+}
+
+// Delete kills a container, if there is one, and removes runc's state of it.
+func (r Runtime) Delete(ctx context.Context, id string) error {
+	force := &gorunc.DeleteOpts{Force: true}
+	if r.Client().Delete(ctx, id, force) == nil {
+		return nil
+	}
+	return r.Client().Delete(ctx, id, force) // whoever saw it die may have been deleting it too
+}

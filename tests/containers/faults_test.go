@@ -1,0 +1,156 @@
+package containers
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+)
+
+// hold has a program of the machine's wait once it has made a call with some words, until release. reached waits for that.
+func (m *machine) hold(program, words string) (reached, release func()) {
+	m.write("holding", "")
+	m.write("script", `#!/bin/sh
+		case "$*" in *%q*) ;; *) exec %[2]q "$@";; esac
+		%[2]q "$@"; code=$?; : >%[3]s/held; while [ -e %[3]s/holding ]; do /bin/sleep 0.02; done; exit $code`, words, must(exec.LookPath(program)), m.disk)
+	// A file that this process has written may still be open in another test's fork, and then cannot run.
+	m.run("sh", "-ec", `install "$0/script" "$0/next"; rm -f "$0/held"; mv "$0/next" "$0/bin/$1"`, m.disk, program)
+	return func() {
+			m.Helper()
+			m.eventually(program+" has been called", func() bool { return must(filepath.Glob(m.path("held"))) != nil })
+		}, func() {
+			m.check(os.Remove(m.path("holding")))
+		}
+}
+
+// beginMove returns a function that waits for the move's result.
+func (s *site) beginMove(id addr.ID, to *machine) func() error {
+	result := make(chan error, 1)
+	go func() { result <- s.moveFirmly(id, to) }()
+	return func() error { return <-result }
+}
+
+func (m *machine) restartAgent() {
+	m.kill(agentWords)
+	m.startAgent()
+	m.awaitAgent()
+}
+
+func TestATargetThatLosesPowerNeverStartsItsEmptyCopy(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun("--restart", "always")
+	sh := s.dial(id, 7)
+	sh.tally()
+	created, release := s.b.hold("podman", "container restore")
+	result := s.beginMove(id, s.b)
+	created()
+	s.b.cutPower()
+	release()
+	s.b.bootWithoutAgent()
+	_, err := s.b.try("podman", "start", "web") // as Podman's own unit does
+	s.refused(err, "stopped in mid-move")
+
+	s.b.startAgent()
+	if result() == nil { // the move was asked for again
+		s.move(id, s.a)
+	}
+	s.b.awaitEmpty()
+	sh.tally()
+	s.equal("its starts", sh.ask("$(cat /data/life)"), "start")
+}
+
+func TestASourceThatLosesPowerKeepsTheOnlyCopy(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun()
+	s.dial(id, 7).tally()
+	dumped, release := s.a.hold("runc", "--leave-running --image-path")
+	s.beginMove(id, s.b)
+	dumped()
+	s.a.cutPower()
+	release()
+	s.a.bootWithoutAgent()
+	_, err := s.a.try("podman", "start", "web")
+	s.refused(err, "stopped in mid-move")
+
+	s.a.startAgent()
+	s.awaitState(id, client.TaskLost)
+	s.a.run("rm", regexp.MustCompile(`/var/lib/\S+\.json`).FindString(err.Error()))
+	s.a.run("podman", "start", "web")
+	s.equal("its files", s.dial(s.a.addressOf("web"), 7).ask("$(cat /tally /data/tally)"), "1 1")
+}
+
+func TestAContainerOutlivesWhateverDiesAtItsTarget(t *testing.T) {
+	s := newContainerdSite(t)
+	id := s.a.attach()
+	s.a.ctrRun("web", server(7))
+	sh := s.dial(id, 7)
+	for _, crash := range []func(){s.b.restartAgent, func() { s.b.kill("perch supervise") }, func() { s.b.kill(standInWords) }} {
+		restored, release := s.b.hold("runc", "restore --image-path")
+		result := s.beginMove(id, s.b)
+		restored()
+		crash()
+		release()
+		if result() == nil { // the move was asked for again
+			s.move(id, s.a)
+		}
+		sh.tally()
+		s.b.awaitEmpty()
+	}
+}
+
+func TestTheSourceIsClearedOnceItsContainerdIsBack(t *testing.T) {
+	s := newContainerdSite(t)
+	a, id := s.a, s.a.attach()
+	a.ctrRun("web", server(7))
+	sh := s.dial(id, 7)
+	sh.tally()
+	for s.task(id).Host != s.b.name { // or a busy machine has aborted the move
+		dumped, release := a.hold("runc", "--leave-running --image-path")
+		result := s.beginMove(id, s.b)
+		dumped()
+		a.kill(containerdWords)
+		release()
+		if result() != nil {
+			a.startContainerd()
+		}
+	}
+	sh.tally()
+	a.kill(agentWords)
+	a.startContainerd()
+	a.run("ip", "netns", "delete", "web")
+	a.run("runc", "--root", "/run/containerd/runc/default", "delete", "--force", "web") // unless the agent came first
+	_, _ = a.try("ctr", "task", "delete", "--force", "web")
+	_, err := a.try("ctr", "task", "start", "--detach", "--null-io", "web")
+	s.refused(err, "task "+id.String())
+
+	a.startAgent()
+	a.awaitEmpty()
+	s.equal("the source's containers", a.run("ctr", "container", "list", "--quiet"), "")
+	sh.tally()
+}
+
+func TestNothingOfAnothersIsTakenOrLeftBehind(t *testing.T) {
+	s := newPodmanSite(t)
+	a, b, id := s.a, s.b, s.a.podmanRun()
+	sh := s.dial(id, 7)
+	for _, c := range []struct {
+		on                   *machine
+		create, reason, undo string
+	}{
+		{b, "volume create data", "already has a volume data", "volume rm data"},
+		{b, "create --name web IMAGE sh", "already has a container web", "rm web"},
+		{a, "create --name other --volume /var/lib/containers/storage/volumes/data/_data:/v IMAGE sh", "has the volume data too", "rm other"},
+		{a, "create --name other --network container:web IMAGE sh", "would be left without web", "rm other"},
+		{a, "--runtime plain run --detach --name other --network container:web IMAGE sleep 9999", "cannot move with it", "rm --force --time 0 other"},
+	} {
+		c.on.run(strings.Fields("podman " + strings.Replace(c.create, "IMAGE", s.image, 1))...)
+		s.refused(s.moveFirmly(id, b), c.reason)
+		sh.tally()
+		c.on.run(strings.Fields("podman " + c.undo)...)
+	}
+}
