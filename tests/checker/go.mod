@@ -1,6 +1,6 @@
 module perch.example/checker
 
-go 1.26.0
+go 1.26.3
 
 require (
 	connectrpc.com/connect v1.21.1
