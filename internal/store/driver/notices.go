@@ -18,8 +18,9 @@ const reviewCost = 10 * time.Microsecond
 // A notifier holds back the calls that take a name from a task, or remove a router that may be running, until the routers
 // have notice. Routers answer for names with nobody in reach, and could otherwise give a former holder for ever.
 type notifier struct {
-	noticed     []*noticedCall // oldest first
-	setting     bool           // a SetNotices is with the log
+	noticed     []*noticedCall        // oldest first
+	setting     bool                  // a SetNotices is with the log
+	named       map[addr.Locator]bool // the routers that rejoining hosts have
 	nextReview  time.Time
 	reviewTimer timer.Timer
 }
@@ -151,4 +152,28 @@ func (l *leader) abandonNoticed(now time.Time) {
 			l.finish(now, c.call, state.Outcome{}, replica.ErrNotLeader)
 		}
 	}
+}
+
+// listNamed registers the routers that a rejoining host knows from a lost history. One that is cut off would otherwise
+// get no notice, and go on giving old names.
+func (l *leader) listNamed(routers []addr.Locator) {
+	if l.named == nil {
+		l.named = make(map[addr.Locator]bool)
+	}
+	for _, at := range routers {
+		if l.named[at] || len(l.named) >= 2*state.MaxRouters {
+			continue
+		}
+		l.named[at] = true
+		cmd, err := state.NewCommand(state.Key{}, &state.SetRouter{Locator: at})
+		if err == nil && !slices.Contains(l.m.Feed().Routers(), at) && !l.wasRemoved(at) {
+			l.enqueue(proposal{cmd: cmd, done: func(time.Time, state.Outcome, error) {}})
+		}
+	}
+}
+
+func (l *leader) wasRemoved(router addr.Locator) bool {
+	log := l.m.Log()
+	changes, _ := log.Read(nil, log.Base(), int(log.Last()-log.Base()))
+	return slices.ContainsFunc(changes, func(c feed.Change) bool { return c.Kind == feed.RouterRemoved && c.Locator == router })
 }

@@ -113,6 +113,7 @@ func (l *leader) hearHoldings(now time.Time, from addr.Locator, m *wire.Holdings
 	case m.Incarnation != j.incarnation:
 		j.incarnation = m.Incarnation
 		l.invite(now, m.Routers)
+		l.listNamed(m.Routers)
 		l.askHost(now, j, h)
 	}
 }
