@@ -3,6 +3,7 @@ package criu
 import (
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 
 	"perch.example/perch/mover"
@@ -94,6 +95,9 @@ func withRemedy(err error, remedy string) mover.Obstacle {
 // failures runs the checks of a moment, and gives each that fails.
 func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq[mover.Obstacle] {
 	return func(yield func(mover.Obstacle) bool) {
+		if now == running {
+			trees = listed(trees)
+		}
 		for _, c := range checks {
 			if c.at&now == 0 {
 				continue
@@ -118,4 +122,15 @@ func (p *Pipeline) check(t mover.Task, now moment) error {
 		return err
 	}
 	return nil
+}
+
+// listed returns running trees with their processes as of now, since one list serves all the checks.
+func listed(trees []Tree) []Tree {
+	trees = slices.Clone(trees)
+	for i := range trees {
+		if trees[i].settle() != nil {
+			trees[i].still = nil // the checks meet that failure themselves
+		}
+	}
+	return trees
 }

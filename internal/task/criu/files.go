@@ -25,11 +25,12 @@ func (c *fileCarrier) taskOf(trees []Tree) (files.Task, error) {
 	task, err := c.task()
 	task.Processes = func() (all []int, err error) {
 		for _, t := range trees {
-			pids, err := tree(t.Root)
-			if err != nil {
+			if err := t.eachProcess(func(pid int, _ status) error {
+				all = append(all, pid)
+				return nil
+			}); err != nil {
 				return nil, err
 			}
-			all = append(all, pids...)
 		}
 		return all, nil
 	}

@@ -93,7 +93,7 @@ func checkNoLease(tree Tree) error {
 
 // checkLimitsReadable fails if CRIU could not read the limits of a process, as for another user's.
 func checkLimitsReadable(tree Tree) error {
-	return eachProcess(tree.Root, func(pid int, s status) error {
+	return tree.eachProcess(func(pid int, s status) error {
 		if errors.Is(unix.Prlimit(pid, unix.RLIMIT_NOFILE, nil, new(unix.Rlimit)), unix.EPERM) {
 			return fmt.Errorf("process %q is not root's, and CRIU needs CAP_SYS_RESOURCE to dump it", s.name)
 		}

@@ -123,7 +123,7 @@ type process struct {
 	status
 }
 
-// settle notes the processes of a tree that cannot run.
+// settle notes a tree's processes, for eachProcess to go by.
 func (t *Tree) settle() error {
 	t.still = nil
 	return eachProcess(t.Root, func(pid int, s status) error {
