@@ -60,6 +60,7 @@ type Status struct {
 	Census    *Census // nil unless the store has lost part of its history
 
 	DrainStatus
+	Versions Versions
 
 	Tasks, LostTasks               int
 	Hosts, CordonedHosts, OffHosts int
@@ -103,8 +104,8 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 		}),
 		Moves:     each(s.Moves, openMoveFrom),
 		OpenMoves: int(s.OpenMoves), Census: censusFrom(s.Census),
-		DrainStatus: drainStatusFrom(s),
-		Tasks:       int(s.Tasks), LostTasks: int(s.LostTasks),
+		DrainStatus: drainStatusFrom(s), Versions: versionsFrom(s.Versions),
+		Tasks: int(s.Tasks), LostTasks: int(s.LostTasks),
 		Hosts: int(s.Hosts), CordonedHosts: int(s.CordonedHosts), OffHosts: int(s.OffHosts),
 		UnreachableHosts: int(s.UnreachableHosts), Unreachable: s.Unreachable,
 	}, nil

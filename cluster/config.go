@@ -60,7 +60,7 @@ func formatKeys(keys []Key, retired ...Key) []byte {
 	text := fmt.Appendf(nil, "# Nodes send with the first key and accept them all.\nversion: %d\nkeys:\n", formatVersion)
 	for i, key := range slices.Concat(keys, retired) {
 		if i == len(keys) {
-			text = append(text, "# Routers use these only to fence a host that was away while they were replaced.\nretired:\n"...)
+			text = append(text, "# Replicas and routers use these only to fence a host that was away while they were replaced.\nretired:\n"...)
 		}
 		text = fmt.Appendf(text, "  - {id: %d, secret: \"%x\"}\n", key.ID, key.Secret)
 	}

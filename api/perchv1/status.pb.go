@@ -276,8 +276,10 @@ type StatusResponse struct {
 	// Only the leader knows these two. It lists at most 100 of each.
 	BlockedDrains  []*BlockedDrain  `protobuf:"bytes,31,rep,name=blocked_drains,json=blockedDrains,proto3" json:"blocked_drains,omitempty"`
 	FailingTargets []*FailingTarget `protobuf:"bytes,32,rep,name=failing_targets,json=failingTargets,proto3" json:"failing_targets,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset in release 0.4.
+	Versions      *Versions `protobuf:"bytes,45,opt,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -425,6 +427,13 @@ func (x *StatusResponse) GetBlockedDrains() []*BlockedDrain {
 func (x *StatusResponse) GetFailingTargets() []*FailingTarget {
 	if x != nil {
 		return x.FailingTargets
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
 	}
 	return nil
 }
@@ -828,7 +837,7 @@ var File_perch_v1_status_proto protoreflect.FileDescriptor
 
 const file_perch_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x14perch/v1/types.proto\"^\n" +
+	"\x15perch/v1/status.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x14perch/v1/types.proto\x1a\x16perch/v1/upgrade.proto\"^\n" +
 	"\x10GetLeaderRequest\x12\x1d\n" +
 	"\n" +
 	"after_term\x18\x01 \x01(\x04R\tafterTerm\x12\x17\n" +
@@ -838,7 +847,7 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\frequest_date\x18\x03 \x01(\tR\vrequestDate\"\x0f\n" +
-	"\rStatusRequest\"\xa0\x05\n" +
+	"\rStatusRequest\"\xd0\x05\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -860,7 +869,8 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\vopen_drains\x18\x1e \x01(\rR\n" +
 	"openDrains\x12=\n" +
 	"\x0eblocked_drains\x18\x1f \x03(\v2\x16.perch.v1.BlockedDrainR\rblockedDrains\x12@\n" +
-	"\x0ffailing_targets\x18  \x03(\v2\x17.perch.v1.FailingTargetR\x0efailingTargets\"G\n" +
+	"\x0ffailing_targets\x18  \x03(\v2\x17.perch.v1.FailingTargetR\x0efailingTargets\x12.\n" +
+	"\bversions\x18- \x01(\v2\x12.perch.v1.VersionsR\bversions\"G\n" +
 	"\fBlockedDrain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04wait\x18\x02 \x01(\v2\x13.perch.v1.DrainWaitR\x04wait\"W\n" +
@@ -927,7 +937,8 @@ var file_perch_v1_status_proto_goTypes = []any{
 	(*VouchResponse)(nil),     // 10: perch.v1.VouchResponse
 	(*OpenMove)(nil),          // 11: perch.v1.OpenMove
 	(*Census)(nil),            // 12: perch.v1.Census
-	(*DrainWait)(nil),         // 13: perch.v1.DrainWait
+	(*Versions)(nil),          // 13: perch.v1.Versions
+	(*DrainWait)(nil),         // 14: perch.v1.DrainWait
 }
 var file_perch_v1_status_proto_depIdxs = []int32{
 	7,  // 0: perch.v1.StatusResponse.replica:type_name -> perch.v1.ReplicaStatus
@@ -936,14 +947,15 @@ var file_perch_v1_status_proto_depIdxs = []int32{
 	12, // 3: perch.v1.StatusResponse.census:type_name -> perch.v1.Census
 	5,  // 4: perch.v1.StatusResponse.blocked_drains:type_name -> perch.v1.BlockedDrain
 	6,  // 5: perch.v1.StatusResponse.failing_targets:type_name -> perch.v1.FailingTarget
-	13, // 6: perch.v1.BlockedDrain.wait:type_name -> perch.v1.DrainWait
-	0,  // 7: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
-	7,  // 8: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 6: perch.v1.StatusResponse.versions:type_name -> perch.v1.Versions
+	14, // 7: perch.v1.BlockedDrain.wait:type_name -> perch.v1.DrainWait
+	0,  // 8: perch.v1.ReplicaStatus.role:type_name -> perch.v1.ReplicaRole
+	7,  // 9: perch.v1.VouchResponse.replica:type_name -> perch.v1.ReplicaStatus
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_status_proto_init() }
@@ -954,6 +966,7 @@ func file_perch_v1_status_proto_init() {
 	file_perch_v1_moves_proto_init()
 	file_perch_v1_operate_proto_init()
 	file_perch_v1_types_proto_init()
+	file_perch_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

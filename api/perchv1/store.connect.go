@@ -116,6 +116,9 @@ const (
 	StoreServiceStatusProcedure = "/perch.v1.StoreService/Status"
 	// StoreServiceVouchProcedure is the fully-qualified name of the StoreService's Vouch RPC.
 	StoreServiceVouchProcedure = "/perch.v1.StoreService/Vouch"
+	// StoreServiceFinishUpgradeProcedure is the fully-qualified name of the StoreService's
+	// FinishUpgrade RPC.
+	StoreServiceFinishUpgradeProcedure = "/perch.v1.StoreService/FinishUpgrade"
 	// StoreServiceChangeReplicasProcedure is the fully-qualified name of the StoreService's
 	// ChangeReplicas RPC.
 	StoreServiceChangeReplicasProcedure = "/perch.v1.StoreService/ChangeReplicas"
@@ -194,6 +197,8 @@ type StoreServiceClient interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Raises the cluster version for good, if every node answers that it supports the new one.
+	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
 	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
 	// Streams a backup that holds every commit from before the call.
@@ -427,6 +432,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
+			httpClient,
+			baseURL+StoreServiceFinishUpgradeProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("FinishUpgrade")),
+			connect.WithClientOptions(opts...),
+		),
 		changeReplicas: connect.NewClient[ChangeReplicasRequest, ChangeReplicasResponse](
 			httpClient,
 			baseURL+StoreServiceChangeReplicasProcedure,
@@ -497,6 +508,7 @@ type storeServiceClient struct {
 	getLeader      *connect.Client[GetLeaderRequest, GetLeaderResponse]
 	status         *connect.Client[StatusRequest, StatusResponse]
 	vouch          *connect.Client[VouchRequest, VouchResponse]
+	finishUpgrade  *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
 	changeReplicas *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
 	backup         *connect.Client[BackupRequest, BackupResponse]
 	followBackup   *connect.Client[FollowBackupRequest, FollowBackupResponse]
@@ -679,6 +691,11 @@ func (c *storeServiceClient) Vouch(ctx context.Context, req *connect.Request[Vou
 	return c.vouch.CallUnary(ctx, req)
 }
 
+// FinishUpgrade calls perch.v1.StoreService.FinishUpgrade.
+func (c *storeServiceClient) FinishUpgrade(ctx context.Context, req *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
+	return c.finishUpgrade.CallUnary(ctx, req)
+}
+
 // ChangeReplicas calls perch.v1.StoreService.ChangeReplicas.
 func (c *storeServiceClient) ChangeReplicas(ctx context.Context, req *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error) {
 	return c.changeReplicas.CallUnary(ctx, req)
@@ -768,6 +785,8 @@ type StoreServiceHandler interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Raises the cluster version for good, if every node answers that it supports the new one.
+	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
 	ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error)
 	// Streams a backup that holds every commit from before the call.
@@ -997,6 +1016,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceFinishUpgradeHandler := connect.NewUnaryHandler(
+		StoreServiceFinishUpgradeProcedure,
+		svc.FinishUpgrade,
+		connect.WithSchema(storeServiceMethods.ByName("FinishUpgrade")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceChangeReplicasHandler := connect.NewUnaryHandler(
 		StoreServiceChangeReplicasProcedure,
 		svc.ChangeReplicas,
@@ -1099,6 +1124,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceStatusHandler.ServeHTTP(w, r)
 		case StoreServiceVouchProcedure:
 			storeServiceVouchHandler.ServeHTTP(w, r)
+		case StoreServiceFinishUpgradeProcedure:
+			storeServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		case StoreServiceChangeReplicasProcedure:
 			storeServiceChangeReplicasHandler.ServeHTTP(w, r)
 		case StoreServiceBackupProcedure:
@@ -1256,6 +1283,10 @@ func (UnimplementedStoreServiceHandler) Status(context.Context, *connect.Request
 
 func (UnimplementedStoreServiceHandler) Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Vouch is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.FinishUpgrade is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) ChangeReplicas(context.Context, *connect.Request[ChangeReplicasRequest]) (*connect.Response[ChangeReplicasResponse], error) {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto2\xa5\x16\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/upgrade.proto2\xf7\x16\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -65,7 +65,8 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\fSetPlacement\x12\x1d.perch.v1.SetPlacementRequest\x1a\x1e.perch.v1.SetPlacementResponse\x12D\n" +
 	"\tGetLeader\x12\x1a.perch.v1.GetLeaderRequest\x1a\x1b.perch.v1.GetLeaderResponse\x12;\n" +
 	"\x06Status\x12\x17.perch.v1.StatusRequest\x1a\x18.perch.v1.StatusResponse\x128\n" +
-	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12S\n" +
+	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12P\n" +
+	"\rFinishUpgrade\x12\x1e.perch.v1.FinishUpgradeRequest\x1a\x1f.perch.v1.FinishUpgradeResponse\x12S\n" +
 	"\x0eChangeReplicas\x12\x1f.perch.v1.ChangeReplicasRequest\x1a .perch.v1.ChangeReplicasResponse\x12=\n" +
 	"\x06Backup\x12\x17.perch.v1.BackupRequest\x1a\x18.perch.v1.BackupResponse0\x01\x12O\n" +
 	"\fFollowBackup\x12\x1d.perch.v1.FollowBackupRequest\x1a\x1e.perch.v1.FollowBackupResponse0\x01\x12D\n" +
@@ -106,50 +107,52 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*GetLeaderRequest)(nil),       // 30: perch.v1.GetLeaderRequest
 	(*StatusRequest)(nil),          // 31: perch.v1.StatusRequest
 	(*VouchRequest)(nil),           // 32: perch.v1.VouchRequest
-	(*ChangeReplicasRequest)(nil),  // 33: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),          // 34: perch.v1.BackupRequest
-	(*FollowBackupRequest)(nil),    // 35: perch.v1.FollowBackupRequest
-	(*ReconcileRequest)(nil),       // 36: perch.v1.ReconcileRequest
-	(*ReopenRequest)(nil),          // 37: perch.v1.ReopenRequest
-	(*RegisterHostResponse)(nil),   // 38: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil), // 39: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),   // 40: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),      // 41: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),         // 42: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),       // 43: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),      // 44: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),    // 45: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),    // 46: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),        // 47: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),      // 48: perch.v1.ListTasksResponse
-	(*ListOwnedTasksResponse)(nil), // 49: perch.v1.ListOwnedTasksResponse
-	(*DeleteTasksResponse)(nil),    // 50: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),          // 51: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),    // 52: perch.v1.RestartTaskResponse
-	(*RestartTasksResponse)(nil),   // 53: perch.v1.RestartTasksResponse
-	(*NameTaskResponse)(nil),       // 54: perch.v1.NameTaskResponse
-	(*TaskHistoryResponse)(nil),    // 55: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),          // 56: perch.v1.WatchResponse
-	(*MoveResponse)(nil),           // 57: perch.v1.MoveResponse
-	(*CancelMoveResponse)(nil),     // 58: perch.v1.CancelMoveResponse
-	(*DrainResponse)(nil),          // 59: perch.v1.DrainResponse
-	(*StartDrainResponse)(nil),     // 60: perch.v1.StartDrainResponse
-	(*CheckDrainResponse)(nil),     // 61: perch.v1.CheckDrainResponse
-	(*GetDrainResponse)(nil),       // 62: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),     // 63: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),    // 64: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),    // 65: perch.v1.CancelDrainResponse
-	(*BeginTermResponse)(nil),      // 66: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),   // 67: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),   // 68: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),      // 69: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 70: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 71: perch.v1.VouchResponse
-	(*ChangeReplicasResponse)(nil), // 72: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),         // 73: perch.v1.BackupResponse
-	(*FollowBackupResponse)(nil),   // 74: perch.v1.FollowBackupResponse
-	(*ReconcileResponse)(nil),      // 75: perch.v1.ReconcileResponse
-	(*ReopenResponse)(nil),         // 76: perch.v1.ReopenResponse
+	(*FinishUpgradeRequest)(nil),   // 33: perch.v1.FinishUpgradeRequest
+	(*ChangeReplicasRequest)(nil),  // 34: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),          // 35: perch.v1.BackupRequest
+	(*FollowBackupRequest)(nil),    // 36: perch.v1.FollowBackupRequest
+	(*ReconcileRequest)(nil),       // 37: perch.v1.ReconcileRequest
+	(*ReopenRequest)(nil),          // 38: perch.v1.ReopenRequest
+	(*RegisterHostResponse)(nil),   // 39: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil), // 40: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),   // 41: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),      // 42: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),         // 43: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),       // 44: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),      // 45: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),    // 46: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),    // 47: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),        // 48: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),      // 49: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil), // 50: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),    // 51: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),          // 52: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),    // 53: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),   // 54: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),       // 55: perch.v1.NameTaskResponse
+	(*TaskHistoryResponse)(nil),    // 56: perch.v1.TaskHistoryResponse
+	(*WatchResponse)(nil),          // 57: perch.v1.WatchResponse
+	(*MoveResponse)(nil),           // 58: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),     // 59: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),          // 60: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),     // 61: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),     // 62: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),       // 63: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),     // 64: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),    // 65: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),    // 66: perch.v1.CancelDrainResponse
+	(*BeginTermResponse)(nil),      // 67: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),   // 68: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),   // 69: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),      // 70: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),         // 71: perch.v1.StatusResponse
+	(*VouchResponse)(nil),          // 72: perch.v1.VouchResponse
+	(*FinishUpgradeResponse)(nil),  // 73: perch.v1.FinishUpgradeResponse
+	(*ChangeReplicasResponse)(nil), // 74: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),         // 75: perch.v1.BackupResponse
+	(*FollowBackupResponse)(nil),   // 76: perch.v1.FollowBackupResponse
+	(*ReconcileResponse)(nil),      // 77: perch.v1.ReconcileResponse
+	(*ReopenResponse)(nil),         // 78: perch.v1.ReopenResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -187,53 +190,55 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	30, // 32: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
 	31, // 33: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
 	32, // 34: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	33, // 35: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	34, // 36: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	35, // 37: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
-	36, // 38: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	37, // 39: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
-	38, // 40: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	39, // 41: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	40, // 42: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	41, // 43: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	42, // 44: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	43, // 45: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	44, // 46: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	45, // 47: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	46, // 48: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	47, // 49: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	48, // 50: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	49, // 51: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	50, // 52: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	51, // 53: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	52, // 54: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	53, // 55: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	54, // 56: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	55, // 57: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	56, // 58: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	57, // 59: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	58, // 60: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	59, // 61: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	60, // 62: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	61, // 63: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
-	59, // 64: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	62, // 65: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	63, // 66: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	64, // 67: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	65, // 68: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	66, // 69: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	67, // 70: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	68, // 71: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	69, // 72: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	70, // 73: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	71, // 74: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	72, // 75: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	73, // 76: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	74, // 77: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
-	75, // 78: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	76, // 79: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
-	40, // [40:80] is the sub-list for method output_type
-	0,  // [0:40] is the sub-list for method input_type
+	33, // 35: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
+	34, // 36: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	35, // 37: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	36, // 38: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
+	37, // 39: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	38, // 40: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
+	39, // 41: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	40, // 42: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	41, // 43: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	42, // 44: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	43, // 45: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	44, // 46: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	45, // 47: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	46, // 48: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	47, // 49: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	48, // 50: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	49, // 51: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	50, // 52: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	51, // 53: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	52, // 54: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	53, // 55: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	54, // 56: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	55, // 57: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	56, // 58: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	57, // 59: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	58, // 60: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	59, // 61: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	60, // 62: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	61, // 63: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	62, // 64: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	60, // 65: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	63, // 66: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	64, // 67: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	65, // 68: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	66, // 69: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	67, // 70: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	68, // 71: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	69, // 72: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	70, // 73: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	71, // 74: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	72, // 75: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	73, // 76: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
+	74, // 77: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	75, // 78: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	76, // 79: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
+	77, // 80: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	78, // 81: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
+	41, // [41:82] is the sub-list for method output_type
+	0,  // [0:41] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -251,6 +256,7 @@ func file_perch_v1_store_proto_init() {
 	file_perch_v1_scheduler_proto_init()
 	file_perch_v1_status_proto_init()
 	file_perch_v1_tasks_proto_init()
+	file_perch_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -91,6 +91,9 @@ type health struct {
 	OffHosts         int          `json:"off_hosts"`
 	UnreachableHosts int          `json:"unreachable_hosts"`
 
+	ClusterVersion client.Version   `json:"cluster_version,omitempty"`
+	Laggards       []client.Laggard `json:"laggards,omitempty"`
+
 	Census *client.Census `json:"census,omitempty"`
 }
 
@@ -158,6 +161,7 @@ func assess(statuses []client.Status) health {
 	if h.Census != nil && h.Census.Serving { // it waits only for hosts
 		h.problem("%s", describeCensus(h.Census))
 	}
+	h.addVersions(best.Versions, statuses)
 	if h.UnreachableHosts > 0 {
 		names := best.Unreachable[:min(len(best.Unreachable), namedHosts)]
 		more := ""
@@ -254,6 +258,7 @@ func (a *app) printHealth(h health) error {
 	if h.Leader != 0 || h.Hosts > 0 { // else nobody may have been able to count
 		errs = append(errs, a.say("%s (%d cordoned, %d off), %s (%d lost), %s.",
 			count(h.Hosts, "host"), h.CordonedHosts, h.OffHosts, count(h.Tasks, "task"), h.LostTasks, count(h.OpenMoves, "open move")))
+		errs = append(errs, a.say("Cluster version %v.", h.ClusterVersion))
 	}
 	for _, note := range h.Notes {
 		errs = append(errs, a.say("Note: %s", note))

@@ -53,23 +53,8 @@ func (c *Core) fence(now time.Time, at addr.Locator, incarnation uint64) *wire.O
 	return wire.Fence(incarnation, c.state.Revision())
 }
 
-// fenceAny is fence for a host that does not say which incarnation it is. It spares any that the table cannot judge.
-func (c *Core) fenceAny(now time.Time, at addr.Locator) *wire.Orders {
-	highest, blind := uint64(c.state.Revision()), c.state.BlindSpot()
-	if through, hides := blind.SeenThrough(at); hides {
-		highest = min(highest, through)
-	}
-	return c.fence(now, at, highest)
-}
-
 // fence is a loop.Fencer.
 func (r *Router) fence(at addr.Locator, incarnation uint64) (fence *wire.Orders) {
-	r.do(func(now time.Time, c *Core) {
-		if incarnation == 0 {
-			fence = c.fenceAny(now, at)
-		} else {
-			fence = c.fence(now, at, incarnation)
-		}
-	})
+	r.do(func(now time.Time, c *Core) { fence = c.fence(now, at, incarnation) })
 	return fence
 }

@@ -184,6 +184,7 @@ func (r *Router) open(ctx context.Context) error {
 	mux.Handle(tracer.Handler())
 	r.control, err = rpc.Serve(rpc.ServerConfig{
 		Cluster: cfg.Cluster, Role: cluster.Router, Network: cfg.Network, Listen: cfg.Listen, Handler: mux, Logger: r.logger,
+		ClusterVersion: r.core.clusterVersion,
 	})
 	return err
 }

@@ -63,6 +63,12 @@ func (v *view) adopt(store wire.StoreID) {
 	v.state.SetStore(store)
 }
 
+func (v *view) clusterVersion() version.Number {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.state.Version()
+}
+
 // raiseVersion takes the store's word on the cluster version. It is saved with the table.
 func (v *view) raiseVersion(to version.Number) {
 	if to = min(to, version.Latest); to > v.state.Version() {

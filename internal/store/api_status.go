@@ -97,6 +97,7 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 	return respond(res, s.inspect(ctx, func(now time.Time) error {
 		st, m := s.core.Replica.Status(), s.core.Machine
 		res.Replica, res.Replicas, res.Census = s.replicaStatus(st), locatorTexts(s.members()), s.census()
+		res.Versions = s.versions(s.core.Laggards(time.Time{}))
 		for _, p := range st.Peers {
 			if p.Diverged {
 				res.Diverged = append(res.Diverged, p.Address.String())

@@ -22,6 +22,7 @@ type Health struct {
 	Routers                       []driver.RouterInfo
 	BlockedDrains, FailingTargets int
 	Losses                        uint64 // of tasks, while this replica led
+	Laggards                      int
 	OldestMove                    time.Duration
 }
 
@@ -36,6 +37,7 @@ func (s *Store) Health(ctx context.Context) (h Health, err error) {
 		h = Health{Status: s.core.Replica.Status(), Serving: s.core.Replica.State().Serving, Routers: s.core.Routers(now)}
 		h.Rewound, h.Blocked, h.Losses = s.core.Machine.Rewound(), s.blocked(), s.core.Machine.Losses()
 		h.BlockedDrains, h.FailingTargets = len(s.core.BlockedDrains(now)), len(s.core.FailingTargets(now))
+		h.Laggards = len(s.core.Laggards(time.Time{}))
 		if moves := s.core.Machine.Moves(); len(moves) > 0 {
 			h.OldestMove = s.core.Machine.Since(moves[0].Begun)
 		}

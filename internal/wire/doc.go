@@ -18,7 +18,7 @@
 // This is format version 2. The API and the feed use HTTP/2 over TLS instead, and package stream has its own format
 // inside a Data payload.
 //
-//   - Format version (1 B): Any other value is counted, logged and dropped. A router may answer format 1 with a fence.
+//   - Format version (1 B): Any other value is counted, logged and dropped.
 //   - Steer (1 B): Picks the receiver's socket. Under 128 it is the type of the control messages inside. Otherwise
 //     its low four bits pick a lane: by a hash of the origin for streams' packets, and otherwise the task's bucket
 //     with its last bit flipped. A receiver takes any packet in any bucket. The three bits above shift the source

@@ -69,7 +69,7 @@ func order(c *coder, o *Order) {
 }
 
 // OrdersRoom is the space for orders in one datagram.
-const OrdersRoom = MaxBody - 36
+const OrdersRoom = MaxBody - relayOverhead - 36
 
 // Orders carries committed orders, numbered from 1 within the incarnation. The host applies each
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
@@ -198,7 +198,7 @@ func moveReport(c *coder, r *MoveReport) {
 // What one Report has room for. A host with more to say sends several.
 const (
 	MaxFailed = 12
-	MovesRoom = MaxBody - 46 - MaxFailed*mappingSize
+	MovesRoom = MaxBody - relayOverhead - 46 - MaxFailed*mappingSize
 )
 
 // Report is a host's answer to Orders. The host also sends one unasked, to the replica that last sent

@@ -58,13 +58,14 @@ type Host struct {
 	unanswered time.Time // when the oldest such question left
 	tries      int
 	warned     bool
+	relay      Relay
 	question   wire.Hello // kept, so that asking allocates nothing
 }
 
 // NewHost returns a host that asks at its first Tick.
 func NewHost(now time.Time, cfg HostConfig) *Host { return &Host{cfg: cfg, askAt: now} }
 
-// Receive looks at Hellos and Orders, and ignores the rest.
+// Receive looks at Hellos and Orders, relays for other hosts, and ignores the rest.
 func (h *Host) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Orders:
@@ -72,6 +73,8 @@ func (h *Host) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if !m.Old && m.Incarnation == h.cfg.Incarnation && !h.passed.IsZero() && h.unheard.IsZero() && h.unanswered.IsZero() {
 			h.settle(now)
 		}
+	case *wire.Relay, *wire.Report:
+		h.relay.Pass(h.cfg.Sender, from, m)
 	case *wire.Hello:
 		if m.Verdict == 0 {
 			h.cfg.Sender.Send(from, &wire.Hello{Verdict: wire.NoVerdict})
@@ -105,7 +108,7 @@ func (h *Host) settle(now time.Time) {
 	if h.warned {
 		h.cfg.Logger.Info("ready again: the store answers this host's datagrams")
 	}
-	*h = Host{cfg: h.cfg, content: true, passed: now, askAt: now.Add(Overdue)}
+	*h = Host{cfg: h.cfg, relay: h.relay, content: true, passed: now, askAt: now.Add(Overdue)}
 }
 
 // Tick asks if it is time to. The first question goes to one replica, which is nearly always enough.

@@ -26,7 +26,7 @@ func (l *Loop) Follow(c *cluster.Cluster, role cluster.Role, logger *slog.Logger
 		answer := wire.KeyCheck{
 			Reply: true, Fingerprint: c.Fingerprint(role), Certificate: c.CertificateSum(role), Expires: uint64(max(c.Expires(role).Unix(), 0)),
 		}
-		l.retired.setKeys(l.self, keys, c.RetiredKeys())
+		l.retired.setKeys(l.self, c.RetiredKeys())
 		if l.SetKeys(keys) == nil { // a reload never takes the keys away
 			l.loaded.Store(&answer)
 		}

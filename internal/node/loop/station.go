@@ -63,8 +63,6 @@ func (s *station) open(batch [][]byte) []wire.Opened {
 			s.loop.complaints.explain(datagram, err)
 			if errors.Is(err, wire.ErrUnauthenticated) {
 				s.loop.fenceRetired(datagram)
-			} else if errors.Is(err, wire.ErrVersion) {
-				s.loop.fenceFormat1(datagram)
 			}
 			continue
 		}

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/singleflight"
+
+	"perch.example/perch/internal/version"
 )
 
 const (
@@ -124,6 +126,7 @@ func (s *Server) Report(out Sink) {
 	info := prometheus.NewDesc(prefix+"build_info", "Always 1. The labels say what is running.", nil,
 		prometheus.Labels{"role": s.cfg.Role, "version": s.cfg.Version})
 	out <- prometheus.MustNewConstMetric(info, prometheus.GaugeValue, 1)
+	out.Gauge("supported_version", "The highest cluster version that the node supports: 5 for 0.5.", float64(version.Latest))
 	if s.cfg.Expires != nil {
 		out.Gauge("certificate_end_timestamp_seconds", "When the node's certificate, or its authority, expires.", float64(s.cfg.Expires().Unix()))
 	}

@@ -65,6 +65,7 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRegisterHostProcedure:   {cluster.Admin, cluster.Host},
 	perchv1.StoreServiceRegisterRouterProcedure: {cluster.Admin, cluster.Router},
 	perchv1.StoreServiceRemoveRouterProcedure:   admins,
+	perchv1.StoreServiceFinishUpgradeProcedure:  admins,
 	perchv1.StoreServiceChangeReplicasProcedure: admins,
 	perchv1.StoreServiceBackupProcedure:         admins,
 	perchv1.StoreServiceFollowBackupProcedure:   {cluster.Admin, cluster.Router},

@@ -31,8 +31,8 @@ type Config struct {
 	Log     Log
 	// Sender is called only from Receive and Tick.
 	Sender wire.Sender
-	// SendFormat1, if set, is Sender for a fence in the format from before the upgrade.
-	SendFormat1 func(to addr.Locator, fence *wire.Orders)
+	// SendRetired, if set, is Sender for a fence under each datagram key that has been replaced.
+	SendRetired func(to addr.Locator, fence *wire.Orders)
 	Rand        *rand.Rand
 	Logger      *slog.Logger // nil discards
 }
@@ -42,6 +42,7 @@ type Stats struct {
 	Committed, Aborted, Lost uint64 // moves that closed while this replica led
 	OrderDatagrams, Resends  uint64
 	Fenced                   uint64 // datagrams from incarnations that are gone
+	RelayedReports           uint64 // those that came by way of another node
 	// Unconfirmed counts answers that were given although a host or router had yet to confirm them.
 	Unconfirmed uint64
 	// CommitTimes run from proposing an entry to applying it, and MoveTimes from a move's begin to its commit.
@@ -58,12 +59,13 @@ type Driver struct {
 	rand   *rand.Rand
 	logger *slog.Logger
 
-	sendFormat1 func(addr.Locator, *wire.Orders)
+	sendRetired func(addr.Locator, *wire.Orders)
 
 	state       replica.State
 	leader      *leader // nil unless leading
 	routers     []*router
 	prober      presence.Prober
+	relay       presence.Relay
 	absence     absence
 	upgrading   bool      // the state has lacked an id, and no router has since been heard with the one that it took
 	fleetMissed int       // the prober's rounds since a router or a host answered
@@ -117,7 +119,7 @@ func New(now time.Time, cfg Config) *Driver {
 		cfg.Logger = slog.New(slog.DiscardHandler)
 	}
 	return &Driver{self: cfg.Self, m: cfg.Machine, log: cfg.Log, sender: cfg.Sender, rand: cfg.Rand, logger: cfg.Logger,
-		sendFormat1: cfg.SendFormat1, now: now}
+		sendRetired: cfg.SendRetired, now: now}
 }
 
 // SetState must be given every change of the replica's state.
@@ -166,7 +168,7 @@ func (d *Driver) lead(now time.Time) {
 		drains:     make(map[*state.Drain]*drainer),
 		gateways:   make(map[addr.Locator]heardGateway),
 	}
-	l.stamped = now
+	l.stamped, l.relays = now, make(map[addr.Locator]addr.Locator)
 	l.checker, l.rooms = newChecker(d.state.Term), rooms{make(map[state.HostID]*hostRoom), make(map[addr.ID]promise)}
 	l.window = newMoveWindow()
 	d.leader = l
@@ -230,14 +232,18 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if l := d.leader; l != nil {
 			l.hearHoldings(now, from, m)
 		}
-	case *wire.Report:
-		if h := d.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
-			return
-		}
-		if l := d.leader; l != nil && l.recovery == nil {
-			l.absorb(now)
-			l.report(now, from, m)
-		}
+	case *wire.Report, *wire.Relay:
+		d.receiveReport(now, from, m)
+	}
+}
+
+func (l *leader) takeReport(now time.Time, from addr.Locator, m *wire.Report) {
+	if h := l.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
+		return
+	}
+	if l.recovery == nil {
+		l.absorb(now)
+		l.report(now, from, m)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/store/state"
@@ -41,7 +42,8 @@ type courier struct {
 	budget int     // datagrams left until refill
 	refill time.Time
 	paced  timer.Timer
-	orders wire.Orders // reused
+	orders wire.Orders                   // reused
+	relays map[addr.Locator]addr.Locator // for each host whose last report came by way of another node, that node
 
 	backlogged bool      // deliver ran out of budget
 	silentAt   time.Time // when a host was last found silent
@@ -191,7 +193,10 @@ func (l *leader) send(now time.Time, k *link) {
 			}
 			m.Orders = append(m.Orders, o)
 		}
-		l.sender.Send(h.Locator, m)
+		l.sendOrders(k, m)
+		if n == 0 {
+			l.seekRelay(now, k, m)
+		}
 		k.sent += uint64(len(m.Orders))
 		k.probe = false
 		l.budget--

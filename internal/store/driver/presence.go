@@ -41,12 +41,14 @@ type roll struct {
 	slot     int // counts those that have been called
 	fencing  map[state.FencedIncarnation]bool
 	forgetAt time.Time
+	releases releases
 }
 
 // probe runs at each beat of a replica that serves.
 func (d *Driver) probe(now time.Time) {
 	if l := d.leader; l != nil && l.recovery == nil {
 		l.callRoll(now)
+		l.tellVersion(now)
 		l.forgetHosts(now)
 	}
 	if !d.prober.Due(now) {
@@ -74,6 +76,9 @@ func (d *Driver) Isolated() bool { return d.state.Serving && d.prober.Isolated()
 func (d *Driver) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	if m.Verdict != 0 {
 		d.prober.Answered(from, m)
+		if l := d.leader; l != nil {
+			l.hearServersRelease(now, from, m)
+		}
 		if !m.Old && !slices.Contains(d.log.Members(), from) {
 			d.fleetMissed = 0
 		}
@@ -121,14 +126,14 @@ func (d *Driver) givenUp(at addr.Locator, incarnation uint64) bool {
 func (l *leader) callRoll(now time.Time) {
 	due, hosts := int(now.Sub(l.began)/beatInterval), l.m.Hosts()
 	for l.slot = max(l.slot, due-rollCatchUp); l.slot < due; l.slot++ {
+		for i, abandoned := l.slot%rollSlots, l.m.Abandoned(); i < len(abandoned); i += rollSlots {
+			l.fenceUnderEveryKey(abandoned[i])
+		}
 		for i := l.slot % rollSlots; i < len(hosts); i += rollSlots {
 			switch h := hosts[i]; {
 			case h.Retired:
 			case h.Off:
-				// It may have missed the upgrade, and an idle agent of that release sends nothing for a router to answer.
-				if l.fence(h.Fenced) && l.m.StoreID().Upgraded() && l.sendFormat1 != nil {
-					l.sendFormat1(h.Fenced.Locator, wire.Fence(h.Fenced.Incarnation, l.m.Feed().Revision()))
-				}
+				l.fence(h.Fenced)
 			default:
 				l.check(now, h)
 			}
@@ -235,6 +240,21 @@ func (l *leader) fence(g state.FencedIncarnation) bool {
 	}
 	l.sender.Send(g.Locator, wire.Fence(g.Incarnation, l.m.Feed().Revision()))
 	return true
+}
+
+// fenceUnderEveryKey reaches an incarnation that has missed the replacement of the datagram key, and knows no node to ask.
+func (l *leader) fenceUnderEveryKey(g state.FencedIncarnation) {
+	if l.fence(g) && l.sendRetired != nil {
+		l.sendRetired(g.Locator, wire.Fence(g.Incarnation, l.m.Feed().Revision()))
+	}
+}
+
+// Fence returns the message that stops an incarnation, or nil unless the store has given it up.
+func (d *Driver) Fence(at addr.Locator, incarnation uint64) *wire.Orders {
+	if !d.state.Serving || d.m.Rewound() || !d.givenUp(at, incarnation) {
+		return nil
+	}
+	return wire.Fence(incarnation, d.m.Feed().Revision())
 }
 
 // forgetHosts also keeps the machine's clock running for as long as a retired host waits on it.

@@ -124,12 +124,27 @@ func TestAHostThatAsksIsFencedWhateverHasChanged(t *testing.T) {
 	r.elect()
 	datagrams := r.datagrams
 	r.run(state.Retention + 2*time.Minute)
-	if calls := int((state.Retention + 2*time.Minute) / presence.RollCall); r.m.HostNamed("h0") != nil || r.datagrams-datagrams > calls {
+	if calls := int((state.Retention + 2*time.Minute) / presence.RollCall); r.m.HostNamed("h0") != nil || r.datagrams-datagrams > 2*calls { // a probe of h1, and a fence
 		t.Fatalf("the retired host is remembered, or cost some of %d datagrams", r.datagrams-datagrams)
 	}
 	old.down = false
 	r.Receive(r.now, old.locator, &wire.Hello{Incarnation: old.incarnation})
 	r.until(ms, func() bool { return old.fenced })
+}
+
+func TestAForgottenHostThatLostTasksIsFencedUnasked(t *testing.T) {
+	r := newRig(t, 2, 1)
+	old := r.hosts[0]
+	r.create(1, "h0")
+	old.down = true
+	r.do(&state.SwitchOff{Host: "h0"})
+	r.do(&state.Retire{Selection: state.Selection{Hosts: []string{"h0"}}})
+	r.until(2*state.Retention, func() bool { return r.m.HostNamed("h0") == nil })
+	r.elect()
+	var underRetiredKeys bool
+	r.sendRetired = func(to addr.Locator, _ *wire.Orders) { underRetiredKeys = to == old.locator }
+	old.down = false
+	r.until(presence.Overdue, func() bool { return old.fenced && underRetiredKeys })
 }
 
 func TestANewLeaderCallsNoRetiredHost(t *testing.T) {

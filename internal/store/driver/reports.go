@@ -20,6 +20,9 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		}
 		return
 	}
+	if !l.admitRelease(now, h, r) {
+		return
+	}
 	counted := h.Uncounted == 0 && l.recovery == nil
 	if counted && r.Applied > h.LastOrder() { // it has obeyed commits that this replica lacks
 		l.challenge(l.m.Feed().Revision() + census.Margin)

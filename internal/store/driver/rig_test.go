@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -86,14 +87,19 @@ type fakeHost struct {
 	forwarded   time.Time
 	down        bool
 	fenced      bool
+	old         bool // it runs release 0.4
 	trip        time.Duration
 	queued      int
 	turnAt      time.Time
 }
 
 func newRig(t testing.TB, hosts, perRack int) *rig {
+	return rigOver(t, state.Founded(), hosts, perRack)
+}
+
+func rigOver(t testing.TB, m *state.Machine, hosts, perRack int) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0), rng: rand.New(rand.NewPCG(1, 2)), at: make(map[addr.Locator]*fakeHost)}
-	r.Driver = New(r.now, Config{Machine: state.Founded(), Log: r, Sender: r, Rand: r.rng})
+	r.Driver = New(r.now, Config{Machine: m, Log: r, Sender: r, Rand: r.rng})
 	r.elect()
 	for i := range hosts {
 		h := &fakeHost{rig: r, name: fmt.Sprint("h", i), locator: addr.Locator(1000 + i)}
@@ -311,6 +317,9 @@ func (h *fakeHost) tell(word wire.MoveReport) {
 
 func (h *fakeHost) report() {
 	m := &wire.Report{Incarnation: h.incarnation, Applied: h.applied, Quiet: max(h.now.Sub(h.forwarded), 0), Queued: h.queued > 0, Trip: h.trip, Moves: slices.Clone(h.words), Failed: h.failed, Challenge: h.challenge}
+	if !h.old {
+		m.Supports = version.Latest
+	}
 	h.trip = 0
 	if !h.down && h.rng.Float64() >= h.loss {
 		h.after(latency, func() { h.Receive(h.now, h.locator, m) })

@@ -98,6 +98,7 @@ type section interface {
 var sections = []func(*Machine) section{
 	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeSpread,
 	freezeReleases,
+	freezeAbandoned,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.

@@ -188,6 +188,7 @@ func (m *Machine) fleetFull(h *Host) bool {
 // mid-move is left to the word of the other host.
 func (m *Machine) gone(h *Host) uint32 {
 	defer m.because(Why{Origin: m.why.Origin, Cause: HostGone, Detail: fmt.Sprintf("host %q is gone", h.Name)})()
+	m.noteAbandoned(h)
 	lostBefore := m.counts.LostTasks
 	tasks, pinned, moves, lose := m.TasksOn(h), h.pinned, h.moves, m.lose
 	if h.Uncounted != 0 {

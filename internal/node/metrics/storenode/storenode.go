@@ -40,6 +40,7 @@ func (n node) Report(s metrics.Sink) {
 	s.Counters("store_moves", "Moves that ended while this replica led.", "outcome",
 		map[string]uint64{"committed": st.Driver.Committed, "aborted": st.Driver.Aborted, "lost": st.Driver.Lost})
 	s.Counter("store_order_resends", "Orders sent again because a host had not confirmed them.", st.Driver.Resends)
+	s.Counter("store_relayed_reports", "Hosts' reports that came by way of another node, because the direct path failed.", st.Driver.RelayedReports)
 	s.Counter("store_requests", "API and feed calls.", st.Requests)
 	s.Counters("store_rejected_requests", "Calls turned away before they were read.", "reason",
 		map[string]uint64{"denied": st.RPC.Denied, "over_limit": st.RPC.TurnedAway})
@@ -58,6 +59,8 @@ func (n node) Report(s metrics.Sink) {
 	if err != nil {
 		return // it is stopping
 	}
+	s.Gauge("store_cluster_version", "The release whose formats and features are in use: 5 for 0.5.", float64(st.Version))
+	s.Gauge("store_version_laggards", "Nodes that hold the cluster version back, or are too old for it. Only the leader knows.", float64(h.Laggards))
 	s.Gauge("store_term", "The Raft term, which rises with each election.", float64(h.Term))
 	s.Gauge("store_voters", "Replicas that have a seat.", float64(h.Voters))
 	s.Gauge("store_majority_margin", "How many more voters in this replica's reach can be lost. Negative without a majority.", float64(h.Margin()))
