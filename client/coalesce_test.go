@@ -12,7 +12,7 @@ import (
 )
 
 // Batch answers deletions of task 1 at once. It never answers the others, and waits for the caller to leave.
-// Like the first release, it takes no moves.
+// Like release 0.1, it takes no moves.
 func (r fakeReplica) Batch(ctx context.Context, request *connect.Request[perchv1.BatchRequest], out *connect.ServerStream[perchv1.BatchResponse]) error {
 	slow := false
 	for i, w := range request.Msg.Writes {

@@ -147,7 +147,7 @@ func (a *Agent) checkRack(ctx context.Context) error {
 		return err
 	}
 	rack := notes[rackNote]
-	if rack == nil { // the third release kept none, and a directory that was written again has none
+	if rack == nil { // release 0.3 kept none, and a directory that was written again has none
 		rack = a.askRack(ctx)
 	}
 	a.namespaces.rackUnchecked = rack == nil // a restart needs no store

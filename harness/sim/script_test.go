@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -220,9 +221,17 @@ func (s stage) followers() []*storeNode {
 	return followers
 }
 
-// offStore cuts hosts off from every replica.
+// offStore cuts hosts off from every replica, even by way of other nodes.
 func (s stage) offStore(hosts ...*hostNode) (mend func()) {
-	return s.part(nodesOf(hosts...), nodesOf(s.stores...))
+	relayed := s.withhold(func(_ *packet, m wire.Message) bool {
+		relay, ok := m.(*wire.Relay)
+		return ok && slices.ContainsFunc(hosts, func(h *hostNode) bool { return h.locator == relay.Host })
+	})
+	join := s.part(nodesOf(hosts...), nodesOf(s.stores...))
+	return func() {
+		relayed.stop()
+		join()
+	}
 }
 
 // forEachSurvivor plays a script once for each router that it may leave alive.

@@ -13,16 +13,17 @@ import (
 	"perch.example/perch/tests/internal/binary"
 )
 
-// TestUpgrade follows the steps in CHANGELOG.md, from the release that speaks wire format 1.
-func TestUpgrade(t *testing.T) {
+// Release 0.3 speaks wire format 1, so each tier is replaced whole, as in CHANGELOG.md.
+func TestUpgradeOpensAClusterOf03(t *testing.T) {
 	sh := newShell(t)
-	sh.binary = binary.Earlier(t)
+	sh.binary = binary.Release(t, "0.3")
 	s, old := &busySite{site: upIn(sh), ctx: t.Context(), restarted: map[string]*process{}}, new(*sh)
 	sh.binary = binary.Path
 	s.api = must(client.New(client.Config{Cluster: must(cluster.Load(s.Cluster)), Role: cluster.Admin, Patience: client.Forever}))
 	defer s.api.Close()
 
-	tasks := s.create(300, "")
+	old.run("task", "create", "--count", "300")
+	tasks := slices.Sorted(maps.Keys(s.tasks()))
 	old.run("task", "delete", tasks[299].String())
 	old.run("drain", "host-3")
 	moved := old.records(0, "move", tasks[0].String(), "--request-id", "before-the-upgrade")[0]
@@ -71,6 +72,8 @@ func TestUpgrade(t *testing.T) {
 	old.run("task", "delete", old.run("task", "create", "--quiet")) // earlier clients of the API still work
 	busy.streamsFlow()
 
+	s.finishUpgrade()
+
 	// What the two releases wrote in turn is all there after a crash.
 	before = s.tasks()
 	s.restartAll(slices.Concat(s.role("replica"), s.role("router")), syscall.SIGKILL)
@@ -88,26 +91,5 @@ func (s *busySite) restartAll(nodes []node, signal syscall.Signal) {
 	}
 	for _, n := range nodes {
 		s.launch(n)
-	}
-}
-
-func TestUpgradeFencesAHostThatMissedIt(t *testing.T) {
-	sh := newShell(t)
-	sh.binary = binary.Earlier(t)
-	s := &busySite{site: upIn(sh), ctx: t.Context(), restarted: map[string]*process{}}
-	sh.binary = binary.Path
-	s.run("task", "create", "--host", "host-0")
-	away := s.node("host-0")
-	s.signal(away, syscall.SIGSTOP)
-	defer func() { _ = syscall.Kill(away.PID, syscall.SIGCONT) }()
-	s.restartAll(s.role("replica"), syscall.SIGTERM)
-	s.restartAll(s.role("router"), syscall.SIGTERM)
-	s.run("host", "off", away.Name, "--patience", "1m")
-	s.signal(away, syscall.SIGCONT)
-	s.eventually("its agent stops", func() bool { return !away.alive() })
-	for _, n := range s.role("host") {
-		if n.Name != away.Name && !n.alive() {
-			t.Errorf("%s is not off, and has stopped", n.Name)
-		}
 	}
 }

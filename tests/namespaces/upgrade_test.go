@@ -8,14 +8,22 @@ import (
 	"perch.example/perch/tests/internal/binary"
 )
 
-// It follows the steps in CHANGELOG.md. The programs run under the earlier release's `perch run` throughout.
-func TestUpgradeKeepsNamespacesAndConnections(t *testing.T) {
-	earlier, current := binary.Earlier(t), binary.Path
+func TestUpgradeFrom03KeepsNamespacesAndConnections(t *testing.T) {
+	upgradeNamespaces(t, "0.3", func(s *site) [][]*local.Node { return [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)} })
+}
+
+func TestUpgradeFrom04KeepsNamespacesAndConnections(t *testing.T) {
+	upgradeNamespaces(t, "0.4", func(s *site) [][]*local.Node { return slices.Collect(slices.Chunk(s.Nodes(), 1)) })
+}
+
+// upgradeNamespaces restarts each step's nodes together. The programs run under the earlier release's `perch run` throughout.
+func upgradeNamespaces(t *testing.T, release string, steps func(*site) [][]*local.Node) {
+	earlier, current := binary.Release(t, release), binary.Path
 	need(t)
 	binary.Path = earlier
 	defer func() { binary.Path = current }()
 	s := newSite(t, "", 0, 0, 1)
-	s.moreKeys = []string{"scheduler.pem"} // which the earlier release needs
+	s.moreKeys = []string{"scheduler.pem"} // which 0.3 needs
 	server, peer := s.run(0), s.run(2)
 	server.echo(7)
 	f := s.flow(peer.dial(server.at(7)), 30)
@@ -23,7 +31,7 @@ func TestUpgradeKeepsNamespacesAndConnections(t *testing.T) {
 	before := must(s.store.GetTask(s.ctx, server.id))
 
 	binary.Path, s.moreKeys = current, nil
-	for _, nodes := range [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)} {
+	for _, nodes := range steps(s) {
 		for _, n := range nodes {
 			n.Stop()
 			n.Command[slices.Index(n.Command, earlier)] = current
@@ -40,6 +48,12 @@ func TestUpgradeKeepsNamespacesAndConnections(t *testing.T) {
 	t.Logf("the longest stall was %v", stall)
 
 	s.eventually("the task moves", func() bool { return s.tryMove(server.id, 0) == nil })
+	f.flows()
+	s.eventually("the upgrade is finished", func() bool {
+		_, err := s.store.FinishUpgrade(s.ctx)
+		return err == nil
+	})
+	s.eventually("the task moves at the new version", func() bool { return s.tryMove(server.id, 1) == nil })
 	f.flows()
 	s.flow(s.run(2).dial(server.at(7)), 1).flows()
 }

@@ -10,32 +10,30 @@ type Relay struct {
 	leader addr.Locator // whoever last asked for it
 }
 
-// Pass reports whether a message was only passing through, and sends it on unless it may be a replay.
+// Pass sends on the orders in a wire.Relay, or a host's report, and reports whether it did. It passes no replay.
 func (r *Relay) Pass(sender wire.Sender, from addr.Locator, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.Relay:
 		if orders, ok := m.Carried().(*wire.Orders); ok && !m.Old {
 			r.leader = from
 			sender.Send(m.Host, orders)
+			return true
 		}
 	case *wire.Report:
 		if r.leader != 0 && !m.Old {
-			r.passReport(sender, from, m)
+			sender.Send(r.leader, wrap(from, m))
+			return true
 		}
-	default:
-		return false
 	}
-	return true
+	return false
 }
 
-// passReport leaves out the moves that do not fit, since a host of release 0.4 fills its reports. The leader asks again.
-func (r *Relay) passReport(sender wire.Sender, host addr.Locator, m *wire.Report) {
-	relay := wire.NewRelay(host, m)
-	for relay == nil && len(m.Moves) > 0 {
-		m.Moves = m.Moves[:len(m.Moves)-1]
-		relay = wire.NewRelay(host, m)
-	}
-	if relay != nil {
-		sender.Send(r.leader, relay)
+// wrap leaves out what does not fit, since a host of release 0.4 fills its reports. The host repeats it.
+func wrap(host addr.Locator, m *wire.Report) *wire.Relay {
+	for {
+		if relay := wire.NewRelay(host, m); relay != nil {
+			return relay
+		}
+		m.Moves, m.Failed = m.Moves[:len(m.Moves)/2], m.Failed[:len(m.Failed)/2]
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"perch.example/perch/internal/testkit/fixture"
 )
 
-// In a rolling upgrade, tasks move from hosts of the last release.
+// In a rolling upgrade, tasks move from hosts of the release before.
 func TestCheckpointsOfEveryReleaseOpen(t *testing.T) {
 	fixture.CheckFile(t, "checkpoint", func(t *testing.T) []byte {
 		p := newWorld(t).start(1, "probe")

@@ -14,7 +14,7 @@ import (
 )
 
 // An Identity names a device and its namespace by numbers that the task cannot change and the kernel does not reuse.
-// It is zero in the third release's records, and before Linux 5.14. The device's alias then stands in.
+// It is zero in the records of release 0.3, and before Linux 5.14. The device's alias then stands in.
 type Identity struct {
 	Cookie uint64 `json:"cookie"` // the namespace's
 	Index  int    `json:"index"`

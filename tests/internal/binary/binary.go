@@ -15,13 +15,13 @@ import (
 // Path is the perch binary, once Main has built it.
 var Path string
 
-// Earlier returns the binary of an earlier release, which $PERCH_UPGRADE_FROM names, or skips the test.
-func Earlier(t *testing.T) string {
-	path := os.Getenv("PERCH_UPGRADE_FROM")
-	if path == "" {
-		t.Skip("PERCH_UPGRADE_FROM names no earlier binary; tests/upgrade builds one")
+// Release returns the binary of another release, such as "0.4" or "next", or skips the test.
+func Release(t *testing.T, name string) string {
+	dir := os.Getenv("PERCH_RELEASES")
+	if dir == "" {
+		t.Skip("PERCH_RELEASES names no directory of other releases; tests/upgrade builds them")
 	}
-	return path
+	return filepath.Join(dir, "perch-"+name)
 }
 
 // Main builds the binary, runs the tests, and returns their exit code.
