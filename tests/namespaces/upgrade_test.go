@@ -1,6 +1,7 @@
 package namespaces
 
 import (
+	"os/exec"
 	"slices"
 	"testing"
 
@@ -27,7 +28,7 @@ func upgradeNamespaces(t *testing.T, release string, steps func(*site) [][]*loca
 	server, peer := s.run(0), s.run(2)
 	server.echo(7)
 	f := s.flow(peer.dial(server.at(7)), 30)
-	s.move(server.id, 1)
+	s.eventually("the task moves", s.succeeds("move", server.id.String(), "--to", s.Hosts[1].Name))
 	before := must(s.store.GetTask(s.ctx, server.id))
 
 	binary.Path, s.moreKeys = current, nil
@@ -49,11 +50,14 @@ func upgradeNamespaces(t *testing.T, release string, steps func(*site) [][]*loca
 
 	s.eventually("the task moves", func() bool { return s.tryMove(server.id, 0) == nil })
 	f.flows()
-	s.eventually("the upgrade is finished", func() bool {
-		_, err := s.store.FinishUpgrade(s.ctx)
-		return err == nil
-	})
+	s.eventually("the upgrade is finished", s.succeeds("upgrade", "finish"))
 	s.eventually("the task moves at the new version", func() bool { return s.tryMove(server.id, 1) == nil })
 	f.flows()
 	s.flow(s.run(2).dial(server.at(7)), 1).flows()
+}
+
+func (s *site) succeeds(args ...string) func() bool {
+	return func() bool {
+		return exec.Command(binary.Path, append(args, "--cluster", s.home.ClusterDir())...).Run() == nil
+	}
 }
