@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/client"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/tests/internal/binary"
 )
 
 // startAfresh starts a host's agent with another command, and waits until it has registered.
@@ -49,9 +50,9 @@ func TestFreshAgentEndsTheCopiesThatWereGivenUp(t *testing.T) {
 	need(t)
 	t.Parallel()
 	for name, change := range map[string]func(command []string, dir string) []string{
-		"rack":       func(c []string, _ string) []string { return append(c, "--rack", "another") },
-		"name":       func(c []string, _ string) []string { return append(c, "--name", "renamed") },
-		"directory":  func(c []string, dir string) []string { return append(c, "--namespace-dir", dir) },
+		"rack":       func(c []string, _ string) []string { return binary.With(c, "--rack", "another") },
+		"name":       func(c []string, _ string) []string { return binary.With(c, "--name", "renamed") },
+		"directory":  func(c []string, dir string) []string { return binary.With(c, "--namespace-dir", dir) },
 		"namespaces": func(c []string, _ string) []string { return c[:slices.Index(c, "--namespaces")] },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,7 +96,7 @@ func TestFreshAgentSparesATaskThatTheStoreDoesNotKnow(t *testing.T) {
 	s.check(os.NewFile(uintptr(must(m.OpenDevice(&missed, s.Keys.ID(), 1, netns.Offer{}))), "tun").Close())
 	s.check(m.Update(missed, func(a *netns.Attachment) { a.Epoch, a.Agent = 1, s.Hosts[0].Locator }))
 
-	s.startAfresh(1, append(slices.Clone(s.Hosts[1].Command), "--rack", "another"))
+	s.startAfresh(1, binary.With(s.Hosts[1].Command, "--rack", "another"))
 	s.check(missed.Check())
 
 	h := s.Hosts[0]
@@ -123,7 +124,7 @@ func TestFreshAgentSparesATaskThatBorrowsAnAddress(t *testing.T) {
 		live = append(live, task)
 	}
 	s.Hosts[0].Stop()
-	s.startAfresh(1, append(slices.Clone(s.Hosts[1].Command), "--rack", "another"))
+	s.startAfresh(1, binary.With(s.Hosts[1].Command, "--rack", "another"))
 	for _, task := range live {
 		task.sh("ip", "link", "show", netns.DefaultDevice)
 	}
@@ -140,10 +141,10 @@ func TestFreshAgentLeavesADiscardToTheCopysHost(t *testing.T) {
 		h.Stop()
 		s.delete(c.id)
 		if other := s.Hosts[1].Command; sameName { // the host has another address
-			s.startAfresh(1, slices.Concat(other, withMover, []string{"--name", h.Name}))
+			s.startAfresh(1, binary.With(slices.Concat(other, withMover), "--name", h.Name))
 			r.expect(s, "discard:0:c")
 		} else {
-			s.startAfresh(1, slices.Concat(other, []string{"--rack", "another"}))
+			s.startAfresh(1, binary.With(other, "--rack", "another"))
 			h.Command = append(h.Command, withMover...)
 			s.startHost(0)
 			r.awaitDiscard(s)
@@ -175,8 +176,8 @@ func TestAGivenUpCopyEndsThoughItsMoverIsDown(t *testing.T) {
 				defer busy.Close()
 			}
 			s.delete(c.id)
-			command := slices.Concat(h.Command, change)
-			h.Command = slices.Concat(command, []string{"--mover", "/nonexistent/mover"})
+			command := binary.With(h.Command, change...)
+			h.Command = binary.With(command, "--mover", "/nonexistent/mover")
 			s.startHost(0)
 			s.eventually("the record is removed", func() bool {
 				_, err := s.machines[0].Find(c.id)
@@ -196,15 +197,15 @@ func TestTheEndOfAGivenUpCopySparesTheRestartedOne(t *testing.T) {
 	old := s.occupy(c.namespace)
 	h.Stop()
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: h.Name}))
-	command := slices.Concat(h.Command, []string{"--rack", "another"})
-	h.Command = slices.Concat(command, []string{"--mover", "/nonexistent/mover"})
+	command := binary.With(h.Command, "--rack", "another")
+	h.Command = binary.With(command, "--mover", "/nonexistent/mover")
 	s.startHost(0)
 	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: c.id, Host: h.Name}))
 	next := s.occupy(runtime.add("restarted", c.id.String()).namespace)
 	s.eventually("the old copy ends", old.ended)
 
 	h.Stop()
-	h.Command = slices.Concat(command, []string{"--move-program", r.script})
+	h.Command = binary.With(command, "--move-program", r.script)
 	s.startHost(0)
 	if r.expectNoDiscard(s, ""); next.ended() {
 		t.Error("the restarted copy has ended")
@@ -216,7 +217,7 @@ func TestFreshAgentEndsTheCopiesThatAreGivenUpLater(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(command []string, dir string) []string{
 		"same directory": func(c []string, _ string) []string { return c },
-		"directory":      func(c []string, dir string) []string { return append(c, "--namespace-dir", dir) },
+		"directory":      func(c []string, dir string) []string { return binary.With(c, "--namespace-dir", dir) },
 		"namespaces":     func(c []string, _ string) []string { return c[:slices.Index(c, "--namespaces")] },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,7 +228,7 @@ func TestFreshAgentEndsTheCopiesThatAreGivenUpLater(t *testing.T) {
 			h.Stop()
 			neighbour.Stop()
 			if name == "same directory" { // and then it is restarted
-				heir.Command = append(heir.Command, "--rack", "another")
+				heir.Command = binary.With(heir.Command, "--rack", "another")
 				heir.Stop()
 				s.startHost(2)
 				heir.Stop()
@@ -268,6 +269,6 @@ func TestFreshAgentSparesANamespaceThatWaitsAfterAnAbort(t *testing.T) {
 	s.check(m.Unbind(waiting))
 
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: s.Hosts[0].Name}))
-	s.startAfresh(2, append(slices.Clone(s.Hosts[2].Command), "--rack", "another"))
+	s.startAfresh(2, binary.With(s.Hosts[2].Command, "--rack", "another"))
 	s.check(waiting.Check())
 }

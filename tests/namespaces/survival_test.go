@@ -20,6 +20,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/mover/tcprepair"
+	"perch.example/perch/tests/internal/binary"
 )
 
 // serving starts a task on host 0 that echoes to one on host 1.
@@ -38,10 +39,10 @@ func TestAgentWithOtherSettingsHarmsNothing(t *testing.T) {
 	h.Stop()
 	ip := h.Locator.AddrPort().Addr().String()
 	for _, command := range [][]string{
-		append(slices.Clone(h.Command), "--name", "renamed"),
-		append(slices.Clone(h.Command), "--rack", "another"),
-		append(slices.Clone(h.Command), "--listen", ip+":7399"),
-		append(slices.Clone(h.Command), "--namespace-dir", filepath.Join(t.TempDir(), "other")),
+		binary.With(h.Command, "--name", "renamed"),
+		binary.With(h.Command, "--rack", "another"),
+		binary.With(h.Command, "--listen", ip+":7399"),
+		binary.With(h.Command, "--namespace-dir", filepath.Join(t.TempDir(), "other")),
 		h.Command[:slices.Index(h.Command, "--namespaces")],
 	} {
 		p := s.start(exec.Command(command[0], command[1:]...))
@@ -130,7 +131,7 @@ func TestAgentCarriesOnInAFullDirectory(t *testing.T) {
 	t.Cleanup(func() { must(0, unix.Unmount(small, unix.MNT_DETACH)) }) // after the site's, which reads it
 	s := newSite(t, "", 0, 1)
 	s.Hosts[0].Stop()
-	s.machines[0], s.Hosts[0].Command = must(netns.Open(small)), append(s.Hosts[0].Command, "--namespace-dir", small)
+	s.machines[0], s.Hosts[0].Command = must(netns.Open(small)), binary.With(s.Hosts[0].Command, "--namespace-dir", small)
 	s.startHost(0)
 	server := s.run(0)
 	server.echo(7)
@@ -256,7 +257,7 @@ func TestEmptyAgentChangesItsRack(t *testing.T) {
 		if h.Stop(); rack == "third" {    // as the third release leaves it
 			s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered")))
 		}
-		h.Command = append(h.Command, "--rack", rack)
+		h.Command = binary.With(h.Command, "--rack", rack)
 		s.startHost(0)
 		for got, err := range s.store.ListHosts(s.ctx, client.HostFilter{Name: h.Name}) {
 			if err != nil || got.Rack != rack {
@@ -280,7 +281,7 @@ func TestAgentThatChangedItsRackWithoutTheStoreStopsWhenThatIsBack(t *testing.T)
 	h.Stop()
 	s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered"))) // as the third release leaves it
 	signalStore(syscall.SIGSTOP)
-	h.Command = append(h.Command, "--rack", "second")
+	h.Command = binary.With(h.Command, "--rack", "second")
 	s.startHost(0)
 	signalStore(syscall.SIGCONT)
 	s.eventually("the agent stops", func() bool {

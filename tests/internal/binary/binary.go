@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	// Imported so that a change to the product invalidates cached test results.
@@ -39,4 +40,17 @@ func Main(m *testing.M) int {
 	}
 	_ = os.Setenv("PERCH_RUN_USER", "root") // the tests' programs share directories that only root may use
 	return m.Run()
+}
+
+// With returns a copy of a command line in which each of some flags has the value that follows it.
+func With(command []string, flags ...string) []string {
+	command = slices.Clone(command)
+	for flag := range slices.Chunk(flags, 2) {
+		if i := slices.Index(command, flag[0]); i >= 0 {
+			command[i+1] = flag[1]
+		} else {
+			command = append(command, flag...)
+		}
+	}
+	return command
 }
