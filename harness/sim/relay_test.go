@@ -2,27 +2,46 @@ package sim
 
 import (
 	"testing"
+	"time"
 
-	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/wire"
 )
 
-func TestAHostThatAnyNodeReachesIsNotSilent(t *testing.T) {
-	for name, block := range map[string]func(s stage) (mend func()){
-		"from the leader": func(s stage) func() { return s.cut(nodesOf(s.leader()), nodesOf(s.a)) },
-		"to the leader":   func(s stage) func() { return s.cut(nodesOf(s.a), nodesOf(s.leader())) },
-		"every replica":   func(s stage) func() { return s.part(nodesOf(s.a), nodesOf(s.stores...)) },
-		"all but other hosts": func(s stage) func() {
-			return s.part(nodesOf(s.a), append(nodesOf(s.stores...), nodesOf(s.routers...)...))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			direct(t, small, func(s stage) {
-				x := s.start(s.a)
-				defer block(s)()
-				unreachable := func() bool { return s.leader().core.Machine.HostNamed(s.a.name).Unreachable }
-				s.expect(!s.runUntil(presence.Overdue, unreachable), "the host was found unreachable")
-				s.moves(x, s.b)
+// Two hosts are cut off from each other, and one of two routers is dead. No link is full, so nothing should back off.
+func TestStreamsGoRoundACutByTheLiveRouter(t *testing.T) {
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{2 * ms, 20 * ms, 40 * ms, 60 * ms} {
+		for seed := range uint64(2) {
+			directOnce(t, seed, small, func(s stage) {
+				x, y := s.start(s.a), s.start(s.b)
+				var flows []*flow
+				for range 4 {
+					flows = append(flows, s.chatter(s.connect(x, y), 20*ms))
+				}
+				s.filters = append(s.filters, s.distant(s.a, roundTrip/2))
+				dead := s.routers[seed]
+				dead.crash(goodDisk)
+				s.run(2*time.Second + s.upTo(200*ms))
+				mend := s.part(nodesOf(s.a), nodesOf(s.b))
+				for end := s.now + 15*time.Second; s.now < end; s.run(10 * ms) {
+					for _, f := range flows {
+						s.expect(f.echoed == len(f.sent) || s.now-f.sent[f.echoed] < 1250*ms, "%v stalls at a round trip of %v", f, roundTrip)
+					}
+				}
+				mend()
+				dead.start()
 			})
-		})
+		}
+	}
+}
+
+// distant delays what a host sends and is sent.
+func (s stage) distant(h *hostNode, delay time.Duration) filter {
+	return func(p *packet, _ wire.Message) bool {
+		if p.from == p.to || p.from != h.node && p.to != h.node {
+			return true
+		}
+		s.deliverIn(delay, p)
+		return false
 	}
 }

@@ -103,7 +103,7 @@ func TestFreshAgentSparesATaskThatTheStoreDoesNotKnow(t *testing.T) {
 	h.Stop()
 	must(s.store.SwitchOff(s.ctx, client.SwitchOffRequest{Host: h.Name}))
 	for _, change := range [][]string{{"--rack", "another"}, {"--listen", s.Hosts[2].Locator.String()}} {
-		p := s.start(exec.Command(h.Command[0], slices.Concat(h.Command[1:], change)...))
+		p := s.start(exec.Command(h.Command[0], binary.With(h.Command[1:], change...)...))
 		if s.exits(p, 1); !strings.Contains(p.stderr.String(), "missed this host") {
 			t.Errorf("with %v it said: %s", change, p.stderr.String())
 		}
