@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"perch.example/perch/internal/mapping/presence"
+	"perch.example/perch/internal/wire"
 )
 
 func TestAHostThatAnyNodeReachesIsNotSilent(t *testing.T) {
@@ -18,10 +20,17 @@ func TestAHostThatAnyNodeReachesIsNotSilent(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			direct(t, small, func(s stage) {
 				x := s.start(s.a)
-				defer block(s)()
+				mend := block(s)
 				unreachable := func() bool { return s.leader().core.Machine.HostNamed(s.a.name).Unreachable }
 				s.expect(!s.runUntil(presence.Overdue, unreachable), "the host was found unreachable")
 				s.moves(x, s.b)
+
+				mend()
+				s.moves(x, s.a)
+				s.run(time.Second)
+				relayed := s.record(is[*wire.Relay])
+				s.moves(x, s.b)
+				s.expect(len(relayed.packets) == 0, "the path has healed, and %d datagrams were relayed", len(relayed.packets))
 			})
 		})
 	}

@@ -37,3 +37,9 @@ func NewRelay(host addr.Locator, m Message) *Relay {
 
 // Carried returns the message, which points into Record, or nil if it cannot be read.
 func (m *Relay) Carried() Message { return new(Reader).Again(m.Record, m.Old) }
+
+// IsOld reports whether a message has an Age that says so.
+func IsOld(m Message) bool {
+	a, ok := m.(aged)
+	return ok && a.age().Old
+}

@@ -73,14 +73,14 @@ func (h *Host) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if !m.Old && m.Incarnation == h.cfg.Incarnation && !h.passed.IsZero() && h.unheard.IsZero() && h.unanswered.IsZero() {
 			h.settle(now)
 		}
-	case *wire.Relay, *wire.Report:
-		h.relay.Pass(h.cfg.Sender, from, m)
 	case *wire.Hello:
 		if m.Verdict == 0 {
 			h.cfg.Sender.Send(from, &wire.Hello{Verdict: wire.NoVerdict})
 		} else if !m.Old && m.Incarnation == h.cfg.Incarnation {
 			h.answered(now, m.Verdict)
 		}
+	default:
+		h.relay.Pass(h.cfg.Sender, from, m)
 	}
 }
 

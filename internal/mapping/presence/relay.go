@@ -10,30 +10,40 @@ type Relay struct {
 	leader addr.Locator // whoever last asked for it
 }
 
-// Pass sends on the orders in a wire.Relay, or a host's report, and reports whether it did. It passes no replay.
-func (r *Relay) Pass(sender wire.Sender, from addr.Locator, m wire.Message) bool {
-	switch m := m.(type) {
-	case *wire.Relay:
-		if orders, ok := m.Carried().(*wire.Orders); ok && !m.Old {
-			r.leader = from
-			sender.Send(m.Host, orders)
-			return true
-		}
-	case *wire.Report:
-		if r.leader != 0 && !m.Old {
-			sender.Send(r.leader, wrap(from, m))
-			return true
-		}
+// ForLeader reports whether a message is one that a host sends to whoever gives it orders.
+func ForLeader(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Report, *wire.Room, *wire.CheckReply:
+		return true
 	}
 	return false
 }
 
-// wrap leaves out what does not fit, since a host of release 0.4 fills its reports. The host repeats it.
-func wrap(host addr.Locator, m *wire.Report) *wire.Relay {
-	for {
-		if relay := wire.NewRelay(host, m); relay != nil {
-			return relay
+// Pass sends on what the leader has put in a wire.Relay, or a host's answer, and reports whether it did. It passes no replay.
+func (r *Relay) Pass(sender wire.Sender, from addr.Locator, m wire.Message) bool {
+	if relay, ok := m.(*wire.Relay); ok && !relay.Old {
+		switch carried := relay.Carried(); carried.(type) {
+		case *wire.Orders, *wire.Check:
+			r.leader = from
+			sender.Send(relay.Host, carried)
+			return true
 		}
-		m.Moves, m.Failed = m.Moves[:len(m.Moves)/2], m.Failed[:len(m.Failed)/2]
 	}
+	if r.leader == 0 || !ForLeader(m) || wire.IsOld(m) {
+		return false
+	}
+	relay := wrap(from, m)
+	if relay != nil {
+		sender.Send(r.leader, relay)
+	}
+	return relay != nil
+}
+
+// wrap cuts a report down until it fits, since a host of release 0.4 fills them. The host repeats the rest.
+func wrap(host addr.Locator, m wire.Message) *wire.Relay {
+	relay := wire.NewRelay(host, m)
+	for report, ok := m.(*wire.Report); ok && relay == nil; relay = wire.NewRelay(host, m) {
+		report.Moves, report.Failed = report.Moves[:len(report.Moves)/2], report.Failed[:len(report.Failed)/2]
+	}
+	return relay
 }

@@ -77,7 +77,7 @@ func (l *leader) startCheck(now time.Time, c *check) {
 			l.endCheck(now, c, wire.CheckReply{}, ErrNoAnswer)
 			return
 		}
-		l.sender.Send(c.host.Locator, &c.message)
+		l.sendToHost(c.host.Locator, &c.message)
 		l.timers.Set(&c.retry, now.Add(l.jitter(checkRetry)))
 	}
 	l.timers.Set(&c.retry, now)

@@ -195,6 +195,7 @@ func (d *Driver) lead(now time.Time) {
 // Receive implements wire.Node.
 func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	d.settle(now)
+	from, m = d.unwrap(now, from, m)
 	switch m := m.(type) {
 	case *wire.RouterStatus:
 		if !m.Old {
@@ -232,18 +233,14 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		if l := d.leader; l != nil {
 			l.hearHoldings(now, from, m)
 		}
-	case *wire.Report, *wire.Relay:
-		d.receiveReport(now, from, m)
-	}
-}
-
-func (l *leader) takeReport(now time.Time, from addr.Locator, m *wire.Report) {
-	if h := l.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
-		return
-	}
-	if l.recovery == nil {
-		l.absorb(now)
-		l.report(now, from, m)
+	case *wire.Report:
+		if h := d.m.HostAt(from); h != nil && h.Uncounted != 0 { // it counts the orders of the lost history
+			return
+		}
+		if l := d.leader; l != nil && l.recovery == nil {
+			l.absorb(now)
+			l.report(now, from, m)
+		}
 	}
 }
 

@@ -85,8 +85,8 @@ type link struct {
 	shunned     time.Time // until
 	recording   bool      // a Progress is on its way through the log
 
-	heard time.Time
-	quiet time.Duration // as reported then
+	heard, heardDirectly time.Time
+	quiet                time.Duration // as reported then
 }
 
 func (k *link) current() bool { return !k.host.Off && k.host.Incarnation == k.incarnation }
@@ -193,7 +193,7 @@ func (l *leader) send(now time.Time, k *link) {
 			}
 			m.Orders = append(m.Orders, o)
 		}
-		l.sendOrders(k, m)
+		l.sendToHost(h.Locator, m)
 		if n == 0 {
 			l.seekRelay(now, k, m)
 		}

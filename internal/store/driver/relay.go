@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -13,11 +14,17 @@ import (
 // its path to the leader may have failed. See journal/relayed-orders.md.
 const relayAfter = 100 * time.Millisecond
 
-// sendOrders always tries the direct path, so that a relay ends when that heals.
-func (l *leader) sendOrders(k *link, m *wire.Orders) {
-	l.sender.Send(k.host.Locator, m)
-	if via := l.relays[k.host.Locator]; via != 0 {
-		l.sender.Send(via, wire.NewRelay(k.host.Locator, m))
+// sendToHost always tries the direct path, so that a relay ends when that heals.
+func (l *leader) sendToHost(host addr.Locator, m wire.Message) {
+	l.sender.Send(host, m)
+	if via := l.relays[host]; via != 0 {
+		l.sendVia(via, host, m)
+	}
+}
+
+func (l *leader) sendVia(via, host addr.Locator, m wire.Message) {
+	if relay := wire.NewRelay(host, m); relay != nil {
+		l.sender.Send(via, relay)
 	}
 }
 
@@ -34,7 +41,7 @@ func (l *leader) seekRelay(now time.Time, k *link, probe *wire.Orders) {
 	}
 	for _, nodes := range kinds {
 		if len(nodes) > 0 {
-			l.sender.Send(nodes[turn%len(nodes)], wire.NewRelay(k.host.Locator, probe))
+			l.sendVia(nodes[turn%len(nodes)], k.host.Locator, probe)
 		}
 	}
 }
@@ -53,27 +60,39 @@ func (l *leader) neighbour(k *link) []addr.Locator {
 	return nil
 }
 
-// receiveReport takes a Report, or a Relay. A replica that does not lead may be the relay.
-func (d *Driver) receiveReport(now time.Time, from addr.Locator, m wire.Message) {
-	l := d.leader
-	if l == nil {
+// unwrap returns a message as its author sent it. A replica that does not lead may be the relay.
+func (d *Driver) unwrap(now time.Time, from addr.Locator, m wire.Message) (addr.Locator, wire.Message) {
+	if d.leader == nil {
 		d.relay.Pass(d.sender, from, m)
-		return
+		return from, m
 	}
-	host := from
+	author := from
 	if relay, ok := m.(*wire.Relay); ok {
-		host, m = relay.Host, relay.Carried()
+		if carried := relay.Carried(); presence.ForLeader(carried) {
+			author, m = relay.Host, carried
+		}
 	}
-	report, ok := m.(*wire.Report)
-	switch {
-	case !ok:
+	if report, ok := m.(*wire.Report); ok && !report.Old {
+		d.leader.notePath(now, author, from)
+	}
+	return author, m
+}
+
+// notePath follows the way by which a host's report came.
+func (l *leader) notePath(now time.Time, host, via addr.Locator) {
+	delete(l.relays, host)
+	h := l.m.HostAt(host)
+	if h == nil {
 		return
-	case report.Old:
-	case host == from || d.m.HostAt(host) == nil:
-		delete(l.relays, host)
-	default:
-		l.relays[host] = from
-		d.stats.RelayedReports++
 	}
-	l.takeReport(now, host, report)
+	switch k := l.links.of(h.ID); {
+	case via == host && k != nil:
+		k.heardDirectly = now
+	case via == host:
+	case k != nil && now.Sub(k.heardDirectly) < relayAfter:
+		l.contact(now, h) // or it would go on taking the relay for the leader
+	default:
+		l.relays[host] = via
+		l.stats.RelayedReports++
+	}
 }
