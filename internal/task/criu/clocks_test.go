@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/timens"
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/prototext"
 )
 
 func TestTheSourcesClockGoesByItsQuickestReading(t *testing.T) {
@@ -67,5 +69,21 @@ func TestAPeriodicTimerIsSetAgainADayLater(t *testing.T) {
 	must(0, unix.TimerfdGettime(fd, &hourly))
 	if got := binary.NativeEndian.Uint64(ticks[:]); got != 25 || hourly.Value.Nano() == 0 {
 		t.Errorf("it has %d ticks, and is set to %+v", got, hourly)
+	}
+}
+
+func TestAnAlarmCountsTheFreeze(t *testing.T) {
+	const alarm = "{isec: 0 iusec: 0 vsec: 10 vusec: 0}"
+	for passed, want := range map[time.Duration][2]uint64{1500 * time.Millisecond: {8, 500_000}, time.Minute: {0, 1}} {
+		var entry core.CoreEntry
+		must(0, prototext.Unmarshal([]byte(`mtype: X86_64 tc {task_state: 1 exit_code: 0 personality: 0 flags: 0 blk_sigset: 0 comm: "c"
+			timers {real `+alarm+` virt `+alarm+` prof `+alarm+`}}`), &entry))
+		images := newImages(t)
+		must(0, os.WriteFile(images.core(7), must(encodeImage(make([]byte, magicSize), &entry)), 0o600))
+		must(0, shortenAlarms(images, 7, passed))
+		must(readImage(images.core(7), &entry))
+		if timers := entry.Tc.Timers; [2]uint64{*timers.Real.Vsec, *timers.Real.Vusec} != want || *timers.Prof.Vsec != 10 {
+			t.Errorf("after %v the timers are %v", passed, timers)
+		}
 	}
 }
