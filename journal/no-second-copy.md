@@ -25,6 +25,6 @@ With `auto-dedup`, CRIU frees the images as it reads them, 128 MiB at a time. Me
 
 ## Figures
 
-For a task of 1 GiB the peak rose by 31 to 37 MiB at the source, and by 164 to 167 MiB beyond the task at the target, with CRIU 4.2.1 and 4.3.1.
+For a task of 1 GiB the peak rose by 31 to 37 MiB at the source, and by 164 to 171 MiB beyond the task at the target, with CRIU 4.2.1 and 4.3.1.
 
 Streaming did not shorten the freeze where both hosts share three cores: 512 MiB stalled for 1.8 to 2.8 s, and 2.1 to 2.5 s under 0.4 (five moves each).
