@@ -44,11 +44,6 @@ bugs:
     text: >-
       If a rehearsal's agent is left running and a later restore counts it before a host that the census missed, its copies replace that host's live tasks. Stop a rehearsal's agents, and name new hosts to `perch store reconcile`.
     scripts: [rehearsals-copy-beats-a-missed-hosts-task]
-  - name: discard-kills-a-container-before-its-add
-    kind: lost data
-    text: >-
-      A `discard` after a move, a fence or `perch task delete` can end a new container with the same id whose ADD has not begun. Give each run a new id.
-    scripts: [discard-kills-a-container-before-its-add]
   - name: rehearsals-spares-outnumber-the-fleet
     kind: lost data
     text: >-
@@ -59,16 +54,6 @@ bugs:
     text: >-
       If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins with a warning, where other commands refuse. `--check` prints the values in force.
     scripts: [node-takes-a-repeated-flag]
-  - name: blind-add-joins-a-given-up-copy
-    kind: wrong answer
-    text: >-
-      On a host that was stated off and cannot reach the store, ADD of its old task's address succeeds, and the container loses its device once the agent is fenced. DEL and ADD it again.
-    scripts: [blind-add-joins-a-given-up-copy]
-  - name: path-is-reused-during-a-step
-    kind: wrong answer
-    text: >-
-      If a runtime reuses a namespace's path while a mover's step runs, `PERCH_NETNS` leads to the new container. Open it once, as the step begins, or give each container a path of its own.
-    scripts: [path-is-reused-during-a-step]
   - name: paused-task-is-listed-as-running
     kind: wrong answer
     text: >-
@@ -110,11 +95,6 @@ bugs:
     text: >-
       A host that missed the upgrade, and whose tasks send nothing, is fenced up to 10 s after its return, and not at all once it is retired, its name is registered elsewhere, or the datagram key is replaced. Keep it listed as off until it is back or gone for good.
     scripts: [retired-host-that-missed-the-upgrade]
-  - name: fresh-agent-gives-no-discard
-    kind: wrong answer
-    text: >-
-      An agent that returns with another directory, without `--namespaces`, or with both another name and another address, cuts its given-up containers off but does not have the mover stop them. Remove them with their runtime.
-    scripts: [fresh-agent-gives-no-discard]
   - name: answering-host-is-called-silent
     kind: wrong answer
     text: >-
@@ -209,91 +189,26 @@ bugs:
     text: >-
       If every router is cut off while a host is cordoned, and the store is then lost, a restore from an earlier backup lifts that cordon. Repeat recent cordons after a restore.
     scripts: [cut-off-routers-lift-a-cordon]
-  - name: criu-refuses-an-unpacked-bundle
-    kind: other promise
-    text: >-
-      After a `chmod` of a `config.json` that was unpacked or copied with its time, its container cannot move. Set modes before you start it.
-    scripts: [criu-refuses-an-unpacked-bundle]
   - name: tcp-sleeps-after-a-pause-and-a-restart
     kind: other promise
     text: >-
       If an agent restarts just after a pause of seconds, its tasks' TCP can stall for several times that pause. No byte is lost. Let an agent that was paused run for 15 s before you restart it.
     scripts: [tcp-sleeps-after-a-pause-and-a-restart]
-  - name: criu-misses-a-copied-config
-    kind: other promise
-    text: >-
-      If a running container's `config.json` is overwritten by `cp -p` with an earlier file that names the same volumes, a CRIU move restores it with that file's other settings, such as hooks. Leave the file alone.
-    scripts: [criu-misses-a-copied-config]
-  - name: criu-freezes-a-spawning-container
-    kind: other promise
-    text: >-
-      A CRIU move of a container that is just starting or ending a program can freeze it for 10 s, and abort. Under cgroup v1 a move can also abort while the container is at its CPU quota. Move it again, or raise the quota.
-    scripts: [criu-freezes-a-spawning-container]
   - name: removed-router-returns-after-a-restore
     kind: other promise
     text: >-
       A router that is cut off through a restore, and removed meanwhile, may register again when its link returns. Stop it, and remove it again.
     scripts: [removed-router-returns-after-a-restore]
-  - name: exit-in-a-resume-leaves-a-lost-task
-    kind: other promise
-    text: >-
-      A program or container that ends during an aborted move's `resume`, or while an agent that died in a move is down, leaves its task lost, with its name. Use `perch task delete`.
-    scripts: [exit-in-a-resume-leaves-a-lost-task]
-  - name: starting-gateway-leaves-lost-tasks
-    kind: other promise
-    text: >-
-      If a gateway is starting, and out of reach, at a restore or a vouch, its first tasks may stay listed as lost. Delete them with `perch task delete`.
-    scripts: [starting-gateway-leaves-lost-tasks]
-  - name: owed-discards-keep-an-agent-busy
-    kind: other promise
-    text: >-
-      While a resident mover is down, the `discard` calls that it is owed keep the agent busy: half a core for 150 owed and 150 containers. Start the mover.
-    scripts: [owed-discards-keep-an-agent-busy]
   - name: namesake-runs-no-program
     kind: other promise
     text: >-
       A host that goes by its address after a second restore, because another has its name, cannot start programs, and its agent exits after a reboot. Drain it, and start it afresh under a new name.
     scripts: [namesake-runs-no-program]
-  - name: aborted-restore-discards-the-next-trys-container
-    kind: other promise
-    text: >-
-      A container that is ADDed on a target before an aborted move has had its `discard`, as while that agent is down, is discarded too, and the next move aborts. DEL and ADD it again.
-    scripts: [aborted-restore-discards-the-next-trys-container, returning-target-discards-a-waiting-container]
   - name: ended-dialers-cordon-shuts-out-new-ones
     kind: other promise
     text: >-
       If every transient host that a restore knows of was cordoned by name, it cordons their rack, and new dialers are refused. Run `perch uncordon --rack transient --reason restored`.
     scripts: [ended-dialers-cordon-shuts-out-new-ones]
-  - name: criu-move-leaves-a-gap-in-a-journal
-    kind: lost data
-    text: >-
-      A task carries on with other files than its own. Redis's journal on the target was shorter, and kept 200 of 300 synced keys. A stale file of the same size is taken too: SQLite kept 1 of 21 rows. A local volume with no open file stays behind.
-    scripts: [criu-move-leaves-a-gap-in-a-journal]
-  - name: criu-move-joins-anothers-shared-memory
-    kind: lost data
-    text: >-
-      It takes another task's file or volume of the same name, and overwrites it.
-    scripts: [criu-move-joins-anothers-shared-memory, podman-move-swaps-a-named-volume]
-  - name: podman-prune-empties-a-moved-container
-    kind: lost data
-    text: >-
-      The target's runtime does not know a moved container, so pruning images or volumes deletes its files.
-    scripts: [podman-prune-empties-a-moved-container]
-  - name: log-cleanup-deletes-a-containers-data
-    kind: lost data
-    text: >-
-      Its writable root lies among the logs, where a cleaner deletes it.
-    scripts: [log-cleanup-deletes-a-containers-data]
-  - name: podman-pod-is-left-behind
-    kind: lost data
-    text: >-
-      Only the first container of a pod moves. The server stays on the "safe" host, with no network. So does a sidecar.
-    scripts: [podman-pod-is-left-behind]
-  - name: podman-restart-policy-leaves-two-copies
-    kind: lost data
-    text: >-
-      The source's runtime restarts the container, so two copies write to one volume.
-    scripts: [podman-restart-policy-leaves-two-copies]
   - name: podman-network-reload-deletes-the-task
     kind: lost data
     text: >-
@@ -304,16 +219,6 @@ bugs:
     text: >-
       Only the leader cannot reach a host. Its drain never ends, and `host off --if-silent` loses a task that everyone else reaches.
     scripts: [one-blocked-path-stops-a-drain]
-  - name: podman-move-lifts-the-shm-limit
-    kind: wrong answer
-    text: >-
-      A container's limit on `/dev/shm` is lifted, and it reads no limit on its memory.
-    scripts: [podman-move-lifts-the-shm-limit, podman-move-hides-the-memory-limit]
-  - name: criu-restores-into-the-sources-cgroup
-    kind: wrong answer
-    text: >-
-      With runc 1.1 and cgroup v2, a container is restored into the source's cgroup, and never moves again.
-    scripts: [criu-restores-into-the-sources-cgroup]
   - name: routers-away-stalls-open-streams
     kind: other promise
     text: >-
@@ -329,11 +234,6 @@ bugs:
     text: >-
       A state's transfer takes varying delay for its own queue. 32 MiB took up to 42 s, where TCP takes 0.7.
     scripts: [state-crawls-when-delay-varies]
-  - name: podman-grown-log-lengthens-the-freeze
-    kind: other promise
-    text: >-
-      A large writable layer is copied in the freeze: 2.5 s for 600 MiB. A container's tmpfs is slower still: 20 s for 263 MiB, in a drain with four others.
-    scripts: [podman-grown-log-lengthens-the-freeze]
   - name: crowded-host-drains-slowly
     kind: other promise
     text: >-
@@ -344,41 +244,6 @@ bugs:
     text: >-
       Many lists at once deposed the leader three times in 15 s, in one run of two, on cores that other work shared.
     scripts: [lists-depose-the-leader]
-  - name: busy-links-stop-an-agents-start
-    kind: other promise
-    text: >-
-      Changing links stop an agent's start.
-    scripts: [busy-links-stop-an-agents-start]
-  - name: criu-never-moves-a-jvm
-    kind: other promise
-    text: >-
-      This cannot move: a JVM with its default options.
-    scripts: [criu-never-moves-a-jvm]
-  - name: podman-image-volume-never-moves
-    kind: other promise
-    text: >-
-      This cannot move: an image that declares a `VOLUME`.
-    scripts: [podman-image-volume-never-moves]
-  - name: podman-linked-mount-never-moves
-    kind: other promise
-    text: >-
-      This cannot move: a mount whose source is a link, as `/etc/localtime` is.
-    scripts: [podman-linked-mount-never-moves]
-  - name: podman-watcher-never-moves
-    kind: other promise
-    text: >-
-      This cannot move: one that watches a directory of its image. It holds with CRIU 4.3.
-    scripts: [podman-watcher-never-moves]
-  - name: criu-refuses-a-containers-unaccepted-connection
-    kind: other promise
-    text: >-
-      This cannot move: with runc 1.3 or later, a container with a connection in its accept queue. It holds with runc 1.1.
-    scripts: [criu-refuses-a-containers-unaccepted-connection]
-  - name: moved-podman-container-takes-no-exec
-    kind: other promise
-    text: >-
-      `exec` fails in a moved container, and a moved program's log cannot be rotated.
-    scripts: [moved-podman-container-takes-no-exec, moved-programs-log-cannot-be-rotated]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
