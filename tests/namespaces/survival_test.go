@@ -254,7 +254,7 @@ func TestEmptyAgentChangesItsRack(t *testing.T) {
 	h := s.Hosts[0]
 	for _, rack := range []string{"second", "third"} {
 		s.exits(s.perchRun(0, "true"), 0) // so that it has saved a state
-		if h.Stop(); rack == "third" {    // as the third release leaves it
+		if h.Stop(); rack == "third" {    // as release 0.3 leaves it
 			s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered")))
 		}
 		h.Command = binary.With(h.Command, "--rack", rack)
@@ -279,7 +279,7 @@ func TestAgentThatChangedItsRackWithoutTheStoreStopsWhenThatIsBack(t *testing.T)
 	}
 	s.exits(s.perchRun(0, "true"), 0) // so that it has saved a state
 	h.Stop()
-	s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered"))) // as the third release leaves it
+	s.check(os.RemoveAll(filepath.Join(s.machines[0].AgentDir(h.Locator), "registered"))) // as release 0.3 leaves it
 	signalStore(syscall.SIGSTOP)
 	h.Command = binary.With(h.Command, "--rack", "second")
 	s.startHost(0)

@@ -10,7 +10,7 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// otherUpgrade is the id of another cluster that began under the last release, or of a later copy of this one.
+// otherUpgrade is the id of another cluster that began under release 0.3, or of a later copy of this one.
 const otherUpgrade wire.StoreID = 42
 
 // fromTheLastRelease returns a store that has yet to take an id, and the account of a router that is further on.
