@@ -49,11 +49,6 @@ bugs:
     text: >-
       If a rehearsal's agents are left running, outnumber the fleet's hosts, and answer the census of a later restore for which the routers restarted, their copies replace live tasks. Stop a rehearsal's agents.
     scripts: [rehearsals-spares-outnumber-the-fleet]
-  - name: node-takes-a-repeated-flag
-    kind: wrong answer
-    text: >-
-      If a flag is repeated on `perch store`, `router`, `host` or `gateway`, the last value wins with a warning, where other commands refuse. `--check` prints the values in force.
-    scripts: [node-takes-a-repeated-flag]
   - name: paused-task-is-listed-as-running
     kind: wrong answer
     text: >-
@@ -69,11 +64,6 @@ bugs:
     text: >-
       A request whose id has no date takes effect again if it is repeated after a restore from an older backup. The command and the Go client date every id; other clients should [do so too](docs/api.md#outcomes).
     scripts: [undated-request-repeats-after-a-restore]
-  - name: given-up-host-that-missed-new-keys-runs-on
-    kind: wrong answer
-    text: >-
-      A host that was wrongly stated off keeps running its old copies if it also missed the replacement of every router, and of the datagram key or every replica. Give it the new files, and restart it.
-    scripts: [given-up-host-that-missed-new-keys-runs-on]
   - name: blind-census-misses-a-host
     kind: wrong answer
     text: >-
@@ -90,11 +80,6 @@ bugs:
     text: >-
       If a restore with no router's table comes within minutes of two others, and misses a host that registered after those, that host runs on unlisted. Name it to `perch store reconcile` before the census ends.
     scripts: [host-from-beyond-a-census-is-not-found, host-from-beyond-a-census-misses-a-moved-store]
-  - name: idle-host-that-missed-the-upgrade
-    kind: wrong answer
-    text: >-
-      A host that missed the upgrade, and whose tasks send nothing, is fenced up to 10 s after its return, and not at all once it is retired, its name is registered elsewhere, or the datagram key is replaced. Keep it listed as off until it is back or gone for good.
-    scripts: [retired-host-that-missed-the-upgrade]
   - name: answering-host-is-called-silent
     kind: wrong answer
     text: >-
@@ -214,11 +199,6 @@ bugs:
     text: >-
       `podman network reload` deletes the task.
     scripts: [podman-network-reload-deletes-the-task]
-  - name: one-blocked-path-stops-a-drain
-    kind: lost data
-    text: >-
-      Only the leader cannot reach a host. Its drain never ends, and `host off --if-silent` loses a task that everyone else reaches.
-    scripts: [one-blocked-path-stops-a-drain]
   - name: routers-away-stalls-open-streams
     kind: other promise
     text: >-
