@@ -147,7 +147,7 @@ func TestCreatedTasksFollowGroupsAndPlacements(t *testing.T) {
 // The names are derived from the protobuf enums, so the constants must agree with those.
 func TestConstantsMatchTheAPI(t *testing.T) {
 	sameNames[perchv1.Reason](t, "REASON_", len(perchv1.Reason_name), NoMajority, Overloaded, NotFound, VersionMismatch, Moving, NoTarget, WrongState, Conflict, Forgotten, StaleTerm)
-	sameNames[perchv1.TaskState](t, "TASK_STATE_", len(perchv1.TaskState_name), TaskRunning, TaskMoving, TaskLost, TaskDeleted, TaskUnknown)
+	sameNames[perchv1.TaskState](t, "TASK_STATE_", len(perchv1.TaskState_name), TaskRunning, TaskMoving, TaskLost, TaskDeleted, TaskUnknown, TaskStuck)
 	sameNames[perchv1.HostState](t, "HOST_STATE_", len(perchv1.HostState_name), HostActive, HostCordoned, HostOff, HostRetired)
 	sameNames[perchv1.ReplicaRole](t, "REPLICA_ROLE_", len(perchv1.ReplicaRole_name), Leader, Follower, Candidate, Learner, Unproven, Failed)
 	sameNames[perchv1.EventType](t, "EVENT_TYPE_", len(perchv1.EventType_name), EventTaskCreated, EventTaskMoved, EventTaskLost, EventTaskRestarted,

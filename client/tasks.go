@@ -20,6 +20,8 @@ const (
 	TaskMoving  TaskState = "moving"
 	TaskLost    TaskState = "lost"
 	TaskDeleted TaskState = "deleted"
+	// TaskStuck may have been left paused by its mover, which its host keeps asking to resume it.
+	TaskStuck TaskState = "stuck"
 	// TaskUnknown is a task that no host has claimed since the store lost history.
 	TaskUnknown TaskState = "unknown"
 )
@@ -238,6 +240,8 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 			t.State = TaskMoving
 		} else if m.Locator == 0 {
 			t.State = TaskLost
+		} else if _, stuck := slices.BinarySearch(d.Stuck, uint32(i)); stuck {
+			t.State = TaskStuck
 		}
 		tasks[i] = t
 	}

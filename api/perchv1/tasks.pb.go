@@ -892,7 +892,9 @@ type Details struct {
 	// The open moves of those that are moving.
 	Moves []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
 	// The tasks' own names, parallel to the columns. Empty if none has one.
-	TaskNames     []string `protobuf:"bytes,5,rep,name=task_names,json=taskNames,proto3" json:"task_names,omitempty"`
+	TaskNames []string `protobuf:"bytes,5,rep,name=task_names,json=taskNames,proto3" json:"task_names,omitempty"`
+	// The positions of the tasks that are stuck, in order.
+	Stuck         []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -958,6 +960,13 @@ func (x *Details) GetMoves() []*OpenMove {
 func (x *Details) GetTaskNames() []string {
 	if x != nil {
 		return x.TaskNames
+	}
+	return nil
+}
+
+func (x *Details) GetStuck() []uint32 {
+	if x != nil {
+		return x.Stuck
 	}
 	return nil
 }
@@ -2614,14 +2623,15 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\x94\x01\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xaa\x01\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12(\n" +
 	"\x05moves\x18\x04 \x03(\v2\x12.perch.v1.OpenMoveR\x05moves\x12\x1d\n" +
 	"\n" +
-	"task_names\x18\x05 \x03(\tR\ttaskNames\"l\n" +
+	"task_names\x18\x05 \x03(\tR\ttaskNames\x12\x14\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"l\n" +
 	"\bMappings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\blocators\x18\x02 \x03(\x04R\blocators\x12\x1a\n" +

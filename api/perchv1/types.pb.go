@@ -278,6 +278,8 @@ const (
 	TaskState_TASK_STATE_DELETED     TaskState = 4
 	// The store has lost history, and no host has claimed the task since.
 	TaskState_TASK_STATE_UNKNOWN TaskState = 5
+	// Its mover failed to checkpoint it and then to resume it, so it may be paused. Its host keeps trying.
+	TaskState_TASK_STATE_STUCK TaskState = 6
 )
 
 // Enum value maps for TaskState.
@@ -289,6 +291,7 @@ var (
 		3: "TASK_STATE_LOST",
 		4: "TASK_STATE_DELETED",
 		5: "TASK_STATE_UNKNOWN",
+		6: "TASK_STATE_STUCK",
 	}
 	TaskState_value = map[string]int32{
 		"TASK_STATE_UNSPECIFIED": 0,
@@ -297,6 +300,7 @@ var (
 		"TASK_STATE_LOST":        3,
 		"TASK_STATE_DELETED":     4,
 		"TASK_STATE_UNKNOWN":     5,
+		"TASK_STATE_STUCK":       6,
 	}
 )
 
@@ -932,14 +936,15 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x11CAUSE_TASK_FAILED\x10\f\x12\x12\n" +
 	"\x0eCAUSE_OBSTACLE\x10\r\x12\x11\n" +
 	"\rCAUSE_NO_ROOM\x10\x0e\x12\x17\n" +
-	"\x13CAUSE_DEADLINE_NEAR\x10\x0f*\x9b\x01\n" +
+	"\x13CAUSE_DEADLINE_NEAR\x10\x0f*\xb1\x01\n" +
 	"\tTaskState\x12\x1a\n" +
 	"\x16TASK_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12TASK_STATE_RUNNING\x10\x01\x12\x15\n" +
 	"\x11TASK_STATE_MOVING\x10\x02\x12\x13\n" +
 	"\x0fTASK_STATE_LOST\x10\x03\x12\x16\n" +
 	"\x12TASK_STATE_DELETED\x10\x04\x12\x16\n" +
-	"\x12TASK_STATE_UNKNOWN\x10\x05*\x83\x01\n" +
+	"\x12TASK_STATE_UNKNOWN\x10\x05\x12\x14\n" +
+	"\x10TASK_STATE_STUCK\x10\x06*\x83\x01\n" +
 	"\tHostState\x12\x1a\n" +
 	"\x16HOST_STATE_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11HOST_STATE_ACTIVE\x10\x01\x12\x17\n" +

@@ -127,7 +127,7 @@ func (a *app) taskListCommand() *cobra.Command {
 	flags.StringVar(&filter.Host, "host", "", "only tasks on this host")
 	flags.StringVar(&filter.Rack, "rack", "", "only tasks in this rack")
 	flags.StringVar(&filter.Kind, "kind", "", "only tasks of this kind")
-	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost, client.TaskUnknown)
+	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost, client.TaskStuck, client.TaskUnknown)
 	quietFlag(cmd, &quiet)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		filter.Warn = a.warn

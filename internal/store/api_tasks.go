@@ -171,6 +171,15 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		} else {
 			rows, each = make([]taskRow, 0, room), func(t addr.Mapping) { rows = append(rows, s.row(now, t)) }
 		}
+		filter := filter
+		if want, add := filter.State, each; want == state.TaskRunning || want == state.TaskStuck { // the state has both as running
+			filter.State = state.TaskRunning
+			each = func(t addr.Mapping) {
+				if s.row(now, t).state == want {
+					add(t)
+				}
+			}
+		}
 		res.NextPageToken, res.Revision = pageToken(uint64(m.List(filter, addr.ID(first), limit, each))), m.Revision()
 		return nil
 	})

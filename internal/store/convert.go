@@ -36,6 +36,7 @@ var taskStates = [...]perchv1.TaskState{
 	state.TaskMoving:  perchv1.TaskState_TASK_STATE_MOVING,
 	state.TaskLost:    perchv1.TaskState_TASK_STATE_LOST,
 	state.TaskUnknown: perchv1.TaskState_TASK_STATE_UNKNOWN,
+	state.TaskStuck:   perchv1.TaskState_TASK_STATE_STUCK,
 	state.TaskDeleted: perchv1.TaskState_TASK_STATE_DELETED,
 }
 
@@ -97,6 +98,9 @@ type taskRow struct {
 func (s service) row(now time.Time, t addr.Mapping) taskRow {
 	m := s.core.Machine
 	taskState, h, mv := m.Describe(t)
+	if taskState == state.TaskRunning && h != nil && s.core.Stuck(now, h, t.ID) {
+		taskState = state.TaskStuck
+	}
 	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID)}
 	if h != nil {
 		r.host = h.Name
@@ -150,6 +154,9 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 	}
 	for i, r := range rows {
 		addMapping(mappings, r.Mapping)
+		if r.state == state.TaskStuck {
+			d.Stuck = append(d.Stuck, uint32(i))
+		}
 		if r.name != "" {
 			if d.TaskNames == nil {
 				d.TaskNames = make([]string, len(rows))

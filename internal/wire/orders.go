@@ -198,7 +198,8 @@ func moveReport(c *coder, r *MoveReport) {
 // What one Report has room for. A host with more to say sends several.
 const (
 	MaxFailed = 12
-	MovesRoom = MaxBody - relayOverhead - 46 - MaxFailed*mappingSize
+	MovesRoom = MaxBody - relayOverhead - 48 - MaxFailed*mappingSize
+	MaxStuck  = MovesRoom / 8
 )
 
 // Report is a host's answer to Orders. The host also sends one unasked, to the replica that last sent
@@ -222,6 +223,8 @@ type Report struct {
 	Challenge uint64
 	// Supports is the release of the host's agent.
 	Supports version.Number
+	// Stuck lists tasks that a mover may have left paused. A Report that has any has no Moves.
+	Stuck []addr.ID
 }
 
 // Type implements Message.
@@ -237,6 +240,9 @@ func (m *Report) code(c *coder) {
 	list(c, &m.Failed, mapping)
 	later(c, func() {
 		u64(c, &m.Challenge)
-		later(c, func() { u8(c, &m.Supports) })
+		later(c, func() {
+			u8(c, &m.Supports)
+			list(c, &m.Stuck, u64[addr.ID])
+		})
 	})
 }

@@ -26,5 +26,6 @@ var _ = pin([]layout{
 
 var _ = mustFit(
 	&Orders{Orders: []Order{{Op: OpStart, Kind: make([]byte, MaxKind), Args: make([]byte, MaxArgs)}}, Challenge: 1},
+	&Report{Stuck: make([]addr.ID, MaxStuck)},
 	&Report{Moves: make([]MoveReport, MovesRoom/new(MoveReport).Size()), Failed: make([]addr.Mapping, MaxFailed), Challenge: 1},
 )

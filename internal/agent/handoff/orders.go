@@ -26,6 +26,7 @@ type reporter struct {
 	final   bool         // that census has been given a final account, and has not ended
 	leader  addr.Locator // the replica that last sent orders
 	failed  []addr.Mapping
+	stuck   []addr.ID
 
 	due     bool // a report goes out at the next Tick
 	wait    time.Duration
@@ -167,9 +168,11 @@ func (k *Keeper) flushReport(now time.Time) {
 	k.sendReport(m)
 	m.Trip = 0
 	k.reportRoom(now)
-	switch {
+	switch stuck := k.reportStuck(m); {
 	case news:
 		k.timers.Set(&r.retry, now.Add(k.jittered(max(r.wait, firstReportRetry))))
+	case stuck:
+		k.timers.Set(&r.retry, now.Add(stuckEvery))
 	case running:
 		k.timers.Set(&r.retry, now.Add(k.jittered(max(r.wait, runningRetry))))
 	default:
@@ -181,7 +184,7 @@ func (k *Keeper) flushReport(now time.Time) {
 func (k *Keeper) sendReport(m *wire.Report) {
 	if k.reporter.leader != 0 { // which a recovered agent does not know
 		k.cfg.Sender.Send(k.reporter.leader, m)
-		if len(m.Failed) == 0 {
+		if len(m.Failed)+len(m.Stuck) == 0 {
 			return
 		}
 	}

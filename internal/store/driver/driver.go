@@ -84,6 +84,7 @@ type leader struct {
 	effects state.Effects
 
 	deletions deletions
+	stuck     stuckTasks
 	window    moveWindow
 	roundRobin
 	admission

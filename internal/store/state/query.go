@@ -24,6 +24,7 @@ const (
 	TaskDeleted
 	// TaskUnknown stands for TaskLost while the store is closed.
 	TaskUnknown
+	TaskStuck // only the leader knows that of a running one
 )
 
 // maxScan bounds the tasks that one call of List looks at.

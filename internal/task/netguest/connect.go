@@ -61,6 +61,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 		return nil, machine.Unplug(a)
 	}
 	r.cfg.Enter(func(now time.Time) {
+		g.showStuck(now, a.Stuck)
 		if g.attached = a; a.Ended != "" && g.running && g.way != carried { // in a move, the mover has the word
 			g.port.Fail(now, errors.New(a.Ended))
 		}

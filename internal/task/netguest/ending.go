@@ -217,8 +217,8 @@ func (g *guest) resumeProcesses() error {
 	return nil
 }
 
-// undoCheckpoint follows one that failed of its own accord, and returns all that the move's caller must hear. A mover that
-// cannot handle a task fails both steps and has stopped nothing, so the task is lost only if a process is left stopped.
+// undoCheckpoint follows one that failed of its own accord, and returns all that the move's caller must hear. If Resume
+// fails too, the task is lost if a process is left stopped, and otherwise stuck.
 func (g *guest) undoCheckpoint(refusal error) error {
 	e := g.ending
 	e.resumed, e.Task.Untouched = true, errors.Is(refusal, mover.ErrUntouched)
@@ -237,9 +237,11 @@ func (g *guest) undoCheckpoint(refusal error) error {
 			g.runtime.cfg.Logger.Error("cannot tell whether the task has been left stopped", "task", e.Task.ID, "error", err)
 		}
 	}
-	state := "no process is stopped"
+	state := "no process is stopped, and it is listed as stuck"
 	if stopped {
 		e.lost, state = err, "it is left stopped, and so lost"
+	} else {
+		g.recordStuck(e.Attachment, true)
 	}
 	return fmt.Errorf("%.120s; then %.120s; %s", refusal.Error(), err.Error(), state) // so that the move's report has room for both
 }
@@ -261,6 +263,8 @@ func (g *guest) giveResume() error {
 		var stopped bool
 		if err != nil {
 			r.cfg.Enter(func(time.Time) { stopped = g.stopped })
+		} else if !e.Task.Untouched {
+			g.recordStuck(e.Attachment, false)
 		}
 		// A mover that is down has lost its preparations, and a copy that has stopped is discarded next.
 		if err == nil || stopped || e.Task.Untouched && errors.Is(err, mover.ErrUnreachable) {

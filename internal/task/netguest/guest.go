@@ -63,6 +63,9 @@ type guest struct {
 
 	knocks []waitingPacket // found it vacant
 
+	unstick     timer.Timer
+	unstickWait time.Duration
+
 	reconnect  timer.Timer
 	wait       time.Duration
 	connecting sync.Mutex // held off the loop, by connect
@@ -92,6 +95,7 @@ type room interface {
 func (r *Runtime) newGuest(port *agent.Port) *guest {
 	g := &guest{runtime: r, port: port, room: port, tap: tap{tcpstate.NewWatch(port.ID())}, cancel: func() {}}
 	g.reconnect.Fire = func(time.Time) { g.wake() }
+	g.unstick.Fire = func(time.Time) { r.later(port.ID(), g.resumeUnasked, nil) }
 	r.guests[port.ID()] = g
 	return g
 }
@@ -224,7 +228,7 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 }
 
 // Stop implements agent.Guest.
-func (g *guest) Stop(_ time.Time, why agent.StopReason) {
+func (g *guest) Stop(now time.Time, why agent.StopReason) {
 	r, d, id := g.runtime, g.device, g.port.ID()
 	fate := fates[why]
 	if fate == mover.Abandoned && g.running { // the source had released it, and its Resume has failed
@@ -234,6 +238,7 @@ func (g *guest) Stop(_ time.Time, why agent.StopReason) {
 	g.dropWaiting()
 	g.cancel()
 	g.port.Timers().Stop(&g.reconnect)
+	g.showStuck(now, false)
 	if r.guests[id] == g {
 		delete(r.guests, id)
 	}

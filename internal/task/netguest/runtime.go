@@ -247,9 +247,11 @@ func (g *guest) resumeUnasked() {
 	a, _ := g.connect() // wake tries again
 	running := false
 	r.cfg.Enter(func(time.Time) { running, e.Task.Peer = g.running, g.peer })
-	if e.attach(a); running && g.ending == nil {
+	if e.attach(a); running && g.ending == nil && r.cfg.Mover != nil {
 		if err := e.give(r.cfg.Mover.Resume); err != nil {
 			r.cfg.Logger.Warn("the mover did not resume the task", "task", e.Task.ID, "error", err)
+		} else {
+			g.recordStuck(a, false)
 		}
 	}
 }

@@ -126,6 +126,8 @@ type Attachment struct {
 	Machine bool `json:"machine,omitempty"`
 	// Sight names the PID namespace of the process that attached it, from which its processes can be seen.
 	Sight string `json:"sight,omitempty"`
+	// Stuck says that a mover may have left the processes paused.
+	Stuck bool `json:"stuck,omitempty"`
 	// Ended says why the task's processes have died, if they have.
 	Ended string `json:"ended,omitempty"`
 }
