@@ -15,6 +15,8 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netguest"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/mover"
 )
@@ -63,13 +65,13 @@ func (n Namespaces) mover() (mover.Mover, error) {
 type namespaces struct {
 	*netguest.Runtime
 	others  agent.Runtime
-	machine *netns.Machine
-	saved   *netns.Saved
+	machine *records.Machine
+	saved   *records.Saved
 	failed  func(error)
 
-	registered    netns.Notes[string] // what the store was told
+	registered    records.Notes[string] // what the store was told
 	rackUnchecked bool
-	strays        netns.Notes[[]netns.Attachment] // what the last fresh start found
+	strays        records.Notes[[]netns.Attachment] // what the last fresh start found
 }
 
 const rackNote, rackPatience = "rack", time.Second
@@ -79,7 +81,7 @@ const straysNote = "all"
 // openNamespaces needs the agent's socket to be bound, which keeps a second agent out of its directory.
 func (a *Agent) openNamespaces() error {
 	cfg := *a.cfg.Namespaces
-	machine, err := netns.Open(cmp.Or(cfg.Dir, netns.DefaultDir(a.cfg.Cluster.ID())))
+	machine, err := records.Open(cmp.Or(cfg.Dir, records.DefaultDir(a.cfg.Cluster.ID())))
 	if err != nil {
 		return err
 	}
@@ -99,7 +101,7 @@ func (a *Agent) openNamespaces() error {
 			return err
 		},
 		Enter: a.loop.Do, Watch: a.loop.Watch, Logger: a.cfg.Logger,
-	}), registered: netns.NotesOf[string](machine, a.cfg.Listen, "registered"), strays: netns.NotesOf[[]netns.Attachment](machine, a.cfg.Listen, "strays")}
+	}), registered: records.NotesOf[string](machine, a.cfg.Listen, "registered"), strays: records.NotesOf[[]netns.Attachment](machine, a.cfg.Listen, "strays")}
 	return nil
 }
 
@@ -130,7 +132,7 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	case err == nil && state != nil:
 		core.Floor = floor
 		a.loop.Do(func(now time.Time) { a.core, err = agent.Recover(now, core, state) })
-	case err == nil || errors.Is(err, netns.ErrUnusable):
+	case err == nil || errors.Is(err, records.ErrUnusable):
 		err = a.startAfresh(ctx, core, err)
 	}
 	if err != nil {
@@ -139,7 +141,7 @@ func (a *Agent) startWithNamespaces(ctx context.Context, core agent.Config, kind
 	return n.Serve()
 }
 
-// checkRack returns netns.ErrUnusable if the saved state is that of a host in another rack, since only registering
+// checkRack returns records.ErrUnusable if the saved state is that of a host in another rack, since only registering
 // tells the store of a rack.
 func (a *Agent) checkRack(ctx context.Context) error {
 	notes, err := a.namespaces.registered.Load()
@@ -172,7 +174,7 @@ func (a *Agent) askRack(ctx context.Context) (rack *string) {
 
 func (a *Agent) sameRack(rack *string) error {
 	if rack != nil && *rack != a.cfg.Rack {
-		return fmt.Errorf("%w: it is from rack %q, not %q", netns.ErrUnusable, *rack, a.cfg.Rack)
+		return fmt.Errorf("%w: it is from rack %q, not %q", records.ErrUnusable, *rack, a.cfg.Rack)
 	}
 	return nil
 }
@@ -189,8 +191,8 @@ func (a *Agent) recheckRack() {
 	}
 }
 
-func (a *Agent) newcomer() netns.Newcomer {
-	return netns.Newcomer{
+func (a *Agent) newcomer() ownership.Newcomer {
+	return ownership.Newcomer{
 		Cluster: a.cfg.Cluster.ID(), Name: a.cfg.Name, At: a.cfg.Listen, Machine: a.namespaces.machine, Discard: a.namespaces.Discard,
 		CallStore: func(f func(*client.Client) error) error { return a.callStore(0, f) },
 	}

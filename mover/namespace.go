@@ -8,12 +8,13 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 // A Namespace is a network namespace that a mover has made for a task. It costs one descriptor and no thread.
 type Namespace struct {
 	file       *os.File
-	machine    *netns.Machine
+	machine    *records.Machine
 	attachment netns.Attachment
 }
 
@@ -29,7 +30,7 @@ func NewNamespace(dir string, id addr.ID) (*Namespace, error) {
 
 // NewNamespaceWithDevice is NewNamespace for a task that knows its interface by another name than perch0.
 func NewNamespaceWithDevice(dir string, id addr.ID, device string) (*Namespace, error) {
-	machine, err := netns.Open(dir)
+	machine, err := records.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func Enter(namespace string, f func() error) error { return netns.InsidePath(nam
 // Tasks lists the copies that have a namespace on a machine, for a mover that has restarted. None has its NetNS, and
 // each Namespace is the path by which it was attached.
 func Tasks(dir string) (tasks []Task, err error) {
-	machine, err := netns.Open(dir)
+	machine, err := records.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func Ended(t Task, cause string) error {
 	if t.Token == "" {
 		return errors.New("the task has no Token; pass one that a step or Tasks gave")
 	}
-	machine, err := netns.Open(t.Dir)
+	machine, err := records.Open(t.Dir)
 	if err != nil {
 		return err
 	}

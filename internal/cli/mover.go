@@ -12,7 +12,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/engine"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
@@ -55,7 +55,7 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 	case "":
 		return nil, nil
 	case criuMover:
-		dir = cmp.Or(dir, netns.DefaultDir(n.cluster.ID()))
+		dir = cmp.Or(dir, records.DefaultDir(n.cluster.ID()))
 		m, err := supervisor.NewMover(dir, o.logDir, n.cluster.Dir(), n.logger)
 		if err == nil {
 			err = m.KeepLedgers(dir, o.dataDir)
@@ -71,7 +71,7 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 
 // withEngines adds the machine's container runtimes to the CRIU mover, for as long as this process lasts.
 func (o *moverOptions) withEngines(n node, dir string, inner mover.Mover) (mover.Mover, error) {
-	machine, err := netns.Open(cmp.Or(dir, netns.DefaultDir(n.cluster.ID())))
+	machine, err := records.Open(cmp.Or(dir, records.DefaultDir(n.cluster.ID())))
 	if err != nil {
 		return nil, err
 	}

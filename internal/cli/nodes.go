@@ -20,7 +20,8 @@ import (
 	"perch.example/perch/internal/router"
 	"perch.example/perch/internal/store"
 	"perch.example/perch/internal/store/state"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 )
 
 func storeFlags(cmd *cobra.Command, cfg *store.Config) {
@@ -233,7 +234,7 @@ func (a *app) hostCommand() *cobra.Command {
 			problems = append(problems, noRack)
 		}
 		if *withNamespaces && os.Geteuid() == 0 { // no other user runs such an agent
-			problems = append(problems, checkDirectory("namespace-dir", cmp.Or(namespaces.Dir, netns.DefaultDir(n.cluster.ID()))))
+			problems = append(problems, checkDirectory("namespace-dir", cmp.Or(namespaces.Dir, records.DefaultDir(n.cluster.ID()))))
 		}
 		return errors.Join(problems...)
 	}
@@ -241,7 +242,7 @@ func (a *app) hostCommand() *cobra.Command {
 		if cfg.Rack == "" && !*withNamespaces {
 			return nil, noRack
 		} else if cfg.Rack == "" { // one that has run since the boot may carry on, since taking a rack would lose its tasks
-			machine, err := netns.Open(cmp.Or(namespaces.Dir, netns.DefaultDir(n.cluster.ID())))
+			machine, err := records.Open(cmp.Or(namespaces.Dir, records.DefaultDir(n.cluster.ID())))
 			if err != nil {
 				return nil, err
 			} else if ran, err := machine.Has(n.listen); !ran {
@@ -261,9 +262,9 @@ func (a *app) hostCommand() *cobra.Command {
 		}
 		cfg.Waiting, cfg.Occupied = n.waiting, n.watchdog.Spare
 		if !*withNamespaces && os.Geteuid() == 0 { // the setting may have been dropped by mistake
-			newcomer := netns.Newcomer{
+			newcomer := ownership.Newcomer{
 				Cluster: n.cluster.ID(), Name: cfg.Name, At: n.listen,
-				CallStore: func(f func(*client.Client) error) error { return netns.CallStore(n.cluster, n.listen, f) },
+				CallStore: func(f func(*client.Client) error) error { return ownership.CallStore(n.cluster, n.listen, f) },
 				Failed:    func(err error) { n.logger.Warn("cannot ask the store about this machine's tasks yet", "error", err) },
 			}
 			strays, err := newcomer.Settle(ctx)

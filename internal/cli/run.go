@@ -18,6 +18,8 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
@@ -74,11 +76,11 @@ func (a *app) runCommand() *cobra.Command {
 	return a.asHost(cmd, func(ctx context.Context, s session, args []string) error { return a.runProgram(ctx, s, o, args) })
 }
 
-func (a *app) openMachine(s session, dir string) (*netns.Machine, error) {
+func (a *app) openMachine(s session, dir string) (*records.Machine, error) {
 	switch {
 	case dir != "":
 	case a.namedCluster() != "":
-		dir = netns.DefaultDir(s.cluster.ID())
+		dir = records.DefaultDir(s.cluster.ID())
 	default:
 		home, err := local.DefaultHome()
 		if err != nil {
@@ -86,7 +88,7 @@ func (a *app) openMachine(s session, dir string) (*netns.Machine, error) {
 		}
 		dir = home.NamespaceDir()
 	}
-	return netns.Open(dir)
+	return records.Open(dir)
 }
 
 func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []string) (err error) {
@@ -137,9 +139,9 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	attachment := netns.Attachment{ID: id, Name: o.name, Namespace: namespace.Path, Device: "perch0"}
 	if id != 0 {
 		attachment.Copy, attachment.LeastEpoch = netns.QuotedToken(id), o.epoch
-		attachment, err = machine.Claim(ctx, keys, attachment)
+		attachment, err = ownership.On(machine).Claim(ctx, keys, attachment)
 	} else {
-		attachment, err = machine.Allocate(ctx, keys, o.host, attachment)
+		attachment, err = ownership.On(machine).Allocate(ctx, keys, o.host, attachment)
 	}
 	if err != nil {
 		return err
@@ -153,9 +155,9 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 			keys = s.cluster
 		}
 		// The program's exit code matters more.
-		if err := machine.Detach(ctx, machine.WithReplicas(keys), attachment); err != nil {
+		if err := ownership.On(machine).Detach(ctx, machine.WithReplicas(keys), attachment); err != nil {
 			next := "its agent will delete it"
-			if failed := machine.DetachLater(attachment); failed != nil {
+			if failed := ownership.On(machine).DetachLater(attachment); failed != nil {
 				err, next = errors.Join(err, failed), "delete it with `perch task delete`"
 			}
 			fmt.Fprintf(a.stderr, "perch: %s; %s\n", plain(err.Error()), next)
@@ -180,7 +182,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 }
 
 // follow waits for a program to end, and ends it if this command is interrupted or the task is no longer here.
-func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <-chan os.Signal, machine *netns.Machine, attachment netns.Attachment) error {
+func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <-chan os.Signal, machine *records.Machine, attachment netns.Attachment) error {
 	watching, stopWatching := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopWatching()
 	removed := make(chan struct{})
@@ -203,7 +205,7 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 			program.Signal(sig.(syscall.Signal))
 		case <-interrupted:
 			fate, _ := machine.Fate(attachment) // it is asked again below
-			interrupted, kill, stopping = nil, time.After(supervisor.StopGrace), fate != netns.Moved
+			interrupted, kill, stopping = nil, time.After(supervisor.StopGrace), fate != records.Moved
 			program.Signal(syscall.SIGTERM)
 		case <-gone:
 			gone, kill = nil, time.After(supervisor.StopGrace)
@@ -225,15 +227,15 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	switch fate, err := machine.Fate(attachment); {
 	case err != nil:
 		return err
-	case fate == netns.Moved && stopping: // too late to abort the move, and a host may not stop another's task
+	case fate == records.Moved && stopping: // too late to abort the move, and a host may not stop another's task
 		return fmt.Errorf("task %v left for another machine before its program could be stopped; stop it with `perch task delete`", attachment.ID)
-	case fate == netns.Moved:
+	case fate == records.Moved:
 		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)
 		if !program.LeftCleanly() {
 			return exitStatus(exitFailed)
 		}
 		return nil
-	case fate == netns.Removed:
+	case fate == records.Removed:
 		return fmt.Errorf("task %v was deleted or fenced, so its program was stopped", attachment.ID)
 	}
 	// The interrupt that ended the program must not cut off its last words, but a further one may.

@@ -15,7 +15,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/tests/internal/binary"
 )
@@ -234,7 +234,7 @@ func (m *machine) startAgent() { m.spawn("agent.log", m.agent...) }
 func (m *machine) awaitAgent() {
 	m.Helper()
 	m.eventually("the agent answers", func() bool {
-		_, err := must(netns.Open(m.inside(namespaceDir))).Hosts("")
+		_, err := must(records.Open(m.inside(namespaceDir))).Hosts("")
 		return err == nil
 	})
 }

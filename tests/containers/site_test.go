@@ -21,6 +21,8 @@ import (
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/tests/internal/binary"
 )
 
@@ -82,7 +84,7 @@ func newSite(t *testing.T, options ...func(*machine)) *site {
 	}
 	s.a, s.b = s.newMachine(cluster.Hosts[0].Name, cluster.Hosts[0].Command, options), s.newMachine(cluster.Hosts[1].Name, cluster.Hosts[1].Command, options)
 
-	third, own := cluster.Hosts[2], must(netns.Open(filepath.Join(dir, "own")))
+	third, own := cluster.Hosts[2], must(records.Open(filepath.Join(dir, "own")))
 	third.Command = append(third.Command, "--namespaces", "--namespace-dir", own.Dir())
 	s.check(third.Start())
 	s.a.awaitAgent()
@@ -93,7 +95,7 @@ func newSite(t *testing.T, options ...func(*machine)) *site {
 	})
 	s.outsider = must(netns.Create())
 	t.Cleanup(func() { s.outsider.Close() })
-	must(own.Allocate(t.Context(), cluster.Keys, "", netns.Attachment{Namespace: netns.PathOf(s.outsider), Device: "eth0", Network: "test", Container: "test"}))
+	must(ownership.On(own).Allocate(t.Context(), cluster.Keys, "", netns.Attachment{Namespace: netns.PathOf(s.outsider), Device: "eth0", Network: "test", Container: "test"}))
 	s.perch("cordon", third.Name)
 	return s
 }

@@ -93,7 +93,7 @@ func TestFreshAgentSparesATaskThatTheStoreDoesNotKnow(t *testing.T) {
 	s.occupy(namespace.Path)
 	m := s.machines[0]
 	missed := must(m.Attach(netns.Attachment{ID: known.ID + 1000, Namespace: namespace.Path, Device: netns.DefaultDevice}))
-	s.check(os.NewFile(uintptr(must(m.OpenDevice(&missed, s.Keys.ID(), 1, netns.Offer{}))), "tun").Close())
+	s.check(os.NewFile(uintptr(must(missed.OpenDeviceFor(s.Keys.ID(), 1, nil))), "tun").Close())
 	s.check(m.Update(missed, func(a *netns.Attachment) { a.Epoch, a.Agent = 1, s.Hosts[0].Locator }))
 
 	s.startAfresh(1, binary.With(s.Hosts[1].Command, "--rack", "another"))
@@ -259,7 +259,7 @@ func TestFreshAgentSparesANamespaceThatWaitsAfterAnAbort(t *testing.T) {
 	waiting := must(m.Attach(netns.Attachment{ID: id, Namespace: namespace.Path, Device: "eth0"}))
 	// A child that another test has just forked holds the device until its exec. An agent waits for that too.
 	s.eventually("the device is free", func() bool {
-		fd, err := m.OpenDevice(&waiting, s.Keys.ID(), 1, netns.Offer{})
+		fd, err := waiting.OpenDeviceFor(s.Keys.ID(), 1, nil)
 		if errors.Is(err, netns.ErrBusy) {
 			return false
 		}

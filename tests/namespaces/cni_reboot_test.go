@@ -10,7 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 func TestCNIDeletesTheTasksThatWereLostWithItsMachine(t *testing.T) {
@@ -27,7 +27,7 @@ func TestCNIDeletesTheTasksThatWereLostWithItsMachine(t *testing.T) {
 		s.check(s.machines[0].Unplug(a))
 	}
 	s.check(os.RemoveAll(s.machines[0].Dir()))
-	must(netns.Open(s.machines[0].Dir()))
+	must(records.Open(s.machines[0].Dir()))
 	r.del(early) // before the agent is back, so its task is not lost yet
 	s.startHost(0)
 	must(s.store.RestartTask(s.ctx, client.RestartRequest{ID: restarted.id}))

@@ -22,6 +22,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/tests/internal/binary"
 )
@@ -135,7 +136,7 @@ func TestCNI(t *testing.T) {
 	spareTask := must(s.store.CreateTasks(s.ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind}}})).First
 	s.eventually("an agent has the task", func() bool {
 		return slices.ContainsFunc(s.Hosts, func(h *local.Node) bool {
-			return must(s.machines[0].Call(h.Locator, netns.Request{Op: netns.OpHello, ID: spareTask})).HasTask
+			return must(s.machines[0].Call(h.Locator, agentsock.Request{Op: agentsock.OpHello, ID: spareTask})).HasTask
 		})
 	})
 	for _, replica := range s.Replicas {

@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/ownership"
 )
 
 func (s *site) becomes(id addr.ID, want client.TaskState) {
@@ -96,7 +97,7 @@ func TestLateDelSparesATaskThatCameBack(t *testing.T) {
 	first := here.add("first")
 	calling, back, deleted := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	ctx := stalled{s.ctx, sync.OnceFunc(func() { close(calling); <-back })}
-	go func() { deleted <- s.machines[0].Detach(ctx, s.Keys, must(s.machines[0].Find(first.id))) }()
+	go func() { deleted <- ownership.On(s.machines[0]).Detach(ctx, s.Keys, must(s.machines[0].Find(first.id))) }()
 	<-calling
 
 	s.containerRuntime(1).add("second", first.id.String())

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"perch.example/perch/client"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/mover"
 	"perch.example/perch/tests/internal/binary"
 )
@@ -289,7 +289,7 @@ func TestRestartedTaskDoesNotGetAnAbandonedMovesNamespace(t *testing.T) {
 		return err == nil
 	})
 	s.eventually("the target has the new copy", func() bool {
-		return must(s.machines[1].Call(s.Hosts[1].Locator, netns.Request{Op: netns.OpHello, ID: id})).HasTask
+		return must(s.machines[1].Call(s.Hosts[1].Locator, agentsock.Request{Op: agentsock.OpHello, ID: id})).HasTask
 	})
 	close(m.proceed)
 	for step := ""; step != "discard:1"; {

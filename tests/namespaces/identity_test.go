@@ -9,7 +9,9 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 func (s *site) bareTask(host int) addr.ID {
@@ -78,7 +80,7 @@ func TestAgentThatWasGivenUpLeavesANewContainerAlone(t *testing.T) {
 		router.Kill()
 	}
 	s.startHost(0)
-	reply := must(s.machines[0].Call(stale.Locator, netns.Request{Op: netns.OpConnect, ID: id}))
+	reply := must(s.machines[0].Call(stale.Locator, agentsock.Request{Op: agentsock.OpConnect, ID: id}))
 	if !reply.HasTask || reply.Attachment != nil {
 		t.Fatalf("the old agent answered %+v", reply)
 	}
@@ -104,7 +106,7 @@ func TestAgentFindsANamespaceThatItWasNotToldOf(t *testing.T) {
 	t.Parallel()
 	need(t)
 	s := newSite(t, "", 0, 1)
-	server, elsewhere := s.namespace(), must(netns.Open(filepath.Join(t.TempDir(), "machine")))
+	server, elsewhere := s.namespace(), must(records.Open(filepath.Join(t.TempDir(), "machine")))
 	server.id = s.bareTask(0)
 	peer := s.run(0) // whose start follows the other's
 	must(elsewhere.Attach(netns.Attachment{ID: server.id, Namespace: server.namespace, Device: "eth0"}))

@@ -20,6 +20,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 // onOwnMachine runs the test again in a new network namespace, which stands for the machine, and reports whether this
@@ -174,7 +175,7 @@ func TestAMachinesAddressAndAGatewayDoNotTakeEachOthersRoute(t *testing.T) {
 	}
 	gateway := must(netns.OpenGatewayDevice("", "gate0", 1))
 	must(0, gateway.Up(netip.Addr{}))
-	machine := must(netns.Open(filepath.Join(t.TempDir(), "machine")))
+	machine := must(records.Open(filepath.Join(t.TempDir(), "machine")))
 	if err := machine.AttachOwn(1); err == nil || !strings.Contains(err.Error(), "gate0") {
 		t.Errorf("beside a gateway, the machine's address gave %v", err)
 	}

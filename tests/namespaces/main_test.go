@@ -25,7 +25,9 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/tests/internal/binary"
 )
 
@@ -72,8 +74,8 @@ type site struct {
 	ctx      context.Context
 	home     local.Home
 	store    *client.Client
-	machines []*netns.Machine // by host
-	moreKeys []string         // for `perch run`
+	machines []*records.Machine // by host
+	moreKeys []string           // for `perch run`
 }
 
 // newSite puts host i on machine layout[i].
@@ -106,7 +108,7 @@ func newSiteWithAgents(t *testing.T, agent, moveProgram string, layout ...int) *
 		}
 	})
 	for i, h := range s.Hosts {
-		s.machines = append(s.machines, must(netns.Open(filepath.Join(dir, fmt.Sprint("machine-", layout[i])))))
+		s.machines = append(s.machines, must(records.Open(filepath.Join(dir, fmt.Sprint("machine-", layout[i])))))
 		h.Stop()
 		h.Command = slices.Concat(
 			[]string{"env", "PERCH_CLUSTER=" + s.home.ClusterDir(), "PATH=" + filepath.Dir(binary.Path) + ":" + os.Getenv("PATH")},
@@ -139,7 +141,7 @@ func (s *site) startHost(i int) {
 	s.Helper()
 	s.check(s.Hosts[i].Start())
 	s.eventually("the agent answers", func() bool {
-		_, err := s.machines[i].Call(s.Hosts[i].Locator, netns.Request{Op: netns.OpHello})
+		_, err := s.machines[i].Call(s.Hosts[i].Locator, agentsock.Request{Op: agentsock.OpHello})
 		return err == nil
 	})
 }

@@ -10,7 +10,7 @@ import (
 
 	"perch.example/perch/client"
 	"perch.example/perch/internal/cli/local"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/agentsock"
 )
 
 func TestField10AgentsRestartWithTheStoreDown(t *testing.T) {
@@ -124,7 +124,7 @@ func TestSourceGetsItsDeviceBackWithoutTheStore(t *testing.T) {
 	for lent := false; !lent; { // the agent may replace its socket before the call comes
 		s.check(os.Rename(filepath.Join(machine.AgentDir(source.Locator), "socket"), filepath.Join(machine.AgentDir(aside), "socket")))
 		killed := make(chan struct{})
-		between, err := machine.Serve(source.Locator, func(request netns.Request) netns.Reply {
+		between, err := machine.Serve(source.Locator, func(request agentsock.Request) agentsock.Reply {
 			reply, _ := machine.Call(aside, request)
 			if reply.Device != nil {
 				for _, node := range append([]*local.Node{source}, s.Replicas...) {

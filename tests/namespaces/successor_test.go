@@ -11,7 +11,10 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 )
 
 func (s *site) stillRuns(id addr.ID) {
@@ -70,7 +73,7 @@ func TestDelNeedsNoDiscardThoughTheStoresOrderComesFirst(t *testing.T) {
 		s.delete(c.id)
 		s.eventually("the agent removes the record", func() bool { return len(must(m.Attachments())) == 0 })
 	})}
-	s.check(m.Detach(ctx, s.Keys, must(m.Find(c.id))))
+	s.check(ownership.On(m).Detach(ctx, s.Keys, must(m.Find(c.id))))
 	r.expectNoDiscard(s, "old")
 }
 
@@ -93,7 +96,7 @@ func TestOwedDiscardSparesTheNextContainerWithItsID(t *testing.T) {
 	runtime.add("restarted")
 	restart("--move-program", r.script)
 	s.eventually("nothing is owed", func() bool {
-		return len(must(netns.NotesOf[struct{}](s.machines[0], h.Locator, netns.EndingNotes).Load())) == 0
+		return len(must(records.NotesOf[struct{}](s.machines[0], h.Locator, records.EndingNotes).Load())) == 0
 	})
 	r.expectNoDiscard(s, "restarted")
 }
@@ -137,7 +140,7 @@ func TestProgramThatDiedWaitingDoesNotLoseTheTask(t *testing.T) {
 	})
 	s.containerRuntime(0).add("next", id.String())
 	s.stillRuns(id)
-	if reply := must(m.Call(s.Hosts[0].Locator, netns.Request{Op: netns.OpConnect, ID: id})); reply.Attachment == nil {
+	if reply := must(m.Call(s.Hosts[0].Locator, agentsock.Request{Op: agentsock.OpConnect, ID: id})); reply.Attachment == nil {
 		t.Error("the agent no longer runs the task")
 	}
 }
@@ -160,7 +163,7 @@ func TestARefusedDelLeavesALaterDiscardDue(t *testing.T) {
 	m, c := s.machines[0], s.containerRuntime(0).add("kept")
 	ctx, cancel := context.WithCancel(s.ctx) // so that the store is never asked
 	cancel()
-	if err := m.Detach(ctx, s.Keys, must(m.Find(c.id))); client.OutcomeOf(err) != client.Refused {
+	if err := ownership.On(m).Detach(ctx, s.Keys, must(m.Find(c.id))); client.OutcomeOf(err) != client.Refused {
 		t.Fatalf("the deletion gave %v", err)
 	}
 	s.delete(c.id)
@@ -182,7 +185,7 @@ func TestAKilledAddWithholdsNoLaterDiscard(t *testing.T) {
 	var intent []byte
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
-	_, _ = m.Allocate(stalled{ctx, sync.OnceFunc(func() {
+	_, _ = ownership.On(m).Allocate(stalled{ctx, sync.OnceFunc(func() {
 		path = must(filepath.Glob(filepath.Join(m.Dir(), "intended", "*")))[0]
 		intent = must(os.ReadFile(path))
 		cancel()

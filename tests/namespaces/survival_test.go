@@ -18,7 +18,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover/tcprepair"
 	"perch.example/perch/tests/internal/binary"
 )
@@ -78,7 +80,7 @@ func TestAgentWritesItsDirectoryAgain(t *testing.T) {
 	s, server, f := serving(t)
 	s.check(os.Rename(s.machines[0].Dir(), s.machines[0].Dir()+"-gone"))
 	s.eventually("the agent answers again", func() bool {
-		_, err := s.machines[0].Call(s.Hosts[0].Locator, netns.Request{Op: netns.OpHello})
+		_, err := s.machines[0].Call(s.Hosts[0].Locator, agentsock.Request{Op: agentsock.OpHello})
 		return err == nil
 	})
 	s.Hosts[0].Kill()
@@ -108,7 +110,7 @@ func TestAgentKeepsANamespaceThatItCannotSee(t *testing.T) {
 	}
 	s.check(os.Remove(name))
 	restart()
-	must(s.machines[0].Call(s.Hosts[0].Locator, netns.Request{Op: netns.OpConnect, ID: server.id}))
+	must(s.machines[0].Call(s.Hosts[0].Locator, agentsock.Request{Op: agentsock.OpConnect, ID: server.id}))
 	s.check(os.Symlink(ns.Path, name))
 	restart()
 	f.flows()
@@ -131,7 +133,7 @@ func TestAgentCarriesOnInAFullDirectory(t *testing.T) {
 	t.Cleanup(func() { must(0, unix.Unmount(small, unix.MNT_DETACH)) }) // after the site's, which reads it
 	s := newSite(t, "", 0, 1)
 	s.Hosts[0].Stop()
-	s.machines[0], s.Hosts[0].Command = must(netns.Open(small)), binary.With(s.Hosts[0].Command, "--namespace-dir", small)
+	s.machines[0], s.Hosts[0].Command = must(records.Open(small)), binary.With(s.Hosts[0].Command, "--namespace-dir", small)
 	s.startHost(0)
 	server := s.run(0)
 	server.echo(7)
@@ -285,7 +287,7 @@ func TestAgentThatChangedItsRackWithoutTheStoreStopsWhenThatIsBack(t *testing.T)
 	s.startHost(0)
 	signalStore(syscall.SIGCONT)
 	s.eventually("the agent stops", func() bool {
-		_, err := s.machines[0].Call(h.Locator, netns.Request{Op: netns.OpHello})
+		_, err := s.machines[0].Call(h.Locator, agentsock.Request{Op: agentsock.OpHello})
 		return err != nil
 	})
 	h.Stop()

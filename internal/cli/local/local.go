@@ -19,6 +19,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 // A cluster takes one /24 of 127.0.0.0/8: replicas from .1, routers from .11, a gateway at .51 and
@@ -113,11 +114,11 @@ func (c *Cluster) Close() error {
 	return errors.Join(err, c.lock.Close())
 }
 
-func (c *Cluster) attachments() ([]netns.Attachment, *netns.Machine, error) {
+func (c *Cluster) attachments() ([]netns.Attachment, *records.Machine, error) {
 	if !c.cfg.Namespaces {
 		return nil, nil, nil
 	}
-	machine, err := netns.Open(c.cfg.Home.NamespaceDir())
+	machine, err := records.Open(c.cfg.Home.NamespaceDir())
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,6 +26,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 )
 
@@ -69,7 +71,7 @@ type config struct {
 type call struct {
 	args    *skel.CmdArgs
 	config  config
-	machine *netns.Machine
+	machine *records.Machine
 	keys    *cluster.Cluster
 }
 
@@ -86,7 +88,7 @@ func command(run func(*call, context.Context) error) func(*skel.CmdArgs) error {
 		defer cancel()
 		err := run(c, ctx)
 		passing := []client.Reason{client.NoMajority, client.Overloaded, client.Interrupted}
-		if errors.Is(err, netns.ErrNoAgent) || slices.Contains(passing, client.ReasonOf(err)) {
+		if errors.Is(err, records.ErrNoAgent) || slices.Contains(passing, client.ReasonOf(err)) {
 			return types.NewError(types.ErrTryAgainLater, err.Error(), "")
 		}
 		return err
@@ -111,12 +113,12 @@ func (c *call) recorded() bool {
 	_ = json.Unmarshal(c.args.StdinData, &c.config) // whatever can be read will do
 	dirs := []string{c.config.NamespaceDir}
 	if c.config.NamespaceDir == "" {
-		dirs, _ = filepath.Glob(netns.DefaultDir("*")) // the pattern is valid
+		dirs, _ = filepath.Glob(records.DefaultDir("*")) // the pattern is valid
 	}
 	return slices.ContainsFunc(dirs, func(dir string) bool {
 		_, err := os.Stat(dir) // since Open would make it
 		if err == nil {
-			c.machine, err = netns.Open(dir)
+			c.machine, err = records.Open(dir)
 		}
 		if err != nil {
 			return false
@@ -135,7 +137,7 @@ func (c *call) open() (err error) {
 	} else if !c.keys.Has(cluster.Host) {
 		return fmt.Errorf("%s has no host.pem", c.config.Cluster)
 	}
-	if c.machine, err = netns.Open(cmp.Or(c.config.NamespaceDir, netns.DefaultDir(c.keys.ID()))); err == nil {
+	if c.machine, err = records.Open(cmp.Or(c.config.NamespaceDir, records.DefaultDir(c.keys.ID()))); err == nil {
 		c.keys = c.machine.WithReplicas(c.keys)
 	}
 	return err
@@ -240,13 +242,13 @@ func (c *call) attach(ctx context.Context) (*current.Result, error) {
 	}
 	if moving != nil {
 		a.ID, a.Copy, a.LeastEpoch = moving.Task, moving.Token, moving.Epoch
-		a, err = c.machine.Claim(ctx, c.keys, a)
+		a, err = ownership.On(c.machine).Claim(ctx, c.keys, a)
 	} else if id != 0 {
 		a, err = c.claim(ctx, a)
 	} else if a.Name, err = c.taskName(); err != nil {
 		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot name the task", err.Error())
 	} else {
-		a, err = c.machine.Allocate(ctx, c.keys, c.config.Host, a)
+		a, err = ownership.On(c.machine).Allocate(ctx, c.keys, c.config.Host, a)
 	}
 	if err != nil {
 		return nil, err
@@ -270,7 +272,7 @@ func (c *call) claim(ctx context.Context, a netns.Attachment) (netns.Attachment,
 		}
 		a.LeastEpoch = uint32(epoch)
 	}
-	return c.machine.Claim(ctx, c.keys, a)
+	return ownership.On(c.machine).Claim(ctx, c.keys, a)
 }
 
 // attachments returns this network's attachments that match, those of unfinished ADDs first.
@@ -288,7 +290,7 @@ func (c *call) isOurs(a types.GCAttachment) bool {
 
 func (c *call) detach(ctx context.Context, found []netns.Attachment) (err error) {
 	for _, a := range found {
-		err = errors.Join(err, c.machine.Detach(ctx, c.keys, a))
+		err = errors.Join(err, ownership.On(c.machine).Detach(ctx, c.keys, a))
 	}
 	return err
 }
@@ -306,12 +308,12 @@ func (c *call) del(ctx context.Context) error {
 	found, err := c.ours()
 	if err != nil || len(found) > 0 || !c.mayOwn() {
 		for _, a := range found {
-			err = errors.Join(err, c.machine.Disconnect(ctx, c.keys, a))
+			err = errors.Join(err, ownership.On(c.machine).Disconnect(ctx, c.keys, a))
 		}
 		return err
 	}
 	ours := c.owner(c.args.ContainerID, c.args.IfName)
-	return c.machine.ReleaseOwned(ctx, c.keys, func(o netns.Owner, _ bool) bool { return o == ours })
+	return ownership.On(c.machine).ReleaseOwned(ctx, c.keys, func(o netns.Owner, _ bool) bool { return o == ours })
 }
 
 func (c *call) owner(container, device string) netns.Owner {
@@ -337,7 +339,7 @@ func (c *call) gc(ctx context.Context) error {
 	}
 	// A task that runs and has no record here may be that of an agent with another directory.
 	gone := func(o netns.Owner, lost bool) bool { return lost && o.SameNetwork(network) && !kept[o] }
-	return errors.Join(err, c.detach(ctx, found), c.machine.ReleaseOwned(ctx, c.keys, gone))
+	return errors.Join(err, c.detach(ctx, found), ownership.On(c.machine).ReleaseOwned(ctx, c.keys, gone))
 }
 
 // check does not ask whether the task runs here, or the agent at all: a runtime takes a failure to be for
@@ -372,7 +374,7 @@ func (c *call) status(ctx context.Context) error {
 	}
 	var failures error
 	for _, h := range hosts {
-		err := netns.CallStore(c.keys, h.Agent, func(store *client.Client) error { return takesTasks(ctx, store, h) })
+		err := ownership.CallStore(c.keys, h.Agent, func(store *client.Client) error { return takesTasks(ctx, store, h) })
 		if err == nil {
 			return nil
 		}
@@ -383,7 +385,7 @@ func (c *call) status(ctx context.Context) error {
 	return types.NewError(types.ErrPluginNotAvailable, "the store would create no task on this machine", failures.Error())
 }
 
-func takesTasks(ctx context.Context, store *client.Client, agent netns.Host) error {
+func takesTasks(ctx context.Context, store *client.Client, agent records.Host) error {
 	for h, err := range store.ListHosts(ctx, client.HostFilter{Name: agent.Host}) {
 		switch {
 		case err != nil:

@@ -14,7 +14,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
@@ -40,7 +40,7 @@ type parcel[T any] struct {
 type Config struct {
 	// Inner carries processes and files.
 	Inner   mover.Mover
-	Machine *netns.Machine
+	Machine *records.Machine
 	// LogDir takes the output of a container that has nowhere else to write.
 	LogDir string
 	// Start starts a command without the agent's priority, and closes its ExtraFiles.

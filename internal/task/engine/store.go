@@ -7,6 +7,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/records"
 )
 
 // A Store is what a Mover needs of the cluster's.
@@ -17,10 +19,10 @@ type Store interface {
 }
 
 // StoreOf returns the store of the cluster whose keys are in a directory. It reads them for each call, as they may rotate.
-func StoreOf(machine *netns.Machine, keys string) Store { return store{machine, keys} }
+func StoreOf(machine *records.Machine, keys string) Store { return store{machine, keys} }
 
 type store struct {
-	machine *netns.Machine
+	machine *records.Machine
 	keys    string
 }
 
@@ -29,7 +31,7 @@ func (s store) GetTask(ctx context.Context, id addr.ID) (task client.Task, err e
 	if err != nil {
 		return task, err
 	}
-	err = netns.CallStore(s.machine.WithReplicas(keys), 0, func(c *client.Client) (err error) {
+	err = ownership.CallStore(s.machine.WithReplicas(keys), 0, func(c *client.Client) (err error) {
 		task, err = c.GetTask(ctx, id)
 		return err
 	})
@@ -41,5 +43,5 @@ func (s store) Detach(ctx context.Context, a netns.Attachment) error {
 	if err != nil {
 		return err
 	}
-	return s.machine.Detach(ctx, s.machine.WithReplicas(keys), a)
+	return ownership.On(s.machine).Detach(ctx, s.machine.WithReplicas(keys), a)
 }

@@ -10,15 +10,17 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 // connect opens the device of the task's attachment, and returns that, or nil if there is none. It runs off the loop.
 //
 // An open device is better evidence than any record, so a record that is missing or damaged is written again.
-func (g *guest) connect() (*netns.Attachment, error) { return g.connectWith(netns.Offer{}) }
+func (g *guest) connect() (*netns.Attachment, error) { return g.connectWith(agentsock.Offer{}) }
 
-func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
+func (g *guest) connectWith(offer agentsock.Offer) (*netns.Attachment, error) {
 	g.connecting.Lock()
 	defer g.connecting.Unlock()
 	r, epoch := g.runtime, g.port.Epoch()
@@ -35,7 +37,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 		return nil, nil
 	}
 	a, err := machine.Find(g.port.ID())
-	if missing := errors.Is(err, netns.ErrNotAttached); (missing || errors.Is(err, netns.ErrCorrupt)) && open != nil && open.exists() {
+	if missing := errors.Is(err, netns.ErrNotAttached); (missing || errors.Is(err, records.ErrCorrupt)) && open != nil && open.exists() {
 		a = open.Attachment
 		a.Epoch, a.Agent = epoch, r.cfg.Self
 		if failed := machine.Rewrite(a); missing {
@@ -68,7 +70,7 @@ func (g *guest) connectWith(offer netns.Offer) (*netns.Attachment, error) {
 	})
 	fd, recorded := -1, a
 	if !isOpen {
-		if fd, err = machine.OpenDevice(&a, r.cfg.Cluster, epoch, offer); errors.Is(err, netns.ErrNotAttached) {
+		if fd, err = a.OpenDeviceFor(r.cfg.Cluster, epoch, offer.DeviceOf(a)); errors.Is(err, netns.ErrNotAttached) {
 			return nil, nil // its record stays, for a DEL to find
 		} else if err != nil {
 			return nil, err
@@ -176,10 +178,10 @@ func (g *guest) borrow() error {
 	g.connecting.Lock()
 	defer g.connecting.Unlock()
 	cfg := g.runtime.cfg
-	var request netns.Request
+	var request agentsock.Request
 	source := cfg.Self
 	cfg.Enter(func(time.Time) {
-		source, request = g.peer, netns.Request{Op: netns.OpLend, ID: g.port.ID(), From: cfg.Self}
+		source, request = g.peer, agentsock.Request{Op: agentsock.OpLend, ID: g.port.ID(), From: cfg.Self}
 	})
 	reply, err := cfg.Machine.Call(source, request)
 	defer func() { _ = reply.Device.Close() }()
@@ -197,7 +199,7 @@ func (g *guest) borrow() error {
 }
 
 // lend answers borrow, off the loop.
-func (g *guest) lend(request netns.Request) (*netns.Attachment, *os.File, error) {
+func (g *guest) lend(request agentsock.Request) (*netns.Attachment, *os.File, error) {
 	var d *device
 	err := fmt.Errorf("%v is not frozen for a move to %v", request.ID, request.From)
 	g.runtime.cfg.Enter(func(time.Time) {
@@ -226,7 +228,7 @@ func (g *guest) askBack() {
 		}
 	})
 	if target != 0 {
-		_, _ = cfg.Machine.Call(target, netns.Request{Op: netns.OpReturn, ID: g.port.ID(), From: cfg.Self}) // wake comes again
+		_, _ = cfg.Machine.Call(target, agentsock.Request{Op: agentsock.OpReturn, ID: g.port.ID(), From: cfg.Self}) // wake comes again
 	}
 }
 

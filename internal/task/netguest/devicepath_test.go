@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/tcpstate"
 )
 
@@ -30,7 +31,7 @@ func pausedDevice(t *testing.T, id addr.ID) (*device, *netns.Private) {
 		t.Skip(err)
 	}
 	t.Cleanup(ns.Close)
-	machine, err := netns.Open(t.TempDir())
+	machine, err := records.Open(t.TempDir())
 	check(err)
 	a, err := machine.Attach(netns.Attachment{ID: id, Namespace: ns.Path, Device: "perch0"})
 	check(err)

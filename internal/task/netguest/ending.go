@@ -10,6 +10,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
 )
 
@@ -74,7 +75,7 @@ func (e *ending) keepsNamespace() bool {
 	return e.Arriving && e.Task.Untouched && !e.Attachment.Disposable
 }
 
-func (e *ending) name() string { return netns.EndingName(e.Task.ID, e.Epoch) }
+func (e *ending) name() string { return records.EndingName(e.Task.ID, e.Epoch) }
 
 // attach ignores nil, so that an ending knows its copy even if the namespace has gone.
 func (e *ending) attach(a *netns.Attachment) {

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
 )
 
@@ -30,7 +31,7 @@ func (m meetingMover) Discard(context.Context, mover.Task) error {
 }
 
 func TestSomeDiscardsTakeNoTurns(t *testing.T) {
-	machine, err := netns.Open(t.TempDir() + "/machine")
+	machine, err := records.Open(t.TempDir() + "/machine")
 	if err != nil {
 		t.Skip(err)
 	}
@@ -53,7 +54,7 @@ func TestSomeDiscardsTakeNoTurns(t *testing.T) {
 
 func TestDiscardTakesOnlyWhatItsOwnStepsAttached(t *testing.T) {
 	for quoted, taken := range map[string]bool{"ours": true, "another move's": false, "": false} {
-		machine, err := netns.Open(t.TempDir() + "/machine")
+		machine, err := records.Open(t.TempDir() + "/machine")
 		if err != nil {
 			t.Skip(err)
 		}
@@ -72,7 +73,7 @@ func TestDiscardTakesOnlyWhatItsOwnStepsAttached(t *testing.T) {
 // A lateMover's Restore attaches a namespace while the first Discard waits for it.
 type lateMover struct {
 	mover.Mover
-	machine   *netns.Machine
+	machine   *records.Machine
 	discarded []string
 }
 
@@ -84,7 +85,7 @@ func (m *lateMover) Discard(_ context.Context, task mover.Task) error {
 }
 
 func TestDiscardFollowsARestoreThatOutlivedItsAgent(t *testing.T) {
-	machine, err := netns.Open(t.TempDir() + "/machine")
+	machine, err := records.Open(t.TempDir() + "/machine")
 	if err != nil {
 		t.Skip(err)
 	}
@@ -118,7 +119,7 @@ func TestDiscardTellsItsCopysNewNamespaceFromAnotherCopy(t *testing.T) {
 		"a restarted one":              {netns.Attachment{LeastEpoch: 3}, false, false},
 		"one that waits":               {netns.Attachment{LeastEpoch: 2}, true, false},
 	} {
-		machine, err := netns.Open(t.TempDir() + "/machine")
+		machine, err := records.Open(t.TempDir() + "/machine")
 		if err != nil {
 			t.Skip(err)
 		}

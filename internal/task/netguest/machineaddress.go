@@ -7,7 +7,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/wire"
 )
 
@@ -81,7 +81,7 @@ func unless(done client.Reason, err error) error {
 func (r *Runtime) callStore(f func(context.Context, *client.Client) error) error {
 	ctx, cancel := context.WithTimeout(r.ctx, reapPatience)
 	defer cancel()
-	return netns.CallStore(r.cfg.Keys(), r.cfg.Self, func(store *client.Client) error { return f(ctx, store) })
+	return ownership.CallStore(r.cfg.Keys(), r.cfg.Self, func(store *client.Client) error { return f(ctx, store) })
 }
 
 // attachMachine runs in a chore.

@@ -13,6 +13,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/tcpstate"
 	"perch.example/perch/mover"
 )
@@ -178,8 +179,8 @@ func (g *guest) takeOver(in io.Reader, how way) error {
 }
 
 // closingLog is a task's tcpstate.Journal.
-func (r *Runtime) closingLog(id addr.ID) *netns.Log {
-	return netns.LogOf(r.cfg.Machine, r.cfg.Self, fmt.Sprintf("closing-%x", uint64(id)))
+func (r *Runtime) closingLog(id addr.ID) *records.Log {
+	return records.LogOf(r.cfg.Machine, r.cfg.Self, fmt.Sprintf("closing-%x", uint64(id)))
 }
 
 // mend undoes what the last process did to closed connections, if it died while it gathered them. It runs in a chore.

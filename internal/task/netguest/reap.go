@@ -10,6 +10,7 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/ownership"
 )
 
 const (
@@ -27,7 +28,7 @@ func (r *Runtime) removeOutlived() {
 	}
 	ctx, cancel := context.WithTimeout(r.ctx, reapPatience)
 	defer cancel()
-	if err := r.cfg.Machine.RemoveOutlived(ctx, r.cfg.Keys(), func(id addr.ID) bool { return guests[id] != nil }); err != nil {
+	if err := ownership.On(r.cfg.Machine).RemoveOutlived(ctx, r.cfg.Keys(), func(id addr.ID) bool { return guests[id] != nil }); err != nil {
 		r.cfg.Logger.Debug("cannot tell whether a waiting namespace's task was deleted; still trying", "error", err)
 	}
 }
@@ -38,7 +39,7 @@ func (r *Runtime) claimNew(id addr.ID, argument string) error {
 	orphan, err := r.cfg.Machine.Created(id, argument)
 	if orphan {
 		r.working.Go(func() {
-			for !r.reap(netns.Attachment{ID: id, Agent: r.cfg.Self}, r.cfg.Machine.Release) && wait.For(r.ctx, tendEvery) {
+			for !r.reap(netns.Attachment{ID: id, Agent: r.cfg.Self}, ownership.On(r.cfg.Machine).Release) && wait.For(r.ctx, tendEvery) {
 			}
 		})
 	}
@@ -69,7 +70,7 @@ func (r *Runtime) reapAbandoned() {
 			a.Agent = r.cfg.Self
 		}
 		if a.Detached || a.Abandoned() {
-			r.reap(a, r.cfg.Machine.Detach)
+			r.reap(a, ownership.On(r.cfg.Machine).Detach)
 		}
 	}
 }

@@ -19,7 +19,8 @@ import (
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/node/loop"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/agentsock"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/wire"
 	"perch.example/perch/mover"
 )
@@ -29,7 +30,7 @@ const tendEvery = time.Second
 
 // Config describes the runtime of one host.
 type Config struct {
-	Machine *netns.Machine
+	Machine *records.Machine
 	Self    addr.Locator
 	Host    string
 	Cluster string // its id
@@ -51,8 +52,8 @@ type Config struct {
 // Runtime implements agent.Runtime and agent.Adopter.
 type Runtime struct {
 	cfg     Config
-	endings netns.Notes[ending]
-	server  *netns.Server
+	endings records.Notes[ending]
+	server  *agentsock.Server
 	working sync.WaitGroup
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -76,7 +77,7 @@ type Runtime struct {
 func NewRuntime(cfg Config) *Runtime {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	r := &Runtime{
-		cfg: cfg, endings: netns.NotesOf[ending](cfg.Machine, cfg.Self, netns.EndingNotes),
+		cfg: cfg, endings: records.NotesOf[ending](cfg.Machine, cfg.Self, records.EndingNotes),
 		guests: map[addr.ID]*guest{}, chores: map[addr.ID]chan struct{}{},
 		arrivals:   map[addr.ID]uint32{},
 		recovering: make(turns, endingsAtOnce), unasked: make(turns, endingsAtOnce/4), discarding: make(turns, endingsAtOnce),
@@ -280,13 +281,13 @@ func (r *Runtime) later(id addr.ID, work func(), done func(now time.Time)) <-cha
 	return finished
 }
 
-func (r *Runtime) answer(request netns.Request) netns.Reply {
-	reply := netns.Reply{Host: r.cfg.Host}
+func (r *Runtime) answer(request agentsock.Request) agentsock.Reply {
+	reply := agentsock.Reply{Host: r.cfg.Host}
 	var g *guest
 	if !r.cfg.Enter(func(now time.Time) {
-		if g = r.guests[request.ID]; g != nil && request.Op == netns.OpKeep {
+		if g = r.guests[request.ID]; g != nil && request.Op == agentsock.OpKeep {
 			g.port.Keep(now, "its program was signalled as it was leaving")
-		} else if g != nil && request.Op == netns.OpRelease {
+		} else if g != nil && request.Op == agentsock.OpRelease {
 			g.released = request.Token
 		}
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
@@ -294,21 +295,21 @@ func (r *Runtime) answer(request netns.Request) netns.Reply {
 			reply.Epoch, reply.Moving, reply.Parked = g.port.Epoch(), g.movingToken(), g.running && g.port.Parked()
 		}
 	}) {
-		return netns.Reply{Error: "the agent has stopped"}
+		return agentsock.Reply{Error: "the agent has stopped"}
 	}
 	var err error
 	switch reply.HasTask = g != nil; {
-	case request.Op == netns.OpHello || request.Op == netns.OpKeep || request.Op == netns.OpRelease:
-	case request.Op == netns.OpLend && g == nil:
+	case request.Op == agentsock.OpHello || request.Op == agentsock.OpKeep || request.Op == agentsock.OpRelease:
+	case request.Op == agentsock.OpLend && g == nil:
 		err = fmt.Errorf("%v is not on this host", request.ID)
-	case request.Op == netns.OpLend:
+	case request.Op == agentsock.OpLend:
 		reply.Attachment, reply.Device, err = g.lend(request)
-	case request.Op != netns.OpConnect && request.Op != netns.OpDetach && request.Op != netns.OpReturn:
+	case request.Op != agentsock.OpConnect && request.Op != agentsock.OpDetach && request.Op != agentsock.OpReturn:
 		err = errors.New("unknown request")
 	case g == nil:
-	case request.Op == netns.OpReturn:
+	case request.Op == agentsock.OpReturn:
 		err = g.giveBack(request.From)
-	case request.Op == netns.OpConnect:
+	case request.Op == agentsock.OpConnect:
 		reply.Attachment, err = g.connectWith(request.Offer)
 	default:
 		err = g.detach(request.Token)

@@ -62,7 +62,8 @@ func (a Attachment) withLink(f func(netlink.Link) error) error {
 	return err
 }
 
-func (a Attachment) exists() bool {
+// Exists reports false once the attachment's device has gone.
+func (a Attachment) Exists() bool {
 	return !errors.Is(a.withLink(func(netlink.Link) error { return nil }), ErrNotAttached)
 }
 
@@ -101,9 +102,9 @@ func openTUN(name string, flags uint16) (int, error) {
 	return fd, nil
 }
 
-// createDevice makes a persistent device, so that the task keeps its address, and so its sockets, while no
+// CreateDevice makes a persistent device, so that the task keeps its address, and so its sockets, while no
 // agent has the device open. The caller must close the result.
-func (a *Attachment) createDevice() (device *os.File, err error) {
+func (a *Attachment) CreateDevice() (device *os.File, err error) {
 	err = InsidePath(a.Namespace, func() error {
 		fd, err := openTUN(a.Device, unix.IFF_TUN_EXCL)
 		if errors.Is(err, unix.EBUSY) {
@@ -293,8 +294,8 @@ func epochOf(link netlink.Link, id addr.ID) (last uint32) {
 	return last
 }
 
-// dropEpoch undoes what openDevice did for a copy that never ran, so that nobody takes the namespace for that copy.
-func (a Attachment) dropEpoch() error {
+// DropEpoch undoes what openDevice did for a copy that never ran, so that nobody takes the namespace for that copy.
+func (a Attachment) DropEpoch() error {
 	err := a.withLink(func(link netlink.Link) error {
 		if epoch := epochOf(link, a.ID); epoch != 0 {
 			return netlink.LinkDelAltName(link, fmt.Sprintf(epochName(a.ID), epoch))
@@ -356,12 +357,12 @@ func Duplicate(f *os.File) (fd int, err error) {
 	return fd, errors.Join(err, failed)
 }
 
-// removeDevice returns once the device has left its namespace. The kernel's call goes on until nothing refers to the
+// RemoveDevice returns once the device has left its namespace. The kernel's call goes on until nothing refers to the
 // device, as a socket does if a mover gave it its peer's FIN through a raw socket.
-func (a Attachment) removeDevice() error {
+func (a Attachment) RemoveDevice() error {
 	if a.Machine {
 		defer func() {
-			if !a.exists() {
+			if !a.Exists() {
 				unguardSource(a.ID)
 			}
 		}()
@@ -376,7 +377,7 @@ func (a Attachment) removeDevice() error {
 			}
 			return err
 		case <-time.After(200 * time.Millisecond):
-			if !a.exists() {
+			if !a.Exists() {
 				// This process cannot exit until then, so closed sockets, which reach nobody now, should give up soon.
 				if !a.Machine {
 					_ = InsidePath(a.Namespace, hurryOrphans)
@@ -407,7 +408,7 @@ func (a Attachment) WaitRemoved(ctx context.Context) error {
 		for range updates { // until the subscription has ended
 		}
 	}()
-	if !a.exists() {
+	if !a.Exists() {
 		return nil
 	}
 	for u := range updates {

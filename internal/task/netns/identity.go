@@ -75,7 +75,7 @@ func inodeAt(path string) uint64 {
 // OpenNamespace returns the attachment's own namespace, even if its device has gone or another has taken its path. It
 // returns nil if neither that path nor a process still keeps it.
 func (a Attachment) OpenNamespace() (*os.File, error) {
-	namespace, err := a.openAt(a.Namespace)
+	namespace, err := a.OpenAt(a.Namespace)
 	if namespace != nil || err != nil {
 		return namespace, err
 	}
@@ -87,7 +87,7 @@ func (a Attachment) OpenNamespace() (*os.File, error) {
 		if tried[inode] || cmp.Or(a.Inode, inode) != inode {
 			continue
 		}
-		if namespace, err := a.openAt(path); namespace != nil || err != nil {
+		if namespace, err := a.OpenAt(path); namespace != nil || err != nil {
 			return namespace, err
 		}
 		tried[inode] = inodeAt(path) == inode // or the process has just ended, and another may be there
@@ -95,8 +95,8 @@ func (a Attachment) OpenNamespace() (*os.File, error) {
 	return nil, err
 }
 
-// openAt returns nil if a path does not lead to the attachment's namespace.
-func (a Attachment) openAt(path string) (*os.File, error) {
+// OpenAt returns nil if a path does not lead to the attachment's namespace.
+func (a Attachment) OpenAt(path string) (*os.File, error) {
 	namespace, err := openNamespace(path)
 	if err == nil {
 		if err = Inside(namespace, a.checkInside); err == nil {

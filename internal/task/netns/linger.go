@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/wait"
 )
 
@@ -44,25 +42,6 @@ func (a Attachment) Linger(ctx context.Context) error {
 			wait.For(ctx, min(5*time.Millisecond+waited/10, 200*time.Millisecond))
 		}
 	}
-}
-
-// parkedPatience is several times what a packet waits for a gateway while some routers are dead.
-const parkedPatience = 500 * time.Millisecond
-
-// awaitParked lets a task's last packets for a gateway leave, since its deletion would drop them.
-func (m *Machine) awaitParked(ctx context.Context, id addr.ID) {
-	ctx, cancel := context.WithTimeout(ctx, parkedPatience)
-	defer cancel()
-	go func() { // so that a paused agent takes no longer
-		defer cancel()
-		for {
-			hosts, _ := m.ask(Request{Op: OpHello, ID: id}) // a directory that has gone has no agents
-			if !slices.ContainsFunc(hosts, func(h Host) bool { return h.Parked }) || !wait.For(ctx, 10*time.Millisecond) {
-				return
-			}
-		}
-	}()
-	<-ctx.Done()
 }
 
 // closing sums up the closed connections whose peers have yet to acknowledge everything.

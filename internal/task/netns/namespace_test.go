@@ -64,7 +64,7 @@ func TestTwoDevicesOfANamespaceMayHaveOneAddress(t *testing.T) {
 	}
 	defer namespace.Close()
 	for _, device := range []string{"old", "new"} {
-		made, err := (&Attachment{ID: 1, Namespace: PathOf(namespace), Device: device, Token: device}).createDevice()
+		made, err := (&Attachment{ID: 1, Namespace: PathOf(namespace), Device: device, Token: device}).CreateDevice()
 		if _ = made.Close(); err != nil {
 			t.Errorf("%s: %v", device, err)
 		}
@@ -80,8 +80,8 @@ func TestPathOfASocketLeadsToNoNamespace(t *testing.T) {
 	socket := os.NewFile(uintptr(fd), "socket")
 	defer socket.Close()
 	a := Attachment{Namespace: PathOf(socket), Identity: Identity{Cookie: 1, Index: 2}}
-	if found, err := a.OpenNamespace(); found != nil || err != nil || a.exists() {
-		t.Errorf("looking gave %v, and the device exists: %v", err, a.exists())
+	if found, err := a.OpenNamespace(); found != nil || err != nil || a.Exists() {
+		t.Errorf("looking gave %v, and the device exists: %v", err, a.Exists())
 	}
 }
 
@@ -93,7 +93,7 @@ func TestRenamedDeviceIsFoundWithoutAnIdentity(t *testing.T) {
 	}
 	defer namespace.Close()
 	a := Attachment{ID: 1, Namespace: PathOf(namespace), Device: "old", Token: "token"}
-	made, err := a.createDevice()
+	made, err := a.CreateDevice()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,7 +108,7 @@ func TestRenamedDeviceIsFoundWithoutAnIdentity(t *testing.T) {
 		t.Fatal(err)
 	}
 	_ = unix.Close(fd)
-	if a.Token = "another"; a.exists() {
+	if a.Token = "another"; a.Exists() {
 		t.Error("another attachment has the device too")
 	}
 }

@@ -15,28 +15,16 @@ import (
 // MachineDevice names the device that has the machine's own address.
 const MachineDevice = "perch-machine"
 
-// AttachOwn gives this process's namespace the address of a task, unless it has it already. Only the task's agent may
-// call it, since the record's path means the reader's namespace.
-func (m *Machine) AttachOwn(id addr.ID) error {
-	if a, err := m.Find(id); err == nil && a.exists() {
-		return guardSource(id)
-	}
+// PrepareOwn readies this process's namespace for the address of a task, and returns the attachment to make.
+func PrepareOwn(id addr.ID) (Attachment, error) {
 	a := Attachment{ID: id, Namespace: threadNamespace, Device: MachineDevice, Machine: true}
 	if err := a.removeLeftover(); err != nil {
-		return err
+		return a, err
 	}
 	if err := checkNoGateway(); err != nil {
-		return err
+		return a, err
 	}
-	if err := guardSource(id); err != nil {
-		return err
-	}
-	a = a.fresh()
-	device, err := m.plug(&a)
-	if err != nil {
-		return err
-	}
-	return device.Close()
+	return a.Fresh(), GuardSource(id)
 }
 
 // guardPriority is that of the first of two routing rules.
@@ -54,7 +42,8 @@ func sourceRules(id addr.ID) [2]*netlink.Rule {
 	return rules
 }
 
-func guardSource(id addr.ID) error {
+// GuardSource keeps the machine from forwarding what others forge with its address.
+func GuardSource(id addr.ID) error {
 	for _, r := range sourceRules(id) {
 		if err := netlink.RuleAdd(r); err != nil && !errors.Is(err, unix.EEXIST) {
 			return fmt.Errorf("add a routing rule against packets forged with the machine's address: %w", err)
@@ -117,5 +106,5 @@ func (a Attachment) removeLeftover() error {
 	} else if err != nil {
 		return fmt.Errorf("only one agent can give a machine an address, and %s exists: %w", a.Device, err)
 	}
-	return errors.Join(a.removeDevice(), unix.Close(fd))
+	return errors.Join(a.RemoveDevice(), unix.Close(fd))
 }

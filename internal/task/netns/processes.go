@@ -160,7 +160,7 @@ func (a Attachment) Attended() bool {
 	if thread, _ := filepath.Match("/proc/*/task/*/ns/net", a.Namespace); !thread || a.Network != "" {
 		return false
 	}
-	namespace, err := a.openAt(a.Namespace)
+	namespace, err := a.OpenAt(a.Namespace)
 	_ = namespace.Close()
 	return namespace != nil || err != nil || cmp.Or(a.Sight, sight()) != sight()
 }
@@ -189,4 +189,38 @@ func frozen(group proc.Cgroup) bool {
 		return says("", "cgroup.events", "frozen 1") || says("unified", "cgroup.events", "frozen 1")
 	}
 	return slices.Contains(group.Controllers, "freezer") && says("freezer", "freezer.state", "FROZEN")
+}
+
+// Abandoned reports whether an attachment's task was created by a `perch run` that has died, with all its processes.
+func (a Attachment) Abandoned() bool {
+	if !a.Allocated || a.Network != "" || a.Sight != sight() {
+		return false
+	}
+	if _, err := os.Stat(a.Namespace); !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	occupied, err := Occupied()
+	for _, a.Namespace = range occupied[a.ID] {
+		if a.Exists() {
+			return false
+		}
+	}
+	return err == nil
+}
+
+// Occupied reports whether a process is seen to live in the namespace.
+func (a Attachment) Occupied() bool {
+	namespace, _ := a.OpenNamespace()
+	if namespace == nil {
+		return false
+	}
+	defer func() { _ = namespace.Close() }()
+	found, _ := residents(namespace).signal(0)
+	return found
+}
+
+// AwaitEmpty returns once no process lives in a namespace, or patience has run out.
+func AwaitEmpty(namespace *os.File, patience time.Duration) error {
+	_, err := residents(namespace).outlast(patience, 0)
+	return err
 }

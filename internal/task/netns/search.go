@@ -7,9 +7,11 @@ import (
 	"io/fs"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -59,14 +61,12 @@ func sight() string {
 	return name
 }
 
-// OpenDevice returns a descriptor of an attachment's device, which it marks as that of a cluster's copy with an
+// OpenDeviceFor returns a descriptor of an attachment's device, which it marks as that of a cluster's copy with an
 // epoch, or ErrBusy. If the namespace's path leads nowhere, it looks for a process in the namespace, and changes the path in a.
 // It returns ErrNotAttached only if it can tell that no process has the device, and otherwise ErrUnseen.
-func (m *Machine) OpenDevice(a *Attachment, cluster string, epoch uint32, offer Offer) (fd int, err error) {
-	if offer.Token != a.Token {
-		offer = Offer{}
-	}
-	if fd, err = a.openDevice(groupOf(cluster), epoch, offer.Device); !errors.Is(err, ErrNotAttached) {
+// offered is the device as its maker still has it, or nil.
+func (a *Attachment) OpenDeviceFor(cluster string, epoch uint32, offered *os.File) (fd int, err error) {
+	if fd, err = a.openDevice(groupOf(cluster), epoch, offered); !errors.Is(err, ErrNotAttached) {
 		return fd, err
 	}
 	occupied, err := Occupied()
@@ -76,7 +76,7 @@ func (m *Machine) OpenDevice(a *Attachment, cluster string, epoch uint32, offer 
 	for _, path := range occupied[a.ID] {
 		other := *a
 		other.Namespace = path
-		if fd, err := other.openDevice(groupOf(cluster), epoch, offer.Device); !errors.Is(err, ErrNotAttached) {
+		if fd, err := other.openDevice(groupOf(cluster), epoch, offered); !errors.Is(err, ErrNotAttached) {
 			*a = other
 			return fd, err
 		}
@@ -85,4 +85,42 @@ func (m *Machine) OpenDevice(a *Attachment, cluster string, epoch uint32, offer 
 		return -1, fmt.Errorf("%w: %s", ErrUnseen, a.Namespace)
 	}
 	return -1, ErrNotAttached
+}
+
+// A Sighting is a copy of a task, as its namespace shows it.
+type Sighting struct {
+	Attachment      // its record, or else what its device shows; Epoch is zero if neither says
+	Recorded   bool // the record is its own
+	Served     bool // an agent has its device open
+}
+
+// Inspect looks at one of the paths that Occupied gives for a task, whose record may be zero. It returns nil unless an
+// agent of the cluster has opened a device there, and for the machine's own namespace.
+func Inspect(path, cluster string, id addr.ID, record Attachment) (seen *Sighting, err error) {
+	if inodeAt(path) == inodeAt(threadNamespace) { // whose links may never hold still
+		return nil, nil
+	}
+	err = InsidePath(path, func() error {
+		links, err := listLinks()
+		if err != nil {
+			return err
+		}
+		at := slices.IndexFunc(links, func(link netlink.Link) bool {
+			// An earlier release left its devices unmarked.
+			return link.Attrs().Group == groupOf(cluster) || (record.Epoch != 0 && link.Attrs().Alias == record.Token)
+		})
+		if at < 0 || record.Machine || links[at].Attrs().Name == MachineDevice {
+			return nil
+		}
+		device := links[at].Attrs()
+		seen = &Sighting{Attachment: record, Served: device.RawFlags&unix.IFF_LOWER_UP != 0}
+		if seen.Recorded = record.Token != "" && device.Alias == record.Token; !seen.Recorded {
+			seen.Attachment = Attachment{ID: id, Epoch: epochOf(links[at], id), Device: device.Name, Token: device.Alias}
+		}
+		return seen.identify(links[at])
+	})
+	if processGone(err) || errors.Is(err, fs.ErrPermission) { // or it belongs to another sandbox
+		return nil, nil
+	}
+	return seen, err
 }

@@ -20,6 +20,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
@@ -39,7 +40,7 @@ type Mover struct {
 // NewMover returns the mover of the machine whose directory is dir. Restored tasks write their output in logDir.
 // The keys in cluster are hidden from them.
 func NewMover(dir, logDir, cluster string, logger *slog.Logger) (*Mover, error) {
-	machine, err := netns.Open(dir)
+	machine, err := records.Open(dir)
 	if err != nil {
 		return nil, err
 	}

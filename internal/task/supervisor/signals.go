@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 // Forwarded are the signals that reach a program through `perch run` as they are.
@@ -152,7 +152,7 @@ func (s *supervisor) keepHere() {
 	if !held || s.mail.obstacle() == nil {
 		return
 	}
-	machine, err := netns.Open(s.Task.Dir)
+	machine, err := records.Open(s.Task.Dir)
 	if err == nil {
 		err = machine.Keep(s.Task.ID)
 	}

@@ -22,6 +22,7 @@ import (
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover"
 )
 
@@ -256,7 +257,7 @@ func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) e
 	if gone || cause == "" && len(s.Args) > 0 {
 		return nil
 	}
-	machine, err := netns.Open(s.Task.Dir)
+	machine, err := records.Open(s.Task.Dir)
 	if err != nil {
 		return err
 	}

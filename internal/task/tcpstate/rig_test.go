@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover/tcprepair"
 )
 
@@ -100,7 +101,7 @@ func (k *task) start() {
 	if err != nil {
 		k.t.Skip(err)
 	}
-	a := must(must(netns.Open(k.t.TempDir())).Attach(netns.Attachment{ID: k.id, Namespace: netns.PathOf(namespace), Device: netns.DefaultDevice}))
+	a := must(must(records.Open(k.t.TempDir())).Attach(netns.Attachment{ID: k.id, Namespace: netns.PathOf(namespace), Device: netns.DefaultDevice}))
 	k.stack, k.watch = &stack{Attachment: a, namespace: namespace, tun: must(a.OpenDevice())}, NewWatch(k.id)
 	k.watch.Attach(k.stack)
 	if k.timeless {

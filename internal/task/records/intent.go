@@ -1,4 +1,4 @@
-package netns
+package records
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/netns"
 )
 
 // An intent is an attachment whose task is being created. Its maker may die before it learns the address, so the
@@ -35,7 +36,8 @@ func (m *Machine) intentPath(token string, id addr.ID) string {
 	return m.path("intended", token)
 }
 
-func (m *Machine) intend(a Attachment) error {
+// Intend records an intent.
+func (m *Machine) Intend(a netns.Attachment) error {
 	body, err := json.Marshal(a)
 	if err != nil {
 		return err
@@ -43,9 +45,9 @@ func (m *Machine) intend(a Attachment) error {
 	return writeFile(m.intentPath(a.Token, a.ID), body)
 }
 
-// owns reports whether an attachment is still its task's latest on this machine, and the task has not left since.
-func (m *Machine) owns(a Attachment) (bool, error) {
-	if now, err := m.Find(a.ID); !errors.Is(err, ErrNotAttached) {
+// Owns reports whether an attachment is still its task's latest on this machine, and the task has not left since.
+func (m *Machine) Owns(a netns.Attachment) (bool, error) {
+	if now, err := m.Find(a.ID); !errors.Is(err, netns.ErrNotAttached) {
 		return err == nil && now.Token == a.Token, err
 	}
 	_, err := os.Stat(m.intentPath(a.Token, a.ID))
@@ -55,12 +57,12 @@ func (m *Machine) owns(a Attachment) (bool, error) {
 	return err == nil, err
 }
 
-// deleteLater leaves the deletion of a task to its agent. It reports false if the task has left already.
-func (m *Machine) deleteLater(a Attachment) (owns bool, err error) {
+// DeleteLater leaves the deletion of a task to its agent. It reports false if the task has left already.
+func (m *Machine) DeleteLater(a netns.Attachment) (owns bool, err error) {
 	err = m.locked(a.ID, func() (err error) {
-		if owns, err = m.owns(a); owns {
+		if owns, err = m.Owns(a); owns {
 			a.Detached = true
-			return m.intend(a)
+			return m.Intend(a)
 		}
 		return err
 	})
@@ -68,14 +70,14 @@ func (m *Machine) deleteLater(a Attachment) (owns bool, err error) {
 }
 
 // AwaitsDeletion reports whether an attachment's owner has ended, and left its task to the agent to delete.
-func (m *Machine) AwaitsDeletion(a Attachment) bool {
+func (m *Machine) AwaitsDeletion(a netns.Attachment) bool {
 	intent, err := m.readIntent(filepath.Base(m.intentPath(a.Token, a.ID)))
 	return err == nil && intent.Detached
 }
 
 // Disown makes sure that no Detach of an attachment, past or future, deletes its task. Its record must have gone.
-func (m *Machine) Disown(a Attachment) error {
-	return m.locked(a.ID, func() error { return m.forgetIntent(a) })
+func (m *Machine) Disown(a netns.Attachment) error {
+	return m.locked(a.ID, func() error { return m.ForgetIntent(a) })
 }
 
 // CheckSettled fails for a task that must not move without a namespace, since it is about to get one or to be deleted.
@@ -101,7 +103,7 @@ func (m *Machine) CheckSettled(id addr.ID) error {
 	return err
 }
 
-func (m *Machine) readIntent(name string) (a Attachment, err error) {
+func (m *Machine) readIntent(name string) (a netns.Attachment, err error) {
 	body, err := readFile(m.path("intended", name))
 	if err != nil {
 		return a, err
@@ -112,7 +114,7 @@ func (m *Machine) readIntent(name string) (a Attachment, err error) {
 // Created tells the intent that a new task's argument names, if any, of the task's address. It reports whether the
 // intent has been withdrawn, so that nobody else will delete the task.
 func (m *Machine) Created(id addr.ID, argument string) (orphan bool, err error) {
-	if !isToken(argument) {
+	if !netns.IsToken(argument) {
 		return false, nil
 	}
 	if err := os.Rename(m.intentPath(argument, 0), m.intentPath(argument, id)); !errors.Is(err, fs.ErrNotExist) {
@@ -122,14 +124,14 @@ func (m *Machine) Created(id addr.ID, argument string) (orphan bool, err error) 
 	if _, err := os.Stat(m.intentPath(argument, id)); !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if _, err := m.Find(id); !errors.Is(err, ErrNotAttached) {
+	if _, err := m.Find(id); !errors.Is(err, netns.ErrNotAttached) {
 		return false, err
 	}
 	return true, nil
 }
 
-// withdraw removes an intent that has no address yet. It returns the address of one that has.
-func (m *Machine) withdraw(token string) (addr.ID, error) {
+// Withdraw removes an intent that has no address yet. It returns the address of one that has.
+func (m *Machine) Withdraw(token string) (addr.ID, error) {
 	if err := removeFile(m.intentPath(token, 0)); err != nil {
 		return 0, err
 	}
@@ -146,11 +148,14 @@ func (m *Machine) withdraw(token string) (addr.ID, error) {
 	return 0, err
 }
 
-func (m *Machine) forgetIntent(a Attachment) error { return removeFile(m.intentPath(a.Token, a.ID)) }
+// ForgetIntent removes an intent, if it is there.
+func (m *Machine) ForgetIntent(a netns.Attachment) error {
+	return removeFile(m.intentPath(a.Token, a.ID))
+}
 
 // Intents returns the attachments whose Allocate has not ended, without their addresses, and those that are Detached.
 // It returns an error too if any cannot be read.
-func (m *Machine) Intents() (all []Attachment, err error) {
+func (m *Machine) Intents() (all []netns.Attachment, err error) {
 	entries, err := os.ReadDir(m.path("intended"))
 	for _, e := range entries {
 		if filepath.Ext(e.Name()) == unfinished {
@@ -165,21 +170,4 @@ func (m *Machine) Intents() (all []Attachment, err error) {
 		}
 	}
 	return all, err
-}
-
-// Abandoned reports whether an attachment's task was created by a `perch run` that has died, with all its processes.
-func (a Attachment) Abandoned() bool {
-	if !a.Allocated || a.Network != "" || a.Sight != sight() {
-		return false
-	}
-	if _, err := os.Stat(a.Namespace); !errors.Is(err, fs.ErrNotExist) {
-		return false
-	}
-	occupied, err := Occupied()
-	for _, a.Namespace = range occupied[a.ID] {
-		if a.exists() {
-			return false
-		}
-	}
-	return err == nil
 }

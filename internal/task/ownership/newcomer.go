@@ -1,23 +1,21 @@
-package netns
+package ownership
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
-
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 const (
@@ -31,9 +29,9 @@ const (
 type Newcomer struct {
 	Cluster, Name string
 	At            addr.Locator
-	Machine       *Machine // nil if it takes no namespaces
+	Machine       *records.Machine // nil if it takes no namespaces
 	// Discard, unless it is nil, ends a copy with the mover's help. own says that Machine records it as this host's.
-	Discard   func(a Attachment, own bool)
+	Discard   func(a netns.Attachment, own bool)
 	CallStore func(func(*client.Client) error) error
 	// Failed is told why each attempt at the store has failed.
 	Failed func(error)
@@ -41,11 +39,11 @@ type Newcomer struct {
 
 // An occupant is a copy of a task that has processes on this machine. It may be any agent's.
 type occupant struct {
-	Attachment        // its record, or else what its device shows; Epoch is zero if neither says
-	recorded   bool   // in the newcomer's directory
-	own        bool   // recorded as this host's, at its new address or its last
-	served     bool   // an agent has its device open, and will hear of its fate
-	path       string // of a process's namespace
+	netns.Attachment        // its record, or else what its device shows; Epoch is zero if neither says
+	recorded         bool   // in the newcomer's directory
+	own              bool   // recorded as this host's, at its new address or its last
+	served           bool   // an agent has its device open, and will hear of its fate
+	path             string // of a process's namespace
 }
 
 // Settle deals with the copies that have processes on this machine, as when an agent is started without the name, address
@@ -54,7 +52,7 @@ type occupant struct {
 //
 // It returns the strays, for Watch: the other copies that no agent serves. Their agent may be a neighbour that will be
 // back, or this one as it was, and then no fence will reach them either.
-func (n Newcomer) Settle(ctx context.Context) (strays []Attachment, err error) {
+func (n Newcomer) Settle(ctx context.Context) (strays []netns.Attachment, err error) {
 	all, err := n.occupants()
 	if err != nil {
 		return nil, fmt.Errorf("look for live tasks: %w", err)
@@ -94,14 +92,14 @@ func (o occupant) givenUp(task client.Task) bool {
 
 func (o occupant) stray() bool { return !o.served && o.Epoch != 0 }
 
-func (o occupant) is(a Attachment) bool {
+func (o occupant) is(a netns.Attachment) bool {
 	return o.ID == a.ID && o.Token == a.Token && o.Identity == a.Identity
 }
 
 // Watch ends each of Settle's strays once the store has given it up for good. It leaves one alone from when it sees an
 // agent serve it, and returns when none is left or ctx ends. It does not call Failed.
-func (n Newcomer) Watch(ctx context.Context, strays []Attachment, log *slog.Logger) {
-	misses := map[Attachment]int{}
+func (n Newcomer) Watch(ctx context.Context, strays []netns.Attachment, log *slog.Logger) {
+	misses := map[netns.Attachment]int{}
 	for _, a := range strays {
 		misses[a] = 0
 	}
@@ -191,7 +189,7 @@ func (n Newcomer) checkSpared(o occupant, task client.Task, found bool) error {
 	const refusal = "task %v still has processes here, in %s, and starting afresh would lose it: start with --namespaces, "
 	const missed = "the settings and the saved state as before, in case a restored store has missed this host, or else "
 	switch {
-	case task.Kind == Kind && (task.Host == n.Name || task.Locator == n.At || task.Move != nil && task.Move.To == n.Name):
+	case task.Kind == netns.Kind && (task.Host == n.Name || task.Locator == n.At || task.Move != nil && task.Move.To == n.Name):
 		return fmt.Errorf(refusal+"the name %q, the address %v, the rack and the directory as before, or give the host's tasks up with `perch host off`",
 			o.ID, o.path, task.Host, task.Locator)
 	case o.own && !found:
@@ -205,50 +203,22 @@ func (n Newcomer) checkSpared(o occupant, task client.Task, found bool) error {
 // occupants returns the copies whose devices one of the cluster's agents has opened. None has if a container was
 // started since the boot, and waits for its task to be restarted.
 func (n Newcomer) occupants() (all []occupant, err error) {
-	occupied, err := Occupied()
+	occupied, err := netns.Occupied()
 	for id, paths := range occupied {
-		var record Attachment
+		var record netns.Attachment
 		if n.Machine != nil {
 			record, _ = n.Machine.Find(id) // the device stands in for one that cannot be read
 		}
 		for _, path := range paths {
-			if inodeAt(path) == inodeAt(threadNamespace) { // the machine's own, whose links may never hold still
-				continue
-			}
-			o, err := n.occupantAt(path, id, record)
-			switch {
-			case processGone(err) || errors.Is(err, fs.ErrPermission): // no such device, or it belongs to another sandbox
-			case err != nil:
+			seen, err := netns.Inspect(path, n.Cluster, id, record)
+			if err != nil {
 				return nil, err
-			case !o.Machine && o.Device != MachineDevice: // whose processes are the machine's
-				all = append(all, o)
+			} else if seen != nil {
+				all = append(all, occupant{Attachment: seen.Attachment, recorded: seen.Recorded, served: seen.Served, path: path})
 			}
 		}
 	}
 	return all, err
-}
-
-func (n Newcomer) occupantAt(path string, id addr.ID, record Attachment) (o occupant, err error) {
-	err = InsidePath(path, func() error {
-		links, err := listLinks()
-		if err != nil {
-			return err
-		}
-		at := slices.IndexFunc(links, func(link netlink.Link) bool {
-			// An earlier release left its devices unmarked.
-			return link.Attrs().Group == groupOf(n.Cluster) || record.Epoch != 0 && link.Attrs().Alias == record.Token
-		})
-		if at < 0 {
-			return fs.ErrNotExist
-		}
-		device := links[at].Attrs()
-		o = occupant{Attachment: record, path: path, served: device.RawFlags&unix.IFF_LOWER_UP != 0}
-		if o.recorded = record.Token != "" && device.Alias == record.Token; !o.recorded {
-			o.Attachment = Attachment{ID: id, Epoch: epochOf(links[at], id), Device: device.Name, Token: device.Alias}
-		}
-		return o.identify(links[at])
-	})
-	return o, err
 }
 
 // end cuts a copy off and ends its processes. Another agent's record stays, so that it calls its own mover if it returns.
@@ -260,24 +230,24 @@ func (n Newcomer) end(o occupant) error {
 		return err
 	}
 	defer func() { _ = namespace.Close() }()
-	o.Namespace = PathOf(namespace)
+	o.Namespace = netns.PathOf(namespace)
 	if o.own {
 		n.Discard(a, true)
-		return o.removeDevice()
+		return o.RemoveDevice()
 	}
-	if err := o.removeDevice(); err != nil {
+	if err := o.RemoveDevice(); err != nil {
 		return err
 	}
-	if !o.recorded && o.Device == DefaultDevice { // a `perch run` may be stopping it, and a second SIGTERM would hurry it
-		if _, err := residents(namespace).outlast(StopGrace+time.Second, 0); err != nil {
+	if !o.recorded && o.Device == netns.DefaultDevice { // a `perch run` may be stopping it, and a second SIGTERM would hurry it
+		if err := netns.AwaitEmpty(namespace, netns.StopGrace+time.Second); err != nil {
 			return err
 		}
-		err = EndProcesses(namespace, 0)
+		err = netns.EndProcesses(namespace, 0)
 	}
 	if n.Discard != nil {
 		n.Discard(a, false)
 	} else if !a.Attended() {
-		err = EndProcesses(namespace, StopGrace)
+		err = netns.EndProcesses(namespace, netns.StopGrace)
 	}
 	return err
 }

@@ -1,4 +1,4 @@
-package netns
+package records
 
 import (
 	"cmp"

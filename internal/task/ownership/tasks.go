@@ -1,11 +1,12 @@
-package netns
+// Package ownership makes the store's calls for a machine's namespaces: it creates a task with its namespace, checks an
+// address that is borrowed, deletes a task with its owner, and ends the copies that the store has given up.
+package ownership
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -14,8 +15,17 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/agentsock"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/wire"
 )
+
+// Tasks are those of one machine, as the store has them.
+type Tasks struct{ *records.Machine }
+
+// On returns a machine's tasks.
+func On(m *records.Machine) Tasks { return Tasks{m} }
 
 // connectPatience is how long a new task's agent may take to hear of it.
 const connectPatience = 5 * time.Second
@@ -33,12 +43,12 @@ func CallStore(keys *cluster.Cluster, agent addr.Locator, f func(*client.Client)
 // Claim is Attach for an address that a user gave. It must know which copy is meant, since an agent here may have yet to
 // hear that its own was given up. The caller may say so, by LeastEpoch or by the token of an open move, and a move
 // that awaits a namespace says so too. Otherwise only the store can.
-func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment) (Attachment, error) {
-	if a.Copy != "" && !isToken(a.Copy) {
-		return a, fmt.Errorf("%s is %q, which is no step's token", TokenVariable, a.Copy)
+func (m Tasks) Claim(ctx context.Context, keys *cluster.Cluster, a netns.Attachment) (netns.Attachment, error) {
+	if a.Copy != "" && !netns.IsToken(a.Copy) {
+		return a, fmt.Errorf("%s is %q, which is no step's token", netns.TokenVariable, a.Copy)
 	}
-	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
-	meant := func(h Host) bool {
+	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello, ID: a.ID})
+	meant := func(h records.Host) bool {
 		if a.LeastEpoch != 0 {
 			return h.Epoch == a.LeastEpoch
 		}
@@ -50,7 +60,7 @@ func (m *Machine) Claim(ctx context.Context, keys *cluster.Cluster, a Attachment
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
-	return m.attachAgain(a)
+	return m.AttachAgain(a)
 }
 
 // currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no
@@ -66,8 +76,8 @@ func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want u
 		return 0, err
 	case task.State == client.TaskDeleted:
 		return 0, errors.New("its task has been deleted")
-	case !slices.Contains([]string{Kind, wire.MachineKind, "unknown", ""}, task.Kind): // a restore may leave it unknown
-		return 0, fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, Kind)
+	case !slices.Contains([]string{netns.Kind, wire.MachineKind, "unknown", ""}, task.Kind): // a restore may leave it unknown
+		return 0, fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, netns.Kind)
 	case want != 0 && want != task.Epoch:
 		return 0, fmt.Errorf("its task has epoch %d, not %d", task.Epoch, want)
 	}
@@ -76,9 +86,9 @@ func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want u
 
 // RemoveOutlived removes the attachments that wait for a task which has been deleted, of which only its own host is told.
 // It passes over the tasks for which busy is true.
-func (m *Machine) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, busy func(addr.ID) bool) error {
+func (m Tasks) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, busy func(addr.ID) bool) error {
 	all, err := m.AttachmentsBut(busy)
-	all = slices.DeleteFunc(all, func(a Attachment) bool { return a.Epoch != 0 || a.Allocated || a.Disposable || a.Machine })
+	all = slices.DeleteFunc(all, func(a netns.Attachment) bool { return a.Epoch != 0 || a.Allocated || a.Disposable || a.Machine })
 	if len(all) == 0 {
 		return err
 	}
@@ -96,7 +106,7 @@ func (m *Machine) RemoveOutlived(ctx context.Context, keys *cluster.Cluster, bus
 
 // Allocate creates a task, attaches a namespace to it, and waits until its packets flow. An empty host
 // means the first on this machine that takes the task.
-func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host string, a Attachment) (Attachment, error) {
+func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string, a netns.Attachment) (netns.Attachment, error) {
 	hosts, err := m.Hosts(host)
 	if err != nil {
 		return a, err
@@ -104,14 +114,14 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 	if err := m.detachAbandoned(ctx, keys, a.Owner()); err != nil {
 		return a, err
 	}
-	a = a.fresh()
+	a = a.Fresh()
 	a.Allocated = true
-	if err := m.intend(a); err != nil {
+	if err := m.Intend(a); err != nil {
 		return a, err
 	}
 	for _, h := range hosts {
 		err = CallStore(keys, h.Agent, func(store *client.Client) error {
-			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name}}})
+			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name}}})
 			a.ID = created.First
 			return err
 		})
@@ -121,7 +131,7 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 	}
 	var device *os.File
 	if err == nil {
-		device, err = m.plug(&a)
+		device, err = m.Plug(&a)
 	}
 	if err == nil {
 		err = m.awaitConnection(ctx, a, device)
@@ -131,11 +141,11 @@ func (m *Machine) Allocate(ctx context.Context, keys *cluster.Cluster, host stri
 		defer cancel()
 		return a, errors.Join(err, m.Detach(ctx, keys, a))
 	}
-	return a, m.forgetIntent(a)
+	return a, m.ForgetIntent(a)
 }
 
 // detachAbandoned undoes a container's ADDs that were killed. Their intents would pass for a later container's.
-func (m *Machine) detachAbandoned(ctx context.Context, keys *cluster.Cluster, owner Owner) error {
+func (m Tasks) detachAbandoned(ctx context.Context, keys *cluster.Cluster, owner netns.Owner) error {
 	if owner == 0 {
 		return nil
 	}
@@ -150,11 +160,11 @@ func (m *Machine) detachAbandoned(ctx context.Context, keys *cluster.Cluster, ow
 	return nil
 }
 
-func (m *Machine) awaitConnection(ctx context.Context, a Attachment, device *os.File) error {
+func (m Tasks) awaitConnection(ctx context.Context, a netns.Attachment, device *os.File) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, connectPatience, fmt.Errorf("the agent has not started task %v", a.ID))
 	defer cancel()
 	for ; ; device = nil {
-		if connected, err := m.connect(a, device); connected || err != nil {
+		if connected, err := m.Connect(a, device); connected || err != nil {
 			return err
 		}
 		if !wait.For(ctx, 10*time.Millisecond) {
@@ -166,15 +176,15 @@ func (m *Machine) awaitConnection(ctx context.Context, a Attachment, device *os.
 // Detach removes an attachment, or an intent. It deletes the task too if that was created for it, unless the task
 // has left the machine. If that fails, the attachment stays, so that Detach can be repeated. A task that is moving,
 // or that a census has missed, is deleted by its agent if it turns out to stay.
-func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
-	intended, err := m.withdraw(a.Token)
+func (m Tasks) Detach(ctx context.Context, keys *cluster.Cluster, a netns.Attachment) error {
+	intended, err := m.Withdraw(a.Token)
 	if a.ID = cmp.Or(a.ID, intended); err != nil || a.ID == 0 {
 		return err
 	}
 	now, err := m.Find(a.ID)
 	recorded := err == nil && now.Token == a.Token
 	switch {
-	case err != nil && !errors.Is(err, ErrNotAttached):
+	case err != nil && !errors.Is(err, netns.ErrNotAttached):
 		return err
 	case recorded:
 		a = now
@@ -183,13 +193,13 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 	if a.Allocated && (recorded || intended != 0) {
 		announce := func(token string) {
 			if recorded && a.Network != "" {
-				_, _ = m.ask(Request{Op: OpRelease, ID: a.ID, Offer: Offer{Token: token}}) // a directory that has gone has no agents
+				_, _ = m.Ask(agentsock.Request{Op: agentsock.OpRelease, ID: a.ID, Offer: agentsock.Offer{Token: token}}) // a directory that has gone has no agents
 			}
 		}
 		announce(a.Token) // the store's order may reach the agent before Remove does
 		m.awaitParked(ctx, a.ID)
-		if err = m.release(ctx, keys, a, func() (bool, error) { return m.owns(a) }); errors.Is(err, errUnsettled) {
-			owed, err = m.deleteLater(a)
+		if err = m.release(ctx, keys, a, func() (bool, error) { return m.Owns(a) }); errors.Is(err, errUnsettled) {
+			owed, err = m.DeleteLater(a)
 		}
 		if err != nil {
 			if client.OutcomeOf(err) == client.Refused { // so the container lives on
@@ -199,22 +209,22 @@ func (m *Machine) Detach(ctx context.Context, keys *cluster.Cluster, a Attachmen
 		}
 	}
 	if err = m.Remove(a); err == nil && !owed {
-		err = m.forgetIntent(a)
+		err = m.ForgetIntent(a)
 	}
 	if err != nil {
 		return err
 	}
-	return removeFile(m.path("moved", a.Token))
+	return m.ForgetMoved(a)
 }
 
 // DetachLater is for an attachment that Detach has failed on, and that nobody will come back to. It removes it, and
 // leaves its task to the agent to delete.
-func (m *Machine) DetachLater(a Attachment) (err error) {
+func (m Tasks) DetachLater(a netns.Attachment) (err error) {
 	if now, _ := m.Find(a.ID); now.Token == a.Token { // deleteLater reports a failure
 		a = now
 	}
 	if a.Allocated {
-		_, err = m.deleteLater(a)
+		_, err = m.DeleteLater(a)
 	}
 	return errors.Join(err, m.Remove(a))
 }
@@ -227,15 +237,15 @@ var errUnsettled = errors.New("the task is moving, or the store has yet to hear 
 // checkAccounted fails if an agent here has a task that the store has no later word of, and yet does not map here. A
 // census has missed that agent, or the task is just leaving. The store cannot tell the first, since it knows only which
 // machine calls.
-func (m *Machine) checkAccounted(a Attachment, task client.Task) error {
+func (m Tasks) checkAccounted(a netns.Attachment, task client.Task) error {
 	if task.Epoch > max(a.Epoch, 1) || task.State == client.TaskDeleted || task.State == client.TaskMoving {
 		return nil
 	}
 	if here, err := m.Has(task.Locator); here || err != nil {
 		return err
 	}
-	hosts, err := m.ask(Request{Op: OpHello, ID: a.ID})
-	if slices.ContainsFunc(hosts, func(h Host) bool { return h.HasTask && !h.Awaited }) {
+	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello, ID: a.ID})
+	if slices.ContainsFunc(hosts, func(h records.Host) bool { return h.HasTask && !h.Awaited }) {
 		return errUnsettled
 	}
 	return err
@@ -243,13 +253,13 @@ func (m *Machine) checkAccounted(a Attachment, task client.Task) error {
 
 // Release deletes a task that never had a namespace, unless it has become a scheduler's by leaving or being lost.
 // It fails while the task is moving.
-func (m *Machine) Release(ctx context.Context, keys *cluster.Cluster, a Attachment) error {
+func (m Tasks) Release(ctx context.Context, keys *cluster.Cluster, a netns.Attachment) error {
 	return m.release(ctx, keys, a, func() (bool, error) { return true, nil })
 }
 
 // release deletes an attachment's task, unless it has left, or is lost with no container to own it. It asks owns after
 // reading the version that guards the deletion, so a task that has come back meanwhile is safe.
-func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachment, owns func() (bool, error)) error {
+func (m Tasks) release(ctx context.Context, keys *cluster.Cluster, a netns.Attachment, owns func() (bool, error)) error {
 	var tried addr.Mapping
 	for from, settled := a.Agent, false; !settled; {
 		err := CallStore(keys, from, func(store *client.Client) error {
@@ -263,7 +273,7 @@ func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachme
 			}
 			if task.State == client.TaskLost && a.Owner() != 0 {
 				// A container that was restarted under its id has a new task with the same owner.
-				return m.releaseOwned(ctx, store, a.Token, func(t client.OwnedTask) bool { return t.ID == a.ID && Owner(t.Owner) == a.Owner() })
+				return m.releaseOwned(ctx, store, a.Token, func(t client.OwnedTask) bool { return t.ID == a.ID && netns.Owner(t.Owner) == a.Owner() })
 			}
 			here, err := m.Has(task.Locator)
 			if !here || task.Epoch != max(a.Epoch, 1) {
@@ -299,9 +309,33 @@ func (m *Machine) release(ctx context.Context, keys *cluster.Cluster, a Attachme
 	return nil
 }
 
-func removeFile(path string) error {
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+// Disconnect is Detach for a runtime's DEL, which may be the first half of a reload; see records.Machine.MayReload.
+func (m Tasks) Disconnect(ctx context.Context, keys *cluster.Cluster, a netns.Attachment) error {
+	now, err := m.Find(a.ID)
+	if err != nil || now.Token != a.Token || !now.Allocated || !now.Occupied() {
+		return m.Detach(ctx, keys, a)
+	}
+	if _, err := m.DeleteLater(now); err != nil {
 		return err
 	}
-	return nil
+	return m.Remove(now)
+}
+
+// parkedPatience is several times what a packet waits for a gateway while some routers are dead.
+const parkedPatience = 500 * time.Millisecond
+
+// awaitParked lets a task's last packets for a gateway leave, since its deletion would drop them.
+func (m Tasks) awaitParked(ctx context.Context, id addr.ID) {
+	ctx, cancel := context.WithTimeout(ctx, parkedPatience)
+	defer cancel()
+	go func() { // so that a paused agent takes no longer
+		defer cancel()
+		for {
+			hosts, _ := m.Ask(agentsock.Request{Op: agentsock.OpHello, ID: id}) // a directory that has gone has no agents
+			if !slices.ContainsFunc(hosts, func(h records.Host) bool { return h.Parked }) || !wait.For(ctx, 10*time.Millisecond) {
+				return
+			}
+		}
+	}()
+	<-ctx.Done()
 }

@@ -1,15 +1,16 @@
-package netns
+package records
 
 import (
 	"errors"
 	"os"
 	"testing"
 
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/testkit/fixture"
 )
 
 func TestMachineDirectoriesOfEveryReleaseOpen(t *testing.T) {
-	want := Attachment{ID: 42, Epoch: 2, Namespace: "/run/netns/a", Device: "perch0", Token: "t", Network: "n", Container: "c", Allocated: true}
+	want := netns.Attachment{ID: 42, Epoch: 2, Namespace: "/run/netns/a", Device: "perch0", Token: "t", Network: "n", Container: "c", Allocated: true}
 	saved := func(t *testing.T, m *Machine) *Saved {
 		// Not in the agent's own directory, whose name has a colon, which no file of a Go module may.
 		s := &Saved{machine: m, dir: m.dir, owner: []byte("one boot")}

@@ -1,10 +1,11 @@
-package netns
+package records
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 	"os"
 
 	"perch.example/perch/internal/base/packed"
@@ -74,4 +75,11 @@ func writeFile(path string, body []byte) error {
 		return err
 	}
 	return os.Rename(path+unfinished, path)
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package netns
+package ownership
 
 import (
 	"errors"
@@ -8,12 +8,15 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/agentsock"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
 )
 
 func TestADeletionIsOwedWhileAnAgentHasATaskThatTheStoreLacks(t *testing.T) {
 	const here, elsewhere addr.Locator = 0x0a000001_1cfc, 0x0a000002_1cfc
-	m := &Machine{t.TempDir()}
-	agent, err := m.Serve(here, func(r Request) Reply { return Reply{Host: "missed", HasTask: r.ID == 1} })
+	m := On(records.At(t.TempDir()))
+	agent, err := m.Serve(here, func(r agentsock.Request) agentsock.Reply { return agentsock.Reply{Host: "missed", HasTask: r.ID == 1} })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,19 +33,19 @@ func TestADeletionIsOwedWhileAnAgentHasATaskThatTheStoreLacks(t *testing.T) {
 		task(client.TaskRunning, elsewhere, 2): false,
 		task(client.TaskMoving, elsewhere, 1):  false,
 	} {
-		if err := m.checkAccounted(Attachment{ID: 1}, answer); errors.Is(err, errUnsettled) != owed {
+		if err := m.checkAccounted(netns.Attachment{ID: 1}, answer); errors.Is(err, errUnsettled) != owed {
 			t.Errorf("%+v gives %v", answer, err)
 		}
-		if err := m.checkAccounted(Attachment{ID: 2}, answer); err != nil {
+		if err := m.checkAccounted(netns.Attachment{ID: 2}, answer); err != nil {
 			t.Errorf("for a task that no agent has, %+v gives %v", answer, err)
 		}
 	}
 }
 
 func TestADeletionWaitsForPacketsThatAreParked(t *testing.T) {
-	m := &Machine{t.TempDir()}
+	m := On(records.At(t.TempDir()))
 	var asked atomic.Int32
-	agent, err := m.Serve(0x0a000001_1cfc, func(Request) Reply { return Reply{Host: "h", Parked: asked.Add(1) < 3} })
+	agent, err := m.Serve(0x0a000001_1cfc, func(agentsock.Request) agentsock.Reply { return agentsock.Reply{Host: "h", Parked: asked.Add(1) < 3} })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,9 +1,7 @@
-package netns
+package ownership
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"net"
@@ -15,36 +13,17 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
+	"perch.example/perch/internal/task/agentsock"
+	"perch.example/perch/internal/task/netns"
 )
-
-// An Owner is the store's number for the container that a task was created for. It outlasts the records here, which
-// end with the machine's boot or the host's incarnation. Its top bits stand for the network.
-type Owner uint64
-
-const containerBits = 40
 
 // probePatience is how long the store has to answer a call from an address that may not reach it. It outlasts an election.
 const probePatience = 3 * time.Second
 
-// Owner returns 0 for an attachment that is no container's.
-func (a Attachment) Owner() Owner {
-	if a.Network == "" {
-		return 0
-	}
-	sum := func(s string) Owner {
-		b := sha256.Sum256([]byte(s))
-		return Owner(binary.BigEndian.Uint64(b[:]))
-	}
-	return (sum(a.Network)|1)<<containerBits | sum(a.Container+"/"+a.Device)>>(64-containerBits)
-}
-
-// SameNetwork reports whether two containers are on one network.
-func (o Owner) SameNetwork(other Owner) bool { return o>>containerBits == other>>containerBits }
-
 // ReleaseOwned deletes the tasks that the store has as created for containers of this machine, if gone says so.
 // It spares those that have an attachment here, which is then another's.
-func (m *Machine) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone func(o Owner, lost bool) bool) error {
-	hosts, err := m.ask(Request{Op: OpHello})
+func (m Tasks) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone func(o netns.Owner, lost bool) bool) error {
+	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello})
 	if err != nil {
 		return err
 	}
@@ -52,7 +31,7 @@ func (m *Machine) ReleaseOwned(ctx context.Context, keys *cluster.Cluster, gone 
 	for _, h := range hosts {
 		agents[h.Agent.AddrPort().Addr()] = h.Agent
 	}
-	match := func(t client.OwnedTask) bool { return gone(Owner(t.Owner), t.Lost) }
+	match := func(t client.OwnedTask) bool { return gone(netns.Owner(t.Owner), t.Lost) }
 	callers := slices.Collect(maps.Values(agents))
 	if len(callers) == 0 { // as just after a reboot
 		addresses, err := machineAddresses()
@@ -114,7 +93,7 @@ func possibleAgents(addresses []addr.Locator, hasTasks func(addr.Locator) bool) 
 }
 
 // releaseOwned deletes the owned tasks that match, but for those that are attached under another token.
-func (m *Machine) releaseOwned(ctx context.Context, store *client.Client, token string, match func(client.OwnedTask) bool) error {
+func (m Tasks) releaseOwned(ctx context.Context, store *client.Client, token string, match func(client.OwnedTask) bool) error {
 	var tried []client.TaskRef
 	for {
 		owned, err := store.OwnedTasks(ctx)
@@ -123,7 +102,7 @@ func (m *Machine) releaseOwned(ctx context.Context, store *client.Client, token 
 			if !match(t) {
 				continue
 			}
-			if now, err := m.Find(t.ID); errors.Is(err, ErrNotAttached) || err == nil && now.Token == token {
+			if now, err := m.Find(t.ID); errors.Is(err, netns.ErrNotAttached) || err == nil && now.Token == token {
 				refs = append(refs, t.TaskRef)
 			} else if err != nil {
 				return err

@@ -1,15 +1,14 @@
-package netns
+package records
 
 import (
-	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"sync"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/agentsock"
+	"perch.example/perch/internal/task/netns"
 )
 
 // ErrNoAgent says that no agent on this machine answers.
@@ -18,11 +17,11 @@ var ErrNoAgent = errors.New("no agent on this machine takes namespaces; start `p
 // A Host is one of the machine's running agents.
 type Host struct {
 	Agent addr.Locator
-	Reply
+	agentsock.Reply
 }
 
-// ask calls every agent at once, and returns those that answer.
-func (m *Machine) ask(request Request) (hosts []Host, err error) {
+// Ask calls every agent at once, and returns those that answer.
+func (m *Machine) Ask(request agentsock.Request) (hosts []Host, err error) {
 	agents, err := m.Agents()
 	if len(agents) > 1 { // only the kernel can keep two of them from having one device
 		_, request.Device = request.Device.Close(), nil
@@ -46,7 +45,7 @@ func (m *Machine) ask(request Request) (hosts []Host, err error) {
 
 // Hosts returns the machine's running agents, or the one that is named, or ErrNoAgent.
 func (m *Machine) Hosts(name string) ([]Host, error) {
-	hosts, err := m.ask(Request{Op: OpHello})
+	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello})
 	if err != nil {
 		return nil, err
 	} else if len(hosts) == 0 {
@@ -64,11 +63,11 @@ func (m *Machine) Hosts(name string) ([]Host, error) {
 	return hosts, nil
 }
 
-// connect tells the agents of an attachment, and reports whether one has opened its device. It offers them device,
+// Connect tells the agents of an attachment, and reports whether one has opened its device. It offers them device,
 // unless that is nil, and closes it.
-func (m *Machine) connect(a Attachment, device *os.File) (connected bool, err error) {
+func (m *Machine) Connect(a netns.Attachment, device *os.File) (connected bool, err error) {
 	defer func() { _ = device.Close() }()
-	hosts, err := m.ask(Request{Op: OpConnect, ID: a.ID, Offer: Offer{a.Token, device}})
+	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpConnect, ID: a.ID, Offer: agentsock.Offer{Token: a.Token, Device: device}})
 	for _, h := range hosts {
 		if h.Error != "" {
 			return false, fmt.Errorf("host %s: %s", h.Host, h.Error)
@@ -78,43 +77,15 @@ func (m *Machine) connect(a Attachment, device *os.File) (connected bool, err er
 	return connected, err
 }
 
-const tokenPrefix = "perch-"
-
-// TokenVariable is where a mover's step quotes its token, in the environment or the arguments of what attaches for it.
-const TokenVariable = "PERCH_TOKEN"
-
-// QuotedToken returns the token of the step that started this process, if that is one of a task's.
-func QuotedToken(id addr.ID) string {
-	if of, err := addr.ParseID(os.Getenv("PERCH_ADDRESS")); err == nil && of != id {
-		return ""
-	}
-	return os.Getenv(TokenVariable)
-}
-
-// NewToken returns one that nothing else has.
-func NewToken() string { return tokenPrefix + rand.Text() }
-
-func isToken(text string) bool {
-	return strings.HasPrefix(text, tokenPrefix) && len(text) == len(NewToken()) && !strings.Contains(text, "/")
-}
-
-// CopyToken returns the token by which movers know the copy in the namespace.
-func (a Attachment) CopyToken() string { return cmp.Or(a.Copy, a.Token) }
-
-func (a Attachment) fresh() Attachment {
-	a.Token, a.Sight = NewToken(), sight()
-	return a
-}
-
 // Attach gives a namespace the address of a task that the caller knows to exist. It does not call the store and
 // takes the task from nobody: the namespace is cut off unless the task runs on this machine, or until a move brings it.
-func (m *Machine) Attach(a Attachment) (Attachment, error) {
-	a = a.fresh()
-	device, err := m.plug(&a)
+func (m *Machine) Attach(a netns.Attachment) (netns.Attachment, error) {
+	a = a.Fresh()
+	device, err := m.Plug(&a)
 	if err != nil {
 		return a, err
 	}
-	if _, err := m.connect(a, device); err != nil {
+	if _, err := m.Connect(a, device); err != nil {
 		return a, errors.Join(err, m.Remove(a))
 	}
 	if now, err := m.Find(a.ID); err == nil && now.Token == a.Token { // a move may have taken it
@@ -124,12 +95,12 @@ func (m *Machine) Attach(a Attachment) (Attachment, error) {
 }
 
 // Remove has the agents close an attachment's device, and then unplugs it. A disposable one's goes with its namespace.
-func (m *Machine) Remove(a Attachment) error {
+func (m *Machine) Remove(a netns.Attachment) error {
 	if fate, err := m.Fate(a); a.Disposable && err == nil && fate != Attached {
 		return nil // the agent has done all that
 	}
 	// If the namespace's path went first, only an agent's descriptor still leads to it, and keeps it alive.
-	_, _ = m.ask(Request{Op: OpDetach, ID: a.ID, Offer: Offer{Token: a.Token}}) // a directory that has gone has no agents
+	_, _ = m.Ask(agentsock.Request{Op: agentsock.OpDetach, ID: a.ID, Offer: agentsock.Offer{Token: a.Token}}) // a directory that has gone has no agents
 	if a.Disposable {
 		return m.Forget(a)
 	}
@@ -138,7 +109,7 @@ func (m *Machine) Remove(a Attachment) error {
 
 // Keep aborts the move for which a task is frozen here, if it is not too late.
 func (m *Machine) Keep(id addr.ID) error {
-	_, err := m.ask(Request{Op: OpKeep, ID: id})
+	_, err := m.Ask(agentsock.Request{Op: agentsock.OpKeep, ID: id})
 	return err
 }
 
@@ -146,12 +117,29 @@ func (m *Machine) Keep(id addr.ID) error {
 func (m *Machine) End(id addr.ID, token, cause string) error {
 	a, err := m.Find(id)
 	if err == nil && (a.Token == token || a.Copy == token) {
-		if err = m.Update(a, func(a *Attachment) { a.Ended = cause }); err == nil {
-			_, err = m.ask(Request{Op: OpConnect, ID: id})
+		if err = m.Update(a, func(a *netns.Attachment) { a.Ended = cause }); err == nil {
+			_, err = m.Ask(agentsock.Request{Op: agentsock.OpConnect, ID: id})
 		}
 	}
-	if errors.Is(err, ErrNotAttached) {
+	if errors.Is(err, netns.ErrNotAttached) {
 		return nil
 	}
 	return err
+}
+
+// AttachOwn gives this process's namespace the address of a task, unless it has it already. Only the task's agent may
+// call it, since the record's path means the reader's namespace.
+func (m *Machine) AttachOwn(id addr.ID) error {
+	if a, err := m.Find(id); err == nil && a.Exists() {
+		return netns.GuardSource(id)
+	}
+	a, err := netns.PrepareOwn(id)
+	if err != nil {
+		return err
+	}
+	device, err := m.Plug(&a)
+	if err != nil {
+		return err
+	}
+	return device.Close()
 }

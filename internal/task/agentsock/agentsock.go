@@ -1,4 +1,5 @@
-package netns
+// Package agentsock is the socket by which a machine's processes call one of its agents: the messages, and both ends.
+package agentsock
 
 import (
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/unixmsg"
+	"perch.example/perch/internal/task/netns"
 )
 
 const (
@@ -58,6 +60,14 @@ type Offer struct {
 	Device *os.File `json:"-"`
 }
 
+// DeviceOf returns nil unless the offer has an attachment's device.
+func (o Offer) DeviceOf(a netns.Attachment) *os.File {
+	if o.Token != a.Token {
+		return nil
+	}
+	return o.Device
+}
+
 // A Reply answers a Request.
 type Reply struct {
 	Host string `json:"host"`
@@ -72,28 +82,15 @@ type Reply struct {
 	// Parked says that packets which the task has sent wait for a gateway.
 	Parked bool `json:"parked,omitempty"`
 	// Attachment is the one whose device the agent has open for the task, if any.
-	Attachment *Attachment `json:"attachment,omitempty"`
-	Error      string      `json:"error,omitempty"`
+	Attachment *netns.Attachment `json:"attachment,omitempty"`
+	Error      string            `json:"error,omitempty"`
 	// Device answers OpLend. Whoever is given the Reply must close it.
 	Device *os.File `json:"-"`
 }
 
-// AgentDir returns the directory of one of the machine's agents.
-func (m *Machine) AgentDir(agent addr.Locator) string { return m.path("agents", agent.String()) }
-
-// Has reports whether an agent belongs to this machine, even if it is not running now.
-func (m *Machine) Has(agent addr.Locator) (bool, error) {
-	_, err := os.Stat(m.AgentDir(agent))
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-// Runs reports whether an agent is running on this machine. One that has only left its directory may have passed its
-// address on to another machine.
-func (m *Machine) Runs(agent addr.Locator) (bool, error) {
-	err := m.atSocket(agent, func(at *net.UnixAddr) error {
+// Listens reports whether an agent is running in a directory.
+func Listens(dir string) (bool, error) {
+	err := atSocket(dir, func(at *net.UnixAddr) error {
 		conn, err := net.DialUnix(at.Net, nil, at)
 		if err != nil {
 			return err
@@ -106,30 +103,19 @@ func (m *Machine) Runs(agent addr.Locator) (bool, error) {
 	return err == nil, err
 }
 
-// Agents returns the machine's agents, whether they run or not.
-func (m *Machine) Agents() (agents []addr.Locator, err error) {
-	entries, err := os.ReadDir(m.path("agents"))
-	for _, e := range entries {
-		if agent, err := addr.ParseLocator(e.Name()); err == nil {
-			agents = append(agents, agent)
-		}
-	}
-	return agents, err
-}
-
 // atSocket gives f the address of an agent's socket, by a path that is short enough whatever the directory.
-func (m *Machine) atSocket(agent addr.Locator, f func(*net.UnixAddr) error) error {
-	dir, err := os.Open(m.AgentDir(agent))
+func atSocket(dir string, f func(*net.UnixAddr) error) error {
+	opened, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = dir.Close() }()
-	return f(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/socket", dir.Fd())})
+	defer func() { _ = opened.Close() }()
+	return f(&net.UnixAddr{Net: "unixpacket", Name: fmt.Sprintf("/proc/self/fd/%d/socket", opened.Fd())})
 }
 
-// Call asks one of the machine's agents.
-func (m *Machine) Call(agent addr.Locator, request Request) (reply Reply, err error) {
-	err = m.atSocket(agent, func(at *net.UnixAddr) error {
+// Call asks the agent in a directory.
+func Call(dir string, request Request) (reply Reply, err error) {
+	err = atSocket(dir, func(at *net.UnixAddr) error {
 		conn, err := net.DialUnix(at.Net, nil, at)
 		if err != nil {
 			return err
@@ -143,9 +129,6 @@ func (m *Machine) Call(agent addr.Locator, request Request) (reply Reply, err er
 		}
 		return err
 	})
-	if err != nil {
-		err = fmt.Errorf("agent %v: %w", agent, err)
-	}
 	return reply, err
 }
 
@@ -157,14 +140,13 @@ type Server struct {
 	file     os.FileInfo
 }
 
-// Serve answers calls with handle, until Close. The caller must have bound the agent's locator, which
-// shows that a socket found in the way is a dead agent's.
-func (m *Machine) Serve(agent addr.Locator, handle func(Request) Reply) (*Server, error) {
-	if err := os.MkdirAll(m.AgentDir(agent), 0o700); err != nil {
+// Serve answers calls with handle, until Close. It takes a socket that is in the way for a dead agent's.
+func Serve(dir string, handle func(Request) Reply) (*Server, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Server{path: filepath.Join(m.AgentDir(agent), "socket")}
-	err := m.atSocket(agent, func(at *net.UnixAddr) (err error) {
+	s := &Server{path: filepath.Join(dir, "socket")}
+	err := atSocket(dir, func(at *net.UnixAddr) (err error) {
 		if err := os.Remove(at.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -172,7 +154,7 @@ func (m *Machine) Serve(agent addr.Locator, handle func(Request) Reply) (*Server
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("listen in %s: %w", m.AgentDir(agent), err)
+		return nil, fmt.Errorf("listen in %s: %w", dir, err)
 	}
 	s.file, _ = os.Stat(s.path)        // or else it is not Reachable
 	s.listener.SetUnlinkOnClose(false) // its path has ceased to mean anything

@@ -1,6 +1,5 @@
-// Package netns owns what one machine knows about its tasks' network namespaces: the TUN device in each,
-// the record that says whose it is, and the sockets by which the machine's agents are reached. It is
-// shared by the agents, `perch run` and the CNI plugin, and all of it needs root.
+// Package records owns a machine's directory: the record of whose each namespace is, and what each agent saves. It is
+// shared by the agents, movers, `perch run` and the network plugins, needs root, and never calls the store.
 //
 // A namespace is attached to the machine, not to an agent. Attaching gives it an address and nothing more:
 // its packets go nowhere until an agent that runs the task opens the device.
@@ -9,7 +8,7 @@
 // before the other host or the store is told, and its tasks and last order before the store is told. If the directory is
 // removed, the agent writes it again within a second. If it is full, the agent saves to room that it has reserved. If a
 // namespace's path leads nowhere, the agent looks for a process in it, and failing that keeps the task and tries again.
-package netns
+package records
 
 import (
 	"encoding/json"
@@ -24,14 +23,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/wire"
+	"perch.example/perch/internal/task/netns"
 )
-
-// Kind is the kind of task that is a network namespace.
-const Kind = wire.NamespaceKind
-
-// ErrNotAttached says that a task has no namespace on this machine.
-var ErrNotAttached = errors.New("the task has no namespace on this machine")
 
 // A Machine is the directory that one cluster's agents on one machine share:
 //
@@ -56,9 +49,12 @@ func Open(dir string) (*Machine, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Machine{dir}
+	m := At(dir)
 	return m, m.make()
 }
+
+// At returns the machine in a directory, and neither makes nor checks that.
+func At(dir string) *Machine { return &Machine{dir} }
 
 // Remake makes the directory again, with an agent's, after it has gone.
 func (m *Machine) Remake(agent addr.Locator) error {
@@ -91,56 +87,15 @@ func (m *Machine) path(parts ...string) string {
 	return filepath.Join(append([]string{m.dir}, parts...)...)
 }
 
-// An Attachment joins a task to a namespace.
-type Attachment struct {
-	ID addr.ID `json:"address,omitzero"` // zero in an intent
-	// Epoch is that of the copy which has used the namespace, or zero if none has yet.
-	Epoch uint32 `json:"epoch"`
-	// LeastEpoch is the task's epoch when it was attached, if the store was asked. No older copy may use the namespace.
-	LeastEpoch uint32 `json:"leastEpoch,omitempty"`
-	// Agent is the one that last ran the task in it, or restored it there.
-	Agent     addr.Locator `json:"agent,omitzero"`
-	Namespace string       `json:"namespace"` // a path
-	Device    string       `json:"device"`
-	// Identity finds the device whatever it is renamed to, and tells the namespace from another at the same path.
-	Identity Identity `json:"identity,omitzero"`
-	// Token is unique to this attachment, and is also the device's alias. A late teardown of an earlier
-	// attachment therefore cannot touch this one.
-	Token string `json:"token"`
-	// Copy is the token of the move's steps that attached the namespace, or that were given it.
-	Copy string `json:"copy,omitempty"`
-	// Inode is the namespace's. Unlike its cookie it can be read from outside, but a later namespace may get it.
-	Inode uint64 `json:"inode,omitempty"`
-	// Network and Container are a container runtime's names for it.
-	Network   string `json:"network,omitempty"`
-	Container string `json:"container,omitempty"`
-	// Name is what Allocate names the task. It is not kept, since the store may rename it.
-	Name string `json:"-"`
-	// Allocated says that the task was created for this attachment, and is deleted with it.
-	Allocated bool `json:"allocated,omitempty"`
-	// Detached says that it was removed while its task could not be deleted, so that only its intent is left.
-	Detached bool `json:"detached,omitempty"`
-	// Disposable says that a mover made the namespace and will let go of it, which removes the device for free.
-	Disposable bool `json:"disposable,omitempty"`
-	// Machine says that the namespace is the machine's own, whose processes and settings are not the task's.
-	Machine bool `json:"machine,omitempty"`
-	// Sight names the PID namespace of the process that attached it, from which its processes can be seen.
-	Sight string `json:"sight,omitempty"`
-	// Stuck says that a mover may have left the processes paused.
-	Stuck bool `json:"stuck,omitempty"`
-	// Ended says why the task's processes have died, if they have.
-	Ended string `json:"ended,omitempty"`
-}
-
 func (m *Machine) recordPath(id addr.ID) string {
 	return m.path("attached", strconv.FormatUint(uint64(id), 16))
 }
 
 // Find returns a task's attachment, or ErrNotAttached.
-func (m *Machine) Find(id addr.ID) (a Attachment, err error) {
+func (m *Machine) Find(id addr.ID) (a netns.Attachment, err error) {
 	body, err := readFile(m.recordPath(id))
 	if errors.Is(err, fs.ErrNotExist) {
-		return a, ErrNotAttached
+		return a, netns.ErrNotAttached
 	} else if err != nil {
 		return a, err
 	}
@@ -148,14 +103,14 @@ func (m *Machine) Find(id addr.ID) (a Attachment, err error) {
 }
 
 // Attachments returns all that can be read, and an error if any cannot.
-func (m *Machine) Attachments() ([]Attachment, error) {
+func (m *Machine) Attachments() ([]netns.Attachment, error) {
 	return m.AttachmentsBut(func(addr.ID) bool { return false })
 }
 
 // AttachmentsBut is Attachments without the cost of reading some tasks' records.
-func (m *Machine) AttachmentsBut(skip func(addr.ID) bool) ([]Attachment, error) {
+func (m *Machine) AttachmentsBut(skip func(addr.ID) bool) ([]netns.Attachment, error) {
 	entries, failed := os.ReadDir(m.path("attached"))
-	var all []Attachment
+	var all []netns.Attachment
 	for _, e := range entries {
 		id, err := strconv.ParseUint(e.Name(), 16, 64)
 		if err != nil || skip(addr.ID(id)) { // one that is being written has another name
@@ -163,14 +118,14 @@ func (m *Machine) AttachmentsBut(skip func(addr.ID) bool) ([]Attachment, error) 
 		}
 		if a, err := m.Find(addr.ID(id)); err == nil {
 			all = append(all, a)
-		} else if !errors.Is(err, ErrNotAttached) {
+		} else if !errors.Is(err, netns.ErrNotAttached) {
 			failed = errors.Join(failed, err)
 		}
 	}
 	return all, failed
 }
 
-func (m *Machine) record(a Attachment) error {
+func (m *Machine) record(a netns.Attachment) error {
 	body, err := json.Marshal(a)
 	if err != nil {
 		return err
@@ -209,20 +164,20 @@ func (m *Machine) lock(file string, id addr.ID, command int) (unlock func(), err
 	}, nil
 }
 
-// plug gives a namespace its device and records it, in the place of an attachment whose device has gone. The caller
+// Plug gives a namespace its device and records it, in the place of an attachment whose device has gone. The caller
 // must close the result.
-func (m *Machine) plug(a *Attachment) (device *os.File, err error) {
+func (m *Machine) Plug(a *netns.Attachment) (device *os.File, err error) {
 	err = m.locked(a.ID, func() error {
-		if old, err := m.Find(a.ID); err == nil && old.exists() {
+		if old, err := m.Find(a.ID); err == nil && old.Exists() {
 			return fmt.Errorf("%v is already attached to %s on this machine", a.ID, old.Namespace)
-		} else if err != nil && !errors.Is(err, ErrNotAttached) {
+		} else if err != nil && !errors.Is(err, netns.ErrNotAttached) {
 			return err
 		}
-		if device, err = a.createDevice(); err != nil {
+		if device, err = a.CreateDevice(); err != nil {
 			return fmt.Errorf("create device %s in %s: %w", a.Device, a.Namespace, err)
 		}
 		if err := m.record(*a); err != nil {
-			return errors.Join(err, device.Close(), a.removeDevice())
+			return errors.Join(err, device.Close(), a.RemoveDevice())
 		}
 		return nil
 	})
@@ -230,13 +185,13 @@ func (m *Machine) plug(a *Attachment) (device *os.File, err error) {
 }
 
 // Update edits an attachment's record, or returns ErrNotAttached if it has been removed or replaced.
-func (m *Machine) Update(a Attachment, edit func(*Attachment)) error {
+func (m *Machine) Update(a netns.Attachment, edit func(*netns.Attachment)) error {
 	return m.locked(a.ID, func() error {
 		now, err := m.Find(a.ID)
 		if err != nil {
 			return err
 		} else if now.Token != a.Token {
-			return ErrNotAttached
+			return netns.ErrNotAttached
 		}
 		edit(&now)
 		return m.record(now)
@@ -244,9 +199,9 @@ func (m *Machine) Update(a Attachment, edit func(*Attachment)) error {
 }
 
 // Rewrite records an attachment whose device is there, and whose record is missing or corrupt.
-func (m *Machine) Rewrite(a Attachment) error {
+func (m *Machine) Rewrite(a netns.Attachment) error {
 	return m.locked(a.ID, func() error {
-		if _, err := m.Find(a.ID); !errors.Is(err, ErrNotAttached) && !errors.Is(err, ErrCorrupt) {
+		if _, err := m.Find(a.ID); !errors.Is(err, netns.ErrNotAttached) && !errors.Is(err, ErrCorrupt) {
 			return err
 		}
 		return m.record(a)
@@ -254,16 +209,16 @@ func (m *Machine) Rewrite(a Attachment) error {
 }
 
 // Unbind makes an attachment as it was before any copy used it.
-func (m *Machine) Unbind(a Attachment) error {
-	unnamed := a.dropEpoch()
-	if err := m.Update(a, func(a *Attachment) { a.Epoch, a.Agent, a.Copy = 0, 0, "" }); !errors.Is(err, ErrNotAttached) {
+func (m *Machine) Unbind(a netns.Attachment) error {
+	unnamed := a.DropEpoch()
+	if err := m.Update(a, func(a *netns.Attachment) { a.Epoch, a.Agent, a.Copy = 0, 0, "" }); !errors.Is(err, netns.ErrNotAttached) {
 		return errors.Join(unnamed, err)
 	}
 	return unnamed
 }
 
 // MarkMoved notes that an attachment is about to be removed because its task has moved, for the `perch run` that made it.
-func (m *Machine) MarkMoved(a Attachment) error {
+func (m *Machine) MarkMoved(a netns.Attachment) error {
 	if a.Network != "" {
 		return nil
 	}
@@ -272,6 +227,9 @@ func (m *Machine) MarkMoved(a Attachment) error {
 	}
 	return os.WriteFile(m.path("moved", a.Token), nil, 0o600)
 }
+
+// ForgetMoved removes the mark of MarkMoved, if it is there.
+func (m *Machine) ForgetMoved(a netns.Attachment) error { return removeFile(m.path("moved", a.Token)) }
 
 // A Fate is what has become of an attachment.
 type Fate uint8
@@ -284,7 +242,7 @@ const (
 )
 
 // Fate is settled before the device is removed and the processes are discarded, and holds until Detach.
-func (m *Machine) Fate(a Attachment) (Fate, error) {
+func (m *Machine) Fate(a netns.Attachment) (Fate, error) {
 	now, err := m.Find(a.ID) // first, since the mark is made before the record goes
 	if _, mark := os.Stat(m.path("moved", a.Token)); mark == nil {
 		return Moved, nil
@@ -294,39 +252,35 @@ func (m *Machine) Fate(a Attachment) (Fate, error) {
 	switch {
 	case err == nil && now.Token == a.Token:
 		return Attached, nil
-	case err == nil || errors.Is(err, ErrNotAttached):
+	case err == nil || errors.Is(err, netns.ErrNotAttached):
 		return Removed, nil
 	}
 	return 0, err
 }
 
 // Forget removes an attachment's record, if it is still there.
-func (m *Machine) Forget(a Attachment) error {
+func (m *Machine) Forget(a netns.Attachment) error {
 	err := m.locked(a.ID, func() error {
 		now, err := m.Find(a.ID)
-		if err == nil && now.Token == a.Token || errors.Is(err, ErrCorrupt) && a.exists() {
+		if err == nil && now.Token == a.Token || errors.Is(err, ErrCorrupt) && a.Exists() {
 			return os.Remove(m.recordPath(a.ID))
 		}
 		return err
 	})
-	if errors.Is(err, ErrNotAttached) || errors.Is(err, fs.ErrNotExist) { // the directory may have gone with its cluster
+	if errors.Is(err, netns.ErrNotAttached) || errors.Is(err, fs.ErrNotExist) { // the directory may have gone with its cluster
 		return nil
 	}
 	return err
 }
 
 // Unplug removes an attachment's record and device, if they are still there.
-func (m *Machine) Unplug(a Attachment) error { return errors.Join(m.Forget(a), a.removeDevice()) }
+func (m *Machine) Unplug(a netns.Attachment) error { return errors.Join(m.Forget(a), a.RemoveDevice()) }
 
 // CheckRoom fails if no namespace could be attached, for want of TUN devices or of room for its record.
 func (m *Machine) CheckRoom() error {
-	probe := m.intentPath(NewToken(), 0) + unfinished
+	probe := m.intentPath(netns.NewToken(), 0) + unfinished
 	if err := errors.Join(os.WriteFile(probe, []byte{0}, 0o600), removeFile(probe)); err != nil {
 		return err
 	}
-	tun, err := os.OpenFile(tunPath, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	return tun.Close()
+	return netns.CheckDriver()
 }
