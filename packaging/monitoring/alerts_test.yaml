@@ -113,7 +113,7 @@ tests:
       - {series: 'perch_store_term{instance="a"}', values: 90x29 0 1000000x29}
     alert_rule_test:
       - {alertname: PerchLeaderFlapping, eval_time: 35m}
-  - name: "PerchStoreRefusing: it was restored, and waits for its census"
+  - name: "PerchStoreRefusing: it was restored, and has yet to greet its fleet"
     interval: 1m
     input_series:
       - {series: 'perch_store_leader{instance="a"}', values: 1x60}

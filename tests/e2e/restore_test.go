@@ -259,6 +259,7 @@ func TestABadBackupRestoresNothing(t *testing.T) {
 	unlisted := []string{"store", "restore", file, "--listen", "127.0.0.1:1", "--data-dir", data, "--runtime-dir", t.TempDir()}
 	s.contains(s.exits(exitFailed, unlisted...).stderr, "the same cluster.yaml")
 
+	s.contains(s.exits(exitFailed, append([]string{"store", "restore", file, "--store-id", "7"}, disk...)...).stderr, "not 7")
 	content := must(os.ReadFile(file))
 	content[len(content)/2] ^= 1
 	s.check(os.WriteFile(file, content, 0o600))

@@ -42,7 +42,7 @@
 // To vouch is to tell the store to start from the best log among the replicas that are running, although commits may
 // be missing from it. A majority must be running, with empty disks if need be. The order holds for 10 s and 8 writes, and is
 // refused if the store can carry on without it. A replica that was absent sets its own log aside when it returns.
-// The store then takes a census, as after a restore.
+// The store then begins a timeline, as after a restore.
 //
 // Only an explicit init creates a cluster. It must be run for a majority of the data directories, and the first
 // start waits for all replicas. A wiped replica needs none.

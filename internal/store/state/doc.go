@@ -107,6 +107,12 @@
 // A watcher has no queue: it reads the recent changes at its own pace. A filtered page may come back short or empty
 // with a token, since one page looks at no more than 131,072 tasks.
 //
+// # Lost history
+//
+// After a restore or a vouch, the store denies only what its own history saw. Branch begins a timeline, on which every
+// host is uncounted. Each then gives its account in Rejoin commands. Copies are settled by epoch, and hosts' names by
+// incarnation. The store is closed until Reopen.
+//
 // # Editions
 //
 // Each command entry starts with its edition, which names the layouts and the rules that it was written under. It

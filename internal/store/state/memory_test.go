@@ -1,7 +1,6 @@
 package state
 
 import (
-	"fmt"
 	"runtime"
 	"runtime/metrics"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"perch.example/perch/internal/node/heap"
-	"perch.example/perch/tests/known"
 )
 
 // peakHeap runs f, and returns the most MiB that the heap held, garbage included.
@@ -33,8 +31,7 @@ func peakHeap(f func()) (peak float64) {
 	return peak
 }
 
-// Both states are whole at once, with the findings beside them.
-func TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory(t *testing.T) {
+func TestANewTimelineTakesAtMostTwiceTheStatesMemory(t *testing.T) {
 	measure := func() (m runtime.MemStats) {
 		runtime.GC()
 		runtime.ReadMemStats(&m)
@@ -45,22 +42,19 @@ func TestTheEndOfACensusTakesAtMostTwiceTheStatesMemory(t *testing.T) {
 		w.must(bulk, Committed)
 	}
 	w.confirmAll()
-	f := w.find()
 	w.Rewind()
-	op := w.stage(someBase, f)
+	op := &Branch{Timeline: firstTimeline}
 	before := measure()
 	w.as(Key{}, op)
 	after := measure()
 	steady, peak := after.HeapAlloc-empty.HeapAlloc, before.HeapAlloc-empty.HeapAlloc+after.TotalAlloc-before.TotalAlloc
-	var symptom error
-	if !w.Rewound() && peak > 2*steady {
-		symptom = fmt.Errorf("it takes %d KiB, and the state %d", peak>>10, steady>>10)
+	if w.Rewound() || peak > 2*steady {
+		t.Errorf("it takes %d KiB, and the state %d", peak>>10, steady>>10)
 	}
-	known.Fails(t, "census-triples-memory", symptom)
 }
 
-// BenchmarkCensusMemory follows one replica's state through the end of a census of 10 million tasks.
-func BenchmarkCensusMemory(b *testing.B) {
+// BenchmarkBranchMemory follows one replica's state onto a new timeline, with 10 million tasks.
+func BenchmarkBranchMemory(b *testing.B) {
 	heap.Govern()
 	for range b.N {
 		w := newWorld(b, fleetHosts)
@@ -68,16 +62,15 @@ func BenchmarkCensusMemory(b *testing.B) {
 			w.must(bulk, Committed)
 		}
 		w.confirmAll()
-		f := w.find()
 		w.Rewind()
-		op := w.stage(someBase, f)
+		op := &Branch{Timeline: firstTimeline}
 		runtime.GC()
 		began := time.Now()
 		b.ReportMetric(peakHeap(func() { w.as(Key{}, op) }), "peak-MiB")
 		b.ReportMetric(time.Since(began).Seconds(), "s-to-apply")
 		runtime.GC()
 		if b.ReportMetric(peakHeap(func() {}), "steady-MiB"); w.Rewound() {
-			b.Fatal("the census did not end")
+			b.Fatal("no timeline began")
 		}
 	}
 }
