@@ -13,8 +13,8 @@ import (
 type Health struct {
 	replica.Status
 	Serving bool
-	// Rewound: the store was restored or vouched for, and has yet to be reconciled with the hosts.
-	Rewound bool
+	// Rewound: the store was restored or vouched for, and has yet to begin a timeline. Closed: it has yet to be reopened.
+	Rewound, Closed bool
 	// Blocked: others reach the replica over TCP, but none answers its datagrams.
 	Blocked bool
 	// Voters have a seat. Those in reach are heard from and can vote now, this one included.
@@ -37,7 +37,7 @@ func (s *Store) Health(ctx context.Context) (h Health, err error) {
 		h = Health{Status: s.core.Replica.Status(), Serving: s.core.Replica.State().Serving, Routers: s.core.Routers(now)}
 		h.Rewound, h.Blocked, h.Losses = s.core.Machine.Rewound(), s.blocked(), s.core.Machine.Losses()
 		h.BlockedDrains, h.FailingTargets = len(s.core.BlockedDrains(now)), len(s.core.FailingTargets(now))
-		h.Laggards = len(s.core.Laggards(time.Time{}))
+		h.Laggards, h.Closed = len(s.core.Laggards(time.Time{})), s.core.Machine.Closed()
 		if moves := s.core.Machine.Moves(); len(moves) > 0 {
 			h.OldestMove = s.core.Machine.Since(moves[0].Begun)
 		}

@@ -13,6 +13,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The store has a leader, but serves nothing."}
+      - alert: PerchStoreClosed
+        expr: max by (cluster) (perch_store_closed) == 1
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "The store lost history, and places no task until it is reopened."}
       # One step counts as five elections at most, since the term leaps at a restore.
       - alert: PerchLeaderFlapping
         expr: sum_over_time(clamp(max by (cluster) (perch_store_term) - max by (cluster) (perch_store_term offset 15s), 0, 5)[10m:15s]) > 15
@@ -68,6 +73,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Router {{ $labels.router }} is over 1,000 revisions behind."}
+      - alert: PerchBackupsStale
+        expr: min by (cluster) (perch_router_backup_age_seconds > 0) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "No router keeps its backup of the store up to date."}
       - alert: PerchNoGateway
         expr: max by (cluster) (perch_router_gateways) == 0 and max by (cluster) (max_over_time(perch_router_gateways[1d])) > 0
         for: 30s

@@ -123,6 +123,26 @@ tests:
       - alertname: PerchStoreRefusing
         eval_time: 32m
         exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store has a leader, but serves nothing."}}]
+  - name: "PerchStoreClosed: nobody reopens it after a restore"
+    interval: 1m
+    input_series:
+      - {series: 'perch_store_closed{instance="a"}', values: 0x29 1x30}
+    alert_rule_test:
+      - {alertname: PerchStoreClosed, eval_time: 35m}
+      - alertname: PerchStoreClosed
+        eval_time: 41m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "The store lost history, and places no task until it is reopened."}}]
+  - name: "PerchBackupsStale: one fresh backup is enough, and a router that keeps none is not"
+    interval: 1m
+    input_series:
+      - {series: 'perch_router_backup_age_seconds{instance="a"}', values: 1+60x60}
+      - {series: 'perch_router_backup_age_seconds{instance="b"}', values: 1x29 1+60x30}
+      - {series: 'perch_router_backup_age_seconds{instance="c"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: PerchBackupsStale, eval_time: 29m}
+      - alertname: PerchBackupsStale
+        eval_time: 45m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "No router keeps its backup of the store up to date."}}]
   - name: "PerchHostsDown: not for hosts that are stated to be off"
     interval: 1m
     input_series:

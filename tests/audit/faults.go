@@ -37,7 +37,10 @@ func (f *fleet) strike(seed uint64, only *regexp.Regexp) {
 		f.copyDisk(n)
 	}
 	f.eventually("the routers to save their tables", func() bool {
-		return !slices.ContainsFunc(f.routers, func(n *node) bool { files, _ := os.ReadDir(f.path(n, "data")); return len(files) == 0 })
+		return !slices.ContainsFunc(f.routers, func(n *node) bool {
+			files, _ := os.ReadDir(f.path(n, "data"))
+			return !slices.ContainsFunc(files, func(e os.DirEntry) bool { return !e.IsDir() })
+		})
 	})
 	for _, n := range f.routers {
 		f.copyDisk(n)
@@ -542,18 +545,17 @@ func (f *fleet) swapDisk(n *node, disk string) {
 
 // damage inverts a byte early in each file, so that what follows it cannot be trusted.
 func damage(dir string) error {
-	names, _ := filepath.Glob(filepath.Join(dir, "*"))
-	for _, name := range names {
+	return filepath.WalkDir(dir, func(name string, entry os.DirEntry, err error) error {
+		if errors.Is(err, os.ErrNotExist) || err == nil && entry.IsDir() {
+			return nil
+		}
 		data, err := os.ReadFile(name)
 		if err == nil && len(data) > 0 {
 			data[min(len(data)/2, 4096)] ^= 0xff
 			err = os.WriteFile(name, data, 0o600)
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 // busyHost picks a host that runs tasks, so that a fault cannot miss.

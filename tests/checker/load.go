@@ -40,7 +40,6 @@ var (
 )
 
 func leader() string        { s, _ := hint.Load().(string); return s }
-func newID() string         { return fmt.Sprint("q", ids.Add(1)) }
 func text(id uint64) string { return addr.ID(id).String() }
 func js(m proto.Message) json.RawMessage {
 	if m == nil || !m.ProtoReflect().IsValid() {
@@ -183,6 +182,7 @@ func final(res proto.Message) bool {
 	}
 	r := o.GetResult()
 	if r.Reason == pb.Reason_REASON_FORGOTTEN { // it is from before a restore, and asking again will not help
+		dateIDs()
 		return true
 	}
 	return r.Outcome != pb.Outcome_OUTCOME_UNKNOWN && r.Reason != pb.Reason_REASON_NO_MAJORITY && r.Reason != pb.Reason_REASON_OVERLOADED

@@ -42,6 +42,7 @@ func TestANewTimelineTakesAtMostTwiceTheStatesMemory(t *testing.T) {
 		w.must(bulk, Committed)
 	}
 	w.confirmAll()
+	w.Machine = restore(t, snapshot(t, w.Machine))
 	w.Rewind()
 	op := &Branch{Timeline: firstTimeline}
 	before := measure()

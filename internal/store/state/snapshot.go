@@ -137,7 +137,8 @@ func (n *byteCount) Write(b []byte) (int, error) {
 func (m *Machine) freeze() *image {
 	im := &image{feed: m.feed.Clone(), clock: m.clock, recovery: m.recovery, kinds: m.kinds, records: m.records.freeze(), hosts: make([]Host, len(m.hosts))}
 	im.edition, im.sections, im.lastHost = m.edition, freezeSections(m), m.lastHost
-	im.recent, _ = m.log.Read(nil, m.log.Last()-min(m.log.Last()-m.log.Base(), recentChanges), recentChanges)
+	recent := min(m.log.Last()-m.log.Base(), recentChanges)
+	im.recent, _ = m.log.Read(make([]feed.Change, 0, recent), m.log.Last()-recent, recentChanges)
 	for i, h := range m.hosts {
 		im.hosts[i] = *h
 	}

@@ -61,6 +61,7 @@ func (n node) Report(s metrics.Sink) {
 	}
 	s.Gauge("store_cluster_version", "The release whose formats and features are in use: 5 for 0.5.", float64(st.Version))
 	s.Gauge("store_version_laggards", "Nodes that hold the cluster version back, or are too old for it. Only the leader knows.", float64(h.Laggards))
+	s.Gauge("store_closed", "1 after a restore or vouch, until the store is reopened.", metrics.OneIf(h.Closed))
 	s.Gauge("store_term", "The Raft term, which rises with each election.", float64(h.Term))
 	s.Gauge("store_voters", "Replicas that have a seat.", float64(h.Voters))
 	s.Gauge("store_majority_margin", "How many more voters in this replica's reach can be lost. Negative without a majority.", float64(h.Margin()))
