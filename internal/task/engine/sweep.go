@@ -65,7 +65,25 @@ func (m *Mover) sweep(ctx context.Context) error {
 			return nil
 		})
 	}
-	return errors.Join(err, jobs.Wait(), errors.Join(failures...))
+	_ = jobs.Wait()
+	return errors.Join(err, errors.Join(failures...), m.dropDrafts())
+}
+
+// dropDrafts removes those of checks that were cut short.
+func (m *Mover) dropDrafts() error {
+	drafts, failed := transit.Drafts.All()
+	for _, n := range drafts {
+		if n.Machine != m.Machine.Dir() {
+			continue
+		}
+		turn, err := m.tryTurn(n.Task)
+		if turn != nil {
+			err = transit.Drafts.Remove(n)
+			turn.end()
+		}
+		failed = errors.Join(failed, err)
+	}
+	return failed
 }
 
 func (m *Mover) sweepOne(ctx context.Context, n *transit.Note) error {

@@ -181,7 +181,7 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 		return mover.Report{Obstacles: []mover.Obstacle{errUnsupervised}}, nil
 	}
 	if died && !exists(SocketPath(t)) { // Resume must still find that out
-		err = errors.Join(err, os.WriteFile(SocketPath(t), nil, 0o600))
+		err = errors.Join(err, unix.Mknod(SocketPath(t), unix.S_IFSOCK|0o600, 0))
 	}
 	return report, err
 }
