@@ -148,7 +148,11 @@ func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Read
 }
 
 func (s steps) Restore(ctx context.Context, t mover.Task, state io.Reader) error {
-	return s.do(func() error { return s.workload.Restore(ctx, t, state) })
+	return s.do(func() error {
+		err := s.workload.Restore(ctx, t, state)
+		s.unrestored = err != nil
+		return err
+	})
 }
 
 // Resume does not fail for a dump that outlasts it. The program then runs as soon as that has ended.
@@ -209,6 +213,9 @@ func (s steps) Discard(ctx context.Context, t mover.Task) error {
 	}
 	return s.do(func() error {
 		defer s.leave()
+		if s.unrestored { // the agent calls that a loss, but no such move commits
+			t.Fate = mover.Abandoned
+		}
 		return s.workload.Discard(ctx, t)
 	})
 }

@@ -43,17 +43,18 @@ type supervisor struct {
 	recorder *files.Recorder // of a program that can move
 	mail     mailbox
 	// mu is held for each step of a move, and to collect or signal processes. So a step's own children are its to wait for.
-	mu        sync.Mutex
-	workload  workload // nil for a fixed program
-	fixed     int      // its id
-	held      bool     // a move may have stopped this copy, or has yet to start it
-	moving    bool     // a move has begun in this process
-	rootEnded bool
-	orphans   orphans
-	stop      chan struct{} // asks for a running program's end, and has room for one
-	over      chan struct{} // closed once all its processes have ended
-	discarded chan struct{}
-	discard   sync.Once
+	mu         sync.Mutex
+	workload   workload // nil for a fixed program
+	fixed      int      // its id
+	held       bool     // a move may have stopped this copy, or has yet to start it
+	moving     bool     // a move has begun in this process
+	unrestored bool     // its restore has failed
+	rootEnded  bool
+	orphans    orphans
+	stop       chan struct{} // asks for a running program's end, and has room for one
+	over       chan struct{} // closed once all its processes have ended
+	discarded  chan struct{}
+	discard    sync.Once
 	// late closes when a cancelled checkpoint has ended, and the resumes behind it. Only steps use it, which never overlap.
 	late      chan struct{}
 	namespace *os.File // the copy's, for those

@@ -93,7 +93,7 @@ func (c call) run() (err error) {
 	case c.verb == "delete":
 		return c.delete(known)
 	case c.verb == "checkpoint": // Podman has written out its record by now, which is all that a move asks of it
-		if n, err := transit.Machine.Of(known.Ref); err != nil || n != nil && n.Moving() {
+		if n, err := transit.Machine.Of(known.Ref); err != nil || n != nil { // even if that move has since aborted
 			return cmp.Or(err, errors.New("the container is moving"))
 		}
 	case known.Waiting():
