@@ -32,7 +32,7 @@ func (m *machine) runcRun(annotations map[string]string) addr.ID {
 var runtimes = map[string]func(*testing.T, ...func(*machine)) (*site, addr.ID){
 	"podman": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newPodmanSite(t, options...)
-		return s, s.a.podmanRun("--stop-signal", "USR1", "--stop-timeout", "100", "--restart", "always", "--pids-limit", "0")
+		return s, s.a.podmanRun("--stop-signal", "USR1", "--stop-timeout", "100", "--restart", "always")
 	},
 	"containerd": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newContainerdSite(t, options...)
