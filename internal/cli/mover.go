@@ -13,6 +13,7 @@ import (
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/engine"
 	"perch.example/perch/internal/task/records"
+	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/supervisor"
 	"perch.example/perch/mover"
 )
@@ -43,7 +44,7 @@ func (o *moverOptions) check(ctx context.Context, namespaces host.Namespaces, wa
 		return nil
 	}
 	warnings, err := criu.Check(ctx)
-	for _, warning := range warnings {
+	for _, warning := range append(warnings, runc.Warnings(ctx)...) {
 		warn(warning)
 	}
 	return cmp.Or(err, checkDirectory("task-log-dir", o.logDir), checkDirectory("task-data-dir", o.dataDir))

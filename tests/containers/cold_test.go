@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/client"
 	"perch.example/perch/internal/task/runc"
 )
 
@@ -32,14 +31,14 @@ func (m *machine) runcRun(annotations map[string]string) addr.ID {
 var runtimes = map[string]func(*testing.T, ...func(*machine)) (*site, addr.ID){
 	"podman": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newPodmanSite(t, options...)
-		return s, s.a.podmanRun("--stop-signal", "USR1", "--stop-timeout", "100", "--restart", "always")
+		s.a.run("mkdir", s.dir+"/shared", "/var/lib/own")
+		return s, s.a.podmanRun("--stop-signal", "USR1", "--stop-timeout", "100", "--restart", "always",
+			"--volume", s.dir+"/shared:/tmp/shared", "--volume", "/var/lib/own:/tmp/shared/own")
 	},
 	"containerd": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newContainerdSite(t, options...)
-		id := s.a.attach()
 		s.a.run("mkdir", "/var/lib/data")
-		s.a.ctrRun("web", server(7), "--label", "perch.example/stop-timeout=100s",
-			"--mount", "type=bind,src=/var/lib/data,dst=/data,options=rbind:rw")
+		id := s.a.ctrRunWithCNI("--label", "perch.example/stop-timeout=100s", "--mount", "type=bind,src=/var/lib/data,dst=/data,options=rbind:rw")
 		s.a.run("ctr", "container", "label", "web", "io.containerd.image.config.stop-signal=SIGUSR1")
 		return s, id
 	},
@@ -54,34 +53,33 @@ func TestAColdMoveStartsAContainerOnceWhereverItEnds(t *testing.T) {
 	for name, start := range runtimes {
 		t.Run(name, func(t *testing.T) {
 			s, id := start(t)
-			s.dial(id, 7).tally()
-			life := func() string { return s.dial(id, 7).ask("$(cat /tally /data/life)") }
-			whole := regexp.MustCompile(`^1 start( USR1 start)+$`) // a busy machine may abort a try
-
-			s.cold = true
-			s.move(id, s.b)
-			moved := life()
-			if !whole.MatchString(moved) {
-				t.Fatal("after the move:", moved)
+			s.dial(id, 7).do("echo root >/file; mkdir -p /tmp/shared/own; echo nested >/tmp/shared/own/file; : >/tmp/linger", "")
+			whole := regexp.MustCompile(`^root nested start( USR1 start)+$`) // a busy machine may abort a try
+			before := ""
+			restarted := func() {
+				t.Helper()
+				life := s.dial(id, 7).ask("$(cat /file /tmp/shared/own/file /data/life)")
+				if !whole.MatchString(life) || life == before {
+					t.Fatal("its files say:", life)
+				}
+				before = life
 			}
 
 			// The container does not end until the target's supervisor has, so the move aborts after its stop.
-			s.dial(id, 7).do(": >/tmp/linger", "")
-			result := s.beginMove(id, s.a)
+			s.cold = true
+			result := s.beginMove(id, s.b)
 			var root string
 			s.eventually("the container has its signal", func() bool {
-				root = s.b.rootWith("/tmp/signalled")
+				root = s.a.rootWith("/tmp/signalled")
 				return root != ""
 			})
-			s.a.kill("perch supervise")
+			s.b.kill("perch supervise")
 			s.check(os.Remove(root + "/tmp/linger"))
-			if err := result(); err != nil && client.OutcomeOf(err) != client.Aborted {
-				t.Fatal(err)
+			if err := result(); err != nil { // or else it was asked for again
+				restarted()
+				s.move(id, s.b)
 			}
-			s.eventually("the container has started again", func() bool { return len(life()) > len(moved) })
-			if got := life(); !whole.MatchString(got) {
-				t.Fatal("after the abort:", got)
-			}
+			restarted()
 		})
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/mover"
 )
 
 func newContainerdSite(t *testing.T, options ...func(*machine)) *site {
@@ -32,8 +33,25 @@ func (m *machine) attach() addr.ID {
 // ctrRun starts a container in that namespace.
 func (m *machine) ctrRun(name string, command []string, flags ...string) {
 	m.Helper()
+	m.ctrRunAnywhere(name, command, append(flags, "--with-ns", "network:/run/netns/web"))
+}
+
+func (m *machine) ctrRunAnywhere(name string, command, flags []string) {
+	m.Helper()
 	m.run("ctr", "image", "pull", "--plain-http", "--local", m.image)
-	m.run(slices.Concat(strings.Fields("ctr run --detach --cpu-shares 0 --runc-binary perch-runc --with-ns network:/run/netns/web"), flags, []string{m.image, name}, command)...)
+	m.run(slices.Concat(strings.Fields("ctr run --detach --cpu-shares 0 --runc-binary perch-runc"), flags, []string{m.image, name}, command)...)
+}
+
+// ctrRunWithCNI starts the container "web" in a namespace that only its processes keep.
+func (m *machine) ctrRunWithCNI(flags ...string) addr.ID {
+	m.Helper()
+	m.run("sh", "-ec", `for dir in /etc /opt; do # where ctr looks
+			mkdir -p /var$dir/upper /var$dir/work; mount -t overlay -o lowerdir=$dir,upperdir=/var$dir/upper,workdir=/var$dir/work none $dir
+		done
+		mkdir -p /etc/cni/net.d /opt/cni/bin; mount -t tmpfs tmpfs /etc/cni/net.d; ln -sf "$1" /opt/cni/bin/perch
+		echo "$0" >/etc/cni/net.d/perch.conf`, m.plugin(), m.path("bin/perch"))
+	m.ctrRunAnywhere("web", server(7), append(flags, "--cni"))
+	return must(mover.Tasks(m.inside(namespaceDir)))[0].ID
 }
 
 func (m *machine) ctrExec(name string, command ...string) string {

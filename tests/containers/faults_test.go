@@ -124,7 +124,10 @@ func TestTheSourceIsClearedOnceItsContainerdIsBack(t *testing.T) {
 	a.startContainerd()
 	a.run("ip", "netns", "delete", "web")
 	a.run("runc", "--root", "/run/containerd/runc/default", "delete", "--force", "web") // unless the agent came first
-	_, _ = a.try("ctr", "task", "delete", "--force", "web")
+	s.eventually("containerd has dropped the task", func() bool {
+		_, _ = a.try("ctr", "task", "delete", "--force", "web") // which exits as the container did
+		return a.run("ctr", "task", "list", "--quiet") == ""
+	})
 	_, err := a.try("ctr", "task", "start", "--detach", "--null-io", "web")
 	s.refused(err, "task "+id.String())
 
@@ -145,6 +148,7 @@ func TestNothingOfAnothersIsTakenOrLeftBehind(t *testing.T) {
 		{b, "volume create data", "already has a volume data", "volume rm data"},
 		{b, "create --name web IMAGE sh", "already has a container web", "rm web"},
 		{a, "create --name other --volume /var/lib/containers/storage/volumes/data/_data:/v IMAGE sh", "has the volume data too", "rm other"},
+		{a, "run --detach --name other --network none --volume data:/v IMAGE sleep 9999", "volumes/data", "rm --force --time 0 other"},
 		{a, "create --name other --network container:web IMAGE sh", "would be left without web", "rm other"},
 		{a, "--runtime plain run --detach --name other --network container:web IMAGE sleep 9999", "cannot move with it", "rm --force --time 0 other"},
 	} {

@@ -1,0 +1,49 @@
+package podman
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"perch.example/perch/internal/task/transit"
+)
+
+func TestAPodIsRefusedUnlessItsSettingsAreTheSame(t *testing.T) {
+	const source = `{"Id": "a", "SharedNamespaces": ["ipc", "net"], "InfraConfig": {"HostAdd": ["db:192.0.2.1"]}}`
+	same := `{"Id": "b", "SharedNamespaces": ["net", "ipc"], "InfraConfig": {"HostAdd": ["db:192.0.2.1"]}, "Labels": {"` + transit.Label + `": "t"}}`
+	for target, wanted := range map[string]bool{same: true, strings.Replace(same, "192", "193", 1): false, strings.Replace(same, `"Id"`, `"blkio_weight"`, 1): false} {
+		if err := samePod([]byte(source), []byte(target)); (err == nil) != wanted {
+			t.Errorf("%s: %v", target, err)
+		}
+	}
+}
+
+func TestOnlyTheTasksOwnVolumeIsRemoved(t *testing.T) {
+	dir := t.TempDir()
+	for name, c := range map[string]struct {
+		created, bound string
+		removed        bool
+	}{
+		"its own":               {"then", "/srv", true},
+		"a later one":           {"since", "/srv", false},
+		"bound by another path": {"then", dir + "/below", false},
+	} {
+		removed := false
+		podman := Engine(func(_ context.Context, args ...string) ([]byte, error) {
+			switch args[0] + " " + args[1] {
+			case "volume inspect":
+				return fmt.Appendf(nil, `[{"Name": "data", "Mountpoint": %q, "CreatedAt": %q}]`, dir, c.created), nil
+			case "container inspect":
+				return fmt.Appendf(nil, `[{"Name": "other", "Mounts": [{"Type": "bind", "Source": %q}]}]`, c.bound), nil
+			case "volume rm":
+				removed = true
+			}
+			return []byte("other"), nil
+		})
+		err := podman.removeVolumes(t.Context(), &transit.Note{Token: "t", Volumes: []transit.Volume{{Name: "data", Created: "then"}}})
+		if err != nil || removed != c.removed {
+			t.Errorf("%s: removed: %v, %v", name, removed, err)
+		}
+	}
+}
