@@ -158,3 +158,20 @@ func TestNothingOfAnothersIsTakenOrLeftBehind(t *testing.T) {
 		c.on.run(strings.Fields("podman " + c.undo)...)
 	}
 }
+
+// A containerd that starts removes any task that lists no process.
+func TestAStandInLastsThroughARestartOfContainerd(t *testing.T) {
+	s := newContainerdSite(t)
+	id := s.a.attach()
+	s.a.ctrRun("web", server(7))
+	sh := s.dial(id, 7)
+	dumped, release := s.a.hold("runc", "--leave-running --image-path")
+	result := s.beginMove(id, s.b)
+	dumped()
+	s.b.killRuntime()
+	release()
+	if err := result(); strings.Contains(string(must(os.ReadFile(s.b.path("containerd.log")))), "leaked shim") {
+		t.Fatal("containerd took the stand-in's task for a leak; the move gave", err)
+	}
+	sh.tally()
+}

@@ -204,7 +204,7 @@ func (c call) answerForStandIn(r *Record) error {
 		}
 		return nil
 	case "ps":
-		return json.NewEncoder(os.Stdout).Encode([]int{})
+		return json.NewEncoder(os.Stdout).Encode([]int{pid}) // containerd removes a task that has none
 	case "state":
 		state := specs.State{Version: specs.Version, ID: r.ID, Pid: pid, Status: specs.StateRunning, Bundle: r.Bundle}
 		if pid == 0 {
