@@ -57,7 +57,9 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [movers](movers.md) | Resident movers, and endings through crashes |
 | [criu](criu.md) | Moving unmodified programs and containers |
 | **Operation** | |
-| [lost-history](lost-history.md) | Restoring a store under a running fleet |
+| [lost-history](lost-history.md) | The census, by which the first four releases restored a store under a running fleet |
+| [timelines](timelines.md) | Restoring without a census: hosts rejoin one at a time, and the store denies only what it saw |
+| [continuous-backups](continuous-backups.md) | Routers keep the log, so that a restore has little to make up |
 | [members-and-keys](members-and-keys.md) | Changing members and keys on running nodes |
 | [hosts-rights](hosts-rights.md) | What a host may do through the API |
 | [task-history](task-history.md) | Names and times in a task's history |

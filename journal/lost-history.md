@@ -1,5 +1,7 @@
 # A store that has lost history
 
+[Timelines](timelines.md) have replaced the census. Its commands remain, to replay old logs.
+
 **Problem.** After a vouch that lost commits, the store carried on from its shorter log. It issued versions and
 identifiers again, and hosts that had applied more orders than it remembered skipped new ones. This was found by
 reading: the log reported the highest revision that routers had seen, and nothing used it. A restore is the same

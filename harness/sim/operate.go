@@ -13,11 +13,10 @@ import (
 
 // operator is what has been done to the store itself.
 type operator struct {
-	founders  int  // how many of the replicas the store begins with; 0 means all
-	fewest    int  // the fewest members that it may have now; 0 means all
-	losses    int  // of history
-	witnessed bool // a script sees to it that some node remembers the last timeline
-	reopened  int  // how many timelines had begun when the store was last reopened
+	founders int // how many of the replicas the store begins with; 0 means all
+	fewest   int // the fewest members that it may have now; 0 means all
+	losses   int // of history
+	reopened int // how many timelines had begun when the store was last reopened
 }
 
 func (w *world) voters() int { return cmp.Or(w.fewest, len(w.stores)) }

@@ -126,7 +126,7 @@ func (w *world) untilRejoined() {
 // setClock sets a replica's clock back, unless that and the loss of every witness could begin a timeline below the last. The
 // record has no place for one.
 func (w *world) setClock(s *storeNode) {
-	if s.skew -= w.upTo(48 * time.Hour); w.leaps != nil && !w.witnessed {
+	if s.skew -= w.upTo(48 * time.Hour); w.leaps != nil {
 		s.skew += time.UnixMicro(int64(w.truth.Revision())).Sub(s.now()) + w.now + w.upTo(time.Hour)
 	}
 }

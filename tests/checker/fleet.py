@@ -28,7 +28,7 @@ class Fleet(Judge):
             if c["m"] == "ListTasks" and res and set(c["req"]) <= {"pageSize"} and "nextPageToken" not in res: s.lists.append(c)
             for t in [res["task"]] if "task" in res else res.get("tasks", []) if c["m"] != "Status" else []:
                 if t.get("kind", "unknown") != "unknown": check("R6 R8", s.kind.setdefault(ident(t["address"]), t["kind"]) == t["kind"], "a task changed its kind", t)
-                if row(t)[0] != "deleted": see(ident(t["address"]), row(t))
+                if row(t)[0] not in ("deleted", "unknown"): see(ident(t["address"]), row(t))
             for h in res.get("hosts", []) if c["m"] == "ListHosts" else []: events.setdefault(num(h, "incarnation"), ("host_registered", 0, h["locator"], 0))
         for rev, (kind, id, at, epoch) in sorted(events.items()):
             if kind in ("task_created", "task_moved", "task_restarted", "task_lost", "task_deleted"): see(id, (kind[5:], "", at, rev, epoch))
@@ -39,7 +39,9 @@ class Fleet(Judge):
         for id, all in states.items():
             revs = sorted(all)
             s.task[id] = ([0] + revs, [None] + [all[r] for r in revs])
-            for a, b in zip(revs, revs[1:]): check("R8", all[a][4] <= all[b][4] or s.forgettable(s.seen.get(a, 0)), "a task's epoch went back", id, all[a], all[b])
+            born = {all[r][4]: s.seen.get(r) for r in reversed(revs)}  # until a host rejoins, an old backup lists an old epoch
+            def forgotten(r): return any(t is None or s.forgettable(t) for t in (born[all[r][4]], s.seen.get(r, 0)))
+            for a, b in zip(revs, revs[1:]): check("R8", all[a][4] <= all[b][4] or b - a > 500_000 and forgotten(a), "a task's epoch went back", id, all[a], all[b])
         s.top = max([*s.seen, s.R["end"][0]["revision"]]) + 1
         s.last = {ident(t["address"]): t for t in s.lists[-1]["res"]["tasks"]}
         s.deletions, s.offs = dd(lambda: INF), dd(list)
@@ -57,11 +59,10 @@ class Fleet(Judge):
         return min(super().died(key), life[-1][2] if life else s.deletions[key[0]])
 
     def forgettable(s, t):
-        """When a recovery began that may have forgotten what was confirmed at t, because no router had it; or else None."""
-        routers = {r["node"] for r in s.R["start"] if r["role"] == "router"}
+        """When a recovery began that may have forgotten what was confirmed at t, because its backup or log is older; or else None."""
         for r in s.recoveries:
-            struck = [f for f in s.R["fault"] if f["nodes"][0] in routers and f["t0"] < r["t1"] and f["t1"] > r["t0"]]
-            if t < r["t1"] and (t > r["t0"] - S // 2 or any(f["what"].startswith("all-") for f in struck) or {f["nodes"][0] for f in struck} == routers): return r["t0"]
+            saved = [int(x["file"].split("-")[-1]) for x in s.R["restored"] if r["t0"] < x["t"] < r["t1"] and x["on"] in r["nodes"]]
+            if min([r["t0"] - S // 2] + saved) < t < r["t1"]: return r["t0"]
 
     def answers(s):
         owner, deleted = {}, {}

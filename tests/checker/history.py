@@ -663,11 +663,11 @@ class Judge:
         if r is None: return INF
         heard = min([s.time_of(r)] + [t for epoch, t in s.epochs[key[0]].items() if epoch > key[1]])
         if s.lives.get(key): return min(heard, s.lives[key][-1][2])
-        # An echo task keeps no journal; it ended with its host's process. A census may list it as lost before its epoch rises.
+        # An echo task keeps no journal; it ended with its host's process. A reopened store may list it as lost before its epoch rises.
         last = next((t for v, t in zip(revs[::-1], states[::-1]) if v < r and t and t[1] and t[4] == key[1]), None)
         if not last: return heard
         came = s.time_of(last[3])
-        if s.floor(came) < last[3] - (1 << 27):  # a census gave it this version, so it was there before the store was lost
+        if s.floor(came) < last[3] - 500_000:  # a new timeline gave it this version, so it was there before the store was lost
             came = max((f["t0"] for f in s.R["fault"] if f["what"] in ("restore", "vouch") and f["t0"] < came), default=came)
         return min([heard] + [t for run, t in s.ended.items() if run.split(".")[0] == last[1] and t > came - S])
 

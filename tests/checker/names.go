@@ -87,6 +87,9 @@ func successor(d dice) {
 	for ; !calm.Load(); d.nap(200, 1500) {
 		t0 := now()
 		r := settle(&pb.BeginTermRequest{RequestId: newID(), Holder: "checker"}).(*pb.BeginTermResponse)
+		if r.Term == 0 && !*exact { // a restore forgot the request
+			continue
+		}
 		put("term", M{"t0": t0, "term": r.Term})
 		terms = append(terms, r.Term)
 		for _, term := range []uint64{r.Term, pick(d, terms)} {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -53,7 +54,7 @@ func (p *pod) cni(command string, limit time.Duration) (answer []byte, ok bool) 
 
 func kubelet(d dice) {
 	for ; !calm.Load(); d.nap(100, 900) {
-		p := &pod{name: "pod-" + newID(), host: pick(d, slices.Concat(boxes, quays, quays))}
+		p := &pod{name: fmt.Sprint("pod-", ids.Add(1)), host: pick(d, slices.Concat(boxes, quays, quays))}
 		m := M{"t0": now(), "pod": p.name, "host": p.host.name, "id": 0}
 		sh("ip netns add %s", p.name)
 		limit := time.Minute

@@ -38,7 +38,7 @@ func yardDrains(onlyOpen bool) ([]*pb.Drain, bool) {
 
 func rival(d dice) {
 	for ; !calm.Load(); d.nap(0, 300) {
-		n, id := pick(d, yard), "y"+newID()
+		n, id := pick(d, yard), fmt.Sprint("yq", ids.Add(1))
 		rack, names, reason := "", []string{n.name}, pick(d, []string{"", "", "a", "b"})
 		if d.one(2) {
 			rack, names = pick(d, yardRacks), nil

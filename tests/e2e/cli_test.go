@@ -264,6 +264,7 @@ func TestClusterByHand(t *testing.T) {
 	}
 	s.exits(exitFailed, append([]string{"store", "init"}, disk...)...)
 	s.start(append([]string{"store"}, disk...)...)
+	s.run("store", "reconcile", "--take-over", "--wait", "1m") // no node is left to show that it was not replaced
 	s.contains(s.run("task", "get", task, "--patience", "1m"), at[3].String())
 }
 
