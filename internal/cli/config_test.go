@@ -211,12 +211,17 @@ func FuzzConfig(f *testing.F) {
 // Every installation adds to the settings, so dpkg would stop an upgrade with a question if the package changed them.
 func TestThePackageOwnsNoSettings(t *testing.T) {
 	text, err := os.ReadFile("../../packaging/nfpm.yaml")
-	if err != nil || strings.Contains(string(text), "dst: /etc/") {
+	if err != nil || regexp.MustCompile(`dst:\s*["']?/etc\b`).Match(text) {
 		t.Errorf("the package has a file under /etc, or cannot be read: %v", err)
+	}
+	script, err := os.ReadFile("../../packaging/debian/postinst")
+	copies := regexp.MustCompile(`.*/usr/share/perch/etc/.*`).FindAllString(string(script), -1)
+	if err != nil || len(copies) != 1 || !strings.Contains(copies[0], "[ -e /etc/perch/$role.yaml ] ||") {
+		t.Errorf("postinst must copy only the settings that are missing, and has %q: %v", copies, err)
 	}
 }
 
-// The second host is refused. The test above is why the comment stays.
+// The second host is refused.
 func TestThePackagedHostFileSaysWhatASharedNameDoes(t *testing.T) {
 	text, err := os.ReadFile("../../packaging/etc/host.yaml")
 	if err != nil {

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
@@ -44,7 +45,7 @@ func (h *history) findTenures() (all []tenure) {
 }
 
 // checkAnswers: what DNS says was true at some time from 2 s before the question. That goes for "no such name" too.
-// In a fault, a router may also give a task that has been deleted. The history has only names that were asked for, and every one that was confirmed.
+// Without the store, a router may also give a task that has been deleted. The history has only names that were asked for, and every one that was confirmed.
 func checkAnswers(h *history, r *Result) {
 	r.moot = len(h.of[record.LookedUp]) == 0
 	if !h.finished {
@@ -57,7 +58,7 @@ func checkAnswers(h *history, r *Result) {
 		if e.Name != "" && e.Peer != 0 {
 			for _, t := range tenures {
 				if t.name == e.Name && t.task == e.Peer && t.start-heardWithin <= window.end {
-					right, once = right || window.start <= t.end || t.deleted && h.duringFault(window), true
+					right, once = right || window.start <= t.end || t.deleted && h.routerMayLag(window), true
 				}
 			}
 		} else {
@@ -98,8 +99,13 @@ func checkAnswers(h *history, r *Result) {
 	}
 }
 
-func (h *history) duringFault(s span) bool {
-	return slices.ContainsFunc(slices.Concat(h.faults(record.NoMajority), h.faults(record.CutOff)), s.overlaps)
+// routerMayLag reports whether a router may not have heard the store. A host that is cut off excuses nothing.
+func (h *history) routerMayLag(s span) bool {
+	return slices.ContainsFunc(h.of[record.Faulted], func(f record.Event) bool {
+		server := strings.HasPrefix(f.Node, "router") || strings.HasPrefix(f.Node, "replica") || f.Node == "spare"
+		lags := f.What == record.NoMajority || f.What == record.CutOff && server
+		return lags && s.overlaps(span{f.Start, f.At})
+	})
 }
 
 // settled reports whether a lookup was of a name that its task kept throughout, with no notice that it might leave.
