@@ -20,6 +20,7 @@ began again with each leader, and waited for a silent router.
 4. No identifier, revision or epoch repeats. All three start from the clock, or past all that the nodes remember.
 
 The simulation plays up to three restores and vouches in a run, and holds them to rules 1, 2 and 4, beside its usual ones.
+Of ten guards that were removed in turn, it caught seven within 300 runs. Unit tests catch the others: a loss's epoch, and two ways to fence an unknown host.
 
 ## What failed on the way
 
@@ -28,11 +29,13 @@ The simulation plays up to three restores and vouches in a run, and holds them t
 - **A new version written into every task** copies the whole table. The table has a floor version instead.
 - **A loss that takes the timeline's epoch** outranked a restart that the lost history had made. A loss now adds 1, and only a restart leaps.
 - **`host off` that fences an address** also fenced a later machine there. It fences only the incarnation that the store saw.
+- **Calling unclaimed tasks lost at the reopening**, though a host was silent. One had moved there, and its streams ended. They now stay unknown while any host is awaited.
+- **Giving a free name at once.** The lost history had given it too, and a router that was cut off kept that answer. Names now wait for every router.
 - **Refusing undated request ids for good** would shut out curl for ever. They are refused for the 10 minutes in which a repeat is promised to be safe.
 
 ## Limits
 
 - A deletion that the restored backup has beats a restart on a sibling timeline.
-- `reopen --leave-silent` calls unclaimed tasks lost, so their peers hang up, though a late host still keeps them.
+- A task on a host that nobody knew of is called lost at the reopening, so its peers hang up, though that host keeps it.
 - A second restore, after one host of a move has rejoined and before the other has, can lose that task.
 - A store whose whole fleet is down cannot tell whether it was replaced, and answers nobody until `reconcile --take-over`.

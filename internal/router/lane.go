@@ -233,7 +233,7 @@ func (v *view) routeLocked(now time.Time, m *wire.Data) (r route) {
 	r.src, _ = v.state.Table().Get(m.Src.ID)
 	r.dst, status = v.state.Table().Get(m.Dst)
 	missing := status == table.Deleted && v.state.Table().Missing(m.Dst)
-	r.deleted, r.unknown = status == table.Deleted && !missing, missing || v.state.Closed()
+	r.deleted, r.unknown = status == table.Deleted && !missing, missing || v.state.Unclaimed(r.dst)
 	if move, open := v.state.Move(m.Dst); open {
 		r.target, r.move = move.Target, move.ID
 	}

@@ -73,8 +73,22 @@ func readFollowing(frames []byte) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
+	if hasFrame(frames) {
+		return nil, fmt.Errorf("the backup is damaged after revision %d, and has later commits; use another, or give those up with `truncate -s -%d` on a copy",
+			b.Machine.Revision(), len(frames))
+	}
 	b.Ignored = len(frames)
 	return b, nil
+}
+
+// hasFrame tells damage from a torn tail. It looks only for small frames, as most are, to bound the work.
+func hasFrame(b []byte) bool {
+	for ; len(b) > 0; b = b[1:] {
+		if body, _, _ := cutFrame(b[:min(len(b), 4096)]); len(body) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *Backup) replay(body []byte) error {

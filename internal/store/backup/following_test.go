@@ -36,15 +36,15 @@ func grown(t *testing.T) (file []byte, ends []int, digests []uint64) {
 	return out.Bytes(), ends, digests
 }
 
-func TestAContinuousBackupThatIsCutOrDamagedAnywhereGivesTheStateBefore(t *testing.T) {
+func TestAContinuousBackupThatIsCutGivesTheStateBeforeButHidesNoDamage(t *testing.T) {
 	file, ends, digests := grown(t)
 	for at := range len(file) + 1 {
 		damaged := append(bytes.Clone(file), 0)
 		damaged[at] ^= 1
 		whole, _ := slices.BinarySearch(ends, at+1)
-		for _, content := range [][]byte{file[:at], damaged} {
+		for i, content := range [][]byte{file[:at], damaged} {
 			switch b, err := Read(content); {
-			case (err != nil) != (whole == 0):
+			case (err != nil) != (whole == 0 || i == 1 && whole < len(ends)-1):
 				t.Fatalf("at byte %d of %v: %v", at, ends, err)
 			case err == nil && (b.Machine.Digest() != digests[whole-1] || b.Ignored != len(content)-ends[whole-1]):
 				t.Fatalf("at byte %d of %v: revision %d, with %d bytes ignored", at, ends, b.Machine.Revision(), b.Ignored)

@@ -70,6 +70,8 @@ func (l *leader) start(now time.Time, c *call) {
 		l.finish(now, c, state.NeedsVersion(cmd.Needs()), nil)
 	case l.needsHost(cmd.Op()):
 		l.finish(now, c, Unconfirmed, nil)
+	case givesName(cmd.Op()) && l.strayRouter() != 0:
+		l.finish(now, c, lacksNotice(l.strayRouter()), nil)
 	case l.queuedBytes > maxQueuedBytes:
 		l.finish(now, c, state.Refusal(state.Overloaded, "too many requests are waiting for the log"), nil)
 	case !l.vet(now, c), l.muster(now, c):

@@ -278,6 +278,7 @@ func (d *Driver) Tick(now time.Time) {
 		l.openGate(now)
 		l.release(now)
 		l.reviewNotices(now)
+		l.reviewStrays()
 		l.admit(now)
 		l.keepTime(now)
 		l.flush(now)

@@ -20,6 +20,7 @@ const reviewCost = 10 * time.Microsecond
 type notifier struct {
 	noticed     []*noticedCall        // oldest first
 	setting     bool                  // a SetNotices is with the log
+	spreading   bool                  // likewise a Spread of the timeline
 	named       map[addr.Locator]bool // the routers that rejoining hosts have
 	nextReview  time.Time
 	reviewTimer timer.Timer
@@ -39,6 +40,39 @@ func mayNeedNotice(op state.Op) bool {
 		return op.Remove
 	}
 	return false
+}
+
+func givesName(op state.Op) bool {
+	switch op := op.(type) {
+	case *state.SetName:
+		return op.Name != ""
+	case *state.Create:
+		return slices.ContainsFunc(op.Groups, func(g state.Group) bool { return g.Name != "" })
+	}
+	return false
+}
+
+// strayRouter returns one that is not known to have left the lost history, in which a name that is free here may have a holder.
+func (l *leader) strayRouter() addr.Locator {
+	for _, at := range l.m.Feed().Routers() {
+		if r := l.router(at); l.m.RoutersMayHaveLostNames() && (r == nil || r.Applied < l.m.Timeline()) {
+			return at
+		}
+	}
+	return 0
+}
+
+func lacksNotice(router addr.Locator) state.Outcome {
+	return state.Refusal(state.Overloaded, "router %v does not follow the store, and could go on giving the name's old holder; "+
+		"bring it back, or stop it and run `perch router remove --stopped %[1]v`", router)
+}
+
+// reviewStrays has the log remember that there are none, so that a later leader need not hear every router again.
+func (l *leader) reviewStrays() {
+	if !l.spreading && l.m.RoutersMayHaveLostNames() && !l.m.Closed() && !l.m.Rewound() && l.strayRouter() == 0 {
+		l.spreading = true
+		l.propose(&state.Spread{Revision: l.m.Timeline()}, func(time.Time, state.Outcome, error) { l.spreading = false })
+	}
 }
 
 func (l *leader) awaitNotice(now time.Time, c *call) {
@@ -108,8 +142,7 @@ func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
 	case lacking == 0:
 		l.finish(now, c.call, state.Unnoticed, nil)
 	case takesName:
-		l.finish(now, c.call, state.Refusal(state.Overloaded, "router %v does not follow the store, and could go on giving the name's old holder; "+
-			"bring it back, or stop it and run `perch router remove --stopped %[1]v`", lacking), nil)
+		l.finish(now, c.call, lacksNotice(lacking), nil)
 	default:
 		l.finish(now, c.call, state.Refusal(state.Overloaded, "router %v does not follow the store, so it would not hear of its removal, "+
 			"and could go on giving old names; stop it, and repeat this with --stopped", lacking), nil)

@@ -278,6 +278,29 @@ func TestASilentHostHoldsUpOnlyItsOwnTasks(t *testing.T) {
 	}
 }
 
+func TestAnUnclaimedTaskIsLostOnlyOnceNoHostIsAwaited(t *testing.T) {
+	r := newCensusRig(t, 2)
+	late, other := r.hosts[0], r.hosts[1]
+	moved := r.create(2, other.name) // in the lost history; the second has ended
+	r.accounts[late.locator], late.down = nil, true
+	r.m.Rewind()
+	r.untilCounted(other)
+	r.do(&state.Reopen{LeaveSilent: true})
+	expect := func(want ...state.TaskState) {
+		t.Helper()
+		for i := range want {
+			task, _ := r.m.Feed().Table().Get(moved + addr.ID(i))
+			if is, _, _ := r.m.Describe(task); is != want[i] {
+				t.Errorf("task %d is in state %d, want %d", i, is, want[i])
+			}
+		}
+	}
+	expect(state.TaskUnknown, state.TaskUnknown)
+	r.accounts[late.locator], late.down = accountOf(late, running(int(moved), 1)...), false
+	r.untilCounted(late)
+	expect(state.TaskRunning, state.TaskLost)
+}
+
 // Each host gives a word, where 0 is no copy, or is stated to be off. The backup is from before the move.
 func TestTheHostsOfAnOpenMoveMayRejoinInEitherOrder(t *testing.T) {
 	const off, source, target, lost = census.Stage(9), 0, 1, -1

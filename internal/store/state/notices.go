@@ -88,6 +88,9 @@ func (op *SetName) unnoticed(m *Machine) bool {
 	})
 }
 
+// RoutersMayHaveLostNames reports whether some router may still give names that only the lost history had.
+func (m *Machine) RoutersMayHaveLostNames() bool { return m.branched() && m.spread < m.Timeline() }
+
 // Spread is the leader's word that every router has a revision. In edition 2 it spoke only of a quorum.
 type Spread struct{ Revision addr.Revision }
 

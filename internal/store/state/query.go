@@ -33,7 +33,7 @@ const maxScan = 1 << 17
 // Describe returns the state of a task that is not deleted, its host unless it is lost, and its
 // open move if it has one.
 func (m *Machine) Describe(t addr.Mapping) (TaskState, *Host, *Move) {
-	if t.Locator == 0 && m.Closed() {
+	if m.feed.Unclaimed(t) {
 		return TaskUnknown, nil, nil
 	} else if t.Locator == 0 {
 		return TaskLost, nil, nil

@@ -182,7 +182,7 @@ func (h *Host) takesWork() bool { return !slices.Equal(h.Kinds, []string{wire.Pr
 
 // Reopen is an operator's word that the cordons are as they should be, and that the tasks which no host has claimed are lost.
 type Reopen struct {
-	// LeaveSilent goes on without the hosts that have yet to rejoin. They keep their tasks.
+	// LeaveSilent goes on without the hosts that have yet to rejoin. They keep their tasks, and the unclaimed ones stay unknown.
 	LeaveSilent bool
 }
 
@@ -199,18 +199,22 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 			m.uncounted, m.Uncounted()[0].Name)
 	}
 	m.change(feed.StoreReopened, 0, 0, 0)
-	if m.counts.LostTasks > 0 {
-		m.loseUnclaimed()
+	if m.uncounted > 0 {
+		return Outcome{Status: Committed}
 	}
+	m.loseUnclaimed()
 	return Outcome{Status: Committed, Count: uint32(m.counts.LostTasks)}
 }
 
-// loseUnclaimed leaves the epochs as they are, so a host that turns up keeps the tasks that nobody has restarted.
+// loseUnclaimed acts once the store is open and awaits no host. It leaves the epochs as they are, so a host that nobody
+// knew of keeps the tasks that nobody has restarted.
 func (m *Machine) loseUnclaimed() {
-	defer m.because(Why{Origin: m.why.Origin, Detail: "no host had claimed it when the store was reopened"})()
-	reopened := m.feed.Revision()
+	if !m.branched() || m.Closed() || m.uncounted > 0 || m.counts.LostTasks == 0 {
+		return
+	}
+	defer m.because(Why{Origin: m.why.Origin, Detail: "no host has claimed it since the store lost history"})()
 	lose := func(t addr.Mapping) {
-		if t.Locator == 0 && t.Version < reopened {
+		if m.feed.Unclaimed(t) {
 			m.counts.LostTasks--
 			m.loseAt(t, t.Epoch)
 		}
