@@ -31,11 +31,12 @@ func (w *world) branch(s *storeNode) {
 	}
 	for _, id := range w.ids {
 		t, status := found.Table().Get(id)
-		if status == table.Deleted && !found.Table().Missing(id) && !w.everDeleted(id) {
+		deleted := status == table.Deleted && !found.Table().Missing(id) // perhaps on a timeline that the last one left out
+		if deleted && !w.everDeleted(id) {
 			w.fail(DeniesOnlySeen, "the timeline begins with task %d deleted", uint64(id))
 		}
 		for _, l := range w.lives[id] {
-			if !l.over() && (t.Epoch > l.epoch || t.Version == 0) {
+			if !deleted && !l.over() && (t.Epoch > l.epoch || t.Version == 0) {
 				w.fail(DeniesOnlySeen, "the timeline begins with %s, though %v lives", w.mappingText(t), l)
 			}
 		}
