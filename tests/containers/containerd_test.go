@@ -69,6 +69,7 @@ func TestAMovedContainerIsAnOrdinaryOneOfContainerds(t *testing.T) {
 	sh.tally()
 	sh.do("rm /etc/original", "")
 
+	s.perch("drain", a.name, "--dry-run")
 	s.perch("drain", a.name) // and b pulls the image
 	sh.tally()
 	a.run("ip", "netns", "delete", "web")

@@ -15,11 +15,10 @@ import (
 // hold has a program of the machine's wait once it has made a call with some words, until release. reached waits for that.
 func (m *machine) hold(program, words string) (reached, release func()) {
 	m.write("holding", "")
-	m.write("script", `#!/bin/sh
+	m.check(os.RemoveAll(m.path("held")))
+	m.install(program, `
 		case "$*" in *%q*) ;; *) exec %[2]q "$@";; esac
 		%[2]q "$@"; code=$?; : >%[3]s/held; while [ -e %[3]s/holding ]; do /bin/sleep 0.02; done; exit $code`, words, must(exec.LookPath(program)), m.disk)
-	// A file that this process has written may still be open in another test's fork, and then cannot run.
-	m.run("sh", "-ec", `install "$0/script" "$0/next"; rm -f "$0/held"; mv "$0/next" "$0/bin/$1"`, m.disk, program)
 	return func() {
 			m.Helper()
 			m.eventually(program+" has been called", func() bool { return must(filepath.Glob(m.path("held"))) != nil })
@@ -174,4 +173,25 @@ func TestAStandInLastsThroughARestartOfContainerd(t *testing.T) {
 		t.Fatal("containerd took the stand-in's task for a leak; the move gave", err)
 	}
 	sh.tally()
+}
+
+// runc has the container's root mounted in its state while CRIU runs, and deleting that state would empty it.
+func TestARuncThatIsKilledInARestoreCostsNoFile(t *testing.T) {
+	s, id := runtimes["runc"](t)
+	sh := s.dial(id, 7)
+	sh.tally()
+	s.b.install("criu", `case "$*" in *swrk*) kill -KILL $PPID; exit 1;; esac; exec %q "$@"`, must(exec.LookPath("criu")))
+	s.refused(s.moveFirmly(id, s.b), "killed")
+	s.b.awaitEmpty()
+	sh.tally()
+	s.check(os.Remove(s.b.path("bin/criu")))
+	s.move(id, s.b)
+	sh.tally()
+}
+
+// install gives the machine a script in the place of a program.
+func (m *machine) install(program, format string, args ...any) {
+	m.write("script", "#!/bin/sh\n"+format, args...)
+	// A file that this process has written may still be open in another test's fork, and then cannot run.
+	m.run("sh", "-ec", `install "$0/script" "$0/next"; mv "$0/next" "$0/bin/$1"`, m.disk, program)
 }

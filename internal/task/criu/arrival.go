@@ -140,9 +140,17 @@ func (c *Container) startChild(m *member, o wrapper.Order) error {
 	log, pidFile := filepath.Join(m.home, "runc.log"), filepath.Join(m.home, "pid")
 	cmd := m.runtime.Detached(log, m.ID, m.home, pidFile, o.Args)
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, pipes[0], pipes[1], pipes[2]
-	if err = cmd.Start(); err == nil {
+	run := func() error {
+		if err := cmd.Start(); err != nil {
+			return err
+		}
 		m.runc.Store(int64(cmd.Process.Pid))
-		err = cmd.Wait()
+		return cmd.Wait()
+	}
+	if o.Network == "" {
+		err = run()
+	} else {
+		err = runc.Restoring(o.Network, run)
 	}
 	if err != nil {
 		return runc.Explain(err, log)

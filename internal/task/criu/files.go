@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"perch.example/perch/internal/task/files"
+	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
 )
 
@@ -42,7 +43,7 @@ func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Re
 	if err != nil {
 		return err
 	}
-	survey, err := files.Look(ctx, task, mover.MaxNeeds-len(report.Needs))
+	survey, err := files.Look(ctx, task, mover.MaxNeeds-transit.NeedsRoom-len(report.Needs))
 	report.Needs = append(report.Needs, survey.Needs...)
 	report.Disk += survey.Disk
 	report.Memory += survey.Memory

@@ -24,6 +24,8 @@ type Engine interface {
 	// Export returns their records, for JSON. The note has been saved.
 	Export(ctx context.Context, n *transit.Note) (records any, err error)
 
+	// Names lists what the runtime has of one kind of [transit.Need].
+	Names(ctx context.Context, kind string) ([]string, error)
 	// Prepare fails if a name is taken here, and pulls missing images. It leaves nothing to undo.
 	Prepare(ctx context.Context, n *transit.Note, records []byte) error
 	// Import creates the containers and starts their stand-ins. It calls save when it has changed the note.

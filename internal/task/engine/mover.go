@@ -108,16 +108,12 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 			return err
 		}
 		report, err = mover.Check(ctx, m.Inner, t)
+		report.Needs = prependNeeds(report.Needs, n.Engine(), facts.Needs)
 		// Stopping a fleeting container would remove it, files and all.
 		report.Cold, report.ColdPolicy, report.StopTimeout = facts.Fleeting == "", mover.ColdPolicy(facts.ColdPolicy()), facts.StopTimeout
 		return errors.Join(err, transit.Drafts.Remove(n))
 	})
 	return report, err
-}
-
-// CheckTarget implements mover.TargetChecker.
-func (m *Mover) CheckTarget(ctx context.Context, t mover.Task, needs []byte) ([]mover.Obstacle, error) {
-	return mover.CheckTarget(ctx, m.Inner, t, needs)
 }
 
 // PrepareCheckpoint implements mover.Mover.

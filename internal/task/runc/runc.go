@@ -14,6 +14,9 @@ import (
 
 	gorunc "github.com/containerd/go-runc"
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // ConfigName is that of a bundle's configuration.
@@ -160,4 +163,23 @@ func (r Runtime) Delete(ctx context.Context, id string) error {
 		return nil
 	}
 	return r.Client().Delete(ctx, id, force) // whoever saw it die may have been deleting it too
+}
+
+// Restoring runs f, which calls runc to restore, in a network namespace and with mounts of its own. runc binds the
+// container's root and volumes into its state meanwhile. If it were killed and left those, Delete would empty them.
+func Restoring(network string, f func() error) (err error) {
+	namespace, err := os.Open(network)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	spare.Thread(func() {
+		if err = errors.Join(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET), unix.Unshare(unix.CLONE_FS|unix.CLONE_NEWNS)); err == nil {
+			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
+		}
+		if err == nil {
+			err = f()
+		}
+	})
+	return err
 }

@@ -3,6 +3,7 @@ package transit
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -20,6 +21,24 @@ type Facts struct {
 	StopTimeout time.Duration
 	// Fleeting names a container that the runtime removes when it stops, if there is one.
 	Fleeting string
+	// Needs are for a dry run.
+	Needs []Need
+}
+
+// NeedsRoom is what the rest of a report leaves for Needs, in bytes.
+const NeedsRoom = 64
+
+// A Need is a name that the target's runtime must have, or must not.
+type Need struct {
+	Kind, Name string
+	Present    bool
+}
+
+// Need adds one.
+func (f *Facts) Need(kind, name string, present bool) {
+	if need := (Need{kind, name, present}); !slices.Contains(f.Needs, need) {
+		f.Needs = append(f.Needs, need)
+	}
 }
 
 // ColdPolicy is "allow" if every container says so, and "forbid" if any says anything else. So a slip of the pen stops nothing.

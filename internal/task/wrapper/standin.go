@@ -21,7 +21,6 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 )
@@ -44,7 +43,7 @@ type Order struct {
 	// Args are a verb and its flags. The stand-in adds those that detach the container, and name it and its bundle.
 	Args []string `json:"args"`
 	Env  []string `json:"env"`
-	// Network is the path of the network namespace that runc runs in, unless that is the machine's.
+	// Network is the path of the network namespace that a restore runs in.
 	Network string `json:"network,omitempty"`
 	// Fed says that runc reads from the caller, and so must not outlive it.
 	Fed bool `json:"fed,omitempty"`
@@ -259,7 +258,7 @@ func (r *Record) callRunc(o Order) error {
 		defer runtime.UnlockOSThread()
 		return runc.Explain(cmd.Run(), log)
 	}
-	return runc.Explain(netns.InsidePath(o.Network, cmd.Run), log)
+	return runc.Explain(runc.Restoring(o.Network, cmd.Run), log)
 }
 
 // blendIn joins all the namespaces of the container that a thread can, and leaves the runtime's pipes to the container.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/containerd/containerd/v2/core/containers"
 	"github.com/containerd/containerd/v2/defaults"
 	"github.com/containerd/containerd/v2/pkg/cio"
+	"github.com/containerd/containerd/v2/pkg/namespaces"
 	"github.com/containerd/errdefs"
 	"golang.org/x/sync/errgroup"
 
@@ -37,8 +39,12 @@ type Engine struct {
 
 // connect lends f a client in a note's namespace.
 func connect(n *transit.Note, f func(*client.Client) error) error {
+	return connectIn(n.Containers[0].Namespace, f)
+}
+
+func connectIn(namespace string, f func(*client.Client) error) error {
 	address := cmp.Or(os.Getenv("CONTAINERD_ADDRESS"), defaults.DefaultAddress)
-	c, err := client.New(address, client.WithDefaultNamespace(n.Containers[0].Namespace))
+	c, err := client.New(address, client.WithDefaultNamespace(namespace))
 	if err == nil {
 		err = errors.Join(f(c), c.Close())
 	}
@@ -87,6 +93,10 @@ func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fact
 				return fmt.Errorf("container %s belongs to %s, whose own records cannot be copied", noted.ID, keeper)
 			}
 			n.Containers[i].Layer = info.SnapshotKey != ""
+			facts.Need("container", noted.Namespace+"/"+noted.ID, false)
+			if strings.HasPrefix(info.Image, "localhost/") {
+				facts.Need("image", noted.Namespace+"/"+info.Image, true)
+			}
 			timeout, err := transit.StopTimeout(info.Labels)
 			if err != nil {
 				return err
@@ -96,6 +106,31 @@ func (Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fact
 		return nil
 	})
 	return facts, err
+}
+
+// Names implements engine.Engine. Each begins with its namespace.
+func (Engine) Names(ctx context.Context, kind string) (names []string, err error) {
+	err = connectIn(namespaces.Default, func(c *client.Client) error {
+		all, failed := c.NamespaceService().List(ctx)
+		for _, namespace := range all {
+			ctx := namespaces.WithNamespace(ctx, namespace)
+			if kind == "image" {
+				found, err := c.ImageService().List(ctx)
+				for _, image := range found {
+					names = append(names, namespace+"/"+image.Name)
+				}
+				failed = errors.Join(failed, err)
+				continue
+			}
+			found, err := c.ContainerService().List(ctx)
+			for _, container := range found {
+				names = append(names, namespace+"/"+container.ID)
+			}
+			failed = errors.Join(failed, err)
+		}
+		return failed
+	})
+	return names, err
 }
 
 // otherKeeper names a client of containerd that keeps more about a container than containerd does.

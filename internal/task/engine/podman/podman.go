@@ -84,8 +84,10 @@ type container struct {
 		Pid    int
 	}
 	Config struct {
-		Labels      map[string]string
-		StopTimeout int
+		Labels        map[string]string
+		StopTimeout   int
+		CreateCommand []string
+		Secrets       []struct{ Name string }
 	}
 	HostConfig struct {
 		AutoRemove bool
@@ -136,7 +138,7 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 			return facts, err
 		}
 		config, err := record.Config()
-		if err := cmp.Or(err, c.obstacle(n, idle)); err != nil {
+		if err := cmp.Or(err, c.obstacle(n, idle), c.checkMounts(n, config)); err != nil {
 			return facts, err
 		}
 		n.Containers[i] = c.describe(n, config)
@@ -151,7 +153,60 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 	if n.Pod != "" && !members[0].IsInfra {
 		return facts, fmt.Errorf("container %s is in a pod that does not share its network", members[0].Name)
 	}
-	return facts, nil
+	return facts, e.addNeeds(ctx, &facts, n, members)
+}
+
+func (e Engine) addNeeds(ctx context.Context, facts *transit.Facts, n *transit.Note, members []container) error {
+	facts.Need("network", n.Network, true)
+	for _, c := range members {
+		if !c.IsInfra {
+			facts.Need("container", c.Name, false)
+		}
+		if isLocal(c.ImageName) && !c.hasBuiltInImage() {
+			facts.Need("image", "sha256:"+c.Image, true)
+		}
+		for _, secret := range c.Config.Secrets {
+			facts.Need("secret", secret.Name, true)
+		}
+	}
+	for _, name := range volumesOf(members) {
+		facts.Need("volume", name, !slices.Contains(volumeNames(n), name))
+	}
+	if n.Pod == "" {
+		return nil
+	}
+	pod, _, err := e.inspectPod(ctx, n.Pod)
+	facts.Need("pod", pod.Name, false)
+	return err
+}
+
+// isLocal reports whether an image's name is of no registry.
+func isLocal(image string) bool { return strings.HasPrefix(image, "localhost/") }
+
+// Names implements engine.Engine.
+func (e Engine) Names(ctx context.Context, kind string) ([]string, error) {
+	switch kind {
+	case "container":
+		return e.list(ctx, "ps", "--all", "--format", "{{.Names}}")
+	case "image":
+		return e.list(ctx, "images", "--all", "--quiet", "--no-trunc")
+	}
+	return e.list(ctx, kind, "ls", "--format", "{{.Name}}")
+}
+
+// checkMounts fails for a mount that Podman makes at a start, and not at a restore.
+func (c container) checkMounts(n *transit.Note, config *specs.Spec) error {
+	for _, m := range config.Mounts {
+		if m.Type == "overlay" || isPrivate(n, m.Source) && strings.Contains(m.Source, "/userdata/overlay/") {
+			return fmt.Errorf("container %s has an overlay or an image mounted at %s", c.Name, m.Destination)
+		}
+	}
+	return nil
+}
+
+// errSecret is for a secret that Podman reads again at each exec, when the target's could be another.
+func errSecret(container string) error {
+	return fmt.Errorf("container %s has a secret in its environment, which Podman keeps for each machine; mount it as a file", container)
 }
 
 // idle returns the containers that do not run, of which only Podman knows.
@@ -178,6 +233,9 @@ func (c container) obstacle(n *transit.Note, idle []container) error {
 		return fmt.Errorf("container %s belongs to the systemd unit %s, which would start it again here", c.Name, unit)
 	} else if c.Pod != n.Pod {
 		return fmt.Errorf("container %s shares its network with one of another pod", c.Name)
+	}
+	if slices.ContainsFunc(c.Config.CreateCommand, func(arg string) bool { return slices.Contains(strings.Split(arg, ","), "type=env") }) {
+		return errSecret(c.Name) // as its record will say, which a dry run cannot read
 	}
 	for _, id := range c.Dependencies {
 		if !slices.Contains(allIDs(n), id) {

@@ -104,8 +104,13 @@ func (e Engine) export(ctx context.Context, c container) (r record, err error) {
 		return r, err
 	}
 	refusal := e.do(ctx, "container", "checkpoint", "--leave-running", "--export", os.DevNull, c.ID)
-	if r.Dump, err = os.ReadFile(path); err != nil || !json.Valid(r.Dump) {
+	var dump struct {
+		Secrets map[string]any `json:"secret_env"`
+	}
+	if r.Dump, err = os.ReadFile(path); err != nil || json.Unmarshal(r.Dump, &dump) != nil {
 		return r, fmt.Errorf("copy the record of container %s: %w", c.Name, cmp.Or(refusal, err))
+	} else if len(dump.Secrets) > 0 {
+		return r, errSecret(c.Name)
 	}
 	r.Config, err = os.ReadFile(filepath.Join(c.StaticDir, runc.ConfigName))
 	return r, err
@@ -159,7 +164,7 @@ func (e Engine) fetch(ctx context.Context, image image) error {
 	}
 	found, err := e.has(ctx, "image", image.ID)
 	for _, digest := range image.RepoDigests {
-		if found || strings.HasPrefix(digest, "localhost/") { // which is Podman's name for no registry
+		if found || isLocal(digest) {
 			continue
 		}
 		if err = e.do(ctx, "pull", "--quiet", "--", digest); err == nil {
