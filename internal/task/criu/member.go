@@ -3,7 +3,6 @@ package criu
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -172,24 +171,11 @@ func (m *member) resume(ctx context.Context) (err error) {
 	return nil
 }
 
-// signal waits up to grace for the container to end.
 func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duration) error {
-	state, err := m.runtime.Client().State(ctx, m.ID)
-	if err != nil || !m.ours || state.Status != "running" {
-		return err
-	}
-	process, err := unix.PidfdOpen(state.Pid, 0)
-	if gone(err) {
+	if !m.ours {
 		return nil
-	} else if err != nil {
-		return os.NewSyscallError("pidfd_open", err)
 	}
-	defer func() { _ = unix.Close(process) }()
-	_ = unix.PidfdSendSignal(process, sig, nil, 0) // fails if it has just ended
-	for deadline, err := time.Now().Add(grace), error(unix.EINTR); errors.Is(err, unix.EINTR); {
-		_, err = unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, max(0, int(time.Until(deadline).Milliseconds())))
-	}
-	return nil
+	return m.runtime.Signal(ctx, m.ID, sig, grace)
 }
 
 func (m *member) end(ctx context.Context) error {

@@ -119,11 +119,9 @@ func slicePath(slice string) string {
 }
 
 // YardSetting has CRIU use the machine's mounts, through links that it makes in dir. CRIU would mount cgroup2 itself,
-// which clears options such as nsdelegate for the whole machine.
+// which clears options such as nsdelegate for the whole machine. CRIU must pass over a hierarchy that is not mounted, where
+// runc has given the container no cgroup of its own.
 func (all Cgroups) YardSetting(dir string) (string, error) {
-	if len(all.Mounted()) < len(all) {
-		return "", nil
-	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return "", err
 	}
@@ -131,7 +129,9 @@ func (all Cgroups) YardSetting(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, c := range all {
+	settings := fmt.Sprintf("cgroup-yard %q\n", dir)
+	for _, c := range all.Mounted() {
+		settings += fmt.Sprintf("cgroup-dump-controller=%s\n", strings.Join(c.Controllers, ","))
 		name := cmp.Or(strings.ReplaceAll(strings.Join(c.Controllers, ","), "name=", ""), "unified")
 		target, err := filepath.Rel(dir, c.Mount) // since CRIU also follows it under the container's root
 		if err == nil {
@@ -141,7 +141,7 @@ func (all Cgroups) YardSetting(dir string) (string, error) {
 			return "", err
 		}
 	}
-	return fmt.Sprintf("cgroup-yard %q\n", dir), nil
+	return settings, nil
 }
 
 // RestoreSettings keep a restored container in its own cgroups, which these are. Under version 2, runc 1.1 leaves CRIU to

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"time"
 
 	gorunc "github.com/containerd/go-runc"
 	"github.com/opencontainers/runtime-spec/specs-go"
@@ -167,19 +168,38 @@ func (r Runtime) Delete(ctx context.Context, id string) error {
 
 // Restoring runs f, which calls runc to restore, in a network namespace and with mounts of its own. runc binds the
 // container's root and volumes into its state meanwhile. If it were killed and left those, Delete would empty them.
-func Restoring(network string, f func() error) (err error) {
+func Restoring(network string, f func() error) error {
 	namespace, err := os.Open(network)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = namespace.Close() }()
-	spare.Thread(func() {
-		if err = errors.Join(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET), unix.Unshare(unix.CLONE_FS|unix.CLONE_NEWNS)); err == nil {
-			err = unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, "")
+	return spare.Thread(func() error {
+		if err := errors.Join(unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNET), unix.Unshare(unix.CLONE_FS|unix.CLONE_NEWNS)); err != nil {
+			return err
+		} else if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
+			return err
 		}
-		if err == nil {
-			err = f()
-		}
+		return f()
 	})
-	return err
+}
+
+// Signal signals a container if it runs, and waits up to grace for its end.
+func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace time.Duration) error {
+	state, err := r.Client().State(ctx, id)
+	if err != nil || state.Status != "running" {
+		return err
+	}
+	process, err := unix.PidfdOpen(state.Pid, 0)
+	if gone(err) {
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	defer func() { _ = unix.Close(process) }()
+	_ = unix.PidfdSendSignal(process, sig, nil, 0) // fails if it has just ended
+	for deadline, err := time.Now().Add(grace), error(unix.EINTR); errors.Is(err, unix.EINTR); {
+		_, err = unix.Poll([]unix.PollFd{{Fd: int32(process), Events: unix.POLLIN}}, max(0, int(time.Until(deadline).Milliseconds())))
+	}
+	return nil
 }

@@ -216,7 +216,7 @@ func (c call) answerForStandIn(r *Record) error {
 }
 
 func (c call) delete(r *Record) error {
-	for r.Engine == transit.Containerd && leavingCold(r.Ref) { // it would unmount the root that is being copied
+	for leavingCold(r.Ref) { // the runtime would go on to unmount or remove the files that are being copied
 		time.Sleep(20 * time.Millisecond)
 	}
 	// Without its stand-in, a container has exited for all that its runtime knows.

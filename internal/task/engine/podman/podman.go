@@ -17,7 +17,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/moby/sys/signal"
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
@@ -86,6 +89,7 @@ type container struct {
 	Config struct {
 		Labels        map[string]string
 		StopTimeout   int
+		StopSignal    any // a number before Podman 5
 		CreateCommand []string
 		Secrets       []struct{ Name string }
 	}
@@ -124,11 +128,11 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 	if err != nil {
 		return facts, err
 	}
-	idle, err := e.idle(ctx)
+	others, err := e.others(ctx, n)
 	if err != nil {
 		return facts, err
 	}
-	if n.Volumes, err = e.ownVolumes(ctx, members, idle); err != nil {
+	if n.Volumes, err = e.ownVolumes(ctx, members, others); err != nil {
 		return facts, err
 	}
 	n.Pod = members[0].Pod
@@ -138,7 +142,7 @@ func (e Engine) Describe(ctx context.Context, n *transit.Note) (facts transit.Fa
 			return facts, err
 		}
 		config, err := record.Config()
-		if err := cmp.Or(err, c.obstacle(n, idle), c.checkMounts(n, config)); err != nil {
+		if err := cmp.Or(err, c.obstacle(n, others), c.checkMounts(n, config)); err != nil {
 			return facts, err
 		}
 		n.Containers[i] = c.describe(n, config)
@@ -176,6 +180,9 @@ func (e Engine) addNeeds(ctx context.Context, facts *transit.Facts, n *transit.N
 		return nil
 	}
 	pod, _, err := e.inspectPod(ctx, n.Pod)
+	if err == nil && pod.NumContainers != len(members) {
+		return fmt.Errorf("pod %s has a container that is not in its network namespace", pod.Name)
+	}
 	facts.Need("pod", pod.Name, false)
 	return err
 }
@@ -209,17 +216,27 @@ func errSecret(container string) error {
 	return fmt.Errorf("container %s has a secret in its environment, which Podman keeps for each machine; mount it as a file", container)
 }
 
-// idle returns the containers that do not run, of which only Podman knows.
-func (e Engine) idle(ctx context.Context) (all []container, err error) {
-	args := []string{"ps", "--all", "--quiet", "--no-trunc"}
-	for _, status := range []string{"created", "initialized", "stopped", "exited"} {
-		args = append(args, "--filter", "status="+status)
+// others returns the further containers that only Podman can tell about. It leaves out those that run in namespaces of
+// their own, which may be many, and which the copying of files sees for itself.
+func (e Engine) others(ctx context.Context, n *transit.Note) (all []container, err error) {
+	records, err := wrapper.Records()
+	if err != nil {
+		return nil, err
 	}
+	plain := allIDs(n)
+	joined := func(n specs.LinuxNamespace) bool { return strings.HasPrefix(n.Path, "/proc/") }
+	for _, r := range records {
+		if config, err := r.Config(); err == nil && r.Root() != 0 && unix.Kill(r.Root(), 0) == nil && !slices.ContainsFunc(config.Linux.Namespaces, joined) {
+			plain = append(plain, r.ID)
+		}
+	}
+	args := []string{"ps", "--all", "--quiet", "--no-trunc"}
 	for range listTries { // one may go between the two calls
 		var names []string
 		if names, err = e.list(ctx, args...); err != nil {
 			return nil, err
 		}
+		names = slices.DeleteFunc(names, func(id string) bool { return slices.Contains(plain, id) })
 		if all, err = inspect[container](ctx, e, "container", names...); err == nil {
 			break
 		}
@@ -228,9 +245,11 @@ func (e Engine) idle(ctx context.Context) (all []container, err error) {
 }
 
 // obstacle returns what ties a container to this machine.
-func (c container) obstacle(n *transit.Note, idle []container) error {
+func (c container) obstacle(n *transit.Note, others []container) error {
 	if unit := c.Config.Labels["PODMAN_SYSTEMD_UNIT"]; unit != "" {
 		return fmt.Errorf("container %s belongs to the systemd unit %s, which would start it again here", c.Name, unit)
+	} else if c.Rootfs != "" && !c.IsInfra {
+		return fmt.Errorf("container %s has no image, and Podman restores none without", c.Name)
 	} else if c.Pod != n.Pod {
 		return fmt.Errorf("container %s shares its network with one of another pod", c.Name)
 	}
@@ -242,9 +261,9 @@ func (c container) obstacle(n *transit.Note, idle []container) error {
 			return fmt.Errorf("container %s depends on container %.12s, which is not in its network namespace", c.Name, id)
 		}
 	}
-	for _, other := range idle {
+	for _, other := range others {
 		if slices.Contains(other.Dependencies, c.ID) || c.Pod != "" && other.Pod == c.Pod {
-			return fmt.Errorf("container %s does not run, and would be left without %s; start or remove it", other.Name, c.Name)
+			return fmt.Errorf("container %s does not run in the task's network namespace, and would be left without %s", other.Name, c.Name)
 		}
 	}
 	return nil
@@ -319,12 +338,29 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 	return e.removeVolumes(ctx, n)
 }
 
-// Stop implements engine.Engine.
+// Stop implements engine.Engine. It does without `podman stop`, which would wait for perch-runc's delete, and so for the move.
 func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
-	if err := e.do(ctx, append([]string{"mount"}, ids(n)...)...); err != nil { // so that their roots stay mounted
+	members, err := inspect[container](ctx, e, "container", ids(n)...)
+	var jobs errgroup.Group
+	for _, c := range members {
+		jobs.Go(func() error { return c.stop(context.WithoutCancel(ctx)) }) // once it has had its signal, it is of no more use
+	}
+	return cmp.Or(err, jobs.Wait())
+}
+
+func (c container) stop(ctx context.Context) error {
+	record, err := wrapper.Find(transit.Ref{Engine: transit.Podman, ID: c.ID})
+	if err != nil {
 		return err
 	}
-	return e.do(ctx, append([]string{"stop"}, ids(n)...)...)
+	first, err := signal.ParseSignal(fmt.Sprint(c.Config.StopSignal))
+	if err != nil {
+		return err
+	}
+	if err := record.Runtime.Signal(ctx, c.ID, first, time.Duration(c.Config.StopTimeout)*time.Second); err != nil {
+		return err
+	}
+	return record.Runtime.Delete(ctx, c.ID)
 }
 
 // Start implements engine.Engine.

@@ -38,13 +38,13 @@ func volumesOf(containers []container) (names []string) {
 
 // ownVolumes returns those that go with a task: plain directories of this machine. It fails if another container has one
 // of them too, since the two would part ways.
-func (e Engine) ownVolumes(ctx context.Context, members, idle []container) (own []transit.Volume, err error) {
+func (e Engine) ownVolumes(ctx context.Context, members, others []container) (own []transit.Volume, err error) {
 	volumes, err := inspect[volume](ctx, e, "volume", volumesOf(members)...)
 	for _, v := range volumes {
 		if v.Driver != "local" || v.Options["device"] != "" && v.Options["type"] != "tmpfs" {
 			continue
 		}
-		if user := v.userAmong(idle); user != "" { // the copying of files finds those that run
+		if user := v.userAmong(others); user != "" { // the copying of files finds those that run
 			return nil, fmt.Errorf("container %s has the volume %s too, and would be left with a stale copy", user, v.Name)
 		}
 		own = append(own, transit.Volume{Name: v.Name, Created: v.CreatedAt})
@@ -120,7 +120,7 @@ func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
 	if len(n.Volumes) == 0 {
 		return nil
 	}
-	idle, err := e.idle(ctx)
+	others, err := e.others(ctx, n)
 	if err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
 			continue
 		}
 		v := found[0]
-		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(idle) != "" {
+		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(others) != "" {
 			continue
 		}
 		user, err := files.UsedByOthers(v.Mountpoint)
