@@ -153,6 +153,10 @@ func (c *Container) startChild(m *member, o wrapper.Order) error {
 		err = runc.Restoring(o.Network, run)
 	}
 	if err != nil {
+		// A runc that was killed leaves the id taken, by a state with no container.
+		if _, missing := m.runtime.Client().State(context.Background(), m.ID); missing != nil && strings.Contains(missing.Error(), "does not exist") {
+			_ = m.runtime.Delete(context.Background(), m.ID) // or else the next try says so
+		}
 		return runc.Explain(err, log)
 	}
 	if err := c.noteChild(m); err != nil {

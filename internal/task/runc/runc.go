@@ -191,7 +191,7 @@ func (r Runtime) Signal(ctx context.Context, id string, sig unix.Signal, grace t
 		return err
 	}
 	process, err := unix.PidfdOpen(state.Pid, 0)
-	if gone(err) {
+	if errors.Is(err, unix.ESRCH) {
 		return nil
 	} else if err != nil {
 		return os.NewSyscallError("pidfd_open", err)

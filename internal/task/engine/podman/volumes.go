@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/transit"
 )
@@ -60,6 +62,24 @@ func (v volume) userAmong(containers []container) string {
 			if m.Type == "volume" && m.Name == v.Name || m.Type == "bind" && strings.HasPrefix(resolve(m.Source)+"/", filepath.Dir(dir)+"/") {
 				return c.Name
 			}
+		}
+	}
+	return ""
+}
+
+// localDisks are the kinds of file system that no other machine can have.
+var localDisks = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */}
+
+// sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some of.
+func (c container) sharesLocalBind(other container) string {
+	for _, m := range c.Mounts {
+		within := func(o mount) bool { return strings.HasPrefix(resolve(o.Source)+"/", resolve(m.Source)+"/") }
+		if m.Type != "bind" || !m.RW || other.State.Status == "running" || !slices.ContainsFunc(other.Mounts, within) {
+			continue
+		}
+		var disk unix.Statfs_t
+		if unix.Statfs(m.Source, &disk) == nil && slices.Contains(localDisks, disk.Type) {
+			return m.Source
 		}
 	}
 	return ""
