@@ -39,16 +39,22 @@ The end of a move only marks the note in `/run`, so no sync falls in the freeze.
 A copy is deleted only when the move's outcome is known, or the store has the same epoch running elsewhere. We expected the store to say where a lost task had been, but it keeps no locator for one,
 and hosts may not read history. Such a copy stays, held back, for the operator.
 
-The soak found three bugs that no scripted crash had:
+The soak found five bugs that no scripted crash had:
 
 - An abort lifted the note while `podman checkpoint` was still starting. The wrapper then let a real dump through, whose network lock left a firewall table, and the task never moved again.
 - A failed restore was reported as a loss, so the target kept its copy of a bind mount, and refused it as another's on the next try.
 - A check whose supervisor was killed left a plain file at its socket's path.
+- A stand-in listed no process, so a containerd that restarted took its task for a leak, and killed the container as it arrived.
+- A runc that was killed in a restore left the container's root mounted in its state, where `runc delete` removes files. It now restores with mounts of its own.
+
+A cold move first used `podman stop`. The container then counted as exited while its files were still being copied, and `podman container prune` deleted them.
+Now we signal it ourselves, and the wrapper's `delete` waits for the end of the move.
 
 ## runc and CRIU
 
 - `cgroup-root PATH` moved the container in every hierarchy, and failed on a hybrid kernel. `cgroup-root :PATH` names version 2 alone.
 - Under version 1 a restored container read its runtime's limits, since runc binds the cgroups that runc is in. CRIU takes the last `external` that it is given, so our settings override runc's.
+- In a hierarchy that runc does not manage, CRIU dumped the whole machine's cgroups, and failed when one went. We name the ones to dump.
 - `cgroup-yard`, with links to the machine's mounts, keeps CRIU from mounting cgroup2 and so clearing `nsdelegate`.
 - A pause that catches a child between `vfork` and `exec` made CRIU wait 10 s. `kcmp` shows the shared memory, and we pause again.
 - No reading of a file's times tells `chmod` from `cp -p`. The wrapper keeps a copy of `config.json`, and without it any touch is refused.
