@@ -36,9 +36,10 @@ type records struct {
 }
 
 type record struct {
-	ID     string `json:"id"`
-	Name   string `json:"name"`
-	Bundle string `json:"bundle"`
+	ID     string  `json:"id"`
+	Name   string  `json:"name"`
+	Bundle string  `json:"bundle"`
+	Mounts []mount `json:"mounts"`
 	// Dump is Podman's own form of it. Config is what Podman made of that for runc, which a restore does not do again.
 	Dump   json.RawMessage `json:"dump"`
 	Config json.RawMessage `json:"config"`
@@ -98,7 +99,7 @@ func (e Engine) Export(ctx context.Context, n *transit.Note) (any, error) {
 
 // export begins a checkpoint, whose first step writes the record to the bundle. perch-runc refuses the next.
 func (e Engine) export(ctx context.Context, c container) (r record, err error) {
-	r = record{ID: c.ID, Name: c.Name, Bundle: c.StaticDir}
+	r = record{ID: c.ID, Name: c.Name, Bundle: c.StaticDir, Mounts: c.Mounts}
 	path := filepath.Join(c.StaticDir, configDump)
 	if err := os.RemoveAll(path); err != nil {
 		return r, err
@@ -148,6 +149,7 @@ func (e Engine) Prepare(ctx context.Context, n *transit.Note, text []byte) error
 	if r.Pod != nil {
 		expect(false, "pod", r.Pod.Name)
 	}
+	checks.Go(func() error { return e.checkBinds(ctx, n, r.Containers) })
 	err = checks.Wait()
 	for _, image := range r.Images {
 		if err == nil {

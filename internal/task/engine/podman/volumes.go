@@ -85,6 +85,24 @@ func (c container) sharesLocalBind(other container) string {
 	return ""
 }
 
+// checkBinds fails if files would arrive in a directory that a stopped container of this machine has.
+func (e Engine) checkBinds(ctx context.Context, n *transit.Note, arriving []record) error {
+	var task container
+	for _, r := range arriving {
+		task.Mounts = append(task.Mounts, r.Mounts...)
+	}
+	if !slices.ContainsFunc(task.Mounts, func(m mount) bool { return m.Type == "bind" }) {
+		return nil
+	}
+	others, err := e.others(ctx, n)
+	for _, other := range others {
+		if dir := task.sharesLocalBind(other); dir != "" {
+			return fmt.Errorf("the target's container %s mounts %s too", other.Name, dir)
+		}
+	}
+	return err
+}
+
 func resolve(path string) string {
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		return target
