@@ -27,24 +27,24 @@ func (m *machine) runcRun(annotations map[string]string) addr.ID {
 	return id
 }
 
-// runtimes start a container whose stop signal is USR1.
+// runtimes start a container whose stop signal is USR2. One that Podman restarts by its policy has USR1 blocked.
 var runtimes = map[string]func(*testing.T, ...func(*machine)) (*site, addr.ID){
 	"podman": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newPodmanSite(t, options...)
 		s.a.run("mkdir", s.dir+"/shared", "/var/lib/own")
-		return s, s.a.podmanRun("--stop-signal", "USR1", "--stop-timeout", "100", "--restart", "always",
+		return s, s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "100", "--restart", "always",
 			"--volume", s.dir+"/shared:/tmp/shared", "--volume", "/var/lib/own:/tmp/shared/own")
 	},
 	"containerd": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newContainerdSite(t, options...)
 		s.a.run("mkdir", "/var/lib/data")
 		id := s.a.ctrRunWithCNI("--label", "perch.example/stop-timeout=100s", "--mount", "type=bind,src=/var/lib/data,dst=/data,options=rbind:rw")
-		s.a.run("ctr", "container", "label", "web", "io.containerd.image.config.stop-signal=SIGUSR1")
+		s.a.run("ctr", "container", "label", "web", "io.containerd.image.config.stop-signal=SIGUSR2")
 		return s, id
 	},
 	"runc": func(t *testing.T, options ...func(*machine)) (*site, addr.ID) {
 		s := newSite(t, options...)
-		return s, s.a.runcRun(map[string]string{"org.opencontainers.image.stopSignal": "USR1", "perch.example/stop-timeout": "100s"})
+		return s, s.a.runcRun(map[string]string{"org.opencontainers.image.stopSignal": "USR2", "perch.example/stop-timeout": "100s"})
 	},
 }
 
@@ -54,7 +54,7 @@ func TestAColdMoveStartsAContainerOnceWhereverItEnds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, id := start(t)
 			s.dial(id, 7).do("echo root >/file; mkdir -p /tmp/shared/own; echo nested >/tmp/shared/own/file; : >/tmp/linger", "")
-			whole := regexp.MustCompile(`^root nested start( USR1 start)+$`) // a busy machine may abort a try
+			whole := regexp.MustCompile(`^root nested start( USR2 start)+$`) // a busy machine may abort a try
 			before := ""
 			restarted := func() {
 				t.Helper()

@@ -225,7 +225,7 @@ func (sh *shell) tally() {
 func server(port int) []string {
 	return []string{"sh", "-c", fmt.Sprintf(`echo start >>/data/life; echo serving
 		trap 'echo TERM >>/data/life; exit 7' TERM
-		trap 'echo USR1 >>/data/life; while [ -e /tmp/linger ]; do : >/tmp/signalled; sleep 0.02; done; exit 8' USR1
+		trap 'echo USR2 >>/data/life; while [ -e /tmp/linger ]; do : >/tmp/signalled; sleep 0.02; done; exit 8' USR2
 		nc -ll -p %d -e sh & wait`, port)}
 }
 
