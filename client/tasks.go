@@ -34,6 +34,8 @@ type Task struct {
 	Kind  string
 	Name  string    // empty if it has none
 	Move  *OpenMove // nil unless the task is moving
+	// CheckpointHost keeps the state of a task that was lost in mid-move; see RestartRequest.FromCheckpoint.
+	CheckpointHost string
 }
 
 // An OpenMove is a move that has begun and not ended.
@@ -51,6 +53,8 @@ func taskFrom(t *perchv1.Task) Task {
 		Host:    t.GetHost(),
 		Kind:    t.GetKind(),
 		Name:    t.GetName(),
+
+		CheckpointHost: t.GetCheckpointHost(),
 	}
 	if t.GetMove() != nil {
 		task.Move = new(openMoveFrom(t.Move))
@@ -243,6 +247,7 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 		} else if _, stuck := slices.BinarySearch(d.Stuck, uint32(i)); stuck {
 			t.State = TaskStuck
 		}
+		t.CheckpointHost = d.CheckpointHosts[uint32(i)]
 		tasks[i] = t
 	}
 	return tasks, nil
@@ -284,13 +289,16 @@ type RestartRequest struct {
 	Host            string        // empty lets the store choose
 	Args            []byte        // for the kind's constructor; the first ones are not kept
 	Kind            string        // needed only if a restore has left the task's "unknown"
+	// FromCheckpoint resumes the task on its CheckpointHost, with its connections reset. The move's other host may have
+	// done later work, which the checkpoint lacks. Any other restart discards the checkpoint.
+	FromCheckpoint bool
 }
 
 // RestartTask restarts a lost task.
 func (c *Client) RestartTask(ctx context.Context, r RestartRequest) (Task, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RestartTask, &perchv1.RestartTaskRequest{
-		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args, Kind: r.Kind,
+		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args, Kind: r.Kind, FromCheckpoint: r.FromCheckpoint,
 	})
 	return taskFrom(answer.GetTask()), err
 }

@@ -894,9 +894,11 @@ type Details struct {
 	// The tasks' own names, parallel to the columns. Empty if none has one.
 	TaskNames []string `protobuf:"bytes,5,rep,name=task_names,json=taskNames,proto3" json:"task_names,omitempty"`
 	// The positions of the tasks that are stuck, in order.
-	Stuck         []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stuck []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
+	// Task.checkpoint_host, by position.
+	CheckpointHosts map[uint32]string `protobuf:"bytes,7,rep,name=checkpoint_hosts,json=checkpointHosts,proto3" json:"checkpoint_hosts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
@@ -967,6 +969,13 @@ func (x *Details) GetTaskNames() []string {
 func (x *Details) GetStuck() []uint32 {
 	if x != nil {
 		return x.Stuck
+	}
+	return nil
+}
+
+func (x *Details) GetCheckpointHosts() map[uint32]string {
+	if x != nil {
+		return x.CheckpointHosts
 	}
 	return nil
 }
@@ -1603,6 +1612,9 @@ type RestartTaskRequest struct {
 	Args []byte `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
 	// Needed for a task whose kind is "unknown" after a restore. Any other keeps its kind.
 	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Resumes the task's checkpoint on Task.checkpoint_host, with its connections reset. The move's other host may have
+	// done later work, which the checkpoint lacks. Any other restart discards the checkpoint.
+	FromCheckpoint bool `protobuf:"varint,7,opt,name=from_checkpoint,json=fromCheckpoint,proto3" json:"from_checkpoint,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1679,6 +1691,13 @@ func (x *RestartTaskRequest) GetKind() string {
 		return x.Kind
 	}
 	return ""
+}
+
+func (x *RestartTaskRequest) GetFromCheckpoint() bool {
+	if x != nil {
+		return x.FromCheckpoint
+	}
+	return false
 }
 
 func (x *RestartTaskRequest) GetTerm() uint64 {
@@ -1810,6 +1829,7 @@ type TaskRestart struct {
 	Host            string                 `protobuf:"bytes,3,opt,name=host,proto3" json:"host,omitempty"`
 	Args            []byte                 `protobuf:"bytes,4,opt,name=args,proto3" json:"args,omitempty"`
 	Kind            string                 `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
+	FromCheckpoint  bool                   `protobuf:"varint,6,opt,name=from_checkpoint,json=fromCheckpoint,proto3" json:"from_checkpoint,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1877,6 +1897,13 @@ func (x *TaskRestart) GetKind() string {
 		return x.Kind
 	}
 	return ""
+}
+
+func (x *TaskRestart) GetFromCheckpoint() bool {
+	if x != nil {
+		return x.FromCheckpoint
+	}
+	return false
 }
 
 type RestartTasksResponse struct {
@@ -2623,7 +2650,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\xaa\x01\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xc1\x02\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
@@ -2631,7 +2658,11 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05moves\x18\x04 \x03(\v2\x12.perch.v1.OpenMoveR\x05moves\x12\x1d\n" +
 	"\n" +
 	"task_names\x18\x05 \x03(\tR\ttaskNames\x12\x14\n" +
-	"\x05stuck\x18\x06 \x03(\rR\x05stuck\"l\n" +
+	"\x05stuck\x18\x06 \x03(\rR\x05stuck\x12Q\n" +
+	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x1aB\n" +
+	"\x14CheckpointHostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"l\n" +
 	"\bMappings\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x1a\n" +
 	"\blocators\x18\x02 \x03(\x04R\blocators\x12\x1a\n" +
@@ -2672,7 +2703,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
 	"\n" +
-	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xc8\x01\n" +
+	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xf1\x01\n" +
 	"\x12RestartTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2680,7 +2711,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
 	"\x04args\x18\x05 \x01(\fR\x04args\x12\x12\n" +
-	"\x04kind\x18\x06 \x01(\tR\x04kind\x12\x12\n" +
+	"\x04kind\x18\x06 \x01(\tR\x04kind\x12'\n" +
+	"\x0ffrom_checkpoint\x18\a \x01(\bR\x0efromCheckpoint\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"c\n" +
 	"\x13RestartTaskResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\"\n" +
@@ -2689,13 +2721,14 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12+\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x15.perch.v1.TaskRestartR\x05tasks\x12\x12\n" +
-	"\x04term\x18\x14 \x01(\x04R\x04term\"\x8e\x01\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\xb7\x01\n" +
 	"\vTaskRestart\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04args\x18\x04 \x01(\fR\x04args\x12\x12\n" +
-	"\x04kind\x18\x05 \x01(\tR\x04kind\"V\n" +
+	"\x04kind\x18\x05 \x01(\tR\x04kind\x12'\n" +
+	"\x0ffrom_checkpoint\x18\x06 \x01(\bR\x0efromCheckpoint\"V\n" +
 	"\x14RestartTasksResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\xb1\x01\n" +
@@ -2791,7 +2824,7 @@ func file_perch_v1_tasks_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_tasks_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_perch_v1_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_perch_v1_tasks_proto_goTypes = []any{
 	(EventType)(0),                 // 0: perch.v1.EventType
 	(*TaskGroup)(nil),              // 1: perch.v1.TaskGroup
@@ -2828,56 +2861,58 @@ var file_perch_v1_tasks_proto_goTypes = []any{
 	(*TaskHistoryRequest)(nil),     // 32: perch.v1.TaskHistoryRequest
 	(*TaskHistoryResponse)(nil),    // 33: perch.v1.TaskHistoryResponse
 	(*TaskChange)(nil),             // 34: perch.v1.TaskChange
-	(*Result)(nil),                 // 35: perch.v1.Result
-	(*Task)(nil),                   // 36: perch.v1.Task
-	(TaskState)(0),                 // 37: perch.v1.TaskState
-	(*OpenMove)(nil),               // 38: perch.v1.OpenMove
-	(*MoveRequest)(nil),            // 39: perch.v1.MoveRequest
-	(*MoveResponse)(nil),           // 40: perch.v1.MoveResponse
-	(*NotLeader)(nil),              // 41: perch.v1.NotLeader
-	(*Host)(nil),                   // 42: perch.v1.Host
-	(Cause)(0),                     // 43: perch.v1.Cause
+	nil,                            // 35: perch.v1.Details.CheckpointHostsEntry
+	(*Result)(nil),                 // 36: perch.v1.Result
+	(*Task)(nil),                   // 37: perch.v1.Task
+	(TaskState)(0),                 // 38: perch.v1.TaskState
+	(*OpenMove)(nil),               // 39: perch.v1.OpenMove
+	(*MoveRequest)(nil),            // 40: perch.v1.MoveRequest
+	(*MoveResponse)(nil),           // 41: perch.v1.MoveResponse
+	(*NotLeader)(nil),              // 42: perch.v1.NotLeader
+	(*Host)(nil),                   // 43: perch.v1.Host
+	(Cause)(0),                     // 44: perch.v1.Cause
 }
 var file_perch_v1_tasks_proto_depIdxs = []int32{
 	1,  // 0: perch.v1.CreateTasksRequest.groups:type_name -> perch.v1.TaskGroup
-	35, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
+	36, // 1: perch.v1.CreateTasksResponse.result:type_name -> perch.v1.Result
 	4,  // 2: perch.v1.CreateTasksResponse.placements:type_name -> perch.v1.Placement
-	36, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
-	36, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
+	37, // 3: perch.v1.CreateTasksResponse.tasks:type_name -> perch.v1.Task
+	37, // 4: perch.v1.GetTaskResponse.task:type_name -> perch.v1.Task
 	9,  // 5: perch.v1.ListOwnedTasksResponse.tasks:type_name -> perch.v1.OwnedTask
-	37, // 6: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
-	36, // 7: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
+	38, // 6: perch.v1.ListTasksRequest.state:type_name -> perch.v1.TaskState
+	37, // 7: perch.v1.ListTasksResponse.tasks:type_name -> perch.v1.Task
 	13, // 8: perch.v1.ListTasksResponse.mappings:type_name -> perch.v1.Mappings
 	12, // 9: perch.v1.ListTasksResponse.details:type_name -> perch.v1.Details
-	38, // 10: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
-	15, // 11: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
-	35, // 12: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
-	18, // 13: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
-	2,  // 14: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
-	14, // 15: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
-	39, // 16: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
-	20, // 17: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
-	3,  // 18: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
-	16, // 19: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
-	21, // 20: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
-	40, // 21: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
-	41, // 22: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
-	35, // 23: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
-	36, // 24: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
-	25, // 25: perch.v1.RestartTasksRequest.tasks:type_name -> perch.v1.TaskRestart
-	35, // 26: perch.v1.RestartTasksResponse.result:type_name -> perch.v1.Result
-	35, // 27: perch.v1.NameTaskResponse.result:type_name -> perch.v1.Result
-	31, // 28: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
-	0,  // 29: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
-	42, // 30: perch.v1.WatchEvent.host:type_name -> perch.v1.Host
-	34, // 31: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
-	31, // 32: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
-	43, // 33: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	39, // 10: perch.v1.Details.moves:type_name -> perch.v1.OpenMove
+	35, // 11: perch.v1.Details.checkpoint_hosts:type_name -> perch.v1.Details.CheckpointHostsEntry
+	15, // 12: perch.v1.DeleteTasksRequest.tasks:type_name -> perch.v1.TaskRef
+	36, // 13: perch.v1.DeleteTasksResponse.result:type_name -> perch.v1.Result
+	18, // 14: perch.v1.BatchRequest.writes:type_name -> perch.v1.BatchWrite
+	2,  // 15: perch.v1.BatchWrite.create:type_name -> perch.v1.CreateTasksRequest
+	14, // 16: perch.v1.BatchWrite.delete:type_name -> perch.v1.DeleteTasksRequest
+	40, // 17: perch.v1.BatchWrite.move:type_name -> perch.v1.MoveRequest
+	20, // 18: perch.v1.BatchResponse.answers:type_name -> perch.v1.BatchAnswer
+	3,  // 19: perch.v1.BatchAnswer.create:type_name -> perch.v1.CreateTasksResponse
+	16, // 20: perch.v1.BatchAnswer.delete:type_name -> perch.v1.DeleteTasksResponse
+	21, // 21: perch.v1.BatchAnswer.error:type_name -> perch.v1.BatchError
+	41, // 22: perch.v1.BatchAnswer.move:type_name -> perch.v1.MoveResponse
+	42, // 23: perch.v1.BatchError.not_leader:type_name -> perch.v1.NotLeader
+	36, // 24: perch.v1.RestartTaskResponse.result:type_name -> perch.v1.Result
+	37, // 25: perch.v1.RestartTaskResponse.task:type_name -> perch.v1.Task
+	25, // 26: perch.v1.RestartTasksRequest.tasks:type_name -> perch.v1.TaskRestart
+	36, // 27: perch.v1.RestartTasksResponse.result:type_name -> perch.v1.Result
+	36, // 28: perch.v1.NameTaskResponse.result:type_name -> perch.v1.Result
+	31, // 29: perch.v1.WatchResponse.events:type_name -> perch.v1.WatchEvent
+	0,  // 30: perch.v1.WatchEvent.type:type_name -> perch.v1.EventType
+	43, // 31: perch.v1.WatchEvent.host:type_name -> perch.v1.Host
+	34, // 32: perch.v1.TaskHistoryResponse.changes:type_name -> perch.v1.TaskChange
+	31, // 33: perch.v1.TaskChange.event:type_name -> perch.v1.WatchEvent
+	44, // 34: perch.v1.TaskChange.cause:type_name -> perch.v1.Cause
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_tasks_proto_init() }
@@ -2906,7 +2941,7 @@ func file_perch_v1_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_tasks_proto_rawDesc), len(file_perch_v1_tasks_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -541,9 +541,11 @@ type Task struct {
 	// Set while the task is moving.
 	Move *OpenMove `protobuf:"bytes,8,opt,name=move,proto3" json:"move,omitempty"`
 	// Its present name, if it has one.
-	Name          string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Name string `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	// The host that keeps the state of a task that was lost in mid-move; see RestartTaskRequest.from_checkpoint.
+	CheckpointHost string `protobuf:"bytes,10,opt,name=checkpoint_host,json=checkpointHost,proto3" json:"checkpoint_host,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -635,6 +637,13 @@ func (x *Task) GetMove() *OpenMove {
 func (x *Task) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *Task) GetCheckpointHost() string {
+	if x != nil {
+		return x.CheckpointHost
 	}
 	return ""
 }
@@ -869,7 +878,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x05cause\x18\x14 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\"7\n" +
 	"\tNotLeader\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x01\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa2\x02\n" +
 	"\x04Task\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x12\n" +
@@ -879,7 +888,9 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x05epoch\x18\x06 \x01(\rR\x05epoch\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12&\n" +
 	"\x04move\x18\b \x01(\v2\x12.perch.v1.OpenMoveR\x04move\x12\x12\n" +
-	"\x04name\x18\t \x01(\tR\x04name\"o\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x12'\n" +
+	"\x0fcheckpoint_host\x18\n" +
+	" \x01(\tR\x0echeckpointHost\"o\n" +
 	"\bOpenMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

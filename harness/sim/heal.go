@@ -161,7 +161,7 @@ func (w *world) hostUnrest() string {
 			return fmt.Sprintf("%v was given up and has not been fenced", h)
 		}
 		s, mapped := h.agent.Stats(), w.tasksOn(h, w.truth.Revision())
-		if s.Tasks != len(mapped) || len(h.copies) != len(mapped) || s.OpenMoves+s.HeldBytes+s.IncomingBytes != 0 {
+		if s.Tasks != len(mapped) || len(h.copies) != len(mapped)+w.leader().core.Machine.HostNamed(h.name).Checkpoints() || s.OpenMoves+s.HeldBytes+s.IncomingBytes != 0 {
 			return fmt.Sprintf("%v should have tasks %d and nothing else, and has %v: %+v", h, mapped, h.copies, s)
 		}
 	}

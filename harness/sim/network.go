@@ -124,6 +124,9 @@ func (w *world) setWeather(c weather) {
 func (n *node) Send(to addr.Locator, m wire.Message) {
 	w := n.w
 	w.checkSent(n, m)
+	if m, ok := m.(*wire.Handoff); ok {
+		w.noteHandoff(n, m)
+	}
 	p := w.newPacket(n, w.byPlace[to])
 	if p.data = n.codec.Seal(p.data, to, m); p.to == nil {
 		return

@@ -26,6 +26,7 @@ type keptGuest struct {
 	agent.Guest
 	keeper  *keeper
 	port    *agent.Port
+	adopted *agent.Port // of the latest agent, which port is a copy of
 	running bool
 }
 
@@ -53,7 +54,7 @@ func (k *keeper) keep(port *agent.Port, g agent.Guest) agent.Guest {
 	if g == nil {
 		return nil
 	}
-	kept := &keptGuest{Guest: g, keeper: k, port: port}
+	kept := &keptGuest{Guest: g, keeper: k, port: port, adopted: port}
 	k.guests[port.ID()] = kept
 	return kept
 }
@@ -63,7 +64,7 @@ func (k *keeper) Adopt(_ time.Time, port *agent.Port, _ string, _ bool) (agent.G
 	if g == nil {
 		return nil, errors.New("it is gone")
 	}
-	*g.port = *port
+	*g.port, g.adopted = *port, port
 	return g, nil
 }
 
@@ -116,6 +117,15 @@ func (h *hostNode) restartAgent() {
 	must(err)
 	h.run(next)
 	h.settle()
+}
+
+// Whole implements agent.Revivable.
+func (g *keptGuest) Whole() bool { return g.Guest.(agent.Revivable).Whole() }
+
+// Revive implements agent.Revivable.
+func (g *keptGuest) Revive(now time.Time) {
+	*g.port = *g.adopted
+	g.Guest.(agent.Revivable).Revive(now)
 }
 
 // Refused implements path.Refusable, which embedding would hide.

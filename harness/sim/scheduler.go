@@ -122,7 +122,12 @@ func (w *world) randomDelete() {
 }
 
 func (w *world) randomRestart() {
-	w.restartTask(pick(w, append(w.lostTasks(), w.anyTask())...), w.hostOrAny(), w.patience())
+	id := pick(w, append(w.lostTasks(), w.anyTask())...)
+	if s := w.leader(); s != nil && s.core.Machine.CheckpointHost(id) != nil && w.chance(0.7) {
+		w.restartFromCheckpoint(id)
+		return
+	}
+	w.restartTask(id, w.hostOrAny(), w.patience())
 }
 
 // randomRepeat asks an old request again. One that was refused for want of a majority is left alone, since

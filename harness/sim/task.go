@@ -39,6 +39,10 @@ type task struct {
 	steps uint64
 	// extra is the memory that its move takes on this host.
 	extra uint64
+	// whole says that the copy is frozen, and that its host has released it or called it restored.
+	whole bool
+	// oldStreams were in the checkpoint from which it was revived.
+	oldStreams map[*stream.Stream]bool
 }
 
 func (h *hostNode) newTask(env *guest.Env, _ []byte) (guest.Task, error) {
@@ -89,7 +93,10 @@ func pad(b []byte, n int, salt uint64) []byte {
 
 // Resume implements guest.Task.
 func (t *task) Resume() {
-	t.extra = 0
+	if t.env.Epoch() != t.epoch {
+		t.revive()
+	}
+	t.extra, t.whole = 0, false
 	t.w.resumed(t)
 	t.step()
 	t.rest()
@@ -123,7 +130,7 @@ func (t *task) Writable(*stream.Stream) {}
 // Message implements guest.Task.
 func (t *task) Message(s *stream.Stream, message []byte) {
 	t.step()
-	if t.w.received(t, s, message) && !s.Dialed() {
+	if !t.oldStreams[s] && t.w.received(t, s, message) && !s.Dialed() {
 		binary.BigEndian.PutUint32(t.w.message[epochAt:], t.epoch)
 		_ = s.Send(t.w.message) // a failure shows as a missing echo
 	}
@@ -132,7 +139,11 @@ func (t *task) Message(s *stream.Stream, message []byte) {
 // Closed implements guest.Task.
 func (t *task) Closed(s *stream.Stream, err error) {
 	t.step()
-	t.w.closed(t, s, err)
+	if t.oldStreams[s] {
+		t.closedOld(err)
+	} else {
+		t.w.closed(t, s, err)
+	}
 	s.Close()
 }
 
@@ -167,6 +178,7 @@ func (t *task) act() {
 }
 
 func (t *task) send(f *flow, last bool) {
+	t.checkOldStreams()
 	s := t.env.Stream(f.stream)
 	if len(f.sent) == 0 {
 		var err error

@@ -9,6 +9,7 @@ type (
 	Assessor    = handoff.Assessor
 	Assessed    = handoff.Assessed
 	Guest       = handoff.Guest
+	Revivable   = handoff.Revivable
 	Done        = handoff.Done
 	StateWriter = handoff.StateWriter
 	StateReader = handoff.StateReader

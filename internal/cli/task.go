@@ -24,11 +24,13 @@ type taskRow struct {
 	Version  addr.Revision    `json:"version"`
 	Epoch    uint32           `json:"epoch"`
 	MovingTo string           `json:"moving_to,omitempty"`
+
+	CheckpointHost string `json:"checkpoint_host,omitempty"`
 }
 
 func newTaskRow(t client.Task) taskRow {
 	r := taskRow{Address: t.ID, Name: t.Name, Kind: t.Kind, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
-	if t.Move != nil {
+	if r.CheckpointHost = t.CheckpointHost; t.Move != nil {
 		r.MovingTo = t.Move.To
 	}
 	return r
@@ -37,6 +39,8 @@ func newTaskRow(t client.Task) taskRow {
 func (r taskRow) cells() []any {
 	if r.MovingTo != "" {
 		r.Host += " -> " + r.MovingTo
+	} else if r.Host == "" && r.CheckpointHost != "" {
+		r.Host = "checkpoint:" + r.CheckpointHost
 	}
 	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch, r.Name}
 }
@@ -180,10 +184,12 @@ func (a *app) taskRestartCommand() *cobra.Command {
 		refs    []client.TaskRef
 		args    string
 	)
-	cmd := &cobra.Command{Use: "restart TASK...", Short: "Start lost tasks afresh under their old addresses, all or none", Args: tasks(cobra.MinimumNArgs(1), &refs)}
+	cmd := &cobra.Command{Use: "restart TASK...", Short: "Start lost tasks again under their old addresses, all or none", Args: tasks(cobra.MinimumNArgs(1), &refs)}
 	cmd.Flags().StringVar(&request.Host, "host", "", "the host to run on (default: the store chooses)")
 	cmd.Flags().StringVar(&args, "args", "", "text for the kind's constructor")
 	cmd.Flags().StringVar(&request.Kind, "kind", "", "the kind to run, if a restore has left the task's unknown")
+	cmd.Flags().BoolVar(&request.FromCheckpoint, "from-checkpoint", false, "resume the state that a host has kept from a move, which any other restart discards")
+	cmd.MarkFlagsMutuallyExclusive("from-checkpoint", "args")
 	expectVersionFlag(cmd, &request.ExpectedVersion)
 	requestIDFlag(cmd, &request.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
@@ -195,8 +201,15 @@ func (a *app) taskRestartCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		a.warnOfLaterWork(request)
 		return printSlice(a, taskHeader, newTaskRow(task))
 	})
+}
+
+func (a *app) warnOfLaterWork(r client.RestartRequest) {
+	if r.FromCheckpoint {
+		a.warn("the move's other host may have done later work, which the checkpoint lacks; connections are reset")
+	}
 }
 
 // restartMany restarts each task as the request would one.
@@ -213,6 +226,7 @@ func (a *app) restartMany(ctx context.Context, s session, each client.RestartReq
 	if err != nil {
 		return err
 	}
+	a.warnOfLaterWork(each)
 	return a.result(struct {
 		outcomeJSON
 		Hosts []string `json:"hosts"`

@@ -89,7 +89,7 @@ func (s service) RestartTask(ctx context.Context, call *connect.Request[perchv1.
 		return nil, err
 	}
 	res := new(perchv1.RestartTaskResponse)
-	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind},
+	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind, FromCheckpoint: req.FromCheckpoint},
 		func(m *state.Machine, o state.Outcome) { res.Task = s.outcomeRow(m, o).message() }, names...)
 	return respond(res, err)
 }

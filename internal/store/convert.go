@@ -89,10 +89,11 @@ func hostMessage(h *state.Host) *perchv1.Host {
 // A taskRow is a task as it was read. Formatting it is left until off the log's thread.
 type taskRow struct {
 	addr.Mapping
-	state      state.TaskState
-	host, kind string
-	name       string
-	move       *perchv1.OpenMove
+	checkpointHost string
+	state          state.TaskState
+	host, kind     string
+	name           string
+	move           *perchv1.OpenMove
 }
 
 func (s service) row(now time.Time, t addr.Mapping) taskRow {
@@ -104,6 +105,9 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID)}
 	if h != nil {
 		r.host = h.Name
+	}
+	if keeper := m.CheckpointHost(t.ID); keeper != nil {
+		r.checkpointHost = keeper.Name
 	}
 	if mv != nil {
 		r.move = s.openMove(now, mv)
@@ -121,6 +125,9 @@ func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 		r.host = hostName(m, o.From)
 	default:
 		r.state = state.TaskLost
+		if keeper := m.CheckpointHost(o.Task.ID); keeper != nil {
+			r.checkpointHost = keeper.Name
+		}
 	}
 	return r
 }
@@ -128,7 +135,7 @@ func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 func (r taskRow) message() *perchv1.Task {
 	return &perchv1.Task{
 		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
-		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name,
+		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name, CheckpointHost: r.checkpointHost,
 	}
 }
 
@@ -156,6 +163,12 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 		addMapping(mappings, r.Mapping)
 		if r.state == state.TaskStuck {
 			d.Stuck = append(d.Stuck, uint32(i))
+		}
+		if r.checkpointHost != "" {
+			if d.CheckpointHosts == nil {
+				d.CheckpointHosts = map[uint32]string{}
+			}
+			d.CheckpointHosts[uint32(i)] = r.checkpointHost
 		}
 		if r.name != "" {
 			if d.TaskNames == nil {

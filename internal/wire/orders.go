@@ -44,6 +44,11 @@ const (
 	OpCancel
 	// OpFound comes before OpRebase, for a copy that was mapped to the host only after the census. Task is that mapping.
 	OpFound
+	// OpKeep has a host keep its frozen copy of a lost task as a checkpoint, until OpRevive, OpStop or OpDrop. Task has
+	// the copy's epoch.
+	OpKeep
+	// OpRevive runs that checkpoint. Task is the new mapping.
+	OpRevive
 )
 
 // Order is one instruction from the store to one incarnation of a host.
@@ -60,7 +65,7 @@ type Order struct {
 func (o *Order) Size() int { return 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args) }
 
 func order(c *coder, o *Order) {
-	enum(c, &o.Op, OpFound)
+	enum(c, &o.Op, OpRevive)
 	mapping(c, &o.Task)
 	u64(c, &o.Move)
 	u64(c, &o.Peer)
@@ -182,14 +187,27 @@ type MoveReport struct {
 	Detail string
 	// Frozen is how long the task did not run for this move, as far as the host knows.
 	Frozen time.Duration
+	// Checkpoint says that the host still has the task's whole state, frozen. With Kept, it says that the target may.
+	// It needs cluster version 0.5.
+	Checkpoint bool
 }
 
 // Size returns the bytes that the report takes of MovesRoom.
 func (r *MoveReport) Size() int { return 8 + 1 + 1 + 2 + len(r.Detail) + 8 }
 
+// checkpointBit is MoveReport.Checkpoint, in the byte of the state.
+const checkpointBit = 0x80
+
 func moveReport(c *coder, r *MoveReport) {
 	u64(c, &r.Move)
-	enum(c, &r.State, Discarded)
+	state := r.State
+	if r.Checkpoint {
+		state |= checkpointBit
+	}
+	if u8(c, &state); c.reading {
+		r.State, r.Checkpoint = state&^checkpointBit, state&checkpointBit != 0
+		c.bad = c.bad || r.State == 0 || r.State > Discarded
+	}
 	u8(c, &r.Cause)
 	detail(c, &r.Detail)
 	u64(c, &r.Frozen)

@@ -1,6 +1,7 @@
 package handoff
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -59,9 +60,9 @@ func (k *Keeper) takeCount(base uint64) *count {
 		c := census.Copy{ID: id, Version: t.mapping.Version, Epoch: t.port.epoch, Kind: t.kind, Stage: census.Running}
 		switch t.state {
 		case arriving:
-			c.Stage = census.Arriving
+			c.Stage, c.Checkpoint = census.Arriving, t.move != nil && t.move.phase == restored && k.canSetAside(t)
 		case departed:
-			c.Stage = census.Released
+			c.Stage, c.Checkpoint = census.Released, k.checkpointOf(t) != nil
 		default:
 		}
 		if t.move != nil {
@@ -70,6 +71,14 @@ func (k *Keeper) takeCount(base uint64) *count {
 		h.Merge(census.Highest{Revision: max(c.Version, c.Move), ID: id, Epoch: c.Epoch})
 		h.Copies, epochs[id] = append(h.Copies, c), c.Epoch
 	}
+	for _, kept := range k.looseCheckpoints() {
+		m := kept.task.mapping
+		h.Merge(census.Highest{Revision: kept.move, ID: m.ID, Epoch: m.Epoch})
+		h.Copies = append(h.Copies, census.Copy{
+			ID: m.ID, Version: m.Version, Epoch: m.Epoch, Kind: kept.task.kind, Stage: census.Lost, Move: kept.move, Checkpoint: true,
+		})
+	}
+	slices.SortFunc(h.Copies, func(a, b census.Copy) int { return cmp.Compare(a.ID, b.ID) })
 	return &count{sheet: census.NewSheet(base, h.Append(nil)), epochs: epochs}
 }
 
@@ -78,6 +87,7 @@ func (k *Keeper) dropCopy(now time.Time, m addr.Mapping) {
 	if t := k.tasks[m.ID]; t != nil {
 		k.remove(now, t, StopFenced)
 	}
+	k.supersede(now, m)
 	if k.count != nil {
 		delete(k.count.epochs, m.ID)
 	}

@@ -3,6 +3,7 @@ package handoff
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/addr"
@@ -51,8 +52,8 @@ type Guest interface {
 	// Resume lets the task run. Packets pass both ways from the call on. An error loses the task, so the runtime
 	// alone decides how long to keep trying.
 	Resume(now time.Time, done Done)
-	// Stop ends this copy of the task, without a packet to its peers. With StopMoved the task is still frozen at its
-	// target, so all but the least of the work belongs in the background.
+	// Stop ends this copy of the task, without a packet to its peers. Other tasks may be frozen meanwhile,
+	// so all but the least of the work belongs in the background.
 	Stop(now time.Time, why StopReason)
 }
 
@@ -116,7 +117,7 @@ type Port struct {
 func (p *Port) ID() addr.ID { return p.id }
 
 // Epoch returns the task's incarnation.
-func (p *Port) Epoch() uint32 { return p.epoch }
+func (p *Port) Epoch() uint32 { return atomic.LoadUint32(&p.epoch) }
 
 // Peer returns the other host of the task's open move, or zero.
 func (p *Port) Peer() addr.Locator {

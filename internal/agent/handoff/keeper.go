@@ -80,6 +80,8 @@ type Keeper struct {
 	reporter reporter
 	count    *count // nil outside a census
 
+	checkpoints map[addr.ID]*checkpoint
+
 	handoff wire.Handoff // messages are built here, so that sending allocates nothing
 }
 
@@ -94,6 +96,7 @@ func New(cfg Config) *Keeper {
 	// compares its preparations with the quickest.
 	k.turns.preparing = pace.Limiter{Alike: true, Harmless: harmlessFreeze}
 	k.intake.timer.Fire, k.intake.limiter.Harmless = k.offerTurns, harmlessFreeze
+	k.checkpoints = map[addr.ID]*checkpoint{}
 	k.room.poll.Fire = k.measure
 	k.assessor, _ = cfg.Runtime.(Assessor)
 	return k
@@ -189,6 +192,11 @@ func (k *Keeper) EndAllBut(now time.Time, livesOn func(kind string) bool) (noted
 			k.remove(now, t, StopShutdown)
 		}
 	}
+	for _, c := range k.sortedCheckpoints() {
+		if !livesOn(c.task.kind) && c.recorded {
+			k.loseCheckpoint(now, c, StopShutdown)
+		}
+	}
 	return len(k.reporter.failed) == 0 || k.stopped
 }
 
@@ -209,6 +217,9 @@ func (k *Keeper) stopAll(now time.Time, why StopReason) {
 	k.stopped = true
 	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
 		k.remove(now, k.tasks[id], why)
+	}
+	for _, c := range k.sortedCheckpoints() {
+		k.endCheckpoint(now, c.task.port.id, why)
 	}
 }
 

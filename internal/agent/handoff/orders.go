@@ -85,7 +85,13 @@ func (k *Keeper) obey(now time.Time, o *wire.Order) {
 		k.start(now, o)
 	case wire.OpStop:
 		k.fence(now, o.Task.ID, o.Task.Epoch, StopDeleted)
+		k.endCheckpoint(now, o.Task.ID, StopDeleted)
 		k.accept(now, o.Task)
+	case wire.OpKeep:
+		k.keepCheckpoint(now, o.Task)
+	case wire.OpRevive:
+		k.accept(now, o.Task)
+		k.revive(now, o.Task)
 	case wire.OpDrop:
 		k.dropCopy(now, o.Task)
 	case wire.OpFound:

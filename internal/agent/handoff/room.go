@@ -60,6 +60,9 @@ func (k *Keeper) reserved(now time.Time, mv *move) {
 
 // unreserve follows the end of a task's last step for a move. A cancelled step may go on taking memory until then.
 func (k *Keeper) unreserve(now time.Time, t *task) {
+	if c := k.checkpointOf(t); c != nil && c.reserves {
+		return
+	}
 	if r := &k.room; t.reserved != (wire.Resources{}) {
 		t.reserved, r.freed = wire.Resources{}, now
 		r.holders = without(r.holders, t)
@@ -123,7 +126,7 @@ func (k *Keeper) admitWanting(now time.Time, free wire.Resources, failure error)
 // mayGrow reports whether room may yet come free. A move that waits for another host's room does not count, or two
 // hosts could wait for each other.
 func (r *room) mayGrow(now time.Time) bool {
-	underWay := func(t *task) bool { return t.move == nil || t.move.phase != applying }
+	underWay := func(t *task) bool { return t.state != gone && (t.move == nil || t.move.phase != applying) }
 	return now.Sub(r.freed) < roomSettles || slices.ContainsFunc(r.holders, underWay)
 }
 

@@ -30,7 +30,7 @@ func (k *Keeper) Unmapped(now time.Time, id addr.ID, epoch uint32) {
 	var ask timer.Timer
 	ask.Fire = func(now time.Time) {
 		switch {
-		case t.state == gone:
+		case t.state == gone || t.port.epoch >= epoch:
 		case !now.Before(end):
 			k.remove(now, t, StopUnmapped)
 		default:

@@ -44,6 +44,8 @@ const (
 	Arriving
 	// Released is a copy that the host has given up.
 	Released
+	// Lost is a copy that is only a checkpoint: its move has ended, and nothing is known to run.
+	Lost Stage = 0
 )
 
 // A Copy is one host's part in a task.
@@ -55,6 +57,8 @@ type Copy struct {
 	Stage   Stage
 	Move    addr.Revision // the open one, or 0
 	Peer    addr.Locator  // its other host, which release 0.4 does not name
+	// Checkpoint says that a copy which does not run has the task's whole state.
+	Checkpoint bool
 }
 
 // A Host is a host's account of itself.

@@ -39,8 +39,15 @@ const (
 	ruledFindingsLayout
 )
 
-// hasPeer is added to the stage of a copy that names one.
-const hasPeer = 4
+// hasPeer is added to the stage of a copy that names one, and isCheckpoint to that of one which is.
+const hasPeer, isCheckpoint = 4, 8
+
+func (c *Copy) markedStage() uint64 {
+	if c.Checkpoint {
+		return uint64(c.Stage) | isCheckpoint
+	}
+	return uint64(c.Stage)
+}
 
 // The limits leave room to count on from any number that is read.
 const (
@@ -92,9 +99,9 @@ func (h *Host) Append(b []byte) []byte {
 	for _, c := range copies {
 		b = appendText(packed.AppendUints(b, uint64(c.ID), uint64(c.Version), uint64(c.Epoch)), c.Kind)
 		if c.Peer == 0 {
-			b = packed.AppendUints(b, uint64(c.Stage), uint64(c.Move))
+			b = packed.AppendUints(b, c.markedStage(), uint64(c.Move))
 		} else {
-			b = packed.AppendUints(b, uint64(c.Stage)|hasPeer, uint64(c.Move), uint64(c.Peer))
+			b = packed.AppendUints(b, c.markedStage()|hasPeer, uint64(c.Move), uint64(c.Peer))
 		}
 	}
 	return b
@@ -115,7 +122,7 @@ func readHost(r *packed.Reader) *Host {
 	copies, start := r.Count(6), *r
 	for ; copies > 0 && r.Err() == nil; copies-- {
 		last := c.ID
-		if c.read(r); c.ID <= last || c.ID > h.ID || c.Stage == 0 || max(c.Version, c.Move) > h.Revision || c.Epoch > h.Epoch {
+		if c.read(r); c.ID <= last || c.ID > h.ID || c.markedStage() == 0 || max(c.Version, c.Move) > h.Revision || c.Epoch > h.Epoch {
 			r.Failf("impossible copy of task %d", uint64(c.ID))
 		}
 	}
@@ -131,8 +138,9 @@ func (c *Copy) read(r *packed.Reader) {
 	if kind := r.Blob(); string(kind) != c.Kind { // most are alike, and share one string
 		c.Kind = string(kind)
 	}
-	stage := r.UpTo(uint64(Released) | hasPeer)
-	if c.Stage, c.Move, c.Peer = Stage(stage&^hasPeer), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
+	stage := r.UpTo(uint64(Released) | hasPeer | isCheckpoint)
+	c.Checkpoint = stage&isCheckpoint != 0
+	if c.Stage, c.Move, c.Peer = Stage(stage&^(hasPeer|isCheckpoint)), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
 		c.Peer = addr.Locator(r.Uint())
 	}
 }

@@ -22,7 +22,7 @@ func CutHeader(page []byte) (h *Host, rest []byte, err error) {
 // CutCopies reads the copies that follow the one of a task, for as long as they are whole and in order.
 func CutCopies(page []byte, after addr.ID) (copies []Copy, rest []byte) {
 	for in, c := packed.NewReader(page), (Copy{}); in.Len() > 0; after = c.ID {
-		if c.read(in); in.Err() != nil || c.ID <= after || c.ID > wire.MaxID || c.Stage == 0 {
+		if c.read(in); in.Err() != nil || c.ID <= after || c.ID > wire.MaxID || c.markedStage() == 0 {
 			break
 		}
 		copies, page = append(copies, c), page[len(page)-in.Len():]

@@ -201,6 +201,7 @@ func (m *Machine) gone(h *Host) uint32 {
 	m.edit(h, func() {
 		h.Off, h.Suspect, h.Acked, h.Fenced = true, false, 0, FencedIncarnation{h.Locator, h.Incarnation}
 		h.tasks, h.count, h.pinned, h.moves, h.incoming, h.Unreachable = idList{}, 0, nil, nil, 0, false
+		h.checkpoints = nil
 	})
 	m.keepOwners(h, func() {
 		for _, id := range tasks {

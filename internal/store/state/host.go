@@ -46,6 +46,8 @@ type Host struct {
 	// machine is the hash of the secret that it registered with, if any.
 	machine string
 	owned   []ownership
+	// checkpoints keep it from being empty.
+	checkpoints []checkpoint
 	// Acked is the number of the last order that the host is known to have applied.
 	Acked  uint64
 	orders []order // those after Acked
@@ -95,6 +97,7 @@ func codeHost(c *codec, h *Host) {
 	added(c, edition3, func() {
 		codeAccount(c, &h.account)
 		flag(c, &h.statedOff)
+		list(c, &h.checkpoints, codeCheckpoint)
 	})
 }
 
@@ -210,6 +213,9 @@ func (m *Machine) index(h *Host) {
 	if !h.Off {
 		m.byLocator[h.Locator] = h
 	}
+	for _, k := range h.checkpoints {
+		m.keepers[k.task] = h
+	}
 	m.seat(h)
 }
 
@@ -217,6 +223,9 @@ func (m *Machine) unindex(h *Host) {
 	m.tally(h, -1)
 	if !h.Off {
 		delete(m.byLocator, h.Locator)
+	}
+	for _, k := range h.checkpoints {
+		delete(m.keepers, k.task)
 	}
 	m.unseat(h)
 }

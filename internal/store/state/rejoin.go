@@ -18,7 +18,7 @@ type account struct {
 	last             addr.ID // of the copies read
 	rack             string
 	running          []census.Run  // the tasks that go on there
-	moving           []census.Copy // the copies that are arriving or released
+	moving           []census.Copy // the copies that do not run
 }
 
 func codeAccount(c *codec, held **account) {
@@ -46,6 +46,7 @@ func codeAccount(c *codec, held **account) {
 		number(c, &x.Stage)
 		number(c, &x.Move)
 		number(c, &x.Peer)
+		flag(c, &x.Checkpoint)
 	})
 }
 
@@ -155,7 +156,7 @@ func (m *Machine) takePage(h *Host, a account, copies []census.Copy) {
 			m.passToTarget(c)
 		}
 		statedOff := func(peer *Host) bool { return peer.statedOff && peer.Locator == c.Peer }
-		if m.feed.MissedHost(c.Peer, uint64(c.Move)) && !slices.ContainsFunc(m.hosts, statedOff) {
+		if c.Stage != census.Lost && m.feed.MissedHost(c.Peer, uint64(c.Move)) && !slices.ContainsFunc(m.hosts, statedOff) {
 			m.await(c.Peer)
 		}
 	}
@@ -183,6 +184,7 @@ func (m *Machine) settleCopies(h *Host, copies []census.Copy) (kept []census.Cop
 			m.order(h, order{op: wire.OpDrop, task: m.mapping(c.ID)})
 			continue
 		}
+		m.discardCheckpoint(m.mapping(c.ID))
 		if t := m.mapping(c.ID); t.Version != h.Uncounted {
 			m.order(h, order{op: wire.OpFound, task: t})
 		}
@@ -239,6 +241,8 @@ func (m *Machine) WaitsForPeer(h *Host) bool {
 	unread := func(peer *Host) bool { return peer != nil && peer.Uncounted != 0 && !peer.account.whole() }
 	return h.account.whole() && slices.ContainsFunc(h.account.moving, func(c census.Copy) bool {
 		switch {
+		case c.Stage == census.Lost:
+			return false
 		case m.arrived(c):
 			c.Stage = census.Running
 			return m.outlivesAMove(c)
@@ -269,7 +273,7 @@ func (m *Machine) countHost(h *Host) {
 		return a.runs(id) || slices.ContainsFunc(arrived, func(c census.Copy) bool { return c.ID == id })
 	})
 	for _, c := range a.moving {
-		if !m.arrived(c) {
+		if !m.arrived(c) && !m.findCheckpoint(h, c) {
 			m.order(h, order{op: wire.OpDrop, task: m.mapping(c.ID)})
 		}
 	}

@@ -20,6 +20,8 @@ func (op *Retire) apply(m *Machine, _ request) Outcome {
 	for _, h := range hosts {
 		if h.load()+h.outgoing > 0 {
 			return Refusal(WrongState, "host %q still has tasks; drain it, or switch it off, first", h.Name)
+		} else if len(h.checkpoints) > 0 {
+			return keepsCheckpoints(h)
 		} else if h.Uncounted != 0 {
 			return uncounted(h)
 		} else if len(h.drains) > 0 {

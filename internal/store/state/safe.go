@@ -8,15 +8,15 @@ import (
 	"perch.example/perch/internal/mapping/feed"
 )
 
-// "Safe to switch off" is Host.Safe, and nothing else: the host is cordoned, has no task and no open move, and
-// no sender needs it. A cordoned host is given no task, so only lifting its last cordon can make that false, and
+// "Safe to switch off" is Host.Safe, and nothing else: the host is cordoned, has no task, checkpoint or open move, and
+// no sender needs it. Such a host is given no task, so only lifting its last cordon can make that false, and
 // setCordons then clears it. For gateways, see needGateway.
 // Events and outcomes record the past, and are shown only through AsOfNow and DrainOutcome.
 
 // Incoming returns how many open moves are bringing a task to the host. Such a task may already run there.
 func (h *Host) Incoming() int { return h.incoming }
 
-func (h *Host) empty() bool { return h.load()+h.outgoing == 0 }
+func (h *Host) empty() bool { return h.load()+h.outgoing+len(h.checkpoints) == 0 }
 
 // MayBeOff is Safe, and is also true of a host that has left the fleet, which had no task then.
 func (h *Host) MayBeOff() bool { return h.Safe || h.Retired }

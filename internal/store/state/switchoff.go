@@ -69,6 +69,8 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 		case h.Off:
 		case op.IfEmpty && h.load() > 0:
 			return Refusal(WrongState, "host %q is not empty: it has %d tasks, and %d more are moving to it", h.Name, h.Tasks(), h.incoming)
+		case op.IfEmpty && len(h.checkpoints) > 0:
+			return keepsCheckpoints(h)
 		case op.IfEmpty && h.Uncounted != 0:
 			return uncounted(h)
 		case op.IfSilent && !h.Unreachable:

@@ -195,6 +195,7 @@ func (op *Delete) apply(m *Machine, _ request) Outcome {
 		t, _ := m.feed.Table().Get(id)
 		deleted := m.deleteTask(t)
 		if t.Locator == 0 {
+			m.discardCheckpoint(deleted)
 			m.counts.LostTasks--
 			continue
 		}
@@ -235,6 +236,8 @@ type Restart struct {
 	Host, Args string // optional
 	// Kind is needed if the task's is UnknownKind, and must otherwise be empty or the task's own.
 	Kind string
+	// FromCheckpoint resumes the checkpoint that a host keeps, which any other restart discards.
+	FromCheckpoint bool
 }
 
 func (*Restart) opcode() opcode { return opRestart }
@@ -244,9 +247,13 @@ func (op *Restart) code(c *codec) {
 	text(c, &op.Host)
 	text(c, &op.Args)
 	added(c, edition2, func() { text(c, &op.Kind) })
+	added(c, edition3, func() { flag(c, &op.FromCheckpoint) })
 }
 
 func (op *Restart) check() error {
+	if op.FromCheckpoint && op.Args != "" {
+		return errors.New("a restart from a checkpoint takes no arguments")
+	}
 	return cmp.Or(checkOptional("a host name", op.Host), checkOptional("a kind", op.Kind), checkArgs(op.Args))
 }
 
@@ -281,6 +288,9 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 	if m.edition >= edition2 && kind == wire.ProgramKind && !strings.HasPrefix(op.Args, wire.ProgramToken) {
 		return nil, Refusal(WrongState, "task %v is of kind %q, and only its program can bring it back, with Agent.ListenAgain; or else delete it", t.ID, kind)
 	}
+	if op.FromCheckpoint {
+		return op.placeAtCheckpoint(m)
+	}
 	h, refusal := m.place(op.Host, wish{kind: kind})
 	if h == nil && kind == UnknownKind && m.edition >= edition2 {
 		return nil, Refusal(WrongState, "the kind of task %v was lost in a restore; name one to restart it", t.ID)
@@ -301,11 +311,17 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 	if m.edition >= edition2 && kind == wire.ProgramKind {
 		m.own(h, t, wire.ListenerOwner)
 	}
-	m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})
+	if op.FromCheckpoint {
+		m.forgetCheckpoint(t.ID)
+		m.order(h, order{op: wire.OpRevive, task: t})
+	} else {
+		m.discardCheckpoint(t)
+		m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})
+	}
 	return Outcome{Status: Committed, Task: t, Kind: kind, To: h.ID}
 }
 
-// Failed is a host's word that a task of its own ended by itself or could not start.
+// Failed is a host's word that a task or a checkpoint of its own ended by itself or could not start.
 type Failed struct {
 	Host        HostID
 	Incarnation uint64
@@ -328,6 +344,9 @@ func (*Failed) check() error { return nil }
 // open move; the host keeps reporting the failure until the move has closed.
 func (op *Failed) Applies(m *Machine) bool {
 	h := m.current(op.Host, op.Incarnation)
+	if keeper, k := m.checkpointOf(op.Task); h != nil && h == keeper {
+		return k.epoch == op.Epoch
+	}
 	t, _, ok := m.still(Ref{ID: op.Task})
 	return ok && h != nil && t.Locator == h.Locator && t.Epoch == op.Epoch
 }
@@ -337,6 +356,10 @@ func (op *Failed) apply(m *Machine, _ request) Outcome {
 		return outdated
 	}
 	h := m.Host(op.Host)
+	if m.keepers[op.Task] == h {
+		m.discardCheckpoint(m.mapping(op.Task))
+		return Outcome{Status: Committed}
+	}
 	defer m.because(Why{Cause: TaskFailed, Detail: TaskFailed.explain(h, nil)})()
 	t, _ := m.feed.Table().Get(op.Task)
 	m.keepOwners(h, func() { t = m.lose(t) })

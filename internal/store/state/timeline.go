@@ -135,6 +135,7 @@ func (im *image) dropOpenWork() (released []addr.Revision) {
 // uncount forgets what the lost history may have changed about a host.
 func (im *image) uncount(h *Host, timeline addr.Revision) {
 	*h = h.stored()
+	h.checkpoints = nil // its account has them
 	var owned []ownership
 	for _, o := range h.owned {
 		// A lost container may have been restarted since, and be a scheduler's. A listener never leaves its machine.

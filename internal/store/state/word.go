@@ -21,6 +21,7 @@ type MoveReport struct {
 	Cause       Cause
 	Detail      string
 	Frozen      time.Duration
+	Checkpoint  bool // see wire.MoveReport
 }
 
 // Printable cleans a host's text, which may quote a user's program.
@@ -41,7 +42,7 @@ func (m *Machine) NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveRepo
 	}
 	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
-		Cause: cause, Detail: Printable(mv.Detail), Frozen: max(mv.Frozen, 0),
+		Cause: cause, Detail: Printable(mv.Detail), Frozen: max(mv.Frozen, 0), Checkpoint: mv.Checkpoint && m.edition >= edition3,
 	}
 }
 
@@ -58,6 +59,7 @@ func (op *MoveReport) code(c *codec) {
 		text(c, &op.Detail)
 		number(c, &op.Frozen)
 	})
+	added(c, edition3, func() { flag(c, &op.Checkpoint) })
 }
 
 func (*MoveReport) check() error { return nil }
@@ -74,13 +76,24 @@ func (op *MoveReport) speaker(m *Machine) (mv *Move, source, target bool) {
 
 func (op *MoveReport) noCopy() bool { return op.State == wire.Refused || op.State == wire.Discarded }
 
+// orphans reports whether a source's word leaves it to the target to say if there is a checkpoint.
+func (op *MoveReport) orphans(mv *Move) bool {
+	return op.State == wire.Kept && op.Cause == TaskFailed && op.Checkpoint && !mv.TargetGone && !mv.Discarded
+}
+
 // Verdict returns how the word closes its move, or Open if it does not. This is the whole rule:
 // besides it, only both hosts being gone closes a move, and time never does.
 func (op *MoveReport) Verdict(m *Machine) Status {
 	switch mv, source, target := op.speaker(m); {
 	case target && op.State == wire.Running:
 		return Committed
-	case target && op.noCopy() && (mv.SourceGone || op.Cause == ResumeFailed), source && op.State == wire.Kept && op.Cause == TaskFailed:
+	case target && op.noCopy() && (mv.SourceGone || mv.Orphaned):
+		return Lost
+	case target && op.noCopy() && op.Cause == ResumeFailed && m.edition < edition3: // since then the source has a checkpoint
+		return Lost
+	case source && op.orphans(mv):
+		return Open
+	case source && op.State == wire.Kept && op.Cause == TaskFailed:
 		return Lost
 	case target && op.State == wire.Refused && !mv.Released, source && op.State == wire.Kept:
 		return Aborted
@@ -96,7 +109,7 @@ func (op *MoveReport) Verdict(m *Machine) Status {
 func (op *MoveReport) IsNews(m *Machine) bool {
 	mv, source, target := op.speaker(m)
 	return source && op.State == wire.Released && !mv.Released && !mv.TargetGone && !mv.Discarded ||
-		target && op.noCopy() && !mv.Discarded
+		target && op.noCopy() && !mv.Discarded || source && op.orphans(mv) && !mv.Orphaned
 }
 
 func (op *MoveReport) apply(m *Machine, _ request) Outcome {
@@ -110,6 +123,9 @@ func (op *MoveReport) apply(m *Machine, _ request) Outcome {
 		// The target's copy is now the only one. This order comes before any that says the source is gone.
 		m.editMove(mv, func() { mv.Released, mv.why.Frozen = true, op.Frozen })
 		m.order(m.Host(mv.To), order{op: wire.OpRun, move: mv.ID, task: mv.Task})
+	case op.State == wire.Kept:
+		m.editMove(mv, func() { mv.Orphaned, mv.why.Cause, mv.why.Detail = true, op.Cause, op.Detail })
+		m.tellGone(mv, m.Host(mv.To))
 	default:
 		// Only the source knows whether it still has the task.
 		m.editMove(mv, func() { mv.Discarded, mv.why.Cause, mv.why.Detail = true, op.Cause, op.Detail })
@@ -129,7 +145,7 @@ func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
 	}
 	from, to := m.Host(mv.From), m.Host(mv.To)
 	cause, detail := op.Cause, op.Detail
-	if mv.Discarded && cause != TaskFailed {
+	if mv.Discarded && cause != TaskFailed || mv.Orphaned {
 		cause, detail = mv.why.Cause, mv.why.Detail
 	}
 	byOrder := cause == 0 || cause == Cancelled // and the store knows why it gave the order
@@ -148,6 +164,10 @@ func (op *MoveReport) ending(m *Machine, mv *Move, status Status) ending {
 	}
 	if op.State == wire.Released {
 		e.Detail = "the source gave the task up, and " + e.Detail
+	}
+	if status == Lost && op.Checkpoint && op.State != wire.Kept {
+		e.Keeper = m.Host(op.Host)
+		e.Detail += fmt.Sprintf("; host %q keeps a checkpoint, for `perch task restart --from-checkpoint`", e.Keeper.Name)
 	}
 	return e
 }

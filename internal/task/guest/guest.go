@@ -193,6 +193,9 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 	}
 	g.begin(now)
 	g.call(g.task.Resume)
+	if g.streams != nil && g.phase == running {
+		g.streams.ResetOld()
+	}
 	g.finish()
 	done(now, g.reason)
 }

@@ -48,6 +48,8 @@ type ending struct {
 	Arriving bool `json:"arriving,omitempty"`
 	// Moved says that the task carries on at another machine.
 	Moved bool `json:"moved,omitempty"`
+	// Revived is the epoch under which the copy is about to run again, or zero.
+	Revived uint32 `json:"revived,omitempty"`
 	// Spontaneous says that no step began: the task was deleted or fenced.
 	Spontaneous bool `json:"-"`
 

@@ -46,6 +46,8 @@ type guest struct {
 	cold             bool         // that move leaves its memory and connections behind
 	unclaimed        bool         // it has not run, and no namespace here is its own yet
 	newcomer         bool         // it came from another machine, so a used namespace here is one that it left behind
+	left             bool         // the last process had begun to discard it
+	revived          bool         // its next Resume is under a new epoch
 	dropped          string       // the token of an attachment that is being removed
 	released         string       // the token of one whose runtime has called DEL
 
@@ -114,9 +116,15 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 	}
 	g.waking = true
 	adopted, late := g.device == nil, !g.frozenAt.IsZero() && now.Sub(g.frozenAt) > longFreeze
+	revived := g.revived
+	g.revived, late = false, late && !revived
 	var err error
 	r.later(g.port.ID(), func() {
-		if adopted {
+		if revived {
+			if err = g.renew(); err != nil {
+				return
+			}
+		} else if adopted {
 			_, _ = g.connect() // wake tries again
 			g.mend()
 		}

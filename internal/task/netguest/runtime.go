@@ -213,9 +213,8 @@ func (r *Runtime) Adopt(_ time.Time, port *agent.Port, kind string, arriving boo
 		return g, nil
 	}
 	g.peer, g.unclaimed = port.Peer(), arriving
-	name := (&ending{Task: mover.Task{ID: id}, Epoch: port.Epoch()}).name()
-	if e := r.inherited[name]; e != nil {
-		delete(r.inherited, name)
+	if e := r.inheritEnding(id, port.Epoch()); e != nil {
+		g.left, g.revived = e.Moved, e.Epoch != port.Epoch()
 		g.setEnding(e)
 		g.peer, g.way, g.unclaimed = e.Task.Peer, carried, false
 		return g, nil

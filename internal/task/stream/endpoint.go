@@ -48,6 +48,7 @@ type Endpoint struct {
 	streams  index[*Stream]
 	byID     map[ID]*Stream // nil until a task first asks
 	lastID   ID
+	lastOld  ID // of the streams that ResetOld has yet to end
 	segments int
 	assembly *assembly // nil until a large message comes
 

@@ -101,10 +101,7 @@ func (g *gathering) sort(t *table) error {
 
 // takeClosed takes the sockets that have no descriptor. It changes none unless it can carry them all.
 func (g *gathering) takeClosed(t *table, closed []flow) error {
-	states := g.ask(closed, g.stray, 0)
-	// One that was asked lately still answers data that is outside its window.
-	quiet := slices.DeleteFunc(slices.Clone(closed), func(f flow) bool { return states[f].Packet != nil })
-	maps.Copy(states, g.ask(quiet, func(f flow) segment.Segment { return f.toward(g.self, segment.ACK, 0, 0).Build(0) }, answerPatience))
+	states := g.states(closed)
 	var unsent []*tcprepair.Socket
 	g.closing = make([]tcprepair.Socket, 0, len(closed))
 	for _, f := range closed {
@@ -138,4 +135,13 @@ func (g *gathering) takeClosed(t *table, closed []flow) error {
 	var err error
 	g.emptied, err = g.empty(unsent, g.journal)
 	return err
+}
+
+// states has each socket send a segment that shows its numbers.
+func (s *still) states(flows []flow) map[flow]segment.Segment {
+	states := s.ask(flows, s.stray, 0)
+	// One that was asked lately still answers data that is outside its window.
+	quiet := slices.DeleteFunc(slices.Clone(flows), func(f flow) bool { return states[f].Packet != nil })
+	maps.Copy(states, s.ask(quiet, func(f flow) segment.Segment { return f.toward(s.self, segment.ACK, 0, 0).Build(0) }, answerPatience))
+	return states
 }

@@ -40,6 +40,7 @@ type socket struct {
 	flow
 	address netip.Addr // its own, which in a container may be another interface's
 	state   uint8
+	cookie  uint64
 	owned   bool // a process has a descriptor for it, so a mover can carry it
 	// queued is not yet acknowledged, FIN included. A listener has unread connections, of at most queued.
 	unread, queued uint32
@@ -162,15 +163,21 @@ func (t *table) listAny(states uint32, extensions byte, wanted func(socket) bool
 	return all, nil
 }
 
-// find returns the socket that would get a flow's packets, which may be a listener, or else one without a state.
-func (t *table) find(f flow) (found socket, err error) {
-	r := newRequest(unix.SOCK_DIAG_BY_FAMILY, 0, findSize)
+// request returns one that is about a single socket.
+func (t *table) request(kind, flags uint16, f flow, cookie uint64) []byte {
+	r := newRequest(kind, flags, findSize)
 	r[16], r[17], r[18] = unix.AF_INET6, unix.IPPROTO_TCP, withInfo
 	id := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(r[:24], f.local), f.remote)
 	id = append(append(id, t.self.Addr().AsSlice()...), f.peer.AsSlice()...)
-	binary.NativeEndian.PutUint64(r[len(id)+4:], ^uint64(0)) // any cookie
+	binary.NativeEndian.PutUint64(r[len(id)+4:], cookie)
+	return r
+}
+
+// find returns the socket that would get a flow's packets, which may be a listener, or else one without a state.
+func (t *table) find(f flow) (found socket, err error) {
+	const anyCookie = ^uint64(0)
 	found.info = &noInfo
-	err = t.exchange(r, func(s socket) bool {
+	err = t.exchange(t.request(unix.SOCK_DIAG_BY_FAMILY, 0, f, anyCookie), func(s socket) bool {
 		found = s
 		return false
 	})
@@ -214,7 +221,7 @@ func parseSocket(b []byte) socket {
 	remote := netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[24:])), binary.BigEndian.Uint16(b[6:]))
 	s := socket{flow: flowOf(local, remote), address: local.Addr(), state: b[1], unread: native.Uint32(b[56:]), queued: native.Uint32(b[60:]), owned: native.Uint32(b[68:]) != 0}
 	s.timer, s.info = time.Duration(native.Uint32(b[52:]))*time.Millisecond, &noInfo
-	s.local = local.Port()
+	s.local, s.cookie = local.Port(), native.Uint64(b[44:])
 	for b = b[messageSize:]; len(b) > 4; b = b[min(len(b), max(4, int(native.Uint16(b)+3)&^3)):] {
 		if native.Uint16(b[2:]) == infoAttribute {
 			s.info, s.scales = new(unix.TCPInfo), b[4+6] // which unix.TCPInfo omits

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"errors"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/stream"
+	"perch.example/perch/internal/wire"
+)
+
+// noteHandoff sees a copy become a checkpoint, which no task can.
+func (w *world) noteHandoff(from *node, m *wire.Handoff) {
+	h := w.hostAt(from.locator)
+	if h == nil {
+		return
+	}
+	for _, t := range h.copies {
+		switch {
+		case t.id != w.moved[m.Move] || t.whole:
+		case m.Step == wire.StepRelease && t.owner == t && t.frozen:
+			t.whole = true
+			t.release()
+		case m.Step == wire.StepRestored && t.owner != t:
+			t.whole = true
+		}
+	}
+}
+
+func (t *task) release() {
+	t.owner, t.source, t.sourceLife, t.told = nil, t.host, t.host.life, nil
+	t.releasedTo, t.passedOn = t.w.targets[t.id], false
+}
+
+// checkLastCheckpoint follows the end of a copy that does not run. While it has the task's latest state, only the
+// scheduler may end it.
+func (w *world) checkLastCheckpoint(t *task, reason error) {
+	latest := t.whole && t.steps == t.latest && t.owner == nil
+	asked := w.everDeleted(t.id) || w.restarted[t.id] > t.epoch
+	// A restored store takes a released task's target at its word, before that has run it.
+	passedOn := w.leaps != nil && t.source == t.host && t.passedOn
+	if latest && !asked && !passedOn && !t.host.libelled && !t.host.disowned {
+		w.fail(OneCopy, "%v destroys the last checkpoint of %v: %v", t.host, t.life, reason)
+	}
+}
+
+// revive begins the life of a copy that is resumed under a later epoch.
+func (t *task) revive() {
+	w := t.w
+	if !t.whole || !w.revivals[t.id] {
+		w.fail(OneCopy, "%v revives %v, unasked or from no checkpoint", t.host, t.life)
+	}
+	t.life = w.lifeOf(t.id, t.env.Epoch())
+	t.latest, t.oldStreams = t.steps, map[*stream.Stream]bool{}
+	for s := range t.env.Streams() {
+		t.oldStreams[s] = true
+	}
+}
+
+// closedOld follows the end of a stream that a revived copy had in its checkpoint.
+func (t *task) closedOld(err error) {
+	if err != nil && !errors.Is(err, stream.ErrReset) {
+		t.w.fail(Streams, "a stream from the checkpoint of %v ends with %v", t.life, err)
+	}
+}
+
+// checkOldStreams comes when a task acts by itself.
+func (t *task) checkOldStreams() {
+	for s := range t.oldStreams {
+		if t.env.Stream(s.ID()) != nil {
+			t.w.fail(Streams, "%v still has a stream from its checkpoint", t.life)
+		}
+	}
+	t.oldStreams = nil
+}
+
+func (w *world) restartFromCheckpoint(id addr.ID) *call {
+	w.revivals[id] = true
+	return w.ask(w.scheduler, &state.Restart{Task: state.Ref{ID: id}, FromCheckpoint: true}, forever)
+}

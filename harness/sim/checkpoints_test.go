@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+// Each ends one host of a move from a to b, just as the target's "restored" has left, and returns the other.
+var deathsInAMove = map[string]func(stage) *hostNode{
+	"source dies": func(s stage) *hostNode { dies(s, s.a); return s.b },
+	"target dies": func(s stage) *hostNode { dies(s, s.b); return s.a },
+}
+
+func (s stage) keeperOf(l *life) string {
+	if leader := s.leader(); leader != nil && leader.core.Machine.CheckpointHost(l.id) != nil {
+		return leader.core.Machine.CheckpointHost(l.id).Name
+	}
+	return ""
+}
+
+func (s stage) letTasksOutliveAgents() {
+	s.outlive = true
+	s.reimage(s.a)
+	s.reimage(s.b)
+}
+
+// withCheckpoint plays a script once a task with streams has been lost in each way.
+func withCheckpoint(t *testing.T, outlive bool, script func(s stage, l, peer *life, keeper *hostNode, backup []byte)) {
+	for name, death := range deathsInAMove {
+		t.Run(name, func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				if outlive {
+					s.letTasksOutliveAgents()
+				}
+				backup := s.backup()
+				l, peer := s.start(s.a), s.start(s.c)
+				s.chatter(s.connect(peer, l), 50*ms)
+				s.chatter(s.connect(l, peer), 50*ms)
+				move := s.move(l.id, s.b, forever)
+				s.untilSent(step(wire.StepRestored))
+				keeper := death(s)
+				s.ends(move, state.Lost)
+				s.expect(s.keeperOf(l) == keeper.name, "the checkpoint is listed on %q", s.keeperOf(l))
+				s.run(outage)
+				s.expect(l.host() == nil && len(keeper.copies) == 1, "%v has %v", keeper, keeper.copies)
+				script(s, l, peer, keeper, backup)
+			})
+		})
+	}
+}
+
+func (s stage) revives(l, peer *life) *life {
+	s.commits(s.restartFromCheckpoint(l.id))
+	next := s.running(l.id)
+	s.expect(next.epoch > l.epoch && next.latest > l.latest, "%v is at step %d, and %v was at %d", next, next.latest, l, l.latest)
+	s.expect(s.keeperOf(l) == "", "the checkpoint is still listed")
+	s.connect(peer, next)
+	s.connect(next, peer)
+	return next
+}
+
+func TestALostTaskResumesFromItsCheckpoint(t *testing.T) {
+	withCheckpoint(t, false, func(s stage, l, peer *life, _ *hostNode, _ []byte) {
+		s.moves(s.revives(l, peer), s.d)
+		s.ends(s.restartFromCheckpoint(l.id), state.Refused)
+	})
+}
+
+func TestAPlainRestartDiscardsTheCheckpoint(t *testing.T) {
+	withCheckpoint(t, false, func(s stage, l, _ *life, keeper *hostNode, _ []byte) {
+		s.commits(s.restartTask(l.id, s.d, forever))
+		s.demand(time.Second, "the discard", func() bool { return len(keeper.copies) == 0 && s.keeperOf(l) == "" })
+	})
+}
+
+func TestAHostWithACheckpointIsNotSafeToSwitchOff(t *testing.T) {
+	for name, settle := range map[string]func(stage, *life) *call{
+		"resumed": func(s stage, l *life) *call { return s.restartFromCheckpoint(l.id) },
+		"deleted": func(s stage, l *life) *call {
+			return s.ask(s.scheduler, &state.Delete{Tasks: []state.Ref{{ID: l.id}}}, forever)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCheckpoint(t, false, func(s stage, l, _ *life, keeper *hostNode, _ []byte) {
+				safe := func() bool { return s.leader().core.Machine.HostNamed(keeper.name).Safe }
+				s.drain([]*hostNode{keeper}, 0, func(state.Event, *hostNode) {})
+				s.run(10 * time.Second)
+				s.expect(!safe(), "%v is called safe", keeper)
+				s.ends(s.ask(s.scheduler, &state.SwitchOff{Host: keeper.name, IfEmpty: true}, forever), state.Refused)
+				s.commits(settle(s, l))
+				s.demand(20*time.Second, "the drain's end", safe)
+				s.expect(len(keeper.copies) == 0, "%v still has %v", keeper, keeper.copies)
+			})
+		})
+	}
+}
+
+func TestACheckpointOutlastsARestore(t *testing.T) {
+	for _, age := range []string{"older than the task", "fresh"} {
+		t.Run(age, func(t *testing.T) {
+			withCheckpoint(t, false, func(s stage, l, peer *life, keeper *hostNode, backup []byte) {
+				if age == "fresh" {
+					backup = s.backup()
+				}
+				s.restoreStore(backup)
+				s.demand(time.Minute, "the checkpoint to be listed", func() bool { return s.keeperOf(l) == keeper.name })
+				s.run(outage)
+				s.commits(s.reopen(true, forever))
+				s.revives(l, peer)
+			})
+		})
+	}
+}
+
+func TestARestoreInMidMoveKeepsTheCheckpoint(t *testing.T) {
+	for _, side := range []string{"source", "target"} {
+		t.Run(side+" dies", func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				l, peer, dead, keeper := s.start(s.a), s.start(s.c), s.a, s.b
+				if side == "target" {
+					dead, keeper = s.b, s.a
+				}
+				backup := s.backup()
+				s.move(l.id, s.b, 0)
+				s.untilSent(step(wire.StepRestored))
+				dead.crash()
+				s.run(100 * ms)
+				s.restoreStore(backup)
+				s.run(20 * time.Second)
+				s.commits(s.switchOff(dead, forever))
+				s.demand(time.Minute, "the checkpoint to be listed", func() bool { return s.keeperOf(l) == keeper.name })
+				s.commits(s.reopen(false, forever))
+				s.revives(l, peer)
+			})
+		})
+	}
+}
+
+func TestACheckpointOutlivesItsAgentIfATaskWould(t *testing.T) {
+	t.Run("kept", func(t *testing.T) {
+		withCheckpoint(t, true, func(s stage, l, peer *life, keeper *hostNode, _ []byte) {
+			keeper.restartAgent()
+			s.run(outage)
+			s.expect(s.stats.Recoveries == 1, "the agent did not restart")
+			s.revives(l, peer)
+		})
+	})
+	t.Run("ended", func(t *testing.T) {
+		withCheckpoint(t, true, func(s stage, l, _ *life, keeper *hostNode, _ []byte) {
+			delete(keeper.keeper.guests, l.id)
+			keeper.copies[0].vanish()
+			keeper.restartAgent()
+			s.demand(outage, "the store to hear", func() bool { return s.keeperOf(l) == "" })
+			s.ends(s.restartFromCheckpoint(l.id), state.Refused)
+		})
+	})
+}
+
+func TestATargetKeepsItsCopyWhenTheSourcesEnds(t *testing.T) {
+	direct(t, small, func(s stage) {
+		s.letTasksOutliveAgents()
+		l, peer := s.start(s.a), s.start(s.c)
+		restored := s.withhold(step(wire.StepRestored))
+		move := s.move(l.id, s.b, forever)
+		s.demand(time.Second, "the restore", func() bool { return len(s.b.copies) == 1 && s.b.copies[0].whole })
+		delete(s.a.keeper.guests, l.id)
+		s.a.copies[0].vanish()
+		s.a.restartAgent()
+		s.ends(move, state.Lost)
+		restored.stop()
+		s.revives(l, peer)
+	})
+}

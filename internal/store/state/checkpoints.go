@@ -1,0 +1,108 @@
+package state
+
+import (
+	"slices"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/table"
+	"perch.example/perch/internal/wire"
+)
+
+// A checkpoint is the whole state of a task that was lost in mid-move, frozen on the host that is left. It never runs
+// unless a restart asks for it, since the other host may have run on. A task has one at most. A host's list never
+// changes in place, so snapshots share it.
+type checkpoint struct {
+	task  addr.ID
+	epoch uint32
+	move  addr.Revision
+}
+
+func codeCheckpoint(c *codec, k *checkpoint) {
+	number(c, &k.task)
+	number(c, &k.epoch)
+	number(c, &k.move)
+}
+
+// Checkpoints returns how many lost tasks have their only state on the host.
+func (h *Host) Checkpoints() int { return len(h.checkpoints) }
+
+// CheckpointHost returns the host that keeps a task's checkpoint, or nil.
+func (m *Machine) CheckpointHost(id addr.ID) *Host { return m.keepers[id] }
+
+func (m *Machine) checkpointOf(id addr.ID) (*Host, checkpoint) {
+	h := m.keepers[id]
+	if h == nil {
+		return nil, checkpoint{}
+	}
+	return h, h.checkpoints[slices.IndexFunc(h.checkpoints, func(k checkpoint) bool { return k.task == id })]
+}
+
+func (m *Machine) keepCheckpoint(h *Host, k checkpoint) {
+	m.edit(h, func() { h.checkpoints = append(slices.Clip(h.checkpoints), k) })
+	m.order(h, order{op: wire.OpKeep, task: addr.Mapping{ID: k.task, Locator: h.Locator, Version: k.move, Epoch: k.epoch}})
+}
+
+// forgetCheckpoint returns the host that kept it, or nil.
+func (m *Machine) forgetCheckpoint(id addr.ID) *Host {
+	h, k := m.checkpointOf(id)
+	if h != nil {
+		m.edit(h, func() { h.checkpoints = without(slices.Clone(h.checkpoints), k) })
+	}
+	return h
+}
+
+// discardCheckpoint follows the change that makes a task's checkpoint needless, if it has one.
+func (m *Machine) discardCheckpoint(t addr.Mapping) {
+	h := m.forgetCheckpoint(t.ID)
+	if h == nil {
+		return
+	}
+	if _, status := m.feed.Table().Get(t.ID); status == table.Deleted {
+		m.order(h, order{op: wire.OpStop, task: t})
+	} else {
+		m.order(h, order{op: wire.OpDrop, task: t})
+	}
+	m.noteEmpty(h)
+}
+
+// findCheckpoint records one that a rejoining host has, unless the store knows of a later state of the task.
+func (m *Machine) findCheckpoint(h *Host, c census.Copy) bool {
+	if !c.Checkpoint {
+		return false
+	}
+	m.adopt(c.ID)
+	t, status := m.feed.Table().Get(c.ID)
+	holder := m.byLocator[t.Locator]
+	runs := holder != nil && (holder.Uncounted == 0 || holder.account.runs(c.ID) || t.Epoch > c.Epoch)
+	if _, other := m.checkpointOf(c.ID); status != table.Present || runs || t.Epoch > c.Epoch+1 || other.move > c.Move {
+		return false
+	}
+	if m.Kind(c.ID) != c.Kind {
+		m.changeKinds(kindRun{c.ID, c.Kind})
+	}
+	m.discardCheckpoint(t)
+	m.keepCheckpoint(h, checkpoint{c.ID, c.Epoch, c.Move})
+	return true
+}
+
+// placeAtCheckpoint is place for a restart from a checkpoint. A cordon is no obstacle: the state is there already, and
+// can leave only once it runs.
+func (op *Restart) placeAtCheckpoint(m *Machine) (*Host, Outcome) {
+	switch h := m.keepers[op.Task.ID]; {
+	case m.Closed():
+		return nil, storeClosed
+	case h == nil:
+		return nil, Refusal(WrongState, "no host keeps a checkpoint of task %v", op.Task.ID)
+	case op.Host != "" && op.Host != h.Name:
+		return nil, Refusal(NoTarget, "the checkpoint of task %v is on host %q; restart it there, and then move it", op.Task.ID, h.Name)
+	case h.Unreachable:
+		return nil, Refusal(NoTarget, "the checkpoint of task %v is on host %q, which is unreachable", op.Task.ID, h.Name)
+	default:
+		return h, Outcome{}
+	}
+}
+
+func keepsCheckpoints(h *Host) Outcome {
+	return Refusal(WrongState, "host %q keeps the only checkpoint of lost task %v; restart or delete that first", h.Name, h.checkpoints[0].task)
+}
