@@ -86,3 +86,9 @@ func (g countingGuest) Deliver(now time.Time, from addr.ID, fromEpoch uint32, pa
 func (g countingGuest) Refused(now time.Time, peer addr.ID, payload []byte) {
 	g.Guest.(path.Refusable).Refused(now, peer, payload)
 }
+
+// Whole implements agent.Revivable.
+func (g countingGuest) Whole() bool { return g.Guest.(agent.Revivable).Whole() }
+
+// Revive implements agent.Revivable.
+func (g countingGuest) Revive(now time.Time) { g.Guest.(agent.Revivable).Revive(now) }
