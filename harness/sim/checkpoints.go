@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
@@ -47,7 +48,7 @@ func (w *world) checkLastCheckpoint(t *task, reason error) {
 // revive begins the life of a copy that is resumed under a later epoch.
 func (t *task) revive() {
 	w := t.w
-	if !t.whole || !w.revivals[t.id] {
+	if !t.whole || w.revivals[t.id] == 0 {
 		w.fail(OneCopy, "%v revives %v, unasked or from no checkpoint", t.host, t.life)
 	}
 	t.life = w.lifeOf(t.id, t.env.Epoch())
@@ -55,6 +56,11 @@ func (t *task) revive() {
 	for s := range t.env.Streams() {
 		t.oldStreams[s] = true
 	}
+}
+
+// resumesCheckpoint reports whether a change restarts a task where its state already is, or was until a crash.
+func (w *world) resumesCheckpoint(c feed.Change) bool {
+	return c.Kind == feed.TaskRestarted && w.revivals[c.ID] == c.Locator
 }
 
 // closedOld follows the end of a stream that a revived copy had in its checkpoint.
@@ -74,7 +80,17 @@ func (t *task) checkOldStreams() {
 	t.oldStreams = nil
 }
 
+// checkpointHost returns the one that the leader lists, or nil.
+func (w *world) checkpointHost(id addr.ID) *state.Host {
+	if s := w.leader(); s != nil {
+		return s.core.Machine.CheckpointHost(id)
+	}
+	return nil
+}
+
 func (w *world) restartFromCheckpoint(id addr.ID) *call {
-	w.revivals[id] = true
+	if h := w.checkpointHost(id); h != nil {
+		w.revivals[id] = h.Locator
+	}
 	return w.ask(w.scheduler, &state.Restart{Task: state.Ref{ID: id}, FromCheckpoint: true}, forever)
 }

@@ -15,8 +15,8 @@ var deathsInAMove = map[string]func(stage) *hostNode{
 }
 
 func (s stage) keeperOf(l *life) string {
-	if leader := s.leader(); leader != nil && leader.core.Machine.CheckpointHost(l.id) != nil {
-		return leader.core.Machine.CheckpointHost(l.id).Name
+	if h := s.checkpointHost(l.id); h != nil {
+		return h.Name
 	}
 	return ""
 }
@@ -108,7 +108,12 @@ func TestACheckpointOutlastsARestore(t *testing.T) {
 				s.restoreStore(backup)
 				s.demand(time.Minute, "the checkpoint to be listed", func() bool { return s.keeperOf(l) == keeper.name })
 				s.run(outage)
-				s.commits(s.reopen(true, forever))
+				for _, h := range s.hosts {
+					if !h.up {
+						s.commits(s.switchOff(h, forever))
+					}
+				}
+				s.commits(s.reopen(false, forever))
 				s.revives(l, peer)
 			})
 		})
@@ -124,7 +129,7 @@ func TestARestoreInMidMoveKeepsTheCheckpoint(t *testing.T) {
 					dead, keeper = s.b, s.a
 				}
 				backup := s.backup()
-				s.move(l.id, s.b, 0)
+				s.move(l.id, s.b, forever)
 				s.untilSent(step(wire.StepRestored))
 				dead.crash()
 				s.run(100 * ms)

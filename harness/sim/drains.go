@@ -153,7 +153,7 @@ func cordoned(past []feed.Change, at addr.Locator) bool {
 // checkPlacement is what makes a cordon mean that a host can be given no task.
 func (w *world) checkPlacement(c feed.Change) {
 	placed := c.Kind == feed.TaskCreated || c.Kind == feed.TaskRestarted || c.Kind == feed.MoveBegun
-	if placed && cordoned(w.changes, c.Locator) {
+	if placed && cordoned(w.changes, c.Locator) && !w.resumesCheckpoint(c) {
 		w.fail(TrulySafe, "%s, which is cordoned", w.changeText(c))
 	}
 }

@@ -123,7 +123,7 @@ func (w *world) randomDelete() {
 
 func (w *world) randomRestart() {
 	id := pick(w, append(w.lostTasks(), w.anyTask())...)
-	if s := w.leader(); s != nil && s.core.Machine.CheckpointHost(id) != nil && w.chance(0.7) {
+	if w.checkpointHost(id) != nil && w.chance(0.7) {
 		w.restartFromCheckpoint(id)
 		return
 	}

@@ -34,8 +34,11 @@
 // only once the task runs again, so a failed resume at either end makes the move lost, and not aborted.
 //
 // A source that has released never thaws. If the target does not confirm within 30 ms, the source tells the store,
-// which orders the target to run the task. A restored copy is thrown away only if its source is gone and nobody
-// heard of a release, because the source may then have thawed the task and run on.
+// which orders the target to run the task. A restored copy does not run if its source is gone and nobody heard of a
+// release, because the source may then have thawed the task and run on.
+//
+// Neither host destroys the last whole copy. The source's stays frozen until the task runs on the target, and the
+// target's if the source is gone. Such a checkpoint runs only on the store's order, under a later epoch.
 //
 // # How many tasks freeze at once
 //

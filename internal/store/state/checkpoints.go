@@ -52,6 +52,18 @@ func (m *Machine) forgetCheckpoint(id addr.ID) *Host {
 	return h
 }
 
+// revive follows the change that maps a task to the host of its checkpoint.
+func (m *Machine) revive(t addr.Mapping) {
+	h := m.forgetCheckpoint(t.ID)
+	m.order(h, order{op: wire.OpRevive, task: t})
+	if m.effects == nil {
+		return
+	}
+	for _, d := range h.drains {
+		m.effects.Replans = append(m.effects.Replans, Replan{Drain: d, Tasks: []addr.ID{t.ID}})
+	}
+}
+
 // discardCheckpoint follows the change that makes a task's checkpoint needless, if it has one.
 func (m *Machine) discardCheckpoint(t addr.Mapping) {
 	h := m.forgetCheckpoint(t.ID)

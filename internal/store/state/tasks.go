@@ -312,8 +312,7 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 		m.own(h, t, wire.ListenerOwner)
 	}
 	if op.FromCheckpoint {
-		m.forgetCheckpoint(t.ID)
-		m.order(h, order{op: wire.OpRevive, task: t})
+		m.revive(t)
 	} else {
 		m.discardCheckpoint(t)
 		m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})

@@ -82,6 +82,7 @@ type Task interface {
 	// ErrDeleted, ErrFenced, ErrClosed or ErrAbandoned, or the task's own failure.
 	// It is ErrStopped if the host has heard only from other hosts that the task was
 	// deleted or lost, and cannot ask which.
+	// ErrMoved comes once the task has resumed on its target.
 	Stop(reason error)
 }
 
