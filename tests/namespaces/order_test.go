@@ -61,7 +61,7 @@ func TestKernelGetsNoPacketOnceTheCheckpointHasBegun(t *testing.T) {
 	// Packets wait for the first move's resume, and the second move follows at once.
 	resume := r.hold("resume", "")
 	there := s.beginMove(first.id, 1)
-	r.expect(s, "checkpoint:0:first", "restore:1:second", "resume:1:second", "discard:0:first")
+	r.expect(s, "checkpoint:0:first", "restore:1:second", "resume:1:second")
 	send := func() {
 		for range 20 {
 			must(from.WriteToUDPAddrPort([]byte{1}, first.at(9)))
@@ -72,6 +72,7 @@ func TestKernelGetsNoPacketOnceTheCheckpointHasBegun(t *testing.T) {
 	checkpoint := r.hold("checkpoint", "")
 	resume()
 	s.check(<-there)
+	r.expect(s, "discard:0:first")
 	back := s.beginMove(first.id, 0)
 	r.expect(s, "checkpoint:1:second")
 	delivered := func() string { return regexp.MustCompile(`Ip6InReceives\s+\d+`).FindString(second.proc("snmp6")) }

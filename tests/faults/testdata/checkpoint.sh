@@ -22,7 +22,7 @@ lose() {
 	wait "${PID[move]}"
 	[ "$(field "$1" state)" = lost ] || die "the task is not lost: $(cat move.log)"
 }
-has_images() { on b find /run /dev/shm -name sockets.json | grep -q .; }
+has_images() { compgen -G '/proc/[0-9]*/root/run/b/perch/criu/scratch/images/*/images/sockets.json'; }
 count_sent() { rule b output "ip daddr $(ip_of a) udp dport 7420 counter"; }
 has_sent() { is "$(on b nft list table ip field | grep -oP 'packets \K\d+') >= $1"; }
 saved() { on b sh -c 'cksum $(find /run/b/perch -name state)'; }
