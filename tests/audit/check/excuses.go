@@ -28,6 +28,11 @@ func (h *history) findStays() (stays []stay) {
 			open[e.Node] = map[life]int{}
 		}
 		i, here := open[e.Node][l]
+		for node, lives := range open { // a source may die before it has ended the copy that it released
+			if j, has := lives[l]; has && e.Kind == record.Resumed && node != e.Node && stays[j].ran {
+				stays[j].released = true
+			}
+		}
 		switch {
 		case e.Kind == record.Up:
 			// Up is written just after the agent starts, so a task may already be running.

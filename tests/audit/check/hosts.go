@@ -88,6 +88,12 @@ func (h *history) holder(l life) string {
 	}) {
 		return ""
 	}
+	// A source keeps its copy after the release, and shows that it gave none by thawing the task, which is a step.
+	if slices.ContainsFunc(h.of[record.Restored], func(e record.Event) bool {
+		return life{e.Task, e.Epoch} == l && e.Node != last.Node && e.At >= last.At
+	}) {
+		return ""
+	}
 	return last.Node
 }
 

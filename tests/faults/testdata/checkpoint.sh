@@ -1,9 +1,9 @@
 # Sourced after apart.sh by the scripts in which a host dies just as a move's target has restored the task.
 
-# On a machine that has /run/hold, CRIU restores only once that file has gone.
+# On a machine that has /run/hold, CRIU restores only once that file has gone. Podman only asks for its version.
 mkdir bin; cat >bin/criu <<END
 #!/bin/sh
-case " \$* " in *" restore "* | *" swrk "*) while [ -e /run/hold ]; do sleep 0.05; done ;; esac
+case " \$* " in *" restore "* | *" swrk "*) while [ -e /run/hold ] && ! grep -qx podman /proc/\$PPID/comm; do sleep 0.05; done ;; esac
 exec $(command -v criu) "\$@"
 END
 chmod +x bin/criu; PATH=$T/bin:$PATH
