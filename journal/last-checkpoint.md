@@ -34,7 +34,10 @@ the target ran, so the task is lost with a checkpoint.
 
 ## What the tests found
 
-The simulation fails when a host ends a whole copy that has the task's latest state, unless the scheduler asked. Its scheduler resumes most checkpoints. MUTATIONS
+The simulation fails when a host ends a whole copy that has the task's latest state, unless the scheduler asked. Its scheduler resumes most checkpoints.
+The assertion fires with the source's rule removed, with the target's, and with the one for accounts. At first it missed the source's, since a copy that ended just before the release was sent never counted as whole.
+
+The audit and the checker took a source's `ErrMoved` as the sign of a release. That now comes later or never, so they go by a freeze that no thaw followed.
 
 The assertion first fired on the simulation's own wrapper of guests, which hid the new methods and so switched the rule off.
 

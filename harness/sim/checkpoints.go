@@ -6,6 +6,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/task/guest"
 	"perch.example/perch/internal/task/stream"
 	"perch.example/perch/internal/wire"
 )
@@ -36,7 +37,8 @@ func (t *task) release() {
 // checkLastCheckpoint follows the end of a copy that does not run. While it has the task's latest state, only the
 // scheduler may end it.
 func (w *world) checkLastCheckpoint(t *task, reason error) {
-	latest := t.whole && t.steps == t.latest && t.owner == nil
+	atRelease := t.owner == t && errors.Is(reason, guest.ErrMoved)
+	latest := atRelease || (t.whole && t.steps == t.latest && t.owner == nil)
 	asked := w.everDeleted(t.id) || w.restarted[t.id] > t.epoch
 	// A restored store takes a released task's target at its word, before that has run it.
 	passedOn := w.leaps != nil && t.source == t.host && t.passedOn

@@ -632,7 +632,7 @@ class Judge:
             if not lives.get(key): continue
             there, last = {mv["from"], mv["to"]} - set(mv["gone"]), lives[key][-1]
             there -= {s.name.get(next((e for e in s.log[mv["end"]:] if e[1] != "task_lost"), (0, "", 0, ""))[3])}
-            released = any(why == "moved" and t >= last[2] for t, why, *_ in s.homes[key])
+            released = last[3] is not None  # it was frozen and never thawed; its copy may be kept as a checkpoint
             if last[4].split(".")[0] in there and s.ended.get(last[4], INF) > s.time_of(mv["end"]):
                 check("M2 M6 M7", released, "a move was lost while a live host still had the task", m, mv, last)
         for key, stops in s.homes.items():
