@@ -106,6 +106,7 @@ func (g countingGuest) Freeze(ctx context.Context, now time.Time, state agent.St
 		}
 		w.cold[copyOn{id, g.host}] = cold
 	}
+	g.port.CutOff(now)
 	g.Guest.Freeze(ctx, now, state, done)
 }
 

@@ -39,6 +39,7 @@ type runOptions struct {
 	privileged bool
 	stdin      bool
 	epoch      uint32
+	stopping   supervisor.Stopping
 	task       client.TaskRef // an existing one
 }
 
@@ -69,6 +70,7 @@ func (a *app) runCommand() *cobra.Command {
 	flags.BoolVar(&o.stdin, "stdin", false, "pass a terminal or socket on to a program that CRIU can move, which reads ahead of it")
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
 	nameFlag(cmd, &o.name)
+	stoppingFlags(cmd, &o.stopping)
 	cmd.MarkFlagsMutuallyExclusive("user", "privileged")
 	cmd.MarkFlagsMutuallyExclusive("host", "address")
 	cmd.MarkFlagsMutuallyExclusive("name", "address")
@@ -172,7 +174,7 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 	var program *supervisor.Process
 	task := mover.Task{ID: attachment.ID, Token: attachment.CopyToken(), Dir: machine.Dir()}
 	err = namespace.Do(func() (err error) {
-		program, err = supervisor.Start(task, confinement, args, o.stdin, a.stdin, a.stdout, a.stderr)
+		program, err = supervisor.Start(task, confinement, o.stopping, args, o.stdin, a.stdin, a.stdout, a.stderr)
 		return err
 	})
 	if err != nil {

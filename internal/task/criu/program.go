@@ -74,14 +74,30 @@ func (*Program) sharesNamespaces() {}
 func (p *Program) Root() int { return int(p.root.Load()) }
 
 // Start runs a command as the program, in a session of its own. The caller has locked its thread.
-func (p *Program) Start(cmd *exec.Cmd) error {
+func (p *Program) Start(cmd *exec.Cmd) error { return p.start(cmd, false) }
+
+// StartHeld is Start, but leaves the program stopped before its first instruction, until Resume.
+func (p *Program) StartHeld(cmd *exec.Cmd) error {
+	if err := p.start(cmd, true); err != nil {
+		return err
+	}
+	p.held, p.stopped = true, nil
+	// A traced process stops at its exec. The signal then keeps it stopped once it is let go.
+	err := unix.Waitid(unix.P_PID, p.Root(), nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil)
+	if err := cmp.Or(err, unix.Kill(p.Root(), unix.SIGSTOP)); err != nil {
+		return fmt.Errorf("hold the new process: %w", err)
+	}
+	return os.NewSyscallError("ptrace", unix.PtraceDetach(p.Root()))
+}
+
+func (p *Program) start(cmd *exec.Cmd, traced bool) error {
 	files, err := p.openPipes()
 	if err != nil {
 		return err
 	}
 	defer closeAll(files)
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = files[0], files[1], files[2]
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Ptrace: traced}
 	if p.keyring, err = joinKeyring(); err != nil {
 		return err
 	}

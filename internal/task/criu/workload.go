@@ -69,6 +69,12 @@ type Stopper interface {
 	Stop(ctx context.Context, t mover.Task) error
 }
 
+// A Loader is a Stopper that can prove, before the source lets the task go, that it will start at the target.
+type Loader interface {
+	// Load follows the carriers. Nothing may run until Resume.
+	Load(ctx context.Context, t mover.Task) error
+}
+
 // Dumped is what only a dump tells of a tree.
 type Dumped struct {
 	// Input is CRIU's name for a pipe that a restore replaces with an empty one, if there is one.

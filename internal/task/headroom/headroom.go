@@ -35,6 +35,11 @@ func Memory() (uint64, error) {
 	return memoryIn(procfs.DefaultMountPoint, group)
 }
 
+// MemoryIn is Memory for processes that are held by the given cgroups of version 2.
+func MemoryIn(dirs ...string) (uint64, error) {
+	return memoryIn(procfs.DefaultMountPoint, cgroup{dirs, version2})
+}
+
 func memoryIn(proc string, group cgroup) (uint64, error) {
 	machine, err := procfs.NewFS(proc)
 	if err != nil {

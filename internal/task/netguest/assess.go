@@ -113,19 +113,19 @@ func (r *Runtime) Free(_ time.Time, done func(time.Time, wire.Resources, error))
 	})
 }
 
-func (r *Runtime) free() (wire.Resources, error) {
-	memory, err := headroom.Memory()
+func (r *Runtime) free() (_ wire.Resources, err error) {
+	free := mover.Room{Disk: wire.MaxResource}
+	if m, ok := r.cfg.Mover.(Meter); ok {
+		free, err = m.Free()
+	} else {
+		free.Memory, err = headroom.Memory()
+	}
 	if err != nil {
 		return wire.Resources{}, err
 	}
-	free := wire.Resources{Memory: memory, Disk: wire.MaxResource}
-	if m, ok := r.cfg.Mover.(DiskUser); ok {
-		if free.Disk, err = headroom.Disk(m.DataDir()); err != nil {
-			return wire.Resources{}, err
-		}
-	}
-	return free, nil
+	return wire.Resources(free), nil
 }
 
-// A DiskUser is a mover that writes arriving tasks' files on the file system of a directory.
-type DiskUser interface{ DataDir() string }
+// A Meter is a mover that knows where its tasks go. With any other, they are taken to share the agent's memory, and
+// their disk is not counted.
+type Meter interface{ Free() (mover.Room, error) }

@@ -115,8 +115,12 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 	r, d := g.runtime, g.device
 	g.running = false
 	g.port.Timers().Stop(&g.reconnect)
-	if d != nil {
+	cold := g.cold && g.way == carried && d != nil
+	if d != nil && !cold {
 		d.pause()
+	}
+	if !cold {
+		g.port.CutOff(now)
 	}
 	if g.way != lent && (d != nil) != (g.way == carried) {
 		done(now, errors.New("the task's namespace has come or gone since the move began"))
@@ -125,14 +129,14 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 		g.passStalled(ctx, now, state, done)
 		return
 	}
+	if cold {
+		g.stopCold(ctx, state, done)
+		return
+	}
 	g.tap.Freeze()
 	ctx, g.frozenAt = g.begin(ctx), now
 	var packed atomic.Pointer[tcpstate.State]
-	cold := g.cold
 	pack := sync.OnceValues(func() (*tcpstate.State, error) {
-		if cold {
-			return new(tcpstate.State), nil
-		}
 		l, err := g.tap.Gather(r.closingLog(g.port.ID()))
 		if packed.Store(l); err != nil && d.exists() {
 			return nil, fmt.Errorf("gather the connections: %w", err)
@@ -149,6 +153,33 @@ func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWrit
 		}
 	}, func(now time.Time) { done(now, err) })
 }
+
+// stopCold lets packets pass until the processes have ended, since they may need the network to save their work.
+func (g *guest) stopCold(ctx context.Context, state agent.StateWriter, done agent.Done) {
+	r, d := g.runtime, g.device
+	pack := func() (*tcpstate.State, error) { return new(tcpstate.State), nil }
+	ctx, g.pack = g.begin(ctx), pack
+	w := state.Writer(ctx, r.cfg.Enter)
+	var err error
+	r.later(g.port.ID(), func() {
+		if err = g.checkpoint(ctx, w, pack); err == nil {
+			brief, cancel := context.WithTimeout(ctx, lastWords)
+			defer cancel()
+			_ = d.Linger(brief) // a peer that is slower sees a reset
+		}
+	}, func(now time.Time) {
+		if !g.stopped {
+			g.port.CutOff(now)
+			d.pause()
+			g.tap.Freeze()
+			g.frozenAt = now
+		}
+		done(now, err)
+	})
+}
+
+// lastWords is how long a stopped task's closed connections may go on sending.
+const lastWords = 2 * time.Second
 
 // passStalled is the checkpoint of a task that stays on its machine.
 func (g *guest) passStalled(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {

@@ -68,9 +68,6 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, ledgersLink(dir)))
 }
 
-// DataDir implements netguest.DiskUser.
-func (m *Mover) DataDir() string { return m.dataDir }
-
 // recoverFiles ends an arrival whose supervisor has died.
 func (m *Mover) recoverFiles(t mover.Task) {
 	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived

@@ -32,13 +32,19 @@ func startOrdinary(cmd *exec.Cmd) error {
 	return start(cmd)
 }
 
-// outsideUnit returns a cgroup for restored tasks if the agent is a unit of systemd, whose weight they would share.
-func outsideUnit() (*os.File, error) {
+// hasTaskCgroup reports whether the agent is a unit of systemd, whose weight restored tasks should not share.
+func hasTaskCgroup() (bool, error) {
 	if os.Getenv("INVOCATION_ID") == "" {
-		return nil, nil
+		return false, nil
 	}
 	var fs unix.Statfs_t
-	if err := unix.Statfs(cgroupRoot, &fs); err != nil || fs.Type != unix.CGROUP2_SUPER_MAGIC {
+	err := unix.Statfs(cgroupRoot, &fs)
+	return fs.Type == unix.CGROUP2_SUPER_MAGIC, err
+}
+
+// outsideUnit returns the cgroup for restored tasks, if they have one.
+func outsideUnit() (*os.File, error) {
+	if apart, err := hasTaskCgroup(); err != nil || !apart {
 		return nil, err
 	}
 	if err := os.MkdirAll(taskCgroup, 0o755); err != nil {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime"
@@ -176,12 +175,12 @@ func (s *supervisor) begin() error {
 		s.workload = s.pipeline(scratch, criu.NewContainer(containerNote(s.Task), s.Task.Container, &s.relay))
 		return errors.Join(criu.HideSettings(), adoptOrphans())
 	}
-	program := criu.NewProgram(&s.relay)
+	program := &program{Program: criu.NewProgram(&s.relay), supervisor: s}
 	s.workload = s.pipeline(scratch, program)
 	if len(s.Args) == 0 {
 		return nil
 	}
-	return s.start(func() error { return program.Start(exec.Command(s.Args[0], s.Args[1:]...)) })
+	return program.first()
 }
 
 // mount returns a directory in memory that no other process sees and that ends with this one.
