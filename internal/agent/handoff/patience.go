@@ -79,7 +79,7 @@ func (k *Keeper) checkProgress(now time.Time, mv *move) {
 		k.watchProgress(now, mv)
 	case now.Sub(s.since) < limit:
 		k.timers.Set(&s.timer, now.Add(progressEvery))
-	case mv.phase == assessing:
+	case mv.phase == assessing && t.state == running:
 		k.keep(now, mv, wire.CauseCheckpointFailed, "the task's check made "+detail)
 	case t.state == prepared || t.state == frozen || mv.streaming() && mv.out.stream.Waiting():
 		k.keep(now, mv, wire.CauseTargetSlow, detail)

@@ -102,10 +102,7 @@ func (k *Keeper) admitWanting(now time.Time, free wire.Resources, failure error)
 		switch {
 		case mv.phase != reserving && mv.phase != admitting:
 		case free.Holds(mv.need):
-			if free = free.Minus(mv.need); !slices.Contains(r.holders, mv.task) {
-				r.holders = append(r.holders, mv.task)
-			}
-			mv.task.reserved = mv.task.reserved.Plus(mv.need)
+			free, mv.task.reserved, r.holders = free.Minus(mv.need), mv.need, append(r.holders, mv.task)
 			k.reserved(now, mv)
 		default:
 			short = append(short, mv)
