@@ -1,6 +1,7 @@
 # Sourced after lib.sh and apart.sh by the scripts on cold moves.
 
-cat >pinned.py <<'END'
+mkdir pinned # a move sends all of a directory in which its program writes
+cat >pinned/pinned.py <<'END'
 # pinned.py NAME [SECONDS_TO_STOP [PEER]]: counts requests on port 7, and saves the count on its machine's disk at SIGUSR1. Its System V
 # semaphore keeps it from moving live, unless LIVE is set. It lacks SO_REUSEADDR, and closes first. NAME.lives is its shared log.
 import ctypes, os, signal, socket, sys, time
@@ -26,10 +27,10 @@ while True:
 END
 # pinned NAME HOST "FLAGS" [ARG...]: starts it.
 pinned() {
-	spawn "$1" "$2" "$PERCH" run --namespace-dir "/run/$2/perch" --name "$1" --stop-signal USR1 $3 -- "${PROBE[0]}" pinned.py "$1" "${@:4}"
+	spawn "$1" "$2" env -C pinned "$PERCH" run --namespace-dir "/run/$2/perch" --name "$1" --stop-signal USR1 $3 -- "${PROBE[0]}" pinned.py "$1" "${@:4}"
 	within 10 lived "$1" started || die "task $1"
 }
-lives() { echo $(cat "$1.lives"); }
+lives() { echo $(cat "pinned/$1.lives"); }
 lived() { [ "$(lives "$1")" = "$2" ]; }
 # count HOST NAME: asks from that host.
 count() { task "$1" "${PROBE[0]}" -c 'import socket, sys; print(socket.create_connection((sys.argv[1], 7), 5).makefile().read())' "$(field "$2" address)"; }
