@@ -796,7 +796,8 @@ class Judge:
         for p in s.R["pod"]: writes[p["pod"]].append({"t0": p["t0"], "t": p.get("added", INF), "id": p["id"]})
         for r in s.R["holder"] + asked:
             all, since = writes[r["name"]], r["t0"] - (0 if r["by"] == "store" else 1.2 * S)
-            first = max(i for i, w in enumerate(all) if w["t"] < since and not (i and s.forgettable(w["t"]) and s.forgettable(w["t"]) < r["t"]))
+            def void(i): return i > 0 and ((s.forgettable(all[i]["t"]) or INF) < r["t"] or not all[i]["id"] and void(i - 1))  # a removal names the last holder
+            first = max(i for i, w in enumerate(all) if w["t"] < since and not void(i))
             may = [w["id"] for w in all[first:] if w["t0"] < r["t"]]
             if r["by"] != "store" and s.around(r["t"] - 3 * S, r["t"]):  # a router that is cut off may give a pod's deleted task
                 may += [p["id"] for p in s.R["pod"] if p["pod"] == r["name"] and p["t0"] < r["t"]]
