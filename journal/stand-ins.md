@@ -39,13 +39,14 @@ The end of a move only marks the note in `/run`, so no sync falls in the freeze.
 A copy is deleted only when the move's outcome is known, or the store has the same epoch running elsewhere. We expected the store to say where a lost task had been, but it keeps no locator for one,
 and hosts may not read history. Such a copy stays, held back, for the operator.
 
-The soak found five bugs that no scripted crash had:
+The soak found six bugs that no scripted crash had:
 
 - An abort lifted the note while `podman checkpoint` was still starting. The wrapper then let a real dump through, whose network lock left a firewall table, and the task never moved again.
 - A failed restore was reported as a loss, so the target kept its copy of a bind mount, and refused it as another's on the next try.
 - A check whose supervisor was killed left a plain file at its socket's path.
 - A stand-in listed no process, so a containerd that restarted took its task for a leak, and killed the container as it arrived.
 - A runc that was killed in a restore left the container's root mounted in its state, where `runc delete` removes files. It now restores with mounts of its own.
+- After an agent was killed in a call, containerd said that the task was both missing and there. We now ask it to delete a task that it cannot find.
 
 A cold move first used `podman stop`. The container then counted as exited while its files were still being copied, and `podman container prune` deleted them.
 Now we signal it ourselves, and the wrapper's `delete` waits for the end of the move.

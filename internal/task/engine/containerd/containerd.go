@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/containerd/containerd/api/services/tasks/v1"
 	"github.com/containerd/containerd/v2/client"
 	"github.com/containerd/containerd/v2/core/containers"
 	"github.com/containerd/containerd/v2/defaults"
@@ -172,6 +173,12 @@ func (Engine) Remove(ctx context.Context, n *transit.Note) error {
 		task, err := c.Task(ctx, nil)
 		if err == nil {
 			_, err = task.Delete(ctx, client.WithProcessKill)
+		}
+		if errdefs.IsNotFound(err) { // a call that was cut short may have left a shim with no task, which keeps the id taken
+			err = connect(n, func(daemon *client.Client) error {
+				_, err := daemon.TaskService().Delete(ctx, &tasks.DeleteTaskRequest{ContainerID: c.ID()})
+				return err
+			})
 		}
 		if ignoreMissing(err) != nil {
 			return err
