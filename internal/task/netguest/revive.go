@@ -43,8 +43,8 @@ func (g *guest) renew() error {
 		return err
 	}
 	g.mend()
-	g.outbox = nil
-	if err := g.tap.Reset(); err != nil {
+	var err error
+	if g.outbox, err = g.tap.Reset(); err != nil {
 		return fmt.Errorf("reset the task's connections: %w", err)
 	}
 	old := *e
