@@ -31,11 +31,12 @@ Of ten guards that were removed in turn, it caught seven within 300 runs. Unit t
 - **`host off` that fences an address** also fenced a later machine there. It fences only the incarnation that the store saw.
 - **Calling unclaimed tasks lost at the reopening**, though a host was silent. One had moved there, and its streams ended. They now stay unknown while any host is awaited.
 - **Giving a free name at once.** The lost history had given it too, and a router that was cut off kept that answer. Names now wait for every router.
+- **A source that forgets its release once it is counted.** If the store was lost again before the target had its verdict, nobody knew that the
+  target's copy was the only one, and it was dropped. Counting the target first would deadlock two hosts that swap tasks. The source now saves those moves, and lists them in every later account.
 - **Refusing undated request ids for good** would shut out curl for ever. They are refused for the 10 minutes in which a repeat is promised to be safe.
 
 ## Limits
 
 - A deletion that the restored backup has beats a restart on a sibling timeline.
 - A task on a host that nobody knew of is called lost at the reopening, so its peers hang up, though that host keeps it.
-- A second restore, after one host of a move has rejoined and before the other has, can lose that task.
 - A store whose whole fleet is down cannot tell whether it was replaced, and answers nobody until `reconcile --take-over`.

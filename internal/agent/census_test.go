@@ -8,6 +8,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -169,5 +170,28 @@ func TestATargetsFinalAccountStaysTrue(t *testing.T) {
 		if said, runs := h.Copies[0].Stage == census.Running, r.word(hostB) == wire.Running; said != releasedFirst || runs != said {
 			t.Errorf("the target said that the task runs: %v, and it does: %v", said, runs)
 		}
+	}
+}
+
+func TestASourceRemembersItsReleaseAfterACensusAndARestart(t *testing.T) {
+	r := newRig(t)
+	j := r.journal(hostA)
+	r.lose = func(_, _ addr.Locator, m wire.Message) bool {
+		h, ok := m.(*wire.Handoff)
+		return ok && h.Step == wire.StepRelease
+	}
+	r.begin()
+	r.run(10 * time.Millisecond)
+	copies := r.countAt(hostA).Copies
+	if len(copies) != 1 || copies[0].Stage != census.Released {
+		t.Fatalf("the source has %+v", copies)
+	}
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5, Token: base, Version: version.V5})
+	r.order(hostA, wire.Order{Op: wire.OpDrop, Task: addr.Mapping{ID: mover.ID, Locator: hostB, Version: rebased, Epoch: 1}})
+	r.order(hostA, wire.Order{Op: wire.OpRebase, Task: addr.Mapping{Version: rebased}})
+	r.restart(hostA, j)
+	h, _, err := census.Parse(r.holdings(hostA, 2*base).Chunk)
+	if err != nil || len(h.Copies) > 0 || len(h.Releases) != 1 || h.Releases[0] != copies[0].Move {
+		t.Errorf("its next account is %+v, %v", h, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -39,12 +40,26 @@ func (k *Keeper) receiveCensus(now time.Time, from addr.Locator, m *wire.Census)
 			}
 		}
 		r.failed = nil // the account says as much
+		k.noteReleases()
 		k.count = k.takeCount(m.Base)
 		k.count.sheet.Final = r.final
 	}
 	if k.count.saved = k.count.saved || k.save(); k.count.saved {
 		k.cfg.Sender.Send(from, k.count.sheet.Page(m.Offset))
 	}
+}
+
+// maxReleases keeps an account's header within its first page.
+const maxReleases = 8192
+
+func (k *Keeper) noteReleases() {
+	all := k.reporter.releases
+	for _, mv := range k.moves {
+		if word, _ := mv.promise(); word == wire.Released && !slices.Contains(all, mv.id) {
+			all = append(all, mv.id)
+		}
+	}
+	k.reporter.releases = all[max(len(all)-maxReleases, 0):]
 }
 
 // awaitsVerdict reports whether the store is deciding by an account that a release would make untrue.
@@ -54,6 +69,9 @@ func (k *Keeper) takeCount(base uint64) *count {
 	h := census.Host{Name: k.cfg.Name, Rack: k.cfg.Rack, Kinds: k.cfg.Kinds, Incarnation: k.cfg.Incarnation}
 	h.Revision = addr.Revision(k.cfg.Incarnation)
 	h.Merge(k.cfg.Path.Highest())
+	if k.Version() >= version.V5 {
+		h.Releases = k.reporter.releases
+	}
 	epochs := make(map[addr.ID]uint32, len(k.tasks))
 	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
 		t := k.tasks[id]

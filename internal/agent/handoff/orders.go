@@ -27,6 +27,8 @@ type reporter struct {
 	leader  addr.Locator // the replica that last sent orders
 	failed  []addr.Mapping
 	stuck   []addr.ID
+	// releases is census.Host.Releases. It outlasts the census, since the store may lose history again before a target has its verdict.
+	releases []addr.Revision
 
 	due     bool // a report goes out at the next Tick
 	wait    time.Duration

@@ -67,7 +67,9 @@ type Host struct {
 	Name, Rack  string
 	Kinds       []string
 	Incarnation uint64
-	Copies      []Copy // in identifier order
+	// Releases are the moves whose tasks it had given up when it made this account, or an earlier one.
+	Releases []addr.Revision
+	Copies   []Copy // in identifier order
 	// Packed is the copies as they were encoded, in place of Copies. That takes a fifth of the memory; see All.
 	Packed []byte
 }

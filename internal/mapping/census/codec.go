@@ -17,6 +17,7 @@ import (
 // The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
 //
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move [peer])...
+//	         | 12 the same, with count move... after incarnation
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count occupant... count (gap epochDelta)... blind count (gap length)...
@@ -37,6 +38,7 @@ const (
 	findingsLayout
 	witnessRouterLayout
 	ruledFindingsLayout
+	releasesHostLayout
 )
 
 // hasPeer is added to the stage of a copy that names one, and isCheckpoint to that of one which is.
@@ -89,13 +91,21 @@ func readLocators(r *packed.Reader) (all []addr.Locator) {
 
 // Append appends the account's encoding to b.
 func (h *Host) Append(b []byte) []byte {
-	b = appendText(appendText(h.append(append(b, hostLayout)), h.Name), h.Rack)
+	layout := byte(hostLayout)
+	if len(h.Releases) > 0 {
+		layout = releasesHostLayout
+	}
+	b = appendText(appendText(h.append(append(b, layout)), h.Name), h.Rack)
 	b = packed.AppendUints(b, uint64(len(h.Kinds)))
 	for _, kind := range h.Kinds {
 		b = appendText(b, kind)
 	}
+	b = packed.AppendUints(b, h.Incarnation)
+	if layout == releasesHostLayout {
+		b = AppendReleases(b, h.Releases)
+	}
 	copies := slices.Collect(h.All())
-	b = packed.AppendUints(b, h.Incarnation, uint64(len(copies)))
+	b = packed.AppendUints(b, uint64(len(copies)))
 	for _, c := range copies {
 		b = appendText(packed.AppendUints(b, uint64(c.ID), uint64(c.Version), uint64(c.Epoch)), c.Kind)
 		if c.Peer == 0 {
@@ -107,17 +117,42 @@ func (h *Host) Append(b []byte) []byte {
 	return b
 }
 
-func readHeader(r *packed.Reader) *Host {
+// AppendReleases appends the encoding of a Host's Releases to b.
+func AppendReleases(b []byte, moves []addr.Revision) []byte {
+	b = packed.AppendUints(b, uint64(len(moves)))
+	for _, move := range moves {
+		b = packed.AppendUints(b, uint64(move))
+	}
+	return b
+}
+
+// ReadReleases undoes AppendReleases.
+func ReadReleases(r *packed.Reader) (moves []addr.Revision) {
+	for range r.Count(1) {
+		moves = append(moves, addr.Revision(r.UpTo(maxRevision)))
+	}
+	return moves
+}
+
+func readHeader(r *packed.Reader, layout byte) *Host {
+	if layout != hostLayout && layout != releasesHostLayout {
+		r.Failf("unknown layout %d", layout)
+	}
 	h := &Host{Highest: readHighest(r), Name: string(r.Blob()), Rack: string(r.Blob())}
 	for range r.Count(1) {
 		h.Kinds = append(h.Kinds, string(r.Blob()))
 	}
 	h.Incarnation = r.UpTo(uint64(h.Revision))
+	if layout == releasesHostLayout {
+		if h.Releases = ReadReleases(r); h.Releases == nil {
+			r.Failf("layout %d has no releases", layout)
+		}
+	}
 	return h
 }
 
-func readHost(r *packed.Reader) *Host {
-	h := readHeader(r)
+func readHost(r *packed.Reader, layout byte) *Host {
+	h := readHeader(r, layout)
 	var c Copy
 	copies, start := r.Count(6), *r
 	for ; copies > 0 && r.Err() == nil; copies-- {
@@ -294,8 +329,8 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 func ParsePacked(b []byte) (h *Host, r *Router, err error) {
 	in := packed.NewReader(b)
 	switch layout := in.Byte(); layout {
-	case hostLayout:
-		h = readHost(in)
+	case hostLayout, releasesHostLayout:
+		h = readHost(in, layout)
 	case routerLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout:
 		r = readRouter(in, layout)
 	default:
@@ -394,7 +429,7 @@ func (f *Findings) readHosts(in *packed.Reader) map[addr.Locator]*Host {
 			in.Failf("a host has no locator of its own")
 			break
 		}
-		hosts[at] = readHost(in)
+		hosts[at] = readHost(in, hostLayout)
 		f.Merge(hosts[at].Highest)
 	}
 	return hosts

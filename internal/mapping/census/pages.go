@@ -11,8 +11,7 @@ import (
 // CutHeader reads the start of a host's account, which is all but its copies.
 func CutHeader(page []byte) (h *Host, rest []byte, err error) {
 	in := packed.NewReader(page)
-	readLayout(in, hostLayout)
-	h = readHeader(in)
+	h = readHeader(in, in.Byte())
 	if in.Uint(); in.Err() != nil {
 		return nil, nil, fmt.Errorf("census: account: %w", in.Err())
 	}

@@ -100,6 +100,7 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 		if h = m.admit(h, header); h == nil {
 			return outdated
 		}
+		m.noteReleases(header.Releases)
 	}
 	if m.takePage(h, a, copies); !h.account.whole() || m.WaitsForPeer(h) {
 		return Outcome{Status: Open}
@@ -235,8 +236,7 @@ func (m *Machine) settleCopy(h *Host, c census.Copy) bool {
 	return true
 }
 
-// WaitsForPeer reports whether only the account of another host can settle one of a host's moves. The source waits too, so
-// that it still knows of its release if the store loses history again.
+// WaitsForPeer reports whether only the account of another host can settle one of a host's moves.
 func (m *Machine) WaitsForPeer(h *Host) bool {
 	unread := func(peer *Host) bool { return peer != nil && peer.Uncounted != 0 && !peer.account.whole() }
 	return h.account.whole() && slices.ContainsFunc(h.account.moving, func(c census.Copy) bool {

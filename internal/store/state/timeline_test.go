@@ -233,3 +233,24 @@ func TestARequestWithNoDateIsNotCarriedOutJustAfterARestore(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+// The source has obeyed the first restore's verdict, which never reached the target.
+func TestASecondRestoreKeepsATaskWhoseSourceHasRejoinedOnce(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0, 1}} {
+		backup := newWorld(t, 2)
+		source, target := backup.account(0), backup.account(1)
+		id := backup.createOn(0, 1)
+		move := backup.feed.Revision() + 1
+		source.Releases = []addr.Revision{move}
+		target.Copies = []census.Copy{{ID: id, Epoch: 1, Kind: kind, Stage: census.Arriving, Move: move, Peer: locator(0)}}
+		w := backup.branch(1)
+		for _, i := range order {
+			w.rejoin(locator(i), []*census.Host{source, target}[i])
+		}
+		w.must(&Reopen{}, Committed)
+		w.expectOn(locator(1), id)
+		if slices.ContainsFunc(w.orders(1), func(o wire.Order) bool { return o.Op == wire.OpDrop }) {
+			t.Errorf("in order %v the target is told %+v", order, w.orders(1))
+		}
+	}
+}
