@@ -40,6 +40,12 @@
 // Neither host destroys the last whole copy. The source's stays frozen until the task runs on the target, and the
 // target's if the source is gone. Such a checkpoint runs only on the store's order, under a later epoch.
 //
+// # Room
+//
+// If the runtime is an Assessor, three steps come before Asking. The source assesses the task, and keeps it if there is
+// an obstacle. It reserves what the checkpoint needs. It then applies to the target, which admits the move, says
+// "later" while other moves may free room, or refuses.
+//
 // # How many tasks freeze at once
 //
 // Tasks that are frozen together and share a CPU, a disk or a link each stay frozen for as long as all of them take.
@@ -53,6 +59,9 @@
 //     further ones ever more slowly.
 //   - Nothing freezes while a state waits for the link. Freezes also start as far apart as states have lately taken
 //     to send.
+//   - A state that may be large also needs a turn at its target, which sees all its sources.
+//   - A move to a target with a slow link is set aside, and delays only others to that target.
+//   - Cold moves take no turns.
 //   - Sources that share an uplink back off. After a state that went at under half its best rate, a source rests for
 //     up to 250 ms.
 //   - A source that is so short of CPU that its tasks' packets queue for over 250 ms freezes up to 64 Go tasks at

@@ -94,7 +94,9 @@
 //   - retries: After 10 ms, doubling to 2 s, and 500 ms more for each failure that may have frozen the task. The
 //     task goes next to a host that has not failed it, and after two such failures to one that already runs tasks.
 //     No host gets more than three tries.
-//   - giving up: After 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
+//   - room and cold moves: The leader asks each source for its tasks' sizes and obstacles, and decides from those and
+//     from hosts' room where each goes, and whether live or cold. See assess.go.
+//   - giving up: At an obstacle, or after 5 failed checkpoints or 8 failures at targets, a task is unmovable. It is left in peace until
 //     the drain is resumed or the task is planned anew.
 //   - a hung host: One that has not answered for 1 s delays only its own tasks. While other hosts of the drain
 //     answer, its moves count towards no parallel. They are cancelled after 10 s, or at once if they hold up a group or
@@ -111,13 +113,14 @@
 //
 // # What a drain waits for
 //
-// "perch drain" prints these as they change, and "perch drains get" shows them. The first four are faults: "perch
+// "perch drain" prints these as they change, and "perch drains get" shows them. The first five are faults: "perch
 // status" then asks for attention, and PerchDrainBlocked fires.
 //
 //   - no_router: Start a router.
 //   - silent_host: Bring the host back, or state that it is off. Its tasks are then reported as lost.
 //   - unmovable: Mend the cause that is given and "perch drains resume", or move or delete the task.
 //   - no_target: Add or uncordon a host, or plan another target. Resuming forgives the hosts that failed the task.
+//   - overdue: The deadline has passed.
 //   - paused, group_held, unplanned: Resume, raise the limit, or plan, move or delete the tasks.
 //   - other_drain: Wait, or change or cancel the earlier drain.
 package driver

@@ -17,6 +17,7 @@ def stop(*_):
     log("stopped"); os._exit(0)
 count = int(open(saved).read()) if os.path.exists(saved) else 0
 if not os.environ.get("LIVE"): ctypes.CDLL(None).semget(0, 1, 0o1600)
+held = b"x" * (int(os.environ.get("MIB", 0)) << 20)
 signal.signal(signal.SIGUSR1, stop)
 s = socket.socket(socket.AF_INET6); s.bind(("::", 7)); s.listen()
 log("started")
