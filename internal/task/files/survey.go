@@ -9,7 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/dustin/go-humanize"
+
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/task/headroom"
 )
 
 // A Survey tells beforehand what moving a task's files would take.
@@ -28,7 +31,11 @@ type claim struct {
 	inode   // of the directory that holds it, which outlasts a rename; with a refusal, its own
 	size    int64
 	refusal Obstacle
+	room    bool // it asks only for size bytes on the path's file system, and has the path's own inode
 }
+
+// minRoomClaim keeps small regions from crowding other claims out of Needs.
+const minRoomClaim = 1 << 20
 
 // Look surveys a running task's files, and changes nothing. Needs gets as many claims as fit in maxNeeds bytes, the
 // weightiest first. A move checks them all before the freeze.
@@ -57,7 +64,7 @@ func Look(ctx context.Context, task Task, maxNeeds int) (survey Survey, err erro
 	survey.Needs = packed.AppendUints(nil, uint64(crc32.ChecksumIEEE([]byte(boot))))
 	for _, c := range claims {
 		more := appendString(appendString(appendString(packed.AppendUints(survey.Needs, c.dev, c.ino, uint64(c.size)), c.path), c.refusal.Reason), c.refusal.Remedy)
-		if len(more) <= maxNeeds {
+		if more = packed.AppendBools(more, c.room); len(more) <= maxNeeds {
 			survey.Needs = more
 		}
 	}
@@ -70,14 +77,14 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	if err != nil || !private && isRemote(p.mounts.of(top)) {
 		return nil, err
 	} else if r.refusal != nil {
-		return []claim{{r.given, top.inode, 0, *r.refusal}}, nil
+		return []claim{{r.given, top.inode, 0, *r.refusal, false}}, nil
 	}
 	names, err := p.list(&channel{region: r})
 	if o, ok := errors.AsType[*Obstacle](err); ok && private {
 		survey.Obstacles = append(survey.Obstacles, o)
 		return nil, nil
 	} else if ok {
-		return []claim{{r.given, top.inode, 0, *o}}, nil
+		return []claim{{r.given, top.inode, 0, *o, false}}, nil
 	}
 	if inMemory(cmp.Or(r.upper, r.path)) {
 		survey.Memory += sizeOf(names)
@@ -94,6 +101,10 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 			claims = append(claims, claim{path: filepath.Join(r.given, n.rel), inode: dirs[dir].inode, size: n.size})
 		}
 	}
+	own := slices.DeleteFunc(names, func(n *name) bool { return !n.mine }) // the target may have the others already
+	if size := sizeOf(own); !private && size >= minRoomClaim {
+		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), room: true})
+	}
 	return claims, err
 }
 
@@ -108,15 +119,20 @@ func CheckTarget(ledger Ledger, needs []byte) (obstacles []*Obstacle, err error)
 	sameKernel := r.Uint() == uint64(crc32.ChecksumIEEE([]byte(boot)))
 	arriving, _ := lstat(string(ledger) + journalSuffix) // then what is there may be its own, from a move that is ending
 	for r.Len() > 0 && r.Err() == nil {
-		c := claim{inode: inode{r.Uint(), r.Uint()}, size: int64(r.Uint()), path: string(r.Blob()), refusal: Obstacle{string(r.Blob()), string(r.Blob())}}
+		c := claim{inode: inode{r.Uint(), r.Uint()}, size: int64(r.Uint()), path: string(r.Blob()), refusal: Obstacle{string(r.Blob()), string(r.Blob())}, room: r.Bool()}
 		path, _ := resolve(c.path)
 		there, missing := lstat(path)
 		proved := there
-		if c.refusal.Reason == "" {
+		if c.refusal.Reason == "" && !c.room {
 			proved, _ = lstat(filepath.Dir(path))
 		}
 		switch {
 		case r.Err() != nil, sameKernel && proved.inode == c.inode:
+		case c.room:
+			// Files that the task has left here would be replaced.
+			if free, err := headroom.Disk(c.path); err == nil && free < uint64(c.size) && len(record.left) == 0 {
+				obstacles = append(obstacles, obstacle("make room there", "%s needs %s, and its file system has %s free", c.path, humanize.IBytes(uint64(c.size)), humanize.IBytes(free)))
+			}
 		case c.refusal.Reason != "":
 			obstacles = append(obstacles, &c.refusal)
 		case missing == nil && there.size != 0 && there.size != c.size && record.left[path] != stampOf(there) && arriving.mode == 0:
