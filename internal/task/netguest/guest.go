@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,23 +120,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 	revived := g.revived
 	g.revived, late = false, late && !revived
 	var err error
-	r.later(g.port.ID(), func() {
-		if revived {
-			if err = g.renew(); err != nil {
-				return
-			}
-		} else if adopted {
-			_, _ = g.connect() // wake tries again
-			g.mend()
-		}
-		if err = g.resumeProcesses(); err == nil {
-			err = g.checkAttached(adopted)
-		}
-		if late {
-			time.Sleep(backlogWait - time.Since(now))
-			g.outbox = append(g.outbox, g.tap.Queued()...)
-		}
-	}, func(now time.Time) {
+	thaw := func(now time.Time) {
 		if g.stopped {
 			return
 		}
@@ -152,7 +137,47 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 			g.wake()
 		}
 		done(now, err)
+	}
+	r.later(g.port.ID(), func() {
+		if revived {
+			if err = g.renew(); err != nil {
+				return
+			}
+		} else if adopted {
+			_, _ = g.connect() // wake tries again
+			g.mend()
+		}
+		if err = g.resumeProcesses(); err == nil {
+			err = g.checkAttached(adopted)
+		}
+		if late {
+			time.Sleep(backlogWait - time.Since(now))
+		}
+	}, func(now time.Time) {
+		if !late || err != nil || g.stopped {
+			thaw(now)
+			return
+		}
+		held := wholePackets(g.waiting, g.port.ID())
+		r.later(g.port.ID(), func() { g.outbox = append(g.outbox, g.tap.CatchUp(held)...) }, thaw)
 	})
+}
+
+// wholePackets yields waiting packets with their checksums. It may run off the loop, which changes none that it has queued.
+func wholePackets(waiting []waitingPacket, to addr.ID) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		var packet []byte
+		for _, p := range waiting {
+			if packet = appendUnpacked(packet[:0], p.from, to, p.payload); isUnsummed(p.payload) {
+				field := checksumField(packet[atNextHeader])
+				seedChecksum(packet, field)
+				finishChecksum(packet[ipHeader:], field)
+			}
+			if !yield(packet) {
+				return
+			}
+		}
+	}
 }
 
 func (g *guest) sendOutbox(now time.Time) {

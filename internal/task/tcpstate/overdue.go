@@ -2,6 +2,7 @@ package tcpstate
 
 import (
 	"iter"
+	"maps"
 	"time"
 
 	"perch.example/perch/internal/task/segment"
@@ -9,8 +10,9 @@ import (
 
 // A peer takes the time until its data is acknowledged for a round trip. After a freeze of seconds its timeout is then
 // several times the freeze, and its next loss stalls it for that long. It measures nothing from data that it has sent
-// twice, unless its clock is echoed. So a peer that has timed out gets only its last repeat acknowledged, without an echo.
-// It sends the rest again at once, and measures that. A peer without timestamps shows only by its repeats that it has timed out.
+// twice, unless its clock is echoed. So a peer that has timed out gets one acknowledgement, without an echo, for
+// its repeat and all that follows without a gap. It sends the rest again, and measures that.
+// A peer without timestamps shows only by its repeats that it has timed out.
 
 // overdueTicks of a peer's clock, which counts milliseconds, have passed by its second timeout.
 const overdueTicks = 500
@@ -31,8 +33,7 @@ func (o overdue) timedOut() bool {
 	return o.copies > 1
 }
 
-// Late comes before the Thaw that ends a long freeze, with the headers of the packets that were held for it.
-func (w *Watch) Late(held iter.Seq[[]byte]) {
+func findOverdue(held iter.Seq[[]byte]) map[flow]overdue {
 	all, ending := map[flow]overdue{}, map[flow]bool{}
 	for packet := range held {
 		s, ok := segment.Parse(packet)
@@ -61,12 +62,17 @@ func (w *Watch) Late(held iter.Seq[[]byte]) {
 		}
 		all[f] = o
 	}
+	maps.DeleteFunc(all, func(f flow, o overdue) bool { return ending[f] || !o.timedOut() })
+	return all
+}
+
+// Late comes before the Thaw that ends a long freeze, with the headers of the packets that were held for it.
+func (w *Watch) Late(held iter.Seq[[]byte]) {
+	all := findOverdue(held)
 	w.mu.Lock()
 	defer w.unlock()
 	for f, o := range all {
-		if !ending[f] && o.timedOut() {
-			put(&w.overdue, f, o)
-		}
+		put(&w.overdue, f, o)
 	}
 	time.AfterFunc(keepAfter, func() {
 		w.mu.Lock()
@@ -102,13 +108,55 @@ func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
 // After an abort the socket is the old one. It still echoes a clock from before the freeze, and has acknowledgements
 // queued and data out of order, of which its peer has sent most only once.
 
-// Queued takes what a paused device holds, for Lead.
-func (w *Watch) Queued() [][]byte {
+// CatchUp gives a paused device each overdue connection's held data, as far as the first gap. It returns what the device
+// then holds, for Lead. BBR takes the first acknowledgement's bytes for all that the path carried in the freeze, and
+// paces itself by that. After only one segment, it would sleep for twice the freeze.
+func (w *Watch) CatchUp(held iter.Seq[[]byte]) [][]byte {
 	s := w.still()
-	if s.kernel != nil {
-		s.drain(0) // what a failure leaves is read later
+	if s.kernel == nil {
+		return nil
 	}
+	next := map[flow]uint32{}
+	for f, o := range findOverdue(held) {
+		next[f] = o.head
+	}
+	last := map[flow]segment.Segment{}
+	for packet := range held {
+		t, ok := segment.Parse(packet)
+		if !ok {
+			continue
+		}
+		f := flowOf(t.To(), t.From())
+		seq, late := next[f]
+		if follows := late && !segment.Before(seq, t.Seq()) && segment.Before(seq, t.End()); !follows {
+			continue
+		}
+		if t = t.Clone().HideTimestamps(); w.Received(t.Packet) {
+			s.give(t) // the peer repeats what a failure loses
+			s.drain(0)
+			next[f], last[f] = t.End(), t
+		}
+	}
+	for _, t := range last {
+		s.give(t) // a duplicate is acknowledged without delay
+		s.drain(0)
+	}
+	s.awaitAcks(last)
 	return s.packets()
+}
+
+// awaitAcks reads until each flow's segment is acknowledged. A socket answers late if its program is using it.
+func (s *still) awaitAcks(given map[flow]segment.Segment) {
+	s.drain(0)
+	for deadline := time.Now().Add(answerPatience); ; {
+		maps.DeleteFunc(given, func(f flow, t segment.Segment) bool {
+			sent := s.segments[f]
+			return len(sent) > 0 && !segment.Before(sent[len(sent)-1].Ack(), t.End())
+		})
+		if len(given) == 0 || time.Now().After(deadline) || !s.drain(time.Until(deadline)) {
+			return
+		}
+	}
 }
 
 // Lead follows Late. It puts each overdue connection's highest acknowledgement ahead of the packets that waited through

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/segment"
 )
@@ -108,5 +110,42 @@ func TestPeerWithoutTimestampsMeasuresNoRoundTripAcrossTheFreeze(t *testing.T) {
 	}
 	if want := []string{"", "A", "", "x", "y", "y", "B"}; !slices.Equal(got, want) {
 		t.Errorf("the kernel got %q, want %q", got, want)
+	}
+}
+
+// BBR forgets its bandwidth while its program sends little. It then paces itself by the next busy round trip alone.
+func TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap(t *testing.T) {
+	t.Parallel()
+	const segments, size, lost = 8, 1000, 6
+	client, server := newTasks(t, 1)
+	c, s := connection(client, server)
+	client.lose()
+	must(unix.Write(*c, noise[:size]))
+	var head segment.Segment
+	eventually(t, "the data has left", func() bool {
+		client.emit()
+		return slices.ContainsFunc(client.wire, func(p []byte) bool {
+			head, _ = segment.Parse(p)
+			return len(p) > size
+		})
+	})
+	start, held := head.Seq(), [][]byte(nil)
+	for i := range uint32(segments) {
+		if i != lost {
+			held = append(held, head.Carrying(start+i*size, segment.ACK, noise[i*size:][:size]).Packet)
+		}
+	}
+	clock, _ := head.Timestamp()
+	head.RaiseTimestamp(clock + overdueTicks)
+	held = append(held, head.Packet)
+
+	answers := server.watch.CatchUp(slices.Values(held))
+	server.watch.Late(slices.Values(held))
+	first, _ := segment.Parse(server.watch.Lead(answers)[0])
+	if acked := first.Ack() - start; acked != lost*size || unread(s) != acked {
+		t.Errorf("the first answer acknowledges %d bytes and the socket has %d, want %d", acked, unread(s), lost*size)
+	}
+	if info(s).Rcv_ooopack != 0 {
+		t.Error("the socket got data from beyond the gap, by which the peer would measure the freeze")
 	}
 }
