@@ -45,3 +45,30 @@ The first looked like a matter of timing, and a stale window and an expired hand
 
 `TestOneSeedGivesOneTrace` failed once too, and had caught a fault that was minutes old. The [cure of a backed-off search](audit.md#a-second-review) read a flight's count of tries before it was set, and flights
 come from a pool. A new flight could then get no timer, and never be retried. It had passed 5,000 biased seeds. A flight is now cleared as it ends.
+
+## A sender that paced itself by a freeze
+
+`TestField01ConnectionsResumeAfterLongFreezes` once took 15 s to echo 2 MB, though no connection had been silent for longer than a freeze. The product was at fault, in code that 0.4 has too.
+
+We suspected a new sysctl, the smaller MTU, and then the restored socket's first round trip. A copy of the test ran `ss` whenever a flow was late, and in about 300 moves caught one such crawl.
+It was the **peer** that had stopped: 952 segments were marked lost, none was in flight, and it sent nothing for seconds. Only its agent's resends arrived, ten at a time, which is why nothing looked silent.
+
+After a long freeze, a sender that had timed out got [only its oldest segment acknowledged](bugs/tcp-sleeps-after-a-long-freeze.md). BBR takes that for a sample of one segment a freeze.
+Usually its memory of ten round trips outweighs the sample. But if its program had sent too little to fill those, and it became busy just before the freeze, the sample is all it has.
+Its next two segments then cost it a sleep of twice the freeze.
+
+Now the kernel gets the held data up to the first gap while its device is still paused, and the highest acknowledgement goes first. That covers the repeated segment, so the sender still measures no round trip.
+Data beyond a gap is still dropped, since its selective acknowledgement would be measured. Two kernels were steered into that state, with a freeze of 3.3 s and up to 1 MB to send, 24 times each way:
+
+| | Runs in which the pace fell under 1 MB/s | Lowest pace | Longest time to finish |
+|---|---|---|---|
+| The oldest segment alone | 7 | 452 B/s, four times | 8.5 s |
+| **All before the first gap** | 7 | 8,789 B/s | 2.4 s |
+
+**What is left.** Such a sender starts again from one window a freeze, so one with a small window and much to send is slow for a second or two. The test is unchanged, and could still meet that.
+Its copy took 0.9 s at worst in 76 moves. `TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap` guards the fix.
+
+Two other delays showed, and are not cured:
+
+- Beside `tests/containers` on the same three cores, the 2 MB took up to 4 s at a steady 5 Mbit/s, with round trips of 30 to 80 ms. A nice value of -20 did not prevent that.
+- Once, after a freeze of over 30 s, a restored socket measured about that as its round trip, and took 16 s. The likely cause is a move that aborted and was repeated at once, so that held echoes were older than the second dump's clock.

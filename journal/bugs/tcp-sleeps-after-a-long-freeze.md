@@ -9,7 +9,7 @@
 **Fix.** Linux measures nothing from an acknowledgement of data that it has sent twice, unless its clock is echoed. So after a freeze of over a second, a connection whose sender has timed out gets only the last repeat of its oldest segment,
 and the answer has no timestamps. The sender resends the rest at once, and measures that. It works at the moved end, so clients beyond a gateway gain too.
 
-Two designs were reasoned through and not built. Merging the acknowledgements fails where a packet was lost, since the selective acknowledgement that follows is measured too. Giving the sender a fresh echo needs its clock, which only its own agent knows.
+Two designs were reasoned through and not built. Merging the acknowledgements fails where a packet was lost, since the selective acknowledgement that follows is measured too. They are [now merged up to the first loss](../flaky-tests.md#a-sender-that-paced-itself-by-a-freeze). Giving the sender a fresh echo needs its clock, which only its own agent knows.
 
 **Test.** `TestPeerThatTimedOutMeasuresNoRoundTripAcrossTheFreeze`. The tester's script went from a worst wait of 14.8 s to under 0.4 s in three runs of three.
 
