@@ -28,6 +28,10 @@
 //     next three tries go only through routers. If only a router's copy gets there, packets stay with routers, and
 //     some try the direct way too.
 //
+// Once no router has answered for 500 ms, they are away. The host then sends one packet a second through them all,
+// however many wait, and each of the others tries one router, once. Known places are retried every 200 ms. A hint or a
+// packet from any router ends that.
+//
 // A host without the task passes the packet on if it knows a strictly higher stamp, and sends the origin a stale
 // notice. Otherwise it hands the packet to a router. Stamps only rise, so packets cannot loop. Each packet also
 // carries its sender's mapping, so a moved task corrects the peers that it speaks to. Bulletins correct the rest

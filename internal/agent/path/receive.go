@@ -33,6 +33,9 @@ func (p *Path) takeNews(now time.Time, t *slot, m *wire.Data) {
 // receive handles a packet whose news has been taken. t is its task's slot, or nil.
 func (l *Lane) receive(now time.Time, from addr.Locator, t *slot, m *wire.Data) {
 	l.met.add(from)
+	if m.Flags&wire.FlagRouted != 0 && !m.Old {
+		l.path.routes.Routers.Heard(from)
+	}
 	if m.Flags&wire.FlagProbe != 0 {
 		l.receiveProbe(now, from, t, m)
 	} else {

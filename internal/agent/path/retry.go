@@ -189,6 +189,10 @@ func (l *Lane) retry(now time.Time, f *flight) {
 			wait = retryFor / 2
 		}
 		l.timers.Set(&f.timer, now.Add(wait))
+	case l.path.routes.Routers.Away(now):
+		f.tries++
+		l.tryWithoutRouters(now, f, w)
+		l.timers.Set(&f.timer, now.Add(maxWait))
 	default:
 		f.tries++
 		wait := max(min(minWait<<min(f.tries, 8), maxWait), l.roundTrip.timeout(now)/2)
@@ -254,14 +258,43 @@ func (l *Lane) tryAgain(now time.Time, f *flight, next attempt, answered routes.
 	case !f.answered(answered, f.began):
 		l.path.routes.NoteSilence(now, l)
 	}
+	if f.spend(now, next) {
+		f.last, f.visited = next, f.visited+next.routers
+		l.resend(f.peer, f.packets[0], wire.FlagAsk|wire.FlagRetry, next)
+	}
+}
+
+// tryWithoutRouters is tryAgain while they are all away. One flight at a time looks for them, on behalf of the host.
+func (l *Lane) tryWithoutRouters(now time.Time, f *flight, w way) {
+	routers, next := &l.path.routes.Routers, attempt{at: now, way: w}
+	l.path.routes.NoteSilence(now, l)
+	next.routedOnly = w == f.last.way && f.peer.backedOff(l.path.clock.read(now))
+	sweeps := routers.SweepDue(now)
+	switch {
+	case sweeps:
+		next.routers = len(routers.All())
+	case f.tries == 1 && f.visited == 0: // each tries one router, in case only other packets go unanswered
+		next.rank, next.routers = routers.First(now), min(1, len(routers.All()))
+	}
+	f.visited = 0 // so it goes on from the first that is back
+	straight := w.host != 0 && !next.routedOnly || w.twins != [2]addr.Locator{}
+	if next.routers == 0 && !straight || !f.spend(now, next) {
+		return
+	}
+	if sweeps {
+		routers.NoteSweep(now)
+	}
+	f.last = next
+	l.resend(f.peer, f.packets[0], wire.FlagAsk|wire.FlagRetry, next)
+}
+
+// spend reports whether the budget allows an attempt.
+func (f *flight) spend(now time.Time, a attempt) bool {
 	reserve := 0
 	if f.tries > earlyTries {
 		reserve = budgetBurst / 2
 	}
-	if f.peer.spend(now, next.routers+1, reserve) {
-		f.last, f.visited = next, f.visited+next.routers
-		l.resend(f.peer, f.packets[0], wire.FlagAsk|wire.FlagRetry, next)
-	}
+	return f.peer.spend(now, a.routers+1, reserve)
 }
 
 func (l *Lane) resend(p *peer, c *packet, flags wire.Flags, a attempt) {

@@ -77,7 +77,11 @@ func (b *news) receive(now time.Time, from addr.Locator, m *wire.Bulletin) {
 
 // HearRouters takes the routers that a replica names. Bulletins would take up to 5 s to reach a host that has been away.
 func (t *Table) HearRouters(m *wire.Hello) {
-	if len(m.Routers) == 0 || m.Old || m.Revision <= t.news.routersAt || slices.Equal(m.Routers, slices.Sorted(slices.Values(t.Routers.All()))) {
+	if len(m.Routers) == 0 || m.Old {
+		return
+	}
+	t.Routers.silence.listed = true
+	if m.Revision <= t.news.routersAt || slices.Equal(m.Routers, slices.Sorted(slices.Values(t.Routers.All()))) {
 		return
 	}
 	t.news.routersAt = m.Revision

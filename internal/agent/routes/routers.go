@@ -13,9 +13,6 @@ import (
 // one which has come back gets its share.
 const preferFor = 10 * time.Second
 
-// askStoreEvery bounds what a fleet with no router asks of the store, and leaves time for a dead replica within the 2 s.
-const askStoreEvery = 500 * time.Millisecond
-
 // Routers ranks the routers for one host, by rendezvous hashing. A rank may be any number from zero: they wrap.
 // Its methods may run in parallel.
 type Routers struct {
@@ -24,9 +21,7 @@ type Routers struct {
 	mu        sync.Mutex // guards the rest; only packets that need a router take it
 	preferred int
 	until     time.Time
-	silent    bool
-	asked     int // times that silence has sent the host to the store
-	askAfter  time.Time
+	silence   silence
 }
 
 func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
@@ -35,6 +30,7 @@ func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
 	})
 	if !slices.Equal(ranked, r.ranked) {
 		r.ranked, r.preferred = ranked, 0
+		r.silence.interrupt()
 	}
 }
 
@@ -63,25 +59,8 @@ func (r *Routers) First(now time.Time) int {
 func (r *Routers) Prefer(now time.Time, router addr.Locator) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.silent = false
+	r.silence.end()
 	if rank := slices.Index(r.ranked, router); rank >= 0 && (rank != r.preferred || !now.Before(r.until)) {
 		r.preferred, r.until = rank, now.Add(preferFor)
 	}
-}
-
-func (r *Routers) noteSilence(now time.Time) (asked int, due bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.silent = true
-	if due = !now.Before(r.askAfter); due {
-		r.asked, r.askAfter = r.asked+1, now.Add(askStoreEvery)
-	}
-	return r.asked, due
-}
-
-// Silent reports whether no router has worked since Table.NoteSilence.
-func (r *Routers) Silent() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.silent
 }

@@ -133,14 +133,6 @@ func (t *Table) LookUp(now time.Time, sender wire.Sender, id addr.ID) {
 	}
 }
 
-// NoteSilence records that a packet has been through every router, and none has answered. They may have been replaced
-// while the host was cut off, so it asks the store, by the caller's sender.
-func (t *Table) NoteSilence(now time.Time, sender wire.Sender) {
-	if asked, due := t.Routers.noteSilence(now); due && t.cfg.AskStore != nil {
-		t.cfg.AskStore(sender, int(addr.Affinity(t.cfg.Self, 0)>>40)+asked)
-	}
-}
-
 // Learn takes a committed mapping.
 func (t *Table) Learn(now time.Time, m addr.Mapping) { t.learn(now, committed(m)) }
 
@@ -213,8 +205,15 @@ func (t *Table) receiveHints(now time.Time, from addr.Locator, m *wire.Hints) {
 	if m.Kind == wire.Answer {
 		t.resolver.answered(now, m.Hints)
 	}
-	if !m.Old && (m.Kind == wire.Answer || m.Kind == wire.Redirect || m.Kind == wire.Lost || m.Kind == wire.Deleted) {
+	if m.Old {
+		return
+	}
+	switch m.Kind {
+	case wire.Answer, wire.Redirect, wire.Lost, wire.Deleted:
 		t.Routers.Prefer(now, from)
+	case wire.Lead, wire.Guess: // a router that is behind still forwards
+		t.Routers.silence.interrupt()
+	case wire.Stale, wire.Moving:
 	}
 }
 

@@ -1,0 +1,51 @@
+# Looking for routers that are all away
+
+**Problem.** In `scenarios/routers-away.yaml` every router is away for 8 s and nothing moves. On 28 cores, release 0.4 stalled open streams
+for up to 21 s, where 0.3 stayed under 1 s.
+
+## Counting
+
+A throwaway build counted messages by type, in copies of the scenario cut down to three cores of a busy machine. Each ran once. The counts are
+for a second near the end of the outage.
+
+| | 780 hosts, before | After | 1,800 hosts, unbatched, before | After |
+|---|---|---|---|---|
+| Packets of open streams | 13,700 | 13,000 | 32,400 | 30,500 |
+| Packets that need a router | 560 | 490 | 1,180 | 1,250 |
+| Their retries | **4,950** | **850** | **9,980** | **2,250** |
+| Hellos, of which a sound fleet has 290 | 590 | 340 | 1,170 | 710 |
+| Hosts' CPU for the run | 28.0 s | 24.2 s | 38.5 s | 36.0 s |
+| Longest wait of an open stream | 112 ms | 30 ms | 113 ms | 115 ms |
+| Longest unexcused wait of a new one | 113 ms | 660 ms | 387 ms | 901 ms |
+
+Each packet found out for itself that the routers were gone. It went through one, then two, then three, and then through one more at each of five
+tries. Streams that wait pile up during an outage, so this grew until it was a third of all traffic. By the code, a late echo on an open stream
+starts the same search, and each packet to that peer gets a router's copy meanwhile.
+
+## Options
+
+| Option | |
+|---|---|
+| A smaller budget | A host here sends 18 packets a second, and may send 256 copies. But it needs that many to get round a few dead routers quickly. Not built. |
+| Back off without limit, and let a router say when it is back | A partition that heals announces nothing. Not built. |
+| Ask the store whether any router lives | Routers that are cut off from the store still forward. Not built. |
+| One packet a second looks through every router, for the whole host | Chosen. |
+
+Routers count as away after 500 ms of silence, so losses and short faults are handled as before. In the simulation, a host with 20 waiting streams
+sent routers 854 packets in 5 s, and `TestRoutersThatAreAwayDoNotMultiplyAHostsWork` now allows 156. A host also stays with a replica that has
+named the routers, and asks it once a second, not twice. That accounts for the row of Hellos.
+
+**The price.** A stream that waits for a router finds one up to about 1.4 s after it is back. A slower sweep would break the promise.
+
+| 2,000 seeds | Longest wait, before | After | Seeds with 0.5 s or more, before | After |
+|---|---|---|---|---|
+| Plain | 1.02 s | 1.04 s | 312 | 319 |
+| Biased | 1.21 s | 1.23 s | 505 | 552 |
+
+## Wrong guesses
+
+- Calls to the store and lookups were suspected first. The calls were under a tenth of the retries, and lookups did not show.
+- More load on three cores should have brought the collapse, but 2.3 times the scenario's hosts for each core did not. So these runs show the
+  multiplication and its end, and only the full scenario can show that it was the whole cause.
+- At first no packet but the sweep was retried through a router. A task whose scan drew no answers then hid live routers from its neighbour, which
+  `TestATaskThatScansLeavesItsNeighbourTheMeansToRecover` caught. So each packet still tries one.
