@@ -36,6 +36,7 @@ func (b *backing) extend(until time.Time) {
 // back takes the revision of a replica, or of a router that is a witness.
 func (c *Core) back(now time.Time, p *peer, revision addr.Revision, lasts time.Duration) {
 	b, applied := &p.backing, c.state.Revision()
+	revision = max(revision, c.freshness.known) // the word may be a replay, which a new process cannot tell
 	switch b.reach(applied); {
 	case c.freshness.paused && now.Sub(c.freshness.woke) < surveyFor: // it may have waited in the socket
 	case revision <= applied:
