@@ -119,3 +119,22 @@ func TestReportsRepeatTheStoresChallenge(t *testing.T) {
 		t.Errorf("the report has the challenge %d", got)
 	}
 }
+
+func TestATaskThatARestoredStoreHasFoundOutlivesItsForgottenDeletion(t *testing.T) {
+	hint := func(r *rig) {
+		nowhere := addr.Mapping{ID: mover.ID, Version: 30, Epoch: 2}
+		r.inject(router1, hostA, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: nowhere, AsOf: 30}}})
+	}
+	find := func(r *rig) {
+		r.order(hostA, wire.Order{Op: wire.OpFound, Task: addr.Mapping{ID: mover.ID, Locator: hostA, Version: 1000, Epoch: 1}})
+	}
+	for _, steps := range [][]func(*rig){{hint, find}, {find, hint}} {
+		r := newRig(t)
+		for _, step := range steps {
+			step(r)
+			r.run(100 * time.Millisecond)
+		}
+		r.run(3 * time.Second)
+		r.expectMover(hostA, "")
+	}
+}

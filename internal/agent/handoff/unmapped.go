@@ -19,23 +19,26 @@ const (
 	askEvery = orderPatience / 40
 )
 
-// Unmapped is Fence for a task that is mapped nowhere.
-func (k *Keeper) Unmapped(now time.Time, id addr.ID, epoch uint32) {
-	t := k.tasks[id]
-	if t == nil || t.port.epoch >= epoch || t.unmapped {
+// Unmapped is Fence for a task that is mapped nowhere. A later mapping to this host overrules it: a restored store has
+// forgotten a deletion, and found the copy.
+func (k *Keeper) Unmapped(now time.Time, m addr.Mapping) {
+	t := k.tasks[m.ID]
+	if t == nil || t.port.epoch >= m.Epoch || t.mapping.Version > m.Version || t.unmapped {
 		return
 	}
 	t.unmapped = true
-	end, turn := now.Add(orderPatience), wire.Bucket(id)
+	end, turn := now.Add(orderPatience), wire.Bucket(m.ID)
 	var ask timer.Timer
 	ask.Fire = func(now time.Time) {
 		switch {
-		case t.state == gone || t.port.epoch >= epoch:
+		case t.state == gone || t.port.epoch >= m.Epoch:
+		case t.mapping.Version > m.Version:
+			t.unmapped = false
 		case !now.Before(end):
 			k.remove(now, t, StopUnmapped)
 		default:
 			if nodes := slices.Concat(k.cfg.Routers, k.cfg.Replicas); len(nodes) > 0 {
-				k.cfg.Sender.Send(nodes[turn%len(nodes)], &wire.Query{Task: id})
+				k.cfg.Sender.Send(nodes[turn%len(nodes)], &wire.Query{Task: m.ID})
 			}
 			turn++
 			k.timers.Set(&ask, timer.Earliest(now.Add(askEvery), end))

@@ -46,10 +46,10 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (*rig) Unmapped(time.Time, addr.ID, uint32) {}
-func (*rig) Fence(time.Time, addr.ID, uint32)    {}
-func (*rig) SaveFloor(addr.Revision)             {}
-func (*rig) SetNodes(_, _ []addr.Locator)        {}
+func (*rig) Unmapped(time.Time, addr.Mapping) {}
+func (*rig) Fence(time.Time, addr.ID, uint32) {}
+func (*rig) SaveFloor(addr.Revision)          {}
+func (*rig) SetNodes(_, _ []addr.Locator)     {}
 
 // Send copies a message through the real encoding.
 func (r *rig) Send(to addr.Locator, m wire.Message) {

@@ -16,7 +16,7 @@ type Keeper interface {
 	// Fence ends this host's copy of a task, if its epoch is below the given one.
 	Fence(now time.Time, id addr.ID, epoch uint32)
 	// Unmapped is Fence for a task that is mapped nowhere, which may mean deleted or lost.
-	Unmapped(now time.Time, id addr.ID, epoch uint32)
+	Unmapped(now time.Time, m addr.Mapping)
 	// SaveFloor comes before a version is used.
 	SaveFloor(version addr.Revision)
 	// SetNodes passes on the routers and the replicas that a bulletin names.
@@ -142,7 +142,7 @@ func committed(m addr.Mapping) wire.Hint { return wire.Hint{Mapping: m, AsOf: m.
 // learn is the only way into the cache.
 func (t *Table) learn(now time.Time, h wire.Hint) {
 	if h.Locator == 0 {
-		t.cfg.Keeper.Unmapped(now, h.ID, h.Epoch)
+		t.cfg.Keeper.Unmapped(now, h.Mapping)
 	} else {
 		t.cfg.Keeper.Fence(now, h.ID, h.Epoch)
 	}
