@@ -20,7 +20,7 @@ After 100 ms without an answer, each retry also goes through one replica, one ro
 orders, beside the direct path, until a report comes directly. The script's drain now ends, and its stream waited 4 ms at most.
 
 The first version kept whichever path had answered last. After one lost probe that was the relay, for good, and the host's word on its free memory went there and
-no further: a simulated drain aborted 21 moves. Now a direct answer wins, and relays also carry room and checks.
+no further: a simulated drain aborted 21 moves. Now a direct answer wins, and relays also carry room, checks and a rejoining host's account.
 
 A silent host costs four datagrams a retry where it cost one, and two once it is unreachable. Orders and reports give up 11 bytes for the wrapping. A host that only
 a few other hosts reach can still be called unreachable, until the draw finds one of them.

@@ -54,3 +54,17 @@ func TestAnEmptyRouterFollowsItsOwnReplicasAndNotAStoreThatCallsIt(t *testing.T)
 		s.expect(!slices.Contains(r.core.Replicas(), stray), "the router follows the other store")
 	})
 }
+
+func TestAHostThatNoReplicaReachesRejoinsThroughARelay(t *testing.T) {
+	direct(t, small, func(s stage) {
+		x := s.start(s.a)
+		backup := s.backup()
+		s.moves(x, s.b)
+		mend := s.part(nodesOf(s.b), nodesOf(s.stores...))
+		s.restoreStore(backup)
+		s.untilRejoined()
+		s.commits(s.reopen(false, forever))
+		s.moves(x, s.a)
+		mend()
+	})
+}

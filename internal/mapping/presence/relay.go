@@ -13,7 +13,7 @@ type Relay struct {
 // ForLeader reports whether a message is one that a host sends to whoever gives it orders.
 func ForLeader(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Report, *wire.Room, *wire.CheckReply:
+	case *wire.Report, *wire.Room, *wire.CheckReply, *wire.Holdings:
 		return true
 	}
 	return false
@@ -23,7 +23,7 @@ func ForLeader(m wire.Message) bool {
 func (r *Relay) Pass(sender wire.Sender, from addr.Locator, m wire.Message) bool {
 	if relay, ok := m.(*wire.Relay); ok && !relay.Old {
 		switch carried := relay.Carried(); carried.(type) {
-		case *wire.Orders, *wire.Check:
+		case *wire.Orders, *wire.Check, *wire.Census:
 			r.leader = from
 			sender.Send(relay.Host, carried)
 			return true

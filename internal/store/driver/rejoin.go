@@ -88,7 +88,10 @@ func (l *leader) askHost(now time.Time, j *rejoiner, h *state.Host) {
 		if j.later != 0 {
 			ask, j.later = &wire.Census{Base: j.later}, 0
 		}
-		l.sender.Send(j.at, ask)
+		l.sendToHost(j.at, ask)
+		if k := l.links.of(h.ID); k != nil { // its probes draw no answer from a host whose incarnation the backup lacks
+			l.seekRelay(now, k, ask)
+		}
 		j.tries++
 	}
 }

@@ -30,7 +30,7 @@ func (l *leader) sendVia(via, host addr.Locator, m wire.Message) {
 
 // seekRelay probes a host that is slow to answer through a replica, a router and a host, each the next of its kind. Once
 // the host is unreachable, one of them will do, since most such hosts are dead.
-func (l *leader) seekRelay(now time.Time, k *link, probe *wire.Orders) {
+func (l *leader) seekRelay(now time.Time, k *link, probe wire.Message) {
 	if k.asked.IsZero() || now.Sub(k.asked) < relayAfter {
 		return
 	}
@@ -66,19 +66,19 @@ func (d *Driver) unwrap(now time.Time, from addr.Locator, m wire.Message) (addr.
 		d.relay.Pass(d.sender, from, m)
 		return from, m
 	}
-	author := from
+	author, old := from, wire.IsOld(m)
 	if relay, ok := m.(*wire.Relay); ok {
 		if carried := relay.Carried(); presence.ForLeader(carried) {
 			author, m = relay.Host, carried
 		}
 	}
-	if report, ok := m.(*wire.Report); ok && !report.Old {
+	if kind := m.Type(); !old && (kind == wire.TypeReport || kind == wire.TypeHoldings) {
 		d.leader.notePath(now, author, from)
 	}
 	return author, m
 }
 
-// notePath follows the way by which a host's report came.
+// notePath follows the way by which a host's report or account came.
 func (l *leader) notePath(now time.Time, host, via addr.Locator) {
 	delete(l.relays, host)
 	h := l.m.HostAt(host)
