@@ -62,7 +62,7 @@ type Status struct {
 	DrainStatus
 	Versions Versions
 
-	Tasks, LostTasks               int
+	Tasks, LostTasks, UnknownTasks int
 	Hosts, CordonedHosts, OffHosts int
 	// UnreachableHosts do not answer the leader's datagrams. Unreachable names at most 100 of them.
 	// Those that a drain has made safe to switch off are left out.
@@ -105,7 +105,7 @@ func (c *Client) Status(ctx context.Context, replica addr.Locator) (Status, erro
 		Moves:     each(s.Moves, openMoveFrom),
 		OpenMoves: int(s.OpenMoves), Census: censusFrom(s.Census),
 		DrainStatus: drainStatusFrom(s), Versions: versionsFrom(s.Versions),
-		Tasks: int(s.Tasks), LostTasks: int(s.LostTasks),
+		Tasks: int(s.Tasks), LostTasks: int(s.LostTasks), UnknownTasks: int(s.UnknownTasks),
 		Hosts: int(s.Hosts), CordonedHosts: int(s.CordonedHosts), OffHosts: int(s.OffHosts),
 		UnreachableHosts: int(s.UnreachableHosts), Unreachable: s.Unreachable,
 	}, nil

@@ -256,13 +256,15 @@ type StatusResponse struct {
 	// The registered routers, as this replica last heard them.
 	Routers []*RouterStatus `protobuf:"bytes,3,rep,name=routers,proto3" json:"routers,omitempty"`
 	// The oldest open moves, at most 100.
-	Moves         []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
-	OpenMoves     uint32      `protobuf:"varint,5,opt,name=open_moves,json=openMoves,proto3" json:"open_moves,omitempty"`
-	Tasks         uint64      `protobuf:"varint,6,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	LostTasks     uint64      `protobuf:"varint,7,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
-	Hosts         uint32      `protobuf:"varint,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
-	CordonedHosts uint32      `protobuf:"varint,9,opt,name=cordoned_hosts,json=cordonedHosts,proto3" json:"cordoned_hosts,omitempty"`
-	OffHosts      uint32      `protobuf:"varint,10,opt,name=off_hosts,json=offHosts,proto3" json:"off_hosts,omitempty"`
+	Moves     []*OpenMove `protobuf:"bytes,4,rep,name=moves,proto3" json:"moves,omitempty"`
+	OpenMoves uint32      `protobuf:"varint,5,opt,name=open_moves,json=openMoves,proto3" json:"open_moves,omitempty"`
+	Tasks     uint64      `protobuf:"varint,6,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	LostTasks uint64      `protobuf:"varint,7,opt,name=lost_tasks,json=lostTasks,proto3" json:"lost_tasks,omitempty"`
+	// Tasks that no host has claimed since the store lost history. They are not counted as lost.
+	UnknownTasks  uint64 `protobuf:"varint,21,opt,name=unknown_tasks,json=unknownTasks,proto3" json:"unknown_tasks,omitempty"`
+	Hosts         uint32 `protobuf:"varint,8,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	CordonedHosts uint32 `protobuf:"varint,9,opt,name=cordoned_hosts,json=cordonedHosts,proto3" json:"cordoned_hosts,omitempty"`
+	OffHosts      uint32 `protobuf:"varint,10,opt,name=off_hosts,json=offHosts,proto3" json:"off_hosts,omitempty"`
 	// The locators of replicas whose digest differed from a majority's. Such a
 	// replica exits, so only the others can name it.
 	Diverged []string `protobuf:"bytes,11,rep,name=diverged,proto3" json:"diverged,omitempty"`
@@ -357,6 +359,13 @@ func (x *StatusResponse) GetTasks() uint64 {
 func (x *StatusResponse) GetLostTasks() uint64 {
 	if x != nil {
 		return x.LostTasks
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetUnknownTasks() uint64 {
+	if x != nil {
+		return x.UnknownTasks
 	}
 	return 0
 }
@@ -847,7 +856,7 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\frequest_date\x18\x03 \x01(\tR\vrequestDate\"\x0f\n" +
-	"\rStatusRequest\"\xd0\x05\n" +
+	"\rStatusRequest\"\xf5\x05\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.perch.v1.ReplicaStatusR\areplica\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x120\n" +
@@ -857,7 +866,8 @@ const file_perch_v1_status_proto_rawDesc = "" +
 	"open_moves\x18\x05 \x01(\rR\topenMoves\x12\x14\n" +
 	"\x05tasks\x18\x06 \x01(\x04R\x05tasks\x12\x1d\n" +
 	"\n" +
-	"lost_tasks\x18\a \x01(\x04R\tlostTasks\x12\x14\n" +
+	"lost_tasks\x18\a \x01(\x04R\tlostTasks\x12#\n" +
+	"\runknown_tasks\x18\x15 \x01(\x04R\funknownTasks\x12\x14\n" +
 	"\x05hosts\x18\b \x01(\rR\x05hosts\x12%\n" +
 	"\x0ecordoned_hosts\x18\t \x01(\rR\rcordonedHosts\x12\x1b\n" +
 	"\toff_hosts\x18\n" +

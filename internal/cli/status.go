@@ -86,6 +86,7 @@ type health struct {
 	OpenMoves        int          `json:"open_moves"`
 	Tasks            int          `json:"tasks"`
 	LostTasks        int          `json:"lost_tasks"`
+	UnknownTasks     int          `json:"unknown_tasks"`
 	Hosts            int          `json:"hosts"`
 	CordonedHosts    int          `json:"cordoned_hosts"`
 	OffHosts         int          `json:"off_hosts"`
@@ -128,7 +129,7 @@ func assess(statuses []client.Status) health {
 	best := bestStatus(statuses)
 	h := health{
 		Problems: []string{}, Routers: []routerRow{}, Moves: []moveRow{},
-		OpenMoves: best.OpenMoves, Tasks: best.Tasks, LostTasks: best.LostTasks,
+		OpenMoves: best.OpenMoves, Tasks: best.Tasks, LostTasks: best.LostTasks, UnknownTasks: best.UnknownTasks,
 		Hosts: best.Hosts, CordonedHosts: best.CordonedHosts, OffHosts: best.OffHosts, UnreachableHosts: best.UnreachableHosts,
 	}
 	if best.Replica.Role == client.Leader {
@@ -186,6 +187,9 @@ func assess(statuses []client.Status) health {
 	h.addDrains(best.DrainStatus)
 	if h.LostTasks > 0 {
 		h.problem("%s lost; see `perch task list --state lost`, then restart or delete them", count(h.LostTasks, "task"))
+	}
+	if h.UnknownTasks > 0 {
+		h.problem("%s unknown since the store lost history; see `perch task list --state unknown` and `perch store reconcile`", count(h.UnknownTasks, "task"))
 	}
 	h.OK = len(h.Problems) == 0
 	return h

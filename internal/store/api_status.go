@@ -108,6 +108,7 @@ func (s service) Status(ctx context.Context, _ *connect.Request[perchv1.StatusRe
 		}
 		n := m.Counts()
 		res.Tasks, res.LostTasks, res.OpenMoves = uint64(n.Tasks), uint64(n.LostTasks), uint32(n.Moves)
+		res.UnknownTasks = uint64(n.UnknownTasks)
 		res.Hosts, res.CordonedHosts, res.OffHosts = uint32(n.Hosts), uint32(n.CordonedHosts), uint32(n.OffHosts)
 		res.UnreachableHosts = uint32(n.MissingHosts())
 		for _, h := range m.Hosts() {

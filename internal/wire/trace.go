@@ -62,6 +62,8 @@ type Account struct {
 	Copy addr.Mapping
 	// Routers are all those registered. A host gives none if it last found them all silent.
 	Routers []addr.Locator
+	// Unknown says that no host has claimed the task since the store lost history, and one still may.
+	Unknown bool
 }
 
 // Type implements Message.
@@ -79,6 +81,7 @@ func (m *Account) code(c *coder) {
 	flag(c, &m.Vacant)
 	mapping(c, &m.Copy)
 	list(c, &m.Routers, u64)
+	later(c, func() { flag(c, &m.Unknown) })
 }
 
 const (

@@ -86,13 +86,16 @@ func (d *diagnosis) checkStore() {
 	}
 	for _, of := range ends {
 		switch id, truth := d.tasks[of], d.truth(of); {
-		case truth.Known.Version == 0:
+		case truth.Known.Version == 0 && !truth.Unknown:
 			d.block("no_task", fmt.Sprintf("no task has ever had the address %v", id), "Check the address with `perch task list`.")
-		case truth.Deleted && truth.Known.Epoch == table.MissingEpoch:
+		case truth.Known.Version == 0, truth.Deleted && truth.Known.Epoch == table.MissingEpoch:
 			d.block("no_task", fmt.Sprintf("no task %v has been found since the store was restored", id),
 				"If it exists, it turns up when its host reaches the store. Check that host, and the address.")
 		case truth.Deleted:
 			d.block("task_deleted", fmt.Sprintf("%v is deleted", id), "Addresses are never reused. Give its peer the address of its successor.")
+		case truth.Unknown:
+			d.block("task_unknown", fmt.Sprintf("no host has claimed %v since the store lost history", id),
+				"It may be running on a host that has yet to rejoin, and a restart would end it. `perch store reconcile` lists those hosts.")
 		case truth.Known.Locator == 0:
 			d.block("task_lost", fmt.Sprintf("%v was lost at revision %d", id, truth.Known.Version),
 				fmt.Sprintf("Run `perch task restart %v`. Its streams are reset.", id))

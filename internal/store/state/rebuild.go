@@ -97,7 +97,9 @@ func addTasks(m *Machine) error {
 	var h *Host
 	for t := range m.feed.Table().From(1) {
 		if t.Locator == 0 {
-			m.counts.LostTasks++
+			if m.counts.LostTasks++; !m.Closed() && m.feed.Unclaimed(t) {
+				m.counts.UnknownTasks++
+			}
 			continue
 		}
 		if orphans[t.ID] {

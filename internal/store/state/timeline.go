@@ -7,6 +7,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
 
@@ -205,6 +206,19 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 	}
 	m.loseUnclaimed()
 	return Outcome{Status: Committed, Count: uint32(m.counts.LostTasks)}
+}
+
+// countUnknown comes before each change. The unknown tasks are counted from the reopening on, after which they only dwindle.
+func (m *Machine) countUnknown(c feed.Change) {
+	if c.Kind == feed.StoreReopened {
+		m.counts.UnknownTasks = m.counts.LostTasks
+	}
+	if _, remaps := c.Mapping(); !remaps || m.counts.UnknownTasks == 0 {
+		return
+	}
+	if t, status := m.feed.Table().Get(c.ID); status == table.Present && m.feed.Unclaimed(t) {
+		m.counts.UnknownTasks--
+	}
 }
 
 // loseUnclaimed acts once the store is open and awaits no host. It leaves the epochs as they are, so a host that nobody

@@ -254,3 +254,32 @@ func TestASecondRestoreKeepsATaskWhoseSourceHasRejoinedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestNeitherTotalsNorTracesCallAnUnknownTaskLost(t *testing.T) {
+	backup := newWorld(t, 3)
+	empty := backup.account(0)
+	unknown, lost := backup.createOn(0, 3), backup.createOn(1, 1)
+	w := backup.branch(0)
+	expect := func(unknown, lost int) {
+		t.Helper()
+		if c := w.Counts(); c.UnknownTasks != unknown || c.LostTasks != lost || restore(t, snapshot(t, w.Machine)).Counts() != c {
+			t.Errorf("want %d unknown and %d lost, also in a snapshot: %+v", unknown, lost, c)
+		}
+	}
+	w.rejoin(locator(0), empty)
+	w.rejoin(locator(1), backup.account(1))
+	expect(3, 0)
+	w.must(&Reopen{LeaveSilent: true}, Committed)
+	w.must(&SwitchOff{Host: name(1)}, Committed)
+	expect(3, 1)
+	for id, want := range map[addr.ID]bool{unknown: true, lost: false, lost + 1: true, wire.MaxID: false} {
+		if a := w.Feed().Account(&wire.Query{Task: id}, wire.Leading); a.Unknown != want {
+			t.Errorf("a trace of %v is told %+v", id, a)
+		}
+	}
+	w.must(&Restart{Task: Ref{ID: unknown}}, Committed)
+	w.must(&Delete{Tasks: []Ref{{ID: unknown + 1}}}, Committed)
+	expect(1, 1)
+	w.rejoin(locator(2), backup.account(2))
+	expect(0, 2)
+}
