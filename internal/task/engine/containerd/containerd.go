@@ -18,6 +18,7 @@ import (
 	"github.com/containerd/containerd/v2/pkg/cio"
 	"github.com/containerd/containerd/v2/pkg/namespaces"
 	"github.com/containerd/errdefs"
+	"github.com/containerd/errdefs/pkg/errgrpc"
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/task/runc"
@@ -177,7 +178,7 @@ func (Engine) Remove(ctx context.Context, n *transit.Note) error {
 		if errdefs.IsNotFound(err) { // a call that was cut short may have left a shim with no task, which keeps the id taken
 			err = connect(n, func(daemon *client.Client) error {
 				_, err := daemon.TaskService().Delete(ctx, &tasks.DeleteTaskRequest{ContainerID: c.ID()})
-				return err
+				return errgrpc.ToNative(err)
 			})
 		}
 		if ignoreMissing(err) != nil {
