@@ -43,3 +43,9 @@ The simulation's rule `TrueNames` checked 86,449 answers beside 384 notices. Eac
 | The leader does not wait for routers | The first storm, and the cut in mid-handover |
 | Routers ignore notices | The cut in mid-handover only |
 | A restarted router trusts its disk | The return of removed routers only |
+
+## A removed router that keeps running
+
+It went on giving names while the leader's last word was fresh. Cut off just before a handover, it gave the old holder for 0.5 s
+(`removed-router-gives-an-old-name-for-a-moment`). Making the removal wait that long would not do, since the cut can come at any later time.
+So a router gives no names from the notice of its removal on, and hosts ask another.

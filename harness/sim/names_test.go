@@ -114,3 +114,15 @@ func TestRemovedRoutersComeBackWithoutTheirOldNames(t *testing.T) {
 		mend()
 	})
 }
+
+func TestARemovedRouterThatIsCutOffGivesNoOldNameEvenForAMoment(t *testing.T) {
+	direct(t, small, func(s stage) {
+		old, next, r := s.start(s.a), s.start(s.b), s.routers[1]
+		s.commits(s.name(old.id, "db", forever))
+		s.commits(s.ask(s.scheduler, &state.SetRouter{Locator: r.locator, Remove: true}, forever))
+		mend := s.part(nodesOf(r), s.others(r.node))
+		s.commits(s.name(next.id, "db", forever))
+		s.expect(r.gives("db") != old.id, "%v gives the old holder", r)
+		mend()
+	})
+}

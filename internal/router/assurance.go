@@ -80,7 +80,9 @@ func (c *Core) reviewNames(now time.Time, mode Mode) {
 	majority := 2*replicas > members
 	joins := (majority || byWitness) && mode != CatchingUp
 	witness := (c.trust.witness || joins) && c.awaited(c.self) && !c.noNotices
-	if t := (trust{witness: witness, current: leader || majority, led: led}); t != c.trust {
+	// A router that the store does not wait for may miss a whole handover before it finds that it is cut off.
+	current := (leader || majority) && (c.awaited(c.self) || c.noNotices)
+	if t := (trust{witness: witness, current: current, led: led}); t != c.trust {
 		c.setTrust(t)
 	}
 }

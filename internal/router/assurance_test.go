@@ -58,7 +58,8 @@ func TestARouterThatIsCutOffGivesTheNamesThatCannotHaveMoved(t *testing.T) {
 				w.commit(change)
 			}
 			w.run(50 * ms)
-			w.expectNames(true, r0)
+			leaving := len(c.changes) > 0 && c.changes[0].Locator == r0
+			w.expectNames(!leaving, r0)
 			w.isolate(r0)
 			w.expectNames(c.want, r0)
 		})
