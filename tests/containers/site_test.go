@@ -134,7 +134,7 @@ func (s *site) perch(args ...string) string {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), hung)
 	defer cancel()
-	out, err := exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys)...).CombinedOutput()
+	out, err := exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys, "--patience", hung.String())...).CombinedOutput()
 	if err != nil {
 		s.Fatalf("perch %s: %v\n%s", args, err, out)
 	}
