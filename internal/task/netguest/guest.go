@@ -159,7 +159,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 			return
 		}
 		held := wholePackets(g.waiting, g.port.ID())
-		r.later(g.port.ID(), func() { g.outbox = append(g.outbox, g.tap.CatchUp(held)...) }, thaw)
+		r.later(g.port.ID(), func() { g.outbox = g.tap.CatchUp(g.outbox, held) }, thaw)
 	})
 }
 

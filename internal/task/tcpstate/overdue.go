@@ -3,6 +3,7 @@ package tcpstate
 import (
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"perch.example/perch/internal/task/segment"
@@ -108,17 +109,22 @@ func (w *Watch) passOverdue(f flow, s segment.Segment) bool {
 // After an abort the socket is the old one. It still echoes a clock from before the freeze, and has acknowledgements
 // queued and data out of order, of which its peer has sent most only once.
 
-// CatchUp gives a paused device each overdue connection's held data, as far as the first gap. It returns what the device
-// then holds, for Lead. BBR takes the first acknowledgement's bytes for all that the path carried in the freeze, and
+// CatchUp gives a paused device each overdue connection's held data, as far as the first gap. It adds what the device
+// then holds to the packets that are unsent, for Lead.
+// BBR takes the first acknowledgement's bytes for all that the path carried in the freeze, and
 // paces itself by that. After only one segment, it would sleep for twice the freeze.
-func (w *Watch) CatchUp(held iter.Seq[[]byte]) [][]byte {
+func (w *Watch) CatchUp(unsent [][]byte, held iter.Seq[[]byte]) [][]byte {
 	s := w.still()
 	if s.kernel == nil {
-		return nil
+		return unsent
 	}
-	next := map[flow]uint32{}
+	s.drain(0)
+	next, acks := map[flow]uint32{}, highestAcks(slices.Concat(unsent, s.packets()))
 	for f, o := range findOverdue(held) {
 		next[f] = o.head
+		if ack, ok := acks[f]; ok && segment.Before(o.head, ack.Ack()) { // what came before the freeze is no gap
+			next[f] = ack.Ack()
+		}
 	}
 	last := map[flow]segment.Segment{}
 	for packet := range held {
@@ -142,7 +148,7 @@ func (w *Watch) CatchUp(held iter.Seq[[]byte]) [][]byte {
 		s.drain(0)
 	}
 	s.awaitAcks(last)
-	return s.packets()
+	return append(unsent, s.packets()...)
 }
 
 // awaitAcks reads until each flow's segment is acknowledged. A socket answers late if its program is using it.
@@ -164,6 +170,17 @@ func (s *still) awaitAcks(given map[flow]segment.Segment) {
 func (w *Watch) Lead(packets [][]byte) [][]byte {
 	w.mu.Lock()
 	defer w.unlock()
+	var ahead [][]byte
+	for f, s := range highestAcks(packets) {
+		if _, late := w.overdue[f]; late {
+			ahead = append(ahead, s.Carrying(s.Seq(), segment.ACK, nil).Packet)
+		}
+	}
+	return append(ahead, packets...)
+}
+
+// highestAcks returns, of the packets that a task sends, each connection's first to acknowledge the most.
+func highestAcks(packets [][]byte) map[flow]segment.Segment {
 	highest := map[flow]segment.Segment{}
 	for _, packet := range packets {
 		s, ok := segment.Parse(packet)
@@ -171,15 +188,11 @@ func (w *Watch) Lead(packets [][]byte) [][]byte {
 			continue
 		}
 		f := flowOf(s.From(), s.To())
-		if _, late := w.overdue[f]; late && (highest[f].Packet == nil || segment.Before(highest[f].Ack(), s.Ack())) {
+		if highest[f].Packet == nil || segment.Before(highest[f].Ack(), s.Ack()) {
 			highest[f] = s
 		}
 	}
-	var ahead [][]byte
-	for _, s := range highest {
-		ahead = append(ahead, s.Carrying(s.Seq(), segment.ACK, nil).Packet)
-	}
-	return append(ahead, packets...)
+	return highest
 }
 
 // hideFreeze keeps from an overdue peer whatever it would measure the freeze by.

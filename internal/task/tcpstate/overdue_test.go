@@ -137,9 +137,12 @@ func TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap(t *testing.T
 	}
 	clock, _ := head.Timestamp()
 	head.RaiseTimestamp(clock + overdueTicks)
-	held = append(held, head.Packet)
+	must(0, server.Inject(held[0])) // these two came before the freeze, and their answers did not leave
+	must(0, server.Inject(held[1]))
+	must(0, server.Inject(held[1])) // so that no answer is delayed
+	held = append(held[2:], head.Packet)
 
-	answers := server.watch.CatchUp(slices.Values(held))
+	answers := server.watch.CatchUp(nil, slices.Values(held))
 	server.watch.Late(slices.Values(held))
 	first, _ := segment.Parse(server.watch.Lead(answers)[0])
 	if acked := first.Ack() - start; acked != lost*size || unread(s) != acked {
