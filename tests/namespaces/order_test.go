@@ -68,7 +68,6 @@ func TestKernelGetsNoPacketOnceTheCheckpointHasBegun(t *testing.T) {
 		}
 	}
 	send()
-	here.add("third", first.id.String())
 	checkpoint := r.hold("checkpoint", "")
 	resume()
 	s.check(<-there)
@@ -82,6 +81,7 @@ func TestKernelGetsNoPacketOnceTheCheckpointHasBegun(t *testing.T) {
 	if before == "" || delivered() != before {
 		t.Error("the kernel got packets during the checkpoint")
 	}
+	here.add("third", first.id.String())
 	checkpoint()
 	s.check(<-back)
 }
