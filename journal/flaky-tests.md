@@ -65,10 +65,18 @@ Data beyond a gap is still dropped, since its selective acknowledgement would be
 | The oldest segment alone | 7 | 452 B/s, four times | 8.5 s |
 | **All before the first gap** | 7 | 8,789 B/s | 2.4 s |
 
+The first version passed that experiment, and did little in real moves: the peer still resent about 400 segments at each. It began at the sender's oldest byte, and so took data
+that had arrived just before the freeze for a gap. It now begins at the socket's own highest acknowledgement, and the peer's four connections resend about 15.
+
 **What is left.** Such a sender starts again from one window a freeze, so one with a small window and much to send is slow for a second or two. The test is unchanged, and could still meet that.
-Its copy took 0.9 s at worst in 76 moves. `TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap` guards the fix.
+Its copy took 0.4 s at worst in 44 moves. `TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap` guards the fix.
 
 Two other delays showed, and are not cured:
 
 - Beside `tests/containers` on the same three cores, the 2 MB took up to 4 s at a steady 5 Mbit/s, with round trips of 30 to 80 ms. A nice value of -20 did not prevent that.
 - Once, after a freeze of over 30 s, a restored socket measured about that as its round trip, and took 16 s. The likely cause is a move that aborted and was repeated at once, so that held echoes were older than the second dump's clock.
+
+## The container tests
+
+With all their subtests at once on three cores, beside the experiment above, two commands ran out of patience with the store. The tests now give `perch` their own three minutes.
+A CNI ADD keeps its limit, and failed only there, where the experiment had the cores to itself for over a minute.
