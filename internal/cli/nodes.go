@@ -39,6 +39,7 @@ func (a *app) storeCommand() *cobra.Command {
 			"from the others; only `perch store init` creates a cluster.",
 	}
 	storeFlags(cmd, &cfg)
+	cmd.Flags().BoolVar(&cfg.AdoptData, "adopt-data", false, "state that a data directory of release 0.3, which names no cluster, is this cluster's")
 	cmd.Flags().BoolVar(&cfg.Join, "join", false, "start a new replica that is not in cluster.yaml, and wait to be added")
 	cmd.AddCommand(a.storeInitCommand(), a.storeRestoreCommand(), a.storeVouchCommand(), a.storeReconcileCommand(), a.storeReopenCommand())
 	configure := func(n node) error {

@@ -41,7 +41,11 @@ func TestUpgradeOpensAClusterOf03(t *testing.T) {
 	old.run("backup", "save", filepath.Join(t.TempDir(), "backup"))
 
 	// The store goes first, and hosts keep forwarding meanwhile.
-	s.restartAll(s.role("replica"), syscall.SIGTERM)
+	replicas := s.role("replica")
+	for i := range replicas {
+		replicas[i].Command = append(replicas[i].Command, "--adopt-data")
+	}
+	s.restartAll(replicas, syscall.SIGTERM)
 	if after := s.tasks(); !maps.Equal(before, after) {
 		t.Fatalf("the tasks were\n%v\nand are\n%v", before, after)
 	}

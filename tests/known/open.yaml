@@ -22,13 +22,18 @@ bugs:
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
+      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
-      A program under `perch run` is still root in the machine's files, so it can [read other copies of the keys, or get out](docs/security.md#programs-under-perch-run). Run one that you distrust as another user with `setpriv`, or in a container.
-    scripts: [run-can-open-a-copy-of-the-keys]
+      On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
+    scripts: [run-can-open-a-copy-of-the-keys-under-criu]
+  - name: restore-in-mid-upgrade-strands-hosts
+    kind: other promise
+    text: >-
+      A host of 0.4 cannot follow a store that 0.5 has restored. Its tasks take no new stream, and cannot be drained. If you lose the store in mid-upgrade, [go back](upgrades.md#going-back) first.
+    scripts: [restore-in-mid-upgrade-strands-hosts]
   - name: overload-feeds-itself
     kind: other promise
     text: >-

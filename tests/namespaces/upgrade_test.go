@@ -10,7 +10,12 @@ import (
 )
 
 func TestUpgradeFrom03KeepsNamespacesAndConnections(t *testing.T) {
-	upgradeNamespaces(t, "0.3", func(s *site) [][]*local.Node { return [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)} })
+	upgradeNamespaces(t, "0.3", func(s *site) [][]*local.Node {
+		for _, n := range s.Replicas {
+			n.Command = append(n.Command, "--adopt-data")
+		}
+		return [][]*local.Node{s.Replicas, slices.Concat(s.Routers, s.Hosts)}
+	})
 }
 
 func TestUpgradeFrom04KeepsNamespacesAndConnections(t *testing.T) {

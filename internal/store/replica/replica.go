@@ -68,6 +68,8 @@ type CoreConfig struct {
 	Self addr.Locator
 	// ClusterID names the cluster in the log. A log that names another is not used.
 	ClusterID string
+	// RefuseUnnamed refuses a log that names none, since a majority of those could be another cluster's.
+	RefuseUnnamed bool
 	// Peers says where to look for the other replicas; it may include Self. Who is
 	// a member is recorded in the log.
 	Peers   []addr.Locator
