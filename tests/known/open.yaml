@@ -8,17 +8,6 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
-  - name: move-loses-a-task-with-one-host
-    kind: lost data
-    text: >-
-      If a move's source dies before it has released the task, or its target dies after restoring it, the task is lost though the other host has its state. The survivor cannot know that the dead host did not run on. Restart the task with `perch task restart`.
-    scripts: [source-dies-before-its-release]
-  - name: last-releases-files-name-no-store
-    kind: lost data
-    text: >-
-      The last release's files name no cluster. Its backup of another init is restored with no question unless a router contradicts it, and during the upgrade a majority of another cluster's disks wins. Check which files you use.
-    tests:
-      - {package: internal/store/driver, name: TestABackupOfTheLastReleaseIsKnownFromAnotherInitThatIsAlike}
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
