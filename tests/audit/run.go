@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -339,6 +340,7 @@ func (f *fleet) eventually(what string, done func() bool) bool {
 }
 
 // latest returns the scheduler's last matching event that began after since, or the zero Event.
+// A call began with its first try, since a repeat may tell of a commit from long before.
 func (f *fleet) latest(since int64, match func(record.Event) bool) record.Event {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -346,7 +348,7 @@ func (f *fleet) latest(since int64, match func(record.Event) bool) record.Event 
 	f.must(err)
 	f.heard = append(f.heard, events...)
 	for i := len(f.heard) - 1; i >= 0 && f.heard[i].At >= since; i-- {
-		if e := f.heard[i]; (e.Start == 0 || e.Start >= since) && match(e) {
+		if e := f.heard[i]; cmp.Or(e.First, e.Start, e.At) >= since && match(e) {
 			return e
 		}
 	}
@@ -354,5 +356,5 @@ func (f *fleet) latest(since int64, match func(record.Event) bool) record.Event 
 }
 
 func committedMove(e record.Event) bool {
-	return e.Call.Op == record.Move && !e.Call.Repeat && e.Call.Outcome == client.Committed
+	return e.Call.Op == record.Move && e.Call.Outcome == client.Committed
 }

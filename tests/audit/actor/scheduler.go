@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -127,6 +128,11 @@ func (s *scheduler) every(ctx context.Context, stream uint64, period time.Durati
 // write makes one request until its outcome is known, and records every try. The first try has the
 // given request id, or the client's own if that is empty.
 func (s *scheduler) write(call record.Call, do func(context.Context, *record.Call) error) record.Call {
+	return s.writeSince(0, call, do)
+}
+
+// writeSince is write for a request whose first try began at first, unless that is zero.
+func (s *scheduler) writeSince(first int64, call record.Call, do func(context.Context, *record.Call) error) record.Call {
 	for {
 		ctx, cancel := context.WithTimeout(s.asking, 3*time.Second)
 		start, try := record.Now(), call
@@ -136,13 +142,13 @@ func (s *scheduler) write(call record.Call, do func(context.Context, *record.Cal
 		if failure := new(client.Error); errors.As(err, &failure) {
 			try.Request = failure.RequestID
 		}
-		s.out.Write(record.Event{Kind: record.Called, Start: start, Call: try})
-		call.Request, call.Repeat = try.Request, true
+		s.out.Write(record.Event{Kind: record.Called, Start: start, First: first, Call: try})
+		call.Request, call.Repeat, first = try.Request, true, cmp.Or(first, start)
 		if try.Outcome != client.Unknown {
 			// One in eight of the answers that the store must remember are asked for again at the end.
 			if !forgettable(try.Reason) && call.Request != "" && s.answers.Add(1)%8 == 0 {
 				s.mu.Lock()
-				s.repeats = append(s.repeats, func() { s.write(call, do) })
+				s.repeats = append(s.repeats, func() { s.writeSince(first, call, do) })
 				s.mu.Unlock()
 			}
 			return try
@@ -154,7 +160,10 @@ func (s *scheduler) write(call record.Call, do func(context.Context, *record.Cal
 	}
 }
 
-func forgettable(r client.Reason) bool { return r == client.NoMajority || r == client.Overloaded }
+// forgettable reports whether a refusal was made before the request reached the log. Its id is then still unused.
+func forgettable(r client.Reason) bool {
+	return r == client.NoMajority || r == client.Overloaded || r == client.Interrupted
+}
 
 // move moves a probe, and often again at once.
 func (s *scheduler) move(r *rand.Rand) {

@@ -44,7 +44,7 @@ const (
 
 // What the scheduler records.
 const (
-	Called     Kind = "called"     // Call ran from Start to At
+	Called     Kind = "called"     // Call ran from Start to At; a repeat's first try began at First
 	Watched    Kind = "watched"    // Change, as it committed; Name is what it gave
 	Replayed   Kind = "replayed"   // Change, read again after the last fault
 	Listed     Kind = "listed"     // Mapping, in the table after the last fault
@@ -101,6 +101,7 @@ type Event struct {
 	Node  string
 	At    int64
 	Start int64  `json:",omitzero"`
+	First int64  `json:",omitzero"`
 	What  string `json:",omitzero"`
 
 	Task  addr.ID `json:",omitzero"`
