@@ -11,6 +11,11 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | **The store** | |
+| [rolling-upgrades](rolling-upgrades.md) | One cluster version, and upgrades that roll |
+| [notices](notices.md) | Writing names to all routers, and reading them from one |
+| [relayed-orders](relayed-orders.md) | Reaching a host that the leader cannot |
+| [room-and-cold-moves](room-and-cold-moves.md) | Reserving memory and disk, dry runs, cold moves and deadlines |
+| [assumptions](assumptions.md) | Two faults that no design can bear |
 | [store-state](store-state.md) | What the store replicates |
 | [names](names.md) | Tasks' names in the store, the feed and the census, and DNS that never reaches the store |
 | [editions](editions.md) | Changing the rules of commands while old entries replay as they first ran |
@@ -30,6 +35,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [late-retries](late-retries.md) | A retry that comes after the store has forgotten |
 | [shares](shares.md) | What one caller can make a replica hold |
 | **Routers and hosts** | |
+| [routers-away](routers-away.md) | Looking for routers that are all away |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
 | [wire-format-2](wire-format-2.md) | Derived keys, replay windows, and room for later releases |
 | [one-rule-for-routes](one-rule-for-routes.md) | Echoes and retries, in place of pings, hedges and spares |
@@ -44,6 +50,12 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [overload](overload.md) | Failure detection that does not feed on overload |
 | [retry-storms](retry-storms.md) | Retries that kept a full link full, and how hosts back off |
 | **Tasks** | |
+| [copies](copies.md) | Knowing a copy by a token and an open namespace |
+| [stand-ins](stand-ins.md) | Leaving a moved container to the target's runtime |
+| [whole-or-refused](whole-or-refused.md) | Carrying or refusing all that CRIU omits |
+| [no-second-copy](no-second-copy.md) | Moving memory without a second copy |
+| [last-checkpoint](last-checkpoint.md) | Keeping the last whole checkpoint when a host dies |
+| [tcp-timeouts](tcp-timeouts.md) | Why TCP's timeout is not capped |
 | [streams](streams.md) | Streams that travel with their task |
 | [stream-outcomes](stream-outcomes.md) | What the end of a stream proves |
 | [long-freezes](long-freezes.md) | Resuming after a long freeze |
