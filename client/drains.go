@@ -23,17 +23,18 @@ const (
 // An Obstacle is a kind of thing that a drain waits for.
 type Obstacle string
 
-// The first five are faults. The rest are what a caller asked for.
+// The first six are faults. The rest are what a caller asked for.
 const (
-	WaitsForRouter Obstacle = "no_router"
-	WaitsForHost   Obstacle = "silent_host"
-	WaitsUnmovable Obstacle = "unmovable"
-	WaitsForTarget Obstacle = "no_target"
-	WaitsOverdue   Obstacle = "overdue"
-	WaitsPaused    Obstacle = "paused"
-	WaitsForDrain  Obstacle = "other_drain"
-	WaitsForGroup  Obstacle = "group_held"
-	WaitsForPlan   Obstacle = "unplanned"
+	WaitsForRouter     Obstacle = "no_router"
+	WaitsForHost       Obstacle = "silent_host"
+	WaitsUnmovable     Obstacle = "unmovable"
+	WaitsForTarget     Obstacle = "no_target"
+	WaitsOverdue       Obstacle = "overdue"
+	WaitsForCheckpoint Obstacle = "checkpoint"
+	WaitsPaused        Obstacle = "paused"
+	WaitsForDrain      Obstacle = "other_drain"
+	WaitsForGroup      Obstacle = "group_held"
+	WaitsForPlan       Obstacle = "unplanned"
 )
 
 // A Wait is one reason why some of a drain's tasks are not moving.

@@ -41,4 +41,7 @@ The audit and the checker took a source's `ErrMoved` as the sign of a release. T
 
 The assertion first fired on the simulation's own wrapper of guests, which hid the new methods and so switched the rule off.
 
+Seed 1871 and two biased seeds then left a drain open after healing. It rightly waited for a checkpoint, but its waits were found from the tasks mapped to its hosts, and a lost task is mapped nowhere.
+So it gave no reason and raised no alert. It now lists `checkpoint`, and the simulation's operator resumes only those that a drain names, so a silent wait still fails.
+
 A wrong guess: that CRIU's start at the target shows that the state has arrived. It starts while the move prepares, so under load the scripts killed the source before its dump. They now wait for the last image.

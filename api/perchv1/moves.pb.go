@@ -77,7 +77,7 @@ func (DrainMode) EnumDescriptor() ([]byte, []int) {
 	return file_perch_v1_moves_proto_rawDescGZIP(), []int{0}
 }
 
-// The first four and OVERDUE are faults. The rest are what a caller asked for.
+// The first four, OVERDUE and CHECKPOINT are faults. The rest are what a caller asked for.
 type Obstacle int32
 
 const (
@@ -96,21 +96,24 @@ const (
 	Obstacle_OBSTACLE_UNPLANNED Obstacle = 8
 	// The deadline has passed.
 	Obstacle_OBSTACLE_OVERDUE Obstacle = 9
+	// The host keeps a lost task's checkpoint, until that task is restarted or deleted.
+	Obstacle_OBSTACLE_CHECKPOINT Obstacle = 10
 )
 
 // Enum value maps for Obstacle.
 var (
 	Obstacle_name = map[int32]string{
-		0: "OBSTACLE_UNSPECIFIED",
-		1: "OBSTACLE_NO_ROUTER",
-		2: "OBSTACLE_SILENT_HOST",
-		3: "OBSTACLE_UNMOVABLE",
-		4: "OBSTACLE_NO_TARGET",
-		5: "OBSTACLE_PAUSED",
-		6: "OBSTACLE_OTHER_DRAIN",
-		7: "OBSTACLE_GROUP_HELD",
-		8: "OBSTACLE_UNPLANNED",
-		9: "OBSTACLE_OVERDUE",
+		0:  "OBSTACLE_UNSPECIFIED",
+		1:  "OBSTACLE_NO_ROUTER",
+		2:  "OBSTACLE_SILENT_HOST",
+		3:  "OBSTACLE_UNMOVABLE",
+		4:  "OBSTACLE_NO_TARGET",
+		5:  "OBSTACLE_PAUSED",
+		6:  "OBSTACLE_OTHER_DRAIN",
+		7:  "OBSTACLE_GROUP_HELD",
+		8:  "OBSTACLE_UNPLANNED",
+		9:  "OBSTACLE_OVERDUE",
+		10: "OBSTACLE_CHECKPOINT",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_UNSPECIFIED": 0,
@@ -123,6 +126,7 @@ var (
 		"OBSTACLE_GROUP_HELD":  7,
 		"OBSTACLE_UNPLANNED":   8,
 		"OBSTACLE_OVERDUE":     9,
+		"OBSTACLE_CHECKPOINT":  10,
 	}
 )
 
@@ -1827,7 +1831,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x16DRAIN_MODE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eDRAIN_MODE_ALL\x10\x01\x12\x16\n" +
 	"\x12DRAIN_MODE_PLANNED\x10\x02\x12\x13\n" +
-	"\x0fDRAIN_MODE_WAIT\x10\x03*\xfc\x01\n" +
+	"\x0fDRAIN_MODE_WAIT\x10\x03*\x95\x02\n" +
 	"\bObstacle\x12\x18\n" +
 	"\x14OBSTACLE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OBSTACLE_NO_ROUTER\x10\x01\x12\x18\n" +
@@ -1838,7 +1842,9 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x14OBSTACLE_OTHER_DRAIN\x10\x06\x12\x17\n" +
 	"\x13OBSTACLE_GROUP_HELD\x10\a\x12\x16\n" +
 	"\x12OBSTACLE_UNPLANNED\x10\b\x12\x14\n" +
-	"\x10OBSTACLE_OVERDUE\x10\tB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x10OBSTACLE_OVERDUE\x10\t\x12\x17\n" +
+	"\x13OBSTACLE_CHECKPOINT\x10\n" +
+	"B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_moves_proto_rawDescOnce sync.Once

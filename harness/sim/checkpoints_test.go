@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -86,9 +87,10 @@ func TestAHostWithACheckpointIsNotSafeToSwitchOff(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withCheckpoint(t, false, func(s stage, l, _ *life, keeper *hostNode, _ []byte) {
 				safe := func() bool { return s.leader().core.Machine.HostNamed(keeper.name).Safe }
-				s.drain([]*hostNode{keeper}, 0, func(state.Event, *hostNode) {})
+				d := s.drain([]*hostNode{keeper}, 0, func(state.Event, *hostNode) {})
 				s.run(10 * time.Second)
 				s.expect(!safe(), "%v is called safe", keeper)
+				s.waitsFor(d, driver.KeptCheckpoint, "--from-checkpoint "+l.id.String())
 				s.ends(s.ask(s.scheduler, &state.SwitchOff{Host: keeper.name, IfEmpty: true}, forever), state.Refused)
 				s.commits(settle(s, l))
 				s.demand(20*time.Second, "the drain's end", safe)
@@ -96,6 +98,22 @@ func TestAHostWithACheckpointIsNotSafeToSwitchOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADrainNamesTheCheckpointThatItsOwnMoveLeft(t *testing.T) {
+	direct(t, small, func(s stage) {
+		l := s.start(s.a)
+		d := s.drainA(state.StartDrain{Plan: state.Plan{Steps: []state.Step{{Task: l.id, To: s.b.name}}}})
+		s.untilSent(step(wire.StepRestored))
+		dies(s, s.b)
+		s.waitsFor(d, driver.KeptCheckpoint, "--from-checkpoint "+l.id.String())
+		s.leader().crash(true, goodDisk)
+		s.b.start()
+		s.demand(outage, "a leader", func() bool { return s.leader() != nil })
+		s.waitsFor(d, driver.KeptCheckpoint, "--from-checkpoint "+l.id.String())
+		s.commits(s.restartFromCheckpoint(l.id))
+		s.drained(d, state.Committed)
+	})
 }
 
 func TestACheckpointOutlastsARestore(t *testing.T) {

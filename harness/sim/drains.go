@@ -251,7 +251,7 @@ func (w *world) randomPlan() state.Plan {
 	return plan
 }
 
-// tendDrains is the operator who resumes a drain that says that it needs it. Any other must end by itself.
+// tendDrains is the operator who does what a drain says that it needs. Any other drain must end by itself.
 func (w *world) tendDrains() {
 	s := w.leader()
 	if s == nil || !w.healed {
@@ -264,6 +264,11 @@ func (w *world) tendDrains() {
 		}
 		if needed {
 			w.ask(w.scheduler, &state.UpdateDrain{ID: d.ID(), Resume: true}, forever)
+		}
+		for _, wait := range s.core.Waits(s.now(), d) {
+			if wait.Obstacle == driver.KeptCheckpoint {
+				w.restartFromCheckpoint(wait.Task)
+			}
 		}
 	}
 }

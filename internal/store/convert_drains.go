@@ -15,15 +15,16 @@ var drainModes = [...]perchv1.DrainMode{
 }
 
 var obstacles = map[driver.Obstacle]perchv1.Obstacle{
-	driver.NoRouter:      perchv1.Obstacle_OBSTACLE_NO_ROUTER,
-	driver.HungHost:      perchv1.Obstacle_OBSTACLE_SILENT_HOST,
-	driver.UnmovableTask: perchv1.Obstacle_OBSTACLE_UNMOVABLE,
-	driver.NoTarget:      perchv1.Obstacle_OBSTACLE_NO_TARGET,
-	driver.Paused:        perchv1.Obstacle_OBSTACLE_PAUSED,
-	driver.OtherDrain:    perchv1.Obstacle_OBSTACLE_OTHER_DRAIN,
-	driver.GroupHeld:     perchv1.Obstacle_OBSTACLE_GROUP_HELD,
-	driver.Unplanned:     perchv1.Obstacle_OBSTACLE_UNPLANNED,
-	driver.Overdue:       perchv1.Obstacle_OBSTACLE_OVERDUE,
+	driver.NoRouter:       perchv1.Obstacle_OBSTACLE_NO_ROUTER,
+	driver.HungHost:       perchv1.Obstacle_OBSTACLE_SILENT_HOST,
+	driver.UnmovableTask:  perchv1.Obstacle_OBSTACLE_UNMOVABLE,
+	driver.NoTarget:       perchv1.Obstacle_OBSTACLE_NO_TARGET,
+	driver.Paused:         perchv1.Obstacle_OBSTACLE_PAUSED,
+	driver.OtherDrain:     perchv1.Obstacle_OBSTACLE_OTHER_DRAIN,
+	driver.GroupHeld:      perchv1.Obstacle_OBSTACLE_GROUP_HELD,
+	driver.Unplanned:      perchv1.Obstacle_OBSTACLE_UNPLANNED,
+	driver.Overdue:        perchv1.Obstacle_OBSTACLE_OVERDUE,
+	driver.KeptCheckpoint: perchv1.Obstacle_OBSTACLE_CHECKPOINT,
 }
 
 var causes = map[state.Cause]perchv1.Cause{

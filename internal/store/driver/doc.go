@@ -113,7 +113,7 @@
 //
 // # What a drain waits for
 //
-// "perch drain" prints these as they change, and "perch drains get" shows them. The first five are faults: "perch
+// "perch drain" prints these as they change, and "perch drains get" shows them. The first six are faults: "perch
 // status" then asks for attention, and PerchDrainBlocked fires.
 //
 //   - no_router: Start a router.
@@ -121,6 +121,7 @@
 //   - unmovable: Mend the cause that is given and "perch drains resume", or move or delete the task.
 //   - no_target: Add or uncordon a host, or plan another target. Resuming forgives the hosts that failed the task.
 //   - overdue: The deadline has passed.
+//   - checkpoint: Restart or delete the lost task whose checkpoint the host keeps.
 //   - paused, group_held, unplanned: Resume, raise the limit, or plan, move or delete the tasks.
 //   - other_drain: Wait, or change or cancel the earlier drain.
 package driver

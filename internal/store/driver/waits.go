@@ -20,6 +20,7 @@ const (
 	HungHost
 	UnmovableTask
 	NoTarget
+	KeptCheckpoint
 	Overdue
 	Paused
 	OtherDrain
@@ -86,6 +87,9 @@ func (r *drainer) findWaits(now time.Time) []Wait {
 			if !s.host.Pins(task) {
 				note(task, s.host)
 			}
+		}
+		for _, task := range s.host.CheckpointedTasks() {
+			all = append(all, checkpointWait(task, s.host))
 		}
 	}
 	if now.Sub(r.routed) < unroutedAfter {
@@ -183,6 +187,11 @@ func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait
 		w.Detail = "these tasks are not the drain's to move; plan, move or delete them"
 	}
 	return w
+}
+
+func checkpointWait(task addr.ID, on *state.Host) Wait {
+	const format = "host %q keeps the only checkpoint of lost task %v; resume it with `perch task restart --from-checkpoint %[2]v`, or delete the task"
+	return Wait{Obstacle: KeptCheckpoint, Host: on.Name, Task: task, Tasks: 1, Detail: fmt.Sprintf(format, on.Name, task)}
 }
 
 // A BlockedDrain is an open drain, and the first fault that holds it up.

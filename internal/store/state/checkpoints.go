@@ -27,6 +27,15 @@ func codeCheckpoint(c *codec, k *checkpoint) {
 // Checkpoints returns how many lost tasks have their only state on the host.
 func (h *Host) Checkpoints() int { return len(h.checkpoints) }
 
+// CheckpointedTasks returns those tasks.
+func (h *Host) CheckpointedTasks() []addr.ID {
+	tasks := make([]addr.ID, len(h.checkpoints))
+	for i, k := range h.checkpoints {
+		tasks[i] = k.task
+	}
+	return tasks
+}
+
 // CheckpointHost returns the host that keeps a task's checkpoint, or nil.
 func (m *Machine) CheckpointHost(id addr.ID) *Host { return m.keepers[id] }
 
