@@ -23,7 +23,7 @@ import (
 	"perch.example/perch/internal/task/criu"
 )
 
-// A criuSite has the CRIU mover on every host.
+// A criuSite has the CRIU mover on every host, and its machines have their own disks.
 type criuSite struct {
 	*site
 	logs string
@@ -35,9 +35,10 @@ func newCRIUSite(t *testing.T, layout ...int) criuSite {
 		t.Skip(err)
 	}
 	s := criuSite{newSite(t, "", layout...), t.TempDir()}
+	s.giveDisks()
 	for i, h := range s.Hosts {
 		h.Stop()
-		h.Command = append(h.Command, "--mover", "criu", "--task-log-dir", s.logs)
+		h.Command = s.withDisks(i, append(h.Command, "--mover", "criu", "--task-log-dir", s.logs, "--task-data-dir", "/srv/perch-tasks")...)
 		s.startHost(i)
 	}
 	t.Cleanup(func() { // restored programs are nobody's children

@@ -76,6 +76,8 @@ type site struct {
 	store    *client.Client
 	machines []*records.Machine // by host
 	moreKeys []string           // for `perch run`
+	disks    string             // has each machine's own files, if it has any
+	shared   []string           // the directories that all have even so
 }
 
 // newSite puts host i on machine layout[i].
@@ -245,8 +247,8 @@ func (s *site) runCommand(host int, args ...string) *exec.Cmd {
 	for _, name := range append([]string{"cluster.yaml", "ca.crt", "host.pem"}, s.moreKeys...) {
 		s.check(os.Symlink(filepath.Join(s.home.ClusterDir(), name), filepath.Join(keys, name)))
 	}
-	return exec.Command(binary.Path,
-		append([]string{"run", "--cluster", keys, "--namespace-dir", s.machines[host].Dir()}, args...)...)
+	command := s.withDisks(host, append([]string{binary.Path, "run", "--cluster", keys, "--namespace-dir", s.machines[host].Dir()}, args...)...)
+	return exec.Command(command[0], command[1:]...)
 }
 
 // A task is an address, and the namespace that it began in.
