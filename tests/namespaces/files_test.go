@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -56,9 +57,16 @@ func (s criuSite) put(host int, path, text string) {
 // refusesFiles checks that a move aborts before the freeze.
 func (s criuSite) refusesFiles(p puppet, to int, want string) {
 	s.Helper()
-	if err := s.tryMove(p.id, to); err == nil || !strings.Contains(err.Error(), want) || !strings.Contains(err.Error(), "could not prepare") {
+	err := s.tryMove(p.id, to)
+	for range 3 { // as in move
+		if err != nil && !strings.Contains(err.Error(), "the mover said") {
+			err = s.tryMove(p.id, to)
+		}
+	}
+	if err == nil || !strings.Contains(err.Error(), want) || regexp.MustCompile("could not (checkpoint|restore)").MatchString(err.Error()) {
 		s.Fatalf("the move gave %v, want a refusal with %q before the freeze", err, want)
 	}
+	s.eventually("the target has cleared up", func() bool { return len(must(filepath.Glob(s.onDisk(to, "/srv/perch-tasks/*/*.undo")))) == 0 })
 }
 
 func TestCRIUCarriesAllThatAProgramDidToFiles(t *testing.T) {
@@ -100,14 +108,15 @@ func TestCRIURefusesATargetWithOtherFiles(t *testing.T) {
 	s.refusesFiles(p, 1, "/srv/www/large, and the target's differs")
 	s.put(1, "/srv/www/large", large)
 	for _, path := range []string{"/tmp/removed", "/srv/db/main", "/srv/db/main-journal"} {
-		s.eventually("the abort has left nothing", func() bool { return len(must(filepath.Glob(s.onDisk(1, "/srv/db")))) == 0 })
 		s.put(1, path, "old")
 		s.refusesFiles(p, 1, "another "+path)
 		if text := must(os.ReadFile(s.onDisk(1, path))); string(text) != "old\n" {
 			t.Fatalf("the target's %s now has %q", path, text)
 		}
 		s.check(os.Remove(s.onDisk(1, path)))
-		s.check(os.RemoveAll(s.onDisk(1, "/srv/db")))
+		if err := os.Remove(s.onDisk(1, "/srv/db")); (err == nil) != strings.HasPrefix(path, "/srv/db") {
+			t.Fatal("the abort has left something:", err)
+		}
 	}
 	s.move(p.id, 1)
 	p.shell("new", "cat /srv/db/main")
@@ -129,4 +138,20 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	s.exits(one.process, 0)
 	s.move(two.id, 1)
 	two.shell("one two later", "cd /srv/app; cat one two")
+}
+
+func TestCRIUCarriesTheFilesOfADeclaredVolume(t *testing.T) {
+	t.Parallel()
+	s := newCRIUSite(t, 0, 1, 2)
+	s.put(0, "/srv/v1/deep/page", "hello")
+	s.check(os.Symlink("v1", s.onDisk(0, "/srv/current")))
+	for _, bad := range []string{"/srv", "/srv/none", "/srv/v1/deep/page"} {
+		s.exits(s.perchRun(0, "--volume", bad, "true"), 2)
+	}
+	server := s.runWith(0, []string{"--volume", "/srv/current"})
+	s.move(server.id, 1)
+	s.move(server.id, 2)
+	if text, err := os.ReadFile(s.onDisk(2, "/srv/current/deep/page")); string(text) != "hello\n" {
+		t.Errorf("the last host has %q: %v", text, err)
+	}
 }

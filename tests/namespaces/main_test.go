@@ -262,10 +262,15 @@ type task struct {
 // run starts a program as a task. Without one, the task is just a place for the test's own sockets.
 func (s *site) run(host int, program ...string) *task {
 	s.Helper()
+	return s.runWith(host, nil, program...)
+}
+
+func (s *site) runWith(host int, flags []string, program ...string) *task {
+	s.Helper()
 	if len(program) == 0 {
 		program = []string{"sleep", "3600"}
 	}
-	t := &task{site: s, process: s.perchRun(host, append([]string{"--host", s.Hosts[host].Name, "--"}, program...)...)}
+	t := &task{site: s, process: s.perchRun(host, slices.Concat(flags, []string{"--host", s.Hosts[host].Name, "--"}, program)...)}
 	s.eventually("perch run prints a line", func() bool { return strings.Contains(t.stderr.String(), "\n") })
 	line, _, _ := strings.Cut(t.stderr.String(), "\n")
 	var err error

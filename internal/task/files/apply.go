@@ -142,7 +142,7 @@ func (r *Receiver) setAside(p *place, s spot, now status) error {
 			dir = p.path
 		}
 		dir = filepath.Join(dir, asidePrefix+rand.Text())
-		if err := atPath(dir, func(s spot) error { return r.record(s, unix.S_IFDIR, 0, mkdir) }); err != nil {
+		if err := atPath(dir, func(s spot) error { return r.record(s, stamp{mode: unix.S_IFDIR}, mkdir) }); err != nil {
 			return err
 		}
 		r.asides[now.mount] = dir
@@ -156,9 +156,9 @@ func (r *Receiver) setAside(p *place, s spot, now status) error {
 
 func mkdir(s spot) error { return s.failed("mkdir", unix.Mkdirat(s.dir, s.name, 0o700)) }
 
-// record makes one of the machine's files, in the journal. ino is its inode if that is known beforehand.
-func (r *Receiver) record(s spot, kind uint32, ino uint64, create func(spot) error) error {
-	if err := r.journal.add(stamp{ino: ino, mode: kind}.message(opMade, s.path)); err != nil {
+// record makes one of the machine's files, in the journal. expected has its kind, and its inode if that is known beforehand.
+func (r *Receiver) record(s spot, expected stamp, create func(spot) error) error {
+	if err := r.journal.add(expected.message(opMade, s.path)); err != nil {
 		return err
 	}
 	if err := create(s); err != nil {
@@ -176,7 +176,7 @@ func (r *Receiver) restamp(s spot) error {
 }
 
 // create makes a name where there is none.
-func (r *Receiver) create(p *place, s spot, m message, ino uint64, create func(spot) error) (*arrived, error) {
+func (r *Receiver) create(p *place, s spot, m message, expected stamp, create func(spot) error) (*arrived, error) {
 	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
 		return nil, obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
 	}
@@ -185,7 +185,8 @@ func (r *Receiver) create(p *place, s spot, m message, ino uint64, create func(s
 	if r.arrived[s.path] = a; !a.made {
 		return a, create(s)
 	}
-	return a, r.record(s, m.kind(), ino, create)
+	expected.mode = m.kind()
+	return a, r.record(s, expected, create)
 }
 
 func (r *Receiver) borrow(p *place, s spot, m message, now status) *arrived {
@@ -222,7 +223,7 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 	}
 	return atPath(path, func(s spot) error {
 		r.changing(s)
-		if err := r.record(s, unix.S_IFDIR, 0, mkdir); errors.Is(err, unix.EEXIST) { // another arrival needs it too
+		if err := r.record(s, stamp{mode: unix.S_IFDIR}, mkdir); errors.Is(err, unix.EEXIST) { // another arrival needs it too
 			return nil
 		} else if err != nil {
 			return err
@@ -242,7 +243,7 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 		if occupant, err := r.vacate(p, s); err != nil || occupant != nil {
 			return cmp.Or(err, inTheWay(s.path))
 		}
-		a, err = r.create(p, s, m, 0, mkdir)
+		a, err = r.create(p, s, m, stamp{}, mkdir)
 		m.flags &^= flagExact
 	case a == nil && p.flags.has(flagPrivate):
 		a = &arrived{place: p, rel: m.path}
@@ -329,7 +330,7 @@ func (r *Receiver) makeNode(p *place, s spot, m message) error {
 		r.borrow(p, s, m, *occupant)
 		return nil
 	}
-	a, err := r.create(p, s, m, 0, func(s spot) error {
+	a, err := r.create(p, s, m, stamp{}, func(s spot) error {
 		if m.kind() == unix.S_IFLNK {
 			return s.failed("symlink", unix.Symlinkat(m.other, s.dir, s.name))
 		}
@@ -366,7 +367,7 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 			r.borrow(p, s, m, *occupant)
 			return nil
 		}
-		a, err := r.create(p, s, m, file.ino, func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) })
+		a, err := r.create(p, s, m, stampOf(file), func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) })
 		if err == nil {
 			a.borrowed = first.borrowed
 		}

@@ -50,7 +50,7 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 			in.arrived = r.borrow(p, s, m, *occupant)
 			return open(unix.O_RDONLY)(s)
 		} else if err == nil {
-			in.arrived, err = r.create(p, s, m, 0, open(unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL))
+			in.arrived, err = r.create(p, s, m, stamp{}, open(unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL))
 		}
 	}
 	if err != nil {

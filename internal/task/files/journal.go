@@ -225,7 +225,7 @@ func unmake(path string, was stamp) error {
 		if err != nil {
 			return err
 		}
-		ours := now.ino == was.ino || now.isSocket() || was.ino == 0 && now.size == 0
+		ours := now.ino == was.ino && now.born == was.born || now.isSocket() || was.ino == 0 && now.size == 0
 		if !ours || now.kind() != was.mode&unix.S_IFMT {
 			return nil
 		}

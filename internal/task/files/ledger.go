@@ -23,6 +23,7 @@ const (
 // A stamp shows that nobody has written to a file. It leaves out the time of the last change, which a rename sets.
 type stamp struct {
 	ino   uint64
+	born  unix.Timespec
 	mode  uint32
 	size  int64
 	mtime unix.Timespec
@@ -30,16 +31,16 @@ type stamp struct {
 
 func stampOf(s status) stamp {
 	if s.isDir() || s.kind() == unix.S_IFIFO {
-		return stamp{ino: s.ino, mode: s.kind()}
+		return stamp{ino: s.ino, born: s.born, mode: s.kind()}
 	}
-	return stamp{s.ino, s.mode, s.size, s.mtime}
+	return stamp{s.ino, s.born, s.mode, s.size, s.mtime}
 }
 
 func (s stamp) message(o op, path string) message {
-	return message{op: o, path: path, offset: s.ino, attrs: attrs{mode: s.mode, size: s.size, mtime: s.mtime}}
+	return message{op: o, path: path, offset: s.ino, attrs: attrs{mode: s.mode, size: s.size, atime: s.born, mtime: s.mtime}}
 }
 
-func (m *message) stamp() stamp { return stamp{m.offset, m.mode, m.size, m.mtime} }
+func (m *message) stamp() stamp { return stamp{m.offset, m.atime, m.mode, m.size, m.mtime} }
 
 // A record is what a machine remembers of a task's files.
 type record struct {

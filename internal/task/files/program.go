@@ -1,6 +1,7 @@
 package files
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,6 +52,21 @@ func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
 func isCommon(dir string) bool {
 	s, err := lstat(dir)
 	return err == nil && s.mode&unix.S_ISVTX != 0 || matchesAny(commonDirs, dir)
+}
+
+// CheckVolume returns the absolute path of a directory that could be declared a program's.
+func CheckVolume(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return "", err
+	}
+	real, err := filepath.EvalSymlinks(dir + "/.")
+	if err != nil {
+		return "", fmt.Errorf("%s is no directory: %w", dir, err)
+	} else if isCommon(real) {
+		return "", fmt.Errorf("%s is common to all programs; give one of the program's own", dir)
+	}
+	return dir, nil
 }
 
 // isCache also knows the one in which CRIU, which runs among the program's processes, keeps what the kernel supports.
@@ -139,17 +155,21 @@ func (h history) ownDirs(held []string) (own []string) {
 	return slices.Compact(own)
 }
 
-func (p *pass) programRegions(h history, holds []hold) (all []*region) {
+func (p *pass) programRegions(h history, holds []hold) []*region {
+	var all, whole []*region
 	add := func(path string, f flags) *region {
-		all = append(all, &region{root: root{path: path}, given: path, flags: flagProgram | f, uses: h.use, exclusive: true})
-		return all[len(all)-1]
+		r := &region{root: root{path: path}, given: path, flags: flagProgram | f, uses: h.use, exclusive: true}
+		if all = append(all, r); !f.has(flagPartial) {
+			whole = append(whole, r)
+		}
+		return r
 	}
 	// absorbed reports whether a region has a directory already.
 	absorbed := func(dir string) bool {
-		i := slices.IndexFunc(all, func(r *region) bool { return r.covers(dir) })
+		i := slices.IndexFunc(whole, func(r *region) bool { return r.covers(dir) })
 		if i >= 0 {
-			rel, _ := below(dir, all[i].path)
-			all[i].used = append(all[i].used, rel)
+			rel, _ := below(dir, whole[i].path)
+			whole[i].used = append(whole[i].used, rel)
 		}
 		return i >= 0
 	}
@@ -174,14 +194,20 @@ func (p *pass) programRegions(h history, holds []hold) (all []*region) {
 			}
 		}
 	}
+	entered := map[string]bool{}
+	for _, r := range all {
+		for dir := r.path; !entered[dir]; dir = filepath.Dir(dir) {
+			entered[dir] = true
+		}
+	}
 	for _, r := range partial {
-		r.findOthers(all)
+		r.findOthers(entered)
 	}
 	return all
 }
 
-// findOthers lists what lies beside the files that the program has read.
-func (r *region) findOthers(all []*region) {
+// findOthers lists what lies beside the files that the program has read, but for the directories that lead to regions.
+func (r *region) findOthers(entered map[string]bool) {
 	entries, _ := os.ReadDir(r.path) // a scan reports a failure
 	for _, e := range entries {
 		_, listed := slices.BinarySearch(r.names, e.Name())
@@ -189,7 +215,7 @@ func (r *region) findOthers(all []*region) {
 		if listed || e.Type() == os.ModeSocket || e.Name() == cacheDir || strings.HasPrefix(e.Name(), ".") {
 			continue
 		}
-		if !e.IsDir() || !slices.ContainsFunc(all, func(other *region) bool { return within(other.path, path) }) {
+		if !entered[path] {
 			r.others = append(r.others, e.Name())
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	changed     // it has opened it for writing, or made, removed, renamed or truncated it, or set its attributes
 	made        // and nothing had that name before
 	brought     // on another machine, which may still have such a file
+	missed      // it was found gone, but the event that says so may still have been queued
 )
 
 func (u use) has(other use) bool { return u&other != 0 }
@@ -36,7 +37,7 @@ const (
 	// whole machine's, and the kernel gives a process id only to those of its own PID namespace.
 	changeEvents = unix.FAN_MODIFY | unix.FAN_ATTRIB | unix.FAN_CREATE | unix.FAN_DELETE | unix.FAN_MOVE
 	// These are marked on mounts, which are the task's own.
-	openEvents = unix.FAN_OPEN | unix.FAN_CLOSE_WRITE
+	openEvents = unix.FAN_OPEN | unix.FAN_CLOSE_WRITE | unix.FAN_ONDIR
 	// nap lets the kernel merge events, and so bounds what a busy file costs.
 	nap = 100 * time.Millisecond
 	// maxNames bounds a directory's record, unless it is a common one. Beyond that, every name in it counts as used.
@@ -63,6 +64,8 @@ type Recorder struct {
 	pruneAt  int
 	buf      []byte
 	eventsFD int
+	streaks  map[fileName]streak
+	muting   bool
 }
 
 type mountKey struct {
@@ -104,7 +107,7 @@ func Record(dir, task string) (*Recorder, error) {
 	}
 	r := &Recorder{
 		dir: dir, task: task, socket: rand.Text(), self: int32(os.Getpid()), mounts: map[mountKey]*watchedMount{}, dirs: map[dirKey]*dirRecord{},
-		pruneAt: maxNames, buf: make([]byte, 16<<10),
+		streaks: map[fileName]streak{}, pruneAt: maxNames, buf: make([]byte, 16<<10),
 	}
 	if r.proc, err = os.OpenFile("/proc", unix.O_PATH, 0); err != nil {
 		return nil, err
@@ -235,6 +238,8 @@ func (r *Recorder) drain() bool {
 	if r.events == nil {
 		return false
 	}
+	now := time.Now()
+	maps.DeleteFunc(r.streaks, func(_ fileName, s streak) bool { return now.Sub(s.last) > lull })
 	// A busy machine might never leave the queue empty. Each event counts for at least its header.
 	queued, _ := unix.IoctlGetInt(r.eventsFD, unix.TIOCINQ)
 	for left := queued / unix.FAN_EVENT_METADATA_LEN; left > 0; {
@@ -249,7 +254,7 @@ func (r *Recorder) drain() bool {
 		}
 		for events := r.buf[:n]; len(events) > 0; left-- {
 			size := binary.NativeEndian.Uint32(events)
-			r.take(events[:size])
+			r.take(events[:size], now)
 			events = events[size:]
 		}
 	}
@@ -259,12 +264,13 @@ func (r *Recorder) drain() bool {
 	return queued > 0
 }
 
-func (r *Recorder) take(event []byte) {
+func (r *Recorder) take(event []byte, now time.Time) {
 	mask, pid := binary.NativeEndian.Uint64(event[8:]), int32(binary.NativeEndian.Uint32(event[20:]))
 	if mask&unix.FAN_Q_OVERFLOW != 0 {
 		r.broken = errors.New("the kernel dropped some of its events")
 	}
-	if pid == 0 || pid == r.self {
+	ours, written := pid != 0 && pid != r.self, mask&unix.FAN_MODIFY != 0
+	if !ours && !written {
 		return
 	}
 	u := read
@@ -278,7 +284,13 @@ func (r *Recorder) take(event []byte) {
 		if info[0] == unix.FAN_EVENT_INFO_TYPE_DFID_NAME {
 			size := binary.NativeEndian.Uint32(info[12:])
 			name, _, _ := bytes.Cut(info[20+size:], []byte{0})
-			r.add(dirKey{[8]byte(info[4:]), int32(binary.NativeEndian.Uint32(info[16:])), string(info[20 : 20+size])}, string(name), u)
+			f := fileName{dirKey{[8]byte(info[4:]), int32(binary.NativeEndian.Uint32(info[16:])), string(info[20 : 20+size])}, string(name)}
+			if ours {
+				r.add(f.dir, f.name, u)
+			}
+			if written {
+				r.noteWrite(f, now)
+			}
 		}
 	}
 }
@@ -295,7 +307,7 @@ func (r *Recorder) add(key dirKey, name string, u use) {
 	} else if !u.has(brought) {
 		u &^= made
 	}
-	d.names[name] = old | u
+	d.names[name] = (old | u) &^ missed
 }
 
 // pathsOf returns every path that leads to a directory. Events do not say by which mount a file was reached.
@@ -344,9 +356,10 @@ func (m *watchedMount) pathOf(key dirKey) (string, error) {
 // prune forgets what no move needs to know.
 func (r *Recorder) prune() {
 	r.names = 0
+	doomed := 0
 	for key, d := range r.dirs {
 		if paths, err := r.pathsOf(key); len(paths) > 0 {
-			d.prune(paths)
+			doomed += d.prune(paths)
 		} else if err == nil && r.removed(key) {
 			clear(d.names)
 		}
@@ -354,7 +367,7 @@ func (r *Recorder) prune() {
 			delete(r.dirs, key)
 		}
 	}
-	r.pruneAt = max(2*r.names, maxNames)
+	r.pruneAt = r.names + max(r.names-doomed, maxNames)
 }
 
 // removed tells a directory that has gone from one that was being renamed while its path was sought.
@@ -376,7 +389,8 @@ func (r *Recorder) removed(key dirKey) bool {
 	return true
 }
 
-func (d *dirRecord) prune(paths []string) {
+// prune returns how many names the next one is likely to drop.
+func (d *dirRecord) prune(paths []string) (doomed int) {
 	common, systems, crowded := slices.ContainsFunc(paths, isCommon), slices.ContainsFunc(paths, isSystems), len(d.names) > maxNames
 	for name, u := range d.names {
 		if name == "." || name == anyName {
@@ -384,7 +398,11 @@ func (d *dirRecord) prune(paths []string) {
 		}
 		_, err := lstat(filepath.Join(paths[0], name))
 		switch gone := absent(err); {
-		case !u.has(changed) && (gone || systems), gone && common && u.has(made) && !u.has(brought):
+		case !u.has(changed) && (gone || systems), gone && u.has(missed):
+		case gone && common && u&(made|brought) == made:
+			d.names[name] |= missed
+			doomed++
+			continue
 		case common:
 			continue
 		case gone:
@@ -396,6 +414,7 @@ func (d *dirRecord) prune(paths []string) {
 		}
 		delete(d.names, name)
 	}
+	return doomed
 }
 
 // A history is what a program has done to files so far.
@@ -444,6 +463,22 @@ func (r *Recorder) snapshot(table mountTable) (h history, err error) {
 	return h, nil
 }
 
+// Declare makes a directory wholly the program's, though it may never change it. A link on the way is its input.
+func (r *Recorder) Declare(dir string) error {
+	real, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return err
+	}
+	err = r.inherit(map[string]map[string]use{real: {".": changed}})
+	for _, path := range append(ancestors(dir), dir) {
+		if s, _ := lstat(path); s.kind() == unix.S_IFLNK && err == nil {
+			parent, _ := filepath.EvalSymlinks(filepath.Dir(path))
+			err = r.inherit(map[string]map[string]use{parent: {filepath.Base(path): read}})
+		}
+	}
+	return err
+}
+
 // inherit adds what the program did on other machines.
 func (r *Recorder) inherit(notes map[string]map[string]use) error {
 	if r == nil {
@@ -459,7 +494,7 @@ func (r *Recorder) inherit(notes map[string]map[string]use) error {
 			return fmt.Errorf("note the program's use of %s: %w", dir, err)
 		}
 		for _, m := range r.mounts {
-			if m.ID != mount {
+			if m.ID != mount || m.blind != nil {
 				continue
 			}
 			for name, u := range names {

@@ -24,6 +24,8 @@ const (
 	// Before it sends over largeCopy, a source gives the target bellTime to say that it shares the files.
 	largeCopy = 8 << 20
 	bellTime  = 200 * time.Millisecond
+	// maxBells bounds the descriptors that this takes.
+	maxBells = 256
 	// maxHistory is how many moves ago a task may have left a machine, and still know its files there.
 	maxHistory = 1024
 )
@@ -53,7 +55,7 @@ type channel struct {
 	number   uint64
 	offer    offer
 	inMemory bool
-	// ahead says that it was announced before the freeze, so the last round has heard whether it is shared.
+	// ahead says that it had a bell before the freeze, so the last round has heard whether it is shared.
 	ahead bool
 	// silent says that nothing more need be sent: the target shares it, or else refuses the move.
 	silent bool
@@ -249,11 +251,16 @@ func (p *pass) announce(r *region) (*channel, error) {
 		return nil, err
 	}
 	mount := p.mounts.of(top)
-	c := &channel{region: r, number: uint64(len(p.channels)), ahead: !p.final, inMemory: inMemory(cmp.Or(r.upper, r.path))}
+	c := &channel{region: r, number: uint64(len(p.channels)), inMemory: inMemory(cmp.Or(r.upper, r.path))}
 	var proof []byte
 	if !r.flags.has(flagPrivate) {
 		if c.offer, err = newOffer(r.path, top, mount); err != nil {
 			return nil, err
+		}
+		if c.ahead = !p.final && !isRemote(mount) && c.number < maxBells; c.ahead {
+			if err := c.offer.listen(); err != nil {
+				return nil, err
+			}
 		}
 		proof, _ = json.Marshal(c.offer.proof)
 	}

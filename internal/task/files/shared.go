@@ -56,9 +56,7 @@ func newOffer(path string, s status, m *mountinfo.Info) (o offer, err error) {
 		return o, err
 	}
 	if !isRemote(m) {
-		o.Bell = 1 + mathrand.Int64N(1<<62)
-		o.bell, err = os.Open(o.dir)
-		return o, err
+		return o, nil
 	}
 	if o.owner, err = stat(o.dir); err != nil {
 		return o, err
@@ -70,6 +68,13 @@ func newOffer(path string, s status, m *mountinfo.Info) (o offer, err error) {
 		o.Handle = serversHandle(path, m)
 	}
 	return o, nil
+}
+
+// listen lets the target answer.
+func (o *offer) listen() (err error) {
+	o.Bell = 1 + mathrand.Int64N(1<<62)
+	o.bell, err = os.OpenFile(o.dir, unix.O_DIRECTORY, 0)
+	return err
 }
 
 // withRights tries again as the directory's owner, since servers seldom trust root.

@@ -27,6 +27,7 @@ type status struct {
 	inode
 	mount  uint64
 	ctime  unix.Timespec
+	born   unix.Timespec // tells it from an earlier file with its inode, if the file system knows
 	links  uint32
 	stored uint64 // bytes
 	pinned bool   // immutable, or append-only
@@ -34,13 +35,16 @@ type status struct {
 
 func statAt(dir int, name string, flags int) (status, error) {
 	var x unix.Statx_t
-	if err := unix.Statx(dir, name, flags|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID, &x); err != nil {
+	if err := unix.Statx(dir, name, flags|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID|unix.STATX_BTIME, &x); err != nil {
 		return status{}, &fs.PathError{Op: "stat", Path: name, Err: err}
+	}
+	if x.Mask&unix.STATX_MNT_ID == 0 {
+		return status{}, &fs.PathError{Op: "stat", Path: name, Err: errors.New("moving files needs Linux 5.8")}
 	}
 	when := func(t unix.StatxTimestamp) unix.Timespec { return unix.Timespec{Sec: t.Sec, Nsec: int64(t.Nsec)} }
 	s := status{
 		attrs: attrs{mode: uint32(x.Mode), uid: x.Uid, gid: x.Gid, rdev: unix.Mkdev(x.Rdev_major, x.Rdev_minor), atime: when(x.Atime), mtime: when(x.Mtime)},
-		inode: inode{unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino}, mount: x.Mnt_id, ctime: when(x.Ctime), links: x.Nlink, stored: x.Blocks * 512,
+		inode: inode{unix.Mkdev(x.Dev_major, x.Dev_minor), x.Ino}, mount: x.Mnt_id, ctime: when(x.Ctime), born: when(x.Btime), links: x.Nlink, stored: x.Blocks * 512,
 		pinned: x.Attributes&(unix.STATX_ATTR_IMMUTABLE|unix.STATX_ATTR_APPEND) != 0,
 	}
 	if s.isRegular() {

@@ -1,0 +1,55 @@
+# A task's own files
+
+## The problem
+
+A move assumed that the target had the task's files, and CRIU checked only the size of those that were open. On machines with their own disks, redis carried on with 200 of 300 synced keys,
+SQLite with 1 of 21 rows, and two programs came to share one segment in `/dev/shm`. The tests had hidden this, since their machines had one file system. A JVM could not move at all.
+A container's layer was packed with tar in the freeze: 2.5 s for 600 MiB.
+
+## Which files are a program's
+
+| Option | Verdict |
+|---|---|
+| Those that it has open | A guess. It misses what was renamed, truncated, or written and closed. Not built. |
+| Declared directories, and a read-only view of the rest | Exact and free, but every program of 0.4 that writes a file would fail. Not built. |
+| A private overlay on the machine's root | Exact, but the operator no longer finds redis's journal at its path, and a restart begins with stale data. Not built. |
+| Record with fanotify | **Chosen.** Nothing changes for the program. |
+
+Renames and truncations by path come only from a mark on a whole file system, so each recorder hears the whole machine. It is the first process of the task's PID namespace, and the kernel reports
+an outsider's id as zero. That is exact even for a process that has ended. One recorder for a machine could not attribute those.
+
+The cost was worse than guessed. Processor time for one 100-byte write by a bystander, three runs each, on a busy machine:
+
+| | Beside no program | Beside 20 |
+|---|---|---|
+| Every write is heard ("Carry a program's own files, and follow its log's rotation") | 1.8 to 3.4 µs | 15 to 19 µs |
+| A file that is written steadily is muted | 0.6 to 0.7 µs | 1.9 to 3.2 µs |
+
+The first column varies because other tests' recorders watched the same disk. Muting has a price: `truncate(2)` on a file that another is writing steadily goes unheard.
+A BPF program on the task's cgroup would have neither cost, and is untried.
+
+The record alone is not enough. A restarted redis only reads its manifest, and PostgreSQL has tables that it has not opened. So the unit is the directory, unless that is common to all programs.
+Recorders ask each other what their programs use, or the first of two neighbours to move would take a copy of the other's closed database, and block it.
+
+Wrong guesses: that `FIONREAD` counts fanotify's events exactly; that a name which is gone has had its removal heard (it may still be queued, so a name is dropped at the second look);
+and that an event says by which mount a file was reached (it does not, so every path to the directory counts).
+
+## One direction
+
+A mover's stream has no way back. So the source describes, and the target decides: even the source's own refusals travel as "unless you share this". Remote storage is never sent, and is proved by a probe file.
+Local storage is shared only under one kernel. There the target answers through the storage, with a lock on one byte of the directory, which leaves nothing behind.
+
+Files are written in place, with a journal, and not staged and renamed. A staged directory cannot be renamed onto a mount point, and writing in place is what keeps two arrivals from both finding a path free.
+
+A source keeps what it sent, with a stamp of each file and a token of the move. A task may replace only leftovers whose token is in its history. An address would not do: a task that is restarted from old files
+must not overwrite newer ones.
+
+## Finding changes
+
+Times miss two writes in one tick, and writes through a mapping; a tmpfs never shows the latter. A read lease would prove that a file has no writer, but makes the task's own `open` wait or fail. So large files get a
+one-shot inotify watch, which the last unmapping sets off. Small ones are trusted only if they were old, on a disk, and had no writer. The rest are read again, and compared by 64 KiB blocks.
+
+One move each, with a client's longest wait: 82 ms with no files, 136 with an idle GiB, 207 with 10,000 names, and 377 with a GiB that is open for writing.
+That last reading binds, at about 4 GiB a second on one core. To do better needs the kernel's record of dirty ranges.
+
+A layer is listed by its upper directory, but read and written through the mounted overlay. Whiteouts, redirects and metadata-only copies then need no common format, and the machines' options may differ.
