@@ -28,12 +28,15 @@ func (c *Container) Files() (all []files.Tree, err error) {
 			return nil, err
 		}
 		add(root)
-		for _, mount := range m.Config.Mounts {
+		for i, mount := range m.Config.Mounts {
 			tree := files.Tree{Key: m.ID + ":" + mount.Destination, Path: mount.Source, Kind: files.Bind, ReadOnly: runc.IsReadOnly(mount)}
 			if slices.Contains(m.noted.Volumes, mount.Destination) {
 				tree.Kind = files.Volume
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
+			}
+			if err := m.checkMounted(i, tree); err != nil {
+				return nil, err
 			}
 			if runc.IsBind(mount) && (tree.Kind != files.Own || !c.cold) { // a runtime makes its own anew at each start
 				add(tree)
@@ -44,6 +47,24 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		}
 	}
 	return all, nil
+}
+
+// checkMounted fails if a running container's mount shows other files than its source now does.
+func (m *member) checkMounted(i int, tree files.Tree) error {
+	mount := m.Config.Mounts[i]
+	if mount.Type == "overlay" {
+		return &files.Obstacle{Reason: "the container has an overlay at " + mount.Destination + ", which cannot move", Remedy: "use a volume or a bind mount"}
+	} else if m.root == 0 || !runc.IsBind(mount) || tree.Kind == files.Own {
+		return nil
+	}
+	var later []string
+	if m.Config.Linux != nil {
+		later = slices.Clone(m.Config.Linux.MaskedPaths)
+	}
+	for _, other := range m.Config.Mounts[i+1:] {
+		later = append(later, other.Destination)
+	}
+	return files.CheckMounted(m.root, mount.Source, mount.Destination, later)
 }
 
 func (m *member) rootTree() (files.Tree, error) {

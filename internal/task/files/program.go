@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -179,7 +180,10 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 				"what the program writes in %s could not be recorded (%v), and the target does not share that", m.Mountpoint, m.blind)
 		}
 	}
-	for _, dir := range h.ownDirs(p.addHolds(h, holds)) {
+	own := h.ownDirs(p.addHolds(h, holds))
+	used := maps.Clone(h.dirs)
+	p.addLinks(h, own)
+	for _, dir := range own {
 		if !absorbed(dir) {
 			add(dir, 0)
 		}
@@ -189,7 +193,7 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) {
 			r := add(dir, flagPartial)
 			r.names = slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })
-			if _, known := p.channels[r.key()]; !known && !d.common && !d.systems {
+			if _, known := p.channels[r.key()]; !known && used[dir].names != nil && !d.common && !d.systems {
 				partial = append(partial, r)
 			}
 		}

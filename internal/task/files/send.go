@@ -37,6 +37,7 @@ type Sender struct {
 	seed    maphash.Seed
 	watcher watcher
 	users   *users
+	links   map[string]string
 
 	channels map[channelKey]*channel
 	names    map[string]*name // by path
