@@ -17,7 +17,6 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
-	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
@@ -37,7 +36,6 @@ type runOptions struct {
 	dir, host  string
 	name       string
 	user       string
-	volumes    []string
 	privileged bool
 	stdin      bool
 	epoch      uint32
@@ -71,7 +69,6 @@ func (a *app) runCommand() *cobra.Command {
 	flags.StringVar(&o.user, "user", "", "run the program as this `user` or USER:GROUP (default $PERCH_RUN_USER, or else nobody)")
 	flags.BoolVar(&o.stdin, "stdin", false, "pass a terminal or socket on to a program that CRIU can move, which reads ahead of it")
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
-	flags.StringArrayVar(&o.volumes, "volume", nil, "a `directory` that moves with the program, even if it never changes it; may be repeated")
 	nameFlag(cmd, &o.name)
 	stoppingFlags(cmd, &o.stopping)
 	cmd.MarkFlagsMutuallyExclusive("user", "privileged")
@@ -111,13 +108,6 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		return err
 	}
 	confinement := supervisor.Confinement{Privileged: o.privileged, Cluster: s.cluster.Dir()}
-	for _, volume := range o.volumes {
-		dir, err := files.CheckVolume(volume)
-		if err != nil {
-			return usagef("--volume: %v", err)
-		}
-		confinement.Volumes = append(confinement.Volumes, dir)
-	}
 	named := cmp.Or(o.user, os.Getenv("PERCH_RUN_USER"))
 	switch {
 	case o.privileged:

@@ -139,19 +139,3 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	s.move(two.id, 1)
 	two.shell("one two later", "cd /srv/app; cat one two")
 }
-
-func TestCRIUCarriesTheFilesOfADeclaredVolume(t *testing.T) {
-	t.Parallel()
-	s := newCRIUSite(t, 0, 1, 2)
-	s.put(0, "/srv/v1/deep/page", "hello")
-	s.check(os.Symlink("v1", s.onDisk(0, "/srv/current")))
-	for _, bad := range []string{"/srv", "/srv/none", "/srv/v1/deep/page"} {
-		s.exits(s.perchRun(0, "--volume", bad, "true"), 2)
-	}
-	server := s.runWith(0, []string{"--volume", "/srv/current"})
-	s.move(server.id, 1)
-	s.move(server.id, 2)
-	if text, err := os.ReadFile(s.onDisk(2, "/srv/current/deep/page")); string(text) != "hello\n" {
-		t.Errorf("the last host has %q: %v", text, err)
-	}
-}

@@ -52,9 +52,7 @@ func (c *Container) Files() (all []files.Tree, err error) {
 // checkMounted fails if a running container's mount shows other files than its source now does.
 func (m *member) checkMounted(i int, tree files.Tree) error {
 	mount := m.Config.Mounts[i]
-	if mount.Type == "overlay" {
-		return &files.Obstacle{Reason: "the container has an overlay at " + mount.Destination + ", which cannot move", Remedy: "use a volume or a bind mount"}
-	} else if m.root == 0 || !runc.IsBind(mount) || tree.Kind == files.Own {
+	if m.root == 0 || !runc.IsBind(mount) || tree.Kind == files.Own {
 		return nil
 	}
 	var later []string

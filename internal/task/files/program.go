@@ -1,7 +1,6 @@
 package files
 
 import (
-	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -53,21 +52,6 @@ func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
 func isCommon(dir string) bool {
 	s, err := lstat(dir)
 	return err == nil && s.mode&unix.S_ISVTX != 0 || matchesAny(commonDirs, dir)
-}
-
-// CheckVolume returns the absolute path of a directory that could be declared a program's.
-func CheckVolume(dir string) (string, error) {
-	dir, err := filepath.Abs(dir)
-	if err != nil {
-		return "", err
-	}
-	real, err := filepath.EvalSymlinks(dir + "/.")
-	if err != nil {
-		return "", fmt.Errorf("%s is no directory: %w", dir, err)
-	} else if isCommon(real) {
-		return "", fmt.Errorf("%s is common to all programs; give one of the program's own", dir)
-	}
-	return dir, nil
 }
 
 // isCache also knows the one in which CRIU, which runs among the program's processes, keeps what the kernel supports.

@@ -463,22 +463,6 @@ func (r *Recorder) snapshot(table mountTable) (h history, err error) {
 	return h, nil
 }
 
-// Declare makes a directory wholly the program's, though it may never change it. A link on the way is its input.
-func (r *Recorder) Declare(dir string) error {
-	real, err := filepath.EvalSymlinks(dir)
-	if err != nil {
-		return err
-	}
-	err = r.inherit(map[string]map[string]use{real: {".": changed}})
-	for _, path := range append(ancestors(dir), dir) {
-		if s, _ := lstat(path); s.kind() == unix.S_IFLNK && err == nil {
-			parent, _ := filepath.EvalSymlinks(filepath.Dir(path))
-			err = r.inherit(map[string]map[string]use{parent: {filepath.Base(path): read}})
-		}
-	}
-	return err
-}
-
 // inherit adds what the program did on other machines.
 func (r *Recorder) inherit(notes map[string]map[string]use) error {
 	if r == nil {

@@ -35,11 +35,7 @@ func (s *supervisor) recordFiles() (err error) {
 	if s.Kind != programKind {
 		return nil
 	}
-	s.recorder, err = files.Record(s.Task.Dir, s.Task.ID.String())
-	for i := 0; i < len(s.Volumes) && len(s.Args) > 0 && err == nil; i++ {
-		err = s.recorder.Declare(s.Volumes[i])
-	}
-	if err != nil {
+	if s.recorder, err = files.Record(s.Task.Dir, s.Task.ID.String()); err != nil {
 		return fmt.Errorf("record which files the program uses: %w", err)
 	}
 	return nil

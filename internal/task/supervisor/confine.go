@@ -36,8 +36,6 @@ type Confinement struct {
 	User *User `json:"user,omitempty"`
 	// Cluster is the directory of the keys.
 	Cluster string `json:"cluster,omitempty"`
-	// Volumes are the directories that it starts with as its own.
-	Volumes []string `json:"volumes,omitempty"`
 }
 
 // Check fails if a program could not be started so from the working directory, on the machine whose directory is dir.
