@@ -1,6 +1,7 @@
 package files
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -35,8 +36,9 @@ func compareViews(pid int, top, path, dest string, later []string) error {
 		return slices.ContainsFunc(later, func(other string) bool { return within(at, inside(other)) })
 	}
 	ours, err := readMounts()
-	theirs, theirErr := mountinfo.PidMountInfo(pid)
-	if err := errors.Join(err, theirErr); err != nil {
+	text, unread := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", pid))
+	theirs, theirErr := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	if err := errors.Join(err, unread, theirErr); err != nil {
 		return err
 	}
 	dest = inside(dest)
