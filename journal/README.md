@@ -51,6 +51,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [retry-storms](retry-storms.md) | Retries that kept a full link full, and how hosts back off |
 | **Tasks** | |
 | [copies](copies.md) | Knowing a copy by a token and an open namespace |
+| [files](files.md) | Carrying a task's files, and proving what is shared |
 | [stand-ins](stand-ins.md) | Leaving a moved container to the target's runtime |
 | [whole-or-refused](whole-or-refused.md) | Carrying or refusing all that CRIU omits |
 | [no-second-copy](no-second-copy.md) | Moving memory without a second copy |
