@@ -44,4 +44,7 @@ The assertion first fired on the simulation's own wrapper of guests, which hid t
 Seed 1871 and two biased seeds then left a drain open after healing. It rightly waited for a checkpoint, but its waits were found from the tasks mapped to its hosts, and a lost task is mapped nowhere.
 So it gave no reason and raised no alert. It now lists `checkpoint`, and the simulation's operator resumes only those that a drain names, so a silent wait still fails.
 
+In seed 3960 the store listed a checkpoint that no host had. A late "running" ended it just before the order to keep it. The host noted the failure, but took the move's abort, which comes next, for the store's answer.
+That report now stands until the store strikes the checkpoint off.
+
 A wrong guess: that CRIU's start at the target shows that the state has arrived. It starts while the move prepares, so under load the scripts killed the source before its dump. They now wait for the last image.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/store/driver"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
@@ -195,5 +196,25 @@ func TestATargetKeepsItsCopyWhenTheSourcesEnds(t *testing.T) {
 		s.ends(move, state.Lost)
 		restored.stop()
 		s.revives(l, peer)
+	})
+}
+
+// The target's "running" reaches the source after that has reported its checkpoint, and before the order to keep it.
+func TestACheckpointThatEndsAsItIsListedIsStruckOff(t *testing.T) {
+	direct(t, small, func(s stage) {
+		l := s.start(s.a)
+		running := s.withhold(step(wire.StepRunning))
+		s.move(l.id, s.b, forever)
+		s.untilSent(step(wire.StepRestored))
+		reports := s.withhold(is[*wire.Report])
+		s.demand(time.Second, "the task to run", func() bool { return l.host() == s.b && len(running.packets) > 0 })
+		s.b.crash()
+		reports.stop()
+		s.switchOff(s.b, forever)
+		s.untilCommitted(feed.TaskLost)
+		s.expect(s.keeperOf(l) == s.a.name, "the checkpoint is listed on %q", s.keeperOf(l))
+		running.replay()
+		s.expect(len(s.a.copies) == 0, "%v still has %v", s.a, s.a.copies)
+		s.demand(outage, "the store to hear", func() bool { return s.keeperOf(l) == "" })
 	})
 }

@@ -82,13 +82,23 @@ func (k *Keeper) keepCheckpoint(now time.Time, m addr.Mapping) {
 	}
 	c := k.checkpoints[m.ID]
 	if c == nil {
-		k.reportFailure(m)
+		k.reportNoCheckpoint(m)
 		return
 	}
 	k.cfg.Logger.Warn("keeping the checkpoint of a lost task, until it is restarted or deleted", "task", m.ID)
 	// What a frozen copy takes is measured. One that was stopped has yet to take its memory.
 	c.recorded, c.reserves = true, c.cold
 	k.unreserve(now, c.task)
+}
+
+// reportNoCheckpoint tells the store that one which it lists is gone. Unlike a task's failure, this has no locator.
+func (k *Keeper) reportNoCheckpoint(m addr.Mapping) {
+	m.Locator = 0
+	k.reportFailure(m)
+}
+
+func (k *Keeper) reportsNoCheckpoint(id addr.ID) bool {
+	return slices.ContainsFunc(k.reporter.failed, func(f addr.Mapping) bool { return f.ID == id && f.Locator == 0 })
 }
 
 func (k *Keeper) endCheckpoint(now time.Time, id addr.ID, why StopReason) {
@@ -105,7 +115,7 @@ func (k *Keeper) endCheckpoint(now time.Time, id addr.ID, why StopReason) {
 // loseCheckpoint ends one that the store has not given up.
 func (k *Keeper) loseCheckpoint(now time.Time, c *checkpoint, why StopReason) {
 	if c.recorded { // or else an OpKeep finds it missing
-		k.reportFailure(c.task.mapping)
+		k.reportNoCheckpoint(c.task.mapping)
 	}
 	k.endCheckpoint(now, c.task.port.id, why)
 }
@@ -185,7 +195,7 @@ func (k *Keeper) adoptCheckpoint(now time.Time, was savedCheckpoint) {
 	if k.canSetAside(t) {
 		k.addCheckpoint(&checkpoint{task: t, move: was.move, atTarget: was.atTarget, recorded: was.recorded})
 	} else if was.recorded {
-		k.reportFailure(t.mapping)
+		k.reportNoCheckpoint(t.mapping)
 	}
 	k.remove(now, t, StopFailed)
 	if mv := k.findMove(was.move); mv != nil && mv.task == nil {

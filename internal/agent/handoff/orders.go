@@ -112,7 +112,11 @@ func (k *Keeper) obey(now time.Time, o *wire.Order) {
 		if mv := k.findMove(o.Move); mv != nil {
 			k.closeMove(now, mv, o.Task)
 		}
-		k.accept(now, o.Task)
+		if k.reportsNoCheckpoint(o.Task.ID) { // the loss that listed the checkpoint is no answer to that report
+			k.cfg.Path.Learn(now, o.Task)
+		} else {
+			k.accept(now, o.Task)
+		}
 	}
 }
 
