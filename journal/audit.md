@@ -647,3 +647,26 @@ others of both routers, two hosts and a replica that lost its disk, three partit
 
 The first, on the code of 83b23c6, held. The second, at 9beafba, was judged **broken**: three connections were refused as the probes started, before any fault. The dialer's clock was 35 and 51 ms ahead of the servers', as the least delays of datagrams
 show, so it had dialed 11 and 4 ms before they listened. The judge allows no skew at a task's first start. With the hosts' records corrected by those errors the run held, and its slowest message took 668 ms.
+
+## Seed 1 on few cores
+
+Seed 1 broke twice on sockets and twice under CRIU, on three shared cores, and once more on sockets with six. Each was read from its record. No packets were captured.
+
+| What broke | Cause | Now |
+|---|---|---|
+| A call was refused as interrupted, and its repeat committed. Twice, once with no starvation. | The audit's. Its 3 s ran out before the request reached the log, so the id was unused. The move began 3 ms into the repeat, 71 s later. The scheduler knew that of two other refusals, and not of this one. | It does not send such an id again. The check is unchanged. |
+| CRIU: no move in 20 s | The audit's. Three moves were asked for in that time, and committed after 11, 13 and 17 s. It counted only those that a first try answered, and so within 3 s. | A repeat counts if its first try began after the fault. |
+| A new connection took 7.7 s | Perch's; see below. | Partly fixed. |
+| Messages never arrived, and outsiders were up to 58 s late | Overload. Between tasks the median datagram took 1.1 to 1.5 s for 6 s, where it usually takes 4 ms. It began as a host returned from a cut and lasted 16 s. That host was stated off 80 ms after the messages' deadline. Whether retries prolonged the overload is not known. | Left. The judge sees a process that cannot run, but not a queue that grows. |
+| CRIU: a message never arrived | Not traced, since the record was gone. The wait for a move had cut the run short 12 s later. | |
+
+### A handshake that measured an outage
+
+The first guess was the SYN's backoff, but a task repeats its SYN every second. Two connections began while no router was up, 1.28 and 0.56 s before a route came back. Their agent was killed about 10 ms later.
+Their messages arrived 6.4 and 2.8 s after that: five times each handshake, which is a loss probe at two round trips and a timeout at three. The new agent had no copy, and a socket that has not backed off cannot be roused.
+
+| Option | Why, or why not |
+|---|---|
+| Move the echo of a SYN-ACK that is over 1 s late up to 200 ms ago | Kept. Without it, an outage of 2 s gave the socket a round trip of 2.05 s. |
+| Hide the echo | That would turn the connection's timestamps off. Not built. |
+| Drop a SYN-ACK that is late by under 1 s, until the socket repeats its SYN | Until then the socket ignores the echo, so this case can still wait 5 s. But every slow path would pay. Not built. |

@@ -179,6 +179,15 @@ func (s Segment) Echoing(echo uint32) (Segment, bool) {
 	return ack.Seal(), ok
 }
 
+// WithEcho returns a sealed copy with another echo of its receiver's clock, if it has timestamps.
+func (s Segment) WithEcho(echo uint32) Segment {
+	s = s.Clone()
+	if at := s.timestampsAt(); at != 0 {
+		be.PutUint32(s.Packet[at+6:], echo)
+	}
+	return s.Seal()
+}
+
 // Clone returns a copy.
 func (s Segment) Clone() Segment { return Segment{slices.Clone(s.Packet), s.at} }
 

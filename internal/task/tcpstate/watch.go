@@ -112,6 +112,8 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 	if !w.passOverdue(f, s) {
 		return false
 	}
+	answer, stale := w.kept[f].freshen(s)
+	stale = stale && !w.connecting[f]
 	w.measure(f, s)
 	w.acknowledge(f, s)
 	w.noteWindow(f, s)
@@ -122,6 +124,8 @@ func (w *Watch) Received(packet []byte) (deliver bool) {
 		}
 	}
 	switch o := w.opening[f]; {
+	case stale:
+		return w.kernel.Inject(answer.Packet) != nil
 	case s.Has(segment.SYN) && s.Has(segment.ACK):
 	case s.Has(segment.RST):
 		if o != nil && (o.confirmed() || s.Seq() == o.received[0].Seq()+1) { // or it is meant for an earlier connection
