@@ -670,3 +670,11 @@ Their messages arrived 6.4 and 2.8 s after that: five times each handshake, whic
 | Move the echo of a SYN-ACK that is over 1 s late up to 200 ms ago | Kept. Without it, an outage of 2 s gave the socket a round trip of 2.05 s. |
 | Hide the echo | That would turn the connection's timestamps off. Not built. |
 | Drop a SYN-ACK that is late by under 1 s, until the socket repeats its SYN | Until then the socket ignores the echo, so this case can still wait 5 s. But every slow path would pay. Not built. |
+
+### Not explained, under CRIU
+
+One run on six cores, with these fixes, had two late messages. It was inconclusive and not broken only because a process had been starved meanwhile.
+
+- An outsider's new connection took 16.4 s, while the next ones between the same two took 20 to 50 ms. Its server moved 5 and 11 s after it began. It arrived as a pause of that host ended,
+  which fits a timer that had doubled to 15 s in all. Why the earlier tries failed needs a capture.
+- A message of 128 KiB took 11 s. It was still on its way after 3 s, when its sender was frozen for 7.9 s.
