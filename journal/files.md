@@ -34,6 +34,20 @@ Recorders ask each other what their programs use, or the first of two neighbours
 Wrong guesses: that `FIONREAD` counts fanotify's events exactly; that a name which is gone has had its removal heard (it may still be queued, so a name is dropped at the second look);
 and that an event says by which mount a file was reached (it does not, so every path to the directory counts).
 
+## Files that a program has yet to open
+
+This is still open. A database writes in `db/wal`, has only looked at `db/base/table` with `stat`, and opens that after a move. The table has stayed behind.
+
+| Option | Verdict |
+|---|---|
+| Hear `stat` and `access` too | fanotify has no such event. Seccomp or BPF could, at a cost to every look-up, and would still miss a path that is only in a catalogue. Not built. |
+| Take the highest directory below a common one, here `/var/lib/db` | Small, and covers this layout. But it is a guess: it misses a tablespace elsewhere, and takes stopped siblings' data from `/srv/apps`. Not built. |
+| Require that directory's other names to exist on the target | The same guess, but a wrong one only refuses a move. A stale table would pass, and siblings would pin each other. Not built. |
+| `perch run --volume` | Exact for what is declared, but the default stays unsafe. Drafted, and not merged. |
+| Show a program only the system's files and its declared directories | Exact: a forgotten directory fails before any move. It breaks programs of 0.4, and a container does it already. Not built. |
+
+Only the last is sound, since no record of the past says what a program will open.
+
 ## One direction
 
 A mover's stream has no way back. So the source describes, and the target decides: even the source's own refusals travel as "unless you share this". Remote storage is never sent, and is proved by a probe file.
@@ -43,6 +57,19 @@ Files are written in place, with a journal, and not staged and renamed. A staged
 
 A source keeps what it sent, with a stamp of each file and a token of the move. A task may replace only leftovers whose token is in its history. An address would not do: a task that is restarted from old files
 must not overwrite newer ones.
+
+## Knowing a leftover
+
+The stamp alone lost data: an edit in place that kept the size and time was overwritten by a move back.
+
+| Option | Verdict |
+|---|---|
+| Add the time of the last status change | Setting a file aside changes that, for all its hard links. An abort or a recovery would have to stamp them again, and could bless an edit. It also misses writes through a mapping. Not built. |
+| Hash the files after the task has left | Blesses an edit made meanwhile, and the process may not live that long. Not built. |
+| Store the hashes that find changed blocks | Their key cannot leave the process, and they depend on where the holes are. Not built. |
+| Add an XXH64 of each block as it is sent, and store their sum | **Chosen.** It describes what the task took, and costs the source 3.8 µs for each 64 KiB sent. It guards against accidents, and not against an edit made to collide. |
+
+The price is that a move back reads each leftover once, in its first round. Only a mover in the agent's process can report that as progress, so a program's move aborts if one file takes 30 s.
 
 ## Finding changes
 

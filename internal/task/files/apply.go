@@ -17,10 +17,15 @@ import (
 
 // isLeftover reports whether a file is as the task left it, and nobody else has taken it up.
 func (r *Receiver) isLeftover(s spot, now status) (bool, error) {
-	if was, ok := r.left[s.path]; !ok || was != stampOf(now) {
+	was, ok := r.left[s.path]
+	if !ok || was.stamp != stampOf(now) {
 		return false, nil
 	}
-	return true, r.checkUnused(s, now)
+	if err := r.checkUnused(s, now); err != nil || !now.isRegular() {
+		return true, err
+	}
+	has, err := r.digest(s, now.size)
+	return has == was.digest, err
 }
 
 func (r *Receiver) checkUnused(s spot, now status) error {
@@ -200,12 +205,17 @@ func (r *Receiver) vacate(p *place, s spot) (occupant *status, err error) {
 	if err != nil {
 		return nil, unlessDisplaced(err)
 	}
-	if a := r.arrived[s.path]; p.flags.has(flagPrivate) || a != nil && a.made {
+	a := r.arrived[s.path]
+	if p.flags.has(flagPrivate) || a != nil && a.made {
 		return nil, r.clear(p, s)
 	}
 	leftover, err := r.isLeftover(s, now)
 	if err := cmp.Or(err, r.checkUnmounted(p, s)); err != nil || !leftover {
 		return &now, err
+	}
+	if a == nil && now.isRegular() { // which clear would read again
+		r.changing(s)
+		return nil, r.setAside(p, s, now)
 	}
 	return nil, r.clear(p, s)
 }

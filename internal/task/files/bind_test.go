@@ -2,6 +2,7 @@ package files
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -249,4 +250,40 @@ func TestAMountBelowASharedOneIsJudgedByItself(t *testing.T) {
 	alike(t, picture(t, disks[a]), picture(t, disks[b]))
 	disks[a] = ""
 	refused(t, carry(t, a, b), "only the target has")
+}
+
+func TestAMoveBackSparesAnEditThatKeptItsTime(t *testing.T) {
+	for name, offset := range map[string]int{"in data": 1, "in a hole": 2 * blockSize, "at the end": 4*blockSize - 1} {
+		for fate, script := range map[string]string{"kept": ":", "changed": "echo more >>db", "removed": "rm db"} {
+			t.Run(name+" of a file that the task has "+fate, func(t *testing.T) {
+				a, b := pair(t, Tree{Kind: Bind})
+				must(t, os.Truncate(fill(t, a.dir, "db", "one")+"/db", 4*blockSize), carry(t, a, b))
+				shell(t, b.dir, script)
+				shell(t, a.dir, fmt.Sprintf("touch -r db ../time; printf ! | dd of=db bs=1 seek=%d conv=notrunc; touch -r ../time db", offset))
+				want := contents(t, a.dir)
+				refused(t, carry(t, b, a), "/db")
+				alike(t, want, contents(t, a.dir))
+			})
+		}
+	}
+}
+
+func TestLeftoversAreKnownByTheirLastContents(t *testing.T) {
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "db", noise(0, 3*blockSize+1), "shrunk", noise(1, 2*blockSize))
+	shell(t, a.dir, "ln db link; echo x >sparse; truncate -s 100000 sparse; echo x >>sparse")
+	there := begin(a, b)
+	must(t, there.step(false))
+	shell(t, a.dir, "echo new 1<>db; truncate -s 10 shrunk; truncate -s 300000 sparse")
+	must(t, there.step(true))
+	there.commit(t)
+
+	// Neither filling holes, nor setting files aside and putting them back, is an edit.
+	shell(t, a.dir, "cp -p sparse ../copy; dd if=../copy of=sparse conv=notrunc; touch -r ../copy sparse")
+	fill(t, b.dir, "db", "later", "shrunk", "later", "sparse", "later")
+	back := begin(b, a)
+	must(t, back.step(false))
+	back.abort(t)
+	must(t, carry(t, b, a))
+	alike(t, picture(t, b.dir), picture(t, a.dir))
 }

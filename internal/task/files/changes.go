@@ -73,12 +73,18 @@ func (w *watcher) close() {
 
 // A copied file is one as the target has it.
 type copied struct {
-	status                  // from before it was read, with its extended attributes
-	target string           // of a symbolic link
-	blocks map[int64]uint64 // a hash of each that is not a hole, by its offset
+	status                 // from before it was read, with its extended attributes
+	target string          // of a symbolic link
+	blocks map[int64]block // each that is not a hole, by its offset
 	watch  int
 	// settled says that its times will show any change.
 	settled bool
+}
+
+// A block is a part of a copied file.
+type block struct {
+	hash   uint64 // keyed, so that no data can be chosen to hide a change
+	digest digest
 }
 
 // unchanged reports whether a file is certainly as it was sent.

@@ -20,7 +20,7 @@ const (
 	journalSuffix = ".undo"
 )
 
-// A stamp shows that nobody has written to a file. It leaves out the time of the last change, which a rename sets.
+// A stamp shows any write to a file that has set its time. It leaves out the time of the last change, which a rename sets.
 type stamp struct {
 	ino   uint64
 	born  unix.Timespec
@@ -42,13 +42,19 @@ func (s stamp) message(o op, path string) message {
 
 func (m *message) stamp() stamp { return stamp{m.offset, m.atime, m.mode, m.size, m.mtime} }
 
+// A leftover is a file as the task left it. A write can keep a stamp, so a regular file is known by its contents too.
+type leftover struct {
+	stamp
+	digest digest // which a ledger has in the place of a region
+}
+
 // A record is what a machine remembers of a task's files.
 type record struct {
 	// history has the tokens of the moves that led to the files here.
 	history []string
 	// token is that of the move that took them away. Only a task with that in its history has a later state of what was left.
 	token string
-	left  map[string]stamp
+	left  map[string]leftover
 }
 
 func (l Ledger) read() (r record, err error) {
@@ -59,12 +65,12 @@ func (l Ledger) read() (r record, err error) {
 		return r, err
 	}
 	all, err := readAll(f)
-	r.left = map[string]stamp{}
+	r.left = map[string]leftover{}
 	for _, m := range all {
 		if m.op == opHistory {
 			r.history, r.token = m.names, m.other
 		} else {
-			r.left[m.path] = m.stamp()
+			r.left[m.path] = leftover{m.stamp(), digest(m.region)}
 		}
 	}
 	return r, errors.Join(err, f.Close())
@@ -78,8 +84,10 @@ func (l Ledger) write(r record) error {
 	}
 	out := newEncoder(f)
 	out.put(message{op: opHistory, names: r.history, other: r.token})
-	for path, s := range r.left {
-		out.put(s.message(opLeft, path))
+	for path, file := range r.left {
+		m := file.message(opLeft, path)
+		m.region = uint64(file.digest)
+		out.put(m)
 	}
 	if err := errors.Join(out.flush(), f.Close()); err != nil {
 		return err

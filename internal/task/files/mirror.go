@@ -227,7 +227,7 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 		p.sent += uint64(len(m.data))
 		p.put(n.channel, m)
 	}
-	var had map[int64]uint64
+	var had map[int64]block
 	if old != nil {
 		had = old.blocks
 	}
@@ -243,7 +243,7 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 type extent struct{ start, end int64 }
 
 // extentsOf returns those of a file's first bytes, cut at the ends of blocks, one block's at a time.
-func extentsOf(f *os.File, size int64, block func([]extent) error) error {
+func extentsOf(f *os.File, size int64, visit func([]extent) error) error {
 	var pending []extent
 	for at := int64(0); at < size; {
 		start, err := f.Seek(at, unix.SEEK_DATA)
@@ -258,7 +258,7 @@ func extentsOf(f *os.File, size int64, block func([]extent) error) error {
 		}
 		for at = start; at < min(end, size); at = pending[len(pending)-1].end {
 			if len(pending) > 0 && pending[0].start/blockSize != at/blockSize {
-				if err := block(pending); err != nil {
+				if err := visit(pending); err != nil {
 					return err
 				}
 				pending = pending[:0]
@@ -269,40 +269,38 @@ func extentsOf(f *os.File, size int64, block func([]extent) error) error {
 	if len(pending) == 0 {
 		return nil
 	}
-	return block(pending)
+	return visit(pending)
 }
 
 // sendBlocks sends the blocks that differ from those that the target had, and returns what it then has.
-func (p *pass) sendBlocks(c *channel, f *os.File, size int64, had map[int64]uint64, put func(message)) (map[int64]uint64, error) {
+func (p *pass) sendBlocks(c *channel, f *os.File, size int64, had map[int64]block, put func(message)) (map[int64]block, error) {
 	if p.buf == nil {
 		p.buf = make([]byte, blockSize)
 	}
-	has := make(map[int64]uint64, len(had))
+	has := make(map[int64]block, len(had))
 	err := extentsOf(f, size, func(extents []extent) error {
-		start := extents[0].start - extents[0].start%blockSize
 		if len(has)%16 == 0 && c.done() {
 			return io.EOF
 		}
+		start, data, err := readBlock(f, extents, p.buf)
+		if err != nil {
+			return err
+		}
 		var sum uint64
 		for _, e := range extents {
-			data := p.buf[e.start-start : e.end-start]
-			n, err := f.ReadAt(data, e.start)
-			if err != nil && !errors.Is(err, io.EOF) {
-				return err
-			}
-			clear(data[n:]) // it has just shrunk, as the next round will find
-			sum = maphash.Comparable(p.seed, [...]uint64{sum, uint64(e.start), uint64(e.end), maphash.Bytes(p.seed, data)})
+			sum = maphash.Comparable(p.seed, [...]uint64{sum, uint64(e.start), uint64(e.end), maphash.Bytes(p.seed, data[e.start-start:e.end-start])})
 		}
-		has[start] = sum
 		old, known := had[start]
-		if known && old == sum {
+		if known && old.hash == sum {
+			has[start] = old
 			return context.Cause(p.ctx)
 		}
+		has[start] = block{sum, blockDigest(start, data)}
 		if whole := extents[0] == (extent{start, min(start+blockSize, size)}); known && !whole {
 			put(message{op: opHole, offset: uint64(start), attrs: attrs{size: blockSize}})
 		}
 		for _, e := range extents {
-			put(message{op: opData, offset: uint64(e.start), data: p.buf[e.start-start : e.end-start]})
+			put(message{op: opData, offset: uint64(e.start), data: data[e.start-start : e.end-start]})
 		}
 		return cmp.Or(context.Cause(p.ctx), p.out.err)
 	})

@@ -22,10 +22,11 @@ import (
 type Receiver struct {
 	task    Task
 	trees   func() ([]Tree, error)
-	mounts  func() (mountTable, error) // as of this round
+	mounts  func() (mountTable, error)               // as of this round
+	digest  func(s spot, size int64) (digest, error) // ends with this round's context
 	users   func() (*users, error)
 	history []string
-	left    map[string]stamp          // what the task left here, if it has a later state of that
+	left    map[string]leftover       // what the task left here, if it has a later state of that
 	notes   map[string]map[string]use // by directory and name
 	journal journal
 
@@ -77,6 +78,7 @@ func NewReceiver(task Task) *Receiver {
 // that it must be the last.
 func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) error {
 	r.mounts = sync.OnceValues(readMounts)
+	r.digest = func(s spot, size int64) (digest, error) { return s.digest(ctx, size) }
 	for in := newDecoder(from); ; {
 		m, err := in.next()
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {

@@ -378,9 +378,13 @@ func (s *Sender) leftovers() (all []*name) {
 }
 
 func (s *Sender) recordLeftovers() {
-	left := map[string]stamp{}
+	left := map[string]leftover{}
 	for _, n := range s.leftovers() {
-		left[n.path] = stampOf(n.status)
+		file := leftover{stamp: stampOf(n.status)}
+		if c := s.files[n.key()]; c != nil {
+			file.digest = c.digest()
+		}
+		left[n.path] = file
 	}
 	if last := len(s.history) - 1; len(left) > 0 {
 		s.recorded, s.recordErr = true, s.task.Ledger.write(record{history: s.history[:last], token: s.history[last], left: left})

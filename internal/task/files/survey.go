@@ -135,7 +135,7 @@ func CheckTarget(ledger Ledger, needs []byte) (obstacles []*Obstacle, err error)
 			}
 		case c.refusal.Reason != "":
 			obstacles = append(obstacles, &c.refusal)
-		case missing == nil && there.size != 0 && there.size != c.size && record.left[path] != stampOf(there) && arriving.mode == 0:
+		case missing == nil && there.size != 0 && there.size != c.size && record.left[path].stamp != stampOf(there) && arriving.mode == 0:
 			obstacles = append(obstacles, occupied(c.path))
 		}
 	}
