@@ -80,3 +80,11 @@ Two other delays showed, and are not cured:
 
 With all their subtests at once on three cores, beside the experiment above, two commands ran out of patience with the store. The tests now give `perch` their own three minutes.
 A CNI ADD keeps its limit, and failed only there, where the experiment had the cores to itself for over a minute.
+
+## A child that ends during the check
+
+`TestCRIURefusesAFirewallOrASharedLock` and `TestCRIUStopsAProgramThatIsBeingRestoredElsewhere` failed in one CI run, and passed 12 of 12 alone. Their program starts a `sleep` every 10 ms.
+The check of a program's input turned every error into an obstacle, and so hid the "no such process" that the walk over descriptors forgives. The move aborted, harmlessly; a tester had seen it in 1 of 22 moves of a program that runs git.
+Now only the look at the pipe makes an obstacle. Then 300 moves of a program that starts a child every 2 ms all committed.
+
+`TestUnitsRestartAfterCrashesButNotAfterBadSettings` took 240 s and passed. It never read the crashed router's output, so the router presumably blocked on a full pipe until the test's deadline killed it. Reading the output brought it to 4 s.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -59,6 +60,7 @@ func TestUnitsRestartAfterCrashesButNotAfterBadSettings(t *testing.T) {
 		must(0, unix.Prlimit(router.Process.Pid, unix.RLIMIT_CORE, new(unix.Rlimit), nil))
 		must(log.Read(make([]byte, 1)))
 		must(0, router.Process.Signal(syscall.SIGSEGV))
+		must(io.Copy(io.Discard, log)) // the goroutines' stacks may fill the pipe
 		_ = router.Wait()
 		if end := router.ProcessState; !u.restarts(end.Sys().(syscall.WaitStatus)) {
 			t.Errorf("a %s that crashes is not restarted after %v", role, end)

@@ -67,10 +67,12 @@ func checkInputRead(tree Tree) error {
 		if d.name != tree.input {
 			return nil
 		}
-		if err := d.borrow(checkRead); err != nil {
-			return mover.Obstacle{Reason: err.Error(), Passing: true}
-		}
-		return nil
+		return d.borrow(func(pipe int) error { // whose own failure may only mean that the process has ended
+			if err := checkRead(pipe); err != nil {
+				return mover.Obstacle{Reason: err.Error(), Passing: true}
+			}
+			return nil
+		})
 	})
 }
 
