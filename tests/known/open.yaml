@@ -13,11 +13,6 @@ bugs:
     text: >-
       A program under `perch run` moves with the directories that it works in or has changed. Its other files stay on the source, and the move commits. Keep its data below its working directory, or run it in a container.
     scripts: [program-loses-files-that-it-has-yet-to-open]
-  - name: move-back-overwrites-an-edit-that-kept-its-time
-    kind: lost data
-    text: >-
-      A task that moves back overwrites a file that it left on that host, if the file has been edited in place with its size and time kept. Copy such files elsewhere before you edit them.
-    scripts: [move-back-overwrites-an-edit-that-kept-its-time]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
