@@ -82,6 +82,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [installing](installing.md) | Settings and the package |
 | [sizing](sizing.md) | Where the sizing rules come from, and where the design ends |
 | **Checking and measuring** | |
+| [ci](ci.md) | A CI that can fail, and does not fail by chance |
 | [simulation](simulation.md) | The simulation, and the bugs that it found |
 | [audit](audit.md) | The check from the outside, and what it found |
 | [kernel-and-cni](kernel-and-cni.md) | What Perch assumes of UDP, TUN and CNI, and where that was wrong |
