@@ -49,3 +49,15 @@ named the routers, and asks it once a second, not twice. That accounts for the r
   multiplication and its end, and only the full scenario can show that it was the whole cause.
 - At first no packet but the sweep was retried through a router. A task whose scan drew no answers then hid live routers from its neighbour, which
   `TestATaskThatScansLeavesItsNeighbourTheMeansToRecover` caught. So each packet still tries one.
+
+## At full size
+
+`routers-away.yaml` on 28 cores of an idle machine, in turn with 0.4, seeds 5201 to 5203, with under 1% of the CPU stolen:
+
+| Open streams | 0.4 | With this change |
+|---|---|---|
+| Longest wait, s | 19.5, 19.0, 16.8 | 10.8, 10.1, 10.4 |
+| p99, s | 13.3, 13.0, 9.3 | 4.2, 5.7, 3.9 |
+| Hosts' CPU, s | 491, 518, 458 | 394, 407, 424 |
+
+So it halves the stall, and the 2 s promise is still broken. What else fills the machine has not been traced.

@@ -315,3 +315,21 @@ func TestADatagramLeavesOnceThoughItsGatewayWakesAsItIsHandedOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatWithholdsRetriesLeavesASilentGateway(t *testing.T) {
+	r, heard := withGateways(t)
+	chosen, _ := heard("first")
+	r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == chosen })
+	starve(r, peer, time.Second, 3*time.Second, func() { // which spends its savings
+		for id := range addr.ID(20) {
+			r.hosts[hostC].guests[peer.ID].port.Send(r.now, 100+id, nil)
+		}
+	})
+	for range 10 {
+		r.sayOutside("next")
+		r.run(100 * time.Millisecond)
+	}
+	if at, times := heard("next"); at == chosen || times == 0 {
+		t.Errorf("within a second, %d packets arrived, at host %d", times, at)
+	}
+}

@@ -68,7 +68,7 @@ bugs:
   - name: routers-away-stalls-open-streams
     kind: other promise
     text: >-
-      With every router away for 8 s, streams that are open and never move stall for up to 21 s. Retries and calls to the store fill the machine.
+      With every router away for 8 s, streams that are open and never move can stall for 10 s, if their hosts are short of CPU.
     scripts: [routers-away-stalls-open-streams]
   - name: hot-task-storm-outlasts-its-moves
     kind: other promise

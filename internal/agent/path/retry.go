@@ -161,7 +161,8 @@ func (l *Lane) retry(now time.Time, f *flight) {
 		l.counters.Silences++
 	}
 	p.search(f.first)
-	if f.outsider.IsValid() && f.tries > 0 && l.divert(now, f) {
+	overdue := f.tries > 0 || clock >= f.first+ticks(repeatAfter) // a host that withholds its retries must fail over too
+	if f.outsider.IsValid() && overdue && l.divert(now, f) {
 		return
 	}
 	w, answered := l.way(now, p)
