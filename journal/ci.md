@@ -15,6 +15,12 @@ CI takes those that held every time, took at most 12 s, and print no duration or
 | Tests on one half of the cores and scripts on the other; then each audit on a quarter | Chosen. `tests/namespaces` is mostly serial, so half the cores cost it little. |
 
 **What is not proved.** The audit under CRIU takes about six cores, and its deadlines break on fewer. Its exit code 2, for a starved or incomplete run, is only reported.
-One run on six busy cores broke in another way, and its record was not kept. A task fell silent 2 s before a host lost power, and its streams ended.
-The check "a task is lost only with a host" held, so the task seems to have been lost in mid-move with that host, and the judge gave its streams no excuse. That is an inference from the log.
-One way is a move that commits, and a second that begins, with no step of the task between: the judge then sees no stay on the dead host. Thirty more deaths of hosts and two full runs did not repeat it.
+
+**Two faults of the judge.** A second submission also passed once and then failed, in the audit under CRIU. This time the record was kept, and it explained an earlier failure too.
+
+| What broke | Cause |
+|---|---|
+| A connection was refused in the run's first second | Its peer had a namespace, and began to listen 3 ms after the dial. The judge dated a stream from its first message, which a busy sender recorded just after that. A stream now dates from its dial. |
+| A task fell silent 2 s before a host lost power, and its streams' end had no excuse | The judge took a moving task's epoch from the event that begins the move, which has none. So no life was ever found to depend on a move's target. Its own tests gave that event an epoch, which hid this. |
+
+The first guess at the second fault was two moves with no step between them. That was wrong, and thirty deaths of hosts were spent on it. Keep the record of every failure.

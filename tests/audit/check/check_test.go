@@ -49,7 +49,7 @@ func good() (es events) {
 		{3, client.EventHostRegistered, mapping(0, 'c', 3, 0)},
 		{110, client.EventTaskCreated, mapping(1, 'a', 4, 1)},
 		{210, client.EventTaskCreated, created},
-		{10_001, client.EventMoveBegun, mapping(2, 'c', 6, 1)},
+		{10_001, client.EventMoveBegun, mapping(2, 'c', 6, 0)}, // the store gives this event no epoch
 		{10_010, client.EventTaskMoved, moved},
 		{33_010, client.EventTaskCreated, mapping(3, 'a', 8, 1)},
 	} {
@@ -381,6 +381,30 @@ func TestOnlyADeletedTaskSharesATombstone(t *testing.T) {
 	} {
 		if report := judge(add(deleted(2, 9), deleted(3, 10), record.Event{Kind: record.Cached, Node: "b", Mapping: m})); result(report, "only committed").Verdict() != want {
 			t.Errorf("%+v: want %v:%v", m, want, report)
+		}
+	}
+}
+
+// Task 2 has a namespace from 200 ms, and listens from 205. Its kernel rightly refuses a dial in between.
+func TestAConnectionDatesFromItsDial(t *testing.T) {
+	m := record.Message{From: 1, To: 2, Epoch: 1, Stream: 9}
+	for dialed, want := range map[int64]Verdict{204: Held, 206: Broken} {
+		report := judge(datagram(message(0)), add(
+			record.Event{Kind: record.Sent, Task: 1, Epoch: 1, At: ms(207), Message: m},
+			record.Event{Kind: record.Broken, Task: 1, Peer: 2, Start: ms(dialed), At: ms(208), Message: m}))
+		if report.Verdict != want {
+			t.Errorf("dialed at %d ms: want %v:%v", dialed, want, report)
+		}
+	}
+}
+
+// Under CRIU a copy that never ran leaves no trace, so only the move says that the task depended on its target.
+func TestAProgramsStreamsEndWithTheTargetThatItWasReleasedTo(t *testing.T) {
+	for dead, want := range map[string]Verdict{"c": Held, "d": Broken} {
+		report := judge(append(lostInMidMove(dead), change(record.Up, 2, func(e *record.Event) { e.What = record.Opaque }),
+			add(record.Event{Kind: record.Broken, Task: 1, Peer: 2, At: ms(12_000), Message: message(0)}))...)
+		if result(report, "end only").Verdict() != want {
+			t.Errorf("%s died: want %v:%v", dead, want, report)
 		}
 	}
 }

@@ -85,8 +85,9 @@ func (h *history) moves() map[addr.ID][]move {
 	for _, c := range h.log {
 		own := moves[addr.ID(c.ID)]
 		if c.Type == client.EventMoveBegun {
-			moves[addr.ID(c.ID)] = append(own, move{from: h.hostAt[h.before(c.ID, c.Version).Locator], to: h.hostAt[c.Locator],
-				epoch: c.Epoch, after: h.known[c.Version-1] - blameless, ended: never})
+			was := h.before(c.ID, c.Version)
+			moves[addr.ID(c.ID)] = append(own, move{from: h.hostAt[was.Locator], to: h.hostAt[c.Locator],
+				epoch: was.Epoch, after: h.known[c.Version-1] - blameless, ended: never})
 		} else if !aboutName(c) && len(own) > 0 && own[len(own)-1].ended == never {
 			own[len(own)-1].ended, own[len(own)-1].aborted = h.known[c.Version], c.Type == client.EventMoveAborted
 		}

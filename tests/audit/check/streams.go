@@ -94,15 +94,26 @@ func checkAddressee(h *history, r *Result) {
 	}
 }
 
+// openings returns when each stream was opened: by its first message, or by the dial before that.
+func (h *history) openings() map[uint64]int64 {
+	opened := map[uint64]int64{}
+	for _, e := range h.of[record.Sent] {
+		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
+	}
+	for _, e := range h.of[record.Broken] {
+		if first, sent := opened[e.Message.Stream]; sent && e.Start != 0 {
+			opened[e.Message.Stream] = min(first, e.Start)
+		}
+	}
+	return opened
+}
+
 // checkUnbroken: a stream may end only if one of its tasks has died since the stream was opened, and if it has
 // carried a message, only if that was one of the two lives that it joined.
 // Each life that sent is a case too.
 func checkUnbroken(h *history, r *Result) {
 	r.Cases = len(h.steps)
-	opened := map[uint64]int64{}
-	for _, e := range h.of[record.Sent] {
-		opened[e.Message.Stream] = min(e.At, cmp.Or(opened[e.Message.Stream], never))
-	}
+	opened := h.openings()
 	outlived := map[uint64]bool{}
 	for _, e := range h.of[record.Got] {
 		outlived[e.Message.Stream] = h.finished && !h.lost[life{e.Task, e.Epoch}] && !h.lost[life{e.Peer, e.Message.Epoch}]
@@ -138,7 +149,7 @@ type delivery struct {
 
 // findDeliveries gives each message and its reply 2 s between them, without an excuse.
 func (h *history) findDeliveries() {
-	got, opened := map[record.Message]int64{}, map[uint64]int64{}
+	got, opened := map[record.Message]int64{}, h.openings()
 	for _, e := range h.of[record.Got] {
 		got[e.Message] = min(e.At, cmp.Or(got[e.Message], never))
 	}
@@ -149,9 +160,7 @@ func (h *history) findDeliveries() {
 	}
 	dues, dialed := map[exchange]int64{}, map[uint64]record.Message{}
 	for _, e := range h.of[record.Sent] {
-		m := e.Message
-		opened[m.Stream] = min(e.At, cmp.Or(opened[m.Stream], never))
-		if !m.Reply {
+		if m := e.Message; !m.Reply {
 			dues[exchange{m.Stream, m.Seq}], dialed[m.Stream] = cmp.Or(e.Start, e.At), m
 		}
 	}
