@@ -69,7 +69,11 @@ The stamp alone lost data: an edit in place that kept the size and time was over
 | Store the hashes that find changed blocks | Their key cannot leave the process, and they depend on where the holes are. Not built. |
 | Add an XXH64 of each block as it is sent, and store their sum | **Chosen.** It describes what the task took, and costs the source 3.8 µs for each 64 KiB sent. It guards against accidents, and not against an edit made to collide. |
 
-The price is that a move back reads each leftover once, in its first round. Only a mover in the agent's process can report that as progress, so a program's move aborts if one file takes 30 s.
+The price is that a move back reads each leftover once, in its first round.
+
+Three more decisions still went by the stamp, and none saw a new owner or extended attribute. The digest now covers those, and all four use it.
+Crash recovery finds it in the journal, where the target puts the source's sum, so an arrival reads nothing twice. A source reads a temporary file before it removes it.
+A file that the target already had is read again after each round, unless it was old, on a disk and without a writer, and its status has not changed since.
 
 ## Finding changes
 

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,10 +22,13 @@ func (r *Receiver) isLeftover(s spot, now status) (bool, error) {
 	if !ok || was.stamp != stampOf(now) {
 		return false, nil
 	}
-	if err := r.checkUnused(s, now); err != nil || !now.isRegular() {
+	if err := r.checkUnused(s, now); err != nil {
 		return true, err
 	}
-	has, err := r.digest(s, now.size)
+	if a := r.arrived[s.path]; a != nil && a.leftover {
+		return true, nil
+	}
+	has, err := r.digest(s, now)
 	return has == was.digest, err
 }
 
@@ -177,7 +181,11 @@ func (r *Receiver) restamp(s spot) error {
 	if err != nil {
 		return err
 	}
-	return r.journal.add(stampOf(now).message(opMade, s.path))
+	sum, err := s.accessDigest(now.kind())
+	if a := r.arrived[s.path]; a != nil {
+		sum += a.contents
+	}
+	return errors.Join(err, r.journal.add(likeness{stampOf(now), sum}.message(opMade, s.path)))
 }
 
 // create makes a name where there is none.
@@ -194,9 +202,19 @@ func (r *Receiver) create(p *place, s spot, m message, expected stamp, create fu
 	return a, r.record(s, expected, create)
 }
 
-func (r *Receiver) borrow(p *place, s spot, m message, now status) *arrived {
-	r.arrived[s.path] = &arrived{place: p, rel: m.path, attrs: m.attrs, borrowed: new(stampOf(now))}
-	return r.arrived[s.path]
+func (r *Receiver) borrow(p *place, s spot, m message, now status) (a *arrived, err error) {
+	was := &loan{likeness: likeness{stamp: stampOf(now)}, ctime: now.ctime}
+	if old := time.Unix(now.ctime.Unix()).Before(r.began.Add(-coarsest)); old && now.isRegular() && !inMemory(s.path) {
+		u, err := r.users()
+		if err != nil {
+			return nil, err
+		}
+		was.settled = u.rival(s.path, now, false) == ""
+	}
+	a = &arrived{place: p, rel: m.path, attrs: m.attrs, borrowed: was}
+	r.arrived[s.path] = a
+	was.digest, err = r.digest(s, now)
+	return a, err
 }
 
 // vacate frees a name if it may, or else returns the machine's file that has it.
@@ -238,7 +256,7 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 		} else if err != nil {
 			return err
 		}
-		return s.setAttrs(m.attrs)
+		return cmp.Or(s.setAttrs(m.attrs), r.restamp(s))
 	})
 }
 
@@ -270,7 +288,7 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 	if a.borrowed == nil {
 		r.touched[s.path] = a
 	} else if !now.sameAccess(m.attrs) {
-		return obstacle("make them equal, or choose another host", "%s has another owner or mode on the target", s.path)
+		return obstacle(remedyEqual, "%s has another owner or mode on the target", s.path)
 	}
 	return nil
 }
@@ -287,13 +305,17 @@ func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, e
 		}
 		return errFound
 	})
-	if !leftover && (inhabited != nil || p.flags.has(flagReadOnly)) {
-		return r.borrow(p, s, m, now), nil
+	if edited := !leftover && r.left[s.path].stamp == stampOf(now); edited {
+		if has, err := s.accessDigest(now.kind()); err != nil || has != m.accessDigest() {
+			return nil, cmp.Or[error](err, obstacle(remedyEqual, "%s has been given another owner, mode or attribute on the target", s.path))
+		}
+	} else if !leftover && (inhabited != nil || p.flags.has(flagReadOnly)) {
+		return r.borrow(p, s, m, now)
 	}
 	if now.xattrs, err = s.dirXattrs(); err != nil {
 		return nil, err
 	}
-	r.arrived[s.path] = &arrived{place: p, rel: m.path}
+	r.arrived[s.path] = &arrived{place: p, rel: m.path, leftover: leftover}
 	return r.arrived[s.path], r.journal.add(message{op: opAdopted, path: s.path, attrs: now.attrs})
 }
 
@@ -309,7 +331,7 @@ func (r *Receiver) known(s spot, m message) (*arrived, error) {
 	return a, nil
 }
 
-// finish gives a file that is not a directory its attributes.
+// finish gives a file its attributes.
 func (r *Receiver) finish(a *arrived, s spot) error {
 	if err := s.setAttrs(a.attrs); err != nil || !a.made {
 		return err
@@ -337,8 +359,8 @@ func (r *Receiver) makeNode(p *place, s spot, m message) error {
 		if target, _ := s.readlink(); occupant.kind() != m.kind() || occupant.rdev != m.rdev || target != m.other {
 			return inTheWay(s.path)
 		}
-		r.borrow(p, s, m, *occupant)
-		return nil
+		_, err := r.borrow(p, s, m, *occupant)
+		return err
 	}
 	a, err := r.create(p, s, m, stamp{}, func(s spot) error {
 		if m.kind() == unix.S_IFLNK {
@@ -371,17 +393,20 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 			return err
 		}
 		if occupant != nil {
+			_, err := r.borrow(p, s, m, *occupant)
 			if first.borrowed == nil || occupant.inode != file.inode && !sameContents(from, s) {
 				return inTheWay(s.path)
 			}
-			r.borrow(p, s, m, *occupant)
-			return nil
+			return err
 		}
 		a, err := r.create(p, s, m, stampOf(file), func(s spot) error { return s.failed("link", unix.Linkat(from.dir, from.name, s.dir, s.name, 0)) })
-		if err == nil {
-			a.borrowed = first.borrowed
+		if err != nil {
+			return err
 		}
-		return err
+		if a.borrowed, a.contents = first.borrowed, first.contents; !a.made {
+			return nil
+		}
+		return r.restamp(s)
 	})
 }
 

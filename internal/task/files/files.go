@@ -74,6 +74,7 @@ const (
 	remedyInstall = "give the target the same files, or choose another host"
 	remedyMount   = "mount the same storage there on both hosts"
 	remedyShare   = "stop the other, or keep the files on storage that the hosts share"
+	remedyEqual   = "make them equal, or choose another host"
 	remedyRetry   = "try again"
 )
 

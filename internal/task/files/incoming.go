@@ -47,7 +47,12 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	default:
 		var occupant *status
 		if occupant, err = r.vacateFor(p, s, m); err == nil && occupant != nil {
-			in.arrived = r.borrow(p, s, m, *occupant)
+			if in.arrived, err = r.borrow(p, s, m, *occupant); err == nil && in.mine {
+				err = r.journal.add(in.borrowed.message(opLeft, s.path))
+			}
+			if err != nil {
+				return err
+			}
 			return open(unix.O_RDONLY)(s)
 		} else if err == nil {
 			in.arrived, err = r.create(p, s, m, stamp{}, open(unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL))
@@ -141,7 +146,7 @@ func (in *incoming) compare(at int64, data []byte) error {
 	return nil
 }
 
-func (r *Receiver) closeFile() error {
+func (r *Receiver) closeFile(contents digest) error {
 	in := r.file
 	if r.file = nil; in.file == nil {
 		return nil
@@ -152,5 +157,6 @@ func (r *Receiver) closeFile() error {
 	if err := in.file.Close(); err != nil {
 		return err
 	}
+	in.contents = contents
 	return in.at(func(s spot) error { return r.finish(in.arrived, s) })
 }

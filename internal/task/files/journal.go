@@ -125,13 +125,13 @@ func (l Ledger) arriving() (map[string]bool, error) {
 	return paths, err
 }
 
-// lastMade returns the stamp of each file that an arrival has made and not removed. One with no inode was being made.
-func lastMade(steps []message) map[string]stamp {
-	made := map[string]stamp{}
+// lastMade returns the likeness of each file that an arrival has made and not removed. One with no inode was being made.
+func lastMade(steps []message) map[string]likeness {
+	made := map[string]likeness{}
 	for _, m := range steps {
 		switch m.op {
 		case opMade:
-			made[m.path] = m.stamp()
+			made[m.path] = m.likeness()
 		case opRemove:
 			delete(made, m.path)
 		}
@@ -146,10 +146,20 @@ func hasRun(steps []message) bool {
 		return false
 	}
 	made := lastMade(steps)
+	for _, m := range steps {
+		if m.op == opLeft && atPath(m.path, func(s spot) error {
+			if now, err := s.stat(); err != nil || !m.likeness().fits(s, now) {
+				return errFound
+			}
+			return nil
+		}) != nil {
+			return true
+		}
+	}
 	for path, was := range made {
 		changed := atPath(path, func(s spot) error {
 			now, err := s.stat()
-			if err != nil || stampOf(now) != was {
+			if err != nil || !was.fits(s, now) {
 				return errFound
 			} else if !now.isDir() || isAside(path) {
 				return nil
@@ -219,7 +229,7 @@ func undo(steps []message) (failed error) {
 	return failed
 }
 
-func unmake(path string, was stamp) error {
+func unmake(path string, was likeness) error {
 	return unlessDisplaced(atPath(path, func(s spot) error {
 		now, err := s.stat()
 		if err != nil {

@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -42,10 +43,27 @@ func (s stamp) message(o op, path string) message {
 
 func (m *message) stamp() stamp { return stamp{m.offset, m.atime, m.mode, m.size, m.mtime} }
 
-// A leftover is a file as the task left it. A write can keep a stamp, so a regular file is known by its contents too.
-type leftover struct {
+// A likeness is a file as the task left it, or will find it. An edit can keep a stamp, so it is known by its digest too.
+type likeness struct {
 	stamp
 	digest digest // which a ledger has in the place of a region
+}
+
+func (l likeness) message(o op, path string) message {
+	m := l.stamp.message(o, path)
+	m.region = uint64(l.digest)
+	return m
+}
+
+func (m *message) likeness() likeness { return likeness{m.stamp(), digest(m.region)} }
+
+// fits reports whether a file is certainly unedited.
+func (l likeness) fits(s spot, now status) bool {
+	if stampOf(now) != l.stamp {
+		return false
+	}
+	has, err := s.digest(context.Background(), now)
+	return err == nil && has == l.digest
 }
 
 // A record is what a machine remembers of a task's files.
@@ -54,7 +72,7 @@ type record struct {
 	history []string
 	// token is that of the move that took them away. Only a task with that in its history has a later state of what was left.
 	token string
-	left  map[string]leftover
+	left  map[string]likeness
 }
 
 func (l Ledger) read() (r record, err error) {
@@ -65,12 +83,12 @@ func (l Ledger) read() (r record, err error) {
 		return r, err
 	}
 	all, err := readAll(f)
-	r.left = map[string]leftover{}
+	r.left = map[string]likeness{}
 	for _, m := range all {
 		if m.op == opHistory {
 			r.history, r.token = m.names, m.other
 		} else {
-			r.left[m.path] = leftover{m.stamp(), digest(m.region)}
+			r.left[m.path] = m.likeness()
 		}
 	}
 	return r, errors.Join(err, f.Close())
@@ -85,9 +103,7 @@ func (l Ledger) write(r record) error {
 	out := newEncoder(f)
 	out.put(message{op: opHistory, names: r.history, other: r.token})
 	for path, file := range r.left {
-		m := file.message(opLeft, path)
-		m.region = uint64(file.digest)
-		out.put(m)
+		out.put(file.message(opLeft, path))
 	}
 	if err := errors.Join(out.flush(), f.Close()); err != nil {
 		return err

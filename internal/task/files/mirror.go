@@ -233,7 +233,7 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	}
 	c.blocks, err = p.sendBlocks(n.channel, f, now.size, had, put)
 	if opened || old == nil || !old.equal(c.attrs) {
-		put(message{op: opClose})
+		put(message{op: opClose, offset: uint64(c.contents())})
 	}
 	p.files[n.key()] = c
 	return err

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,12 +22,13 @@ import (
 // A Receiver puts one move's files in place.
 type Receiver struct {
 	task    Task
+	began   time.Time
 	trees   func() ([]Tree, error)
-	mounts  func() (mountTable, error)               // as of this round
-	digest  func(s spot, size int64) (digest, error) // ends with this round's context
+	mounts  func() (mountTable, error)         // as of this round
+	digest  func(spot, status) (digest, error) // ends with this round's context
 	users   func() (*users, error)
 	history []string
-	left    map[string]leftover       // what the task left here, if it has a later state of that
+	left    map[string]likeness       // what the task left here, if it has a later state of that
 	notes   map[string]map[string]use // by directory and name
 	journal journal
 
@@ -59,7 +61,17 @@ type arrived struct {
 	attrs attrs
 	made  bool // among the machine's files, and so in the journal
 	// borrowed is set for one that the machine had already. It is never written to.
-	borrowed *stamp
+	borrowed *loan
+	contents digest // of one that is made
+	leftover bool   // a directory that was as the task left it, before it got new attributes
+}
+
+// A loan is a borrowed file, from before it was compared with the task's.
+type loan struct {
+	likeness
+	ctime unix.Timespec
+	// settled says that ctime will show any edit: the file is old, on a disk, and had no writer.
+	settled bool
 }
 
 func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
@@ -67,7 +79,7 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 // NewReceiver begins an arrival. It must end with Keep or Discard, or else with [Ledger.Recover].
 func NewReceiver(task Task) *Receiver {
 	return &Receiver{
-		task: task, trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
+		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
 		users:   sync.OnceValues(func() (*users, error) { return task.findUsers(nil) }),
 		arrived: map[string]*arrived{}, asides: map[uint64]string{},
 		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: map[string]func(func(spot) error) error{},
@@ -78,7 +90,7 @@ func NewReceiver(task Task) *Receiver {
 // that it must be the last.
 func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) error {
 	r.mounts = sync.OnceValues(readMounts)
-	r.digest = func(s spot, size int64) (digest, error) { return s.digest(ctx, size) }
+	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
 	for in := newDecoder(from); ; {
 		m, err := in.next()
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
@@ -128,7 +140,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 	case opData, opHole:
 		return r.file.write(m)
 	case opClose:
-		return r.closeFile()
+		return r.closeFile(digest(m.offset))
 	}
 	if m.region >= uint64(len(r.places)) || m.op != opAncestor && !isRelative(m.path) {
 		return malformed(m)
@@ -291,6 +303,10 @@ func (r *Receiver) checkSame(ctx context.Context, p *place, m message) error {
 		} else if !now.isRegular() || now.size != m.size {
 			return differs(s.path)
 		}
+		m.attrs = now.attrs
+		if _, err := r.borrow(p, s, m, now); err != nil {
+			return err
+		}
 		f, err := s.open(unix.O_RDONLY)
 		if err != nil {
 			return err
@@ -301,7 +317,6 @@ func (r *Receiver) checkSame(ctx context.Context, p *place, m message) error {
 		} else if !bytes.Equal(sum, m.data) {
 			return differs(s.path)
 		}
-		r.arrived[s.path] = &arrived{place: p, rel: m.path, attrs: now.attrs, borrowed: new(stampOf(now))}
 		return nil
 	})
 	if absent(err) {
@@ -330,7 +345,7 @@ func (r *Receiver) endRound(final bool) error {
 	}
 	for _, path := range slices.Backward(sortedKeys(r.touched)) {
 		dir := r.touched[path]
-		if err := dir.at(func(s spot) error { return s.setAttrs(dir.attrs) }); err != nil {
+		if err := dir.at(func(s spot) error { return r.finish(dir, s) }); err != nil {
 			return err
 		}
 		r.unsynced[path] = dir.at
@@ -365,11 +380,27 @@ func (r *Receiver) checkBorrowed() error {
 		} else if others[path] {
 			return obstacle(remedyRetry, "another task is bringing %s to the target", path)
 		}
-		if now, err := lstat(path); err != nil || stampOf(now) != *a.borrowed {
+		if !r.isAsBorrowed(path, a) {
 			return obstacle(remedyRetry, "%s changed on the target during the move", path)
 		}
 	}
 	return nil
+}
+
+func (r *Receiver) isAsBorrowed(path string, a *arrived) bool {
+	was := a.borrowed
+	now, err := lstat(path)
+	if err != nil || stampOf(now) != was.stamp {
+		return false
+	} else if was.settled && now.ctime == was.ctime {
+		return true
+	}
+	var has digest
+	err = a.at(func(s spot) (err error) {
+		has, err = r.digest(s, now)
+		return err
+	})
+	return err == nil && has == was.digest
 }
 
 // Complete reports whether every file has arrived.

@@ -377,14 +377,18 @@ func (s *Sender) leftovers() (all []*name) {
 	return all
 }
 
+func (s *Sender) asSent(n *name) likeness {
+	file := likeness{stamp: stampOf(n.status)}
+	if c := s.files[n.key()]; c != nil {
+		file.digest = c.digest()
+	}
+	return file
+}
+
 func (s *Sender) recordLeftovers() {
-	left := map[string]leftover{}
+	left := map[string]likeness{}
 	for _, n := range s.leftovers() {
-		file := leftover{stamp: stampOf(n.status)}
-		if c := s.files[n.key()]; c != nil {
-			file.digest = c.digest()
-		}
-		left[n.path] = file
+		left[n.path] = s.asSent(n)
 	}
 	if last := len(s.history) - 1; len(left) > 0 {
 		s.recorded, s.recordErr = true, s.task.Ledger.write(record{history: s.history[:last], token: s.history[last], left: left})
@@ -409,7 +413,7 @@ func (s *Sender) Left(certainly bool) error {
 		temporary := n.use.has(made) && n.isRegular() && (n.channel.inMemory || isTemporary(filepath.Dir(n.path)))
 		if certainly && s.recorded && temporary && n.channel.ahead {
 			err = errors.Join(err, n.channel.at(n.rel, func(at spot) error {
-				if now, err := at.stat(); err != nil || stampOf(now) != stampOf(n.status) {
+				if now, err := at.stat(); err != nil || !s.asSent(n).fits(at, now) {
 					return nil
 				}
 				return at.remove(false)

@@ -35,16 +35,16 @@ const (
 	opLink // another name for the file at other in the region whose number is offset
 	opFile // opens a regular file, and sets its size
 	opData
-	opHole // of size bytes
-	opClose
-	opEnd  // of a round
-	opNote // what a program has done to an absolute path, with its use in offset
+	opHole  // of size bytes
+	opClose // offset is the digest of its contents
+	opEnd   // of a round
+	opNote  // what a program has done to an absolute path, with its use in offset
 
 	opMade    // in a journal: path is about to be made or, with an inode in offset, has been
 	opSetAway // path is about to be renamed to other
 	opAdopted // a directory had these attributes
 	opPlaced  // every file is in place, so the task may have run
-	opLeft    // in a ledger: the task left this file behind
+	opLeft    // in a ledger: the task left this file behind; in a journal, it finds this one, which the machine had
 )
 
 type flags uint16
