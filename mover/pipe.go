@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -27,6 +28,10 @@ type statePipe struct {
 	ended        context.Context // ends with the step
 	end          context.CancelFunc
 	copied       chan error
+
+	mu           sync.Mutex
+	read, passed uint64 // the bytes that have left the pipe, and that out has taken
+	progress     sync.Cond
 }
 
 // newStatePipe starts to copy from in or to out, whichever is set. If that fails it calls cancel, and only then
@@ -49,8 +54,10 @@ func newStatePipe(in io.Reader, out io.Writer, cancel func(error)) (*statePipe, 
 		in: in, out: out, copied: make(chan error, 1),
 	}
 	p.ended, p.end = context.WithCancel(context.Background())
+	p.progress.L = &p.mu
 	go func() {
 		err := p.copy(cancel)
+		p.pass(math.MaxUint64)
 		_ = p.ours.Close()
 		p.copied <- err
 	}()
@@ -89,11 +96,58 @@ func (p *statePipe) Read(b []byte) (int, error) {
 	if p.ended.Err() != nil {
 		_ = p.ours.SetReadDeadline(time.Now().Add(strayPatience))
 	}
-	n, err := p.ours.Read(b)
+	p.pass(p.read)
+	n, err := p.readCounted(b)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = errors.New("a process that the step started still has its output open")
 	}
 	return n, err
+}
+
+// readCounted counts bytes as they leave the pipe, so that drain finds each in one place or the other.
+func (p *statePipe) readCounted(b []byte) (n int, err error) {
+	raw, _ := p.ours.SyscallConn() // fails only for a nil file
+	if err := raw.Read(func(fd uintptr) bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		n, err = unix.Read(int(fd), b)
+		n = max(n, 0)
+		p.read += uint64(n)
+		return !errors.Is(err, unix.EAGAIN)
+	}); err != nil {
+		return 0, err
+	}
+	if n == 0 && err == nil {
+		return 0, io.EOF
+	}
+	return n, os.NewSyscallError("read", err)
+}
+
+func (p *statePipe) pass(bytes uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.passed = bytes
+	p.progress.Broadcast()
+}
+
+// drain waits until out has taken all that the step has written so far, or the copy has ended.
+func (p *statePipe) drain() {
+	if p == nil || p.out == nil {
+		return
+	}
+	var written uint64
+	raw, _ := p.ours.SyscallConn()
+	_ = raw.Control(func(fd uintptr) { // fails once the copy has ended
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		unread, _ := unix.IoctlGetUint32(int(fd), unix.TIOCINQ)
+		written = p.read + uint64(unread)
+	})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.passed < written {
+		p.progress.Wait()
+	}
 }
 
 // finish is called once the step has ended, and waits for the copy.

@@ -10,7 +10,6 @@ func WithProgress(ctx context.Context, f func()) context.Context {
 }
 
 // Progress says that a step is getting on though no state passes, so that the agent does not cancel it after 30 s.
-// It works only for a mover in the agent's own process.
 func Progress(ctx context.Context) {
 	if f, ok := ctx.Value(progressKey{}).(func()); ok {
 		f()

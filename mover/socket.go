@@ -41,6 +41,8 @@ type request struct {
 	Step     step `json:"step"`
 	Task
 	Needs []byte `json:"needs,omitempty"`
+	// Notes says that the agent takes them before the reply.
+	Notes bool `json:"notes,omitempty"`
 	// Descriptors names those that come with the request, in order. The state's pipe is first.
 	Descriptors []string `json:"descriptors,omitempty"`
 }
@@ -48,7 +50,7 @@ type request struct {
 const stateDescriptor, namespaceDescriptor = "state", "namespace"
 
 func (r request) send(conn *net.UnixConn, state *os.File) error {
-	r.Protocol = protocol
+	r.Protocol, r.Notes = protocol, true
 	if state != nil {
 		r.Descriptors = append(r.Descriptors, stateDescriptor)
 	}
@@ -145,9 +147,7 @@ func callSocket(ctx context.Context, path string, r request, in io.Reader, out i
 	if err = r.send(conn, state.file()); err == nil {
 		_ = state.file().Close()
 		defer context.AfterFunc(ctx, func() { tell(nil) })()
-		var unwanted unixmsg.Files
-		unwanted, err = unixmsg.Receive(conn, &answer)
-		unwanted.Close()
+		answer, err = awaitReply(ctx, conn, state)
 	}
 	if err != nil {
 		err = fmt.Errorf("%w: %w", ErrUnreachable, err)
@@ -235,12 +235,8 @@ func (s *server) answer(ctx context.Context, conn *net.UnixConn) {
 	if r.Protocol >= protocol { // or else the agent has only a path to give
 		r.Task = r.In(files.At(slices.Index(r.Descriptors, namespaceDescriptor)))
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := hearCaller(ctx, conn, r.Notes)
 	defer cancel()
-	go func() {
-		_, _ = conn.Read(make([]byte, 1))
-		cancel()
-	}()
 	end := s.turn(r.Task)
 	// A dead agent's request may be read after its successor's, and must not then begin.
 	if len(files) < len(r.Descriptors) {
