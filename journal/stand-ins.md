@@ -50,6 +50,9 @@ The soak found six bugs that no scripted crash had:
 
 A cold move first used `podman stop`. The container then counted as exited while its files were still being copied, and `podman container prune` deleted them.
 Now we signal it ourselves, and the wrapper's `delete` waits for the end of the move.
+That only delayed a prune: after an abort it raced our `podman start`, and could win. Making `delete` fail does not help, since Podman removes the container all the same.
+A dependent container would itself be pruned. But Podman refuses to remove or unmount a container with a live exec session, and `start` drops old sessions under the lock that a prune takes.
+So the move opens a session first, and the wrapper answers it with a process outside the container.
 
 ## runc and CRIU
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -65,23 +66,40 @@ func TestAColdMoveStartsAContainerOnceWhereverItEnds(t *testing.T) {
 				before = life
 			}
 
-			// The container does not end until the target's supervisor has, so the move aborts after its stop.
-			s.cold = true
-			result := s.beginMove(id, s.b)
-			var root string
-			s.eventually("the container has its signal", func() bool {
-				root = s.a.rootWith("/tmp/signalled")
-				return root != ""
-			})
-			s.b.kill("perch supervise")
-			s.check(os.Remove(root + "/tmp/linger"))
-			if err := result(); err != nil { // or else it was asked for again
+			if !s.abortColdMove(id) {
 				restarted()
 				s.move(id, s.b)
 			}
 			restarted()
 		})
 	}
+}
+
+func TestAPruneSparesAContainerUntilItsAbortedColdMoveHasStartedIt(t *testing.T) {
+	s := newPodmanSite(t)
+	id := s.a.podmanRun("--stop-signal", "USR2", "--stop-timeout", "100")
+	s.dial(id, 7).do("echo root >/file; : >/tmp/linger", "")
+	s.a.install("podman", `[ "$1" != start ] || %[1]q container prune --force; exec %[1]q "$@"`, must(exec.LookPath("podman")))
+	if !s.abortColdMove(id) {
+		s.a.awaitSettled()
+		s.equal("the source's containers", s.a.run("podman", "ps", "--format", "{{.Names}}"), "web")
+	}
+	s.equal("its file", s.dial(id, 7).ask("$(cat /file)"), "root")
+}
+
+// abortColdMove has a move to b fail once it has stopped the container, which lingers until the target's supervisor has
+// ended. It reports whether the move was then asked for again.
+func (s *site) abortColdMove(id addr.ID) (moved bool) {
+	s.cold = true
+	result := s.beginMove(id, s.b)
+	var root string
+	s.eventually("the container has its signal", func() bool {
+		root = s.a.rootWith("/tmp/signalled")
+		return root != ""
+	})
+	s.b.kill("perch supervise")
+	s.check(os.Remove(root + "/tmp/linger"))
+	return result() == nil
 }
 
 // rootWith returns the root of one of the machine's containers that has a file, if there is one.

@@ -71,8 +71,12 @@ func findRunc() (string, error) {
 }
 
 func (c call) run() (err error) {
-	if c.verb == standInVerb {
+	switch c.verb {
+	case standInVerb:
 		return standIn(c.operand(0))
+	case holdVerb:
+		awaitCold(transit.Ref{Engine: transit.Podman, ID: c.operand(0)}, transit.Leaving, transit.Restarting)
+		return nil
 	}
 	asked := &Record{Ref: transit.Ref{ID: c.operand(0)}, Runtime: runc.Runtime{
 		Root: c.flags["root"], Systemd: c.flags["systemd-cgroup"] == "true" || c.flags["cgroup-manager"] == "systemd",
@@ -96,6 +100,8 @@ func (c call) run() (err error) {
 		if n, err := transit.Machine.Of(known.Ref); err != nil || n != nil { // even if that move has since aborted
 			return cmp.Or(err, errors.New("the container is moving"))
 		}
+	case c.verb == "exec" && c.asksForHold():
+		return known.startHold(c.flags["pid-file"])
 	case known.Waiting():
 		return c.answerForStandIn(known)
 	}
@@ -216,9 +222,7 @@ func (c call) answerForStandIn(r *Record) error {
 }
 
 func (c call) delete(r *Record) error {
-	for leavingCold(r.Ref) { // the runtime would go on to unmount or remove the files that are being copied
-		time.Sleep(20 * time.Millisecond)
-	}
+	awaitCold(r.Ref, transit.Leaving) // or the runtime would go on to unmount or remove the files that are being copied
 	// Without its stand-in, a container has exited for all that its runtime knows.
 	if r.Arrived && (r.Waiting() || r.StandIn() == 0) {
 		if err := r.End(context.Background()); err != nil {
@@ -232,11 +236,6 @@ func (c call) delete(r *Record) error {
 		return err
 	}
 	return r.remove()
-}
-
-func leavingCold(ref transit.Ref) bool {
-	n, _ := transit.Machine.Of(ref) // no move uses a note that cannot be read
-	return n != nil && n.Cold && n.Stage == transit.Leaving && n.Moving()
 }
 
 // Forget removes the record of a container that has ended, and any cgroups that runc did not know to be its own.

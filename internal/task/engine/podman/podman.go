@@ -343,11 +343,17 @@ func (e Engine) Remove(ctx context.Context, n *transit.Note) error {
 // Stop implements engine.Engine. It does without `podman stop`, which would wait for perch-runc's delete, and so for the move.
 func (e Engine) Stop(ctx context.Context, n *transit.Note) error {
 	members, err := inspect[container](ctx, e, "container", ids(n)...)
+	for _, c := range members {
+		err = cmp.Or(err, e.do(ctx, "exec", "--detach", "--user", "0", c.ID, wrapper.HoldCommand))
+	}
+	if err != nil {
+		return err
+	}
 	var jobs errgroup.Group
 	for _, c := range members {
 		jobs.Go(func() error { return c.stop(context.WithoutCancel(ctx)) }) // once it has had its signal, it is of no more use
 	}
-	return cmp.Or(err, jobs.Wait())
+	return jobs.Wait()
 }
 
 func (c container) stop(ctx context.Context) error {
