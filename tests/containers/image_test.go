@@ -18,7 +18,10 @@ import (
 )
 
 // layer is a root file system with busybox, and a file to delete.
-var layer = sync.OnceValue(func() []byte {
+var layer = sync.OnceValue(func() []byte { return newLayer() })
+
+// newLayer returns that with some of this machine's files too.
+func newLayer(files ...string) []byte {
 	var buffer bytes.Buffer
 	archive := tar.NewWriter(&buffer)
 	add := func(h tar.Header, content []byte) {
@@ -34,23 +37,26 @@ var layer = sync.OnceValue(func() []byte {
 	for _, tool := range strings.Fields("awk cat dd hostname ln ls mkdir mv nc rm sh sleep sync tail wc") {
 		add(tar.Header{Name: "bin/" + tool, Typeflag: tar.TypeSymlink, Linkname: "busybox"}, nil)
 	}
+	for _, file := range files {
+		add(tar.Header{Name: file[1:]}, must(os.ReadFile(file)))
+	}
 	must(0, archive.Close())
 	return buffer.Bytes()
-})
+}
 
 func digest(blob []byte) string { return fmt.Sprintf("sha256:%x", sha256.Sum256(blob)) }
 
 // serveImage starts a registry with one image, and returns that image's name.
-func serveImage(t *testing.T) string {
+func serveImage(t testing.TB, layer []byte) string {
 	const kind = "application/vnd.oci.image."
 	describe := func(suffix string, blob []byte) string {
 		return fmt.Sprintf(`{"mediaType": %q, "digest": %q, "size": %d}`, kind+suffix, digest(blob), len(blob))
 	}
 	config := fmt.Appendf(nil, `{"architecture": %q, "os": "linux", "config": {"Env": ["PATH=/bin"]}, "rootfs": {"type": "layers", "diff_ids": [%q]}}`,
-		runtime.GOARCH, digest(layer()))
+		runtime.GOARCH, digest(layer))
 	manifest := fmt.Appendf(nil, `{"schemaVersion": 2, "mediaType": %q, "config": %s, "layers": [%s]}`,
-		kind+"manifest.v1+json", describe("config.v1+json", config), describe("layer.v1.tar", layer()))
-	blobs := map[string][]byte{"v2": nil, "1": manifest, digest(manifest): manifest, digest(config): config, digest(layer()): layer()}
+		kind+"manifest.v1+json", describe("config.v1+json", config), describe("layer.v1.tar", layer))
+	blobs := map[string][]byte{"v2": nil, "1": manifest, digest(manifest): manifest, digest(config): config, digest(layer): layer}
 	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		blob, found := blobs[path.Base(r.URL.Path)]
 		if !found {

@@ -53,12 +53,16 @@ func (m *machine) plugin() string {
 
 func newPodmanSite(t *testing.T, options ...func(*machine)) *site {
 	s := newSite(t, options...)
+	s.createPodmanNetworks()
+	return s
+}
+
+func (s *site) createPodmanNetworks() {
 	for _, m := range []*machine{s.a, s.b} {
 		if !hasCNI() {
 			m.run("podman", "network", "create", "--driver", "perch-netavark", "--opt", "cluster="+s.keys, "--opt", "namespaceDir="+namespaceDir, "perch")
 		}
 	}
-	return s
 }
 
 func (m *machine) inspect(name, format string) string {

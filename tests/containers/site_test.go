@@ -39,7 +39,7 @@ func must[T any](v T, err error) T {
 }
 
 // need skips a test that this machine cannot run. With root and CRIU, all else must be there too.
-func need(t *testing.T) {
+func need(t testing.TB) {
 	if os.Geteuid() != 0 {
 		t.Skip("containers need root")
 	} else if _, err := exec.LookPath("criu"); err != nil {
@@ -54,7 +54,7 @@ func need(t *testing.T) {
 
 // A site is a cluster with two machines for containers, and a third host for the test's own connections.
 type site struct {
-	*testing.T
+	testing.TB
 	a, b     *machine
 	dir      string // which all machines see
 	keys     string
@@ -67,13 +67,18 @@ type site struct {
 func newSite(t *testing.T, options ...func(*machine)) *site {
 	need(t)
 	t.Parallel()
+	return newSiteWith(t, layer(), options...)
+}
+
+// newSiteWith returns one whose image has a layer.
+func newSiteWith(t testing.TB, layer []byte, options ...func(*machine)) *site {
 	dir := must(os.MkdirTemp("", "perch-containers")) // short enough for sockets
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
 	home := local.Home(filepath.Join(dir, "local"))
 	cluster := must(local.Start(t.Context(), local.Config{
 		Shape: local.Shape{Replicas: 1, Routers: 1, Racks: 1, HostsPerRack: 3}, Home: home, Binary: binary.Path,
 	}))
-	s := &site{T: t, dir: dir, keys: home.ClusterDir(), image: serveImage(t)}
+	s := &site{TB: t, dir: dir, keys: home.ClusterDir(), image: serveImage(t, layer)}
 	s.store = must(client.New(client.Config{Cluster: cluster.Keys, Patience: hung}))
 	t.Cleanup(func() {
 		s.store.Close()
