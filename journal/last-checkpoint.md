@@ -29,8 +29,13 @@ the target ran, so the task is lost with a checkpoint.
 - **A checkpoint is resumed in place.** Restoring it afresh would need its images, which are streamed and not kept. It may be resumed under a cordon, since the commonest keeper is a host that is being drained.
   That drain then moves it.
 - **TCP is reset with `SOCK_DESTROY`**, or by injected resets on a kernel without it. Leaving the sockets is not safe: TCP has no epochs, so the copy could send other bytes under numbers that the dead host had used.
-- **A restore relearns checkpoints from hosts' accounts.** One is dropped if the task runs elsewhere, or if a later life is known. One gap is left: a restored store maps a released task to its target on that
-  host's account, and drops the source's copy a moment before the target has run it.
+- **A restore relearns checkpoints from hosts' accounts.** One is dropped if the task runs elsewhere, or if a later life is known.
+- **A restored store keeps the source's copy until the target says that it runs the task.** It used to drop it on the target's account, one order too early. The move is gone by then, so no report of it
+  can come. The leader asks the target instead, which works in any order of rejoining and after any number of restores. Holding back the target's acknowledgement was simpler, but a hung `resume` would have
+  blocked all its later orders.
+- **A source that has been told that its target is gone ignores that target.** Its next word lists a checkpoint, so a late "running" must not end it. The agent saves this.
+- **A release that nobody remembers leaves a checkpoint.** That takes two restores, with the source's memory lost between them. The target's copy may not run by itself, since the source may have thawed.
+  It was feared to be dropped, but a script of that story showed that it is kept.
 
 ## What the tests found
 
@@ -44,7 +49,7 @@ The assertion first fired on the simulation's own wrapper of guests, which hid t
 Seed 1871 and two biased seeds then left a drain open after healing. It rightly waited for a checkpoint, but its waits were found from the tasks mapped to its hosts, and a lost task is mapped nowhere.
 So it gave no reason and raised no alert. It now lists `checkpoint`, and the simulation's operator resumes only those that a drain names, so a silent wait still fails.
 
-In seed 3960 the store listed a checkpoint that no host had. A late "running" ended it just before the order to keep it. The host noted the failure, but took the move's abort, which comes next, for the store's answer.
+In seed 3960 the store listed a checkpoint that no host had. A late "running", which is now ignored, ended it just before the order to keep it. The host noted the failure, but took the move's abort, which comes next, for the store's answer.
 That report now stands until the store strikes the checkpoint off.
 
 A wrong guess: that CRIU's start at the target shows that the state has arrived. It starts while the move prepares, so under load the scripts killed the source before its dump. They now wait for the last image.

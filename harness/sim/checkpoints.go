@@ -31,7 +31,7 @@ func (w *world) noteHandoff(from *node, m *wire.Handoff) {
 
 func (t *task) release() {
 	t.owner, t.source, t.sourceLife, t.told = nil, t.host, t.host.life, nil
-	t.releasedTo, t.passedOn = t.w.targets[t.id], false
+	t.releasedTo = t.w.targets[t.id]
 }
 
 // checkLastCheckpoint follows the end of a copy that does not run. While it has the task's latest state, only the
@@ -40,9 +40,7 @@ func (w *world) checkLastCheckpoint(t *task, reason error) {
 	atRelease := t.owner == t && errors.Is(reason, guest.ErrMoved)
 	latest := atRelease || (t.whole && t.steps == t.latest && t.owner == nil)
 	asked := w.everDeleted(t.id) || w.restarted[t.id] > t.epoch
-	// A restored store takes a released task's target at its word, before that has run it.
-	passedOn := w.leaps != nil && t.source == t.host && t.passedOn
-	if latest && !asked && !passedOn && !t.host.libelled && !t.host.disowned {
+	if latest && !asked && !t.host.libelled && !t.host.disowned {
 		w.fail(OneCopy, "%v destroys the last checkpoint of %v: %v", t.host, t.life, reason)
 	}
 }

@@ -200,21 +200,133 @@ func TestATargetKeepsItsCopyWhenTheSourcesEnds(t *testing.T) {
 }
 
 // The target's "running" reaches the source after that has reported its checkpoint, and before the order to keep it.
+func TestALateRunningSparesAReportedCheckpoint(t *testing.T) {
+	for _, agent := range []string{"same agent", "next agent"} {
+		t.Run(agent, func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				l, peer, running := s.listCheckpointOfARunningTask()
+				if agent == "next agent" {
+					defer s.offStore(s.a)()
+					s.a.restartAgent()
+					s.demand(outage, "the next agent", func() bool { return s.stats.Recoveries == 1 })
+				}
+				running.replay()
+				s.expect(len(s.a.copies) == 1, "%v has %v", s.a, s.a.copies)
+				if agent == "same agent" {
+					s.commits(s.restartFromCheckpoint(l.id))
+					s.connect(peer, s.running(l.id))
+				}
+			})
+		})
+	}
+}
+
 func TestACheckpointThatEndsAsItIsListedIsStruckOff(t *testing.T) {
 	direct(t, small, func(s stage) {
-		l := s.start(s.a)
-		running := s.withhold(step(wire.StepRunning))
-		s.move(l.id, s.b, forever)
-		s.untilSent(step(wire.StepRestored))
-		reports := s.withhold(is[*wire.Report])
-		s.demand(time.Second, "the task to run", func() bool { return l.host() == s.b && len(running.packets) > 0 })
-		s.b.crash()
-		reports.stop()
-		s.switchOff(s.b, forever)
-		s.untilCommitted(feed.TaskLost)
-		s.expect(s.keeperOf(l) == s.a.name, "the checkpoint is listed on %q", s.keeperOf(l))
-		running.replay()
-		s.expect(len(s.a.copies) == 0, "%v still has %v", s.a, s.a.copies)
+		l, _, _ := s.listCheckpointOfARunningTask()
+		delete(s.a.keeper.guests, l.id)
+		s.a.copies[0].vanish()
+		s.a.restartAgent()
 		s.demand(outage, "the store to hear", func() bool { return s.keeperOf(l) == "" })
 	})
+}
+
+// listCheckpointOfARunningTask runs until the store loses a task that ran on b, of which only the tape knows.
+func (s stage) listCheckpointOfARunningTask() (l, peer *life, running *tape) {
+	s.letTasksOutliveAgents()
+	l, peer = s.start(s.a), s.start(s.c)
+	running = s.withhold(step(wire.StepRunning))
+	s.move(l.id, s.b, forever)
+	s.untilSent(step(wire.StepRestored))
+	reports := s.withhold(is[*wire.Report])
+	s.demand(time.Second, "the task to run", func() bool { return l.host() == s.b && len(running.packets) > 0 })
+	s.b.crash()
+	reports.stop()
+	s.switchOff(s.b, forever)
+	s.untilCommitted(feed.TaskLost)
+	s.expect(s.keeperOf(l) == s.a.name, "the checkpoint is listed on %q", s.keeperOf(l))
+	return l, peer, running
+}
+
+// releaseUnheard has a release a task to b, which hears of that neither from a nor from the store.
+func (s stage) releaseUnheard(l *life) {
+	s.withhold(step(wire.StepRelease))
+	s.move(l.id, s.b, forever)
+	s.demand(time.Second, "the release", func() bool { return l.source == s.a })
+}
+
+func (s stage) hasAccountOf(h *hostNode) bool {
+	if s.leader() == nil {
+		return false
+	}
+	_, read := s.leader().core.Machine.HostNamed(h.name).AccountRead()
+	return read > 0
+}
+
+func hasOrders(_ *packet, m wire.Message) bool {
+	o, ok := m.(*wire.Orders)
+	return ok && len(o.Orders) > 0
+}
+
+func TestARestoredStoreKeepsTheSourcesCopyUntilTheTargetRuns(t *testing.T) {
+	for _, fate := range []string{"runs", "dies"} {
+		for first, name := range []string{"source", "target"} {
+			t.Run(name+" rejoins first, and the target "+fate, func(t *testing.T) {
+				direct(t, small, func(s stage) {
+					l, peer := s.start(s.a), s.start(s.c)
+					backup := s.backup()
+					s.releaseUnheard(l)
+					verdict, late := s.withhold(to(s.b), hasOrders), s.withhold(from(s.hosts[1-first]), is[*wire.Holdings])
+					s.restoreStore(backup)
+					s.demand(time.Minute, "the first account", func() bool { return s.hasAccountOf(s.hosts[first]) })
+					late.stop()
+					s.untilRejoined()
+					s.commits(s.reopen(false, forever))
+					s.run(outage)
+					if fate == "dies" {
+						dies(s, s.b)
+						verdict.stop()
+						s.revives(l, peer)
+						return
+					}
+					verdict.stop()
+					s.demand(outage, "the source's copy to end", func() bool { return len(s.a.copies) == 0 && s.keeperOf(l) == "" })
+					s.moves(s.running(l.id), s.a)
+				})
+			})
+		}
+	}
+}
+
+// Only the source knew of its release. The target's copy is then the last, though nothing shows that it may run.
+func TestATargetsCopyOutlastsTwoRestoresAndItsSourcesMemory(t *testing.T) {
+	for _, age := range []string{"older than the task", "older than the move", "from between the restores"} {
+		t.Run(age, func(t *testing.T) {
+			direct(t, small, func(s stage) {
+				backup := s.backup()
+				l, peer := s.start(s.a), s.start(s.c)
+				if age != "older than the task" {
+					backup = s.backup()
+				}
+				s.releaseUnheard(l)
+				verdict := s.withhold(to(s.b), hasOrders)
+				s.restoreStore(backup)
+				s.untilRejoined()
+				s.reimage(s.a)
+				if age == "from between the restores" {
+					backup = s.backup()
+				}
+				s.restoreStore(backup)
+				verdict.stop()
+				s.untilRejoined()
+				s.commits(s.reopen(false, forever))
+				if s.run(outage); age == "from between the restores" {
+					s.expect(l.host() == s.b, "%v runs on %v", l, l.host())
+					return
+				}
+				s.expect(s.keeperOf(l) == s.b.name, "the checkpoint is listed on %q", s.keeperOf(l))
+				s.revives(l, peer)
+			})
+		})
+	}
 }

@@ -148,6 +148,8 @@ type Check struct {
 	Needs    []byte
 	// Peer is the other host, if one has been chosen.
 	Peer addr.Locator
+	// RunsAt, unless it is zero, asks only whether the task runs on the host under that epoch.
+	RunsAt uint32
 }
 
 // Type implements Message.
@@ -159,6 +161,7 @@ func (m *Check) code(c *coder) {
 	flag(c, &m.AsTarget)
 	blob(c, &m.Needs)
 	u64(c, &m.Peer)
+	u32(c, &m.RunsAt)
 }
 
 // CheckReply answers a Check. A target's Assessment has only an obstacle and its remedy.
@@ -168,6 +171,7 @@ type CheckReply struct {
 	Pending    bool
 	Assessment Assessment
 	Free       Resources // as in Room
+	Runs       bool      // answers Check.RunsAt
 }
 
 // Type implements Message.
@@ -176,6 +180,7 @@ func (*CheckReply) Type() Type { return TypeCheckReply }
 func (m *CheckReply) code(c *coder) {
 	u64(c, &m.Nonce)
 	flag(c, &m.Pending)
+	flag(c, &m.Runs)
 	assessment(c, &m.Assessment)
 	resources(c, &m.Free)
 }

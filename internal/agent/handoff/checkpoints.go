@@ -135,7 +135,7 @@ func (k *Keeper) supersede(now time.Time, m addr.Mapping) {
 
 // targetRuns ends the source's checkpoint, without waiting for the commit.
 func (k *Keeper) targetRuns(now time.Time, mv *move) {
-	if mv.task == nil {
+	if mv.task == nil || mv.abandoned {
 		return
 	}
 	if c := k.checkpointOf(mv.task); c != nil && !c.recorded {

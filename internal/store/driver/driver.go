@@ -101,6 +101,7 @@ type leader struct {
 	rejoining map[addr.Locator]*rejoiner
 	seeking   map[addr.Locator]bool // a Seek is with the log
 	tookOver  time.Time             // when an operator last said that no other store has the fleet
+	resumes   resumeWatch
 	inquiry   inquiry
 	calls     map[state.Key][]*call // waiting for an open move
 	words     map[addr.Revision]bool

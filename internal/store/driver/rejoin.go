@@ -39,6 +39,7 @@ func (j *rejoiner) silent(now time.Time) bool {
 
 func (l *leader) awaitHosts(now time.Time) {
 	l.rejoining, l.seeking = make(map[addr.Locator]*rejoiner), make(map[addr.Locator]bool)
+	l.watchResumes(now)
 	for i, h := range l.m.Uncounted() {
 		l.awaitHost(now.Add(time.Duration(i)*rejoinPace), h)
 	}
@@ -145,6 +146,7 @@ func (l *leader) passOn(j *rejoiner, op state.Op) {
 	j.busy, j.pages = true, pages{}
 	l.propose(op, func(now time.Time, o state.Outcome, _ error) {
 		j.busy = false
+		l.watchResumes(now)
 		if h := l.uncountedAt(j.at); h != nil {
 			if j.sum, j.from = h.AccountRead(); o.Status == state.Open && !l.m.WaitsForPeer(h) {
 				l.timers.Set(&j.timer, now)

@@ -89,7 +89,7 @@ func (r *drainer) findWaits(now time.Time) []Wait {
 			}
 		}
 		for _, task := range s.host.CheckpointedTasks() {
-			all = append(all, checkpointWait(task, s.host))
+			all = append(all, r.checkpointWait(task, s.host))
 		}
 	}
 	if now.Sub(r.routed) < unroutedAfter {
@@ -189,8 +189,11 @@ func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait
 	return w
 }
 
-func checkpointWait(task addr.ID, on *state.Host) Wait {
-	const format = "host %q keeps the only checkpoint of lost task %v; resume it with `perch task restart --from-checkpoint %[2]v`, or delete the task"
+func (r *drainer) checkpointWait(task addr.ID, on *state.Host) Wait {
+	format := "host %q keeps the only checkpoint of lost task %v; resume it with `perch task restart --from-checkpoint %[2]v`, or delete the task"
+	if t, _ := r.m.Feed().Table().Get(task); t.Locator != 0 {
+		format = "host %q keeps a checkpoint of task %v until the task's host says that it runs; bring that back, or state that it is off"
+	}
 	return Wait{Obstacle: KeptCheckpoint, Host: on.Name, Task: task, Tasks: 1, Detail: fmt.Sprintf(format, on.Name, task)}
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -12,6 +13,9 @@ import (
 // A checkpoint is the whole state of a task that was lost in mid-move, frozen on the host that is left. It never runs
 // unless a restart asks for it, since the other host may have run on. A task has one at most. A host's list never
 // changes in place, so snapshots share it.
+//
+// A restored store maps a released task to its target before that has run it. The source's copy is then a checkpoint of a
+// task that is not lost, until Resumed. Such a task cannot move.
 type checkpoint struct {
 	task  addr.ID
 	epoch uint32
@@ -95,8 +99,9 @@ func (m *Machine) findCheckpoint(h *Host, c census.Copy) bool {
 	m.adopt(c.ID)
 	t, status := m.feed.Table().Get(c.ID)
 	holder := m.byLocator[t.Locator]
-	runs := holder != nil && (holder.Uncounted == 0 || holder.account.runs(c.ID) || t.Epoch > c.Epoch)
-	if _, other := m.checkpointOf(c.ID); status != table.Present || runs || t.Epoch > c.Epoch+1 || other.move > c.Move {
+	claimed := holder != nil && (holder.Uncounted == 0 || holder.account.runs(c.ID) || t.Epoch > c.Epoch)
+	outlived := t.Epoch > c.Epoch+1 || (claimed && !m.mayAwaitResume(t, c))
+	if _, other := m.checkpointOf(c.ID); status != table.Present || outlived || other.move > c.Move {
 		return false
 	}
 	if m.Kind(c.ID) != c.Kind {
@@ -105,6 +110,37 @@ func (m *Machine) findCheckpoint(h *Host, c census.Copy) bool {
 	m.discardCheckpoint(t)
 	m.keepCheckpoint(h, checkpoint{c.ID, c.Epoch, c.Move})
 	return true
+}
+
+// mayAwaitResume reports whether a task's host may have had it from that copy, and have yet to run it.
+func (m *Machine) mayAwaitResume(t addr.Mapping, c census.Copy) bool {
+	handedOver := c.Stage == census.Lost || (c.Stage == census.Released && c.Peer == t.Locator)
+	return handedOver && t.Epoch == c.Epoch && m.MoveOf(t.ID) == nil
+}
+
+// Unresumed returns the tasks that are mapped to a host and still have a checkpoint, in order.
+func (m *Machine) Unresumed() (tasks []addr.Mapping) {
+	for _, id := range slices.Sorted(maps.Keys(m.keepers)) {
+		if t := m.mapping(id); t.Locator != 0 {
+			tasks = append(tasks, t)
+		}
+	}
+	return tasks
+}
+
+// Resumed is a host's word that it runs one of those.
+type Resumed struct{ Task addr.Mapping }
+
+func (*Resumed) opcode() opcode   { return opResumed }
+func (*Resumed) check() error     { return nil }
+func (op *Resumed) code(c *codec) { codeMapping(c, &op.Task) }
+
+func (op *Resumed) apply(m *Machine, _ request) Outcome {
+	if op.Task.Locator == 0 || m.mapping(op.Task.ID) != op.Task {
+		return outdated
+	}
+	m.discardCheckpoint(op.Task)
+	return Outcome{Status: Committed}
 }
 
 // placeAtCheckpoint is place for a restart from a checkpoint. A cordon is no obstacle: the state is there already, and

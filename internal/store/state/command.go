@@ -76,6 +76,7 @@ const (
 	opRejoin
 	opOutrun
 	opReopen
+	opResumed
 )
 
 var newOp = [...]func() Op{
@@ -119,6 +120,7 @@ var newOp = [...]func() Op{
 	opRejoin:        func() Op { return new(Rejoin) },
 	opOutrun:        func() Op { return new(Outrun) },
 	opReopen:        func() Op { return new(Reopen) },
+	opResumed:       func() Op { return new(Resumed) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

@@ -185,7 +185,9 @@ func (m *Machine) settleCopies(h *Host, copies []census.Copy) (kept []census.Cop
 			m.order(h, order{op: wire.OpDrop, task: m.mapping(c.ID)})
 			continue
 		}
-		m.discardCheckpoint(m.mapping(c.ID))
+		if _, k := m.checkpointOf(c.ID); k.epoch != c.Epoch {
+			m.discardCheckpoint(m.mapping(c.ID))
+		}
 		if t := m.mapping(c.ID); t.Version != h.Uncounted {
 			m.order(h, order{op: wire.OpFound, task: t})
 		}
