@@ -25,8 +25,12 @@ The cost was worse than guessed. Processor time for one 100-byte write by a byst
 | Every write is heard ("Carry a program's own files, and follow its log's rotation") | 1.8 to 3.4 µs | 15 to 19 µs |
 | A file that is written steadily is muted | 0.6 to 0.7 µs | 1.9 to 3.2 µs |
 
-The first column varies because other tests' recorders watched the same disk. Muting has a price: `truncate(2)` on a file that another is writing steadily goes unheard.
-A BPF program on the task's cgroup would have neither cost, and is untried.
+The first column varies because other tests' recorders watched the same disk. Muting the file itself was wrong: `truncate(2)` on a file that another wrote steadily went unheard.
+A write's event names a mount and a truncation's does not, so now the file system's mounts are muted, in every namespace. Writes through an overlay use a mount that no namespace has, and keep the first row's cost.
+
+A program can reach a new mount before its recorder has marked it. Times of change cannot say who made a change, and runtimes fill their mounts at once, so going by them would block every program of the host.
+Showing the program a mount only once it is marked would let it write underneath. So one BPF program for the machine notes which file systems each recorded namespace has asked to change,
+and one that was changed before its mark counts as unwatched.
 
 The record alone is not enough. A restarted redis only reads its manifest, and PostgreSQL has tables that it has not opened. So the unit is the directory, unless that is common to all programs.
 Recorders ask each other what their programs use, or the first of two neighbours to move would take a copy of the other's closed database, and block it.

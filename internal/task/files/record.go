@@ -52,6 +52,7 @@ type Recorder struct {
 	proc   *os.File // the machine's procfs
 	events *os.File // nil if the kernel gave none
 	self   int32
+	begun  bool // so the program may reach a new mount before it is marked
 
 	socket   string // its name, which no other has had
 	listener *net.UnixListener
@@ -65,7 +66,8 @@ type Recorder struct {
 	buf      []byte
 	eventsFD int
 	streaks  map[fileName]streak
-	muting   bool
+	muting   map[[8]byte]*backoff // by file system
+	writers  *writers             // nil if the kernel cannot say
 }
 
 type mountKey struct {
@@ -107,7 +109,7 @@ func Record(dir, task string) (*Recorder, error) {
 	}
 	r := &Recorder{
 		dir: dir, task: task, socket: rand.Text(), self: int32(os.Getpid()), mounts: map[mountKey]*watchedMount{}, dirs: map[dirKey]*dirRecord{},
-		streaks: map[fileName]streak{}, pruneAt: maxNames, buf: make([]byte, 16<<10),
+		streaks: map[fileName]streak{}, muting: map[[8]byte]*backoff{}, pruneAt: maxNames, buf: make([]byte, 16<<10),
 	}
 	if r.proc, err = os.OpenFile("/proc", unix.O_PATH, 0); err != nil {
 		return nil, err
@@ -132,6 +134,8 @@ func Record(dir, task string) (*Recorder, error) {
 		return nil, err
 	}
 	r.watch(mounts)
+	r.writers, _ = watchWriters() // or late mounts are in doubt
+	r.begun = true
 	go r.followMounts(table)
 	return r, r.serve()
 }
@@ -163,7 +167,6 @@ func (r *Recorder) followMounts(table int) {
 		if mounts, err := readMounts(); err == nil { // or a move finds the new ones
 			r.watch(mounts)
 		}
-		time.Sleep(nap)
 	}
 }
 
@@ -183,22 +186,28 @@ func (r *Recorder) watch(table mountTable) {
 		if r.ignores(info) {
 			continue
 		}
-		if r.mounts[key] = old[key]; old[key] != nil {
+		if r.mounts[key] = old[key]; old[key] != nil && !old[key].replaced() {
 			continue
 		}
 		m := &watchedMount{Info: info, blind: errMarking}
+		late := r.begun && !hears(old, info)
 		if r.mounts[key] = m; !isRemote(info) {
-			if m.system, m.blind = r.mark(info); errors.Is(m.blind, errHidden) {
+			if m.system, m.blind = r.mark(info, late); errors.Is(m.blind, errHidden) {
 				delete(r.mounts, key)
 			}
 			continue
 		}
 		remote.Go(func() {
-			system, err := r.mark(info)
+			system, err := r.mark(info, late)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			m.system, m.blind = system, err
 		})
+	}
+	for key, m := range old {
+		if !slices.ContainsFunc(table, func(m *mountinfo.Info) bool { return m.Major == key.major && m.Minor == key.minor }) {
+			r.writers.forget(m.Info)
+		}
 	}
 	r.mu.Unlock()
 	marked := make(chan struct{})
@@ -209,17 +218,24 @@ func (r *Recorder) watch(table mountTable) {
 	}
 }
 
+// hears reports whether the changes in a mount's file system are heard already, through another.
+func hears(mounts map[mountKey]*watchedMount, m *mountinfo.Info) bool {
+	for key, other := range mounts {
+		if key.major == m.Major && key.minor == m.Minor && other.blind == nil && !isReadOnly(other.Info) && shown(other.Info) {
+			return true
+		}
+	}
+	return false
+}
+
 var errHidden = errors.New("another mount hides it")
 
-func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
-	var s unix.Statfs_t
+func (r *Recorder) mark(m *mountinfo.Info, late bool) (system [8]byte, err error) {
 	if !shown(m) {
 		return system, errHidden
-	} else if err := unix.Statfs(m.Mountpoint, &s); err != nil {
-		return system, os.NewSyscallError("statfs", err)
+	} else if system, err = systemOf(m); err != nil {
+		return system, err
 	}
-	binary.NativeEndian.PutUint32(system[:], uint32(s.Fsid.Val[0]))
-	binary.NativeEndian.PutUint32(system[4:], uint32(s.Fsid.Val[1]))
 	if r.events == nil {
 		return system, r.broken
 	}
@@ -229,8 +245,28 @@ func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
 	err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, openEvents, atCwd, m.Mountpoint)
 	if err == nil && !isReadOnly(m) {
 		err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changeEvents|unix.FAN_ONDIR, atCwd, m.Mountpoint)
+		if err == nil && late {
+			return system, r.writers.checkUntouched(m)
+		}
 	}
 	return system, os.NewSyscallError("fanotify_mark", err)
+}
+
+func systemOf(m *mountinfo.Info) (system [8]byte, err error) {
+	var s unix.Statfs_t
+	err = unix.Statfs(m.Mountpoint, &s)
+	binary.NativeEndian.PutUint32(system[:], uint32(s.Fsid.Val[0]))
+	binary.NativeEndian.PutUint32(system[4:], uint32(s.Fsid.Val[1]))
+	return system, os.NewSyscallError("statfs", err)
+}
+
+// replaced reports whether another file system has taken a mount's place, with its numbers.
+func (m *watchedMount) replaced() bool {
+	if m.blind != nil || isRemote(m.Info) {
+		return false
+	}
+	system, err := systemOf(m.Info)
+	return err == nil && system != m.system && shown(m.Info)
 }
 
 // drain takes in the events that are queued now, and reports whether there were any.

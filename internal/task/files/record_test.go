@@ -1,6 +1,7 @@
 package files
 
 import (
+	"encoding/binary"
 	"os"
 	"slices"
 	"strings"
@@ -77,17 +78,52 @@ func TestARecordStaysSmall(t *testing.T) {
 	expectRegions(t, task, dir, "many/", ": gone; ")
 }
 
-func TestAMutedFileIsStillHeardOf(t *testing.T) {
+func TestTruncatingWhatAnotherWritesSteadilyIsHeard(t *testing.T) {
+	if path := os.Getenv("PERCH_TEST_TRUNCATE"); path != "" {
+		must(t, os.Truncate(path, 0))
+		return
+	}
 	if !isolated(t) {
 		return
 	}
-	dir, task := recording(t, "busy", "")
+	dir, task := recording(t, "busy", "", "own", "")
 	r := task.Recorder
-	must(t, unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_IGNORED_MASK|unix.FAN_MARK_IGNORED_SURV_MODIFY, unix.FAN_MODIFY, atCwd, dir+"/busy"))
-	shell(t, dir, "echo >>busy")
-	r.unmute()
-	shell(t, dir, "ln -s x later")
-	expectRegions(t, task, dir, ": busy later; ")
+	busy, err := os.OpenFile(dir+"/busy", os.O_WRONLY, 0)
+	must(t, err)
+	defer func() { must(t, busy.Close()) }()
+	for now, heard := time.Now(), true; heard; now = now.Add(nap) {
+		r.mu.Lock()
+		_, err := busy.WriteString("x")
+		must(t, err)
+		n, _ := unix.Read(r.eventsFD, r.buf)
+		if heard = n > 0; heard {
+			r.take(r.buf[:binary.NativeEndian.Uint32(r.buf)], now)
+		}
+		r.mu.Unlock()
+		time.Sleep(time.Millisecond)
+	}
+	shell(t, dir, "echo >>own; PERCH_TEST_TRUNCATE=busy /proc/1/exe -test.run="+t.Name())
+	expectRegions(t, task, dir, ": busy own; ")
+}
+
+func TestChangesInAMountThatWasNotYetWatchedAreNotLost(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	_, task := recording(t)
+	here := &site{task: task, enter: func() {}}
+	// arrive mounts a file system, and changes it before the recorder can look. It returns a target that has its own there.
+	arrive := func(change func(dir string)) (string, *site) {
+		task.Recorder.mu.Lock()
+		defer task.Recorder.mu.Unlock()
+		dir := mount(t, "tmpfs", t.TempDir(), "tmpfs", 0, "")
+		change(dir)
+		return dir, &site{task: task, enter: func() { mount(t, "tmpfs", dir, "tmpfs", 0, "") }}
+	}
+	_, there := arrive(func(dir string) { fill(t, dir, "anothers", "x") })
+	must(t, carry(t, here, there))
+	dir, there := arrive(func(dir string) { shell(t, "/", "echo >"+dir+"/early") })
+	refused(t, carry(t, here, there), dir+" could not be recorded")
 }
 
 func TestOnlySteadyWritesAreMuted(t *testing.T) {
@@ -102,7 +138,7 @@ func TestOnlySteadyWritesAreMuted(t *testing.T) {
 			t.Fatal("it was muted early")
 		}
 	}
-	if got := []bool{after(nap), after(muteTime + nap), after(2 * muteTime)}; !slices.Equal(got, []bool{true, true, false}) {
+	if got := []bool{after(nap), after(nap), after(2 * lull)}; !slices.Equal(got, []bool{true, true, false}) {
 		t.Error("got", got)
 	}
 }

@@ -1,0 +1,137 @@
+// Package peek builds BPF programs that read the running kernel's structures by their members' names. It imports nothing
+// of Perch.
+package peek
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/btf"
+)
+
+// A Builder gathers a program's instructions, and the names that the kernel lacks.
+type Builder struct {
+	cache  *btf.Cache
+	kernel *btf.Spec // nil if it has no BTF
+	code   asm.Instructions
+	err    error
+}
+
+// NewBuilder reads the kernel's types, which takes tens of milliseconds. Load reports a failure.
+func NewBuilder() *Builder {
+	b := &Builder{cache: btf.NewCache()}
+	b.kernel, b.err = b.cache.Kernel()
+	return b
+}
+
+// Add appends instructions.
+func (b *Builder) Add(code ...asm.Instruction) { b.code = append(b.code, code...) }
+
+// Load gives the kernel the instructions so far, as a tracing program. The builder can then make another.
+func (b *Builder) Load(name string, how ebpf.AttachType, to string) (*ebpf.Program, error) {
+	code := b.code
+	if b.code = nil; b.err != nil {
+		return nil, b.err
+	}
+	loaded, err := ebpf.NewCollectionWithOptions(&ebpf.CollectionSpec{Programs: map[string]*ebpf.ProgramSpec{name: {
+		Name: name, Type: ebpf.Tracing, AttachType: how, AttachTo: to,
+		Instructions: code, License: "Dual MIT/GPL", // without which the kernel lets it read nothing
+	}}}, ebpf.CollectionOptions{Cache: b.cache})
+	if err != nil {
+		return nil, err
+	}
+	return loaded.Programs[name], nil
+}
+
+// A Field is so many bytes, at an offset from a pointer.
+type Field struct{ Offset, Size int32 }
+
+// Copy copies a field of what R3 points to onto the stack, and into R3. Behind a nil pointer it finds zeros.
+func (b *Builder) Copy(to int16, f Field) {
+	done := fmt.Sprint("copied-", len(b.code))
+	b.Add(
+		asm.Mov.Imm(asm.R1, 0), asm.StoreMem(asm.RFP, to, asm.R1, asm.DWord), asm.JEq.Imm(asm.R3, 0, done),
+		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, int32(to)), asm.Mov.Imm(asm.R2, f.Size), asm.Add.Imm(asm.R3, f.Offset),
+		asm.FnProbeReadKernel.Call(),
+		asm.LoadMem(asm.R3, asm.RFP, to, asm.DWord).WithSymbol(done),
+	)
+}
+
+// Read fills a word of the stack, and R3, with a member of the structure that a register points to.
+func (b *Builder) Read(to int16, from asm.Register, structure string, names ...string) {
+	b.Add(asm.Mov.Reg(asm.R3, from))
+	for _, f := range b.Find(structure, names...) {
+		b.Copy(to, f)
+	}
+}
+
+// Has reports whether a structure has a member.
+func (b *Builder) Has(structure, name string) bool { return b.way(structure, name) != nil }
+
+// Find returns the way to the first of some members that a structure has.
+func (b *Builder) Find(structure string, names ...string) []Field {
+	for _, name := range names {
+		if way := b.way(structure, name); way != nil {
+			return way
+		}
+	}
+	if b.kernel != nil {
+		b.err = errors.Join(b.err, fmt.Errorf("this kernel's %s has no %s", structure, names[0]))
+	}
+	return nil
+}
+
+func (b *Builder) way(structure, name string) []Field {
+	var in *btf.Struct
+	if b.kernel == nil || b.kernel.TypeByName(structure, &in) != nil {
+		return nil
+	}
+	return wayTo(in, name)
+}
+
+// wayTo returns the pointers that lead to a member, and then its first word. It returns nil if there is none.
+func wayTo(in btf.Type, path string) []Field {
+	way := []Field{{}}
+	for name := range strings.SplitSeq(path, ".") {
+		if pointer, ok := btf.As[*btf.Pointer](in); ok {
+			in, way = pointer.Target, append(way, Field{})
+		}
+		m, ok := member(in, name)
+		if !ok {
+			return nil
+		}
+		size, err := btf.Sizeof(m.Type)
+		if err != nil {
+			return nil
+		}
+		last := &way[len(way)-1]
+		in, last.Offset, last.Size = m.Type, last.Offset+int32(m.Offset.Bytes()), int32(min(size, 8))
+	}
+	return way
+}
+
+// member looks in members that have no name too.
+func member(in btf.Type, name string) (btf.Member, bool) {
+	var members []btf.Member
+	switch in := btf.UnderlyingType(in).(type) {
+	case *btf.Struct:
+		members = in.Members
+	case *btf.Union:
+		members = in.Members
+	}
+	for _, m := range members {
+		if m.Name == name {
+			return m, true
+		} else if m.Name != "" {
+			continue
+		}
+		if inner, ok := member(m.Type, name); ok {
+			inner.Offset += m.Offset
+			return inner, true
+		}
+	}
+	return btf.Member{}, false
+}
