@@ -28,9 +28,9 @@ The cost was worse than guessed. Processor time for one 100-byte write by a byst
 The first column varies because other tests' recorders watched the same disk. Muting the file itself was wrong: `truncate(2)` on a file that another wrote steadily went unheard.
 A write's event names a mount and a truncation's does not, so now the file system's mounts are muted, in every namespace. Writes through an overlay use a mount that no namespace has, and keep the first row's cost.
 
-A program can reach a new mount before its recorder has marked it. Times of change cannot say who made a change, and runtimes fill their mounts at once, so going by them would block every program of the host.
-Showing the program a mount only once it is marked would let it write underneath. So one BPF program for the machine notes which file systems each recorded namespace has asked to change,
-and one that was changed before its mark counts as unwatched.
+A program can reach a new mount before its recorder has marked it. Showing it the mount only once that is marked would let it write underneath. A BPF hook on `mnt_want_write` would say exactly
+who wrote ("Mute mounts instead of files, and try a BPF hook for changes in new mounts"), but the test machines' kernel refuses to load one, so it never ran. So the mark follows the mount at once, and a file
+whose time of change lies in that gap makes the mount count as unwatched. That also refuses a move when the writer was another, until the file changes again or the mount goes.
 
 The record alone is not enough. A restarted redis only reads its manifest, and PostgreSQL has tables that it has not opened. So the unit is the directory, unless that is common to all programs.
 Recorders ask each other what their programs use, or the first of two neighbours to move would take a copy of the other's closed database, and block it.

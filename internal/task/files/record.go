@@ -52,7 +52,6 @@ type Recorder struct {
 	proc   *os.File // the machine's procfs
 	events *os.File // nil if the kernel gave none
 	self   int32
-	begun  bool // so the program may reach a new mount before it is marked
 
 	socket   string // its name, which no other has had
 	listener *net.UnixListener
@@ -67,7 +66,8 @@ type Recorder struct {
 	eventsFD int
 	streaks  map[fileName]streak
 	muting   map[[8]byte]*backoff // by file system
-	writers  *writers             // nil if the kernel cannot say
+	// looked is a time at which there were no other mounts. It is zero before the program can run.
+	looked time.Time
 }
 
 type mountKey struct {
@@ -81,6 +81,8 @@ type watchedMount struct {
 	system [8]byte
 	// blind says why it is not watched.
 	blind error
+	// doubt is set if it came while the program ran.
+	doubt func() error
 }
 
 // A dirKey is a file system's id and a directory's handle, which outlast a rename.
@@ -129,13 +131,13 @@ func Record(dir, task string) (*Recorder, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("open /proc/self/mountinfo", err)
 	}
+	looked := coarseNow()
 	mounts, err := readMounts()
 	if err != nil {
 		return nil, err
 	}
 	r.watch(mounts)
-	r.writers, _ = watchWriters() // or late mounts are in doubt
-	r.begun = true
+	r.looked = looked
 	go r.followMounts(table)
 	return r, r.serve()
 }
@@ -161,13 +163,27 @@ func (r *Recorder) follow() {
 
 func (r *Recorder) followMounts(table int) {
 	for {
-		if _, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, -1); err != nil {
-			continue
+		looked := coarseNow()
+		changes, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, 1000)
+		if changes > 0 {
+			var mounts mountTable
+			if mounts, err = readMounts(); err == nil { // or a move finds the new ones
+				r.watch(mounts)
+			}
 		}
-		if mounts, err := readMounts(); err == nil { // or a move finds the new ones
-			r.watch(mounts)
+		if err == nil {
+			r.mu.Lock()
+			r.looked = looked
+			r.mu.Unlock()
 		}
 	}
+}
+
+// coarseNow reads the clock that gives files their times.
+func coarseNow() time.Time {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &t) // which fails only for a clock that does not exist
+	return time.Unix(t.Unix())
 }
 
 // ignores reports whether a mount holds nothing of a program's.
@@ -190,24 +206,27 @@ func (r *Recorder) watch(table mountTable) {
 			continue
 		}
 		m := &watchedMount{Info: info, blind: errMarking}
-		late := r.begun && !hears(old, info)
+		// An overlay that is mounted later is a container's root.
+		looked, late := r.looked, !r.looked.IsZero() && !isReadOnly(info) && info.FSType != "overlay" && !hears(old, info)
+		marked := func() {
+			if late {
+				m.doubt = gap{looked, time.Now()}.doubt(info.Mountpoint)
+			}
+		}
 		if r.mounts[key] = m; !isRemote(info) {
-			if m.system, m.blind = r.mark(info, late); errors.Is(m.blind, errHidden) {
+			if m.system, m.blind = r.mark(info); errors.Is(m.blind, errHidden) {
 				delete(r.mounts, key)
 			}
+			marked()
 			continue
 		}
 		remote.Go(func() {
-			system, err := r.mark(info, late)
+			system, err := r.mark(info)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			m.system, m.blind = system, err
+			marked()
 		})
-	}
-	for key, m := range old {
-		if !slices.ContainsFunc(table, func(m *mountinfo.Info) bool { return m.Major == key.major && m.Minor == key.minor }) {
-			r.writers.forget(m.Info)
-		}
 	}
 	r.mu.Unlock()
 	marked := make(chan struct{})
@@ -230,7 +249,7 @@ func hears(mounts map[mountKey]*watchedMount, m *mountinfo.Info) bool {
 
 var errHidden = errors.New("another mount hides it")
 
-func (r *Recorder) mark(m *mountinfo.Info, late bool) (system [8]byte, err error) {
+func (r *Recorder) mark(m *mountinfo.Info) (system [8]byte, err error) {
 	if !shown(m) {
 		return system, errHidden
 	} else if system, err = systemOf(m); err != nil {
@@ -245,9 +264,6 @@ func (r *Recorder) mark(m *mountinfo.Info, late bool) (system [8]byte, err error
 	err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_MOUNT, openEvents, atCwd, m.Mountpoint)
 	if err == nil && !isReadOnly(m) {
 		err = unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changeEvents|unix.FAN_ONDIR, atCwd, m.Mountpoint)
-		if err == nil && late {
-			return system, r.writers.checkUntouched(m)
-		}
 	}
 	return system, os.NewSyscallError("fanotify_mark", err)
 }
@@ -459,6 +475,8 @@ type history struct {
 	dirs map[string]usedDir
 	// blind are the writable mounts that could not be watched.
 	blind []watchedMount
+	// late are those that were not watched from their start.
+	late []watchedMount
 }
 
 type usedDir struct {
@@ -467,7 +485,14 @@ type usedDir struct {
 }
 
 // snapshot is complete if the program has stopped.
-func (r *Recorder) snapshot(table mountTable) (h history, err error) {
+func (r *Recorder) snapshot(table mountTable) (history, error) {
+	h, err := r.heard(table)
+	h.blind = h.unrecorded()
+	return h, err
+}
+
+// heard is a snapshot that does not look into late mounts.
+func (r *Recorder) heard(table mountTable) (h history, err error) {
 	r.watch(table)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -494,6 +519,8 @@ func (r *Recorder) snapshot(table mountTable) (h history, err error) {
 	for _, m := range r.mounts {
 		if why := cmp.Or(m.blind, r.broken); why != nil && !errors.Is(why, errHidden) && !isReadOnly(m.Info) {
 			h.blind = append(h.blind, watchedMount{Info: m.Info, blind: why})
+		} else if why == nil && m.doubt != nil {
+			h.late = append(h.late, *m)
 		}
 	}
 	return h, nil

@@ -120,7 +120,7 @@ func TestChangesInAMountThatWasNotYetWatchedAreNotLost(t *testing.T) {
 		change(dir)
 		return dir, &site{task: task, enter: func() { mount(t, "tmpfs", dir, "tmpfs", 0, "") }}
 	}
-	_, there := arrive(func(dir string) { fill(t, dir, "anothers", "x") })
+	_, there := arrive(func(string) {})
 	must(t, carry(t, here, there))
 	dir, there := arrive(func(dir string) { shell(t, "/", "echo >"+dir+"/early") })
 	refused(t, carry(t, here, there), dir+" could not be recorded")
