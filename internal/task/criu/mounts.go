@@ -65,10 +65,22 @@ func (m *member) checkMounted(i int, tree files.Tree) error {
 	return files.CheckMounted(m.root, mount.Source, mount.Destination, later)
 }
 
+// checkRoot does the same for a root that is no runtime's.
+func (m *member) checkRoot() error {
+	if m.root == 0 {
+		return nil
+	}
+	var mounts []string
+	for _, mount := range m.Config.Mounts {
+		mounts = append(mounts, mount.Destination)
+	}
+	return files.CheckRoot(m.root, m.Config.Root.Path, mounts)
+}
+
 func (m *member) rootTree() (files.Tree, error) {
 	root := files.Tree{Key: m.ID + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
 	if !m.noted.Layer {
-		return root, nil
+		return root, m.checkRoot()
 	}
 	root.Kind, root.ReadOnly = files.Own, false // unless it is an overlay, as under the drivers vfs and btrfs
 	mounts, err := mountinfo.GetMounts(mountinfo.SingleEntryFilter(root.Path))
