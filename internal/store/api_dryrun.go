@@ -7,6 +7,7 @@ import (
 	"connectrpc.com/connect"
 
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/store/dryrun"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/version"
@@ -39,8 +40,12 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 	if err != nil || preview == nil {
 		return respond(&perchv1.CheckDrainResponse{Result: result(refusal)}, err)
 	}
+	gateways, err := s.checkGateways(ctx, preview.Gateways)
+	if err != nil {
+		return nil, err
+	}
 	tasks, err := dryrun.Run(ctx, preview, s.checkHost)
-	res.Result, res.Obstacles = result(state.Outcome{Status: state.Committed}), append(res.Obstacles, preview.Obstacles...)
+	res.Result, res.Obstacles = result(state.Outcome{Status: state.Committed}), append(res.Obstacles, gateways...)
 	res.CanFinish = len(res.Obstacles) == 0
 	for _, f := range tasks {
 		res.CanFinish = res.CanFinish && f.Method != dryrun.Blocked
@@ -50,6 +55,24 @@ func (s service) CheckDrain(ctx context.Context, call *connect.Request[perchv1.D
 		})
 	}
 	return respond(res, err)
+}
+
+func (s service) checkGateways(ctx context.Context, leaving []state.HostID) (obstacles []string, err error) {
+	for since, sure := time.Now(), false; ; {
+		err = s.await(ctx, func(now time.Time, done func(error)) func() {
+			var failed error
+			obstacles, sure, failed = s.core.CheckGateways(now, since, leaving)
+			done(failed)
+			return func() {}
+		})
+		if err != nil {
+			return nil, err
+		} else if sure {
+			return obstacles, nil
+		} else if !wait.For(ctx, 100*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func (s service) checkHost(ctx context.Context, host state.HostID, question wire.Check) (wire.CheckReply, error) {

@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/store/replica"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
@@ -73,8 +74,8 @@ func (l *leader) gatewayAnswered(now time.Time, from addr.Locator) {
 }
 
 // gatewayNeeded reports whether an emptied host is a gateway that outside connections may need. It gives no reason
-// while it is too early to tell.
-func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time) (why Wait, needed bool) {
+// while it is too early to tell. The hosts that are leaving count as cordoned.
+func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time, leaving ...state.HostID) (why Wait, needed bool) {
 	settled := since.Add(gatewayDoubt)
 	if h.Off || !h.IsGateway() {
 		return Wait{}, false
@@ -89,7 +90,8 @@ func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time) (w
 	// A gateway with a wider prefix may filter, or lack this one's NAT.
 	covered := func(p netip.Prefix) bool {
 		for at, g := range l.gateways {
-			if l.standIn(at) != nil && recent(g.answered) && slices.Contains(passes(at), p) {
+			other := l.standIn(at)
+			if stays := other != nil && !slices.Contains(leaving, other.ID); stays && recent(g.answered) && slices.Contains(passes(at), p) {
 				return true
 			}
 		}
@@ -113,6 +115,28 @@ func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time) (w
 	}
 	why.Host = h.Name
 	return why, true
+}
+
+// CheckGateways is a dry run's step: it says what would keep some gateways from being safe, if they were drained together.
+// Call it every 100 ms or so, with the time of the first call, until it is sure.
+func (d *Driver) CheckGateways(now, since time.Time, leaving []state.HostID) (obstacles []string, sure bool, err error) {
+	l := d.leader
+	if l == nil || l.began.After(since) {
+		return nil, false, replica.ErrNotLeader
+	}
+	for _, id := range leaving {
+		h := d.m.Host(id)
+		if h == nil {
+			continue
+		}
+		if why, needed := l.gatewayNeeded(now, h, since, leaving...); why.Obstacle != 0 {
+			obstacles = append(obstacles, why.Detail)
+		} else if needed {
+			l.askForGateways(now)
+			return nil, false, nil
+		}
+	}
+	return obstacles, true, nil
 }
 
 // gatewayWaits returns what keeps the drain's gateways from being safe.

@@ -118,3 +118,28 @@ func TestASafeGatewayIsNeededAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestADryRunComparesGatewaysPrefixes(t *testing.T) {
+	r := newRig(t, 0, 1)
+	r.addRouter()
+	g, one := r.bootGateway("g", "r0", onePrefix, otherPrefix), r.bootGateway("one", "r1", onePrefix)
+	check := func(leaving ...state.HostID) string {
+		for since := r.now; ; r.run(standInPoll) {
+			if obstacles, sure, err := r.CheckGateways(r.now, since, leaving); err != nil {
+				t.Fatal(err)
+			} else if sure {
+				return strings.Join(obstacles, "\n")
+			}
+		}
+	}
+	if got := check(g.ID); !strings.Contains(got, otherPrefix) {
+		t.Errorf("with a prefix that no other has, it finds %q", got)
+	}
+	r.bootGateway("other", "r1", otherPrefix)
+	if got := check(g.ID); got != "" {
+		t.Errorf("with a stand-in for each prefix, it finds %q", got)
+	}
+	if got := check(g.ID, one.ID); !strings.Contains(got, onePrefix) {
+		t.Errorf("with a stand-in that leaves too, it finds %q", got)
+	}
+}

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -13,7 +12,7 @@ type Preview struct {
 	Tasks     []PreviewTask // in the plan's order
 	Targets   []PreviewHost // all that the drain could move a task to
 	AllowCold bool
-	Obstacles []string // that are no task's
+	Gateways  []HostID // those of its hosts, which others must stand in for
 }
 
 // A PreviewTask is a task on one of the drain's hosts, or on its way to one.
@@ -56,10 +55,9 @@ func (m *Machine) Preview(c Command) (*Preview, Outcome) {
 			p.Targets = append(p.Targets, h.preview())
 		}
 	}
-	standsIn := func(h *Host) bool { return h.IsGateway() && h.active() && !d.has(h) }
 	for _, h := range hosts {
-		if h.IsGateway() && !h.Off && !slices.ContainsFunc(m.hosts, standsIn) {
-			p.Obstacles = append(p.Obstacles, fmt.Sprintf("outside connections need gateway %q; start or uncordon another", h.Name))
+		if h.IsGateway() && !h.Off {
+			p.Gateways = append(p.Gateways, h.ID)
 		}
 		for _, id := range m.ListedOn(h) {
 			if !h.Pins(id) && !listed[id] {
