@@ -25,8 +25,8 @@ type Addresses interface {
 	Node(addr.Locator) Node
 }
 
-// Loopback gives every node its own address from 127.1.0.0 up, all with this port. Runs with different
-// ports cannot meet.
+// Loopback gives every node its own address from 127.1.0.0 up, and one of runPorts ports from this one up. Runs with
+// different ports cannot meet.
 type Loopback uint16
 
 const (
@@ -34,12 +34,16 @@ const (
 
 	// The ports lie below the kernel's ephemeral range, so no outgoing connection holds one.
 	firstPort, portCount = 20000, 12000
+
+	// For a datagram that finds no socket, Linux walks every socket that has its port. If 7,200 hosts shared one, each
+	// packet for a dead node would take half a millisecond from the others, where a real one costs them nothing.
+	runPorts = 64
 )
 
 // ClaimLoopback picks a port that no other run has, and keeps it until claim is closed.
 func ClaimLoopback() (l Loopback, claim io.Closer, err error) {
 	for range 100 {
-		l = Loopback(firstPort + rand.IntN(portCount))
+		l = Loopback(firstPort + runPorts*rand.IntN(portCount/runPorts))
 		if claim, err = l.claim(); err == nil {
 			return l, claim, nil
 		}
@@ -48,9 +52,29 @@ func ClaimLoopback() (l Loopback, claim io.Closer, err error) {
 }
 
 // claim binds the scheduler's address, on which nothing else listens. That also fails if some program
-// has the port on every address.
+// has one of the ports on every address.
 func (l Loopback) claim() (io.Closer, error) {
-	at := l.Locator(Scheduler).String()
+	var held closers
+	for i := range addr.Locator(runPorts) {
+		port, err := claimPort((l.Locator(Scheduler) + i).String())
+		if err != nil {
+			return nil, errors.Join(err, held.Close())
+		}
+		held = append(held, port)
+	}
+	return held, nil
+}
+
+type closers []io.Closer
+
+func (all closers) Close() (err error) {
+	for _, c := range all {
+		err = errors.Join(err, c.Close())
+	}
+	return err
+}
+
+func claimPort(at string) (io.Closer, error) {
 	tcp, err := net.Listen("tcp4", at)
 	if err != nil {
 		return nil, err
@@ -61,15 +85,15 @@ func (l Loopback) claim() (io.Closer, error) {
 
 // Locator implements Addresses.
 func (l Loopback) Locator(n Node) addr.Locator {
-	return addr.Locator(firstLoopback+n)<<16 | addr.Locator(l)
+	return addr.Locator(firstLoopback+n)<<16 | addr.Locator(Node(l)+n%runPorts)
 }
 
 // Node implements Addresses.
 func (l Loopback) Node(at addr.Locator) Node {
-	if uint16(at) != uint16(l) {
-		return -1
+	if n := Node(at>>16) - firstLoopback; n >= 0 && l.Locator(n) == at {
+		return n
 	}
-	return Node(at>>16) - firstLoopback
+	return -1
 }
 
 // Table lists each node's locator, for a run on several machines.

@@ -339,3 +339,15 @@ func TestAddressesRoundTrip(t *testing.T) {
 		t.Error("two nodes were given one address")
 	}
 }
+
+func TestFewNodesShareAPort(t *testing.T) {
+	sharing := map[uint16]int{}
+	for n := range Node(7200) {
+		sharing[Loopback(20000).Locator(n).AddrPort().Port()]++
+	}
+	for port, nodes := range sharing {
+		if nodes > 200 {
+			t.Fatalf("%d nodes have port %d", nodes, port)
+		}
+	}
+}
