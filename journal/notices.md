@@ -49,3 +49,16 @@ The simulation's rule `TrueNames` checked 86,449 answers beside 384 notices. Eac
 It went on giving names while the leader's last word was fresh. Cut off just before a handover, it gave the old holder for 0.5 s
 (`removed-router-gives-an-old-name-for-a-moment`). Making the removal wait that long would not do, since the cut can come at any later time.
 So a router gives no names from the notice of its removal on, and hosts ask another.
+
+## Three more ways to an old holder
+
+| Way | Cause | Cure |
+|---|---|---|
+| Cut off between the notice and the commit | A router gave a noticed name while it "heard the leader", which is always a claim about the past. The simulation allowed 1 s for that. | A noticed name is never given. Hosts ask again, and an outside client's question waits for the outcome. The simulation allows nothing. |
+| Restarted, and hearing only replays | A new process has no replay windows, so old statuses of a majority made it a witness. A leader's word alone also let it answer. | Statuses and detours echo a number that each run draws. Only a witness answers. |
+| Cut off, and unknown to a restored store | The router cannot tell that from an outage, nor the store from a fleet without it. | A host that lists the router names it as it rejoins. So with no replica in reach, outside clients are answered only while such a host answers pings. |
+
+For replays, a feed's answer looked like enough proof of life. But a peer that has itself restarted from an old disk answers feeds, and its replayed status says "witness".
+
+The last cure costs the answers of a router that reaches no host at all. It cannot help if the router is cut off together with a host, and the operator goes on without that host
+(`host off`, or `reopen --leave-silent`): that island still lives in the lost history.

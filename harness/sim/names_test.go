@@ -11,9 +11,6 @@ import (
 
 var batons = []string{"db", "web"}
 
-// nameLag is how long a router that hears the leader may take to learn of a naming.
-const nameLag = time.Second
-
 // auditNames checks the rule TrueNames from now on. It returns the count of answers.
 func (w *world) auditNames() *int {
 	type tenure struct {
@@ -30,7 +27,7 @@ func (w *world) auditNames() *int {
 				if id == 0 || w.deleted(id) {
 					continue
 				}
-				if *answers++; w.now-lasted[tenure{name, id}] > nameLag {
+				if *answers++; id != w.truth.Names().Find(name) {
 					w.fail(TrueNames, "%v gives %q to task %d, which last had it at %v", r, name, uint64(id), lasted[tenure{name, id}])
 				}
 			}

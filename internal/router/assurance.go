@@ -6,6 +6,8 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/internal/wire"
 )
 
 // backFor is how long a peer's status counts, and so how long a router that has just been cut off still calls a name missing.
@@ -34,9 +36,13 @@ func (b *backing) extend(until time.Time) {
 }
 
 // back takes the revision of a replica, or of a router that is a witness.
-func (c *Core) back(now time.Time, p *peer, revision addr.Revision, lasts time.Duration) {
+func (c *Core) back(now time.Time, p *peer, revision addr.Revision, echo wire.Process, lasts time.Duration) {
+	// A word that does not echo this process may be a replay from before a handover, so it must not make a witness.
+	if unheard := echo == 0 && (c.trust.witness || c.noNotices); echo != c.process && !unheard {
+		return
+	}
 	b, applied := &p.backing, c.state.Revision()
-	revision = max(revision, c.freshness.known) // the word may be a replay, which a new process cannot tell
+	revision = max(revision, c.freshness.known)
 	switch b.reach(applied); {
 	case c.freshness.paused && now.Sub(c.freshness.woke) < surveyFor: // it may have waited in the socket
 	case revision <= applied:
@@ -56,6 +62,8 @@ type trust struct {
 	witness bool
 	current bool // the table has what the leader, or a majority, has lately had
 	led     bool // and the leader is heard now
+	// sponsored: a store that is restored from a backup would come to know of this router; see sponsor.
+	sponsored bool
 }
 
 // reviewNames decides how far the table's names are trusted.
@@ -80,9 +88,10 @@ func (c *Core) reviewNames(now time.Time, mode Mode) {
 	majority := 2*replicas > members
 	joins := (majority || byWitness) && mode != CatchingUp
 	witness := (c.trust.witness || joins) && c.awaited(c.self) && !c.noNotices
-	// A router that the store does not wait for may miss a whole handover before it finds that it is cut off.
-	current := (leader || majority) && (c.awaited(c.self) || c.noNotices)
-	if t := (trust{witness: witness, current: current, led: led}); t != c.trust {
+	// Any other router may have missed a whole handover. Under release 0.4 there are no witnesses.
+	current := (leader || majority) && (witness || c.noNotices)
+	sponsored := replicas > 0 || now.Before(c.sponsor.until) || c.state.Version() < version.V5
+	if t := (trust{witness: witness, current: current, led: led, sponsored: sponsored}); t != c.trust {
 		c.setTrust(t)
 	}
 }

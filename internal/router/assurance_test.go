@@ -31,8 +31,8 @@ func (w *world) isolate(routers ...addr.Locator) {
 func (w *world) expectNames(want bool, routers ...addr.Locator) {
 	w.t.Helper()
 	for _, l := range routers {
-		_, result := w.routers[l].resolve(w.now, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA))
-		if (result != zone.Behind) != want {
+		_, result := w.routers[l].resolve(w.now, asker{}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA))
+		if (result != zone.Behind && result != zone.Changing) != want {
 			w.t.Fatalf("router %d, which is %v, gives %v", l, w.routers[l].Mode(), result)
 		}
 	}
@@ -58,8 +58,7 @@ func TestARouterThatIsCutOffGivesTheNamesThatCannotHaveMoved(t *testing.T) {
 				w.commit(change)
 			}
 			w.run(50 * ms)
-			leaving := len(c.changes) > 0 && c.changes[0].Locator == r0
-			w.expectNames(!leaving, r0)
+			w.expectNames(c.want || what == "no holder", r0)
 			w.isolate(r0)
 			w.expectNames(c.want, r0)
 		})
@@ -72,7 +71,7 @@ func TestAWitnessThatKnowsNoNoticesVouchesForNobody(t *testing.T) {
 		w.isolate(r0)
 		c := w.start(r0, w.routers[r0].Snapshot())
 		for range 20 {
-			c.Receive(w.now, r1, &wire.RouterStatus{Applied: c.Revision(), Store: c.StoreID(), Witness: true, Notices: notices})
+			c.Receive(w.now, r1, &wire.RouterStatus{Applied: c.Revision(), Store: c.StoreID(), Witness: true, Notices: notices, Echo: c.process})
 			w.run(beatEvery)
 		}
 		w.expectNames(notices, r0)
@@ -82,7 +81,7 @@ func TestAWitnessThatKnowsNoNoticesVouchesForNobody(t *testing.T) {
 func TestALeaderThatGivesNoNoticesHasNoWitness(t *testing.T) {
 	w := namedWorld(t, r0, r1)
 	c := w.routers[r0]
-	w.flying = nil
+	w.flying, c.state = nil, withoutVersion(c.state)
 	c.Receive(w.now, w.leader, &wire.StoreStatus{Applied: c.Revision(), Leader: true})
 	w.isolate(r0)
 	w.expectNames(false, r0)
@@ -151,7 +150,7 @@ func TestAReplicaThatOnceLedIsNoLeaderByWayOfAHost(t *testing.T) {
 		for range 20 {
 			for _, l := range replicas {
 				c := w.routers[r0]
-				c.receiveDetour(w.now, hostA, &wire.Detour{Router: r0, Source: l, Reply: true, Store: c.StoreID(), Revision: c.state.Revision()})
+				c.receiveDetour(w.now, hostA, &wire.Detour{Router: r0, Source: l, Reply: true, Store: c.StoreID(), Revision: c.state.Revision(), Echo: c.process})
 			}
 			w.run(100 * ms)
 		}
@@ -160,4 +159,30 @@ func TestAReplicaThatOnceLedIsNoLeaderByWayOfAHost(t *testing.T) {
 	w.expectNames(false, r0)
 	hear(s1, s2)
 	w.expectNames(true, r0)
+}
+
+func withoutVersion(s *feed.State) *feed.State {
+	return feed.Assemble(s.Revision(), s.Table(), s.Names(), s.Hosts(), s.Routers())
+}
+
+func TestOutsidersGetNamesOnlyFromARouterThatARestoreWouldFind(t *testing.T) {
+	w := namedWorld(t, r0, r1)
+	c := w.routers[r0]
+	expect := func(want zone.Result) {
+		t.Helper()
+		if _, got := c.resolve(w.now, asker{outside: true}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA)); got != want {
+			t.Fatalf("the result is %v, want %v", got, want)
+		}
+	}
+	expect(zone.Answered)
+	w.isolate(r0, r1)
+	expect(zone.Behind)
+	c.Receive(w.now, hostA, &wire.Ping{Reply: true})
+	w.run(beatEvery)
+	expect(zone.Behind)
+	c.Receive(w.now, hostA, &wire.Ping{Reply: true, Process: c.process})
+	w.run(beatEvery)
+	expect(zone.Answered)
+	w.run(sponsorFor)
+	expect(zone.Behind)
 }

@@ -75,7 +75,7 @@ func (c *Core) receiveDetour(now time.Time, host addr.Locator, m *wire.Detour) {
 		return
 	}
 	if source != nil && source.replica && !m.Old {
-		c.back(now, source, m.Revision, vouchFor)
+		c.back(now, source, m.Revision, m.Echo, vouchFor)
 	}
 	before := c.state.Revision()
 	if c.freshness.learn(m.Revision); m.Revision <= before && len(m.Changes) == 0 && !m.Old {

@@ -23,20 +23,21 @@ type dnsCounts [zone.Results]atomic.Uint64
 // alsoTask says that a task has that name too. It reports false if it has no room. It is called in parallel.
 type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg, alsoTask bool) bool
 
+// An asker is a task, or an outside client.
+type asker struct{ outside bool }
+
 // names returns the table, and how far its names hold. It needs the lock.
-func (v *view) names(now time.Time) zone.Table {
-	if t := v.trust; (t.witness || t.current) && v.modeAt(now) != CatchingUp {
-		return zone.Table{State: v.state, Current: t.current, Led: t.led}
+func (v *view) names(now time.Time, by asker) zone.Table {
+	if t := v.trust; (t.witness || t.current) && (t.sponsored || !by.outside) && v.modeAt(now) != CatchingUp {
+		return zone.Table{State: v.state, Current: t.current}
 	}
 	return zone.Table{}
 }
 
-func (v *view) resolve(now time.Time, query *dns.Msg) (*dns.Msg, zone.Result) {
+func (v *view) resolve(now time.Time, by asker, query *dns.Msg) (*dns.Msg, zone.Result) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	reply, result := zone.Answer(query, v.names(now))
-	v.questions[result].Add(1)
-	return reply, result
+	return zone.Answer(query, v.names(now, by))
 }
 
 // isTask reports whether an outside name is also a task's, once the zone is added.
@@ -53,8 +54,9 @@ func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 		return
 	}
 	ticket := wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true}
-	switch reply, result := l.view.resolve(now, query); {
-	case reply == nil, result == zone.Behind: // the host asks another router
+	reply, result := l.view.resolve(now, asker{}, query)
+	switch l.view.questions[result].Add(1); {
+	case reply == nil, result == zone.Behind, result == zone.Changing: // the host asks another router
 	case result == zone.Foreign && l.view.forward != nil:
 		if l.view.forward(from, ticket, query, l.view.isTask(query.Question[0].Name)) {
 			l.sender.Send(from, &ticket)
@@ -92,14 +94,30 @@ func (r *Router) forwardDNS(ctx context.Context) Forward {
 	}
 }
 
+// A question about a name that is changing hands waits for the outcome, which takes two commits.
+const handoverPoll, handoverPatience = 2 * time.Millisecond, 500 * time.Millisecond
+
+func (v *view) answerOutsider(query *dns.Msg) *dns.Msg {
+	for began := time.Now(); ; time.Sleep(handoverPoll) {
+		reply, result := v.resolve(time.Now(), asker{outside: true}, query)
+		if result != zone.Changing || !v.hearsLeader() || time.Since(began) >= handoverPatience {
+			v.questions[result].Add(1)
+			return reply
+		}
+	}
+}
+
+func (v *view) hearsLeader() bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.trust.led
+}
+
 func (r *Router) serveDNS() (err error) {
 	if !r.cfg.DNS.IsValid() {
 		return nil
 	}
-	r.dns, err = zone.Serve(r.cfg.DNS, func(query *dns.Msg) *dns.Msg {
-		reply, _ := r.core.resolve(time.Now(), query)
-		return reply
-	}, func(err error) { r.logger.Error("no longer serving DNS to outside clients", "error", err) })
+	r.dns, err = zone.Serve(r.cfg.DNS, r.core.answerOutsider, func(err error) { r.logger.Error("no longer serving DNS to outside clients", "error", err) })
 	if err != nil {
 		return fmt.Errorf("serve DNS: %w", err)
 	}
@@ -111,7 +129,7 @@ func (v *view) FindTask(now time.Time, name string) (addr.ID, bool) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	id := v.state.Names().Find(name)
-	return id, v.names(now).Sure(id)
+	return id, v.names(now, asker{}).Sure(id)
 }
 
 func (r *Router) findTask(_ context.Context, name string) (addr.ID, error) {

@@ -49,7 +49,7 @@ func TestFollowsTheLeaderAndARouter(t *testing.T) {
 
 func TestReportsAChangeToTheLeaderWithoutWaitingForABeat(t *testing.T) {
 	seeds(t, func(w *world) {
-		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true, Witness: true, Notices: true}
+		want := wire.RouterStatus{Applied: w.move(1, hostB), Ready: true, Witness: true, Notices: true, Process: w.routers[r0].process}
 		w.run(ms)
 		told := w.routers[r0].bulletins.Progress()
 		want.Announced, want.Prompt, want.Room = told.Announced, told.Prompt, told.Room

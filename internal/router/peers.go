@@ -30,6 +30,7 @@ type peer struct {
 	current bool // it has caught up itself
 	leader  bool
 	backing backing
+	process wire.Process // a router's
 
 	pinged, ponged time.Time // as a relay
 

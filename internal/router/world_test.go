@@ -49,6 +49,7 @@ type world struct {
 	loseDatagram, loseFeed func(from, to addr.Locator) bool
 
 	flying    []sent
+	arrived   []sent // in the last step, or lost in it
 	streams   []*stream
 	hosts     []sent // what has reached hosts
 	snapshots map[addr.Locator]int
@@ -64,6 +65,7 @@ type standIn struct {
 	stuck    bool // applies nothing, but carries on talking
 	unproven bool
 	met      []addr.Locator // routers that it has heard
+	echo     map[addr.Locator]wire.Process
 }
 
 type stream struct {
@@ -87,7 +89,7 @@ func newWorld(t rapid.TB, seed uint64, routers ...addr.Locator) *world {
 		stopped: make(map[addr.Locator]bool), snapshots: make(map[addr.Locator]int),
 	}
 	for _, l := range replicaNames {
-		w.replicas[l] = &standIn{view: newView(nil, w.logSize)}
+		w.replicas[l] = &standIn{view: newView(nil, w.logSize), echo: make(map[addr.Locator]wire.Process)}
 	}
 	for range 4 {
 		w.create(hostA)
@@ -269,7 +271,7 @@ func (w *world) stepReplicas() {
 		}
 		if !s.unproven && w.now.UnixMilli()%25 == 0 {
 			for _, to := range s.met {
-				w.flying = append(w.flying, sent{l, to, &wire.StoreStatus{Applied: s.state.Revision(), Leader: l == w.leader, Version: version.Latest}})
+				w.flying = append(w.flying, sent{l, to, &wire.StoreStatus{Applied: s.state.Revision(), Leader: l == w.leader, Version: version.Latest, Echo: s.echo[to]}})
 			}
 		}
 	}
@@ -277,11 +279,14 @@ func (w *world) stepReplicas() {
 
 func (w *world) stepDatagrams() {
 	flying := w.flying
-	w.flying = nil
+	w.flying, w.arrived = nil, flying
 	for _, d := range flying {
 		switch s := w.replicas[d.to]; {
 		case w.stopped[d.to] || w.loseDatagram(d.from, d.to):
 		case s != nil:
+			if m, ok := d.m.(*wire.RouterStatus); ok {
+				s.echo[d.from] = m.Process
+			}
 			if !slices.Contains(s.met, d.from) {
 				s.met = append(s.met, d.from)
 			}

@@ -3,7 +3,7 @@ package wire
 import "perch.example/perch/addr"
 
 // MaxDetour is the space for changes in a Detour.
-const MaxDetour = MaxBody - 35
+const MaxDetour = MaxBody - 43
 
 // Detour carries the feed to a router that is cut off from its sources. The router sends it to a host, which passes
 // it on to Source, and at revision zero also to one other host. The reply comes back by the last host.
@@ -19,6 +19,8 @@ type Detour struct {
 	Changes []byte
 	// Status, in a request, is what the router would tell the source directly.
 	Status RouterStatus
+	// Echo, in a reply, is the Process that asked.
+	Echo Process
 }
 
 // Type implements Message.
@@ -30,7 +32,9 @@ func (m *Detour) code(c *coder) {
 	flag(c, &m.Reply)
 	u64(c, &m.Store)
 	u64(c, &m.Revision)
-	if blob(c, &m.Changes); !m.Reply {
+	if blob(c, &m.Changes); m.Reply {
+		later(c, func() { u64(c, &m.Echo) })
+	} else {
 		m.Status.code(c)
 	}
 }

@@ -14,5 +14,5 @@ var _ = pin([]layout{
 })
 
 var _ = mustFit(
-	&Detour{Reply: true, Changes: make([]byte, MaxDetour)},
+	&Detour{Reply: true, Echo: 1, Changes: make([]byte, MaxDetour)},
 )

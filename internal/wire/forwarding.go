@@ -231,13 +231,18 @@ func (m *Lookup) code(c *coder) {
 	c.bad = c.bad || len(m.IDs) > MaxHints
 }
 
-// Ping asks a router whether it serves. The answer has Reply set.
+// Ping asks a router whether it serves, or a host whether it lives. The answer has Reply set.
 type Ping struct {
 	Age
 	Reply bool
+	// Process is that of a router which asks a host. The host echoes it only if it lists that router.
+	Process Process
 }
 
 // Type implements Message.
 func (*Ping) Type() Type { return TypePing }
 
-func (m *Ping) code(c *coder) { flag(c, &m.Reply) }
+func (m *Ping) code(c *coder) {
+	flag(c, &m.Reply)
+	later(c, func() { u64(c, &m.Process) })
+}

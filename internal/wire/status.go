@@ -12,6 +12,10 @@ type StoreID uint64
 // Upgraded reports whether the history began before there were ids. Copies of it that were upgraded apart can have different ones.
 func (id StoreID) Upgraded() bool { return id != 0 && id%2 == 0 }
 
+// A Process tells one run of a router from its others. A message that echoes it was written since that run began, so it
+// is no replay from an earlier one.
+type Process uint64
+
 // RouterStatus is what a router tells the replicas and the other routers.
 type RouterStatus struct {
 	Age
@@ -34,6 +38,8 @@ type RouterStatus struct {
 	Notices bool
 	// Unused is a revision that only release 0.4 sets and reads.
 	Unused addr.Revision
+	// Process is the router's own, and Echo that of the router which it tells, as last heard.
+	Process, Echo Process
 }
 
 // Type implements Message.
@@ -50,7 +56,11 @@ func (m *RouterStatus) code(c *coder) {
 	flag(c, &m.Unproven)
 	flag(c, &m.Witness)
 	u64(c, &m.Unused)
-	later(c, func() { flag(c, &m.Notices) })
+	later(c, func() {
+		flag(c, &m.Notices)
+		u64(c, &m.Process)
+		u64(c, &m.Echo)
+	})
 }
 
 // StoreStatus is what a replica that has caught up tells the routers.
@@ -63,6 +73,8 @@ type StoreStatus struct {
 	Store    StoreID
 	// Version is the cluster version.
 	Version version.Number
+	// Echo is the router's Process, as last heard.
+	Echo Process
 }
 
 // Type implements Message.
@@ -73,5 +85,8 @@ func (m *StoreStatus) code(c *coder) {
 	flag(c, &m.Leader)
 	list(c, &m.Replicas, u64)
 	u64(c, &m.Store)
-	later(c, func() { u8(c, &m.Version) })
+	later(c, func() {
+		u8(c, &m.Version)
+		u64(c, &m.Echo)
+	})
 }

@@ -32,6 +32,18 @@ func (p *Path) passDetour(now time.Time, from addr.Locator, m *wire.Detour) {
 	}
 }
 
+// answerPing also tells a router whether this host would name it to a store that has lost its history.
+func (p *Path) answerPing(from addr.Locator, m *wire.Ping) {
+	if m.Reply {
+		return
+	}
+	reply := &wire.Ping{Reply: true}
+	if slices.Contains(p.routes.Routers.All(), from) {
+		reply.Process = m.Process
+	}
+	control{p}.Send(from, reply)
+}
+
 // acquaintances are some nodes that have been heard from, by hash.
 type acquaintances [32]addr.Locator
 

@@ -116,9 +116,7 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		p.passDetour(now, from, m)
 	case *wire.Ping:
 		p.met.add(from)
-		if !m.Reply {
-			control{p}.Send(from, &wire.Ping{Reply: true})
-		}
+		p.answerPing(from, m)
 	case *wire.Handoff: // the keeper's
 		p.met.add(from)
 	case *wire.Census, *wire.Orders: // the keeper's

@@ -31,6 +31,9 @@ func AnswerDetour(s Source, serving bool, sender wire.Sender, host addr.Locator,
 		return
 	}
 	if changes, head, _ := s.Changes(nil, ask.Revision, detourChanges); head > ask.Revision || serving && head > 0 {
-		sender.Send(host, &wire.Detour{Router: ask.Router, Source: ask.Source, Reply: true, Store: s.StoreID(), Revision: head, Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour))})
+		sender.Send(host, &wire.Detour{
+			Router: ask.Router, Source: ask.Source, Reply: true, Store: s.StoreID(), Revision: head, Echo: ask.Status.Process,
+			Changes: AppendChanges(nil, Fit(changes, wire.MaxDetour)),
+		})
 	}
 }

@@ -38,19 +38,20 @@ const (
 	Behind  // the table cannot be trusted
 	Foreign // the name is in neither zone
 	Rejected
-	Results // how many there are
+	Changing // the name may be leaving its task
+	Results  // how many there are
 )
 
 func (r Result) String() string {
-	return [Results]string{"answered", "no_such_name", "behind", "foreign", "rejected"}[r]
+	return [Results]string{"answered", "no_such_name", "behind", "foreign", "rejected", "changing"}[r]
 }
 
 // A Table is what a router answers from. The zero Table is sure of nothing.
 type Table struct {
 	// State has a notice for every task that may have lost its name since, other than by being deleted.
 	State *feed.State
-	// Current says that it lacks no new name either, and Led that it will hear at once how its notices end.
-	Current, Led bool
+	// Current says that it lacks no new name either.
+	Current bool
 }
 
 // Sure reports whether the table may be believed about a task's name or, for zero, about one that no task has.
@@ -61,7 +62,7 @@ func (t Table) Sure(holder addr.ID) bool {
 	case holder == 0:
 		return t.Current
 	}
-	return t.Led || t.State.Noticed(feed.Notice{Task: holder}) == 0
+	return t.State.Noticed(feed.Notice{Task: holder}) == 0
 }
 
 // Answer replies to a query. The reply does not refer to the table. It is nil if none is due.
@@ -85,7 +86,9 @@ func Answer(query *dns.Msg, table Table) (*dns.Msg, Result) {
 	}
 	records, holder, exists := lookUp(state, q.Name, apex, below)
 	if below != "" && !table.Sure(holder) {
-		reply.Rcode = dns.RcodeServerFailure
+		if reply.Rcode = dns.RcodeServerFailure; holder != 0 {
+			return reply, Changing
+		}
 		return reply, Behind
 	}
 	reply.Authoritative = true

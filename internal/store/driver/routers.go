@@ -121,15 +121,22 @@ func (d *Driver) tellRouters(now time.Time) {
 	if status.Leader {
 		status.Replicas = d.log.Members()
 	}
+	tell := func(at addr.Locator) {
+		status.Echo = 0
+		if r := d.router(at); r != nil {
+			status.Echo = r.Process
+		}
+		d.sender.Send(at, &status)
+	}
 	for _, l := range registered {
-		d.sender.Send(l, &status)
+		tell(l)
 	}
 	d.routers = slices.DeleteFunc(d.routers, func(r *router) bool {
 		return now.Sub(r.heard) > routerMemory && !slices.Contains(registered, r.locator)
 	})
 	for _, r := range d.routers {
 		if !slices.Contains(registered, r.locator) {
-			d.sender.Send(r.locator, &status)
+			tell(r.locator)
 		}
 	}
 }
