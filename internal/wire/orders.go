@@ -190,13 +190,15 @@ type MoveReport struct {
 	// Checkpoint says that the host still has the task's whole state, frozen. With Kept, it says that the target may.
 	// It needs cluster version 0.5.
 	Checkpoint bool
+	// Unstopped says that a move which was ordered cold has stopped nothing. Only cluster version 0.5 orders any.
+	Unstopped bool
 }
 
 // Size returns the bytes that the report takes of MovesRoom.
 func (r *MoveReport) Size() int { return 8 + 1 + 1 + 2 + len(r.Detail) + 8 }
 
-// checkpointBit is MoveReport.Checkpoint, in the byte of the state.
-const checkpointBit = 0x80
+// These are a MoveReport's flags, in the byte of its state.
+const checkpointBit, unstoppedBit = 0x80, 0x40
 
 func moveReport(c *coder, r *MoveReport) {
 	u64(c, &r.Move)
@@ -204,8 +206,11 @@ func moveReport(c *coder, r *MoveReport) {
 	if r.Checkpoint {
 		state |= checkpointBit
 	}
+	if r.Unstopped {
+		state |= unstoppedBit
+	}
 	if u8(c, &state); c.reading {
-		r.State, r.Checkpoint = state&^checkpointBit, state&checkpointBit != 0
+		r.State, r.Checkpoint, r.Unstopped = state&^(checkpointBit|unstoppedBit), state&checkpointBit != 0, state&unstoppedBit != 0
 		c.bad = c.bad || r.State == 0 || r.State > Discarded
 	}
 	u8(c, &r.Cause)

@@ -186,6 +186,26 @@ func TestRun(t *testing.T) {
 	}
 }
 
+func TestAMoveWithinAMachineIsNotReportedAsCold(t *testing.T) {
+	need(t)
+	t.Parallel()
+	s := newSite(t, "", 0, 0)
+	id := s.run(0).id
+	for i, h := range s.Hosts { // any mover that checks tasks will do
+		h.Stop()
+		h.Command = append(h.Command, "--mover", t.TempDir()+"/uncalled")
+		s.startHost(i)
+	}
+	s.eventually("the task has moved", func() bool {
+		_, err := s.store.Move(s.ctx, client.MoveRequest{ID: id, To: s.Hosts[1].Name, Cold: true})
+		return err == nil
+	})
+	changes := must(s.store.TaskHistory(s.ctx, id)).Changes
+	if last := changes[len(changes)-1]; last.Cold || last.Host != s.Hosts[1].Name {
+		t.Errorf("a move that stopped nothing ended as %+v", last)
+	}
+}
+
 func TestAProgramInheritsItsCallersDescriptors(t *testing.T) {
 	need(t, "bash")
 	s := newSite(t, "", 0)

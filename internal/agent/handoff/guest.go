@@ -140,6 +140,13 @@ func (p *Port) Move() addr.Revision {
 // processes, and Resume starts them, at whichever host. A guest that outlives its agent must remember that by itself.
 func (p *Port) Cold() bool { return p.task.move != nil && p.task.move.cold }
 
+// ArrivesUnstopped says that an arriving task's processes run on where they are, so its move is not a cold one.
+func (p *Port) ArrivesUnstopped() {
+	if p.Cold() {
+		p.task.move.unstopped = true
+	}
+}
+
 // Progress says that a step is getting on, though no state has passed. It restarts the step's StepPatience.
 func (p *Port) Progress() { p.task.progress.Add(1) }
 

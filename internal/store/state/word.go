@@ -22,6 +22,7 @@ type MoveReport struct {
 	Detail      string
 	Frozen      time.Duration
 	Checkpoint  bool // see wire.MoveReport
+	Unstopped   bool // likewise
 }
 
 // Printable cleans a host's text, which may quote a user's program.
@@ -43,6 +44,7 @@ func (m *Machine) NewWord(h *Host, r *wire.Report, mv wire.MoveReport) *MoveRepo
 	return &MoveReport{
 		Move: mv.Move, Host: h.ID, Incarnation: r.Incarnation, State: mv.State, Applied: r.Applied,
 		Cause: cause, Detail: Printable(mv.Detail), Frozen: max(mv.Frozen, 0), Checkpoint: mv.Checkpoint && m.edition >= edition3,
+		Unstopped: mv.Unstopped && m.edition >= edition3,
 	}
 }
 
@@ -59,7 +61,10 @@ func (op *MoveReport) code(c *codec) {
 		text(c, &op.Detail)
 		number(c, &op.Frozen)
 	})
-	added(c, edition3, func() { flag(c, &op.Checkpoint) })
+	added(c, edition3, func() {
+		flag(c, &op.Checkpoint)
+		flag(c, &op.Unstopped)
+	})
 }
 
 func (*MoveReport) check() error { return nil }
@@ -116,6 +121,9 @@ func (op *MoveReport) apply(m *Machine, _ request) Outcome {
 	mv, status := m.moves[op.Move], op.Verdict(m)
 	switch {
 	case status != Open:
+		if op.Unstopped {
+			m.editMove(mv, func() { mv.why.Cold = false })
+		}
 		m.closeMove(mv, op.ending(m, mv, status))
 	case m.edition < edition2 || !op.IsNews(m):
 		return outdated

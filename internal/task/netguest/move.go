@@ -284,7 +284,11 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 			return err
 		}
 	}
-	r.cfg.Enter(func(time.Time) { g.way, g.unclaimed, g.newcomer = how, how != carried, how != lent })
+	r.cfg.Enter(func(time.Time) {
+		if g.way, g.unclaimed, g.newcomer = how, how != carried, how != lent; how != carried {
+			g.port.ArrivesUnstopped()
+		}
+	})
 	if how != carried {
 		return nil
 	}
