@@ -27,6 +27,10 @@ type Images struct {
 	held func()
 	// early is work that must end before the first process that CRIU restores starts another.
 	early *sync.WaitGroup
+	// inherits says that the tree is to inherit memory from its restorer. That must then be its parent, pass every notice
+	// to notice, and end before the restore does.
+	inherits bool
+	notice   func(name string)
 }
 
 // Dir is CRIU's directory of images.

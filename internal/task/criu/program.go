@@ -294,7 +294,9 @@ func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 	}); err != nil {
 		return nil, err
 	}
-	return p.Trees(ctx, t)
+	trees, err := p.Trees(ctx, t)
+	trees[0].restorer = p.criu.process.Process.Pid
+	return trees, err
 }
 
 // Restore implements Workload.
@@ -310,7 +312,8 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	defer func() { _ = work.Close() }()
 	options := programOptions(images, work)
 	// CRIU traces a sibling from its start, so nobody else can.
-	options.LeaveStopped, options.AutoDedup, options.RstSibling = new(true), new(true), new(!note.Adopted)
+	sibling := !note.Adopted && !images.inherits
+	options.LeaveStopped, options.AutoDedup, options.RstSibling = new(true), new(true), new(sibling)
 	var unadopted error
 	if note.Adopted {
 		restoring, ended := context.WithCancel(ctx)
@@ -321,13 +324,13 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
 	if err := watchRestore(ctx, os.Getpid(), func() int { return 0 }, func() error {
-		return explain(p.criu.call(rpc.CriuReqType_RESTORE, options, nil), images.dir.path(logName))
+		return explain(p.criu.call(rpc.CriuReqType_RESTORE, options, images.notice), images.dir.path(logName))
 	}); err != nil {
 		return 0, err
 	}
 	p.root.Store(int64(note.Root))
 	p.held, p.stopped = true, note.Stopped
-	if images.early.Wait(); note.Adopted {
+	if images.early.Wait(); !sibling {
 		p.endCRIU() // which leaves the program to the supervisor
 	}
 	return note.Root, cmp.Or(unadopted, setLastPID(max(note.LastPID, reservedPIDs)))

@@ -13,6 +13,7 @@ import (
 
 	"perch.example/perch/internal/base/spare"
 	"perch.example/perch/internal/task/criu/hidden"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 const (
@@ -126,9 +127,9 @@ func resumeSleeps(all []sleep, resume func() error) error {
 		return resume()
 	}
 	return spare.Thread(func() error { // whose end frees any thread that is still traced
-		seized := map[tracee]sleep{}
+		seized := map[trace.Thread]sleep{}
 		for _, s := range all {
-			if t, err := seize(s.tid); err == nil {
+			if t, err := trace.Seize(s.tid); err == nil {
 				seized[t] = s
 			}
 		}
@@ -146,42 +147,48 @@ func resumeSleeps(all []sleep, resume func() error) error {
 
 // carryOn makes the call again for the time that is left, and interrupts it, so that the kernel makes its own note. The
 // thread then has its own arguments back.
-func (s sleep) carryOn(t tracee) error {
+func (s sleep) carryOn(t trace.Thread) error {
 	var regs unix.PtraceRegs
-	stop, err := t.wait()
+	stop, err := t.Wait()
 	if err := errors.Join(err, unix.PtraceGetRegs(int(t), &regs)); err != nil {
 		return err
 	}
 	if regs.Rip != s.Next || regs.Rsp != s.Stack || regs.Rax != interrupted {
-		return t.release(&regs, stop)
+		return t.Release(&regs, stop)
 	}
 	call := regs
-	call.Rax, call.Orig_rax, call.Rip = s.Call, math.MaxUint64, regs.Rip-syscallSize
+	call.Rax, call.Orig_rax, call.Rip = s.Call, math.MaxUint64, regs.Rip-trace.CallSize
 	if s.End == 0 {
 		const restartUnlessHandled = 514 // ERESTARTNOHAND
 		regs.Rax, regs.Orig_rax = math.MaxUint64-restartUnlessHandled+1, s.Call
-		return t.release(&regs, stop)
+		return t.Release(&regs, stop)
+	}
+	unhandled := func(signal unix.Signal) error {
+		if s, err := readStatus(int(t)); err != nil || s.caught>>(signal-1)&1 != 0 {
+			return errors.Join(err, errors.New("a signal came for the thread's handler"))
+		}
+		return nil
 	}
 	for _, do := range []func() error{
 		func() error { return s.shorten(t, &call, max(0, time.Duration(s.End-now()))) },
 		func() error { return unix.PtraceSetRegs(int(t), &call) },
-		func() error { return t.step(&stop) }, // to the call's start
+		func() error { return t.Step(&stop, unhandled) }, // to the call's start
 		func() error { return unix.PtraceInterrupt(int(t)) },
-		func() error { return t.step(&stop) }, // and its end
+		func() error { return t.Step(&stop, unhandled) }, // and its end
 		func() error { return unix.PtraceGetRegs(int(t), &call) },
 		// The kernel acts on the call's result only on the way from a signal, which this stands for.
 		func() error { return unix.PtraceInterrupt(int(t)) },
 	} {
 		if err := do(); err != nil {
-			return errors.Join(err, t.release(&regs, stop))
+			return errors.Join(err, t.Release(&regs, stop))
 		}
 	}
 	regs.Rax, regs.Orig_rax = call.Rax, s.Call
-	return t.release(&regs, stop)
+	return t.Release(&regs, stop)
 }
 
 // shorten gives a call another timeout.
-func (s sleep) shorten(t tracee, call *unix.PtraceRegs, left time.Duration) error {
+func (s sleep) shorten(t trace.Thread, call *unix.PtraceRegs, left time.Duration) error {
 	timeout, _ := binary.Append(nil, binary.NativeEndian, unix.NsecToTimespec(int64(left))) // whose size is fixed
 	at := (call.Rsp - redZone - uint64(len(timeout))) &^ 7
 	switch s.Call {

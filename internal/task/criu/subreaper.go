@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 // CRIU restores a daemon as it was made: a helper starts it in a new session, and ends. A program that had adopted it
@@ -46,4 +47,12 @@ func adoptEarly(ctx context.Context, pid int) error {
 		}
 		return nil
 	})
+}
+
+// makeSubreaper has a process call prctl for that, ahead of its next system call.
+func makeSubreaper(pid int) error {
+	if !trace.Supported {
+		return errors.New("the program has adopted a daemon, which can be carried only on x86-64")
+	}
+	return trace.Intercept(pid, func(c *trace.Caller) error { return c.Insert(unix.SYS_PRCTL, unix.PR_SET_CHILD_SUBREAPER, 1) })
 }

@@ -18,6 +18,8 @@ type Tree struct {
 	// Container says that the tree has its own root and PID namespace, and that Pause freezes it.
 	Container bool
 
+	// restorer is the id of the CRIU that waits to restore it, in the memory cgroup that it will have. It may be zero.
+	restorer int
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
 	// input is a program's Dumped.Input, which is known beforehand.
@@ -101,4 +103,10 @@ type Carrier interface {
 	Keep() error
 	// Discard says that this machine's copy has ended, perhaps with no move at all. Both may be repeated.
 	Discard(fate mover.Fate) error
+}
+
+// A Repeater is a Carrier that copies in rounds, until the freeze.
+type Repeater interface {
+	// SendAgain sends what has changed since SendAhead or the last SendAgain, on the same stream.
+	SendAgain(ctx context.Context, trees []Tree, to io.Writer) error
 }

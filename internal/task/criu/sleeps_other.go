@@ -2,8 +2,6 @@
 
 package criu
 
-import "errors"
-
 // Other processors' kernels have set an interrupted call up to be made again before CRIU sees it.
 
 func readRestarts(int) (map[int]string, error) { return nil, nil }
@@ -11,7 +9,3 @@ func readRestarts(int) (map[int]string, error) { return nil, nil }
 func readSleeps(Tree, map[int]string) ([]sleep, error) { return nil, nil }
 
 func resumeSleeps(_ []sleep, resume func() error) error { return resume() }
-
-func makeSubreaper(int) error {
-	return errors.New("the program has adopted a daemon, which can be carried only on x86-64")
-}

@@ -1,0 +1,53 @@
+package trace
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// Supported says that calls can be made in other processes on this processor.
+const Supported = true
+
+// CallSize is the length of the instruction that makes a system call.
+const CallSize = 2
+
+// An interrupted call has one of these results, negated, until the kernel restarts it.
+const restartSys, restartAlways, restartUnlessHandled, restartBlock = 512, 513, 514, 516
+
+func callIn(r *unix.PtraceRegs) Call {
+	return Call{r.Orig_rax, [6]uint64{r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9}}
+}
+
+func resultIn(r *unix.PtraceRegs) uint64 { return r.Rax }
+
+func withCall(r unix.PtraceRegs, c Call) unix.PtraceRegs {
+	r.Orig_rax, r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = c.Number, c.Args[0], c.Args[1], c.Args[2], c.Args[3], c.Args[4], c.Args[5]
+	return r
+}
+
+// rewound returns the registers with which a thread makes its call again.
+func rewound(r unix.PtraceRegs) unix.PtraceRegs {
+	r.Rax, r.Rip = r.Orig_rax, r.Rip-CallSize
+	return r
+}
+
+// Release gives the thread its registers, and the signal that its stop holds back.
+func (t Thread) Release(regs *unix.PtraceRegs, stop Stop) error {
+	return errors.Join(unix.PtraceSetRegs(int(t), regs), t.Detach(stop))
+}
+
+// repeatInterrupted keeps a wait that had only just begun from failing because its thread was stopped.
+func (t Thread) repeatInterrupted() error {
+	var regs unix.PtraceRegs
+	if err := unix.PtraceGetRegs(int(t), &regs); err != nil || -regs.Rax != uint64(unix.EINTR) {
+		return err
+	}
+	switch regs.Orig_rax {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT, unix.SYS_EPOLL_PWAIT2, unix.SYS_RT_SIGTIMEDWAIT, unix.SYS_SEMOP, unix.SYS_SEMTIMEDOP,
+		unix.SYS_ACCEPT, unix.SYS_ACCEPT4, unix.SYS_READ, unix.SYS_READV, unix.SYS_RECVFROM, unix.SYS_RECVMSG, unix.SYS_RECVMMSG,
+		unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_SENDTO, unix.SYS_SENDMSG:
+		regs.Rax = ^uint64(restartUnlessHandled - 1)
+	}
+	return unix.PtraceSetRegs(int(t), &regs)
+}

@@ -1,0 +1,25 @@
+//go:build !amd64
+
+package trace
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Supported says that calls can be made in other processes on this processor.
+const Supported = false
+
+const unsupported = "trace: calls can be made only on x86-64"
+
+func callIn(*unix.PtraceRegs) Call                   { panic(unsupported) }
+func resultIn(*unix.PtraceRegs) uint64               { panic(unsupported) }
+func withCall(unix.PtraceRegs, Call) unix.PtraceRegs { panic(unsupported) }
+func rewound(unix.PtraceRegs) unix.PtraceRegs        { panic(unsupported) }
+
+func (Thread) repeatInterrupted() error { return nil }
+
+// OpenIn needs x86-64.
+func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,133 @@
+// Package trace stops another process's threads with ptrace, and makes system calls in them.
+package trace
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Thread is one that the calling thread traces. It runs on when that ends.
+type Thread int
+
+// A Stop is the reason for which a thread has stopped.
+type Stop unix.WaitStatus
+
+// AtCall reports whether the thread is at the start or the end of a system call.
+func (s Stop) AtCall() bool { return unix.WaitStatus(s).StopSignal() == unix.SIGTRAP|0x80 }
+
+// Signal returns the one that the stop holds back, if any.
+func (s Stop) Signal() unix.Signal {
+	if s.AtCall() || s>>16 == unix.PTRACE_EVENT_STOP {
+		return 0
+	}
+	return unix.WaitStatus(s).StopSignal()
+}
+
+// requested reports whether nothing but the tracer has stopped the thread.
+func (s Stop) requested() bool {
+	return s>>16 == unix.PTRACE_EVENT_STOP && unix.WaitStatus(s).StopSignal() == unix.SIGTRAP
+}
+
+func (t Thread) ptrace(request int, data uintptr) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(t), 0, data, 0, 0); errno != 0 {
+		return os.NewSyscallError("ptrace", errno)
+	}
+	return nil
+}
+
+// Seize begins to trace a thread, which stops before it next runs an instruction of its own.
+func Seize(tid int) (Thread, error) { return seize(tid, 0) }
+
+func seize(tid int, options uintptr) (Thread, error) {
+	t := Thread(tid)
+	if err := t.ptrace(unix.PTRACE_SEIZE, unix.PTRACE_O_TRACESYSGOOD|options); err != nil {
+		return 0, err
+	}
+	return t, t.Interrupt()
+}
+
+// Interrupt asks for another stop.
+func (t Thread) Interrupt() error { return t.ptrace(unix.PTRACE_INTERRUPT, 0) }
+
+// Wait returns the thread's next stop. It leaves its end for its parent to collect.
+func (t Thread) Wait() (Stop, error) { return t.wait(0) }
+
+var errRunning = errors.New("the thread has not stopped")
+
+func (t Thread) wait(options int) (_ Stop, err error) {
+	var info unix.Siginfo
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		err = unix.Waitid(unix.P_PID, int(t), &info, unix.WSTOPPED|unix.WNOWAIT|unix.WALL|options, nil)
+	}
+	if err == nil && info.Signo == 0 {
+		return 0, errRunning
+	}
+	var status unix.WaitStatus
+	if err == nil {
+		_, err = unix.Wait4(int(t), &status, unix.WNOHANG|unix.WALL, nil)
+	}
+	if err == nil && !status.Stopped() {
+		err = unix.ESRCH
+	}
+	return Stop(status), os.NewSyscallError("waitid", err)
+}
+
+// waitUntil is Wait for a thread that may be frozen, or in a call that cannot be interrupted.
+func (t Thread) waitUntil(deadline time.Time) (Stop, error) {
+	for pause := 20 * time.Microsecond; ; pause = min(2*pause, time.Millisecond) {
+		stop, err := t.wait(unix.WNOHANG)
+		if !errors.Is(err, errRunning) || time.Now().After(deadline) {
+			return stop, err
+		}
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(pause))), nil) // the runtime's sleeps last a millisecond
+	}
+}
+
+// Step runs the thread from one stop to the next start or end of a system call, and updates stop. A signal passes unless
+// vet, which may be nil, fails for it.
+func (t Thread) Step(stop *Stop, vet func(unix.Signal) error) (err error) {
+	for {
+		if signal := stop.Signal(); signal != 0 && vet != nil {
+			if err := vet(signal); err != nil {
+				return err
+			}
+		}
+		if err := t.ptrace(unix.PTRACE_SYSCALL, uintptr(stop.Signal())); err != nil {
+			return err
+		}
+		if *stop, err = t.Wait(); err != nil || stop.AtCall() {
+			return err
+		}
+	}
+}
+
+// Detach lets the thread go, with the signal that its stop holds back.
+func (t Thread) Detach(stop Stop) error { return t.ptrace(unix.PTRACE_DETACH, uintptr(stop.Signal())) }
+
+// Hold keeps threads that are running from doing so until a time. If it fails, the calling thread must end to free them all.
+func Hold(tids []int, until time.Time) (failure error) {
+	var seized []Thread
+	for _, tid := range tids {
+		if t, err := Seize(tid); t != 0 { // or it has ended, or has another tracer
+			seized, failure = append(seized, t), errors.Join(failure, err)
+		}
+	}
+	var held []Thread
+	for _, t := range seized {
+		stop, err := t.waitUntil(until)
+		if err == nil && stop.requested() {
+			held, err = append(held, t), t.repeatInterrupted()
+		} else if err == nil {
+			err = t.Detach(stop)
+		}
+		failure = errors.Join(failure, err)
+	}
+	time.Sleep(time.Until(until))
+	for _, t := range held {
+		failure = errors.Join(failure, t.ptrace(unix.PTRACE_DETACH, 0))
+	}
+	return failure
+}
