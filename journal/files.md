@@ -32,25 +32,29 @@ A program can reach a new mount before its recorder has marked it. Showing it th
 who wrote ("Mute mounts instead of files, and try a BPF hook for changes in new mounts"), but the test machines' kernel refuses to load one, so it never ran. So the mark follows the mount at once, and a file
 whose time of change lies in that gap makes the mount count as unwatched. That also refuses a move when the writer was another, until the file changes again or the mount goes.
 
-The record alone is not enough. A restarted redis only reads its manifest, and PostgreSQL has tables that it has not opened. So the unit is the directory, unless that is common to all programs.
-Recorders ask each other what their programs use, or the first of two neighbours to move would take a copy of the other's closed database, and block it.
+The record alone is not enough: see the next section. Recorders ask each other what their programs use, or the first of two neighbours to move would take a copy of the other's closed database.
 
 Wrong guesses: that `FIONREAD` counts fanotify's events exactly; that a name which is gone has had its removal heard (it may still be queued, so a name is dropped at the second look);
 and that an event says by which mount a file was reached (it does not, so every path to the directory counts).
 
 ## Files that a program has yet to open
 
-This is still open. A database writes in `db/wal`, has only looked at `db/base/table` with `stat`, and opens that after a move. The table has stayed behind.
+At first, any directory in which a program had changed something moved whole. That was a guess. A database wrote in `db/wal`, had only looked at `db/base/table` with `stat`, and opened that after a move.
+The table had stayed behind. Links to its directories were guessed too, by a search of the common directories and one level below them.
 
 | Option | Verdict |
 |---|---|
-| Hear `stat` and `access` too | fanotify has no such event. Seccomp or BPF could, at a cost to every look-up, and would still miss a path that is only in a catalogue. Not built. |
-| Take the highest directory below a common one, here `/var/lib/db` | Small, and covers this layout. But it is a guess: it misses a tablespace elsewhere, and takes stopped siblings' data from `/srv/apps`. Not built. |
-| Require that directory's other names to exist on the target | The same guess, but a wrong one only refuses a move. A stale table would pass, and siblings would pin each other. Not built. |
-| `perch run --volume` | Exact for what is declared, but the default stays unsafe. Drafted, and not merged. |
-| Show a program only the system's files and its declared directories | Exact: a forgotten directory fails before any move. It breaks programs of 0.4, and a container does it already. Not built. |
+| Hear `stat` and links too | fanotify has no such event. Seccomp or BPF could, at a cost to every look-up, and would still miss a path that is only in a catalogue. Not built. |
+| Take the highest directory below a common one, here `/var/lib/db` | Another guess: it misses a tablespace elsewhere, and takes stopped siblings' data from `/srv/apps`. Not built. |
+| Search the whole disk for links | Exact, but 1.2 s for 47,000 directories, and 10.6 s with a cold cache, in every move. Not built. |
+| Show a program only the system's files and its declared directories | Exact: a forgotten directory fails before any move. But it stops every program of 0.4 with files outside the system's, even one that never moves, and a container does it already. Not built. |
+| Count the working directory as declared | Nobody has then said that it is all. systemd also gives it without the links that lead there. Not built. |
+| `perch run --volume`, and refuse a program that has changed any other directory | **Chosen.** |
 
-Only the last is sound, since no record of the past says what a program will open.
+Release 0.4 carried no files, so its programs wrote only to shared storage, and read only what every host had. Those move as before. Any other is refused until its operator says what is its own, and by which paths.
+Small files that a program had read were copied too, which made half an installation look whole. Now the target must have them.
+
+What is left is the machine's by rule: a directory that nobody declared and in which the program has opened nothing, and a link on no declared path. Only hiding those would make a wrong declaration fail early.
 
 ## One direction
 

@@ -17,6 +17,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/cli/local"
+	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
@@ -36,6 +37,7 @@ type runOptions struct {
 	dir, host  string
 	name       string
 	user       string
+	volumes    []string
 	privileged bool
 	stdin      bool
 	epoch      uint32
@@ -69,6 +71,7 @@ func (a *app) runCommand() *cobra.Command {
 	flags.StringVar(&o.user, "user", "", "run the program as this `user` or USER:GROUP (default $PERCH_RUN_USER, or else nobody)")
 	flags.BoolVar(&o.stdin, "stdin", false, "pass a terminal or socket on to a program that CRIU can move, which reads ahead of it")
 	flags.BoolVar(&o.privileged, "privileged", false, "leave the program all of root's capabilities, and the cluster's keys")
+	flags.StringArrayVar(&o.volumes, "volume", nil, "a `directory` of the program's own, which CRIU moves with it; may be repeated")
 	nameFlag(cmd, &o.name)
 	stoppingFlags(cmd, &o.stopping)
 	cmd.MarkFlagsMutuallyExclusive("user", "privileged")
@@ -108,6 +111,9 @@ func (a *app) runProgram(ctx context.Context, s session, o runOptions, args []st
 		return err
 	}
 	confinement := supervisor.Confinement{Privileged: o.privileged, Cluster: s.cluster.Dir()}
+	if confinement.Volumes, err = files.NewVolumes(o.volumes); err != nil {
+		return usagef("--volume: %v", err)
+	}
 	named := cmp.Or(o.user, os.Getenv("PERCH_RUN_USER"))
 	switch {
 	case o.privileged:

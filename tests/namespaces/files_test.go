@@ -28,8 +28,13 @@ type puppet struct {
 	expect func(want, code string)
 }
 
-func (s criuSite) puppet(host int) puppet {
-	p := puppet{task: s.run(host, "python3", "-c", interpreter)}
+func (s criuSite) puppet(host int, volumes ...string) puppet {
+	var flags []string
+	for _, dir := range volumes {
+		s.check(os.MkdirAll(s.onDisk(host, dir), 0o755))
+		flags = append(flags, "--volume", dir)
+	}
+	p := puppet{task: s.runWith(host, flags, "python3", "-c", interpreter)}
 	p.awaitListening(7)
 	conn := s.run(host).dial(p.at(7))
 	answers := bufio.NewReader(conn)
@@ -76,7 +81,7 @@ func TestCRIUCarriesAllThatAProgramDidToFiles(t *testing.T) {
 	for _, path := range []string{"/tmp/renamed", "/tmp/truncated", "/tmp/removed", "/tmp/mode", "/tmp/input", "/srv/db/base/unopened"} {
 		s.put(0, path, "old")
 	}
-	p := s.puppet(0)
+	p := s.puppet(0, "/srv/db")
 	p.shell("old", "cd /tmp; mv renamed moved; rm removed; chmod 600 mode; echo new >closed; mkdir -p made/deep; echo new >made/deep/x; mv made kept; cat input")
 	p.expect("", `os.truncate("/tmp/truncated", 1); db = sqlite3.connect("/srv/db/main", isolation_level=None); db.executescript("pragma journal_mode=wal; create table t(x)")`)
 	p.expect("", `f = open("/dev/shm/count", "w+b"); f.truncate(4096); shm = mmap.mmap(f.fileno(), 0); f.close()`)
@@ -127,15 +132,42 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	need(t, "python3")
 	s := newCRIUSite(t, 0, 1)
 	s.put(0, "/srv/app/settings", "common")
-	one, two := s.puppet(0), s.puppet(0)
-	one.shell("", "cd /srv/app; echo one >one; echo one >>both")
-	two.shell("", "cd /srv/app; echo two >two; echo two >>both")
-	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/app/both", two.id))
-	two.shell("", "rm /srv/app/both")
+	one, two := s.puppet(0, "/srv/app"), s.puppet(0, "/srv/app")
+	one.shell("", "cd /srv; echo one >one; echo one >>both")
+	two.shell("", "cd /srv; echo two >two; echo two >>both")
+	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/both", two.id))
+	two.shell("", "rm /srv/both; echo >/srv/app/unread")
+	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/app/unread", two.id))
+	s.refusesFiles(two, 1, fmt.Sprintf("task %v also uses /srv/app/unread", one.id))
+	two.shell("", "rm /srv/app/unread")
 	s.move(one.id, 1)
-	one.shell("one settings", "ls /srv/app")
-	two.shell("", "echo later >>/srv/app/two")
+	one.shell("one common", "cd /srv; test ! -e two; cat one app/settings")
+	two.shell("", "echo later >>/srv/two")
 	s.exits(one.process, 0)
 	s.move(two.id, 1)
-	two.shell("one two later", "cd /srv/app; cat one two")
+	two.shell("one two later common", "cd /srv; cat one two app/settings")
+}
+
+func TestCRIUCarriesVolumesWholeAndNoOtherDirectory(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	s := newCRIUSite(t, 0, 1, 2)
+	for _, path := range []string{"/srv/disk/v1/base/table", "/srv/disk/space/table", "/srv/other/base/table", "/srv/other/wal/0", "/srv/www/page", "/srv/a/b/c/x", "/srv/half/x"} {
+		s.put(0, path, "rows")
+	}
+	for link, to := range map[string]string{"/srv/a/b/c/db": "../../../disk/current", "/srv/disk/current": "v1", "/srv/disk/v1/space": "../space", "/srv/half/space": "../other"} {
+		s.check(os.Symlink(to, s.onDisk(0, link)))
+	}
+	p := s.puppet(0, "/srv/a/b/c/db", "/srv/disk/space")
+	s.move(p.id, 1)
+	s.move(p.id, 2)
+	p.shell("rows rows", "cd /srv/a/b/c; test ! -e x; cat db/base/table db/space/table")
+
+	s.refusesFiles(s.puppet(0, "/srv/half"), 1, "/srv/half/space leads to /srv/other, which is not among the program's volumes")
+	p = s.puppet(0)
+	p.shell("rows", "cat /srv/www/page")
+	s.refusesFiles(p, 1, "the target lacks /srv/www/page")
+	s.put(1, "/srv/www/page", "rows")
+	p.shell("", "echo begun >/srv/other/wal/0")
+	s.refusesFiles(p, 1, "has changed /srv/other/wal, which is not among its volumes; start it with perch run --volume")
 }

@@ -132,7 +132,7 @@ func (r *Receiver) clearExtra(p *place, s spot) error {
 			return nil
 		}
 	}
-	if isNobodys(p, s.name) || p.flags.has(flagProgram) && r.checkUnused(s, now) != nil { // a neighbour's, in a directory of both
+	if isNobodys(p, s.name) {
 		return nil
 	}
 	return r.clear(p, s)

@@ -12,6 +12,7 @@ package files
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -92,6 +93,10 @@ func below(path, dir string) (rest string, ok bool) {
 func within(path, dir string) bool {
 	_, ok := below(path, dir)
 	return ok
+}
+
+func withinAny(path string, dirs []string) bool {
+	return slices.ContainsFunc(dirs, func(dir string) bool { return within(path, dir) })
 }
 
 // ancestors returns the directories above a clean, absolute path, outermost first, without the root.

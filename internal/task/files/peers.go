@@ -15,6 +15,9 @@ import (
 
 const peerPatience = 10 * time.Second
 
+// allBelow follows the path of a volume, any of whose files its program may yet read.
+const allBelow = "/"
+
 type peerUse struct {
 	task string
 	use  use
@@ -68,21 +71,22 @@ func (r *Recorder) answer(conn net.Conn) {
 	if err != nil {
 		return
 	}
-	h, _ := r.snapshot(table) // what it has found is still true
+	h, _ := r.heard(table) // what it has found is still true
 	out := newEncoder(conn)
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
 			out.put(message{op: opNote, path: filepath.Join(dir, name), other: r.task, offset: uint64(u)})
 		}
 	}
+	volumes, _ := h.volumes.locate()
+	for _, dir := range volumes {
+		out.put(message{op: opNote, path: dir + allBelow, other: r.task, offset: uint64(read)})
+	}
 	_ = out.flush() // the asker has gone
 }
 
 // peers returns what the machine's other programs have done to files, by path.
 func (r *Recorder) peers() (map[string]peerUse, error) {
-	if r == nil {
-		return nil, nil
-	}
 	all := map[string]peerUse{}
 	return all, r.withSockets(func(dir string) error {
 		entries, err := os.ReadDir(dir)

@@ -10,16 +10,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A program sees all of its machine's files. These are its own, or matter to it:
+// A program sees all of its machine's files, and no record of its past says which it will open. So a move takes only these:
 //
-//   - A directory in which it has changed anything is its own, with all below, since a database needs the files that it
-//     has not opened yet. So is its working directory, if it has changed anything below that.
-//   - In a directory that is common to all programs, only the names that it has changed are.
-//   - What it has only read is copied if it is small, and otherwise must be the same on the target. What lies beside that
-//     must exist there.
-//   - The system's files are each machine's own. Only those that it holds open must be the same.
+//   - Its volumes, whole, and the links on the way to them.
+//   - In a directory that is common to all programs, the names that it has changed, and small files that it has read. A
+//     directory that it has made there moves whole.
+//
+// Any other directory is the machine's. If the program has changed it, the target must share it. If it has read it, the
+// target must have equal files, and the names beside them. Of the system's files, only those that it holds open count.
 
-// maxCopiedInput is the largest file that is copied though the program only reads it.
+// maxCopiedInput is the largest file in a common directory that is copied though the program only reads it.
 const maxCopiedInput = 1 << 20
 
 // cacheDir is where Python keeps compiled code, which it checks against the source.
@@ -43,9 +43,7 @@ func matchesAny(patterns []string, path string) bool {
 	})
 }
 
-func isSystems(path string) bool {
-	return slices.ContainsFunc(systemDirs, func(dir string) bool { return within(path, dir) })
-}
+func isSystems(path string) bool { return withinAny(path, systemDirs) }
 
 func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
 
@@ -61,6 +59,7 @@ func isCache(dir, name string) bool {
 
 // note passes a program's record on, for its next move.
 func (p *pass) note(h history) {
+	p.out.put(message{op: opVolumes, names: h.volumes})
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
 			if key := [2]string{dir, name}; p.noted[key] != u {
@@ -94,8 +93,8 @@ func (h history) use(path string) use {
 	return names[filepath.Base(path)] | names[anyName]
 }
 
-// addHolds adds the files that the program has open, and returns its open and working directories.
-func (p *pass) addHolds(h history, holds []hold) (dirs []string) {
+// addHolds adds the files that the program has open, and its working directories.
+func (p *pass) addHolds(h history, holds []hold) {
 	for _, held := range holds {
 		there, err := lstat(held.path)
 		mount := p.mounts.of(there)
@@ -104,7 +103,6 @@ func (p *pass) addHolds(h history, holds []hold) (dirs []string) {
 		case p.task.Recorder.ignores(mount) || within(held.path, p.task.Recorder.dir):
 		case there.isDir():
 			h.add(held.path, ".", read)
-			dirs = append(dirs, held.path)
 		case !there.isRegular() || mount.Mountpoint == held.path:
 		case held.writes:
 			h.add(filepath.Dir(held.path), filepath.Base(held.path), changed)
@@ -112,32 +110,19 @@ func (p *pass) addHolds(h history, holds []hold) (dirs []string) {
 			h.add(filepath.Dir(held.path), filepath.Base(held.path), read)
 		}
 	}
-	return dirs
 }
 
-// ownDirs returns the directories that are wholly the program's, outer ones first.
-func (h history) ownDirs(held []string) (own []string) {
+// changedDirs returns those in which the program has changed anything, but for the common ones.
+func (h history) changedDirs() (dirs []string) {
 	for dir, d := range h.dirs {
-		for name, u := range d.names {
-			if !u.has(changed) {
-				continue
-			} else if !d.common {
-				own = append(own, dir)
+		for _, u := range d.names {
+			if u.has(changed) && !d.common {
+				dirs = append(dirs, dir)
 				break
 			}
-			path := filepath.Join(dir, name)
-			if s, err := lstat(path); err == nil && s.isDir() && name != "." && !isCommon(path) && !h.dirs[path].common {
-				own = append(own, path)
-			}
 		}
 	}
-	for _, dir := range held {
-		if !h.dirs[dir].common && slices.ContainsFunc(own, func(inner string) bool { return within(inner, dir) }) {
-			own = append(own, dir)
-		}
-	}
-	slices.Sort(own)
-	return slices.Compact(own)
+	return dirs
 }
 
 func (p *pass) programRegions(h history, holds []hold) []*region {
@@ -164,18 +149,21 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 				"what the program writes in %s could not be recorded (%v), and the target does not share that", m.Mountpoint, m.blind)
 		}
 	}
-	own := h.ownDirs(p.addHolds(h, holds))
+	p.addHolds(h, holds)
 	used := maps.Clone(h.dirs)
-	p.addLinks(h, own)
-	for _, dir := range own {
-		if !absorbed(dir) {
-			add(dir, 0)
+	p.own = p.ownDirs(h)
+	for _, dir := range slices.Sorted(slices.Values(append(h.changedDirs(), p.own...))) { // outer ones first
+		if absorbed(dir) {
+			continue
+		} else if r := add(dir, 0); !withinAny(dir, p.own) {
+			r.refusal = obstacle(remedyDeclare, "the program has changed %s, which is not among its volumes", dir)
 		}
 	}
 	var partial []*region
 	for _, dir := range sortedKeys(h.dirs) {
 		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) {
 			r := add(dir, flagPartial)
+			r.installed = !d.common || d.systems
 			r.names = slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })
 			if _, known := p.channels[r.key()]; !known && used[dir].names != nil && !d.common && !d.systems {
 				partial = append(partial, r)

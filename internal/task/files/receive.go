@@ -129,6 +129,12 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		return r.begin(m.names)
 	case opRegion:
 		return r.addPlace(m)
+	case opVolumes:
+		if r.task.Recorder == nil || slices.ContainsFunc(m.names, func(path string) bool { return !isAbsolute(path) }) {
+			return malformed(m)
+		}
+		r.task.Recorder.Declare(m.names)
+		return nil
 	case opNote:
 		if !isAbsolute(m.path) || !filepath.IsLocal(m.other) || strings.Contains(m.other, "/") {
 			return malformed(m)
@@ -286,10 +292,17 @@ func (r *Receiver) checkMounts(p *place, m message) error {
 	return err
 }
 
+func (p *place) remedyMissing() string {
+	if isSystems(p.path) {
+		return remedyInstall
+	}
+	return "give the target the same files, or start the program with perch run --volume"
+}
+
 func (p *place) expect(names []string) error {
 	for _, name := range names {
 		if _, err := lstat(filepath.Join(p.path, name)); err != nil {
-			return obstacle(remedyInstall, "the program reads files in %s, and the target lacks %s there", p.path, name)
+			return obstacle(p.remedyMissing(), "the program reads files in %s, and the target lacks %s there", p.path, name)
 		}
 	}
 	return nil
@@ -320,7 +333,7 @@ func (r *Receiver) checkSame(ctx context.Context, p *place, m message) error {
 		return nil
 	})
 	if absent(err) {
-		return obstacle(remedyInstall, "the target lacks %s, which the task reads", filepath.Join(p.path, m.path))
+		return obstacle(p.remedyMissing(), "the target lacks %s, which the task reads", filepath.Join(p.path, m.path))
 	}
 	return err
 }

@@ -57,6 +57,7 @@ type Recorder struct {
 	listener *net.UnixListener
 
 	mu       sync.Mutex
+	volumes  Volumes
 	broken   error
 	mounts   map[mountKey]*watchedMount
 	dirs     map[dirKey]*dirRecord
@@ -471,6 +472,7 @@ func (d *dirRecord) prune(paths []string) (doomed int) {
 
 // A history is what a program has done to files so far.
 type history struct {
+	volumes Volumes
 	// dirs has the names in each directory, by every path that leads there.
 	dirs map[string]usedDir
 	// blind are the writable mounts that could not be watched.
@@ -497,7 +499,7 @@ func (r *Recorder) heard(table mountTable) (h history, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.drain()
-	h.dirs = map[string]usedDir{}
+	h.volumes, h.dirs = r.volumes, map[string]usedDir{}
 	for key, d := range r.dirs {
 		paths, err := r.pathsOf(key)
 		if err != nil {

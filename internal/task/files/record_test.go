@@ -21,7 +21,8 @@ func recording(t *testing.T, has ...string) (string, Task) {
 	return dir, Task{Ledger: Ledger(t.TempDir() + "/task"), Recorder: r, Processes: func() ([]int, error) { return nil, nil }}
 }
 
-// expectRegions compares those in a directory, each with its names and then the others beside them.
+// expectRegions compares those in a directory, each with its names and then the others beside them. One that must be
+// shared ends in "!".
 func expectRegions(t *testing.T, task Task, dir string, want ...string) {
 	t.Helper()
 	_, regions, err := NewSender(task).begin(t.Context(), newEncoder(new(strings.Builder)), false)
@@ -30,6 +31,8 @@ func expectRegions(t *testing.T, task Task, dir string, want ...string) {
 	for _, r := range regions {
 		if rel, ok := below(r.path, dir); ok && r.flags.has(flagPartial) {
 			got = append(got, rel+": "+strings.Join(r.names, " ")+"; "+strings.Join(r.others, " "))
+		} else if ok && r.refusal != nil {
+			got = append(got, rel+"!")
 		} else if ok {
 			got = append(got, rel+"/")
 		}
@@ -46,7 +49,7 @@ func TestWhatAProgramHasDoneIsRecorded(t *testing.T) {
 	dir, task := recording(t, "idle", "", "input", "", "old", "", "gone", "", "mode", "", "db/sub/x", "", "spool/job", "", "www/a", "", "www/b", "", "listed/x", "")
 	shell(t, "/", "cd "+dir+"; cat input www/a; ls listed; mv old new; rm gone spool/job; chmod 600 mode; ln -s x link; echo >db/sub/y; echo >db/z; mv db renamed")
 	fill(t, dir, "anothers", "x")
-	expectRegions(t, task, dir, "renamed/", "spool/", ": db gone input link mode new old renamed; ", "listed: ; x", "www: a; b")
+	expectRegions(t, task, dir, "renamed/", "spool!", ": db gone input link mode new old renamed; ", "listed: ; x", "www: a; b")
 }
 
 func TestEveryPathToAChangedDirectoryCounts(t *testing.T) {
@@ -56,7 +59,29 @@ func TestEveryPathToAChangedDirectoryCounts(t *testing.T) {
 	dir, task := recording(t, "disk/db/", "")
 	mount(t, dir+"/disk/db", dir+"/db", "", unix.MS_BIND, "")
 	shell(t, dir, "echo >db/x")
-	expectRegions(t, task, dir, "db/", "disk/db/")
+	expectRegions(t, task, dir, "db!", "disk/db!")
+}
+
+func TestAVolumeHasItsMountsAndTheLinksOnItsWay(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	dir, task := recording(t, "disk/v1/wal/", "", "a/b/c/", "", "file", "")
+	mount(t, "tmpfs", dir+"/disk/v1/wal", "tmpfs", 0, "")
+	must(t, os.Symlink("v1", dir+"/disk/now"), os.Symlink(dir+"/a/../disk/now", dir+"/a/b/c/db"), os.Symlink("loop", dir+"/loop"))
+	task.Recorder.Close()
+	r, err := Record(t.TempDir(), "task") // after the mount
+	volumes, volumeErr := NewVolumes([]string{dir + "/a/b/c/db"})
+	must(t, err, volumeErr)
+	t.Cleanup(r.Close)
+	r.Declare(volumes)
+	task.Recorder = r
+	expectRegions(t, task, dir, "disk/v1/", "disk/v1/wal/", "a/b/c: db; ", "disk: now; ")
+	for _, bad := range []string{"", "/", "/proc", dir + "/file", dir + "/none", dir + "/loop", dir + "/a/b/c/db/.."} {
+		if _, err := NewVolumes([]string{bad}); err == nil {
+			t.Errorf("%q was taken for a volume", bad)
+		}
+	}
 }
 
 func TestARecordStaysSmall(t *testing.T) {
@@ -75,7 +100,7 @@ func TestARecordStaysSmall(t *testing.T) {
 	if names > maxNames+500 {
 		t.Errorf("it has %d names", names)
 	}
-	expectRegions(t, task, dir, "many/", ": gone; ")
+	expectRegions(t, task, dir, "many!", ": gone; ")
 }
 
 func TestTruncatingWhatAnotherWritesSteadilyIsHeard(t *testing.T) {

@@ -19,6 +19,8 @@ type region struct {
 	upper string // of a layer
 	// names are those of a partial region that are the task's, and others those that the target must merely have.
 	names, others []string
+	// installed says that the target must have its own equal of each file that a program only reads there.
+	installed bool
 	// uses says what a program has done to each path. used are the directories that it has used below the root.
 	uses    func(path string) use
 	used    []string

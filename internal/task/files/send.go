@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"perch.example/perch/internal/base/wait"
 )
 
@@ -37,7 +39,6 @@ type Sender struct {
 	seed    maphash.Seed
 	watcher watcher
 	users   *users
-	links   map[string]string
 
 	channels map[channelKey]*channel
 	names    map[string]*name // by path
@@ -118,6 +119,7 @@ type pass struct {
 	began    time.Time
 	pids     []int
 	mounts   mountTable
+	own      []string       // a program's directories
 	writable map[inode]bool // has all that the task's processes hold
 	sent     uint64
 	buf      []byte
@@ -325,7 +327,12 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 			if n.mine = n.use.has(changed); e.mode == 0 && (!n.mine || n.use&(made|brought) == made) {
 				continue // it is no file that the program has removed
 			}
-			n.compared = c.flags.has(flagPartial) && !n.mine && e.isRegular() && (e.size > maxCopiedInput || isSystems(e.path))
+			n.compared = c.flags.has(flagPartial) && !n.mine && e.isRegular() && (e.size > maxCopiedInput || c.installed)
+			if e.kind() == unix.S_IFLNK && !c.flags.has(flagPartial) && !p.knows(n) {
+				if err := p.checkLink(e.path); err != nil {
+					return nil, err
+				}
+			}
 		}
 		if e.pinned && n.mine {
 			return nil, obstacle("clear that with chattr", "%s is immutable or append-only, which a move does not keep", e.path)
@@ -339,32 +346,37 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 	if !c.exclusive || c.flags.has(flagPartial) && !slices.ContainsFunc(names, contested) {
 		return names, nil
 	}
-	return p.withoutOthers(c, names)
+	if err := p.checkAlone(c, names); err != nil {
+		return nil, err
+	}
+	return names, nil
 }
 
-// withoutOthers fails if a copy would part the task from another that uses its files. It leaves out the files that others
-// keep in a program's directory. The freeze does not wait for a new look at every process.
-func (p *pass) withoutOthers(c *channel, names []*name) (_ []*name, err error) {
+// knows reports whether the target has a name's file as it is now.
+func (p *pass) knows(n *name) bool {
+	c := p.files[n.key()]
+	return c != nil && p.unchanged(c, n.status)
+}
+
+// checkAlone fails if a copy would part the task from another that uses its files. The freeze does not wait for a new
+// look at every process.
+func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 	if p.users == nil {
 		if p.users, err = p.task.findUsers(p.pids); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if !c.flags.has(flagProgram) {
 		if who := p.users.mounter(c.path, c.flags.has(flagReadOnly)); who != "" {
-			return nil, obstacle(remedyShare, "%s also uses %s", who, c.path)
+			return obstacle(remedyShare, "%s also uses %s", who, c.path)
 		}
 	}
-	kept := names[:0]
 	for _, n := range names {
-		who := p.users.rival(n.path, n.status, n.mine)
-		if who == "" {
-			kept = append(kept, n)
-		} else if c.uses == nil || n.use != 0 {
-			return nil, obstacle(remedyShare, "%s also uses %s", who, n.path)
+		if who := p.users.rival(n.path, n.status, n.mine); who != "" {
+			return obstacle(remedyShare, "%s also uses %s", who, n.path)
 		}
 	}
-	return kept, nil
+	return nil
 }
 
 // leftovers returns the machine's files that the task has taken with it.

@@ -71,9 +71,15 @@ type foreignMount struct {
 
 func (t Task) findUsers(pids []int) (*users, error) {
 	u, err := findUsers(t.Recorder.machineProc(), pids, true)
-	if err == nil {
-		u.peers, err = t.Recorder.peers()
+	if err != nil || t.Recorder == nil {
+		return u, err
 	}
+	for _, output := range []*os.File{os.Stdout, os.Stderr} { // which `perch run` holds too
+		if s, err := fstat(output); err == nil {
+			delete(u.holders, s.inode)
+		}
+	}
+	u.peers, err = t.Recorder.peers()
 	return u, err
 }
 
@@ -150,13 +156,18 @@ func (u *users) mounter(path string, onlyWriters bool) string {
 	return ""
 }
 
-// rival returns who else writes to a regular file or, if the task changes it, a program that reads it.
+// rival returns who else writes to a regular file or, if the task changes it, a program that reads it or has it in a volume.
 func (u *users) rival(path string, s status, changes bool) string {
 	if !s.isRegular() {
 		return ""
 	}
 	if peer, ok := u.peers[path]; ok && (changes || peer.use.has(changed)) {
 		return "task " + peer.task
+	}
+	for dir := filepath.Dir(path); changes && len(u.peers) > 0 && dir != "/"; dir = filepath.Dir(dir) {
+		if peer, ok := u.peers[dir+allBelow]; ok {
+			return "task " + peer.task
+		}
 	}
 	return u.holders[s.inode]
 }

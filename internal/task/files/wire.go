@@ -45,6 +45,8 @@ const (
 	opAdopted // a directory had these attributes
 	opPlaced  // every file is in place, so the task may have run
 	opLeft    // in a ledger: the task left this file behind; in a journal, it finds this one, which the machine had
+
+	opVolumes // names are a program's
 )
 
 type flags uint16

@@ -38,6 +38,7 @@ func (s *supervisor) recordFiles() (err error) {
 	if s.recorder, err = files.Record(s.Task.Dir, s.Task.ID.String()); err != nil {
 		return fmt.Errorf("record which files the program uses: %w", err)
 	}
+	s.recorder.Declare(s.Volumes)
 	return nil
 }
 

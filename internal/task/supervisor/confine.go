@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/files"
 )
 
 // usualCluster is where the packages keep a machine's keys, whichever directory `perch run` was given.
@@ -36,6 +38,8 @@ type Confinement struct {
 	User *User `json:"user,omitempty"`
 	// Cluster is the directory of the keys.
 	Cluster string `json:"cluster,omitempty"`
+	// Volumes are the directories that it may change, and still move to a machine that does not share them.
+	Volumes files.Volumes `json:"volumes,omitempty"`
 }
 
 // Check fails if a program could not be started so from the working directory, on the machine whose directory is dir.

@@ -1,0 +1,123 @@
+package files
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxLinks is how many the kernel follows in one path.
+const maxLinks = 40
+
+const remedyDeclare = "start it with perch run --volume for each of its directories, by the path that it uses, or keep them on storage that the hosts share"
+
+// Volumes are the directories that were declared a program's, by absolute paths that may pass through symbolic links.
+type Volumes []string
+
+// NewVolumes fails unless each path leads to a directory that could be a program's.
+func NewVolumes(paths []string) (all Volumes, err error) {
+	for _, given := range paths {
+		path, err := filepath.Abs(given)
+		if err != nil {
+			return nil, err
+		}
+		meant, err := stat(given)
+		if err != nil {
+			return nil, err
+		}
+		mounts, err := readMounts()
+		if err != nil {
+			return nil, err
+		}
+		real, _ := follow(path)
+		switch found, _ := lstat(real); {
+		case !meant.isDir():
+			return nil, fmt.Errorf("%s is not a directory", given)
+		case found.inode != meant.inode:
+			return nil, fmt.Errorf("%s goes up from a symbolic link; give it without the dots", given)
+		case real == "/" || isKernels(mounts.of(found)):
+			return nil, fmt.Errorf("%s is the machine's own", given)
+		}
+		all = append(all, path)
+	}
+	return all, nil
+}
+
+// follow returns where an absolute path leads, or nothing, and every symbolic link on the way.
+func follow(path string) (real string, links []string) {
+	real = "/"
+	for rest := strings.Split(path, "/"); len(rest) > 0; {
+		next := filepath.Join(real, rest[0])
+		s, err := lstat(next)
+		if rest = rest[1:]; err == nil && s.kind() != unix.S_IFLNK {
+			real = next
+			continue
+		}
+		target, err := os.Readlink(next)
+		if err != nil || len(links) == maxLinks {
+			return "", links
+		} else if filepath.IsAbs(target) {
+			real = "/"
+		}
+		links, rest = append(links, next), append(strings.Split(target, "/"), rest...)
+	}
+	return real, links
+}
+
+// locate returns the directories to which the volumes now lead, and the links on the way.
+func (v Volumes) locate() (dirs, links []string) {
+	for _, path := range v {
+		real, passed := follow(path)
+		if links = append(links, passed...); real != "" {
+			dirs = append(dirs, real)
+		}
+	}
+	return dirs, links
+}
+
+// Declare says which directories are the program's.
+func (r *Recorder) Declare(v Volumes) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.volumes = v
+}
+
+// ownDirs returns the directories that are wholly the program's, and the mounts in them. The links that lead to its
+// volumes count as read, so the target gets them or is refused.
+func (p *pass) ownDirs(h history) []string {
+	own, links := h.volumes.locate()
+	for dir, d := range h.dirs {
+		for name, u := range d.names {
+			if path := filepath.Join(dir, name); d.common && u.has(changed) && !h.dirs[path].common {
+				if s, err := lstat(path); err == nil && s.isDir() && !isCommon(path) { // which it has made, or renamed
+					own = append(own, path)
+				}
+			}
+		}
+	}
+	for _, link := range links {
+		h.add(filepath.Dir(link), filepath.Base(link), read)
+	}
+	for _, m := range p.mounts {
+		if withinAny(m.Mountpoint, own) && !p.task.Recorder.ignores(m) && shown(m) {
+			own = append(own, m.Mountpoint)
+		}
+	}
+	return own
+}
+
+// checkLink fails if a link among a program's own files leads to a directory that a move would leave behind, as a
+// database's tablespace does.
+func (p *pass) checkLink(link string) error {
+	real, _ := follow(link)
+	s, err := lstat(real)
+	if err != nil || !s.isDir() || withinAny(real, p.own) || isSystems(real) || isCommon(real) {
+		return nil
+	} else if m := p.mounts.of(s); isKernels(m) || isRemote(m) {
+		return nil
+	}
+	return obstacle(remedyDeclare, "%s leads to %s, which is not among the program's volumes", link, real)
+}
