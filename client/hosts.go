@@ -37,12 +37,14 @@ type Host struct {
 	// Safe hosts may be switched off: a drain has emptied them, and they have been cordoned ever since.
 	Safe    bool
 	Cordons []string // the reasons; that of a cordon which gave none is empty
+	// Member is the name under which its machine joined, or empty if that has the shared certificate.
+	Member string
 }
 
 func hostFrom(h *perchv1.Host) Host {
 	return Host{
 		h.Name, h.Rack, locatorFrom(h.Locator), h.Incarnation, nameOf[HostState](h.State, "HOST_STATE_"), int(h.Tasks), h.Kinds, h.Unreachable, h.Id,
-		int(h.Incoming), h.Safe, h.Cordons,
+		int(h.Incoming), h.Safe, h.Cordons, h.Member,
 	}
 }
 
@@ -105,6 +107,7 @@ type Registration struct {
 	Floor             addr.Revision
 	Routers, Replicas []addr.Locator
 	Version           Version // the cluster's
+	KeyStep           uint32  // how far the store has replaced the datagram key
 }
 
 // RegisterHost registers a host, and so loses the tasks of its last
@@ -127,7 +130,7 @@ func (c *Client) RegisterHost(ctx context.Context, r RegisterHostRequest) (Regis
 		if err == nil {
 			return Registration{
 				Incarnation: answer.Incarnation, Floor: addr.Revision(answer.Floor), Version: version.Reported(Version(answer.ClusterVersion)),
-				Routers: each(answer.Routers, locatorFrom), Replicas: each(answer.Replicas, locatorFrom),
+				Routers: each(answer.Routers, locatorFrom), Replicas: each(answer.Replicas, locatorFrom), KeyStep: answer.KeyStep,
 			}, nil
 		}
 		if ReasonOf(err) != VersionMismatch || answer.GetIncarnation() == previous {

@@ -3,10 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-
-	"connectrpc.com/connect"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
@@ -55,14 +52,6 @@ func versionsFrom(v *perchv1.Versions) Versions {
 // FinishUpgrade raises the cluster version to the release of this package, after which no node can go back. It is refused
 // with [WrongState] unless every node answers that it supports that, and then returns those that did not. It needs the admin role.
 func (c *Client) FinishUpgrade(ctx context.Context) (Versions, error) {
-	k := c.newWrite("")
-	k.harmless = true
-	answer, err := unary(ctx, k, perchv1.StoreServiceClient.FinishUpgrade, &perchv1.FinishUpgradeRequest{To: uint32(version.Latest)})
-	if e, ok := errors.AsType[*Error](err); ok {
-		e.RequestID = ""
-		if connect.CodeOf(e.Err) == connect.CodeUnimplemented {
-			e.Reason, e.Detail = WrongState, "the leader runs an earlier release; upgrade it first"
-		}
-	}
+	answer, err := repeatable(ctx, c, perchv1.StoreServiceClient.FinishUpgrade, &perchv1.FinishUpgradeRequest{To: uint32(version.Latest)})
 	return versionsFrom(answer.GetVersions()), err
 }

@@ -8,6 +8,7 @@
 //	ca.key         its key; no node reads it
 //	keys.yaml      the datagram keys, for hosts, routers and replicas
 //	ROLE.pem       a role's certificate and key
+//	issued/        what the store has given this machine: its own certificate, and new datagram keys
 //
 // Only cluster.yaml and ca.crt are required, so that each machine can be given
 // no more than its role needs.
@@ -51,7 +52,7 @@ func Generate(replicas []addr.Locator) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("generate certificates: %w", err)
 	}
-	fresh.keys = []Key{newKey(1)}
+	fresh.keys, fresh.seed = []Key{newKey(1)}, newSeed()
 	c.keyring = newKeyring("", fresh)
 	return c, nil
 }
@@ -74,6 +75,11 @@ func (c *Cluster) Has(role Role) bool {
 // DatagramKeys returns the datagram keys, or an error that says what is missing.
 // Nodes send with the first and accept them all, which lets one be replaced in stages.
 func (c *Cluster) DatagramKeys() ([]Key, error) {
+	keys, err := c.fileKeys()
+	return c.Grant().Keys(keys), err
+}
+
+func (c *Cluster) fileKeys() ([]Key, error) {
 	keys := c.keyring.Load().keys
 	if len(keys) == 0 {
 		return nil, errors.New("the cluster directory has no " + keysFile)
@@ -82,7 +88,10 @@ func (c *Cluster) DatagramKeys() ([]Key, error) {
 }
 
 // RetiredKeys returns the last few datagram keys that have been replaced. They prove nothing any more.
-func (c *Cluster) RetiredKeys() []Key { return c.keyring.Load().retired }
+func (c *Cluster) RetiredKeys() []Key {
+	now := c.keyring.Load()
+	return c.Grant().Retired(now.keys, now.retired)
+}
 
 func checkReplicas(replicas []addr.Locator) error {
 	if n := len(replicas); n < 1 || n > MaxReplicas {

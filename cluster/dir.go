@@ -38,6 +38,7 @@ func Load(dir string) (*Cluster, error) {
 	}
 	c := &Cluster{Replicas: replicas, keyring: newKeyring(dir, loaded)}
 	c.keyring.listed = slices.Clone(replicas)
+	c.keyring.grant.Store(new(loadGrant(dir, c.ID())))
 	return c, nil
 }
 
@@ -71,8 +72,14 @@ func loadCredentials(dir string) (*credentials, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	ofNode := false
+	if err := c.loadOwn(dir); err != nil {
+		return nil, err
+	}
+	_, ofNode := c.certs[Host]
 	for _, role := range []Role{Host, Router, Replica, Admin, Scheduler, Reader} {
+		if _, own := c.certs[role]; own {
+			continue
+		}
 		node := role == Host || role.serves()
 		switch err := parseFile(dir, roleFile(role), func(text []byte) error { return c.parseRole(role, text) }); {
 		case err == nil:
@@ -128,10 +135,12 @@ func (c *credentials) parseRole(role Role, text []byte) error {
 	if name := cert.Leaf.Subject.CommonName; name != string(role) {
 		return fmt.Errorf("the certificate is for the role %q", name)
 	}
-	if c.issuer(cert.Leaf) == nil {
+	if c.issuer(cert) == nil {
 		return errForeign
 	}
-	c.certs[role] = cert
+	if c.certs[role] = cert; role == Replica {
+		c.seed = parseSeed(text)
+	}
 	return nil
 }
 
@@ -169,28 +178,33 @@ const public, secret = 0o644, 0o600
 
 func certificateFile(role Role, cert tls.Certificate) (file, error) {
 	key, err := encodeKey(cert.PrivateKey)
-	return file{roleFile(role), secret, append(encodeCertificate(cert.Leaf), key...)}, err
+	return file{roleFile(role), secret, append(encodeChain(cert.Certificate), key...)}, err
+}
+
+func (c *credentials) authoritiesFile() file {
+	f := file{name: caFile, mode: public}
+	for _, ca := range c.authorities {
+		f.text = append(f.text, encodeCertificate(ca)...)
+	}
+	return f
 }
 
 func (c *Cluster) files() ([]file, error) {
 	now := c.keyring.Load()
-	files := []file{{name: caFile, mode: public}}
-	for _, ca := range now.authorities {
-		files[0].text = append(files[0].text, encodeCertificate(ca)...)
-	}
+	files := []file{now.authoritiesFile()}
 	if now.caKey != nil {
 		key, err := encodeKey(now.caKey)
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, file{caKeyFile, secret, key})
+		files = append(files, file{caKeyFile, secret, append(key, encodeSeed(now.seed)...)})
 	}
 	if len(now.keys) > 0 {
 		files = append(files, file{keysFile, secret, formatKeys(now.keys, now.retired...)})
 	}
 	for _, role := range Roles() {
 		if cert, ok := now.certs[role]; ok {
-			f, err := certificateFile(role, cert)
+			f, err := roleFileWith(now.seed, role, cert)
 			if err != nil {
 				return nil, err
 			}
@@ -210,8 +224,13 @@ func (f file) create(dir string) error {
 	return errors.Join(err, out.Sync(), out.Close())
 }
 
-func encodeCertificate(cert *x509.Certificate) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw})
+func encodeCertificate(cert *x509.Certificate) []byte { return encodeChain([][]byte{cert.Raw}) }
+
+func encodeChain(chain [][]byte) (text []byte) {
+	for _, der := range chain {
+		text = append(text, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})...)
+	}
+	return text
 }
 
 func encodeKey(key any) ([]byte, error) {

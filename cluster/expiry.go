@@ -16,7 +16,7 @@ func (c *Cluster) Expires(role Role) time.Time {
 	if !ok {
 		return time.Time{}
 	}
-	if end := now.issuer(cert.Leaf).NotAfter; end.Before(cert.Leaf.NotAfter) {
+	if end := now.issuer(cert).NotAfter; end.Before(cert.Leaf.NotAfter) {
 		return end
 	}
 	return cert.Leaf.NotAfter

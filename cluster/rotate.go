@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/rand"
 	"crypto/tls"
@@ -41,7 +42,7 @@ func RotateKey(dir string, stage Stage) error {
 	if err != nil {
 		return err
 	}
-	retired := c.RetiredKeys()
+	retired := c.keyring.Load().retired
 	switch {
 	case stage == Add && len(keys) == 1:
 		keys = []Key{keys[0], newKey(keys[0].ID%255 + 1)}
@@ -56,7 +57,7 @@ func RotateKey(dir string, stage Stage) error {
 
 // keysBefore returns the datagram keys, if they can be taken to a stage.
 func (c *Cluster) keysBefore(stage Stage) ([]Key, error) {
-	keys, err := c.DatagramKeys()
+	keys, err := c.fileKeys()
 	switch now := c.KeyStage(); {
 	case err != nil:
 		return nil, err
@@ -108,7 +109,7 @@ func (c *Cluster) AuthorityStage() Stage {
 		return Retire
 	}
 	for _, cert := range now.certs {
-		if now.issuer(cert.Leaf) != now.authorities[len(now.authorities)-1] {
+		if now.issuer(cert) != now.authorities[len(now.authorities)-1] {
 			return Add
 		}
 	}
@@ -133,7 +134,7 @@ func RotateAuthority(dir string, stage Stage) error {
 	newest := signers[len(signers)-1]
 	var byOld, byNew bool
 	for _, cert := range now.certs {
-		isNew := now.issuer(cert.Leaf) == newest.Leaf
+		isNew := now.issuer(cert) == newest.Leaf
 		byOld, byNew = byOld || !isNew, byNew || isNew
 	}
 	switch single := len(signers) == 1; {
@@ -142,7 +143,7 @@ func RotateAuthority(dir string, stage Stage) error {
 		if err != nil {
 			return err
 		}
-		return replaceAuthorities(dir, append(signers, next), true)
+		return c.replaceAuthorities(dir, append(signers, next), true)
 	case stage == Add && byNew:
 		return errors.New("the last rotation of the authority is unfinished; promote it, and retire the old one, first")
 	case stage == Promote && single:
@@ -152,7 +153,7 @@ func RotateAuthority(dir string, stage Stage) error {
 	case stage == Retire && byOld:
 		return errors.New("the old authority is still in use; promote the new one first")
 	case stage == Retire:
-		return replaceAuthorities(dir, []tls.Certificate{newest}, false)
+		return c.replaceAuthorities(dir, []tls.Certificate{newest}, false)
 	}
 	return nil
 }
@@ -166,6 +167,9 @@ func Renew(dir string) error {
 	}
 	if len(signers) > 1 {
 		return errors.New("the authority is being replaced; finish that first")
+	}
+	if err := c.replaceAuthorities(dir, signers, true); err != nil { // which saves a seed that is new
+		return err
 	}
 	if err := c.reissue(dir, signers[0]); err != nil {
 		return err
@@ -190,6 +194,7 @@ func loadIssuer(dir string) (c *Cluster, signers []tls.Certificate, err error) {
 		return nil, nil, err
 	}
 	err = parseFile(dir, caKeyFile, func(text []byte) error {
+		c.keyring.Load().seed = cmp.Or(parseSeed(text), c.keyring.Load().seed, newSeed()) // nobody else has c yet
 		var keys []crypto.Signer
 		for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 			key, err := x509.ParsePKCS8PrivateKey(block.Bytes)
@@ -211,7 +216,7 @@ func loadIssuer(dir string) (c *Cluster, signers []tls.Certificate, err error) {
 }
 
 // replaceAuthorities orders its two writes so that no listed authority is ever without its key.
-func replaceAuthorities(dir string, signers []tls.Certificate, growing bool) error {
+func (c *Cluster) replaceAuthorities(dir string, signers []tls.Certificate, growing bool) error {
 	files := []file{{name: caFile, mode: public}, {name: caKeyFile, mode: secret}}
 	for _, signer := range signers {
 		key, err := encodeKey(signer.PrivateKey)
@@ -220,6 +225,7 @@ func replaceAuthorities(dir string, signers []tls.Certificate, growing bool) err
 		}
 		files[0].text, files[1].text = append(files[0].text, encodeCertificate(signer.Leaf)...), append(files[1].text, key...)
 	}
+	files[1].text = append(files[1].text, encodeSeed(c.keyring.Load().seed)...)
 	if growing {
 		slices.Reverse(files)
 	}
@@ -233,7 +239,7 @@ func (c *Cluster) reissue(dir string, ca tls.Certificate) error {
 		if err != nil {
 			return err
 		}
-		f, err := certificateFile(role, cert)
+		f, err := roleFileWith(c.keyring.Load().seed, role, cert)
 		if err != nil {
 			return err
 		}

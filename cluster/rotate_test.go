@@ -37,7 +37,7 @@ func rotate(t *testing.T, dir string, stages ...Stage) {
 // understands reports whether one node accepts another's datagrams and certificate.
 func understands(a, b *Cluster) bool {
 	mine, theirs := a.keyring.Load(), b.keyring.Load()
-	return slices.Contains(mine.keys, theirs.keys[0]) && mine.issuer(theirs.certs[Host].Leaf) != nil
+	return slices.Contains(mine.keys, theirs.keys[0]) && mine.issuer(theirs.certs[Host]) != nil
 }
 
 func TestNeighbouringStagesUnderstandEachOther(t *testing.T) {

@@ -100,14 +100,17 @@ func (c *Cluster) ClientTLS(as, to Role) (*tls.Config, error) {
 	return config, nil
 }
 
-// PeerRole returns the role of a connection's verified peer, or "" if it has none. Only the authority gives roles,
-// and not a replica's certificate.
+// PeerRole returns the role of a connection's verified peer, or "" if it has none. A replica's certificate can
+// only make a [Member], and every other role comes from the authority.
 func PeerRole(state *tls.ConnectionState) Role {
-	if state == nil || len(state.VerifiedChains) == 0 || len(state.VerifiedChains[0]) != 2 {
+	if state == nil || len(state.VerifiedChains) == 0 {
 		return ""
 	}
-	role := Role(state.VerifiedChains[0][0].Subject.CommonName)
-	if !slices.Contains(Roles(), role) {
+	chain := state.VerifiedChains[0]
+	role := Role(chain[0].Subject.CommonName)
+	byAuthority := len(chain) == 2 && slices.Contains(Roles(), role)
+	byReplica := len(chain) == 3 && (role == Host || role == Joiner) && memberOf(chain[0]) != Member{}
+	if !byAuthority && !byReplica {
 		return ""
 	}
 	return role

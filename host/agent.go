@@ -24,6 +24,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/node/keyfetch"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/task/guest"
 	"perch.example/perch/internal/wire"
@@ -78,6 +79,8 @@ type Agent struct {
 	cfg         Config
 	incarnation uint64
 	loop        *loop.Loop
+	keys        *keyfetch.Fetcher
+	keeping     sync.WaitGroup
 	namespaces  *namespaces // nil unless they are configured
 	gateway     *gateway    // nil unless it is one
 
@@ -126,6 +129,7 @@ func (a *Agent) start(ctx context.Context) error {
 		return err
 	}
 	a.loop.Follow(cfg.Cluster, cluster.Host, cfg.Logger)
+	a.watchKeys()
 	a.runtime = guest.NewRuntime(guest.Config{
 		Kinds: kinds, Lanes: len(a.loop.Lanes()), Overloaded: a.loop.Overloaded,
 		Offload: a.offload, Enter: func(f func(time.Time)) { a.loop.Do(f) }, Occupied: cfg.Occupied, Logger: cfg.Logger,
@@ -144,6 +148,7 @@ func (a *Agent) start(ctx context.Context) error {
 		}
 	})
 	a.loop.Start(a.core, lanes...)
+	a.keepKeys()
 	if a.namespaces != nil && a.namespaces.rackUnchecked {
 		go a.recheckRack()
 	}
@@ -330,6 +335,7 @@ func (a *Agent) close() error {
 	a.windDown()
 	failed := a.Err() != nil
 	err := a.loop.Close()
+	a.keeping.Wait()
 	if failed {
 		err = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/wire"
 )
 
 const (
@@ -47,6 +48,9 @@ func (a *Agent) register(ctx context.Context, core *agent.Config, kinds []string
 		}
 		core.Incarnation, core.Floor, core.Routers, core.Replicas = reg.Incarnation, reg.Floor, reg.Routers, reg.Replicas
 		core.Version = reg.Version
+		if step := wire.KeyStep(reg.KeyStep); step > a.cfg.Cluster.Grant().Step {
+			_ = a.keys.Fetch(ctx, step) // failing that, the store's first datagram prompts another
+		}
 		return nil
 	})
 }

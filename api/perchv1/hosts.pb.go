@@ -37,7 +37,10 @@ type RegisterHostRequest struct {
 	Cordon string `protobuf:"bytes,21,opt,name=cordon,proto3" json:"cordon,omitempty"`
 	// A secret that the machine keeps across reboots, or empty. Until the host is off, only a call with the same one can
 	// move its name to another address. The store keeps a hash.
-	Machine       []byte `protobuf:"bytes,22,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine []byte `protobuf:"bytes,22,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The name and stamp of the machine's own certificate. For a host's call the replica fills them in.
+	Member        string `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`
+	MemberStamp   uint64 `protobuf:"varint,61,opt,name=member_stamp,json=memberStamp,proto3" json:"member_stamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +131,20 @@ func (x *RegisterHostRequest) GetMachine() []byte {
 	return nil
 }
 
+func (x *RegisterHostRequest) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *RegisterHostRequest) GetMemberStamp() uint64 {
+	if x != nil {
+		return x.MemberStamp
+	}
+	return 0
+}
+
 type RegisterHostResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -141,8 +158,10 @@ type RegisterHostResponse struct {
 	Replicas []string `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// 5 for 0.5. A store of release 0.4 gives none.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The host must call FetchKeys if it has an earlier step.
+	KeyStep       uint32 `protobuf:"varint,60,opt,name=key_step,json=keyStep,proto3" json:"key_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterHostResponse) Reset() {
@@ -213,6 +232,13 @@ func (x *RegisterHostResponse) GetReplicas() []string {
 func (x *RegisterHostResponse) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *RegisterHostResponse) GetKeyStep() uint32 {
+	if x != nil {
+		return x.KeyStep
 	}
 	return 0
 }
@@ -1010,7 +1036,7 @@ var File_perch_v1_hosts_proto protoreflect.FileDescriptor
 
 const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xf1\x01\n" +
+	"\x14perch/v1/hosts.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\xac\x02\n" +
 	"\x13RegisterHostRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1020,14 +1046,17 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\x05kinds\x18\x05 \x03(\tR\x05kinds\x121\n" +
 	"\x14previous_incarnation\x18\x06 \x01(\x04R\x13previousIncarnation\x12\x16\n" +
 	"\x06cordon\x18\x15 \x01(\tR\x06cordon\x12\x18\n" +
-	"\amachine\x18\x16 \x01(\fR\amachine\"\xd7\x01\n" +
+	"\amachine\x18\x16 \x01(\fR\amachine\x12\x16\n" +
+	"\x06member\x18< \x01(\tR\x06member\x12!\n" +
+	"\fmember_stamp\x18= \x01(\x04R\vmemberStamp\"\xf2\x01\n" +
 	"\x14RegisterHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x12\x18\n" +
 	"\arouters\x18\x04 \x03(\tR\arouters\x12\x1a\n" +
 	"\breplicas\x18\x05 \x03(\tR\breplicas\x12'\n" +
-	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"P\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\x12\x19\n" +
+	"\bkey_step\x18< \x01(\rR\akeyStep\"P\n" +
 	"\x15RegisterRouterRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +

@@ -116,6 +116,18 @@ const (
 	StoreServiceStatusProcedure = "/perch.v1.StoreService/Status"
 	// StoreServiceVouchProcedure is the fully-qualified name of the StoreService's Vouch RPC.
 	StoreServiceVouchProcedure = "/perch.v1.StoreService/Vouch"
+	// StoreServiceCreateJoinTokenProcedure is the fully-qualified name of the StoreService's
+	// CreateJoinToken RPC.
+	StoreServiceCreateJoinTokenProcedure = "/perch.v1.StoreService/CreateJoinToken"
+	// StoreServiceJoinProcedure is the fully-qualified name of the StoreService's Join RPC.
+	StoreServiceJoinProcedure = "/perch.v1.StoreService/Join"
+	// StoreServiceRevokeHostProcedure is the fully-qualified name of the StoreService's RevokeHost RPC.
+	StoreServiceRevokeHostProcedure = "/perch.v1.StoreService/RevokeHost"
+	// StoreServiceGetKeyRotationProcedure is the fully-qualified name of the StoreService's
+	// GetKeyRotation RPC.
+	StoreServiceGetKeyRotationProcedure = "/perch.v1.StoreService/GetKeyRotation"
+	// StoreServiceFetchKeysProcedure is the fully-qualified name of the StoreService's FetchKeys RPC.
+	StoreServiceFetchKeysProcedure = "/perch.v1.StoreService/FetchKeys"
 	// StoreServiceFinishUpgradeProcedure is the fully-qualified name of the StoreService's
 	// FinishUpgrade RPC.
 	StoreServiceFinishUpgradeProcedure = "/perch.v1.StoreService/FinishUpgrade"
@@ -197,6 +209,14 @@ type StoreServiceClient interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Lets one machine join, and gives it a certificate of its own.
+	CreateJoinToken(context.Context, *connect.Request[CreateJoinTokenRequest]) (*connect.Response[CreateJoinTokenResponse], error)
+	Join(context.Context, *connect.Request[JoinRequest]) (*connect.Response[JoinResponse], error)
+	// Shuts a machine out, switches its hosts off, and begins to replace the datagram key.
+	RevokeHost(context.Context, *connect.Request[RevokeHostRequest]) (*connect.Response[RevokeHostResponse], error)
+	GetKeyRotation(context.Context, *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error)
+	// Gives a node the present key. Any replica answers, and needs no majority.
+	FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error)
 	// Raises the cluster version for good, if every node answers that it supports the new one.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
@@ -432,6 +452,36 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 			connect.WithClientOptions(opts...),
 		),
+		createJoinToken: connect.NewClient[CreateJoinTokenRequest, CreateJoinTokenResponse](
+			httpClient,
+			baseURL+StoreServiceCreateJoinTokenProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("CreateJoinToken")),
+			connect.WithClientOptions(opts...),
+		),
+		join: connect.NewClient[JoinRequest, JoinResponse](
+			httpClient,
+			baseURL+StoreServiceJoinProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("Join")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeHost: connect.NewClient[RevokeHostRequest, RevokeHostResponse](
+			httpClient,
+			baseURL+StoreServiceRevokeHostProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("RevokeHost")),
+			connect.WithClientOptions(opts...),
+		),
+		getKeyRotation: connect.NewClient[GetKeyRotationRequest, GetKeyRotationResponse](
+			httpClient,
+			baseURL+StoreServiceGetKeyRotationProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetKeyRotation")),
+			connect.WithClientOptions(opts...),
+		),
+		fetchKeys: connect.NewClient[FetchKeysRequest, FetchKeysResponse](
+			httpClient,
+			baseURL+StoreServiceFetchKeysProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("FetchKeys")),
+			connect.WithClientOptions(opts...),
+		),
 		finishUpgrade: connect.NewClient[FinishUpgradeRequest, FinishUpgradeResponse](
 			httpClient,
 			baseURL+StoreServiceFinishUpgradeProcedure,
@@ -473,47 +523,52 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // storeServiceClient implements StoreServiceClient.
 type storeServiceClient struct {
-	registerHost   *connect.Client[RegisterHostRequest, RegisterHostResponse]
-	registerRouter *connect.Client[RegisterRouterRequest, RegisterRouterResponse]
-	removeRouter   *connect.Client[RemoveRouterRequest, RemoveRouterResponse]
-	listHosts      *connect.Client[ListHostsRequest, ListHostsResponse]
-	cordon         *connect.Client[CordonRequest, CordonResponse]
-	uncordon       *connect.Client[UncordonRequest, UncordonResponse]
-	switchOff      *connect.Client[SwitchOffRequest, SwitchOffResponse]
-	retireHosts    *connect.Client[RetireHostsRequest, RetireHostsResponse]
-	createTasks    *connect.Client[CreateTasksRequest, CreateTasksResponse]
-	getTask        *connect.Client[GetTaskRequest, GetTaskResponse]
-	listTasks      *connect.Client[ListTasksRequest, ListTasksResponse]
-	listOwnedTasks *connect.Client[ListOwnedTasksRequest, ListOwnedTasksResponse]
-	deleteTasks    *connect.Client[DeleteTasksRequest, DeleteTasksResponse]
-	batch          *connect.Client[BatchRequest, BatchResponse]
-	restartTask    *connect.Client[RestartTaskRequest, RestartTaskResponse]
-	restartTasks   *connect.Client[RestartTasksRequest, RestartTasksResponse]
-	nameTask       *connect.Client[NameTaskRequest, NameTaskResponse]
-	taskHistory    *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
-	watch          *connect.Client[WatchRequest, WatchResponse]
-	move           *connect.Client[MoveRequest, MoveResponse]
-	cancelMove     *connect.Client[CancelMoveRequest, CancelMoveResponse]
-	drain          *connect.Client[DrainRequest, DrainResponse]
-	startDrain     *connect.Client[DrainRequest, StartDrainResponse]
-	checkDrain     *connect.Client[DrainRequest, CheckDrainResponse]
-	watchDrain     *connect.Client[WatchDrainRequest, DrainResponse]
-	getDrain       *connect.Client[GetDrainRequest, GetDrainResponse]
-	listDrains     *connect.Client[ListDrainsRequest, ListDrainsResponse]
-	updateDrain    *connect.Client[UpdateDrainRequest, UpdateDrainResponse]
-	cancelDrain    *connect.Client[CancelDrainRequest, CancelDrainResponse]
-	beginTerm      *connect.Client[BeginTermRequest, BeginTermResponse]
-	getScheduler   *connect.Client[GetSchedulerRequest, GetSchedulerResponse]
-	setPlacement   *connect.Client[SetPlacementRequest, SetPlacementResponse]
-	getLeader      *connect.Client[GetLeaderRequest, GetLeaderResponse]
-	status         *connect.Client[StatusRequest, StatusResponse]
-	vouch          *connect.Client[VouchRequest, VouchResponse]
-	finishUpgrade  *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
-	changeReplicas *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
-	backup         *connect.Client[BackupRequest, BackupResponse]
-	followBackup   *connect.Client[FollowBackupRequest, FollowBackupResponse]
-	reconcile      *connect.Client[ReconcileRequest, ReconcileResponse]
-	reopen         *connect.Client[ReopenRequest, ReopenResponse]
+	registerHost    *connect.Client[RegisterHostRequest, RegisterHostResponse]
+	registerRouter  *connect.Client[RegisterRouterRequest, RegisterRouterResponse]
+	removeRouter    *connect.Client[RemoveRouterRequest, RemoveRouterResponse]
+	listHosts       *connect.Client[ListHostsRequest, ListHostsResponse]
+	cordon          *connect.Client[CordonRequest, CordonResponse]
+	uncordon        *connect.Client[UncordonRequest, UncordonResponse]
+	switchOff       *connect.Client[SwitchOffRequest, SwitchOffResponse]
+	retireHosts     *connect.Client[RetireHostsRequest, RetireHostsResponse]
+	createTasks     *connect.Client[CreateTasksRequest, CreateTasksResponse]
+	getTask         *connect.Client[GetTaskRequest, GetTaskResponse]
+	listTasks       *connect.Client[ListTasksRequest, ListTasksResponse]
+	listOwnedTasks  *connect.Client[ListOwnedTasksRequest, ListOwnedTasksResponse]
+	deleteTasks     *connect.Client[DeleteTasksRequest, DeleteTasksResponse]
+	batch           *connect.Client[BatchRequest, BatchResponse]
+	restartTask     *connect.Client[RestartTaskRequest, RestartTaskResponse]
+	restartTasks    *connect.Client[RestartTasksRequest, RestartTasksResponse]
+	nameTask        *connect.Client[NameTaskRequest, NameTaskResponse]
+	taskHistory     *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
+	watch           *connect.Client[WatchRequest, WatchResponse]
+	move            *connect.Client[MoveRequest, MoveResponse]
+	cancelMove      *connect.Client[CancelMoveRequest, CancelMoveResponse]
+	drain           *connect.Client[DrainRequest, DrainResponse]
+	startDrain      *connect.Client[DrainRequest, StartDrainResponse]
+	checkDrain      *connect.Client[DrainRequest, CheckDrainResponse]
+	watchDrain      *connect.Client[WatchDrainRequest, DrainResponse]
+	getDrain        *connect.Client[GetDrainRequest, GetDrainResponse]
+	listDrains      *connect.Client[ListDrainsRequest, ListDrainsResponse]
+	updateDrain     *connect.Client[UpdateDrainRequest, UpdateDrainResponse]
+	cancelDrain     *connect.Client[CancelDrainRequest, CancelDrainResponse]
+	beginTerm       *connect.Client[BeginTermRequest, BeginTermResponse]
+	getScheduler    *connect.Client[GetSchedulerRequest, GetSchedulerResponse]
+	setPlacement    *connect.Client[SetPlacementRequest, SetPlacementResponse]
+	getLeader       *connect.Client[GetLeaderRequest, GetLeaderResponse]
+	status          *connect.Client[StatusRequest, StatusResponse]
+	vouch           *connect.Client[VouchRequest, VouchResponse]
+	createJoinToken *connect.Client[CreateJoinTokenRequest, CreateJoinTokenResponse]
+	join            *connect.Client[JoinRequest, JoinResponse]
+	revokeHost      *connect.Client[RevokeHostRequest, RevokeHostResponse]
+	getKeyRotation  *connect.Client[GetKeyRotationRequest, GetKeyRotationResponse]
+	fetchKeys       *connect.Client[FetchKeysRequest, FetchKeysResponse]
+	finishUpgrade   *connect.Client[FinishUpgradeRequest, FinishUpgradeResponse]
+	changeReplicas  *connect.Client[ChangeReplicasRequest, ChangeReplicasResponse]
+	backup          *connect.Client[BackupRequest, BackupResponse]
+	followBackup    *connect.Client[FollowBackupRequest, FollowBackupResponse]
+	reconcile       *connect.Client[ReconcileRequest, ReconcileResponse]
+	reopen          *connect.Client[ReopenRequest, ReopenResponse]
 }
 
 // RegisterHost calls perch.v1.StoreService.RegisterHost.
@@ -691,6 +746,31 @@ func (c *storeServiceClient) Vouch(ctx context.Context, req *connect.Request[Vou
 	return c.vouch.CallUnary(ctx, req)
 }
 
+// CreateJoinToken calls perch.v1.StoreService.CreateJoinToken.
+func (c *storeServiceClient) CreateJoinToken(ctx context.Context, req *connect.Request[CreateJoinTokenRequest]) (*connect.Response[CreateJoinTokenResponse], error) {
+	return c.createJoinToken.CallUnary(ctx, req)
+}
+
+// Join calls perch.v1.StoreService.Join.
+func (c *storeServiceClient) Join(ctx context.Context, req *connect.Request[JoinRequest]) (*connect.Response[JoinResponse], error) {
+	return c.join.CallUnary(ctx, req)
+}
+
+// RevokeHost calls perch.v1.StoreService.RevokeHost.
+func (c *storeServiceClient) RevokeHost(ctx context.Context, req *connect.Request[RevokeHostRequest]) (*connect.Response[RevokeHostResponse], error) {
+	return c.revokeHost.CallUnary(ctx, req)
+}
+
+// GetKeyRotation calls perch.v1.StoreService.GetKeyRotation.
+func (c *storeServiceClient) GetKeyRotation(ctx context.Context, req *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error) {
+	return c.getKeyRotation.CallUnary(ctx, req)
+}
+
+// FetchKeys calls perch.v1.StoreService.FetchKeys.
+func (c *storeServiceClient) FetchKeys(ctx context.Context, req *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error) {
+	return c.fetchKeys.CallUnary(ctx, req)
+}
+
 // FinishUpgrade calls perch.v1.StoreService.FinishUpgrade.
 func (c *storeServiceClient) FinishUpgrade(ctx context.Context, req *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {
 	return c.finishUpgrade.CallUnary(ctx, req)
@@ -785,6 +865,14 @@ type StoreServiceHandler interface {
 	// States that this replica's disk is as good as any that is left, so that a
 	// store that is waiting for proof starts again.
 	Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error)
+	// Lets one machine join, and gives it a certificate of its own.
+	CreateJoinToken(context.Context, *connect.Request[CreateJoinTokenRequest]) (*connect.Response[CreateJoinTokenResponse], error)
+	Join(context.Context, *connect.Request[JoinRequest]) (*connect.Response[JoinResponse], error)
+	// Shuts a machine out, switches its hosts off, and begins to replace the datagram key.
+	RevokeHost(context.Context, *connect.Request[RevokeHostRequest]) (*connect.Response[RevokeHostResponse], error)
+	GetKeyRotation(context.Context, *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error)
+	// Gives a node the present key. Any replica answers, and needs no majority.
+	FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error)
 	// Raises the cluster version for good, if every node answers that it supports the new one.
 	FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error)
 	// Adds, removes or replaces a replica, and answers once a newcomer votes.
@@ -1016,6 +1104,36 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("Vouch")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceCreateJoinTokenHandler := connect.NewUnaryHandler(
+		StoreServiceCreateJoinTokenProcedure,
+		svc.CreateJoinToken,
+		connect.WithSchema(storeServiceMethods.ByName("CreateJoinToken")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceJoinHandler := connect.NewUnaryHandler(
+		StoreServiceJoinProcedure,
+		svc.Join,
+		connect.WithSchema(storeServiceMethods.ByName("Join")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceRevokeHostHandler := connect.NewUnaryHandler(
+		StoreServiceRevokeHostProcedure,
+		svc.RevokeHost,
+		connect.WithSchema(storeServiceMethods.ByName("RevokeHost")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetKeyRotationHandler := connect.NewUnaryHandler(
+		StoreServiceGetKeyRotationProcedure,
+		svc.GetKeyRotation,
+		connect.WithSchema(storeServiceMethods.ByName("GetKeyRotation")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceFetchKeysHandler := connect.NewUnaryHandler(
+		StoreServiceFetchKeysProcedure,
+		svc.FetchKeys,
+		connect.WithSchema(storeServiceMethods.ByName("FetchKeys")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceFinishUpgradeHandler := connect.NewUnaryHandler(
 		StoreServiceFinishUpgradeProcedure,
 		svc.FinishUpgrade,
@@ -1124,6 +1242,16 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceStatusHandler.ServeHTTP(w, r)
 		case StoreServiceVouchProcedure:
 			storeServiceVouchHandler.ServeHTTP(w, r)
+		case StoreServiceCreateJoinTokenProcedure:
+			storeServiceCreateJoinTokenHandler.ServeHTTP(w, r)
+		case StoreServiceJoinProcedure:
+			storeServiceJoinHandler.ServeHTTP(w, r)
+		case StoreServiceRevokeHostProcedure:
+			storeServiceRevokeHostHandler.ServeHTTP(w, r)
+		case StoreServiceGetKeyRotationProcedure:
+			storeServiceGetKeyRotationHandler.ServeHTTP(w, r)
+		case StoreServiceFetchKeysProcedure:
+			storeServiceFetchKeysHandler.ServeHTTP(w, r)
 		case StoreServiceFinishUpgradeProcedure:
 			storeServiceFinishUpgradeHandler.ServeHTTP(w, r)
 		case StoreServiceChangeReplicasProcedure:
@@ -1283,6 +1411,26 @@ func (UnimplementedStoreServiceHandler) Status(context.Context, *connect.Request
 
 func (UnimplementedStoreServiceHandler) Vouch(context.Context, *connect.Request[VouchRequest]) (*connect.Response[VouchResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Vouch is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) CreateJoinToken(context.Context, *connect.Request[CreateJoinTokenRequest]) (*connect.Response[CreateJoinTokenResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.CreateJoinToken is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) Join(context.Context, *connect.Request[JoinRequest]) (*connect.Response[JoinResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.Join is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) RevokeHost(context.Context, *connect.Request[RevokeHostRequest]) (*connect.Response[RevokeHostResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.RevokeHost is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetKeyRotation(context.Context, *connect.Request[GetKeyRotationRequest]) (*connect.Response[GetKeyRotationResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.GetKeyRotation is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) FetchKeys(context.Context, *connect.Request[FetchKeysRequest]) (*connect.Response[FetchKeysResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.FetchKeys is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) FinishUpgrade(context.Context, *connect.Request[FinishUpgradeRequest]) (*connect.Response[FinishUpgradeResponse], error) {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/upgrade.proto2\xf7\x16\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/upgrade.proto2\xea\x19\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -65,7 +65,13 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\fSetPlacement\x12\x1d.perch.v1.SetPlacementRequest\x1a\x1e.perch.v1.SetPlacementResponse\x12D\n" +
 	"\tGetLeader\x12\x1a.perch.v1.GetLeaderRequest\x1a\x1b.perch.v1.GetLeaderResponse\x12;\n" +
 	"\x06Status\x12\x17.perch.v1.StatusRequest\x1a\x18.perch.v1.StatusResponse\x128\n" +
-	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12P\n" +
+	"\x05Vouch\x12\x16.perch.v1.VouchRequest\x1a\x17.perch.v1.VouchResponse\x12V\n" +
+	"\x0fCreateJoinToken\x12 .perch.v1.CreateJoinTokenRequest\x1a!.perch.v1.CreateJoinTokenResponse\x125\n" +
+	"\x04Join\x12\x15.perch.v1.JoinRequest\x1a\x16.perch.v1.JoinResponse\x12G\n" +
+	"\n" +
+	"RevokeHost\x12\x1b.perch.v1.RevokeHostRequest\x1a\x1c.perch.v1.RevokeHostResponse\x12S\n" +
+	"\x0eGetKeyRotation\x12\x1f.perch.v1.GetKeyRotationRequest\x1a .perch.v1.GetKeyRotationResponse\x12D\n" +
+	"\tFetchKeys\x12\x1a.perch.v1.FetchKeysRequest\x1a\x1b.perch.v1.FetchKeysResponse\x12P\n" +
 	"\rFinishUpgrade\x12\x1e.perch.v1.FinishUpgradeRequest\x1a\x1f.perch.v1.FinishUpgradeResponse\x12S\n" +
 	"\x0eChangeReplicas\x12\x1f.perch.v1.ChangeReplicasRequest\x1a .perch.v1.ChangeReplicasResponse\x12=\n" +
 	"\x06Backup\x12\x17.perch.v1.BackupRequest\x1a\x18.perch.v1.BackupResponse0\x01\x12O\n" +
@@ -74,85 +80,95 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\x06Reopen\x12\x17.perch.v1.ReopenRequest\x1a\x18.perch.v1.ReopenResponseB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var file_perch_v1_store_proto_goTypes = []any{
-	(*RegisterHostRequest)(nil),    // 0: perch.v1.RegisterHostRequest
-	(*RegisterRouterRequest)(nil),  // 1: perch.v1.RegisterRouterRequest
-	(*RemoveRouterRequest)(nil),    // 2: perch.v1.RemoveRouterRequest
-	(*ListHostsRequest)(nil),       // 3: perch.v1.ListHostsRequest
-	(*CordonRequest)(nil),          // 4: perch.v1.CordonRequest
-	(*UncordonRequest)(nil),        // 5: perch.v1.UncordonRequest
-	(*SwitchOffRequest)(nil),       // 6: perch.v1.SwitchOffRequest
-	(*RetireHostsRequest)(nil),     // 7: perch.v1.RetireHostsRequest
-	(*CreateTasksRequest)(nil),     // 8: perch.v1.CreateTasksRequest
-	(*GetTaskRequest)(nil),         // 9: perch.v1.GetTaskRequest
-	(*ListTasksRequest)(nil),       // 10: perch.v1.ListTasksRequest
-	(*ListOwnedTasksRequest)(nil),  // 11: perch.v1.ListOwnedTasksRequest
-	(*DeleteTasksRequest)(nil),     // 12: perch.v1.DeleteTasksRequest
-	(*BatchRequest)(nil),           // 13: perch.v1.BatchRequest
-	(*RestartTaskRequest)(nil),     // 14: perch.v1.RestartTaskRequest
-	(*RestartTasksRequest)(nil),    // 15: perch.v1.RestartTasksRequest
-	(*NameTaskRequest)(nil),        // 16: perch.v1.NameTaskRequest
-	(*TaskHistoryRequest)(nil),     // 17: perch.v1.TaskHistoryRequest
-	(*WatchRequest)(nil),           // 18: perch.v1.WatchRequest
-	(*MoveRequest)(nil),            // 19: perch.v1.MoveRequest
-	(*CancelMoveRequest)(nil),      // 20: perch.v1.CancelMoveRequest
-	(*DrainRequest)(nil),           // 21: perch.v1.DrainRequest
-	(*WatchDrainRequest)(nil),      // 22: perch.v1.WatchDrainRequest
-	(*GetDrainRequest)(nil),        // 23: perch.v1.GetDrainRequest
-	(*ListDrainsRequest)(nil),      // 24: perch.v1.ListDrainsRequest
-	(*UpdateDrainRequest)(nil),     // 25: perch.v1.UpdateDrainRequest
-	(*CancelDrainRequest)(nil),     // 26: perch.v1.CancelDrainRequest
-	(*BeginTermRequest)(nil),       // 27: perch.v1.BeginTermRequest
-	(*GetSchedulerRequest)(nil),    // 28: perch.v1.GetSchedulerRequest
-	(*SetPlacementRequest)(nil),    // 29: perch.v1.SetPlacementRequest
-	(*GetLeaderRequest)(nil),       // 30: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),          // 31: perch.v1.StatusRequest
-	(*VouchRequest)(nil),           // 32: perch.v1.VouchRequest
-	(*FinishUpgradeRequest)(nil),   // 33: perch.v1.FinishUpgradeRequest
-	(*ChangeReplicasRequest)(nil),  // 34: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),          // 35: perch.v1.BackupRequest
-	(*FollowBackupRequest)(nil),    // 36: perch.v1.FollowBackupRequest
-	(*ReconcileRequest)(nil),       // 37: perch.v1.ReconcileRequest
-	(*ReopenRequest)(nil),          // 38: perch.v1.ReopenRequest
-	(*RegisterHostResponse)(nil),   // 39: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil), // 40: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),   // 41: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),      // 42: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),         // 43: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),       // 44: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),      // 45: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),    // 46: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),    // 47: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),        // 48: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),      // 49: perch.v1.ListTasksResponse
-	(*ListOwnedTasksResponse)(nil), // 50: perch.v1.ListOwnedTasksResponse
-	(*DeleteTasksResponse)(nil),    // 51: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),          // 52: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),    // 53: perch.v1.RestartTaskResponse
-	(*RestartTasksResponse)(nil),   // 54: perch.v1.RestartTasksResponse
-	(*NameTaskResponse)(nil),       // 55: perch.v1.NameTaskResponse
-	(*TaskHistoryResponse)(nil),    // 56: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),          // 57: perch.v1.WatchResponse
-	(*MoveResponse)(nil),           // 58: perch.v1.MoveResponse
-	(*CancelMoveResponse)(nil),     // 59: perch.v1.CancelMoveResponse
-	(*DrainResponse)(nil),          // 60: perch.v1.DrainResponse
-	(*StartDrainResponse)(nil),     // 61: perch.v1.StartDrainResponse
-	(*CheckDrainResponse)(nil),     // 62: perch.v1.CheckDrainResponse
-	(*GetDrainResponse)(nil),       // 63: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),     // 64: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),    // 65: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),    // 66: perch.v1.CancelDrainResponse
-	(*BeginTermResponse)(nil),      // 67: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),   // 68: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),   // 69: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),      // 70: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),         // 71: perch.v1.StatusResponse
-	(*VouchResponse)(nil),          // 72: perch.v1.VouchResponse
-	(*FinishUpgradeResponse)(nil),  // 73: perch.v1.FinishUpgradeResponse
-	(*ChangeReplicasResponse)(nil), // 74: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),         // 75: perch.v1.BackupResponse
-	(*FollowBackupResponse)(nil),   // 76: perch.v1.FollowBackupResponse
-	(*ReconcileResponse)(nil),      // 77: perch.v1.ReconcileResponse
-	(*ReopenResponse)(nil),         // 78: perch.v1.ReopenResponse
+	(*RegisterHostRequest)(nil),     // 0: perch.v1.RegisterHostRequest
+	(*RegisterRouterRequest)(nil),   // 1: perch.v1.RegisterRouterRequest
+	(*RemoveRouterRequest)(nil),     // 2: perch.v1.RemoveRouterRequest
+	(*ListHostsRequest)(nil),        // 3: perch.v1.ListHostsRequest
+	(*CordonRequest)(nil),           // 4: perch.v1.CordonRequest
+	(*UncordonRequest)(nil),         // 5: perch.v1.UncordonRequest
+	(*SwitchOffRequest)(nil),        // 6: perch.v1.SwitchOffRequest
+	(*RetireHostsRequest)(nil),      // 7: perch.v1.RetireHostsRequest
+	(*CreateTasksRequest)(nil),      // 8: perch.v1.CreateTasksRequest
+	(*GetTaskRequest)(nil),          // 9: perch.v1.GetTaskRequest
+	(*ListTasksRequest)(nil),        // 10: perch.v1.ListTasksRequest
+	(*ListOwnedTasksRequest)(nil),   // 11: perch.v1.ListOwnedTasksRequest
+	(*DeleteTasksRequest)(nil),      // 12: perch.v1.DeleteTasksRequest
+	(*BatchRequest)(nil),            // 13: perch.v1.BatchRequest
+	(*RestartTaskRequest)(nil),      // 14: perch.v1.RestartTaskRequest
+	(*RestartTasksRequest)(nil),     // 15: perch.v1.RestartTasksRequest
+	(*NameTaskRequest)(nil),         // 16: perch.v1.NameTaskRequest
+	(*TaskHistoryRequest)(nil),      // 17: perch.v1.TaskHistoryRequest
+	(*WatchRequest)(nil),            // 18: perch.v1.WatchRequest
+	(*MoveRequest)(nil),             // 19: perch.v1.MoveRequest
+	(*CancelMoveRequest)(nil),       // 20: perch.v1.CancelMoveRequest
+	(*DrainRequest)(nil),            // 21: perch.v1.DrainRequest
+	(*WatchDrainRequest)(nil),       // 22: perch.v1.WatchDrainRequest
+	(*GetDrainRequest)(nil),         // 23: perch.v1.GetDrainRequest
+	(*ListDrainsRequest)(nil),       // 24: perch.v1.ListDrainsRequest
+	(*UpdateDrainRequest)(nil),      // 25: perch.v1.UpdateDrainRequest
+	(*CancelDrainRequest)(nil),      // 26: perch.v1.CancelDrainRequest
+	(*BeginTermRequest)(nil),        // 27: perch.v1.BeginTermRequest
+	(*GetSchedulerRequest)(nil),     // 28: perch.v1.GetSchedulerRequest
+	(*SetPlacementRequest)(nil),     // 29: perch.v1.SetPlacementRequest
+	(*GetLeaderRequest)(nil),        // 30: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),           // 31: perch.v1.StatusRequest
+	(*VouchRequest)(nil),            // 32: perch.v1.VouchRequest
+	(*CreateJoinTokenRequest)(nil),  // 33: perch.v1.CreateJoinTokenRequest
+	(*JoinRequest)(nil),             // 34: perch.v1.JoinRequest
+	(*RevokeHostRequest)(nil),       // 35: perch.v1.RevokeHostRequest
+	(*GetKeyRotationRequest)(nil),   // 36: perch.v1.GetKeyRotationRequest
+	(*FetchKeysRequest)(nil),        // 37: perch.v1.FetchKeysRequest
+	(*FinishUpgradeRequest)(nil),    // 38: perch.v1.FinishUpgradeRequest
+	(*ChangeReplicasRequest)(nil),   // 39: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),           // 40: perch.v1.BackupRequest
+	(*FollowBackupRequest)(nil),     // 41: perch.v1.FollowBackupRequest
+	(*ReconcileRequest)(nil),        // 42: perch.v1.ReconcileRequest
+	(*ReopenRequest)(nil),           // 43: perch.v1.ReopenRequest
+	(*RegisterHostResponse)(nil),    // 44: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil),  // 45: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),    // 46: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),       // 47: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),          // 48: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),        // 49: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),       // 50: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),     // 51: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),     // 52: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),         // 53: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),       // 54: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil),  // 55: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),     // 56: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),           // 57: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),     // 58: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),    // 59: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),        // 60: perch.v1.NameTaskResponse
+	(*TaskHistoryResponse)(nil),     // 61: perch.v1.TaskHistoryResponse
+	(*WatchResponse)(nil),           // 62: perch.v1.WatchResponse
+	(*MoveResponse)(nil),            // 63: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),      // 64: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),           // 65: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),      // 66: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),      // 67: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),        // 68: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),      // 69: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),     // 70: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),     // 71: perch.v1.CancelDrainResponse
+	(*BeginTermResponse)(nil),       // 72: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),    // 73: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),    // 74: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),       // 75: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),          // 76: perch.v1.StatusResponse
+	(*VouchResponse)(nil),           // 77: perch.v1.VouchResponse
+	(*CreateJoinTokenResponse)(nil), // 78: perch.v1.CreateJoinTokenResponse
+	(*JoinResponse)(nil),            // 79: perch.v1.JoinResponse
+	(*RevokeHostResponse)(nil),      // 80: perch.v1.RevokeHostResponse
+	(*GetKeyRotationResponse)(nil),  // 81: perch.v1.GetKeyRotationResponse
+	(*FetchKeysResponse)(nil),       // 82: perch.v1.FetchKeysResponse
+	(*FinishUpgradeResponse)(nil),   // 83: perch.v1.FinishUpgradeResponse
+	(*ChangeReplicasResponse)(nil),  // 84: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),          // 85: perch.v1.BackupResponse
+	(*FollowBackupResponse)(nil),    // 86: perch.v1.FollowBackupResponse
+	(*ReconcileResponse)(nil),       // 87: perch.v1.ReconcileResponse
+	(*ReopenResponse)(nil),          // 88: perch.v1.ReopenResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -190,55 +206,65 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	30, // 32: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
 	31, // 33: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
 	32, // 34: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	33, // 35: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
-	34, // 36: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	35, // 37: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	36, // 38: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
-	37, // 39: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	38, // 40: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
-	39, // 41: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	40, // 42: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	41, // 43: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	42, // 44: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	43, // 45: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	44, // 46: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	45, // 47: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	46, // 48: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	47, // 49: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	48, // 50: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	49, // 51: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	50, // 52: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	51, // 53: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	52, // 54: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	53, // 55: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	54, // 56: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	55, // 57: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	56, // 58: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	57, // 59: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	58, // 60: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	59, // 61: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	60, // 62: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	61, // 63: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	62, // 64: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
-	60, // 65: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	63, // 66: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	64, // 67: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	65, // 68: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	66, // 69: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	67, // 70: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	68, // 71: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	69, // 72: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	70, // 73: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	71, // 74: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	72, // 75: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	73, // 76: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
-	74, // 77: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	75, // 78: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	76, // 79: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
-	77, // 80: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	78, // 81: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
-	41, // [41:82] is the sub-list for method output_type
-	0,  // [0:41] is the sub-list for method input_type
+	33, // 35: perch.v1.StoreService.CreateJoinToken:input_type -> perch.v1.CreateJoinTokenRequest
+	34, // 36: perch.v1.StoreService.Join:input_type -> perch.v1.JoinRequest
+	35, // 37: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
+	36, // 38: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
+	37, // 39: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
+	38, // 40: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
+	39, // 41: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	40, // 42: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	41, // 43: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
+	42, // 44: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	43, // 45: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
+	44, // 46: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	45, // 47: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	46, // 48: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	47, // 49: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	48, // 50: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	49, // 51: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	50, // 52: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	51, // 53: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	52, // 54: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	53, // 55: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	54, // 56: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	55, // 57: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	56, // 58: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	57, // 59: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	58, // 60: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	59, // 61: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	60, // 62: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	61, // 63: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	62, // 64: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	63, // 65: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	64, // 66: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	65, // 67: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	66, // 68: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	67, // 69: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	65, // 70: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	68, // 71: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	69, // 72: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	70, // 73: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	71, // 74: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	72, // 75: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	73, // 76: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	74, // 77: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	75, // 78: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	76, // 79: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	77, // 80: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	78, // 81: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
+	79, // 82: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
+	80, // 83: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
+	81, // 84: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
+	82, // 85: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
+	83, // 86: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
+	84, // 87: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	85, // 88: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	86, // 89: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
+	87, // 90: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	88, // 91: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
+	46, // [46:92] is the sub-list for method output_type
+	0,  // [0:46] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -251,6 +277,7 @@ func file_perch_v1_store_proto_init() {
 	}
 	file_perch_v1_drains_proto_init()
 	file_perch_v1_hosts_proto_init()
+	file_perch_v1_keys_proto_init()
 	file_perch_v1_moves_proto_init()
 	file_perch_v1_operate_proto_init()
 	file_perch_v1_scheduler_proto_init()

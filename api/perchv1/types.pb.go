@@ -746,7 +746,9 @@ type Host struct {
 	// It may be switched off: a drain has emptied it, and it has been cordoned ever since.
 	Safe bool `protobuf:"varint,21,opt,name=safe,proto3" json:"safe,omitempty"`
 	// The reasons for which it is cordoned. That of a cordon which gave none is empty.
-	Cordons       []string `protobuf:"bytes,22,rep,name=cordons,proto3" json:"cordons,omitempty"`
+	Cordons []string `protobuf:"bytes,22,rep,name=cordons,proto3" json:"cordons,omitempty"`
+	// The name under which its machine joined, or empty if it has the shared host.pem.
+	Member        string `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +867,13 @@ func (x *Host) GetCordons() []string {
 	return nil
 }
 
+func (x *Host) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
 var File_perch_v1_types_proto protoreflect.FileDescriptor
 
 const file_perch_v1_types_proto_rawDesc = "" +
@@ -896,7 +905,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xbd\x02\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xd5\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -909,7 +918,8 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x02id\x18\t \x01(\rR\x02id\x12\x1a\n" +
 	"\bincoming\x18\x14 \x01(\rR\bincoming\x12\x12\n" +
 	"\x04safe\x18\x15 \x01(\bR\x04safe\x12\x18\n" +
-	"\acordons\x18\x16 \x03(\tR\acordons*\x8a\x01\n" +
+	"\acordons\x18\x16 \x03(\tR\acordons\x12\x16\n" +
+	"\x06member\x18< \x01(\tR\x06member*\x8a\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +

@@ -26,6 +26,7 @@ type hostRow struct {
 	Incoming    int              `json:"incoming"`
 	Safe        bool             `json:"safe"`
 	Cordons     []string         `json:"cordons,omitempty"`
+	Member      string           `json:"member,omitempty"`
 }
 
 func newHostRow(h client.Host) hostRow { return hostRow(h) }

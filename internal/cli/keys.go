@@ -18,6 +18,8 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/cli/keycheck"
+	"perch.example/perch/internal/node/keyfetch"
+	"perch.example/perch/internal/wire"
 )
 
 const nextSteps = "Copy the files to every machine, send each node SIGHUP, and run `perch keys check`."
@@ -154,6 +156,9 @@ func (a *app) confirmKeys(cmd *cobra.Command, judge func(nodes, behind []keyRow)
 		for _, n := range nodes {
 			roles[n.Locator] = n.Role
 		}
+		if err := fetchKeys(ctx, s, nodes); err != nil {
+			return err
+		}
 		verdicts, err := keycheck.Run(ctx, s.cluster, listen, roles, *wait)
 		if err != nil {
 			return err
@@ -166,6 +171,22 @@ func (a *app) confirmKeys(cmd *cobra.Command, judge func(nodes, behind []keyRow)
 		}
 		return judge(nodes, behind)
 	})
+}
+
+// fetchKeys gets the datagram key from the store, if a revocation has replaced the one in the files.
+func fetchKeys(ctx context.Context, s session, nodes []keyRow) error {
+	rotation, err := s.KeyRotation(ctx)
+	if err != nil || rotation.Generation == 0 && rotation.Done {
+		return err
+	}
+	var replicas []addr.Locator
+	for _, n := range nodes {
+		if n.Role == cluster.Replica {
+			replicas = append(replicas, n.Locator)
+		}
+	}
+	fetcher := keyfetch.New(keyfetch.Config{Cluster: s.cluster, Role: cluster.Admin, Replicas: func() []addr.Locator { return replicas }})
+	return fetcher.Fetch(ctx, wire.SettledAt(uint32(rotation.Generation)))
 }
 
 // allNodes lists the replicas, the routers, and the hosts that are not off.

@@ -185,13 +185,13 @@ func (a *app) hostCommand() *cobra.Command {
 	var cfg host.Config
 	cmd := &cobra.Command{
 		Use:   "host",
-		Short: "Run a host agent, list hosts, or state that one is off",
+		Short: "Run a host agent, or list, add and remove hosts",
 		Long: "Run a host agent with the built-in echo tasks. It starts empty, so the tasks of an\n" +
 			"earlier host of the same name become lost. To run your own tasks, embed package host,\n" +
 			"or add --namespaces and use `perch run`.",
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the machine's)")
+	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the one that the machine joined under, or its hostname)")
 	flags.StringVar(&cfg.Rack, "rack", "", "the host's rack")
 	flags.StringVar(&cfg.Cordon, "cordon", "", "join cordoned for this `reason`, if the host is new to the fleet")
 	require(cmd, "rack")
@@ -203,7 +203,7 @@ func (a *app) hostCommand() *cobra.Command {
 	flags.BoolVar(&namespaces.MachineAddress, "machine-address", false, "give the machine an address of its own, so that its programs and tasks reach each other")
 	var moving moverOptions
 	moving.addFlags(flags)
-	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand(), a.hostRetireCommand())
+	cmd.AddCommand(a.hostListCommand(), a.hostOffCommand(), a.hostRetireCommand(), a.hostTokenCommand(), a.hostJoinCommand(), a.hostRevokeCommand())
 	configure := func(n node) (err error) {
 		cfg.Cluster, cfg.Listen, cfg.Logger = n.cluster, n.listen, n.logger
 		if *withNamespaces {
@@ -211,7 +211,7 @@ func (a *app) hostCommand() *cobra.Command {
 		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") || flags.Changed("mover") || namespaces.MachineAddress {
 			return errors.New("--namespace-dir, --mover, --move-program and --machine-address need --namespaces")
 		}
-		if cfg.Name == "" {
+		if cfg.Name = cmp.Or(cfg.Name, n.cluster.Member().Name); cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
 				return err
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -36,16 +35,7 @@ func (a *app) upgradeCommand() *cobra.Command {
 	return cmd
 }
 
-func nameLaggards(v client.Versions) string {
-	var names []string
-	for _, node := range v.Laggards[:min(len(v.Laggards), namedHosts)] {
-		names = append(names, node.String())
-	}
-	if more := v.LaggardCount - len(names); more > 0 {
-		names = append(names, fmt.Sprintf("and %d more", more))
-	}
-	return strings.Join(names, ", ")
-}
+func nameLaggards(v client.Versions) string { return nameSome(v.Laggards, v.LaggardCount) }
 
 // addVersions notes an upgrade that is under way, which is no problem. A node that it has left behind is one.
 func (h *health) addVersions(v client.Versions, statuses []client.Status) {

@@ -220,6 +220,7 @@ func (r *Router) run(ctx context.Context) {
 		})
 	}
 	r.running.Go(func() { r.register(ctx) })
+	r.running.Go(func() { r.keepKeys(ctx) })
 	if r.dir != nil {
 		r.running.Go(func() { r.keepSaved(ctx, saved) })
 		r.keepBackup(ctx)

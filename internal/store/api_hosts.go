@@ -25,6 +25,7 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 	}
 	res := new(perchv1.RegisterHostResponse)
 	op := &state.RegisterHost{Name: req.Name, Rack: req.Rack, Locator: l, Kinds: req.Kinds, Previous: req.PreviousIncarnation, Cordon: req.Cordon}
+	op.Credential = state.Credential{Member: req.Member, Stamp: req.MemberStamp}
 	if len(req.Machine) > 0 {
 		sum := sha256.Sum256(req.Machine)
 		op.Machine = string(sum[:16])
@@ -35,7 +36,7 @@ func (s service) registerHost(ctx context.Context, call *registration) (*registe
 	}
 	o, err := s.submit(ctx, cmd, func(m *state.Machine, o state.Outcome) {
 		res.Floor, res.Routers, res.Replicas = uint64(o.Revision), locatorTexts(m.Feed().Routers()), locatorTexts(s.members())
-		res.ClusterVersion = uint32(m.Version())
+		res.ClusterVersion, res.KeyStep = uint32(m.Version()), uint32(m.Keys().Step)
 	})
 	res.Result, res.Incarnation = result(o), o.Incarnation
 	return respond(res, err)

@@ -57,6 +57,8 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 	switch op := op.(type) {
 	case *state.RegisterHost:
 		return s.permitLocator(op.Locator)
+	case *state.Admit: // which checks the address itself
+		return nil
 	case *state.SwitchOff:
 		return s.permitHost(m, op.Host)
 	case *state.Create:

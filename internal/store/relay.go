@@ -54,6 +54,8 @@ func (s service) RegisterHost(ctx context.Context, call *registration) (*registe
 		if err := cmp.Or(err, hostScope{from}.permitLocator(l)); err != nil {
 			return nil, err
 		}
+		member, _ := rpc.MemberCaller(ctx)
+		call.Msg.Member, call.Msg.MemberStamp = member.Name, member.Stamp
 	}
 	select {
 	case s.registering <- struct{}{}:

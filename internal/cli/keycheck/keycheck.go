@@ -85,7 +85,8 @@ func (k *checker) Receive(_ time.Time, from addr.Locator, m wire.Message) {
 		return
 	}
 	// A directory that lacks the node's certificate cannot tell whether that was renewed.
-	switch same := answer.Fingerprint == want.Fingerprint && (want.Certificate == 0 || answer.Certificate == want.Certificate); {
+	renewed := want.Certificate == 0 || answer.Certificate == 0 || answer.Certificate == want.Certificate
+	switch same := answer.Fingerprint == want.Fingerprint && renewed; {
 	case same && cluster.Expiring(time.Unix(int64(answer.Expires), 0)):
 		k.verdicts[from] = Expiring
 	case same:

@@ -22,9 +22,10 @@ func (l *Loop) Follow(c *cluster.Cluster, role cluster.Role, logger *slog.Logger
 	load := func() {
 		loading.Lock()
 		defer loading.Unlock()
+		step := c.Grant().Step // first, so that it is never ahead of the keys
 		keys, _ := c.DatagramKeys()
 		answer := wire.KeyCheck{
-			Reply: true, Fingerprint: c.Fingerprint(role), Certificate: c.CertificateSum(role), Expires: uint64(max(c.Expires(role).Unix(), 0)),
+			Reply: true, Step: step, Fingerprint: c.Fingerprint(role), Certificate: c.CertificateSum(role), Expires: uint64(max(c.Expires(role).Unix(), 0)),
 		}
 		l.retired.setKeys(l.self, c.RetiredKeys())
 		if l.SetKeys(keys) == nil { // a reload never takes the keys away
@@ -54,11 +55,38 @@ func (l *Loop) SetKeys(keys []wire.Key) error {
 	return err
 }
 
-// answerKeyCheck reports whether a message was a question for the loop itself.
+// A KeyWatcher hears of signs that the datagram key is changing. Its functions must not block, or call the loop.
+type KeyWatcher struct {
+	Unreadable func() // a datagram came that no key opens
+	Asked      func(*wire.KeyCheck)
+	Answered   func(from addr.Locator, step wire.KeyStep) // optional
+}
+
+// WatchKeys sets the loop's one watcher.
+func (l *Loop) WatchKeys(w KeyWatcher) { l.watcher.Store(&w) }
+
+// unknownKey looks at a datagram that no present key opens.
+func (l *Loop) unknownKey(datagram []byte) {
+	if w := l.watcher.Load(); w != nil {
+		w.Unreadable()
+	}
+	l.fenceRetired(datagram)
+}
+
+// answerKeyCheck reports whether a message was for the loop itself.
 func (l *Loop) answerKeyCheck(from addr.Locator, m wire.Message) bool {
 	check, ok := m.(*wire.KeyCheck)
-	if !ok || check.Reply {
+	if !ok {
 		return false
+	}
+	switch w := l.watcher.Load(); {
+	case check.Reply && w != nil && w.Answered != nil:
+		w.Answered(from, check.Step)
+		return true
+	case check.Reply:
+		return false
+	case w != nil:
+		w.Asked(check)
 	}
 	l.Send(from, cmp.Or(l.loaded.Load(), &wire.KeyCheck{Reply: true}))
 	return true

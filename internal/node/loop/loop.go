@@ -25,6 +25,7 @@ type Loop struct {
 
 	keys       atomic.Pointer[[]wire.Key]
 	loaded     atomic.Pointer[wire.KeyCheck]
+	watcher    atomic.Pointer[KeyWatcher]
 	complaints complaints
 	retired    retired
 	filter     filter // of control's datagrams

@@ -39,7 +39,6 @@ func (l *Loop) FenceWith(f Fencer) {
 	l.retired.fencer = f
 }
 
-// fenceRetired looks at a datagram that no present key opens.
 func (l *Loop) fenceRetired(datagram []byte) {
 	r := &l.retired
 	if !r.mu.TryLock() {

@@ -62,7 +62,7 @@ func (s *station) open(batch [][]byte) []wire.Opened {
 			s.stats.drop(err)
 			s.loop.complaints.explain(datagram, err)
 			if errors.Is(err, wire.ErrUnauthenticated) {
-				s.loop.fenceRetired(datagram)
+				s.loop.unknownKey(datagram)
 			}
 			continue
 		}

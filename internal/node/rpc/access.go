@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"context"
+	"crypto"
+	"crypto/tls"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -28,50 +30,55 @@ var (
 const healthPath = "/grpc.health.v1.Health/"
 
 var access = map[string][]cluster.Role{
-	healthPath + "Check":                        everyone,
-	healthPath + "Watch":                        everyone,
-	perchv1.StoreServiceGetLeaderProcedure:      everyone,
-	perchv1.StoreServiceStatusProcedure:         everyone,
-	perchv1.StoreServiceListHostsProcedure:      {cluster.Admin, cluster.Scheduler, cluster.Reader, cluster.Host},
-	perchv1.StoreServiceGetTaskProcedure:        {cluster.Admin, cluster.Scheduler, cluster.Reader, cluster.Host},
-	perchv1.StoreServiceListOwnedTasksProcedure: {cluster.Host},
-	perchv1.StoreServiceListTasksProcedure:      readers,
-	perchv1.StoreServiceTaskHistoryProcedure:    readers,
-	perchv1.TraceServiceTraceProcedure:          readers,
-	perchv1.StoreServiceWatchProcedure:          readers,
-	perchv1.StoreServiceCordonProcedure:         schedulers,
-	perchv1.StoreServiceUncordonProcedure:       schedulers,
-	perchv1.StoreServiceSwitchOffProcedure:      owners,
-	perchv1.StoreServiceRetireHostsProcedure:    schedulers,
-	perchv1.StoreServiceCreateTasksProcedure:    owners,
-	perchv1.StoreServiceDeleteTasksProcedure:    owners,
-	perchv1.StoreServiceBatchProcedure:          owners,
-	perchv1.StoreServiceRestartTaskProcedure:    owners,
-	perchv1.StoreServiceNameTaskProcedure:       schedulers,
-	perchv1.StoreServiceMoveProcedure:           schedulers,
-	perchv1.StoreServiceDrainProcedure:          schedulers,
-	perchv1.StoreServiceRestartTasksProcedure:   schedulers,
-	perchv1.StoreServiceCancelMoveProcedure:     schedulers,
-	perchv1.StoreServiceStartDrainProcedure:     schedulers,
-	perchv1.StoreServiceCheckDrainProcedure:     schedulers,
-	perchv1.StoreServiceUpdateDrainProcedure:    schedulers,
-	perchv1.StoreServiceCancelDrainProcedure:    schedulers,
-	perchv1.StoreServiceBeginTermProcedure:      schedulers,
-	perchv1.StoreServiceSetPlacementProcedure:   schedulers,
-	perchv1.StoreServiceWatchDrainProcedure:     readers,
-	perchv1.StoreServiceGetDrainProcedure:       readers,
-	perchv1.StoreServiceListDrainsProcedure:     readers,
-	perchv1.StoreServiceGetSchedulerProcedure:   readers,
-	perchv1.StoreServiceRegisterHostProcedure:   {cluster.Admin, cluster.Host},
-	perchv1.StoreServiceRegisterRouterProcedure: {cluster.Admin, cluster.Router},
-	perchv1.StoreServiceRemoveRouterProcedure:   admins,
-	perchv1.StoreServiceFinishUpgradeProcedure:  admins,
-	perchv1.StoreServiceChangeReplicasProcedure: admins,
-	perchv1.StoreServiceBackupProcedure:         admins,
-	perchv1.StoreServiceFollowBackupProcedure:   {cluster.Admin, cluster.Router},
-	perchv1.StoreServiceReopenProcedure:         schedulers,
-	perchv1.StoreServiceReconcileProcedure:      admins,
-	perchv1.StoreServiceVouchProcedure:          admins,
+	healthPath + "Check":                         everyone,
+	healthPath + "Watch":                         everyone,
+	perchv1.StoreServiceGetLeaderProcedure:       append(cluster.Roles(), cluster.Joiner),
+	perchv1.StoreServiceStatusProcedure:          everyone,
+	perchv1.StoreServiceListHostsProcedure:       {cluster.Admin, cluster.Scheduler, cluster.Reader, cluster.Host},
+	perchv1.StoreServiceGetTaskProcedure:         {cluster.Admin, cluster.Scheduler, cluster.Reader, cluster.Host},
+	perchv1.StoreServiceListOwnedTasksProcedure:  {cluster.Host},
+	perchv1.StoreServiceListTasksProcedure:       readers,
+	perchv1.StoreServiceTaskHistoryProcedure:     readers,
+	perchv1.TraceServiceTraceProcedure:           readers,
+	perchv1.StoreServiceWatchProcedure:           readers,
+	perchv1.StoreServiceCordonProcedure:          schedulers,
+	perchv1.StoreServiceUncordonProcedure:        schedulers,
+	perchv1.StoreServiceSwitchOffProcedure:       owners,
+	perchv1.StoreServiceRetireHostsProcedure:     schedulers,
+	perchv1.StoreServiceCreateTasksProcedure:     owners,
+	perchv1.StoreServiceDeleteTasksProcedure:     owners,
+	perchv1.StoreServiceBatchProcedure:           owners,
+	perchv1.StoreServiceRestartTaskProcedure:     owners,
+	perchv1.StoreServiceNameTaskProcedure:        schedulers,
+	perchv1.StoreServiceMoveProcedure:            schedulers,
+	perchv1.StoreServiceDrainProcedure:           schedulers,
+	perchv1.StoreServiceRestartTasksProcedure:    schedulers,
+	perchv1.StoreServiceCancelMoveProcedure:      schedulers,
+	perchv1.StoreServiceStartDrainProcedure:      schedulers,
+	perchv1.StoreServiceCheckDrainProcedure:      schedulers,
+	perchv1.StoreServiceUpdateDrainProcedure:     schedulers,
+	perchv1.StoreServiceCancelDrainProcedure:     schedulers,
+	perchv1.StoreServiceBeginTermProcedure:       schedulers,
+	perchv1.StoreServiceSetPlacementProcedure:    schedulers,
+	perchv1.StoreServiceWatchDrainProcedure:      readers,
+	perchv1.StoreServiceGetDrainProcedure:        readers,
+	perchv1.StoreServiceListDrainsProcedure:      readers,
+	perchv1.StoreServiceGetSchedulerProcedure:    readers,
+	perchv1.StoreServiceRegisterHostProcedure:    {cluster.Admin, cluster.Host},
+	perchv1.StoreServiceRegisterRouterProcedure:  {cluster.Admin, cluster.Router},
+	perchv1.StoreServiceRemoveRouterProcedure:    admins,
+	perchv1.StoreServiceFinishUpgradeProcedure:   admins,
+	perchv1.StoreServiceChangeReplicasProcedure:  admins,
+	perchv1.StoreServiceBackupProcedure:          admins,
+	perchv1.StoreServiceFollowBackupProcedure:    {cluster.Admin, cluster.Router},
+	perchv1.StoreServiceReopenProcedure:          schedulers,
+	perchv1.StoreServiceReconcileProcedure:       admins,
+	perchv1.StoreServiceCreateJoinTokenProcedure: admins,
+	perchv1.StoreServiceJoinProcedure:            {cluster.Joiner, cluster.Host},
+	perchv1.StoreServiceRevokeHostProcedure:      admins,
+	perchv1.StoreServiceGetKeyRotationProcedure:  readers,
+	perchv1.StoreServiceFetchKeysProcedure:       {cluster.Admin, cluster.Host, cluster.Router, cluster.Replica},
+	perchv1.StoreServiceVouchProcedure:           admins,
 }
 
 // rolesFor returns the roles that may call a path. What is not part of the
@@ -115,18 +122,28 @@ type callerKey struct{}
 type caller struct {
 	role cluster.Role
 	from netip.Addr
+	tls  *tls.ConnectionState
 }
 
 // scoped notes who makes a request. Callers share their role's certificate, so the address is what tells them apart.
 func scoped(r *http.Request) *http.Request {
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // failing that, it is at no host's address
-	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{cluster.PeerRole(r.TLS), from.Addr().Unmap()}))
+	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller{cluster.PeerRole(r.TLS), from.Addr().Unmap(), r.TLS}))
 }
 
 // HostCaller reports whether a call was made in the role of a host, and from which IP address.
 func HostCaller(ctx context.Context) (from netip.Addr, isHost bool) {
 	c, _ := ctx.Value(callerKey{}).(caller)
 	return c.from, c.role == cluster.Host
+}
+
+// MemberCaller returns the machine that made a call with a certificate of its own, and that certificate's key.
+func MemberCaller(ctx context.Context) (cluster.Member, crypto.PublicKey) {
+	c, _ := ctx.Value(callerKey{}).(caller)
+	if m := cluster.PeerMember(c.tls); m.Name != "" {
+		return m, c.tls.VerifiedChains[0][0].PublicKey
+	}
+	return cluster.Member{}, nil
 }
 
 // Caller names the role and IP address from which a call was made, for people.

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/transport"
@@ -70,6 +71,8 @@ type ServerConfig struct {
 	Logger  *slog.Logger // nil discards
 	// ClusterVersion, if set, gives the earliest release whose nodes may join.
 	ClusterVersion func() version.Number
+	// Admit, if set, may refuse a call that the peer's role allows, as that of a revoked machine.
+	Admit func(context.Context) error
 }
 
 // Stats counts a server's work. Bytes are as on the wire, with TLS.
@@ -93,6 +96,7 @@ type Server struct {
 	done     chan struct{}
 
 	clusterVersion func() version.Number
+	admit          func(context.Context) error
 
 	connections, requests, denied, bytesIn, bytesOut atomic.Uint64
 
@@ -117,7 +121,7 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Server{handler: cfg.Handler, cancel: cancel, done: make(chan struct{}), open: make(map[*meteredConn]*share)}
-	s.gate, s.clusterVersion = newGate(limits), cfg.ClusterVersion
+	s.gate, s.clusterVersion, s.admit = newGate(limits), cfg.ClusterVersion, cfg.Admit
 	s.http = &http.Server{
 		Handler:           http.HandlerFunc(s.serveHTTP),
 		HTTP2:             http2Config(),
@@ -148,6 +152,13 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r = scoped(r)
+	if s.admit != nil && r.URL.Path != perchv1.StoreServiceGetLeaderProcedure { // a client would take that refusal for an outage
+		if err := s.admit(r.Context()); err != nil {
+			s.denied.Add(1)
+			_ = connect.NewErrorWriter().Write(w, r, err)
+			return
+		}
+	}
 	if !s.compatible(w, r) {
 		s.gate.turnedAway.Add(1)
 		return

@@ -23,7 +23,7 @@ const (
 
 func classOf(role cluster.Role) class {
 	switch role {
-	case cluster.Host:
+	case cluster.Host, cluster.Joiner:
 		return hostClass
 	case cluster.Reader:
 		return readerClass

@@ -77,6 +77,11 @@ const (
 	opOutrun
 	opReopen
 	opResumed
+	opInvite
+	opAdmit
+	opRevoke
+	opAdvanceKeys
+	opRecallKeys
 )
 
 var newOp = [...]func() Op{
@@ -121,6 +126,11 @@ var newOp = [...]func() Op{
 	opOutrun:        func() Op { return new(Outrun) },
 	opReopen:        func() Op { return new(Reopen) },
 	opResumed:       func() Op { return new(Resumed) },
+	opInvite:        func() Op { return new(Invite) },
+	opAdmit:         func() Op { return new(Admit) },
+	opRevoke:        func() Op { return new(Revoke) },
+	opAdvanceKeys:   func() Op { return new(AdvanceKeys) },
+	opRecallKeys:    func() Op { return new(RecallKeys) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

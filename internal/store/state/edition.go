@@ -99,6 +99,7 @@ var sections = []func(*Machine) section{
 	freezeRackCordons, freezeScheduler, freezeNotes, freezeAnnals, freezeUnsettled, freezeSpread,
 	freezeReleases,
 	freezeAbandoned,
+	freezeMembership,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.

@@ -36,6 +36,7 @@ type RegisterHost struct {
 	Cordon string
 	// Machine is the hash of a secret that the machine keeps across reboots, or empty.
 	Machine string
+	Credential
 }
 
 func (*RegisterHost) opcode() opcode { return opRegisterHost }
@@ -50,14 +51,21 @@ func (op *RegisterHost) code(c *codec) {
 		text(c, &op.Cordon)
 		text(c, &op.Machine)
 	})
+	added(c, edition3, func() {
+		text(c, &op.Member)
+		number(c, &op.Stamp)
+	})
 }
 
 func (op *RegisterHost) check() error {
 	return cmp.Or(checkLocator(op.Locator), checkText("a host name", op.Name, MaxName), checkOptional("a rack", op.Rack), checkOptional("a reason", op.Cordon),
-		checkTexts("a kind", op.Kinds, MaxKinds, wire.MaxKind))
+		checkOptional("a member", op.Member), checkTexts("a kind", op.Kinds, MaxKinds, wire.MaxKind))
 }
 
 func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
+	if err := m.mayRegister(op); err != nil {
+		return Refusal(WrongState, "%v", err)
+	}
 	h := m.byName[op.Name]
 	var latest uint64
 	if h != nil {
@@ -103,6 +111,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 		m.setRack(h, op.Rack)
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt = op.Locator, uint64(incarnation), false, false, 0
 		h.Kinds, h.machine, h.Clones = slices.Compact(slices.Sorted(slices.Values(op.Kinds))), op.Machine, nil
+		h.Member = op.Member
 		if h.Fenced.Locator == h.Locator {
 			h.Fenced = FencedIncarnation{}
 		}

@@ -43,6 +43,8 @@ type Host struct {
 	Fenced FencedIncarnation
 	// Clones are the addresses from which the name was asked for while this incarnation answered.
 	Clones []addr.Locator
+	// Member is the name in its machine's own certificate, or empty if it has the shared one.
+	Member string
 	// machine is the hash of the secret that it registered with, if any.
 	machine string
 	owned   []ownership
@@ -97,6 +99,7 @@ func codeHost(c *codec, h *Host) {
 	added(c, edition3, func() {
 		codeAccount(c, &h.account)
 		flag(c, &h.statedOff)
+		text(c, &h.Member)
 		list(c, &h.checkpoints, codeCheckpoint)
 	})
 }

@@ -43,6 +43,7 @@ func (op *Retire) apply(m *Machine, _ request) Outcome {
 		})
 		m.retiredFrom(rack)
 	}
+	m.narrowShared(false)
 	return Outcome{Status: Committed}
 }
 

@@ -94,6 +94,9 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 	for i := range im.hosts {
 		im.uncount(&im.hosts[i], op.Timeline)
 	}
+	if was.rehearsal { // its keys are another cluster's
+		im.sections = slices.DeleteFunc(slices.Clone(im.sections), func(s section) bool { _, is := s.(*membership); return is })
+	}
 	age := op.Timeline - epochZero*1e6
 	im.feed.Branch(was.committed(im.feed), op.Timeline, addr.ID(age)<<idShift+addr.ID(op.Luck%idLuck))
 	im.feed.SetStore(cmp.Or(op.Store, im.feed.Store()))

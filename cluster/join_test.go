@@ -1,0 +1,95 @@
+package cluster
+
+import (
+	"crypto/x509"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+)
+
+func newToken(t testing.TB, life time.Duration) (Issuer, string) {
+	c, err := Generate([]addr.Locator{0x7f000001_1ce8})
+	if err != nil {
+		t.Fatal(err)
+	}
+	issuer, err := c.Issuer()
+	if err != nil {
+		t.Fatal(err)
+	}
+	text, err := issuer.Token(Member{"hôte 1", 5}, c.Replicas, life)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return issuer, text
+}
+
+func TestATokenWorksAsPeopleSaveIt(t *testing.T) {
+	_, text := newToken(t, time.Hour)
+	for _, saved := range []string{text + "\r\n", "\ufeff" + text, " " + text[:70] + "\n" + text[70:]} {
+		if _, name, err := ParseToken(saved); err != nil || name != "hôte 1" {
+			t.Errorf("%.20q: %q, %v", saved, name, err)
+		}
+	}
+	_, expired := newToken(t, -time.Minute)
+	for bad, want := range map[string]string{"": "not a join token", text[:len(text)-9]: "cut short", expired: "expired"} {
+		if _, _, err := ParseToken(bad); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestAJoinKeepsItsKeyUntilItEndsAndThenRenews(t *testing.T) {
+	issuer, text := newToken(t, time.Hour)
+	invited, name, _ := ParseToken(text)
+	dir, member := t.TempDir(), Member{name, 5}
+	var first []byte
+	if invited.Join(dir, func(key []byte) (Admission, error) {
+		first = key
+		return Admission{}, errors.New("the answer was lost")
+	}) == nil {
+		t.Fatal("it joined with no answer")
+	}
+	public, _ := x509.ParsePKIXPublicKey(first)
+	err := invited.Join(dir, func(key []byte) (Admission, error) {
+		if !slices.Equal(key, first) {
+			t.Error("the repeat has another key, which the store would refuse")
+		}
+		chain, err := issuer.Certify(member, public)
+		return Admission{chain, issuer.KeysFile()}, err
+	})
+	c, loadErr := Load(dir)
+	if err != nil || loadErr != nil || c.Member() != member {
+		t.Fatal(err, loadErr)
+	}
+	if c.RenewalDue(time.Now()) || !c.RenewalDue(c.Expires(Host).Add(-2*ExpiryWarning)) {
+		t.Error("it does not renew between its issue and the warning of its end")
+	}
+	chain, _ := issuer.Certify(member, public)
+	if err := c.AcceptRenewal(chain); err != nil {
+		t.Fatal(err)
+	}
+	if saved, err := Load(dir); err != nil || !slices.Equal(saved.keyring.Load().certs[Host].Leaf.Raw, chain[0]) {
+		t.Error("the renewal was not saved:", err)
+	}
+	stranger, other := newToken(t, time.Hour)
+	if chain, _ = stranger.Certify(member, public); c.AcceptRenewal(chain) == nil {
+		t.Error("it took another cluster's certificate")
+	}
+	if foreign, _, _ := ParseToken(other); foreign.Join(dir, nil) == nil {
+		t.Error("another cluster's token replaced the files")
+	}
+}
+
+func FuzzParseToken(f *testing.F) {
+	_, text := newToken(f, time.Hour)
+	f.Add(text)
+	f.Fuzz(func(t *testing.T, text string) {
+		if c, _, err := ParseToken(text); err == nil && (!c.Has(Joiner) || c.ID() == "") {
+			t.Error("a token without a certificate")
+		}
+	})
+}

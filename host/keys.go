@@ -1,0 +1,28 @@
+package host
+
+import (
+	"context"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/node/keyfetch"
+	"perch.example/perch/internal/node/loop"
+)
+
+func (a *Agent) watchKeys() {
+	a.keys = keyfetch.New(keyfetch.Config{
+		Cluster: a.cfg.Cluster, Role: cluster.Host, Network: a.cfg.Network, From: a.cfg.Listen, Logger: a.cfg.Logger,
+		Replicas: func() []addr.Locator { return a.currentCluster().Replicas },
+	})
+	a.loop.WatchKeys(loop.KeyWatcher{Unreadable: a.keys.Unreadable, Asked: a.keys.Asked})
+}
+
+// keepKeys follows the store's replacements of the datagram key, and renews the machine's certificate, while the loop runs.
+func (a *Agent) keepKeys() {
+	ctx, cancel := context.WithCancel(context.Background())
+	a.keeping.Go(func() { a.keys.Run(ctx) })
+	a.keeping.Go(func() {
+		<-a.Done()
+		cancel()
+	})
+}

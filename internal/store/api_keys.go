@@ -1,0 +1,165 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/api/perchv1"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/node/rpc"
+	"perch.example/perch/internal/store/state"
+)
+
+const defaultTokenLife, maxTokenLife = time.Hour, 30 * 24 * time.Hour
+
+func stampNow() state.Stamp { return state.Stamp(max(time.Now().UnixMicro(), 0)) }
+
+// submitOnce is write for a request that has no id.
+func (s service) submitOnce(ctx context.Context, op state.Op, then func(*state.Machine, state.Outcome)) (state.Outcome, error) {
+	cmd, err := state.Origin{Caller: rpc.Caller(ctx)}.Command(state.KeyOf(rand.Text()), op)
+	if err != nil {
+		return state.Outcome{}, invalid(err)
+	}
+	return s.submit(ctx, cmd, then)
+}
+
+// issuer leaves it to the leader to say that replica.pem is too old.
+func (s service) issuer() (cluster.Issuer, *perchv1.Result, error) {
+	issuer, err := s.cfg.Cluster.Issuer()
+	switch {
+	case !s.view.Load().Leading:
+		return issuer, nil, s.notLeader()
+	case err != nil:
+		return issuer, result(state.Refusal(state.WrongState, "%v", err)), nil
+	}
+	return issuer, nil, nil
+}
+
+func (s service) CreateJoinToken(ctx context.Context, call *connect.Request[perchv1.CreateJoinTokenRequest]) (*connect.Response[perchv1.CreateJoinTokenResponse], error) {
+	life := cmp.Or(time.Duration(call.Msg.Seconds)*time.Second, defaultTokenLife)
+	if life > maxTokenLife {
+		return nil, invalid(errors.New("a token lasts at most 30 days"))
+	}
+	issuer, refusal, err := s.issuer()
+	if refusal != nil || err != nil {
+		return respond(&perchv1.CreateJoinTokenResponse{Result: refusal}, err)
+	}
+	member := cluster.Member{Name: call.Msg.Name}
+	var replicas []addr.Locator
+	o, err := s.submitOnce(ctx, &state.Invite{Name: member.Name, Now: stampNow()}, func(m *state.Machine, _ state.Outcome) {
+		member.Stamp, replicas = m.Invited(member.Name), s.members()
+	})
+	res := &perchv1.CreateJoinTokenResponse{Result: result(o)}
+	if err == nil && o.Status == state.Committed {
+		res.Token, err = issuer.Token(member, replicas, life)
+	}
+	return respond(res, err)
+}
+
+func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinRequest]) (*connect.Response[perchv1.JoinResponse], error) {
+	key, err := x509.ParsePKIXPublicKey(call.Msg.PublicKey)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	sum := sha256.Sum256(call.Msg.PublicKey)
+	op := &state.Admit{Name: call.Msg.Name, Key: string(sum[:16])}
+	member, _ := rpc.MemberCaller(ctx)
+	switch from, isHost := rpc.HostCaller(ctx); {
+	case isHost && member.Name != "":
+		return nil, invalid(fmt.Errorf("this machine has joined already, as %q", member.Name))
+	case isHost:
+		op.From, _ = addr.LocatorFrom(netip.AddrPortFrom(from, 1)) // failing that, it is at no host's address
+	case member.Name != op.Name:
+		return nil, invalid(fmt.Errorf("the token is for %q", member.Name))
+	default:
+		op.Invited = member.Stamp
+	}
+	issuer, refusal, err := s.issuer()
+	if refusal != nil || err != nil {
+		return respond(&perchv1.JoinResponse{Result: refusal}, err)
+	}
+	o, err := s.submitOnce(ctx, op, nil)
+	res := &perchv1.JoinResponse{Result: result(o)}
+	if err == nil && o.Status == state.Committed {
+		res.KeysFile = issuer.KeysFile()
+		res.Chain, err = issuer.Certify(cluster.Member{Name: op.Name, Stamp: op.Stamp()}, key)
+	}
+	return respond(res, err)
+}
+
+func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.RevokeHostRequest]) (*connect.Response[perchv1.RevokeHostResponse], error) {
+	issuer, refusal, err := s.issuer()
+	if refusal != nil || err != nil {
+		return respond(&perchv1.RevokeHostResponse{Result: refusal}, err)
+	}
+	o, err := s.submitOnce(ctx, &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Seed: issuer.Sum(), Now: stampNow()}, nil)
+	return respond(&perchv1.RevokeHostResponse{Result: result(o), Lost: o.Count}, err)
+}
+
+func (s service) GetKeyRotation(ctx context.Context, _ *connect.Request[perchv1.GetKeyRotationRequest]) (*connect.Response[perchv1.GetKeyRotationResponse], error) {
+	var keys state.KeyState
+	if err := s.read(ctx, func(_ time.Time, m *state.Machine) error { keys = m.Keys(); return nil }); err != nil {
+		return nil, err
+	}
+	behind, waited := s.rollout.Progress(keys.Step)
+	res := &perchv1.GetKeyRotationResponse{Generation: keys.Step.Oldest(), Done: keys.Wanted == 0 || keys.Settled() && waited, BehindCount: uint32(len(behind))}
+	for _, node := range behind[:min(len(behind), listedHosts)] {
+		res.Behind = append(res.Behind, &perchv1.KeyHolder{Role: string(node.Role), Locator: node.At.String(), Name: node.Name})
+	}
+	return respond(res, nil)
+}
+
+// FetchKeys is safe on a replica that is behind: the log has a revocation before any step that the machine must not
+// have, and a renewed certificate keeps its stamp.
+func (s service) FetchKeys(ctx context.Context, call *connect.Request[perchv1.FetchKeysRequest]) (*connect.Response[perchv1.FetchKeysResponse], error) {
+	s.learnKeys(call.Msg.Receipt)
+	var keys state.KeyState
+	err := s.inspect(ctx, func(time.Time) error {
+		keys = s.core.Machine.Keys()
+		return admitted(ctx, s.core.Machine)
+	})
+	if err != nil {
+		return nil, err
+	}
+	g, err := s.grantFor(keys)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	res := &perchv1.FetchKeysResponse{Step: uint32(g.Step), Secrets: g.Secrets, Receipt: g.Receipt}
+	member, key := rpc.MemberCaller(ctx)
+	if issuer, unable := s.cfg.Cluster.Issuer(); unable == nil && call.Msg.Renew && member.Name != "" {
+		res.Chain, err = issuer.Certify(member, key)
+	}
+	return respond(res, err)
+}
+
+// admitted fails for a caller in the role of a host whose certificate no longer counts.
+func admitted(ctx context.Context, m *state.Machine) error {
+	from, isHost := rpc.HostCaller(ctx)
+	if !isHost {
+		return nil
+	}
+	member, _ := rpc.MemberCaller(ctx)
+	if err := m.Admits(state.Credential{Member: member.Name, Stamp: member.Stamp}, from); err != nil {
+		return connect.NewError(connect.CodePermissionDenied, err)
+	}
+	return nil
+}
+
+// admit is admitted for every call, and costs nothing until a machine has been revoked.
+func (s service) admit(ctx context.Context) error {
+	if _, isHost := rpc.HostCaller(ctx); !isHost || s.keys.Load().Wanted == 0 {
+		return nil
+	}
+	return s.inspect(ctx, func(time.Time) error { return admitted(ctx, s.core.Machine) })
+}

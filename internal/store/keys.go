@@ -1,0 +1,203 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/cluster"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/node/keyfetch"
+	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/store/rollout"
+	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/wire"
+)
+
+const (
+	// keyRound is the time between two questions to a node. It also lets datagrams under an old key arrive before that is dropped.
+	keyRound = 200 * time.Millisecond
+	// keyBatch questions leave each millisecond, so that the answers fit the socket's buffer.
+	keyBatch = 64
+)
+
+// A keyView is the state of the datagram key, for other goroutines.
+type keyView struct {
+	state.KeyState
+	// restored says that the store has lost history, so that nodes may be ahead of it.
+	restored bool
+}
+
+func (s *Store) watchKeys() {
+	s.keys.Store(new(keyView))
+	s.keysChanged = make(chan struct{}, 1)
+	s.fetcher = keyfetch.New(keyfetch.Config{
+		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Replicas: service{s}.liveMembers, Logger: s.cfg.Logger,
+	})
+	answered := func(from addr.Locator, step wire.KeyStep) { s.rollout.Answered(time.Now(), from, step) }
+	s.udp.WatchKeys(loop.KeyWatcher{Unreadable: s.fetcher.Unreadable, Asked: s.fetcher.Asked, Answered: answered})
+}
+
+func (s *Store) runKeys() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { s.fetcher.Run(ctx) })
+	running.Go(func() { service{s}.tendKeys(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// publishKeys runs on the log's thread.
+func (s *Store) publishKeys() {
+	m, last := s.core.Machine, s.keys.Load()
+	if now := (keyView{m.Keys(), m.Closed()}); now.Step != last.Step || now.Wanted != last.Wanted || now.restored != last.restored {
+		s.keys.Store(new(now))
+		s.wakeKeys()
+	}
+}
+
+func (s *Store) wakeKeys() {
+	select {
+	case s.keysChanged <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) grantFor(keys state.KeyState) (cluster.Grant, error) {
+	if keys.Step == 0 {
+		return cluster.Grant{}, nil
+	}
+	issuer, err := s.cfg.Cluster.Issuer()
+	if err != nil {
+		return cluster.Grant{}, err
+	} else if issuer.Sum() != keys.Seed {
+		return cluster.Grant{}, errors.New("this replica's replica.pem has another seed than the cluster's")
+	}
+	note, err := json.Marshal(keys.Recent)
+	return issuer.Grant(keys.Step, note), err
+}
+
+// learnKeys lets a replica speak to a node that is ahead of its log.
+func (s *Store) learnKeys(receipt []byte) {
+	issuer, err := s.cfg.Cluster.Issuer()
+	if err != nil {
+		return
+	}
+	if step, note, ok := issuer.Open(receipt); ok && step > s.cfg.Cluster.Grant().Step && s.cfg.Cluster.Accept(issuer.Grant(step, note)) == nil {
+		s.fetcher.Save()
+		s.wakeKeys()
+	}
+}
+
+// A keyLead is a step that one leader has begun to roll out.
+type keyLead struct {
+	term uint64
+	step wire.KeyStep
+}
+
+// tendKeys keeps the replica's datagram key that of its log, and leads the fleet through each replacement.
+func (s service) tendKeys(ctx context.Context) {
+	var led keyLead
+	for ctx.Err() == nil {
+		keys, v := s.keys.Load(), s.view.Load()
+		if keys.Wanted == 0 && !keys.restored && s.cfg.Cluster.Grant().Step == 0 {
+			select {
+			case <-s.keysChanged:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		s.followKeys(keys.KeyState)
+		switch own := s.cfg.Cluster.Grant(); {
+		case !v.Leading || own.Step < keys.Step:
+		case own.Step > keys.Step:
+			s.recallKeys(ctx, own)
+		case s.askKeys(ctx, keyLead{v.Term, keys.Step}, &led) == nil:
+			if wait.For(ctx, keyRound) && s.rollout.Over(time.Now()) && !keys.Settled() {
+				_, _ = s.submitOnce(ctx, &state.AdvanceKeys{To: keys.Step + 1}, nil) // or the next round does
+			}
+			continue
+		}
+		select {
+		case <-s.keysChanged:
+		case <-time.After(keyRound):
+		}
+	}
+}
+
+func (s service) followKeys(keys state.KeyState) {
+	if keys.Step <= s.cfg.Cluster.Grant().Step {
+		return
+	}
+	if g, err := s.grantFor(keys); err == nil && s.cfg.Cluster.Accept(g) == nil {
+		s.fetcher.Save()
+	} else { // the other replicas may have the seed
+		s.fetcher.Asked(&wire.KeyCheck{Leader: true, Step: keys.Step})
+	}
+}
+
+// recallKeys gives the log what a receipt knows and it has lost.
+func (s service) recallKeys(ctx context.Context, own cluster.Grant) {
+	issuer, err := s.cfg.Cluster.Issuer()
+	if err != nil {
+		return
+	}
+	step, note, ok := issuer.Open(own.Receipt)
+	op := &state.RecallKeys{Step: step, Seed: issuer.Sum()}
+	if ok && json.Unmarshal(note, &op.Recent) == nil {
+		_, _ = s.submitOnce(ctx, op, nil) // it is refused until the store has greeted the fleet
+	}
+}
+
+// askKeys names the step to each node that has yet to confirm it.
+func (s service) askKeys(ctx context.Context, lead keyLead, led *keyLead) error {
+	var behind []addr.Locator
+	err := s.inspect(ctx, func(now time.Time) error {
+		if lead != *led {
+			*led = lead
+			s.rollout.Begin(now, lead.step, s.keyHolders())
+		}
+		behind = s.rollout.Behind(s.hasLeft)
+		return nil
+	})
+	for some := range slices.Chunk(behind, keyBatch) {
+		s.udp.Do(func(time.Time) {
+			for _, at := range some {
+				s.udp.Send(at, &wire.KeyCheck{Leader: true, Step: lead.step})
+			}
+		})
+		wait.For(ctx, time.Millisecond)
+	}
+	return err
+}
+
+// keyHolders and hasLeft run on the log's thread.
+func (s service) keyHolders() (nodes []rollout.Node) {
+	for _, at := range s.members() {
+		if at != s.cfg.Listen {
+			nodes = append(nodes, rollout.Node{At: at, Role: cluster.Replica})
+		}
+	}
+	for _, at := range s.core.Machine.Feed().Routers() {
+		nodes = append(nodes, rollout.Node{At: at, Role: cluster.Router})
+	}
+	for _, h := range s.core.Machine.Hosts() {
+		if !h.Off {
+			nodes = append(nodes, rollout.Node{At: h.Locator, Role: cluster.Host, Name: h.Name})
+		}
+	}
+	return nodes
+}
+
+func (s service) hasLeft(n rollout.Node) bool {
+	if n.Role == cluster.Host {
+		return s.core.Machine.HostAt(n.At) == nil
+	}
+	return !slices.Contains(s.members(), n.At) && !slices.Contains(s.core.Machine.Feed().Routers(), n.At)
+}

@@ -1,0 +1,194 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"perch.example/perch/internal/wire"
+)
+
+// keptRevocations travel in each node's receipt, and so are how many a restored store can be told of again.
+const keptRevocations = 64
+
+// A Stamp is the leader's clock, in microseconds. Stamps only ever rise, and follow the clock so that they do so across
+// a restore too.
+type Stamp uint64
+
+// A Revocation ended the certificates that a name had before a stamp.
+type Revocation struct {
+	Name  string `json:"name"`
+	Stamp uint64 `json:"stamp"`
+}
+
+func codeRevocation(c *codec, r *Revocation) {
+	text(c, &r.Name)
+	number(c, &r.Stamp)
+}
+
+// KeyState is how far the datagram key has been replaced.
+type KeyState struct {
+	Step wire.KeyStep
+	// Wanted is the first generation that no revoked machine can have, or zero if none has been revoked.
+	Wanted uint32
+	// Seed is the sum of the seed from which the generations follow.
+	Seed   uint64
+	Recent []Revocation // oldest first; never changed in place
+	stamp  uint64
+}
+
+// Settled reports whether every key that a revoked machine may have has been dropped.
+func (k KeyState) Settled() bool { return k.Step.Oldest() >= k.Wanted }
+
+func codeKeyState(c *codec, k *KeyState) {
+	number(c, &k.Step)
+	number(c, &k.Wanted)
+	number(c, &k.Seed)
+	list(c, &k.Recent, codeRevocation)
+	number(c, &k.stamp)
+}
+
+// Keys returns the state of the datagram key.
+func (m *Machine) Keys() KeyState { return m.membership.keys }
+
+func (m *Machine) setKeys(k KeyState) {
+	share := func(k KeyState) uint64 {
+		if k.stamp == 0 && k.Wanted == 0 {
+			return 0
+		}
+		return hash(m, 0, &k, codeKeyState)
+	}
+	m.sum += share(k) - share(m.membership.keys)
+	m.membership.keys = k
+}
+
+func (m *Machine) nextStamp(now Stamp) uint64 {
+	k := m.Keys()
+	k.stamp = max(k.stamp, changeOverStamp, uint64(now)) + 1
+	m.setKeys(k)
+	return k.stamp
+}
+
+// revoke records some revocations at a step, and asks for a generation of the key that has not been given out.
+func (m *Machine) revoke(step wire.KeyStep, seed uint64, revocations ...Revocation) {
+	k := m.Keys()
+	for _, r := range revocations {
+		if v := m.membership.members[r.Name]; v.revoked < r.Stamp {
+			v.name, v.revoked = r.Name, r.Stamp
+			m.setMember(v)
+			k.Recent, k.stamp = append(slices.Clip(k.Recent), r), max(k.stamp, r.Stamp)
+		}
+	}
+	m.narrowShared(k.Wanted == 0)
+	k.Step, k.Wanted, k.Seed, k.Recent = step, step.Newest()+1, seed, k.Recent[max(0, len(k.Recent)-keptRevocations):]
+	m.setKeys(k)
+}
+
+// Revoke shuts a machine out for good, and switches its hosts off. The name is one of theirs, or the one that it joined under.
+type Revoke struct {
+	Name string
+	// Force allows it to lose tasks.
+	Force bool
+	Seed  uint64 // the sum of the leader's
+	Now   Stamp
+}
+
+func (*Revoke) opcode() opcode { return opRevoke }
+
+func (op *Revoke) code(c *codec) {
+	text(c, &op.Name)
+	flag(c, &op.Force)
+	number(c, &op.Seed)
+	number(c, &op.Now)
+}
+
+func (op *Revoke) check() error { return checkText("a host name", op.Name, MaxName) }
+
+// machine returns the name whose certificates end, and the hosts that go with them.
+func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
+	named := cmp.Or(m.byName[op.Name], &Host{Off: true})
+	name = cmp.Or(named.Member, op.Name)
+	for _, h := range m.hosts {
+		// The address of a host that is off may have gone to another machine.
+		beside := !named.Off && !h.Off && h.Member == "" && ipOf(h.Locator) == ipOf(named.Locator)
+		if h == named || h.Member == name || beside {
+			hosts = append(hosts, h)
+		}
+	}
+	return name, hosts
+}
+
+func (op *Revoke) apply(m *Machine, _ request) Outcome {
+	name, hosts := op.machine(m)
+	if _, joined := m.membership.members[name]; !joined && hosts == nil {
+		return noHost(op.Name)
+	}
+	if seed := m.Keys().Seed; seed != 0 && seed != op.Seed {
+		return Refusal(WrongState, "the leader's replica.pem has another seed than at the last revocation; give every replica the file that they had")
+	}
+	for _, h := range hosts {
+		if !op.Force && !h.Off && (h.load()+len(h.checkpoints) > 0 || h.Uncounted != 0) {
+			return Refusal(WrongState, "host %q still has tasks; drain it first, or lose them with --force", h.Name)
+		}
+	}
+	o := Outcome{Status: Committed}
+	for _, h := range hosts {
+		if !h.Off {
+			o.Count += m.switchOff(h)
+		}
+		m.edit(h, func() { h.Member = name })
+	}
+	m.revoke(m.Keys().Step, op.Seed, Revocation{name, m.nextStamp(op.Now)})
+	for _, h := range hosts {
+		m.endSharedAt(ipOf(h.Locator))
+	}
+	return o
+}
+
+// endSharedAt ends the shared certificate at a revoked machine's address, unless another machine runs there by now.
+func (m *Machine) endSharedAt(ip ipv4) {
+	if !slices.ContainsFunc(m.hosts, func(h *Host) bool { return !h.Off && ipOf(h.Locator) == ip }) {
+		m.setShared(ip, false)
+	}
+}
+
+// AdvanceKeys is the leader's finding that every node in reach has the step before To.
+type AdvanceKeys struct{ To wire.KeyStep }
+
+func (*AdvanceKeys) opcode() opcode   { return opAdvanceKeys }
+func (op *AdvanceKeys) code(c *codec) { number(c, &op.To) }
+func (*AdvanceKeys) check() error     { return nil }
+
+func (op *AdvanceKeys) apply(m *Machine, _ request) Outcome {
+	k := m.Keys()
+	if k.Settled() || op.To != k.Step+1 {
+		return outdated
+	}
+	k.Step = op.To
+	m.setKeys(k)
+	return Outcome{Status: Committed}
+}
+
+// RecallKeys gives a store that has lost history what a node's receipt says of it. It switches no host off, since a
+// revoked name may have gone to a new machine since.
+type RecallKeys struct {
+	Step   wire.KeyStep
+	Seed   uint64
+	Recent []Revocation
+}
+
+func (*RecallKeys) opcode() opcode { return opRecallKeys }
+func (*RecallKeys) check() error   { return nil }
+
+func (op *RecallKeys) code(c *codec) {
+	number(c, &op.Step)
+	number(c, &op.Seed)
+	list(c, &op.Recent, codeRevocation)
+}
+
+func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
+	if op.Step <= m.Keys().Step {
+		return outdated
+	}
+	m.revoke(op.Step, op.Seed, op.Recent...)
+	return Outcome{Status: Committed}
+}
