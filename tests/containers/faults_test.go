@@ -1,6 +1,7 @@
 package containers
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,14 +15,37 @@ import (
 
 // hold has a program of the machine's wait once it has made a call with some words, until release. reached waits for that.
 func (m *machine) hold(program, words string) (reached, release func()) {
-	m.write("holding", "")
-	m.check(os.RemoveAll(m.path("held")))
 	m.install(program, `
 		case "$*" in *%q*) ;; *) exec %[2]q "$@";; esac
-		%[2]q "$@"; code=$?; : >%[3]s/held; while [ -e %[3]s/holding ]; do /bin/sleep 0.02; done; exit $code`, words, must(exec.LookPath(program)), m.disk)
+		%[2]q "$@"; code=$?; %[3]s; exit $code`, words, must(exec.LookPath(program)), m.waiting())
+	return m.beginHold(program + " has been called")
+}
+
+// CRIU gives these notices in the freeze, as a dump or a restore ends.
+const dumpedNotice, restoredNotice = "post-dump", "post-resume"
+
+// holdCRIU is hold for one of CRIU's notices.
+func (m *machine) holdCRIU(notice string) (reached, release func()) {
+	m.onNotice(notice, m.waiting())
+	return m.beginHold("CRIU has reached " + notice)
+}
+
+// onNotice has CRIU run some commands at one.
+func (m *machine) onNotice(notice, commands string) {
+	m.install("on-notice", `[ "$CRTOOLS_SCRIPT_ACTION" = %s ] || exit 0; %s`, notice, commands)
+	m.install("criu", `exec %q --action-script %q "$@"`, must(exec.LookPath("criu")), m.path("bin/on-notice"))
+}
+
+func (m *machine) waiting() string {
+	return fmt.Sprintf(": >%s/held; while [ -e %[1]s/holding ]; do /bin/sleep 0.02; done", m.disk)
+}
+
+func (m *machine) beginHold(what string) (reached, release func()) {
+	m.write("holding", "")
+	m.check(os.RemoveAll(m.path("held")))
 	return func() {
 			m.Helper()
-			m.eventually(program+" has been called", func() bool { return must(filepath.Glob(m.path("held"))) != nil })
+			m.eventually(what, func() bool { return must(filepath.Glob(m.path("held"))) != nil })
 		}, func() {
 			m.check(os.Remove(m.path("holding")))
 		}
@@ -67,7 +91,7 @@ func TestASourceThatLosesPowerKeepsTheOnlyCopy(t *testing.T) {
 	s := newPodmanSite(t)
 	id := s.a.podmanRun()
 	s.dial(id, 7).tally()
-	dumped, release := s.a.hold("runc", "--leave-running --image-path")
+	dumped, release := s.a.holdCRIU(dumpedNotice)
 	s.beginMove(id, s.b)
 	dumped()
 	s.a.cutPower()
@@ -89,7 +113,7 @@ func TestAContainerOutlivesWhateverDiesAtItsTarget(t *testing.T) {
 	s.a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
 	for _, crash := range []func(){s.b.restartAgent, func() { s.b.kill("perch supervise") }, func() { s.b.kill(standInWords) }} {
-		restored, release := s.b.hold("runc", "restore --image-path")
+		restored, release := s.b.holdCRIU(restoredNotice)
 		result := s.beginMove(id, s.b)
 		restored()
 		crash()
@@ -109,7 +133,7 @@ func TestTheSourceIsClearedOnceItsContainerdIsBack(t *testing.T) {
 	sh := s.dial(id, 7)
 	sh.tally()
 	for s.task(id).Host != s.b.name { // or a busy machine has aborted the move
-		dumped, release := a.hold("runc", "--leave-running --image-path")
+		dumped, release := a.holdCRIU(dumpedNotice)
 		result := s.beginMove(id, s.b)
 		dumped()
 		a.kill(containerdWords)
@@ -164,7 +188,7 @@ func TestAStandInLastsThroughARestartOfContainerd(t *testing.T) {
 	id := s.a.attach()
 	s.a.ctrRun("web", server(7))
 	sh := s.dial(id, 7)
-	dumped, release := s.a.hold("runc", "--leave-running --image-path")
+	dumped, release := s.a.holdCRIU(dumpedNotice)
 	result := s.beginMove(id, s.b)
 	dumped()
 	s.b.killRuntime()
@@ -180,8 +204,8 @@ func TestARuncThatIsKilledInARestoreCostsNoFile(t *testing.T) {
 	s, id := runtimes["runc"](t)
 	sh := s.dial(id, 7)
 	sh.tally()
-	s.b.install("criu", `case "$*" in *swrk*) kill -KILL $PPID; exit 1;; esac; exec %q "$@"`, must(exec.LookPath("criu")))
-	s.refused(s.moveFirmly(id, s.b), "killed")
+	s.b.onNotice("pre-restore", `pid=$PPID; while read _ name _ parent _ </proc/$pid/stat; [ $name = '(criu)' ]; do pid=$parent; done; kill -KILL $pid; exit 1`)
+	s.refused(s.moveFirmly(id, s.b), "could not restore")
 	s.b.awaitEmpty()
 	sh.tally()
 	s.check(os.Remove(s.b.path("bin/criu")))

@@ -91,15 +91,15 @@ func TestCRIUMovesARuncContainer(t *testing.T) {
 }
 
 func TestCRIUThawsAContainerWhoseSupervisorDied(t *testing.T) {
-	thawsAfter(t, "kill -KILL $PPID")
+	thawsAfter(t, ":")
 }
 
 // CRIU thaws a container to seize it, and leaves it frozen as it found it.
 func TestCRIUThawsAContainerWhoseDumpOutlivesItsSupervisor(t *testing.T) {
-	thawsAfter(t, `id=${!#}; "$0" "${@:1:4}" resume -- $id; kill -KILL $PPID; sleep 2; "$0" pause -- $id`)
+	thawsAfter(t, "sleep 2")
 }
 
-// thawsAfter has a move abort by running commands in place of the dump.
+// thawsAfter kills the supervisor at the end of a dump, which then runs some commands before it lets go.
 func thawsAfter(t *testing.T, commands string) {
 	need(t, "runc", "busybox", "bash")
 	s := newCRIUSite(t, 0, 1)
@@ -109,9 +109,11 @@ func thawsAfter(t *testing.T, commands string) {
 	s.eventually("the container listens", func() bool { return strings.Contains(server.proc("tcp6"), ":1B58 ") })
 	conn := peer.dial(server.at(7000))
 
-	// The container has been paused by the time of this call, whose parent is the supervisor.
-	script := strings.Replace(string(must(os.ReadFile(runc[0]))), "\n", "\nif [ \"$5\" = checkpoint ]; then "+commands+"; touch \"$0.dumped\"; exit 1; fi\n", 1)
-	s.check(os.WriteFile(runc[0], []byte(script), 0o700))
+	s.check(os.WriteFile(runc[0]+".notice", fmt.Appendf(nil, `#!/bin/sh
+		[ "$CRTOOLS_SCRIPT_ACTION" = post-dump ] || exit 0
+		pid=$PPID; while read _ name _ parent _ </proc/$pid/stat; [ $name = '(criu)' -o $name = '(runc)' ]; do pid=$parent; done
+		kill -KILL $pid; %s; touch %s.dumped; exit 1`, commands, runc[0]), 0o700))
+	s.check(os.WriteFile(filepath.Dir(runc[0])+"/criu", fmt.Appendf(nil, "#!/bin/sh\nexec %s --action-script %s.notice \"$@\"", must(exec.LookPath("criu")), runc[0]), 0o700))
 	if err := s.tryMove(server.id, 1); client.OutcomeOf(err) != client.Aborted {
 		t.Fatalf("the move was not aborted: %v", err)
 	}
