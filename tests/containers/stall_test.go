@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/mover"
 )
@@ -167,7 +168,10 @@ func (c *counter) longestWait(move func() error) (longest time.Duration) {
 	for wait.For(moving, time.Millisecond) {
 		began := time.Now()
 		c.ask(c.connections[rand.N(len(c.connections))])
-		longest = max(longest, time.Since(began))
+		if took := time.Since(began); took > longest {
+			longest = took
+			stamp.At(fmt.Sprint("client waited ", took))
+		}
 	}
 	c.check(err)
 	return longest

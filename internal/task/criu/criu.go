@@ -17,6 +17,8 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"perch.example/perch/internal/base/stamp"
 )
 
 const (
@@ -42,11 +44,22 @@ func complaints(log []byte) string {
 
 // explain adds what a log says to the failure of a dump or restore.
 func explain(err error, log string) error {
+	if stamp.KeepLog(log); err == nil {
+		return nil
+	}
 	text, _ := os.ReadFile(log) // there is none if CRIU never began
-	if cause := complaints(text); err != nil && cause != "" {
+	if cause := complaints(text); cause != "" {
 		return errors.New("CRIU: " + cause)
 	}
 	return err
+}
+
+func logLevel() *int32 {
+	const warnings, everything int32 = 2, 4
+	if stamp.WantsLogs() {
+		return new(everything)
+	}
+	return new(warnings)
 }
 
 // Stdio gives a workload its input and output. They are pipes, which CRIU can replace at a restore.

@@ -148,7 +148,7 @@ func setLastPID(pid int) error {
 
 func programOptions(images Images, work *os.File) *rpc.CriuOpts {
 	return &rpc.CriuOpts{
-		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())), LogFile: new(logName),
+		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())), LogFile: new(logName), LogLevel: logLevel(),
 		TcpEstablished: new(true), TcpSkipInFlight: new(true), NetworkLock: new(rpc.CriuNetworkLockMethod_SKIP),
 		FileLocks: new(true), GhostLimit: new(uint32(ghostLimit)), ManageCgroupsMode: new(rpc.CriuCgMode_IGNORE),
 	}

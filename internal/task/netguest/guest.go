@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/agent/path"
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/tcpstate"
@@ -115,6 +116,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 		done(now, nil)
 		return
 	}
+	stamp.At("agent: resume")
 	g.waking = true
 	adopted, late := g.device == nil, !g.frozenAt.IsZero() && now.Sub(g.frozenAt) > longFreeze
 	revived := g.revived
@@ -129,6 +131,7 @@ func (g *guest) Resume(now time.Time, done agent.Done) {
 				g.tap.Late(g.waitingHeaders)
 				g.outbox = g.tap.Lead(g.outbox)
 			}
+			stamp.At("agent: thaw")
 			g.tap.Thaw()
 			g.way, g.waking = 0, g.device == nil
 			g.sendOutbox(now)

@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/tcpstate"
@@ -112,6 +113,7 @@ func (g *guest) Stay(time.Time) {
 // Freeze implements agent.Guest. From here on the kernel gets no packet for the task, and what it sends stays
 // queued in the device, until the TCP state takes that along.
 func (g *guest) Freeze(ctx context.Context, now time.Time, state agent.StateWriter, done agent.Done) {
+	stamp.At("agent: freeze")
 	r, d := g.runtime, g.device
 	g.running = false
 	g.port.Timers().Stop(&g.reconnect)
@@ -237,7 +239,9 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpst
 		}
 		return g.undoCheckpoint(err)
 	}
+	stamp.At("agent: checkpointed")
 	l, err := pack()
+	stamp.At("agent: gathered")
 	if err == nil {
 		_, err = w.Write(l.Append(lastChunk()))
 	}
@@ -360,6 +364,7 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 	if err := run(ctx, e, g.runtime.cfg.Mover.Restore, io.Reader(state)); err != nil {
 		return err
 	}
+	stamp.At("agent: restored")
 	g.connecting.Lock()
 	g.peers = nil
 	g.connecting.Unlock()
@@ -380,6 +385,7 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 	if err == nil {
 		g.outbox, err = g.tap.Unpack(l)
 	}
+	stamp.At("agent: unpacked")
 	if err != nil {
 		return fmt.Errorf("unpack the connections: %w", err)
 	}
