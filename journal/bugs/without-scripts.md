@@ -2,19 +2,13 @@
 
 These were found by reading the code, or seen once. Each belongs in `tests/known/open.yaml` as soon as it has a test.
 
-**Lost data**
-- A cold move aborts while `podman container prune` waits for it. The prune can then remove the container.
-- A link to a program's directory is found only in common directories, or one level below them. A bare runc root whose path was replaced is not noticed.
-- Crash recovery (`hasRun`), `checkBorrowed` and `Sender.Left` still know a file by its size and time. A changed owner or extended attribute is not taken for an edit.
-- A restored store drops the source's copy one order before the target runs the task. If the target dies just then, no checkpoint is left.
-- A move's source loses its saved state between two restores, so nothing records its release.
-- A late "running" ends the source's copy although the target has been stated off.
+**What no design can tell**
+- A router that is cut off together with a host can give outsiders a name's old holder, once a restored store has been told to leave that host behind. To the router this is an outage of the store.
+- A program may open, after a move, a directory that nobody declared and in which it had opened nothing. It then sees the target's. Only hiding the machine's files prevents that, as a container does.
 
-**Wrong answers**
-- The record of a program's files misses `truncate` by path of a file that another process writes steadily, and changes in a new mount's first 100 ms.
-- A router can give a name's old holder: if it is cut off between the notice and the commit, until it notices; if it restarts and hears only replays; or if it is cut off and nobody lists it after a restore.
-- A cold move between two agents of one machine stops nothing, but is reported as cold. A dry run does not compare gateways' prefixes.
-- `tests/checker`, seed 8, once called a live peer gone 29 times, near a restore. It did not recur.
+**Explained**
+- `tests/checker`, seed 8, reported live peers that were called gone. Each had been deleted, restarted under a backup from before the deletion, and then ended under a later backup that has the deletion.
+  The store's answer was that of its history. The judge now knows that order of events, and no other.
 
 **Other promises**
 - Disk is reserved only on `task-data-dir`'s file system. A deadline assumes 50 MiB/s for files.

@@ -56,7 +56,10 @@ class Fleet(Judge):
 
     def died(s, key):
         life = s.lives.get(key)  # the watches may have missed its end
-        return min(super().died(key), life[-1][2] if life else s.deletions[key[0]])
+        if not life: return min(super().died(key), s.deletions[key[0]])
+        # A deletion that one restore forgot holds again under a backup that has it.
+        back = [x["t"] for x in s.R["restored"] if s.deletions[key[0]] < int(x["file"].split("-")[-1]) < life[0][0] < x["t"]]
+        return min(super().died(key), life[-1][2], *back)
 
     def forgettable(s, t):
         """When a recovery began that may have forgotten what was confirmed at t, because its backup or log is older; or else None."""

@@ -8,11 +8,6 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
-  - name: program-loses-files-that-it-has-yet-to-open
-    kind: lost data
-    text: >-
-      A program under `perch run` moves with the directories that it works in or has changed. Its other files stay on the source, and the move commits. Keep its data below its working directory, or run it in a container.
-    scripts: [program-loses-files-that-it-has-yet-to-open]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
