@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/host"
@@ -19,12 +21,22 @@ func BenchmarkRevocation(b *testing.B) {
 			c, dir := testcluster.Start(b.Context(), testcluster.Config{Replicas: 3}), b.TempDir()
 			defer c.Close()
 			must(0, c.Keys.Write(dir))
-			for started := 0; started < hosts; {
-				for _, at := range testnet.Locators(min(250, hosts-started)) {
-					defer must(host.Start(b.Context(), host.Config{Cluster: must(cluster.Load(dir)), Listen: at, Transient: true})).Close()
-					started++
-				}
+			var starting errgroup.Group
+			starting.SetLimit(32)
+			agents := make([]*host.Agent, hosts)
+			for i := range agents {
+				starting.Go(func() (err error) {
+					agents[i], err = host.Start(b.Context(), host.Config{Cluster: must(cluster.Load(dir)), Listen: testnet.Locators(1)[0], Transient: true})
+					return err
+				})
 			}
+			must(0, starting.Wait())
+			defer func() {
+				for _, a := range agents {
+					starting.Go(a.Close)
+				}
+				must(0, starting.Wait())
+			}()
 			api := must(client.New(client.Config{Cluster: c.Keys, Role: cluster.Admin, Patience: client.Forever}))
 			defer api.Close()
 			must(api.CreateJoinToken(b.Context(), "stolen", 0))
