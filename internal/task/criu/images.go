@@ -67,21 +67,39 @@ func (i Images) readJSON(name string, v any) error {
 
 func (i Images) core(thread int) string { return i.path(fmt.Sprintf("core-%d.img", thread)) }
 
-// An image of one entry is two magic numbers, the entry's size and the entry.
-const magicSize, entryAt = 8, 12
+// An image is two magic numbers, and then entries that each follow their size.
+const magicSize, sizeSize = 8, 4
 
-func readImage(path string, entry proto.Message) (magic []byte, err error) {
+// readEntries decodes an image's first entry, and returns the others as they are.
+func readEntries(path string, first proto.Message) (magic []byte, others [][]byte, err error) {
 	image, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if len(image) < entryAt || int(binary.NativeEndian.Uint32(image[magicSize:])) != len(image)-entryAt {
+	rest := image[min(magicSize, len(image)):]
+	for len(rest) >= sizeSize && int(binary.NativeEndian.Uint32(rest)) <= len(rest)-sizeSize {
+		end := sizeSize + int(binary.NativeEndian.Uint32(rest))
+		others, rest = append(others, rest[sizeSize:end]), rest[end:]
+	}
+	if len(others) == 0 || len(rest) > 0 {
+		return nil, nil, fmt.Errorf("CRIU's image %s is cut short", filepath.Base(path))
+	} else if err := proto.Unmarshal(others[0], first); err != nil {
+		return nil, nil, fmt.Errorf("read CRIU's image %s: %w", filepath.Base(path), err)
+	}
+	return image[:magicSize:magicSize], others[1:], nil
+}
+
+func readImage(path string, entry proto.Message) (magic []byte, err error) {
+	magic, others, err := readEntries(path, entry)
+	if len(others) > 0 {
 		return nil, fmt.Errorf("CRIU's image %s is not one entry", filepath.Base(path))
 	}
-	if err := proto.Unmarshal(image[entryAt:], entry); err != nil {
-		return nil, fmt.Errorf("read CRIU's image %s: %w", filepath.Base(path), err)
-	}
-	return image[:magicSize:magicSize], nil
+	return magic, err
+}
+
+func writeImage(path string, magic []byte, entry proto.Message) error {
+	image, err := encodeImage(magic, entry)
+	return errors.Join(err, os.WriteFile(path, image, 0o600))
 }
 
 func encodeImage(magic []byte, entry proto.Message) ([]byte, error) {

@@ -63,10 +63,30 @@ var pieceBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, p
 
 // stream sends what write writes. The target hears of it even if that is nothing.
 func (s *sender) stream(name string, write func(io.Writer) error) error {
+	return s.flushable(name, func(to *stream) error { return write(to.Writer) })
+}
+
+// A stream is one that is being written.
+type stream struct {
+	*bufio.Writer
+	to *pieces
+}
+
+// flush passes on all that has been written, and returns how much that is.
+func (s *stream) flush() (uint64, error) {
+	if err := s.Flush(); err != nil {
+		return 0, err
+	}
+	s.to.mu.Lock()
+	defer s.to.mu.Unlock()
+	return s.to.sent, s.to.out.Flush()
+}
+
+func (s *sender) flushable(name string, write func(*stream) error) error {
 	to, buffer := &pieces{sender: s, name: name}, pieceBuffers.Get().(*bufio.Writer)
 	defer pieceBuffers.Put(buffer)
 	buffer.Reset(to)
-	if err := write(buffer); err != nil {
+	if err := write(&stream{buffer, to}); err != nil {
 		return err
 	}
 	if err := buffer.Flush(); err != nil || to.begun {
@@ -86,12 +106,13 @@ type pieces struct {
 	*sender
 	name  string
 	begun bool
+	sent  uint64
 }
 
 func (p *pieces) Write(b []byte) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.begun = true
+	p.begun, p.sent = true, p.sent+uint64(len(b))
 	if at := now(); time.Duration(at-p.told) > time.Millisecond {
 		p.told = at
 		if _, err := p.entry(clockName, at.append(nil)); err != nil {
@@ -140,6 +161,9 @@ func (r *sorter) sort(archive *tar.Reader) error {
 		case header.Typeflag != tar.TypeReg:
 			return fmt.Errorf("the state holds %.100q, which is no stream", header.Name)
 		case header.Name == endName && header.Size == 0:
+			if _, err := archive.Next(); !errors.Is(err, io.EOF) { // so that another can follow
+				return cmp.Or(err, errors.New("the state goes on after its end"))
+			}
 			return nil
 		case header.Name == endName: // in which a supervisor of 0.4 sends its program's note
 			return r.save(programNoteName, archive, buffer)

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -104,6 +103,5 @@ func shortenAlarms(images Images, process int, passed time.Duration) error {
 	if !changed {
 		return nil
 	}
-	image, err := encodeImage(magic, &entry)
-	return errors.Join(err, os.WriteFile(images.core(process), image, 0o600))
+	return writeImage(images.core(process), magic, &entry)
 }

@@ -20,6 +20,8 @@ type Tree struct {
 
 	// restorer is the id of the CRIU that waits to restore it, in the memory cgroup that it will have. It may be zero.
 	restorer int
+	// memoryLimit is that of a container, or zero.
+	memoryLimit uint64
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
 	// input is a program's Dumped.Input, which is known beforehand.
@@ -107,6 +109,6 @@ type Carrier interface {
 
 // A Repeater is a Carrier that copies in rounds, until the freeze.
 type Repeater interface {
-	// SendAgain sends what has changed since SendAhead or the last SendAgain, on the same stream.
+	// SendAgain sends what has changed since SendAhead or the last SendAgain. One more ReceiveAhead reads them all.
 	SendAgain(ctx context.Context, trees []Tree, to io.Writer) error
 }

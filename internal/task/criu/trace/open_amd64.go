@@ -77,6 +77,9 @@ func beginDetour(pid int, number, arg uint64) (*detour, error) {
 	}
 	code, regs := d.code(number, arg), d.regs
 	d.at, d.saved = end-uintptr(len(code)), make([]byte, len(code)) // which is padding, or the headers of sections
+	if d.regs.Rip-uint64(d.at) < uint64(len(code)) {
+		return nil, errors.New("it is still on the detour of a caller that was killed")
+	}
 	regs.Rip, regs.Orig_rax = uint64(d.at), math.MaxUint64
 	return d, inOrder(
 		func() error { return access(unix.PtracePeekData, pid, d.at, d.saved) },

@@ -1,0 +1,43 @@
+package criu
+
+import (
+	"testing"
+	"time"
+)
+
+func TestRoundsEndWithinTheirBounds(t *testing.T) {
+	const memory, link = 1 << 30, 1 << 30
+	for _, c := range []struct {
+		dirtied  float64 // as a share of the link
+		throttle int
+		copies   float64
+		last     uint64
+	}{
+		{0, 0, 1, 0},
+		{0.15, 0, 1.2, 5 << 20},
+		{0.8, 50, 3, 5 << 20},
+		{2, 90, 4.5, 32 << 20},
+		{100, 90, 5, memory},
+	} {
+		var p pace
+		var next plan
+		bytes := uint64(memory)
+		for !next.ready {
+			next = p.after(round{bytes: bytes, took: time.Duration(bytes) * time.Second / link})
+			bytes = min(memory, uint64(float64(bytes)*c.dirtied*float64(100-next.throttle)/100))
+		}
+		if next.throttle > c.throttle || float64(p.total) > c.copies*memory || bytes > c.last {
+			t.Errorf("%+v: throttled by %d%%, sent %d MiB, and left %d", c, next.throttle, p.total>>20, bytes>>20)
+		}
+		if next = p.after(round{bytes: bytes, took: patience}); next.throttle != 0 {
+			t.Errorf("%+v: it is throttled through a long wait for its turn", c)
+		}
+	}
+}
+
+func TestAnEarlyFreezeIsPutOffForAWhile(t *testing.T) {
+	var p pace
+	if p.after(round{took: time.Second, early: true}).ready || !p.after(round{took: patience, early: true}).ready {
+		t.Error("it was ready too soon, or never")
+	}
+}

@@ -1,0 +1,111 @@
+package precopy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// areaFlags are the kernel's VM_ flags.
+type areaFlags uint64
+
+const (
+	readable    areaFlags = 1 << 0
+	executable  areaFlags = 1 << 2
+	growsDown   areaFlags = 1 << 8
+	noHuge      areaFlags = 1 << 30
+	shadowStack areaFlags = 1 << 37
+	droppable   areaFlags = 1 << 40
+)
+
+// flagNames has all that CRIU reads in smaps.
+var flagNames = []struct {
+	name string
+	flag areaFlags
+}{
+	{"rd", readable}, {"ex", executable}, {"gd", growsDown}, {"pf", 1 << 10}, {"lo", 1 << 13}, {"io", 1 << 14}, {"sr", 1 << 15}, {"rr", 1 << 16},
+	{"dc", 1 << 17}, {"nr", 1 << 21}, {"ht", 1 << 22}, {"wf", 1 << 25}, {"dd", 1 << 26}, {"hg", 1 << 29}, {"nh", noHuge}, {"mg", 1 << 31},
+	{"ss", shadowStack}, {"dp", droppable},
+}
+
+// checkFlags fails if this kernel has given one of them another bit.
+func (k *kernel) checkFlags() error {
+	advice := []int{
+		unix.MADV_SEQUENTIAL, unix.MADV_RANDOM, unix.MADV_DONTFORK, unix.MADV_WIPEONFORK, unix.MADV_DONTDUMP, unix.MADV_HUGEPAGE,
+		unix.MADV_NOHUGEPAGE, unix.MADV_MERGEABLE,
+	}
+	sample, err := unix.Mmap(-1, 0, len(advice)*page, unix.PROT_READ, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE|unix.MAP_GROWSDOWN)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	defer func() { _ = unix.Munmap(sample) }()
+	for i, a := range advice {
+		_ = unix.Madvise(sample[i*page:][:page], a) // or no area has that flag
+	}
+	_ = unix.Mlock(sample[:page])
+	areas, err := k.areas.of(os.Getpid())
+	smaps, readErr := os.ReadFile("/proc/self/smaps")
+	start := uint64(uintptr(unsafe.Pointer(&sample[0])))
+	areas = slices.DeleteFunc(areas, func(a area) bool { return !a.Meets(Span{start, start + uint64(len(sample))}) })
+	if err := errors.Join(err, readErr); err != nil || len(areas) == 0 {
+		return errors.Join(err, errors.New("the kernel's areas cannot be listed"))
+	}
+	for _, a := range areas {
+		_, rest, _ := strings.Cut(string(smaps), fmt.Sprintf("\n%x-", a.Start))
+		_, rest, _ = strings.Cut(rest, "VmFlags:")
+		line, _, _ := strings.Cut(rest, "\n")
+		for _, f := range flagNames {
+			if strings.Contains(line, f.name) != (a.flags&f.flag != 0) {
+				return fmt.Errorf("this kernel keeps the flag %q in an unknown place", f.name)
+			}
+		}
+	}
+	return nil
+}
+
+// smallestRun is the size below which CRIU copies an area sooner than it can be moved into place.
+const smallestRun = 64 << 10
+
+// stageable returns the runs of adjacent areas that can be copied ahead.
+func stageable(areas []area) set {
+	var spans []Span
+	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&executable != 0 }) // which CRIU writes to for a moment
+	for i, a := range areas {
+		if a.operations|a.file == 0 && a.flags&(readable|growsDown|shadowStack|droppable) == readable && i != firstCode {
+			spans = append(spans, a.Span)
+		}
+	}
+	return slices.DeleteFunc(setOf(spans...), func(run Span) bool { return run.Size() < smallestRun })
+}
+
+// describe returns what CRIU needs of a stopped process's smaps, with the flags that areas has.
+func describe(pid int, areas []area) (smaps []byte, err error) {
+	maps, err := os.ReadFile(procPath(pid, "maps"))
+	if err != nil {
+		return nil, err
+	}
+	for line := range bytes.Lines(maps) {
+		smaps = append(append(smaps, line...), "VmFlags: "...)
+		if len(areas) == 0 && bytes.HasSuffix(line, []byte("[vsyscall]\n")) { // which is no real area
+			return append(smaps, '\n'), nil
+		} else if len(areas) == 0 || !bytes.HasPrefix(line, fmt.Appendf(nil, "%08x-%08x ", areas[0].Start, areas[0].End)) {
+			return nil, fmt.Errorf("the areas of process %d have changed in the freeze", pid)
+		}
+		for _, f := range flagNames {
+			if areas[0].flags&f.flag != 0 {
+				smaps = append(append(smaps, f.name...), ' ')
+			}
+		}
+		smaps, areas = append(smaps, '\n'), areas[1:]
+	}
+	return smaps, nil
+}
+
+func procPath(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }

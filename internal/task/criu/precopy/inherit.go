@@ -1,0 +1,87 @@
+package precopy
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/trace"
+)
+
+// Bequeath lets the restorer's next fork have the arena.
+func (s *Stage) Bequeath() error {
+	return trace.Intercept(s.Restorer, func(c *trace.Caller) error {
+		return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_DOFORK)
+	})
+}
+
+// Disown takes the arena from a restorer that has forked. While it has the pages too, each write copies one.
+func (s *Stage) Disown() error {
+	return trace.Intercept(s.Restorer, func(c *trace.Caller) error { return c.Insert(unix.SYS_MUNMAP, Arena.Start, Arena.Size()) })
+}
+
+// A Placement is a staged area, and what CRIU would have mapped it with.
+type Placement struct {
+	Staged
+	Protection uint32
+	Locked     bool
+}
+
+// Inherit gives its areas to a process that CRIU is restoring, and that will not map them itself. The process waits
+// for proceed to be called. It then unmaps all that it has but for the areas that it has readied, moves those into
+// place, and sets PR_SET_THP_DISABLE. That is the moment: nothing has looked at its memory yet.
+func Inherit(pid int, areas []Placement, proceed func() error) error {
+	return trace.Intercept(pid, func(c *trace.Caller) error {
+		err := proceed()
+		for kept := false; err == nil; err = c.Next() {
+			call := c.Pending()
+			unmapped := Span{call.Args[0], call.Args[0] + call.Args[1]}
+			switch {
+			case call.Number == unix.SYS_MUNMAP && unmapped.Meets(Arena):
+				kept = true
+				if err := errors.Join(
+					c.Insert(unix.SYS_MUNMAP, unmapped.Start, Arena.Start-unmapped.Start), c.Change(Arena.End, unmapped.End-Arena.End),
+				); err != nil {
+					return err
+				}
+			case kept && call.Number == unix.SYS_PRCTL && call.Args[0] == unix.PR_SET_THP_DISABLE:
+				return place(c, areas)
+			case call.Number == unix.SYS_PRCTL && call.Args[0] == unix.PR_SET_MM:
+				return errors.New("this CRIU restores memory in an unknown order")
+			}
+		}
+		return err
+	})
+}
+
+func place(c *trace.Caller, areas []Placement) (err error) {
+	call := func(number uint64, args ...uint64) {
+		if err == nil {
+			err = c.Insert(number, args...)
+		}
+	}
+	for _, a := range joined(areas) {
+		call(unix.SYS_MREMAP, a.At, a.Size(), a.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, a.Start)
+		if a.Protection != unix.PROT_READ|unix.PROT_WRITE {
+			call(unix.SYS_MPROTECT, a.Start, a.Size(), uint64(a.Protection))
+		}
+		if a.Locked {
+			const onFault = 1 // or it would copy each page that CRIU still has too
+			call(unix.SYS_MLOCK2, a.Start, a.Size(), onFault)
+		}
+	}
+	call(unix.SYS_MUNMAP, Arena.Start, Arena.Size())
+	return err
+}
+
+// joined makes one of neighbours that are alike.
+func joined(areas []Placement) (all []Placement) {
+	for _, a := range areas {
+		if n := len(all) - 1; n >= 0 && a == (Placement{Staged{Span{all[n].End, a.End}, all[n].At + all[n].Size()}, all[n].Protection, all[n].Locked}) {
+			all[n].End = a.End
+		} else {
+			all = append(all, a)
+		}
+	}
+	return all
+}

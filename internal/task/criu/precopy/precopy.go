@@ -1,0 +1,34 @@
+// Package precopy copies processes' private memory to another machine while they run.
+//
+// A [Source] has the kernel note which pages are written, through a userfaultfd that never makes the writer wait, and
+// sends those in rounds. A [Stage] keeps them in one large area, the arena, of the CRIU that waits to restore the
+// processes. Anonymous memory passes between processes only by a fork, so each one that CRIU forks inherits the arena, and
+// [Inherit] moves its parts into place. No page is then copied in the freeze but those of the last round.
+//
+// All that a Source does to a process ends with the caller's process.
+package precopy
+
+const (
+	page = 4 << 10
+	huge = 2 << 20
+)
+
+// Arena lies above the addresses that V8 and Go choose at random, and below those that the kernel does.
+var Arena = Span{0x4400 << 32, 0x5400 << 32}
+
+// A Process is one of those that are copied.
+type Process struct {
+	// PID is in the caller's PID namespace, and OwnID in its own, which a restore keeps.
+	PID, OwnID int
+}
+
+// A Layout has the staged areas of each process, by its OwnID and in order.
+type Layout map[int][]Staged
+
+// Staged is an area of a process, whose pages are At that address of the arena.
+type Staged struct {
+	Span
+	At uint64
+}
+
+func (s Staged) inArena(part Span) Span { return part.shifted(s.At - s.Start) }

@@ -1,0 +1,86 @@
+package precopy
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+)
+
+// A Span is the addresses from Start up to End.
+type Span struct{ Start, End uint64 }
+
+// Size is in bytes.
+func (s Span) Size() uint64 { return s.End - s.Start }
+
+// Meets reports whether two spans have an address in common.
+func (s Span) Meets(o Span) bool { return s.Start < o.End && o.Start < s.End }
+
+func (s Span) contains(o Span) bool { return s.Start <= o.Start && o.Start < o.End && o.End <= s.End }
+
+func (s Span) shifted(by uint64) Span { return Span{s.Start + by, s.End + by} }
+
+// inner returns the whole units in a span, which may be none. A unit is a power of two.
+func (s Span) inner(unit uint64) Span {
+	start := (s.Start + unit - 1) &^ (unit - 1)
+	return Span{start, max(start, s.End&^(unit-1))}
+}
+
+// cut divides a span at the multiples of a unit.
+func (s Span) cut(unit uint64) iter.Seq[Span] {
+	return func(yield func(Span) bool) {
+		for start, end := s.Start, s.Start; start < s.End; start = end {
+			if end = min(s.End, (start+unit)&^(unit-1)); !yield(Span{start, end}) {
+				return
+			}
+		}
+	}
+}
+
+// A set is spans in order, none of which touch.
+type set []Span
+
+func setOf(spans ...Span) (all set) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int { return cmp.Compare(a.Start, b.Start) }) {
+		all.add(s)
+	}
+	return all
+}
+
+// add takes spans that begin no earlier than the last.
+func (a *set) add(spans ...Span) {
+	for _, s := range spans {
+		if n := len(*a); n > 0 && (*a)[n-1].End >= s.Start {
+			(*a)[n-1].End = max((*a)[n-1].End, s.End)
+		} else if s.Start < s.End {
+			*a = append(*a, s)
+		}
+	}
+}
+
+func (a set) size() (bytes uint64) {
+	for _, s := range a {
+		bytes += s.Size()
+	}
+	return bytes
+}
+
+func (a set) plus(b set) set { return setOf(slices.Concat(a, b)...) }
+
+func (a set) within(b set) set { return a.minus(a.minus(b)) }
+
+func (a set) minus(b set) (rest set) {
+	for _, s := range a {
+		for len(b) > 0 && b[0].End <= s.Start {
+			b = b[1:]
+		}
+		for _, hole := range b {
+			if hole.Start >= s.End {
+				break
+			}
+			rest.add(Span{s.Start, max(s.Start, hole.Start)})
+			s.Start = hole.End
+		}
+		rest.add(Span{s.Start, max(s.Start, s.End)})
+	}
+	return rest
+}

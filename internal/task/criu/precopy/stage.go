@@ -1,0 +1,194 @@
+package precopy
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/trace"
+)
+
+// A Stage keeps the pages of one tree at the target.
+type Stage struct {
+	// Restorer is the id of the CRIU that waits to restore it. If that is zero, or cannot map the arena, a file has the pages.
+	Restorer int
+	store    store // nil until a page comes
+}
+
+// A store holds the arena.
+type store interface {
+	put(spans set, data []byte, huge bool) error
+	drop(set) error
+	// data lists the pages of a span that have been put.
+	data(Span) (set, error)
+	io.ReaderAt
+	io.Closer
+}
+
+func (s *Stage) open() (err error) {
+	if s.store != nil {
+		return nil
+	}
+	if s.Restorer != 0 && trace.Supported {
+		if h, err := newHolder(s.Restorer); err == nil { // it cannot if the machine never overcommits memory
+			s.store = h
+			return nil
+		}
+	}
+	fd, err := unix.MemfdCreate("stage", unix.MFD_CLOEXEC)
+	if err == nil {
+		s.store = sparseFile{os.NewFile(uintptr(fd), "stage")}
+	}
+	return os.NewSyscallError("memfd_create", err)
+}
+
+func (s *Stage) drop(spans set) error {
+	if s.store == nil || len(spans) == 0 {
+		return nil
+	}
+	return s.store.drop(spans)
+}
+
+// Inheritable reports whether the restorer has the arena.
+func (s *Stage) Inheritable() bool {
+	_, held := s.store.(*holder)
+	return held
+}
+
+// Drain writes the pages of an area that cannot be inherited, frees them, and returns their addresses in the process.
+func (s *Stage) Drain(area Staged, to io.Writer) (spans []Span, err error) {
+	if s.store == nil {
+		return nil, nil
+	}
+	buffer := buffers.Get().(*[bufferSize]byte)
+	defer buffers.Put(buffer)
+	for piece := range area.inArena(area.Span).cut(32 << 20) {
+		data, err := s.store.data(piece)
+		for i := 0; i < len(data) && err == nil; i++ {
+			var n int64
+			n, err = io.CopyBuffer(struct{ io.Writer }{to}, io.NewSectionReader(s.store, int64(data[i].Start), int64(data[i].Size())), buffer[:huge])
+			if spans = append(spans, data[i].shifted(area.Start-area.At)); err == nil && uint64(n) != data[i].Size() {
+				err = io.ErrUnexpectedEOF
+			}
+		}
+		if err == nil && data != nil {
+			err = s.store.drop(set{piece})
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return spans, nil
+}
+
+// Close frees all that the restorer's end does not.
+func (s *Stage) Close() {
+	if s.store != nil {
+		_ = s.store.Close()
+	}
+}
+
+// A holder is the restorer, as a store.
+type holder struct {
+	*os.File // its memory
+	pid      int
+	process  int // a pidfd
+	pagemap  pagemap
+}
+
+func newHolder(pid int) (*holder, error) {
+	h := &holder{pid: pid}
+	var errs [4]error
+	errs[0] = trace.Intercept(pid, func(c *trace.Caller) error {
+		const flags = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE | unix.MAP_FIXED_NOREPLACE
+		if err := c.Insert(unix.SYS_MMAP, Arena.Start, Arena.Size(), unix.PROT_READ|unix.PROT_WRITE, flags); err != nil {
+			return err
+		}
+		return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_DONTFORK) // since CRIU forks helpers too
+	})
+	h.File, errs[1] = os.Open(procPath(pid, "mem"))
+	h.pagemap.File, errs[2] = os.Open(procPath(pid, "pagemap"))
+	h.process, errs[3] = unix.PidfdOpen(pid, 0)
+	if err := errors.Join(errs[:]...); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	return h, nil
+}
+
+func (h *holder) put(spans set, data []byte, whole bool) error {
+	// A fork copies a huge page's entry 512 times faster. Unlike MADV_HUGEPAGE, this leaves no flag on the area. It needs a page.
+	if whole && h.write(set{{spans[0].Start, spans[0].Start + page}}, data[:page]) == nil {
+		collapse(h.process, spans[0])
+	}
+	return h.write(spans, data)
+}
+
+func (h *holder) write(spans set, data []byte) error {
+	remote := make([]unix.RemoteIovec, len(spans))
+	for i, s := range spans {
+		remote[i] = unix.RemoteIovec{Base: uintptr(s.Start), Len: int(s.Size())}
+	}
+	n, err := unix.ProcessVMWritev(h.pid, []unix.Iovec{{Base: &data[0], Len: uint64(len(data))}}, remote, 0)
+	if err == nil && n != len(data) {
+		err = io.ErrShortWrite
+	}
+	return os.NewSyscallError("process_vm_writev", err)
+}
+
+func (h *holder) drop(spans set) error {
+	return trace.Intercept(h.pid, func(c *trace.Caller) (err error) {
+		for i := 0; i < len(spans) && err == nil; i++ {
+			err = c.Insert(unix.SYS_MADVISE, spans[i].Start, spans[i].Size(), unix.MADV_DONTNEED)
+		}
+		return err
+	})
+}
+
+func (h *holder) data(s Span) (data set, err error) {
+	if err := h.pagemap.scan(s, 0, func(r region) { data.add(r.Span) }); err != nil {
+		return nil, err
+	} else if !alive(h.File) { // and so seems to have no pages
+		return nil, errors.New("the CRIU that held the task's memory has ended")
+	}
+	return data, nil
+}
+
+func (h *holder) Close() error {
+	return errors.Join(h.File.Close(), h.pagemap.Close(), unix.Close(h.process))
+}
+
+// A sparseFile has each page of the arena at its address.
+type sparseFile struct{ *os.File }
+
+func (f sparseFile) put(spans set, data []byte, _ bool) (err error) {
+	for i := 0; i < len(spans) && err == nil; i++ {
+		_, err = f.WriteAt(data[:spans[i].Size()], int64(spans[i].Start))
+		data = data[spans[i].Size():]
+	}
+	return err
+}
+
+func (f sparseFile) drop(spans set) (err error) {
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(spans[i].Start), int64(spans[i].Size()))
+	}
+	return os.NewSyscallError("fallocate", err)
+}
+
+func (f sparseFile) data(s Span) (data set, err error) {
+	for s.Start < s.End {
+		start, err := f.Seek(int64(s.Start), unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || err == nil && uint64(start) >= s.End {
+			break
+		}
+		end, holeErr := f.Seek(start, unix.SEEK_HOLE)
+		if err := errors.Join(err, holeErr); err != nil {
+			return nil, err
+		}
+		s.Start = min(uint64(end), s.End)
+		data.add(Span{uint64(start), s.Start})
+	}
+	return data, nil
+}

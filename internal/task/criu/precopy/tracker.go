@@ -1,0 +1,268 @@
+package precopy
+
+import (
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A tracker follows the writes to one address space.
+type tracker struct {
+	Process
+	memory  uint64 // its identity, which the open files keep from being reused
+	process int    // a pidfd
+	mem     *os.File
+	pagemap pagemap
+	faults  userfault
+
+	extents []Staged // the places that its areas may have in the arena
+	runs    []Staged // that the last round covered
+	trusted set      // where marks have been cleared since the area was last found unregistered
+	held    set      // the pages that the target has, fresh or stale
+	stale   set      // those that it was sent something else for
+	small   set      // the areas that must not have huge pages
+	wasHuge set
+}
+
+func newTracker(p Process, memory uint64) (*tracker, error) {
+	t := &tracker{Process: p, memory: memory}
+	var errs [4]error
+	t.mem, errs[0] = os.Open(procPath(p.PID, "mem")) // first, so that alive speaks for the others
+	t.pagemap.File, errs[1] = os.Open(procPath(p.PID, "pagemap"))
+	t.process, errs[2] = unix.PidfdOpen(p.PID, 0)
+	t.faults, errs[3] = openUserfault(p.PID)
+	if err := errors.Join(errs[:]...); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+// follows reports whether these are the areas of its address space. An exec gives a process another.
+func (t *tracker) follows(areas []area) bool {
+	return len(areas) > 0 && areas[0].memory == t.memory && alive(t.mem)
+}
+
+// alive reports whether any process still runs in the memory that a file was opened for.
+func alive(mem *os.File) bool {
+	_, err := mem.ReadAt(make([]byte, 1), 0)
+	return !errors.Is(err, io.EOF)
+}
+
+// place gives each run a place in the arena that is all of one piece, so that it becomes one area again. There is room
+// around it to grow. Any that the arena cannot hold is left out.
+func (t *tracker) place(runs set, free *Span) (placed []Staged) {
+	const margin, alignment = 4 << 30, 1 << 30
+	for _, run := range runs {
+		i := slices.IndexFunc(t.extents, func(e Staged) bool { return e.contains(run) })
+		if i < 0 {
+			around := Span{run.Start - min(run.Start, margin), run.End + margin}.inner(alignment)
+			if around.Size() > free.Size() {
+				continue
+			}
+			i, t.extents = len(t.extents), append(t.extents, Staged{around, free.Start})
+			free.Start += around.Size()
+		}
+		placed = append(placed, Staged{run, t.extents[i].inArena(run).Start})
+	}
+	return placed
+}
+
+// A change is what brings the target up to date with one process.
+type change struct {
+	*tracker
+	send set
+	drop []Span // in the arena
+}
+
+// scanPiece bounds the time for which a process cannot map memory.
+const scanPiece = 128 << 20
+
+// scan finds what has changed since the last. It lists every page that holds data, and not only the written ones, so that
+// it also sees those that have gone. Unless the process is frozen, it protects them again.
+func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
+	var covered set
+	for _, r := range runs {
+		covered.add(r.Span)
+	}
+	flags := uint64(0)
+	if t.trusted = t.trusted.within(covered); !frozen {
+		covered, flags = t.trusted, protect|onlyRegistered
+	}
+	type piece struct {
+		Span
+		data, clean, huge set
+		err               error
+	}
+	var pieces []piece
+	for _, s := range covered {
+		for part := range s.cut(scanPiece) {
+			pieces = append(pieces, piece{Span: part})
+		}
+	}
+	inParallel(pieces, func(p *piece) {
+		p.err = t.pagemap.scan(p.Span, flags, func(r region) {
+			if p.data.add(r.Span); r.categories&(isRegistered|isWritten) == isRegistered {
+				p.clean.add(r.Span)
+			}
+			if r.categories&isHuge != 0 {
+				p.huge.add(r.Span)
+			}
+		})
+	})
+	var data, clean, wasHuge, failed set
+	for _, p := range pieces {
+		if p.err != nil && frozen {
+			return change{}, p.err
+		} else if p.err != nil { // an area has changed under the scan. The target keeps its pages, which the next round replaces.
+			failed.add(p.Span)
+			data.add(t.held.within(set{p.Span})...)
+			continue
+		}
+		data.add(p.data...)
+		clean.add(p.clean...)
+		wasHuge.add(p.huge...)
+	}
+	t.trusted, t.wasHuge = t.trusted.minus(failed), t.wasHuge.plus(wasHuge)
+	kept := t.held.within(data).minus(displaced(t.runs, runs))
+	c := change{t, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept)}
+	t.runs, t.held, t.stale = runs, data, nil
+	return c, nil
+}
+
+// displaced returns the parts of runs that had another place in the arena.
+func displaced(old, runs []Staged) (moved set) {
+	for _, r := range runs {
+		for len(old) > 0 && old[0].End <= r.Start {
+			old = old[1:]
+		}
+		for i := 0; i < len(old) && old[i].Start < r.End; i++ {
+			if old[i].inArena(r.Span) != r.inArena(r.Span) {
+				moved.add(Span{max(old[i].Start, r.Start), min(old[i].End, r.End)})
+			}
+		}
+	}
+	return moved
+}
+
+// unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a whole gap.
+func (t *tracker) unwanted(kept set) (all []Span) {
+	gone := t.held.minus(kept)
+	if len(gone) == 0 {
+		return nil
+	}
+	for gap := range inRuns(set{{gone[0].Start, gone[len(gone)-1].End}}.minus(kept), t.runs) {
+		for len(gone) > 0 && gone[0].End <= gap.Start {
+			gone = gone[1:]
+		}
+		if len(gone) > 0 && gone[0].Meets(gap.Span) {
+			all = append(all, gap.inArena(gap.Span))
+		}
+	}
+	return all
+}
+
+// inRuns gives the parts of a set that are in runs, each with its place.
+func inRuns(spans set, runs []Staged) func(yield func(Staged) bool) {
+	return func(yield func(Staged) bool) {
+		for _, s := range spans {
+			for len(runs) > 0 && runs[0].End <= s.Start {
+				runs = runs[1:]
+			}
+			for i := 0; i < len(runs) && runs[i].Start < s.End; i++ {
+				part := Span{max(s.Start, runs[i].Start), min(s.End, runs[i].End)}
+				if !yield(Staged{part, runs[i].inArena(part).Start}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// register has the kernel follow the areas of runs that it does not yet: new ones, and those that mremap has moved or
+// merged. Such an area may have pages that are marked as protected and yet are writable, so its marks are cleared.
+func (t *tracker) register(areas []area, runs set) {
+	var lost, small []Span
+	for _, a := range areas {
+		if a.flags&noHuge != 0 {
+			small = append(small, a.Span)
+		}
+		if a.operations|a.file == 0 && t.pagemap.scan(Span{a.Start, a.Start + page}, onlyRegistered, func(region) {}) != nil {
+			lost = append(lost, a.Span)
+		}
+	}
+	t.trusted, t.small = t.trusted.minus(setOf(lost...)), setOf(small...)
+	var gained set
+	for _, s := range runs.minus(t.trusted) {
+		if t.faults.register(s) != nil { // it has changed since it was listed
+			continue
+		}
+		for part := range s.cut(scanPiece) {
+			if t.faults.unprotect(part) == nil {
+				gained.add(part)
+			}
+		}
+	}
+	t.trusted = t.trusted.plus(gained)
+}
+
+// read fills b with a span's bytes, through a file that leaves pages shared with other processes. It returns those that it could not.
+func (t *tracker) read(s Span, b []byte) (missed set) {
+	if _, err := t.mem.ReadAt(b, int64(s.Start)); err != nil {
+		clear(b)
+		return set{s}
+	}
+	return nil
+}
+
+// release leaves a process that runs on as it was. Closing alone would keep it from its memory for 40 ms a GiB.
+func (t *tracker) release() {
+	for _, s := range t.trusted {
+		for part := range s.cut(16 << 20) {
+			_ = t.faults.unprotect(part) // it may have gone
+		}
+	}
+	_ = t.faults.Close()
+	for _, s := range t.wasHuge { // a write to a protected one has split it
+		var data set
+		_ = t.pagemap.scan(s, 0, func(r region) { data.add(r.Span) })
+		for _, full := range data {
+			for part := range full.inner(huge).cut(scanPiece) {
+				collapse(t.process, part)
+			}
+		}
+	}
+	t.close()
+}
+
+func (t *tracker) close() {
+	_, _, _, _ = t.faults.Close(), t.pagemap.Close(), t.mem.Close(), unix.Close(t.process)
+}
+
+// collapse gives a span of a process huge pages, if the machine has any to spare.
+func collapse(pidfd int, s Span) {
+	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&[2]uint64{s.Start, s.Size()})), 1, unix.MADV_COLLAPSE, 0, 0)
+}
+
+// workers is how many threads scan, read or write at once.
+var workers = min(runtime.NumCPU(), 6)
+
+func inParallel[T any](all []T, f func(*T)) {
+	var next atomic.Int64
+	var jobs sync.WaitGroup
+	for range min(workers, len(all)) {
+		jobs.Go(func() {
+			for i := next.Add(1) - 1; i < int64(len(all)); i = next.Add(1) - 1 {
+				f(&all[i])
+			}
+		})
+	}
+	jobs.Wait()
+}

@@ -1,0 +1,98 @@
+package criu
+
+import (
+	"context"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/mover"
+)
+
+// A copier sends one stream of a preface, in rounds.
+type copier struct {
+	stream string
+	// round sends what has changed. early says that a freeze would be long now, but may not be later.
+	round func(ctx context.Context, to io.Writer) (early bool, err error)
+	// throttle is set for memory. It holds the task back for a percentage of the time, until ctx ends.
+	throttle func(ctx context.Context, percent *atomic.Int64)
+}
+
+// rounds runs copiers, each at its own pace. When all are ready it asks for the task's turn to freeze, and they go on until
+// that comes. Memory changes fastest, so its rounds end last.
+type rounds struct {
+	unready  sync.WaitGroup
+	slow     sync.WaitGroup  // the copiers of all but memory
+	turn     context.Context // ends when it has come
+	finished context.Context // ends when the slow ones have too
+}
+
+func copyInRounds(ctx context.Context, out *sender, copiers []copier) error {
+	jobs, ctx := errgroup.WithContext(ctx)
+	r := new(rounds)
+	var come, finish context.CancelFunc
+	r.turn, come = context.WithCancel(ctx)
+	r.finished, finish = context.WithCancel(ctx)
+	for _, c := range copiers {
+		end, ended := r.finished, func() {}
+		if r.unready.Add(1); c.throttle == nil {
+			r.slow.Add(1)
+			end, ended = r.turn, r.slow.Done
+		}
+		ready := sync.OnceFunc(r.unready.Done)
+		context.AfterFunc(ctx, ready)
+		jobs.Go(func() error {
+			defer ended()
+			return out.flushable(c.stream, func(to *stream) error { return c.run(ctx, end, to, ready) })
+		})
+	}
+	if r.unready.Wait(); ctx.Err() == nil {
+		select {
+		case <-mover.Turn(ctx):
+		case <-ctx.Done():
+		}
+	}
+	come()
+	r.slow.Wait()
+	finish()
+	return jobs.Wait()
+}
+
+// run copies until end does.
+func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
+	var p pace
+	var sent uint64
+	var percent atomic.Int64
+	var throttling sync.WaitGroup
+	defer throttling.Wait()
+	end, cancel := context.WithCancel(end)
+	defer cancel()
+	throttle := sync.OnceFunc(func() { throttling.Go(func() { c.throttle(end, &percent) }) })
+	for end.Err() == nil {
+		began, before := time.Now(), sent
+		early, err := c.round(ctx, to)
+		if err == nil {
+			sent, err = to.flush()
+		}
+		if err == nil && sent > before {
+			err = mover.Flush(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		mover.Progress(ctx)
+		next := p.after(round{sent - before, time.Since(began), early})
+		if percent.Store(int64(next.throttle)); next.throttle > 0 && c.throttle != nil {
+			throttle()
+		}
+		if next.ready {
+			ready()
+		}
+		wait.For(end, next.rest)
+	}
+	return context.Cause(ctx)
+}

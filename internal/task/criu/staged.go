@@ -1,0 +1,213 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/precopy"
+)
+
+// This file gives a tree at the target the memory that was copied ahead.
+
+// An heir is a process that has staged areas.
+type heir struct {
+	id      int
+	staged  []precopy.Staged
+	entries []*vma.VmaEntry // of those, in image
+	image   mm.MmEntry
+	magic   []byte
+}
+
+func (i Images) areas(process int) string { return i.path(fmt.Sprintf("mm-%d.img", process)) }
+
+// readHeirs finds each staged area in the images, where it passes for a droppable one.
+func readHeirs(images Images) (all []*heir, err error) {
+	var layout precopy.Layout
+	if err := images.readJSON(layoutName, &layout); err != nil && !gone(err) {
+		return nil, err
+	}
+	for id, staged := range layout {
+		h := &heir{id: id, staged: staged}
+		if h.magic, err = readImage(images.areas(id), &h.image); err != nil {
+			return nil, err
+		}
+		for _, e := range h.image.Vmas {
+			if len(staged) > 0 && spanOf(e) == staged[0].Span && e.GetFlags()&unix.MAP_TYPE == unix.MAP_DROPPABLE {
+				*e.Flags = *e.Flags&^unix.MAP_TYPE | unix.MAP_PRIVATE
+				h.entries, staged = append(h.entries, e), staged[1:]
+			}
+		}
+		if len(staged) > 0 {
+			return nil, fmt.Errorf("CRIU's image of process %d lacks the area at %#x, which was copied ahead", id, staged[0].Start)
+		}
+		all = append(all, h)
+	}
+	return all, nil
+}
+
+func spanOf(e *vma.VmaEntry) precopy.Span { return precopy.Span{Start: e.GetStart(), End: e.GetEnd()} }
+
+func (h *heir) save(images Images) error { return writeImage(images.areas(h.id), h.magic, &h.image) }
+
+// withMemory runs a restore whose processes get the pages of a stage.
+func withMemory(ctx context.Context, stage *precopy.Stage, images Images, restore func(context.Context, Images) error) error {
+	heirs, err := readHeirs(images)
+	if err != nil {
+		return err
+	} else if len(heirs) == 0 {
+		return restore(ctx, images)
+	}
+	if can, err := canInherit(images, heirs); err != nil {
+		return err
+	} else if can && stage.Inheritable() {
+		return bequeath(ctx, stage, images, heirs, restore)
+	}
+	var jobs errgroup.Group
+	for _, h := range heirs {
+		jobs.Go(func() error { return cmp.Or(h.save(images), h.fill(images, stage)) })
+	}
+	if err := jobs.Wait(); err != nil {
+		return fmt.Errorf("add the memory that was copied ahead to the images: %w", err)
+	}
+	return restore(ctx, images)
+}
+
+func canInherit(images Images, heirs []*heir) (bool, error) {
+	for _, h := range heirs {
+		if slices.ContainsFunc(h.image.Vmas, func(e *vma.VmaEntry) bool { return spanOf(e).Meets(precopy.Arena) }) {
+			return false, nil
+		}
+	}
+	var root pstree.PstreeEntry
+	var entry core.CoreEntry
+	_, _, err := readEntries(images.path("pstree.img"), &root)
+	if err == nil {
+		_, err = readImage(images.core(int(root.GetPid())), &entry)
+	}
+	return entry.GetThreadCore().GetPdeathSig() == 0, err // since its parent has to be CRIU, which ends
+}
+
+// bequeath runs a restore whose processes inherit their pages from CRIU.
+func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
+	gates := make([]gate, len(heirs))
+	for i, h := range heirs {
+		const regular = 1 // without which CRIU neither maps an area nor takes its place, and still restores its advice
+		for _, e := range h.entries {
+			*e.Status &^= regular
+		}
+		if err := cmp.Or(h.save(images), gates[i].build(images, h.id)); err != nil {
+			return err
+		}
+	}
+	jobs, ctx := errgroup.WithContext(ctx)
+	images.inherits, images.notice = true, func(name string) {
+		if name == "pre-restore" {
+			err := stage.Bequeath()
+			jobs.Go(func() error { return err })
+		}
+	}
+	forked := sync.OnceValues(func() (map[int]int, error) { // all are, before the first reaches its gate
+		jobs.Go(stage.Disown)
+		return idsBelow(stage.Restorer)
+	})
+	for i, h := range heirs {
+		jobs.Go(func() error {
+			return gates[i].await(func(open func() error) error {
+				ids, err := forked()
+				if err != nil {
+					return err
+				}
+				return precopy.Inherit(ids[h.id], h.placements(), open)
+			})
+		})
+	}
+	err := restore(ctx, images)
+	for i := range gates {
+		defer gates[i].abandon()()
+	}
+	if failure := jobs.Wait(); err == nil && failure != nil {
+		return fmt.Errorf("give the task the memory that was copied ahead: %w", failure)
+	}
+	return err
+}
+
+// idsBelow gives the caller's id for each that a restorer's processes have in their own PID namespace.
+func idsBelow(restorer int) (map[int]int, error) {
+	ids := map[int]int{}
+	return ids, eachProcess(restorer, func(pid int, s status) error {
+		if pid != restorer {
+			ids[s.ownID] = pid
+		}
+		return nil
+	})
+}
+
+func (h *heir) placements() (all []precopy.Placement) {
+	for i, e := range h.entries {
+		all = append(all, precopy.Placement{Staged: h.staged[i], Protection: e.GetProt(), Locked: e.GetFlags()&unix.MAP_LOCKED != 0})
+	}
+	return all
+}
+
+// A gate stops a process once CRIU has restored its descriptors, so that few of its calls need tracing. CRIU then reads its
+// pending signals, from an image of their own if its core lacks them. That image is a named pipe.
+type gate struct {
+	path      string
+	image     []byte
+	abandoned atomic.Bool
+}
+
+func (g *gate) build(images Images, process int) error {
+	const commonMagic, signalMagic = 0x54564319, 0x59255647
+	var entry core.CoreEntry
+	magic, err := readImage(images.core(process), &entry)
+	if err != nil || entry.Tc == nil {
+		return cmp.Or(err, fmt.Errorf("thread %d is no process", process))
+	}
+	g.path = images.path(fmt.Sprintf("signal-s-%d.img", process))
+	g.image = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, commonMagic), signalMagic)
+	for _, signal := range entry.Tc.GetSignalsS().GetSignals() {
+		if g.image, err = encodeImage(g.image, signal); err != nil {
+			return err
+		}
+	}
+	entry.Tc.SignalsS = nil
+	return cmp.Or(writeImage(images.core(process), magic, &entry), unix.Mkfifo(g.path, 0o600))
+}
+
+// await calls f when the process is at the gate.
+func (g *gate) await(f func(open func() error) error) error {
+	pipe, err := os.OpenFile(g.path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = pipe.Close() }() // which fails the restore, unless it has had the image
+	if g.abandoned.Load() {
+		return errors.New("CRIU did not ask for a process's signals")
+	}
+	return f(func() error {
+		_, err := pipe.Write(g.image)
+		return errors.Join(err, pipe.Close())
+	})
+}
+
+// abandon ends an await that CRIU has not. The result must be called after that.
+func (g *gate) abandon() (done func()) {
+	g.abandoned.Store(true)
+	reader, _ := os.OpenFile(g.path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	return func() { _ = reader.Close() }
+}

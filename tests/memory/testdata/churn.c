@@ -1,0 +1,163 @@
+// Changes its memory in every way that a tracker could miss, and checks it against a model. It aborts at a wrong byte.
+// Its name is the number of checks that every thread has finished.
+//
+// usage: churn SEED MIB [HABIT...]
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { PAGE = 4096, PAGES = 1024, SIZE = PAGE * PAGES, AREAS = 3, CHURNERS = 2, GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
+enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
+#define need(condition) ((condition) ? (void)0 : (perror(#condition), abort()))
+
+static char **habits;
+static unsigned first_seed;
+static volatile long *sweeps; // of each churner, in any process
+static char *bulk;
+static long bulk_size;
+
+static int has(const char *habit) {
+	for (char **h = habits; *h; h++)
+		if (!strcmp(*h, habit)) return 1;
+	return 0;
+}
+
+struct area { char *at; uint64_t model[PAGES]; };
+
+static void fill(char *p, uint64_t v) {
+	for (int i = 0; i < PAGE / 8; i++) ((uint64_t *)p)[i] = v;
+}
+
+static void check(struct area *a) {
+	for (long i = 0; i < PAGES; i++) {
+		uint64_t *p = (uint64_t *)(a->at + i * PAGE);
+		need(p[0] == a->model[i] && p[511] == a->model[i]);
+	}
+}
+
+// move keeps the pages. It goes by halves, since an area may be several of the kernel's.
+static void move(char *from, char *to, long size) {
+	if (mremap(from, size, size + PAGE, 0) != MAP_FAILED) munmap(from + size, PAGE); // which fails with EFAULT across areas
+	else if (errno == EFAULT) return move(from, to, size / 2), move(from + size / 2, to + size / 2, size / 2);
+	// A tracker may split the area even now, and a move of several may fail halfway. So the model follows what happened.
+	mremap(from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, to);
+}
+
+static void *churn(void *number) {
+	unsigned seed = first_seed + (long)number;
+	struct area all[AREAS] = {0};
+	char buffer[PAGE];
+	int ends[2];
+	need(pipe(ends) == 0);
+	for (int i = 0; i < AREAS; i++) all[i].at = mmap(0, SIZE, RW, ANON, -1, 0);
+	for (long step = 1;; step++) {
+		struct area *a = &all[rand_r(&seed) % AREAS], *b = &all[rand_r(&seed) % AREAS];
+		long i = rand_r(&seed) % PAGES, n = 1 + rand_r(&seed) % (PAGES - i);
+		char *at = a->at + i * PAGE, *fresh;
+		uint64_t v = rand_r(&seed) + 1L;
+		pid_t child;
+		int status;
+		switch (rand_r(&seed) % 400) {
+		case 0: madvise(at, n * PAGE, MADV_DONTNEED), memset(a->model + i, 0, n * 8); break;
+		case 1: mmap(at, n * PAGE, RW, ANON | MAP_FIXED, -1, 0), memset(a->model + i, 0, n * 8); break;
+		case 2:
+		case 3:
+			if (a == b) break;
+			check(a), check(b), move(a->at, b->at, SIZE);
+			if (v % 2) move(b->at, a->at, SIZE);
+			for (long j = 0; j < PAGES; j++) a->model[j] = *(uint64_t *)(a->at + j * PAGE), b->model[j] = *(uint64_t *)(b->at + j * PAGE);
+			break;
+		case 4: mprotect(at, n * PAGE, v % 2 ? PROT_NONE : PROT_READ), usleep(2000), mprotect(at, n * PAGE, RW); break;
+		case 5:
+		case 6: for (long j = i; j < i + n; j++) fill(a->at + j * PAGE, a->model[j] = v + j); break;
+		case 7: madvise(at, PAGE, MADV_FREE), fill(at, a->model[i] = v); break;
+		case 8:
+			if (!has("forks") || v % 4) break;
+			if (!(child = fork())) check(a), fill(at, 1), usleep(3000), _exit(0);
+			while (waitpid(child, &status, 0) < 0) {}
+			need(status == 0);
+			break;
+		case 9: fresh = mmap(0, SIZE, RW, ANON, -1, 0), munmap(a->at, SIZE), a->at = fresh, memset(a->model, 0, sizeof a->model); break;
+		case 10: madvise(at, n * PAGE, (int[]){MADV_HUGEPAGE, MADV_NOHUGEPAGE, MADV_DONTDUMP, MADV_DODUMP, MADV_RANDOM, MADV_NORMAL}[v % 6]); break;
+		case 11:
+			if (madvise(at, PAGE, GUARD_INSTALL) == 0) usleep(2000), madvise(at, PAGE, GUARD_REMOVE), a->model[i] = 0;
+			break;
+		default:
+			if (v % 2) fill(at, a->model[i] = v);
+			else fill(buffer, a->model[i] = v), need(write(ends[1], buffer, PAGE) == PAGE && read(ends[0], at, PAGE) == PAGE);
+			if (!has("idle")) bulk[v % bulk_size] = v;
+		}
+		if (step % 20 == 0) usleep(1000);
+		if (step % 200 == 0) {
+			for (int j = 0; j < AREAS; j++) check(&all[j]);
+			sweeps[(long)number]++;
+		}
+	}
+}
+
+static void *rewrite(void *unused) {
+	for (long i = 0;; i += PAGE) ((volatile char *)bulk)[i % bulk_size]++;
+}
+
+static void *read_directly(void *unused) {
+	int fd = open("/proc/self/exe", O_RDONLY | O_DIRECT);
+	for (long i = 0;; i += PAGE) need(pread(fd, bulk + i % bulk_size, PAGE, 0) == PAGE), usleep(100);
+}
+
+// begin_hazards does what makes memory unsafe to track.
+static void begin_hazards(void) {
+	pthread_t t;
+	if (has("direct")) pthread_create(&t, 0, read_directly, 0);
+	if (has("aio")) need(syscall(SYS_io_setup, 1, &(long){0}) == 0);
+	if (has("snapshot") && !fork())
+		for (;;) pause();
+}
+
+static void fill_bulk(void) {
+	bulk = mmap(0, bulk_size, RW, ANON, -1, 0);
+	if (has("huge")) madvise(bulk, bulk_size, MADV_HUGEPAGE);
+	for (long i = 0; i < bulk_size; i += PAGE) fill(bulk + i, i + getpid());
+	if (has("locked")) need(mlock(bulk, 1 << 20) == 0);
+}
+
+int main(int argc, char **argv) {
+	first_seed = atol(argv[1]), bulk_size = atol(argv[2]) << 20, habits = argv + 3;
+	sweeps = mmap(0, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	sigset_t blocked;
+	sigemptyset(&blocked), sigaddset(&blocked, SIGUSR1), sigaddset(&blocked, SIGUSR2), sigprocmask(SIG_BLOCK, &blocked, 0);
+	kill(getpid(), SIGUSR2); // which stays pending
+	long churners = CHURNERS;
+	for (int i = 0; has("children") && i < 2; i++, churners++)
+		if (!fork()) fill_bulk(), churn((void *)churners);
+	fill_bulk();
+	if (has("watches-parent")) prctl(PR_SET_PDEATHSIG, SIGKILL);
+	if (has("in-the-arena")) fill(mmap((void *)(0x4500L << 32), SIZE, RW, ANON | MAP_FIXED, -1, 0), 1);
+	if (!has("later")) begin_hazards();
+	pthread_t t;
+	if (has("hot")) pthread_create(&t, 0, rewrite, 0);
+	for (long i = 0; i < CHURNERS; i++) pthread_create(&t, 0, churn, (void *)i);
+	for (int begun = !has("later");; usleep(2000)) {
+		sigset_t pending;
+		need(sigpending(&pending) == 0 && sigismember(&pending, SIGUSR2));
+		if (!begun && (begun = sigismember(&pending, SIGUSR1))) {
+			if (has("exec")) argv[4] = 0, execv(argv[0], argv);
+			begin_hazards();
+		}
+		long least = sweeps[0];
+		for (int i = 1; i < churners; i++) least = sweeps[i] < least ? sweeps[i] : least;
+		char name[24];
+		sprintf(name, "%ld", least), prctl(PR_SET_NAME, name);
+	}
+}
