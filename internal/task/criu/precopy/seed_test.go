@@ -1,0 +1,3 @@
+package precopy
+
+import _ "perch.example/perch/internal/testkit/seeded"
