@@ -28,8 +28,8 @@ func (s Span) inner(unit uint64) Span {
 // cut divides a span at the multiples of a unit.
 func (s Span) cut(unit uint64) iter.Seq[Span] {
 	return func(yield func(Span) bool) {
-		for start, end := s.Start, s.Start; start < s.End; start = end {
-			if end = min(s.End, (start+unit)&^(unit-1)); !yield(Span{start, end}) {
+		for at := s.Start &^ (unit - 1); max(at, s.Start) < s.End; at += unit {
+			if !yield(Span{max(at, s.Start), min(at+unit, s.End)}) {
 				return
 			}
 		}
