@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/client"
+	"perch.example/perch/harness/bench/containers"
 	"perch.example/perch/harness/bench/layout"
 	"perch.example/perch/harness/bench/machine"
 	"perch.example/perch/harness/bench/node"
@@ -50,9 +51,10 @@ type Report struct {
 	Queues    *Queues    `json:"queues,omitempty"`
 	HostDrops node.Drops `json:"host_drops,omitempty"`
 	// SlowestHostRestart is in seconds, from a killed host's new start until it had registered.
-	SlowestHostRestart float64       `json:"slowest_host_restart_s,omitempty"`
-	Samples            []Sample      `json:"samples,omitempty"`
-	Machines           []MachineInfo `json:"machines,omitempty"`
+	SlowestHostRestart float64           `json:"slowest_host_restart_s,omitempty"`
+	Samples            []Sample          `json:"samples,omitempty"`
+	Machines           []MachineInfo     `json:"machines,omitempty"`
+	Containers         *containers.Costs `json:"containers,omitempty"`
 }
 
 // Step is one part of the warm-up.
@@ -80,6 +82,9 @@ type coordinator struct {
 // Run plays a scenario. An error means that it could not; whether the promises held is in the report.
 // However it ends, no process is left. The nodes are this program, which must have Command among its own.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Report, error) {
+	if s.Containers != nil {
+		return runContainers(ctx, s, options)
+	}
 	c := &coordinator{options: options, plan: scenario.NewPlan(s)}
 	c.layout = &layout.Layout{Fleet: s.Fleet, Spares: s.Spares(), TCP: s.Traffic.Transport == scenario.TCP, Dedicated: options.Dedicated}
 	c.ledger = newLedger(s.Fleet)

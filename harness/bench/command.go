@@ -103,6 +103,9 @@ func (o *outputs) write(out io.Writer, r *Report) error {
 	if len(r.HostDrops) > 0 {
 		_, _ = fmt.Fprintf(out, "hosts dropped %s\n", strings.TrimPrefix(fmt.Sprint(r.HostDrops), "map"))
 	}
+	if r.Containers != nil {
+		r.Containers.WriteSummary(out)
+	}
 	if err := r.WriteSummary(out); err != nil || r.OK {
 		return err
 	}
@@ -114,6 +117,7 @@ func Command() *cobra.Command {
 	var (
 		options         Options
 		out             outputs
+		rack            containerFlags
 		seed            int64
 		noEvents, quiet bool
 		faultGap        time.Duration
@@ -136,6 +140,9 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 		}
 		if cmd.Flags().Changed("seed") {
 			s.Seed = seed
+		}
+		if err := rack.apply(cmd, s); err != nil {
+			return err
 		}
 		if noEvents {
 			s.Events = nil
@@ -162,6 +169,7 @@ Exits 0 if every promise held, 1 if one broke, and 2 if it could not run.`,
 		return out.write(cmd.OutOrStdout(), report)
 	})
 	out.addFlags(cmd)
+	rack.add(cmd)
 	flags := cmd.Flags()
 	flags.Int64Var(&seed, "seed", 0, "replace the scenario's seed")
 	flags.BoolVar(&noEvents, "no-events", false, "play the traffic alone, which gives the machine's floor")

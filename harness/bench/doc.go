@@ -30,6 +30,12 @@
 // asked for, pauses and cuts heal, and restarts that are still due happen at once. Answers then get 5 s more than the
 // longest freeze. So do echoes, and up to 30 s more while they keep coming.
 //
+// # Containers
+//
+// A scenario with "containers" drains real programs under containerd; see package containers.
+//
+//	sudo perch bench scenarios/container-rack.yaml --scale 0.2
+//
 // # Real sockets
 //
 // With "transport: tcp", each task that has a stream is a network namespace with a listener, and each stream is a

@@ -30,7 +30,8 @@ func sortedMillis(samples []time.Duration) []float64 {
 	return ms
 }
 
-func distribution(samples []time.Duration) Distribution { return summarize(sortedMillis(samples)) }
+// Distribute sums up samples.
+func Distribute(samples []time.Duration) Distribution { return summarize(sortedMillis(samples)) }
 
 func summarize(sorted []float64) Distribution {
 	n := len(sorted)
@@ -81,4 +82,16 @@ func worstGroup(groups map[string]Distribution) (worst string) {
 		}
 	}
 	return worst
+}
+
+// SetStalls fills in a report's stalls from each group's, for a run that has no history to judge.
+func (r *Report) SetStalls(groups map[string][]time.Duration) {
+	var all []time.Duration
+	r.StallByGroup, r.StallSamples, r.WorstStalls = map[string]Distribution{}, map[string][]float64{}, []Stall{}
+	for name, stalls := range groups {
+		if all, r.StallByGroup[name] = append(all, stalls...), Distribute(stalls); len(stalls) < smallGroup {
+			r.StallSamples[name] = sortedMillis(stalls)
+		}
+	}
+	r.Stall, r.WorstGroup = Distribute(all), worstGroup(r.StallByGroup)
 }

@@ -102,8 +102,8 @@ func (e *evidence) measureMoves(r *Report) {
 			}
 		}
 	}
-	r.Commit, r.Freeze, r.CommitGap = distribution(commits), distribution(freezes), distribution(gaps)
-	r.SingleCommit, r.Safe = distribution(singles), distribution(e.safeAfter())
+	r.Commit, r.Freeze, r.CommitGap = Distribute(commits), Distribute(freezes), Distribute(gaps)
+	r.SingleCommit, r.Safe = Distribute(singles), Distribute(e.safeAfter())
 	r.DrainS = []float64{}
 	for _, d := range e.run.Drains {
 		r.DrainS = append(r.DrainS, seconds(cmp.Or(d.Done, e.run.End).Sub(d.Asked)))
@@ -137,7 +137,7 @@ func (e *evidence) measureStalls(r *Report) {
 			resumes = append(resumes, took)
 		}
 	}
-	r.Resume = distribution(resumes)
+	r.Resume = Distribute(resumes)
 	r.Stall, r.StallByGroup = e.byGroup(stalls)
 	r.WorstGroup = worstGroup(r.StallByGroup)
 	r.StallSamples, r.WorstStalls = map[string][]float64{}, []Stall{}
@@ -205,7 +205,7 @@ func (e *evidence) measureQuiet(r *Report) {
 func (e *evidence) byGroup(samples [][]time.Duration) (all Distribution, each map[string]Distribution) {
 	each = map[string]Distribution{}
 	for g, group := range e.plan.Traffic.Streams {
-		each[group.Name] = distribution(samples[g])
+		each[group.Name] = Distribute(samples[g])
 	}
-	return distribution(slices.Concat(samples...)), each
+	return Distribute(slices.Concat(samples...)), each
 }

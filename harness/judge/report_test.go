@@ -96,7 +96,7 @@ func TestPercentilesRoundUp(t *testing.T) {
 		for i := n; i > 0; i-- {
 			samples = append(samples, time.Duration(i)*ms)
 		}
-		if got := distribution(samples); got != want {
+		if got := Distribute(samples); got != want {
 			t.Errorf("of 1 to %d: %+v, want %+v", n, got, want)
 		}
 	}

@@ -43,12 +43,17 @@ func WritePool(w io.Writer, groups map[string]Distribution) error {
 func (r *Report) writeCounts(b *bytes.Buffer) {
 	fmt.Fprintf(b, "streams   %d opened, %d excused\n", r.Streams.Opened, r.Streams.Excused)
 	fmt.Fprintf(b, "messages  %d scheduled, %d sent, %d echoed\n", r.Messages.Scheduled, r.Messages.Sent, r.Messages.Echoed)
-	fmt.Fprintf(b, "packets   %d of data, %.3f%% through a router, %d retransmitted (%d after a move)\n",
-		r.Load.DataPackets, 100*r.ViaRouterShare, r.Messages.Retransmitted, r.Messages.RetransmittedAfterMove)
+	if r.Load.DataPackets > 0 {
+		fmt.Fprintf(b, "packets   %d of data, %.3f%% through a router, %d retransmitted (%d after a move)\n",
+			r.Load.DataPackets, 100*r.ViaRouterShare, r.Messages.Retransmitted, r.Messages.RetransmittedAfterMove)
+	}
 	fmt.Fprintf(b, "moves     %d asked, %d committed, %d refused, %d aborted, %d lost, %d unknown\n",
 		r.Moves.Asked, r.Moves.Committed, r.Moves.Refused, r.Moves.Aborted, r.Moves.Lost, r.Moves.Unknown)
 	if len(r.DrainS) > 0 {
 		fmt.Fprintf(b, "drains    %d, the longest %.2f s, %d incomplete\n", len(r.DrainS), slices.Max(r.DrainS), r.DrainsIncomplete)
+	}
+	if r.CPU.Hosts == 0 { // the nodes were not measured
+		return
 	}
 	fmt.Fprintf(b, "peaks     store %.0f requests/s, busiest router %.0f packets/s\n",
 		r.Load.StoreRequestsPerSecondPeak, r.Load.BusiestRouterPacketsPerSecondPeak)

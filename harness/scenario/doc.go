@@ -75,4 +75,18 @@
 //
 // No move is aimed at a rack that a drain names. A drain or hop asks again after a refusal or an abort, until the
 // end.
+//
+// # Containers
+//
+// With "containers", the tasks are real programs under containerd, which keep values of 1,000 bytes. The only event is
+// a drain of their rack, "duration" is its limit, and "traffic.zipf" skews the writes among containers and keys.
+//
+//   - "rack" (default 0): Where they start.
+//   - client_hosts (default 1): Hosts that are added for their clients.
+//   - "link" (default "10Gbit"): Each machine's, each way.
+//   - "after" (default "5s"): How long traffic goes on after the drain.
+//   - "interrupt" (default "none"): Kills the "target" or the "leader" while the largest container is being copied.
+//   - "groups": Each has a "name", a "program" ("redis", "redis-aof", "memcached", "jvm", "node" or "sqlite") and a
+//     "count". "data" is the size of each one's values, such as "64MiB..1GiB", and "volume" (0) that of other files in
+//     its volume. Each gets "rate" writes a second on average, over its "connections" (4).
 package scenario

@@ -68,7 +68,7 @@ func Parse(data []byte) (*Scenario, error) {
 		return nil, &Error{Line: 1, Message: "the file holds no scenario"}
 	}
 	top := newSection("the scenario", 1, root, &err,
-		"name", "seed", "duration", "fleet", "traffic", "moves", "network", "events").require("duration", "fleet")
+		"name", "seed", "duration", "fleet", "traffic", "moves", "network", "events", "containers").require("duration", "fleet")
 	s := &Scenario{
 		Name:     get(top, "name", "unnamed", word),
 		Seed:     int64(get(top, "seed", 0, integer(math.MinInt, math.MaxInt))),
@@ -79,6 +79,9 @@ func Parse(data []byte) (*Scenario, error) {
 	}
 	s.readTraffic(top)
 	s.readEvents(top)
+	if top.has("containers") {
+		s.readContainers(top)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,8 @@ type Scenario struct {
 	Moves    Moves
 	Network  Network
 	Events   []Event // in the order of the file
+	// Containers is nil unless the tasks are such.
+	Containers *Containers
 }
 
 // Fleet sizes the cluster. Racks, hosts and routers are numbered from 0.

@@ -108,7 +108,7 @@ func (m *machine) rootWith(file string) string {
 		root := fmt.Sprintf("/proc/%d/root", p.PID)
 		cgroups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", p.PID))
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
-		if !bytes.Contains(cgroups, []byte(filepath.Base(m.cgroups[0].Path))) || !firstProcess.Match(status) {
+		if !bytes.Contains(cgroups, []byte(filepath.Base(m.Cgroups[0].Path))) || !firstProcess.Match(status) {
 			continue
 		} else if _, err := os.Stat(root + file); err == nil {
 			return root

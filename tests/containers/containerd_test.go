@@ -2,9 +2,7 @@ package containers
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,15 +17,12 @@ func newContainerdSite(t *testing.T, options ...func(*machine)) *site {
 	return newSite(t, append(options, func(m *machine) { m.daemon = true })...)
 }
 
-// attach makes the network namespace /run/netns/web a task, as a client of containerd or runc does.
+// attach makes the network namespace /run/netns/web a task.
 func (m *machine) attach() addr.ID {
 	m.Helper()
-	var result struct {
-		IPs []struct{ Address netip.Prefix }
-	}
-	m.check(json.Unmarshal([]byte(m.run("sh", "-ec", `ip netns add web
-		echo "$0" | CNI_COMMAND=ADD CNI_CONTAINERID=web CNI_NETNS=/run/netns/web CNI_IFNAME=eth0 CNI_PATH=/ perch`, m.plugin())), &result))
-	return must(addr.ParseID(result.IPs[0].Address.Addr().String()))
+	id, err := m.Attach(m.Context(), m.keys, "web")
+	m.check(err)
+	return id
 }
 
 // ctrRun starts a container in that namespace.

@@ -37,7 +37,7 @@ func (m *machine) onNotice(notice, commands string) {
 }
 
 func (m *machine) waiting() string {
-	return fmt.Sprintf(": >%s/held; while [ -e %[1]s/holding ]; do /bin/sleep 0.02; done", m.disk)
+	return fmt.Sprintf(": >%s/held; while [ -e %[1]s/holding ]; do /bin/sleep 0.02; done", m.Disk)
 }
 
 func (m *machine) beginHold(what string) (reached, release func()) {
@@ -217,5 +217,5 @@ func TestARuncThatIsKilledInARestoreCostsNoFile(t *testing.T) {
 func (m *machine) install(program, format string, args ...any) {
 	m.write("script", "#!/bin/sh\n"+format, args...)
 	// A file that this process has written may still be open in another test's fork, and then cannot run.
-	m.run("sh", "-ec", `install "$0/script" "$0/next"; mv "$0/next" "$0/bin/$1"`, m.disk, program)
+	m.run("sh", "-ec", `install "$0/script" "$0/next"; mv "$0/next" "$0/bin/$1"`, m.Disk, program)
 }

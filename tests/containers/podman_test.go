@@ -12,6 +12,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/harness/sandbox"
 )
 
 // hasCNI is true before Podman 5.
@@ -47,9 +48,7 @@ func (m *machine) configurePodman() {
 		`, m.path("bin/perch-runc"), m.path("bin/runc"), backend, m.path("bin"))
 }
 
-func (m *machine) plugin() string {
-	return fmt.Sprintf(`{"cniVersion": "1.0.0", "name": "perch", "type": "perch", "cluster": %q, "namespaceDir": %q, "capabilities": {"ips": true}}`, m.keys, namespaceDir)
-}
+func (m *machine) plugin() string { return sandbox.Plugin(m.keys) }
 
 func newPodmanSite(t *testing.T, options ...func(*machine)) *site {
 	s := newSite(t, options...)

@@ -7,13 +7,13 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/mover"
@@ -105,8 +105,7 @@ func BenchmarkStall(b *testing.B) {
 }
 
 func withLibraries(program string) []string {
-	path := must(exec.LookPath(program))
-	return append(regexp.MustCompile(`/\S+`).FindAllString(string(must(exec.Command("ldd", path).Output())), -1), path)
+	return sandbox.WithLibraries(must(exec.LookPath(program)))
 }
 
 func measureStalls(b *testing.B, s *site, id addr.ID, c *counter) {

@@ -1,0 +1,71 @@
+package containers
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"perch.example/perch/harness/bench"
+	"perch.example/perch/harness/judge"
+	"perch.example/perch/tests/internal/binary"
+)
+
+// playRack drains one of some hosts, and fails if anything was lost.
+func playRack(t *testing.T, fleet, containers string, programs ...string) *bench.Report {
+	need(t)
+	for _, program := range append(programs, "tc") {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+	t.Parallel()
+	dir := t.TempDir()
+	must(0, os.WriteFile(filepath.Join(dir, "rack.yaml"), fmt.Appendf(nil,
+		"{duration: 6m, fleet: {hosts_per_rack: 1, routers: 1, %s}, traffic: {zipf: 1}, containers: {after: 1s, %s}, events: [{at: 0s, drain: {rack: 0, then: kill, when: drained}}]}",
+		fleet, containers), 0o600))
+	ctx, cancel := context.WithTimeout(t.Context(), 4*hung)
+	defer cancel()
+	// Its disks are in memory, since syncing the images would hold up other tests' stores.
+	cmd := exec.CommandContext(ctx, "unshare", "--mount", "sh", "-ec",
+		`mkdir disks; mount -t tmpfs tmpfs disks; TMPDIR=$PWD/disks exec "$0" bench rack.yaml --report report.json`, binary.Path)
+	cmd.Dir, cmd.Cancel = dir, func() error { return cmd.Process.Signal(os.Interrupt) }
+	out, failure := cmd.CombinedOutput()
+	text, _ := os.ReadFile(filepath.Join(dir, "report.json"))
+	var r bench.Report
+	if err := json.Unmarshal(text, &r); err != nil {
+		t.Fatalf("%v\n%s", failure, out)
+	}
+	// A busy machine may stall anything.
+	if r.Violations != (judge.Violations{Stalled: r.Violations.Stalled}) || r.Messages.Echoed == 0 {
+		t.Fatalf("%s", out)
+	}
+	t.Logf("%s", out)
+	return &r
+}
+
+func TestTheBenchmarkDrainsEveryProgram(t *testing.T) {
+	groups := ""
+	for _, program := range []string{"redis", "redis-aof", "memcached", "jvm", "node", "sqlite"} {
+		groups += fmt.Sprintf("{name: %s, program: %[1]s, count: 1, data: 2MiB, volume: 1MiB, connections: 2, rate: 50},", program)
+	}
+	r := playRack(t, "hosts: 2, tasks: 6, store_replicas: 1", "groups: ["+groups+"]", "redis-server", "memcached", "javac", "node", "python3")
+	if c := r.Containers; len(c.Moves) != 6 || len(r.StallByGroup) != 6 || min(c.CopyBytes, c.SentBytes) < 6*3<<20 {
+		t.Errorf("it measured %+v, and %v", c, r.StallByGroup)
+	}
+}
+
+func TestTheBenchmarkKillsInMidCopy(t *testing.T) {
+	for _, victim := range []string{"target", "leader"} {
+		t.Run(victim, func(t *testing.T) {
+			r := playRack(t, "hosts: 3, tasks: 1",
+				"link: 100Mbit, interrupt: "+victim+", groups: [{name: db, program: redis-aof, count: 1, data: 4MiB, rate: 50}]", "redis-server")
+			if r.Moves.Committed+r.Streams.Excused == 0 {
+				t.Errorf("the moves were %+v", r.Moves)
+			}
+		})
+	}
+}
