@@ -24,6 +24,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/agent/handoff/conduit"
 	"perch.example/perch/internal/node/keyfetch"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/task/guest"
@@ -81,8 +82,9 @@ type Agent struct {
 	loop        *loop.Loop
 	keys        *keyfetch.Fetcher
 	keeping     sync.WaitGroup
-	namespaces  *namespaces // nil unless they are configured
-	gateway     *gateway    // nil unless it is one
+	namespaces  *namespaces       // nil unless they are configured
+	conduits    *conduit.Endpoint // nil if it has only built-in kinds, whose states are small
+	gateway     *gateway          // nil unless it is one
 
 	// These belong to the loop, and to afterLoop once it has stopped.
 	core      *agent.Agent
@@ -138,7 +140,7 @@ func (a *Agent) start(ctx context.Context) error {
 		if a.core != nil {
 			a.enter(a.shutDown)
 		}
-		return errors.Join(err, a.loop.Close(), a.namespaces.close(false), a.gateway.close())
+		return errors.Join(err, a.loop.Close(), a.closeConduits(), a.namespaces.close(false), a.gateway.close())
 	}
 	a.incarnation = a.core.Incarnation()
 	var lanes []loop.LaneNode
@@ -193,6 +195,12 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	if cfg.Observer != nil {
 		core.Observe = cfg.Observer.Installed
 	}
+	if cfg.Gateway == nil && (cfg.Namespaces != nil || len(cfg.Kinds) > 0) {
+		a.conduits = conduit.Listen(conduit.Config{
+			Self: cfg.Listen, Network: transport.Or(cfg.Network), Enter: a.loop.Do, Logger: cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		})
+		core.Conduits = a.conduits
+	}
 	if cfg.Gateway != nil {
 		if err := a.openGateway(&core); err != nil {
 			return err
@@ -205,6 +213,13 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	}
 	a.core = agent.New(time.Now(), core)
 	return nil
+}
+
+func (a *Agent) closeConduits() error {
+	if a.conduits == nil {
+		return nil
+	}
+	return a.conduits.Close()
 }
 
 // check vets the configuration, and returns every kind that the host runs.
@@ -260,7 +275,7 @@ func (a *Agent) shutDown(now time.Time) {
 
 func (a *Agent) halt(why error) {
 	a.halted.CompareAndSwap(nil, &why)
-	go func() { _ = a.loop.Close() }() // the loop is calling; Err has the cause
+	go func() { _ = errors.Join(a.closeConduits(), a.loop.Close()) }() // the loop is calling; Err has the cause
 }
 
 // Name returns the host's name in the store.
@@ -340,7 +355,7 @@ func (a *Agent) close() error {
 		err = nil
 	}
 	replaced := errors.Is(a.Err(), ErrReplaced)
-	err = errors.Join(left, err, a.namespaces.close(replaced), a.gateway.close())
+	err = errors.Join(left, err, a.closeConduits(), a.namespaces.close(replaced), a.gateway.close())
 	if !replaced && (a.namespaces == nil || a.cfg.Transient) {
 		err = errors.Join(err, a.switchOff())
 	}

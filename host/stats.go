@@ -34,6 +34,8 @@ type Stats struct {
 	GapsAbandoned uint64
 	// FreezeTimes run from freezing a task to releasing or thawing it.
 	FreezeTimes Histogram
+	// BulkBytes is the state that the host has sent by TCP, and BulkFailures counts the connections for that which it could not open.
+	BulkBytes, BulkFailures uint64
 	// Drops counts discarded datagrams by reason.
 	Drops   map[string]uint64
 	Streams StreamStats
@@ -68,7 +70,12 @@ func (a *Agent) Stats() Stats {
 		a.gateway.Drops(drops)
 		passed = new(a.gateway.Stats())
 	}
+	var bulkBytes, bulkFailures uint64
+	if a.conduits != nil {
+		bulkBytes, bulkFailures = a.conduits.Stats()
+	}
 	return Stats{
+		BulkBytes: bulkBytes, BulkFailures: bulkFailures,
 		Tasks: core.Tasks, OpenMoves: core.OpenMoves, CacheEntries: core.CacheEntries, Subscribed: core.Subscribed,
 		HeldBytes: core.HeldBytes, HeldBytesPeak: core.HeldBytesPeak,
 		PacketsIn: socket.PacketsIn, PacketsOut: socket.PacketsOut, BytesIn: socket.BytesIn, BytesOut: socket.BytesOut,

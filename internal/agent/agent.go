@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent/handoff"
+	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/agent/path"
 	"perch.example/perch/internal/agent/routes"
 	"perch.example/perch/internal/base/timer"
@@ -44,6 +45,8 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger // optional
 
+	// Conduits is as in handoff.Config.
+	Conduits transfer.Conduits
 	// Observe, if set, is told of each mapping that the cache installs.
 	Observe func(addr.Mapping)
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
@@ -92,7 +95,7 @@ func New(now time.Time, cfg Config) *Agent {
 		Self: cfg.Self, Name: cfg.Name, Rack: cfg.Rack, Kinds: cfg.Kinds,
 		Incarnation: cfg.Incarnation, Floor: cfg.Floor, Routers: a.Routes().Routers.All(), Replicas: cfg.Replicas,
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
-		Releasing: cfg.Releasing, Version: cfg.Version,
+		Releasing: cfg.Releasing, Conduits: cfg.Conduits, Version: cfg.Version,
 	})
 	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a

@@ -11,8 +11,8 @@ var _ = pin([]layout{
 		"0000000000000001" + "00" + "01" + "020304050607" + "00016f" + "000172" + "01" + "03" + "0000000000000008" + "000109" + "0a0b",
 	},
 	{&Room{Incarnation: 1, Kind: []byte("k"), Free: Resources{2, 3}}, "0000000000000001" + "00016b" + "0203"},
-	{&Handoff{Move: 1, Step: StepPrepare, Need: Resources{2, 3}, WantsTurn: true}, "0000000000000001" + "01" + "00000000" + "020301"},
-	{&Handoff{Move: 1, Step: StepReady, Later: true}, "0000000000000001" + "02" + "01"},
+	{&Handoff{Move: 1, Step: StepPrepare, Need: Resources{2, 3}, WantsTurn: true}, "0000000000000001" + "01" + "00000000" + "0203010000"},
+	{&Handoff{Move: 1, Step: StepReady, Later: true}, "0000000000000001" + "02" + "0100"},
 	// As release 0.4 sends them.
 	{&Handoff{Move: 1, Step: StepPrepare}, "0000000000000001" + "01" + "00000000"},
 	{&Handoff{Move: 1, Step: StepReady}, "0000000000000001" + "02"},

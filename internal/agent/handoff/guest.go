@@ -65,7 +65,7 @@ type StateWriter interface {
 	// Put adds b without copying it. b must not change until the guest is resumed or stopped, or stays.
 	Put(now time.Time, b []byte)
 	// Writer returns a writer for one goroutine off the loop. It blocks while a few MiB wait for the target, and
-	// fails once ctx has ended. It needs no flush, and must not be used after done.
+	// fails once ctx has ended. It needs no flush at the end, and must not be used after done.
 	Writer(ctx context.Context, enter Enter) io.Writer
 }
 

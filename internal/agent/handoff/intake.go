@@ -43,9 +43,9 @@ func (q *intake) received(size uint64, took time.Duration) {
 }
 
 // hearWish takes a source's word on whether it wants a turn now.
-func (k *Keeper) hearWish(now time.Time, mv *move, wants bool) {
-	if in := mv.in; wants != in.wantsTurn {
-		in.wantsTurn, in.takesTurns = wants, true
+func (k *Keeper) hearWish(now time.Time, mv *move, wants, converged bool) {
+	if in := mv.in; wants != in.wantsTurn || wants && converged && !in.converged {
+		in.wantsTurn, in.takesTurns, in.converged = wants, true, in.converged || converged
 		k.lineUp(now, mv)
 	}
 }
@@ -55,15 +55,20 @@ func (k *Keeper) lineUp(now time.Time, mv *move) {
 	switch {
 	case !mv.in.wantsTurn:
 		k.leaveLine(now, mv)
-	case mv.phase == ready:
+	case mv.mayFreeze() && mv.in.job == nil && !slices.Contains(k.intake.line, mv):
 		k.intake.line = append(k.intake.line, mv)
 		k.offerTurns(now)
 	}
 }
 
+// mayFreeze reports whether the source lacks nothing but a turn.
+func (mv *move) mayFreeze() bool {
+	return mv.phase == ready || mv.phase == expecting && mv.in.converged
+}
+
 func (k *Keeper) offerTurns(now time.Time) {
 	q := &k.intake
-	q.line = slices.DeleteFunc(q.line, func(mv *move) bool { return mv.phase != ready })
+	q.line = slices.DeleteFunc(q.line, func(mv *move) bool { return !mv.mayFreeze() })
 	for len(q.line) > 0 && due(q.next(now), now) {
 		mv := q.line[0]
 		q.line, mv.in.job = slices.Delete(q.line, 0, 1), q.limiter.Begin(now)
@@ -87,7 +92,7 @@ func (k *Keeper) leaveLine(now time.Time, mv *move) {
 		size, _ := in.stream.Size()
 		q.limiter.Finish(now, in.job, float64(size))
 		q.received(size, in.lastChunk.Sub(in.firstChunk))
-	case mv.phase == ready:
+	case mv.mayFreeze():
 		q.limiter.Undo(now, in.job)
 		q.given = q.given.Add(-q.gap)
 	default:

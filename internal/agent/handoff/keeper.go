@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/node/histogram"
@@ -34,6 +35,8 @@ type Config struct {
 	Runtime Runtime
 	Rand    *rand.Rand
 	Logger  *slog.Logger
+	// Conduits is nil if all states travel in datagrams.
+	Conduits transfer.Conduits
 
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
 	Fenced func()
@@ -74,6 +77,7 @@ type Keeper struct {
 	moves    []*move // the open ones, by id
 	turns    turns
 	intake   intake
+	link     link
 	room     room
 	checks   []uint64 // the nonces of the leader's checks that are under way
 	lateness pace.Lateness
@@ -97,6 +101,7 @@ func New(cfg Config) *Keeper {
 	k.turns.preparing = pace.Limiter{Alike: true, Harmless: harmlessFreeze}
 	k.intake.timer.Fire, k.intake.limiter.Harmless = k.offerTurns, harmlessFreeze
 	k.checkpoints = map[addr.ID]*checkpoint{}
+	k.link.timer.Fire = k.shareLink
 	k.room.poll.Fire = k.measure
 	k.assessor, _ = cfg.Runtime.(Assessor)
 	return k
@@ -129,6 +134,7 @@ func (k *Keeper) Tick(now time.Time) {
 	k.lateness.Note(now, k.timers.Deadline())
 	k.noteOverrun(now)
 	k.timers.Run(now)
+	k.yieldToStates()
 	k.runSaved(now)
 	k.reportQueue()
 	k.saveAndReport(now)

@@ -75,7 +75,7 @@ func (k *Keeper) checkProgress(now time.Time, mv *move) {
 	}
 	detail := "no progress for " + limit.String()
 	switch {
-	case mv.progress() != s.seen:
+	case mv.progress() != s.seen, mv.out.stream != nil && mv.out.stream.Paced():
 		k.watchProgress(now, mv)
 	case now.Sub(s.since) < limit:
 		k.timers.Set(&s.timer, now.Add(progressEvery))

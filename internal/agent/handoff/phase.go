@@ -12,12 +12,14 @@ const (
 	// At the source.
 	pending    phase = iota + 1 // it waits for its turn to prepare
 	assessing                   // its runtime finds the task's size and obstacles
+	lined                       // it is large, and waits for a share of both links
 	reserving                   // it waits for room here
 	applying                    // it waits for room at the target
 	asking                      // both hosts prepare, while the task runs
 	queued                      // both are ready, and it waits for its turn to freeze
 	confirming                  // it has its turn, and asks whether the target still lives
 	deferred                    // it waits for the target's turn
+	closing                     // it has both turns, and its runtime ends the rounds that went on meanwhile
 	copying                     // the task is frozen, and its state is on its way
 	released                    // this host will never run that copy again
 	confirmed                   // and the target knows
@@ -42,13 +44,15 @@ var phases = [...]struct {
 	next []phase
 }{
 	pending:    {"pending", []phase{assessing, asking, kept}},
-	assessing:  {"assessing", []phase{reserving, kept}},
+	assessing:  {"assessing", []phase{lined, reserving, kept}},
+	lined:      {"lined", []phase{reserving, kept}},
 	reserving:  {"reserving", []phase{applying, asking, kept}},
-	applying:   {"applying", []phase{asking, kept}},
+	applying:   {"applying", []phase{lined, asking, kept}},
 	asking:     {"asking", []phase{queued, kept}},
-	queued:     {"queued", []phase{confirming, deferred, copying, kept}},
-	confirming: {"confirming", []phase{deferred, copying, kept}},
+	queued:     {"queued", []phase{confirming, deferred, closing, copying, kept}},
+	confirming: {"confirming", []phase{deferred, closing, copying, kept}},
 	deferred:   {"deferred", []phase{queued, kept}},
+	closing:    {"closing", []phase{copying, kept}},
 	copying:    {"copying", []phase{released, kept}},
 	released:   {"released", []phase{confirmed}},
 	confirmed:  {"confirmed", nil},

@@ -116,6 +116,8 @@ func (q *turns) finish(now time.Time, mv *move) {
 
 // queue freezes a move's task in its turn.
 func (k *Keeper) queue(now time.Time, mv *move) {
+	mv.enter(queued)
+	k.timers.Stop(&mv.out.stall.timer)
 	if mv.out.preparation != nil {
 		k.turns.preparing.Finish(now, mv.out.preparation, 0)
 		mv.out.preparation = nil
@@ -147,7 +149,7 @@ func (k *Keeper) queueAt(now time.Time, mv *move, place int) {
 }
 
 func (k *Keeper) returnTargetsTurn(mv *move) {
-	if out := mv.out; out.wantsTurn && out.heard == wire.StepReady {
+	if out := mv.out; out.wantsTurn && (out.heard == wire.StepReady || out.turn != nil) {
 		out.wantsTurn = false
 		k.tell(mv, wire.Handoff{Step: wire.StepPrepare})
 	}
@@ -168,7 +170,9 @@ func (k *Keeper) awaitTargetsTurn(now time.Time, mv *move) {
 func (k *Keeper) takeTargetsTurn(now time.Time, mv *move) {
 	mv.enter(queued)
 	mv.out.later = false
-	k.timers.Stop(&mv.timer)
+	if !mv.preparing() {
+		k.timers.Stop(&mv.timer)
+	}
 	k.unhold(now, mv)
 	k.queueAt(now, mv, 0)
 }

@@ -49,6 +49,7 @@ func (g *guest) PrepareOut(ctx context.Context, _ time.Time, preface agent.State
 	r, peer := g.runtime, g.port.Peer()
 	ctx, g.peer = g.begin(ctx), peer
 	w := preface.Writer(ctx, r.cfg.Enter)
+	ctx = mover.WithRounds(ctx, g.newRounds(ctx))
 	var err error
 	task := r.taskFor(g.port.ID(), peer)
 	task.Cold = g.port.Cold()

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -15,13 +14,16 @@ var errStopped = errors.New("the agent has stopped")
 // spareBlocks keeps a stream from faulting in new memory for each block, which can cost more than sending it.
 var spareBlocks = sync.Pool{New: func() any { return new([blockSize]byte) }}
 
-// newBlock returns the block that starts at an offset. A byte waits until its block is full, so blocks stay a small
+// NewBuffer returns room for the data of any Piece.
+func NewBuffer() []byte { return spareBlocks.Get().(*[blockSize]byte)[:] }
+
+// newBlock returns the block that starts at an offset. A byte may wait until its block is full, so blocks stay a small
 // part of the stream, and the target restores while the source still dumps.
 func newBlock(offset uint64) []byte {
 	if size := max(offset/16, firstBlockSize); size < blockSize/2 {
 		return make([]byte, 0, size)
 	}
-	return spareBlocks.Get().(*[blockSize]byte)[:0]
+	return NewBuffer()[:0]
 }
 
 // recycle takes a block that this package allocated, and that nothing refers to.
@@ -39,121 +41,198 @@ func signal(c chan<- struct{}) {
 	}
 }
 
+// until calls try with mu held, and again after each signal, until it succeeds.
+func until(ctx context.Context, mu *sync.Mutex, signalled <-chan struct{}, try func() bool) error {
+	for ctx.Err() == nil {
+		mu.Lock()
+		ok := try()
+		mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-signalled:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
 // offLoop is a runtime's goroutine, as one end of a stream sees it.
 type offLoop struct {
 	ctx   context.Context
 	enter func(func(now time.Time)) bool
 }
 
-// until runs try on the loop, and again after each signal, until it succeeds.
-func (o offLoop) until(signalled <-chan struct{}, try func(now time.Time) bool) error {
-	for o.ctx.Err() == nil {
-		var ok bool
-		if !o.enter(func(now time.Time) { ok = o.ctx.Err() == nil && try(now) }) {
-			return errStopped
+func (o offLoop) visit(f func(now time.Time)) error {
+	if !o.enter(func(now time.Time) {
+		if o.ctx.Err() == nil {
+			f(now)
 		}
-		if ok {
-			return nil
-		}
-		select {
-		case <-signalled:
-		case <-o.ctx.Done():
-		}
+	}) {
+		return errStopped
 	}
-	return context.Cause(o.ctx)
+	return nil
 }
 
+// A writer is a stream's end for one goroutine off the loop. It visits the loop only while datagrams carry the stream.
 type writer struct {
 	offLoop
-	sender  *Sender
-	tail    []byte // less than a block, which Close takes
-	room    chan struct{}
-	offered atomic.Uint64
+	sender *Sender
+	tail   []byte // the sender's last block
+	offset uint64
 }
 
-// Writer returns the stream's end for a goroutine off the loop. enter runs a function on the loop.
+// Writer returns the stream's blocking end. enter runs a function on the loop.
 func (s *Sender) Writer(ctx context.Context, enter func(func(now time.Time)) bool) io.Writer {
-	s.writer = &writer{offLoop: offLoop{ctx, enter}, sender: s, room: make(chan struct{}, 1)}
-	return s.writer
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room = make(chan struct{}, 1)
+	return &writer{offLoop: offLoop{ctx, enter}, sender: s}
 }
 
 func (w *writer) Write(p []byte) (n int, err error) {
 	for err = context.Cause(w.ctx); n < len(p) && err == nil; {
-		if w.tail == nil {
-			w.tail = newBlock(w.offered.Load())
+		if len(w.tail) == cap(w.tail) {
+			if err := w.nextBlock(); err != nil {
+				return n, err
+			}
 		}
 		part := p[n:min(len(p), n+cap(w.tail)-len(w.tail))]
 		w.tail, n = append(w.tail, part...), n+len(part)
-		w.offered.Add(uint64(len(part)))
-		if len(w.tail) == cap(w.tail) {
-			err = w.until(w.room, w.flush)
+		w.offset += uint64(len(part))
+		if diverted := w.sender.extend(w.tail, len(part)); !diverted && len(w.tail) == cap(w.tail) {
+			err = w.visit(w.sender.wake)
 		}
 	}
 	return n, err
 }
 
-func (w *writer) flush(now time.Time) bool {
-	if !w.sender.hasRoom() {
+func (w *writer) nextBlock() error {
+	s := w.sender
+	w.tail = newBlock(w.offset)
+	if err := until(w.ctx, &s.mu, s.room, s.hasRoom); err != nil || s.Budget == nil {
+		return err
+	}
+	s.paced.Store(true)
+	defer s.paced.Store(false)
+	return s.Budget.spend(w.ctx, cap(w.tail))
+}
+
+// extend takes the writer's block, whose last n bytes are new.
+func (s *Sender) extend(tail []byte, n int) (diverted bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.discard {
 		return false
 	}
-	w.sender.Put(now, w.tail)
-	w.tail = nil
-	return true
+	if n == len(tail) || len(s.blocks) == 0 {
+		s.blocks = append(s.blocks, block{offset: s.written - uint64(len(tail)-n), ours: true})
+	}
+	s.blocks[len(s.blocks)-1].data = tail
+	s.written += uint64(n)
+	s.offer()
+	return s.diverted
+}
+
+// A Copier is what a runtime that writes in rounds uses beside its writer, from any goroutine.
+type Copier struct {
+	offLoop
+	sender   *Sender
+	flushing sync.Mutex
+}
+
+// Copier returns the stream's only one.
+func (s *Sender) Copier(ctx context.Context, enter func(func(now time.Time)) bool) *Copier {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.handed = make(chan struct{}, 1)
+	return &Copier{offLoop: offLoop{ctx, enter}, sender: s}
+}
+
+// BeginRound notes that about so many bytes follow.
+func (w *Copier) BeginRound(bytes uint64) {
+	s := w.sender
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rounds, s.roundEnd = s.rounds+1, s.written+bytes
+}
+
+// Rounds returns how many have begun, and where the last is expected to end.
+func (s *Sender) Rounds() (n uint32, end uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.rounds, s.roundEnd
+}
+
+// Flush waits until the target's runtime has been given all that is written, or wants no more.
+func (w *Copier) Flush(ctx context.Context) error {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	s := w.sender
+	s.mu.Lock()
+	s.flushed, s.tailDue = s.written, true
+	diverted := s.diverted
+	s.mu.Unlock()
+	if !diverted {
+		if err := w.visit(s.wake); err != nil {
+			return err
+		}
+	}
+	return until(ctx, &s.mu, s.handed, func() bool { return s.discard || s.taken >= s.flushed })
 }
 
 type reader struct {
 	offLoop
 	receiver *Receiver
-	block    []byte
-	read     int
+	unread   []byte
+	spent    []byte // the block that unread ends
 	last     bool
+	// silent says that the source needs no datagram about the latest take.
+	silent bool
 }
 
 // Reader returns the stream's end for a goroutine off the loop. enter runs a function on the loop.
 func (r *Receiver) Reader(ctx context.Context, enter func(func(now time.Time)) bool) io.Reader {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.arrived = make(chan struct{}, 1)
-	end := &reader{offLoop: offLoop{ctx, enter}, receiver: r}
-	end.take() // so that a small state needs no visit to the loop
-	return end
+	return &reader{offLoop: offLoop{ctx, enter}, receiver: r}
 }
 
 func (r *reader) Read(p []byte) (int, error) {
 	err := context.Cause(r.ctx)
-	if err == nil && r.read == len(r.block) && !r.last {
-		err = r.until(r.receiver.arrived, r.refill)
+	if from := r.receiver; err == nil && len(r.unread) == 0 && !r.last {
+		if err = until(r.ctx, &from.mu, from.arrived, r.take); err == nil && !r.silent {
+			err = r.visit(from.wake)
+		}
 	}
 	switch {
 	case err != nil:
 		return 0, err
-	case r.read == len(r.block):
+	case len(r.unread) == 0:
 		return 0, io.EOF
 	}
-	n := copy(p, r.block[r.read:])
-	r.read += n
+	n := copy(p, r.unread)
+	r.unread = r.unread[n:]
 	return n, nil
 }
 
-func (r *reader) refill(now time.Time) bool {
-	if !r.take() {
-		return false
-	}
-	r.receiver.wake(now)
-	return true
-}
-
-// take runs on the loop. It leaves the block that is being filled.
 func (r *reader) take() bool {
 	from := r.receiver
-	if len(from.blocks) <= 1 && !from.Complete() {
-		return false
+	for len(r.unread) == 0 && len(from.blocks) > 0 && from.readable() {
+		recycle(r.spent)
+		r.unread, r.spent, from.head = from.blocks[0][from.head:], nil, len(from.blocks[0])
+		if len(from.blocks) > 1 {
+			r.spent, from.head = from.blocks[0], 0
+			from.blocks = slices.Delete(from.blocks, 0, 1)
+		}
 	}
-	if len(from.blocks) > 0 {
-		recycle(r.block)
-		r.block, r.read = from.blocks[0], 0
-		from.blocks = slices.Delete(from.blocks, 0, 1)
-		from.queued -= len(r.block)
-		from.taken++
+	from.queued -= len(r.unread)
+	from.taken += uint64(len(r.unread))
+	r.last = from.complete() && from.queued == 0
+	if r.silent = from.diverted || from.complete(); len(r.unread) > 0 {
+		from.madeRoom()
 	}
-	r.last = len(from.blocks) == 0
-	return true
+	return len(r.unread) > 0 || r.last
 }

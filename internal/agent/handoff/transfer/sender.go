@@ -5,6 +5,8 @@ package transfer
 import (
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"perch.example/perch/internal/wire"
@@ -21,14 +23,24 @@ const (
 
 // Sender is the source's end. Its methods belong to the loop.
 type Sender struct {
-	wake func(now time.Time)
+	// Budget, if it is set before Writer is called, paces that.
+	Budget *Budget
+	paced  atomic.Bool
+	wake   func(now time.Time)
 
+	mu sync.Mutex // guards what the writer and the conduit use
+	diversion
 	blocks  []block // the bytes from the first unconfirmed chunk on
 	written uint64
 	final   bool
 	trailer uint32
 	discard bool
-	writer  *writer // nil unless the runtime streams
+
+	room, handed   chan struct{} // wake Write and Flush
+	flushed, taken uint64        // the bytes that the target's runtime should have been given, and has
+	rounds         uint32
+	roundEnd       uint64
+	tailDue        bool // the flushed bytes after the last whole chunk have yet to be sent
 
 	acked, next, limit uint64 // chunks: the first unconfirmed, the first unsent, and the first with no room
 	have               []bool // for those from acked to next
@@ -47,6 +59,7 @@ type Sender struct {
 type block struct {
 	offset uint64
 	data   []byte
+	ours   bool // the writer made it
 }
 
 func (b block) end() uint64 { return b.offset + uint64(len(b.data)) }
@@ -63,39 +76,52 @@ func NewSender(wake func(now time.Time)) *Sender {
 
 // Put adds b to the stream without copying it.
 func (s *Sender) Put(now time.Time, b []byte) {
+	s.mu.Lock()
 	s.add(b)
+	s.mu.Unlock()
 	s.wake(now)
 }
 
 func (s *Sender) add(b []byte) {
 	if len(b) > 0 && !s.discard {
-		s.blocks = append(s.blocks, block{s.written, b})
+		s.blocks = append(s.blocks, block{offset: s.written, data: b})
 		s.written += uint64(len(b))
 	}
+	s.offer()
 }
 
 // Close ends the stream with bytes that the Receiver keeps apart from the rest. Nobody may be writing.
 func (s *Sender) Close(trailer []byte) {
-	if s.writer != nil {
-		s.add(s.writer.tail)
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.add(trailer)
 	s.final, s.trailer = true, uint32(len(trailer))
 }
 
 // Discard is for when the target wants no more. The runtime may go on writing, and nothing is sent.
 func (s *Sender) Discard() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.discard, s.blocks = true, nil
-	if s.writer != nil {
-		signal(s.writer.room)
-	}
+	signal(s.room)
+	signal(s.handed)
 }
 
 // Len returns the bytes that have been added.
-func (s *Sender) Len() uint64 { return s.written }
+func (s *Sender) Len() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.written
+}
 
 // Confirmed returns how many of them the target is known to have.
-func (s *Sender) Confirmed() uint64 { return min(s.acked*wire.MaxChunk, s.written) }
+func (s *Sender) Confirmed() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.confirmedBytes()
+}
+
+func (s *Sender) confirmedBytes() uint64 { return min(s.acked*wire.MaxChunk, s.written) }
 
 // chunks returns how many can be sent so far.
 func (s *Sender) chunks() uint64 {
@@ -107,14 +133,20 @@ func (s *Sender) chunks() uint64 {
 
 // Progress returns a number that rises whenever the runtime writes or the target confirms.
 func (s *Sender) Progress() uint64 {
-	if s.writer != nil {
-		return s.acked + s.writer.offered.Load()
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	return s.acked + s.written
 }
 
+// Paced reports whether the writer is waiting for the Budget.
+func (s *Sender) Paced() bool { return s.paced.Load() }
+
 // Waiting reports whether the stream needs an answer from the target to go on.
-func (s *Sender) Waiting() bool { return s.final || s.acked < s.chunks() }
+func (s *Sender) Waiting() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.final || s.acked < s.chunks() || s.taken < s.flushed
+}
 
 // Backlogged reports whether chunks have had to wait for the link, and have not all arrived since.
 func (s *Sender) Backlogged() bool { return s.backlogged }
@@ -129,6 +161,11 @@ func (s *Sender) RoundTrip() time.Duration { return s.window.overdue() }
 
 // Next fills in m with a chunk that should be sent now, and reports whether there was one. m is valid until the next call.
 func (s *Sender) Next(now time.Time, m *wire.Handoff) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.divert() {
+		return false
+	}
 	s.findLosses(now)
 	switch {
 	case s.missing-len(s.lost) >= s.window.size:
@@ -146,7 +183,7 @@ func (s *Sender) Next(now time.Time, m *wire.Handoff) bool {
 		s.missing++
 	default:
 		s.backlogged = s.backlogged && s.acked < s.next
-		return false
+		return s.tailDue && s.next == s.chunks() && s.sendTail(m)
 	}
 	return true
 }
@@ -154,10 +191,21 @@ func (s *Sender) Next(now time.Time, m *wire.Handoff) bool {
 // Probe is Next for when the target has been quiet. Whatever the window, it repeats the first chunk that is
 // unconfirmed. The answer shows what else was lost.
 func (s *Sender) Probe(now time.Time, m *wire.Handoff) bool {
-	if s.acked == s.next {
-		return false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.diverted || s.acked == s.next {
+		return s.acked == s.chunks() && s.sendTail(m)
 	}
 	s.transmit(now, s.acked, m)
+	return true
+}
+
+// sendTail fills in m with the chunk that is not whole yet, if a Flush waits for it. It is sent again when it is.
+func (s *Sender) sendTail(m *wire.Handoff) bool {
+	if s.final || s.taken >= s.flushed || s.next >= s.limit {
+		return false
+	}
+	*m, s.tailDue = wire.Handoff{Step: wire.StepChunk, Index: s.next, Serial: s.serial, Total: s.written, Data: s.bytes(s.next)}, false
 	return true
 }
 
@@ -168,14 +216,18 @@ func (s *Sender) transmit(now time.Time, chunk uint64, m *wire.Handoff) {
 	m.Final, m.Total, m.Trailer = s.final, s.written, s.trailer
 }
 
+func (s *Sender) blockAt(offset uint64) int {
+	return sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].end() > offset })
+}
+
 func (s *Sender) bytes(chunk uint64) []byte {
 	from := chunk * wire.MaxChunk
 	to := min(from+wire.MaxChunk, s.written)
 	s.scratch = s.scratch[:0]
-	for i := sort.Search(len(s.blocks), func(i int) bool { return s.blocks[i].end() > from }); from < to; i++ {
+	for i := s.blockAt(from); from < to; i++ {
 		b := s.blocks[i]
 		part := b.data[from-b.offset : min(to, b.end())-b.offset]
-		if len(part) == wire.MaxChunk {
+		if len(part) == wire.MaxChunk && s.outlet == nil { // or a receipt could recycle it
 			return part
 		}
 		s.scratch, from = append(s.scratch, part...), from+uint64(len(part))
@@ -194,40 +246,59 @@ func (s *Sender) confirm(chunk uint64) {
 
 // Confirm takes a StepReceived, in any order and any number of times. It reports whether that said anything new.
 func (s *Sender) Confirm(now time.Time, m *wire.Handoff) bool {
-	if m.Index > s.next {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.Index > s.chunks() {
 		return false
 	}
 	acked, echoed := s.acked, s.echoed
-	if m.Index > s.acked {
-		for chunk := s.acked; chunk < m.Index; chunk++ {
-			s.confirm(chunk)
-		}
-		s.have, s.acked = s.have[m.Index-s.acked:], m.Index
-	}
 	for i := range uint64(8 * len(m.Data)) {
 		if chunk := m.Index + i; m.Data[i/8]>>(i%8)&1 != 0 && s.acked <= chunk && chunk < s.next {
 			s.confirm(chunk)
 		}
 	}
-	s.lost = slices.DeleteFunc(s.lost, s.confirmed)
+	s.advance(m.Index, m.Taken)
 	s.limit = max(s.limit, min(m.Limit, s.acked+maxWindow))
 	if later := s.serial - m.Serial; later < s.serial-s.echoed {
 		s.window.answered(now.Sub(s.flight[len(s.flight)-1-int(later)].at), int(m.Serial-s.echoed))
 		s.echoed = m.Serial
 	}
-	for len(s.blocks) > 0 && s.blocks[0].end() <= s.acked*wire.MaxChunk {
-		if s.writer != nil && !s.final { // the trailer is not ours
-			recycle(s.blocks[0].data)
-		}
-		s.blocks = slices.Delete(s.blocks, 0, 1)
-	}
-	if s.writer != nil && s.hasRoom() {
-		signal(s.writer.room)
+	if s.diverted && !m.Old && s.watchConduit(now, m) {
+		return true
 	}
 	return s.acked != acked || s.echoed != echoed
 }
 
-func (s *Sender) hasRoom() bool { return s.discard || s.written < s.acked*wire.MaxChunk+maxBuffered }
+// advance takes the target's word that it has the chunks below index, and has given its runtime so many bytes.
+func (s *Sender) advance(index, taken uint64) {
+	if index > s.acked {
+		sent := min(index, s.next)
+		for chunk := s.acked; chunk < sent; chunk++ {
+			s.confirm(chunk)
+		}
+		s.have, s.acked, s.next = s.have[sent-s.acked:], index, max(s.next, index)
+	}
+	s.lost = slices.DeleteFunc(s.lost, s.confirmed)
+	for len(s.blocks) > 0 && s.blocks[0].end() <= s.acked*wire.MaxChunk {
+		if b := s.blocks[0]; b.ours && len(b.data) == cap(b.data) && &b.data[0] != s.lent {
+			recycle(b.data)
+		}
+		s.blocks = slices.Delete(s.blocks, 0, 1)
+	}
+	if s.hasRoom() {
+		signal(s.room)
+	}
+	if s.taken = max(s.taken, taken); s.taken >= s.flushed {
+		signal(s.handed)
+	}
+}
+
+func (s *Sender) hasRoom() bool {
+	if s.diverted && !s.discard {
+		return s.written < min(max(s.piped, s.confirmedBytes())+maxUnpiped, s.confirmedBytes()+maxDiverted)
+	}
+	return s.discard || s.written < s.confirmedBytes()+maxBuffered
+}
 
 // overtaken reports whether the target has seen a later transmission than the oldest in flight, or that one.
 func (s *Sender) overtaken() bool { return len(s.flight) > int(s.serial-s.echoed) }
@@ -236,7 +307,7 @@ func (s *Sender) overtaken() bool { return len(s.flight) > int(s.serial-s.echoed
 func (s *Sender) findLosses(now time.Time) {
 	for ; s.overtaken(); s.flight = s.flight[1:] {
 		if t := s.flight[0]; !s.confirmed(t.chunk) {
-			if now.Before(s.Deadline()) {
+			if now.Before(t.at.Add(s.window.overdue())) {
 				return
 			}
 			s.lost = append(s.lost, t.chunk)
@@ -247,7 +318,7 @@ func (s *Sender) findLosses(now time.Time) {
 
 // Deadline returns when Next, which has just reported false, should be called again. Zero means after a Confirm or a wake.
 func (s *Sender) Deadline() time.Time {
-	if !s.overtaken() {
+	if !s.overtaken() || s.Diverted() {
 		return time.Time{}
 	}
 	return s.flight[0].at.Add(s.window.overdue())

@@ -207,10 +207,14 @@ func TestAStreamOutgrowsItsBuffers(t *testing.T) {
 	most, full := 0, make(chan struct{}, 1)
 	enter := l.loop(t.Context().Done(), func() {
 		held := l.receiver.Buffered()
+		l.sender.mu.Lock()
+		defer l.sender.mu.Unlock()
+		l.receiver.mu.Lock()
+		defer l.receiver.mu.Unlock()
 		for _, b := range l.sender.blocks {
 			held += len(b.data)
 		}
-		if most = max(most, held); !l.sender.hasRoom() && l.receiver.limit() == l.receiver.next {
+		if most = max(most, held); !l.sender.hasRoom() && l.receiver.limit() == l.receiver.next() {
 			signal(full)
 		}
 	})

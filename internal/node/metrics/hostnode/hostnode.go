@@ -35,6 +35,8 @@ func (n node) Report(s metrics.Sink) {
 	s.Counter("host_retried_packets", "Packets sent again because they drew no echo.", st.Retries)
 	s.Counter("host_echoes", "Echoes that took a datagram of their own.", st.Echoes)
 	s.Counter("host_duplicate_packets", "Copies of packets that were kept from tasks.", st.Duplicates)
+	s.Counter("host_bulk_sent_bytes", "Bytes of tasks' states that were sent by TCP.", st.BulkBytes)
+	s.Counter("host_bulk_failures", "Connections for large states that could not be opened.", st.BulkFailures)
 	s.Counter("host_gateway_failovers", "Times that packets were taken from a silent gateway to another.", st.Failovers)
 	if g := st.Gateway; g != nil {
 		s.Counters("gateway_packets", "Packets passed, in to the tasks or out from them.", "direction", map[string]uint64{"in": g.PacketsIn, "out": g.PacketsOut})

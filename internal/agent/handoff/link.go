@@ -1,0 +1,121 @@
+package handoff
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/internal/agent/handoff/transfer"
+	"perch.example/perch/internal/base/timer"
+)
+
+const (
+	// A move of over largeCopy bytes needs one of the shares of each host's link. It takes 10 Gbit/s for 0.2 s.
+	largeCopy = 256 << 20
+	// One copy leaves the link idle while its runtimes begin and end. More than two would each be too slow to catch up
+	// with a task's writes.
+	shares = 2
+	// busyRetry is for when a target's word that it has a share again is lost.
+	busyRetry = time.Second
+)
+
+// link admits the copies that take a host's link for long. A source gives its share back if the target has none, so
+// neither host holds one while it waits for the other's.
+type link struct {
+	out, in []*move // those with a share, until their tasks freeze
+	line    []*move // those that are lined, by id
+	timer   timer.Timer
+
+	budget  transfer.Budget
+	yielded bool
+}
+
+func (mv *move) large() bool {
+	size := mv.out.assessment.Size
+	return !mv.cold && size.Memory+size.Disk > largeCopy
+}
+
+// awaitLink has a move take a share, from some time on. It holds no room meanwhile, and small moves pass it.
+func (k *Keeper) awaitLink(now time.Time, mv *move, from time.Time) {
+	if l := &k.link; mv.phase != lined {
+		mv.enter(lined)
+		i, _ := slices.BinarySearchFunc(l.line, mv.id, byID)
+		l.line = slices.Insert(l.line, i, mv)
+		k.endPreparation(now, mv)
+	}
+	mv.out.askAt = from
+	k.timers.Set(&k.link.timer, now)
+}
+
+func (k *Keeper) targetBusy(now time.Time, mv *move) {
+	mv.out.heard = 0
+	k.timers.Stop(&mv.timer)
+	k.unhold(now, mv)
+	k.unreserve(now, mv.task)
+	k.leaveLink(now, mv)
+	k.awaitLink(now, mv, now.Add(k.jittered(busyRetry)))
+}
+
+func (k *Keeper) shareLink(now time.Time) {
+	for l := &k.link; len(l.out) < shares && len(l.line) > 0; {
+		mv, retry := l.choose(now)
+		if mv == nil {
+			k.timers.Set(&l.timer, retry)
+			return
+		}
+		l.line, l.out = without(l.line, mv), append(l.out, mv)
+		mv.enter(reserving)
+		k.reserve(now, mv, mv.out.assessment.AtSource(mv.cold))
+	}
+}
+
+// choose returns the move that gets the next share, or else when one may. A target gets both only if no other waits,
+// since its link may be slow.
+func (l *link) choose(now time.Time) (chosen *move, retry time.Time) {
+	for _, mv := range l.line {
+		switch {
+		case mv.out.askAt.After(now):
+			retry = timer.Earliest(retry, mv.out.askAt)
+		case !slices.ContainsFunc(l.out, func(other *move) bool { return other.peer == mv.peer }):
+			return mv, retry
+		case chosen == nil:
+			chosen = mv
+		}
+	}
+	return chosen, retry
+}
+
+// admit gives an arriving move a share, if there is one.
+func (l *link) admit(mv *move) bool {
+	if len(l.in) >= shares {
+		return false
+	}
+	l.in = append(l.in, mv)
+	return true
+}
+
+// leaveLink ends a move's share, or its wait for one.
+func (k *Keeper) leaveLink(now time.Time, mv *move) {
+	switch l := &k.link; {
+	case slices.Contains(l.out, mv):
+		l.out = without(l.out, mv)
+		k.timers.Set(&l.timer, now)
+	case slices.Contains(l.in, mv):
+		l.in = without(l.in, mv)
+		for _, other := range k.moves {
+			if other.phase == ordered && other.in.busy {
+				other.in.busy = false
+				k.answerSoon(now, other)
+			}
+		}
+	default:
+		l.line = without(l.line, mv)
+	}
+}
+
+// yieldToStates stops the prefaces while a frozen task's state waits for the link.
+func (k *Keeper) yieldToStates() {
+	if l, waits := &k.link, len(k.turns.backlogged) > 0; waits != l.yielded {
+		l.yielded = waits
+		l.budget.Hold(waits)
+	}
+}

@@ -1,0 +1,186 @@
+package agent
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/wire"
+)
+
+// copiers is a runtime whose tasks have sizes, and are copied in rounds until their turns.
+type copiers struct {
+	*rig
+	sizes  map[addr.ID]uint64
+	freeze time.Duration
+	// converge is how long a task is copied before it is ready to freeze.
+	converge func(addr.ID) time.Duration
+	copying  map[addr.ID][2]addr.Locator // by source and target
+	// stalest is the longest time from a task's last round to its freeze.
+	stalest time.Duration
+}
+
+type copierHost struct {
+	*copiers
+	*rigHost
+}
+
+type copier struct {
+	*rigGuest
+	host      copierHost
+	lastRound time.Time
+}
+
+const gib, roundEvery = 1 << 30, time.Millisecond
+
+func newCopiers(t *testing.T) *copiers {
+	c := &copiers{rig: newRig(t), sizes: map[addr.ID]uint64{}, copying: map[addr.ID][2]addr.Locator{}}
+	c.converge = func(id addr.ID) time.Duration { return time.Duration(c.sizes[id]/gib) * 100 * time.Millisecond }
+	for _, h := range c.hosts {
+		cfg := h.config(h.journal)
+		cfg.Incarnation, cfg.Replicas, cfg.Runtime = 5, []addr.Locator{store}, copierHost{c, h}
+		h.Agent, h.orders = New(c.now, cfg), 0
+	}
+	return c
+}
+
+func (c *copiers) move(id addr.ID, size uint64, from, to addr.Locator) {
+	m, kind := addr.Mapping{ID: id, Locator: from, Version: addr.Revision(id), Epoch: 1}, []byte("sized")
+	c.sizes[id] = size
+	c.order(from, wire.Order{Op: wire.OpStart, Task: m, Kind: kind})
+	c.order(to, wire.Order{Op: wire.OpMoveIn, Task: m, Move: m.Version + 100, Peer: from, Kind: kind})
+	c.order(from, wire.Order{Op: wire.OpMoveOut, Task: m, Move: m.Version + 100, Peer: to})
+}
+
+func (copierHost) MeasuredKind() string { return "sized" }
+
+func (h copierHost) Assess(_ context.Context, now time.Time, id addr.ID, _ addr.Locator, done Assessed) {
+	done(now, wire.Assessment{Size: wire.Resources{Memory: h.sizes[id]}})
+}
+
+func (copierHost) AssessArrival(context.Context, time.Time, addr.ID, addr.Locator, []byte, Assessed) {
+}
+
+func (copierHost) Free(now time.Time, done func(time.Time, wire.Resources, error)) {
+	done(now, wire.Unlimited, nil)
+}
+
+func (h copierHost) Create(_ time.Time, port *Port, _, _ []byte) (Guest, error) {
+	h.guests[port.ID()] = &rigGuest{port: port}
+	return &copier{rigGuest: h.guests[port.ID()], host: h}, nil
+}
+
+func (h copierHost) Expect(now time.Time, port *Port, _ string) (Guest, error) {
+	return h.Create(now, port, nil, nil)
+}
+
+func (g *copier) PrepareOut(ctx context.Context, now time.Time, preface StateWriter, done Done) {
+	c, id := g.host.copiers, g.port.ID()
+	c.copying[id] = [2]addr.Locator{g.host.self, g.port.Peer()}
+	converged, asked, turn := now.Add(c.converge(id)+5*roundEvery), false, false
+	var round timer.Timer
+	round.Fire = func(now time.Time) {
+		if turn || ctx.Err() != nil {
+			delete(c.copying, id)
+			done(now, ctx.Err())
+			return
+		}
+		g.lastRound = now
+		preface.Put(now, make([]byte, 2000))
+		if c.timers.Set(&round, now.Add(roundEvery)); !asked && now.After(converged) {
+			asked = true
+			g.port.Converged(now, func() { turn = true })
+		}
+	}
+	c.timers.Set(&round, now)
+}
+
+func (*copier) PrepareIn(_ context.Context, now time.Time, preface StateReader, done Done) {
+	preface.Collect(now, func(now time.Time, _ []byte) { done(now, nil) })
+}
+
+func (g *copier) Freeze(ctx context.Context, now time.Time, state StateWriter, done Done) {
+	c := g.host.copiers
+	g.running, c.stalest = false, max(c.stalest, now.Sub(g.lastRound))
+	c.timers.Set(&timer.Timer{Fire: func(now time.Time) { g.rigGuest.Freeze(ctx, now, state, done) }}, now.Add(c.freeze))
+}
+
+func TestRoundsGoOnWhileATaskWaitsForEitherHostsTurn(t *testing.T) {
+	for _, second := range []addr.Locator{hostA, hostC} {
+		c := newCopiers(t)
+		c.freeze = 200 * time.Millisecond
+		c.move(100, gib, hostA, hostB)
+		c.move(101, gib, second, hostB)
+		c.run(250 * time.Millisecond)
+		if c.runsOn(second, 101) == c.runsOn(hostA, 100) {
+			t.Fatal("one task does not wait for the other's freeze")
+		}
+		if c.run(time.Second); !c.runsOn(hostB, 100) || !c.runsOn(hostB, 101) || c.stalest > 3*roundEvery {
+			t.Errorf("a task has not arrived, or was frozen %v after its last round", c.stalest)
+		}
+	}
+}
+
+func TestLargeCopiesTakeSharesOfBothLinksAndSmallOnesPass(t *testing.T) {
+	c := newCopiers(t)
+	targets := map[addr.ID]addr.Locator{}
+	for i := range addr.ID(12) {
+		way := [][2]addr.Locator{{hostA, hostB}, {hostC, hostB}, {hostA, hostC}}[i%3]
+		targets[100+i] = way[1]
+		c.move(100+i, (2+uint64(i)%4)*gib, way[0], way[1])
+	}
+	c.move(120, 64<<20, hostA, hostB)
+	if c.run(50 * time.Millisecond); !c.runsOn(hostB, 120) {
+		t.Error("the small task waits")
+	}
+	// One after another, they would take 4.2 s.
+	for range 2500 {
+		c.run(time.Millisecond)
+		var copies [2][store]int
+		for _, way := range c.copying {
+			for end, host := range way {
+				if copies[end][host]++; copies[end][host] > 2 {
+					t.Fatalf("these are copied at once: %v", c.copying)
+				}
+			}
+		}
+	}
+	for id, target := range targets {
+		if !c.runsOn(target, id) {
+			t.Errorf("task %d has not arrived", id)
+		}
+	}
+}
+
+func TestCopiesEndThroughLossAndCancellations(t *testing.T) {
+	for seed := range uint64(30) {
+		c, random := newCopiers(t), rand.New(rand.NewPCG(seed, 0))
+		c.freeze = time.Duration(random.IntN(30)) * time.Millisecond
+		c.converge = func(addr.ID) time.Duration { return time.Duration(random.IntN(20)) * time.Millisecond }
+		c.lose = func(_, _ addr.Locator, _ wire.Message) bool { return random.IntN(8) == 0 }
+		source := func(id addr.ID) addr.Locator { return []addr.Locator{hostA, hostC}[id%2] }
+		open := map[addr.ID]bool{} // whether it was cancelled
+		for id := addr.ID(100); id < 110; id++ {
+			open[id] = false
+			c.move(id, 1+random.Uint64N(2)*gib, source(id), hostB)
+		}
+		for step := 0; len(open) > 0; step++ {
+			if id := addr.ID(100 + random.IntN(100)); id < 110 && !c.runsOn(hostB, id) {
+				open[id] = true
+				c.order(source(id), wire.Order{Op: wire.OpCancel, Task: addr.Mapping{ID: id}, Move: addr.Revision(id) + 100})
+				c.order(hostB, wire.Order{Op: wire.OpCancel, Task: addr.Mapping{ID: id}, Move: addr.Revision(id) + 100})
+			}
+			c.run(5 * time.Millisecond)
+			for id, cancelled := range open {
+				if here, there := c.runsOn(source(id), id), c.runsOn(hostB, id); here && there || step == 4000 {
+					t.Fatalf("seed %d: task %d runs at its source: %v; at its target: %v", seed, id, here, there)
+				} else if there || here && cancelled {
+					delete(open, id)
+				}
+			}
+		}
+	}
+}
