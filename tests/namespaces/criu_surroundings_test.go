@@ -171,9 +171,9 @@ func TestCRIURefusesAContainerWithAStoppedProcess(t *testing.T) {
 	first := descendant(started.Process.Pid, "busybox")
 	job := must(strconv.Atoi(strings.Fields(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", first)))))[0]))
 
-	// The first time it stops as late as it can, just before the pause.
+	// The first time it stops after the checks that come before the freeze.
 	plain := string(must(os.ReadFile(runc[0])))
-	late := fmt.Sprintf("\nif [ \"$1\" = pause ]; then kill -STOP %d; until grep -q stopped /proc/%[1]d/status; do :; done; fi\n", job)
+	late := fmt.Sprintf("\nif [ \"$5\" = checkpoint ]; then kill -STOP %d; until grep -q stopped /proc/%[1]d/status; do :; done; fi\n", job)
 	for _, script := range []string{strings.Replace(plain, "\n", late, 1), plain} {
 		s.check(os.WriteFile(runc[0], []byte(script), 0o700))
 		s.aborts(s.tryMove(id, 1), "is stopped")

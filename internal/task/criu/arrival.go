@@ -4,23 +4,23 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
+	"sync"
 
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
+
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/wrapper"
+	"perch.example/perch/mover"
 )
 
 // This file has a container's life at the target, until it runs.
-
-// settingsKey names a file of CRIU's settings that override runc's. Without it, the machine's runc.conf would.
-const settingsKey = "org.criu.config"
-
-func (m *member) settingsPath() string { return filepath.Join(m.home, "criu.conf") }
 
 // adopt writes the bundle that the container will start from. One that has an engine keeps the configuration that this
 // machine's gave it, and takes only the limits that it has now.
@@ -42,10 +42,6 @@ func (m *member) adopt(b bundle) (err error) {
 	maps.DeleteFunc(m.Config.Linux.Sysctl, func(name, _ string) bool {
 		return strings.HasPrefix(name, "net.") || strings.HasPrefix(name, "net/")
 	})
-	if m.Config.Annotations == nil {
-		m.Config.Annotations = map[string]string{}
-	}
-	m.Config.Annotations[settingsKey] = m.settingsPath()
 	return m.writeBundle()
 }
 
@@ -64,71 +60,129 @@ func (m *member) placeBare() {
 // bareCgroups has those containers' cgroups, unless they name their own.
 const bareCgroups = "/perch-containers"
 
-// readyRestore runs once the container's files are all there.
-func (m *member) readyRestore(images Images) (o wrapper.Order, err error) {
-	if err := runc.CheckMounts(m.Config); err != nil {
-		return o, err
-	}
-	resolved := *m.Config // since CRIU would mount a link itself
-	resolved.Mounts = slices.Clone(resolved.Mounts)
-	for i, mount := range resolved.Mounts {
-		if runc.IsBind(mount) && err == nil {
-			resolved.Mounts[i].Source, err = filepath.EvalSymlinks(mount.Source)
-		}
-	}
-	if err := cmp.Or(err, runc.WriteConfig(m.home, &resolved)); err != nil {
-		return o, err
-	}
-	path := m.runtime.CgroupPath(m.Config)
-	cgroups, err := runc.CgroupsOf(os.Getpid())
-	if err != nil {
-		return o, err
-	}
-	settings, err := cgroups.YardSetting(filepath.Join(m.home, "cgroups"))
-	if path != "" {
-		settings += cgroups.At(path).RestoreSettings(m.Config)
-	}
-	ours := procPath(os.Getpid(), "root") // since a stand-in does not have this process's mounts
-	o = wrapper.Order{Args: append([]string{"restore"}, imageFlags(ours+images.Dir(), m.home)...), Env: withPath(ours + images.WorkDir()), Fed: true}
-	return o, cmp.Or(err, extendSettings(images, m.settingsPath(), settings))
+// An arrival is a restore that runc has begun, and that waits for its images.
+type arrival struct {
+	*interception
+	layout runc.Layout // that runc has gone by
+	// restored is closed once CRIU has ended.
+	restored chan struct{}
+	closing  sync.Once
+	root     int32
 }
 
-// run starts a container afresh.
-func (c *Container) run(ctx context.Context, m *member) error {
-	return c.start(context.WithoutCancel(ctx), m, wrapper.Order{Args: []string{"run"}, Env: os.Environ()})
+func (a *arrival) end() error {
+	a.closing.Do(func() { close(a.restored) })
+	return a.interception.end()
 }
 
-// start has runc bring a container to life. It never does so twice.
-func (c *Container) start(ctx context.Context, m *member, o wrapper.Order) error {
-	parent, call := os.Getpid(), func() error { return c.startChild(m, o) }
-	if m.record != nil {
-		if parent = m.standIn; parent == 0 || parent != m.record.StandIn() {
-			return fmt.Errorf("container %s was stopped as it arrived", m.ID)
-		}
-		call = func() (err error) {
-			m.root, err = m.record.Tell(o)
-			return err
-		}
+// ourRoot leads to this process's mounts, which a stand-in does not have.
+func ourRoot() string { return procPath(os.Getpid(), "root") }
+
+// readyRestore has runc make the container's cgroups, and start a CRIU in them.
+func (c *Container) readyRestore(ctx context.Context, t mover.Task, m *member, images Images) (err error) {
+	a := &arrival{restored: make(chan struct{})}
+	if a.layout, err = runc.LayOut(m.Config); err != nil {
+		return err
 	}
-	var err error
-	if o.Args[0] == "restore" {
-		err = watchRestore(ctx, parent, func() int { return m.runcBelow(parent) }, call)
-	} else {
-		err = call()
+	if m.Stdio != nil {
+		err = images.writeJSON(stdioName, m.Stdio)
+		defer func() { _ = os.Remove(images.path(stdioName)) }() // or the source's is added to it, and never read
 	}
-	m.due = m.root == 0
+	if err := cmp.Or(err, runc.WriteConfig(m.home, a.layout.Resolve(m.Config)), m.writeRestoreSettings(images), writeShim(images.WorkDir())); err != nil {
+		return err
+	}
+	order := wrapper.Order{
+		Args: append([]string{"restore"}, imageFlags(ourRoot()+images.Dir(), m.home)...), Env: withShim(ourRoot() + images.WorkDir()),
+		Network: t.Namespace, Restored: a.restored,
+	}
+	if a.interception, err = intercept(ctx, func(line *os.File) error {
+		order.Line = line
+		return c.start(m, order)
+	}); err != nil {
+		return err
+	}
+	m.arrival = a
+	m.criu, err = a.startCRIU()
 	return err
 }
 
-// runcBelow returns the process of the runc that restores the container, which clears up after a CRIU that is killed.
-func (m *member) runcBelow(parent int) int {
+func (m *member) writeRestoreSettings(images Images) error {
+	cgroups, err := runc.CgroupsOf(os.Getpid())
+	if err != nil {
+		return err
+	}
+	settings, err := cgroups.YardSetting(filepath.Join(m.home, "cgroups"))
+	if path := m.runtime.CgroupPath(m.Config); path != "" {
+		settings += cgroups.At(path).RestoreSettings(m.Config)
+	}
+	return cmp.Or(err, extendSettings(images, m.home, settings))
+}
+
+// restore runs once the container's files are all there. runc is let go as soon as CRIU has no more use for its mounts, and
+// so ends beside the rest.
+func (m *member) restore(images Images) error {
+	a := m.arrival
+	options := withImages(a.request.GetOpts(), ourRoot(), images)
+	if layout, err := runc.LayOut(m.Config); err != nil || !layout.Equal(a.layout) {
+		return cmp.Or(err, errors.New("a link on the way to one of the container's mounts changed during the move"))
+	}
+	tmpfs, err := makeTmpfs(images, m.criu.pid, m.home)
+	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
+	if err == nil {
+		err = m.criu.begin(rpc.CriuReqType_RESTORE, options)
+	}
+	var unheard error
+	if err == nil {
+		err = explain(m.criu.finish(func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+			if images.notice != nil {
+				images.notice(n.GetScript())
+			}
+			unheard = cmp.Or(unheard, a.follow(n))
+			return unheard
+		}), filepath.Join(m.home, logName))
+	}
+	m.criu.end()
+	stamp.At("target: CRIU has ended")
+	if failure := a.end(); unheard != nil || err == nil {
+		return cmp.Or(failure, unheard)
+	}
+	return err
+}
+
+// follow tells runc what it needs to know of a notice.
+func (a *arrival) follow(n *rpc.CriuNotify) error {
+	switch n.GetScript() {
+	case "setup-namespaces": // for the container's hooks
+		a.root = n.GetPid()
+		return a.notify(n.GetScript(), a.root)
+	case "post-setup-namespaces":
+		return a.succeed(a.root)
+	}
+	return nil
+}
+
+// checkAwaited fails if the container's stand-in has gone.
+func (m *member) checkAwaited() error {
+	if m.record != nil && (m.standIn == 0 || m.standIn != m.record.StandIn()) {
+		return fmt.Errorf("container %s was stopped as it arrived", m.ID)
+	}
+	return nil
+}
+
+// run starts a container afresh.
+func (c *Container) run(m *member) error {
+	return c.start(m, wrapper.Order{Args: []string{"run"}, Env: os.Environ()})
+}
+
+// start has runc bring a container to life. It never does so twice.
+func (c *Container) start(m *member, o wrapper.Order) (err error) {
 	if m.record == nil {
-		return int(m.runc.Load())
+		err = c.startChild(m, o)
+	} else if err = m.checkAwaited(); err == nil {
+		m.root, err = m.record.Tell(o)
 	}
-	if all, _ := tree(parent); len(all) > 1 { // a stand-in has one child
-		return all[len(all)-2]
-	}
-	return 0
+	m.due = m.root == 0
+	return err
 }
 
 // startChild starts a container that has no engine.
@@ -140,17 +194,11 @@ func (c *Container) startChild(m *member, o wrapper.Order) error {
 	log, pidFile := filepath.Join(m.home, "runc.log"), filepath.Join(m.home, "pid")
 	cmd := m.runtime.Detached(log, m.ID, m.home, pidFile, o.Args)
 	cmd.Env, cmd.Stdin, cmd.Stdout, cmd.Stderr = o.Env, pipes[0], pipes[1], pipes[2]
-	run := func() error {
-		if err := cmd.Start(); err != nil {
-			return err
-		}
-		m.runc.Store(int64(cmd.Process.Pid))
-		return cmd.Wait()
-	}
+	cmd.ExtraFiles = runc.WithLine(o.Line)
 	if o.Network == "" {
-		err = run()
+		err = cmd.Run()
 	} else {
-		err = runc.Restoring(o.Network, run)
+		err = runc.Restoring(o.Network, cmd.Run)
 	}
 	if err != nil {
 		// A runc that was killed leaves the id taken, by a state with no container.

@@ -76,7 +76,7 @@ func treeName(i int) string { return strings.TrimPrefix(fmt.Sprint(i), "0") }
 
 func (c *Container) trees() (trees []Tree) {
 	for i, m := range c.members {
-		trees = append(trees, Tree{Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine})
+		trees = append(trees, Tree{Name: treeName(i), Root: m.root, Container: true, socketPath: m.onMachine, memoryLimit: m.memoryLimit()})
 	}
 	return trees
 }
@@ -92,6 +92,9 @@ func (c *Container) member(tree Tree) *member {
 
 // Trees implements Workload.
 func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err error) {
+	if slices.ContainsFunc(c.members, func(m *member) bool { return m.criu != nil }) { // a check has come in mid-move
+		return c.trees(), nil
+	}
 	c.cold = t.Cold
 	if c.members, err = c.find(ctx, t); err != nil {
 		return nil, err
@@ -108,6 +111,11 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 	return c.trees(), nil
 }
 
+// ReadyDump implements Readier.
+func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error {
+	return c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return c.member(tree).readyDump(ctx, t, images, lock) })
+}
+
 // Describe implements Workload.
 func (c *Container) Describe(_ context.Context, t mover.Task) (any, error) {
 	c.known = true
@@ -118,22 +126,21 @@ func (c *Container) Describe(_ context.Context, t mover.Task) (any, error) {
 	if t.Cold {
 		return d, nil
 	}
-	return d, cmp.Or(c.each((*member).readyDump), t.Enter(checkOwnConnections))
+	return d, t.Enter(checkOwnConnections)
 }
 
 // Pause implements Workload.
-func (c *Container) Pause(ctx context.Context, t mover.Task) error {
-	ctx = context.WithoutCancel(ctx) // a runc that is killed may leave a container half frozen
-	return cmp.Or(c.each(func(m *member) error { return m.pause(ctx) }), t.Enter(checkOwnConnections))
+func (c *Container) Pause(_ context.Context, t mover.Task) error {
+	return cmp.Or(c.each((*member).pause), t.Enter(checkOwnConnections))
 }
 
 // Dump implements Workload.
-func (c *Container) Dump(_ context.Context, t mover.Task, tree Tree, images Images) (d Dumped, err error) {
+func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
 	m := c.member(tree)
-	if err := c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return m.dump(t, images, lock) }); err != nil {
+	if err := m.dump(tree, images); err != nil {
 		return d, err
 	}
-	if d.Input, err = containerInput(images); err == nil && m.noted.Engine == transit.Containerd {
+	if d.Input = m.input(); m.noted.Engine == transit.Containerd {
 		d.Input, err = "", checkEmpty(tree, d.Input) // which need not have ended, since the target's has not
 	}
 	return d, cmp.Or(err, checkOutlivesParent(m.root, images))
@@ -181,17 +188,26 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 	return c.trees(), nil
 }
 
+// ReadyRestore implements Readier.
+func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error) {
+	m := c.member(tree)
+	if err := c.readyRestore(ctx, t, m, images); err != nil {
+		return 0, err
+	}
+	return m.criu.pid, nil
+}
+
 // Restore implements Workload.
 func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images Images) (root int, err error) {
 	m := c.member(tree)
-	order, err := m.readyRestore(images)
-	if err != nil {
-		return 0, err
+	if m.arrival == nil { // a supervisor of 0.4 sends too little ahead
+		if err := c.readyRestore(ctx, t, m, images); err != nil {
+			return 0, err
+		}
 	}
-	order.Network = t.Namespace
-	err = explain(c.start(ctx, m, order), filepath.Join(m.home, "restore.log"))
+	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc }, func() error { return m.restore(images) })
 	m.stopped = m.root != 0
-	return m.root, errors.Join(err, m.writeBundle(), os.WriteFile(m.settingsPath(), nil, 0o600)) // which its next move reads
+	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
 }
 
 // Resume implements Workload.
@@ -203,7 +219,7 @@ func (c *Container) Resume(ctx context.Context, t mover.Task) error {
 	}
 	return c.each(func(m *member) error {
 		if m.due {
-			if err := c.run(ctx, m); err != nil {
+			if err := c.run(m); err != nil {
 				return err
 			}
 		}
@@ -224,6 +240,9 @@ func (c *Container) recover(ctx context.Context, t mover.Task) (err error) {
 
 // Tidy implements Workload.
 func (c *Container) Tidy() error {
+	for _, m := range c.members {
+		m.dismiss()
+	}
 	if c.pipes != nil {
 		closeAll(*c.pipes)
 	}

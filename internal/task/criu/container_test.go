@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
 
 	"perch.example/perch/mover"
 )
@@ -21,6 +24,20 @@ func (nullStdio) Pipes() (files [3]*os.File, err error) {
 	}
 	return files, err
 }
+
+// With this variable, the test's program makes one request to CRIU as runc would.
+func init() {
+	if os.Getenv("PLAY_RUNC") != "" {
+		ours, theirs, err := socketPair()
+		criu := exec.Command("criu", "swrk", "3")
+		criu.ExtraFiles = []*os.File{theirs}
+		must(0, errors.Join(err, send(ours, &rpc.CriuReq{Type: new(rpc.CriuReqType_RESTORE), Opts: &rpc.CriuOpts{ImagesDirFd: new(int32)}}), criu.Run()))
+		os.Exit(0)
+	}
+}
+
+// agreeableCRIU answers one request with success.
+const agreeableCRIU = "#!/bin/sh\n/bin/dd count=1 <&9 >/dev/null 2>&1; printf '\\10\\2\\20\\1' >&9"
 
 // A target may have a container of its own under the id that arrives.
 func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
@@ -37,10 +54,8 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			bin, dir := t.TempDir(), t.TempDir()
-			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf 77 >%q/note.d/0/pid; exit %d;;\ndelete*) : >%q/deleted;;\nesac\n", dir, c.exit, dir)
-			if err := os.WriteFile(filepath.Join(bin, "runc"), []byte(script), 0o700); err != nil {
-				t.Fatal(err)
-			}
+			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf 77 >%q/note.d/0/pid; [ %d = 0 ] && PLAY_RUNC=1 %q;;\ndelete*) : >%q/deleted;;\nesac\n", dir, c.exit, must(os.Executable()), dir)
+			must(0, errors.Join(os.WriteFile(bin+"/runc", []byte(script), 0o700), os.WriteFile(bin+"/criu", []byte(agreeableCRIU), 0o700)))
 			t.Setenv("PATH", bin)
 
 			container, preface := NewPipeline(filepath.Join(dir, "images"), NewContainer(filepath.Join(dir, "note"), "", nullStdio{})), `{"id": "web", "config": {"root": {"path": "/"}, "process": {}, "linux": {}}}`

@@ -11,12 +11,9 @@ package criu
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"perch.example/perch/internal/base/stamp"
 )
@@ -81,19 +78,4 @@ func (s scratch) path(name string) string { return filepath.Join(string(s), name
 
 func (s scratch) clear() error {
 	return errors.Join(os.RemoveAll(string(s)), os.Mkdir(string(s), 0o700))
-}
-
-// writeShim writes a program that runs this machine's CRIU without the machine's settings.
-func writeShim(path string) error {
-	criu, err := exec.LookPath("criu")
-	if errors.Is(err, exec.ErrNotFound) { // as whatever looks for it next will say
-		return nil
-	} else if err != nil {
-		return err
-	}
-	quoted := "'" + strings.ReplaceAll(criu, "'", `'\''`) + "'"
-	// A fork that had the file open for writing would keep it from running.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	return os.WriteFile(path, fmt.Appendf(nil, "#!/bin/sh\nexec %s %s \"$@\"\n", quoted, noSettings), 0o700)
 }

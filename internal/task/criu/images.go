@@ -36,7 +36,7 @@ type Images struct {
 // Dir is CRIU's directory of images.
 func (i Images) Dir() string { return i.dir.path("images") }
 
-// WorkDir is for CRIU's log, and all else that does not travel. The program criu in it ignores the machine's settings.
+// WorkDir is for CRIU's log, and all else that does not travel.
 func (i Images) WorkDir() string { return string(i.dir) }
 
 // Config is a file of settings that CRIU must be given.
@@ -45,8 +45,7 @@ func (i Images) Config() string { return i.dir.path("criu.conf") }
 func (i Images) path(name string) string { return scratch(i.Dir()).path(name) }
 
 func (i Images) create(settings string) error {
-	return errors.Join(os.Mkdir(i.WorkDir(), 0o700), os.Mkdir(i.Dir(), 0o700),
-		os.WriteFile(i.Config(), []byte(settings), 0o600), writeShim(i.dir.path("criu")))
+	return errors.Join(os.Mkdir(i.WorkDir(), 0o700), os.Mkdir(i.Dir(), 0o700), os.WriteFile(i.Config(), []byte(settings), 0o600))
 }
 
 func (i Images) writeJSON(name string, v any) error {

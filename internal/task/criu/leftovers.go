@@ -1,8 +1,6 @@
 package criu
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -22,8 +20,8 @@ import (
 // This file finds what runc's checkpoint of a container would leave behind in silence.
 
 // checkOneTree fails if a paused container has a process that its first did not start, since only that one's are dumped.
-func (m *member) checkOneTree(ctx context.Context) error {
-	all, err := m.runtime.Client().Ps(ctx, m.ID)
+func (m *member) checkOneTree() error {
+	all, err := m.freezer.processes()
 	if err != nil {
 		return err
 	}
@@ -44,18 +42,13 @@ func (m *member) checkOneTree(ctx context.Context) error {
 	return nil
 }
 
-// containerInput returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have
-// moved it to any descriptor, so only runc's note among the images tells.
-func containerInput(images Images) (string, error) {
-	text, err := os.ReadFile(images.path("descriptors.json"))
-	if err != nil {
-		return "", err
+// input returns the name of the pipe that a restore would replace with an empty one, if there is one. The container may have
+// moved it to any descriptor, so only runc's note tells.
+func (b bundle) input() string {
+	if len(b.Stdio) == 0 || !strings.HasPrefix(b.Stdio[0], "pipe:") {
+		return ""
 	}
-	var names [3]string
-	if err := json.Unmarshal(text, &names); err != nil || !strings.HasPrefix(names[0], "pipe:") {
-		return "", err
-	}
-	return names[0], nil
+	return b.Stdio[0]
 }
 
 // checkSettled fails if a paused container was caught between a vfork and its exec, or with a process that is ending. CRIU

@@ -158,6 +158,16 @@ func (b bundle) updateLimits(pid int, id string) error {
 	return convert(resources, &b.Config.Linux.Resources)
 }
 
+// memoryLimit follows updateLimits. It returns zero if there is none.
+func (b bundle) memoryLimit() uint64 {
+	r := cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources))
+	if text, set := r.Unified["memory.max"]; set || r.Memory == nil || r.Memory.Limit == nil {
+		limit, _ := strconv.ParseUint(text, 10, 64)
+		return limit
+	}
+	return uint64(max(0, *r.Memory.Limit))
+}
+
 // convert keeps numbers as they are written, since limits take all 64 bits.
 func convert(from, to any) error {
 	text, err := json.Marshal(from)

@@ -89,12 +89,3 @@ func checkKernel(ctx context.Context) (lacks error) {
 	_, err := hiddenThreads(os.Getpid())
 	return errors.Join(lacks, err)
 }
-
-// HideSettings hides the machine's settings for runc's use of CRIU, which would override the move's. The caller's
-// mounts must be its own.
-func HideSettings() error {
-	if err := unix.Mount(os.DevNull, "/etc/criu/runc.conf", "", unix.MS_BIND, ""); err != nil && !gone(err) {
-		return fmt.Errorf("hide the machine's settings for CRIU: %w", err)
-	}
-	return nil
-}

@@ -7,10 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
@@ -20,8 +20,9 @@ import (
 	"perch.example/perch/mover"
 )
 
-// pauseTries is how often a container is paused in the search for a moment at which it can be dumped.
-const pauseTries = 50
+// pauseTries is how often a container is paused in the search for a moment at which it can be dumped. It runs for
+// settleTime in between.
+const pauseTries, settleTime = 50, 10 * time.Millisecond
 
 // A bundle is what the target is told of one container.
 type bundle struct {
@@ -29,6 +30,8 @@ type bundle struct {
 	Config *specs.Spec `json:"config"`
 	// Links has where each mount is whose destination goes through a symbolic link.
 	Links map[string]string `json:"links,omitempty"`
+	// Stdio is runc's note of what its input and output were at its start.
+	Stdio []string `json:"stdio,omitempty"`
 }
 
 // A member is one of a task's containers. This file has its life at the source.
@@ -41,14 +44,15 @@ type member struct {
 	// ours is false for an id that is yet to be started here, since a container that has it is another's.
 	ours bool
 
-	root         int          // the id of its first process
-	standIn      int          // that of the one which Adopt found
-	runc         atomic.Int64 // that of the runc which starts it as the supervisor's child
-	dumpFlags    []string     // that depend on runc's version
-	dumpSettings string
-	paused       bool // by a checkpoint
-	stopped      bool // by a restore
-	due          bool // it has no process, and Resume must start it afresh
+	root     int      // the id of its first process
+	standIn  int      // that of the one which Adopt found
+	criu     *worker  // that waits to dump or restore it, or nil
+	freezer  freezer  // at the source
+	external []string // likewise: the mount points that CRIU leaves alone
+	arrival  *arrival // at the target
+	paused   bool     // by a checkpoint
+	stopped  bool     // by a restore
+	due      bool     // it has no process, and Resume must start it afresh
 }
 
 // survey reads how the container runs now. A bundle in ownBundles is one that a move made.
@@ -75,73 +79,113 @@ func (m *member) survey(ctx context.Context, ownBundles string) error {
 	return cmp.Or(runc.CheckMounts(m.Config), m.findLinks(m.root), m.updateLimits(m.root, state.ID))
 }
 
-// readyDump does what need not wait for the freeze.
-func (m *member) readyDump() (err error) {
-	if m.record != nil {
+// stdioName is the file among the images that has a bundle's Stdio.
+const stdioName = "descriptors.json"
+
+// readyDump asks runc how it would dump the container, and starts a CRIU that waits to do so. That inherits lock.
+func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, lock *os.File) error {
+	if m.dismiss(); m.record != nil {
 		if err := m.record.Withdraw(); err != nil {
 			return err
 		}
 	}
-	m.dumpFlags = m.runtime.SkipInFlight()
-	m.dumpSettings, err = watchedSettings(Tree{Root: m.root, Container: true}, m.Config.Root.Path)
-	return err
-}
-
-// pause freezes the container, at a moment when CRIU can seize it.
-func (m *member) pause(ctx context.Context) (err error) {
-	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
-	// process in the cgroup that it has frozen.
-	if err := checkNoneStopped(m.root); err != nil {
+	options, err := m.dumpOptions(ctx, t, images)
+	if err := cmp.Or(err, images.readJSON(stdioName, &m.Stdio), m.writeDumpSettings(images)); err != nil {
 		return err
 	}
-	client := m.runtime.Client()
-	for range pauseTries {
-		if err := m.resume(ctx); err != nil {
-			return err
-		}
-		// Under cgroup v1, runc gives up on a container that is waiting out its quota of CPU.
-		if err = client.Pause(ctx, m.ID); err != nil && !strings.Contains(err.Error(), "unable to freeze") {
-			return err
-		} else if m.paused = err == nil; m.paused {
-			err = checkSettled(m.root)
-		}
-		if err == nil {
-			return m.checkOneTree(ctx)
-		}
+	if m.freezer, err = newFreezer(options.GetFreezeCgroup()); err != nil {
+		return err
 	}
-	return err
+	for _, mount := range options.GetExtMnt() {
+		m.external = append(m.external, mount.GetKey())
+	}
+	if err := t.Enter(func() (err error) {
+		m.criu, err = startWorker([]*os.File{lock})
+		return err
+	}); err != nil {
+		return err
+	}
+	return m.criu.begin(rpc.CriuReqType_DUMP, withImages(options, "", images))
+}
+
+func (m *member) dumpOptions(ctx context.Context, t mover.Task, images Images) (*rpc.CriuOpts, error) {
+	if err := writeShim(images.WorkDir()); err != nil {
+		return nil, err
+	}
+	call, err := intercept(ctx, func(line *os.File) error {
+		log := filepath.Join(images.WorkDir(), "runc.log")
+		cmd := m.runtime.Command(log, slices.Concat([]string{"checkpoint", "--leave-running"}, imageFlags(images.Dir(), images.WorkDir()), []string{"--", m.ID})...)
+		cmd.Env, cmd.ExtraFiles = withShim(images.WorkDir()), runc.WithLine(line)
+		return runc.Explain(t.Enter(cmd.Run), log)
+	})
+	if err != nil {
+		return nil, err
+	}
+	untold := call.succeed(0)
+	return call.request.GetOpts(), cmp.Or(call.end(), untold)
 }
 
 func imageFlags(images, work string) []string {
 	return []string{"--image-path", images, "--work-path", work, "--tcp-established", "--file-locks", "--manage-cgroups-mode", "soft"}
 }
 
-// dump passes lock on to runc.
-func (m *member) dump(t mover.Task, images Images, lock *os.File) error {
+// withImages takes runc's descriptors, and the machine's settings, out of its request. CRIU has our paths below root.
+func withImages(options *rpc.CriuOpts, root string, images Images) *rpc.CriuOpts {
+	options.ImagesDirFd, options.ImagesDir, options.WorkDirFd, options.ConfigFile = new(int32(-1)), new(root+images.Dir()), nil, new(root+images.Config())
+	return options
+}
+
+func (m *member) writeDumpSettings(images Images) error {
 	cgroups, err := runc.CgroupsOf(m.root)
 	if err != nil {
 		return err
 	}
 	yard, err := cgroups.YardSetting(filepath.Join(images.WorkDir(), "cgroups"))
-	if err := cmp.Or(err, extendSettings(images, images.Config(), yard+m.dumpSettings)); err != nil {
-		return err
-	}
-	log := filepath.Join(images.WorkDir(), "runc.log")
-	cmd := m.runtime.Command(log, slices.Concat([]string{"checkpoint", "--leave-running"}, imageFlags(images.Dir(), images.WorkDir()), m.dumpFlags, []string{"--", m.ID})...)
-	cmd.Env, cmd.ExtraFiles = append(withPath(images.WorkDir()), "CRIU_CONFIG_FILE="+images.Config()), []*os.File{lock}
-	return explain(runc.Explain(t.Enter(cmd.Run), log), filepath.Join(images.WorkDir(), "dump.log"))
+	watched, unwatched := watchedSettings(Tree{Root: m.root, Container: true}, m.Config.Root.Path)
+	return cmp.Or(err, unwatched, extendSettings(images, images.WorkDir(), yard+watched))
 }
 
-// withPath returns the environment in which runc looks for CRIU in dir first.
-func withPath(dir string) []string { return append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH")) }
+// pause freezes the container, at a moment when CRIU can seize it.
+func (m *member) pause() (err error) {
+	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
+	// process in the cgroup that it has frozen.
+	if err := cmp.Or(m.freezer.checkThawed(), checkNoneStopped(m.root)); err != nil {
+		return err
+	}
+	for range pauseTries {
+		m.paused = true
+		if err := m.freezer.freeze(); err != nil {
+			return err
+		}
+		if err = checkSettled(m.root); err == nil {
+			return m.checkOneTree()
+		} else if err := m.freezer.thaw(); err != nil {
+			return err
+		}
+		time.Sleep(settleTime)
+	}
+	return err
+}
 
-// extendSettings writes the settings of some images to a path, with more.
-func extendSettings(images Images, path, more string) error {
+func (m *member) dump(tree Tree, images Images) error {
+	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, images) })
+	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
+	return explain(m.criu.finish(func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
+		if n.GetScript() == heldNotice {
+			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
+			reply.Opts.External, err = tmpfs()
+		}
+		return err
+	}), images.dir.path(logName))
+}
+
+// extendSettings adds to those of some images, and gives CRIU a directory to work in.
+func extendSettings(images Images, work, more string) error {
 	settings, err := os.ReadFile(images.Config())
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(settings, more...), 0o600)
+	return os.WriteFile(images.Config(), fmt.Appendf(settings, "work-dir %q\n%s", work, more), 0o600)
 }
 
 // recover finds out what a dead supervisor has left the container to need.
@@ -157,10 +201,13 @@ func (m *member) recover(ctx context.Context) error {
 }
 
 func (m *member) resume(ctx context.Context) (err error) {
-	if m.stopped {
+	switch {
+	case m.stopped:
 		err = continueTree(m.root, nil)
-	} else if m.paused {
+	case m.paused && m.freezer == freezer{}: // by the last supervisor
 		err = m.runtime.Client().Resume(ctx, m.ID)
+	case m.paused:
+		err = m.freezer.thaw()
 	}
 	if err != nil {
 		return err
@@ -169,6 +216,14 @@ func (m *member) resume(ctx context.Context) (err error) {
 		return m.record.Release()
 	}
 	return nil
+}
+
+// dismiss ends any CRIU and runc that still wait for the freeze.
+func (m *member) dismiss() {
+	if m.criu.end(); m.arrival != nil {
+		_ = m.arrival.end() // whose failure only follows from that
+	}
+	m.criu, m.arrival, m.external = nil, nil, nil
 }
 
 func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duration) error {

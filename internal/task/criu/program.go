@@ -148,7 +148,7 @@ func setLastPID(pid int) error {
 
 func programOptions(images Images, work *os.File) *rpc.CriuOpts {
 	return &rpc.CriuOpts{
-		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())), LogFile: new(logName), LogLevel: logLevel(),
+		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())),
 		TcpEstablished: new(true), TcpSkipInFlight: new(true), NetworkLock: new(rpc.CriuNetworkLockMethod_SKIP),
 		FileLocks: new(true), GhostLimit: new(uint32(ghostLimit)), ManageCgroupsMode: new(rpc.CriuCgMode_IGNORE),
 	}
@@ -163,9 +163,7 @@ func (p *Program) startCRIU(inherited []*os.File) (err error) {
 
 // endCRIU waits until no CRIU process is left.
 func (p *Program) endCRIU() {
-	if p.criu != nil {
-		p.criu.end()
-	}
+	p.criu.end()
 	p.criu = nil
 }
 
@@ -295,7 +293,7 @@ func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 		return nil, err
 	}
 	trees, err := p.Trees(ctx, t)
-	trees[0].restorer = p.criu.process.Process.Pid
+	trees[0].restorer = p.criu.pid
 	return trees, err
 }
 

@@ -5,19 +5,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
-	"os/exec"
 	"strconv"
+	"sync"
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/stamp"
 )
 
 // A worker is a CRIU process that waits for one request. go-criu's client can neither keep the machine's settings from
 // it, nor pass on every notice.
 type worker struct {
-	process *exec.Cmd
-	socket  *os.File
+	pid    int
+	socket io.ReadWriteCloser
+	wait   func() // for its end
 }
 
 // These notices come while a dump holds every thread: before it has looked at them, and once the images are whole.
@@ -26,50 +30,93 @@ const heldNotice, dumpedNotice = "query-ext-files", "post-dump"
 // firstInherited is the worker's number for the first file that it is given.
 const firstInherited = 3
 
-func startWorker(inherited []*os.File) (*worker, error) {
+func socketPair() (ours, theirs *os.File, err error) {
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return nil, os.NewSyscallError("socketpair", err)
+		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	w, theirs := &worker{socket: os.NewFile(uintptr(pair[0]), "CRIU")}, os.NewFile(uintptr(pair[1]), "CRIU")
+	return os.NewFile(uintptr(pair[0]), "CRIU"), os.NewFile(uintptr(pair[1]), "CRIU"), nil
+}
+
+func startWorker(inherited []*os.File) (*worker, error) {
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
 	defer func() { _ = theirs.Close() }()
-	w.process = criuCommand(context.Background(), "swrk", strconv.Itoa(firstInherited+len(inherited)))
-	w.process.ExtraFiles = append(inherited, theirs)
-	if err := w.process.Start(); err != nil {
-		return nil, errors.Join(fmt.Errorf("start CRIU: %w", err), w.socket.Close())
+	cmd := criuCommand(context.Background(), "swrk", strconv.Itoa(firstInherited+len(inherited)))
+	cmd.ExtraFiles = append(inherited, theirs)
+	if err := cmd.Start(); err != nil {
+		return nil, errors.Join(fmt.Errorf("start CRIU: %w", err), ours.Close())
 	}
-	return w, nil
+	// Its exit code says nothing more, and the supervisor may have collected it.
+	return &worker{pid: cmd.Process.Pid, socket: ours, wait: func() { _ = cmd.Wait() }}, nil
 }
 
-// call makes the request. CRIU waits while notice runs.
-func (w *worker) call(kind rpc.CriuReqType, options *rpc.CriuOpts, notice func(name string)) error {
-	options.NotifyScripts = new(notice != nil)
-	request, buffer := &rpc.CriuReq{Type: &kind, Opts: options}, make([]byte, 16<<10)
+func send(to io.Writer, message interface{ MarshalVT() ([]byte, error) }) error {
+	encoded, err := message.MarshalVT()
+	if err == nil {
+		_, err = to.Write(encoded)
+	}
+	return err
+}
+
+// messageBuffers have room for the request of a container with a thousand mounts.
+var messageBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+func receive(from io.Reader, message interface{ UnmarshalVT([]byte) error }) error {
+	buffer := messageBuffers.Get().(*[256 << 10]byte)
+	defer messageBuffers.Put(buffer)
+	n, err := from.Read(buffer[:])
+	return cmp.Or(err, message.UnmarshalVT(buffer[:n]))
+}
+
+// begin makes the request. CRIU goes as far as its first notice, by which a dump has not touched the task.
+func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
+	options.NotifyScripts, options.LogFile, options.LogLevel = new(true), new(logName), logLevel()
+	return send(w.socket, &rpc.CriuReq{Type: &kind, Opts: options})
+}
+
+// finish lets CRIU go on. It waits while notice runs, which may add options to the reply, and gives up if that fails.
+func (w *worker) finish(notice func(n *rpc.CriuNotify, reply *rpc.CriuReq) error) (refusal error) {
 	for {
-		encoded, err := request.MarshalVT()
-		if err != nil {
-			return err
-		}
-		if _, err := w.socket.Write(encoded); err != nil {
-			return err
-		}
 		var answer rpc.CriuResp
-		n, err := w.socket.Read(buffer)
-		switch err = cmp.Or(err, answer.UnmarshalVT(buffer[:n])); {
+		switch err := receive(w.socket, &answer); {
 		case err != nil:
-			return fmt.Errorf("hear from CRIU: %w", err)
+			return cmp.Or(refusal, fmt.Errorf("hear from CRIU: %w", err))
 		case !answer.GetSuccess():
-			return fmt.Errorf("CRIU has failed: %s", answer.GetCrErrmsg())
+			return cmp.Or(refusal, fmt.Errorf("CRIU has failed: %s", answer.GetCrErrmsg()))
 		case answer.GetType() != rpc.CriuReqType_NOTIFY:
-			return nil
+			return refusal
 		}
-		notice(answer.GetNotify().GetScript())
-		request = &rpc.CriuReq{Type: answer.Type, NotifySuccess: new(true)}
+		stamp.At("criu: " + answer.GetNotify().GetScript())
+		reply := &rpc.CriuReq{Type: answer.Type}
+		refusal = cmp.Or(refusal, notice(answer.GetNotify(), reply))
+		reply.NotifySuccess = new(refusal == nil)
+		if err := send(w.socket, reply); err != nil {
+			return cmp.Or(refusal, err)
+		}
 	}
 }
 
-// end waits until the process has gone.
+// call is begin and finish, for a notice that may be nil and cannot fail.
+func (w *worker) call(kind rpc.CriuReqType, options *rpc.CriuOpts, notice func(name string)) error {
+	if err := w.begin(kind, options); err != nil {
+		return err
+	}
+	return w.finish(func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+		if notice != nil {
+			notice(n.GetScript())
+		}
+		return nil
+	})
+}
+
+// end waits until the process has gone. It may be repeated, and w may be nil.
 func (w *worker) end() {
-	_ = w.socket.Close()
-	_ = w.process.Wait() // its exit code says nothing more, and the supervisor may have collected it
+	if w != nil && w.wait != nil {
+		_ = w.socket.Close()
+		w.wait()
+		w.wait = nil
+	}
 }

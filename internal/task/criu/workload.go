@@ -67,6 +67,14 @@ type Workload interface {
 	Root() int
 }
 
+// A Readier is a Workload that can bring CRIU to the brink of a live move's work before the freeze.
+type Readier interface {
+	// ReadyDump comes between Trees and Describe.
+	ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error
+	// ReadyRestore follows the carriers' first copy, and nothing changes the tree's files meanwhile. It returns the restorer.
+	ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error)
+}
+
 // A Stopper is a Workload that can move cold. Its Adopt readies a fresh start, and its Resume makes one, on either machine.
 type Stopper interface {
 	// Stop ends the processes as their owner would. It takes the place of Pause and Dump, and no Restore follows.

@@ -76,15 +76,11 @@ func Explain(err error, log string) error {
 	return fmt.Errorf("runc: %w", err)
 }
 
-// SkipInFlight returns the flag that leaves unaccepted connections to the agents. A runc that has it overrides CRIU's setting.
-func (r Runtime) SkipInFlight() []string {
-	const flag = "--tcp-skip-in-flight"
-	help, _ := exec.Command(r.Path, "help", "checkpoint", "-").CombinedOutput() // a runc that cannot run fails the dump too
-	if bytes.Contains(help, []byte(flag)) {
-		return []string{flag}
-	}
-	return nil
-}
+// LineFD is a descriptor that runc passes on to CRIU, and the highest that a shell can name.
+const LineFD = 9
+
+// WithLine returns the ExtraFiles that put a file there, which may be nil.
+func WithLine(line *os.File) []*os.File { return append(make([]*os.File, LineFD-3), line) }
 
 // ReadConfig reads a bundle's configuration.
 func ReadConfig(bundle string) (*specs.Spec, error) {

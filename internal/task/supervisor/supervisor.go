@@ -173,7 +173,7 @@ func (s *supervisor) begin() error {
 	}
 	if s.Kind == containerKind {
 		s.workload = s.pipeline(scratch, criu.NewContainer(containerNote(s.Task), s.Task.Container, &s.relay))
-		return errors.Join(criu.HideSettings(), adoptOrphans())
+		return adoptOrphans()
 	}
 	program := &program{Program: criu.NewProgram(&s.relay), supervisor: s}
 	s.workload = s.pipeline(scratch, program)

@@ -45,8 +45,12 @@ type Order struct {
 	Env  []string `json:"env"`
 	// Network is the path of the network namespace that a restore runs in.
 	Network string `json:"network,omitempty"`
-	// Fed says that runc reads from the caller, and so must not outlive it.
-	Fed bool `json:"fed,omitempty"`
+	// Line is a restore's way from CRIU to the caller, which runc must not outlive. The stand-in takes it by LineFD.
+	Line   *os.File `json:"-"`
+	Caller int      `json:"caller,omitempty"`
+	LineFD int      `json:"line,omitempty"`
+	// Restored is closed once such a container has its own namespaces, which may be after runc has ended.
+	Restored <-chan struct{} `json:"-"`
 }
 
 // Tell gives the container's stand-in its order, and returns the container's first process.
@@ -54,12 +58,18 @@ func (r *Record) Tell(o Order) (root int, err error) {
 	conn, err := net.Dial("unix", r.path(ordersName))
 	var failure string
 	if err == nil {
-		err = errors.Join(json.NewEncoder(conn).Encode(o), json.NewDecoder(conn).Decode(&failure), conn.Close())
+		defer func() { _ = conn.Close() }()
+		if o.Line != nil {
+			o.Caller, o.LineFD = os.Getpid(), int(o.Line.Fd())
+		}
+		err = errors.Join(json.NewEncoder(conn).Encode(o), json.NewDecoder(conn).Decode(&failure))
 	}
 	if err != nil {
 		return 0, fmt.Errorf("the stand-in of container %s has gone: %w", r.ID, err)
 	} else if failure != "" {
 		return 0, errors.New(failure)
+	} else if o.Restored != nil {
+		<-o.Restored
 	}
 	return r.Root(), nil
 }
@@ -160,13 +170,13 @@ func standIn(dir string) error {
 	root, err := r.obey(conn)
 	if err != nil {
 		failure = err.Error()
-	} else {
-		blendIn(root)
 	}
 	_ = json.NewEncoder(conn).Encode(failure) // the mover's next process goes by the record
+	_, _ = io.Copy(io.Discard, conn)          // which ends with Tell
 	if _ = conn.Close(); err != nil {
 		return err
 	}
+	blendIn(root)
 	code, err := awaitExit(root)
 	if err == nil {
 		os.Exit(code)
@@ -235,7 +245,7 @@ func (r *Record) obey(from io.Reader) (root int, err error) {
 	var done atomic.Bool
 	defer done.Store(true)
 	go func() {
-		if _, _ = io.Copy(io.Discard, from); o.Fed && !done.Load() {
+		if _, _ = io.Copy(io.Discard, from); o.Caller != 0 && !done.Load() {
 			_ = unix.Kill(0, unix.SIGKILL) // with runc and CRIU
 		}
 	}()
@@ -258,6 +268,17 @@ func (r *Record) callRunc(o Order) error {
 		defer runtime.UnlockOSThread()
 		return runc.Explain(cmd.Run(), log)
 	}
+	caller, err := unix.PidfdOpen(o.Caller, 0)
+	if err != nil {
+		return os.NewSyscallError("pidfd_open", err)
+	}
+	fd, err := unix.PidfdGetfd(caller, o.LineFD, 0)
+	if _ = unix.Close(caller); err != nil {
+		return os.NewSyscallError("pidfd_getfd", err)
+	}
+	line := os.NewFile(uintptr(fd), "line")
+	defer func() { _ = line.Close() }()
+	cmd.ExtraFiles = runc.WithLine(line)
 	return runc.Explain(runc.Restoring(o.Network, cmd.Run), log)
 }
 

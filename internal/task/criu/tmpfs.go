@@ -1,0 +1,236 @@
+package criu
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+)
+
+// CRIU runs tar and gzip for each tmpfs, at 7 ms on either side, and a container has five that are nearly empty. So the
+// supervisors carry the small ones, which CRIU takes for the machine's. Whatever is unusual is left to CRIU.
+
+const (
+	tmpfsName = "tmpfs.json"
+	// smallTmpfs is the most bytes that one may have, counting nodeSize for each file.
+	smallTmpfs, nodeSize = 128 << 10, 1 << 10
+)
+
+var (
+	errUnusual   = errors.New("the tmpfs is left to CRIU")
+	tmpfsOptions = strings.Fields("ro rw size nr_inodes mode uid gid inode32 inode64 noswap")
+)
+
+type tmpfs struct {
+	Source  string
+	Options []string
+	Root    node
+}
+
+// A node is a file of any kind.
+type node struct {
+	Name           []byte // which need not be text
+	Mode, UID, GID uint32
+	Device         uint64 `json:",omitempty"`
+	Times          []unix.Timespec
+	Data           []byte `json:",omitempty"` // or a link's target
+	Children       []node `json:",omitempty"`
+}
+
+func tmpfsKey(i int) string { return fmt.Sprint("perch-tmpfs-", i) }
+
+// inMounts runs f on a thread that has a process's mounts.
+func inMounts(pid int, f func() error) error {
+	namespace, err := os.Open(procPath(pid, "ns/mnt"))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return spare.Thread(func() error {
+		if err := cmp.Or(unix.Unshare(unix.CLONE_FS), unix.Setns(int(namespace.Fd()), unix.CLONE_NEWNS)); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		return f()
+	})
+}
+
+// takeTmpfs adds a frozen container's to its images, and returns CRIU's names for them. external are the mount points
+// that CRIU leaves alone already.
+func takeTmpfs(tree Tree, external []string, images Images) (names []string, err error) {
+	mounts, err := mountinfo.PidMountInfo(tree.Root) //nolint:staticcheck // its successor only leaves the file to be opened
+	if err != nil {
+		return nil, err
+	}
+	if tree.eachProcess(func(pid int, _ status) error { // CRIU would go by the same mount points in every namespace
+		if !sameFile(procPath(pid, "ns/mnt"), procPath(tree.Root, "ns/mnt")) || !sameFile(procPath(pid, "ns/user"), "/proc/self/ns/user") {
+			return errUnusual
+		}
+		return nil
+	}) != nil {
+		return nil, nil
+	}
+	var all []tmpfs
+	err = inMounts(tree.Root, func() error {
+		for _, m := range mounts {
+			if !isPlainTmpfs(m, mounts, external) {
+				continue
+			} else if root, err := readTmpfs(m); err == nil {
+				names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, tmpfsKey(len(all))))
+				all = append(all, tmpfs{m.Source, strings.Split(m.VFSOptions, ","), root})
+			}
+		}
+		return nil
+	})
+	return names, cmp.Or(err, images.writeJSON(tmpfsName, all))
+}
+
+func isPlainTmpfs(m *mountinfo.Info, all []*mountinfo.Info, external []string) bool {
+	if m.FSType != "tmpfs" || m.Root != "/" || m.Optional != "" || m.Mountpoint == "/" || strings.Contains(m.Mountpoint, "]") {
+		return false
+	}
+	unknown := func(option string) bool {
+		name, _, _ := strings.Cut(option, "=")
+		return !slices.Contains(tmpfsOptions, name)
+	}
+	entangled := func(other *mountinfo.Info) bool {
+		mask := other.Root == "/null" && slices.Contains(external, other.Mountpoint)
+		return other != m && (other.Mountpoint == m.Mountpoint || other.Major == m.Major && other.Minor == m.Minor && !mask)
+	}
+	return !slices.Contains(external, m.Mountpoint) && !slices.ContainsFunc(strings.Split(m.VFSOptions, ","), unknown) && !slices.ContainsFunc(all, entangled)
+}
+
+// readTmpfs reads one of the calling thread's, with what other mounts hide of it.
+func readTmpfs(m *mountinfo.Info) (root node, err error) {
+	place, err := unix.Openat2(unix.AT_FDCWD, m.Mountpoint, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return root, err
+	}
+	defer func() { _ = unix.Close(place) }()
+	var seen unix.Statx_t
+	if err := unix.Statx(place, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &seen); err != nil || seen.Mnt_id != uint64(m.ID) {
+		return root, errUnusual
+	}
+	bare, err := unix.OpenTree(place, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	if err != nil {
+		return root, err
+	}
+	defer func() { go func() { _ = unix.Close(bare) }() }() // which waits for RCU
+	return readNode(bare, ".", new(int64(smallTmpfs)))
+}
+
+func readNode(dir int, name string, room *int64) (n node, err error) {
+	var s unix.Stat_t
+	if err := unix.Fstatat(dir, name, &s, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return n, err
+	}
+	n = node{Name: []byte(name), Mode: s.Mode, UID: s.Uid, GID: s.Gid, Device: s.Rdev, Times: []unix.Timespec{s.Atim, s.Mtim}}
+	kind := s.Mode & unix.S_IFMT
+	linked, sparse := kind != unix.S_IFDIR && s.Nlink > 1, kind == unix.S_IFREG && s.Blocks*512 < s.Size
+	switch *room -= nodeSize + s.Size; {
+	case *room < 0 || linked || sparse || kind == unix.S_IFSOCK:
+		return n, errUnusual
+	case kind == unix.S_IFLNK:
+		n.Data = make([]byte, s.Size)
+		_, err = unix.Readlinkat(dir, name, n.Data)
+		return n, err
+	case kind != unix.S_IFDIR && s.Size == 0:
+		return n, nil
+	}
+	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NOATIME|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return n, err
+	}
+	file := os.NewFile(uintptr(fd), name)
+	defer func() { _ = file.Close() }()
+	if kind != unix.S_IFDIR {
+		n.Data = make([]byte, s.Size)
+		_, err = io.ReadFull(file, n.Data)
+		return n, err
+	}
+	names, err := file.Readdirnames(smallTmpfs / nodeSize) // there is no room for as many
+	for _, name := range slices.Backward(names) {          // a tmpfs lists the newest first
+		child, err := readNode(fd, name, room)
+		if err != nil {
+			return n, err
+		}
+		n.Children = append(n.Children, child)
+	}
+	if errors.Is(err, io.EOF) {
+		return n, nil
+	}
+	return n, err
+}
+
+// makeTmpfs mounts those among some images below dir, for one process's eyes. It returns CRIU's names for them.
+func makeTmpfs(images Images, pid int, dir string) (names []string, err error) {
+	var all []tmpfs
+	if err := images.readJSON(tmpfsName, &all); err != nil && !gone(err) {
+		return nil, err
+	}
+	err = inMounts(pid, func() error {
+		for i, t := range all {
+			path := filepath.Join(dir, tmpfsKey(i))
+			if err := t.mount(path); err != nil {
+				return fmt.Errorf("make a tmpfs of the container's: %w", err)
+			}
+			names = append(names, fmt.Sprintf("mnt[%s]:%s", tmpfsKey(i), path))
+		}
+		return nil
+	})
+	return names, err
+}
+
+func (t tmpfs) mount(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	} else if err := unix.Mount(t.Source, path, "tmpfs", 0, strings.Join(t.Options, ",")+",rw"); err != nil {
+		return os.NewSyscallError("mount", err)
+	} else if err := t.Root.fill(path); err != nil || !slices.Contains(t.Options, "ro") {
+		return err
+	}
+	return os.NewSyscallError("mount", unix.Mount("", path, "", unix.MS_REMOUNT|unix.MS_RDONLY, ""))
+}
+
+// create never follows a link, since it replaces nothing.
+func (n node) create(dir string) (err error) {
+	path := dir + "/" + string(n.Name)
+	switch kind := n.Mode & unix.S_IFMT; {
+	case slices.Contains(n.Name, '/') || kind != unix.S_IFDIR && n.Children != nil:
+		return fmt.Errorf("the source sent %.100q, which is no file", n.Name)
+	case kind == unix.S_IFDIR:
+		err = unix.Mkdir(path, 0o700)
+	case kind == unix.S_IFLNK:
+		err = unix.Symlink(string(n.Data), path)
+	default:
+		if err = unix.Mknod(path, kind, int(n.Device)); err == nil && kind == unix.S_IFREG && n.Data != nil {
+			err = os.WriteFile(path, n.Data, 0)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return n.fill(path)
+}
+
+// fill gives a new file its children and attributes.
+func (n node) fill(path string) error {
+	for _, child := range n.Children {
+		if err := child.create(path); err != nil {
+			return err
+		}
+	}
+	err := unix.Lchown(path, int(n.UID), int(n.GID))
+	if n.Mode&unix.S_IFMT != unix.S_IFLNK {
+		err = cmp.Or(err, unix.Chmod(path, n.Mode&^unix.S_IFMT))
+	}
+	return cmp.Or(err, unix.UtimesNanoAt(unix.AT_FDCWD, path, n.Times, unix.AT_SYMLINK_NOFOLLOW))
+}
