@@ -17,7 +17,8 @@ const (
 	maxLabel  = 63
 )
 
-// ParseName returns the stored form of a task's name, which is in lower case and lacks the zone.
+// ParseName returns the stored form of a task's name, which is in lower case and lacks the zone. Outside the
+// default tenant it has the form db@acme.
 func ParseName(s string) (string, error) {
 	name := strings.Map(func(r rune) rune { // not ToLower, which makes ASCII of some other letters
 		if 'A' <= r && r <= 'Z' {
@@ -26,6 +27,9 @@ func ParseName(s string) (string, error) {
 		return r
 	}, s)
 	if short, ok := strings.CutSuffix(strings.TrimSuffix(name, "."), "."+Zone); ok {
+		name = short
+	}
+	if short, tenant := SplitName(name); tenant == defaultTenantText {
 		name = short
 	}
 	if err := CheckName(name); err != nil {
@@ -53,6 +57,10 @@ var inLabels = func() (set [256]bool) {
 func nameProblem(name string) string {
 	if len(name) > MaxName || strings.Count(name, ".") >= MaxLabels {
 		return fmt.Sprintf("the limits are %d bytes and %d labels", MaxName, MaxLabels)
+	}
+	name, tenant, qualified := strings.Cut(name, tenantMark)
+	if qualified && (tenant == "" || Tenant(tenant).Check() != nil) {
+		return "want a tenant's name after the " + tenantMark
 	}
 	var last string
 	for start, end := 0, 0; end <= len(name); end++ {

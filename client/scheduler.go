@@ -63,7 +63,7 @@ type RestartManyRequest struct {
 func (c *Client) RestartTasks(ctx context.Context, r RestartManyRequest) (hosts []string, err error) {
 	answer, err := unary(ctx, c.newWrite(r.RequestID), perchv1.StoreServiceClient.RestartTasks, &perchv1.RestartTasksRequest{
 		Tasks: each(r.Tasks, func(t RestartRequest) *perchv1.TaskRestart {
-			return &perchv1.TaskRestart{Address: taskText(t.ID, t.Name), ExpectedVersion: uint64(t.ExpectedVersion), Host: t.Host, Args: t.Args, Kind: t.Kind, FromCheckpoint: t.FromCheckpoint}
+			return &perchv1.TaskRestart{Address: taskText(t.ID, t.Name), ExpectedVersion: uint64(t.ExpectedVersion), Host: t.Host, Args: t.Args, Kind: t.Kind, Tenant: string(t.Tenant), FromCheckpoint: t.FromCheckpoint}
 		}),
 	})
 	return answer.GetHosts(), err

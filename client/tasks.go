@@ -29,11 +29,12 @@ const (
 // A Task is the store's record of a task.
 type Task struct {
 	addr.Mapping
-	State TaskState
-	Host  string // empty for a lost or deleted task
-	Kind  string
-	Name  string    // empty if it has none
-	Move  *OpenMove // nil unless the task is moving
+	State  TaskState
+	Host   string // empty for a lost or deleted task
+	Kind   string
+	Tenant addr.Tenant
+	Name   string    // empty if it has none; outside the default tenant, as in db@acme
+	Move   *OpenMove // nil unless the task is moving
 	// CheckpointHost keeps the state of a task that was lost in mid-move; see RestartRequest.FromCheckpoint.
 	CheckpointHost string
 }
@@ -53,6 +54,7 @@ func taskFrom(t *perchv1.Task) Task {
 		Host:    t.GetHost(),
 		Kind:    t.GetKind(),
 		Name:    t.GetName(),
+		Tenant:  addr.Tenant(t.GetTenant()),
 
 		CheckpointHost: t.GetCheckpointHost(),
 	}
@@ -75,8 +77,10 @@ type TaskGroup struct {
 	Rack  string // limits the spread
 	// Owner, if set, is the caller's number for what one task on a named host is made for; see OwnedTasks.
 	Owner uint64
-	// Name, if set, is for one task. The request is refused with Conflict if another has it.
+	// Name, if set, is for one task. The request is refused with Conflict if another of its tenant has it.
 	Name string
+	// Tenant is whose the tasks are, for good.
+	Tenant addr.Tenant
 }
 
 // A CreateRequest creates every task of every group, or none.
@@ -105,7 +109,9 @@ func (c Created) Tasks() iter.Seq[Task] {
 			task.Host, task.Locator = run.Host, locatorFrom(run.Locator)
 			for range run.Count {
 				if left == 0 && len(groups) > 0 {
-					task.Name, _ = addr.ParseName(groups[0].Name) // empty for none
+					name, _ := addr.ParseName(groups[0].Name) // empty for none
+					task.Tenant = tenantFrom(string(groups[0].Tenant))
+					task.Name = task.Tenant.Qualify(name)
 					task.Kind, left, groups = groups[0].Kind, max(groups[0].Count, 1), groups[1:]
 				}
 				if !yield(task) {
@@ -128,7 +134,12 @@ func (c *Client) CreateTasks(ctx context.Context, r CreateRequest) (Created, err
 		if err != nil {
 			return Created{}, err
 		}
-		request.Groups = append(request.Groups, &perchv1.TaskGroup{Kind: g.Kind, Args: g.Args, Count: new(max(count, 1)), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: g.Name})
+		if err := k.checkTenant(ctx, g.Tenant); err != nil {
+			return Created{}, err
+		}
+		request.Groups = append(request.Groups, &perchv1.TaskGroup{
+			Kind: g.Kind, Args: g.Args, Count: new(max(count, 1)), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: g.Name, Tenant: string(g.Tenant),
+		})
 	}
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.CreateTasks, request)
 	if err != nil {
@@ -161,6 +172,7 @@ func (c *Client) OwnedTasks(ctx context.Context) ([]OwnedTask, error) {
 type TaskFilter struct {
 	Host, Rack, Kind string
 	State            TaskState
+	Tenant           addr.Tenant // "default" selects the default tenant
 	// Warn, if set, is told that the filter names a host or rack which does not exist, and so lists as empty.
 	Warn func(string)
 }
@@ -172,7 +184,7 @@ const (
 )
 
 func (c *Client) listTasks(ctx context.Context, f TaskFilter, request *perchv1.ListTasksRequest) (answer *perchv1.ListTasksResponse, err error) {
-	request.Host, request.Rack, request.Kind = f.Host, f.Rack, f.Kind
+	request.Host, request.Rack, request.Kind, request.Tenant = f.Host, f.Rack, f.Kind, string(f.Tenant)
 	if request.State, err = enumOf[perchv1.TaskState](f.State, "TASK_STATE_", perchv1.TaskState_value); err != nil {
 		return nil, err
 	}
@@ -224,7 +236,7 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 	d := page.Details
 	mappings, err := mappingsFrom(page.Mappings)
 	if err != nil || len(d.GetHosts()) != len(mappings) || len(d.GetKinds()) != len(mappings) ||
-		len(d.GetTaskNames()) > 0 && len(d.TaskNames) != len(mappings) {
+		len(d.GetTaskNames()) > 0 && len(d.TaskNames) != len(mappings) || len(d.GetTenants()) > 0 && len(d.Tenants) != len(mappings) {
 		return nil, errColumns
 	}
 	moves := make(map[addr.ID]*OpenMove)
@@ -239,6 +251,9 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 		t := Task{Mapping: m, State: TaskRunning, Host: d.Names[d.Hosts[i]], Kind: d.Names[d.Kinds[i]], Move: moves[m.ID]}
 		if len(d.TaskNames) > 0 {
 			t.Name = d.TaskNames[i]
+		}
+		if len(d.Tenants) > 0 {
+			t.Tenant = addr.Tenant(d.Tenants[i])
 		}
 		if t.Move != nil {
 			t.State = TaskMoving
@@ -289,6 +304,7 @@ type RestartRequest struct {
 	Host            string        // empty lets the store choose
 	Args            []byte        // for the kind's constructor; the first ones are not kept
 	Kind            string        // needed only if a restore has left the task's "unknown"
+	Tenant          addr.Tenant   // needed with such a Kind once the cluster has tenants; "default" names the default one
 	// FromCheckpoint resumes the task on its CheckpointHost, with its connections reset. The move's other host may have
 	// done later work, which the checkpoint lacks. Any other restart discards the checkpoint.
 	FromCheckpoint bool
@@ -298,7 +314,8 @@ type RestartRequest struct {
 func (c *Client) RestartTask(ctx context.Context, r RestartRequest) (Task, error) {
 	k := c.newWrite(r.RequestID)
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RestartTask, &perchv1.RestartTaskRequest{
-		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args, Kind: r.Kind, FromCheckpoint: r.FromCheckpoint,
+		RequestId: k.requestID, Address: taskText(r.ID, r.Name), ExpectedVersion: uint64(r.ExpectedVersion), Host: r.Host, Args: r.Args, Kind: r.Kind,
+		Tenant: string(r.Tenant), FromCheckpoint: r.FromCheckpoint,
 	})
 	return taskFrom(answer.GetTask()), err
 }

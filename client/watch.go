@@ -21,6 +21,7 @@ const (
 	EventTaskLost        EventType = "task_lost"
 	EventTaskUnknown     EventType = "task_unknown"
 	EventStoreReopened   EventType = "store_reopened"
+	EventPeeringsChanged EventType = "peerings_changed"
 	EventTaskRestarted   EventType = "task_restarted"
 	EventTaskDeleted     EventType = "task_deleted"
 	EventTaskNamed       EventType = "task_named"
@@ -50,8 +51,9 @@ type Event struct {
 	Epoch    uint32
 	// Host is set for a host's event. It is the host as it was when the event was sent, and so may show later
 	// changes too. One that was retired long ago has only ID and State.
-	Host *Host
-	Kind string // of a new task, unless it has been deleted since
+	Host   *Host
+	Kind   string      // of a new task, unless it has been deleted since
+	Tenant addr.Tenant // likewise
 	// Name is what a creation or naming gave, or a deletion freed. For a task's other events in a watch, it is
 	// the name when the event was sent.
 	Name string
@@ -105,7 +107,7 @@ func (c *Client) Watch(ctx context.Context, r WatchRequest) iter.Seq2[Event, err
 func eventFrom(e *perchv1.WatchEvent) Event {
 	event := Event{
 		Revision: addr.Revision(e.Revision), Type: nameOf[EventType](e.Type, "EVENT_TYPE_"),
-		ID: idFrom(e.Address), Locator: locatorFrom(e.Locator), Epoch: e.Epoch, Kind: e.Kind, Name: e.Name,
+		ID: idFrom(e.Address), Locator: locatorFrom(e.Locator), Epoch: e.Epoch, Kind: e.Kind, Tenant: addr.Tenant(e.Tenant), Name: e.Name,
 	}
 	if e.Host != nil {
 		event.Host = new(hostFrom(e.Host))

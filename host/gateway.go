@@ -27,6 +27,9 @@ const GatewayKind = wire.GatewayKind
 type Gateway struct {
 	// Prefixes are the outside addresses that may reach namespaces, and that those may reach.
 	Prefixes []netip.Prefix
+	// Tenants are those whose tasks it serves, unless it serves AllTenants. With none it serves the default one.
+	Tenants    []addr.Tenant
+	AllTenants bool
 	// Device names the TUN device that it makes. The default is perchgw and a number.
 	Device string
 	// Namespace is the path of the network namespace for the device. The default is the process's own.
@@ -43,6 +46,9 @@ func (g Gateway) Check() error {
 	if len(g.Prefixes) == 0 || len(g.Prefixes) > wire.MaxGatewayPrefixes {
 		return fmt.Errorf("a gateway takes 1 to %d prefixes, not %d", wire.MaxGatewayPrefixes, len(g.Prefixes))
 	}
+	if _, err := g.tenants(); err != nil {
+		return err
+	}
 	for _, p := range g.Prefixes {
 		switch {
 		case !p.IsValid() || !p.Addr().Is6() || p.Addr().Is4In6():
@@ -57,6 +63,37 @@ func (g Gateway) Check() error {
 		return fmt.Errorf("the address %v is not an outside one in the gateway's prefixes", a)
 	}
 	return nil
+}
+
+// tenants returns them in order, so the default one is first.
+func (g Gateway) tenants() ([]addr.Tenant, error) {
+	switch {
+	case len(g.Tenants) == 0:
+		return nil, nil
+	case g.AllTenants:
+		return nil, errors.New("a gateway serves either all tenants or those that it is given")
+	case len(g.Tenants) > wire.MaxServed:
+		return nil, fmt.Errorf("a gateway serves at most %d tenants or else all, not %d", wire.MaxServed, len(g.Tenants))
+	}
+	tenants := make([]addr.Tenant, len(g.Tenants))
+	for i, given := range g.Tenants {
+		var err error
+		if tenants[i], err = addr.ParseTenant(given.String()); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(tenants)
+	return tenants, nil
+}
+
+// ownTenant is that of the gateway's tasks. Where it can be, it is not the default one, so that the store refuses the
+// gateway while some router may not know of tenants.
+func (g *Gateway) ownTenant() addr.Tenant {
+	if g == nil || len(g.Tenants) == 0 {
+		return addr.DefaultTenant
+	}
+	tenants, _ := g.tenants() // Check has passed them
+	return tenants[len(tenants)-1]
 }
 
 type gateway struct {
@@ -126,7 +163,10 @@ func (a *Agent) serveGateway(ctx context.Context) error {
 		return err
 	}
 	go g.keepRoute(a.life, cfg.Address)
-	a.loop.Do(func(now time.Time) { a.core.Routes().Gateways.Announce(now, tasks, slices.Clone(cfg.Prefixes)) })
+	tenants, _ := cfg.tenants() // Check has passed them
+	a.loop.Do(func(now time.Time) {
+		a.core.Routes().Gateways.Announce(now, tasks, slices.Clone(cfg.Prefixes), wire.NewServed(cfg.AllTenants, tenants))
+	})
 	return nil
 }
 
@@ -135,7 +175,7 @@ func (a *Agent) gatewayTasks(ctx context.Context, c *client.Client, count int, s
 	var awaited []addr.ID // created, and not started
 	for first := true; len(tasks) < count; first = false {
 		if len(awaited) == 0 {
-			group := client.TaskGroup{Kind: GatewayKind, Count: count - len(tasks), Host: a.cfg.Name}
+			group := client.TaskGroup{Kind: GatewayKind, Count: count - len(tasks), Host: a.cfg.Name, Tenant: a.cfg.Gateway.ownTenant()}
 			created, err := c.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}})
 			switch reason := client.ReasonOf(err); {
 			case err == nil:

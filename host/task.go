@@ -116,6 +116,7 @@ var (
 	ErrReset         = stream.ErrReset
 	ErrPeerRestarted = stream.ErrRestarted
 	ErrPeerGone      = stream.ErrGone
+	ErrDenied        = stream.ErrDenied
 	ErrTimeout       = stream.ErrTimeout
 	ErrProtocol      = stream.ErrProtocol
 )

@@ -102,6 +102,11 @@ const (
 	// StoreServiceCancelDrainProcedure is the fully-qualified name of the StoreService's CancelDrain
 	// RPC.
 	StoreServiceCancelDrainProcedure = "/perch.v1.StoreService/CancelDrain"
+	// StoreServiceSetPeeringProcedure is the fully-qualified name of the StoreService's SetPeering RPC.
+	StoreServiceSetPeeringProcedure = "/perch.v1.StoreService/SetPeering"
+	// StoreServiceListPeeringsProcedure is the fully-qualified name of the StoreService's ListPeerings
+	// RPC.
+	StoreServiceListPeeringsProcedure = "/perch.v1.StoreService/ListPeerings"
 	// StoreServiceBeginTermProcedure is the fully-qualified name of the StoreService's BeginTerm RPC.
 	StoreServiceBeginTermProcedure = "/perch.v1.StoreService/BeginTerm"
 	// StoreServiceGetSchedulerProcedure is the fully-qualified name of the StoreService's GetScheduler
@@ -200,6 +205,9 @@ type StoreServiceClient interface {
 	ListDrains(context.Context, *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error)
 	UpdateDrain(context.Context, *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error)
 	CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error)
+	// Lets the tasks of two tenants reach each other, or ends that.
+	SetPeering(context.Context, *connect.Request[SetPeeringRequest]) (*connect.Response[SetPeeringResponse], error)
+	ListPeerings(context.Context, *connect.Request[ListPeeringsRequest]) (*connect.Response[ListPeeringsResponse], error)
 	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
 	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
 	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
@@ -416,6 +424,18 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(storeServiceMethods.ByName("CancelDrain")),
 			connect.WithClientOptions(opts...),
 		),
+		setPeering: connect.NewClient[SetPeeringRequest, SetPeeringResponse](
+			httpClient,
+			baseURL+StoreServiceSetPeeringProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("SetPeering")),
+			connect.WithClientOptions(opts...),
+		),
+		listPeerings: connect.NewClient[ListPeeringsRequest, ListPeeringsResponse](
+			httpClient,
+			baseURL+StoreServiceListPeeringsProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("ListPeerings")),
+			connect.WithClientOptions(opts...),
+		),
 		beginTerm: connect.NewClient[BeginTermRequest, BeginTermResponse](
 			httpClient,
 			baseURL+StoreServiceBeginTermProcedure,
@@ -552,6 +572,8 @@ type storeServiceClient struct {
 	listDrains      *connect.Client[ListDrainsRequest, ListDrainsResponse]
 	updateDrain     *connect.Client[UpdateDrainRequest, UpdateDrainResponse]
 	cancelDrain     *connect.Client[CancelDrainRequest, CancelDrainResponse]
+	setPeering      *connect.Client[SetPeeringRequest, SetPeeringResponse]
+	listPeerings    *connect.Client[ListPeeringsRequest, ListPeeringsResponse]
 	beginTerm       *connect.Client[BeginTermRequest, BeginTermResponse]
 	getScheduler    *connect.Client[GetSchedulerRequest, GetSchedulerResponse]
 	setPlacement    *connect.Client[SetPlacementRequest, SetPlacementResponse]
@@ -716,6 +738,16 @@ func (c *storeServiceClient) CancelDrain(ctx context.Context, req *connect.Reque
 	return c.cancelDrain.CallUnary(ctx, req)
 }
 
+// SetPeering calls perch.v1.StoreService.SetPeering.
+func (c *storeServiceClient) SetPeering(ctx context.Context, req *connect.Request[SetPeeringRequest]) (*connect.Response[SetPeeringResponse], error) {
+	return c.setPeering.CallUnary(ctx, req)
+}
+
+// ListPeerings calls perch.v1.StoreService.ListPeerings.
+func (c *storeServiceClient) ListPeerings(ctx context.Context, req *connect.Request[ListPeeringsRequest]) (*connect.Response[ListPeeringsResponse], error) {
+	return c.listPeerings.CallUnary(ctx, req)
+}
+
 // BeginTerm calls perch.v1.StoreService.BeginTerm.
 func (c *storeServiceClient) BeginTerm(ctx context.Context, req *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error) {
 	return c.beginTerm.CallUnary(ctx, req)
@@ -856,6 +888,9 @@ type StoreServiceHandler interface {
 	ListDrains(context.Context, *connect.Request[ListDrainsRequest]) (*connect.Response[ListDrainsResponse], error)
 	UpdateDrain(context.Context, *connect.Request[UpdateDrainRequest]) (*connect.Response[UpdateDrainResponse], error)
 	CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error)
+	// Lets the tasks of two tenants reach each other, or ends that.
+	SetPeering(context.Context, *connect.Request[SetPeeringRequest]) (*connect.Response[SetPeeringResponse], error)
+	ListPeerings(context.Context, *connect.Request[ListPeeringsRequest]) (*connect.Response[ListPeeringsResponse], error)
 	BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error)
 	GetScheduler(context.Context, *connect.Request[GetSchedulerRequest]) (*connect.Response[GetSchedulerResponse], error)
 	SetPlacement(context.Context, *connect.Request[SetPlacementRequest]) (*connect.Response[SetPlacementResponse], error)
@@ -1068,6 +1103,18 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(storeServiceMethods.ByName("CancelDrain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	storeServiceSetPeeringHandler := connect.NewUnaryHandler(
+		StoreServiceSetPeeringProcedure,
+		svc.SetPeering,
+		connect.WithSchema(storeServiceMethods.ByName("SetPeering")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceListPeeringsHandler := connect.NewUnaryHandler(
+		StoreServiceListPeeringsProcedure,
+		svc.ListPeerings,
+		connect.WithSchema(storeServiceMethods.ByName("ListPeerings")),
+		connect.WithHandlerOptions(opts...),
+	)
 	storeServiceBeginTermHandler := connect.NewUnaryHandler(
 		StoreServiceBeginTermProcedure,
 		svc.BeginTerm,
@@ -1230,6 +1277,10 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceUpdateDrainHandler.ServeHTTP(w, r)
 		case StoreServiceCancelDrainProcedure:
 			storeServiceCancelDrainHandler.ServeHTTP(w, r)
+		case StoreServiceSetPeeringProcedure:
+			storeServiceSetPeeringHandler.ServeHTTP(w, r)
+		case StoreServiceListPeeringsProcedure:
+			storeServiceListPeeringsHandler.ServeHTTP(w, r)
 		case StoreServiceBeginTermProcedure:
 			storeServiceBeginTermHandler.ServeHTTP(w, r)
 		case StoreServiceGetSchedulerProcedure:
@@ -1387,6 +1438,14 @@ func (UnimplementedStoreServiceHandler) UpdateDrain(context.Context, *connect.Re
 
 func (UnimplementedStoreServiceHandler) CancelDrain(context.Context, *connect.Request[CancelDrainRequest]) (*connect.Response[CancelDrainResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.CancelDrain is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) SetPeering(context.Context, *connect.Request[SetPeeringRequest]) (*connect.Response[SetPeeringResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.SetPeering is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) ListPeerings(context.Context, *connect.Request[ListPeeringsRequest]) (*connect.Response[ListPeeringsResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.ListPeerings is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) BeginTerm(context.Context, *connect.Request[BeginTermRequest]) (*connect.Response[BeginTermResponse], error) {

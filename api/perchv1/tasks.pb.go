@@ -52,6 +52,8 @@ const (
 	// As TASK_LOST, but before Reopen, so a host may still claim the task.
 	EventType_EVENT_TYPE_TASK_UNKNOWN   EventType = 21
 	EventType_EVENT_TYPE_STORE_REOPENED EventType = 22
+	// ListPeerings has another answer.
+	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 30
 )
 
 // Enum value maps for EventType.
@@ -80,6 +82,7 @@ var (
 		20: "EVENT_TYPE_NOTICE_WITHDRAWN",
 		21: "EVENT_TYPE_TASK_UNKNOWN",
 		22: "EVENT_TYPE_STORE_REOPENED",
+		30: "EVENT_TYPE_PEERINGS_CHANGED",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -105,6 +108,7 @@ var (
 		"EVENT_TYPE_NOTICE_WITHDRAWN": 20,
 		"EVENT_TYPE_TASK_UNKNOWN":     21,
 		"EVENT_TYPE_STORE_REOPENED":   22,
+		"EVENT_TYPE_PEERINGS_CHANGED": 30,
 	}
 )
 
@@ -150,8 +154,10 @@ type TaskGroup struct {
 	// If not zero, the caller's number for what the task is made for, such as a container. It needs `host` and a count of
 	// one. See ListOwnedTasks.
 	Owner uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
-	// A name that no task has. It needs a count of one.
-	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// A name that no task of the tenant has. It needs a count of one.
+	Name string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
+	// Whose the tasks are, for good: one DNS label. Empty or "default" is the default tenant.
+	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +237,13 @@ func (x *TaskGroup) GetOwner() uint64 {
 func (x *TaskGroup) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *TaskGroup) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -698,6 +711,8 @@ type ListTasksRequest struct {
 	Rack  string    `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
 	Kind  string    `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	State TaskState `protobuf:"varint,4,opt,name=state,proto3,enum=perch.v1.TaskState" json:"state,omitempty"`
+	// The default tenant is "default" here.
+	Tenant string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Zero means 1,000.
 	PageSize  uint32 `protobuf:"varint,5,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	PageToken string `protobuf:"bytes,6,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
@@ -766,6 +781,13 @@ func (x *ListTasksRequest) GetState() TaskState {
 		return x.State
 	}
 	return TaskState_TASK_STATE_UNSPECIFIED
+}
+
+func (x *ListTasksRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 func (x *ListTasksRequest) GetPageSize() uint32 {
@@ -897,8 +919,10 @@ type Details struct {
 	Stuck []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	// Task.checkpoint_host, by position.
 	CheckpointHosts map[uint32]string `protobuf:"bytes,7,rep,name=checkpoint_hosts,json=checkpointHosts,proto3" json:"checkpoint_hosts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Task.tenant, parallel to the columns. Empty if all are of the default tenant.
+	Tenants       []string `protobuf:"bytes,15,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Details) Reset() {
@@ -976,6 +1000,13 @@ func (x *Details) GetStuck() []uint32 {
 func (x *Details) GetCheckpointHosts() map[uint32]string {
 	if x != nil {
 		return x.CheckpointHosts
+	}
+	return nil
+}
+
+func (x *Details) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
 	}
 	return nil
 }
@@ -1612,6 +1643,8 @@ type RestartTaskRequest struct {
 	Args []byte `protobuf:"bytes,5,opt,name=args,proto3" json:"args,omitempty"`
 	// Needed for a task whose kind is "unknown" after a restore. Any other keeps its kind.
 	Kind string `protobuf:"bytes,6,opt,name=kind,proto3" json:"kind,omitempty"`
+	// Needed beside such a kind, once the cluster has tenants. The default tenant is "default" here.
+	Tenant string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Resumes the task's checkpoint on Task.checkpoint_host, with its connections reset. The move's other host may have
 	// done later work, which the checkpoint lacks. Any other restart discards the checkpoint.
 	FromCheckpoint bool `protobuf:"varint,7,opt,name=from_checkpoint,json=fromCheckpoint,proto3" json:"from_checkpoint,omitempty"`
@@ -1689,6 +1722,13 @@ func (x *RestartTaskRequest) GetArgs() []byte {
 func (x *RestartTaskRequest) GetKind() string {
 	if x != nil {
 		return x.Kind
+	}
+	return ""
+}
+
+func (x *RestartTaskRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -1830,6 +1870,7 @@ type TaskRestart struct {
 	Args            []byte                 `protobuf:"bytes,4,opt,name=args,proto3" json:"args,omitempty"`
 	Kind            string                 `protobuf:"bytes,5,opt,name=kind,proto3" json:"kind,omitempty"`
 	FromCheckpoint  bool                   `protobuf:"varint,6,opt,name=from_checkpoint,json=fromCheckpoint,proto3" json:"from_checkpoint,omitempty"`
+	Tenant          string                 `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1904,6 +1945,13 @@ func (x *TaskRestart) GetFromCheckpoint() bool {
 		return x.FromCheckpoint
 	}
 	return false
+}
+
+func (x *TaskRestart) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
 }
 
 type RestartTasksResponse struct {
@@ -2235,7 +2283,9 @@ type WatchEvent struct {
 	Kind string `protobuf:"bytes,7,opt,name=kind,proto3" json:"kind,omitempty"`
 	// The name that a creation or naming gave, or a deletion freed. For a task's other
 	// events in a watch: its name when the event is sent.
-	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	// With `kind`: as Task.tenant.
+	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2322,6 +2372,13 @@ func (x *WatchEvent) GetKind() string {
 func (x *WatchEvent) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *WatchEvent) GetTenant() string {
+	if x != nil {
+		return x.Tenant
 	}
 	return ""
 }
@@ -2593,7 +2650,7 @@ var File_perch_v1_tasks_proto protoreflect.FileDescriptor
 
 const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xaa\x01\n" +
+	"\x14perch/v1/tasks.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xc2\x01\n" +
 	"\tTaskGroup\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x19\n" +
@@ -2601,7 +2658,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rack\x18\x05 \x01(\tR\x04rack\x12\x14\n" +
 	"\x05owner\x18\x06 \x01(\x06R\x05owner\x12\x12\n" +
-	"\x04name\x18\a \x01(\tR\x04nameB\b\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenantB\b\n" +
 	"\x06_count\"t\n" +
 	"\x12CreateTasksRequest\x12\x1d\n" +
 	"\n" +
@@ -2633,12 +2691,13 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\bR\x04lost\"\xe9\x01\n" +
+	"\x04lost\x18\x04 \x01(\bR\x04lost\"\x81\x02\n" +
 	"\x10ListTasksRequest\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12)\n" +
-	"\x05state\x18\x04 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x1b\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x13.perch.v1.TaskStateR\x05state\x12\x16\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\x12\x1b\n" +
 	"\tpage_size\x18\x05 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x06 \x01(\tR\tpageToken\x12\x18\n" +
@@ -2650,7 +2709,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\xc1\x02\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\xdb\x02\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
@@ -2659,7 +2718,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"task_names\x18\x05 \x03(\tR\ttaskNames\x12\x14\n" +
 	"\x05stuck\x18\x06 \x03(\rR\x05stuck\x12Q\n" +
-	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x1aB\n" +
+	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x12\x18\n" +
+	"\atenants\x18\x0f \x03(\tR\atenants\x1aB\n" +
 	"\x14CheckpointHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"l\n" +
@@ -2703,7 +2763,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x122\n" +
 	"\n" +
-	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\xf1\x01\n" +
+	"not_leader\x18\x03 \x01(\v2\x13.perch.v1.NotLeaderR\tnotLeader\"\x89\x02\n" +
 	"\x12RestartTaskRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -2711,7 +2771,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04host\x18\x04 \x01(\tR\x04host\x12\x12\n" +
 	"\x04args\x18\x05 \x01(\fR\x04args\x12\x12\n" +
-	"\x04kind\x18\x06 \x01(\tR\x04kind\x12'\n" +
+	"\x04kind\x18\x06 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\x12'\n" +
 	"\x0ffrom_checkpoint\x18\a \x01(\bR\x0efromCheckpoint\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"c\n" +
 	"\x13RestartTaskResponse\x12(\n" +
@@ -2721,14 +2782,15 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12+\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x15.perch.v1.TaskRestartR\x05tasks\x12\x12\n" +
-	"\x04term\x18\x14 \x01(\x04R\x04term\"\xb7\x01\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\xcf\x01\n" +
 	"\vTaskRestart\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12\x12\n" +
 	"\x04host\x18\x03 \x01(\tR\x04host\x12\x12\n" +
 	"\x04args\x18\x04 \x01(\fR\x04args\x12\x12\n" +
 	"\x04kind\x18\x05 \x01(\tR\x04kind\x12'\n" +
-	"\x0ffrom_checkpoint\x18\x06 \x01(\bR\x0efromCheckpoint\"V\n" +
+	"\x0ffrom_checkpoint\x18\x06 \x01(\bR\x0efromCheckpoint\x12\x16\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\"V\n" +
 	"\x14RestartTasksResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05hosts\x18\x02 \x03(\tR\x05hosts\"\xb1\x01\n" +
@@ -2750,7 +2812,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.WatchEventR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05named\x18\x03 \x03(\tR\x05named\"\xe7\x01\n" +
+	"\x05named\x18\x03 \x03(\tR\x05named\"\xff\x01\n" +
 	"\n" +
 	"WatchEvent\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
@@ -2760,7 +2822,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04host\x18\x06 \x01(\v2\x0e.perch.v1.HostR\x04host\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04name\x18\b \x01(\tR\x04name\".\n" +
+	"\x04name\x18\b \x01(\tR\x04name\x12\x16\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\".\n" +
 	"\x12TaskHistoryRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd0\x01\n" +
 	"\x13TaskHistoryResponse\x12.\n" +
@@ -2784,7 +2847,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\xaf\x05\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\xd0\x05\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2809,7 +2872,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x17EVENT_TYPE_NOTICE_GIVEN\x10\x13\x12\x1f\n" +
 	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
-	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16\x12\x1f\n" +
+	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x1eB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

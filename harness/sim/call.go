@@ -47,6 +47,7 @@ func (c *call) then(f func(*call)) { c.next = f }
 
 // ask starts a call with a new request id.
 func (w *world) ask(from *node, op state.Op, patience time.Duration) *call {
+	w.giveTenants(op)
 	return w.begin(&call{from: from, id: fmt.Sprint("request", len(w.calls)), op: op}, patience)
 }
 

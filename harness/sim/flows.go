@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -140,7 +141,8 @@ func (w *world) closed(t *task, s *stream.Stream, err error) {
 	w.note(t.host.node, "%v sees %v end: %v", t.life, f, err)
 	switch {
 	case err != nil:
-		if !f.orphaned() && !w.mayHaveMetTheDead(f) {
+		denied := errors.Is(err, stream.ErrDenied) || errors.Is(err, stream.ErrReset) // by an end that was denied
+		if !f.orphaned() && !w.mayHaveMetTheDead(f) && (!denied || w.mustReach(f.from.id, f.to)) {
 			w.fail(Streams, "%v breaks at %v though both tasks live: %v", f, t.life, err)
 		}
 		if s.Dialed() {

@@ -40,7 +40,9 @@ func (h *hostNode) countSent(m *wire.Data) {
 	}
 	if n := h.agent.Path.Stats().DataPackets; n != h.packets || h.logic == nil { // an agent that is being recovered cannot be asked
 		h.packets = n
-		h.w.packets.sent[content{m.Src.ID, m.Dst, m.Src.Epoch, maphash.Bytes(contentSeed, m.Payload)}]++
+		c := content{m.Src.ID, m.Dst, m.Src.Epoch, maphash.Bytes(contentSeed, m.Payload)}
+		h.w.packets.sent[c]++
+		h.w.noteSent(c)
 	}
 }
 
@@ -57,6 +59,7 @@ type countingGuest struct {
 }
 
 func (r countingRuntime) Create(now time.Time, port *agent.Port, kind, args []byte) (agent.Guest, error) {
+	r.host.w.noteTenant(port.ID(), args)
 	g, err := r.Runtime.Create(now, port, kind, args)
 	if err != nil {
 		return nil, err
@@ -79,12 +82,18 @@ func (g countingGuest) Deliver(now time.Time, from addr.ID, fromEpoch uint32, pa
 	if got, sent := w.packets.delivered[d], w.packets.sent[d.content]; got > sent {
 		w.fail(Once, "task %d on %v is given %d times what task %d sent %d times", uint64(d.to), g.host, got, uint64(from), sent)
 	}
+	w.checkIsolation(g.host, d.content)
 	g.Guest.Deliver(now, from, fromEpoch, payload)
 }
 
 // Refused implements path.Refusable, which embedding would hide.
 func (g countingGuest) Refused(now time.Time, peer addr.ID, payload []byte) {
 	g.Guest.(path.Refusable).Refused(now, peer, payload)
+}
+
+// Denied implements path.Deniable.
+func (g countingGuest) Denied(now time.Time, peer addr.ID, payload []byte) {
+	g.Guest.(path.Deniable).Denied(now, peer, payload)
 }
 
 // Whole implements agent.Revivable.

@@ -132,3 +132,8 @@ func (g *keptGuest) Revive(now time.Time) {
 func (g *keptGuest) Refused(now time.Time, peer addr.ID, payload []byte) {
 	g.Guest.(path.Refusable).Refused(now, peer, payload)
 }
+
+// Denied implements path.Deniable.
+func (g *keptGuest) Denied(now time.Time, peer addr.ID, payload []byte) {
+	g.Guest.(path.Deniable).Denied(now, peer, payload)
+}

@@ -58,6 +58,8 @@ type Stats struct {
 	MemberChanges int                    // that the store confirmed
 	Timelines     int                    // that began
 	ColdStops     int
+	Denials       int // of packets between tenants
+	Peered        int // packets that tasks got from a peer tenant
 	Rejected      int // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
@@ -80,6 +82,8 @@ func (s *Stats) Add(t Stats) {
 	s.MemberChanges += t.MemberChanges
 	s.Timelines += t.Timelines
 	s.ColdStops += t.ColdStops
+	s.Denials += t.Denials
+	s.Peered += t.Peered
 	s.Rejected += t.Rejected
 	s.LongestWait = max(s.LongestWait, t.LongestWait)
 }

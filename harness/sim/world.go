@@ -49,6 +49,7 @@ type world struct {
 	drains    []*drain
 
 	packets packetCounts
+	tenancy *tenancy // nil if all tasks are of the default tenant
 
 	sized    bool     // tasks have sizes and obstacles
 	biased   bool     // toward the faults that stall streams
@@ -130,6 +131,7 @@ func (w *world) boot() {
 	w.demand(10*time.Second, "the hosts to register", func() bool {
 		return !slices.ContainsFunc(w.hosts, func(h *hostNode) bool { return h.agent == nil })
 	})
+	w.peerTenants()
 }
 
 func (w *world) after(d time.Duration, f func()) { w.queue.push(event{at: w.now + d, run: f}) }

@@ -95,6 +95,8 @@ func (a *app) gatewayCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&prefixes, "prefix", nil, "the outside IPv6 `prefixes` to pass, with commas between")
 	require(cmd, "prefix")
+	flags.Var((*tenantList)(&gateway.Tenants), "tenant", "the `tenants` to serve, with commas between (default: the default tenant)")
+	flags.BoolVar(&gateway.AllTenants, "all-tenants", false, "serve every tenant")
 	flags.StringVar(&cfg.Name, "name", "", "the gateway's name among the hosts (default: the machine's, and -gateway)")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
 	flags.StringVar(&gateway.Device, "device", "", "the `name` of the device to make (default: perchgw and a number)")

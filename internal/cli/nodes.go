@@ -148,6 +148,7 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "while moves keep coming, wake each host about this often (default and least: 60ms)")
 	cmd.Flags().Var((*dnsValue)(&cfg.DNS), "dns", "answer outside clients' DNS questions at this `IP[:PORT]`")
+	cmd.Flags().Var((*tenantList)(&cfg.DNSTenants), "dns-tenant", "give outside clients the names of these `tenants` too, with commas between")
 	upstreamsFlag(cmd, &cfg.DNSUpstreams)
 	cmd.AddCommand(a.routerRemoveCommand())
 	configure := func(n node) error {

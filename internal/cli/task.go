@@ -12,12 +12,13 @@ import (
 	"perch.example/perch/client"
 )
 
-var taskHeader = []string{"ADDRESS", "KIND", "STATE", "HOST", "LOCATOR", "VERSION", "EPOCH", "NAME"}
+var taskHeader = []string{"ADDRESS", "KIND", "STATE", "HOST", "LOCATOR", "VERSION", "EPOCH", "NAME", "TENANT"}
 
 type taskRow struct {
 	Address  addr.ID          `json:"address"`
 	Name     string           `json:"name,omitempty"`
 	Kind     string           `json:"kind"`
+	Tenant   addr.Tenant      `json:"tenant,omitempty"`
 	State    client.TaskState `json:"state"`
 	Host     string           `json:"host,omitempty"`
 	Locator  addr.Locator     `json:"locator,omitzero"`
@@ -29,7 +30,7 @@ type taskRow struct {
 }
 
 func newTaskRow(t client.Task) taskRow {
-	r := taskRow{Address: t.ID, Name: t.Name, Kind: t.Kind, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
+	r := taskRow{Address: t.ID, Name: t.Name, Kind: t.Kind, Tenant: t.Tenant, State: t.State, Host: t.Host, Locator: t.Locator, Version: t.Version, Epoch: t.Epoch}
 	if r.CheckpointHost = t.CheckpointHost; t.Move != nil {
 		r.MovingTo = t.Move.To
 	}
@@ -42,7 +43,7 @@ func (r taskRow) cells() []any {
 	} else if r.Host == "" && r.CheckpointHost != "" {
 		r.Host = "checkpoint:" + r.CheckpointHost
 	}
-	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch, r.Name}
+	return []any{r.Address, r.Kind, r.State, r.Host, r.Locator, r.Version, r.Epoch, r.Name, r.Tenant}
 }
 
 func (a *app) taskCommand() *cobra.Command {
@@ -71,6 +72,7 @@ func (a *app) taskCreateCommand() *cobra.Command {
 	flags.StringVar(&group.Host, "host", "", "the host to run on (default: spread over the active hosts)")
 	flags.StringVar(&group.Rack, "rack", "", "spread over this rack only")
 	nameFlag(cmd, &group.Name)
+	tenantFlag(cmd, &group.Tenant, "the `tenant` that the tasks belong to (default: the default tenant)")
 	cmd.MarkFlagsMutuallyExclusive("host", "rack")
 	quietFlag(cmd, &quiet)
 	requestIDFlag(cmd, &request.RequestID)
@@ -131,6 +133,7 @@ func (a *app) taskListCommand() *cobra.Command {
 	flags.StringVar(&filter.Host, "host", "", "only tasks on this host")
 	flags.StringVar(&filter.Rack, "rack", "", "only tasks in this rack")
 	flags.StringVar(&filter.Kind, "kind", "", "only tasks of this kind")
+	tenantFlag(cmd, &filter.Tenant, "only tasks of this `tenant`")
 	stateFlag(cmd, &filter.State, client.TaskRunning, client.TaskMoving, client.TaskLost, client.TaskStuck, client.TaskUnknown)
 	quietFlag(cmd, &quiet)
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
@@ -188,6 +191,7 @@ func (a *app) taskRestartCommand() *cobra.Command {
 	cmd.Flags().StringVar(&request.Host, "host", "", "the host to run on (default: the store chooses)")
 	cmd.Flags().StringVar(&args, "args", "", "text for the kind's constructor")
 	cmd.Flags().StringVar(&request.Kind, "kind", "", "the kind to run, if a restore has left the task's unknown")
+	tenantFlag(cmd, &request.Tenant, "the `tenant` to run in, if a restore has left the task's unknown")
 	cmd.Flags().BoolVar(&request.FromCheckpoint, "from-checkpoint", false, "resume the state that a host has kept from a move, which any other restart discards")
 	cmd.MarkFlagsMutuallyExclusive("from-checkpoint", "args")
 	expectVersionFlag(cmd, &request.ExpectedVersion)

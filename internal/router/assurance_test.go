@@ -31,7 +31,7 @@ func (w *world) isolate(routers ...addr.Locator) {
 func (w *world) expectNames(want bool, routers ...addr.Locator) {
 	w.t.Helper()
 	for _, l := range routers {
-		_, result := w.routers[l].resolve(w.now, asker{}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA))
+		_, _, result := w.routers[l].resolve(w.now, zone.Asker{}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA))
 		if (result != zone.Behind && result != zone.Changing) != want {
 			w.t.Fatalf("router %d, which is %v, gives %v", l, w.routers[l].Mode(), result)
 		}
@@ -170,7 +170,7 @@ func TestOutsidersGetNamesOnlyFromARouterThatARestoreWouldFind(t *testing.T) {
 	c := w.routers[r0]
 	expect := func(want zone.Result) {
 		t.Helper()
-		if _, got := c.resolve(w.now, asker{outside: true}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA)); got != want {
+		if _, _, got := c.resolve(w.now, zone.Asker{Outside: true}, new(dns.Msg).SetQuestion("db."+addr.Zone+".", dns.TypeAAAA)); got != want {
 			t.Fatalf("the result is %v, want %v", got, want)
 		}
 	}

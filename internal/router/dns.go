@@ -23,28 +23,25 @@ type dnsCounts [zone.Results]atomic.Uint64
 // alsoTask says that a task has that name too. It reports false if it has no room. It is called in parallel.
 type Forward func(host addr.Locator, ticket wire.DNS, query *dns.Msg, alsoTask bool) bool
 
-// An asker is a task, or an outside client.
-type asker struct{ outside bool }
-
 // names returns the table, and how far its names hold. It needs the lock.
-func (v *view) names(now time.Time, by asker) zone.Table {
-	if t := v.trust; (t.witness || t.current) && (t.sponsored || !by.outside) && v.modeAt(now) != CatchingUp {
+func (v *view) names(now time.Time, by zone.Asker) zone.Table {
+	if t := v.trust; (t.witness || t.current) && (t.sponsored || !by.Outside) && v.modeAt(now) != CatchingUp {
 		return zone.Table{State: v.state, Current: t.current}
 	}
 	return zone.Table{}
 }
 
-func (v *view) resolve(now time.Time, by asker, query *dns.Msg) (*dns.Msg, zone.Result) {
+func (v *view) resolve(now time.Time, by zone.Asker, query *dns.Msg) (*dns.Msg, addr.Tenant, zone.Result) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return zone.Answer(query, v.names(now, by))
+	return zone.Answer(query, by, v.names(now, by))
 }
 
 // isTask reports whether an outside name is also a task's, once the zone is added.
-func (v *view) isTask(name string) bool {
+func (v *view) isTask(tenant addr.Tenant, name string) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.state.Names().Find(strings.ToLower(strings.TrimSuffix(name, "."))) != 0
+	return v.state.Names().Find(tenant.Qualify(strings.ToLower(strings.TrimSuffix(name, ".")))) != 0
 }
 
 func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
@@ -53,12 +50,12 @@ func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 		l.view.questions[zone.Rejected].Add(1)
 		return
 	}
-	ticket := wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true}
-	reply, result := l.view.resolve(now, asker{}, query)
+	reply, owner, result := l.view.resolve(now, zone.Asker{Tenant: m.Tenant}, query)
+	ticket := wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true, Tenant: owner}
 	switch l.view.questions[result].Add(1); {
 	case reply == nil, result == zone.Behind, result == zone.Changing: // the host asks another router
 	case result == zone.Foreign && l.view.forward != nil:
-		if l.view.forward(from, ticket, query, l.view.isTask(query.Question[0].Name)) {
+		if l.view.forward(from, ticket, query, l.view.isTask(m.Tenant, query.Question[0].Name)) {
 			l.sender.Send(from, &ticket)
 		}
 	case result == zone.Foreign: // for tasks there are no outside names, and they would take a refusal as temporary
@@ -97,9 +94,9 @@ func (r *Router) forwardDNS(ctx context.Context) Forward {
 // A question about a name that is changing hands waits for the outcome, which takes two commits.
 const handoverPoll, handoverPatience = 2 * time.Millisecond, 500 * time.Millisecond
 
-func (v *view) answerOutsider(query *dns.Msg) *dns.Msg {
+func (v *view) answerOutsider(published []addr.Tenant, query *dns.Msg) *dns.Msg {
 	for began := time.Now(); ; time.Sleep(handoverPoll) {
-		reply, result := v.resolve(time.Now(), asker{outside: true}, query)
+		reply, _, result := v.resolve(time.Now(), zone.Asker{Outside: true, Published: published}, query)
 		if result != zone.Changing || !v.hearsLeader() || time.Since(began) >= handoverPatience {
 			v.questions[result].Add(1)
 			return reply
@@ -117,7 +114,9 @@ func (r *Router) serveDNS() (err error) {
 	if !r.cfg.DNS.IsValid() {
 		return nil
 	}
-	r.dns, err = zone.Serve(r.cfg.DNS, r.core.answerOutsider, func(err error) { r.logger.Error("no longer serving DNS to outside clients", "error", err) })
+	r.dns, err = zone.Serve(r.cfg.DNS, func(query *dns.Msg) *dns.Msg {
+		return r.core.answerOutsider(r.cfg.DNSTenants, query)
+	}, func(err error) { r.logger.Error("no longer serving DNS to outside clients", "error", err) })
 	if err != nil {
 		return fmt.Errorf("serve DNS: %w", err)
 	}
@@ -129,7 +128,7 @@ func (v *view) FindTask(now time.Time, name string) (addr.ID, bool) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	id := v.state.Names().Find(name)
-	return id, v.names(now, asker{}).Sure(id)
+	return id, v.names(now, zone.Asker{}).Sure(id)
 }
 
 func (r *Router) findTask(_ context.Context, name string) (addr.ID, error) {

@@ -57,6 +57,8 @@ type Config struct {
 	BulletinLap time.Duration
 	// DNS, if set, is where outside clients may look up tasks' names, by UDP and TCP.
 	DNS netip.AddrPort
+	// DNSTenants are those whose names they are given, beside the default tenant's.
+	DNSTenants []addr.Tenant
 	// DNSUpstreams are recursive resolvers for tasks' questions about outside names. There are none by default, since
 	// questions can carry data out of a cluster that has no other way out. Set them with a gateway; see journal/names.md.
 	DNSUpstreams []netip.AddrPort

@@ -23,8 +23,9 @@ func (s service) NameTask(ctx context.Context, call *connect.Request[perchv1.Nam
 	if err != nil {
 		return nil, err
 	}
+	name, tenant := addr.SplitName(name)
 	res := new(perchv1.NameTaskResponse)
-	res.Result, err = s.write(ctx, req, &state.SetName{Task: ref, Name: name, Take: req.Take},
+	res.Result, err = s.write(ctx, req, &state.SetName{Task: ref, Name: name, Tenant: tenant, Take: req.Take},
 		func(_ *state.Machine, o state.Outcome) { res.Address = o.Task.ID.String() }, names...)
 	return respond(res, err)
 }

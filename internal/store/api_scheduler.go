@@ -41,7 +41,7 @@ func (s service) RestartTasks(ctx context.Context, call *connect.Request[perchv1
 		if err != nil {
 			return nil, err
 		}
-		op.Tasks[i] = state.Restart{Task: ref, Host: t.Host, Args: string(t.Args), Kind: t.Kind, FromCheckpoint: t.FromCheckpoint}
+		op.Tasks[i] = state.Restart{Task: ref, Host: t.Host, Args: string(t.Args), Kind: t.Kind, Tenant: t.Tenant, FromCheckpoint: t.FromCheckpoint}
 	}
 	res := new(perchv1.RestartTasksResponse)
 	var err error

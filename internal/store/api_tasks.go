@@ -30,7 +30,13 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 		if err != nil {
 			return nil, err
 		}
-		op.Groups[i] = state.Group{Kind: g.Kind, Args: string(g.Args), Count: max(g.GetCount(), 1), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: name}
+		tenant, err := parseTenant(g.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		op.Groups[i] = state.Group{
+			Kind: g.Kind, Args: string(g.Args), Count: max(g.GetCount(), 1), Host: g.Host, Rack: g.Rack, Owner: g.Owner, Name: tenant.Qualify(name), Tenant: tenant,
+		}
 	}
 	var created state.Outcome
 	var names []string
@@ -51,7 +57,7 @@ func (s service) CreateTasks(ctx context.Context, call *connect.Request[perchv1.
 			continue
 		}
 		for next.Locator = p.Locator; p.Count > 0; p.Count-- {
-			res.Tasks = append(res.Tasks, taskRow{Mapping: next, state: state.TaskRunning, host: names[i], kind: groups[0].Kind, name: groups[0].Name}.message())
+			res.Tasks = append(res.Tasks, taskRow{Mapping: next, state: state.TaskRunning, host: names[i], kind: groups[0].Kind, name: groups[0].Name, tenant: groups[0].Tenant}.message())
 			next.ID, next.Version = next.ID+1, next.Version+1
 			if groups[0].Count--; groups[0].Count == 0 {
 				groups = groups[1:]
@@ -89,7 +95,7 @@ func (s service) RestartTask(ctx context.Context, call *connect.Request[perchv1.
 		return nil, err
 	}
 	res := new(perchv1.RestartTaskResponse)
-	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind, FromCheckpoint: req.FromCheckpoint},
+	res.Result, err = s.write(ctx, req, &state.Restart{Task: ref, Host: req.Host, Args: string(req.Args), Kind: req.Kind, Tenant: req.Tenant, FromCheckpoint: req.FromCheckpoint},
 		func(m *state.Machine, o state.Outcome) { res.Task = s.outcomeRow(m, o).message() }, names...)
 	return respond(res, err)
 }
@@ -159,6 +165,13 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 		return nil, invalid(fmt.Errorf("there is no task state %d", req.State))
 	}
 	filter := state.Filter{Host: req.Host, Rack: req.Rack, Kind: req.Kind, State: state.TaskState(taskState)}
+	if req.Tenant != "" {
+		tenant, err := parseTenant(req.Tenant)
+		if err != nil {
+			return nil, err
+		}
+		filter.Tenant = &tenant
+	}
 	res := new(perchv1.ListTasksResponse)
 	var rows []taskRow
 	err = s.read(ctx, func(now time.Time, m *state.Machine) error {

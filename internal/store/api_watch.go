@@ -50,6 +50,7 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.TaskFound:       perchv1.EventType_EVENT_TYPE_TASK_CREATED,
 	feed.TaskUnknown:     perchv1.EventType_EVENT_TYPE_TASK_UNKNOWN,
 	feed.StoreReopened:   perchv1.EventType_EVENT_TYPE_STORE_REOPENED,
+	feed.PeeringsChanged: perchv1.EventType_EVENT_TYPE_PEERINGS_CHANGED,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 	feed.NoticeGiven:     perchv1.EventType_EVENT_TYPE_NOTICE_GIVEN,
 	feed.NoticeWithdrawn: perchv1.EventType_EVENT_TYPE_NOTICE_WITHDRAWN,
@@ -178,7 +179,7 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 				events[i].Host = &perchv1.Host{Id: c.Host(), State: perchv1.HostState_HOST_STATE_RETIRED}
 			case c.Kind == feed.TaskCreated || c.Kind == feed.TaskFound:
 				if _, status := m.Feed().Table().Get(c.ID); status == table.Present {
-					events[i].Kind = m.Kind(c.ID)
+					events[i].Kind, events[i].Tenant = m.Kind(c.ID), string(m.Tenant(c.ID))
 				}
 			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted:
 				events[i].Name = m.Name(c.ID)

@@ -93,6 +93,7 @@ type taskRow struct {
 	state          state.TaskState
 	host, kind     string
 	name           string
+	tenant         addr.Tenant
 	move           *perchv1.OpenMove
 }
 
@@ -102,7 +103,7 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 	if taskState == state.TaskRunning && h != nil && s.core.Stuck(now, h, t.ID) {
 		taskState = state.TaskStuck
 	}
-	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID)}
+	r := taskRow{Mapping: t, state: taskState, kind: m.Kind(t.ID), name: m.Name(t.ID), tenant: m.Tenant(t.ID)}
 	if h != nil {
 		r.host = h.Name
 	}
@@ -117,7 +118,7 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 
 // outcomeRow returns the task as a move or a restart left it.
 func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
-	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID)}
+	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID), tenant: m.Tenant(o.Task.ID)}
 	switch o.Status {
 	case state.Committed:
 		r.host = hostName(m, o.To)
@@ -135,7 +136,7 @@ func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
 func (r taskRow) message() *perchv1.Task {
 	return &perchv1.Task{
 		Address: r.ID.String(), State: taskStates[r.state], Host: r.host, Locator: locatorText(r.Locator),
-		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name, CheckpointHost: r.checkpointHost,
+		Version: uint64(r.Version), Epoch: r.Epoch, Kind: r.kind, Move: r.move, Name: r.name, Tenant: string(r.tenant), CheckpointHost: r.checkpointHost,
 	}
 }
 
@@ -175,6 +176,12 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 				d.TaskNames = make([]string, len(rows))
 			}
 			d.TaskNames[i] = r.name
+		}
+		if r.tenant != addr.DefaultTenant {
+			if d.Tenants == nil {
+				d.Tenants = make([]string, len(rows))
+			}
+			d.Tenants[i] = string(r.tenant)
 		}
 		if d.Hosts[i], d.Kinds[i] = place(r.host), place(r.kind); r.move != nil {
 			d.Moves = append(d.Moves, r.move)

@@ -26,6 +26,8 @@ type DNS struct {
 	Reply  bool
 	// Message is in DNS's own format. A reply with none says that the question has gone upstream.
 	Message []byte
+	// Tenant is the asker's in a question. In a reply it is the one whose names were consulted.
+	Tenant addr.Tenant
 }
 
 // Type implements Message.
@@ -36,4 +38,5 @@ func (m *DNS) code(c *coder) {
 	u64(c, &m.Ticket)
 	flag(c, &m.Reply)
 	blob(c, &m.Message)
+	later(c, func() { tenantName(c, &m.Tenant) })
 }

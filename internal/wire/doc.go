@@ -94,12 +94,12 @@
 //   - Handoff step: 1 prepare, 2 ready, 3 chunk, 4 received, 5 restored, 6 release, 7 running, 8 refuse, 9
 //     preparing, 10 preface, 11 ordered.
 //   - Order op: 1 start, 2 stop, 3 move out, 4 move in, 5 peer gone, 6 commit, 7 abort, 8 drop a copy, 9 end a
-//     census, 10 run, 11 cancel.
+//     census, 10 run, 11 cancel, 12 found, 13 keep, 14 revive, 15 peerings; plus 128 if a tenant follows.
 //   - Subscribe stage: 1 more to come, 2 the whole cache has been listed, 3 cancelled.
 //   - Move state: 1 kept, 2 released, 3 running, 4 refused, 5 discarded.
 //   - Standing: 1 current, 2 leading, 3 stranded or without a leader, 4 catching up.
 //   - Presence: 1 absent, 2 arriving, 3 running, 4 frozen, 5 released.
-//   - Fate: 1 sent, 2 arrived, 3 held, 4 unroutable, 5 source fenced, 6 source absent.
+//   - Fate: 1 sent, 2 arrived, 3 held, 4 unroutable, 5 source fenced, 6 source absent, 7 denied.
 //
 // A namespace's payload is an IPv6 packet without its length and addresses, so an MTU of 1,304 fits. It has the flow
 // label's top four bits, a bit that says that the TCP or UDP checksum was left undone, three zero bits, class u8,

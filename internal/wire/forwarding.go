@@ -27,8 +27,7 @@ const (
 )
 
 // A form says which optional fields a Data has. They follow it in this order, and take their room from the payload.
-// Release 0.4 knows the first three bits, and drops a packet with any other. Bit 5 is kept for receipts, and bit 6 for
-// an address family.
+// Release 0.4 knows the first three bits, and drops a packet with any other. Bit 5 is kept for receipts.
 type form uint8
 
 const (
@@ -37,6 +36,7 @@ const (
 	formJammed
 	formWide // the top 16 bits of the source's identifier
 	formTenant
+	formDenied form = 1 << 6
 
 	echoSize, wideSize, tenantSize = 8, 2, 4
 )
@@ -49,11 +49,15 @@ const (
 )
 
 // PayloadRoom returns the longest payload that a task can send.
-func PayloadRoom(src addr.ID) int {
+func PayloadRoom(src addr.ID, tenant Tenant) int {
+	room := MaxPayload
 	if src > MaxShortID {
-		return MaxPayload - wideSize
+		room -= wideSize
 	}
-	return MaxPayload
+	if tenant != 0 {
+		room -= tenantSize
+	}
+	return room
 }
 
 // Data carries one packet from a task to a task. The datagram's destination is the locator half of
@@ -81,7 +85,9 @@ type Data struct {
 	// Jammed means that a long queue stands on the way to Origin, which copies would only keep full.
 	Jammed bool
 	// Tenant is that of Src, or zero for the default one.
-	Tenant  uint32
+	Tenant Tenant
+	// Denied, with FlagBare, says that the packet numbered Echo was turned away, as one of another tenant.
+	Denied  bool
 	Payload []byte
 
 	// Port is not sent. It chooses among the sender's source ports, and so among the network's paths.
@@ -115,6 +121,9 @@ func (m *Data) form() (f form) {
 	}
 	if m.Tenant != 0 {
 		f |= formTenant
+	}
+	if m.Denied {
+		f |= formDenied
 	}
 	return f
 }
@@ -152,7 +161,7 @@ func (m *Data) code(c *coder) {
 	rest(c, &m.Payload)
 	if c.reading {
 		m.Src.ID = addr.ID(high[0])<<56 | addr.ID(high[1])<<48 | low
-		m.EchoOfRetry, m.Jammed = f&formEchoOfRetry != 0, f&formJammed != 0
+		m.EchoOfRetry, m.Jammed, m.Denied = f&formEchoOfRetry != 0, f&formJammed != 0, f&formDenied != 0
 	}
 	// Comparing the forms refuses unknown bits, and fields that are present but zero.
 	c.bad = c.bad || len(m.Payload) > room || f != m.form()

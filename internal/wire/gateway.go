@@ -34,6 +34,7 @@ type Gateway struct {
 	// Tasks take the packets for outside. Any of them takes any packet.
 	Tasks    []addr.ID
 	Prefixes []netip.Prefix
+	Served   Served
 }
 
 // Type implements Message.
@@ -41,13 +42,18 @@ func (*Gateway) Type() Type { return TypeGateway }
 
 // Clone returns a copy that shares no memory with the message.
 func (m *Gateway) Clone() Gateway {
-	return Gateway{At: m.At, Tasks: slices.Clone(m.Tasks), Prefixes: slices.Clone(m.Prefixes)}
+	return Gateway{At: m.At, Tasks: slices.Clone(m.Tasks), Prefixes: slices.Clone(m.Prefixes), Served: m.Served.Clone()}
 }
 
-// Size returns its encoded length.
-func (m *Gateway) Size() int { return 10 + 8*len(m.Tasks) + 17*len(m.Prefixes) }
+// Size returns the most that it takes of MaxGateways.
+func (m *Gateway) Size() int { return 10 + 8*len(m.Tasks) + 17*len(m.Prefixes) + m.Served.size() }
 
 func (m *Gateway) code(c *coder) {
+	m.codeRoutes(c)
+	later(c, func() { served(c, &m.Served) })
+}
+
+func (m *Gateway) codeRoutes(c *coder) {
 	locator(c, &m.At)
 	list(c, &m.Tasks, u64)
 	list(c, &m.Prefixes, prefix)
@@ -95,7 +101,12 @@ func (*Gateways) Type() Type { return TypeGateways }
 
 func (m *Gateways) code(c *coder) {
 	flag(c, &m.More)
-	list(c, &m.List, func(c *coder, g *Gateway) { g.code(c) })
+	list(c, &m.List, func(c *coder, g *Gateway) { g.codeRoutes(c) })
+	later(c, func() {
+		for i := range m.List {
+			served(c, &m.List[i].Served)
+		}
+	})
 }
 
 // Exit asks a host, for a trace, where a task's packets for an outside address would go. The answer is the Account of a

@@ -49,7 +49,12 @@ const (
 	OpKeep
 	// OpRevive runs that checkpoint. Task is the new mapping.
 	OpRevive
+	// OpPeerings changes which tenants reach each other. Args is a peering.Patch.
+	OpPeerings
 )
+
+// tenantBit is added to the op of an order that ends with a tenant.
+const tenantBit Op = 0x80
 
 // Order is one instruction from the store to one incarnation of a host.
 type Order struct {
@@ -59,18 +64,37 @@ type Order struct {
 	Peer addr.Locator
 	Kind []byte
 	Args []byte
+	// Tenant goes with Kind.
+	Tenant addr.Tenant
 }
 
 // Size returns the bytes that the order takes of OrdersRoom.
-func (o *Order) Size() int { return 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args) }
+func (o *Order) Size() int {
+	size := 1 + mappingSize + 8 + 8 + 2 + len(o.Kind) + 2 + len(o.Args)
+	if o.Tenant != addr.DefaultTenant {
+		size += 2 + len(o.Tenant)
+	}
+	return size
+}
 
 func order(c *coder, o *Order) {
-	enum(c, &o.Op, OpRevive)
+	op := o.Op
+	if o.Tenant != addr.DefaultTenant {
+		op |= tenantBit
+	}
+	if u8(c, &op); c.reading {
+		o.Op, o.Tenant = op&^tenantBit, addr.DefaultTenant
+	}
 	mapping(c, &o.Task)
 	u64(c, &o.Move)
 	u64(c, &o.Peer)
 	blob(c, &o.Kind)
 	blob(c, &o.Args)
+	if op&tenantBit != 0 {
+		tenantName(c, &o.Tenant)
+		c.bad = c.bad || o.Tenant == addr.DefaultTenant
+	}
+	c.bad = c.bad || o.Op == 0 || o.Op > OpPeerings
 }
 
 // OrdersRoom is the space for orders in one datagram.

@@ -25,3 +25,12 @@ func MarkCongested(m Message) {
 		m.Payload[classAt] |= ecnMask
 	}
 }
+
+// OpensTCP reports whether a payload is a TCP segment between tasks with no extension header, and whether it could open a connection.
+func OpensTCP(payload []byte) (isTCP, opens bool) {
+	const tcp, flagsAt, syn, ack = 6, 6 + 13, 0x02, 0x10
+	if len(payload) <= flagsAt || !IsIP(payload) || payload[markAt] != tcp {
+		return false, false
+	}
+	return true, payload[flagsAt]&(syn|ack) == syn
+}

@@ -127,6 +127,8 @@ const (
 	SourceFenced
 	// SourceAbsent: the host that was asked for it does not run its source.
 	SourceAbsent
+	// Denied: its task's tenant may not be reached from its source's.
+	Denied
 )
 
 // Sighting is one host's word on a probe.
@@ -139,6 +141,8 @@ type Sighting struct {
 	From, To addr.Locator
 	// Stamp is the one that the probe left with, or else came with.
 	Stamp addr.Revision
+	// Tenant is that of the probe's source on its first host, and that of its task on one that denies it.
+	Tenant addr.Tenant
 }
 
 // Type implements Message.
@@ -147,8 +151,9 @@ func (*Sighting) Type() Type { return TypeSighting }
 func (m *Sighting) code(c *coder) {
 	u64(c, &m.Nonce)
 	u8(c, &m.Hop)
-	enum(c, &m.Fate, SourceAbsent)
+	enum(c, &m.Fate, Denied)
 	u64(c, &m.From)
 	u64(c, &m.To)
 	u64(c, &m.Stamp)
+	later(c, func() { tenantName(c, &m.Tenant) })
 }

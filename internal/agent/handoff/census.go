@@ -70,12 +70,13 @@ func (k *Keeper) takeCount(base uint64) *count {
 	h.Revision = addr.Revision(k.cfg.Incarnation)
 	h.Merge(k.cfg.Path.Highest())
 	if k.Version() >= version.V5 {
-		h.Releases = k.reporter.releases
+		h.Releases, h.Peerings = k.reporter.releases, k.peerings
+		h.Merge(census.Highest{Revision: k.peerings.Version})
 	}
 	epochs := make(map[addr.ID]uint32, len(k.tasks))
 	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {
 		t := k.tasks[id]
-		c := census.Copy{ID: id, Version: t.mapping.Version, Epoch: t.port.epoch, Kind: t.kind, Stage: census.Running}
+		c := census.Copy{ID: id, Version: t.mapping.Version, Epoch: t.port.epoch, Kind: t.kind, Tenant: t.tenant, Stage: census.Running}
 		switch t.state {
 		case arriving:
 			c.Stage, c.Checkpoint = census.Arriving, t.move != nil && t.move.phase == restored && k.canSetAside(t)
@@ -93,7 +94,7 @@ func (k *Keeper) takeCount(base uint64) *count {
 		m := kept.task.mapping
 		h.Merge(census.Highest{Revision: kept.move, ID: m.ID, Epoch: m.Epoch})
 		h.Copies = append(h.Copies, census.Copy{
-			ID: m.ID, Version: m.Version, Epoch: m.Epoch, Kind: kept.task.kind, Stage: census.Lost, Move: kept.move, Checkpoint: true,
+			ID: m.ID, Version: m.Version, Epoch: m.Epoch, Kind: kept.task.kind, Tenant: kept.task.tenant, Stage: census.Lost, Move: kept.move, Checkpoint: true,
 		})
 	}
 	slices.SortFunc(h.Copies, func(a, b census.Copy) int { return cmp.Compare(a.ID, b.ID) })

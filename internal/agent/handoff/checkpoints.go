@@ -153,6 +153,7 @@ func (k *Keeper) revive(now time.Time, m addr.Mapping) {
 	delete(k.checkpoints, m.ID)
 	t := c.task
 	t.slot, t.mapping, t.state, t.guest, t.unmapped = k.cfg.Path.Attach(m), m, unsaved, c.guest, false
+	t.slot.SetTenant(t.tenant, t.kind)
 	atomic.StoreUint32(&t.port.epoch, m.Epoch)
 	k.tasks[m.ID] = t
 	c.guest.Revive(now)
@@ -177,16 +178,15 @@ type savedCheckpoint struct {
 }
 
 func appendCheckpoint(b []byte, c *checkpoint) []byte {
-	b = packed.AppendBlob(appendMapping(b, c.task.mapping), []byte(c.task.kind))
-	return packed.AppendBools(packed.AppendUints(b, uint64(c.move)), c.atTarget, c.recorded)
+	return packed.AppendBools(appendTask(b, c.task, c.move), c.atTarget, c.recorded)
 }
 
 func readCheckpoint(r *packed.Reader) savedCheckpoint {
-	return savedCheckpoint{savedTask{readMapping(r), r.Blob(), addr.Revision(r.Uint())}, r.Bool(), r.Bool()}
+	return savedCheckpoint{readTask(r, version.V5), r.Bool(), r.Bool()}
 }
 
 func (k *Keeper) adoptCheckpoint(now time.Time, was savedCheckpoint) {
-	t := k.newTask(now, was.mapping, was.kind, frozen)
+	t := k.newTask(now, was.mapping, was.kind, was.tenant, frozen)
 	if runtime, ok := k.cfg.Runtime.(Adopter); ok {
 		if guest, err := runtime.Adopt(now, &t.port, t.kind, was.atTarget); err == nil {
 			t.guest = guest

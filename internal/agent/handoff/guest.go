@@ -153,7 +153,10 @@ func (p *Port) Progress() { p.task.progress.Add(1) }
 // Timers returns the agent's timers. The guest stops its own when it is frozen or stopped.
 func (p *Port) Timers() *timer.Heap { return p.task.slot.Timers() }
 
-// Send sends one packet of at most wire.MaxPayload bytes, or drops it if the task is not running.
+// PayloadRoom returns the longest payload that the task can send.
+func (p *Port) PayloadRoom() int { return p.task.slot.PayloadRoom() }
+
+// Send sends one packet of at most PayloadRoom bytes, or drops it if the task is not running.
 // It keeps no reference to payload, and never calls a guest before it returns.
 func (p *Port) Send(now time.Time, to addr.ID, payload []byte) { p.task.slot.Send(now, to, payload) }
 

@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/peering"
 	"perch.example/perch/internal/node/histogram"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
@@ -85,6 +86,7 @@ type Keeper struct {
 	count    *count // nil outside a census
 
 	checkpoints map[addr.ID]*checkpoint
+	peerings    peering.Set
 
 	handoff wire.Handoff // messages are built here, so that sending allocates nothing
 }

@@ -94,6 +94,8 @@ func (k *Keeper) obey(now time.Time, o *wire.Order) {
 	case wire.OpRevive:
 		k.accept(now, o.Task)
 		k.revive(now, o.Task)
+	case wire.OpPeerings:
+		k.patchPeerings(o.Args)
 	case wire.OpDrop:
 		k.dropCopy(now, o.Task)
 	case wire.OpFound:

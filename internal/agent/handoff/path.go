@@ -6,6 +6,7 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/peering"
 )
 
 // Path is the packet path, as the keeper drives it. Each call has taken effect when it returns.
@@ -22,6 +23,8 @@ type Path interface {
 	Highest() census.Highest
 	// Rebase follows a census, after which the store's revisions have leapt to version.
 	Rebase(version addr.Revision)
+	// SetPeerings says which tenants reach each other from now on.
+	SetPeerings(peering.Set)
 	// Mute ends all sending, as if the process had been killed.
 	Mute()
 }
@@ -32,6 +35,8 @@ type Path interface {
 //
 // A recovered agent may call Release straight after Attach.
 type Slot interface {
+	// SetTenant follows Attach at once.
+	SetTenant(tenant addr.Tenant, kind string)
 	// Restored says that the task's source may release it at any time. carried is what Frozen returned there, or nil
 	// for a task that was adopted.
 	Restored(now time.Time, carried []byte) error
@@ -51,6 +56,7 @@ type Slot interface {
 	Close()
 
 	// The rest are the task's own, through its Port.
+	PayloadRoom() int
 	Reserve(bytes int) bool
 	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)

@@ -21,7 +21,8 @@ const (
 	taskQuestionEvery, taskQuestionBurst = time.Millisecond, 200
 	laneQuestionEvery, laneQuestionBurst = taskQuestionEvery / 4, 4 * taskQuestionBurst
 
-	dnsHeader = 12
+	dnsHeader                 = 12
+	serverFailure, noSuchName = 2, 3
 )
 
 // questions are those of a lane's tasks that no router has answered. They do not move with a task, which asks again.
@@ -58,7 +59,7 @@ func (t *slot) AskDNS(now time.Time, query []byte, answer func(now time.Time, re
 	all.allowance.Take(now, laneQuestionEvery, laneQuestionBurst)
 	// Tickets follow the clock, so a replayed answer to an earlier process fits none.
 	all.last = max(all.last+1, uint64(now.UnixNano()))
-	q := &question{DNS: wire.DNS{Task: t.mapping.ID, Ticket: all.last, Message: bytes.Clone(query)}, asker: t, answer: answer}
+	q := &question{DNS: wire.DNS{Task: t.mapping.ID, Ticket: all.last, Message: bytes.Clone(query), Tenant: t.tenantName}, asker: t, answer: answer}
 	q.rank, q.timer.Fire = l.path.routes.Routers.First(now), q.ask
 	if all.open == nil {
 		all.open = make(map[uint64]*question)
@@ -72,14 +73,18 @@ func (q *question) ask(now time.Time) {
 	l := q.asker.lane
 	router := l.path.routes.Routers.At(q.rank + q.tries)
 	if q.tries == dnsTries || router == 0 {
-		const response, recursionAvailable, serverFailure = 0x80, 0x80, 2
-		q.Message[2], q.Message[3] = q.Message[2]|response, recursionAvailable|serverFailure
-		q.end(now, q.Message)
+		q.fail(now, serverFailure)
 		return
 	}
 	l.Send(router, &q.DNS)
 	l.timers.Set(&q.timer, now.Add(dnsRetry<<q.tries))
 	q.tries++
+}
+
+func (q *question) fail(now time.Time, code byte) {
+	const response, recursionAvailable = 0x80, 0x80
+	q.Message[2], q.Message[3] = q.Message[2]|response, recursionAvailable|code
+	q.end(now, q.Message)
 }
 
 func (q *question) end(now time.Time, reply []byte) {
@@ -100,9 +105,12 @@ func (p *Path) receiveDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 	if q.tries > 1 {
 		p.routes.Routers.Prefer(now, from)
 	}
-	if len(m.Message) > 0 {
+	switch {
+	case !q.asker.reaches(wire.TenantOf(m.Tenant)):
+		q.fail(now, noSuchName)
+	case len(m.Message) > 0:
 		q.end(now, m.Message)
-	} else if q.tries < dnsTries {
+	case q.tries < dnsTries:
 		q.tries = dnsTries
 		l.timers.Set(&q.timer, now.Add(wire.DNSPatience))
 	}

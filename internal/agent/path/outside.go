@@ -38,7 +38,7 @@ func (t *slot) Parked() bool { return t.parked != nil }
 // It returns the gateway's task, or zero if the payload has not left yet.
 func (t *slot) sendOutside(now time.Time, payload []byte) addr.ID {
 	l, outsider := t.lane, wire.Outsider(payload)
-	to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, outsider)
+	to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, t.tenant, outsider)
 	switch chosen := to != 0 && final; {
 	case chosen && (t.parked == nil || !t.parked.to[outsider]): // it never waits for another address's
 		t.Send(now, to, payload)
@@ -64,7 +64,7 @@ func (t *slot) unpark(now time.Time) {
 	p.payloads, p.size = nil, 0
 	clear(p.to)
 	for _, payload := range all {
-		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, wire.Outsider(payload)); {
+		switch to, final := l.path.routes.Gateways.Choose(now, l, t.mapping.ID, t.tenant, wire.Outsider(payload)); {
 		case to != 0 && final:
 			t.Send(now, to, payload)
 		case !final && waited < retryFor:
@@ -96,7 +96,7 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 	if now.Sub(f.packets[0].sent) < repeatAfter && slices.ContainsFunc(f.packets, (*packet).mindsRepeats) {
 		return false
 	}
-	if next, _ := gateways.Choose(now, l, t.mapping.ID, f.outsider); next == 0 || gateways.Silent(now, next) {
+	if next, _ := gateways.Choose(now, l, t.mapping.ID, t.tenant, f.outsider); next == 0 || gateways.Silent(now, next) {
 		return false
 	}
 	var payloads [][]byte

@@ -10,6 +10,7 @@ import (
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/mapping/peering"
 	"perch.example/perch/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type Path struct {
 	rand   *rand.Rand
 	muted  bool
 
+	peered map[peering.Pair]bool
 	routes *routes.Table
 	slots  flat.Map[addr.ID, *slot]
 	lanes  []*Lane

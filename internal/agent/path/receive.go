@@ -71,6 +71,9 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 			return wire.SourceFenced
 		}
 	}
+	if (m.Tenant != t.tenant || m.Denied) && !l.screen(now, t, m) {
+		return wire.Denied
+	}
 	p := t.find(m.Src.ID, l.path.clock.meet(now, m.Number))
 	p.judgePacket(p.active, m)
 	p.hear(m)

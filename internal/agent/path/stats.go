@@ -15,11 +15,12 @@ const (
 	DropUnexpected             // a message that is not for hosts, or for another incarnation
 	DropNoGateway              // for an outside address that no known gateway passes
 	DropDNS                    // a DNS question that is malformed, or over its task's or its lane's limit
+	DropTenant                 // from a tenant that may not reach its task's
 	dropEnd
 )
 
 func (d Drop) String() string {
-	return [dropEnd]string{"no_router", "hold_full", "fenced_source", "not_running", "oversize", "unexpected", "no_gateway", "dns"}[d]
+	return [dropEnd]string{"no_router", "hold_full", "fenced_source", "not_running", "oversize", "unexpected", "no_gateway", "dns", "tenant"}[d]
 }
 
 // Counters is what a lane has done.

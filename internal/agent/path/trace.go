@@ -48,7 +48,11 @@ func (p *Path) account(asker addr.Locator, q *wire.Query) {
 
 // exit says which gateway's task would get a packet.
 func (p *Path) exit(now time.Time, asker addr.Locator, q *wire.Exit) {
-	if to, final := p.routes.Gateways.Choose(now, control{p}, q.Task, q.To); final {
+	var tenant wire.Tenant
+	if t := p.slots.Get(q.Task); t != nil {
+		tenant = t.tenant
+	}
+	if to, final := p.routes.Gateways.Choose(now, control{p}, q.Task, tenant, q.To); final {
 		control{p}.Send(asker, &wire.Account{
 			Nonce: q.Nonce, Standing: wire.Current, Presence: wire.TaskAbsent, Known: addr.Mapping{ID: to}, Suspect: p.routes.Gateways.Stale(now),
 		})
@@ -64,10 +68,13 @@ func (p *Path) sendProbe(now time.Time, asker addr.Locator, probe *wire.Probe) {
 		binary.BigEndian.PutUint64(payload[probeAsker:], uint64(asker))
 		payload[probeHop] = 1
 		if probe.Large {
-			payload = payload[:wire.PayloadRoom(probe.Src)]
+			payload = payload[:t.PayloadRoom()]
+		}
+		if t.gateway { // it may come to send this as another tenant
+			payload = payload[:min(len(payload), wire.PortablePayload)]
 		}
 		sent := t.lane.send(now, t, probe.Dst, wire.FlagProbe, payload)
-		s.Fate, s.To, s.Stamp = wire.Sent, sent.hop, sent.stamp
+		s.Fate, s.To, s.Stamp, s.Tenant = wire.Sent, sent.hop, sent.stamp, t.tenantName
 		if sent.hop == 0 {
 			s.Fate = wire.Unroutable
 		}
@@ -85,7 +92,9 @@ func (l *Lane) receiveProbe(now time.Time, from addr.Locator, t *slot, m *wire.D
 	s := &wire.Sighting{Nonce: binary.BigEndian.Uint64(m.Payload), Hop: m.Payload[probeHop], From: from}
 	m.Payload[probeHop]++
 	s.Fate, s.To = l.place(now, t, m)
-	s.Stamp = m.Stamp
+	if s.Stamp = m.Stamp; s.Fate == wire.Denied {
+		s.Tenant = t.tenantName
+	}
 	if s.Fate != 0 { // or the original tells the story
 		l.Send(asker, s)
 	}

@@ -64,14 +64,14 @@ type gateway struct {
 //
 // Longer prefixes come first, since a shorter one may lead to another network. Among equals, gateways that answer come first, then those that answer
 // late, and then a rendezvous hash decides. So a loss moves only the lost one's flows.
-func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, to netip.Addr) (task addr.ID, final bool) {
+func (g *Gateways) Choose(now time.Time, sender wire.Sender, from addr.ID, tenant wire.Tenant, to netip.Addr) (task addr.ID, final bool) {
 	b, clock := to.As16(), int64(now.Sub(g.began))
 	flow := addr.Locator(uint64(from)*0x9e3779b97f4a7c15 ^ binary.BigEndian.Uint64(b[:8])*0xc2b2ae3d27d4eb4f ^ binary.BigEndian.Uint64(b[8:]))
 	const listed, late, good, recent, perBit, present = 1, 2, 4, 8, 16, 16 << 8
 	bestRank, bestWeight, surveyed := -1, uint64(0), g.surveyed(now)
 	for _, k := range g.known {
 		rank := k.longestMatch(to) * perBit
-		if rank < 0 {
+		if rank < 0 || !k.Served.Has(tenant) {
 			continue
 		}
 		if clock >= k.shunned.Load() {
@@ -180,9 +180,10 @@ func (g *Gateways) receive(now time.Time, from addr.Locator, m *wire.Gateways) {
 		}
 		k := g.known[i]
 		if k.listed, k.missed = now, -1; !slices.Equal(k.Tasks, heard.Tasks) { // it is new, or has restarted
-			k.Gateway = wire.Gateway{At: heard.At, Tasks: slices.Clone(heard.Tasks), Prefixes: slices.Clone(heard.Prefixes)}
+			k.Gateway = heard.Clone()
 			k.shunned.Store(0)
 		}
+		k.Served = heard.Served.Clone() // a router of release 0.4 left them out
 	}
 	if m.More {
 		return
@@ -201,10 +202,13 @@ func (g *Gateways) receive(now time.Time, from addr.Locator, m *wire.Gateways) {
 	g.askAfter.Store(0)
 }
 
+// Serves reports whether this host is a gateway for a tenant.
+func (g *Gateways) Serves(tenant wire.Tenant) bool { return g.own.At != 0 && g.own.Served.Has(tenant) }
+
 // Announce makes this host a gateway, for as long as it runs. It keeps the slices.
-func (g *Gateways) Announce(now time.Time, tasks []addr.ID, prefixes []netip.Prefix) {
+func (g *Gateways) Announce(now time.Time, tasks []addr.ID, prefixes []netip.Prefix, served wire.Served) {
 	t := g.table
-	g.own = wire.Gateway{At: t.cfg.Self, Tasks: tasks, Prefixes: prefixes}
+	g.own = wire.Gateway{At: t.cfg.Self, Tasks: tasks, Prefixes: prefixes, Served: served}
 	g.announce.Fire = func(now time.Time) {
 		for _, router := range t.Routers.All() {
 			t.cfg.Sender.Send(router, &g.own)

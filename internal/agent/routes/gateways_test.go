@@ -29,7 +29,7 @@ func TestALostGatewayMovesOnlyItsOwnFlows(t *testing.T) {
 	before, shares := map[addr.ID]addr.ID{}, map[addr.ID]int{}
 	for range 6000 {
 		from := addr.ID(random.Uint32())
-		before[from], _ = g.Choose(now, asked, from, to)
+		before[from], _ = g.Choose(now, asked, from, 0, to)
 		shares[before[from]]++
 	}
 	for task, n := range shares {
@@ -39,23 +39,23 @@ func TestALostGatewayMovesOnlyItsOwnFlows(t *testing.T) {
 	}
 	g.Shun(now, 21)
 	for from, was := range before {
-		if is, _ := g.Choose(now, asked, from, to); is/10 == 2 || is/10 > 3 || was/10 != 2 && is != was {
+		if is, _ := g.Choose(now, asked, from, 0, to); is/10 == 2 || is/10 > 3 || was/10 != 2 && is != was {
 			t.Fatalf("a flow went from %d to %d", was, is)
 		}
 	}
 	g.Shun(now, 10)
 	g.Shun(now, 30)
 	for range goneAfter {
-		if is, _ := g.Choose(now, asked, 1, to); is/10 > 3 {
+		if is, _ := g.Choose(now, asked, 1, 0, to); is/10 > 3 {
 			t.Errorf("while routers may still hear the longer prefix, a flow goes to %d", is)
 		}
 		table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(4, "::/0")}})
 	}
-	if is, _ := g.Choose(now, asked, 1, to); is/10 != 4 {
+	if is, _ := g.Choose(now, asked, 1, 0, to); is/10 != 4 {
 		t.Errorf("with only the shorter prefix left, a flow goes to %d", is)
 	}
 	table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(3, "2001:db8::/32"), gatewayOf(4, "::/0")}})
-	if is, _ := g.Choose(now.Add(shunFor), asked, 1, to); is/10 > 3 {
+	if is, _ := g.Choose(now.Add(shunFor), asked, 1, 0, to); is/10 > 3 {
 		t.Errorf("later it goes to %d", is)
 	}
 }
@@ -66,7 +66,7 @@ func TestGatewaysAreAskedForOnlyInUseAndOutlastTheRouters(t *testing.T) {
 	expect := func(after time.Duration, gateway addr.ID, final bool, queries int) {
 		t.Helper()
 		now = now.Add(after)
-		task, sure := table.Gateways.Choose(now, asked, 1, netip.MustParseAddr("2001:db8::1"))
+		task, sure := table.Gateways.Choose(now, asked, 1, 0, netip.MustParseAddr("2001:db8::1"))
 		if task/10 != gateway || sure != final || len(*asked) != queries || !table.Deadline().IsZero() {
 			t.Fatalf("it chose %d, final %v, after %d queries, with the deadline %v", task, sure, len(*asked), table.Deadline())
 		}
@@ -103,7 +103,7 @@ func TestARouterThatMissesAGatewayRefusesNothing(t *testing.T) {
 		table, deaf, others := New(now, Config{Routers: routers}), routers[random.IntN(len(routers))], random.IntN(2)
 		for range 50 {
 			now = now.Add(time.Duration(random.Int64N(int64(time.Millisecond << random.IntN(16)))))
-			task, final := table.Gateways.Choose(now, asked, 1, to)
+			task, final := table.Gateways.Choose(now, asked, 1, 0, to)
 			if final && task == 0 {
 				t.Fatalf("seed %d: there is said to be no gateway", seed)
 			}
@@ -125,7 +125,7 @@ func TestAPrefixStaysWithItsSoleGateway(t *testing.T) {
 	g, both := &table.Gateways, []wire.Gateway{gatewayOf(1, "2001:db8:1::/48"), gatewayOf(2, "2001:db8::/32")}
 	expect := func(when string) {
 		t.Helper()
-		if task, _ := g.Choose(now, asked, 1, to); task/10 != 1 {
+		if task, _ := g.Choose(now, asked, 1, 0, to); task/10 != 1 {
 			t.Errorf("%s, a flow goes to %d", when, task)
 		}
 	}
@@ -147,7 +147,7 @@ func TestARouterThatMissesAGatewayNeverPicksAShorterPrefix(t *testing.T) {
 			table := New(now, Config{Routers: routers})
 			for i := range 1000 {
 				now = now.Add(10 * time.Millisecond)
-				if task, final := table.Gateways.Choose(now, asked, 1, to); final && task/10 != 1 || !final && i >= 2 {
+				if task, final := table.Gateways.Choose(now, asked, 1, 0, to); final && task/10 != 1 || !final && i >= 2 {
 					t.Fatalf("with router %d of %v deaf, choice %d is %d, final %v", deaf, routers, i, task, final)
 				}
 				for _, router := range *asked {
@@ -174,7 +174,7 @@ func TestOneRouterThatHearsAGatewayIsEnough(t *testing.T) {
 		table, lists := New(now, Config{Routers: routers}), both[random.IntN(2):]
 		choose := func() (task addr.ID, final bool) {
 			now = now.Add(time.Millisecond)
-			return table.Gateways.Choose(now, asked, 1, to)
+			return table.Gateways.Choose(now, asked, 1, 0, to)
 		}
 		// exchange sends packets for 150 ms and until every query has had its turn, and returns where the last went.
 		exchange := func(alive bool) (last addr.ID) {
@@ -221,7 +221,7 @@ func TestAnIdleHostLearnsOfANewGatewayBeforeItChooses(t *testing.T) {
 		// choose gives the routers a round trip of 1 ms, unless list is nil.
 		choose := func(list []wire.Gateway, within time.Duration) addr.ID {
 			for end := now.Add(within); !now.After(end); *asked = nil {
-				if task, final := table.Gateways.Choose(now, asked, 1, to); final {
+				if task, final := table.Gateways.Choose(now, asked, 1, 0, to); final {
 					return task / 10
 				}
 				now = now.Add(time.Millisecond)
@@ -252,11 +252,11 @@ func TestAWakingHostSoonAsksEachRouterAfterAnOutage(t *testing.T) {
 	table.Receive(now, 8, &wire.Gateways{List: []wire.Gateway{gatewayOf(2, "2001:db8::/32")}})
 	for range 5000 { // nobody answers
 		now = now.Add(time.Millisecond)
-		table.Gateways.Choose(now, asked, 1, to)
+		table.Gateways.Choose(now, asked, 1, 0, to)
 	}
 	now, *asked = now.Add(8*time.Second), nil
 	for final := false; !final; now = now.Add(time.Millisecond) {
-		_, final = table.Gateways.Choose(now, asked, 1, to)
+		_, final = table.Gateways.Choose(now, asked, 1, 0, to)
 	}
 	if !slices.Contains(*asked, 8) || !slices.Contains(*asked, 9) {
 		t.Fatalf("it trusts its old list after asking only %v", *asked)

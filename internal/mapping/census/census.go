@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/mapping/names"
+	"perch.example/perch/internal/mapping/peering"
 	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/wire"
 )
@@ -54,6 +55,7 @@ type Copy struct {
 	Version addr.Revision
 	Epoch   uint32
 	Kind    string
+	Tenant  addr.Tenant
 	Stage   Stage
 	Move    addr.Revision // the open one, or 0
 	Peer    addr.Locator  // its other host, which release 0.4 does not name
@@ -69,6 +71,7 @@ type Host struct {
 	Incarnation uint64
 	// Releases are the moves whose tasks it had given up when it made this account, or an earlier one.
 	Releases []addr.Revision
+	Peerings peering.Set
 	Copies   []Copy // in identifier order
 	// Packed is the copies as they were encoded, in place of Copies. That takes a fifth of the memory; see All.
 	Packed []byte

@@ -11,13 +11,15 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/mapping/peering"
 	"perch.example/perch/internal/wire"
 )
 
 // The encodings are varints, after a byte that names the layout. Datagrams and the log supply checksums.
 //
-//	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move [peer])...
+//	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move [peer] [tenant])...
 //	         | 12 the same, with count move... after incarnation
+//	         | 13 the same, where that count may be zero, with peerings after the moves
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count occupant... count (gap epochDelta)... blind count (gap length)...
@@ -39,10 +41,11 @@ const (
 	witnessRouterLayout
 	ruledFindingsLayout
 	releasesHostLayout
+	peeringsHostLayout
 )
 
-// hasPeer is added to the stage of a copy that names one, and isCheckpoint to that of one which is.
-const hasPeer, isCheckpoint = 4, 8
+// hasPeer is added to the stage of a copy that names one, hasTenant likewise, and isCheckpoint to that of one which is.
+const hasPeer, isCheckpoint, hasTenant = 4, 8, 16
 
 func (c *Copy) markedStage() uint64 {
 	if c.Checkpoint {
@@ -92,7 +95,9 @@ func readLocators(r *packed.Reader) (all []addr.Locator) {
 // Append appends the account's encoding to b.
 func (h *Host) Append(b []byte) []byte {
 	layout := byte(hostLayout)
-	if len(h.Releases) > 0 {
+	if h.Peerings.Version != 0 {
+		layout = peeringsHostLayout
+	} else if len(h.Releases) > 0 {
 		layout = releasesHostLayout
 	}
 	b = appendText(appendText(h.append(append(b, layout)), h.Name), h.Rack)
@@ -101,17 +106,27 @@ func (h *Host) Append(b []byte) []byte {
 		b = appendText(b, kind)
 	}
 	b = packed.AppendUints(b, h.Incarnation)
-	if layout == releasesHostLayout {
+	if layout != hostLayout {
 		b = AppendReleases(b, h.Releases)
+	}
+	if layout == peeringsHostLayout {
+		b = h.Peerings.Append(b)
 	}
 	copies := slices.Collect(h.All())
 	b = packed.AppendUints(b, uint64(len(copies)))
 	for _, c := range copies {
 		b = appendText(packed.AppendUints(b, uint64(c.ID), uint64(c.Version), uint64(c.Epoch)), c.Kind)
+		stage := c.markedStage()
+		if c.Tenant != addr.DefaultTenant {
+			stage |= hasTenant
+		}
 		if c.Peer == 0 {
-			b = packed.AppendUints(b, c.markedStage(), uint64(c.Move))
+			b = packed.AppendUints(b, stage, uint64(c.Move))
 		} else {
-			b = packed.AppendUints(b, c.markedStage()|hasPeer, uint64(c.Move), uint64(c.Peer))
+			b = packed.AppendUints(b, stage|hasPeer, uint64(c.Move), uint64(c.Peer))
+		}
+		if stage&hasTenant != 0 {
+			b = appendText(b, string(c.Tenant))
 		}
 	}
 	return b
@@ -135,7 +150,7 @@ func ReadReleases(r *packed.Reader) (moves []addr.Revision) {
 }
 
 func readHeader(r *packed.Reader, layout byte) *Host {
-	if layout != hostLayout && layout != releasesHostLayout {
+	if layout != hostLayout && layout != releasesHostLayout && layout != peeringsHostLayout {
 		r.Failf("unknown layout %d", layout)
 	}
 	h := &Host{Highest: readHighest(r), Name: string(r.Blob()), Rack: string(r.Blob())}
@@ -146,6 +161,11 @@ func readHeader(r *packed.Reader, layout byte) *Host {
 	if layout == releasesHostLayout {
 		if h.Releases = ReadReleases(r); h.Releases == nil {
 			r.Failf("layout %d has no releases", layout)
+		}
+	}
+	if layout == peeringsHostLayout {
+		if h.Releases, h.Peerings = ReadReleases(r), peering.Read(r); h.Peerings.Version == 0 || h.Peerings.Version > h.Revision {
+			r.Failf("impossible peerings")
 		}
 	}
 	return h
@@ -173,11 +193,25 @@ func (c *Copy) read(r *packed.Reader) {
 	if kind := r.Blob(); string(kind) != c.Kind { // most are alike, and share one string
 		c.Kind = string(kind)
 	}
-	stage := r.UpTo(uint64(Released) | hasPeer | isCheckpoint)
+	stage := r.UpTo(uint64(Released) | hasPeer | isCheckpoint | hasTenant)
 	c.Checkpoint = stage&isCheckpoint != 0
-	if c.Stage, c.Move, c.Peer = Stage(stage&^(hasPeer|isCheckpoint)), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
+	if c.Stage, c.Move, c.Peer = Stage(stage&^(hasPeer|isCheckpoint|hasTenant)), addr.Revision(r.Uint()), 0; stage&hasPeer != 0 {
 		c.Peer = addr.Locator(r.Uint())
 	}
+	if c.Tenant = addr.DefaultTenant; stage&hasTenant != 0 {
+		if c.Tenant = ReadTenant(r); c.Tenant == addr.DefaultTenant {
+			r.Failf("task %d lacks its tenant", uint64(c.ID))
+		}
+	}
+}
+
+// ReadTenant reads a blob that is a tenant's name.
+func ReadTenant(r *packed.Reader) addr.Tenant {
+	tenant := addr.Tenant(r.Blob())
+	if err := tenant.Check(); err != nil {
+		r.Failf("%v", err)
+	}
+	return tenant
 }
 
 // A cursor goes through a host's copies, in whichever form it has them.
@@ -329,7 +363,7 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 func ParsePacked(b []byte) (h *Host, r *Router, err error) {
 	in := packed.NewReader(b)
 	switch layout := in.Byte(); layout {
-	case hostLayout, releasesHostLayout:
+	case hostLayout, releasesHostLayout, peeringsHostLayout:
 		h = readHost(in, layout)
 	case routerLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout:
 		r = readRouter(in, layout)

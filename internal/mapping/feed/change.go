@@ -49,6 +49,7 @@ const (
 	NoticeWithdrawn // likewise
 	TaskUnknown     // as TaskLost, while the store is closed
 	StoreReopened   // nothing
+	PeeringsChanged // nothing; only the store and the hosts hold them
 )
 
 var kindNames = [...]string{
@@ -61,7 +62,7 @@ var kindNames = [...]string{
 	HostReachable: "host reachable", HostRetired: "host retired", HostChanged: "host changed",
 	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
 	NoticeGiven: "notice given", NoticeWithdrawn: "notice withdrawn",
-	TaskUnknown: "task unknown", StoreReopened: "store reopened",
+	TaskUnknown: "task unknown", StoreReopened: "store reopened", PeeringsChanged: "peerings changed",
 }
 
 func (k Kind) String() string {

@@ -78,6 +78,8 @@ var access = map[string][]cluster.Role{
 	perchv1.StoreServiceRevokeHostProcedure:      admins,
 	perchv1.StoreServiceGetKeyRotationProcedure:  readers,
 	perchv1.StoreServiceFetchKeysProcedure:       {cluster.Admin, cluster.Host, cluster.Router, cluster.Replica},
+	perchv1.StoreServiceSetPeeringProcedure:      admins,
+	perchv1.StoreServiceListPeeringsProcedure:    readers,
 	perchv1.StoreServiceVouchProcedure:           admins,
 }
 

@@ -219,6 +219,10 @@ func (d *diagnosis) checkPaths(from end) {
 		case fate == wire.SourceFenced:
 			d.block("source_fenced", fmt.Sprintf("%s drops packets from %v, because it knows of a later copy", here, src),
 				"The tables in reach are out of date. Check `perch status`.")
+		case fate == wire.Denied:
+			ours, theirs := p.hops[0].sighting.Tenant, last.sighting.Tenant
+			d.block("tenant_denied", fmt.Sprintf("%s refuses packets from %v of tenant %v to %v of tenant %v", here, src, ours, dst, theirs),
+				fmt.Sprintf("To allow them, run `perch tenant peer %v %v`. If they are peered, `perch tenant peerings` names the hosts that have not heard.", ours, theirs))
 		case fate == wire.Unroutable:
 			d.block("no_route", fmt.Sprintf("%s knows neither where %v is nor any router", here, dst), "Start a router.")
 		case p.large:

@@ -28,8 +28,8 @@ func (t *Tracer) traceOutside(ctx context.Context, task addr.ID, outside netip.A
 	gateway, answered := t.exit(ctx, e.holder(0).node, task, outside)
 	if !answered || gateway == 0 {
 		finding := &perchv1.Finding{
-			Kind: "no_gateway", Blocking: true, Problem: fmt.Sprintf("no gateway that the routers hear passes %v", outside),
-			Remedy: "Start one with `perch gateway`, or add the address to its prefixes",
+			Kind: "no_gateway", Blocking: true, Problem: fmt.Sprintf("no gateway that the routers hear passes %v for the task's tenant", outside),
+			Remedy: "Start one with `perch gateway`, or add the address to its prefixes and the tenant to its --tenant",
 		}
 		if !answered {
 			finding.Problem, finding.Remedy = "no router tells the task's host of the gateways", "Check the routers with `perch status`"

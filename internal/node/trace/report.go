@@ -21,7 +21,7 @@ var (
 	}
 	fates = [...]string{
 		wire.Sent: "sent", wire.Arrived: "arrived", wire.Held: "held", wire.Unroutable: "unroutable",
-		wire.SourceFenced: "source fenced", wire.SourceAbsent: "source absent",
+		wire.SourceFenced: "source fenced", wire.SourceAbsent: "source absent", wire.Denied: "denied",
 	}
 )
 

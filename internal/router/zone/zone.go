@@ -65,31 +65,32 @@ func (t Table) Sure(holder addr.ID) bool {
 	return t.State.Noticed(feed.Notice{Task: holder}) == 0
 }
 
-// Answer replies to a query. The reply does not refer to the table. It is nil if none is due.
-func Answer(query *dns.Msg, table Table) (*dns.Msg, Result) {
+// Answer replies to a query. The reply does not refer to the table. It is nil if none is due. owner is the
+// tenant whose names it speaks of.
+func Answer(query *dns.Msg, by Asker, table Table) (reply *dns.Msg, owner addr.Tenant, _ Result) {
 	if query.Response {
-		return nil, Rejected
+		return nil, by.Tenant, Rejected
 	}
-	reply := Failure(query, dns.RcodeSuccess)
+	reply = Failure(query, dns.RcodeSuccess)
 	if reply.Rcode = screen(query); reply.Rcode != dns.RcodeSuccess {
-		return reply, Rejected
+		return reply, by.Tenant, Rejected
 	}
 	q, state := query.Question[0], table.State
 	apex, below, ok := cut(q.Name)
 	switch {
 	case !ok:
 		reply.Rcode = dns.RcodeRefused
-		return reply, Foreign
+		return reply, by.Tenant, Foreign
 	case state == nil:
 		reply.Rcode = dns.RcodeServerFailure
-		return reply, Behind
+		return reply, by.Tenant, Behind
 	}
-	records, holder, exists := lookUp(state, q.Name, apex, below)
+	records, holder, owner, exists := lookUp(state, by, q.Name, apex, below)
 	if below != "" && !table.Sure(holder) {
 		if reply.Rcode = dns.RcodeServerFailure; holder != 0 {
-			return reply, Changing
+			return reply, owner, Changing
 		}
-		return reply, Behind
+		return reply, owner, Behind
 	}
 	reply.Authoritative = true
 	for _, rr := range records {
@@ -102,9 +103,9 @@ func Answer(query *dns.Msg, table Table) (*dns.Msg, Result) {
 	}
 	if !exists {
 		reply.Rcode = dns.RcodeNameError
-		return reply, NoSuchName
+		return reply, owner, NoSuchName
 	}
-	return reply, Answered
+	return reply, owner, Answered
 }
 
 // Failure returns a reply with no records.
@@ -150,21 +151,21 @@ func cut(name string) (apex, below string, ok bool) {
 }
 
 // lookUp returns all the records of a name. One that has none exists if some name lies under it (RFC 8020).
-func lookUp(state *feed.State, owner, apex, below string) (records []dns.RR, holder addr.ID, exists bool) {
+func lookUp(state *feed.State, by Asker, asked, apex, below string) (records []dns.RR, holder addr.ID, owner addr.Tenant, exists bool) {
 	switch names := state.Names(); {
 	case below == "":
-		return []dns.RR{soa(state, apex), &dns.NS{Hdr: header(apex, dns.TypeNS), Ns: forward}}, 0, true
+		return []dns.RR{soa(state, apex), &dns.NS{Hdr: header(apex, dns.TypeNS), Ns: forward}}, 0, by.Tenant, true
 	case apex == forward:
-		if id := names.Find(below); id != 0 {
-			return []dns.RR{&dns.AAAA{Hdr: header(owner, dns.TypeAAAA), AAAA: id.Addr().AsSlice()}}, id, true
+		if holder, owner, exists = by.find(names, below); holder != 0 {
+			records = []dns.RR{&dns.AAAA{Hdr: header(asked, dns.TypeAAAA), AAAA: holder.Addr().AsSlice()}}
 		}
-		return nil, 0, names.IsParent(below)
+		return records, holder, owner, exists
 	default:
 		id, nibbles := parseNibbles(below)
-		if name := names.Of(id); nibbles == idNibbles && name != "" {
-			return []dns.RR{&dns.PTR{Hdr: header(owner, dns.TypePTR), Ptr: name + "." + forward}}, id, true
+		if name, owner := by.spell(names.Of(id)); nibbles == idNibbles && names.Of(id) != "" && by.sees(owner) {
+			return []dns.RR{&dns.PTR{Hdr: header(asked, dns.TypePTR), Ptr: name + "." + forward}}, id, owner, true
 		}
-		return nil, 0, nibbles > 0 && nibbles < idNibbles
+		return nil, 0, by.Tenant, nibbles > 0 && nibbles < idNibbles
 	}
 }
 

@@ -63,7 +63,7 @@ func TestAnswers(t *testing.T) {
 		{"perch.internal.", dns.TypeAXFR, dns.RcodeRefused, ""},
 	} {
 		query := new(dns.Msg).SetQuestion(test.name, test.kind)
-		reply, _ := Answer(query, Table{State: state, Current: true})
+		reply, _, _ := Answer(query, Asker{}, Table{State: state, Current: true})
 		ours := test.rcode != dns.RcodeRefused
 		right := len(reply.Answer) == 0 && ours == (len(reply.Ns) == 1)
 		if test.answer != "" {
@@ -72,10 +72,10 @@ func TestAnswers(t *testing.T) {
 		if packed, err := reply.Pack(); !right || reply.Rcode != test.rcode || reply.Authoritative != ours || err != nil || len(packed) > dns.MinMsgSize {
 			t.Errorf("%d bytes (%v):\n%v", len(packed), err, reply)
 		}
-		if reply, _ := Answer(query, Table{State: state}); reply.Rcode == dns.RcodeNameError || test.answer != "" && len(reply.Answer) != 1 {
+		if reply, _, _ := Answer(query, Asker{}, Table{State: state}); reply.Rcode == dns.RcodeNameError || test.answer != "" && len(reply.Answer) != 1 {
 			t.Errorf("a router that hears no leader says\n%v", reply)
 		}
-		if reply, _ := Answer(query, Table{}); ours && reply.Rcode != dns.RcodeServerFailure {
+		if reply, _, _ := Answer(query, Asker{}, Table{}); ours && reply.Rcode != dns.RcodeServerFailure {
 			t.Errorf("a router that is behind says\n%v", reply)
 		}
 	}
@@ -83,11 +83,11 @@ func TestAnswers(t *testing.T) {
 
 func TestEDNS(t *testing.T) {
 	query := new(dns.Msg).SetQuestion("web.perch.internal.", dns.TypeAAAA).SetEdns0(4096, true)
-	if reply, _ := Answer(query, Table{State: stateOf(t, "web")}); len(reply.Answer) != 1 || reply.IsEdns0().UDPSize() != wire.MaxDNS {
+	if reply, _, _ := Answer(query, Asker{}, Table{State: stateOf(t, "web")}); len(reply.Answer) != 1 || reply.IsEdns0().UDPSize() != wire.MaxDNS {
 		t.Error(reply)
 	}
 	query.IsEdns0().SetVersion(1)
-	if reply, _ := Answer(query, Table{State: stateOf(t, "web")}); len(reply.Answer) != 0 || reply.Rcode != dns.RcodeBadVers || reply.IsEdns0().Version() != 0 {
+	if reply, _, _ := Answer(query, Asker{}, Table{State: stateOf(t, "web")}); len(reply.Answer) != 0 || reply.Rcode != dns.RcodeBadVers || reply.IsEdns0().Version() != 0 {
 		t.Error(reply)
 	}
 }
@@ -103,7 +103,7 @@ func FuzzAnswer(f *testing.F) {
 		if query.Unpack(b) != nil {
 			return
 		}
-		if reply, _ := Answer(query, Table{State: state, Current: true}); reply != nil {
+		if reply, _, _ := Answer(query, Asker{}, Table{State: state, Current: true}); reply != nil {
 			packed, err := PackForTask(query, reply)
 			if err != nil || len(packed) > wire.MaxDNS || reply.Unpack(packed) != nil || reply.Id != query.Id || !reply.Response {
 				t.Fatalf("%v\ngets (%v)\n%v", query, err, reply)

@@ -15,7 +15,7 @@ import (
 	"perch.example/perch/internal/wire"
 )
 
-// A gateway is safe to switch off only while others pass all its prefixes. Only routers know those, so the leader asks.
+// A gateway is safe to switch off only while others pass all its prefixes, for all its tenants. Only routers know those, so the leader asks.
 // It also asks the others themselves, since a router that was paused takes a dead gateway's queued words for new.
 
 const (
@@ -28,6 +28,7 @@ const (
 
 type heardGateway struct {
 	prefixes []netip.Prefix
+	served   wire.Served
 	at       time.Time // when a router last listed it
 	answered time.Time // when it last reported to this leader, whose link to it does not last
 }
@@ -61,7 +62,7 @@ func (l *leader) hearGateways(now time.Time, m *wire.Gateways) {
 		}
 	}
 	for _, g := range m.List {
-		l.gateways[g.At] = heardGateway{slices.Clone(g.Prefixes), now, l.gateways[g.At].answered}
+		l.gateways[g.At] = heardGateway{slices.Clone(g.Prefixes), g.Served.Clone(), now, l.gateways[g.At].answered}
 	}
 }
 
@@ -89,13 +90,14 @@ func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time, le
 	}
 	// A gateway with a wider prefix may filter, or lack this one's NAT.
 	covered := func(p netip.Prefix) bool {
+		var others []wire.Served
 		for at, g := range l.gateways {
 			other := l.standIn(at)
 			if stays := other != nil && !slices.Contains(leaving, other.ID); stays && recent(g.answered) && slices.Contains(passes(at), p) {
-				return true
+				others = append(others, g.served)
 			}
 		}
-		return false
+		return l.gateways[h.Locator].served.CoveredBy(others)
 	}
 	own := passes(h.Locator)
 	switch alone := slices.DeleteFunc(slices.Clone(own), covered); {
@@ -108,7 +110,7 @@ func (l *leader) gatewayNeeded(now time.Time, h *state.Host, since time.Time, le
 		why.Detail = fmt.Sprintf("no router hears gateway %q, so its prefixes may have no other; bring it back, or state that it is off", h.Name)
 	default:
 		why.Obstacle = NoTarget
-		why.Detail = fmt.Sprintf("outside connections need gateway %q for %v; start or uncordon another with that prefix, or stop this one to end them", h.Name, alone[0])
+		why.Detail = fmt.Sprintf("outside connections need gateway %q for %v; start or uncordon another with that prefix for its tenants, or stop this one to end them", h.Name, alone[0])
 	}
 	if tasks := l.m.ListedOn(h); len(tasks) > 0 {
 		why.Task, why.Tasks = tasks[0], len(tasks)

@@ -104,8 +104,8 @@ func (m *Machine) findCheckpoint(h *Host, c census.Copy) bool {
 	if _, other := m.checkpointOf(c.ID); status != table.Present || outlived || other.move > c.Move {
 		return false
 	}
-	if m.Kind(c.ID) != c.Kind {
-		m.changeKinds(kindRun{c.ID, c.Kind})
+	if m.kinds.of(c.ID) != classOf(c) {
+		m.changeKinds(kindRun{c.ID, classOf(c)})
 	}
 	m.discardCheckpoint(t)
 	m.keepCheckpoint(h, checkpoint{c.ID, c.Epoch, c.Move})

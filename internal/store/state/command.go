@@ -82,6 +82,7 @@ const (
 	opRevoke
 	opAdvanceKeys
 	opRecallKeys
+	opSetPeering
 )
 
 var newOp = [...]func() Op{
@@ -131,6 +132,7 @@ var newOp = [...]func() Op{
 	opRevoke:        func() Op { return new(Revoke) },
 	opAdvanceKeys:   func() Op { return new(AdvanceKeys) },
 	opRecallKeys:    func() Op { return new(RecallKeys) },
+	opSetPeering:    func() Op { return new(SetPeering) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

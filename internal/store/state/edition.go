@@ -100,6 +100,7 @@ var sections = []func(*Machine) section{
 	freezeReleases,
 	freezeAbandoned,
 	freezeMembership,
+	freezeTenancy,
 }
 
 // edition2Sections is how many of them edition 2 has. The others must stay empty until the log enters edition 3.

@@ -117,6 +117,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 		}
 	})
 	m.needGateway(h)
+	m.tellPeerings(h)
 	m.tellCordon(h)
 	if newcomer && op.Cordon != "" {
 		m.cordon("", []*Host{h}, CordonEntry{Reason: op.Cordon})

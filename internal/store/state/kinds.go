@@ -6,9 +6,10 @@ import (
 	"sort"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
 )
 
-// kindIndex holds the kinds of all tasks as runs of identifiers, since tasks that are created
+// kindIndex holds the kinds and tenants of all tasks as runs of identifiers, since tasks that are created
 // together are mostly alike. A run never changes in place, so snapshots share them.
 type kindIndex struct {
 	runs   []kindRun
@@ -18,30 +19,39 @@ type kindIndex struct {
 // A kindRun lasts until the next one starts.
 type kindRun struct {
 	first addr.ID
-	kind  string
+	class
 }
+
+// A class is what a task is, and whose.
+type class struct {
+	kind   string
+	tenant addr.Tenant
+}
+
+func classOf(c census.Copy) class { return class{c.Kind, c.Tenant} }
 
 func codeKindRun(c *codec, r *kindRun) {
 	number(c, &r.first)
 	text(c, &r.kind)
+	added(c, edition3, func() { codeTenant(c, &r.tenant) })
 }
 
 // Kind returns the kind of a task that exists.
-func (m *Machine) Kind(id addr.ID) string { return m.kinds.of(id) }
+func (m *Machine) Kind(id addr.ID) string { return m.kinds.of(id).kind }
 
-func (k *kindIndex) of(id addr.ID) string {
+func (k *kindIndex) of(id addr.ID) class {
 	runs := k.runs
 	if i := sort.Search(len(runs), func(i int) bool { return runs[i].first > id }); i > 0 {
-		return runs[i-1].kind
+		return runs[i-1].class
 	}
-	return ""
+	return class{}
 }
 
-// setKind gives a kind to the tasks from first on.
-func (m *Machine) setKind(first addr.ID, kind string) {
+// setKind gives a class to the tasks from first on.
+func (m *Machine) setKind(first addr.ID, c class) {
 	k := &m.kinds
-	if n := len(k.runs); n == 0 || k.runs[n-1].kind != kind {
-		k.runs = append(k.runs, kindRun{first, kind})
+	if n := len(k.runs); n == 0 || k.runs[n-1].class != c {
+		k.runs = append(k.runs, kindRun{first, c})
 		m.sum += hash(m, 0, &k.runs[n], codeKindRun)
 	}
 }
@@ -56,7 +66,7 @@ func (k *kindIndex) with(tasks []kindRun) (runs []kindRun) {
 	slices.SortStableFunc(changed, func(a, b kindRun) int { return cmp.Compare(a.first, b.first) })
 	for i, r := range changed {
 		stands := i+1 == len(changed) || changed[i+1].first != r.first
-		if stands && (len(runs) == 0 || runs[len(runs)-1].kind != r.kind) {
+		if stands && (len(runs) == 0 || runs[len(runs)-1].class != r.class) {
 			runs = append(runs, r)
 		}
 	}
@@ -71,7 +81,10 @@ func (m *Machine) changeKinds(tasks ...kindRun) {
 	}
 	m.kinds.runs = nil
 	for _, r := range changed {
-		m.setKind(r.first, r.kind)
+		m.setKind(r.first, r.class)
+	}
+	for _, t := range tasks {
+		m.noteTenant(t.tenant)
 	}
 }
 
@@ -91,7 +104,7 @@ func (m *Machine) pruneKinds() {
 				break
 			}
 		}
-		if used := i+1 == len(old) || next < old[i+1].first; used && (len(kept) == 0 || kept[len(kept)-1].kind != r.kind) {
+		if used := i+1 == len(old) || next < old[i+1].first; used && (len(kept) == 0 || kept[len(kept)-1].class != r.class) {
 			kept = append(kept, r)
 		} else {
 			m.sum -= hash(m, 0, &old[i], codeKindRun)

@@ -68,7 +68,7 @@ func (m *Machine) NoticesFor(c Command) []feed.Notice {
 // notices returns one for each task that would lose its name.
 func (op *SetName) notices(m *Machine) (all []feed.Notice) {
 	t, _, exists := m.existing(op.Task)
-	holder := m.feed.Names().Find(op.Name)
+	holder := m.feed.Names().Find(op.stored(m))
 	if !exists || holder == t.ID || holder != 0 && !op.Take {
 		return nil
 	}

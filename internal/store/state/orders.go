@@ -20,6 +20,7 @@ type order struct {
 	move       addr.Revision
 	peer       addr.Locator
 	kind, args string
+	tenant     addr.Tenant
 }
 
 func codeOrder(c *codec, o *order) {
@@ -31,6 +32,7 @@ func codeOrder(c *codec, o *order) {
 	number(c, &o.peer)
 	text(c, &o.kind)
 	text(c, &o.args)
+	added(c, edition3, func() { codeTenant(c, &o.tenant) })
 }
 
 // LastOrder returns the number of the newest order for this incarnation.
@@ -45,7 +47,7 @@ func (h *Host) LastOrder() uint64 {
 func (h *Host) OrdersAfter(n uint64) iter.Seq[wire.Order] {
 	return func(yield func(wire.Order) bool) {
 		for _, o := range h.orders[h.findOrder(n+1):] {
-			w := wire.Order{Op: o.op, Task: o.task, Move: o.move, Peer: o.peer, Kind: []byte(o.kind), Args: []byte(o.args)}
+			w := wire.Order{Op: o.op, Task: o.task, Move: o.move, Peer: o.peer, Kind: []byte(o.kind), Args: []byte(o.args), Tenant: o.tenant}
 			before := o.last - uint64(o.count)
 			for i := max(n, before) - before; i < uint64(o.count); i++ {
 				w.Task.ID, w.Task.Version = o.task.ID+addr.ID(i), o.task.Version+addr.Revision(i)

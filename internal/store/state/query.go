@@ -11,6 +11,7 @@ import (
 type Filter struct {
 	Host, Rack, Kind string
 	State            TaskState
+	Tenant           *addr.Tenant
 }
 
 // TaskState says what a task is doing.
@@ -129,6 +130,6 @@ func (m *Machine) Orphans(h *Host) (moves []*Move) {
 func (m *Machine) matches(f Filter, t addr.Mapping) bool {
 	s, h, mv := m.Describe(t)
 	wanted := func(h *Host) bool { return (f.Host == "" || h.Name == f.Host) && (f.Rack == "" || h.Rack == f.Rack) }
-	return (f.State == 0 || f.State == s) && (f.Kind == "" || f.Kind == m.Kind(t.ID)) &&
+	return (f.State == 0 || f.State == s) && (f.Kind == "" || f.Kind == m.Kind(t.ID)) && (f.Tenant == nil || *f.Tenant == m.Tenant(t.ID)) &&
 		(f.Host == "" && f.Rack == "" || h != nil && wanted(h) || mv != nil && !mv.TargetGone && wanted(m.Host(mv.To)))
 }

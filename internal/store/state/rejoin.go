@@ -101,6 +101,7 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 			return outdated
 		}
 		m.noteReleases(header.Releases)
+		m.adoptPeerings(header.Peerings)
 	}
 	if m.takePage(h, a, copies); !h.account.whole() || m.WaitsForPeer(h) {
 		return Outcome{Status: Open}
@@ -191,8 +192,8 @@ func (m *Machine) settleCopies(h *Host, copies []census.Copy) (kept []census.Cop
 		if t := m.mapping(c.ID); t.Version != h.Uncounted {
 			m.order(h, order{op: wire.OpFound, task: t})
 		}
-		if kept = append(kept, c); m.Kind(c.ID) != c.Kind {
-			kinds = append(kinds, kindRun{c.ID, c.Kind})
+		if kept = append(kept, c); m.kinds.of(c.ID) != classOf(c) {
+			kinds = append(kinds, kindRun{c.ID, classOf(c)})
 		}
 		if h.pinned = without(h.pinned, c.ID); pinnedKind(c.Kind) {
 			h.pinned = append(h.pinned, c.ID)
@@ -285,6 +286,7 @@ func (m *Machine) countHost(h *Host) {
 		m.setRack(h, a.rack)
 		h.Uncounted, h.Unreachable, h.account = 0, false, nil
 	})
+	m.tellPeerings(h)
 	if m.announce(feed.HostChanged, h); joins {
 		m.joined(h)
 	}

@@ -329,7 +329,7 @@ func (r *reconciler) keepUncounted() {
 
 func (r *reconciler) kindOf(id addr.ID) string {
 	if _, status := r.old.feed.Table().Get(id); status == table.Present && (id <= r.lastSure || r.findings.Rules < census.SureKinds) {
-		return r.old.kinds.of(id)
+		return r.old.kinds.of(id).kind
 	}
 	return UnknownKind
 }
@@ -378,7 +378,7 @@ func (r *reconciler) table(im *image) *table.Table {
 	return table.Build(func(yield func(addr.Mapping) bool) { // Build takes them all
 		add := func(id addr.ID, at addr.Locator, epoch uint32, kind string) {
 			if n := len(im.kinds.runs); n == 0 || im.kinds.runs[n-1].kind != kind {
-				im.kinds.runs = append(im.kinds.runs, kindRun{id, kind})
+				im.kinds.runs = append(im.kinds.runs, kindRun{id, class{kind: kind}})
 			}
 			yield(addr.Mapping{ID: id, Locator: at, Version: r.dead.Version, Epoch: epoch})
 		}

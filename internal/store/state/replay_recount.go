@@ -186,7 +186,7 @@ func (m *Machine) takeCopies(h *Host, incarnation uint64, copies []census.Copy) 
 			awaited[c.ID] = true
 		}
 		if kept[c.ID] && m.Kind(c.ID) != c.Kind {
-			kinds = append(kinds, kindRun{c.ID, c.Kind})
+			kinds = append(kinds, kindRun{c.ID, classOf(c)})
 		}
 	}
 	if len(kinds) > 0 {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,8 +22,10 @@ func NoSuchName(name string) Outcome { return Refusal(NotFound, "no task is name
 // SetName gives a task a name, or with an empty one removes it. The task may be moving or lost, and keeps its version.
 type SetName struct {
 	Task Ref
-	Name string
-	Take bool // from the task that has it, with no moment at which neither does
+	// Name is within the task's tenant. Tenant is for a caller that has spelt that out, and must then be right.
+	Name   string
+	Tenant addr.Tenant
+	Take   bool // from the task that has it, with no moment at which neither does
 }
 
 func (*SetName) opcode() opcode { return opSetName }
@@ -31,13 +34,19 @@ func (op *SetName) code(c *codec) {
 	codeRef(c, &op.Task)
 	text(c, &op.Name)
 	flag(c, &op.Take)
+	added(c, edition3, func() { codeTenant(c, &op.Tenant) })
 }
 
 func (op *SetName) check() error {
 	if op.Name == "" {
 		return nil
 	}
-	return addr.CheckName(op.Name)
+	return cmp.Or(checkNameIn(addr.DefaultTenant, op.Name), op.Tenant.Check())
+}
+
+// stored returns the name that the task would have.
+func (op *SetName) stored(m *Machine) string {
+	return cmp.Or(op.Tenant, m.Tenant(op.Task.ID)).Qualify(op.Name)
 }
 
 func (op *SetName) apply(m *Machine, _ request) Outcome {
@@ -45,18 +54,22 @@ func (op *SetName) apply(m *Machine, _ request) Outcome {
 	if !ok {
 		return refusal
 	}
-	if m.Name(t.ID) != op.Name {
-		holder := m.feed.Names().Find(op.Name)
+	name := op.stored(m)
+	if err := checkNameIn(m.Tenant(t.ID), name); name != "" && err != nil {
+		return Refusal(WrongState, "%v", err)
+	}
+	if m.Name(t.ID) != name {
+		holder := m.feed.Names().Find(name)
 		if holder != 0 && !op.Take {
-			return m.nameTaken(op.Name)
+			return m.nameTaken(name)
 		}
-		if op.Name != "" && holder == 0 && !m.roomForNames(names.Cost(op.Name)) {
+		if name != "" && holder == 0 && !m.roomForNames(names.Cost(name)) {
 			return noRoomForNames
 		}
 		if op.unnoticed(m) {
 			return Unnoticed
 		}
-		m.commit(feed.Change{Kind: feed.TaskNamed, ID: t.ID, Name: op.Name})
+		m.commit(feed.Change{Kind: feed.TaskNamed, ID: t.ID, Name: name})
 		if holder != 0 { // it has already lost the name, and this tells its watchers
 			m.commit(feed.Change{Kind: feed.TaskNamed, ID: holder})
 		}
@@ -82,7 +95,7 @@ func (op *Create) checkNames() error {
 		if g.Name == "" {
 			continue
 		}
-		if err := addr.CheckName(g.Name); err != nil {
+		if err := checkNameIn(g.Tenant, g.Name); err != nil {
 			return err
 		}
 		if g.Count != 1 || seen[g.Name] {

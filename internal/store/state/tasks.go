@@ -19,7 +19,8 @@ type Group struct {
 	Count      uint32
 	Host, Rack string // optional
 	Owner      uint64 // optional, for one task on a named host; see Machine.Owned
-	Name       string // optional, for one task
+	Name       string // optional, for one task; it includes the tenant
+	Tenant     addr.Tenant
 }
 
 // Create creates every task of every group, or none.
@@ -41,6 +42,11 @@ func (op *Create) code(c *codec) {
 			text(c, &op.Groups[i].Name)
 		}
 	})
+	added(c, edition3, func() {
+		for i := range op.Groups {
+			codeTenant(c, &op.Groups[i].Tenant)
+		}
+	})
 }
 
 func (op *Create) check() error {
@@ -49,7 +55,7 @@ func (op *Create) check() error {
 			return errors.New("a request that names an owner must create one task, on a named host")
 		}
 		if err := cmp.Or(checkText("a kind", g.Kind, wire.MaxKind), checkArgs(g.Args), checkBulk(int(g.Count)), g.checkPinned(len(op.Groups)),
-			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack)); err != nil {
+			checkOptional("a host name", g.Host), checkOptional("a rack", g.Rack), g.Tenant.Check()); err != nil {
 			return err
 		}
 	}
@@ -73,6 +79,9 @@ func (op *Create) tasks() (n int) {
 func (op *Create) apply(m *Machine, _ request) Outcome {
 	if c := m.Counts(); m.edition >= edition2 && c.Tasks+op.tasks() > maxTasks(c.Hosts) {
 		return Refusal(Overloaded, "there are %d tasks, and the limit for %d hosts is %d", c.Tasks, c.Hosts, maxTasks(c.Hosts))
+	}
+	if refusal, ok := m.mayNoteTenants(op.tenants()...); !ok {
+		return refusal
 	}
 	if refusal, ok := op.namesFree(m); !ok {
 		return refusal
@@ -115,7 +124,8 @@ func (m *Machine) create(h *Host, g Group, n uint32) addr.Mapping {
 	for i := addr.ID(1); i < addr.ID(n); i++ {
 		m.change(feed.TaskCreated, first.ID+i, h.Locator, 1)
 	}
-	m.setKind(first.ID, g.Kind)
+	m.setKind(first.ID, class{g.Kind, g.Tenant})
+	m.noteTenant(g.Tenant)
 	for i := addr.ID(0); i < addr.ID(n) && pinnedKind(g.Kind); i++ {
 		h.pinned = append(h.pinned, first.ID+i)
 	}
@@ -123,7 +133,7 @@ func (m *Machine) create(h *Host, g Group, n uint32) addr.Mapping {
 	if g.Owner != 0 {
 		m.own(h, first, g.Owner)
 	}
-	m.order(h, order{op: wire.OpStart, count: n, task: first, kind: g.Kind, args: g.Args})
+	m.order(h, order{op: wire.OpStart, count: n, task: first, kind: g.Kind, tenant: g.Tenant, args: g.Args})
 	return first
 }
 
@@ -236,6 +246,8 @@ type Restart struct {
 	Host, Args string // optional
 	// Kind is needed if the task's is UnknownKind, and must otherwise be empty or the task's own.
 	Kind string
+	// Tenant is as Kind, once the store knows of any. The default one is spelt out.
+	Tenant string
 	// FromCheckpoint resumes the checkpoint that a host keeps, which any other restart discards.
 	FromCheckpoint bool
 }
@@ -247,14 +259,18 @@ func (op *Restart) code(c *codec) {
 	text(c, &op.Host)
 	text(c, &op.Args)
 	added(c, edition2, func() { text(c, &op.Kind) })
-	added(c, edition3, func() { flag(c, &op.FromCheckpoint) })
+	added(c, edition3, func() {
+		flag(c, &op.FromCheckpoint)
+		text(c, &op.Tenant)
+	})
 }
 
 func (op *Restart) check() error {
 	if op.FromCheckpoint && op.Args != "" {
 		return errors.New("a restart from a checkpoint takes no arguments")
 	}
-	return cmp.Or(checkOptional("a host name", op.Host), checkOptional("a kind", op.Kind), checkArgs(op.Args))
+	_, badTenant := addr.ParseTenant(addr.Tenant(op.Tenant).String())
+	return cmp.Or(badTenant, checkOptional("a host name", op.Host), checkOptional("a kind", op.Kind), checkArgs(op.Args))
 }
 
 func (op *Restart) apply(m *Machine, _ request) Outcome {
@@ -288,6 +304,9 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 	if m.edition >= edition2 && kind == wire.ProgramKind && !strings.HasPrefix(op.Args, wire.ProgramToken) {
 		return nil, Refusal(WrongState, "task %v is of kind %q, and only its program can bring it back, with Agent.ListenAgain; or else delete it", t.ID, kind)
 	}
+	if _, refusal, ok := op.tenantFor(m); !ok {
+		return nil, refusal
+	}
 	if op.FromCheckpoint {
 		return op.placeAtCheckpoint(m)
 	}
@@ -299,11 +318,12 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 }
 
 func (op *Restart) start(m *Machine, h *Host) Outcome {
+	tenant, _, _ := op.tenantFor(m) // place has passed it
 	m.adopt(op.Task.ID)
 	t, _ := m.feed.Table().Get(op.Task.ID)
 	kind := cmp.Or(op.Kind, m.Kind(t.ID))
-	if kind != m.Kind(t.ID) {
-		m.changeKinds(kindRun{t.ID, kind})
+	if c := (class{kind, tenant}); c != m.kinds.of(t.ID) {
+		m.changeKinds(kindRun{t.ID, c})
 	}
 	t = m.change(feed.TaskRestarted, t.ID, h.Locator, max(t.Epoch, m.recovery.leastEpoch)) // see mislay
 	m.counts.LostTasks--
@@ -315,7 +335,7 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 		m.revive(t)
 	} else {
 		m.discardCheckpoint(t)
-		m.order(h, order{op: wire.OpStart, task: t, kind: kind, args: op.Args})
+		m.order(h, order{op: wire.OpStart, task: t, kind: kind, tenant: tenant, args: op.Args})
 	}
 	return Outcome{Status: Committed, Task: t, Kind: kind, To: h.ID}
 }

@@ -98,7 +98,8 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 		im.sections = slices.DeleteFunc(slices.Clone(im.sections), func(s section) bool { _, is := s.(*membership); return is })
 	}
 	age := op.Timeline - epochZero*1e6
-	im.feed.Branch(was.committed(im.feed), op.Timeline, addr.ID(age)<<idShift+addr.ID(op.Luck%idLuck))
+	committed := was.committed(im.feed)
+	im.feed.Branch(committed, op.Timeline, addr.ID(age)<<idShift+addr.ID(op.Luck%idLuck))
 	im.feed.SetStore(cmp.Or(op.Store, im.feed.Store()))
 	im.recent, im.recovery = nil, recovery{leastEpoch: uint32(age / TimelineStep)}
 	m, err := im.rebuild(logSize)
@@ -106,6 +107,7 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 		return nil, err
 	}
 	m.noteReleases(released)
+	m.doubtPeerings(committed)
 	for _, at := range slices.Concat(op.Hosts, doubted) {
 		m.await(at)
 	}
@@ -204,6 +206,7 @@ func (op *Reopen) apply(m *Machine, _ request) Outcome {
 			m.uncounted, m.Uncounted()[0].Name)
 	}
 	m.change(feed.StoreReopened, 0, 0, 0)
+	m.tellPeerings(m.hosts...)
 	if m.uncounted > 0 {
 		return Outcome{Status: Committed}
 	}

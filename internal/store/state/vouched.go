@@ -48,7 +48,7 @@ func (im *image) doubtTasks(then *census.Router) {
 				tasks.Overwrite(addr.Mapping{ID: id, Version: t.Version, Epoch: epoch})
 			}
 			if status != table.Present || id > then.ID {
-				kinds = append(kinds, kindRun{id, UnknownKind})
+				kinds = append(kinds, kindRun{id, class{kind: UnknownKind}})
 				im.feed.Names().Set(id, "")
 			}
 		}

@@ -220,6 +220,14 @@ func (g *guest) Refused(now time.Time, peer addr.ID, payload []byte) {
 	}
 }
 
+// Denied implements path.Deniable.
+func (g *guest) Denied(now time.Time, peer addr.ID, payload []byte) {
+	if g.phase == running && g.streams != nil {
+		g.streams.Denied(peer, payload)
+		g.alarms().advance(now)
+	}
+}
+
 // PeerDeleted implements path.DeletionWatcher.
 func (g *guest) PeerDeleted(now time.Time, peer addr.ID) {
 	if g.phase == running && g.streams != nil {

@@ -46,6 +46,8 @@ type Attachment struct {
 	Container string `json:"container,omitempty"`
 	// Name is what Allocate names the task. It is not kept, since the store may rename it.
 	Name string `json:"-"`
+	// Tenant is the one in which Allocate creates the task, and if set, the only one whose task Claim takes. It is not kept either.
+	Tenant addr.Tenant `json:"-"`
 	// Allocated says that the task was created for this attachment, and is deleted with it.
 	Allocated bool `json:"allocated,omitempty"`
 	// Detached says that it was removed while its task could not be deleted, so that only its intent is left.

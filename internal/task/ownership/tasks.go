@@ -52,10 +52,10 @@ func (m Tasks) Claim(ctx context.Context, keys *cluster.Cluster, a netns.Attachm
 		if a.LeastEpoch != 0 {
 			return h.Epoch == a.LeastEpoch
 		}
-		return h.Awaited || (a.Copy != "" && h.Moving == a.Copy)
+		return (h.Awaited && a.Tenant == "") || (a.Copy != "" && h.Moving == a.Copy)
 	}
 	if err == nil && !slices.ContainsFunc(hosts, meant) {
-		a.LeastEpoch, err = currentEpoch(ctx, keys, a.ID, a.LeastEpoch)
+		a.LeastEpoch, err = currentEpoch(ctx, keys, a.ID, a.LeastEpoch, a.Tenant)
 	}
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
@@ -65,7 +65,7 @@ func (m Tasks) Claim(ctx context.Context, keys *cluster.Cluster, a netns.Attachm
 
 // currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no
 // task has, since the namespace would later answer for whichever task got it.
-func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want uint32) (uint32, error) {
+func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want uint32, tenant addr.Tenant) (uint32, error) {
 	var task client.Task
 	err := CallStore(keys, 0, func(store *client.Client) (err error) {
 		task, err = store.GetTask(ctx, id)
@@ -78,6 +78,8 @@ func currentEpoch(ctx context.Context, keys *cluster.Cluster, id addr.ID, want u
 		return 0, errors.New("its task has been deleted")
 	case !slices.Contains([]string{netns.Kind, wire.MachineKind, "unknown", ""}, task.Kind): // a restore may leave it unknown
 		return 0, fmt.Errorf("its task is of the kind %q, and only one of the kind %q takes a namespace", task.Kind, netns.Kind)
+	case tenant != "" && tenant.String() != task.Tenant.String():
+		return 0, fmt.Errorf("its task is not of the tenant %q", tenant)
 	case want != 0 && want != task.Epoch:
 		return 0, fmt.Errorf("its task has epoch %d, not %d", task.Epoch, want)
 	}
@@ -121,7 +123,8 @@ func (m Tasks) Allocate(ctx context.Context, keys *cluster.Cluster, host string,
 	}
 	for _, h := range hosts {
 		err = CallStore(keys, h.Agent, func(store *client.Client) error {
-			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name}}})
+			group := client.TaskGroup{Kind: netns.Kind, Host: h.Host, Args: []byte(a.Token), Owner: uint64(a.Owner()), Name: a.Name, Tenant: a.Tenant}
+			created, err := store.CreateTasks(ctx, client.CreateRequest{Groups: []client.TaskGroup{group}})
 			a.ID = created.First
 			return err
 		})

@@ -53,17 +53,26 @@ const routerLag = 2 * time.Second
 
 // A refusal is a packet that the host gave back.
 type refusal struct {
-	key   key
-	epoch uint32
-	at    time.Duration
-	final bool // for every copy
+	key    key
+	epoch  uint32
+	at     time.Duration
+	final  bool // for every copy
+	denied bool // by the peer's host, so only its own stream ends
 }
 
 // Refused takes back a packet whose peer is deleted or lost. The streams end at the next Tick, so it sends nothing.
 func (e *Endpoint) Refused(peer addr.ID, payload []byte) {
 	var p packet
 	if e.running && p.parse(payload) {
-		e.refusals = append(e.refusals, refusal{makeKey(peer, p.number, p.has(flagDialer)), p.epoch, e.clock, false})
+		e.refusals = append(e.refusals, refusal{key: makeKey(peer, p.number, p.has(flagDialer)), epoch: p.epoch, at: e.clock})
+	}
+}
+
+// Denied is Refused for a packet whose peer is of a tenant that may not be reached.
+func (e *Endpoint) Denied(peer addr.ID, payload []byte) {
+	var p packet
+	if e.running && p.parse(payload) {
+		e.refusals = append(e.refusals, refusal{key: makeKey(peer, p.number, p.has(flagDialer)), denied: true})
 	}
 }
 
@@ -80,7 +89,11 @@ func (e *Endpoint) endRefused() {
 	for _, r := range e.refusals {
 		for next := e.streams.ceiling(peerKey(r.key.peer)); next != nil && e.running; {
 			s := next.value
-			if r.final || s.bound() && s.peerEpoch <= r.epoch || !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag {
+			switch {
+			case r.denied && s.key == r.key:
+				s.onPeerEnded(ErrDenied, false)
+			case r.denied:
+			case r.final, s.bound() && s.peerEpoch <= r.epoch, !s.bound() && s.key == r.key && r.at-s.quietSince >= routerLag:
 				s.onPeerEnded(ErrGone, false)
 			}
 			next = e.streams.ceiling(s.key.next())
