@@ -57,6 +57,9 @@
 // Half of the tasks keep a name, the others take six names from each other, and short-lived tasks reuse 32 more. The
 // scheduler asks every router's DNS 40 times a second, by UDP or TCP, and each task on sockets asks its agent 5 times.
 //
+// The last three tasks have no name, and each has a tenant of its own, which is peered with the default one. They keep
+// trying to reach each other, and two of them are peered for one second in three.
+//
 // With "sockets" or "criu" there is also a machine with two gateways and eight outsiders, which have the same
 // traffic as tasks. A task that gets an outsider's datagram becomes its client too. A ninth is outside the prefix.
 //
@@ -89,6 +92,8 @@
 //     get 10 s, and so do all under CRIU, whose freezes the audit cannot see.
 //   - Traffic flows without a majority, and through every other fault: The same, for the other messages.
 //   - Traffic reaches only its own task: Each message names its two ends.
+//   - Tenants reach each other only while peered: No message that is sent after the end of a peering was confirmed
+//     arrives, but on a host that the answer named. None passes by way of a common peer.
 //   - No datagram arrives twice or damaged: Each is numbered, and checked byte for byte. The report counts those that
 //     arrive.
 //   - Outside connections keep the same deadlines: The checks above cover outsiders too, but that one may get a
@@ -146,7 +151,7 @@
 //	audit scheduler --cluster KEYS --record DIR --hosts 6    # SIGTERM ends the load and reads the history back
 //	audit outside   --cluster KEYS --record DIR --gateway 192.0.2.21:7400 --gateway 192.0.2.21:7410
 //
-// Give the scheduler "--dns IP:PORT" for each router. Start "audit outside" after the first move. SIGUSR1 makes it kill
+// Give the scheduler admin.pem too, and "--dns IP:PORT" for each router. Start "audit outside" after the first move. SIGUSR1 makes it kill
 // a gateway, and SIGUSR2 start it again.
 //
 // Stop the hosts last, and gather the files in one directory. Add "faults-1.jsonl", with a line for each fault of a

@@ -147,7 +147,7 @@ func act(ctx context.Context, role string, flags *flag.FlagSet, args []string) e
 	switch role {
 	case "outside":
 		return actor.Outside(ctx, gateways, func(name string, at addr.Locator) *exec.Cmd {
-			return exec.Command(perch, "gateway", "--cluster", *keys, "--name", name, "--listen", at.String(), "--prefix", record.OutsidePrefix.String())
+			return exec.Command(perch, "gateway", "--cluster", *keys, "--name", name, "--listen", at.String(), "--prefix", record.OutsidePrefix.String(), "--all-tenants")
 		}, out)
 	case "machine":
 		if runDir, err = os.MkdirTemp(runDir, "boot"); err != nil {

@@ -54,7 +54,7 @@ func (t *tenancy) tenantFor(peer addr.ID) wire.Tenant {
 
 // screen judges a packet that is of another tenant, or a denial. It reports whether the task may take it.
 func (l *Lane) screen(now time.Time, t *slot, m *wire.Data) bool {
-	admitted := t.admits(m)
+	admitted := t.mayTake(m)
 	switch {
 	case m.Denied:
 		l.takeDenial(now, t, m, admitted && t.gateway)
@@ -67,7 +67,7 @@ func (l *Lane) screen(now time.Time, t *slot, m *wire.Data) bool {
 	return false
 }
 
-func (t *slot) admits(m *wire.Data) bool {
+func (t *slot) mayTake(m *wire.Data) bool {
 	switch {
 	case t.gateway:
 		return t.serves(m.Src.ID, m.Tenant)

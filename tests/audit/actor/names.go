@@ -19,9 +19,10 @@ import (
 
 // The first half of the probes keep their names. The others pass batons around, and short-lived tasks take names in turn.
 const (
-	namedProbes = probeCount / 2
-	batons      = 6
-	briefNames  = 32
+	namedProbes  = probeCount / 2
+	commonProbes = int(record.FirstLodger) - 1 // those of the default tenant
+	batons       = 6
+	briefNames   = 32
 )
 
 const zone = ".perch.internal."
@@ -55,7 +56,7 @@ func drawQuestion(r *rand.Rand) question {
 	case 1:
 		q.Name = briefName(r.Uint64())
 	case 2:
-		q.Task = addr.ID(1 + r.IntN(probeCount))
+		q.Task = addr.ID(1 + r.IntN(commonProbes))
 	default:
 		q.Name = batonName(r.IntN(batons))
 	}
@@ -95,7 +96,7 @@ func (q question) answered(reply *dns.Msg) (e record.Event, ok bool) {
 
 // rename gives a baton to a probe, which drops any that it had.
 func (s *scheduler) rename(r *rand.Rand) {
-	call := record.Call{Op: record.Rename, Task: uint64(namedProbes + 1 + r.IntN(probeCount-namedProbes)), Name: batonName(r.IntN(batons))}
+	call := record.Call{Op: record.Rename, Task: uint64(namedProbes + 1 + r.IntN(commonProbes-namedProbes)), Name: batonName(r.IntN(batons))}
 	s.write(call, func(ctx context.Context, c *record.Call) error {
 		_, err := s.client.NameTask(ctx, client.NameRequest{RequestID: c.Request, ID: addr.ID(c.Task), NewName: c.Name, Take: true})
 		return err

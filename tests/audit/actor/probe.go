@@ -24,7 +24,7 @@ type flow struct {
 	Due    int64  `json:",omitzero"`
 	Turns  uint64 `json:",omitzero"` // seeds each wait, so that the schedule repeats and moves with the probe
 	// A Bulk flow has one large message on its way at a time. A Brief one opens a connection for each message.
-	Bulk, Brief, Datagrams, Lookups bool `json:",omitzero"`
+	Bulk, Brief, Datagrams, Lookups, Knocks bool `json:",omitzero"`
 }
 
 // streamFlows gives a probe a busy stream, and one that is idle for long enough to miss whole moves. A few also get a bulk one.
@@ -37,7 +37,11 @@ func streamFlows(id addr.ID, r *rand.Rand) []flow {
 }
 
 func peerOf(id addr.ID, r *rand.Rand) addr.ID {
-	return (id+addr.ID(r.IntN(probeCount-1)))%probeCount + 1
+	for {
+		if peer := (id+addr.ID(r.IntN(probeCount-1)))%probeCount + 1; !record.Trespasses(id, peer) {
+			return peer
+		}
+	}
 }
 
 // schedule sets when the next message is due, and returns when this one was.
@@ -117,13 +121,23 @@ func (p *probe) tick() {
 		f := &p.Flows[i]
 		if f.Due <= now {
 			due := f.schedule(now)
-			if s := p.streamOf(f); s != nil && (!f.Bulk || s.Buffered() == 0) {
+			if f.Knocks {
+				p.knock(f.Peer)
+			} else if s := p.streamOf(f); s != nil && (!f.Bulk || s.Buffered() == 0) {
 				p.send(s, f.next(p.env.ID(), p.env.Epoch()), due)
 			}
 		}
 		next = min(next, f.Due)
 	}
 	p.timer.Set(p.env.Now().Add(time.Duration(next - now)))
+}
+
+// knock sends a message on a stream of its own.
+func (p *probe) knock(peer addr.ID) {
+	if s, err := p.env.Dial(peer); err == nil && s.Send(knock(p.env.ID(), peer)) == nil {
+		p.step(record.Event{Kind: record.Knocked, Peer: peer})
+		s.Close()
+	}
 }
 
 func (p *probe) streamOf(f *flow) *host.Stream {
@@ -152,6 +166,10 @@ func (p *probe) send(s *host.Stream, m record.Message, due int64) {
 }
 
 func (p *probe) Message(s *host.Stream, data []byte) {
+	if record.Trespasses(s.Peer(), p.env.ID()) {
+		p.step(entered(s.Peer(), data))
+		return
+	}
 	e := arrival(record.Got, s.Peer(), data)
 	p.step(e)
 	if m := e.Message; e.What != record.Damaged && !m.Reply {
@@ -161,6 +179,10 @@ func (p *probe) Message(s *host.Stream, data []byte) {
 }
 
 func (p *probe) Closed(s *host.Stream, err error) {
+	if record.Trespasses(s.Peer(), p.env.ID()) {
+		s.Close()
+		return
+	}
 	what := "closed" // which no probe ever does
 	if err != nil {
 		what = err.Error()

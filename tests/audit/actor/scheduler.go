@@ -29,6 +29,7 @@ const (
 type scheduler struct {
 	answers atomic.Uint64 // that the store must remember
 	client  *client.Client
+	admin   *client.Client
 	out     *record.Writer
 	seed    uint64
 	hosts   []client.Host
@@ -53,9 +54,14 @@ func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, 
 		return err
 	}
 	defer api.Close()
+	admin, err := client.New(client.Config{Cluster: c, Role: cluster.Admin, Patience: time.Second})
+	if err != nil {
+		return err
+	}
+	defer admin.Close()
 	asking, stop := context.WithCancel(context.Background())
 	defer stop()
-	s := &scheduler{client: api, out: out, seed: seed, asking: asking, nameServers: nameServers, args: map[addr.ID][]byte{}}
+	s := &scheduler{client: api, admin: admin, out: out, seed: seed, asking: asking, nameServers: nameServers, args: map[addr.ID][]byte{}}
 	watching, stopWatching := context.WithCancel(asking)
 	defer stopWatching()
 	go s.watch(watching, record.Watched, ^addr.Revision(0))
@@ -71,6 +77,7 @@ func Scheduler(ctx context.Context, c *cluster.Cluster, hosts int, seed uint64, 
 		s.every(ctx, 6, 25*time.Millisecond, s.lookUp)
 	}
 	s.calls.Go(func() { s.drain(ctx) })
+	s.calls.Go(func() { s.peerByTurns(ctx) })
 	s.calls.Go(func() { s.restartLost(ctx) })
 	s.calls.Go(func() { s.survey(ctx, c.Replicas) })
 	<-ctx.Done()
@@ -90,6 +97,9 @@ func (s *scheduler) populate(ctx context.Context, hosts int) (err error) {
 		}
 		s.hosts, _ = collect(s.client.ListHosts(ctx, client.HostFilter{}))
 	}
+	if err := s.peerWithDefault(); err != nil {
+		return err
+	}
 	s.kind = probeKind
 	if slices.Contains(s.hosts[0].Kinds, host.NamespaceKind) {
 		s.kind = host.NamespaceKind
@@ -97,11 +107,11 @@ func (s *scheduler) populate(ctx context.Context, hosts int) (err error) {
 	r := rand.New(rand.NewPCG(s.seed, 0))
 	for id := addr.ID(1); id <= probeCount; id++ {
 		if s.kind == probeKind {
-			if s.args[id], err = json.Marshal(probeState{Flows: streamFlows(id, r)}); err != nil {
+			if s.args[id], err = json.Marshal(probeState{Flows: append(streamFlows(id, r), knockFlows(id)...)}); err != nil {
 				return err
 			}
 		}
-		for s.create(s.kind, probeName(id), s.args[id]).Outcome != client.Committed {
+		for s.create(client.TaskGroup{Kind: s.kind, Name: probeName(id), Args: s.args[id], Tenant: record.TenantOf(id)}).Outcome != client.Committed {
 			if !sleep(ctx, 100*time.Millisecond) {
 				return errors.New("could not create the probes")
 			}
@@ -207,9 +217,9 @@ func (s *scheduler) read(r *rand.Rand) {
 	}})
 }
 
-func (s *scheduler) create(kind, name string, args []byte) record.Call {
-	return s.write(record.Call{Op: record.Create, Name: name, Request: client.NewRequestID()}, func(ctx context.Context, c *record.Call) error {
-		created, err := s.client.CreateTasks(ctx, client.CreateRequest{RequestID: c.Request, Groups: []client.TaskGroup{{Kind: kind, Name: name, Args: args}}})
+func (s *scheduler) create(group client.TaskGroup) record.Call {
+	return s.write(record.Call{Op: record.Create, Name: group.Name, Request: client.NewRequestID()}, func(ctx context.Context, c *record.Call) error {
+		created, err := s.client.CreateTasks(ctx, client.CreateRequest{RequestID: c.Request, Groups: []client.TaskGroup{group}})
 		for task := range created.Tasks() {
 			c.Task, c.Result = uint64(task.ID), record.MappingOf(task.Mapping)
 		}
@@ -223,7 +233,7 @@ func (s *scheduler) churn(*rand.Rand) {
 	if s.kind == host.NamespaceKind { // only those outlive an agent
 		kind = s.kind
 	}
-	if created := s.create(kind, briefName(s.churned.Add(1)), nil); created.Outcome == client.Committed {
+	if created := s.create(client.TaskGroup{Kind: kind, Name: briefName(s.churned.Add(1))}); created.Outcome == client.Committed {
 		s.write(record.Call{Op: record.Delete, Task: created.Task}, func(ctx context.Context, c *record.Call) error {
 			_, err := s.client.DeleteTasks(ctx, client.DeleteRequest{RequestID: c.Request, IDs: []addr.ID{addr.ID(c.Task)}})
 			return err
@@ -388,7 +398,7 @@ func (s *scheduler) readBack(end int64) error {
 	}
 	// Streams get their 2 s and more. Then one last write marks the end of the history.
 	time.Sleep(time.Until(time.Unix(0, end).Add(3 * time.Second)))
-	last := s.create("echo", "", nil)
+	last := s.create(client.TaskGroup{Kind: host.EchoKind})
 	if last.Outcome != client.Committed {
 		return fmt.Errorf("the last write was %s (%s)", last.Outcome, last.Reason)
 	}

@@ -115,6 +115,8 @@ func (p *socketProbe) begin(epoch uint32) {
 		flow{Peer: peerOf(p.id, r), Every: 50 * time.Millisecond, Datagrams: true})
 	if p.id == record.Stranger {
 		p.Flows = p.Flows[len(p.Flows)-1:]
+	} else if record.TenantOf(p.id) != addr.DefaultTenant {
+		p.Flows = append(p.Flows, knockFlows(p.id)...)
 	} else if !record.IsOutsider(p.id) {
 		p.Flows = append(p.Flows, flow{Every: 200 * time.Millisecond, Lookups: true})
 	}
@@ -217,6 +219,11 @@ func (p *socketProbe) originate(f *flow, due int64) {
 		p.ask()
 		return
 	}
+	if f.Knocks {
+		p.step(record.Event{Kind: record.Knocked, Peer: f.Peer})
+		_ = unix.Sendto(p.udp, knock(p.id, f.Peer), 0, sockaddr(f.Peer))
+		return
+	}
 	if f.Datagrams {
 		f.Stream = cmp.Or(f.Stream, rand.Uint64()|1)
 		m := f.next(p.id, p.Epoch)
@@ -287,6 +294,10 @@ func (p *socketProbe) catch() {
 		}
 		if addrOf(from) == resolver.Addr() {
 			p.hear(p.buffer[:n])
+			continue
+		}
+		if record.Trespasses(idOf(from), p.id) {
+			p.step(entered(idOf(from), p.buffer[:n]))
 			continue
 		}
 		p.step(arrival(record.Caught, idOf(from), p.buffer[:n]))

@@ -42,6 +42,7 @@ var promises = []struct {
 	{"traffic flows without a majority", checkForwarding},
 	{"traffic flows through every other fault", checkFlow},
 	{"traffic reaches only its own task", checkAddressee},
+	{"tenants reach each other only while peered", checkTenants},
 	{"no datagram arrives twice or damaged", checkDatagrams},
 	{"outside connections keep the same deadlines", checkOutside},
 	{"gateways pass only their prefix", checkPrefix},
