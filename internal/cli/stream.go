@@ -69,9 +69,7 @@ func (a *app) streamCommand() *cobra.Command {
 		}
 		opening, cancel := context.WithTimeoutCause(ctx, wait, fmt.Errorf("no answer in %v", wait))
 		defer cancel()
-		agent, err := host.Start(opening, host.Config{
-			Cluster: s.cluster, Name: "stream-" + listen.String(), Rack: transientRack, Listen: listen, Transient: true, Tenant: task.Tenant,
-		})
+		agent, err := host.Start(opening, host.Config{Cluster: s.cluster, Name: "stream-" + listen.String(), Rack: transientRack, Listen: listen, Transient: true})
 		if err != nil {
 			return err
 		}

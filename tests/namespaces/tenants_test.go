@@ -146,7 +146,7 @@ func TestAGatewayServesOnlyItsTenants(t *testing.T) {
 	o, red, blue, green, plain := s.outside(), s.ofTenant(0, "red"), s.ofTenant(0, "blue"), s.ofTenant(0, "green"), s.ofTenant(0, "default")
 	server := o.echoAt(netip.AddrPortFrom(outsider, 7))
 	s.setPeering("peer", "red", "green")
-	o.gateway(0, "--tenant", "red,blue")
+	first := o.gateway(0, "--tenant", "red,blue")
 	for _, served := range []*task{red, blue} {
 		s.eventually("the gateway passes packets", func() bool { return o.tryDial(outsider, served.at(7)) == nil })
 		s.flow(o.dial(served.at(7)), 50).flows()
@@ -156,6 +156,7 @@ func TestAGatewayServesOnlyItsTenants(t *testing.T) {
 		o.dials(other.at(7), syscall.ECONNREFUSED)
 		other.dials(server, syscall.ENETUNREACH)
 	}
+	o.kill(first)
 	o.gateway(1, "--all-tenants")
 	for _, other := range []*task{green, plain} {
 		s.eventually("the second gateway is known", func() bool { return other.tryDial(other.id.Addr(), server) == nil })
@@ -170,9 +171,9 @@ func TestTheMachineCallsItsOwnTasksOfAnyTenant(t *testing.T) {
 	machine := s.withMachineAddress()
 	machine.echoAt(machine.at(7))
 	near, far := s.ofTenant(0, "red"), s.ofTenant(1, "red")
-	s.flow(machine.dial(near.at(7)), 50).flows()
 	machine.dials(far.at(7), syscall.ECONNREFUSED)
 	near.dials(machine.at(7), syscall.ECONNREFUSED)
+	s.flow(machine.dial(near.at(7)), 50).flows()
 }
 
 func TestCNIPutsAPodInItsNamespacesTenant(t *testing.T) {

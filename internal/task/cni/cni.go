@@ -58,6 +58,7 @@ type config struct {
 	NamespaceDir string `json:"namespaceDir"`
 	Host         string `json:"host"`
 	TaskName     string `json:"taskName"`
+	Tenant       string `json:"tenant"`
 
 	RuntimeConfig addressList `json:"runtimeConfig"`
 	Args          struct {
@@ -158,18 +159,34 @@ func (c *call) taskName() (string, error) {
 	if c.config.TaskName == "" {
 		return "", nil
 	}
-	var missing error
-	name := os.Expand(c.config.TaskName, func(key string) string {
+	name, err := c.expand(c.config.TaskName)
+	if err != nil {
+		return "", err
+	}
+	return addr.ParseName(name)
+}
+
+// tenant does likewise, and leaves "default" as it is written.
+func (c *call) tenant() (addr.Tenant, error) {
+	if c.config.Tenant == "" {
+		return "", nil
+	}
+	name, err := c.expand(c.config.Tenant)
+	if err == nil {
+		_, err = addr.ParseTenant(name)
+	}
+	return addr.Tenant(name), err
+}
+
+func (c *call) expand(template string) (text string, missing error) {
+	text = os.Expand(template, func(key string) string {
 		if values := c.argument(key); len(values) == 1 {
 			return values[0]
 		}
 		missing = fmt.Errorf("CNI_ARGS must give %s once", key)
 		return ""
 	})
-	if missing != nil {
-		return "", missing
-	}
-	return addr.ParseName(name)
+	return text, missing
 }
 
 // dns prefers the configuration's settings, and then an earlier plugin's, to the resolver of tasks' names.
@@ -236,6 +253,9 @@ func (c *call) attach(ctx context.Context) (*current.Result, error) {
 		return nil, types.NewError(types.ErrInvalidNetNS, "the machine's own namespace cannot be a task", "")
 	}
 	a := netns.Attachment{ID: id, Namespace: c.args.Netns, Device: c.args.IfName, Network: c.config.Name, Container: c.args.ContainerID}
+	if a.Tenant, err = c.tenant(); err != nil {
+		return nil, types.NewError(types.ErrInvalidNetworkConfig, "cannot tell the task's tenant", err.Error())
+	}
 	moving, err := transit.Machine.Admit(transit.Ref{Engine: transit.Podman, ID: a.Container})
 	if err != nil {
 		return nil, err
