@@ -57,6 +57,8 @@ type Config struct {
 	Namespaces *Namespaces
 	// Gateway, if set, makes the host a gateway.
 	Gateway *Gateway
+	// Tenant is that of the addresses which Dial and Listen make. Other tasks get theirs from whoever creates them.
+	Tenant addr.Tenant
 	// Transient is for a short-lived program that only dials and listens. The host does not offer EchoKind,
 	// and Close fails if it cannot state that the host is switched off.
 	Transient bool

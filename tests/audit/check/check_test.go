@@ -273,6 +273,8 @@ func TestEachCheckCanFail(t *testing.T) {
 			record.Event{Kind: record.Got, Node: "a", Task: 1, Epoch: 1, At: ms(1_002), Message: record.Message{From: 2, To: 1, Stream: 7, Reply: true}},
 			record.Event{Kind: record.Got, Node: "b", Task: 2, Epoch: 2, At: ms(25_000), Message: message(0)},
 			faulted(record.StatedOff, "b", 24_500, 26_000))}},
+		{"a message passes between tenants", "tenants reach", []edit{add(
+			record.Event{Kind: record.Knocked}, record.Event{Kind: record.Entered, Task: record.FirstLodger, Peer: record.FirstLodger + 1})}},
 		{"late through a gateway that died", "outside", []edit{gateway, fromOutside(14_100), add(faulted(record.Killed, "gateway", 11_000, 15_000))}},
 		{"a stranger gets in", "prefix", []edit{gateway, add(record.Event{Kind: record.Caught, Task: 2, Peer: record.Stranger})}},
 		{"another task's address", "DNS never", []edit{named, answer(5_000, "db", 3)}},
