@@ -53,7 +53,7 @@ const (
 	EventType_EVENT_TYPE_TASK_UNKNOWN   EventType = 21
 	EventType_EVENT_TYPE_STORE_REOPENED EventType = 22
 	// ListPeerings has another answer.
-	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 30
+	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 23
 )
 
 // Enum value maps for EventType.
@@ -82,7 +82,7 @@ var (
 		20: "EVENT_TYPE_NOTICE_WITHDRAWN",
 		21: "EVENT_TYPE_TASK_UNKNOWN",
 		22: "EVENT_TYPE_STORE_REOPENED",
-		30: "EVENT_TYPE_PEERINGS_CHANGED",
+		23: "EVENT_TYPE_PEERINGS_CHANGED",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -108,7 +108,7 @@ var (
 		"EVENT_TYPE_NOTICE_WITHDRAWN": 20,
 		"EVENT_TYPE_TASK_UNKNOWN":     21,
 		"EVENT_TYPE_STORE_REOPENED":   22,
-		"EVENT_TYPE_PEERINGS_CHANGED": 30,
+		"EVENT_TYPE_PEERINGS_CHANGED": 23,
 	}
 )
 
@@ -2873,7 +2873,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
 	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16\x12\x1f\n" +
-	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x1eB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x17B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

@@ -69,7 +69,9 @@ func (a *app) streamCommand() *cobra.Command {
 		}
 		opening, cancel := context.WithTimeoutCause(ctx, wait, fmt.Errorf("no answer in %v", wait))
 		defer cancel()
-		agent, err := host.Start(opening, host.Config{Cluster: s.cluster, Name: "stream-" + listen.String(), Rack: transientRack, Listen: listen, Transient: true})
+		agent, err := host.Start(opening, host.Config{
+			Cluster: s.cluster, Name: "stream-" + listen.String(), Rack: transientRack, Listen: listen, Transient: true, Tenant: task.Tenant,
+		})
 		if err != nil {
 			return err
 		}
