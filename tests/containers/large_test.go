@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/wait"
 )
 
@@ -121,6 +122,7 @@ func (w *writer) during(move func() error) (l load) {
 			w.equal("a write", string(must(w.answers.ReadSlice('\n'))), "+OK\r\n")
 		}
 		if waited := time.Since(due).Round(100 * time.Microsecond); waited > l.stall {
+			stamp.At(fmt.Sprint("client waited ", waited))
 			l.stall, resumed, soonAfter = waited, time.Now(), 0
 		}
 		if answered += size; time.Since(resumed) < after {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/criu/precopy"
 	"perch.example/perch/mover"
 )
@@ -59,10 +60,12 @@ func (d *departure) hide(tree Tree, images Images) error {
 	if err != nil {
 		return err
 	}
+	stamp.At("hiding memory")
 	layout, smaps, err := d.Freeze(processes)
 	if err != nil || len(layout) == 0 {
 		return err
 	}
+	defer stamp.At("memory hidden")
 	for pid, text := range smaps {
 		cover, covered := images.dir.path(fmt.Sprint("smaps-", pid)), procPath(pid, "smaps")
 		if err := os.WriteFile(cover, text, 0o400); err != nil {

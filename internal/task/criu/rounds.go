@@ -2,6 +2,7 @@ package criu
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/mover"
 )
@@ -86,6 +88,7 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		}
 		mover.Progress(ctx)
 		next := p.after(round{sent - before, time.Since(began), early})
+		stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, then %+v", c.stream, (sent-before)>>10, time.Since(began), next))
 		if percent.Store(int64(next.throttle)); next.throttle > 0 && c.throttle != nil {
 			throttle()
 		}

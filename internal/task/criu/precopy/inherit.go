@@ -5,11 +5,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/criu/trace"
 )
 
 // Bequeath lets the restorer's next fork have the arena.
 func (s *Stage) Bequeath() error {
+	defer stamp.At("arena bequeathed")
 	return trace.Intercept(s.Restorer, func(c *trace.Caller) error {
 		return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_DOFORK)
 	})
@@ -31,6 +33,8 @@ type Placement struct {
 // for proceed to be called. It then unmaps all that it has but for the areas that it has readied, moves those into
 // place, and sets PR_SET_THP_DISABLE. That is the moment: nothing has looked at its memory yet.
 func Inherit(pid int, areas []Placement, proceed func() error) error {
+	stamp.At("heir caught")
+	defer stamp.At("heir has its memory")
 	return trace.Intercept(pid, func(c *trace.Caller) error {
 		err := proceed()
 		for kept := false; err == nil; err = c.Next() {

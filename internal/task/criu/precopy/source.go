@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+
+	"perch.example/perch/internal/base/stamp"
 )
 
 // smallestProcess is the memory below which CRIU copies a process about as soon as it can inherit its pages.
@@ -214,6 +216,8 @@ func (s *Source) SendRest(ctx context.Context, to io.Writer) (err error) {
 			return err
 		}
 	}
+	stamp.At("last round scanned")
+	defer stamp.At("last round sent")
 	return s.send(ctx, to, changes, true)
 }
 
