@@ -3,7 +3,6 @@ package criu
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"math"
 	"os"
@@ -18,7 +17,7 @@ import (
 func (h *heir) fill(images Images, stage *precopy.Stage) error {
 	const present = 4
 	var head pagemap.PagemapHead
-	listPath := images.path(fmt.Sprintf("pagemap-%d.img", h.id))
+	listPath := images.pageList(h.id)
 	list, dumped, err := readEntries(listPath, &head)
 	if err != nil {
 		return err

@@ -66,6 +66,8 @@ func (i Images) readJSON(name string, v any) error {
 
 func (i Images) core(thread int) string { return i.path(fmt.Sprintf("core-%d.img", thread)) }
 
+func (i Images) pageList(process int) string { return i.path(fmt.Sprintf("pagemap-%d.img", process)) }
+
 // An image is two magic numbers, and then entries that each follow their size.
 const magicSize, sizeSize = 8, 4
 

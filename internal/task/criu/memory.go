@@ -1,13 +1,17 @@
 package criu
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
+	"sync"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/stamp"
@@ -23,6 +27,10 @@ func memoryStream(tree Tree) string { return carrierPrefix + "memory-" + tree.Na
 // A departure is one tree's memory at the source.
 type departure struct {
 	*precopy.Source
+	jobs  errgroup.Group
+	gates []*gate
+
+	mu     sync.Mutex
 	covers []string
 }
 
@@ -38,7 +46,7 @@ func parentsFirst(tree Tree) (all []precopy.Process, err error) {
 
 // copier returns what copies it in rounds.
 func (d *departure) copier(tree Tree) copier {
-	return copier{stream: memoryStream(tree), throttle: d.Throttle, round: func(ctx context.Context, to io.Writer) (early bool, err error) {
+	return copier{stream: memoryStream(tree), throttle: d.Throttle, round: func(ctx context.Context, to io.Writer, found func(uint64)) (early bool, err error) {
 		processes, err := parentsFirst(tree)
 		if err != nil {
 			return false, err
@@ -47,36 +55,79 @@ func (d *departure) copier(tree Tree) copier {
 		}
 		defer d.Release()
 		round := d.Scan(processes)
-		if round.Bytes > 0 {
+		if found(round.Bytes); round.Bytes > 0 {
 			mover.BeginRound(ctx, round.Bytes)
 		}
 		return round.Early, round.Send(ctx, to)
 	}}
 }
 
-// hide keeps the staged areas of a tree that cannot run out of its dump. CRIU shares this process's mounts.
-func (d *departure) hide(tree Tree, images Images) error {
+// hide keeps the staged areas of a tree that cannot run out of its dump, and begins their last round. CRIU shares this
+// process's mounts.
+func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sender) error {
+	defer stamp.At("memory hidden")
 	processes, err := parentsFirst(tree)
 	if err != nil {
 		return err
 	}
-	stamp.At("hiding memory")
-	layout, smaps, err := d.Freeze(processes)
-	if err != nil || len(layout) == 0 {
+	smaps, err := d.Freeze(processes)
+	if err != nil {
 		return err
 	}
-	defer stamp.At("memory hidden")
-	for pid, text := range smaps {
-		cover, covered := images.dir.path(fmt.Sprint("smaps-", pid)), procPath(pid, "smaps")
-		if err := os.WriteFile(cover, text, 0o400); err != nil {
+	d.jobs.Go(func() error {
+		return out.stream(memoryStream(tree), func(to io.Writer) error {
+			layout, err := d.SendRest(ctx, to)
+			if err != nil || len(layout) == 0 {
+				return err
+			}
+			return out.stream(imagePrefix(tree)+layoutName, func(to io.Writer) error { return json.NewEncoder(to).Encode(layout) })
+		})
+	})
+	for p, text := range smaps {
+		path := images.dir.path(fmt.Sprint("smaps-", p.PID))
+		if err := cmp.Or(os.WriteFile(path, text, 0o400), d.cover(p, "smaps", path), d.spareSearch(p, images)); err != nil {
 			return err
-		} else if err := unix.Mount(cover, covered, "", unix.MS_BIND, ""); err != nil {
-			return fmt.Errorf("cover %s: %w", covered, err)
 		}
-		d.covers = append(d.covers, covered)
 	}
-	return images.writeJSON(layoutName, layout)
+	return nil
 }
+
+// spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is
+// shown this process's pages until it goes on to the timers.
+func (d *departure) spareSearch(p precopy.Process, images Images) error {
+	timers, err := os.ReadFile(procPath(p.PID, "timers"))
+	if err != nil {
+		return err
+	}
+	g, err := newGate(images.dir.path(fmt.Sprint("timers-", p.PID)), timers)
+	if err != nil {
+		return err
+	}
+	d.gates = append(d.gates, g)
+	d.jobs.Go(func() error {
+		return g.await(func(open func() error) error {
+			if _, err := os.Stat(images.pageList(p.OwnID)); !gone(err) {
+				return errUnknownOrder
+			}
+			return cmp.Or(d.cover(p, "pagemap", procPath(p.PID, fmt.Sprintf("task/%d/pagemap", p.PID))), open())
+		})
+	})
+	return cmp.Or(d.cover(p, "timers", g.path), d.cover(p, "pagemap", procPath(os.Getpid(), "pagemap")))
+}
+
+func (d *departure) cover(p precopy.Process, name, with string) error {
+	path := procPath(p.PID, name)
+	if err := unix.Mount(with, path, "", unix.MS_BIND, ""); err != nil {
+		return fmt.Errorf("cover %s: %w", path, err)
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.covers = append(d.covers, path)
+	return nil
+}
+
+// finish follows the dump, and waits for all that hide began.
+func (d *departure) finish() error { return abandon(d.gates, d.jobs.Wait) }
 
 // reveal undoes hide, before a program can look.
 func (d *departure) reveal() {

@@ -4,11 +4,11 @@ import "time"
 
 const (
 	// A round that takes shortRound of the link is as good as any. One that takes longRound is worth a throttle.
-	shortRound, longRound = 4 * time.Millisecond, 15 * time.Millisecond
+	shortRound, longRound = 4 * time.Millisecond, 30 * time.Millisecond
 	// A round of fewBytes says little of the link. No link is so slow that one of manyBytes is worth a throttle.
 	fewBytes, manyBytes = 512 << 10, 4 << 20
 	// copies bounds what is sent in the search for a short round, as a multiple of the largest.
-	copies = 4
+	copies = 5
 	// patience bounds the wait for a round that is not early, and the throttling of a task that waits for its turn.
 	patience  = 10 * time.Second
 	leastRest = 5 * time.Millisecond
@@ -33,28 +33,38 @@ type pace struct {
 }
 
 type plan struct {
-	ready    bool // to freeze
-	throttle int
-	rest     time.Duration
+	ready bool // to freeze
+	rest  time.Duration
+}
+
+func (p *pace) onLink(bytes uint64) time.Duration {
+	return time.Duration(float64(p.largest.took) * float64(bytes) / float64(max(p.largest.bytes, 1)))
+}
+
+func (p *pace) shrinks(bytes uint64) bool { return p.total == 0 || bytes <= p.last*2/3 }
+
+// throttle returns the percentage for a round that is about to send so many bytes.
+func (p *pace) throttle(bytes uint64) int {
+	if p.idle >= patience {
+		return 0
+	}
+	if !p.shrinks(bytes) && bytes > manyBytes && p.onLink(bytes) > longRound && p.level < len(throttles)-1 {
+		p.level, p.stuck = p.level+1, 0
+	}
+	return throttles[p.level]
 }
 
 func (p *pace) after(r round) (next plan) {
 	if r.bytes > p.largest.bytes {
 		p.largest = r
 	}
-	onLink := time.Duration(float64(p.largest.took) * float64(r.bytes) / float64(max(p.largest.bytes, 1)))
-	shrinking := p.total == 0 || r.bytes <= p.last/2
-	p.last, p.total = r.bytes, p.total+r.bytes
-	done := p.total > copies*p.largest.bytes
-	switch {
-	case r.bytes <= fewBytes || onLink <= shortRound:
-		done, next.rest = true, max(leastRest, r.took-onLink) // so that looking for changes takes half a core at most
-	case shrinking:
-	case r.bytes > manyBytes && onLink > longRound && p.level < len(throttles)-1:
-		p.level++
-	default:
+	if !p.shrinks(r.bytes) {
 		p.stuck++
-		done = done || p.stuck >= 2
+	}
+	p.last, p.total = r.bytes, p.total+r.bytes
+	short := r.bytes <= fewBytes || p.onLink(r.bytes) <= shortRound
+	if short {
+		next.rest = max(leastRest, r.took-p.onLink(r.bytes)) // so that looking for changes takes half a core at most
 	}
 	if r.early {
 		p.early += r.took + next.rest
@@ -62,9 +72,8 @@ func (p *pace) after(r round) (next plan) {
 	if p.ready {
 		p.idle += r.took + next.rest
 	}
+	done := short || p.stuck > 2 || p.total > copies*p.largest.bytes
 	p.ready = p.ready || done && (!r.early || p.early > patience)
-	if next.ready = p.ready; p.idle < patience {
-		next.throttle = throttles[p.level]
-	}
+	next.ready = p.ready
 	return next
 }

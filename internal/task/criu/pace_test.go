@@ -16,20 +16,21 @@ func TestRoundsEndWithinTheirBounds(t *testing.T) {
 		{0, 0, 1, 0},
 		{0.15, 0, 1.2, 5 << 20},
 		{0.8, 50, 3, 5 << 20},
-		{2, 90, 4.5, 32 << 20},
-		{100, 90, 5, memory},
+		{2, 75, 4.5, 5 << 20},
+		{100, 90, 6, memory},
 	} {
 		var p pace
 		var next plan
-		bytes := uint64(memory)
+		bytes, throttle := uint64(memory), 0
 		for !next.ready {
+			throttle = p.throttle(bytes)
 			next = p.after(round{bytes: bytes, took: time.Duration(bytes) * time.Second / link})
-			bytes = min(memory, uint64(float64(bytes)*c.dirtied*float64(100-next.throttle)/100))
+			bytes = min(memory, uint64(float64(bytes)*c.dirtied*float64(100-throttle)/100))
 		}
-		if next.throttle > c.throttle || float64(p.total) > c.copies*memory || bytes > c.last {
-			t.Errorf("%+v: throttled by %d%%, sent %d MiB, and left %d", c, next.throttle, p.total>>20, bytes>>20)
+		if throttle > c.throttle || float64(p.total) > c.copies*memory || bytes > c.last {
+			t.Errorf("%+v: throttled by %d%%, sent %d MiB, and left %d", c, throttle, p.total>>20, bytes>>20)
 		}
-		if next = p.after(round{bytes: bytes, took: patience}); next.throttle != 0 {
+		if p.after(round{bytes: bytes, took: patience}); p.throttle(bytes) != 0 {
 			t.Errorf("%+v: it is throttled through a long wait for its turn", c)
 		}
 	}

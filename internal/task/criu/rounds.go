@@ -18,8 +18,9 @@ import (
 // A copier sends one stream of a preface, in rounds.
 type copier struct {
 	stream string
-	// round sends what has changed. early says that a freeze would be long now, but may not be later.
-	round func(ctx context.Context, to io.Writer) (early bool, err error)
+	// round sends what has changed. Memory first says how much it has found. early says that
+	// a freeze would be long now, but may not be later.
+	round func(ctx context.Context, to io.Writer, found func(bytes uint64)) (early bool, err error)
 	// throttle is set for memory. It holds the task back for a percentage of the time, until ctx ends.
 	throttle func(ctx context.Context, percent *atomic.Int64)
 }
@@ -76,7 +77,11 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 	throttle := sync.OnceFunc(func() { throttling.Go(func() { c.throttle(end, &percent) }) })
 	for end.Err() == nil {
 		began, before := time.Now(), sent
-		early, err := c.round(ctx, to)
+		early, err := c.round(ctx, to, func(bytes uint64) {
+			if percent.Store(int64(p.throttle(bytes))); percent.Load() > 0 {
+				throttle()
+			}
+		})
 		if err == nil {
 			sent, err = to.flush()
 		}
@@ -88,10 +93,7 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		}
 		mover.Progress(ctx)
 		next := p.after(round{sent - before, time.Since(began), early})
-		stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, then %+v", c.stream, (sent-before)>>10, time.Since(began), next))
-		if percent.Store(int64(next.throttle)); next.throttle > 0 && c.throttle != nil {
-			throttle()
-		}
+		stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, throttled by %d%%, then %+v", c.stream, (sent-before)>>10, time.Since(began), percent.Load(), next))
 		if next.ready {
 			ready()
 		}

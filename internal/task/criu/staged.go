@@ -4,12 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
@@ -40,7 +37,8 @@ func readHeirs(images Images) (all []*heir, err error) {
 	if err := images.readJSON(layoutName, &layout); err != nil && !gone(err) {
 		return nil, err
 	}
-	for id, staged := range layout {
+	for id, memory := range layout {
+		staged := memory.Areas
 		h := &heir{id: id, staged: staged}
 		if h.magic, err = readImage(images.areas(id), &h.image); err != nil {
 			return nil, err
@@ -53,6 +51,12 @@ func readHeirs(images Images) (all []*heir, err error) {
 		}
 		if len(staged) > 0 {
 			return nil, fmt.Errorf("CRIU's image of process %d lacks the area at %#x, which was copied ahead", id, staged[0].Start)
+		}
+		for _, s := range memory.Guards {
+			const guard = 1 << 16
+			h.image.Vmas = append(h.image.Vmas, &vma.VmaEntry{
+				Start: &s.Start, End: &s.End, Status: new(uint32(guard)), Pgoff: new(uint64), Shmid: new(uint64), Prot: new(uint32), Flags: new(uint32), Fd: new(int64(-1)),
+			})
 		}
 		all = append(all, h)
 	}
@@ -103,13 +107,15 @@ func canInherit(images Images, heirs []*heir) (bool, error) {
 
 // bequeath runs a restore whose processes inherit their pages from CRIU.
 func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
-	gates := make([]gate, len(heirs))
+	gates := make([]*gate, len(heirs))
 	for i, h := range heirs {
 		const regular = 1 // without which CRIU neither maps an area nor takes its place, and still restores its advice
 		for _, e := range h.entries {
 			*e.Status &^= regular
 		}
-		if err := cmp.Or(h.save(images), gates[i].build(images, h.id)); err != nil {
+		var err error
+		gates[i], err = h.gate(images)
+		if err := cmp.Or(err, h.save(images)); err != nil {
 			return err
 		}
 	}
@@ -136,10 +142,7 @@ func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []
 		})
 	}
 	err := restore(ctx, images)
-	for i := range gates {
-		defer gates[i].abandon()()
-	}
-	if failure := jobs.Wait(); err == nil && failure != nil {
+	if failure := abandon(gates, jobs.Wait); err == nil && failure != nil {
 		return fmt.Errorf("give the task the memory that was copied ahead: %w", failure)
 	}
 	return err
@@ -163,51 +166,24 @@ func (h *heir) placements() (all []precopy.Placement) {
 	return all
 }
 
-// A gate stops a process once CRIU has restored its descriptors, so that few of its calls need tracing. CRIU then reads its
-// pending signals, from an image of their own if its core lacks them. That image is a named pipe.
-type gate struct {
-	path      string
-	image     []byte
-	abandoned atomic.Bool
-}
-
-func (g *gate) build(images Images, process int) error {
+// gate returns one that stops the process once CRIU has restored its descriptors, so that few of its calls need tracing.
+// CRIU then reads its pending signals, from an image of their own if its core lacks them.
+func (h *heir) gate(images Images) (*gate, error) {
 	const commonMagic, signalMagic = 0x54564319, 0x59255647
 	var entry core.CoreEntry
-	magic, err := readImage(images.core(process), &entry)
+	magic, err := readImage(images.core(h.id), &entry)
 	if err != nil || entry.Tc == nil {
-		return cmp.Or(err, fmt.Errorf("thread %d is no process", process))
+		return nil, cmp.Or(err, fmt.Errorf("thread %d is no process", h.id))
 	}
-	g.path = images.path(fmt.Sprintf("signal-s-%d.img", process))
-	g.image = binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, commonMagic), signalMagic)
+	image := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, commonMagic), signalMagic)
 	for _, signal := range entry.Tc.GetSignalsS().GetSignals() {
-		if g.image, err = encodeImage(g.image, signal); err != nil {
-			return err
+		if image, err = encodeImage(image, signal); err != nil {
+			return nil, err
 		}
 	}
 	entry.Tc.SignalsS = nil
-	return cmp.Or(writeImage(images.core(process), magic, &entry), unix.Mkfifo(g.path, 0o600))
-}
-
-// await calls f when the process is at the gate.
-func (g *gate) await(f func(open func() error) error) error {
-	pipe, err := os.OpenFile(g.path, os.O_WRONLY, 0)
-	if err != nil {
-		return err
+	if err := writeImage(images.core(h.id), magic, &entry); err != nil {
+		return nil, err
 	}
-	defer func() { _ = pipe.Close() }() // which fails the restore, unless it has had the image
-	if g.abandoned.Load() {
-		return errors.New("CRIU did not ask for a process's signals")
-	}
-	return f(func() error {
-		_, err := pipe.Write(g.image)
-		return errors.Join(err, pipe.Close())
-	})
-}
-
-// abandon ends an await that CRIU has not. The result must be called after that.
-func (g *gate) abandon() (done func()) {
-	g.abandoned.Store(true)
-	reader, _ := os.OpenFile(g.path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-	return func() { _ = reader.Close() }
+	return newGate(images.path(fmt.Sprintf("signal-s-%d.img", h.id)), image)
 }

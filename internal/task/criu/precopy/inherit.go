@@ -36,6 +36,7 @@ func Inherit(pid int, areas []Placement, proceed func() error) error {
 	stamp.At("heir caught")
 	defer stamp.At("heir has its memory")
 	return trace.Intercept(pid, func(c *trace.Caller) error {
+		defer c.ShareProcessor()()
 		err := proceed()
 		for kept := false; err == nil; err = c.Next() {
 			call := c.Pending()

@@ -114,14 +114,18 @@ func (m pagemap) ask(r *scanRequest) (int, error) {
 
 var regionBuffers = sync.Pool{New: func() any { return new([4096]region) }}
 
-// scan visits the pages of a span that hold data.
+// scan visits the pages of a span that hold data. Unless it protects them, it visits guard pages too.
 func (m pagemap) scan(s Span, flags uint64, visit func(region)) error {
 	found := regionBuffers.Get().(*[4096]region)
 	defer regionBuffers.Put(found)
-	for empty := isZero | guards(); s.Start < s.End; {
+	empty := uint64(isZero)
+	if flags&protect != 0 {
+		empty |= guards()
+	}
+	for s.Start < s.End {
 		r := scanRequest{
 			flags: flags, Span: s, regions: &found[0], room: uint64(len(found)),
-			inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isSwapped | isHuge,
+			inverted: empty, required: empty, any: isPresent | isSwapped, reports: isRegistered | isWritten | isHuge | guards(),
 		}
 		n, err := m.ask(&r)
 		if err != nil {

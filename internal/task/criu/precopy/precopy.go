@@ -22,8 +22,16 @@ type Process struct {
 	PID, OwnID int
 }
 
-// A Layout has the staged areas of each process, by its OwnID and in order.
-type Layout map[int][]Staged
+// A Layout has what the dump leaves out of each process, by its OwnID.
+type Layout map[int]*Memory
+
+// Memory is one process's part of a Layout.
+type Memory struct {
+	// Areas are in order.
+	Areas []Staged
+	// Guards are the pages that MADV_GUARD_INSTALL has made, in any area.
+	Guards []Span
+}
 
 // Staged is an area of a process, whose pages are At that address of the arena.
 type Staged struct {

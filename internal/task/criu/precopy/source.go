@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"strings"
@@ -31,7 +32,7 @@ type Source struct {
 	unwanted []Span      // of the arena, and yet to be dropped
 	gaveUp   error
 	writers  atomic.Pointer[[]int] // the tracked processes
-	last     []func() (change, error)
+	last     map[*tracker][]area   // as of the freeze
 }
 
 // NewSource returns the source of a tree whose memory has a limit, or none if that is zero.
@@ -177,48 +178,63 @@ func (s *Source) retire(due func(*tracker) bool) {
 	}
 }
 
-// Freeze settles which areas are staged, once no process can run. It also returns what CRIU must read as some processes'
-// smaps, by their PIDs. There each staged area is droppable, so CRIU neither looks at its pages nor dumps them.
-func (s *Source) Freeze(processes []Process) (_ Layout, smaps map[int][]byte, err error) {
+// Freeze settles which areas are staged, once no process can run. It returns what CRIU must read as those processes'
+// smaps. There each staged area is droppable, so CRIU does not dump its pages.
+func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err error) {
 	if len(s.trackers) > 0 && s.forks.shareTooMuch(measure(processes), false) {
 		s.gaveUp = errForked
 		s.retire(func(*tracker) bool { return true })
 	}
-	areas, err := s.survey(processes)
-	if err != nil {
-		return nil, nil, err
+	if s.last, err = s.survey(processes); err != nil {
+		return nil, err
 	}
-	layout, smaps := Layout{}, map[int][]byte{}
+	smaps = map[Process][]byte{}
 	for _, t := range s.trackers {
-		runs := t.place(stageable(areas[t]), &s.free)
-		for i, rest := 0, runs; len(rest) > 0; i++ {
-			if a := &areas[t][i]; rest[0].contains(a.Span) {
-				a.flags |= droppable
-				layout[t.OwnID] = append(layout[t.OwnID], Staged{a.Span, rest[0].inArena(a.Span).Start})
-				if a.End == rest[0].End {
-					rest = rest[1:]
-				}
+		areas := slices.Clone(s.last[t])
+		for i := range stagedIn(areas, t.place(stageable(areas), &s.free)) {
+			areas[i].flags |= droppable
+		}
+		if smaps[t.Process], err = describe(t.PID, areas); err != nil {
+			return nil, err
+		}
+	}
+	return smaps, nil
+}
+
+// stagedIn gives the areas that make up runs, each with its index.
+func stagedIn(areas []area, runs []Staged) iter.Seq2[int, Staged] {
+	return func(yield func(int, Staged) bool) {
+		for i := 0; len(runs) > 0; i++ {
+			if a := areas[i]; runs[0].contains(a.Span) && !yield(i, Staged{a.Span, runs[0].inArena(a.Span).Start}) {
+				return
+			} else if a.End == runs[0].End {
+				runs = runs[1:]
 			}
 		}
-		if smaps[t.PID], err = describe(t.PID, areas[t]); err != nil {
-			return nil, nil, err
-		}
-		s.last = append(s.last, func() (change, error) { return t.scan(runs, true) })
 	}
-	return layout, smaps, nil
 }
 
 // SendRest writes the last round, after Freeze. It may run beside the dump.
-func (s *Source) SendRest(ctx context.Context, to io.Writer) (err error) {
-	changes := make([]change, len(s.last))
-	for i, scan := range s.last {
-		if changes[i], err = scan(); err != nil {
-			return err
+func (s *Source) SendRest(ctx context.Context, to io.Writer) (Layout, error) {
+	var changes []change
+	layout := Layout{}
+	for _, t := range s.trackers {
+		areas, m := s.last[t], new(Memory)
+		c, err := t.scan(t.place(stageable(areas), &s.free), true)
+		if err == nil {
+			m.Guards, err = t.allGuards(areas)
 		}
+		if err != nil {
+			return nil, err
+		}
+		for _, a := range stagedIn(areas, t.runs) {
+			m.Areas = append(m.Areas, a)
+		}
+		changes, layout[t.OwnID] = append(changes, c), m
 	}
 	stamp.At("last round scanned")
 	defer stamp.At("last round sent")
-	return s.send(ctx, to, changes, true)
+	return layout, s.send(ctx, to, changes, true)
 }
 
 // Release lets go of the processes that are no longer followed.

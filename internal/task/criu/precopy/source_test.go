@@ -171,12 +171,12 @@ func (m *mirror) expectEqual() (sent uint64) {
 	for errors.Is(unix.Waitid(unix.P_PID, m.Process.Pid, nil, unix.WSTOPPED, nil), unix.EINTR) {
 	}
 	var stream, staged bytes.Buffer
-	layout, _, err := m.source.Freeze(m.processes())
-	must(0, errors.Join(err, m.source.SendRest(m.Context(), &stream)))
+	must(m.source.Freeze(m.processes()))
+	layout := must(m.source.SendRest(m.Context(), &stream))
 	sent = uint64(stream.Len())
 	must(0, m.stage.Receive(&stream))
 	got, want := make([]byte, size), make([]byte, size)
-	for _, a := range layout[0] {
+	for _, a := range layout[0].Areas {
 		for _, s := range must(m.stage.Drain(a, &staged)) {
 			if data := staged.Next(int(s.Size())); (Span{base, base + size}).Meets(s) {
 				copy(got[s.Start-base:], data)

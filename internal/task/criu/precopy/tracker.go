@@ -29,6 +29,7 @@ type tracker struct {
 	stale   set      // those that it was sent something else for
 	small   set      // the areas that must not have huge pages
 	wasHuge set
+	guards  set // that the last round found
 }
 
 func newTracker(p Process, memory uint64) (*tracker, error) {
@@ -98,8 +99,8 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 	}
 	type piece struct {
 		Span
-		data, clean, huge set
-		err               error
+		data, clean, huge, guards set
+		err                       error
 	}
 	var pieces []piece
 	for _, s := range covered {
@@ -109,6 +110,10 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 	}
 	inParallel(pieces, func(p *piece) {
 		p.err = t.pagemap.scan(p.Span, flags, func(r region) {
+			if r.categories&isGuard != 0 {
+				p.guards.add(r.Span)
+				return
+			}
 			if p.data.add(r.Span); r.categories&(isRegistered|isWritten) == isRegistered {
 				p.clean.add(r.Span)
 			}
@@ -128,6 +133,7 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 		}
 		data.add(p.data...)
 		clean.add(p.clean...)
+		t.guards.add(p.guards...)
 		wasHuge.add(p.huge...)
 	}
 	t.trusted, t.wasHuge = t.trusted.minus(failed), t.wasHuge.plus(wasHuge)
@@ -135,6 +141,25 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 	c := change{t, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept)}
 	t.runs, t.held, t.stale = runs, data, nil
 	return c, nil
+}
+
+// allGuards follows the last round, and adds those in the areas that it has not covered.
+func (t *tracker) allGuards(areas []area) (guards set, err error) {
+	var rest, covered set
+	for _, a := range areas {
+		rest.add(a.Span)
+	}
+	for _, r := range t.runs {
+		covered.add(r.Span)
+	}
+	for _, s := range rest.minus(covered) {
+		err = errors.Join(err, t.pagemap.scan(s, 0, func(r region) {
+			if r.categories&isGuard != 0 {
+				guards.add(r.Span)
+			}
+		}))
+	}
+	return guards.plus(t.guards), err
 }
 
 // displaced returns the parts of runs that had another place in the arena.
@@ -251,13 +276,21 @@ func collapse(pidfd int, s Span) {
 	_, _, _ = unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(pidfd), uintptr(unsafe.Pointer(&[2]uint64{s.Start, s.Size()})), 1, unix.MADV_COLLAPSE, 0, 0)
 }
 
-// workers is how many threads scan, read or write at once.
-var workers = min(runtime.NumCPU(), 6)
+// workers returns how many threads scan, read or write at once, and lets the runtime run so many.
+var workers = sync.OnceValue(func() int {
+	n := min(runtime.NumCPU(), 8)
+	runtime.GOMAXPROCS(max(n, runtime.GOMAXPROCS(0)))
+	return n
+})
 
 func inParallel[T any](all []T, f func(*T)) {
+	if len(all) == 1 {
+		f(&all[0])
+		return
+	}
 	var next atomic.Int64
 	var jobs sync.WaitGroup
-	for range min(workers, len(all)) {
+	for range min(workers(), len(all)) {
 		jobs.Go(func() {
 			for i := next.Add(1) - 1; i < int64(len(all)); i = next.Add(1) - 1 {
 				f(&all[i])

@@ -90,7 +90,7 @@ func (f *frame) read(from io.Reader) (err error) {
 // Receive applies what a Source has written.
 func (s *Stage) Receive(from io.Reader) error {
 	var puts errgroup.Group
-	puts.SetLimit(workers)
+	puts.SetLimit(workers())
 	var failed atomic.Bool
 	for !failed.Load() {
 		f := frame{buffer: buffers.Get().(*[bufferSize]byte)}

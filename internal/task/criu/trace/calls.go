@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -109,4 +110,30 @@ func inOrder(steps ...func() error) error {
 		}
 	}
 	return nil
+}
+
+// ShareProcessor keeps the thread on its tracer's until the result is called. A stop then wakes no idle one.
+func (c *Caller) ShareProcessor() (undo func()) {
+	var cpu uint32
+	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&cpu)), 0, 0)
+	var one, all unix.CPUSet
+	one.Set(int(cpu))
+	all.Fill()
+	had := map[int]unix.CPUSet{}
+	for _, tid := range []int{int(c.thread), 0} {
+		var old unix.CPUSet
+		if unix.SchedGetaffinity(tid, &old) != nil || unix.SchedSetaffinity(tid, &one) != nil { // its cpuset may lack that one
+			break
+		}
+		had[tid] = old
+	}
+	return func() {
+		for tid, old := range had {
+			var now unix.CPUSet
+			// A thread that had made no choice must still follow its cpuset.
+			if unix.SchedSetaffinity(tid, &all) != nil || unix.SchedGetaffinity(tid, &now) != nil || now != old {
+				_ = unix.SchedSetaffinity(tid, &old) // which fails only if it has ended
+			}
+		}
+	}
 }
