@@ -66,6 +66,8 @@
 //   - Acknowledged: TestAPausedStreamOutlivesItsSender.
 //   - TrueNames: TestNamesChangeHandsInAStorm, TestARouterThatIsCutOffInMidHandoverGivesNoOldName,
 //     TestRemovedRoutersComeBackWithoutTheirOldNames.
+//   - Isolation and Admission: TestTenantsStayApartInAStorm, TestTheRulesForTenantsCatchALeak,
+//     TestAPeeringEndsAtOnceButOnTheHostsThatAreNamed, TestARestoreTakesTenantsAndPeeringsFromTheHosts.
 //   - NoLoops: TestTrapStampsStrictlyRise.
 //   - Bounded: TestField12FullCacheLosesNothing.
 //   - TrulySafe: TestALateCallerIsToldWhatIsSafeNow, TestAHostThatJoinsADrainedRackGetsNoTask.
