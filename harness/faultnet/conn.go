@@ -21,6 +21,9 @@ const (
 	keepalive     = 15 * time.Second
 )
 
+// A write of bulkWrite bytes stands in for many datagrams, so loss applies to it: its last segment waits for a timeout.
+const bulkWrite = 32 << 10
+
 // conn makes a loopback connection behave as TCP does across a faulty network. What cannot get through
 // is kept and tried again with TCP's backoff. The FIN or RST that a killed process's kernel sends is
 // hidden; the connection is reset only when a retransmission reaches the peer's next life.
@@ -49,6 +52,7 @@ type conn struct {
 type segment struct {
 	due  time.Time
 	data []byte
+	lost bool // the first time
 }
 
 func newConn(n *Network, inner net.Conn) *conn {
@@ -109,8 +113,8 @@ func (c *conn) Write(p []byte) (int, error) {
 	if err := c.await(&c.writeDeadline, func() bool { return c.queued < sendBuffer }); err != nil {
 		return 0, err
 	}
-	sent := 0
-	if c.clear() {
+	sent, lost := 0, len(p) >= bulkWrite && c.net.chance(c.net.conditions.Loss)
+	if c.clear() && !lost {
 		var err error
 		c.unacked = 0
 		deadline := c.writeDeadline
@@ -121,7 +125,7 @@ func (c *conn) Write(p []byte) (int, error) {
 			return sent, err
 		}
 	}
-	c.push(segment{data: slices.Clone(p[sent:])})
+	c.push(segment{data: slices.Clone(p[sent:]), lost: lost})
 	return len(p), nil
 }
 
@@ -175,7 +179,9 @@ func (c *conn) push(s segment) {
 // pump sends the queue in order, starting with s, and ends when it is empty.
 func (c *conn) pump(s segment) {
 	for more := true; more; {
-		sleepUntil(s.due)
+		if sleepUntil(s.due); s.lost {
+			time.Sleep(minRetransmit)
+		}
 		err := c.transmit(s)
 		c.update(func() {
 			c.queue, c.queued = c.queue[1:], c.queued-len(s.data)

@@ -100,6 +100,9 @@ func (h *hostNode) registered(c *call) {
 		h.keeper = &keeper{Runtime: h.config.Runtime, guests: map[addr.ID]*keptGuest{}, floor: c.Revision}
 		h.config.Runtime, h.config.Journal, h.config.Marks = h.keeper, h.keeper, new(agent.Marks)
 	}
+	if w.inlets != nil {
+		h.config.Conduits = conduits{h}
+	}
 	h.config.Runtime = h.withAssessor(h.config.Runtime)
 	h.run(agent.New(h.now(), h.config))
 }

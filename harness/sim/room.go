@@ -28,6 +28,7 @@ type sizes struct {
 	memory    map[*hostNode]uint64
 	cold      map[copyOn]bool // whether its last move was
 	askedCold bool            // some drain has
+	inlets    []inlet         // nil if hosts have no conduits
 }
 
 func (w *world) randomSizes() {
@@ -149,6 +150,9 @@ func (assessor) AssessArrival(_ context.Context, now time.Time, _ addr.ID, _ add
 func (s assessor) Free(_ time.Time, done func(time.Time, wire.Resources, error)) {
 	h, w := s.host, s.host.w
 	free := memory(w.memory[h]).Minus(memory(h.used()))
+	if w.inlets != nil {
+		free.Disk = 1 << 50
+	}
 	if w.healed {
 		free = wire.Unlimited
 	}

@@ -60,6 +60,7 @@ type Stats struct {
 	ColdStops     int
 	Denials       int // of packets between tenants
 	Peered        int // packets that tasks got from a peer tenant
+	Pieces        int // of states, that came by conduits
 	Rejected      int // datagrams that did not open
 	// LongestWait is the longest that a stream went without delivering and without an excuse.
 	LongestWait time.Duration
@@ -81,6 +82,7 @@ func (s *Stats) Add(t Stats) {
 	s.BadDisks += t.BadDisks
 	s.MemberChanges += t.MemberChanges
 	s.Timelines += t.Timelines
+	s.Pieces += t.Pieces
 	s.ColdStops += t.ColdStops
 	s.Denials += t.Denials
 	s.Peered += t.Peered

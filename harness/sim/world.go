@@ -52,6 +52,7 @@ type world struct {
 	tenancy *tenancy // nil if all tasks are of the default tenant
 
 	sized    bool     // tasks have sizes and obstacles
+	bulky    bool     // see FirstBulky
 	biased   bool     // toward the faults that stall streams
 	outlive  bool     // tasks outlive their agents
 	badDisks bool     // random crashes may spoil replicas' disks
@@ -74,6 +75,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0x7065726368)), ledger: newLedger(), history: newHistory()}
 	w.biased, w.packets = seed >= FirstBiased, packetCounts{map[content]int{}, map[delivery]int{}}
 	w.sized = seed >= FirstSized && !w.biased
+	w.bulky = w.sized && seed >= FirstBulky
 	w.byPlace = map[addr.Locator]*node{}
 	w.weather = weather{delay: 100 * time.Microsecond, jitter: 50 * time.Microsecond}
 	if trace != nil {
