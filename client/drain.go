@@ -31,6 +31,8 @@ type DrainRequest struct {
 	AllowCold bool
 	// Deadline, from the drain's start, does the same with whatever is left when time runs short. It implies AllowCold.
 	Deadline time.Duration
+	// Bandwidth is the most that its hosts together copy, in bits a second. Zero is no limit.
+	Bandwidth uint64
 }
 
 // A DrainMode says which tasks a drain moves. It waits for the others to be moved or deleted.
@@ -81,7 +83,7 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 	m := &perchv1.DrainRequest{
 		Rack: r.Rack, Hosts: r.Hosts, Targets: r.Targets, ExcludeRacks: r.ExcludeRacks, CheckRacks: new(!r.AllowEmptyRacks),
 		OverMs: uint64(r.Over.Milliseconds()), Parallel: count("the number of parallel moves", r.Parallel),
-		Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
+		BandwidthBps: r.Bandwidth, Mode: mode, Paused: r.Paused, Reason: r.Reason, GroupLimits: make(map[string]uint32),
 		AllowCold: r.AllowCold, DeadlineMs: uint64(max(r.Deadline.Milliseconds(), min(int64(r.Deadline), 1))), // none rounds to zero
 		Plan: each(r.Steps, func(s Step) *perchv1.PlanStep {
 			return &perchv1.PlanStep{Address: taskText(s.ID, s.Name), To: s.To, Order: count("an order", s.Order), Group: s.Group}
@@ -94,7 +96,7 @@ func (r DrainRequest) message() (*perchv1.DrainRequest, error) {
 }
 
 // A DrainEvent is a DrainPlan, MoveStarted, MoveEnded, HostEmptied, HostSafe, HostJoined, HostWithdrawn,
-// TaskUnmovable or DrainWaiting.
+// TaskUnmovable, DrainWaiting or DrainProgress.
 type DrainEvent interface{ drainEvent() }
 
 // DrainPlan is the first event, and comes once.
@@ -150,6 +152,32 @@ type TaskUnmovable struct {
 // DrainWaiting says what keeps tasks from moving, whenever that has changed.
 type DrainWaiting struct{ Waits []Wait }
 
+// DrainProgress is how far a drain has got with the tasks that have a size. As an event it comes at most once a second.
+type DrainProgress struct {
+	BytesCopied uint64        // in all rounds, under the present leader
+	BytesLeft   uint64        // if no task needs a further round
+	TimeLeft    time.Duration // for those; zero if it is unknown
+	Copies      []CopyProgress
+}
+
+// CopyProgress is that of one open move.
+type CopyProgress struct {
+	ID                     addr.ID
+	Name                   string
+	MoveID                 addr.Revision
+	From                   string
+	BytesCopied, BytesLeft uint64
+	Rounds                 int
+}
+
+func progressFrom(p *perchv1.DrainProgress) DrainProgress {
+	copies := each(p.GetCopies(), func(c *perchv1.CopyProgress) CopyProgress {
+		return CopyProgress{idFrom(c.Address), c.Name, addr.Revision(c.MoveId), c.From, c.BytesCopied, c.BytesLeft, int(c.Rounds)}
+	})
+	return DrainProgress{p.GetBytesCopied(), p.GetBytesLeft(), time.Duration(p.GetTimeLeftMs()) * time.Millisecond, copies}
+}
+
+func (DrainProgress) drainEvent() {}
 func (HostJoined) drainEvent()    {}
 func (HostWithdrawn) drainEvent() {}
 func (TaskUnmovable) drainEvent() {}
@@ -265,6 +293,8 @@ func (d *drain) deliver(event *perchv1.DrainEvent) {
 	case *perchv1.DrainEvent_TaskUnmovable:
 		t := e.TaskUnmovable
 		d.report(TaskUnmovable{idFrom(t.Address), t.Host, causeFrom(t.Cause), t.Detail, t.Name})
+	case *perchv1.DrainEvent_Progress:
+		d.report(progressFrom(e.Progress))
 	case *perchv1.DrainEvent_Waiting:
 		d.report(DrainWaiting{each(e.Waiting.Waits, waitFrom)})
 	}

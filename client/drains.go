@@ -59,10 +59,11 @@ type DrainInfo struct {
 	HostCount, SafeHosts int
 	Tasks, Moving        int // on its hosts now
 	Drained
-	Waits  []Wait // faults first
-	Caller string
-	Term   uint64
-	Age    time.Duration
+	Waits    []Wait        // faults first
+	Progress DrainProgress // zero once it has ended
+	Caller   string
+	Term     uint64
+	Age      time.Duration
 	// Members has the record of each of Hosts.
 	Members []Host
 }
@@ -74,11 +75,11 @@ func drainInfoFrom(d *perchv1.Drain) DrainInfo {
 			ExcludeRacks: d.GetExcludeRacks(), Over: time.Duration(d.GetOverMs()) * time.Millisecond, Parallel: int(d.GetParallel()),
 			Mode: nameOf[DrainMode](d.GetMode(), "DRAIN_MODE_"), Reason: d.GetReason(), Paused: d.GetState() == perchv1.DrainState_DRAIN_STATE_PAUSED,
 			AllowCold: d.GetAllowCold(), Deadline: time.Duration(d.GetDeadlineMs()) * time.Millisecond,
-			Plan: Plan{GroupLimits: make(map[string]int)},
+			Plan: Plan{GroupLimits: make(map[string]int)}, Bandwidth: d.GetBandwidthBps(),
 		},
 		State: nameOf[DrainState](d.GetState(), "DRAIN_STATE_"), Detail: d.GetDetail(),
 		HostCount: int(d.GetHostCount()), SafeHosts: int(d.GetSafeHosts()), Tasks: int(d.GetTasks()), Moving: int(d.GetMoving()),
-		Drained: Drained{int(d.GetMoved()), int(d.GetLost())}, Waits: each(d.GetWaits(), waitFrom),
+		Drained: Drained{int(d.GetMoved()), int(d.GetLost())}, Waits: each(d.GetWaits(), waitFrom), Progress: progressFrom(d.GetProgress()),
 		Caller: d.GetCaller(), Term: d.GetTerm(), Age: time.Duration(d.GetAgeMs()) * time.Millisecond, Members: each(d.GetHosts(), hostFrom),
 	}
 	info.Steps = each(d.GetPlan(), func(s *perchv1.PlanStep) Step {
@@ -131,6 +132,7 @@ type DrainUpdate struct {
 	Paused    *bool
 	AllowCold *bool
 	Deadline  *time.Duration // from now; zero removes it
+	Bandwidth *uint64        // which applies to open moves too; zero removes it
 }
 
 // UpdateDrain changes a drain's plan or pace, or pauses or resumes it.
@@ -150,6 +152,7 @@ func (c *Client) UpdateDrain(ctx context.Context, u DrainUpdate) error {
 		return err
 	}
 	request := &perchv1.UpdateDrainRequest{Id: u.ID, Plan: m.Plan, GroupLimits: m.GroupLimits, Unplan: append(each(u.Unplan, addr.ID.String), u.UnplanNames...), Paused: u.Paused}
+	request.BandwidthBps = u.Bandwidth
 	if request.AllowCold = u.AllowCold; u.Deadline != nil {
 		request.DeadlineMs = &m.DeadlineMs
 	}

@@ -160,7 +160,10 @@ type Drain struct {
 	Parallel  uint32    `protobuf:"varint,18,opt,name=parallel,proto3" json:"parallel,omitempty"`
 	AllowCold bool      `protobuf:"varint,24,opt,name=allow_cold,json=allowCold,proto3" json:"allow_cold,omitempty"`
 	// From its start, as age_ms is.
-	DeadlineMs uint64 `protobuf:"varint,25,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	DeadlineMs   uint64 `protobuf:"varint,25,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	BandwidthBps uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
+	// Unset once it has ended, or if its tasks have no size.
+	Progress *DrainProgress `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Only GetDrain gives the rest.
 	Hosts        []*Host  `protobuf:"bytes,19,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	Targets      []string `protobuf:"bytes,20,rep,name=targets,proto3" json:"targets,omitempty"`
@@ -340,6 +343,20 @@ func (x *Drain) GetDeadlineMs() uint64 {
 		return x.DeadlineMs
 	}
 	return 0
+}
+
+func (x *Drain) GetBandwidthBps() uint64 {
+	if x != nil {
+		return x.BandwidthBps
+	}
+	return 0
+}
+
+func (x *Drain) GetProgress() *DrainProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
 }
 
 func (x *Drain) GetHosts() []*Host {
@@ -905,6 +922,8 @@ type UpdateDrainRequest struct {
 	AllowCold *bool `protobuf:"varint,9,opt,name=allow_cold,json=allowCold,proto3,oneof" json:"allow_cold,omitempty"`
 	// From now. Zero removes the deadline.
 	DeadlineMs *uint64 `protobuf:"varint,10,opt,name=deadline_ms,json=deadlineMs,proto3,oneof" json:"deadline_ms,omitempty"`
+	// It applies to moves that have begun too. Zero removes the limit.
+	BandwidthBps *uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3,oneof" json:"bandwidth_bps,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1007,6 +1026,13 @@ func (x *UpdateDrainRequest) GetAllowCold() bool {
 func (x *UpdateDrainRequest) GetDeadlineMs() uint64 {
 	if x != nil && x.DeadlineMs != nil {
 		return *x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *UpdateDrainRequest) GetBandwidthBps() uint64 {
+	if x != nil && x.BandwidthBps != nil {
+		return *x.BandwidthBps
 	}
 	return 0
 }
@@ -1181,7 +1207,7 @@ var File_perch_v1_drains_proto protoreflect.FileDescriptor
 
 const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xbb\x06\n" +
+	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\x95\a\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.perch.v1.DrainStateR\x05state\x12\x16\n" +
@@ -1207,7 +1233,9 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
 	"allow_cold\x18\x18 \x01(\bR\tallowCold\x12\x1f\n" +
 	"\vdeadline_ms\x18\x19 \x01(\x04R\n" +
-	"deadlineMs\x12$\n" +
+	"deadlineMs\x12#\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x123\n" +
+	"\bprogress\x18\x1f \x01(\v2\x17.perch.v1.DrainProgressR\bprogress\x12$\n" +
 	"\x05hosts\x18\x13 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x18\n" +
 	"\atargets\x18\x14 \x03(\tR\atargets\x12#\n" +
 	"\rexclude_racks\x18\x15 \x03(\tR\fexcludeRacks\x12&\n" +
@@ -1252,7 +1280,7 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\"J\n" +
 	"\x11WatchDrainRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
-	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\x92\x04\n" +
+	"\x0eafter_sequence\x18\x02 \x01(\x04R\rafterSequence\"\xce\x04\n" +
 	"\x12UpdateDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
@@ -1267,7 +1295,8 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"allow_cold\x18\t \x01(\bH\x03R\tallowCold\x88\x01\x01\x12$\n" +
 	"\vdeadline_ms\x18\n" +
 	" \x01(\x04H\x04R\n" +
-	"deadlineMs\x88\x01\x01\x12\x12\n" +
+	"deadlineMs\x88\x01\x01\x12(\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04H\x05R\fbandwidthBps\x88\x01\x01\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1277,7 +1306,8 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\t_parallelB\t\n" +
 	"\a_pausedB\r\n" +
 	"\v_allow_coldB\x0e\n" +
-	"\f_deadline_ms\"?\n" +
+	"\f_deadline_msB\x10\n" +
+	"\x0e_bandwidth_bps\"?\n" +
 	"\x13UpdateDrainResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"s\n" +
 	"\x12CancelDrainRequest\x12\x1d\n" +
@@ -1336,32 +1366,34 @@ var file_perch_v1_drains_proto_goTypes = []any{
 	nil,                         // 16: perch.v1.UpdateDrainRequest.GroupLimitsEntry
 	(*DrainWait)(nil),           // 17: perch.v1.DrainWait
 	(DrainMode)(0),              // 18: perch.v1.DrainMode
-	(*Host)(nil),                // 19: perch.v1.Host
-	(*PlanStep)(nil),            // 20: perch.v1.PlanStep
-	(*Result)(nil),              // 21: perch.v1.Result
+	(*DrainProgress)(nil),       // 19: perch.v1.DrainProgress
+	(*Host)(nil),                // 20: perch.v1.Host
+	(*PlanStep)(nil),            // 21: perch.v1.PlanStep
+	(*Result)(nil),              // 22: perch.v1.Result
 }
 var file_perch_v1_drains_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.Drain.state:type_name -> perch.v1.DrainState
 	17, // 1: perch.v1.Drain.waits:type_name -> perch.v1.DrainWait
 	18, // 2: perch.v1.Drain.mode:type_name -> perch.v1.DrainMode
-	19, // 3: perch.v1.Drain.hosts:type_name -> perch.v1.Host
-	20, // 4: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
-	15, // 5: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
-	21, // 6: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
-	21, // 7: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
-	5,  // 8: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
-	1,  // 9: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
-	2,  // 10: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
-	2,  // 11: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
-	20, // 12: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
-	16, // 13: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
-	21, // 14: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
-	21, // 15: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	19, // 3: perch.v1.Drain.progress:type_name -> perch.v1.DrainProgress
+	20, // 4: perch.v1.Drain.hosts:type_name -> perch.v1.Host
+	21, // 5: perch.v1.Drain.plan:type_name -> perch.v1.PlanStep
+	15, // 6: perch.v1.Drain.group_limits:type_name -> perch.v1.Drain.GroupLimitsEntry
+	22, // 7: perch.v1.StartDrainResponse.result:type_name -> perch.v1.Result
+	22, // 8: perch.v1.CheckDrainResponse.result:type_name -> perch.v1.Result
+	5,  // 9: perch.v1.CheckDrainResponse.tasks:type_name -> perch.v1.TaskForecast
+	1,  // 10: perch.v1.TaskForecast.method:type_name -> perch.v1.MoveMethod
+	2,  // 11: perch.v1.GetDrainResponse.drain:type_name -> perch.v1.Drain
+	2,  // 12: perch.v1.ListDrainsResponse.drains:type_name -> perch.v1.Drain
+	21, // 13: perch.v1.UpdateDrainRequest.plan:type_name -> perch.v1.PlanStep
+	16, // 14: perch.v1.UpdateDrainRequest.group_limits:type_name -> perch.v1.UpdateDrainRequest.GroupLimitsEntry
+	22, // 15: perch.v1.UpdateDrainResponse.result:type_name -> perch.v1.Result
+	22, // 16: perch.v1.CancelDrainResponse.result:type_name -> perch.v1.Result
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_drains_proto_init() }

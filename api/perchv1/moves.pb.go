@@ -490,6 +490,9 @@ type DrainRequest struct {
 	// The hosts are to be empty in this long. Whatever is left when time runs short
 	// moves cold, unless it forbids that. It implies allow_cold. Zero is no deadline.
 	DeadlineMs uint64 `protobuf:"varint,16,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The most that its hosts together copy, in bits a second. Zero is no limit, and the least is a million.
+	// A frozen task's state is not slowed, but delays what follows it.
+	BandwidthBps uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -638,6 +641,13 @@ func (x *DrainRequest) GetDeadlineMs() uint64 {
 	return 0
 }
 
+func (x *DrainRequest) GetBandwidthBps() uint64 {
+	if x != nil {
+		return x.BandwidthBps
+	}
+	return 0
+}
+
 func (x *DrainRequest) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
@@ -777,8 +787,9 @@ type DrainEvent struct {
 	//	*DrainEvent_HostWithdrawn
 	//	*DrainEvent_TaskUnmovable
 	//	*DrainEvent_Waiting
+	//	*DrainEvent_Progress
 	Event isDrainEvent_Event `protobuf_oneof:"event"`
-	// Counts the drain's events from 1. Zero for `plan`, `waiting` and `done`.
+	// Counts the drain's events from 1. Zero for `plan`, `waiting`, `progress` and `done`.
 	Sequence      uint64 `protobuf:"varint,7,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -911,6 +922,15 @@ func (x *DrainEvent) GetWaiting() *DrainWaiting {
 	return nil
 }
 
+func (x *DrainEvent) GetProgress() *DrainProgress {
+	if x != nil {
+		if x, ok := x.Event.(*DrainEvent_Progress); ok {
+			return x.Progress
+		}
+	}
+	return nil
+}
+
 func (x *DrainEvent) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
@@ -962,6 +982,10 @@ type DrainEvent_Waiting struct {
 	Waiting *DrainWaiting `protobuf:"bytes,11,opt,name=waiting,proto3,oneof"`
 }
 
+type DrainEvent_Progress struct {
+	Progress *DrainProgress `protobuf:"bytes,30,opt,name=progress,proto3,oneof"`
+}
+
 func (*DrainEvent_Plan) isDrainEvent_Event() {}
 
 func (*DrainEvent_MoveStarted) isDrainEvent_Event() {}
@@ -981,6 +1005,8 @@ func (*DrainEvent_HostWithdrawn) isDrainEvent_Event() {}
 func (*DrainEvent_TaskUnmovable) isDrainEvent_Event() {}
 
 func (*DrainEvent_Waiting) isDrainEvent_Event() {}
+
+func (*DrainEvent_Progress) isDrainEvent_Event() {}
 
 type DrainPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1510,6 +1536,172 @@ func (x *TaskUnmovable) GetName() string {
 	return ""
 }
 
+// How far a drain has got with the tasks that have a size. As an event it is sent when it has changed, at most once a second.
+type DrainProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts every round, and begins again under a new leader.
+	BytesCopied uint64 `protobuf:"varint,1,opt,name=bytes_copied,json=bytesCopied,proto3" json:"bytes_copied,omitempty"`
+	// If no task needs a further round.
+	BytesLeft uint64 `protobuf:"varint,2,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
+	// For those, at the recent rate. Zero if that is unknown.
+	TimeLeftMs uint64 `protobuf:"varint,3,opt,name=time_left_ms,json=timeLeftMs,proto3" json:"time_left_ms,omitempty"`
+	// The open moves that have begun to send. At most 100.
+	Copies        []*CopyProgress `protobuf:"bytes,4,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainProgress) Reset() {
+	*x = DrainProgress{}
+	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainProgress) ProtoMessage() {}
+
+func (x *DrainProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainProgress.ProtoReflect.Descriptor instead.
+func (*DrainProgress) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DrainProgress) GetBytesCopied() uint64 {
+	if x != nil {
+		return x.BytesCopied
+	}
+	return 0
+}
+
+func (x *DrainProgress) GetBytesLeft() uint64 {
+	if x != nil {
+		return x.BytesLeft
+	}
+	return 0
+}
+
+func (x *DrainProgress) GetTimeLeftMs() uint64 {
+	if x != nil {
+		return x.TimeLeftMs
+	}
+	return 0
+}
+
+func (x *DrainProgress) GetCopies() []*CopyProgress {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type CopyProgress struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Address     string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Name        string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	MoveId      uint64                 `protobuf:"varint,3,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
+	From        string                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`
+	BytesCopied uint64                 `protobuf:"varint,5,opt,name=bytes_copied,json=bytesCopied,proto3" json:"bytes_copied,omitempty"`
+	BytesLeft   uint64                 `protobuf:"varint,6,opt,name=bytes_left,json=bytesLeft,proto3" json:"bytes_left,omitempty"`
+	// How many have begun while the task runs.
+	Rounds        uint32 `protobuf:"varint,7,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyProgress) Reset() {
+	*x = CopyProgress{}
+	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyProgress) ProtoMessage() {}
+
+func (x *CopyProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
+func (*CopyProgress) Descriptor() ([]byte, []int) {
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CopyProgress) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CopyProgress) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CopyProgress) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
+func (x *CopyProgress) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *CopyProgress) GetBytesCopied() uint64 {
+	if x != nil {
+		return x.BytesCopied
+	}
+	return 0
+}
+
+func (x *CopyProgress) GetBytesLeft() uint64 {
+	if x != nil {
+		return x.BytesLeft
+	}
+	return 0
+}
+
+func (x *CopyProgress) GetRounds() uint32 {
+	if x != nil {
+		return x.Rounds
+	}
+	return 0
+}
+
 // Sent when what the drain waits for has changed, at most once a second.
 type DrainWaiting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1520,7 +1712,7 @@ type DrainWaiting struct {
 
 func (x *DrainWaiting) Reset() {
 	*x = DrainWaiting{}
-	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	mi := &file_perch_v1_moves_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1724,7 @@ func (x *DrainWaiting) String() string {
 func (*DrainWaiting) ProtoMessage() {}
 
 func (x *DrainWaiting) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[16]
+	mi := &file_perch_v1_moves_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1737,7 @@ func (x *DrainWaiting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainWaiting.ProtoReflect.Descriptor instead.
 func (*DrainWaiting) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{16}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainWaiting) GetWaits() []*DrainWait {
@@ -1571,7 +1763,7 @@ type DrainWait struct {
 
 func (x *DrainWait) Reset() {
 	*x = DrainWait{}
-	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	mi := &file_perch_v1_moves_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1775,7 @@ func (x *DrainWait) String() string {
 func (*DrainWait) ProtoMessage() {}
 
 func (x *DrainWait) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[17]
+	mi := &file_perch_v1_moves_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1788,7 @@ func (x *DrainWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainWait.ProtoReflect.Descriptor instead.
 func (*DrainWait) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{17}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DrainWait) GetObstacle() Obstacle {
@@ -1646,7 +1838,7 @@ type DrainDone struct {
 
 func (x *DrainDone) Reset() {
 	*x = DrainDone{}
-	mi := &file_perch_v1_moves_proto_msgTypes[18]
+	mi := &file_perch_v1_moves_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1850,7 @@ func (x *DrainDone) String() string {
 func (*DrainDone) ProtoMessage() {}
 
 func (x *DrainDone) ProtoReflect() protoreflect.Message {
-	mi := &file_perch_v1_moves_proto_msgTypes[18]
+	mi := &file_perch_v1_moves_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1863,7 @@ func (x *DrainDone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainDone.ProtoReflect.Descriptor instead.
 func (*DrainDone) Descriptor() ([]byte, []int) {
-	return file_perch_v1_moves_proto_rawDescGZIP(), []int{18}
+	return file_perch_v1_moves_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DrainDone) GetResult() *Result {
@@ -1725,7 +1917,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\">\n" +
 	"\x12CancelMoveResponse\x12(\n" +
-	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\x89\x05\n" +
+	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xae\x05\n" +
 	"\fDrainRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1747,7 +1939,8 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\n" +
 	"allow_cold\x18\x0f \x01(\bR\tallowCold\x12\x1f\n" +
 	"\vdeadline_ms\x18\x10 \x01(\x04R\n" +
-	"deadlineMs\x12\x12\n" +
+	"deadlineMs\x12#\n" +
+	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x1a>\n" +
 	"\x10GroupLimitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -1759,7 +1952,7 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x05order\x18\x03 \x01(\rR\x05order\x12\x14\n" +
 	"\x05group\x18\x04 \x01(\tR\x05group\"=\n" +
 	"\rDrainResponse\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\xd9\x04\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.DrainEventR\x06events\"\x90\x05\n" +
 	"\n" +
 	"DrainEvent\x12)\n" +
 	"\x04plan\x18\x01 \x01(\v2\x13.perch.v1.DrainPlanH\x00R\x04plan\x12:\n" +
@@ -1774,7 +1967,8 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x0ehost_withdrawn\x18\t \x01(\v2\x17.perch.v1.HostWithdrawnH\x00R\rhostWithdrawn\x12@\n" +
 	"\x0etask_unmovable\x18\n" +
 	" \x01(\v2\x17.perch.v1.TaskUnmovableH\x00R\rtaskUnmovable\x122\n" +
-	"\awaiting\x18\v \x01(\v2\x16.perch.v1.DrainWaitingH\x00R\awaiting\x12\x1a\n" +
+	"\awaiting\x18\v \x01(\v2\x16.perch.v1.DrainWaitingH\x00R\awaiting\x125\n" +
+	"\bprogress\x18\x1e \x01(\v2\x17.perch.v1.DrainProgressH\x00R\bprogress\x12\x1a\n" +
 	"\bsequence\x18\a \x01(\x04R\bsequenceB\a\n" +
 	"\x05event\"W\n" +
 	"\tDrainPlan\x12$\n" +
@@ -1814,7 +2008,23 @@ const file_perch_v1_moves_proto_rawDesc = "" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12%\n" +
 	"\x05cause\x18\x03 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x12\n" +
-	"\x04name\x18\x05 \x01(\tR\x04name\"9\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\xa3\x01\n" +
+	"\rDrainProgress\x12!\n" +
+	"\fbytes_copied\x18\x01 \x01(\x04R\vbytesCopied\x12\x1d\n" +
+	"\n" +
+	"bytes_left\x18\x02 \x01(\x04R\tbytesLeft\x12 \n" +
+	"\ftime_left_ms\x18\x03 \x01(\x04R\n" +
+	"timeLeftMs\x12.\n" +
+	"\x06copies\x18\x04 \x03(\v2\x16.perch.v1.CopyProgressR\x06copies\"\xc3\x01\n" +
+	"\fCopyProgress\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x17\n" +
+	"\amove_id\x18\x03 \x01(\x04R\x06moveId\x12\x12\n" +
+	"\x04from\x18\x04 \x01(\tR\x04from\x12!\n" +
+	"\fbytes_copied\x18\x05 \x01(\x04R\vbytesCopied\x12\x1d\n" +
+	"\n" +
+	"bytes_left\x18\x06 \x01(\x04R\tbytesLeft\x12\x16\n" +
+	"\x06rounds\x18\a \x01(\rR\x06rounds\"9\n" +
 	"\fDrainWaiting\x12)\n" +
 	"\x05waits\x18\x01 \x03(\v2\x13.perch.v1.DrainWaitR\x05waits\"\x97\x01\n" +
 	"\tDrainWait\x12.\n" +
@@ -1859,7 +2069,7 @@ func file_perch_v1_moves_proto_rawDescGZIP() []byte {
 }
 
 var file_perch_v1_moves_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_perch_v1_moves_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_perch_v1_moves_proto_goTypes = []any{
 	(DrainMode)(0),             // 0: perch.v1.DrainMode
 	(Obstacle)(0),              // 1: perch.v1.Obstacle
@@ -1879,21 +2089,23 @@ var file_perch_v1_moves_proto_goTypes = []any{
 	(*HostJoined)(nil),         // 15: perch.v1.HostJoined
 	(*HostWithdrawn)(nil),      // 16: perch.v1.HostWithdrawn
 	(*TaskUnmovable)(nil),      // 17: perch.v1.TaskUnmovable
-	(*DrainWaiting)(nil),       // 18: perch.v1.DrainWaiting
-	(*DrainWait)(nil),          // 19: perch.v1.DrainWait
-	(*DrainDone)(nil),          // 20: perch.v1.DrainDone
-	nil,                        // 21: perch.v1.DrainRequest.GroupLimitsEntry
-	(*Result)(nil),             // 22: perch.v1.Result
-	(*Task)(nil),               // 23: perch.v1.Task
-	(*Host)(nil),               // 24: perch.v1.Host
-	(Cause)(0),                 // 25: perch.v1.Cause
+	(*DrainProgress)(nil),      // 18: perch.v1.DrainProgress
+	(*CopyProgress)(nil),       // 19: perch.v1.CopyProgress
+	(*DrainWaiting)(nil),       // 20: perch.v1.DrainWaiting
+	(*DrainWait)(nil),          // 21: perch.v1.DrainWait
+	(*DrainDone)(nil),          // 22: perch.v1.DrainDone
+	nil,                        // 23: perch.v1.DrainRequest.GroupLimitsEntry
+	(*Result)(nil),             // 24: perch.v1.Result
+	(*Task)(nil),               // 25: perch.v1.Task
+	(*Host)(nil),               // 26: perch.v1.Host
+	(Cause)(0),                 // 27: perch.v1.Cause
 }
 var file_perch_v1_moves_proto_depIdxs = []int32{
-	22, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
-	23, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
-	22, // 2: perch.v1.CancelMoveResponse.result:type_name -> perch.v1.Result
+	24, // 0: perch.v1.MoveResponse.result:type_name -> perch.v1.Result
+	25, // 1: perch.v1.MoveResponse.task:type_name -> perch.v1.Task
+	24, // 2: perch.v1.CancelMoveResponse.result:type_name -> perch.v1.Result
 	7,  // 3: perch.v1.DrainRequest.plan:type_name -> perch.v1.PlanStep
-	21, // 4: perch.v1.DrainRequest.group_limits:type_name -> perch.v1.DrainRequest.GroupLimitsEntry
+	23, // 4: perch.v1.DrainRequest.group_limits:type_name -> perch.v1.DrainRequest.GroupLimitsEntry
 	0,  // 5: perch.v1.DrainRequest.mode:type_name -> perch.v1.DrainMode
 	9,  // 6: perch.v1.DrainResponse.events:type_name -> perch.v1.DrainEvent
 	10, // 7: perch.v1.DrainEvent.plan:type_name -> perch.v1.DrainPlan
@@ -1901,22 +2113,24 @@ var file_perch_v1_moves_proto_depIdxs = []int32{
 	12, // 9: perch.v1.DrainEvent.move_ended:type_name -> perch.v1.MoveEnded
 	13, // 10: perch.v1.DrainEvent.host_emptied:type_name -> perch.v1.HostEmptied
 	14, // 11: perch.v1.DrainEvent.host_safe:type_name -> perch.v1.HostSafe
-	20, // 12: perch.v1.DrainEvent.done:type_name -> perch.v1.DrainDone
+	22, // 12: perch.v1.DrainEvent.done:type_name -> perch.v1.DrainDone
 	15, // 13: perch.v1.DrainEvent.host_joined:type_name -> perch.v1.HostJoined
 	16, // 14: perch.v1.DrainEvent.host_withdrawn:type_name -> perch.v1.HostWithdrawn
 	17, // 15: perch.v1.DrainEvent.task_unmovable:type_name -> perch.v1.TaskUnmovable
-	18, // 16: perch.v1.DrainEvent.waiting:type_name -> perch.v1.DrainWaiting
-	24, // 17: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
-	22, // 18: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
-	25, // 19: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
-	19, // 20: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
-	1,  // 21: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
-	22, // 22: perch.v1.DrainDone.result:type_name -> perch.v1.Result
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 16: perch.v1.DrainEvent.waiting:type_name -> perch.v1.DrainWaiting
+	18, // 17: perch.v1.DrainEvent.progress:type_name -> perch.v1.DrainProgress
+	26, // 18: perch.v1.DrainPlan.hosts:type_name -> perch.v1.Host
+	24, // 19: perch.v1.MoveEnded.result:type_name -> perch.v1.Result
+	27, // 20: perch.v1.TaskUnmovable.cause:type_name -> perch.v1.Cause
+	19, // 21: perch.v1.DrainProgress.copies:type_name -> perch.v1.CopyProgress
+	21, // 22: perch.v1.DrainWaiting.waits:type_name -> perch.v1.DrainWait
+	1,  // 23: perch.v1.DrainWait.obstacle:type_name -> perch.v1.Obstacle
+	24, // 24: perch.v1.DrainDone.result:type_name -> perch.v1.Result
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_perch_v1_moves_proto_init() }
@@ -1938,6 +2152,7 @@ func file_perch_v1_moves_proto_init() {
 		(*DrainEvent_HostWithdrawn)(nil),
 		(*DrainEvent_TaskUnmovable)(nil),
 		(*DrainEvent_Waiting)(nil),
+		(*DrainEvent_Progress)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1945,7 +2160,7 @@ func file_perch_v1_moves_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_perch_v1_moves_proto_rawDesc), len(file_perch_v1_moves_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

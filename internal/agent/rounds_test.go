@@ -184,3 +184,35 @@ func TestCopiesEndThroughLossAndCancellations(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceTellsTheLeaderWhatItHasCopied(t *testing.T) {
+	c := newCopiers(t)
+	c.move(100, 25*gib, hostA, hostB)
+	c.run(4 * time.Second)
+	var told []wire.Copy
+	for _, e := range sentOutside[*wire.Room](c.rig) {
+		if m := e.m.(*wire.Room); e.from == hostA && m.Sent > 0 {
+			if told = append(told, m.Copies...); m.Sent != m.Copies[0].Sent {
+				t.Errorf("it says %+v", m)
+			}
+		}
+	}
+	if len(told) != 3 || told[1].Sent <= told[0].Sent || told[1].Sent+told[1].Left != 25*gib || told[2].Left != 0 {
+		t.Errorf("in 2.5 s of copying and after, it says %+v", told)
+	}
+}
+
+func TestACapSpacesFreezesUntilItIsLifted(t *testing.T) {
+	r := newRig(t)
+	ids := drainA(r, 20, largeState)
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5, Bandwidth: 10 * largeState})
+	longest := longestFreeze(r, ids, 950*time.Millisecond)
+	if _, arrived := countTasks(r, ids); arrived < 9 || arrived > 13 || longest > 5*time.Millisecond {
+		t.Errorf("%d tasks arrived in the time for 10, after freezes of up to %v", arrived, longest)
+	}
+	r.inject(store, hostA, &wire.Orders{Incarnation: 5})
+	r.run(50 * time.Millisecond)
+	if _, arrived := countTasks(r, ids); arrived != len(ids) {
+		t.Errorf("%d tasks have arrived without the cap", arrived)
+	}
+}

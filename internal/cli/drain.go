@@ -33,6 +33,7 @@ func (a *app) drainCommand() *cobra.Command {
 	excludeRacksFlag(cmd, &request.ExcludeRacks)
 	flags.DurationVar(&request.Over, "over", 0, "spread the moves over this long (default: as fast as possible)")
 	flags.IntVar(&request.Parallel, "parallel", 0, "the most moves open at once, besides those that wait for a hung host (default: the store chooses)")
+	flags.Var((*bitRate)(&request.Bandwidth), "bandwidth", bandwidthUsage+" (default: no limit)")
 	plan := planFlag(cmd)
 	flags.StringVar((*string)(&request.Mode), "mode", "all", "which tasks to move: all, planned, or wait to move none")
 	flags.StringVar(&request.Reason, "reason", "", "the reason for its cordon")
@@ -77,7 +78,7 @@ func (a *app) drainCommand() *cobra.Command {
 // showDrain shows a drain to its end.
 func (a *app) showDrain(follow func(report func(client.DrainEvent)) (client.Drained, error)) error {
 	began := time.Now()
-	view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr)}
+	view := &drainView{app: a, bar: !a.json && isTerminal(a.stderr), told: began}
 	drained, err := follow(view.show)
 	view.eraseBar()
 	if client.OutcomeOf(err) == client.Aborted && drained.Lost > 0 { // "aborted" would say that every task still runs
@@ -113,6 +114,8 @@ type drainView struct {
 	err error // of the first write that failed; the drain goes on
 
 	tasks, ended, hosts, safe int
+	progress                  *progressRow
+	told                      time.Time // when that was last printed
 	drawn                     time.Time // zero while no bar is on the screen
 }
 
@@ -134,6 +137,7 @@ type drainEventJSON struct {
 	ID      string         `json:"id,omitempty"`
 	Waits   []waitRow      `json:"waits,omitempty"`
 	Cold    bool           `json:"cold,omitempty"`
+	*progressRow
 }
 
 func (v *drainView) show(event client.DrainEvent) {
@@ -189,6 +193,11 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 		record, line = drainEventJSON{Event: "host_withdrawn", Host: e.Host}, e.Host+" was uncordoned: do not switch it off."
 	case client.TaskUnmovable:
 		record = drainEventJSON{Event: "task_unmovable", Address: e.ID, Name: e.Name, Host: e.Host, Cause: e.Cause, Detail: e.Detail}
+	case client.DrainProgress:
+		v.progress = newProgressRow(e)
+		if record = (drainEventJSON{Event: "progress", progressRow: v.progress}); time.Since(v.told) >= progressInterval {
+			line, v.told = strings.Join(v.progress.lines(), "\n"), time.Now()
+		}
 	case client.DrainWaiting:
 		record = drainEventJSON{Event: "waiting", Waits: waitRows(e.Waits)}
 		var lines []string
@@ -201,6 +210,8 @@ func (v *drainView) describe(event client.DrainEvent) (record drainEventJSON, li
 }
 
 const (
+	progressInterval = 10 * time.Second
+
 	barWidth    = 30
 	barInterval = 50 * time.Millisecond
 	eraseLine   = "\r\x1b[K"
@@ -216,6 +227,9 @@ func (v *drainView) drawBar() {
 		filled = barWidth * ended / v.tasks
 	}
 	fmt.Fprintf(v.app.stderr, "%s[%-*s] %d/%d tasks, %d/%d hosts safe", eraseLine, barWidth, strings.Repeat("#", filled), ended, v.tasks, v.safe, v.hosts)
+	if p := v.progress; p != nil && p.TimeLeftMs > 0 && v.ended < v.tasks {
+		fmt.Fprint(v.app.stderr, ", about ", time.Duration(p.TimeLeftMs)*time.Millisecond)
+	}
 	v.drawn = time.Now()
 }
 

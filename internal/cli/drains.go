@@ -68,6 +68,8 @@ type drainRow struct {
 	Parallel     int               `json:"parallel,omitempty"`
 	AllowCold    bool              `json:"allow_cold,omitempty"`
 	DeadlineMs   int64             `json:"deadline_ms,omitempty"`
+	BandwidthBps uint64            `json:"bandwidth_bps,omitempty"`
+	Progress     *progressRow      `json:"progress,omitempty"`
 	Hosts        []hostRow         `json:"hosts,omitempty"`
 	Targets      []string          `json:"targets,omitempty"`
 	ExcludeRacks []string          `json:"exclude_racks,omitempty"`
@@ -79,7 +81,7 @@ func newDrainRow(d client.DrainInfo) drainRow {
 		ID: d.RequestID, State: d.State, Detail: d.Detail, Rack: d.Rack, HostCount: d.HostCount, SafeHosts: d.SafeHosts,
 		Tasks: d.Tasks, Moving: d.Moving, Moved: d.Moved, Lost: d.Lost, Waits: waitRows(d.Waits), Caller: d.Caller, Term: d.Term,
 		AgeMs: d.Age.Milliseconds(), Mode: d.Mode, Reason: d.Reason, OverMs: d.Over.Milliseconds(), Parallel: d.Parallel,
-		AllowCold: d.AllowCold, DeadlineMs: d.Deadline.Milliseconds(),
+		AllowCold: d.AllowCold, DeadlineMs: d.Deadline.Milliseconds(), BandwidthBps: d.Bandwidth, Progress: newProgressRow(d.Progress),
 		Targets: d.Targets, ExcludeRacks: d.ExcludeRacks, planFile: planFile{GroupLimits: map[string]*yamlfile.Whole{}},
 	}
 	for group, limit := range d.GroupLimits {
@@ -188,6 +190,9 @@ func (a *app) drainsGetCommand() *cobra.Command {
 		if r.Detail != "" {
 			errs = append(errs, a.say("Aborted: %s.", r.Detail))
 		}
+		for _, line := range r.Progress.lines() {
+			errs = append(errs, a.say("%s", line))
+		}
 		for _, w := range r.Waits {
 			errs = append(errs, a.say("%v", w))
 		}
@@ -214,7 +219,9 @@ func (a *app) drainsUpdateCommand() *cobra.Command {
 	parallel := flags.Int("parallel", 0, "the most moves open at once; 0 lets the store choose")
 	allowCold := flags.Bool("allow-cold", false, allowColdUsage)
 	deadline := flags.Duration("deadline", 0, "the time from now within which to empty its hosts; 0 removes the deadline")
-	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel", "allow-cold", "deadline")
+	var bandwidth uint64
+	flags.Var((*bitRate)(&bandwidth), "bandwidth", bandwidthUsage+"; 0 removes the limit")
+	cmd.MarkFlagsOneRequired("plan", "unplan", "over", "parallel", "bandwidth", "allow-cold", "deadline")
 	requestIDFlag(cmd, &update.RequestID)
 	return a.withStore(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		update.ID = args[0]
@@ -231,6 +238,9 @@ func (a *app) drainsUpdateCommand() *cobra.Command {
 		}
 		if flags.Changed("parallel") {
 			update.Parallel = parallel
+		}
+		if flags.Changed("bandwidth") {
+			update.Bandwidth = &bandwidth
 		}
 		if flags.Changed("allow-cold") {
 			update.AllowCold = allowCold

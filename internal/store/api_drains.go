@@ -70,7 +70,7 @@ func (s service) drainCommand(ctx context.Context, req *perchv1.DrainRequest) (s
 		Selection: state.Selection{Rack: req.Rack, Hosts: req.Hosts},
 		Targets:   req.Targets, ExcludeRacks: req.ExcludeRacks, Over: parseOver(req.OverMs), Parallel: req.Parallel,
 		Plan: plan, Mode: state.DrainMode(mode), Paused: req.Paused, Reason: req.Reason,
-		AllowCold: req.AllowCold, Deadline: parseOver(req.DeadlineMs),
+		AllowCold: req.AllowCold, Deadline: parseOver(req.DeadlineMs), Bandwidth: req.BandwidthBps,
 	}, names...)
 	if err != nil {
 		return cmd, err
@@ -150,6 +150,7 @@ func (s service) streamDrain(ctx context.Context, stream *drainStream, key state
 	if err := emit(stream, &perchv1.DrainEvent{Event: &perchv1.DrainEvent_Plan{Plan: plan}}); err != nil {
 		return err
 	}
+	var shown *perchv1.DrainProgress
 	said, look := new(perchv1.DrainWaiting), time.Now().Add(waitsEvery)
 	for {
 		page, events, err := s.follow(ctx, look, key, after)
@@ -161,13 +162,17 @@ func (s service) streamDrain(ctx context.Context, stream *drainStream, key state
 		}
 		after += uint64(len(events))
 		if !time.Now().Before(look) {
-			waiting, err := s.waiting(ctx, key)
+			waiting, progress, err := s.standing(ctx, key)
 			if err != nil {
 				return err
 			}
 			if !proto.Equal(waiting, said) {
 				events = append(events, &perchv1.DrainEvent{Event: &perchv1.DrainEvent_Waiting{Waiting: waiting}})
 			}
+			if progress != nil && !proto.Equal(progress, shown) {
+				events = append(events, &perchv1.DrainEvent{Event: &perchv1.DrainEvent_Progress{Progress: progress}})
+			}
+			shown = progress
 			said, look = waiting, time.Now().Add(waitsEvery)
 		}
 		if err := emit(stream, events...); err != nil {
@@ -176,14 +181,18 @@ func (s service) streamDrain(ctx context.Context, stream *drainStream, key state
 	}
 }
 
-func (s service) waiting(ctx context.Context, key state.Key) (*perchv1.DrainWaiting, error) {
+func (s service) standing(ctx context.Context, key state.Key) (*perchv1.DrainWaiting, *perchv1.DrainProgress, error) {
 	waiting := new(perchv1.DrainWaiting)
-	return waiting, s.inspect(ctx, func(now time.Time) error {
+	var progress *perchv1.DrainProgress
+	if err := s.inspect(ctx, func(now time.Time) error {
 		if d := s.core.Machine.Drain(key); d != nil {
-			waiting.Waits = waitMessages(s.core.Waits(now, d))
+			waiting.Waits, progress = waitMessages(s.core.Waits(now, d)), s.progressMessage(now, d)
 		}
 		return nil
-	})
+	}); err != nil {
+		return nil, nil, err
+	}
+	return waiting, progress, nil
 }
 
 // follow returns the next events of a drain, or none if there are none by the deadline.
@@ -294,7 +303,7 @@ func (s service) UpdateDrain(ctx context.Context, call *connect.Request[perchv1.
 		return nil, err
 	}
 	op := &state.UpdateDrain{
-		ID: drainID(req.Id), Plan: plan, Unplan: make([]addr.ID, len(req.Unplan)), Parallel: req.Parallel,
+		ID: drainID(req.Id), Plan: plan, Unplan: make([]addr.ID, len(req.Unplan)), Parallel: req.Parallel, Bandwidth: req.BandwidthBps,
 		Pause: req.GetPaused(), Resume: req.Paused != nil && !*req.Paused,
 		AllowCold: req.GetAllowCold(), ForbidCold: req.AllowCold != nil && !*req.AllowCold,
 	}

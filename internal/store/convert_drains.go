@@ -56,6 +56,22 @@ func waitMessages(waits []driver.Wait) (all []*perchv1.DrainWait) {
 	return all
 }
 
+// progressMessage returns nil if there is nothing to tell.
+func (s service) progressMessage(now time.Time, d *state.Drain) *perchv1.DrainProgress {
+	p := s.core.DrainProgress(now, d)
+	if p.Copied == 0 && p.Left == 0 {
+		return nil
+	}
+	out := &perchv1.DrainProgress{BytesCopied: p.Copied, BytesLeft: p.Left, TimeLeftMs: uint64(p.TimeLeft.Milliseconds())}
+	for _, c := range p.Copies {
+		out.Copies = append(out.Copies, &perchv1.CopyProgress{
+			Address: c.Task.String(), Name: s.core.Machine.Name(c.Task), MoveId: uint64(c.Move), From: c.From,
+			BytesCopied: c.Sent, BytesLeft: c.Left, Rounds: c.Rounds,
+		})
+	}
+	return out
+}
+
 // drainMessage leaves out the drain's lists.
 func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 	m := s.core.Machine
@@ -63,7 +79,7 @@ func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 		Id: d.ID(), Rack: d.Rack, HostCount: uint32(len(d.Hosts)), Moved: d.Moved, Lost: d.Lost, Waits: waitMessages(s.core.Waits(now, d)),
 		Caller: d.Origin.Caller, Term: d.Origin.Term, AgeMs: uint64(s.core.Machine.Since(d.Begun).Milliseconds()),
 		Mode: drainModes[d.Mode], Reason: d.Reason, OverMs: uint64(d.Over.Milliseconds()), Parallel: d.Parallel,
-		AllowCold: d.AllowCold, DeadlineMs: uint64(d.Deadline.Milliseconds()),
+		AllowCold: d.AllowCold, DeadlineMs: uint64(d.Deadline.Milliseconds()), BandwidthBps: d.Bandwidth, Progress: s.progressMessage(now, d),
 	}
 	for _, id := range d.Hosts {
 		h := m.Host(id)

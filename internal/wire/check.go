@@ -39,6 +39,9 @@ func (r Resources) Lack(need Resources) string {
 	return "it needs " + humanize.IBytes(need.Disk) + " of disk, and " + humanize.IBytes(r.Disk) + " is free"
 }
 
+// Bytes returns the memory and the disk together.
+func (r Resources) Bytes() uint64 { return r.Memory + r.Disk }
+
 func resources(c *coder, r *Resources) {
 	varint(c, &r.Memory)
 	varint(c, &r.Disk)
@@ -185,14 +188,27 @@ func (m *CheckReply) code(c *coder) {
 	resources(c, &m.Free)
 }
 
-// Room tells the leader what a host has free. Only a host whose runtime assesses tasks sends it: beside its reports,
+// Room tells the leader what a host has free. Only a host whose runtime assesses tasks sends it: beside its reports and copies,
 // about once a second at most, and whenever it admits a move or refuses one.
 type Room struct {
 	Age
 	Incarnation uint64
 	Kind        []byte // of the tasks that it measures
 	Free        Resources
+	// Sent is all the bytes of state that the agent has delivered, and Copies are its open moves'.
+	Sent   uint64
+	Copies []Copy
 }
+
+// A Copy is how far a source has got with a move.
+type Copy struct {
+	Move       addr.Revision
+	Sent, Left uint64
+	Rounds     uint32
+}
+
+// MaxCopies fit in a Room.
+const MaxCopies = 32
 
 // Type implements Message.
 func (*Room) Type() Type { return TypeRoom }
@@ -201,6 +217,15 @@ func (m *Room) code(c *coder) {
 	u64(c, &m.Incarnation)
 	blob(c, &m.Kind)
 	resources(c, &m.Free)
+	later(c, func() {
+		varint(c, &m.Sent)
+		list(c, &m.Copies, func(c *coder, v *Copy) {
+			u64(c, &v.Move)
+			varint(c, &v.Sent)
+			varint(c, &v.Left)
+			varint(c, &v.Rounds)
+		})
+	})
 }
 
 // coldArg is the Args of both hosts' orders for a cold move.

@@ -98,7 +98,7 @@ func order(c *coder, o *Order) {
 }
 
 // OrdersRoom is the space for orders in one datagram.
-const OrdersRoom = MaxBody - relayOverhead - 36
+const OrdersRoom = MaxBody - relayOverhead - 44
 
 // Orders carries committed orders, numbered from 1 within the incarnation. The host applies each
 // once, in sequence, ignores those past a gap, and always answers with a Report, so an empty Orders is
@@ -118,6 +118,8 @@ type Orders struct {
 	Challenge uint64
 	// Version is the cluster version, which the host takes before the orders.
 	Version version.Number
+	// Bandwidth, unless it is zero, is the bytes of state that the host may send each second.
+	Bandwidth uint64
 }
 
 // Type implements Message.
@@ -131,7 +133,10 @@ func (m *Orders) code(c *coder) {
 	list(c, &m.Orders, order)
 	later(c, func() {
 		u64(c, &m.Challenge)
-		later(c, func() { u8(c, &m.Version) })
+		later(c, func() {
+			u8(c, &m.Version)
+			later(c, func() { u64(c, &m.Bandwidth) })
+		})
 	})
 }
 

@@ -25,7 +25,7 @@ var _ = pin([]layout{
 })
 
 var _ = mustFit(
-	&Orders{Orders: []Order{{Op: OpStart, Kind: make([]byte, MaxKind), Args: make([]byte, MaxArgs)}}, Challenge: 1},
+	&Orders{Orders: []Order{{Op: OpStart, Kind: make([]byte, MaxKind), Args: make([]byte, MaxArgs)}}, Challenge: 1, Bandwidth: 1},
 	&Report{Stuck: make([]addr.ID, MaxStuck)},
 	&Report{Moves: make([]MoveReport, MovesRoom/new(MoveReport).Size()), Failed: make([]addr.Mapping, MaxFailed), Challenge: 1},
 )

@@ -27,11 +27,12 @@ type link struct {
 
 	budget  transfer.Budget
 	yielded bool
+	rate    uint64 // the budget's
+	sent    uint64 // in the streams that have ended
 }
 
 func (mv *move) large() bool {
-	size := mv.out.assessment.Size
-	return !mv.cold && size.Memory+size.Disk > largeCopy
+	return !mv.cold && mv.out.assessment.Size.Bytes() > largeCopy
 }
 
 // awaitLink has a move take a share, from some time on. It holds no room meanwhile, and small moves pass it.
@@ -117,5 +118,30 @@ func (k *Keeper) yieldToStates() {
 	if l, waits := &k.link, len(k.turns.backlogged) > 0; waits != l.yielded {
 		l.yielded = waits
 		l.budget.Hold(waits)
+	}
+}
+
+// setBandwidth takes the bytes a second that the leader allows, or zero for any.
+func (k *Keeper) setBandwidth(now time.Time, rate uint64) {
+	l, q := &k.link, &k.turns
+	if rate == l.rate {
+		return
+	}
+	owed := max(q.paid.Sub(now), 0).Seconds() * float64(l.rate)
+	l.rate, q.paid = rate, time.Time{}
+	l.budget.SetRate(now, rate)
+	k.owe(now, owed)
+	k.awaitTurn(now)
+}
+
+// charge has what follows wait for a state, since slowing that would have kept its task frozen.
+func (k *Keeper) charge(now time.Time, bytes uint64) {
+	k.link.budget.Charge(now, bytes)
+	k.owe(now, float64(bytes))
+}
+
+func (k *Keeper) owe(now time.Time, bytes float64) {
+	if q, rate := &k.turns, float64(k.link.rate); rate > 0 {
+		q.paid = now.Add(max(q.paid.Sub(now), 0) + time.Duration(bytes/rate*float64(time.Second)))
 	}
 }

@@ -59,6 +59,7 @@ func (k *Keeper) receiveOrders(now time.Time, from addr.Locator, m *wire.Orders)
 	k.raiseVersion(min(m.Version, version.Latest))
 	r := &k.reporter
 	if !m.Old { // or reports would go to a leader of the past
+		k.setBandwidth(now, m.Bandwidth)
 		r.leader, r.due = from, true
 		r.message.Challenge = cmp.Or(m.Challenge, r.message.Challenge)
 	}

@@ -85,8 +85,12 @@ func (k *Keeper) measure(now time.Time) {
 		if k.stopped {
 			return
 		}
+		m := &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free}
+		if k.describeCopies(m) {
+			k.timers.Advance(&r.poll, now.Add(roomReportEvery))
+		}
 		if r.told = k.reporter.leader; r.told != 0 {
-			k.cfg.Sender.Send(k.reporter.leader, &wire.Room{Incarnation: k.cfg.Incarnation, Kind: []byte(k.measuredKind()), Free: free})
+			k.cfg.Sender.Send(k.reporter.leader, m)
 		}
 		k.admitWanting(now, free.Minus(held), err)
 	})

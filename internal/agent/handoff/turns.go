@@ -33,6 +33,7 @@ type turns struct {
 	backlogged []*move
 	spacing    spacing
 	given      time.Time
+	paid       time.Time // when the states so far would have been sent, at the bandwidth that is allowed
 	timer      timer.Timer
 	overrun    overrun
 
@@ -82,6 +83,9 @@ func (k *Keeper) unhold(now time.Time, mv *move) {
 
 // next returns when another task may freeze, or zero if that waits for the link.
 func (q *turns) next(now time.Time) time.Time {
+	if q.paid.After(now) {
+		return q.paid
+	}
 	if q.overrun.admits(q.waiting, q.limiter.Open()) {
 		return now
 	}
@@ -128,7 +132,7 @@ func (k *Keeper) queue(now time.Time, mv *move) {
 // queueAt freezes a queued move's task if both hosts have a turn for it, and otherwise has it wait behind so many.
 func (k *Keeper) queueAt(now time.Time, mv *move, place int) {
 	q := &k.turns
-	hasTurn := place == 0 && (due(q.next(now), now) || q.overrun.admits([]*move{mv}, q.limiter.Open()))
+	hasTurn := place == 0 && !q.paid.After(now) && (due(q.next(now), now) || q.overrun.admits([]*move{mv}, q.limiter.Open()))
 	switch {
 	case mv.cold:
 		k.freeze(now, mv)

@@ -182,7 +182,7 @@ func (l *leader) send(now time.Time, k *link) {
 	token := max(l.m.Revision(), h.Acked) // a host that was counted late may have had a base above the revision
 	for n := 0; n < burst && (k.probe || h.Uncounted == 0 && k.sent < min(h.LastOrder(), k.acked+window)); n++ {
 		*m = wire.Orders{Incarnation: k.incarnation, Token: token, First: k.sent + 1, NoGap: k.sent == k.acked && h.Uncounted == 0, Orders: m.Orders[:0]}
-		m.Version = l.version()
+		m.Version, m.Bandwidth = l.version(), l.bandwidth(now, h)
 		if c := l.claims[h.ID]; c != nil {
 			m.Challenge = c.challenge
 		}

@@ -23,7 +23,8 @@ type hostRoom struct {
 	kind        string // of the tasks that it measures
 	free        wire.Resources
 	promised    wire.Resources
-	chosen      int // starts on their way through the log, which its load does not show yet
+	hostCopies
+	chosen int // starts on their way through the log, which its load does not show yet
 }
 
 type promise struct {
@@ -55,9 +56,10 @@ func (l *leader) hearRoom(now time.Time, from addr.Locator, m *wire.Room) {
 	}
 	if room := l.roomOf(h); room != nil {
 		room.free = m.Free
+		l.hearCopies(now, h, room, m)
 		return
 	}
-	l.room[h.ID] = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), free: m.Free}
+	l.room[h.ID] = &hostRoom{incarnation: h.Incarnation, kind: string(m.Kind), free: m.Free, hostCopies: hostCopies{sent: m.Sent, sentAt: now}}
 	if r := l.drains[h.MovedBy()]; r != nil { // a task that was left as unmovable may now turn out to move cold
 		r.replan(now, l.m.TasksOn(h))
 	}

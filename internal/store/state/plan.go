@@ -275,6 +275,7 @@ type UpdateDrain struct {
 	Resume                bool
 	AllowCold, ForbidCold bool           // the second takes the first back
 	Deadline              *time.Duration // from now; zero removes it
+	Bandwidth             *uint64
 }
 
 func (*UpdateDrain) opcode() opcode { return opUpdateDrain }
@@ -291,6 +292,7 @@ func (op *UpdateDrain) code(c *codec) {
 		flag(c, &op.AllowCold)
 		flag(c, &op.ForbidCold)
 		optional(c, &op.Deadline)
+		optional(c, &op.Bandwidth)
 	})
 }
 
@@ -313,7 +315,7 @@ func (op *UpdateDrain) check() error {
 		return checkBulk(len(op.Unplan))
 	}
 	return cmp.Or(checkDrainID(op.ID), op.Plan.check(), checkOver(*cmp.Or(op.Over, new(time.Duration))),
-		checkDeadline(*cmp.Or(op.Deadline, new(time.Duration))))
+		checkDeadline(*cmp.Or(op.Deadline, new(time.Duration))), checkBandwidth(*cmp.Or(op.Bandwidth, new(uint64))))
 }
 
 // overruled refuses a change that would have no effect, because an earlier drain moves the tasks.
@@ -337,7 +339,7 @@ func (op *UpdateDrain) overruled(m *Machine, d *Drain) (refusal Outcome, ok bool
 			return Outcome{}, false
 		}
 	}
-	if waiting != nil && (op.AllowCold || op.Deadline != nil) {
+	if waiting != nil && (op.AllowCold || op.Deadline != nil || op.Bandwidth != nil) {
 		return refuse(waiting)
 	}
 	if waiting != nil {
@@ -361,6 +363,7 @@ func (op *UpdateDrain) apply(m *Machine, _ request) Outcome {
 	}
 	d.Limits, d.Paused = op.limitsOver(d.Limits), op.Pause || d.Paused && !op.Resume
 	d.Over, d.Parallel = *cmp.Or(op.Over, &d.Over), *cmp.Or(op.Parallel, &d.Parallel)
+	d.Bandwidth = *cmp.Or(op.Bandwidth, &d.Bandwidth)
 	d.AllowCold = (d.AllowCold || op.AllowCold) && !op.ForbidCold
 	if op.Deadline != nil {
 		if d.Deadline = *op.Deadline; d.Deadline > 0 {

@@ -73,7 +73,7 @@ func (b *Budget) try(now time.Time, bytes int) (changed <-chan struct{}, paid <-
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.charge(now, 0); b.debt > 0 {
-		paid = time.After(time.Duration(b.debt / b.rate * float64(time.Second)))
+		paid = time.After(1 + time.Duration(b.debt/b.rate*float64(time.Second)))
 	} else if !b.held {
 		b.charge(now, float64(bytes))
 		return nil, nil
