@@ -9,6 +9,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -74,7 +75,7 @@ func newCrowd(t *testing.T, seed uint64, b bottleneck) *crowd {
 		h := &rigHost{rig: c.rig, self: self, guests: map[addr.ID]*rigGuest{}, journal: &rigJournal{floor: 5}}
 		h.sender = crowdPort{c, self}
 		h.Agent = New(c.now, Config{
-			Self: self, Incarnation: 5, Floor: 5, Routers: routers, Replicas: []addr.Locator{store},
+			Self: self, Incarnation: 5, Floor: 5, Version: version.Latest, Routers: routers, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: c.rand,
 		})
 		c.hosts[self], c.wakers[self] = h, &timer.Timer{Fire: func(time.Time) { c.tick(self) }}

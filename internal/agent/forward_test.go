@@ -172,11 +172,11 @@ func TestATCPExchangeNeedsNoEchoOfItsOwn(t *testing.T) {
 	for range 5 {
 		r.say("request")
 		r.run(time.Millisecond)
-		r.reply("ack")
+		r.reply("x")
 		r.run(10 * time.Millisecond)
 		r.reply("reply")
 		r.run(40 * time.Millisecond)
-		r.say("ack")
+		r.say("x")
 		r.run(500 * time.Millisecond)
 	}
 	if echoes := r.hosts[hostA].Stats().Echoes + r.hosts[hostC].Stats().Echoes; echoes != 0 {

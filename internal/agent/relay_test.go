@@ -17,9 +17,9 @@ func TestGettingRoundACutIsNoSignOfCongestion(t *testing.T) {
 		"the echo itself needs a router":         {quiet: 50 * time.Millisecond, back: true},
 	} {
 		r := newRig(t)
-		r.say("a")
+		r.say("x")
 		r.run(100 * time.Millisecond)
-		r.say("a")
+		r.say("x")
 		r.run(c.quiet)
 		r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == hostA || c.back && to == hostC })
 		r.say("b")

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -80,7 +81,7 @@ func newRig(t testing.TB) *rig {
 		h := &rigHost{rig: r, self: self, guests: map[addr.ID]*rigGuest{}, journal: &rigJournal{floor: 5}}
 		h.sender = link{h}
 		h.Agent = New(r.now, Config{
-			Self: self, Incarnation: 5, Floor: 5, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
+			Self: self, Incarnation: 5, Floor: 5, Version: version.Latest, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
 			Releasing: func(begins bool) { h.releasing = append(h.releasing, begins) },
 		})

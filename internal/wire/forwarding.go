@@ -27,7 +27,7 @@ const (
 )
 
 // A form says which optional fields a Data has. They follow it in this order, and take their room from the payload.
-// Release 0.4 knows the first three bits, and drops a packet with any other. Bit 5 is kept for receipts.
+// Release 0.4 knows the first three bits, and drops a packet with any other.
 type form uint8
 
 const (
@@ -36,7 +36,9 @@ const (
 	formJammed
 	formWide // the top 16 bits of the source's identifier
 	formTenant
-	formDenied form = 1 << 6
+	formReceipt
+	formDenied
+	formRegistered
 
 	echoSize, wideSize, tenantSize = 8, 2, 4
 )
@@ -46,6 +48,8 @@ const (
 	PortablePayload = MaxPayload - wideSize - tenantSize
 	// MaxEchoPayload is the longest that also leaves room for an echo.
 	MaxEchoPayload = PortablePayload - echoSize
+	// MaxReceiptPayload is the longest that leaves room for both an echo and a receipt.
+	MaxReceiptPayload = MaxEchoPayload - receiptSize
 )
 
 // PayloadRoom returns the longest payload that a task can send.
@@ -84,6 +88,10 @@ type Data struct {
 	EchoOfRetry bool
 	// Jammed means that a long queue stands on the way to Origin, which copies would only keep full.
 	Jammed bool
+	// Registered means that Origin keeps the packet until it has a receipt.
+	Registered bool
+	// Receipt is for registered packets that have come from Dst to Src.
+	Receipt DataReceipt
 	// Tenant is that of Src, or zero for the default one.
 	Tenant Tenant
 	// Denied, with FlagBare, says that the packet numbered Echo was turned away, as one of another tenant.
@@ -125,12 +133,18 @@ func (m *Data) form() (f form) {
 	if m.Denied {
 		f |= formDenied
 	}
+	if m.Receipt.Bits != 0 {
+		f |= formReceipt
+	}
+	if m.Registered {
+		f |= formRegistered
+	}
 	return f
 }
 
 func (m *Data) code(c *coder) {
 	if c.reading {
-		m.Src.ID, m.Echo, m.Tenant, m.Port = 0, 0, 0, 0
+		m.Src.ID, m.Echo, m.Tenant, m.Port, m.Receipt = 0, 0, 0, 0, DataReceipt{}
 	}
 	f, low, high := m.form(), m.Src.ID&MaxShortID, [wideSize]uint8{uint8(m.Src.ID >> 56), uint8(m.Src.ID >> 48)}
 	u8(c, &m.Flags)
@@ -158,10 +172,16 @@ func (m *Data) code(c *coder) {
 		u32(c, &m.Tenant)
 		room -= tenantSize
 	}
+	if f&formReceipt != 0 {
+		u32(c, &m.Receipt.Block)
+		u64(c, &m.Receipt.Bits)
+		room -= receiptSize
+	}
 	rest(c, &m.Payload)
 	if c.reading {
 		m.Src.ID = addr.ID(high[0])<<56 | addr.ID(high[1])<<48 | low
 		m.EchoOfRetry, m.Jammed, m.Denied = f&formEchoOfRetry != 0, f&formJammed != 0, f&formDenied != 0
+		m.Registered = f&formRegistered != 0
 	}
 	// Comparing the forms refuses unknown bits, and fields that are present but zero.
 	c.bad = c.bad || len(m.Payload) > room || f != m.form()

@@ -11,6 +11,38 @@ const (
 // IsIP reports whether a payload is an IP packet.
 func IsIP(payload []byte) bool { return len(payload) > classAt && payload[0]&payloadKindMask == 0 }
 
+// IsReliable reports whether a payload is a stream's packet or a TCP segment, whose loss its sender would have to make good.
+func IsReliable(payload []byte) bool {
+	if IsIP(payload) {
+		return tcpOf(payload) != nil
+	}
+	return len(payload) > 0 && payload[0]&payloadKindMask != 0
+}
+
+// NeedsAck reports whether a payload is reliable, and more than an acknowledgement.
+func NeedsAck(payload []byte) bool {
+	if !IsIP(payload) {
+		const flow, hasData = 2, 0x08
+		return IsReliable(payload) && payload[0]&(payloadKindMask|hasData) != flow
+	}
+	const offsetAt, flagsAt, finSynRst = 12, 13, 0x07
+	tcp := tcpOf(payload)
+	return tcp != nil && (tcp[flagsAt]&finSynRst != 0 || len(tcp) > int(tcp[offsetAt]>>4)*4)
+}
+
+// tcpOf returns the TCP segment in an IP payload, or nil.
+func tcpOf(payload []byte) []byte {
+	const tcp, shortestHeader = 6, 20
+	next, start := markAt, protocolAt
+	if WayOf(payload) != Between {
+		next, start = protocolAt, OutsideHeader
+	}
+	if len(payload) < start+shortestHeader || payload[next] != tcp {
+		return nil
+	}
+	return payload[start:]
+}
+
 // class returns the DSCP and ECN of the packet's sender.
 func (m *Data) class() uint8 {
 	if m.Flags&FlagProbe != 0 || !IsIP(m.Payload) {

@@ -94,7 +94,7 @@ func (t *slot) packFlights(ids []addr.ID, clock tick) []byte {
 		for _, c := range f.packets {
 			if c.flags == 0 && count < carriedPackets {
 				b = binary.AppendVarint(packed.AppendUints(b, uint64(id)), int64(clock-c.number))
-				b = packed.AppendBlob(b, c.payload[:c.size])
+				b = packed.AppendBlob(b, c.bytes())
 				count++
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/mapping/census"
 	"perch.example/perch/internal/mapping/peering"
+	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
 )
 
@@ -19,6 +20,8 @@ type Keeper interface {
 	routes.Keeper
 	// Stopped reports whether the host has ended. Lanes call it, in parallel.
 	Stopped() bool
+	// Version returns the cluster version. Lanes call it too.
+	Version() version.Number
 }
 
 // Config configures New. Its Sender is for all that is no lane's.

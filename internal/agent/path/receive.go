@@ -77,10 +77,15 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 	p := t.find(m.Src.ID, l.path.clock.meet(now, m.Number))
 	p.judgePacket(p.active, m)
 	p.hear(m)
-	if m.Flags&wire.FlagAsk != 0 && !p.asked {
-		p.asked, l.owed = true, append(l.owed, owedEcho{p, now.Add(echoDelay)})
+	if m.Flags&wire.FlagAsk != 0 {
+		l.owe(now, p)
+		p.asked = true
 	}
+	l.takeReceipt(now, p, m.Receipt)
 	l.takeEcho(now, p, m)
+	if m.Registered {
+		l.sign(now, p, m.Number)
+	}
 
 	switch {
 	case m.Flags&wire.FlagBare != 0:

@@ -24,14 +24,25 @@ const (
 	earlyTries = 4
 )
 
-// A packet is a copy that its origin keeps until it is echoed.
+// A packet is a copy that its origin keeps until it has an echo or a receipt.
 type packet struct {
-	flags   wire.Flags
-	number  tick
-	sent    time.Time
-	size    int
-	payload [wire.MaxPayload]byte
+	flags      wire.Flags
+	registered bool
+	repairs    uint8
+	number     tick
+	born, sent time.Time // its first sending, and the one that its round trip counts from
+	size       int
+	payload    [wire.MaxPayload]byte
 }
+
+func newPacket(now time.Time, m *wire.Data) *packet {
+	c := packetPool.Get().(*packet)
+	c.flags, c.registered, c.repairs, c.number = m.Flags&wire.FlagProbe, m.Registered, 0, m.Number
+	c.born, c.sent, c.size = now, now, copy(c.payload[:], m.Payload)
+	return c
+}
+
+func (c *packet) bytes() []byte { return c.payload[:c.size] }
 
 // A flight is the packets to one peer that await an echo. Only the oldest is retried. The rest follow it once
 // it has found the way.
@@ -101,9 +112,7 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 		l.discard(f, 1)
 	}
 	if len(f.packets) < keptPerPeer && l.kept < maxKept && p.slot.kept < maxKept/2 {
-		c := packetPool.Get().(*packet)
-		c.flags, c.number, c.sent, c.size = m.Flags&wire.FlagProbe, m.Number, now, copy(c.payload[:], m.Payload)
-		f.packets = append(f.packets, c)
+		f.packets = append(f.packets, newPacket(now, m))
 		l.kept++
 		p.slot.kept++
 	}
@@ -235,7 +244,7 @@ func (l *Lane) refuse(now time.Time, f *flight, deleted bool) bool {
 	}
 	for _, c := range f.packets {
 		if c.flags&wire.FlagProbe == 0 {
-			inbox.Refused(now, f.peer.id, c.payload[:c.size])
+			inbox.Refused(now, f.peer.id, c.bytes())
 		}
 	}
 	if inbox, wants := inbox.(DeletionWatcher); wants && deleted {
@@ -300,7 +309,11 @@ func (f *flight) spend(now time.Time, a attempt) bool {
 
 func (l *Lane) resend(p *peer, c *packet, flags wire.Flags, a attempt) {
 	l.counters.Retries++
-	l.data = wire.Data{Flags: c.flags | flags, Dst: p.id, Number: c.number, Payload: c.payload[:c.size]}
+	l.sendCopy(p, c, flags, a)
+}
+
+func (l *Lane) sendCopy(p *peer, c *packet, flags wire.Flags, a attempt) {
+	l.data = wire.Data{Flags: c.flags | flags, Registered: c.registered, Dst: p.id, Number: c.number, Payload: c.bytes()}
 	l.transmit(p, &l.data, a)
 }
 

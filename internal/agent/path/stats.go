@@ -35,6 +35,8 @@ type Counters struct {
 	Echoes uint64
 	// Silences counts the times that a way drew no echo, and Retries the packets that were then sent again.
 	Silences, Retries uint64
+	// Repairs counts the packets that were sent again for want of a receipt.
+	Repairs uint64
 	// Failovers counts the times that packets were taken from a silent gateway to another.
 	Failovers uint64
 	// Duplicates counts packets that a task was not given, because it has had them or may have.
@@ -50,6 +52,7 @@ func (c *Counters) add(d *Counters) {
 	c.Echoes += d.Echoes
 	c.Silences += d.Silences
 	c.Retries += d.Retries
+	c.Repairs += d.Repairs
 	c.Failovers += d.Failovers
 	c.Duplicates += d.Duplicates
 	for why, n := range d.Drops {
@@ -64,8 +67,8 @@ type Stats struct {
 	HintsSent uint64
 	// HeldBytes is what moving tasks' packets take now, and HeldBytesPeak the most that they ever did.
 	HeldBytes, HeldBytesPeak int
-	// Kept is how many packets await an echo.
-	Kept int
+	// Kept is how many packets await an echo, and Awaited how many a receipt.
+	Kept, Awaited int
 }
 
 // Stats returns the counters so far.
@@ -76,6 +79,7 @@ func (p *Path) Stats() Stats {
 		s.add(&l.counters)
 		s.HintsSent += l.hints.Stats.Sent
 		s.Kept += l.kept
+		s.Awaited += l.awaited
 	}
 	return s
 }

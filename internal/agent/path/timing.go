@@ -36,7 +36,11 @@ const (
 	jamLasts = 2 * promise
 	// A host is starved once its timers are usually later than the wait for an echo, and for jamLasts after.
 	starvedAbove = 2 * minWait
-	// echoDelay is how long an echo waits for a reply to ride on.
+	// tcpBackoff is the longest that the kernel's TCP waits before it sends a segment again.
+	tcpBackoff = 2 * time.Minute
+	// A segment that is sent again after renumberAfter gets a new number, since a window is sure to keep only recovery.
+	renumberAfter = recovery / 2
+	// echoDelay is how long an echo or a receipt waits for a reply to ride on.
 	echoDelay = minWait / 2
 
 	// clockSlack is how far a packet's number may be from its host's clock, and that from the latest clock it has met.

@@ -54,6 +54,16 @@ func (w *window) admit(n tick) bool {
 	return true
 }
 
+// has reports whether a number is known to have been admitted.
+func (w *window) has(n tick) bool {
+	for i := len(w.blocks) - 1; n < w.last && i >= 0; i-- {
+		if b := w.blocks[i]; b.first <= n {
+			return b.bits>>(n-b.first)&1 != 0
+		}
+	}
+	return false
+}
+
 // makeRoom leaves a quarter of the space free, so that few packets pay for a trim.
 func (w *window) makeRoom() {
 	w.trim(fewBlocks, maxBlocks, ticks(recovery))

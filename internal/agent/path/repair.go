@@ -1,0 +1,312 @@
+package path
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/version"
+	"perch.example/perch/internal/wire"
+)
+
+// A transport that has nothing more to send takes 200 ms to notice a loss, and after an outage TCP takes as long as
+// that lasted. So the origin keeps such packets until it has their receipts, and finds losses as RACK-TLP does
+// (RFC 8985): a packet is lost once a later one has a receipt, and silence draws one probe, the latest packet.
+
+const (
+	// A lane awaits at most maxAwaited receipts, in about 2.8 MB, of which one task has half, and one of its peers a
+	// quarter. A task that has its half may still await a few from each peer, so that dead ones do not starve the rest.
+	maxAwaited, fewAwaited = 2048, 4
+
+	// quickProbes follow each other at the wait for a receipt. Later ones, for TCP alone, are streamBackoff apart.
+	quickProbes = 2
+	// maxRepairs is how often a packet is sent again for having been overtaken.
+	maxRepairs = 3
+	// repairBatch packets are sent again at a time, since it may be only their receipt that was lost.
+	repairBatch = 8
+)
+
+// A registry is the packets to one peer that await receipts.
+type registry struct {
+	peer      *peer
+	packets   []*packet // in the order of their latest sending; never empty
+	overtaken int       // so many of the first were sent before one that has arrived
+	probes    int       // since the last receipt
+	probed    time.Time
+	timer     timer.Timer
+}
+
+var registryPool sync.Pool
+
+// registers reports whether a new packet should await a receipt. Congestion leaves streams to their own timers, which
+// keep the promise. TCP's do not.
+func (l *Lane) registers(p *peer, payload []byte) bool {
+	switch {
+	case l.path.keeper.Version() < version.V5:
+		return false
+	case wire.IsIP(payload):
+		return wire.NeedsAck(payload) && !p.jammed(p.active)
+	default: // a reply need not, since the peer asks again for the receipt that it carries
+		return wire.NeedsAck(payload) && !p.backedOff(p.active) && !p.hasReceiptFor(payload)
+	}
+}
+
+// register keeps a new packet, and reports whether there was room. The peer's oldest makes way.
+func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
+	r := p.registry
+	switch {
+	case r == nil && l.awaited >= maxAwaited:
+		return false
+	case r == nil:
+		r = newRegistry(p)
+		l.timers.Set(&r.timer, now.Add(l.receiptWait(now, p)))
+	case r.full():
+		packetPool.Put(r.remove(0))
+	}
+	r.add(newPacket(now, m))
+	return true
+}
+
+func newRegistry(p *peer) *registry {
+	r, ok := registryPool.Get().(*registry)
+	if !ok {
+		r = new(registry)
+		r.timer.Fire = func(now time.Time) { r.peer.slot.lane.repair(now, r) }
+	}
+	r.peer, p.registry = p, r
+	return r
+}
+
+func (r *registry) full() bool {
+	t, n := r.peer.slot, len(r.packets)
+	if t.awaited >= maxAwaited/2 && n >= fewAwaited {
+		return true
+	}
+	return t.lane.awaited >= maxAwaited || n >= maxAwaited/4
+}
+
+func (r *registry) add(c *packet) {
+	c.registered = true
+	r.packets = append(r.packets, c)
+	r.count(1)
+}
+
+func (r *registry) remove(i int) *packet {
+	c := r.packets[i]
+	r.packets = slices.Delete(r.packets, i, i+1)
+	if i < r.overtaken {
+		r.overtaken--
+	}
+	r.count(-1)
+	return c
+}
+
+func (r *registry) count(n int) {
+	r.peer.slot.awaited += n
+	r.peer.slot.lane.awaited += n
+}
+
+func (l *Lane) closeRegistry(r *registry) {
+	for len(r.packets) > 0 {
+		packetPool.Put(r.remove(len(r.packets) - 1))
+	}
+	l.timers.Stop(&r.timer)
+	r.peer.registry = nil
+	*r = registry{packets: r.packets, timer: r.timer}
+	registryPool.Put(r)
+}
+
+// takeReceipt frees the packets that a peer has had.
+func (l *Lane) takeReceipt(now time.Time, p *peer, receipt wire.DataReceipt) {
+	r := p.registry
+	if r == nil || receipt.Bits == 0 {
+		return
+	}
+	var first time.Time
+	left, read, unmatched := 0, 0, bits.OnesCount64(receipt.Bits)
+	for ; read < len(r.packets) && unmatched > 0; read++ {
+		c := r.packets[read]
+		if !receipt.Has(c.number) {
+			r.packets[left] = c
+			left++
+			continue
+		}
+		if first.IsZero() {
+			first = c.sent
+		}
+		if left < r.overtaken {
+			r.overtaken--
+		} else {
+			r.overtaken = left
+		}
+		unmatched--
+		packetPool.Put(c)
+	}
+	if left == read {
+		return
+	}
+	r.packets, r.probes = slices.Delete(r.packets, left, read), 0
+	r.count(left - read)
+	// Counted from the latest sending, a round trip can only be too short. So a wait that is too short grows.
+	if took := now.Sub(first); p.mode != searching && p.flight == nil && took < maxFirstWait {
+		l.roundTrip.add(now, took)
+	}
+	l.review(now, r)
+}
+
+// receiptWait returns a time that few receipts take.
+func (l *Lane) receiptWait(now time.Time, p *peer) time.Duration {
+	return max(minWait, l.roundTrip.timeout(now)+echoDelay, p.late.timeout(p.active))
+}
+
+// probeDue returns when silence calls for the next probe.
+func (r *registry) probeDue(wait time.Duration) time.Time {
+	last := r.packets[len(r.packets)-1].sent
+	if r.probed.After(last) {
+		last = r.probed
+	}
+	if r.probes >= quickProbes {
+		wait = streamBackoff
+	}
+	return last.Add(wait)
+}
+
+// review closes a registry that is empty, and otherwise sets its timer.
+func (l *Lane) review(now time.Time, r *registry) {
+	switch {
+	case len(r.packets) == 0:
+		l.closeRegistry(r)
+	case r.overtaken > 0:
+		l.timers.Set(&r.timer, latest(now, r.packets[0].sent.Add(l.receiptWait(now, r.peer))))
+	default:
+		l.timers.Set(&r.timer, latest(now, r.probeDue(l.receiptWait(now, r.peer))))
+	}
+}
+
+// latest keeps a timer from being set in the past, which would make its lane look starved.
+func latest(now, due time.Time) time.Time {
+	if due.Before(now) {
+		return now
+	}
+	return due
+}
+
+// repair follows a wait that has left packets without receipts.
+func (l *Lane) repair(now time.Time, r *registry) {
+	p := r.peer
+	for i := len(r.packets) - 1; i >= 0; i-- {
+		if r.packets[i].expired(now) {
+			packetPool.Put(r.remove(i))
+		}
+	}
+	if len(r.packets) == 0 || !p.slot.present() {
+		l.closeRegistry(r)
+		return
+	}
+	wait := l.receiptWait(now, p)
+	if r.overtaken == 0 && !now.Before(r.probeDue(wait)) {
+		l.probe(now, r)
+	}
+	for n := 0; r.overtaken > 0 && now.Sub(r.packets[0].sent) >= wait; n++ {
+		if n == repairBatch {
+			l.timers.Set(&r.timer, now.Add(wait))
+			return
+		}
+		l.replace(now, r, r.remove(0))
+	}
+	l.review(now, r)
+}
+
+// expired reports whether the packet's transport has sent it again, if it still wanted to.
+func (c *packet) expired(now time.Time) bool {
+	if wire.IsIP(c.bytes()) {
+		return now.Sub(c.born) > tcpBackoff
+	}
+	return now.Sub(c.born) > maxWait
+}
+
+// replace deals with a packet that was lost.
+func (l *Lane) replace(now time.Time, r *registry, c *packet) {
+	c.repairs++
+	switch t := r.peer.slot; {
+	case c.repairs > maxRepairs:
+		packetPool.Put(c)
+	case now.Sub(c.sent) >= renumberAfter: // an outage has ended
+		l.renumber(now, r.peer, c)
+	case t.spend(now, 1, budgetBurst/2): // searches keep a promise, so they are left half
+		l.repeat(now, r, c, 0)
+	default:
+		packetPool.Put(c)
+	}
+}
+
+// probe sends the latest packet again. Its receipt will show which others were lost.
+func (l *Lane) probe(now time.Time, r *registry) {
+	p, last := r.peer, len(r.packets)-1
+	r.probes, r.probed = r.probes+1, now
+	switch old := now.Sub(r.packets[last].sent) >= renumberAfter; {
+	case old:
+		if p.slot.state == running && !p.jammed(l.path.clock.read(now)) {
+			l.renumber(now, p, r.remove(last))
+		}
+	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
+	case !p.spend(now, 1, budgetBurst/2):
+	case r.probes == 1:
+		l.repeat(now, r, r.remove(last), wire.FlagAsk)
+	default: // the way was trusted, and is no longer
+		a := l.repeat(now, r, r.remove(last), wire.FlagAsk)
+		_, answered := l.way(now, p)
+		l.keep(now, p, &l.data, a, answered)
+	}
+}
+
+// repeat sends a copy the usual way. It is no search, and changes no mode.
+func (l *Lane) repeat(now time.Time, r *registry, c *packet, flags wire.Flags) attempt {
+	p := r.peer
+	c.sent = now
+	r.add(c)
+	if p.flight != nil {
+		for _, kept := range p.flight.packets {
+			if kept.number == c.number {
+				kept.sent = now // or the wait would count as a round trip
+			}
+		}
+	}
+	a := l.usualAttempt(now, p)
+	l.counters.Repairs++
+	l.sendCopy(p, c, flags, a)
+	return a
+}
+
+func (l *Lane) usualAttempt(now time.Time, p *peer) attempt {
+	w, _ := l.way(now, p)
+	a := attempt{at: now, way: w}
+	if routers := &l.path.routes.Routers; p.mode == relayed && len(routers.All()) > 0 {
+		a.rank, a.routers, a.routedOnly = routers.First(now), 1, true
+	}
+	return a
+}
+
+// renumber sends a TCP segment as if its task had done so again. Its peer's window may have passed its number, or
+// another gateway may take it now.
+func (l *Lane) renumber(now time.Time, p *peer, c *packet) {
+	defer packetPool.Put(c)
+	t, to := p.slot, p.id
+	if t.state != running {
+		return
+	}
+	l.counters.Repairs++
+	if wire.WayOf(c.bytes()) == wire.Outward {
+		to = t.sendOutside(now, c.bytes())
+	} else {
+		t.Send(now, to, c.bytes())
+	}
+	if p = t.peers.byID.Get(to); p == nil || p.registry == nil || len(p.registry.packets) == 0 {
+		return
+	}
+	if heir := p.registry.packets[len(p.registry.packets)-1]; heir.number == p.sent {
+		heir.born, heir.repairs = c.born, c.repairs
+	}
+}
