@@ -48,7 +48,6 @@ func TestHostsRepairLossBelowStreams(t *testing.T) {
 				s.demand(5*time.Second, "the drain", func() bool { return d.end != nil })
 				slices.Sort(*took)
 				p99 := (*took)[len(*took)*99/100]
-				t.Log(p99, (*took)[len(*took)-6:])
 				s.expect(p99 <= 30*ms, "one echo in a hundred took %v", p99)
 			})
 		})

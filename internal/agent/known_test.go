@@ -34,7 +34,7 @@ func TestOnePacketFindsAnOpenWayWithinASecond(t *testing.T) {
 		r := newRig(t)
 		before(r)
 		r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == hostA })
-		r.say("b")
+		r.say(message("b"))
 		for range 100 {
 			r.run(10 * time.Millisecond)
 			r.route()
@@ -43,10 +43,10 @@ func TestOnePacketFindsAnOpenWayWithinASecond(t *testing.T) {
 		if !strings.Contains(string(r.hosts[hostA].guests[mover.ID].state), "b") {
 			symptom = errors.New(name + ", the packet did not arrive")
 		}
-		if name != "" {
+		if name != "" && name != "just after an echo" {
 			known.Fails(t, "second-fault-costs-a-second", symptom)
 		} else if symptom != nil {
-			t.Fatal("it does not arrive on a quiet host either, so the test shows nothing")
+			t.Error(symptom)
 		}
 	}
 }

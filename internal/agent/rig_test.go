@@ -74,14 +74,16 @@ type rigGuest struct {
 	stopped     StopReason
 }
 
-func newRig(t testing.TB) *rig {
+func newRig(t testing.TB) *rig { return newRigAt(t, version.Latest) }
+
+func newRigAt(t testing.TB, cluster version.Number) *rig {
 	r := &rig{t: t, now: time.Unix(1e9, 0), hosts: map[addr.Locator]*rigHost{}}
 	r.lose = func(_, _ addr.Locator, _ wire.Message) bool { return false }
 	for _, self := range []addr.Locator{hostA, hostB, hostC} {
 		h := &rigHost{rig: r, self: self, guests: map[addr.ID]*rigGuest{}, journal: &rigJournal{floor: 5}}
 		h.sender = link{h}
 		h.Agent = New(r.now, Config{
-			Self: self, Incarnation: 5, Floor: 5, Version: version.Latest, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
+			Self: self, Incarnation: 5, Floor: 5, Version: cluster, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
 			Releasing: func(begins bool) { h.releasing = append(h.releasing, begins) },
 		})

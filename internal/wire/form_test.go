@@ -11,12 +11,14 @@ import (
 var _ = mustFit(
 	&Data{Src: addr.Mapping{ID: 1 << 63}, Tenant: 1, Payload: make([]byte, PortablePayload)},
 	&Data{Src: addr.Mapping{ID: 1 << 63}, Tenant: 1, Echo: 1, Payload: make([]byte, MaxEchoPayload)},
+	&Data{Src: addr.Mapping{ID: 1 << 63}, Tenant: 1, Echo: 1, Receipt: DataReceipt{Bits: 1}, Payload: make([]byte, MaxReceiptPayload)},
 )
 
 func TestOptionalFieldsOfDataDoNotOutliveTheirPacket(t *testing.T) {
 	var got Data
 	for _, sent := range []Data{
 		{Src: addr.Mapping{ID: 0xabcd<<48 | 7}, Tenant: 9, Echo: 3, EchoOfRetry: true, Payload: []byte("a")},
+		{Registered: true, Receipt: DataReceipt{Block: 4, Bits: 5}, Payload: []byte("c")},
 		{Src: addr.Mapping{ID: 7}, Payload: []byte("b")},
 	} {
 		c := coder{buf: body(&sent), reading: true}

@@ -11,6 +11,8 @@ const (
 	budgetShare = 32
 	budgetRate  = 256
 	budgetBurst = 256
+	// An overloaded host earns budgetRate so many times more slowly.
+	slowEarning = 32
 
 	copyCost = time.Second / budgetRate
 )
@@ -26,17 +28,15 @@ func (b *budget) earn(packets int) {
 	b.debt = max(b.debt-time.Duration(packets)*copyCost/budgetShare, 0)
 }
 
-// pass lets time go by for nothing.
-func (b *budget) pass(now time.Time) {
-	if now.After(b.at) {
-		b.at = now
+// pass earns one part in so many of the time that has gone by.
+func (b *budget) pass(now time.Time, parts time.Duration) {
+	if now.After(b.at) { // lanes read the time apart
+		b.debt, b.at = max(b.debt-now.Sub(b.at)/parts, 0), now
 	}
 }
 
 func (b *budget) allows(now time.Time, copies int) bool {
-	if now.After(b.at) { // lanes read the time apart
-		b.debt, b.at = max(b.debt-now.Sub(b.at), 0), now
-	}
+	b.pass(now, 1)
 	return b.debt+time.Duration(copies)*copyCost <= budgetBurst*copyCost
 }
 
@@ -53,9 +53,10 @@ func (p *peer) earn(clock tick) {
 	const most = budgetBurst * budgetShare
 	l := p.slot.lane
 	l.earned = min(l.earned+1, most)
+	l.repairs.packets++
 	p.slot.budget.earn(2)
 	switch {
-	case p.backedOff(clock):
+	case p.delay(clock) > 0:
 		l.share = min(l.share+1, most)
 	case l.share > 0:
 		l.share--
@@ -84,8 +85,8 @@ func (t *slot) spend(now time.Time, copies, reserve int) bool {
 	defer host.Unlock()
 	host.earn(l.earned)
 	l.earned = 0
-	if l.starved(l.path.clock.read(now)) {
-		host.pass(now)
+	if l.delay(l.path.clock.read(now)) > 0 {
+		host.pass(now, slowEarning)
 	}
 	if !host.allows(now, copies+reserve) {
 		return false
@@ -93,5 +94,30 @@ func (t *slot) spend(now time.Time, copies, reserve int) bool {
 	l.share = max(l.share-copies*budgetShare, 0)
 	t.budget.charge(2 * copies)
 	host.charge(copies)
+	return true
+}
+
+// A lane repairs one in repairShare of the packets that it has lately sent, and one more. More loss than that is
+// congestion, which transports must see. The budget would not do: it is many times the traffic of a quiet host.
+const repairShare, repairHalfLife = 16, 2 * promise
+
+// A repairRatio counts a lane's recent packets and repairs.
+type repairRatio struct {
+	packets, repairs int
+	halved           time.Time
+}
+
+func (r *repairRatio) spent(now time.Time) bool {
+	if n := now.Sub(r.halved) / repairHalfLife; n > 0 {
+		r.packets, r.repairs, r.halved = r.packets/int(n+1), r.repairs>>n, now
+	}
+	return r.repairs > r.packets/repairShare
+}
+
+func (r *repairRatio) spend(now time.Time) bool {
+	if r.spent(now) {
+		return false
+	}
+	r.repairs++
 	return true
 }

@@ -51,13 +51,12 @@ type Path struct {
 	lanes  []*Lane
 	driven []*Lane // those that Tick covers
 
-	clock      clock
-	marks      marks
-	held       heldBytes
-	budget     hostBudget
-	backoff    backoff
-	jam        jam
-	starvation starvation
+	clock  clock
+	marks  marks
+	held   heldBytes
+	budget hostBudget
+	gauge  gauge
+	queue  queue
 
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old
@@ -72,7 +71,7 @@ func New(now time.Time, cfg Config) *Path {
 	p.routes = routes.New(now, cfg.Config)
 	for _, sender := range cfg.Lanes {
 		// A host that has never passed a packet on counts as long quiet.
-		p.lanes = append(p.lanes, &Lane{path: p, sender: sender, passedOn: now.Add(-time.Hour), lateness: pace.Lateness{Above: starvedAbove}})
+		p.lanes = append(p.lanes, &Lane{path: p, sender: sender, passedOn: now.Add(-time.Hour), repairs: repairRatio{halved: now}, lateness: pace.Lateness{Above: starvedAbove}})
 	}
 	p.driven = p.lanes
 	return p

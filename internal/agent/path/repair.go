@@ -47,9 +47,9 @@ func (l *Lane) registers(p *peer, payload []byte) bool {
 	case l.path.keeper.Version() < version.V5:
 		return false
 	case wire.IsIP(payload):
-		return wire.NeedsAck(payload) && !p.jammed(p.active)
+		return wire.NeedsAck(payload) && p.delay(p.active) < jamDelay
 	default: // a reply need not, since the peer asks again for the receipt that it carries
-		return wire.NeedsAck(payload) && !p.backedOff(p.active) && !p.hasReceiptFor(payload)
+		return wire.NeedsAck(payload) && p.delay(p.active) == 0 && !p.hasReceiptFor(payload)
 	}
 }
 
@@ -230,12 +230,12 @@ func (c *packet) expired(now time.Time) bool {
 // replace deals with a packet that was lost.
 func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 	c.repairs++
-	switch t := r.peer.slot; {
+	switch {
 	case c.repairs > maxRepairs:
 		packetPool.Put(c)
 	case now.Sub(c.sent) >= renumberAfter: // an outage has ended
 		l.renumber(now, r.peer, c)
-	case t.spend(now, 1, budgetBurst/2): // searches keep a promise, so they are left half
+	case l.repairs.spend(now):
 		l.repeat(now, r, c, 0)
 	default:
 		packetPool.Put(c)
@@ -246,24 +246,26 @@ func (l *Lane) replace(now time.Time, r *registry, c *packet) {
 func (l *Lane) probe(now time.Time, r *registry) {
 	p, last := r.peer, len(r.packets)-1
 	r.probes, r.probed = r.probes+1, now
-	switch old := now.Sub(r.packets[last].sent) >= renumberAfter; {
-	case old:
-		if p.slot.state == running && !p.jammed(l.path.clock.read(now)) {
+	clock, c := l.path.clock.read(now), r.packets[last]
+	switch {
+	case now.Sub(c.sent) >= renumberAfter:
+		if p.slot.state == running && p.delay(clock) < jamDelay {
 			l.renumber(now, p, r.remove(last))
 		}
 	case p.mode == searching, r.probes > 1 && p.flight != nil: // which has tries of its own
-	case !p.spend(now, 1, budgetBurst/2):
-	case r.probes == 1:
-		l.repeat(now, r, r.remove(last), wire.FlagAsk)
-	default: // the way was trusted, and is no longer
-		a := l.repeat(now, r, r.remove(last), wire.FlagAsk)
-		_, answered := l.way(now, p)
-		l.keep(now, p, &l.data, a, answered)
+	default:
+		if r.probes > 1 { // the way was trusted, and is no longer
+			_, answered := l.way(now, p)
+			l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.bytes()}, l.usualAttempt(now, p), answered)
+		}
+		if !p.patient(clock) && l.repairs.spend(now) {
+			l.repeat(now, r, r.remove(last), wire.FlagAsk)
+		}
 	}
 }
 
 // repeat sends a copy the usual way. It is no search, and changes no mode.
-func (l *Lane) repeat(now time.Time, r *registry, c *packet, flags wire.Flags) attempt {
+func (l *Lane) repeat(now time.Time, r *registry, c *packet, flags wire.Flags) {
 	p := r.peer
 	c.sent = now
 	r.add(c)
@@ -274,10 +276,8 @@ func (l *Lane) repeat(now time.Time, r *registry, c *packet, flags wire.Flags) a
 			}
 		}
 	}
-	a := l.usualAttempt(now, p)
 	l.counters.Repairs++
-	l.sendCopy(p, c, flags, a)
-	return a
+	l.sendCopy(p, c, flags, l.usualAttempt(now, p))
 }
 
 func (l *Lane) usualAttempt(now time.Time, p *peer) attempt {

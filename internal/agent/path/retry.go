@@ -121,14 +121,14 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 // widening reports whether a flight that has backed off is part of the way through routers that do not answer. Its tries
 // are maxWait apart, so if later packets began it again, a steady sender would never get past the first few.
 func (l *Lane) widening(now time.Time, f *flight, answered routes.Answer) bool {
-	return f.tries > 0 && f.tries <= earlyTries && f.visited < len(l.path.routes.Routers.All()) &&
-		!f.answered(answered, f.began) && f.peer.backedOff(l.path.clock.read(now))
+	partway := f.tries > 0 && f.tries <= earlyTries && f.visited < len(l.path.routes.Routers.All())
+	return partway && !f.answered(answered, f.began) && f.peer.delay(l.path.clock.read(now)) > 0
 }
 
 func (l *Lane) firstWait(now time.Time, f *flight) time.Duration {
 	wait := minWait
 	switch {
-	case f.resting || l.starved(l.path.clock.read(now)):
+	case f.resting:
 		wait = maxWait
 	case f.last.way.host != 0:
 		wait *= 2
@@ -194,11 +194,7 @@ func (l *Lane) retry(now time.Time, f *flight) {
 		f.resting = true
 		l.timers.Set(&f.timer, now.Add(maxWait))
 	case p.withheld(clock, 2): // which is no try, and may end at any time
-		wait := lateAfter
-		if p.jammed(clock) || l.starved(clock) {
-			wait = retryFor / 2
-		}
-		l.timers.Set(&f.timer, now.Add(wait))
+		l.timers.Set(&f.timer, now.Add(min(max(p.delay(clock), lateAfter), retryFor/2)))
 	case l.path.routes.Routers.Away(now):
 		f.tries++
 		l.tryWithoutRouters(now, f, w)
@@ -206,11 +202,11 @@ func (l *Lane) retry(now time.Time, f *flight) {
 	default:
 		f.tries++
 		wait := max(min(minWait<<min(f.tries, 8), maxWait), l.roundTrip.timeout(now)/2)
-		if p.backedOff(clock) || l.starved(clock) {
+		if p.delay(clock) > 0 {
 			wait = maxWait
 		}
 		// A place that has had two copies is dead or behind a queue, which quick tries would only lengthen.
-		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.backedOff(clock))
+		routedOnly := w == f.last.way && (f.tries > 1 && f.tries <= earlyTries || p.delay(clock) >= lateAfter)
 		l.tryAgain(now, f, attempt{at: now, way: w, routedOnly: routedOnly}, answered)
 		l.timers.Set(&f.timer, now.Add(wait))
 	}
@@ -278,7 +274,7 @@ func (l *Lane) tryAgain(now time.Time, f *flight, next attempt, answered routes.
 func (l *Lane) tryWithoutRouters(now time.Time, f *flight, w way) {
 	routers, next := &l.path.routes.Routers, attempt{at: now, way: w}
 	l.path.routes.NoteSilence(now, l)
-	next.routedOnly = w == f.last.way && f.peer.backedOff(l.path.clock.read(now))
+	next.routedOnly = w == f.last.way && f.peer.delay(l.path.clock.read(now)) >= lateAfter
 	sweeps := routers.SweepDue(now)
 	switch {
 	case sweeps:
@@ -329,7 +325,7 @@ func (l *Lane) takeEcho(now time.Time, p *peer, m *wire.Data) {
 	if len(p.slot.contests) > 0 {
 		l.settleContests(now, p, m.Echo)
 	}
-	p.judgeEcho(p.active, m)
+	p.judgeEcho(now, m)
 	p.confirm(m)
 	switch {
 	case f != nil && m.Echo >= f.first:

@@ -23,9 +23,10 @@ const (
 	maxWait      = recovery / 5
 	// roundTripHalfLife is how fast late echoes are forgotten once they stop.
 	roundTripHalfLife = recovery / 2
-	// A packet that takes lateAfter has been in a queue. A host that has backed off retries a peer only after patience.
-	lateAfter = recovery / 16
-	patience  = promise - recovery
+	// A packet that takes lateAfter has been in a queue. A peer is looked for once it has been silent for patienceFor
+	// times the delay, which for that one leaves time to recover.
+	lateAfter   = (promise - recovery) / patienceFor
+	patienceFor = 16
 	// The end of any outage looks like congestion, so minBackoff leaves time to get round a fault that follows it. It
 	// covers the next packet of a stream that has backed off, and maxBackoff covers one that is slow to come.
 	minBackoff = streamBackoff + 2*maxWait
@@ -34,7 +35,7 @@ const (
 	jamDelay = recovery / 4
 	jamAfter = recovery / 2
 	jamLasts = 2 * promise
-	// A host is starved once its timers are usually later than the wait for an echo, and for jamLasts after.
+	// A lane is starved once its timers are usually later than the wait for an echo, and for jamLasts after.
 	starvedAbove = 2 * minWait
 	// tcpBackoff is the longest that the kernel's TCP waits before it sends a segment again.
 	tcpBackoff = 2 * time.Minute
