@@ -88,7 +88,8 @@
 //
 //   - Data flags: 1 missed its task once, 2 crossed a router, 4 twin, 8 probe, 16 asks for an echo, 32 retry, 64
 //     only an echo, 128 the echoed packets came only through routers.
-//   - Data echo: 0 none, 1 of a first sending, 2 of a retry; plus 4 if the way to the origin is jammed.
+//   - Data echo: 0 none, 1 of a first sending, 2 of a retry; plus 4 if the way to the origin is jammed, 32 if a
+//     [DataReceipt] follows, and 128 if the packet awaits one.
 //   - Hint kind: 1 redirect, 2 answer to a lookup, 3 stale notice, 4 lead from a stranded router, 5 lead to an open
 //     move's target, with the move's id as version, 6 deleted, 7 lost, 8 guess.
 //   - Handoff step: 1 prepare, 2 ready, 3 chunk, 4 received, 5 restored, 6 release, 7 running, 8 refuse, 9

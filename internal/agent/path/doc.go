@@ -5,7 +5,8 @@
 //   - Places. A packet goes to the newest place known and to any tentative one that is newer. A router gets it too
 //     if nothing is cached, or the last attempt drew no echo.
 //   - Retry. Only its origin keeps a packet that asked, and sends it again through the next routers, under one budget.
-//     It backs off while the ways that work are slow or lose packets.
+//     It backs off by the delay that overload is known to add.
+//   - Repair. Its origin also keeps a packet that a transport would have to send again, until that has a receipt.
 //
 // A task is given each number once, and its record of them moves with it. So copies cost only bandwidth.
 //
@@ -42,23 +43,26 @@
 // only a floor under which it admits nothing. Peers may share a floor, so a host whose clock is seconds behind may
 // lose one packet. None can repeat one.
 //
-// A host backs off when a way works, but badly, since retries would keep a full link full. That is when a packet
-// takes over 62 ms to come, or the first place tried answers only a retry, or after 200 ms. A peer must then be
-// silent for 1 s before it is retried, once in 200 ms and through routers. A prompt echo ends that, and so do 1.4 to
-// 2 s without such a sign. A dead host or router causes no backoff.
+// A receipt names registered packets exactly, and rides on the reply or goes alone after 4 ms. A packet is sent again
+// the usual way once a later one has a receipt, and 8 ms or a round trip and 4 ms have passed. Silence draws two probes
+// at that pace, and then the retries above. A stream's packet is kept for 200 ms. A TCP segment is kept for 2 minutes,
+// with a probe each second, and all that an outage lost follow the first receipt.
 //
-// A host is jammed once packets from two others have taken over 250 ms, at times 500 ms apart, with no prompt one
-// between. Its packets say so. It and its peers then spend only the 1 in 32 on each other, however long the silence.
-// A prompt packet ends that, and so do 4 s without a late one.
+// Overload is one number: the longest delay that is known at this host's link, at the lane's thread, or at the peer.
+// The file signs.go says how each is found. While there is any:
 //
-// A host is starved while its timers usually fire over 16 ms late, and for 4 s after. Its budget then earns only the 1
-// in 32, and its tries are 200 ms apart. Tasks' streams are told of both states, and wait longer.
+//   - A peer must be silent for 16 times as long before it is retried, but for 1 copy in 32 packets.
+//   - Tries are 200 ms apart, and a host that is itself overloaded earns 8 of them a second.
+//   - Streams' packets are not registered, and streams are told the delay.
+//   - From 62 ms, tries go only through routers.
+//   - From 250 ms it is a jam. The host's packets say so, and no packet is registered.
 //
 // Past these limits too, a lost packet waits for its transport.
 //
 //   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task
-//     may use half. In the first second of a peer's silence, a host that has backed off has only the 1 in 32.
-//   - Packets kept: 512 in each lane, and 8 for each pair of tasks.
+//     may use half.
+//   - Repairs: 1 for every 16 packets that the lane has lately sent.
+//   - Packets kept for an echo: 512 in each lane, and 8 for each pair of tasks. For a receipt: 2,048 and 512.
 //   - Packets that may overtake one: 4,096 of a busy pair's, or 64 of a slow one's, within 1 s.
 //
 // The file timing.go derives every wait from the promise of 2 s. No timer wakes an agent with no traffic, unless the
