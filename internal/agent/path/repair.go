@@ -108,10 +108,24 @@ func (r *registry) count(n int) {
 	r.peer.slot.lane.awaited += n
 }
 
-func (l *Lane) closeRegistry(r *registry) {
-	for len(r.packets) > 0 {
-		packetPool.Put(r.remove(len(r.packets) - 1))
+func (r *registry) discard(unwanted func(*packet) bool) {
+	for i := len(r.packets) - 1; i >= 0; i-- {
+		if unwanted(r.packets[i]) {
+			packetPool.Put(r.remove(i))
+		}
 	}
+}
+
+// unregister is for the packets up to a number, whose task has been told that they will not arrive.
+func (l *Lane) unregister(now time.Time, p *peer, upTo tick) {
+	if r := p.registry; r != nil {
+		r.discard(func(c *packet) bool { return c.number <= upTo })
+		l.review(now, r)
+	}
+}
+
+func (l *Lane) closeRegistry(r *registry) {
+	r.discard(func(*packet) bool { return true })
 	l.timers.Stop(&r.timer)
 	r.peer.registry = nil
 	*r = registry{packets: r.packets, timer: r.timer}
@@ -196,11 +210,7 @@ func latest(now, due time.Time) time.Time {
 // repair follows a wait that has left packets without receipts.
 func (l *Lane) repair(now time.Time, r *registry) {
 	p := r.peer
-	for i := len(r.packets) - 1; i >= 0; i-- {
-		if r.packets[i].expired(now) {
-			packetPool.Put(r.remove(i))
-		}
-	}
+	r.discard(func(c *packet) bool { return c.expired(now) })
 	if len(r.packets) == 0 || !p.slot.present() {
 		l.closeRegistry(r)
 		return

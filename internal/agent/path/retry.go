@@ -246,6 +246,7 @@ func (l *Lane) refuse(now time.Time, f *flight, deleted bool) bool {
 	if inbox, wants := inbox.(DeletionWatcher); wants && deleted {
 		inbox.PeerDeleted(now, f.peer.id)
 	}
+	l.unregister(now, f.peer, f.peer.sent)
 	l.endFlight(f)
 	return true
 }

@@ -150,6 +150,7 @@ func (l *Lane) takeDenial(now time.Time, t *slot, m *wire.Data, learnt bool) {
 		}
 		return
 	}
+	l.unregister(now, p, m.Echo)
 	for _, c := range f.packets[:denied] {
 		t.giveBack(now, p.id, c)
 	}
@@ -166,8 +167,8 @@ func (t *slot) giveBack(now time.Time, peer addr.ID, c *packet) {
 	}
 	switch inbox := t.inbox.(type) {
 	case Deniable:
-		inbox.Denied(now, peer, c.payload[:c.size])
+		inbox.Denied(now, peer, c.bytes())
 	case Refusable:
-		inbox.Refused(now, peer, c.payload[:c.size])
+		inbox.Refused(now, peer, c.bytes())
 	}
 }
