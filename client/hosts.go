@@ -39,12 +39,13 @@ type Host struct {
 	Cordons []string // the reasons; that of a cordon which gave none is empty
 	// Member is the name under which its machine joined, or empty if that has the shared certificate.
 	Member string
+	Zone   string
 }
 
 func hostFrom(h *perchv1.Host) Host {
 	return Host{
 		h.Name, h.Rack, locatorFrom(h.Locator), h.Incarnation, nameOf[HostState](h.State, "HOST_STATE_"), int(h.Tasks), h.Kinds, h.Unreachable, h.Id,
-		int(h.Incoming), h.Safe, h.Cordons, h.Member,
+		int(h.Incoming), h.Safe, h.Cordons, h.Member, h.Zone,
 	}
 }
 

@@ -22,6 +22,7 @@ const (
 	EventTaskUnknown     EventType = "task_unknown"
 	EventStoreReopened   EventType = "store_reopened"
 	EventPeeringsChanged EventType = "peerings_changed"
+	EventZoneSet         EventType = "zone_set"
 	EventTaskRestarted   EventType = "task_restarted"
 	EventTaskDeleted     EventType = "task_deleted"
 	EventTaskNamed       EventType = "task_named"

@@ -54,6 +54,8 @@ const (
 	EventType_EVENT_TYPE_STORE_REOPENED EventType = 22
 	// ListPeerings has another answer.
 	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 23
+	// The host or router at `locator` is in the zone called `name`.
+	EventType_EVENT_TYPE_ZONE_SET EventType = 30
 )
 
 // Enum value maps for EventType.
@@ -83,6 +85,7 @@ var (
 		21: "EVENT_TYPE_TASK_UNKNOWN",
 		22: "EVENT_TYPE_STORE_REOPENED",
 		23: "EVENT_TYPE_PEERINGS_CHANGED",
+		30: "EVENT_TYPE_ZONE_SET",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -109,6 +112,7 @@ var (
 		"EVENT_TYPE_TASK_UNKNOWN":     21,
 		"EVENT_TYPE_STORE_REOPENED":   22,
 		"EVENT_TYPE_PEERINGS_CHANGED": 23,
+		"EVENT_TYPE_ZONE_SET":         30,
 	}
 )
 
@@ -2847,7 +2851,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05cause\x18\x18 \x01(\x0e2\x0f.perch.v1.CauseR\x05cause\x12\x16\n" +
 	"\x06detail\x18\x19 \x01(\tR\x06detail\x12\x1b\n" +
 	"\tfrozen_us\x18\x1a \x01(\x04R\bfrozenUs\x12\x12\n" +
-	"\x04cold\x18\x1b \x01(\bR\x04cold*\xd0\x05\n" +
+	"\x04cold\x18\x1b \x01(\bR\x04cold*\xe9\x05\n" +
 	"\tEventType\x12\x1a\n" +
 	"\x16EVENT_TYPE_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_CREATED\x10\x01\x12\x19\n" +
@@ -2873,7 +2877,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x1bEVENT_TYPE_NOTICE_WITHDRAWN\x10\x14\x12\x1b\n" +
 	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
 	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16\x12\x1f\n" +
-	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x17B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x17\x12\x17\n" +
+	"\x13EVENT_TYPE_ZONE_SET\x10\x1eB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

@@ -757,7 +757,9 @@ type Host struct {
 	// The reasons for which it is cordoned. That of a cordon which gave none is empty.
 	Cordons []string `protobuf:"bytes,22,rep,name=cordons,proto3" json:"cordons,omitempty"`
 	// The name under which its machine joined, or empty if it has the shared host.pem.
-	Member        string `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`
+	Member string `protobuf:"bytes,60,opt,name=member,proto3" json:"member,omitempty"`
+	// As the host has named it, or empty.
+	Zone          string `protobuf:"bytes,30,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +885,13 @@ func (x *Host) GetMember() string {
 	return ""
 }
 
+func (x *Host) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_perch_v1_types_proto protoreflect.FileDescriptor
 
 const file_perch_v1_types_proto_rawDesc = "" +
@@ -915,7 +924,7 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xd5\x02\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xe9\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
@@ -929,7 +938,8 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\bincoming\x18\x14 \x01(\rR\bincoming\x12\x12\n" +
 	"\x04safe\x18\x15 \x01(\bR\x04safe\x12\x18\n" +
 	"\acordons\x18\x16 \x03(\tR\acordons\x12\x16\n" +
-	"\x06member\x18< \x01(\tR\x06member*\x8a\x01\n" +
+	"\x06member\x18< \x01(\tR\x06member\x12\x12\n" +
+	"\x04zone\x18\x1e \x01(\tR\x04zone*\x8a\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMMITTED\x10\x01\x12\x13\n" +

@@ -167,7 +167,7 @@ func (c *conn) update(f func()) {
 
 func (c *conn) push(s segment) {
 	if c.net.delays(c.peer) {
-		s.due = time.Now().Add(c.net.transit())
+		s.due = time.Now().Add(c.net.transit(c.peer))
 	}
 	c.queue = append(c.queue, s)
 	c.queued += len(s.data)

@@ -47,7 +47,7 @@ func (n *Network) Dial(ctx context.Context, to addr.Locator) (net.Conn, error) {
 
 func (n *Network) connect(ctx context.Context, to addr.Locator, peer Node, life uint64) (net.Conn, error) {
 	if n.delays(peer) {
-		sleepUntil(time.Now().Add(n.transit() + n.transit()))
+		sleepUntil(time.Now().Add(n.transit(peer) + n.transit(peer)))
 	}
 	inner, err := n.inner.Dial(ctx, to)
 	if err != nil {

@@ -12,13 +12,16 @@ import (
 type Conditions struct {
 	// Delay is one way, and each packet takes up to Jitter longer.
 	Delay, Jitter time.Duration
+	// FarDelay is added to and from the nodes that Far picks. It needs Far.
+	FarDelay time.Duration
+	Far      func(Node) bool
 	// Loss and Duplicate are fractions of datagrams.
 	Loss, Duplicate float64
 	// Each datagram that carries hints is held for a further time in this range.
 	MinHintDelay, MaxHintDelay time.Duration
 }
 
-func (c Conditions) delaysAll() bool { return c.Delay > 0 || c.Jitter > 0 }
+func (c Conditions) delaysAll() bool { return c.Delay > 0 || c.Jitter > 0 || c.FarDelay > 0 }
 
 // A Network is one node's transport.Network for one of its lives.
 type Network struct {
@@ -67,6 +70,10 @@ func (n *Network) between(lo, hi time.Duration) time.Duration {
 }
 
 // transit draws one packet's time on the wire.
-func (n *Network) transit() time.Duration {
-	return n.between(n.conditions.Delay, n.conditions.Delay+n.conditions.Jitter)
+func (n *Network) transit(peer Node) time.Duration {
+	least := n.conditions.Delay
+	if n.conditions.FarDelay > 0 && n.conditions.Far(peer) {
+		least += n.conditions.FarDelay
+	}
+	return n.between(least, least+n.conditions.Jitter)
 }

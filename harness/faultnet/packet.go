@@ -153,7 +153,7 @@ func (c *delays) hold(batch, prompt [][]byte) [][]byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, data := range batch {
-		delay := c.network.transit()
+		delay := c.network.transit(c.network.addresses.Node(wire.SenderOf(data)))
 		if wire.IsHint(data) {
 			delay += c.network.between(c.network.conditions.MinHintDelay, c.network.conditions.MaxHintDelay)
 		}

@@ -81,7 +81,7 @@ func (e *evidence) storeMustAnswer() bool {
 	last := e.run.Start.Add(e.plan.Duration - finalStretch)
 	badDisks := slices.ContainsFunc(e.plan.Events, func(event scenario.Event) bool {
 		k := event.Kill
-		return k != nil && k.Nodes.Role() == scenario.Replica && k.Disk != scenario.DiskIntact
+		return k != nil && k.Nodes.Has(scenario.Replica) && k.Disk != scenario.DiskIntact
 	})
 	for _, f := range e.network.faults {
 		for node := range f.nodes {

@@ -23,6 +23,7 @@
 //   - "fleet.processes" (default "hosts"): Processes that the hosts are spread over.
 //   - fleet.hosts_per_rack (default 60)
 //   - fleet.store_replicas, "fleet.routers" (default 3, 2)
+//   - "fleet.zones" (default 1): Racks, routers and replicas are each dealt out to so many zones in turn.
 //   - fleet.cache_entries (default the product's): Limit of each host's cache.
 //   - traffic.peers_per_host (default 0): Distinct tasks that each host resolves beforehand, drawn by popularity.
 //   - "traffic.zipf" (default 0): Exponent of the tasks' popularity; 0 is uniform.
@@ -30,6 +31,7 @@
 //   - "moves.freeze" (default "0ms"): Time that a task stays frozen on top of being copied, or a range.
 //   - "moves.state" (default 4096): Bytes of state that a task carries, or a range.
 //   - "network.delay", "network.jitter" (default "0ms"): One way.
+//   - network.zone_delay (default "0ms"): More delay, one way, between nodes of different zones.
 //   - "network.loss", "network.duplicate" (default 0): Fractions of datagrams. Far above 1% loss, chance alone breaks
 //     the 2 s promise.
 //   - network.hint_delay (default "0ms"): Range of extra delay on redirects, notices and bulletins, which reorders
@@ -71,7 +73,8 @@
 //     one_way loses only what "nodes" send.
 //
 // Nodes are selected by "rack:N", "host:N", "hosts:random:N", "hosts:all", "router:N", "routers:random:N",
-// "routers:all", "store:leader", "store:followers:N", "store:majority" (with the leader) or "store:all".
+// "routers:all", "store:leader", "store:followers:N", "store:majority" (with the leader) or "store:all". "zone:N"
+// is all the replicas, routers and hosts of a zone.
 //
 // No move is aimed at a rack that a drain names. A drain or hop asks again after a refusal or an abort, until the
 // end.

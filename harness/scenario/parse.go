@@ -90,7 +90,7 @@ func Parse(data []byte) (*Scenario, error) {
 
 func readFleet(top section) Fleet {
 	in := top.section("fleet", "hosts", "processes", "hosts_per_rack", "tasks", "store_replicas", "routers",
-		"cache_entries").require("hosts", "tasks")
+		"zones", "cache_entries").require("hosts", "tasks")
 	hosts := get(in, "hosts", 1, integer(1, maxHosts))
 	return Fleet{
 		Hosts:         hosts,
@@ -99,6 +99,7 @@ func readFleet(top section) Fleet {
 		Tasks:         get(in, "tasks", 1, integer(1, maxTasks)),
 		StoreReplicas: get(in, "store_replicas", 3, integer(1, cluster.MaxReplicas)),
 		Routers:       get(in, "routers", 2, integer(1, maxRouters)),
+		Zones:         get(in, "zones", 1, integer(1, hosts)),
 		CacheEntries:  get(in, "cache_entries", 0, integer(1, maxTasks)),
 	}
 }
@@ -112,9 +113,10 @@ func readMoves(top section) Moves {
 }
 
 func readNetwork(top section) Network {
-	in := top.section("network", "delay", "jitter", "loss", "duplicate", "hint_delay")
+	in := top.section("network", "delay", "zone_delay", "jitter", "loss", "duplicate", "hint_delay")
 	return Network{
 		Delay:     get(in, "delay", 0, anyDuration),
+		ZoneDelay: get(in, "zone_delay", 0, anyDuration),
 		Jitter:    get(in, "jitter", 0, anyDuration),
 		Loss:      get(in, "loss", 0, number(0, 1)),
 		Duplicate: get(in, "duplicate", 0, number(0, 1)),

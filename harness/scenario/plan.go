@@ -105,6 +105,8 @@ func (p *Plan) Nodes(sel NodeSelector, leader int, rng *rand.Rand) []Node {
 	f := p.Fleet
 	var picked []int
 	switch sel.Kind {
+	case Zone:
+		return f.zoneNodes(sel.N)
 	case OneHost, OneRouter:
 		picked = []int{sel.N}
 	case Rack:

@@ -24,6 +24,7 @@ type Fleet struct {
 	Tasks         int
 	StoreReplicas int
 	Routers       int
+	Zones         int
 	CacheEntries  int // 0 is the product's default
 }
 
@@ -32,6 +33,28 @@ func (f Fleet) Racks() int { return (f.Hosts + f.HostsPerRack - 1) / f.HostsPerR
 
 // RackOf returns the rack of a host.
 func (f Fleet) RackOf(host int) int { return host / f.HostsPerRack }
+
+// ZoneOf returns the zone of a node. Racks, routers and replicas are each dealt out in turn.
+func (f Fleet) ZoneOf(n Node) int {
+	if n.Role == Host {
+		n.Index = f.RackOf(n.Index)
+	}
+	return n.Index % max(f.Zones, 1)
+}
+
+func (f Fleet) zoneNodes(zone int) (nodes []Node) {
+	add := func(role Role, count int) {
+		for i := range count {
+			if n := (Node{role, i}); f.ZoneOf(n) == zone {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	add(Replica, f.StoreReplicas)
+	add(Router, f.Routers)
+	add(Host, f.Hosts)
+	return nodes
+}
 
 // RackHosts returns the hosts of a rack as the interval [first, end).
 func (f Fleet) RackHosts(rack int) (first, end int) {
@@ -95,6 +118,7 @@ type Moves struct {
 // Network describes the faults applied to every packet.
 type Network struct {
 	Delay, Jitter   time.Duration
+	ZoneDelay       time.Duration // more, between nodes of different zones
 	Loss, Duplicate float64
 	HintDelay       Range[time.Duration]
 }

@@ -34,6 +34,7 @@ type NodeKind string
 // The forms of a NodeSelector.
 const (
 	Rack           NodeKind = "rack:N"
+	Zone           NodeKind = "zone:N"
 	OneHost        NodeKind = "host:N"
 	RandomHosts    NodeKind = "hosts:random:N"
 	AllHosts       NodeKind = "hosts:all"
@@ -69,7 +70,10 @@ func (n Node) String() string { return fmt.Sprintf("%s %d", n.Role, n.Index) }
 func (s TaskSelector) String() string { return spell(s.Kind, s.N) }
 func (s NodeSelector) String() string { return spell(s.Kind, s.N) }
 
-// Role returns the role of the selected nodes.
+// Has reports whether the selector may name nodes of a role.
+func (s NodeSelector) Has(role Role) bool { return s.Kind == Zone || s.Role() == role }
+
+// Role returns the role of the selected nodes. A zone has all three.
 func (s NodeSelector) Role() Role {
 	switch s.Kind {
 	case Rack, OneHost, RandomHosts, AllHosts:
@@ -134,10 +138,11 @@ func (s TaskSelector) size(f Fleet) int {
 }
 
 func parseNodeSelector(text string, f Fleet) (NodeSelector, error) {
-	kind, n, err := matchForm(text, Rack, OneHost, RandomHosts, AllHosts, OneRouter, RandomRouters, AllRouters,
+	kind, n, err := matchForm(text, Rack, Zone, OneHost, RandomHosts, AllHosts, OneRouter, RandomRouters, AllRouters,
 		StoreLeader, StoreFollowers, StoreMajority, StoreAll)
 	allowed := map[NodeKind]Range[int]{
 		Rack:           {0, f.Racks() - 1},
+		Zone:           {0, f.Zones - 1},
 		OneHost:        {0, f.Hosts - 1},
 		RandomHosts:    {1, f.Hosts},
 		OneRouter:      {0, f.Routers - 1},

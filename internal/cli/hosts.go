@@ -27,6 +27,7 @@ type hostRow struct {
 	Safe        bool             `json:"safe"`
 	Cordons     []string         `json:"cordons,omitempty"`
 	Member      string           `json:"member,omitempty"`
+	Zone        string           `json:"zone,omitempty"`
 }
 
 func newHostRow(h client.Host) hostRow { return hostRow(h) }

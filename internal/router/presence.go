@@ -33,6 +33,9 @@ func (c *Core) hello(now time.Time, from addr.Locator, m *wire.Hello) {
 	} else {
 		c.directMissed(from, m.Incarnation)
 		c.sender.Send(from, &wire.Hello{Incarnation: m.Incarnation, Verdict: wire.NoVerdict, Supports: version.Latest})
+		if c.zone != "" && slices.Contains(c.Replicas(), from) {
+			c.sender.Send(from, &wire.Zone{Name: []byte(c.zone)})
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type Config struct {
 	Listen  addr.Locator
 	Network transport.Network // nil means transport.OS
 	Logger  *slog.Logger      // nil discards
+	// Zone, if set, has the hosts of that zone prefer this router.
+	Zone string
 	// DataDir keeps a continuous backup of the store, and a copy of the table to forward by after a restart. It may be
 	// lost or rolled back at any time. Empty means that no copy is kept.
 	DataDir string
@@ -129,6 +131,9 @@ func Start(ctx context.Context, cfg Config) (*Router, error) {
 
 // Check reports what Start would refuse.
 func (cfg *Config) Check() error {
+	if err := wire.CheckZone(cfg.Zone); err != nil {
+		return err
+	}
 	switch {
 	case cfg.Cluster == nil:
 		return errors.New("no cluster is given")
@@ -167,7 +172,7 @@ func (r *Router) open(ctx context.Context) error {
 	_, _ = rand.Read(seed[:]) // documented never to fail
 	tracer := trace.New(trace.Config{Loop: r.loops[0], Self: cfg.Listen, Replicas: r.replicas, Find: r.findTask})
 	r.core = NewCore(time.Now(), CoreConfig{
-		BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx),
+		Zone: cfg.Zone, BulletinLap: cfg.BulletinLap, Forward: r.forwardDNS(ctx),
 		Self: cfg.Listen, Replicas: cfg.Cluster.Replicas, Sender: r.loops[0], State: state,
 		Rand: mathrand.New(mathrand.NewChaCha8(seed)), Logger: r.logger, Traced: tracer.Receive,
 		Feed: &sources{

@@ -51,6 +51,7 @@ var eventTypes = map[feed.Kind]perchv1.EventType{
 	feed.TaskUnknown:     perchv1.EventType_EVENT_TYPE_TASK_UNKNOWN,
 	feed.StoreReopened:   perchv1.EventType_EVENT_TYPE_STORE_REOPENED,
 	feed.PeeringsChanged: perchv1.EventType_EVENT_TYPE_PEERINGS_CHANGED,
+	feed.ZoneSet:         perchv1.EventType_EVENT_TYPE_ZONE_SET,
 	feed.TaskNamed:       perchv1.EventType_EVENT_TYPE_TASK_NAMED,
 	feed.NoticeGiven:     perchv1.EventType_EVENT_TYPE_NOTICE_GIVEN,
 	feed.NoticeWithdrawn: perchv1.EventType_EVENT_TYPE_NOTICE_WITHDRAWN,
@@ -181,7 +182,7 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 				if _, status := m.Feed().Table().Get(c.ID); status == table.Present {
 					events[i].Kind, events[i].Tenant = m.Kind(c.ID), string(m.Tenant(c.ID))
 				}
-			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted:
+			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted && c.Kind != feed.ZoneSet:
 				events[i].Name = m.Name(c.ID)
 			}
 		}

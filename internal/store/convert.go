@@ -82,7 +82,7 @@ func hostMessage(h *state.Host) *perchv1.Host {
 	return &perchv1.Host{
 		Name: h.Name, Rack: h.Rack, Locator: h.Locator.String(), Incarnation: h.Incarnation,
 		State: hostState(h), Tasks: uint32(h.Tasks() + h.Incoming()), Kinds: h.Kinds, Unreachable: h.Unreachable, Id: uint32(h.ID),
-		Incoming: uint32(h.Incoming()), Safe: h.Safe, Cordons: h.CordonReasons(), Member: h.Member,
+		Incoming: uint32(h.Incoming()), Safe: h.Safe, Cordons: h.CordonReasons(), Member: h.Member, Zone: h.Zone,
 	}
 }
 

@@ -73,6 +73,8 @@ type Bulletin struct {
 	// Ticket, unless zero, names the subscription by which news was left out. It is absent from the datagram
 	// otherwise, so a host that never subscribes need not know of it.
 	Ticket Ticket
+	// Near is how many of the first Routers are in the host's zone. It needs cluster version 0.5.
+	Near uint8
 }
 
 // Type implements Message.
@@ -91,11 +93,12 @@ func (m *Bulletin) code(c *coder) {
 	list(c, &m.Routers, u64)
 	list(c, &m.Replicas, u64)
 	if c.reading {
-		m.Ticket = 0
+		m.Ticket, m.Near = 0, 0
 	}
-	if m.Ticket != 0 || c.reading && len(c.buf) > 0 {
+	if m.Ticket != 0 || m.Near != 0 || (c.reading && len(c.buf) > 0) {
 		u32(c, &m.Ticket)
-		c.bad = c.bad || m.Ticket == 0
+		later(c, func() { u8(c, &m.Near) })
+		c.bad = c.bad || (m.Ticket == 0 && m.Near == 0) || int(m.Near) > len(m.Routers)
 	}
 }
 

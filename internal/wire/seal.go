@@ -207,7 +207,15 @@ func (o *Opener) Open(datagram []byte) (Opened, error) {
 		o.derived.put(salt, derivedKey{name, aead}, keptKeys)
 	}
 	number := binary.BigEndian.Uint32(header[numberAt:])
-	d := Opened{From: addr.Locator(binary.BigEndian.Uint64(header[senderAt:]) >> 16), Steer: Steer(header[SteerAt]), count: number & keyLife, records: records}
+	d := Opened{From: SenderOf(header[:]), Steer: Steer(header[SteerAt]), count: number & keyLife, records: records}
 	d.series = addr.Mix(salt, uint64(d.From)<<12|uint64(d.Steer)<<4|uint64(number>>countBits))
 	return d, nil
+}
+
+// SenderOf returns the node that a sealed datagram claims to be from, or zero.
+func SenderOf(datagram []byte) addr.Locator {
+	if len(datagram) < HeaderSize {
+		return 0
+	}
+	return addr.Locator(binary.BigEndian.Uint64(datagram[senderAt:]) >> 16)
 }

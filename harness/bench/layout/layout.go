@@ -88,6 +88,26 @@ func (l *Layout) Number(n scenario.Node) faultnet.Node {
 	return faultnet.Node(first + n.Index)
 }
 
+// Numbered is the inverse of Number.
+func (l *Layout) Numbered(number faultnet.Node) scenario.Node {
+	switch i := int(number) - 1; {
+	case i >= l.servers():
+		return Host(i - l.servers())
+	case i >= l.Fleet.StoreReplicas:
+		return scenario.Node{Role: scenario.Router, Index: i - l.Fleet.StoreReplicas}
+	default:
+		return scenario.Node{Role: scenario.Replica, Index: i}
+	}
+}
+
+// ZoneName returns the zone that a node names, which is none in a fleet that has only one.
+func (l *Layout) ZoneName(n scenario.Node) string {
+	if l.Fleet.Zones < 2 {
+		return ""
+	}
+	return "zone-" + strconv.Itoa(l.Fleet.ZoneOf(n))
+}
+
 // HostProcesses returns how many processes run hosts. Spares have their own if the other hosts do.
 func (l *Layout) HostProcesses() int {
 	if l.Fleet.Processes == l.Fleet.Hosts {

@@ -186,7 +186,7 @@ func (m *Machine) Prime(_ None, _ *None) error {
 	return m.with(nil, func(r *run) error {
 		for _, role := range []scenario.Role{scenario.Replica, scenario.Router} {
 			if slices.ContainsFunc(r.Scenario.Events, func(e scenario.Event) bool {
-				return e.Kill != nil && e.Kill.Disk == scenario.DiskOld && e.Kill.Nodes.Role() == role
+				return e.Kill != nil && e.Kill.Disk == scenario.DiskOld && e.Kill.Nodes.Has(role)
 			}) {
 				if err := inParallel(r.mine(role), r.dirs.saveDisk); err != nil {
 					return err

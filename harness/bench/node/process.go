@@ -271,10 +271,12 @@ func (p *Process) onHost(n scenario.Node, f func(*hostMember)) error {
 }
 
 func (p *Process) network(n scenario.Node) *faultnet.Network {
-	net := p.plan.Network
+	net, fleet := p.plan.Network, p.plan.Fleet
 	return faultnet.New(p.board, p.addresses, p.config.Layout.Number(n), faultnet.Conditions{
 		Delay: net.Delay, Jitter: net.Jitter, Loss: net.Loss, Duplicate: net.Duplicate,
 		MinHintDelay: net.HintDelay.Min, MaxHintDelay: net.HintDelay.Max,
+		FarDelay: net.ZoneDelay,
+		Far:      func(peer faultnet.Node) bool { return fleet.ZoneOf(p.config.Layout.Numbered(peer)) != fleet.ZoneOf(n) },
 	}, uint64(p.plan.Seed))
 }
 

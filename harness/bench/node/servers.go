@@ -56,7 +56,7 @@ func (p *Process) startReplica(n scenario.Node, fresh bool) error {
 }
 
 func rebootsReplicas(e scenario.Event) bool {
-	return e.Kill != nil && e.Kill.Reboot && e.Kill.Nodes.Role() == scenario.Replica
+	return e.Kill != nil && e.Kill.Reboot && e.Kill.Nodes.Has(scenario.Replica)
 }
 
 func (replicaMember) warm(context.Context, Warmup) error { return nil }
@@ -79,6 +79,7 @@ func (p *Process) startRouter(n scenario.Node, fresh bool) error {
 	network := p.network(n)
 	heap.Govern() // as `perch router` does
 	r, err := router.Start(context.Background(), router.Config{
+		Zone:    p.config.Layout.ZoneName(n),
 		Cluster: p.cluster,
 		Listen:  p.addresses.Locator(p.config.Layout.Number(n)),
 		Network: network,

@@ -57,7 +57,7 @@ func (b *news) receive(now time.Time, from addr.Locator, m *wire.Bulletin) {
 		}
 	}
 	if len(m.Routers) > 0 && (m.Through > b.routersAt || m.Through == b.routersAt && !m.Old) {
-		b.routersAt = m.Through
+		b.routersAt, t.Routers.near = m.Through, append(t.Routers.near[:0], m.Routers[:m.Near]...)
 		t.Routers.set(t.cfg.Self, m.Routers)
 		t.cfg.Keeper.SetNodes(t.Routers.All(), m.Replicas)
 	}

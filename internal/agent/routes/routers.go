@@ -13,10 +13,11 @@ import (
 // one which has come back gets its share.
 const preferFor = 10 * time.Second
 
-// Routers ranks the routers for one host, by rendezvous hashing. A rank may be any number from zero: they wrap.
-// Its methods may run in parallel.
+// Routers ranks the routers for one host: those of its zone first, and then by rendezvous hashing.
+// A rank may be any number from zero: they wrap. Its methods may run in parallel.
 type Routers struct {
 	ranked []addr.Locator
+	near   []addr.Locator // those of its zone, by the last bulletin that listed routers
 
 	mu        sync.Mutex // guards the rest; only packets that need a router take it
 	preferred int
@@ -25,8 +26,14 @@ type Routers struct {
 }
 
 func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
+	distance := func(router addr.Locator) int {
+		if slices.Contains(r.near, router) {
+			return 0
+		}
+		return 1
+	}
 	ranked := slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
-		return cmp.Compare(addr.Affinity(self, y), addr.Affinity(self, x))
+		return cmp.Or(distance(x)-distance(y), cmp.Compare(addr.Affinity(self, y), addr.Affinity(self, x)))
 	})
 	if !slices.Equal(ranked, r.ranked) {
 		r.ranked, r.preferred = ranked, 0

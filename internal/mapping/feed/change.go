@@ -50,6 +50,7 @@ const (
 	TaskUnknown     // as TaskLost, while the store is closed
 	StoreReopened   // nothing
 	PeeringsChanged // nothing; only the store and the hosts hold them
+	ZoneSet         // Locator of a host or a router, perhaps Host, and the zone's Name
 )
 
 var kindNames = [...]string{
@@ -63,6 +64,7 @@ var kindNames = [...]string{
 	TaskNamed: "task named", HostFound: "host found", TaskFound: "task found", TaskPassed: "task passed",
 	NoticeGiven: "notice given", NoticeWithdrawn: "notice withdrawn",
 	TaskUnknown: "task unknown", StoreReopened: "store reopened", PeeringsChanged: "peerings changed",
+	ZoneSet: "zone set",
 }
 
 func (k Kind) String() string {

@@ -13,7 +13,7 @@ type Relay struct {
 // ForLeader reports whether a message is one that a host sends to whoever gives it orders.
 func ForLeader(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Report, *wire.Room, *wire.CheckReply, *wire.Holdings:
+	case *wire.Report, *wire.Room, *wire.Zone, *wire.CheckReply, *wire.Holdings:
 		return true
 	}
 	return false

@@ -155,6 +155,8 @@ func (p *Publisher) Add(now time.Time, c feed.Change) {
 	switch r := p.byHost[c.Locator]; {
 	case c.Kind == feed.RouterAdded || c.Kind == feed.RouterRemoved:
 		p.relist()
+	case c.Kind == feed.ZoneSet:
+		p.rezone(c)
 	case c.Kind == feed.HostOff && r != nil:
 		p.remove(r)
 	case c.Kind == feed.HostRegistered && r != nil: // it starts with an empty cache
@@ -367,10 +369,11 @@ func (p *Publisher) visit(r *reader, state *feed.State) bool {
 		}
 	}
 	r.group.owing &^= r.bit
-	if routers := state.Routers(); r.wantsList {
+	if r.wantsList {
+		routers, near := nearFirst(state, r.host)
 		p.message = wire.Bulletin{
 			After: r.after, Through: p.archive.head, Ticket: r.filterTicket(),
-			Routers: routers[:min(len(routers), wire.MaxRouters)], Replicas: p.replicas,
+			Routers: routers, Near: near, Replicas: p.replicas,
 		}
 		p.sender.Send(r.host, &p.message)
 		p.stats.Sent++

@@ -6,15 +6,18 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/wire"
 )
 
-// A share says which hosts are this router's. Each belongs to the live router with the highest addr.Affinity, so
-// the others take over a dead router's hosts with no agreement but the list.
+// A share says which hosts are this router's. Each belongs to the live router that ranks first for it, so
+// the others take over a dead router's hosts with no agreement but the list. Those of its zone come first, so the loss of a
+// zone costs the hosts of the others no subscription.
 type share struct {
 	live     []addr.Locator // as of when this router was last among them
 	serving  bool           // it is among them now
 	sharedAt time.Time      // when either last changed
 	reassign bool
+	zoneOf   func(addr.Locator) string // set whenever others is
 
 	// others has each host that is not this router's under a live router that outranks it, so a router that leaves costs
 	// a look at its own hosts only. Hosts that have gone or registered again are not struck out, only counted in filed.
@@ -43,10 +46,12 @@ func (p *Publisher) dropShare() {
 
 // claim reports whether a host is this router's, and otherwise files it under its owner.
 func (p *Publisher) claim(host addr.Locator) bool {
-	owner, best := p.self, addr.Affinity(host, p.self)
+	zone := p.zoneOf(host)
+	owner, best, near := addr.Locator(0), uint64(0), false
 	for _, r := range p.live {
-		if a := addr.Affinity(host, r); a > best {
-			owner, best = r, a
+		affinity, inZone := addr.Affinity(host, r), zone != "" && p.zoneOf(r) == zone
+		if (inZone && !near) || (inZone == near && affinity >= best) {
+			owner, best, near = r, affinity, inZone
 		}
 	}
 	if owner != p.self {
@@ -63,6 +68,40 @@ func (p *Publisher) admit(host addr.Locator) {
 	}
 }
 
+// rezone follows a ZoneSet.
+func (p *Publisher) rezone(c feed.Change) {
+	r := p.byHost[c.Locator]
+	switch {
+	case c.Host() == 0 || p.others == nil:
+		p.others, p.filed, p.reassign = nil, 0, true
+		p.relist()
+	case p.claim(c.Locator):
+		if r == nil {
+			r = p.add(c.Locator, p.archive.latest())
+		}
+		p.list(r, prompt)
+	case r != nil:
+		p.remove(r)
+	}
+}
+
+// nearFirst returns the routers that a host is told of, and how many of the first are in its zone.
+func nearFirst(state *feed.State, host addr.Locator) (routers []addr.Locator, near uint8) {
+	all, zone := state.Routers(), state.Zone(host)
+	all = all[:min(len(all), wire.MaxRouters)]
+	if zone == "" {
+		return all, 0
+	}
+	routers = slices.Clone(all)
+	for i, r := range all {
+		if state.Zone(r) == zone {
+			routers[i], routers[near] = routers[near], r
+			near++
+		}
+	}
+	return routers, near
+}
+
 // forgetStale bounds what hosts that come and go leave in others.
 func (s *share) forgetStale(hosts int) {
 	if s.filed > 2*hosts {
@@ -73,7 +112,7 @@ func (s *share) forgetStale(hosts int) {
 // assign works out this router's share of the hosts. A host that it gains starts at the
 // router's own place, and asks for anything before that which it lacks.
 func (p *Publisher) assign(state *feed.State) {
-	p.reassign = false
+	p.reassign, p.zoneOf = false, state.Zone
 	unclaimed := state.Hosts()
 	if p.others == nil {
 		p.others = make(map[addr.Locator][]addr.Locator)

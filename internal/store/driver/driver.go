@@ -109,6 +109,7 @@ type leader struct {
 	noting, cancelling map[addr.Revision]bool
 	failing            map[state.HostID]*FailingTarget
 	failed             map[addr.ID]bool
+	zoning             map[addr.Locator]bool // a SetZone is with the log
 	claims             map[state.HostID]*claims
 	drains             map[*state.Drain]*drainer
 	gateways           map[addr.Locator]heardGateway
@@ -165,6 +166,7 @@ func (d *Driver) lead(now time.Time) {
 		cancelling: make(map[addr.Revision]bool),
 		failing:    make(map[state.HostID]*FailingTarget),
 		failed:     make(map[addr.ID]bool),
+		zoning:     make(map[addr.Locator]bool),
 		claims:     make(map[state.HostID]*claims),
 		roll:       roll{began: now, fencing: make(map[state.FencedIncarnation]bool)},
 		drains:     make(map[*state.Drain]*drainer),
@@ -219,6 +221,10 @@ func (d *Driver) Receive(now time.Time, from addr.Locator, m wire.Message) {
 	case *wire.Room:
 		if l := d.leader; l != nil {
 			l.hearRoom(now, from, m)
+		}
+	case *wire.Zone:
+		if l := d.leader; l != nil && l.recovery == nil {
+			l.hearZone(from, m)
 		}
 	case *wire.Superseded:
 		if l := d.leader; l != nil {

@@ -83,6 +83,7 @@ const (
 	opAdvanceKeys
 	opRecallKeys
 	opSetPeering
+	opSetZone
 )
 
 var newOp = [...]func() Op{
@@ -133,6 +134,7 @@ var newOp = [...]func() Op{
 	opAdvanceKeys:   func() Op { return new(AdvanceKeys) },
 	opRecallKeys:    func() Op { return new(RecallKeys) },
 	opSetPeering:    func() Op { return new(SetPeering) },
+	opSetZone:       func() Op { return new(SetZone) },
 }
 
 // A Key stands for a caller's request id. The zero Key marks the leader's own commands, which are

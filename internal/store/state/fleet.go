@@ -109,6 +109,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 	incarnation := m.changeHost(feed.HostRegistered, h, op.Locator)
 	m.edit(h, func() {
 		m.setRack(h, op.Rack)
+		h.Zone = ""
 		h.Locator, h.Incarnation, h.Off, h.Retired, h.RetiredAt = op.Locator, uint64(incarnation), false, false, 0
 		h.Kinds, h.machine, h.Clones = slices.Compact(slices.Sorted(slices.Values(op.Kinds))), op.Machine, nil
 		h.Member = op.Member

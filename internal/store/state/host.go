@@ -16,6 +16,7 @@ type HostID uint32
 type Host struct {
 	ID         HostID
 	Name, Rack string
+	Zone       string // as this incarnation has named it
 	Kinds      []string
 	Locator    addr.Locator
 	// Incarnation is the revision of its latest registration.
@@ -101,6 +102,7 @@ func codeHost(c *codec, h *Host) {
 		flag(c, &h.statedOff)
 		text(c, &h.Member)
 		list(c, &h.checkpoints, codeCheckpoint)
+		text(c, &h.Zone)
 	})
 }
 

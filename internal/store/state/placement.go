@@ -6,14 +6,14 @@ import (
 	"slices"
 )
 
-// A pool is a heap of the active hosts that run one kind, in one rack or in any, with the best
+// A pool is a heap of the active hosts that run one kind, in one rack, one zone or anywhere, with the best
 // place for a task on top. That order is total, so a choice never depends on the heap's shape,
 // which differs between a replica that restored a snapshot and one that did not.
 type pool []ranked
 
 type poolKey struct {
-	kind, rack string
-	anyRack    bool
+	kind, rack, zone string
+	anyRack          bool
 }
 
 // pool returns the pool of one rack, or with none named that of the whole fleet. It is nil if it would be empty.
@@ -67,6 +67,9 @@ func (h *Host) poolKeys() []poolKey {
 	keys := make([]poolKey, 0, 2*len(h.Kinds))
 	for _, kind := range h.Kinds {
 		keys = append(keys, poolKey{kind: kind, anyRack: true}, poolKey{kind: kind, rack: h.Rack})
+		if h.Zone != "" {
+			keys = append(keys, poolKey{kind: kind, zone: h.Zone})
+		}
 	}
 	return keys
 }
@@ -120,6 +123,7 @@ func (p pool) search(i int, best *Host, ok func(*Host) bool) *Host {
 // A wish limits where a task may go.
 type wish struct {
 	kind, rack   string
+	zone         string   // only a preference
 	only         []HostID // sorted; empty means any
 	excludeRacks []string
 	except       func(*Host) bool // may be nil
@@ -130,9 +134,8 @@ const scanTargets = 512
 
 func (h *Host) runs(kind string) bool { return slices.Contains(h.Kinds, kind) }
 
-// choose returns the least loaded host that meets the wish, or nil.
-func (m *Machine) choose(w wish) *Host {
-	p := m.pool(w.kind, w.rack)
+// chooseIn is choose for one pool, which is of the wish's zone if that has one.
+func (m *Machine) chooseIn(p *pool, w wish) *Host {
 	if p == nil {
 		return nil
 	}
@@ -149,11 +152,13 @@ func (m *Machine) choose(w wish) *Host {
 	switch {
 	case len(w.only) > 0 && len(w.only) <= scanTargets:
 		for _, id := range w.only {
-			if h := m.Host(id); (best == nil || better(h, best)) && h.active() && h.runs(w.kind) && ok(h) {
+			h := m.Host(id)
+			pooled := slices.ContainsFunc(h.seats, func(s *seat) bool { return s.pool == p })
+			if pooled && (best == nil || better(h, best)) && ok(h) {
 				best = h
 			}
 		}
-	case w.rack == "" && excludedHosts > len(m.racks): // hosts that are kept clear of rise to the top of the fleet's pool
+	case w.rack == "" && w.zone == "" && excludedHosts > len(m.racks): // hosts that are kept clear of rise to the top of the fleet's pool
 		for rack := range m.racks {
 			if p := m.pools[poolKey{kind: w.kind, rack: rack}]; p != nil && !excluded[rack] {
 				best = p.search(0, best, ok)
