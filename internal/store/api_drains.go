@@ -279,7 +279,7 @@ func (s service) ListDrains(ctx context.Context, call *connect.Request[perchv1.L
 		return nil, err
 	}
 	res := new(perchv1.ListDrainsResponse)
-	return respond(res, s.read(ctx, func(now time.Time, m *state.Machine) error {
+	return respond(res, s.scan(ctx, func(now time.Time, m *state.Machine) error {
 		res.Revision = m.Revision()
 		for _, d := range m.Drains() {
 			if d.Serial < first || req.Open && d.Ended {

@@ -78,7 +78,7 @@ func (s service) ListHosts(ctx context.Context, call *connect.Request[perchv1.Li
 		return nil, invalid(fmt.Errorf("there is no host state %d", req.State))
 	}
 	res := new(perchv1.ListHostsResponse)
-	return respond(res, s.read(ctx, func(_ time.Time, m *state.Machine) error {
+	return respond(res, s.scan(ctx, func(_ time.Time, m *state.Machine) error {
 		res.Revision, res.Warning = m.Revision(), absence(m, req.Name, req.Rack)
 		hosts := m.Hosts()
 		if h := m.HostNamed(req.Name); h != nil {

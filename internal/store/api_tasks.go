@@ -174,7 +174,7 @@ func (s service) ListTasks(ctx context.Context, call *connect.Request[perchv1.Li
 	}
 	res := new(perchv1.ListTasksResponse)
 	var rows []taskRow
-	err = s.read(ctx, func(now time.Time, m *state.Machine) error {
+	err = s.scan(ctx, func(now time.Time, m *state.Machine) error {
 		res.Warning = absence(m, req.Host, req.Rack)
 		room := min(limit, m.Counts().Tasks)
 		var each func(addr.Mapping)

@@ -17,7 +17,7 @@ type poolKey struct {
 }
 
 // pool returns the pool of one rack, or with none named that of the whole fleet. It is nil if it would be empty.
-func (m *Machine) pool(kind, rack string) *pool { return m.pools[poolKey{kind, rack, rack == ""}] }
+func (m *Machine) pool(kind, rack string) *pool { return m.pools[poolKey{kind: kind, rack: rack, anyRack: rack == ""}] }
 
 // ranked keeps a copy of the host's rank in the heap, so that comparing touches no host.
 type ranked struct {
