@@ -384,3 +384,29 @@ func TestADeletionIsToldAfterManyOthers(t *testing.T) {
 		t.Errorf("a host that has none of them cached was told of %v", got)
 	}
 }
+
+func TestAHostBelongsToARouterOfItsZoneWhileOneLives(t *testing.T) {
+	f := newFleet(t, 3, 90)
+	name := func(i addr.Locator) string { return string(rune('a' + i%3)) }
+	for h := range addr.Locator(90) {
+		f.apply(feed.Change{Kind: feed.ZoneSet, Locator: firstHost + h, Epoch: uint32(h + 1), Name: name(h)})
+		if h == 45 { // so some hosts name their zones before the routers do, and some after
+			for r := range addr.Locator(3) {
+				f.apply(feed.Change{Kind: feed.ZoneSet, Locator: r + 1, Name: name(r)})
+			}
+			f.run(time.Second)
+		}
+	}
+	f.run(time.Second)
+	for h := range addr.Locator(90) {
+		if in := f.hosts[firstHost+h]; f.publishers[h%3].byHost[firstHost+h] == nil || in.routers[0] != h%3+1 || f.publishers[h%3].Stats().Hosts != 30 {
+			t.Fatalf("host %d is not its zone's router's alone, or was told %v", h, in.routers)
+		}
+	}
+	f.publishers = f.publishers[:2]
+	f.share()
+	f.run(time.Second)
+	if a, b := f.publishers[0].Stats().Hosts, f.publishers[1].Stats().Hosts; a+b != 90 || min(a, b) <= 30 {
+		t.Errorf("the two that are left have %d and %d hosts", a, b)
+	}
+}

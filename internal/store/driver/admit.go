@@ -10,7 +10,7 @@ import (
 // admitPatience is how long a request waits to begin before it is refused as overloaded.
 const admitPatience = 2 * time.Second
 
-// admission holds single moves until the window has room for them and a router serves.
+// admission holds single moves until the scheduler has room for them and a router serves.
 type admission struct {
 	held    []heldCall // oldest first
 	musters []*muster
@@ -41,7 +41,7 @@ func (l *leader) admit(now time.Time) {
 		if !routed {
 			refusal = noRouterServes
 		}
-		l.admitFrom(now, &l.held, func() bool { return routed && l.admits(now, single) }, l.begin, refusal)
+		l.admitFrom(now, &l.held, func() bool { return routed && l.scheduler.Admits(now) }, l.begin, refusal)
 	}
 }
 
@@ -67,9 +67,9 @@ func (l *leader) admitFrom(now time.Time, queue *[]heldCall, hasRoom func() bool
 }
 
 func (l *leader) begin(now time.Time, c *call) {
-	logged := l.depart(now, single)
+	start := l.scheduler.Admit(now)
 	l.enqueue(proposal{cmd: c.cmd, call: c, done: func(now time.Time, o state.Outcome, err error) {
-		logged(now, o, err)
+		l.logged(now, start, o, err)
 		l.applied(now, c, o, err)
 	}})
 }

@@ -58,7 +58,7 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 		if r.unanswered--; !r.ended {
 			a.hurried = r.outOfTime(now, r.source(on.ID), a)
 			r.offer(task)
-			r.kick(now)
+			r.queue.Kick(now)
 		}
 	})
 	return nil
@@ -97,8 +97,9 @@ func (r *drainer) goesCold(t state.DrainTask, a *assessed) bool {
 	return needed && a.Cold.Allowed(r.drain.AllowsCold())
 }
 
-// eviction returns the command that begins a task's move, or nil if there is nothing to tell the log yet.
-func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host) *state.Evict {
+// eviction returns the command that begins a task's move, or nil if there is nothing to tell the log yet. beside is the
+// target of its source's run, or zero.
+func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host, beside state.HostID) *state.Evict {
 	a := r.known(t.Task)
 	op := &state.Evict{Drain: r.drain.Key(), Task: t.Task, Cold: r.goesCold(t, a)}
 	t = t.For(op.Cold)
@@ -110,6 +111,7 @@ func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host) *st
 	}
 	need := a.AtTarget(op.Cold)
 	if need == (wire.Resources{}) {
+		op.To = r.placeUnsized(now, t, beside)
 		return op
 	}
 	to, lack, wait := r.place(now, t, need)
@@ -122,20 +124,9 @@ func (r *drainer) eviction(now time.Time, t state.DrainTask, on *state.Host) *st
 	op.To = to.ID
 	if room := r.roomOf(to); room != nil {
 		r.endPromise(t.Task)
-		room.chosen++
 		room.promised, r.promises[t.Task] = room.promised.Plus(a.Size), promise{room, a.Size}
 	}
 	return op
-}
-
-// evicted follows the log's answer to an eviction.
-func (r *drainer) evicted(op *state.Evict, began bool) {
-	if room := r.room[op.To]; room != nil {
-		room.chosen = max(room.chosen-1, 0)
-	}
-	if !began {
-		r.endPromise(op.Task)
-	}
 }
 
 // timeLeft is for a drain that has a deadline.
@@ -153,7 +144,7 @@ func (r *drainer) keepDeadline(now time.Time) {
 		return
 	}
 	for _, s := range r.emptying() {
-		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.hurried) {
+		if r.roomOf(s.host) == nil || (r.drain.Deadline == 0 && !s.Hurried) {
 			continue
 		}
 		tasks, files := r.m.TasksOn(s.host), wire.Resources{}
@@ -163,7 +154,7 @@ func (r *drainer) keepDeadline(now time.Time) {
 			}
 			files = files.Plus(r.known(task).Size)
 		}
-		s.copyTime, s.hurried = time.Duration(files.Disk/coldRate)*time.Second, false
+		s.copyTime, s.Hurried = time.Duration(files.Disk/coldRate)*time.Second, false
 		for _, task := range tasks {
 			if a := r.known(task); r.outOfTime(now, s, a) {
 				r.hurry(s, task, a)
@@ -178,7 +169,7 @@ func (r *drainer) hurry(s *source, task addr.ID, a *assessed) {
 	if mv := r.m.MoveOf(task); mv != nil && mv.Drain == r.drain.Key() && !mv.Cold() {
 		r.cancelMove(mv, state.DeadlineNear)
 	}
-	if s.hurried = true; !a.hurried {
+	if s.Hurried = true; !a.hurried {
 		a.hurried = true
 		r.offer(task)
 	}

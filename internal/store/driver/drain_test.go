@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -76,8 +77,9 @@ func (d *watchedDrain) of(t state.EventType) (events []timedEvent) {
 }
 
 func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
-	for over, span := range map[time.Duration]time.Duration{0: spread, 6 * time.Second: 6 * time.Second} {
+	for over, span := range map[time.Duration]time.Duration{0: time.Second, 6 * time.Second: 6 * time.Second} {
 		r := newRig(t, 360, 60)
+		r.freeze = 2 * ms
 		r.create(360*50, "")
 		d := r.drain(state.StartDrain{Over: over})
 		began := r.now
@@ -98,7 +100,9 @@ func TestADrainIsEvenlyPacedAndSpread(t *testing.T) {
 }
 
 func TestADrainOfFewHostsSpacesEachOnesMoves(t *testing.T) {
+	const sourceGap = 20 * ms
 	r := newRig(t, 20, 2)
+	r.freeze = 2 * ms
 	r.create(20*50, "")
 	d := r.drain(state.StartDrain{})
 	began := r.now
@@ -112,18 +116,19 @@ func TestADrainOfFewHostsSpacesEachOnesMoves(t *testing.T) {
 
 func TestADrainsCommitsShareTheRoundsOfItsStarts(t *testing.T) {
 	r := newRig(t, 360, 60)
+	r.freeze = 2 * ms
 	r.create(360*50, "")
 	d := r.drain(state.StartDrain{})
 	r.run(200 * ms)
 	entries, moved := len(r.applied), len(d.of(state.MoveEnded))
 	r.run(800 * ms)
-	if entries, moved = len(r.applied)-entries, len(d.of(state.MoveEnded))-moved; entries > int(800*ms/groupFor) || moved < 1950 {
+	if entries, moved = len(r.applied)-entries, len(d.of(state.MoveEnded))-moved; entries > int(800*ms/schedule.GroupFor) || moved < 1950 {
 		t.Errorf("%d commits took %d entries", moved, entries)
 	}
 }
 
 func TestLongFreezesOverlapWithinTheLimits(t *testing.T) {
-	for _, c := range []struct{ each, parallel, open, rounds int }{{50, 0, 200, 1}, {100, 0, 4 * movesPerHost, 2}, {5, 7, 7, 3}} {
+	for _, c := range []struct{ each, parallel, open, rounds int }{{50, 0, 200, 1}, {100, 0, 4 * schedule.MovesPerHost, 2}, {5, 7, 7, 3}} {
 		r := newRig(t, 20, 4)
 		r.create(20*c.each, "")
 		r.freeze = 5 * time.Second

@@ -11,6 +11,7 @@ import (
 	"perch.example/perch/internal/mapping/presence"
 	"perch.example/perch/internal/node/histogram"
 	"perch.example/perch/internal/store/replica"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -45,6 +46,8 @@ type Stats struct {
 	RelayedReports           uint64 // those that came by way of another node
 	// Unconfirmed counts answers that were given although a host or router had yet to confirm them.
 	Unconfirmed uint64
+	// Limited is for how long each limit has bound drains.
+	Limited schedule.Times
 	// CommitTimes run from proposing an entry to applying it, and MoveTimes from a move's begin to its commit.
 	CommitTimes, MoveTimes histogram.Histogram
 }
@@ -85,8 +88,7 @@ type leader struct {
 
 	deletions deletions
 	stuck     stuckTasks
-	window    moveWindow
-	roundRobin
+	scheduler *schedule.Scheduler
 	admission
 	notifier
 	proposer
@@ -174,7 +176,7 @@ func (d *Driver) lead(now time.Time) {
 	}
 	l.stamped, l.relays = now, make(map[addr.Locator]addr.Locator)
 	l.checker, l.rooms = newChecker(d.state.Term), rooms{make(map[state.HostID]*hostRoom), make(map[addr.ID]promise)}
-	l.window = newMoveWindow()
+	l.scheduler = schedule.New(&l.timers, routerNews{d}, &d.stats.Limited)
 	d.leader = l
 	if d.m.Rewound() {
 		l.startRecovery(now)

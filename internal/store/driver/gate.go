@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -23,14 +24,13 @@ const (
 // The wait for one router to know of the move has no bound. If none did, and the source were switched off,
 // nobody could tell a sender where the task is.
 type gate struct {
-	gated [classes][]gatedWord // by move
+	gated [schedule.Classes][]gatedWord // by move
 	wake  timer.Timer
 }
 
 type gatedWord struct {
 	*state.MoveReport
 	giveUp time.Time
-	by     *drainer // nil unless a drain that is still open began the move
 }
 
 // closeMove proposes a word that settles its move.
@@ -40,12 +40,10 @@ func (l *leader) closeMove(now time.Time, w *state.MoveReport) {
 		l.proposeWord(now, w)
 		return
 	}
-	c, word := single, gatedWord{MoveReport: w, giveUp: now.Add(gatePatience)}
-	if key := l.m.Move(w.Move).Drain; key != (state.Key{}) {
-		c, word.giveUp, word.by = drained, now.Add(drainGatePatience), l.drains[l.m.Drain(key)]
-	}
-	if word.by != nil {
-		word.by.arrived++
+	c, word := schedule.Single, gatedWord{MoveReport: w, giveUp: now.Add(gatePatience)}
+	if l.m.Move(w.Move).Drain != (state.Key{}) {
+		c, word.giveUp = schedule.Drained, now.Add(drainGatePatience)
+		l.scheduler.Arrived(now, w.Move, w.Frozen)
 	}
 	i, _ := slices.BinarySearchFunc(l.gated[c], w.Move, func(g gatedWord, id addr.Revision) int { return cmp.Compare(g.Move, id) })
 	l.gated[c] = slices.Insert(l.gated[c], i, word)
@@ -60,7 +58,7 @@ func (l *leader) proposeWord(now time.Time, w *state.MoveReport) {
 	}
 	// The verdict may have changed while the word waited at the gate.
 	// An abort may have a frozen task waiting, and a single move has a caller.
-	if w.Verdict(l.m) == state.Committed && l.m.Move(w.Move).Drain != (state.Key{}) && l.drainStartsSoon(now) {
+	if w.Verdict(l.m) == state.Committed && l.m.Move(w.Move).Drain != (state.Key{}) && l.scheduler.StartsSoon(now) {
 		l.proposeBy(now.Add(rideDelay), w, done)
 	} else {
 		l.propose(w, done)
@@ -72,12 +70,9 @@ func (l *leader) openGate(now time.Time) {
 		if len(gated) == 0 {
 			continue
 		}
-		announced, routable := l.announced(now, class(c)), l.routable(now)
+		announced, routable := l.announced(now, schedule.Class(c)), l.routable(now)
 		for len(gated) > 0 && gated[0].Move <= routable && (gated[0].Move <= announced || !now.Before(gated[0].giveUp)) {
 			l.proposeWord(now, gated[0].MoveReport)
-			if r := gated[0].by; r != nil {
-				r.arrived--
-			}
 			gated = gated[1:]
 		}
 		if l.gated[c] = gated; len(gated) > 0 {
@@ -87,7 +82,7 @@ func (l *leader) openGate(now time.Time) {
 }
 
 // announced is told, but for the routers in reach only: a commit does not wait for the hosts of one that has died.
-func (d *Driver) announced(now time.Time, c class) addr.Revision {
+func (d *Driver) announced(now time.Time, c schedule.Class) addr.Revision {
 	all := d.m.Feed().Revision()
 	for _, r := range d.routers {
 		if r.inReach(now) {

@@ -295,10 +295,11 @@ func (l *leader) undecided(mv *state.Move) bool { return !l.words[mv.ID] }
 
 // patience is how long a host has for its first answer. Asking a fleet again because it is busy would make it busier.
 func (l *leader) patience() time.Duration {
-	if l.now.Sub(l.window.usualAt) >= idleRetry {
+	usual, measured := l.scheduler.Usual()
+	if l.now.Sub(measured) >= idleRetry {
 		return firstRetry
 	}
-	return min(max(firstRetry, 2*l.window.usual), moveRetry)
+	return min(max(firstRetry, 2*usual), moveRetry)
 }
 
 func (k *link) suspect(now time.Time) bool { return k.silent || now.Before(k.shunned) }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -20,7 +21,7 @@ func (r *rig) hostOf(task addr.ID) string {
 func TestAPlanIsKeptThroughChangesOfLeader(t *testing.T) {
 	for seed := range uint64(10) {
 		r, rng := newRig(t, 12, 4), rand.New(rand.NewPCG(seed, 0))
-		r.freeze, r.loss = 3*sourceGap, 0.02 // long enough for every limit to bind
+		r.freeze, r.loss = 24*ms, 0.02 // long enough for every limit to bind
 		plan, steps := state.Plan{}, make(map[addr.ID]state.Step)
 		limits := map[string]int{"a": 1, "b": 2, "c": 5, "": 1000}
 		for _, name := range []string{"a", "b", "c"} {
@@ -218,7 +219,7 @@ func TestNoMoveBeginsOverALimitThatHasJustBeenLowered(t *testing.T) {
 	d := r.drain(state.StartDrain{})
 	for i := range 20 {
 		d.update(state.UpdateDrain{Parallel: new(uint32(500))})
-		r.run(30*ms + time.Duration(i)*groupFor/20)
+		r.run(30*ms + time.Duration(i)*schedule.GroupFor/20)
 		lowered := r.do(&state.UpdateDrain{ID: r.m.Drain(d.key).ID(), Parallel: new(uint32(1))}).Revision
 		r.run(2 * syncTime)
 		if open := r.m.Moves(); len(open) > 1 && slices.ContainsFunc(open, func(mv *state.Move) bool { return mv.ID > lowered }) {

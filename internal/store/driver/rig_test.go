@@ -89,6 +89,7 @@ type fakeHost struct {
 	fenced      bool
 	old         bool // it runs release 0.4
 	trip        time.Duration
+	slowBy      time.Duration // for each task that it receives
 	queued      int
 	turnAt      time.Time
 }
@@ -291,7 +292,10 @@ func (h *fakeHost) obey(o wire.Order) {
 		default:
 			h.linkBusyTo = latest(h.linkBusyTo, h.now).Add(h.perHandoff)
 			trip := latency + h.linkBusyTo.Sub(h.now)
-			h.after(h.freeze+trip, func() { peer.trip = trip; peer.say(o.Move, wire.Running) })
+			h.after(h.freeze+trip+peer.slowBy, func() {
+				peer.trip = trip
+				peer.tell(wire.MoveReport{Move: o.Move, State: wire.Running, Frozen: h.freeze + trip})
+			})
 		}
 	case wire.OpCommit, wire.OpAbort:
 		h.words = slices.DeleteFunc(h.words, func(w wire.MoveReport) bool { return w.Move == o.Move })

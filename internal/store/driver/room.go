@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -24,7 +23,6 @@ type hostRoom struct {
 	free        wire.Resources
 	promised    wire.Resources
 	hostCopies
-	chosen int // starts on their way through the log, which its load does not show yet
 }
 
 type promise struct {
@@ -72,18 +70,34 @@ func (l *leader) endPromise(task addr.ID) {
 	}
 }
 
+// lightest returns the best target that fits, counting what the scheduler knows of each, or nil.
+func (r *drainer) lightest(now time.Time, t state.DrainTask, fits func(*state.Host) bool) *state.Host {
+	to, _ := r.m.TargetAmong(r.drain, t, fits, func(h state.HostID) int { return r.scheduler.Burden(now, h) })
+	return to
+}
+
+// placeUnsized returns the target of a task that needs no room, or zero if the log is to say where it goes, or why nowhere.
+func (r *drainer) placeUnsized(now time.Time, t state.DrainTask, beside state.HostID) state.HostID {
+	if t.To != "" {
+		return 0
+	}
+	if beside != 0 && t.Failures() == 0 && !r.aborted[t.Task] {
+		return beside
+	}
+	if to := r.lightest(now, t, func(*state.Host) bool { return true }); to != nil {
+		return to.ID
+	}
+	return 0
+}
+
 // place returns the best target that has room for a need. With none, lack says why, unless room is not the reason.
 // wait says that moves which are still open may be.
 func (r *drainer) place(now time.Time, t state.DrainTask, need wire.Resources) (to *state.Host, lack string, wait bool) {
 	best := func(fits func(*hostRoom) bool) *state.Host {
-		to, _ := r.m.TargetAmong(r.drain, t, func(h *state.Host) bool { return r.roomOf(h) == nil || fits(r.roomOf(h)) })
-		return to
+		return r.lightest(now, t, func(h *state.Host) bool { return r.roomOf(h) == nil || fits(r.roomOf(h)) })
 	}
 	fits := func(room *hostRoom) bool { return room.free.Minus(room.promised).Holds(need) }
 	if to = best(fits); to != nil {
-		if room := r.roomOf(to); room != nil && room.chosen > 0 {
-			to = cmp.Or(best(func(room *hostRoom) bool { return fits(room) && room.chosen == 0 }), to)
-		}
 		return to, "", false
 	}
 	if best(func(room *hostRoom) bool { return room.promised != wire.Resources{} }) != nil {

@@ -7,6 +7,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/feed"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -95,7 +96,7 @@ func (d *Driver) answerable(now time.Time) iter.Seq[*router] {
 }
 
 // told returns the revision up to which every host has been sent the news of a class of move.
-func (d *Driver) told(now time.Time, c class) addr.Revision {
+func (d *Driver) told(now time.Time, c schedule.Class) addr.Revision {
 	all := d.routable(now)
 	for r := range d.answerable(now) {
 		all = min(all, r.sent(c))
@@ -104,8 +105,8 @@ func (d *Driver) told(now time.Time, c class) addr.Revision {
 }
 
 // sent returns how far the router's hosts have been sent the news of a class of move.
-func (r *router) sent(c class) addr.Revision {
-	if c == single {
+func (r *router) sent(c schedule.Class) addr.Revision {
+	if c == schedule.Single {
 		return r.served.Prompt
 	}
 	return r.served.Announced

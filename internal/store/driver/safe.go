@@ -5,6 +5,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -68,5 +69,5 @@ func (r *drainer) isSafe(now time.Time, s *source) bool {
 	}
 	k := r.links.of(s.host.ID)
 	quiet := k != nil && k.acked == s.host.LastOrder() && k.quiet >= quietTime && k.heard.Sub(s.emptied) >= quietTime
-	return (quiet || !now.Before(s.giveUp)) && r.told(now, drained) >= s.emptiedBy
+	return (quiet || !now.Before(s.giveUp)) && r.told(now, schedule.Drained) >= s.emptiedBy
 }

@@ -82,7 +82,7 @@ func (r *drainer) watchStalls(now time.Time) {
 	r.sweep.Fire = func(now time.Time) {
 		if !r.drain.Ended {
 			r.keepDeadline(now)
-			r.wakeGroups()
+			r.wakeGroups(now)
 			r.sweepStalls(now)
 			r.timers.Set(&r.sweep, now.Add(stallPoll))
 		}
@@ -104,7 +104,7 @@ func (r *drainer) sweepStalls(now time.Time) {
 		r.askWitnesses(now)
 	}
 	for _, s := range r.emptying() {
-		r.queue.wake(&s.limit) // it may answer again
+		r.queue.Wake(now, &s.Gate) // it may answer again
 		if calm {
 			continue
 		}
@@ -128,7 +128,7 @@ func (r *drainer) sweepStalls(now time.Time) {
 			}
 		}
 	}
-	r.kick(now)
+	r.queue.Kick(now)
 }
 
 // unrouted is called once in each sweep, and reports whether the drain's moves should be taken back.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -159,11 +160,11 @@ func TestADrainTakesItsMovesBackWhenNoRouterServes(t *testing.T) {
 	r.create(100, "h0")
 	r.freeze = 10 * time.Second
 	d := r.drain(state.StartDrain{})
-	r.run(movesPerHost*sourceGap + 100*ms) // until the source has all the moves that it may
+	r.run(700 * ms) // until the source has all the moves that it may
 	router.silent = true
 	r.run(time.Second)
 	d.waitsFor(NoRouter, 100)
-	if ended := d.of(state.MoveEnded); r.m.Counts().Moves != 0 || len(ended) != movesPerHost || slices.ContainsFunc(ended, func(e timedEvent) bool { return e.Cause != state.NoRouter }) {
+	if ended := d.of(state.MoveEnded); r.m.Counts().Moves != 0 || len(ended) != schedule.MovesPerHost || slices.ContainsFunc(ended, func(e timedEvent) bool { return e.Cause != state.NoRouter }) {
 		t.Fatalf("%d moves are open, and %d have ended", r.m.Counts().Moves, len(ended))
 	}
 	router.silent, r.freeze = false, 0
@@ -177,7 +178,7 @@ func TestADrainKeepsItsMovesWhileARouterOnlyFalters(t *testing.T) {
 	r.create(100, "h0")
 	r.freeze = 10 * time.Second
 	d := r.drain(state.StartDrain{})
-	r.run(movesPerHost*sourceGap + 100*ms)
+	r.run(700 * ms)
 	router.stuck = true
 	r.create(1, "h1") // which it does not apply
 	if r.run(1500 * ms); len(d.of(state.MoveEnded)) > 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/schedule"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/wire"
 )
@@ -86,7 +87,7 @@ func TestAQueueThatFewMovesPassStaysShort(t *testing.T) {
 		r.run(10 * ms)
 		wait += r.busyTo.Sub(r.now) / 100
 	}
-	if rate := r.rate(500 * ms); wait > 2*harmlessWait || rate < 6000 {
+	if rate := r.rate(500 * ms); wait > 2*schedule.HarmlessWait || rate < 6000 {
 		t.Errorf("one host in eight has its orders wait %v, at %d moves a second", wait, rate)
 	}
 }
@@ -101,7 +102,7 @@ func TestThePaceFollowsTheLinksBetweenHosts(t *testing.T) {
 		r.run(10 * ms)
 		wait = max(wait, r.linkBusyTo.Sub(r.now))
 	}
-	if rate := r.rate(500 * ms); wait > 3*harmlessWait || rate < 4500 {
+	if rate := r.rate(500 * ms); wait > 3*schedule.HarmlessWait || rate < 4500 {
 		t.Errorf("on links that can take 5,000 moves a second, %d waited up to %v", rate, wait)
 	}
 }
@@ -146,7 +147,7 @@ func TestALongLapDelaysARackByNoMoreThanItself(t *testing.T) {
 	r := newRig(t, 360, 60)
 	r.create(360*50, "")
 	r.addLapRouter(1, lap, 1e6)
-	if took := r.drain(state.StartDrain{}).finish(3000); took > spread+2*lap+2*quietPoll {
+	if took := r.drain(state.StartDrain{}).finish(3000); took > 300*ms+2*lap+2*quietPoll {
 		t.Errorf("it took %v", took)
 	}
 }

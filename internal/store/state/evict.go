@@ -94,11 +94,11 @@ func (m *Machine) noteAbort(mv *Move, e ending) {
 
 // Target returns where a drain would move a task now, or nil and a refusal.
 func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
-	return m.TargetAmong(d, t, func(*Host) bool { return true })
+	return m.TargetAmong(d, t, func(*Host) bool { return true }, nil)
 }
 
-// TargetAmong is Target, with only the hosts that fit.
-func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool) (*Host, Outcome) {
+// TargetAmong is Target, with only the hosts that fit. burden, unless nil, adds to their loads.
+func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool, burden func(HostID) int) (*Host, Outcome) {
 	if to := m.byName[t.To]; to != nil && m.edition >= edition3 && d.rulesOut(to) { // it has changed its rack since the plan
 		return nil, Refusal(NoTarget, "host %q is in an excluded rack, or not among the drain's targets", t.To)
 	}
@@ -107,6 +107,7 @@ func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool) (*Ho
 		return nil, refusal
 	}
 	w := d.wish()
+	w.burden = burden
 	var to *Host
 	var refusal Outcome
 	// The best host of those that have failed the task least often.

@@ -59,7 +59,7 @@ func TestExcludedRacksAreNotSearched(t *testing.T) {
 		excluded := slices.DeleteFunc(slices.Clone(racks[1:]), func(string) bool { return rng.IntN(2) == 0 })
 		var want *Host
 		for _, h := range w.Hosts() {
-			if !slices.Contains(excluded, h.Rack) && (want == nil || better(h, want)) {
+			if !slices.Contains(excluded, h.Rack) && (want == nil || h.rank() < want.rank()) {
 				want = h
 			}
 		}

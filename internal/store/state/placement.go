@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 )
 
@@ -17,7 +18,9 @@ type poolKey struct {
 }
 
 // pool returns the pool of one rack, or with none named that of the whole fleet. It is nil if it would be empty.
-func (m *Machine) pool(kind, rack string) *pool { return m.pools[poolKey{kind: kind, rack: rack, anyRack: rack == ""}] }
+func (m *Machine) pool(kind, rack string) *pool {
+	return m.pools[poolKey{kind: kind, rack: rack, anyRack: rack == ""}]
+}
 
 // ranked keeps a copy of the host's rank in the heap, so that comparing touches no host.
 type ranked struct {
@@ -39,8 +42,6 @@ func (h *Host) rank() uint64 {
 	}
 	return rank
 }
-
-func better(a, b *Host) bool { return a.rank() < b.rank() }
 
 func (p pool) Len() int           { return len(p) }
 func (p pool) Less(i, j int) bool { return p[i].rank < p[j].rank }
@@ -108,16 +109,32 @@ func (h *Host) reseat() {
 	}
 }
 
-// search returns the better of best and the best host at or below place i that ok accepts. It goes
-// below only the hosts that ok rejects.
-func (p pool) search(i int, best *Host, ok func(*Host) bool) *Host {
-	switch {
-	case i >= len(p) || best != nil && !better(p[i].host, best):
-		return best
-	case ok(p[i].host):
-		return p[i].host
+// A search keeps the best host so far that ok accepts.
+type search struct {
+	ok     func(*Host) bool
+	burden func(HostID) int // may be nil
+	best   *Host
+	rank   uint64 // of best, with its burden
+}
+
+// consider takes a host with its rank, of which the low half is its id.
+func (s *search) consider(rank uint64, at *seat) {
+	if s.burden != nil {
+		rank += uint64(s.burden(HostID(rank))) << 32
 	}
-	return p.search(2*i+2, p.search(2*i+1, best, ok), ok)
+	if rank < s.rank && s.ok(at.host) {
+		s.best, s.rank = at.host, rank
+	}
+}
+
+// descend considers the hosts at or below place i of a pool. It goes below only those that are rejected or burdened.
+func (s *search) descend(p pool, i int) {
+	if i >= len(p) || p[i].rank >= s.rank {
+		return
+	}
+	s.consider(p[i].rank, p[i].seat)
+	s.descend(p, 2*i+1)
+	s.descend(p, 2*i+2)
 }
 
 // A wish limits where a task may go.
@@ -127,6 +144,7 @@ type wish struct {
 	only         []HostID // sorted; empty means any
 	excludeRacks []string
 	except       func(*Host) bool // may be nil
+	burden       func(HostID) int // likewise
 }
 
 // scanTargets is the most named targets that are quicker to scan than to find in the pool.
@@ -148,26 +166,26 @@ func (m *Machine) chooseIn(p *pool, w wish) *Host {
 		_, named := slices.BinarySearch(w.only, h.ID)
 		return (named || len(w.only) == 0) && !excluded[h.Rack] && (w.except == nil || !w.except(h))
 	}
-	var best *Host
+	s := search{ok: ok, burden: w.burden, rank: math.MaxUint64}
 	switch {
 	case len(w.only) > 0 && len(w.only) <= scanTargets:
 		for _, id := range w.only {
-			h := m.Host(id)
-			pooled := slices.ContainsFunc(h.seats, func(s *seat) bool { return s.pool == p })
-			if pooled && (best == nil || better(h, best)) && ok(h) {
-				best = h
+			for _, at := range m.Host(id).seats {
+				if at.pool == p {
+					s.consider((*p)[at.place].rank, at)
+				}
 			}
 		}
 	case w.rack == "" && w.zone == "" && excludedHosts > len(m.racks): // hosts that are kept clear of rise to the top of the fleet's pool
 		for rack := range m.racks {
 			if p := m.pools[poolKey{kind: w.kind, rack: rack}]; p != nil && !excluded[rack] {
-				best = p.search(0, best, ok)
+				s.descend(*p, 0)
 			}
 		}
 	default:
-		best = p.search(0, nil, ok)
+		s.descend(*p, 0)
 	}
-	return best
+	return s.best
 }
 
 // best returns the n best hosts of the pool, or all of them, in order.

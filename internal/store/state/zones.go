@@ -63,7 +63,7 @@ func (m *Machine) choose(w wish) *Host {
 		return m.chooseIn(all, w)
 	}
 	near := m.chooseIn(m.pools[poolKey{kind: w.kind, zone: w.zone}], w)
-	if near != nil && !near.Suspect && near.load() < max(2*m.Counts().Tasks/len(*all), crowdedAbove) {
+	if near != nil && !near.Suspect && near.load() < max(2*m.Counts().Tasks/len(m.byLocator), crowdedAbove) {
 		return near
 	}
 	w.zone = ""

@@ -1,0 +1,79 @@
+package schedule
+
+import (
+	"time"
+
+	"perch.example/perch/internal/base/pace"
+	"perch.example/perch/internal/base/timer"
+)
+
+const (
+	// Moves may wait in the log, on a link, in a host or in a router's feed for as long again as the way takes, up to
+	// HarmlessWait. A quick way that has slowed by more is close to giving out, and a caller's move passes it three times.
+	HarmlessWait = 20 * time.Millisecond
+	// leastFlying moves may be in flight whatever has been measured.
+	leastFlying = 64
+	// usualOver is about how many moves say what is usual.
+	usualOver = 16
+	// keptTrips of the latest round trips between hosts are dealt out to flights in turn.
+	keptTrips = 64
+	// A flight or a round trip that takes paused met a host that had stopped, and shows nothing about the way.
+	paused = 250 * time.Millisecond
+)
+
+// network sizes the limit of that name. A flight lasts from a move's admission until its two hosts have their orders and
+// the routers its begin, and then for a round trip between hosts, as lately reported: the leader's own datagrams do not
+// meet the queues that tasks' packets do. It leaves out the rest of the handoff, whose length is the task's affair.
+type network struct {
+	limiter pace.Limiter
+
+	usual   time.Duration
+	usualAt time.Time
+
+	trips        []time.Duration // a ring
+	heard, dealt int
+	usualTrip    average
+}
+
+func newNetwork() network { return network{limiter: pace.Limiter{Alike: true, Least: leastFlying}} }
+
+// Usual returns how long moves' orders have been taking, and when that was last measured.
+func (n *network) Usual() (time.Duration, time.Time) { return n.usual, n.usualAt }
+
+// HearTrip takes a host's round trip to another, or zero.
+func (n *network) HearTrip(trip time.Duration) {
+	if trip <= 0 || trip >= paused {
+		return
+	}
+	if len(n.trips) < keptTrips {
+		n.trips = append(n.trips, 0)
+	}
+	n.trips[n.heard%keptTrips], n.heard = trip, n.heard+1
+	n.usualTrip.add(trip)
+}
+
+func (s *Scheduler) dropFlight(now time.Time, start *Start) {
+	s.limiter.Drop(now, start.job)
+	s.classes[start.class].flying--
+}
+
+// Ordered says that a move's hosts have their orders and the routers its begin, or were given up on.
+func (s *Scheduler) Ordered(now time.Time, start *Start) {
+	took := now.Sub(start.began)
+	if took >= paused {
+		s.dropFlight(now, start)
+		return
+	}
+	s.usual, s.usualAt = s.usual+(took-s.usual)/usualOver, now
+	land := func(now time.Time) {
+		s.limiter.Finish(now, start.job, 0)
+		s.limiter.Harmless = min(s.limiter.Quickest(), HarmlessWait)
+		s.classes[start.class].flying--
+	}
+	if len(s.trips) == 0 {
+		land(now)
+		return
+	}
+	s.dealt++
+	s.timers.Set(&timer.Timer{Fire: land}, now.Add(s.trips[s.dealt%len(s.trips)]))
+}

@@ -1,0 +1,147 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/store/state"
+)
+
+const (
+	// A target is passed over for each crowd of tasks that it has yet to receive, while another has fewer.
+	crowd = longestRun
+	// It is chosen last while a move there has taken slowBy times as long as is usual for the kind, and at least slowAbove.
+	// That lasts for as long again after the move.
+	slowBy    = 4
+	slowAbove = 50 * time.Millisecond
+
+	// Those weigh as so many tasks.
+	crowdBurden, slowBurden = 1 << 18, 1 << 28
+
+	// averagedOver is about how many moves an average is taken over.
+	averagedOver = 64
+)
+
+// targets follows drains' moves until their tasks arrive.
+type targets struct {
+	byHost   []*target // nil for a host that has had none
+	expected map[addr.Revision]*Start
+	kinds    map[string]*cost
+}
+
+type target struct {
+	chosen    int      // starts on their way through the log, which its load does not show yet
+	receiving []*Start // oldest first
+	slowUntil time.Time
+}
+
+// A cost is what the moves of one kind of task have been taking.
+type cost struct {
+	frozen average
+	// typical is about the median time from admission to arrival. A mean would follow the slow targets.
+	typical time.Duration
+}
+
+// An average is a mean at first, and later forgets.
+type average struct {
+	value time.Duration
+	count time.Duration
+}
+
+func (a *average) add(d time.Duration) {
+	a.count = min(a.count+1, averagedOver)
+	a.value += (d - a.value) / a.count
+}
+
+func newTargets() targets {
+	return targets{expected: make(map[addr.Revision]*Start), kinds: make(map[string]*cost)}
+}
+
+func (ts *targets) target(id state.HostID) *target {
+	if missing := int(id) + 1 - len(ts.byHost); missing > 0 {
+		ts.byHost = append(ts.byHost, make([]*target, missing)...)
+	}
+	if ts.byHost[id] == nil {
+		ts.byHost[id] = new(target)
+	}
+	return ts.byHost[id]
+}
+
+func (ts *targets) choose(id state.HostID, n int) { ts.target(id).chosen += n }
+
+func (ts *targets) expect(start *Start, mv *state.Move) {
+	t := ts.target(mv.To)
+	start.Target, t.receiving, ts.expected[mv.ID] = mv.To, append(t.receiving, start), start
+	start.drain.handoffs++
+}
+
+// Ended says that a move needs nothing more of its target.
+func (ts *targets) Ended(move addr.Revision) {
+	start := ts.expected[move]
+	if start == nil {
+		return
+	}
+	delete(ts.expected, move)
+	t := ts.byHost[start.Target]
+	t.receiving = slices.DeleteFunc(t.receiving, func(other *Start) bool { return other == start })
+	start.drain.handoffs--
+}
+
+// Arrived is Ended for a task that runs on its target, and was frozen for so long.
+func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Duration) {
+	start := ts.expected[move]
+	if start == nil {
+		return
+	}
+	took := now.Sub(start.began)
+	if ts.isSlow(now, start) {
+		ts.byHost[start.Target].slowUntil = now.Add(took)
+	}
+	c := ts.kinds[start.Kind]
+	switch {
+	case c == nil:
+		c = &cost{typical: took}
+		ts.kinds[start.Kind] = c
+	case took > c.typical:
+		c.typical += c.typical/8 + 1
+	default:
+		c.typical -= c.typical / 9
+	}
+	c.frozen.add(min(frozen, paused))
+	ts.Ended(move)
+	if d := start.drain; d.handoffs == 0 {
+		d.note(now, d.binding(now))
+	}
+}
+
+func (ts *targets) isSlow(now time.Time, start *Start) bool {
+	took := now.Sub(start.began)
+	if took < slowAbove {
+		return false
+	}
+	c := ts.kinds[start.Kind]
+	return c != nil && took > slowBy*c.typical
+}
+
+// Burden returns how many more tasks a host counts as having, when a drain chooses a target.
+func (ts *targets) Burden(now time.Time, host state.HostID) int {
+	if int(host) >= len(ts.byHost) || ts.byHost[host] == nil {
+		return 0
+	}
+	t := ts.byHost[host]
+	burden := t.chosen + (t.chosen+len(t.receiving))/crowd*crowdBurden
+	if now.Before(t.slowUntil) || (len(t.receiving) > 0 && ts.isSlow(now, t.receiving[0])) {
+		burden += slowBurden
+	}
+	return burden
+}
+
+// work returns how long a move of some kind keeps its hosts busy, which is its freeze less the round trip in that.
+func (s *Scheduler) work(kind string) time.Duration {
+	c := s.kinds[kind]
+	if c == nil {
+		return longestRest
+	}
+	return max(c.frozen.value-s.usualTrip.value, 0)
+}
