@@ -59,11 +59,12 @@ type DrainInfo struct {
 	HostCount, SafeHosts int
 	Tasks, Moving        int // on its hosts now
 	Drained
-	Waits    []Wait        // faults first
-	Progress DrainProgress // zero once it has ended
-	Caller   string
-	Term     uint64
-	Age      time.Duration
+	Waits     []Wait        // faults first
+	LimitedBy string        // what sets its pace now, if anything
+	Progress  DrainProgress // zero once it has ended
+	Caller    string
+	Term      uint64
+	Age       time.Duration
 	// Members has the record of each of Hosts.
 	Members []Host
 }
@@ -77,7 +78,7 @@ func drainInfoFrom(d *perchv1.Drain) DrainInfo {
 			AllowCold: d.GetAllowCold(), Deadline: time.Duration(d.GetDeadlineMs()) * time.Millisecond,
 			Plan: Plan{GroupLimits: make(map[string]int)}, Bandwidth: d.GetBandwidthBps(),
 		},
-		State: nameOf[DrainState](d.GetState(), "DRAIN_STATE_"), Detail: d.GetDetail(),
+		State: nameOf[DrainState](d.GetState(), "DRAIN_STATE_"), Detail: d.GetDetail(), LimitedBy: d.GetLimitedBy(),
 		HostCount: int(d.GetHostCount()), SafeHosts: int(d.GetSafeHosts()), Tasks: int(d.GetTasks()), Moving: int(d.GetMoving()),
 		Drained: Drained{int(d.GetMoved()), int(d.GetLost())}, Waits: each(d.GetWaits(), waitFrom), Progress: progressFrom(d.GetProgress()),
 		Caller: d.GetCaller(), Term: d.GetTerm(), Age: time.Duration(d.GetAgeMs()) * time.Millisecond, Members: each(d.GetHosts(), hostFrom),

@@ -164,6 +164,8 @@ type Drain struct {
 	BandwidthBps uint64 `protobuf:"varint,30,opt,name=bandwidth_bps,json=bandwidthBps,proto3" json:"bandwidth_bps,omitempty"`
 	// Unset once it has ended, or if its tasks have no size.
 	Progress *DrainProgress `protobuf:"bytes,31,opt,name=progress,proto3" json:"progress,omitempty"`
+	// What sets its pace now: parallel, over, rest, routers, network, source, group or handoffs. More may be added.
+	LimitedBy string `protobuf:"bytes,40,opt,name=limited_by,json=limitedBy,proto3" json:"limited_by,omitempty"`
 	// Only GetDrain gives the rest.
 	Hosts        []*Host  `protobuf:"bytes,19,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	Targets      []string `protobuf:"bytes,20,rep,name=targets,proto3" json:"targets,omitempty"`
@@ -357,6 +359,13 @@ func (x *Drain) GetProgress() *DrainProgress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *Drain) GetLimitedBy() string {
+	if x != nil {
+		return x.LimitedBy
+	}
+	return ""
 }
 
 func (x *Drain) GetHosts() []*Host {
@@ -1207,7 +1216,7 @@ var File_perch_v1_drains_proto protoreflect.FileDescriptor
 
 const file_perch_v1_drains_proto_rawDesc = "" +
 	"\n" +
-	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\x95\a\n" +
+	"\x15perch/v1/drains.proto\x12\bperch.v1\x1a\x14perch/v1/moves.proto\x1a\x14perch/v1/types.proto\"\xb4\a\n" +
 	"\x05Drain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x14.perch.v1.DrainStateR\x05state\x12\x16\n" +
@@ -1235,7 +1244,9 @@ const file_perch_v1_drains_proto_rawDesc = "" +
 	"\vdeadline_ms\x18\x19 \x01(\x04R\n" +
 	"deadlineMs\x12#\n" +
 	"\rbandwidth_bps\x18\x1e \x01(\x04R\fbandwidthBps\x123\n" +
-	"\bprogress\x18\x1f \x01(\v2\x17.perch.v1.DrainProgressR\bprogress\x12$\n" +
+	"\bprogress\x18\x1f \x01(\v2\x17.perch.v1.DrainProgressR\bprogress\x12\x1d\n" +
+	"\n" +
+	"limited_by\x18( \x01(\tR\tlimitedBy\x12$\n" +
 	"\x05hosts\x18\x13 \x03(\v2\x0e.perch.v1.HostR\x05hosts\x12\x18\n" +
 	"\atargets\x18\x14 \x03(\tR\atargets\x12#\n" +
 	"\rexclude_racks\x18\x15 \x03(\tR\fexcludeRacks\x12&\n" +

@@ -80,7 +80,7 @@ func newDrainRow(d client.DrainInfo) drainRow {
 	r := drainRow{
 		ID: d.RequestID, State: d.State, Detail: d.Detail, Rack: d.Rack, HostCount: d.HostCount, SafeHosts: d.SafeHosts,
 		Tasks: d.Tasks, Moving: d.Moving, Moved: d.Moved, Lost: d.Lost, Waits: waitRows(d.Waits), Caller: d.Caller, Term: d.Term,
-		AgeMs: d.Age.Milliseconds(), Mode: d.Mode, Reason: d.Reason, OverMs: d.Over.Milliseconds(), Parallel: d.Parallel,
+		AgeMs: d.Age.Milliseconds(), Mode: d.Mode, Reason: d.Reason, OverMs: d.Over.Milliseconds(), Parallel: d.Parallel, LimitedBy: d.LimitedBy,
 		AllowCold: d.AllowCold, DeadlineMs: d.Deadline.Milliseconds(), BandwidthBps: d.Bandwidth, Progress: newProgressRow(d.Progress),
 		Targets: d.Targets, ExcludeRacks: d.ExcludeRacks, planFile: planFile{GroupLimits: map[string]*yamlfile.Whole{}},
 	}
@@ -192,6 +192,9 @@ func (a *app) drainsGetCommand() *cobra.Command {
 		}
 		for _, line := range r.Progress.lines() {
 			errs = append(errs, a.say("%s", line))
+		}
+		if r.LimitedBy != "" {
+			errs = append(errs, a.say("Its pace is set by: %s.", r.LimitedBy))
 		}
 		for _, w := range r.Waits {
 			errs = append(errs, a.say("%v", w))

@@ -81,6 +81,8 @@ func (s service) drainMessage(now time.Time, d *state.Drain) *perchv1.Drain {
 		Mode: drainModes[d.Mode], Reason: d.Reason, OverMs: uint64(d.Over.Milliseconds()), Parallel: d.Parallel,
 		AllowCold: d.AllowCold, DeadlineMs: uint64(d.Deadline.Milliseconds()), BandwidthBps: d.Bandwidth, Progress: s.progressMessage(now, d),
 	}
+	bound, _ := s.core.Bound(now, d)
+	out.LimitedBy = bound.String()
 	for _, id := range d.Hosts {
 		h := m.Host(id)
 		out.Tasks += uint32(h.Tasks() + h.Incoming())

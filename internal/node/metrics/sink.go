@@ -57,6 +57,14 @@ func (s Sink) Counters(name, help, label string, values map[string]uint64) {
 	}
 }
 
+// Totals is Counters, for amounts that are not whole.
+func (s Sink) Totals(name, help, label string, values map[string]float64) {
+	desc := prometheus.NewDesc(prefix+name+"_total", help, []string{label}, nil)
+	for key, value := range values {
+		s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, value, key)
+	}
+}
+
 // Histogram reports durations.
 func (s Sink) Histogram(name, help string, h histogram.Histogram) {
 	buckets, count := make(map[float64]uint64), uint64(0)

@@ -106,6 +106,8 @@ func (r *drainer) publish(now time.Time, upTo uint64, revision addr.Revision, ta
 func (r *drainer) notify(now time.Time) {
 	ended := r.drain.Ended && r.published == r.drain.Sequence()
 	if ended {
+		_, limits := r.queue.Bound(now)
+		r.logger.Info("a drain has ended", "drain", r.drain.ID(), "moved", r.drain.Moved, "lost", r.drain.Lost, "limited_by", limits)
 		delete(r.drains, r.drain)
 	}
 	followers := r.followers

@@ -276,7 +276,7 @@ func (h *fakeHost) obey(o wire.Order) {
 			h.after(max(wait, 0), func() {
 				h.queued--
 				h.report()
-				h.after(h.freeze, func() { peer.say(o.Move, wire.Running) })
+				h.after(h.freeze, func() { peer.tell(wire.MoveReport{Move: o.Move, State: wire.Running, Frozen: h.freeze}) })
 			})
 			return
 		}

@@ -72,7 +72,7 @@ func (l *leader) endPromise(task addr.ID) {
 
 // lightest returns the best target that fits, counting what the scheduler knows of each, or nil.
 func (r *drainer) lightest(now time.Time, t state.DrainTask, fits func(*state.Host) bool) *state.Host {
-	to, _ := r.m.TargetAmong(r.drain, t, fits, func(h state.HostID) int { return r.scheduler.Burden(now, h) })
+	to, _ := r.m.TargetAmong(r.drain, t, fits, func(h state.HostID) state.Burden { return r.scheduler.Burden(now, h) })
 	return to
 }
 

@@ -127,8 +127,10 @@ func (d *Drain) Retime(now time.Time) {
 // Kick must follow Add, Wake, Retime and each change of the terms.
 func (d *Drain) Kick(now time.Time) {
 	s := d.scheduler
-	switch d.note(now, d.binding(now)); {
-	case d.bound == Parallel || !d.hasReady():
+	bound := d.binding(now)
+	d.note(now, bound)
+	switch {
+	case bound == Parallel || !d.hasReady():
 		return
 	case d.timing.shut(now):
 		s.runBy(d.next)
@@ -202,6 +204,7 @@ func (d *Drain) begin(now time.Time, c *Candidate) {
 		return
 	}
 	d.last = start
+	c.Source.credit--
 	d.scheduler.depart(now, start)
 	if !c.Unpaced {
 		d.rest(now, c)

@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // A Limit is a kind of thing that holds moves back.
 type Limit uint8
@@ -27,6 +31,16 @@ func (l Limit) String() string { return limitNames[l] }
 
 // Times says for how long each limit has bound.
 type Times [Limits]time.Duration
+
+func (t Times) String() string {
+	var parts []string
+	for l := None + 1; l < Limits; l++ {
+		if d := t[l].Round(time.Millisecond); d > 0 {
+			parts = append(parts, fmt.Sprint(l, ":", d))
+		}
+	}
+	return strings.Join(parts, ",")
+}
 
 // A Gate is one limit on some starts.
 type Gate struct {

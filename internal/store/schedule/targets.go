@@ -12,12 +12,10 @@ const (
 	// A target is passed over for each crowd of tasks that it has yet to receive, while another has fewer.
 	crowd = longestRun
 	// It is chosen last while a move there has taken slowBy times as long as is usual for the kind, and at least slowAbove.
-	// That lasts for as long again after the move.
-	slowBy    = 4
-	slowAbove = 50 * time.Millisecond
-
-	// Those weigh as so many tasks.
-	crowdBurden, slowBurden = 1 << 18, 1 << 28
+	// After the move, that lasts slowBy times as long as it took.
+	slowBy     = 4
+	slowAbove  = 50 * time.Millisecond
+	slowBurden = 1 << 10
 
 	// averagedOver is about how many moves an average is taken over.
 	averagedOver = 64
@@ -96,7 +94,7 @@ func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Durati
 	}
 	took := now.Sub(start.began)
 	if ts.isSlow(now, start) {
-		ts.byHost[start.Target].slowUntil = now.Add(took)
+		ts.byHost[start.Target].slowUntil = now.Add(slowBy * took)
 	}
 	c := ts.kinds[start.Kind]
 	switch {
@@ -124,15 +122,15 @@ func (ts *targets) isSlow(now time.Time, start *Start) bool {
 	return c != nil && took > slowBy*c.typical
 }
 
-// Burden returns how many more tasks a host counts as having, when a drain chooses a target.
-func (ts *targets) Burden(now time.Time, host state.HostID) int {
+// Burden returns what counts against a host as a target, beside its load.
+func (ts *targets) Burden(now time.Time, host state.HostID) state.Burden {
 	if int(host) >= len(ts.byHost) || ts.byHost[host] == nil {
-		return 0
+		return state.Burden{}
 	}
 	t := ts.byHost[host]
-	burden := t.chosen + (t.chosen+len(t.receiving))/crowd*crowdBurden
+	burden := state.Burden{Coming: t.chosen, Busy: (t.chosen + len(t.receiving)) / crowd}
 	if now.Before(t.slowUntil) || (len(t.receiving) > 0 && ts.isSlow(now, t.receiving[0])) {
-		burden += slowBurden
+		burden.Busy += slowBurden
 	}
 	return burden
 }

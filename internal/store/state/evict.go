@@ -98,7 +98,7 @@ func (m *Machine) Target(d *Drain, t DrainTask) (*Host, Outcome) {
 }
 
 // TargetAmong is Target, with only the hosts that fit. burden, unless nil, adds to their loads.
-func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool, burden func(HostID) int) (*Host, Outcome) {
+func (m *Machine) TargetAmong(d *Drain, t DrainTask, fits func(*Host) bool, burden func(HostID) Burden) (*Host, Outcome) {
 	if to := m.byName[t.To]; to != nil && m.edition >= edition3 && d.rulesOut(to) { // it has changed its rack since the plan
 		return nil, Refusal(NoTarget, "host %q is in an excluded rack, or not among the drain's targets", t.To)
 	}

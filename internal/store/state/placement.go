@@ -109,19 +109,27 @@ func (h *Host) reseat() {
 	}
 }
 
+// A Burden is what only the leader knows against a target.
+type Burden struct {
+	Coming int // tasks that its load does not show yet
+	Busy   int // counts before any load
+}
+
 // A search keeps the best host so far that ok accepts.
 type search struct {
 	ok     func(*Host) bool
-	burden func(HostID) int // may be nil
+	burden func(HostID) Burden // may be nil
 	best   *Host
 	rank   uint64 // of best, with its burden
 }
 
 // consider takes a host with its rank, of which the low half is its id.
 func (s *search) consider(rank uint64, at *seat) {
+	var burden Burden
 	if s.burden != nil {
-		rank += uint64(s.burden(HostID(rank))) << 32
+		burden = s.burden(HostID(rank))
 	}
+	rank += uint64(burden.Busy)<<50 + uint64(burden.Coming)<<32
 	if rank < s.rank && s.ok(at.host) {
 		s.best, s.rank = at.host, rank
 	}
@@ -143,8 +151,8 @@ type wish struct {
 	zone         string   // only a preference
 	only         []HostID // sorted; empty means any
 	excludeRacks []string
-	except       func(*Host) bool // may be nil
-	burden       func(HostID) int // likewise
+	except       func(*Host) bool    // may be nil
+	burden       func(HostID) Burden // likewise
 }
 
 // scanTargets is the most named targets that are quicker to scan than to find in the pool.

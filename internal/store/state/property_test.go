@@ -72,7 +72,7 @@ func checkInvariants(t failer, m *Machine) {
 	for key := range m.pools {
 		var best *Host
 		for _, h := range m.hosts {
-			if h.active() && h.runs(key.kind) && (key.rack == "" || key.rack == h.Rack) && (best == nil || better(h, best)) {
+			if h.active() && h.runs(key.kind) && (key.rack == "" || key.rack == h.Rack) && (best == nil || h.rank() < best.rank()) {
 				best = h
 			}
 		}

@@ -63,9 +63,17 @@ func (m *Machine) choose(w wish) *Host {
 		return m.chooseIn(all, w)
 	}
 	near := m.chooseIn(m.pools[poolKey{kind: w.kind, zone: w.zone}], w)
-	if near != nil && !near.Suspect && near.load() < max(2*m.Counts().Tasks/len(m.byLocator), crowdedAbove) {
+	if near != nil && !near.Suspect && !m.crowded(near, w) {
 		return near
 	}
 	w.zone = ""
 	return m.chooseIn(all, w)
+}
+
+func (m *Machine) crowded(h *Host, w wish) bool {
+	load := h.load()
+	if w.burden != nil {
+		load += w.burden(h.ID).Coming
+	}
+	return load >= max(2*m.Counts().Tasks/len(m.byLocator), crowdedAbove)
 }

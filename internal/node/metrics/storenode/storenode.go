@@ -8,6 +8,7 @@ import (
 
 	"perch.example/perch/internal/node/metrics"
 	"perch.example/perch/internal/store"
+	"perch.example/perch/internal/store/schedule"
 )
 
 // New shows a replica. It is ready while it has caught up and follows a leader, or leads, its disk answers and its datagrams pass.
@@ -39,6 +40,11 @@ func (n node) Report(s metrics.Sink) {
 	s.Histogram("store_move", "Time from a move's begin to its commit, on the leader.", st.Driver.MoveTimes)
 	s.Counters("store_moves", "Moves that ended while this replica led.", "outcome",
 		map[string]uint64{"committed": st.Driver.Committed, "aborted": st.Driver.Aborted, "lost": st.Driver.Lost})
+	limited := make(map[string]float64)
+	for limit := schedule.None + 1; limit < schedule.Limits; limit++ {
+		limited[limit.String()] = st.Driver.Limited[limit].Seconds()
+	}
+	s.Totals("store_drain_limited_seconds", "Time for which each limit has set the pace of drains, on the leader.", "limit", limited)
 	s.Counter("store_order_resends", "Orders sent again because a host had not confirmed them.", st.Driver.Resends)
 	s.Counter("store_relayed_reports", "Hosts' reports that came by way of another node, because the direct path failed.", st.Driver.RelayedReports)
 	s.Counter("store_requests", "API and feed calls.", st.Requests)
