@@ -261,6 +261,8 @@ func (n *namespaces) Adopt(now time.Time, port *agent.Port, kind string, arrivin
 
 func (n *namespaces) SaveState(state []byte) error { return n.saved.SaveState(state) }
 
+func (n *namespaces) SaveChanges(changes []byte) error { return n.saved.SaveChanges(changes) }
+
 func (n *namespaces) SaveFloor(floor addr.Revision) error { return n.check(n.saved.SaveFloor(floor)) }
 
 func (n *namespaces) check(err error) error {

@@ -17,9 +17,9 @@ import (
 // A keeper makes a host's tasks outlive their agent, as namespaces do. It is the agent's Runtime, Adopter and Journal.
 type keeper struct {
 	agent.Runtime
-	guests map[addr.ID]*keptGuest
-	state  []byte
-	floor  addr.Revision
+	guests       map[addr.ID]*keptGuest
+	state, whole []byte // with its changes, and without
+	floor        addr.Revision
 }
 
 type keptGuest struct {
@@ -31,7 +31,12 @@ type keptGuest struct {
 }
 
 func (k *keeper) SaveState(state []byte) error {
-	k.state = bytes.Clone(state)
+	k.whole = bytes.Clone(state)
+	return k.SaveChanges(nil)
+}
+
+func (k *keeper) SaveChanges(changes []byte) error {
+	k.state = slices.Concat(changes, k.whole)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,12 +14,13 @@ import (
 
 // rigJournal fails for good at one of its writes, which is where its agent dies.
 type rigJournal struct {
-	state  []byte
-	floor  addr.Revision
-	marks  Marks
-	writes int
-	dieAt  int
-	room   *int // if set, how many more states fit
+	state, whole []byte // with its changes, and without
+	written      int    // bytes
+	floor        addr.Revision
+	marks        Marks
+	writes       int
+	dieAt        int
+	room         *int // if set, how many more states fit
 }
 
 func (j *rigJournal) write(f func()) error {
@@ -31,14 +33,18 @@ func (j *rigJournal) write(f func()) error {
 
 func (j *rigJournal) dead() bool { return j.dieAt > 0 && j.writes >= j.dieAt }
 
-func (j *rigJournal) SaveState(b []byte) error {
+func (j *rigJournal) SaveState(b []byte) error { return j.save(nil, bytes.Clone(b), len(b)) }
+
+func (j *rigJournal) SaveChanges(b []byte) error { return j.save(b, j.whole, len(b)) }
+
+func (j *rigJournal) save(changes, whole []byte, written int) error {
 	if j.room != nil {
 		*j.room--
 		if *j.room < 0 {
 			return errors.New("no space")
 		}
 	}
-	return j.write(func() { j.state = bytes.Clone(b) })
+	return j.write(func() { j.state, j.whole, j.written = slices.Concat(changes, whole), whole, j.written+written })
 }
 
 func (j *rigJournal) SaveFloor(r addr.Revision) error { return j.write(func() { j.floor = r }) }

@@ -156,6 +156,7 @@ func (k *Keeper) revive(now time.Time, m addr.Mapping) {
 	t.slot.SetTenant(t.tenant, t.kind)
 	atomic.StoreUint32(&t.port.epoch, m.Epoch)
 	k.tasks[m.ID] = t
+	k.saved.changed.note(m.ID)
 	c.guest.Revive(now)
 	k.runOnceSaved(now, t)
 }

@@ -40,6 +40,7 @@ var (
 // HostConfig configures NewHost.
 type HostConfig struct {
 	Incarnation uint64
+	Zone        string // optional
 	// Nodes returns the replicas and routers as last heard.
 	Nodes  func() (replicas, routers []addr.Locator)
 	Sender wire.Sender
@@ -72,6 +73,9 @@ func (h *Host) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		// Orders show only one direction, but a leader that got no answer would say so.
 		if !m.Old && m.Incarnation == h.cfg.Incarnation && !h.passed.IsZero() && h.unheard.IsZero() && h.unanswered.IsZero() {
 			h.settle(now)
+		}
+		if h.cfg.Zone != "" && len(m.Orders) == 0 && !m.Old {
+			h.cfg.Sender.Send(from, &wire.Zone{Name: []byte(h.cfg.Zone)})
 		}
 	case *wire.Hello:
 		if m.Verdict == 0 {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -32,12 +33,14 @@ type Saved struct {
 	// boot, may be old, and would take versions back.
 	owner []byte
 
-	mu             sync.Mutex
-	current, spare *roomyFile // a state is written to the spare, and then they exchange names
-	floor          *roomyFile
-	marks          sharedWords
-	ledger         Ledger
-	state          []byte // as last framed
+	mu    sync.Mutex
+	state exchanged
+	// changes begin with the hash of their state. Their files are opened when they are first needed.
+	changes   exchanged
+	floor     *roomyFile
+	marks     sharedWords
+	ledger    Ledger
+	stateHash uint64
 }
 
 // OpenSaved opens an agent's saved state. The caller must have bound the agent's locator.
@@ -57,27 +60,32 @@ func (s *Saved) open() error {
 	if err := os.MkdirAll(s.dir, 0o700); err != nil {
 		return err
 	}
-	var files []*roomyFile
-	for _, name := range []string{"state", "state" + unfinished, "floor"} {
-		f, err := os.OpenFile(s.path(name), os.O_RDWR|os.O_CREATE, 0o600)
-		if err != nil {
-			return errors.Join(err, closeAll(files...))
-		}
-		files = append(files, &roomyFile{File: f})
+	files, err := openAll(s.path("state"), s.path("state"+unfinished), s.path("floor"))
+	if err != nil {
+		return err
 	}
 	if s.floor != nil {
 		files[2].last = s.floor.last
-		_ = closeAll(s.current, s.spare, s.floor) // they have lost their names
+		_ = errors.Join(s.state.close(), s.changes.close(), s.floor.Close()) // they have lost their names
 	}
-	s.current, s.spare, s.floor = files[0], files[1], files[2]
+	s.state.current, s.state.spare, s.floor = files[0], files[1], files[2]
 	s.reserve()
 	return nil
 }
 
+func openAll(paths ...string) (files []*roomyFile, err error) {
+	for _, path := range paths {
+		f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, errors.Join(err, closeAll(files...))
+		}
+		files = append(files, &roomyFile{File: f})
+	}
+	return files, nil
+}
+
 func (s *Saved) reserve() {
-	room := max(stateRoom, 2*len(s.state))
-	s.current.reserve(room)
-	s.spare.reserve(room)
+	s.state.reserve()
 	s.floor.reserve(1)
 }
 
@@ -105,8 +113,29 @@ func (s *Saved) Load() (state []byte, floor addr.Revision, err error) {
 	if err != nil {
 		return nil, 0, err
 	}
-	s.state = appendPadded(nil, body)
-	return r.Bytes(r.Len()), addr.Revision(number), nil
+	state = r.Bytes(r.Len())
+	s.state.framed, s.stateHash = appendPadded(nil, body), xxhash.Sum64(state)
+	changes, err := s.loadChanges()
+	return append(changes, state...), addr.Revision(number), err
+}
+
+// loadChanges passes over those of an earlier state, which a process that died in SaveState has left.
+func (s *Saved) loadChanges() ([]byte, error) {
+	framed, err := os.ReadFile(s.path("changes"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil || len(framed) == 0 {
+		return nil, err
+	}
+	body, err := unframe(framed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrUnusable, s.path("changes"), err)
+	}
+	s.changes.framed = appendPadded(nil, body)
+	if changes, ok := bytes.CutPrefix(body, binary.BigEndian.AppendUint64(nil, s.stateHash)); ok {
+		return changes, nil
+	}
+	return nil, nil
 }
 
 // Marks returns n words of memory, which the next process gets as this one leaves them. They are valid until Close.
@@ -124,24 +153,45 @@ func (s *Saved) Ledger() (*Ledger, error) { return &s.ledger, s.ledger.open(s.pa
 func (s *Saved) SaveState(state []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.state = appendPadded(s.state[:0], packed.AppendBlob(nil, s.owner), state)
-	if err := s.writeState(); !errors.Is(err, fs.ErrNotExist) {
+	err := s.replace(&s.state, "state", packed.AppendBlob(nil, s.owner), state)
+	if err != nil {
 		return err
 	}
-	return s.resave()
+	s.stateHash = xxhash.Sum64(state)
+	if s.changes.framed != nil {
+		s.changes.framed = nil
+		_ = s.removeChanges() // their hash has voided them
+	}
+	return nil
 }
 
-func (s *Saved) writeState() error {
-	s.reserve()
-	if _, err := s.spare.WriteAt(s.state, 0); err != nil {
+// SaveChanges implements handoff.Journal.
+func (s *Saved) SaveChanges(changes []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.replace(&s.changes, "changes", binary.BigEndian.AppendUint64(nil, s.stateHash), changes)
+}
+
+func (s *Saved) removeChanges() error {
+	if err := os.Remove(s.path("changes")); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	err := unix.Renameat2(unix.AT_FDCWD, s.path("state"+unfinished), unix.AT_FDCWD, s.path("state"), unix.RENAME_EXCHANGE)
-	if err != nil {
-		return &fs.PathError{Op: "replace", Path: s.path("state"), Err: err}
+	return s.changes.close()
+}
+
+// replace leaves the last contents in place after an error, also for Resave.
+func (s *Saved) replace(e *exchanged, name string, body ...[]byte) error {
+	last := e.framed
+	e.framed = appendPadded(e.scratch[:0], body...)
+	err := e.write(s.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = s.resave()
 	}
-	s.current, s.spare = s.spare, s.current
-	return nil
+	if err != nil {
+		e.framed, last = last, e.framed
+	}
+	e.scratch = last
+	return err
 }
 
 // Resave writes everything again, after the directory has lost it.
@@ -155,10 +205,13 @@ func (s *Saved) resave() error {
 	if err := s.machine.make(); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.open(), s.floor.write(), s.marks.moveTo(s.path("marks")), s.ledger.rewrite()); err != nil || s.state == nil {
+	if err := cmp.Or(s.open(), s.floor.write(), s.marks.moveTo(s.path("marks")), s.ledger.rewrite()); err != nil {
 		return err
 	}
-	return s.writeState()
+	if err := s.changes.write(s.path("changes")); err != nil { // first, since the state would be an old one without them
+		return err
+	}
+	return s.state.write(s.path("state"))
 }
 
 // SaveFloor implements handoff.Journal.
@@ -173,19 +226,62 @@ func (s *Saved) Erase() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.reserve()
-	s.state = nil
-	return cmp.Or(s.current.erase(), s.floor.erase(), s.ledger.erase())
+	s.state.framed, s.changes.framed = nil, nil
+	return cmp.Or(s.state.current.erase(), s.removeChanges(), s.floor.erase(), s.ledger.erase())
 }
 
 // Close keeps what was saved.
 func (s *Saved) Close() error {
-	return errors.Join(closeAll(s.current, s.spare, s.floor), s.marks.close())
+	return errors.Join(s.state.close(), s.changes.close(), s.floor.Close(), s.marks.close())
 }
 
 func closeAll(files ...*roomyFile) (err error) {
 	for _, f := range files {
 		err = errors.Join(err, f.Close())
 	}
+	return err
+}
+
+// An exchanged file is written to its spare, and then they exchange names.
+type exchanged struct {
+	current, spare  *roomyFile // nil while they are closed
+	framed, scratch []byte     // the first is nil if it has no contents
+}
+
+func (e *exchanged) reserve() {
+	room := max(stateRoom, 2*len(e.framed))
+	e.current.reserve(room)
+	e.spare.reserve(room)
+}
+
+func (e *exchanged) write(path string) error {
+	if e.framed == nil {
+		return nil
+	}
+	if e.current == nil {
+		files, err := openAll(path, path+unfinished)
+		if err != nil {
+			return err
+		}
+		e.current, e.spare = files[0], files[1]
+	}
+	e.reserve()
+	if _, err := e.spare.WriteAt(e.framed, 0); err != nil {
+		return err
+	}
+	if err := unix.Renameat2(unix.AT_FDCWD, path+unfinished, unix.AT_FDCWD, path, unix.RENAME_EXCHANGE); err != nil {
+		return &fs.PathError{Op: "replace", Path: path, Err: err}
+	}
+	e.current, e.spare = e.spare, e.current
+	return nil
+}
+
+func (e *exchanged) close() error {
+	if e.current == nil {
+		return nil
+	}
+	err := closeAll(e.current, e.spare)
+	e.current, e.spare = nil, nil
 	return err
 }
 

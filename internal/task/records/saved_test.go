@@ -64,3 +64,27 @@ func FuzzUnframe(f *testing.F) {
 		}
 	})
 }
+
+func TestChangesCountOnlyWithTheirOwnState(t *testing.T) {
+	m := &Machine{t.TempDir()}
+	open := func() *Saved {
+		s, err := m.OpenSaved(1, "host")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { s.Close() })
+		return s
+	}
+	expect := func(want string, errs ...error) {
+		t.Helper()
+		if got, _, err := open().Load(); string(got) != want || errors.Join(append(errs, err)...) != nil {
+			t.Fatalf("loaded %q, not %q: %v, %v", got, want, errs, err)
+		}
+	}
+	s := open()
+	expect("2 a", s.SaveFloor(1), s.SaveState([]byte("a")), s.SaveChanges([]byte("first ")), s.SaveChanges([]byte("2 ")))
+	expect("3 a", os.RemoveAll(s.dir), s.SaveChanges([]byte("3 ")))
+	left, err := os.ReadFile(s.path("changes"))
+	expect("a", err, s.SaveState([]byte("a")))
+	expect("b", s.SaveState([]byte("b")), os.WriteFile(s.path("changes"), left, 0o600))
+}
