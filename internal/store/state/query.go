@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -118,11 +119,12 @@ func (m *Machine) ListedOn(h *Host) []addr.ID {
 // Orphans returns the open moves off the host's incarnations that are gone, which Host.Moves leaves out.
 func (m *Machine) Orphans(h *Host) (moves []*Move) {
 	if h.outgoing > len(h.moves)-h.incoming {
-		for _, open := range m.feed.Moves() {
-			if mv := m.moves[open.ID]; mv.From == h.ID && mv.SourceGone {
+		for _, mv := range m.moves {
+			if mv.From == h.ID && mv.SourceGone {
 				moves = append(moves, mv)
 			}
 		}
+		slices.SortFunc(moves, func(a, b *Move) int { return cmp.Compare(a.Task.ID, b.Task.ID) })
 	}
 	return moves
 }
