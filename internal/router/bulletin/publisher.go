@@ -348,7 +348,7 @@ func (p *Publisher) turn(now time.Time, c class, sifted bool) time.Duration {
 	case c == prompt:
 		return least
 	case sifted && now.Sub(p.drainedAt) >= windDown: // a drain that tells every host only waits for room
-		return max(least, quickTurn)
+		return max((p.lap-minLap)/time.Duration(len(p.byHost)), quickTurn)
 	}
 	return max(least, p.bulkTurn())
 }

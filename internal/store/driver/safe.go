@@ -44,7 +44,13 @@ func (r *drainer) watch(now time.Time, s *source, wait time.Duration) {
 
 // checkSafe declares a host safe, if it is being watched and has become so.
 func (r *drainer) checkSafe(now time.Time, s *source) {
-	if !s.poll.Pending() || !r.isSafe(now, s) {
+	if !s.poll.Pending() {
+		return
+	}
+	if !r.isSafe(now, s) {
+		if k := r.links.of(s.host.ID); k != nil && k.heard.Equal(now) && k.quiet < quietTime {
+			r.timers.Advance(&s.poll, latest(now.Add(quietTime-k.quiet), s.emptied.Add(quietTime)))
+		}
 		return
 	}
 	r.timers.Stop(&s.poll)
