@@ -40,7 +40,7 @@ func (l *leader) report(now time.Time, from addr.Locator, r *wire.Report) {
 		l.accounted(now, from)
 		l.heard(now, k, r)
 		l.stuck.hear(now, h.ID, r.Stuck)
-		l.scheduler.HearTrip(r.Trip)
+		l.scheduler.HearTrip(now, r.Trip)
 	}
 	for _, mv := range r.Moves {
 		if l.words[mv.Move] {

@@ -81,7 +81,8 @@ func (r *drainer) placeUnsized(now time.Time, t state.DrainTask, beside state.Ho
 	if t.To != "" {
 		return 0
 	}
-	if beside != 0 && t.Failures() == 0 && !r.aborted[t.Task] {
+	untried := t.Failures() == 0 && !r.aborted[t.Task]
+	if beside != 0 && untried && r.m.BelowMean(beside, r.scheduler.Burden(now, beside)) {
 		return beside
 	}
 	if to := r.lightest(now, t, func(*state.Host) bool { return true }); to != nil {

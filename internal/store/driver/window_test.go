@@ -112,8 +112,7 @@ func TestThePaceHasNoCeilingAndDistanceDoesNotLowerIt(t *testing.T) {
 		r := hall(t, 4)
 		r.distance = distance
 		r.drainRacks(2)
-		r.run(300 * ms)
-		if rate := r.rate(500 * ms); rate < 15_000 {
+		if rate := r.rate(800 * ms); rate < 15_000 {
 			t.Errorf("at %v: %d moves a second", distance, rate)
 		}
 	}

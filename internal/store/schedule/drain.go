@@ -17,9 +17,11 @@ const (
 	catchUp = 10 * time.Millisecond
 
 	// Sources take turns. For each tasksPerRun of a drain, a turn has one more move, up to longestRun. They go to one
-	// target, so their orders and reports share datagrams.
-	tasksPerRun = 3000
+	// target, so they share datagrams and wake-ups, which are most of what a Go task's move costs.
+	tasksPerRun = 750
 	longestRun  = 8
+	// Moves that are more than lightWork would only delay each other in a run.
+	lightWork = time.Millisecond
 )
 
 // An Owner carries out a drain.
@@ -51,7 +53,8 @@ type Drain struct {
 	latest   map[addr.ID]*Candidate
 	left     map[*Host]int // candidates of each source that has any
 	last     *Start
-	handoffs int // its moves whose tasks have yet to arrive
+	inRuns   map[string]bool // the kinds that have been found light
+	handoffs int             // its moves whose tasks have yet to arrive
 
 	parallel, timing Gate
 	next             time.Time // of the next start
@@ -65,6 +68,7 @@ type Drain struct {
 // NewDrain returns a drain with no candidates.
 func (s *Scheduler) NewDrain(now time.Time, owner Owner) *Drain {
 	d := &Drain{scheduler: s, owner: owner, latest: make(map[addr.ID]*Candidate), left: make(map[*Host]int), next: now, since: now}
+	d.inRuns = make(map[string]bool)
 	d.parallel = Gate{limit: Parallel, room: func(time.Time) int {
 		terms := owner.Terms()
 		return terms.Parallel - terms.Open
@@ -86,7 +90,10 @@ func NewGroup(room func() int) *Gate {
 // Add replaces any candidate for the same task.
 func (d *Drain) Add(c *Candidate) {
 	d.Drop(c.Task)
-	c.host, c.round = c.Source.id, c.Source.offered/d.run()
+	c.host, c.round = c.Source.id, c.Source.offered
+	if d.inRuns[c.Kind] {
+		c.round -= c.round % d.run()
+	}
 	c.Source.offered++
 	d.latest[c.Task] = c
 	d.left[c.Source]++
@@ -206,15 +213,30 @@ func (d *Drain) begin(now time.Time, c *Candidate) {
 	d.last = start
 	c.Source.credit--
 	d.scheduler.depart(now, start)
+	d.scheduler.space(now)
 	if !c.Unpaced {
 		d.rest(now, c)
 	}
+	if !d.inRuns[c.Kind] && d.scheduler.isLight(c.Kind) {
+		d.formRuns(c.Kind)
+	}
+}
+
+func (d *Drain) formRuns(kind string) {
+	d.inRuns[kind] = true
+	run := d.run()
+	for _, c := range d.ready {
+		if c.Kind == kind {
+			c.round -= c.round % run
+		}
+	}
+	heap.Init(&d.ready)
 }
 
 // rest puts the next start off.
 func (d *Drain) rest(now time.Time, after *Candidate) {
 	terms := d.owner.Terms()
-	each := min(hostShare*d.scheduler.work(after.Kind), longestRest)
+	each := min(hostShare*d.scheduler.cost(after.Kind), longestRest)
 	gap := min(each/time.Duration(max(len(d.left), 1)), restsInAll/time.Duration(max(terms.Total, 1)))
 	d.timing.limit = Rest
 	if terms.gap() > gap {

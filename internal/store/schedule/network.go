@@ -19,6 +19,8 @@ const (
 	keptTrips = 64
 	// A flight or a round trip that takes paused met a host that had stopped, and shows nothing about the way.
 	paused = 250 * time.Millisecond
+	// After a lull, the next moves may well be between other hosts.
+	lull = time.Second
 )
 
 // network sizes the limit of that name. A flight lasts from a move's admission until its two hosts have their orders and
@@ -33,6 +35,11 @@ type network struct {
 	trips        []time.Duration // a ring
 	heard, dealt int
 	usualTrip    average
+	quickestTrip time.Duration // the least of those averages, since moves last paused
+	tripAt       time.Time
+
+	flight average
+	next   time.Time // of the next drained start
 }
 
 func newNetwork() network { return network{limiter: pace.Limiter{Alike: true, Least: leastFlying}} }
@@ -41,7 +48,7 @@ func newNetwork() network { return network{limiter: pace.Limiter{Alike: true, Le
 func (n *network) Usual() (time.Duration, time.Time) { return n.usual, n.usualAt }
 
 // HearTrip takes a host's round trip to another, or zero.
-func (n *network) HearTrip(trip time.Duration) {
+func (n *network) HearTrip(now time.Time, trip time.Duration) {
 	if trip <= 0 || trip >= paused {
 		return
 	}
@@ -49,7 +56,21 @@ func (n *network) HearTrip(trip time.Duration) {
 		n.trips = append(n.trips, 0)
 	}
 	n.trips[n.heard%keptTrips], n.heard = trip, n.heard+1
+	if now.Sub(n.tripAt) >= lull {
+		n.usualTrip = average{}
+	}
 	n.usualTrip.add(trip)
+	n.tripAt = now
+	if n.usualTrip.count < averagedOver/2 || n.usualTrip.value < n.quickestTrip {
+		n.quickestTrip = n.usualTrip.value
+	}
+}
+
+// space spreads a limit's worth of drains' starts over a little less than a flight. Flights that began together would
+// land together, so the same burst would come round for ever, and every burst is a stall.
+func (n *network) space(now time.Time) {
+	gap := n.flight.value * 4 / 5 / time.Duration(n.limiter.Limit(now))
+	n.next = latest(n.next, now.Add(-2*GroupFor)).Add(gap)
 }
 
 func (s *Scheduler) dropFlight(now time.Time, start *Start) {
@@ -66,6 +87,7 @@ func (s *Scheduler) Ordered(now time.Time, start *Start) {
 	}
 	s.usual, s.usualAt = s.usual+(took-s.usual)/usualOver, now
 	land := func(now time.Time) {
+		s.flight.add(now.Sub(start.began))
 		s.limiter.Finish(now, start.job, 0)
 		s.limiter.Harmless = min(s.limiter.Quickest(), HarmlessWait)
 		s.classes[start.class].flying--

@@ -11,7 +11,7 @@ import (
 
 // GroupFor lets the starts of a few milliseconds share one round of the log. A round for each start keeps cores busy on
 // every replica.
-const GroupFor = 4 * time.Millisecond
+const GroupFor = 2 * time.Millisecond
 
 // A Class is who asked for a move. Either may fill a limit that they share, and the other still gets half as much.
 type Class int
@@ -74,7 +74,12 @@ func New(timers *timer.Heap, news News, times *Times) *Scheduler {
 		own.routers = Gate{limit: Routers, room: func(now time.Time) int {
 			return share(news.Room(now), s.untold(now, c), s.untold(now, Drained-c))
 		}}
-		own.network = Gate{limit: Network, room: func(now time.Time) int { return share(s.limiter.Limit(now), own.flying, other.flying) }}
+		own.network = Gate{limit: Network, room: func(now time.Time) int {
+			if c == Drained && s.next.After(now) {
+				return 0
+			}
+			return share(s.limiter.Limit(now), own.flying, other.flying)
+		}}
 	}
 	return s
 }

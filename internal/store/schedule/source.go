@@ -51,9 +51,16 @@ func (d *Drain) Hear(now time.Time, h *Host, queued, current bool) {
 	case !current || h.logging > 0:
 		return
 	case h.credit <= 0:
-		h.helping = min(max(2*h.helping, d.run()), MovesPerHost)
+		h.helping = min(max(2*h.helping, d.turn()), MovesPerHost)
 	}
 	h.credit = h.helping
 	d.Wake(now, &h.Gate)
 	d.Kick(now)
+}
+
+func (d *Drain) turn() int {
+	if len(d.inRuns) == 0 {
+		return 1
+	}
+	return d.run()
 }

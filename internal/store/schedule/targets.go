@@ -25,7 +25,7 @@ const (
 type targets struct {
 	byHost   []*target // nil for a host that has had none
 	expected map[addr.Revision]*Start
-	kinds    map[string]*cost
+	kinds    map[string]*record
 }
 
 type target struct {
@@ -34,8 +34,8 @@ type target struct {
 	slowUntil time.Time
 }
 
-// A cost is what the moves of one kind of task have been taking.
-type cost struct {
+// A record is what the moves of one kind of task have been taking.
+type record struct {
 	frozen average
 	// typical is about the median time from admission to arrival. A mean would follow the slow targets.
 	typical time.Duration
@@ -53,7 +53,7 @@ func (a *average) add(d time.Duration) {
 }
 
 func newTargets() targets {
-	return targets{expected: make(map[addr.Revision]*Start), kinds: make(map[string]*cost)}
+	return targets{expected: make(map[addr.Revision]*Start), kinds: make(map[string]*record)}
 }
 
 func (ts *targets) target(id state.HostID) *target {
@@ -99,7 +99,7 @@ func (ts *targets) Arrived(now time.Time, move addr.Revision, frozen time.Durati
 	c := ts.kinds[start.Kind]
 	switch {
 	case c == nil:
-		c = &cost{typical: took}
+		c = &record{typical: took}
 		ts.kinds[start.Kind] = c
 	case took > c.typical:
 		c.typical += c.typical/8 + 1
@@ -135,11 +135,18 @@ func (ts *targets) Burden(now time.Time, host state.HostID) state.Burden {
 	return burden
 }
 
-// work returns how long a move of some kind keeps its hosts busy, which is its freeze less the round trip in that.
-func (s *Scheduler) work(kind string) time.Duration {
+// cost returns how long a move of some kind keeps its hosts from their tasks. That is its freeze, less the round trip in
+// that, as far as the trip is distance and not a queue. So drains slow down as queues build up between hosts.
+func (s *Scheduler) cost(kind string) time.Duration {
 	c := s.kinds[kind]
 	if c == nil {
 		return longestRest
 	}
-	return max(c.frozen.value-s.usualTrip.value, 0)
+	work := max(c.frozen.value-s.usualTrip.value, 0)
+	return work + max(s.usualTrip.value-s.quickestTrip*3/2, 0)
+}
+
+func (s *Scheduler) isLight(kind string) bool {
+	c := s.kinds[kind]
+	return c != nil && c.frozen.count >= averagedOver/2 && c.frozen.value-s.usualTrip.value < lightWork
 }

@@ -285,3 +285,9 @@ func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 func busy(h *Host) Outcome {
 	return Refusal(Overloaded, "host %q has %d open moves and %d unconfirmed orders", h.Name, len(h.moves), h.LastOrder()-h.Acked)
 }
+
+// BelowMean reports whether a host has fewer tasks than each would, if all were spread over those that are not cordoned.
+func (m *Machine) BelowMean(id HostID, b Burden) bool {
+	h := m.Host(id)
+	return h != nil && h.active() && (h.load()+b.Coming)*(len(m.byLocator)-m.counts.CordonedHosts) < m.Counts().Tasks
+}
