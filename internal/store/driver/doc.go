@@ -40,24 +40,9 @@
 //
 // # The pace of moves
 //
-// No rate is set. Moves begin as earlier ones get through, whether a caller or a drain asks for them, so a scheduler
-// needs no rate limit of its own.
-//
-//   - From admission until both hosts have their orders and the routers in reach have the begin, and then a round
-//     trip between hosts. How many moves may be in this stage: As many as take twice as long as on an idle fleet, or
-//     20 ms longer if that is less, and at least 64. The idle time is measured again every 10 s. The pace falls when
-//     the leader, the log, a link, some of the hosts or a router's feed falls behind. A move stops counting once its
-//     host has been silent for 250 ms, so a few dead hosts slow nobody.
-//   - From admission until every host has been told. How many moves may be in this stage: The least room that a
-//     router reports, and at least 32. A router that falls silent still counts for 500 ms. The pace falls when
-//     routers are few, overloaded or faltering, or hosts have not subscribed.
-//   - The handoff. How many moves may be in this stage: Each source measures how many of its tasks to prepare and
-//     freeze, with the same limiter as the first stage. A drain gives it no more while one waits for its turn. The
-//     pace falls when preparations or freezes slow each other.
-//
-// Drains take turns. Drains and single moves may each fill the first two stages, and the other kind is still let in
-// up to half as many. Single moves wait in order, and are refused as overloaded after 2 s, which the Go client
-// retries. Other requests do not wait behind them.
+// No rate is set. Package schedule begins moves as earlier ones get through, whether a caller or a drain asks for them.
+// Single moves wait in order, and are refused as overloaded after 2 s, which the Go client retries. Other requests do not
+// wait behind them. A router that falls silent still limits the pace for 500 ms.
 //
 // No move begins while routers are registered and none serves, since the task could not find its peers from its new
 // host. A caller's move waits and is refused in the same way. A drain waits, and after 500 ms cancels the moves that
@@ -85,11 +70,7 @@
 // joins its rack joins the drain, and the drain never moves a task to one of its own hosts. A caller may give it a
 // plan.
 //
-//   - pace: Starts are spread evenly over 750 ms, or sooner if they can be 400 µs apart and 8 ms apart for each host
-//     (for namespaces, over 8 s or 2.7 ms apart), as far as the pace of moves allows. over_ms spreads them over at
-//     least that long.
-//   - rounds of the log: Starts go in groups, every 4 ms. Meanwhile a drain's commit waits for the next group, for
-//     at most 10 ms. In a drain of over 6,000 tasks, a source starts up to 8 in its turn, which share datagrams.
+//   - rounds of the log: Starts go in groups. Meanwhile a drain's commit waits for the next group, for at most 10 ms.
 //   - open moves: 64 for each host, and 32,768 in all unless parallel says otherwise.
 //   - retries: After 10 ms, doubling to 2 s, and 500 ms more for each failure that may have frozen the task. The
 //     task goes next to a host that has not failed it, and after two such failures to one that already runs tasks.
