@@ -45,6 +45,8 @@ type Config struct {
 	// Name is the host's name in the store, by default its locator. A name that is in use at another
 	// address is refused while that host answers. Otherwise this one replaces it, and its tasks are lost.
 	Name, Rack string
+	// Zone, if set, has the host prefer the routers of that zone, and its tasks' moves prefer targets there.
+	Zone string
 	// Cordon, if set, is the reason for which the host joins the fleet cordoned. A known name is not affected.
 	Cordon  string
 	Listen  addr.Locator
@@ -121,7 +123,7 @@ func Start(ctx context.Context, cfg Config) (*Agent, error) {
 func (a *Agent) start(ctx context.Context) error {
 	cfg := a.cfg
 	kinds, err := a.check()
-	if err != nil {
+	if err := errors.Join(err, wire.CheckZone(cfg.Zone)); err != nil {
 		return err
 	}
 	keys, err := cfg.Cluster.DatagramKeys()
@@ -185,7 +187,7 @@ func (a *Agent) lanes() int {
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
 	core := agent.Config{
-		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Kinds: kinds,
+		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds,
 		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced:    func() { a.halt(ErrReplaced) },

@@ -55,7 +55,7 @@ const (
 	// ListPeerings has another answer.
 	EventType_EVENT_TYPE_PEERINGS_CHANGED EventType = 23
 	// The host or router at `locator` is in the zone called `name`.
-	EventType_EVENT_TYPE_ZONE_SET EventType = 30
+	EventType_EVENT_TYPE_ZONE_SET EventType = 24
 )
 
 // Enum value maps for EventType.
@@ -85,7 +85,7 @@ var (
 		21: "EVENT_TYPE_TASK_UNKNOWN",
 		22: "EVENT_TYPE_STORE_REOPENED",
 		23: "EVENT_TYPE_PEERINGS_CHANGED",
-		30: "EVENT_TYPE_ZONE_SET",
+		24: "EVENT_TYPE_ZONE_SET",
 	}
 	EventType_value = map[string]int32{
 		"EVENT_TYPE_UNSPECIFIED":      0,
@@ -112,7 +112,7 @@ var (
 		"EVENT_TYPE_TASK_UNKNOWN":     21,
 		"EVENT_TYPE_STORE_REOPENED":   22,
 		"EVENT_TYPE_PEERINGS_CHANGED": 23,
-		"EVENT_TYPE_ZONE_SET":         30,
+		"EVENT_TYPE_ZONE_SET":         24,
 	}
 )
 
@@ -2878,7 +2878,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x17EVENT_TYPE_TASK_UNKNOWN\x10\x15\x12\x1d\n" +
 	"\x19EVENT_TYPE_STORE_REOPENED\x10\x16\x12\x1f\n" +
 	"\x1bEVENT_TYPE_PEERINGS_CHANGED\x10\x17\x12\x17\n" +
-	"\x13EVENT_TYPE_ZONE_SET\x10\x1eB)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
+	"\x13EVENT_TYPE_ZONE_SET\x10\x18B)Z'perch.example/perch/api/perchv1;perchv1b\x06proto3"
 
 var (
 	file_perch_v1_tasks_proto_rawDescOnce sync.Once

@@ -16,7 +16,7 @@ import (
 const everyKey = `name: example
 seed: 7
 duration: 30s
-fleet: {hosts: 240, processes: 24, hosts_per_rack: 60, tasks: 12_000, store_replicas: 5, routers: 4, cache_entries: 99}
+fleet: {hosts: 240, processes: 24, hosts_per_rack: 60, tasks: 12_000, store_replicas: 5, routers: 4, zones: 3, cache_entries: 99}
 traffic:
   peers_per_host: 5000
   zipf: 1.0
@@ -30,7 +30,7 @@ traffic:
       active: [20s..30s, 0s..3s]
       lifetime: 2s
 moves: {freeze: 1ms..5s, state: 10}
-network: {delay: 200us, jitter: 1ms, loss: 0.01, duplicate: 0.5, hint_delay: 0ms..400ms}
+network: {delay: 200us, jitter: 1ms, zone_delay: 2ms, loss: 0.01, duplicate: 0.5, hint_delay: 0ms..400ms}
 events:
   - {at: 1s, drain: {rack: 1, over: 2s, then: reuse, when: drained}}
   - {at: 2s, migrate: {tasks: any, per_second: 0.5}}
@@ -55,13 +55,13 @@ func TestParseReadsEveryKey(t *testing.T) {
 	type durations = Range[time.Duration]
 	want := &Scenario{
 		Name: "example", Seed: 7, Duration: 30 * s,
-		Fleet: Fleet{240, 24, 60, 12000, 5, 4, 99},
+		Fleet: Fleet{240, 24, 60, 12000, 5, 4, 3, 99},
 		Traffic: Traffic{5000, 1, Streams, []Group{{
 			"busy", 4000, TaskSelector{HottestTasks, 9}, TaskSelector{TasksInRack, 1}, 20,
 			Range[int]{64, 8000}, []durations{{0, 3 * s}, {20 * s, 30 * s}}, 2 * s,
 		}}},
 		Moves:   Moves{durations{ms, 5 * s}, Range[int]{10, 10}},
-		Network: Network{ms / 5, ms, 0.01, 0.5, durations{0, 400 * ms}},
+		Network: Network{ms / 5, ms, 2 * ms, 0.01, 0.5, durations{0, 400 * ms}},
 		Events: []Event{
 			{At: 1 * s, Line: 20, Drain: &Drain{1, 2 * s, ThenReuse, WhenDrained}},
 			{At: 2 * s, Line: 21, Migrate: &Migrate{TaskSelector{AnyTask, 0}, 0.5, 28 * s}},

@@ -83,7 +83,7 @@ func (h *hostNode) registered(c *call) {
 	h.incarnation = c.Incarnation
 	h.disowned = slices.ContainsFunc(w.changes[w.place(addr.Revision(h.incarnation)):], h.endedBy)
 	h.config = agent.Config{
-		Name: h.name, Rack: h.rack, Kinds: []string{kindName}, Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
+		Name: h.name, Rack: h.rack, Zone: h.zone(), Kinds: []string{kindName}, Self: h.locator, Incarnation: h.incarnation, Floor: c.Revision,
 		Routers: c.routers, Replicas: locatorsOf(w.stores), CacheEntries: w.cacheEntries,
 		Sender: h.node, Rand: h.newRand(), Logger: h.logger(), Observe: h.installed,
 		Runtime: guest.NewRuntime(guest.Config{

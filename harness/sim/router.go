@@ -42,7 +42,7 @@ func (r *routerNode) start() {
 	}
 	w.note(r.node, "STARTED at revision %d", r.seen)
 	r.core = router.NewCore(r.now(), router.CoreConfig{
-		Self: r.locator, Replicas: locatorsOf(w.stores), Sender: r.node, Feed: r, State: table,
+		Self: r.locator, Zone: r.zone(), Replicas: locatorsOf(w.stores), Sender: r.node, Feed: r, State: table,
 		LogSize: w.feedLog, Rand: r.newRand(), Logger: r.logger(),
 	})
 	r.up, r.logic, r.settled, r.registered = true, r.core, r.review, false

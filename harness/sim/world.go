@@ -23,6 +23,7 @@ var fleetKey = []wire.Key{{ID: 1, Secret: [32]byte{1}}}
 type shape struct {
 	replicas, routers, hosts int
 	cacheEntries, lanes      int
+	zones                    int   // none, if zero
 	feedLog                  int   // changes that a router keeps for others
 	snapshotBytes            int64 // of log between a replica's snapshots
 	diskTime                 time.Duration
@@ -37,6 +38,7 @@ type world struct {
 	history
 	operator
 
+	zoned bool
 	rand  *rand.Rand
 	queue queue
 	now   time.Duration
@@ -74,6 +76,7 @@ type halted struct{}
 func newWorld(seed uint64, trace io.Writer) *world {
 	w := &world{rand: rand.New(rand.NewPCG(seed, 0x7065726368)), ledger: newLedger(), history: newHistory()}
 	w.biased, w.packets = seed >= FirstBiased, packetCounts{map[content]int{}, map[delivery]int{}}
+	w.zoned = seed >= FirstZoned && seed < FirstSized
 	w.sized = seed >= FirstSized && !w.biased
 	w.bulky = w.sized && seed >= FirstBulky
 	w.byPlace = map[addr.Locator]*node{}
@@ -86,6 +89,9 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 // build makes the machines. None is running yet.
 func (w *world) build(s shape) {
+	if w.zoned {
+		s.zones = pick(w, 2, 3)
+	}
 	w.shape = s
 	w.note(nil, "SHAPE %+v", s)
 	for i := range s.replicas {
@@ -103,6 +109,17 @@ func (w *world) build(s shape) {
 	w.scheduler = w.addNode("scheduler", 4, 0)
 	w.scheduler.up = true
 	w.every(auditEvery, w.auditFlows)
+}
+
+// FirstZoned is the first seed whose hosts and routers are in zones.
+const FirstZoned = FirstSized / 2
+
+// zone returns the one that a host or a router names.
+func (n *node) zone() string {
+	if n.w.zones == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone", n.index%n.w.zones)
 }
 
 // addNode returns a machine at 10.0.subnet.i.

@@ -30,6 +30,7 @@ type Config struct {
 	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
 	Name, Rack string
 	Kinds      []string
+	Zone       string // optional
 	// Incarnation, Floor, Routers, Replicas and Version come from the host's registration.
 	Incarnation       uint64
 	Floor             addr.Revision
@@ -97,7 +98,7 @@ func New(now time.Time, cfg Config) *Agent {
 		Path: a.Path, Sender: cfg.Sender, Runtime: cfg.Runtime, Rand: cfg.Rand, Logger: cfg.Logger, Fenced: cfg.Fenced, Journal: cfg.Journal,
 		Releasing: cfg.Releasing, Conduits: cfg.Conduits, Version: cfg.Version,
 	})
-	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
+	a.presence = presence.NewHost(now, presence.HostConfig{Incarnation: cfg.Incarnation, Zone: cfg.Zone, Nodes: a.Nodes, Sender: cfg.Sender, Rand: cfg.Rand, Logger: cfg.Logger})
 	return a
 }
 

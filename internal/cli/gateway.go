@@ -20,6 +20,7 @@ import (
 	"perch.example/perch/internal/node/sched"
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/wire"
 )
 
 // gatewayRack is where `perch status` finds them.
@@ -98,6 +99,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 	flags.Var((*tenantList)(&gateway.Tenants), "tenant", "the `tenants` to serve, with commas between (default: the default tenant)")
 	flags.BoolVar(&gateway.AllTenants, "all-tenants", false, "serve every tenant")
 	flags.StringVar(&cfg.Name, "name", "", "the gateway's name among the hosts (default: the machine's, and -gateway)")
+	flags.StringVar(&cfg.Zone, "zone", "", "the gateway's zone, in which it prefers routers")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
 	flags.StringVar(&gateway.Device, "device", "", "the `name` of the device to make (default: perchgw and a number)")
 	flags.StringVar(&gateway.Namespace, "netns", "", "make the device in the network namespace at this `path`")
@@ -122,7 +124,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 		if cfg.CacheEntries < 0 {
 			return fmt.Errorf("cache-entries cannot be %d", cfg.CacheEntries)
 		}
-		return errors.Join(checkDeviceName(gateway.Device), gateway.Check(), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil))
+		return errors.Join(checkDeviceName(gateway.Device), gateway.Check(), wire.CheckZone(cfg.Zone), (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil))
 	}
 	check := func(n node) error {
 		return errors.Join(checkNoReplica(n), netns.CheckDriver(), checkNamespace(gateway.Namespace))

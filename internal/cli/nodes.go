@@ -22,6 +22,7 @@ import (
 	"perch.example/perch/internal/store/state"
 	"perch.example/perch/internal/task/ownership"
 	"perch.example/perch/internal/task/records"
+	"perch.example/perch/internal/wire"
 )
 
 func storeFlags(cmd *cobra.Command, cfg *store.Config) {
@@ -145,6 +146,7 @@ func (a *app) routerCommand() *cobra.Command {
 	cmd.Flags().StringVar(&cfg.DataDir, "data-dir", "", "a `directory` for a snapshot, to forward from if it restarts with nobody in reach")
 	cmd.Flags().String("runtime-dir", "", "ignored, so that the settings of release 0.4 still work")
 	cmd.Flags().Lookup("runtime-dir").Hidden = true
+	cmd.Flags().StringVar(&cfg.Zone, "zone", "", "the router's zone, whose hosts prefer it")
 	cmd.Flags().IntVar(&cfg.Shards, "shards", 0, "how many cores may forward packets (default: all, up to 8)")
 	cmd.Flags().DurationVar(&cfg.BulletinLap, "bulletin-lap", 0, "while moves keep coming, wake each host about this often (default and least: 60ms)")
 	cmd.Flags().Var((*dnsValue)(&cfg.DNS), "dns", "answer outside clients' DNS questions at this `IP[:PORT]`")
@@ -194,6 +196,7 @@ func (a *app) hostCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.Name, "name", "", "the host's name in the cluster (default: the one that the machine joined under, or its hostname)")
 	flags.StringVar(&cfg.Rack, "rack", "", "the host's rack")
+	flags.StringVar(&cfg.Zone, "zone", "", "the host's zone, in which it prefers routers and its tasks' moves prefer targets")
 	flags.StringVar(&cfg.Cordon, "cordon", "", "join cordoned for this `reason`, if the host is new to the fleet")
 	require(cmd, "rack")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
@@ -222,7 +225,7 @@ func (a *app) hostCommand() *cobra.Command {
 		}
 		// What the store would refuse to register.
 		_, err = state.NewCommand(state.Key{}, &state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack, Locator: cfg.Listen, Cordon: cfg.Cordon})
-		return err
+		return errors.Join(err, wire.CheckZone(cfg.Zone))
 	}
 	// A start leaves the names to the store, which passes those that it already has.
 	checkNames := func() error { return (&state.RegisterHost{Name: cfg.Name, Rack: cfg.Rack}).CheckNames(nil) }

@@ -8,6 +8,7 @@ cluster: /etc/perch/cluster
 
 # The default is the machine's name. A second host with a name is refused until the first is stated off.
 #name: web-1
+#zone: east-1a
 #metrics-listen: 192.0.2.101:7421
 #cache-entries: 65536
 #log-level: info

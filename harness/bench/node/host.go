@@ -63,6 +63,7 @@ func (p *Process) startHost(n scenario.Node, fresh bool) error {
 			Cluster:      p.cluster,
 			Name:         layout.Name(n),
 			Rack:         p.config.Layout.RackOf(n.Index),
+			Zone:         p.config.Layout.ZoneName(n),
 			Listen:       p.addresses.Locator(p.config.Layout.Number(n)),
 			Network:      sockets,
 			CacheEntries: p.plan.Fleet.CacheEntries,

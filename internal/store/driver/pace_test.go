@@ -31,10 +31,10 @@ func TestADrainSaysWhichLimitBinds(t *testing.T) {
 		schedule.Source:   func(r *rig, _ *state.StartDrain) { r.turn = 100 * ms },
 		schedule.Handoffs: func(r *rig, _ *state.StartDrain) { r.freeze = time.Minute },
 		schedule.Group: func(r *rig, op *state.StartDrain) {
-			r.freeze, op.Plan.Groups = 50*ms, []state.GroupLimit{{Name: "g", Most: 2}}
+			r.freeze, op.Groups = 50*ms, []state.GroupLimit{{Name: "g", Most: 2}}
 			for _, h := range r.m.Rack("r0") {
 				for _, task := range r.m.TasksOn(h) {
-					op.Plan.Steps = append(op.Plan.Steps, state.Step{Task: task, Group: "g"})
+					op.Steps = append(op.Steps, state.Step{Task: task, Group: "g"})
 				}
 			}
 		},
