@@ -59,6 +59,7 @@ type drainRow struct {
 	Moved        int               `json:"moved"`
 	Lost         int               `json:"lost"`
 	Waits        []waitRow         `json:"waits"`
+	LimitedBy    string            `json:"limited_by,omitempty"`
 	Caller       string            `json:"caller,omitempty"`
 	Term         uint64            `json:"term,omitempty"`
 	AgeMs        int64             `json:"age_ms"`
