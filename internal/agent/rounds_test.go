@@ -3,10 +3,12 @@ package agent
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/agent/handoff/transfer"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/wire"
 )
@@ -42,6 +44,7 @@ func newCopiers(t *testing.T) *copiers {
 	for _, h := range c.hosts {
 		cfg := h.config(h.journal)
 		cfg.Incarnation, cfg.Replicas, cfg.Runtime = 5, []addr.Locator{store}, copierHost{c, h}
+		cfg.Conduits = noConduits{}
 		h.Agent, h.orders = New(c.now, cfg), 0
 	}
 	return c
@@ -214,5 +217,29 @@ func TestACapSpacesFreezesUntilItIsLifted(t *testing.T) {
 	r.run(50 * time.Millisecond)
 	if _, arrived := countTasks(r, ids); arrived != len(ids) {
 		t.Errorf("%d tasks have arrived without the cap", arrived)
+	}
+}
+
+// noConduits offers none, as behind a firewall.
+type noConduits struct{ transfer.Conduits }
+
+func (noConduits) Worth() uint64                                  { return 0 }
+func (noConduits) Expect(context.Context, *transfer.Inlet) []byte { return nil }
+
+func TestATargetPausesPrefacesWhileAStateWaitsForItsLink(t *testing.T) {
+	c := newCopiers(t)
+	c.perChunk = 100 * time.Microsecond
+	var paused []bool
+	c.lose = func(_, to addr.Locator, m wire.Message) bool {
+		if to == hostC && isStep(m, wire.StepPreparing) {
+			paused = append(paused, m.(*wire.Handoff).Busy)
+		}
+		return false
+	}
+	c.move(100, 5*gib, hostC, hostB)
+	c.move(101, 1, hostA, hostB)
+	c.hosts[hostA].guests[101].state = make([]byte, 1<<20)
+	if c.run(time.Second); !slices.Equal(slices.Compact(paused), []bool{false, true, false}) || !c.runsOn(hostB, 100) {
+		t.Error("the preface was not paused once, and let go on")
 	}
 }

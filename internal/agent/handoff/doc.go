@@ -9,7 +9,8 @@
 //   - Source: Pending its turn to prepare. Target: Ordered. It holds packets for the task.
 //   - Source: Asking. Its runtime prepares, and may send a preface of what can be copied ahead. The task runs.
 //     Target: Expecting, then ready. Its runtime prepares.
-//   - Source: Queued, then confirming that the target still lives.
+//   - Source: Queued, then confirming that the target still lives. A runtime that has called Port.Converged goes on
+//     with its preface meanwhile, and is then closing.
 //   - Source: Copying. Freezes the task and streams its state. Holds arriving packets, and sends the target a copy
 //     of each. Target: Restoring, while the state arrives. Then restored.
 //   - Source: Released, for good. Forwards all that follows. Target: Starting the task, with the held packets. Once
@@ -44,7 +45,8 @@
 //
 // If the runtime is an Assessor, three steps come before Asking. The source assesses the task, and keeps it if there is
 // an obstacle. It reserves what the checkpoint needs. It then applies to the target, which admits the move, says
-// "later" while other moves may free room, or refuses.
+// "later" while other moves may free room, or refuses. A task of over 256 MiB is first lined for one of two shares of
+// its source's link, and returns to that line if its target has none.
 //
 // # How many tasks freeze at once
 //
@@ -76,12 +78,15 @@
 //
 // # Sending the state
 //
-// State travels in datagrams with selective acknowledgements. The window grows until it adds 1 ms to the round trip
+// A preface or state of over 1 MiB moves to a conduit, past the loop, and returns to datagrams if that fails or stalls.
+// Prefaces keep to the leader's cap, and pause while a frozen task's state waits for either host's link.
+//
+// The rest travels in datagrams with selective acknowledgements. The window grows until it adds 1 ms to the round trip
 // or overflows a buffer, so a transfer fills the link and delays other tasks' packets by about that much. A source
 // whose timers usually fire over 4 ms late is starved of CPU, and its round trips say nothing of the link. It
 // excuses that delay, and its freezes do not wait for the link.
 //
-//   - State in flight: 2.6 MB, which is 10 Gbit/s over a round trip of 2 ms. Beyond it: The sender waits.
-//   - A streamed state in memory: About 4 MiB at each host. Beyond it: The writer waits.
+//   - Datagrams in flight: 2.6 MB, which is 10 Gbit/s over a round trip of 2 ms. Beyond it: The sender waits.
+//   - A streamed state in memory: About 4 MiB at each host, and up to 32 that are in a conduit. Beyond it: The writer waits.
 //   - Held packets: 16 MiB a task, 64 MiB a host. Beyond it: Packets are dropped, and their senders repeat them.
 package handoff

@@ -16,6 +16,8 @@ const (
 	shares = 2
 	// busyRetry is for when a target's word that it has a share again is lost.
 	busyRetry = time.Second
+	// A state that takes longer than its precedence at a target may be slow by its source's fault.
+	precedence = 500 * time.Millisecond
 )
 
 // link admits the copies that take a host's link for long. A source gives its share back if the target has none, so
@@ -144,4 +146,11 @@ func (k *Keeper) owe(now time.Time, bytes float64) {
 	if q, rate := &k.turns, float64(k.link.rate); rate > 0 {
 		q.paid = now.Add(max(q.paid.Sub(now), 0) + time.Duration(bytes/rate*float64(time.Second)))
 	}
+}
+
+// stateWaitsForLink reports whether a target should have other sources pause their prefaces.
+func (k *Keeper) stateWaitsForLink(now time.Time) bool {
+	return slices.ContainsFunc(k.moves, func(mv *move) bool {
+		return mv.phase == restoring && now.Sub(mv.in.firstChunk) < precedence && mv.in.stream.Backlogged()
+	})
 }

@@ -138,7 +138,7 @@ func (k *Keeper) awaitRoom(now time.Time, mv *move) {
 		k.hold(now, mv)
 	} else if !mv.in.short {
 		mv.in.short = true
-		k.answer(mv)
+		k.answer(now, mv)
 	}
 }
 

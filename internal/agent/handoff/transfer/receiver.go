@@ -243,6 +243,13 @@ func (r *Receiver) Buffered() int {
 	return r.queued
 }
 
+// Backlogged reports whether the source has much more to send, and only the link holds that up.
+func (r *Receiver) Backlogged() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.size > r.received+blockSize && r.limit() > r.next()+firstWindow
+}
+
 func (r *Receiver) limit() uint64 {
 	if r.whole != nil {
 		return r.next() + maxWindow

@@ -1,5 +1,5 @@
 // Package transfer carries one task's state from a source to a target, as a stream of any length in bounded memory.
-// It is pure, but for the two blocking ends that it gives a runtime. The caller owns the socket and the timers.
+// It is pure, but for the two blocking ends that it gives a runtime, and their Budget. The caller owns the sockets and the timers.
 package transfer
 
 import (
@@ -35,6 +35,7 @@ type Sender struct {
 	final   bool
 	trailer uint32
 	discard bool
+	held    bool
 
 	room, handed   chan struct{} // wake Write and Flush
 	flushed, taken uint64        // the bytes that the target's runtime should have been given, and has
@@ -138,8 +139,18 @@ func (s *Sender) Progress() uint64 {
 	return s.acked + s.written
 }
 
-// Paced reports whether the writer is waiting for the Budget.
-func (s *Sender) Paced() bool { return s.paced.Load() }
+// Hold stops the writer, or lets it go on.
+func (s *Sender) Hold(held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held && !held {
+		signal(s.room)
+	}
+	s.held = held
+}
+
+// Paced reports whether the writer is held, or waiting for the Budget.
+func (s *Sender) Paced() bool { return s.held || s.paced.Load() }
 
 // Waiting reports whether the stream needs an answer from the target to go on.
 func (s *Sender) Waiting() bool {
@@ -294,10 +305,12 @@ func (s *Sender) advance(index, taken uint64) {
 }
 
 func (s *Sender) hasRoom() bool {
-	if s.diverted && !s.discard {
+	if s.discard || s.held {
+		return s.discard
+	} else if s.diverted {
 		return s.written < min(max(s.piped, s.confirmedBytes())+maxUnpiped, s.confirmedBytes()+maxDiverted)
 	}
-	return s.discard || s.written < s.confirmedBytes()+maxBuffered
+	return s.written < s.confirmedBytes()+maxBuffered
 }
 
 // overtaken reports whether the target has seen a later transmission than the oldest in flight, or that one.
