@@ -138,7 +138,7 @@ func (e *Endpoint) accept() {
 		}
 		strangers <- struct{}{}
 		go func() {
-			l := newLine(conn)
+			l := &line{Conn: conn}
 			a := e.greet(l)
 			if <-strangers; a != nil {
 				e.serve(l, a)
@@ -209,7 +209,7 @@ func (e *Endpoint) open(ctx context.Context, to addr.Locator, s secret, key ed25
 	if err != nil {
 		return nil, err
 	}
-	l := newLine(conn)
+	l := &line{Conn: conn}
 	l.secure = tls.Client(l, &tls.Config{
 		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true,
 		InsecureSkipVerify: true, // the key is checked instead of a chain

@@ -1,7 +1,6 @@
 package conduit
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -34,18 +33,13 @@ const (
 
 var errUnsound = errors.New("the source sent a malformed piece")
 
-// A line is one connection, as TLS sees it. It passes many records in each system call.
+// A line is one connection, as TLS sees it. It writes all of a piece's records in one system call.
 type line struct {
 	net.Conn
 	secure    *tls.Conn
-	in        io.Reader
 	gathering atomic.Bool
 	gathered  []byte
 }
-
-func newLine(conn net.Conn) *line { return &line{Conn: conn, in: conn} }
-
-func (l *line) Read(p []byte) (int, error) { return l.in.Read(p) }
 
 func (l *line) Write(p []byte) (int, error) {
 	if !l.gathering.Load() {
@@ -160,7 +154,6 @@ func (l *line) receive(ctx context.Context, in *transfer.Inlet, enter func(func(
 	room, news := make(bell, 1), make(bell, 1)
 	in.Open(func() { room.ring(); news.ring() })
 	defer in.Close()
-	l.in = bufio.NewReaderSize(l.Conn, 128<<10)
 	buffer := transfer.NewBuffer()
 	var told transfer.Receipt
 	return l.repeat(ctx, func(ctx context.Context) error {
