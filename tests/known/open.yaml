@@ -45,16 +45,6 @@ bugs:
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}
-  - name: outside-tcp-outwaits-an-outage
-    kind: other promise
-    text: >-
-      After an outage, an outside client's TCP through a gateway can wait about as long again, since nothing resends for it, or five times as long as its handshake was delayed. No byte is lost.
-    scripts: [outside-tcp-outwaits-an-outage]
-  - name: tcp-beyond-a-gateway-sleeps
-    kind: other promise
-    text: >-
-      After an agent's pause of seconds, on a path that loses packets, a TCP sender beyond a gateway, or one that sends little in the next 15 s, can stall for seconds more. So can one beyond a gateway with no timestamps, after a long freeze. No byte is lost. Keep pauses and checkpoints short on such paths.
-    scripts: [tcp-beyond-a-gateway-sleeps]
   - name: tcp-sleeps-after-a-pause-and-a-restart
     kind: other promise
     text: >-
@@ -70,21 +60,6 @@ bugs:
     text: >-
       A hot task's retransmissions outlast its moves by 8 to 16 s, with a third of the CPU to spare. It holds with more.
     scripts: [hot-task-storm-outlasts-its-moves]
-  - name: state-crawls-when-delay-varies
-    kind: other promise
-    text: >-
-      A state's transfer takes varying delay for its own queue. 32 MiB took up to 42 s, where TCP takes 0.7.
-    scripts: [state-crawls-when-delay-varies]
-  - name: crowded-host-drains-slowly
-    kind: other promise
-    text: >-
-      An agent with very many tasks drains in quadratic time.
-    scripts: [crowded-host-drains-slowly]
-  - name: lists-depose-the-leader
-    kind: other promise
-    text: >-
-      Many lists at once deposed the leader three times in 15 s, in one run of two, on cores that other work shared.
-    scripts: [lists-depose-the-leader]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
