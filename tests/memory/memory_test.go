@@ -22,7 +22,7 @@ var (
 const mebibyte = 1 << 20
 
 func TestRandomMovesChangeNoByte(t *testing.T) {
-	for i, habits := range []string{"locked", "forks huge", "forks children", "watches-parent forks"} {
+	for i, habits := range []string{"locked shares memfd open", "forks huge", "forks children shares", "watches-parent forks children shares memfd"} {
 		t.Run(habits, func(t *testing.T) {
 			r, random := newRig(t, *seed, 6, strings.Fields(habits)...), rand.New(rand.NewPCG(*seed, uint64(i)))
 			for range *moves {
@@ -49,7 +49,7 @@ func (r *rig) expectCopiedAhead(m *move) {
 func (r *rig) inherited() bool { return strings.Contains(r.read(r.processes()[0], "smaps"), " nr ") }
 
 func TestMemoryIsNotSentInTheFreeze(t *testing.T) {
-	for habit, inherits := range map[string]bool{"plain": true, "watches-parent": false, "in-the-arena": false} {
+	for habit, inherits := range map[string]bool{"plain": true, "shares": true, "watches-parent": false, "in-the-arena": false} {
 		t.Run(habit, func(t *testing.T) {
 			r := newRig(t, 1, large, "idle", habit)
 			if r.expectCopiedAhead(r.move(new(move))); r.inherited() != inherits {

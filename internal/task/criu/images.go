@@ -68,6 +68,17 @@ func (i Images) core(thread int) string { return i.path(fmt.Sprintf("core-%d.img
 
 func (i Images) pageList(process int) string { return i.path(fmt.Sprintf("pagemap-%d.img", process)) }
 
+func (i Images) objectList(number uint64) string {
+	return i.path(fmt.Sprintf("pagemap-shmem-%d.img", number))
+}
+
+// commonMagic begins every image, and that of its kind follows.
+const commonMagic, signalMagic, pageListMagic = 0x54564319, 0x59255647, 0x56084025
+
+func magicOf(kind uint32) []byte {
+	return binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, commonMagic), kind)
+}
+
 // An image is two magic numbers, and then entries that each follow their size.
 const magicSize, sizeSize = 8, 4
 

@@ -54,7 +54,10 @@ func (d *departure) copier(tree Tree) copier {
 			return false, errors.New("the task has ended")
 		}
 		defer d.Release()
-		round := d.Scan(processes)
+		round, err := d.Scan(processes)
+		if err != nil {
+			return false, err
+		}
 		if found(round.Bytes); round.Bytes > 0 {
 			mover.BeginRound(ctx, round.Bytes)
 		}

@@ -3,7 +3,7 @@ package criu
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -23,7 +23,7 @@ import (
 // An heir is a process that has staged areas.
 type heir struct {
 	id      int
-	staged  []precopy.Staged
+	staged  []precopy.Area
 	entries []*vma.VmaEntry // of those, in image
 	image   mm.MmEntry
 	magic   []byte
@@ -51,6 +51,11 @@ func readHeirs(images Images) (all []*heir, err error) {
 		}
 		if len(staged) > 0 {
 			return nil, fmt.Errorf("CRIU's image of process %d lacks the area at %#x, which was copied ahead", id, staged[0].Start)
+		}
+		for _, a := range memory.Areas {
+			if a.Object != 0 && unix.Access(images.objectList(a.Object), unix.F_OK) == nil {
+				return nil, errors.New("a descriptor of shared memory that was copied ahead is on its way through a socket")
+			}
 		}
 		for _, s := range memory.Guards {
 			const guard = 1 << 16
@@ -81,6 +86,9 @@ func withMemory(ctx context.Context, stage *precopy.Stage, images Images, restor
 		return bequeath(ctx, stage, images, heirs, restore)
 	}
 	var jobs errgroup.Group
+	for number, object := range shareAgain(heirs) {
+		jobs.Go(func() error { return fillObject(images, stage, number, object) })
+	}
 	for _, h := range heirs {
 		jobs.Go(func() error { return cmp.Or(h.save(images), h.fill(images, stage)) })
 	}
@@ -161,7 +169,7 @@ func idsBelow(restorer int) (map[int]int, error) {
 
 func (h *heir) placements() (all []precopy.Placement) {
 	for i, e := range h.entries {
-		all = append(all, precopy.Placement{Staged: h.staged[i], Protection: e.GetProt(), Locked: e.GetFlags()&unix.MAP_LOCKED != 0})
+		all = append(all, precopy.Placement{Area: h.staged[i], Protection: e.GetProt(), Locked: e.GetFlags()&unix.MAP_LOCKED != 0})
 	}
 	return all
 }
@@ -169,13 +177,12 @@ func (h *heir) placements() (all []precopy.Placement) {
 // gate returns one that stops the process once CRIU has restored its descriptors, so that few of its calls need tracing.
 // CRIU then reads its pending signals, from an image of their own if its core lacks them.
 func (h *heir) gate(images Images) (*gate, error) {
-	const commonMagic, signalMagic = 0x54564319, 0x59255647
 	var entry core.CoreEntry
 	magic, err := readImage(images.core(h.id), &entry)
 	if err != nil || entry.Tc == nil {
 		return nil, cmp.Or(err, fmt.Errorf("thread %d is no process", h.id))
 	}
-	image := binary.NativeEndian.AppendUint32(binary.NativeEndian.AppendUint32(nil, commonMagic), signalMagic)
+	image := magicOf(signalMagic)
 	for _, signal := range entry.Tc.GetSignalsS().GetSignals() {
 		if image, err = encodeImage(image, signal); err != nil {
 			return nil, err

@@ -25,7 +25,7 @@ enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 static char **habits;
 static unsigned first_seed;
 static volatile long *sweeps; // of each churner, in any process
-static char *bulk;
+static char *bulk, *shared;
 static long bulk_size;
 
 static int has(const char *habit) {
@@ -85,7 +85,7 @@ static void *churn(void *number) {
 		case 7: madvise(at, PAGE, MADV_FREE), fill(at, a->model[i] = v); break;
 		case 8:
 			if (!has("forks") || v % 4) break;
-			if (!(child = fork())) check(a), fill(at, 1), usleep(3000), _exit(0);
+			if (!(child = fork())) check(a), fill(shared ? shared + i * PAGE : at, v), usleep(3000), _exit(0);
 			while (waitpid(child, &status, 0) < 0) {}
 			need(status == 0);
 			break;
@@ -94,7 +94,11 @@ static void *churn(void *number) {
 		case 11:
 			if (madvise(at, PAGE, GUARD_INSTALL) == 0) usleep(2000), madvise(at, PAGE, GUARD_REMOVE), a->model[i] = 0;
 			break;
+		case 12:
+			if (shared && !has("idle")) need(madvise(shared + i * PAGE, n * PAGE, MADV_REMOVE) == 0);
+			break;
 		default:
+			if (shared && !has("idle")) shared[v % bulk_size] = v;
 			if (v % 2) fill(at, a->model[i] = v);
 			else fill(buffer, a->model[i] = v), need(write(ends[1], buffer, PAGE) == PAGE && read(ends[0], at, PAGE) == PAGE);
 			if (!has("idle")) bulk[v % bulk_size] = v;
@@ -132,12 +136,23 @@ static void fill_bulk(void) {
 	if (has("locked")) need(mlock(bulk, 1 << 20) == 0);
 }
 
+// share makes memory that all the processes have, and shows part of it twice.
+static void share(void) {
+	int fd = has("memfd") ? memfd_create("churn", 0) : -1;
+	need(fd < 0 || ftruncate(fd, bulk_size) == 0);
+	shared = mmap(0, bulk_size, RW, MAP_SHARED | (fd < 0 ? MAP_ANONYMOUS : 0), fd, 0);
+	for (long i = 0; i < bulk_size; i += PAGE) fill(shared + i, i + 7);
+	need(mprotect(mremap(shared + 3 * PAGE, 0, 5 * PAGE, MREMAP_MAYMOVE), 5 * PAGE, PROT_READ) == 0);
+	if (!has("open")) close(fd);
+}
+
 int main(int argc, char **argv) {
 	first_seed = atol(argv[1]), bulk_size = atol(argv[2]) << 20, habits = argv + 3;
 	sweeps = mmap(0, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 	sigset_t blocked;
 	sigemptyset(&blocked), sigaddset(&blocked, SIGUSR1), sigaddset(&blocked, SIGUSR2), sigprocmask(SIG_BLOCK, &blocked, 0);
 	kill(getpid(), SIGUSR2); // which stays pending
+	if (has("shares")) share();
 	long churners = CHURNERS;
 	for (int i = 0; has("children") && i < 2; i++, churners++)
 		if (!fork()) fill_bulk(), churn((void *)churners);

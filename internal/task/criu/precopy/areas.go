@@ -17,12 +17,13 @@ import (
 type areaFlags uint64
 
 const (
-	readable    areaFlags = 1 << 0
-	executable  areaFlags = 1 << 2
-	growsDown   areaFlags = 1 << 8
-	noHuge      areaFlags = 1 << 30
-	shadowStack areaFlags = 1 << 37
-	droppable   areaFlags = 1 << 40
+	readable     areaFlags = 1 << 0
+	executable   areaFlags = 1 << 2
+	sharedWrites areaFlags = 1 << 3
+	growsDown    areaFlags = 1 << 8
+	noHuge       areaFlags = 1 << 30
+	shadowStack  areaFlags = 1 << 37
+	droppable    areaFlags = 1 << 40
 )
 
 // flagNames has all that CRIU reads in smaps.
@@ -50,12 +51,10 @@ func (k *kernel) checkFlags() error {
 		_ = unix.Madvise(sample[i*page:][:page], a) // or no area has that flag
 	}
 	_ = unix.Mlock(sample[:page])
-	areas, err := k.areas.of(os.Getpid())
+	areas, err := k.ownAreas(sample)
 	smaps, readErr := os.ReadFile("/proc/self/smaps")
-	start := uint64(uintptr(unsafe.Pointer(&sample[0])))
-	areas = slices.DeleteFunc(areas, func(a area) bool { return !a.Meets(Span{start, start + uint64(len(sample))}) })
-	if err := errors.Join(err, readErr); err != nil || len(areas) == 0 {
-		return errors.Join(err, errors.New("the kernel's areas cannot be listed"))
+	if err := errors.Join(err, readErr); err != nil {
+		return err
 	}
 	for _, a := range areas {
 		_, rest, _ := strings.Cut(string(smaps), fmt.Sprintf("\n%x-", a.Start))
@@ -70,6 +69,30 @@ func (k *kernel) checkFlags() error {
 	return nil
 }
 
+func (k *kernel) findSharedKind() error {
+	sample, err := unix.Mmap(-1, 0, page, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return os.NewSyscallError("mmap", err)
+	}
+	areas, err := k.ownAreas(sample)
+	if err == nil {
+		k.sharedKind = areas[0].kind
+	}
+	return errors.Join(err, unix.Munmap(sample))
+}
+
+// ownAreas returns those that some of this process's memory is in.
+func (k *kernel) ownAreas(b []byte) ([]area, error) {
+	areas, err := k.areas.of(os.Getpid())
+	start := uint64(uintptr(unsafe.Pointer(&b[0])))
+	if areas = slices.DeleteFunc(areas, func(a area) bool { return !a.Meets(Span{start, start + uint64(len(b))}) }); len(areas) == 0 {
+		return nil, errors.Join(err, errors.New("the kernel's areas cannot be listed"))
+	}
+	return areas, err
+}
+
+func (a area) anonymous() bool { return a.kind == kind{} }
+
 // smallestRun is the size below which CRIU copies an area sooner than it can be moved into place.
 const smallestRun = 64 << 10
 
@@ -78,34 +101,45 @@ func stageable(areas []area) set {
 	var spans []Span
 	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&executable != 0 }) // which CRIU writes to for a moment
 	for i, a := range areas {
-		if a.operations|a.file == 0 && a.flags&(readable|growsDown|shadowStack|droppable) == readable && i != firstCode {
+		if a.anonymous() && a.flags&(readable|growsDown|shadowStack|droppable) == readable && i != firstCode {
 			spans = append(spans, a.Span)
 		}
 	}
 	return slices.DeleteFunc(setOf(spans...), func(run Span) bool { return run.Size() < smallestRun })
 }
 
-// describe returns what CRIU needs of a stopped process's smaps, with the flags that areas has.
-func describe(pid int, areas []area) (smaps []byte, err error) {
+// describe returns what CRIU needs of a stopped process's smaps, in which some areas are hidden. Each is
+// anonymous and droppable there, so CRIU does not dump its pages.
+func describe(pid int, areas []area, hidden []Area) (smaps []byte, err error) {
 	maps, err := os.ReadFile(procPath(pid, "maps"))
 	if err != nil {
 		return nil, err
 	}
 	for line := range bytes.Lines(maps) {
-		smaps = append(append(smaps, line...), "VmFlags: "...)
 		if len(areas) == 0 && bytes.HasSuffix(line, []byte("[vsyscall]\n")) { // which is no real area
-			return append(smaps, '\n'), nil
+			return append(smaps, line...), nil
 		} else if len(areas) == 0 || !bytes.HasPrefix(line, fmt.Appendf(nil, "%08x-%08x ", areas[0].Start, areas[0].End)) {
 			return nil, fmt.Errorf("the areas of process %d have changed in the freeze", pid)
 		}
-		for _, f := range flagNames {
-			if areas[0].flags&f.flag != 0 {
-				smaps = append(append(smaps, f.name...), ' ')
-			}
+		a := areas[0]
+		if areas = areas[1:]; len(hidden) == 0 || !a.contains(hidden[0].Span) {
+			smaps = a.flags.append(append(smaps, line...))
 		}
-		smaps, areas = append(smaps, '\n'), areas[1:]
+		for ; len(hidden) > 0 && a.contains(hidden[0].Span); hidden = hidden[1:] {
+			smaps = (a.flags | droppable).append(fmt.Appendf(smaps, "%08x-%08x %.3sp 00000000 00:00 0 \n", hidden[0].Start, hidden[0].End, bytes.Fields(line)[1]))
+		}
 	}
 	return smaps, nil
+}
+
+func (flags areaFlags) append(smaps []byte) []byte {
+	smaps = append(smaps, "VmFlags: "...)
+	for _, f := range flagNames {
+		if flags&f.flag != 0 {
+			smaps = append(append(smaps, f.name...), ' ')
+		}
+	}
+	return append(smaps, '\n')
 }
 
 func procPath(pid int, name string) string { return "/proc/" + strconv.Itoa(pid) + "/" + name }

@@ -24,7 +24,7 @@ func (s *Stage) Disown() error {
 
 // A Placement is a staged area, and what CRIU would have mapped it with.
 type Placement struct {
-	Staged
+	Area
 	Protection uint32
 	Locked     bool
 }
@@ -66,7 +66,11 @@ func place(c *trace.Caller, areas []Placement) (err error) {
 		}
 	}
 	for _, a := range joined(areas) {
-		call(unix.SYS_MREMAP, a.At, a.Size(), a.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, a.Start)
+		moved := a.Size()
+		if a.Object != 0 { // which another area may show too, so it is mapped again
+			moved = 0
+		}
+		call(unix.SYS_MREMAP, a.At, moved, a.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, a.Start)
 		if a.Protection != unix.PROT_READ|unix.PROT_WRITE {
 			call(unix.SYS_MPROTECT, a.Start, a.Size(), uint64(a.Protection))
 		}
@@ -79,10 +83,14 @@ func place(c *trace.Caller, areas []Placement) (err error) {
 	return err
 }
 
+func (a Placement) continues(b Placement) bool {
+	return a.Start == b.End && a.At == b.At+b.Size() && a.Object == b.Object && a.Protection == b.Protection && a.Locked == b.Locked
+}
+
 // joined makes one of neighbours that are alike.
 func joined(areas []Placement) (all []Placement) {
 	for _, a := range areas {
-		if n := len(all) - 1; n >= 0 && a == (Placement{Staged{Span{all[n].End, a.End}, all[n].At + all[n].Size()}, all[n].Protection, all[n].Locked}) {
+		if n := len(all) - 1; n >= 0 && a.continues(all[n]) {
 			all[n].End = a.End
 		} else {
 			all = append(all, a)

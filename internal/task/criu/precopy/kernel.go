@@ -23,20 +23,26 @@ type kernel struct {
 	areas   iterator[area]
 	threads iterator[thread]
 	files   iterator[file]
+
+	sharedKind kind // of anonymous shared memory and memfds
 }
 
 // Each of these is the words that its iterator writes.
 type (
 	area struct {
 		Span
-		flags            areaFlags
-		operations, file uint64 // which anonymous memory lacks
-		memory           uint64 // the address space's identity
+		flags  areaFlags
+		kind   kind
+		memory uint64 // the address space's identity
+		// These are of its file.
+		inode, number, fileSize, firstPage uint64
 	}
+	// A kind is zero for private anonymous memory.
+	kind   struct{ operations, system uint64 }
 	thread struct{ ring, aio, pinned, call uint64 }
 	file   struct {
-		flags, mode, system uint64
-		name                [8]byte // its start
+		flags, mode, system, inode uint64
+		name                       [8]byte // its start
 	}
 )
 
@@ -50,7 +56,8 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	var k kernel
 	var errs [3]error
 	b := peek.NewBuilder()
-	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file", "vm_mm")
+	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm",
+		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff")
 	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
 		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
 		b.Read(last, asm.R0, "pt_regs", "orig_ax")
@@ -58,11 +65,14 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	k.files, errs[2] = newIterator[file](b, "task_file", 24, "file", func(last int16) {
 		b.Read(last, subject, "file", "f_path.dentry.d_name.name")
 		b.Copy(last, peek.Field{Size: 8})
-	}, "f_flags", "f_inode.i_mode", "f_inode.i_sb.s_magic")
+	}, "f_flags", "f_inode.i_mode", "f_inode.i_sb.s_magic", "f_inode")
 	if err := errors.Join(errs[:]...); err != nil {
 		return nil, err
 	}
-	return &k, k.checkFlags()
+	if err := errors.Join(k.checkFlags(), k.findSharedKind()); err != nil {
+		return nil, err
+	}
+	return &k, nil
 })
 
 // An iterator lists one kind of thing that a process has.

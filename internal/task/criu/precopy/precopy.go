@@ -1,4 +1,4 @@
-// Package precopy copies processes' private memory to another machine while they run.
+// Package precopy copies processes' anonymous memory to another machine while they run.
 //
 // A [Source] has the kernel note which pages are written, through a userfaultfd that never makes the writer wait, and
 // sends those in rounds. A [Stage] keeps them in one large area, the arena, of the CRIU that waits to restore the
@@ -28,12 +28,19 @@ type Layout map[int]*Memory
 // Memory is one process's part of a Layout.
 type Memory struct {
 	// Areas are in order.
-	Areas []Staged
+	Areas []Area
 	// Guards are the pages that MADV_GUARD_INSTALL has made, in any area.
 	Guards []Span
 }
 
-// Staged is an area of a process, whose pages are At that address of the arena.
+// An Area is one that CRIU takes for private and empty.
+type Area struct {
+	Staged
+	// Object is the number of the shared memory that it shows from Offset on, or zero.
+	Object, Offset uint64
+}
+
+// Staged is a span whose pages are At that address of the arena.
 type Staged struct {
 	Span
 	At uint64

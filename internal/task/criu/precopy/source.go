@@ -5,20 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
-
-	"perch.example/perch/internal/base/stamp"
 )
 
 // smallestProcess is the memory below which CRIU copies a process about as soon as it can inherit its pages.
 const smallestProcess = 2 << 20
 
-// maxTracked bounds the threads that a restore takes. CRIU copies any further processes.
-const maxTracked = 64
+// maxHeirs bounds the threads that a restore takes. CRIU copies any further processes.
+const maxHeirs = 128
 
 // A Source copies the memory of one tree of processes.
 type Source struct {
@@ -26,21 +23,23 @@ type Source struct {
 
 	kernel   *kernel // nil until a process is large enough
 	trackers map[int]*tracker
-	retired  []*tracker
+	objects  map[uint64]*object // by their inodes
+	retired  []interface{ release() }
 	failures map[int]int // to begin tracking each process
 	free     Span        // of the arena
 	unwanted []Span      // of the arena, and yet to be dropped
 	gaveUp   error
 	writers  atomic.Pointer[[]int] // the tracked processes
-	last     map[*tracker][]area   // as of the freeze
+	unshared []Span                // of the arena, and yet to be made objects
+	frozen   map[Process]*frozen
 }
 
 // NewSource returns the source of a tree whose memory has a limit, or none if that is zero.
 func NewSource(limit uint64) *Source {
-	return &Source{forks: forks{limit: limit}, trackers: map[int]*tracker{}, failures: map[int]int{}, free: Arena}
+	return &Source{forks: forks{limit: limit}, trackers: map[int]*tracker{}, failures: map[int]int{}, objects: map[uint64]*object{}, free: Arena}
 }
 
-// GaveUp returns why all the tree's memory is left to the dump, if it is.
+// GaveUp returns why all the tree's private memory is left to the dump, if it is.
 func (s *Source) GaveUp() error { return s.gaveUp }
 
 // A Round is the pages that one scan has found changed.
@@ -54,16 +53,67 @@ type Round struct {
 }
 
 // Scan begins a round, which must be sent before the next. Parents come before their children in processes.
-func (s *Source) Scan(processes []Process) Round {
-	r := Round{source: s}
+func (s *Source) Scan(processes []Process) (r Round, err error) {
+	r.source = s
+	sizes := measure(processes)
+	if s.kernel == nil && s.gaveUp == nil && (slices.ContainsFunc(sizes, sized.worthTracking) || slices.ContainsFunc(processes, mayShare)) {
+		s.kernel, s.gaveUp = loadKernel()
+	}
+	if s.kernel == nil {
+		return r, nil
+	}
+	if _, _, err := s.findObjects(processes, true); err != nil {
+		return r, err
+	}
+	shared, err := s.scanObjects()
 	if s.gaveUp == nil {
-		if s.gaveUp = s.scan(processes, &r); s.gaveUp != nil {
-			s.retire(func(*tracker) bool { return true })
-			s.writers.Store(nil)
+		if why := s.scan(processes, sizes, &r); why != nil {
+			s.giveUp(why)
 			r = Round{source: s}
 		}
 	}
-	return r
+	r.changes = append(r.changes, shared...)
+	for _, c := range r.changes {
+		r.Bytes += c.send.size()
+	}
+	return r, err
+}
+
+func (s *Source) giveUp(why error) {
+	s.gaveUp = why
+	s.retire(func(*tracker) bool { return true })
+	s.writers.Store(nil)
+}
+
+// findObjects is the kernel's. It retires the objects that can no longer be staged, and may take on new ones.
+func (s *Source) findObjects(processes []Process, adopt bool) (map[uint64][]view, map[Process][]area, error) {
+	views, areas, err := s.kernel.findObjects(processes)
+	for inode, o := range s.objects {
+		if views[inode] == nil || views[inode][0].fileSize != o.runs[0].Size() {
+			s.unwanted, s.retired = append(s.unwanted, o.unwanted(nil)...), append(s.retired, o)
+			delete(s.objects, inode)
+		}
+	}
+	for inode, v := range views {
+		if !adopt || s.objects[inode] != nil {
+			continue
+		}
+		if o, err := openObject(v[0], &s.free); err == nil { // or CRIU copies that one
+			s.objects[inode], s.unshared = o, append(s.unshared, o.runs[0].inArena(o.runs[0].Span))
+		}
+	}
+	return views, areas, err
+}
+
+func (s *Source) scanObjects() (changes []change, err error) {
+	for _, o := range s.objects {
+		c, err := o.scan()
+		if err != nil {
+			return nil, err
+		}
+		changes = append(changes, c)
+	}
+	return changes, nil
 }
 
 // Send writes the round.
@@ -72,18 +122,16 @@ func (r Round) Send(ctx context.Context, to io.Writer) error {
 }
 
 func (s *Source) send(ctx context.Context, to io.Writer, changes []change, frozen bool) error {
-	changes, s.unwanted = append(changes, change{drop: s.unwanted, tracker: new(tracker)}), nil
+	for some := range slices.Chunk(s.unshared, maxSpans) {
+		if _, err := to.Write(appendFrame(nil, opShare, some...)); err != nil {
+			return err
+		}
+	}
+	changes, s.unshared, s.unwanted = append(changes, change{drop: s.unwanted, staging: new(staging)}), nil, nil
 	return transmit(ctx, to, changes, frozen)
 }
 
-func (s *Source) scan(processes []Process, r *Round) (err error) {
-	large := measure(processes)
-	if !slices.ContainsFunc(large, sized.worthTracking) && len(s.trackers) == 0 {
-		return nil
-	}
-	if s.kernel, err = loadKernel(); err != nil {
-		return err
-	}
+func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 	// A fork that is there from the start is taken to last. A later one, such as a snapshot's, may soon end.
 	if r.Early = s.forks.shareTooMuch(large, true); r.Early && len(s.trackers) == 0 {
 		return errForked
@@ -104,7 +152,7 @@ func (s *Source) scan(processes []Process, r *Round) (err error) {
 		if err != nil {
 			return err
 		}
-		r.changes, r.Bytes, writers = append(r.changes, c), r.Bytes+c.send.size(), append(writers, t.PID)
+		r.changes, writers = append(r.changes, c), append(writers, t.PID)
 	}
 	s.writers.Store(&writers)
 	return s.checkNoPins(processes)
@@ -125,7 +173,7 @@ func (s *Source) track(processes []Process, large []sized) error {
 	const tries = 5
 	checked := false
 	for _, p := range large {
-		for p.worthTracking() && s.trackers[p.PID] == nil && len(s.trackers) < maxTracked && s.failures[p.PID] < tries {
+		for p.worthTracking() && s.trackers[p.PID] == nil && len(s.trackers) < maxHeirs && s.failures[p.PID] < tries {
 			if !checked { // so that a task which would be given up is not disturbed
 				if err := s.checkNoPins(processes); err != nil {
 					return err
@@ -178,65 +226,6 @@ func (s *Source) retire(due func(*tracker) bool) {
 	}
 }
 
-// Freeze settles which areas are staged, once no process can run. It returns what CRIU must read as those processes'
-// smaps. There each staged area is droppable, so CRIU does not dump its pages.
-func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err error) {
-	if len(s.trackers) > 0 && s.forks.shareTooMuch(measure(processes), false) {
-		s.gaveUp = errForked
-		s.retire(func(*tracker) bool { return true })
-	}
-	if s.last, err = s.survey(processes); err != nil {
-		return nil, err
-	}
-	smaps = map[Process][]byte{}
-	for _, t := range s.trackers {
-		areas := slices.Clone(s.last[t])
-		for i := range stagedIn(areas, t.place(stageable(areas), &s.free)) {
-			areas[i].flags |= droppable
-		}
-		if smaps[t.Process], err = describe(t.PID, areas); err != nil {
-			return nil, err
-		}
-	}
-	return smaps, nil
-}
-
-// stagedIn gives the areas that make up runs, each with its index.
-func stagedIn(areas []area, runs []Staged) iter.Seq2[int, Staged] {
-	return func(yield func(int, Staged) bool) {
-		for i := 0; len(runs) > 0; i++ {
-			if a := areas[i]; runs[0].contains(a.Span) && !yield(i, Staged{a.Span, runs[0].inArena(a.Span).Start}) {
-				return
-			} else if a.End == runs[0].End {
-				runs = runs[1:]
-			}
-		}
-	}
-}
-
-// SendRest writes the last round, after Freeze. It may run beside the dump.
-func (s *Source) SendRest(ctx context.Context, to io.Writer) (Layout, error) {
-	var changes []change
-	layout := Layout{}
-	for _, t := range s.trackers {
-		areas, m := s.last[t], new(Memory)
-		c, err := t.scan(t.place(stageable(areas), &s.free), true)
-		if err == nil {
-			m.Guards, err = t.allGuards(areas)
-		}
-		if err != nil {
-			return nil, err
-		}
-		for _, a := range stagedIn(areas, t.runs) {
-			m.Areas = append(m.Areas, a)
-		}
-		changes, layout[t.OwnID] = append(changes, c), m
-	}
-	stamp.At("last round scanned")
-	defer stamp.At("last round sent")
-	return layout, s.send(ctx, to, changes, true)
-}
-
 // Release lets go of the processes that are no longer followed.
 func (s *Source) Release() {
 	for _, t := range s.retired {
@@ -248,6 +237,10 @@ func (s *Source) Release() {
 // Close leaves all the processes as they were.
 func (s *Source) Close() {
 	s.retire(func(*tracker) bool { return true })
+	for _, o := range s.objects {
+		o.release()
+	}
+	clear(s.objects)
 	s.Release()
 }
 

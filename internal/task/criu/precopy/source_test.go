@@ -73,7 +73,7 @@ func spin() {
 // harass begins to track a process again and again, and throttles it.
 func harass(pid int) {
 	s, percent := NewSource(0), new(atomic.Int64)
-	s.Scan([]Process{{PID: pid}})
+	must(s.Scan([]Process{{PID: pid}}))
 	percent.Store(50)
 	go s.Throttle(context.Background(), percent)
 	for fmt.Println(len(s.trackers), 0); ; {
@@ -158,7 +158,7 @@ func (m *mirror) processes() []Process { return []Process{{PID: m.Process.Pid}} 
 // round calls between once it has scanned.
 func (m *mirror) round(between func()) {
 	var stream bytes.Buffer
-	r := m.source.Scan(m.processes())
+	r := must(m.source.Scan(m.processes()))
 	between()
 	must(0, r.Send(m.Context(), &stream))
 	must(0, m.stage.Receive(&stream))
@@ -177,7 +177,7 @@ func (m *mirror) expectEqual() (sent uint64) {
 	must(0, m.stage.Receive(&stream))
 	got, want := make([]byte, size), make([]byte, size)
 	for _, a := range layout[0].Areas {
-		for _, s := range must(m.stage.Drain(a, &staged)) {
+		for _, s := range must(m.stage.Drain(a.Staged, &staged)) {
 			if data := staged.Next(int(s.Size())); (Span{base, base + size}).Meets(s) {
 				copy(got[s.Start-base:], data)
 			}

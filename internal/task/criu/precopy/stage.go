@@ -2,8 +2,11 @@ package precopy
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -20,7 +23,9 @@ type Stage struct {
 // A store holds the arena.
 type store interface {
 	put(spans set, data []byte, huge bool) error
+	// drop also ends a round.
 	drop(set) error
+	share(set) error
 	// data lists the pages of a span that have been put.
 	data(Span) (set, error)
 	io.ReaderAt
@@ -44,9 +49,11 @@ func (s *Stage) open() (err error) {
 	return os.NewSyscallError("memfd_create", err)
 }
 
-func (s *Stage) drop(spans set) error {
-	if s.store == nil || len(spans) == 0 {
+func (s *Stage) arrange(o op, spans set) error {
+	if s.store == nil {
 		return nil
+	} else if o == opShare {
+		return s.store.share(spans)
 	}
 	return s.store.drop(spans)
 }
@@ -96,6 +103,8 @@ type holder struct {
 	pid      int
 	process  int // a pidfd
 	pagemap  pagemap
+	objects  []Span
+	dropping sync.Mutex // since it can have only one tracer
 }
 
 func newHolder(pid int) (*holder, error) {
@@ -138,21 +147,59 @@ func (h *holder) write(spans set, data []byte) error {
 }
 
 func (h *holder) drop(spans set) error {
+	if len(spans)+len(h.objects) == 0 {
+		return nil
+	}
+	h.dropping.Lock()
+	defer h.dropping.Unlock()
+	return trace.Intercept(h.pid, func(c *trace.Caller) error {
+		// An object keeps the pages that are unmapped, which takes too long for the freeze.
+		for i, s := range slices.Concat(spans, h.objects) {
+			advice := uint64(unix.MADV_DONTNEED)
+			if i < len(spans) && slices.ContainsFunc(h.objects, s.Meets) {
+				advice = unix.MADV_REMOVE
+			}
+			if err := c.Insert(unix.SYS_MADVISE, s.Start, s.Size(), advice); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (h *holder) share(spans set) error {
+	h.objects = append(h.objects, spans...)
 	return trace.Intercept(h.pid, func(c *trace.Caller) (err error) {
+		const flags = unix.MAP_SHARED | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE | unix.MAP_FIXED
 		for i := 0; i < len(spans) && err == nil; i++ {
-			err = c.Insert(unix.SYS_MADVISE, spans[i].Start, spans[i].Size(), unix.MADV_DONTNEED)
+			err = c.Insert(unix.SYS_MMAP, spans[i].Start, spans[i].Size(), unix.PROT_READ|unix.PROT_WRITE, flags)
 		}
 		return err
 	})
 }
 
 func (h *holder) data(s Span) (data set, err error) {
+	if i := slices.IndexFunc(h.objects, s.Meets); i >= 0 {
+		return h.sharedData(h.objects[i], s)
+	}
 	if err := h.pagemap.scan(s, 0, func(r region) { data.add(r.Span) }); err != nil {
 		return nil, err
 	} else if !alive(h.File) { // and so seems to have no pages
 		return nil, errors.New("the CRIU that held the task's memory has ended")
 	}
 	return data, nil
+}
+
+func (h *holder) sharedData(object, s Span) (set, error) {
+	file, err := os.Open(procPath(h.pid, fmt.Sprintf("map_files/%x-%x", object.Start, object.End)))
+	if err != nil {
+		return nil, err
+	}
+	data, err := sparseFile{file}.data(s.shifted(-object.Start))
+	for i := range data {
+		data[i] = data[i].shifted(object.Start)
+	}
+	return data, errors.Join(err, file.Close())
 }
 
 func (h *holder) Close() error {
@@ -176,6 +223,8 @@ func (f sparseFile) drop(spans set) (err error) {
 	}
 	return os.NewSyscallError("fallocate", err)
 }
+
+func (sparseFile) share(set) error { return nil }
 
 func (f sparseFile) data(s Span) (data set, err error) {
 	for s.Start < s.End {

@@ -2,6 +2,7 @@ package precopy
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -22,12 +23,9 @@ type tracker struct {
 	pagemap pagemap
 	faults  userfault
 
+	staging
 	extents []Staged // the places that its areas may have in the arena
-	runs    []Staged // that the last round covered
 	trusted set      // where marks have been cleared since the area was last found unregistered
-	held    set      // the pages that the target has, fresh or stale
-	stale   set      // those that it was sent something else for
-	small   set      // the areas that must not have huge pages
 	wasHuge set
 	guards  set // that the last round found
 }
@@ -74,13 +72,6 @@ func (t *tracker) place(runs set, free *Span) (placed []Staged) {
 		placed = append(placed, Staged{run, t.extents[i].inArena(run).Start})
 	}
 	return placed
-}
-
-// A change is what brings the target up to date with one process.
-type change struct {
-	*tracker
-	send set
-	drop []Span // in the arena
 }
 
 // scanPiece bounds the time for which a process cannot map memory.
@@ -138,28 +129,32 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 	}
 	t.trusted, t.wasHuge = t.trusted.minus(failed), t.wasHuge.plus(wasHuge)
 	kept := t.held.within(data).minus(displaced(t.runs, runs))
-	c := change{t, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept)}
+	c := change{&t.staging, t.read, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept)}
 	t.runs, t.held, t.stale = runs, data, nil
 	return c, nil
 }
 
-// allGuards follows the last round, and adds those in the areas that it has not covered.
-func (t *tracker) allGuards(areas []area) (guards set, err error) {
+// guardsBeside finds a process's guard pages in all but some runs.
+func guardsBeside(pid int, areas []area, runs []Staged) (guards set, err error) {
+	file, err := os.Open(procPath(pid, fmt.Sprintf("task/%d/pagemap", pid))) // since the process's own may be covered
+	if err != nil {
+		return nil, err
+	}
 	var rest, covered set
 	for _, a := range areas {
 		rest.add(a.Span)
 	}
-	for _, r := range t.runs {
+	for _, r := range runs {
 		covered.add(r.Span)
 	}
 	for _, s := range rest.minus(covered) {
-		err = errors.Join(err, t.pagemap.scan(s, 0, func(r region) {
+		err = errors.Join(err, pagemap{file}.scan(s, 0, func(r region) {
 			if r.categories&isGuard != 0 {
 				guards.add(r.Span)
 			}
 		}))
 	}
-	return guards.plus(t.guards), err
+	return guards, errors.Join(err, file.Close())
 }
 
 // displaced returns the parts of runs that had another place in the arena.
@@ -177,40 +172,6 @@ func displaced(old, runs []Staged) (moved set) {
 	return moved
 }
 
-// unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a whole gap.
-func (t *tracker) unwanted(kept set) (all []Span) {
-	gone := t.held.minus(kept)
-	if len(gone) == 0 {
-		return nil
-	}
-	for gap := range inRuns(set{{gone[0].Start, gone[len(gone)-1].End}}.minus(kept), t.runs) {
-		for len(gone) > 0 && gone[0].End <= gap.Start {
-			gone = gone[1:]
-		}
-		if len(gone) > 0 && gone[0].Meets(gap.Span) {
-			all = append(all, gap.inArena(gap.Span))
-		}
-	}
-	return all
-}
-
-// inRuns gives the parts of a set that are in runs, each with its place.
-func inRuns(spans set, runs []Staged) func(yield func(Staged) bool) {
-	return func(yield func(Staged) bool) {
-		for _, s := range spans {
-			for len(runs) > 0 && runs[0].End <= s.Start {
-				runs = runs[1:]
-			}
-			for i := 0; i < len(runs) && runs[i].Start < s.End; i++ {
-				part := Span{max(s.Start, runs[i].Start), min(s.End, runs[i].End)}
-				if !yield(Staged{part, runs[i].inArena(part).Start}) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // register has the kernel follow the areas of runs that it does not yet: new ones, and those that mremap has moved or
 // merged. Such an area may have pages that are marked as protected and yet are writable, so its marks are cleared.
 func (t *tracker) register(areas []area, runs set) {
@@ -219,7 +180,7 @@ func (t *tracker) register(areas []area, runs set) {
 		if a.flags&noHuge != 0 {
 			small = append(small, a.Span)
 		}
-		if a.operations|a.file == 0 && t.pagemap.scan(Span{a.Start, a.Start + page}, onlyRegistered, func(region) {}) != nil {
+		if a.anonymous() && t.pagemap.scan(Span{a.Start, a.Start + page}, onlyRegistered, func(region) {}) != nil {
 			lost = append(lost, a.Span)
 		}
 	}
@@ -238,13 +199,10 @@ func (t *tracker) register(areas []area, runs set) {
 	t.trusted = t.trusted.plus(gained)
 }
 
-// read fills b with a span's bytes, through a file that leaves pages shared with other processes. It returns those that it could not.
-func (t *tracker) read(s Span, b []byte) (missed set) {
-	if _, err := t.mem.ReadAt(b, int64(s.Start)); err != nil {
-		clear(b)
-		return set{s}
-	}
-	return nil
+// read goes through a file, since process_vm_readv would give the process a copy of each page that it shares.
+func (t *tracker) read(s Span, b []byte) bool {
+	_, err := t.mem.ReadAt(b, int64(s.Start))
+	return err == nil
 }
 
 // release leaves a process that runs on as it was. Closing alone would keep it from its memory for 40 ms a GiB.

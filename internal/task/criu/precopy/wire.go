@@ -27,6 +27,8 @@ const (
 	opPut
 	// opPutHuge is a put of a whole huge page.
 	opPutHuge
+	// opShare makes each span an object of shared memory.
+	opShare
 )
 
 const (
@@ -59,7 +61,7 @@ type frame struct {
 func (f *frame) read(from io.Reader) (err error) {
 	if err := binary.Read(from, binary.LittleEndian, &f.header); err != nil {
 		return err
-	} else if f.Op < opDrop || f.Op > opPutHuge || f.Spans > maxSpans {
+	} else if f.Op < opDrop || f.Op > opShare || f.Spans > maxSpans {
 		return fmt.Errorf("a frame of memory has the header %+v", f.header)
 	}
 	defer func() {
@@ -77,7 +79,7 @@ func (f *frame) read(from io.Reader) (err error) {
 		}
 		f.spans = append(f.spans, s)
 	}
-	if f.Op == opDrop {
+	if f.Op == opDrop || f.Op == opShare {
 		return nil
 	} else if size := f.spans.size(); size == 0 || size > huge {
 		return fmt.Errorf("a frame of memory has %d bytes", size)
@@ -103,9 +105,9 @@ func (s *Stage) Receive(from io.Reader) error {
 		if err != nil {
 			return errors.Join(err, puts.Wait())
 		}
-		if f.Op == opDrop {
+		if f.data == nil {
 			buffers.Put(f.buffer)
-			if err := errors.Join(puts.Wait(), s.drop(f.spans)); err != nil {
+			if err := errors.Join(puts.Wait(), s.arrange(f.Op, f.spans)); err != nil {
 				return err
 			}
 			continue
@@ -124,18 +126,19 @@ func (s *Stage) Receive(from io.Reader) error {
 
 // A batch is the pages of one put.
 type batch struct {
-	*tracker
+	*change
 	parts  []Staged
 	size   uint64
 	missed set
 }
 
 func batchesOf(changes []change) (all []batch) {
-	for _, c := range changes {
+	for i := range changes {
+		c := &changes[i]
 		for s := range inRuns(c.send, c.runs) {
 			for part := range s.cut(huge) {
-				if n := len(all); n == 0 || all[n-1].tracker != c.tracker || all[n-1].size+part.Size() > frameSize {
-					all = append(all, batch{tracker: c.tracker})
+				if n := len(all); n == 0 || all[n-1].change != c || all[n-1].size+part.Size() > frameSize {
+					all = append(all, batch{change: c})
 				}
 				b := &all[len(all)-1]
 				b.parts, b.size = append(b.parts, Staged{part, s.inArena(part).Start}), b.size+part.Size()
@@ -158,7 +161,10 @@ func (b *batch) encode(buffer []byte, frozen bool) []byte {
 	for _, part := range b.parts {
 		at := uint64(len(buffer))
 		buffer = buffer[:at+part.Size()]
-		b.missed.add(b.read(part.Span, buffer[at:])...)
+		if !b.read(part.Span, buffer[at:]) { // it has gone since the scan
+			clear(buffer[at:])
+			b.missed.add(part.Span)
+		}
 	}
 	return buffer
 }
@@ -198,7 +204,7 @@ func transmit(ctx context.Context, to io.Writer, changes []change, frozen bool) 
 	})
 	for _, b := range batches {
 		if b.missed != nil && frozen {
-			return fmt.Errorf("cannot read the memory of process %d at %#x", b.OwnID, b.missed[0])
+			return fmt.Errorf("cannot read the memory at %#x", b.missed[0])
 		}
 		b.stale.add(b.missed...)
 	}

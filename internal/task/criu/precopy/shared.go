@@ -1,0 +1,162 @@
+package precopy
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"os"
+	"runtime/debug"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Shared memory cannot be tracked as private memory is: each process has its own marks, and they end with it. So every
+// round, and the last too, compares each page with a hash of what was sent.
+
+// An object is anonymous shared memory, or a memfd that is only mapped. CRIU would dump one that has a descriptor.
+type object struct {
+	staging        // whose one run is its offsets
+	number  uint64 // of its inode
+	file    sparseFile
+	bytes   []byte
+	hashes  []uint64
+}
+
+var hashSeed = maphash.MakeSeed()
+
+// mayShare reports whether a process may have an object, without the cost of loading a kernel.
+func mayShare(p Process) bool {
+	maps, _ := os.ReadFile(procPath(p.PID, "maps")) // it may have ended
+	for line := range bytes.Lines(maps) {
+		var s Span
+		if bytes.Contains(line, []byte(" /dev/zero ")) || bytes.Contains(line, []byte(" /memfd:")) || bytes.Contains(line, []byte(" [anon_shmem:")) {
+			if _, _ = fmt.Sscanf(string(line), "%x-%x", &s.Start, &s.End); s.Size() >= smallestProcess {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A view is one of an object's areas.
+type view struct {
+	Process
+	area
+}
+
+// findObjects returns the areas of each object that can be copied ahead, by its inode, and those of every process.
+func (k *kernel) findObjects(processes []Process) (map[uint64][]view, map[Process][]area, error) {
+	views, areas := map[uint64][]view{}, map[Process][]area{}
+	var unfit []uint64
+	for _, p := range processes {
+		var err error
+		if areas[p], err = k.areas.of(p.PID); err != nil {
+			return nil, nil, err
+		}
+		for _, a := range areas[p] {
+			if a.kind != k.sharedKind || a.fileSize < smallestProcess {
+				continue
+			}
+			views[a.inode] = append(views[a.inode], view{p, a})
+			if a.flags&(readable|sharedWrites) != readable|sharedWrites || a.Size() == page || a.fileSize%page != 0 || a.firstPage*page+a.Size() > a.fileSize {
+				unfit = append(unfit, a.inode)
+			}
+		}
+	}
+	for i := 0; i < len(processes) && len(views) > 0; i++ {
+		files, err := k.files.of(processes[i].PID)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, f := range files {
+			unfit = append(unfit, f.inode)
+		}
+	}
+	for _, inode := range unfit {
+		delete(views, inode)
+	}
+	if len(processes) > maxHeirs {
+		clear(views)
+	}
+	return views, areas, nil
+}
+
+func openObject(v view, free *Span) (*object, error) {
+	file, err := os.Open(procPath(v.PID, fmt.Sprintf("map_files/%x-%x", v.Start, v.End)))
+	if err != nil {
+		return nil, err
+	}
+	o := &object{number: v.number, file: sparseFile{file}}
+	var status unix.Stat_t
+	if err = unix.Fstat(int(file.Fd()), &status); err != nil || status.Ino != v.number || v.fileSize > min(free.Size()/2, largestObject) {
+		return nil, errors.Join(errors.New("the area has been replaced, or is too large"), file.Close())
+	}
+	if o.bytes, err = unix.Mmap(int(file.Fd()), 0, int(v.fileSize), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	all := Span{0, v.fileSize}
+	free.End -= v.fileSize
+	o.runs, o.small, o.hashes = []Staged{{all, free.End}}, set{all}, make([]uint64, v.fileSize/page)
+	return o, nil
+}
+
+// largestObject bounds the hashes, to 512 MiB.
+const largestObject = 256 << 30
+
+func (o *object) scan() (change, error) {
+	type piece struct {
+		Span
+		same set
+	}
+	var pieces []piece
+	for part := range o.runs[0].cut(8 << 20) {
+		pieces = append(pieces, piece{Span: part})
+	}
+	all, err := o.file.data(o.runs[0].Span) // since reading a hole would fill it
+	inParallel(pieces, func(p *piece) {
+		unlessCut(func() {
+			for _, s := range (set{p.Span}).within(all) {
+				for at := s.Start; at < s.End; at += page {
+					if o.hashes[at/page] == maphash.Bytes(hashSeed, o.bytes[at:at+page]) {
+						p.same.add(Span{at, at + page})
+					}
+				}
+			}
+		})
+	})
+	var same set
+	for _, p := range pieces {
+		same.add(p.same...)
+	}
+	kept := o.held.within(all)
+	c := change{staging: &o.staging, read: o.read, send: all.minus(kept.within(same).minus(o.stale)), drop: o.unwanted(kept)}
+	o.held, o.stale = all, nil
+	return c, err
+}
+
+func (o *object) read(s Span, b []byte) bool {
+	whole := unlessCut(func() { copy(b, o.bytes[s.Start:s.End]) })
+	i := s.Start / page
+	for sent := range slices.Chunk(b, page) {
+		o.hashes[i] = maphash.Bytes(hashSeed, sent)
+		i++
+	}
+	return whole
+}
+
+// unlessCut runs f, and reports whether it ended without reading past the end of a file that has been truncated.
+func unlessCut(f func()) (ended bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		failure := recover()
+		if _, fault := failure.(interface{ Addr() uintptr }); failure != nil && !fault {
+			panic(failure)
+		}
+	}()
+	f()
+	return true
+}
+
+func (o *object) release() { _, _ = unix.Munmap(o.bytes), o.file.Close() }

@@ -1,0 +1,51 @@
+package precopy
+
+// A staging is what the target has of a process's private memory, or of an object.
+type staging struct {
+	runs  []Staged // that the last round covered
+	held  set      // the pages that the target has, fresh or stale
+	stale set      // those that it was sent something else for
+	small set      // the areas that must not have huge pages
+}
+
+// A change is what brings one up to date.
+type change struct {
+	*staging
+	read func(Span, []byte) (whole bool)
+	send set
+	drop []Span // in the arena
+}
+
+// unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a whole gap.
+func (t *staging) unwanted(kept set) (all []Span) {
+	gone := t.held.minus(kept)
+	if len(gone) == 0 {
+		return nil
+	}
+	for gap := range inRuns(set{{gone[0].Start, gone[len(gone)-1].End}}.minus(kept), t.runs) {
+		for len(gone) > 0 && gone[0].End <= gap.Start {
+			gone = gone[1:]
+		}
+		if len(gone) > 0 && gone[0].Meets(gap.Span) {
+			all = append(all, gap.inArena(gap.Span))
+		}
+	}
+	return all
+}
+
+// inRuns gives the parts of a set that are in runs, each with its place.
+func inRuns(spans set, runs []Staged) func(yield func(Staged) bool) {
+	return func(yield func(Staged) bool) {
+		for _, s := range spans {
+			for len(runs) > 0 && runs[0].End <= s.Start {
+				runs = runs[1:]
+			}
+			for i := 0; i < len(runs) && runs[i].Start < s.End; i++ {
+				part := Span{max(s.Start, runs[i].Start), min(s.End, runs[i].End)}
+				if !yield(Staged{part, runs[i].inArena(part).Start}) {
+					return
+				}
+			}
+		}
+	}
+}
