@@ -3,8 +3,10 @@ package memory
 import (
 	"context"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -35,7 +37,7 @@ func TestRandomMovesChangeNoByte(t *testing.T) {
 	}
 }
 
-// large is more memory than churn can change, however long it has: its bulk is never written in a test that uses this.
+// large is a number of MiB far beyond what an idle churn changes.
 const large = 96
 
 func (r *rig) expectCopiedAhead(m *move) {
@@ -45,7 +47,7 @@ func (r *rig) expectCopiedAhead(m *move) {
 	}
 }
 
-// inherited reports whether the program's largest area has the flag that only the arena gives it.
+// inherited reports whether one of the program's areas has the flag that only the arena gives it.
 func (r *rig) inherited() bool { return strings.Contains(r.read(r.processes()[0], "smaps"), " nr ") }
 
 func TestMemoryIsNotSentInTheFreeze(t *testing.T) {
@@ -56,6 +58,15 @@ func TestMemoryIsNotSentInTheFreeze(t *testing.T) {
 				t.Errorf("it has inherited its pages: %v", !inherits)
 			}
 		})
+	}
+}
+
+func TestMemoryIsStagedOnlyOnceCRIUHasStarted(t *testing.T) {
+	r := newRig(t, 1, 6)
+	script := fmt.Sprintf("#!/bin/bash\nread -t 1 <> <(:)\nexec %q \"$@\"\n", must(exec.LookPath("criu")))
+	must(exec.Command("sh", "-c", `printf %s "$1" >"$0"; chmod +x "$0"`, r.dir+"/criu", script).Output())
+	if r.move(new(move)); !r.inherited() {
+		t.Error("it has not inherited its pages")
 	}
 }
 

@@ -142,6 +142,7 @@ func (r *rig) newCopy(command ...string) *instance {
 		ExtraFiles:  []*os.File{must(listener.File())},
 		SysProcAttr: &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWIPC, Unshareflags: unix.CLONE_NEWNS},
 	}
+	cmd.Env = append(os.Environ(), "PATH="+r.dir+":"+os.Getenv("PATH"))
 	defer cmd.ExtraFiles[0].Close()
 	must(cmd.StdinPipe())
 	check(cmd.Start())

@@ -117,7 +117,7 @@ func canInherit(images Images, heirs []*heir) (bool, error) {
 func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
 	gates := make([]*gate, len(heirs))
 	for i, h := range heirs {
-		const regular = 1 // without which CRIU neither maps an area nor takes its place, and still restores its advice
+		const regular = 1 // without which CRIU neither maps an area nor takes its place
 		for _, e := range h.entries {
 			*e.Status &^= regular
 		}
@@ -169,7 +169,7 @@ func idsBelow(restorer int) (map[int]int, error) {
 
 func (h *heir) placements() (all []precopy.Placement) {
 	for i, e := range h.entries {
-		all = append(all, precopy.Placement{Area: h.staged[i], Protection: e.GetProt(), Locked: e.GetFlags()&unix.MAP_LOCKED != 0})
+		all = append(all, precopy.Placement{Area: h.staged[i], Protection: e.GetProt(), Advice: e.GetMadv(), Locked: e.GetFlags()&unix.MAP_LOCKED != 0})
 	}
 	return all
 }

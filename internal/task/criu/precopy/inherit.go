@@ -2,6 +2,7 @@ package precopy
 
 import (
 	"errors"
+	"math/bits"
 
 	"golang.org/x/sys/unix"
 
@@ -27,6 +28,8 @@ type Placement struct {
 	Area
 	Protection uint32
 	Locked     bool
+	// Advice has a bit for each MADV_ value.
+	Advice uint64
 }
 
 // Inherit gives its areas to a process that CRIU is restoring, and that will not map them itself. The process waits
@@ -74,6 +77,9 @@ func place(c *trace.Caller, areas []Placement) (err error) {
 		if a.Protection != unix.PROT_READ|unix.PROT_WRITE {
 			call(unix.SYS_MPROTECT, a.Start, a.Size(), uint64(a.Protection))
 		}
+		for rest := a.Advice; rest != 0; rest &= rest - 1 {
+			call(unix.SYS_MADVISE, a.Start, a.Size(), uint64(bits.TrailingZeros64(rest)))
+		}
 		if a.Locked {
 			const onFault = 1 // or it would copy each page that CRIU still has too
 			call(unix.SYS_MLOCK2, a.Start, a.Size(), onFault)
@@ -84,7 +90,7 @@ func place(c *trace.Caller, areas []Placement) (err error) {
 }
 
 func (a Placement) continues(b Placement) bool {
-	return a.Start == b.End && a.At == b.At+b.Size() && a.Object == b.Object && a.Protection == b.Protection && a.Locked == b.Locked
+	return a.Start == b.End && a.At == b.At+b.Size() && a.Object == b.Object && a.Protection == b.Protection && a.Locked == b.Locked && a.Advice == b.Advice
 }
 
 // joined makes one of neighbours that are alike.

@@ -37,8 +37,8 @@ type (
 		// These are of its file.
 		inode, number, fileSize, firstPage uint64
 	}
-	// A kind is zero for private anonymous memory.
-	kind   struct{ operations, system uint64 }
+	// A kind is an area's operations and its file system. It is zero for private anonymous memory.
+	kind   [2]uint64
 	thread struct{ ring, aio, pinned, call uint64 }
 	file   struct {
 		flags, mode, system, inode uint64

@@ -6,7 +6,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -108,6 +110,9 @@ type holder struct {
 }
 
 func newHolder(pid int) (*holder, error) {
+	if !comesToWait(pid) {
+		return nil, errors.New("CRIU does not wait for a request")
+	}
 	h := &holder{pid: pid}
 	var errs [4]error
 	errs[0] = trace.Intercept(pid, func(c *trace.Caller) error {
@@ -124,6 +129,21 @@ func newHolder(pid int) (*holder, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	return h, nil
+}
+
+// comesToWait reports whether a process comes to wait on a socket. Until then it may be a shell, whose exec would lose the arena.
+func comesToWait(pid int) bool {
+	const patience, inScript = 20 * time.Second, 2000 // a script that waits for a child so often has no exec
+	for began, waits := time.Now(), 0; time.Since(began) < patience && waits < inScript; time.Sleep(time.Millisecond) {
+		call, err := os.ReadFile(procPath(pid, "syscall"))
+		switch number, _, _ := strings.Cut(string(call), " "); {
+		case err != nil || number == fmt.Sprint(unix.SYS_RECVFROM):
+			return err == nil
+		case number == fmt.Sprint(unix.SYS_WAIT4):
+			waits++
+		}
+	}
+	return false
 }
 
 func (h *holder) put(spans set, data []byte, whole bool) error {
