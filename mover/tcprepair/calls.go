@@ -74,7 +74,7 @@ func (c *calls) choose(queue int) { c.set(unix.SOL_TCP, unix.TCP_REPAIR_QUEUE, q
 func (c *calls) write(data []byte) {
 	for len(data) > 0 && c.err == nil {
 		c.do("write", func() error {
-			n, err := unix.SendmsgN(c.fd, data[:min(len(data), 64<<10)], nil, nil, unix.MSG_NOSIGNAL)
+			n, err := unix.SendmsgN(c.fd, data[:min(len(data), 64<<10)], nil, nil, unix.MSG_NOSIGNAL|unix.MSG_DONTWAIT)
 			data = data[max(n, 0):]
 			return err
 		})

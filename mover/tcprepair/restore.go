@@ -44,6 +44,11 @@ func NewBlank() (Blank, error) {
 	if err != nil {
 		return Blank{FD: -1}, os.NewSyscallError("socket", err)
 	}
+	return BlankOf(fd)
+}
+
+// BlankOf makes one of a new IPv6 TCP socket, which it closes if it fails.
+func BlankOf(fd int) (Blank, error) {
 	c := calls{fd: fd}
 	b := Blank{fd, c.congestion(), c.get(unix.SOL_SOCKET, unix.SO_RCVBUF)}
 	c.set(unix.SOL_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON)

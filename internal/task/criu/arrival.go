@@ -133,13 +133,11 @@ func (m *member) restore(images Images) error {
 	}
 	var unheard error
 	if err == nil {
-		err = explain(m.criu.finish(func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
-			if images.notice != nil {
-				images.notice(n.GetScript())
-			}
+		err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+			images.notice(n.GetScript())
 			unheard = cmp.Or(unheard, a.follow(n))
 			return unheard
-		}), filepath.Join(m.home, logName))
+		})
 	}
 	m.criu.end()
 	stamp.At("target: CRIU has ended")

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -15,8 +16,10 @@ type moment uint8
 const (
 	// running is before the freeze, when any process or descriptor may go while a check looks at it.
 	running moment = 1 << iota
-	// paused is just before the dump. Containers are frozen, and a program is not.
+	// paused is just before the dump of containers, which are frozen.
 	paused
+	// held is when nothing runs, and CRIU has yet to look at any file.
+	held
 	// dumping is beside the dump, when nothing runs. It is for slow checks of what CRIU does not touch.
 	dumping
 	// dumped is after the dump, when nothing runs.
@@ -45,16 +48,16 @@ var checks = []check{
 	}, remedy: "close it"},
 	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
-	{at: running | paused, tree: checkNoLease, remedy: "give up the lease"},
+	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumped, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumped, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
-	{at: running | paused, tree: ofContainer(checkNoQueueOf), remedy: "remove the queue"},
+	{at: running | dumping, tree: ofContainer(checkNoQueueOf), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
 	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
 		return checkNetwork(t.ID, !p.inside)
 	}, remedy: "remove it"},
 	{at: dumping, network: (*Pipeline).checkSettings},
-	{at: paused, tree: checkWatchesBeforeDump},
+	{at: held, tree: checkWatchesBeforeDump},
 	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
 		if !p.loopback {
 			return nil
@@ -117,8 +120,8 @@ func (p *Pipeline) failures(t mover.Task, trees []Tree, now moment) iter.Seq[mov
 }
 
 // check returns the first failure among a moment's checks.
-func (p *Pipeline) check(t mover.Task, now moment) error {
-	for err := range p.failures(t, p.trees, now) {
+func (p *Pipeline) check(t mover.Task, trees []Tree, now moment) error {
+	for err := range p.failures(t, trees, now) {
 		return err
 	}
 	return nil
@@ -128,7 +131,7 @@ func (p *Pipeline) check(t mover.Task, now moment) error {
 func listed(trees []Tree) []Tree {
 	trees = slices.Clone(trees)
 	for i := range trees {
-		if trees[i].settle() != nil {
+		if cmp.Or(trees[i].settle(), trees[i].settleDescriptors()) != nil {
 			trees[i].still = nil // the checks meet that failure themselves
 		}
 	}

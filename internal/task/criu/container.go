@@ -111,7 +111,7 @@ func (c *Container) Trees(ctx context.Context, t mover.Task) (_ []Tree, err erro
 	return c.trees(), nil
 }
 
-// ReadyDump implements Readier.
+// ReadyDump implements Workload.
 func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error {
 	return c.withDumps(t, unix.F_RDLCK, func(lock *os.File) error { return c.member(tree).readyDump(ctx, t, images, lock) })
 }
@@ -188,7 +188,7 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 	return c.trees(), nil
 }
 
-// ReadyRestore implements Readier.
+// ReadyRestore implements Workload.
 func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error) {
 	m := c.member(tree)
 	if err := c.readyRestore(ctx, t, m, images); err != nil {

@@ -41,9 +41,6 @@ func complaints(log []byte) string {
 
 // explain adds what a log says to the failure of a dump or restore.
 func explain(err error, log string) error {
-	if stamp.KeepLog(log); err == nil {
-		return nil
-	}
 	text, _ := os.ReadFile(log) // there is none if CRIU never began
 	if cause := complaints(text); cause != "" {
 		return errors.New("CRIU: " + cause)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -65,31 +66,106 @@ func nameOf(link string) (string, error) {
 // A descriptor is one of another process's.
 type descriptor struct {
 	pid, number int
-	process     status
+	process     *status
 	name        string // as CRIU has it
 }
 
 func (d descriptor) borrow(f func(fd int) error) error { return borrow(d.pid, d.number, f) }
 
-// eachDescriptor visits a tree's. If that is running, any may be closed meanwhile.
-func eachDescriptor(tree Tree, visit func(descriptor) error) error {
-	return tree.eachProcess(func(pid int, s status) error {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		numbers, err := listNumbers(dir)
-		for _, number := range numbers {
-			link := dir + strconv.Itoa(number)
-			name, err := nameOf(link)
+func (d descriptor) isSocket() bool { return strings.HasPrefix(d.name, "socket:") }
+
+// descriptorsDir is the list that takeConnections leaves uncovered.
+func descriptorsDir(pid int) string { return fmt.Sprintf("/proc/%d/task/%[1]d/fd/", pid) }
+
+func (d descriptor) link() string { return descriptorsDir(d.pid) + strconv.Itoa(d.number) }
+
+// blame names it in a failure, unless that only means that it has been closed.
+func (d descriptor) blame(err error) error {
+	if err == nil || gone(err) || errors.Is(err, unix.EBADF) {
+		return nil
+	} else if now, _ := nameOf(d.link()); now != d.name { // the number is another descriptor's by now
+		return nil
+	}
+	return fmt.Errorf("descriptor %d of %q: %w", d.number, d.process.name, err)
+}
+
+// listDescriptors returns a process's, in order of their numbers.
+func listDescriptors(pid int, s status) ([]descriptor, error) {
+	numbers, err := listNumbers(descriptorsDir(pid))
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(numbers)
+	return spread(numbers, func(share []int) (all []descriptor, err error) {
+		dir, _ := unix.Open(descriptorsDir(pid), unix.O_PATH|unix.O_CLOEXEC, 0) // or nameOf meets the failure
+		defer func() { _ = unix.Close(dir) }()
+		var buffer [32]byte
+		for _, number := range share {
+			n, _ := unix.Readlinkat(dir, strconv.Itoa(number), buffer[:])
+			d := descriptor{pid, number, &s, string(buffer[:max(n, 0)])}
+			if !d.isSocket() { // of which there may be very many, so they are spared the whole path
+				d.name, err = nameOf(d.link())
+			}
 			if err == nil {
-				err = visit(descriptor{pid, number, s, name})
-			}
-			if err == nil || gone(err) || errors.Is(err, unix.EBADF) {
-				continue
-			}
-			if now, _ := nameOf(link); now == name { // or else the number is another descriptor's by now
-				return fmt.Errorf("descriptor %d of %q: %w", number, s.name, err)
+				all = append(all, d)
+			} else if err = d.blame(err); err != nil {
+				return nil, err
 			}
 		}
-		return err
+		return all, nil
+	})
+}
+
+func findDescriptor(sorted []descriptor, number int) (descriptor, bool) {
+	if at, found := slices.BinarySearchFunc(sorted, number, func(d descriptor, number int) int { return d.number - number }); found {
+		return sorted[at], true
+	}
+	return descriptor{}, false
+}
+
+// settleDescriptors follows settle, and notes the descriptors too.
+func (t *Tree) settleDescriptors() (err error) {
+	for i := 0; i < len(t.still) && err == nil; i++ {
+		t.still[i].descriptors, err = listDescriptors(t.still[i].pid, t.still[i].status)
+	}
+	return err
+}
+
+// eachDescriptor visits a tree's. If that is running, any may be closed meanwhile.
+func eachDescriptor(tree Tree, visit func(descriptor) error) (err error) {
+	if tree.still == nil {
+		err = tree.settle()
+	}
+	for _, p := range tree.still {
+		if p.descriptors == nil && err == nil {
+			p.descriptors, err = listDescriptors(p.pid, p.status)
+		}
+		for i := 0; i < len(p.descriptors) && err == nil; i++ {
+			err = p.descriptors[i].blame(visit(p.descriptors[i]))
+		}
+	}
+	return err
+}
+
+// borrowEach spreads some descriptors of one process that cannot run. It lends each to add, which builds up the results.
+func borrowEach[R any](all []descriptor, add func(d descriptor, fd int, results []R) ([]R, error)) ([]R, error) {
+	return spread(all, func(share []descriptor) (results []R, err error) {
+		process, err := openPidfd(share[0].pid)
+		if err != nil {
+			return nil, err
+		}
+		defer process.close()
+		for _, d := range share {
+			fd, err := process.take(d.number)
+			if err == nil {
+				results, err = add(d, fd, results)
+				_ = unix.Close(fd)
+			}
+			if err != nil {
+				return nil, fmt.Errorf("descriptor %d of %q: %w", d.number, d.process.name, err)
+			}
+		}
+		return results, nil
 	})
 }
 
@@ -109,7 +185,7 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 		case d.name == "anon_inode:[timerfd]":
 			found.Timers = append(found.Timers, timer{Process: d.process.ownID, FD: d.number})
 			return d.borrow(found.Timers[len(found.Timers)-1].read)
-		case strings.HasPrefix(d.name, "socket:") && !seen[d.name]:
+		case d.isSocket() && !seen[d.name]:
 			seen[d.name] = true
 			return d.borrow(func(fd int) error { return found.add(fd, d.process.ownID, d.number) })
 		}
@@ -169,13 +245,15 @@ func (s *descriptors) add(fd, process, theirs int) error {
 	return s.addOptions(fd, process, theirs)
 }
 
+var errUnheardFailure = errors.New("the program has yet to learn of a connection's failure, which cannot be carried")
+
 // checkStream leaves a socket as it was. Reading SO_ERROR would clear it, and polling does not.
 func checkStream(fd int) error {
 	switch events, err := poll(fd, unix.POLLPRI); {
 	case err != nil:
 		return err
 	case events&unix.POLLERR != 0:
-		return errors.New("the program has yet to learn of a connection's failure, which cannot be carried")
+		return errUnheardFailure
 	case events&unix.POLLPRI != 0:
 		return errors.New("a connection has urgent data that the program has yet to read")
 	}

@@ -155,16 +155,15 @@ func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
 				t.Errorf("a new socket of domain %d and type %d has %+v", domain, kind, found.Options)
 			}
 			must(0, unix.Close(fd))
-			for level, options := range omittedOptions {
-				for name, usual := range options {
-					fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
-					if unix.SetsockoptInt(fd, level, name, usual^1) == nil {
-						var found descriptors
-						must(0, found.addOptions(fd, 0, 0))
-						carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{Level: level, Name: name, Value: usual ^ 1})
-					}
-					must(0, unix.Close(fd))
+			for _, o := range omittedOptions {
+				level, name, usual := o.Level, o.Name, o.Value
+				fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
+				if unix.SetsockoptInt(fd, level, name, usual^1) == nil {
+					var found descriptors
+					must(0, found.addOptions(fd, 0, 0))
+					carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{Level: level, Name: name, Value: usual ^ 1})
 				}
+				must(0, unix.Close(fd))
 			}
 		}
 	}

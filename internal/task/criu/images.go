@@ -23,8 +23,8 @@ const (
 // Images is the place of one tree's dump, on either machine. Its paths are the supervisor's, whose mounts are private.
 type Images struct {
 	dir scratch
-	// held is for a program's Dump to call once no thread can run, before CRIU has looked at any.
-	held func()
+	// held is for Dump to call once no thread can run, before CRIU has looked at any. If it fails, so must the dump.
+	held func() error
 	// early is work that must end before the first process that CRIU restores starts another.
 	early *sync.WaitGroup
 	// inherits says that the tree is to inherit memory from its restorer. That must then be its parent, pass every notice

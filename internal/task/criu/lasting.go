@@ -26,7 +26,7 @@ func checkDescriptors(tree Tree) error {
 			return fmt.Errorf("CRIU cannot carry a descriptor of the kind %s", strings.Trim(kind, "[]"))
 		}
 		switch {
-		case strings.HasPrefix(d.name, "socket:"):
+		case d.isSocket():
 			return d.borrow(found.checkSocket)
 		case strings.HasPrefix(d.name, "/dev/tty"), d.name == "/dev/console":
 			return d.borrow(checkNoTerminal)

@@ -4,13 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
-	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -54,7 +52,7 @@ func (b bundle) input() string {
 // checkSettled fails if a paused container was caught between a vfork and its exec, or with a process that is ending. CRIU
 // would wait in vain for such a process to stop.
 func checkSettled(root int) error {
-	const exiting, compareMemory = 0x4, 1 // PF_EXITING and KCMP_VM
+	const exiting = 0x4 // PF_EXITING
 	return eachProcess(root, func(pid int, s status) error {
 		process, err := procfs.NewProc(pid)
 		var stat procfs.ProcStat
@@ -78,19 +76,12 @@ func checkOwnConnections() error {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) <= 2 {
 		return err
 	}
-	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		all, err := netlink.SocketDiagTCP(family)
-		if err != nil {
-			return err
+	return eachConnection(func(c endpoint) error {
+		if own := c.own.Addr(); !own.IsLoopback() && !addr.Prefix().Contains(own) {
+			return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", c.peer.Addr()), Remedy: "close it", Passing: true}
 		}
-		for _, s := range all {
-			own, _ := netip.AddrFromSlice(s.ID.Source)
-			if s.INode != 0 && s.State != netlink.TCP_LISTEN && !own.Unmap().IsLoopback() && !addr.Prefix().Contains(own) {
-				return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", s.ID.Destination), Remedy: "close it", Passing: true}
-			}
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
 // checkEmpty fails if a tree's pipe with a name has bytes to read.

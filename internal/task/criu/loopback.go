@@ -35,29 +35,39 @@ func loops(own, peer netip.Addr) bool {
 	return peer.IsValid() && (peer == own || peer.Unmap().IsLoopback())
 }
 
-// A loop is one end of a connection over loopback.
-type loop struct {
+// An endpoint is one end of a connection.
+type endpoint struct {
 	own, peer           netip.AddrPort
 	sending, connecting bool
 }
 
-// listLoops returns those that processes have.
-func listLoops() (found []loop, err error) {
-	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
-		all, err := netlink.SocketDiagTCP(family)
-		if err != nil {
-			return nil, fmt.Errorf("list the sockets: %w", err)
-		}
-		for _, s := range all {
-			own, _ := netip.AddrFromSlice(s.ID.Source)
-			peer, _ := netip.AddrFromSlice(s.ID.Destination)
-			if s.INode != 0 && s.State != netlink.TCP_LISTEN && loops(own, peer) {
-				found = append(found, loop{netip.AddrPortFrom(own.Unmap(), s.ID.SourcePort), netip.AddrPortFrom(peer.Unmap(), s.ID.DestinationPort),
-					s.WQueue > 0, s.State == netlink.TCP_SYN_SENT})
+// eachConnection visits those that processes have.
+func eachConnection(visit func(endpoint) error) error {
+	return eachTCPSocket(0, func(m []byte) error {
+		end := func(port, address []byte) netip.AddrPort {
+			if m[0] == unix.AF_INET {
+				address = address[:4]
 			}
+			ip, _ := netip.AddrFromSlice(address)
+			return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(port))
 		}
-	}
-	return found, nil
+		state, queued, inode := m[1], binary.NativeEndian.Uint32(m[60:]), binary.NativeEndian.Uint32(m[68:])
+		if inode == 0 || state == netlink.TCP_LISTEN || state == netlink.TCP_CLOSE {
+			return nil
+		}
+		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), queued > 0, state == netlink.TCP_SYN_SENT})
+	})
+}
+
+// listLoops returns those that pass through loopback.
+func listLoops() (found []endpoint, err error) {
+	err = eachConnection(func(c endpoint) error {
+		if loops(c.own.Addr(), c.peer.Addr()) {
+			found = append(found, c)
+		}
+		return nil
+	})
+	return found, err
 }
 
 // holdBusyLoopback holds the connections that processes have there, and reports whether it may have held any.
@@ -74,7 +84,7 @@ func holdBusyLoopback() (held bool, err error) {
 // socket's packets show that, so each is made to send one, which the hold counts.
 func checkHeldLoopback() error {
 	all, err := listLoops()
-	if all = slices.DeleteFunc(all, func(l loop) bool { return !l.sending }); err != nil || len(all) == 0 {
+	if all = slices.DeleteFunc(all, func(l endpoint) bool { return !l.sending }); err != nil || len(all) == 0 {
 		return err
 	}
 	if err := provoke(all); err != nil {
@@ -90,7 +100,7 @@ func checkHeldLoopback() error {
 }
 
 // provoke makes each of some sockets send an acknowledgement.
-func provoke(all []loop) error {
+func provoke(all []endpoint) error {
 	return netns.AnsweringStrays(func() (err error) {
 		for _, l := range all {
 			if !l.connecting {
@@ -102,7 +112,7 @@ func provoke(all []loop) error {
 }
 
 // provoke gives a socket a segment that it answers and otherwise ignores (RFC 5961, 4.2).
-func (l loop) provoke() error {
+func (l endpoint) provoke() error {
 	const ipv6Header = 40
 	fd, err := unix.Socket(familyOf(l.own.Addr()), unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.IPPROTO_TCP)
 	if err != nil {

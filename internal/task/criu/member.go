@@ -170,13 +170,14 @@ func (m *member) pause() (err error) {
 func (m *member) dump(tree Tree, images Images) error {
 	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, images) })
 	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
-	return explain(m.criu.finish(func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
+	return m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
 		if n.GetScript() == heldNotice {
 			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
 			reply.Opts.External, err = tmpfs()
+			err = cmp.Or(images.held(), err)
 		}
 		return err
-	}), images.dir.path(logName))
+	})
 }
 
 // extendSettings adds to those of some images, and gives CRIU a directory to work in.
@@ -196,7 +197,9 @@ func (m *member) recover(ctx context.Context) error {
 		return nil
 	}
 	state, err := m.runtime.Client().State(ctx, m.ID)
-	m.paused = err == nil && state.Status == "paused"
+	if m.paused = err == nil && state.Status == "paused"; m.paused {
+		return endRepairs(Tree{Root: state.Pid})
+	}
 	return err
 }
 

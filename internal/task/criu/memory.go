@@ -9,10 +9,8 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/criu/precopy"
@@ -27,11 +25,8 @@ func memoryStream(tree Tree) string { return carrierPrefix + "memory-" + tree.Na
 // A departure is one tree's memory at the source.
 type departure struct {
 	*precopy.Source
-	jobs  errgroup.Group
-	gates []*gate
-
-	mu     sync.Mutex
-	covers []string
+	jobs errgroup.Group
+	screen
 }
 
 // parentsFirst lists a tree's processes.
@@ -88,7 +83,7 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 	})
 	for p, text := range smaps {
 		path := images.dir.path(fmt.Sprint("smaps-", p.PID))
-		if err := cmp.Or(os.WriteFile(path, text, 0o400), d.cover(p, "smaps", path), d.spareSearch(p, images)); err != nil {
+		if err := cmp.Or(os.WriteFile(path, text, 0o400), d.cover(p.PID, "smaps", path), d.spareSearch(p, images)); err != nil {
 			return err
 		}
 	}
@@ -98,44 +93,14 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 // spareSearch keeps CRIU from searching a process for guard pages, at 3 ms a GiB, since the last round finds them. It is
 // shown this process's pages until it goes on to the timers.
 func (d *departure) spareSearch(p precopy.Process, images Images) error {
-	timers, err := os.ReadFile(procPath(p.PID, "timers"))
-	if err != nil {
-		return err
-	}
-	g, err := newGate(images.dir.path(fmt.Sprint("timers-", p.PID)), timers)
-	if err != nil {
-		return err
-	}
-	d.gates = append(d.gates, g)
-	d.jobs.Go(func() error {
-		return g.await(func(open func() error) error {
-			if _, err := os.Stat(images.pageList(p.OwnID)); !gone(err) {
-				return errUnknownOrder
-			}
-			return cmp.Or(d.cover(p, "pagemap", procPath(p.PID, fmt.Sprintf("task/%d/pagemap", p.PID))), open())
-		})
+	err := d.atHalt(p.PID, images, func() error {
+		if _, err := os.Stat(images.pageList(p.OwnID)); !gone(err) {
+			return errUnknownOrder
+		}
+		return d.cover(p.PID, "pagemap", procPath(p.PID, fmt.Sprintf("task/%d/pagemap", p.PID)))
 	})
-	return cmp.Or(d.cover(p, "timers", g.path), d.cover(p, "pagemap", procPath(os.Getpid(), "pagemap")))
-}
-
-func (d *departure) cover(p precopy.Process, name, with string) error {
-	path := procPath(p.PID, name)
-	if err := unix.Mount(with, path, "", unix.MS_BIND, ""); err != nil {
-		return fmt.Errorf("cover %s: %w", path, err)
+	if errors.Is(err, errUnusual) {
+		return nil
 	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.covers = append(d.covers, path)
-	return nil
-}
-
-// finish follows the dump, and waits for all that hide began.
-func (d *departure) finish() error { return abandon(d.gates, d.jobs.Wait) }
-
-// reveal undoes hide, before a program can look.
-func (d *departure) reveal() {
-	for _, path := range d.covers {
-		_ = unix.Unmount(path, unix.MNT_DETACH) // a cover ends with its process
-	}
-	d.covers = nil
+	return cmp.Or(err, d.cover(p.PID, "pagemap", procPath(os.Getpid(), "pagemap")))
 }

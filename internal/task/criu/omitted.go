@@ -44,7 +44,7 @@ func (o omitted) during(restore func() error, images Images, source sourceClock)
 }
 
 // complete gives a restored tree all but its services, and finds its sleepers. If there are datagrams, it runs in the task's network namespace.
-func (o omitted) complete(tree Tree) error {
+func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	ids, err := tree.ids(len(o.Sleeps)+len(o.Affinities) > 0)
 	var source sourceClock
 	if err == nil && o.Clocks != nil {
@@ -80,6 +80,11 @@ func (o omitted) complete(tree Tree) error {
 	for _, t := range o.Timers {
 		if err := borrow(ids[t.Process], t.FD, func(fd int) error { return t.set(fd, source) }); err != nil {
 			return fmt.Errorf("restore a timer: %w", err)
+		}
+	}
+	for process, descriptors := range lacking {
+		if err := reopen(ids[process], descriptors); err != nil {
+			return fmt.Errorf("restore the connections: %w", err)
 		}
 	}
 	return o.completeSockets(ids)

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -25,7 +26,7 @@ const (
 )
 
 // omittedOptions are the options that CRIU would put back to their defaults, by level, with those defaults.
-var omittedOptions = map[int]map[int]int{
+var omittedOptions = listOptions(map[int]map[int]int{
 	unix.SOL_SOCKET: {
 		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1, unix.SO_MAX_PACING_RATE: -1,
 		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0, unix.SO_TIMESTAMP_NEW: 0, unix.SO_TIMESTAMPNS_NEW: 0,
@@ -48,10 +49,31 @@ var omittedOptions = map[int]map[int]int{
 		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
 		unix.IP_RECVORIGDSTADDR: 0, unix.IP_PKTINFO: 0, unix.IP_TOS: 0, unix.IP_TTL: 64, unix.IP_BIND_ADDRESS_NO_PORT: 0, unix.IP_LOCAL_PORT_RANGE: 0,
 	},
+})
+
+// criusOptions are those that CRIU carries for a connection, and package tcprepair does not.
+var criusOptions = listOptions(map[int]map[int]int{
+	unix.SOL_SOCKET: {
+		unix.SO_PRIORITY: 0, unix.SO_RCVLOWAT: 1, unix.SO_MARK: 0, unix.SO_REUSEPORT: 0, unix.SO_DONTROUTE: 0, unix.SO_NO_CHECK: 0,
+		unix.SO_BROADCAST: 0, unix.SO_OOBINLINE: 0,
+	},
+	unix.IPPROTO_TCP:  {unix.TCP_CORK: 0, unix.TCP_KEEPIDLE: 7200, unix.TCP_KEEPINTVL: 75, unix.TCP_KEEPCNT: 9},
+	unix.IPPROTO_IPV6: {unix.IPV6_FREEBIND: 0, unix.IPV6_RECVPKTINFO: 0},
+})
+
+func listOptions(byLevel map[int]map[int]int) (all []option) {
+	for level, options := range byLevel {
+		for name, value := range options {
+			all = append(all, option{Level: level, Name: name, Value: value})
+		}
+	}
+	return all
 }
 
 // unconnected are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
-var unconnected = map[int]int{unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0}
+var unconnected = listOptions(map[int]map[int]int{
+	unix.IPPROTO_TCP: {unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0},
+})
 
 // uncarried are options behind which the kernel keeps state that cannot be set: a count of notices, or keys.
 var uncarried = []struct {
@@ -65,11 +87,16 @@ var uncarried = []struct {
 
 // changed returns an option's value, and whether the socket has the option with another value than usual.
 func changed(fd, level, name, usual int) (int, bool, error) {
-	value, err := unix.GetsockoptInt(fd, level, name)
-	if errors.Is(err, unix.ENOPROTOOPT) || errors.Is(err, unix.EOPNOTSUPP) { // which another kind of socket gives
+	var raw [4]byte
+	switch errno := getsockopt(fd, level, name, raw[:]); errno {
+	case 0:
+		value := int(int32(binary.NativeEndian.Uint32(raw[:])))
+		return value, value != usual, nil
+	case unix.ENOPROTOOPT, unix.EOPNOTSUPP: // which another kind of socket gives
 		return 0, false, nil
+	default:
+		return 0, false, os.NewSyscallError("getsockopt", errno)
 	}
-	return value, err == nil && value != usual, os.NewSyscallError("getsockopt", err)
 }
 
 func checkCarriedOptions(fd int) error {
@@ -83,24 +110,39 @@ func checkCarriedOptions(fd int) error {
 	return nil
 }
 
+// addChanged notes those that a socket has with other values than usual. on names its descriptor.
+func (s *descriptors) addChanged(fd int, on option, usual []option) error {
+	for _, o := range usual {
+		if value, set, err := changed(fd, o.Level, o.Name, o.Value); err != nil {
+			return err
+		} else if set && [3]int{o.Level, o.Name, value} != [3]int{unix.SOL_SOCKET, unix.SO_PEEK_OFF, hidesEmpty} { // the target's queue hides nothing
+			on.Level, on.Name, on.Value = o.Level, o.Name, value
+			s.Options = append(s.Options, on)
+		}
+	}
+	return nil
+}
+
+// addCRIUsOptions is for a connection that CRIU does not see.
+func (s *descriptors) addCRIUsOptions(fd int) error {
+	for _, name := range []int{unix.SO_LINGER, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO} {
+		var value [16]byte
+		if errno := getsockopt(fd, unix.SOL_SOCKET, name, value[:]); errno != 0 {
+			return os.NewSyscallError("getsockopt", errno)
+		} else if value != [16]byte{} {
+			s.Options = append(s.Options, option{Level: unix.SOL_SOCKET, Name: name, Text: string(value[:])})
+		}
+	}
+	return s.addChanged(fd, option{}, criusOptions)
+}
+
 func (s *descriptors) addOptions(fd, process, theirs int) error {
 	if err := checkCarriedOptions(fd); err != nil {
 		return err
 	}
-	add := func(level int, options map[int]int) error {
-		for name, usual := range options {
-			if value, set, err := changed(fd, level, name, usual); err != nil {
-				return err
-			} else if set && [3]int{level, name, value} != [3]int{unix.SOL_SOCKET, unix.SO_PEEK_OFF, hidesEmpty} { // the target's queue hides nothing
-				s.Options = append(s.Options, option{Process: process, FD: theirs, Level: level, Name: name, Value: value})
-			}
-		}
-		return nil
-	}
-	for level, options := range omittedOptions {
-		if err := add(level, options); err != nil {
-			return err
-		}
+	on := option{Process: process, FD: theirs}
+	if err := s.addChanged(fd, on, omittedOptions); err != nil {
+		return err
 	}
 	if protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); err != nil || protocol != unix.IPPROTO_TCP {
 		return err
@@ -117,7 +159,7 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 	if info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0) {
 		return nil
 	}
-	return add(unix.IPPROTO_TCP, unconnected)
+	return s.addChanged(fd, on, unconnected)
 }
 
 var usualCongestion = sync.OnceValues(func() (string, error) {
@@ -132,9 +174,14 @@ func (o option) set(fd int) error {
 	return unix.SetsockoptInt(fd, o.Level, o.Name, o.Value)
 }
 
+// sortOptions readies them to be set. SO_TIMESTAMP_NEW undoes SO_TIMESTAMPNS_NEW.
+func sortOptions(all []option) {
+	slices.SortFunc(all, func(a, b option) int { return a.Name - b.Name })
+}
+
 // completeSockets gives a restored tree's sockets their options and their unread datagrams.
 func (s descriptors) completeSockets(pids map[int]int) error {
-	slices.SortFunc(s.Options, func(a, b option) int { return a.Name - b.Name }) // SO_TIMESTAMP_NEW undoes SO_TIMESTAMPNS_NEW
+	sortOptions(s.Options)
 	for _, o := range s.Options {
 		if err := borrow(pids[o.Process], o.FD, o.set); err != nil {
 			return fmt.Errorf("restore a socket's option %d of level %d: %w", o.Name, o.Level, err)

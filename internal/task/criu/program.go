@@ -146,9 +146,9 @@ func setLastPID(pid int) error {
 	}
 }
 
-func programOptions(images Images, work *os.File) *rpc.CriuOpts {
+func programOptions(images Images) *rpc.CriuOpts {
 	return &rpc.CriuOpts{
-		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), WorkDirFd: new(int32(work.Fd())),
+		ImagesDirFd: new(int32(-1)), ImagesDir: new(images.Dir()), ConfigFile: new(images.Config()),
 		TcpEstablished: new(true), TcpSkipInFlight: new(true), NetworkLock: new(rpc.CriuNetworkLockMethod_SKIP),
 		FileLocks: new(true), GhostLimit: new(uint32(ghostLimit)), ManageCgroupsMode: new(rpc.CriuCgMode_IGNORE),
 	}
@@ -187,7 +187,20 @@ func (p *Program) Describe(context.Context, mover.Task) (any, error) {
 			return nil, os.NewSyscallError("fstat", err)
 		}
 	}
-	return programDescription{InputMode: input.Mode}, p.startCRIU(nil)
+	return programDescription{InputMode: input.Mode}, nil
+}
+
+// ReadyDump implements Workload.
+func (p *Program) ReadyDump(_ context.Context, _ mover.Task, _ Tree, images Images) error {
+	options := programOptions(images)
+	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
+	if strings.HasPrefix(p.pipes[0], namedPipe) { // or the restore would open it by its path
+		options.External = p.pipes[:1]
+	}
+	if err := cmp.Or(extendSettings(images, images.WorkDir(), ""), p.startCRIU(nil)); err != nil {
+		return err
+	}
+	return p.criu.begin(rpc.CriuReqType_DUMP, options)
 }
 
 // Pause implements Workload.
@@ -201,27 +214,16 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (
 	if p.criu == nil {
 		return d, errors.New("the checkpoint was not prepared")
 	}
-	work, err := os.Open(images.WorkDir())
-	if err != nil {
-		return d, err
-	}
-	defer func() { _ = work.Close() }()
 	p.held = true
-	options := programOptions(images, work)
-	options.Pid, options.LeaveRunning = new(int32(p.Root())), new(true)
-	if strings.HasPrefix(p.pipes[0], namedPipe) { // or the restore would open it by its path
-		options.External = p.pipes[:1]
-	}
-	var stopping error
-	err = p.criu.call(rpc.CriuReqType_DUMP, options, func(notice string) {
-		switch notice {
+	if err := p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+		switch n.GetScript() {
 		case heldNotice:
-			images.held()
+			return images.held()
 		case dumpedNotice:
-			stopping = stopHeld()
+			return stopHeld()
 		}
-	})
-	if err := cmp.Or(stopping, explain(err, images.dir.path(logName))); err != nil {
+		return nil
+	}); err != nil {
 		return d, err
 	}
 	d.Input = p.input()
@@ -292,9 +294,12 @@ func (p *Program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 	}); err != nil {
 		return nil, err
 	}
-	trees, err := p.Trees(ctx, t)
-	trees[0].restorer = p.criu.pid
-	return trees, err
+	return p.Trees(ctx, t)
+}
+
+// ReadyRestore implements Workload.
+func (p *Program) ReadyRestore(context.Context, mover.Task, Tree, Images) (int, error) {
+	return p.criu.pid, nil
 }
 
 // Restore implements Workload.
@@ -303,12 +308,10 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	if err := images.readJSON(programNoteName, &note); err != nil {
 		return 0, err
 	}
-	work, err := os.Open(images.WorkDir())
-	if err != nil {
+	if err := extendSettings(images, images.WorkDir(), ""); err != nil {
 		return 0, err
 	}
-	defer func() { _ = work.Close() }()
-	options := programOptions(images, work)
+	options := programOptions(images)
 	// CRIU traces a sibling from its start, so nobody else can.
 	sibling := !note.Adopted && !images.inherits
 	options.LeaveStopped, options.AutoDedup, options.RstSibling = new(true), new(true), new(sibling)
@@ -322,7 +325,13 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 		options.InheritFd = append(options.InheritFd, &rpc.InheritFd{Key: new(name), Fd: new(int32(firstInherited + i))})
 	}
 	if err := watchRestore(ctx, os.Getpid(), func() int { return 0 }, func() error {
-		return explain(p.criu.call(rpc.CriuReqType_RESTORE, options, images.notice), images.dir.path(logName))
+		if err := p.criu.begin(rpc.CriuReqType_RESTORE, options); err != nil {
+			return err
+		}
+		return p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+			images.notice(n.GetScript())
+			return nil
+		})
 	}); err != nil {
 		return 0, err
 	}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,7 +23,7 @@ type service struct {
 func findServices(tree Tree) (all []service, err error) {
 	var own []string
 	err = eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasPrefix(d.name, "socket:") {
+		if !d.isSocket() {
 			return nil
 		}
 		return d.borrow(func(fd int) error {

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"os"
@@ -26,7 +27,7 @@ var errSigned = errors.New("a TCP socket has keys to sign its segments with, whi
 
 func getsockopt(fd, level, name int, value []byte) unix.Errno {
 	size := uint32(len(value))
-	_, _, errno := unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(level), uintptr(name), uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(level), uintptr(name), uintptr(unsafe.Pointer(&value[0])), uintptr(unsafe.Pointer(&size)), 0)
 	return errno
 }
 
@@ -64,22 +65,27 @@ func (s *descriptors) checkUnsigned(fd int) error {
 }
 
 func checkNoMD5() error {
+	return eachTCPSocket(diagWithInfo, func(socket []byte) error {
+		attributes, err := nl.ParseRouteAttrAsMap(socket[diagHeadSize:])
+		if _, signed := attributes[diagMD5Keys]; signed {
+			return errSigned
+		}
+		return err
+	})
+}
+
+// eachTCPSocket visits the inet_diag_msg of each in the calling thread's namespace, with some extensions.
+func eachTCPSocket(extensions byte, visit func([]byte) error) (failure error) {
 	for _, family := range []byte{unix.AF_INET, unix.AF_INET6} {
 		everyState := make([]byte, diagRequestSize)
-		copy(everyState, []byte{family, unix.IPPROTO_TCP, diagWithInfo, 0, 0xff, 0xff, 0xff, 0xff})
+		copy(everyState, []byte{family, unix.IPPROTO_TCP, extensions, 0, 0xff, 0xff, 0xff, 0xff})
 		request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
 		request.AddRawData(everyState)
-		all, err := request.Execute(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY)
-		if err != nil {
-			return err
-		}
-		for _, socket := range all {
-			attributes, err := nl.ParseRouteAttrAsMap(socket[diagHeadSize:])
-			if _, signed := attributes[diagMD5Keys]; signed {
-				return errSigned
-			} else if err != nil {
-				return err
-			}
+		if err := request.ExecuteIter(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY, func(socket []byte) bool {
+			failure = visit(socket)
+			return failure == nil
+		}); err != nil || failure != nil {
+			return cmp.Or(failure, err)
 		}
 	}
 	return nil

@@ -100,18 +100,21 @@ func eachProcess(root int, visit func(pid int, s status) error) error {
 	return err
 }
 
-// listNumbers lists a directory of /proc whose names are numbers. It finds none if its process has gone.
+// listNumbers lists the numbers in a directory of /proc. It finds none if its process has gone.
 func listNumbers(dir string) (all []int, err error) {
-	entries, err := os.ReadDir(dir)
+	file, err := os.Open(dir)
+	var names []string
+	if err == nil {
+		names, err = file.Readdirnames(0)
+		_ = file.Close()
+	}
 	if gone(err) {
 		return nil, nil
 	}
-	for _, e := range entries {
-		number, err := strconv.Atoi(e.Name())
-		if err != nil {
-			return nil, err
+	for _, name := range names {
+		if number, err := strconv.Atoi(name); err == nil {
+			all = append(all, number)
 		}
-		all = append(all, number)
 	}
 	return all, err
 }
@@ -121,13 +124,14 @@ func threadsOf(pid int) ([]int, error) { return listNumbers(fmt.Sprintf("/proc/%
 type process struct {
 	pid int
 	status
+	descriptors []descriptor // or nil, if they have not been noted
 }
 
 // settle notes a tree's processes, for eachProcess to go by.
 func (t *Tree) settle() error {
 	t.still = nil
 	return eachProcess(t.Root, func(pid int, s status) error {
-		t.still = append(t.still, process{pid, s})
+		t.still = append(t.still, process{pid: pid, status: s})
 		return nil
 	})
 }
@@ -136,8 +140,8 @@ func (t Tree) eachProcess(visit func(pid int, s status) error) error {
 	if t.still == nil {
 		return eachProcess(t.Root, visit)
 	}
-	for _, p := range t.still {
-		if err := visit(p.pid, p.status); err != nil {
+	for i := range t.still {
+		if err := visit(t.still[i].pid, t.still[i].status); err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	errUnusual   = errors.New("the tmpfs is left to CRIU")
+	errUnusual   = errors.New("it is left to CRIU")
 	tmpfsOptions = strings.Fields("ro rw size nr_inodes mode uid gid inode32 inode64 noswap")
 )
 

@@ -78,15 +78,16 @@ func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 }
 
 // finish lets CRIU go on. It waits while notice runs, which may add options to the reply, and gives up if that fails.
-func (w *worker) finish(notice func(n *rpc.CriuNotify, reply *rpc.CriuReq) error) (refusal error) {
+func (w *worker) finish(log string, notice func(n *rpc.CriuNotify, reply *rpc.CriuReq) error) (refusal error) {
 	for {
 		var answer rpc.CriuResp
 		switch err := receive(w.socket, &answer); {
 		case err != nil:
-			return cmp.Or(refusal, fmt.Errorf("hear from CRIU: %w", err))
+			return cmp.Or(refusal, explain(fmt.Errorf("hear from CRIU: %w", err), log))
 		case !answer.GetSuccess():
-			return cmp.Or(refusal, fmt.Errorf("CRIU has failed: %s", answer.GetCrErrmsg()))
+			return cmp.Or(refusal, explain(fmt.Errorf("CRIU has failed: %s", answer.GetCrErrmsg()), log))
 		case answer.GetType() != rpc.CriuReqType_NOTIFY:
+			stamp.KeepLog(log)
 			return refusal
 		}
 		stamp.At("criu: " + answer.GetNotify().GetScript())
@@ -97,19 +98,6 @@ func (w *worker) finish(notice func(n *rpc.CriuNotify, reply *rpc.CriuReq) error
 			return cmp.Or(refusal, err)
 		}
 	}
-}
-
-// call is begin and finish, for a notice that may be nil and cannot fail.
-func (w *worker) call(kind rpc.CriuReqType, options *rpc.CriuOpts, notice func(name string)) error {
-	if err := w.begin(kind, options); err != nil {
-		return err
-	}
-	return w.finish(func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
-		if notice != nil {
-			notice(n.GetScript())
-		}
-		return nil
-	})
 }
 
 // end waits until the process has gone. It may be repeated, and w may be nil.

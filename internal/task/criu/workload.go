@@ -45,7 +45,9 @@ func (t Tree) viewer() int {
 type Workload interface {
 	// Trees lists what runs at the source. It changes nothing.
 	Trees(ctx context.Context, t mover.Task) ([]Tree, error)
-	// Describe readies the dump of those trees, and returns what Adopt is given, as JSON.
+	// ReadyDump brings CRIU to the brink of a live move's dump, before the freeze.
+	ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error
+	// Describe returns what Adopt is given, as JSON.
 	Describe(ctx context.Context, t mover.Task) (any, error)
 	// Pause freezes every container. A program runs until its Dump.
 	Pause(ctx context.Context, t mover.Task) error
@@ -55,6 +57,9 @@ type Workload interface {
 
 	// Adopt readies the target, and lists the trees that will arrive.
 	Adopt(ctx context.Context, t mover.Task, description json.RawMessage) ([]Tree, error)
+	// ReadyRestore follows the carriers' first copy in a live move, and nothing changes the tree's files meanwhile. It
+	// returns the tree's restorer.
+	ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error)
 	// Restore rebuilds a tree, leaves it stopped, and returns its first process. It ends soon after ctx does.
 	Restore(ctx context.Context, t mover.Task, tree Tree, images Images) (root int, err error)
 
@@ -65,14 +70,6 @@ type Workload interface {
 	Tidy() error
 	// Root returns the caller's child whose end is the task's, or zero if it has none.
 	Root() int
-}
-
-// A Readier is a Workload that can bring CRIU to the brink of a live move's work before the freeze.
-type Readier interface {
-	// ReadyDump comes between Trees and Describe.
-	ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error
-	// ReadyRestore follows the carriers' first copy, and nothing changes the tree's files meanwhile. It returns the restorer.
-	ReadyRestore(ctx context.Context, t mover.Task, tree Tree, images Images) (int, error)
 }
 
 // A Stopper is a Workload that can move cold. Its Adopt readies a fresh start, and its Resume makes one, on either machine.

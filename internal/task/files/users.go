@@ -36,7 +36,7 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 		}
 		return nil
 	}
-	_ = spot{dir: atCwd, name: process + "/fd"}.each(add)
+	_ = spot{dir: atCwd, name: process + "/task/" + filepath.Base(process) + "/fd"}.each(add) // a dump may cover the process's own list
 	_ = add(spot{dir: atCwd, name: process + "/cwd"})
 	maps, _ := os.ReadFile(process + "/maps")
 	seen := map[[3]string]bool{}

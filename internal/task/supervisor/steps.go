@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"time"
 
 	"perch.example/perch/internal/task/criu"
@@ -23,6 +24,10 @@ var (
 	errEnding = errors.New("the program is ending")
 	errBehind = errors.New("the dump of an aborted move is still running")
 )
+
+// rest keeps the supervisor to few threads, since they take process ids. hurry lets a move spread its work.
+func rest()  { runtime.GOMAXPROCS(2) }
+func hurry() { runtime.GOMAXPROCS(max(2, min(runtime.NumCPU(), 8))) }
 
 // steps runs a workload's steps for the agent.
 type steps struct{ *supervisor }
@@ -62,6 +67,7 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 	}
 	return s.do(func() error {
 		s.moving = true
+		hurry()
 		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
 			return errEnding
 		}
@@ -134,6 +140,7 @@ func (s steps) checkpoint(ctx context.Context, t mover.Task, state io.Writer) er
 func (s steps) PrepareRestore(ctx context.Context, t mover.Task, preface io.Reader) error {
 	return s.do(func() error {
 		s.held = true
+		hurry()
 		var network criu.Settings
 		rest := bufio.NewReader(preface)
 		line, err := rest.ReadBytes('\n')
@@ -185,6 +192,7 @@ func (s steps) resume(ctx context.Context, t mover.Task) error {
 	}
 	go func() {
 		defer s.mu.Unlock()
+		defer rest()
 		if err := s.workload.Tidy(); err != nil {
 			fmt.Fprintln(os.Stderr, "perch: after a move:", err)
 		}

@@ -61,7 +61,7 @@ type supervisor struct {
 
 // Main supervises a task until it ends or leaves, and returns its program's exit code.
 func Main(args []string) (code int, err error) {
-	runtime.GOMAXPROCS(2)       // few threads, since they take process ids
+	rest()
 	runtime.LockOSThread()      // others take the first thread's user and namespaces for the process's
 	debug.SetTraceback("crash") // so that no crash passes for the program's exit
 	s := &supervisor{stop: make(chan struct{}, 1), over: make(chan struct{}), discarded: make(chan struct{})}

@@ -56,7 +56,6 @@ type detour struct {
 }
 
 func beginDetour(pid int, number, arg uint64) (*detour, error) {
-	const longMode = 0x33
 	t, err := seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP)
 	if err != nil {
 		return nil, err
@@ -67,21 +66,28 @@ func beginDetour(pid int, number, arg uint64) (*detour, error) {
 	} else if !d.stop.requested() {
 		return nil, errors.Join(errors.New("a signal came first"), t.Detach(d.stop))
 	}
+	return d, d.divert(func() []byte { return d.code(number, arg) })
+}
+
+// divert points a stopped thread at some code, and blocks its signals.
+func (d *detour) divert(write func() []byte) error {
+	const longMode = 0x33
+	t, pid := d.thread, int(d.thread)
 	end, err := vdsoEnd(pid)
 	if err := errors.Join(err, unix.PtraceGetRegs(pid, &d.regs), ptraceWith(t, unix.PTRACE_GETSIGMASK, &d.mask)); err != nil {
-		return nil, err
+		return err
 	} else if d.regs.Cs != longMode {
-		return nil, errors.New("it is a 32-bit program")
+		return errors.New("it is a 32-bit program")
 	} else if err := d.leaveCriticalSection(); err != nil {
-		return nil, err
+		return err
 	}
-	code, regs := d.code(number, arg), d.regs
+	code, regs := write(), d.regs
 	d.at, d.saved = end-uintptr(len(code)), make([]byte, len(code)) // which is padding, or the headers of sections
 	if d.regs.Rip-uint64(d.at) < uint64(len(code)) {
-		return nil, errors.New("it is still on the detour of a caller that was killed")
+		return errors.New("it is still on the detour of a caller that was killed")
 	}
 	regs.Rip, regs.Orig_rax = uint64(d.at), math.MaxUint64
-	return d, inOrder(
+	return inOrder(
 		func() error { return access(unix.PtracePeekData, pid, d.at, d.saved) },
 		func() error { return access(unix.PtracePokeData, pid, d.at, code) },
 		func() error { return unix.PtraceSetRegs(pid, &regs) },

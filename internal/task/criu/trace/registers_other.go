@@ -23,3 +23,6 @@ func (Thread) repeatInterrupted() error { return nil }
 
 // OpenIn needs x86-64.
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
+
+// Batch needs x86-64.
+func Batch(int, []Small) error { return errors.ErrUnsupported }

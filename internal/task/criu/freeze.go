@@ -1,0 +1,181 @@
+package criu
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/mover"
+)
+
+// A freeze is the checkpoint of a live move. CRIU's dump is its longest part, so all else runs beside that if it can.
+type freeze struct {
+	*Pipeline
+	task mover.Task
+	out  *sender
+	jobs errgroup.Group
+
+	holdLoopback func() error // once
+	sendRest     func() error // of the carriers
+	unchecked    atomic.Int64 // trees whose files nothing may open yet
+}
+
+func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRest func() error) error {
+	if len(p.pages) == 0 || p.pages[0].ended {
+		return errors.New("the checkpoint was not prepared")
+	}
+	stamp.At("source: pause")
+	if err := p.workload.Pause(ctx, t); err != nil {
+		return err
+	}
+	stamp.At("source: paused")
+	for i, tree := range p.trees {
+		if !tree.Container { // it still runs
+			continue
+		} else if err := p.trees[i].settle(); err != nil {
+			return err
+		}
+	}
+	if err := p.check(t, p.trees, paused); err != nil {
+		return err
+	}
+	f := &freeze{Pipeline: p, task: t, out: out, sendRest: sendRest}
+	f.unchecked.Store(int64(len(p.trees)))
+	f.holdLoopback = sync.OnceValue(func() error {
+		return p.inNetwork(t, func() (err error) {
+			p.loopback, err = holdBusyLoopback()
+			return err
+		})
+	})
+	found := make([]omitted, len(p.trees))
+	var dumps errgroup.Group
+	for i := range p.trees {
+		dumps.Go(func() error { return f.dump(ctx, i, &found[i]) })
+	}
+	err := dumps.Wait()
+	if err == nil {
+		err = p.check(t, p.trees, dumped)
+	}
+	stamp.At("source: checked")
+	err = cmp.Or(err, f.jobs.Wait())
+	p.sleeps = sleepsIn(found)
+	return err
+}
+
+// dump returns once CRIU has let go of a tree. It leaves jobs to send the images, with what they omit.
+func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
+	tree, images := &f.trees[i], f.pages[i].images
+	h := holding{dumped: make(chan struct{}), reconnect: func() error { return nil }}
+	images.held = sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
+	var early sync.WaitGroup
+	if tree.Container { // which cannot run, though CRIU has yet to seize it
+		early.Go(func() { _ = images.held() })
+	}
+	var dumped Dumped
+	var undumped error
+	prefix := imagePrefix(*tree)
+	unsent := f.pages[i].during(func() { dumped, undumped = f.workload.Dump(ctx, f.task, *tree, images) },
+		func(name string, write func(io.Writer) error) error { return f.out.stream(prefix+name, write) })
+	early.Wait()
+	close(h.dumped)
+	stamp.At("source: dumped")
+	readSleeps := func() (err error) {
+		defer stamp.At("source: sleeps read")
+		found.Sleeps, err = readSleeps(*tree, h.restarts)
+		return err
+	}
+	if err := cmp.Or(undumped, unsent, h.reconnect()); err != nil {
+		if undumped == nil || tree.Container { // an abort needs them too, but a program runs on once its dump has failed
+			f.jobs.Go(readSleeps)
+		} else {
+			f.memory[i].reveal()
+		}
+		return err
+	}
+	if !tree.Container {
+		f.sendConnections(*tree, h.connections)
+	}
+	found.Services = h.services
+	f.jobs.Go(func() error {
+		defer stamp.At("source: images sent")
+		return images.send(f.out, *tree)
+	})
+	f.jobs.Go(func() error {
+		defer stamp.At("source: inspected")
+		if err := atOnce(readSleeps, func() error { return found.read(ctx, *tree, dumped) }); err != nil {
+			return err
+		}
+		return f.out.stream(prefix+omittedName, func(to io.Writer) error { return json.NewEncoder(to).Encode(found) })
+	})
+	return nil
+}
+
+// A holding is what is found of a tree before CRIU looks at it.
+type holding struct {
+	dumped      chan struct{} // closed once CRIU has let go
+	restarts    map[int]string
+	connections []taken
+	services    []service
+	reconnect   func() error
+}
+
+// hold does all that must come between a tree's last instruction and its dump.
+func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
+	defer stamp.At("source: held")
+	tree, images, memory := &f.trees[i], f.pages[i].images, f.memory[i]
+	defer f.jobs.Go(func() error {
+		defer stamp.At("source: memory sent")
+		return cmp.Or(memory.attend(h.dumped), memory.jobs.Wait())
+	})
+	if !tree.Container {
+		if err := tree.settle(); err != nil {
+			return err
+		}
+	}
+	if err := atOnce(f.holdLoopback, func() (err error) {
+		h.restarts, err = readRestarts(tree.Root)
+		return err
+	}, func() error {
+		defer stamp.At("source: memory hidden")
+		return memory.hide(ctx, *tree, images, f.out)
+	}, func() (err error) {
+		if err := tree.settleDescriptors(); err != nil {
+			return err
+		}
+		stamp.At("source: descriptors listed")
+		if h.connections, err = takeConnections(*tree, images, &memory.screen); err != nil {
+			return err
+		} else if err := f.check(f.task, []Tree{*tree}, held); err != nil {
+			return err
+		}
+		h.services, h.reconnect, err = disconnectServices(*tree)
+		return err
+	}); err != nil {
+		return err
+	}
+	if tree.Container {
+		f.sendConnections(*tree, h.connections)
+	}
+	if f.unchecked.Add(-1) == 0 {
+		f.jobs.Go(func() error {
+			defer stamp.At("source: carried")
+			return f.sendRest()
+		})
+		f.jobs.Go(func() error { return f.check(f.task, f.trees, dumping) })
+	}
+	return nil
+}
+
+func (f *freeze) sendConnections(tree Tree, all []taken) {
+	f.jobs.Go(func() error {
+		defer stamp.At("source: connections sent")
+		return f.out.stream(imagePrefix(tree)+connectionsName, func(to io.Writer) error { return sendConnections(all, to) })
+	})
+}
