@@ -27,6 +27,7 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/ownership"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 )
@@ -60,8 +61,11 @@ type config struct {
 	TaskName     string `json:"taskName"`
 	Tenant       string `json:"tenant"`
 
-	RuntimeConfig addressList `json:"runtimeConfig"`
-	Args          struct {
+	RuntimeConfig struct {
+		addressList
+		Annotations map[string]string `json:"io.kubernetes.cri.pod-annotations"`
+	} `json:"runtimeConfig"`
+	Args struct {
 		CNI addressList `json:"cni"`
 	} `json:"args"`
 	// The first printing of version 1.1.0 gave ValidAttachments this name. Missing it would collect every container.
@@ -260,6 +264,11 @@ func (c *call) attach(ctx context.Context) (*current.Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if twin, err := c.admitPod(); err != nil {
+		return nil, err
+	} else if twin != nil {
+		id, a.ID = twin.Task, twin.Task
+	}
 	if moving != nil {
 		a.ID, a.Copy, a.LeastEpoch = moving.Task, moving.Token, moving.Epoch
 		a, err = ownership.On(c.machine).Claim(ctx, c.keys, a)
@@ -325,6 +334,9 @@ func (c *call) ours() ([]netns.Attachment, error) {
 }
 
 func (c *call) del(ctx context.Context) error {
+	if err := pod.Machine.Forget(c.args.ContainerID); err != nil {
+		return err
+	}
 	found, err := c.ours()
 	if err != nil || len(found) > 0 || !c.mayOwn() {
 		for _, a := range found {

@@ -174,8 +174,8 @@ func (c *Container) Adopt(_ context.Context, t mover.Task, text json.RawMessage)
 	}
 	for i, b := range append([]bundle{d.bundle}, d.Others...) {
 		m := &member{runtime: runc.Default, home: filepath.Join(c.bundles(), fmt.Sprint(i))}
-		if at := slices.IndexFunc(members, func(m *member) bool { return m.ID == b.ID }); at >= 0 {
-			m = members[at]
+		if at := slices.IndexFunc(members, func(m *member) bool { return m.sourceID() == b.ID }); at >= 0 {
+			m, b.ID = members[at], members[at].ID
 		} else if members != nil {
 			return nil, fmt.Errorf("the target's runtime has made no container %s", b.ID)
 		}

@@ -1,7 +1,9 @@
 package criu
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -29,8 +31,10 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		}
 		add(root)
 		for i, mount := range m.Config.Mounts {
-			tree := files.Tree{Key: m.ID + ":" + mount.Destination, Path: mount.Source, Kind: files.Bind, ReadOnly: runc.IsReadOnly(mount)}
-			if slices.Contains(m.noted.Volumes, mount.Destination) {
+			tree := files.Tree{Key: m.sourceID() + ":" + mount.Destination, Path: mount.Source, Kind: files.Bind, ReadOnly: runc.IsReadOnly(mount)}
+			if slices.Contains(m.noted.Provided, mount.Destination) {
+				continue
+			} else if slices.Contains(m.noted.Volumes, mount.Destination) {
 				tree.Kind = files.Volume
 			} else if slices.Contains(m.noted.Private, mount.Destination) {
 				tree.Kind = files.Own
@@ -42,12 +46,18 @@ func (c *Container) Files() (all []files.Tree, err error) {
 				add(tree)
 			}
 		}
+		for _, name := range slices.Sorted(maps.Keys(m.noted.Shared)) {
+			add(files.Tree{Key: "pod:" + name, Path: m.noted.Shared[name], Kind: files.Own})
+		}
 		if m.noted.Log != "" {
-			add(files.Tree{Key: m.ID + ":log", Path: m.noted.Log, Kind: files.Own})
+			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})
 		}
 	}
 	return all, nil
 }
+
+// sourceID names the container on both machines.
+func (m *member) sourceID() string { return cmp.Or(m.noted.Was, m.ID) }
 
 // checkMounted fails if a running container's mount shows other files than its source now does.
 func (m *member) checkMounted(i int, tree files.Tree) error {
@@ -78,7 +88,7 @@ func (m *member) checkRoot() error {
 }
 
 func (m *member) rootTree() (files.Tree, error) {
-	root := files.Tree{Key: m.ID + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
+	root := files.Tree{Key: m.sourceID() + ":root", Path: m.Config.Root.Path, Kind: files.Bind, ReadOnly: m.Config.Root.Readonly}
 	if !m.noted.Layer {
 		return root, m.checkRoot()
 	}

@@ -11,6 +11,7 @@ import (
 	"context"
 
 	"perch.example/perch/internal/task/engine/containerd"
+	"perch.example/perch/internal/task/engine/kubelet"
 	"perch.example/perch/internal/task/engine/podman"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/internal/task/wrapper"
@@ -46,6 +47,8 @@ type Engine interface {
 func (m *Mover) installed(name transit.Engine, turn *turn) Engine {
 	if name == transit.Podman {
 		return podman.Engine(func(ctx context.Context, args ...string) ([]byte, error) { return m.run(ctx, turn, "podman", args) })
+	} else if name == transit.Kubelet {
+		return kubelet.Engine{Machine: m.Machine}
 	}
 	return containerd.Engine{LogDir: m.LogDir}
 }
@@ -64,6 +67,9 @@ func (m *Mover) describe(ctx context.Context, turn *turn, t mover.Task) (*transi
 	m.own(n, t)
 	for _, r := range records {
 		n.Containers = append(n.Containers, transit.Container{Ref: r.Ref})
+		if r.Pod != nil {
+			n.PodUID = r.Pod.UID
+		}
 	}
 	if err := n.Check(); err != nil {
 		return n, transit.Facts{}, err

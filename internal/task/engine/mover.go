@@ -134,7 +134,10 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 			return err
 		}
 	}
-	return m.Inner.PrepareCheckpoint(ctx, t, preface)
+	if err := m.Inner.PrepareCheckpoint(ctx, t, preface); err != nil {
+		return err
+	}
+	return m.quiesce(ctx, t, p.Note)
 }
 
 func (m *Mover) export(ctx context.Context, turn *turn, t mover.Task) (p parcel[any], err error) {
@@ -195,7 +198,7 @@ func (m *Mover) PrepareRestore(ctx context.Context, t mover.Task, preface io.Rea
 	line, err := head.ReadBytes('\n')
 	if err := cmp.Or(err, json.Unmarshal(line, &p), p.Note.Check()); err != nil {
 		return fmt.Errorf("read the containers' records: %w", err)
-	} else if t.NetNS != nil {
+	} else if t.NetNS != nil && p.Note.Engine() != transit.Kubelet {
 		return errors.New("another container has the task's address on the target")
 	}
 	if err := m.inTurn(ctx, t.ID, pullPatience, func(ctx context.Context, turn *turn) error { return m.admit(ctx, turn, t, p) }); err != nil {
@@ -222,7 +225,7 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 	m.own(n, t)
 	n.Stage, n.Pod, n.Namespace = transit.Arriving, "", ""
 	for i, c := range n.Containers { // the rest is the target's to say
-		n.Containers[i] = transit.Container{Ref: c.Ref, Pause: c.Pause}
+		n.Containers[i] = transit.Container{Ref: c.Ref, Pause: c.Pause, Name: c.Name}
 	}
 	if err := engine.Prepare(ctx, n, p.Records); err != nil {
 		return err
@@ -239,7 +242,7 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 func (m *Mover) clearEarlier(ctx context.Context, turn *turn, t mover.Task) error {
 	all, err := m.ownNotes()
 	for _, n := range all {
-		if n.Task == t.ID && (n.Stage == transit.Gone || n.Epoch == t.Epoch && n.Stage != transit.Staying && n.Stage != transit.Resident) {
+		if n.Task == t.ID && n.Stage != transit.Barred && (n.Stage == transit.Gone || n.Epoch == t.Epoch && n.Stage != transit.Staying && n.Stage != transit.Resident) {
 			err = errors.Join(err, m.remove(ctx, turn, n))
 		}
 	}

@@ -118,6 +118,7 @@ func (m *Mover) advance(ctx context.Context, turn *turn, n *transit.Note) error 
 		return m.remove(ctx, turn, n)
 	case n.Stage == transit.Staying || n.Stage == transit.Restarting:
 		return m.settle(ctx, engine, n)
+	case n.Stage == transit.Barred:
 	case n.Stage == transit.Resident:
 		if runs, err := endOrphans(ctx, n); runs || err != nil {
 			return err
@@ -177,6 +178,10 @@ func (m *Mover) remove(ctx context.Context, turn *turn, n *transit.Note) error {
 	}
 	if err := m.engine(n.Engine(), turn).Remove(ctx, n); err != nil {
 		return err
+	}
+	if n.Engine() == transit.Kubelet {
+		n.Stage = transit.Barred
+		return m.notes.Save(n)
 	}
 	return errors.Join(eachRecord(n, (*wrapper.Record).Forget), m.forget(ctx, n))
 }

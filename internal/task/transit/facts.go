@@ -43,6 +43,9 @@ func (f *Facts) Need(kind, name string, present bool) {
 
 // ColdPolicy is "allow" if every container says so, and "forbid" if any says anything else. So a slip of the pen stops nothing.
 func (f Facts) ColdPolicy() string {
+	if len(f.Labels) == 0 {
+		return ""
+	}
 	policy := "allow"
 	for _, labels := range f.Labels {
 		if word := labels[coldLabel]; word == "" {

@@ -43,6 +43,8 @@ type Engine string
 const (
 	Podman     Engine = "podman"
 	Containerd Engine = "containerd"
+	// Kubelet is the engine of a Kubernetes pod's note. Its containers' own is containerd.
+	Kubelet Engine = "kubelet"
 )
 
 // A Ref names a container on one machine.
@@ -64,6 +66,7 @@ const (
 	Gone       Stage = "gone"       // it runs elsewhere, and has yet to be removed
 	Doubtful   Stage = "doubtful"   // it was stopped in mid-move, and may have the only copy of its files
 	Resident   Stage = "resident"   // it is an ordinary container, in a network namespace that is ours to remove
+	Barred     Stage = "barred"     // it has ended here, and kubelet would start it again until its pod is deleted
 )
 
 // A Container is one of a task's.
@@ -78,6 +81,14 @@ type Container struct {
 	Volumes []string `json:"volumes,omitempty"`
 	// Log is the file of its output, if that is removed with it.
 	Log string `json:"log,omitempty"`
+
+	// Name is its name in a Kubernetes pod, and Was the id that it has at the source if it gets another here.
+	Name string `json:"name,omitempty"`
+	Was  string `json:"was,omitempty"`
+	// Provided are destinations of mounts that are not copied as such, since the target's runtime provides them.
+	Provided []string `json:"provided,omitempty"`
+	// Shared has, by name, directories of its pod's that are copied with it.
+	Shared map[string]string `json:"shared,omitempty"`
 }
 
 // A Volume is one of the runtime's, which goes with the task.
@@ -106,6 +117,9 @@ type Note struct {
 	Containers []Container `json:"containers"`
 	Pod        string      `json:"pod,omitempty"`
 	Volumes    []Volume    `json:"volumes,omitempty"`
+	// PodUID names a Kubernetes pod, and PodDir is kubelet's directory for it.
+	PodUID string `json:"podUID,omitempty"`
+	PodDir string `json:"podDir,omitempty"`
 
 	// Network, Attached and Device are the plugin's names for the task's attachment. Allocated says that the task ends with it.
 	Network   string `json:"network"`
@@ -116,8 +130,13 @@ type Note struct {
 	Namespace string `json:"namespace,omitempty"`
 }
 
-// Engine returns that of the note's containers.
-func (n *Note) Engine() Engine { return n.Containers[0].Engine }
+// Engine returns the one that keeps the note's containers.
+func (n *Note) Engine() Engine {
+	if n.PodUID != "" {
+		return Kubelet
+	}
+	return n.Containers[0].Engine
+}
 
 // Moving reports whether a move is open, which a reboot ends.
 func (n *Note) Moving() bool {
@@ -147,6 +166,20 @@ func (d Notes) Admit(ref Ref) (*Note, error) {
 	default:
 		return n, nil
 	}
+}
+
+// AdmitPod fails if nothing of a Kubernetes pod may start. It reports whether a move has just left the pod here.
+func (d Notes) AdmitPod(uid string) (stays bool, err error) {
+	notes, err := d.All()
+	for _, n := range notes {
+		if uid == "" || n.PodUID != uid {
+			continue
+		} else if n.Stage != Staying {
+			return false, fmt.Errorf("the pod is moving or may run on another node, as task %v", n.Task)
+		}
+		stays = true
+	}
+	return stays, err
 }
 
 // Save returns once the note is on disk.
@@ -253,12 +286,12 @@ var plainName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
 
 // Check fails unless a note that another machine sent is fit to act on.
 func (n *Note) Check() error {
-	if n == nil || len(n.Containers) == 0 || n.Engine() != Podman && n.Engine() != Containerd {
+	if n == nil || len(n.Containers) == 0 || !slices.Contains([]Engine{Podman, Containerd}, n.Containers[0].Engine) {
 		return errors.New("the source named no container of a known runtime")
 	}
 	var names []string
 	for _, c := range n.Containers {
-		if c.Engine != n.Engine() || c.Namespace != n.Containers[0].Namespace {
+		if c.Engine != n.Containers[0].Engine || c.Namespace != n.Containers[0].Namespace {
 			return errors.New("the task's containers belong to several runtimes, or to several of containerd's namespaces")
 		}
 		names = append(names, c.ID, cmp.Or(c.Namespace, c.ID))

@@ -17,6 +17,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 )
@@ -43,6 +44,8 @@ type Record struct {
 	Began int64 `json:"began"`
 	// Arrived says that the container began as a stand-in.
 	Arrived bool `json:"arrived,omitempty"`
+	// Pod is nil unless the container is a Kubernetes pod's.
+	Pod *pod.Member `json:"pod,omitempty"`
 }
 
 // Dir is a bundle with the configuration that the container began with.

@@ -51,6 +51,8 @@ type Order struct {
 	LineFD int      `json:"line,omitempty"`
 	// Restored is closed once such a container has its own namespaces, which may be after runc has ended.
 	Restored <-chan struct{} `json:"-"`
+	// Finish has the stand-in exit 0 instead, as its container once did.
+	Finish bool `json:"finish,omitempty"`
 }
 
 // Tell gives the container's stand-in its order, and returns the container's first process.
@@ -139,7 +141,7 @@ func follow(pid, leader int) error {
 	return to.Join(pid)
 }
 
-// standIn is the whole life of one, on its first thread. It returns only if it fails.
+// standIn is the whole life of one, on its first thread. It returns only if it gets no container.
 func standIn(dir string) error {
 	debug.SetGCPercent(-1) // it makes little garbage, and a container's limit on processes might deny the collector a thread
 	signals := make(chan os.Signal, 16)
@@ -173,7 +175,7 @@ func standIn(dir string) error {
 	}
 	_ = json.NewEncoder(conn).Encode(failure) // the mover's next process goes by the record
 	_, _ = io.Copy(io.Discard, conn)          // which ends with Tell
-	if _ = conn.Close(); err != nil {
+	if _ = conn.Close(); err != nil || root == 0 {
 		return err
 	}
 	blendIn(root)
@@ -239,7 +241,7 @@ func takeEmptyRoot(dir string) error {
 // obey carries out the order, and returns the container's first process.
 func (r *Record) obey(from io.Reader) (root int, err error) {
 	var o Order
-	if err := json.NewDecoder(from).Decode(&o); err != nil {
+	if err := json.NewDecoder(from).Decode(&o); err != nil || o.Finish {
 		return 0, err
 	}
 	var done atomic.Bool

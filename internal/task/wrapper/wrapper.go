@@ -24,6 +24,7 @@ import (
 	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
 )
@@ -74,6 +75,8 @@ func (c call) run() (err error) {
 	switch c.verb {
 	case standInVerb:
 		return standIn(c.operand(0))
+	case succeedVerb:
+		return nil
 	case holdVerb:
 		awaitCold(transit.Ref{Engine: transit.Podman, ID: c.operand(0)}, transit.Leaving, transit.Restarting)
 		return nil
@@ -104,6 +107,8 @@ func (c call) run() (err error) {
 		return known.startHold(c.flags["pid-file"])
 	case known.Waiting():
 		return c.answerForStandIn(known)
+	case c.verb == "exec" && known.Pod != nil:
+		return c.execInPod(known)
 	}
 	return c.become(known)
 }
@@ -135,7 +140,12 @@ func (c call) create(r, known *Record) (err error) {
 	}
 	runc.Anchor(config, r.Bundle)
 	r.Engine, r.Namespace = EngineOf(config, r.Bundle)
-	if r.Arrived, err = admit(transit.Machine, r.Ref); err != nil {
+	if r.Pod = pod.MemberOf(config); r.Pod != nil {
+		r.Arrived, err = admitToPod(transit.Machine, pod.Machine, r.Pod)
+	} else {
+		r.Arrived, err = admit(transit.Machine, r.Ref)
+	}
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(bypassStandIn(config, r.Bundle), r.save(config)); err != nil {
@@ -203,7 +213,15 @@ func (c call) answerForStandIn(r *Record) error {
 	}
 	switch pid := r.StandIn(); c.verb {
 	case "start":
-		return r.Withdraw()
+		if err := r.Withdraw(); err != nil || !r.finished() {
+			return err
+		}
+		_, err := r.Tell(Order{Finish: true})
+		return err
+	case "exec":
+		if c.excused(r) {
+			return succeed(c.flags["pid-file"])
+		}
 	case "kill":
 		if c.operand(1) != "0" {
 			r.killStandIn()

@@ -1,0 +1,24 @@
+package cni
+
+import (
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/task/transit"
+)
+
+// admitPod fails for a Kubernetes pod that has left this node. If the pod is a twin, it tells perch-runc, and returns what it waits for.
+func (c *call) admitPod() (*pod.Arrival, error) {
+	for _, uid := range c.argument("K8S_POD_UID") {
+		if _, err := transit.Machine.AdmitPod(uid); err != nil {
+			return nil, err
+		}
+	}
+	text, twin := c.config.RuntimeConfig.Annotations[pod.ArrivalKey]
+	if !twin {
+		return nil, nil
+	}
+	arrival, err := pod.ParseArrival(text)
+	if err != nil {
+		return nil, err
+	}
+	return arrival, pod.Machine.Expect(c.args.ContainerID, arrival)
+}

@@ -1,0 +1,131 @@
+package kubelet
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/task/transit"
+	"perch.example/perch/internal/task/wrapper"
+)
+
+// execPatience is how long a probe may take to end. Others wait meanwhile, and by default fail after a second.
+const execPatience = 800 * time.Millisecond
+
+// Quiesce is the last step before the freeze. It holds new execs back until Settle or Remove, and waits for those that run.
+func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
+	all, err := e.running(n)
+	if err != nil {
+		return err
+	} else if err := pod.Machine.CloseGate(ctx, n.Attached); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, execPatience)
+	defer cancel()
+	for _, r := range all {
+		for err := checkNoExec(r); err != nil; err = checkNoExec(r) {
+			if !wait.For(ctx, 5*time.Millisecond) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// processes lists those in a container's cgroup.
+func processes(r *wrapper.Record) (all []procfs.Proc, err error) {
+	groups, err := runc.CgroupsOf(r.Root())
+	if groups = groups.Mounted(); len(groups) == 0 {
+		return nil, err
+	}
+	at := slices.IndexFunc(groups, func(c runc.Cgroup) bool { return slices.Contains(c.Controllers, "freezer") })
+	text, err := os.ReadFile(groups[max(at, 0)].Dir() + "/cgroup.procs")
+	for field := range bytes.FieldsSeq(text) {
+		var pid int
+		_, _ = fmt.Sscan(string(field), &pid)
+		if p, err := procfs.NewProc(pid); err == nil { // or it has ended
+			all = append(all, p)
+		}
+	}
+	return all, err
+}
+
+func checkNoExec(r *wrapper.Record) error {
+	all, err := processes(r)
+	for _, p := range all {
+		stat, ended := p.Stat()
+		isParent := func(other procfs.Proc) bool { return other.PID == stat.PPID }
+		if ended == nil && !slices.ContainsFunc(all, isParent) && p.PID != r.Root() {
+			return fmt.Errorf("%q, which exec started, still runs in container %s; end it", stat.Comm, r.Pod.Name)
+		}
+	}
+	return err
+}
+
+// timed matches the directory in which kubelet keeps one version of a volume's files.
+var timed = regexp.MustCompile(`/\.\.\d{4}_\d\d_\d\d_[\d_.]+`)
+
+// checkNodeFilesUnused fails if a process holds a path that the twin's own volume lacks.
+func checkNodeFilesUnused(n *transit.Note, all []*wrapper.Record) error {
+	carried := n.Containers[len(all)-1].Shared
+	isCarried := func(version string) bool {
+		for _, dir := range carried {
+			if _, err := os.Stat(dir + version); err == nil {
+				return true
+			}
+		}
+		return false
+	}
+	for _, r := range all {
+		list, err := processes(r)
+		if err != nil {
+			return err
+		}
+		for _, p := range list {
+			paths, _ := p.FileDescriptorTargets() // it may have ended
+			dir, _ := p.Cwd()
+			for _, path := range append(paths, dir) {
+				if version := timed.FindString(path); version != "" && !strings.HasSuffix(path, " (deleted)") && !isCarried(version) {
+					return fmt.Errorf("container %s has %s open, and its twin gets that volume afresh; close it", r.Pod.Name, timed.ReplaceAllString(path, ""))
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkSystemV fails if several containers would each restore the objects of the pod's IPC namespace.
+func checkSystemV(all []*wrapper.Record) error {
+	if len(all) <= 2 { // with the pause container
+		return nil
+	}
+	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", all[0].Root()))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return spare.Thread(func() error {
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		for _, kind := range []string{"msg", "sem", "shm"} {
+			if table, _ := os.ReadFile("/proc/sysvipc/" + kind); bytes.Count(table, []byte("\n")) > 1 { // a kernel may have none
+				return errors.New("the pod's containers share System V objects, which cannot be carried")
+			}
+		}
+		return nil
+	})
+}

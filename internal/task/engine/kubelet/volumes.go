@@ -1,0 +1,91 @@
+package kubelet
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"perch.example/perch/internal/task/runc"
+	"perch.example/perch/internal/task/transit"
+)
+
+// kubelet keeps a volume at POD/volumes/PLUGIN/NAME, and binds a subPath of it at POD/volume-subpaths/NAME/CONTAINER/N.
+
+const emptyDir = "kubernetes.io~empty-dir"
+
+var (
+	// A twin has its own ConfigMaps and Secrets, but in directories that are named by the time. They are copied so that
+	// open files keep their paths. kubelet compares them with the API at each sync, whoever wrote them.
+	copiedPlugins = []string{emptyDir, "kubernetes.io~configmap", "kubernetes.io~secret"}
+	// These speak of the pod's record, as a token does, and so must be the twin's.
+	nodePlugins = []string{"kubernetes.io~projected", "kubernetes.io~downward-api"}
+)
+
+// volumes are one pod's.
+type volumes struct {
+	podDir string
+	// pinned names those that a subPath reaches into. Copying a ConfigMap over the twin's would unlink what that has bound.
+	pinned []string
+}
+
+// sort notes what a move does with each of a container's mounts. It leaves out a path of the node's own.
+func (v *volumes) sort(c *transit.Container, uid string, mounts []specs.Mount) error {
+	for _, m := range mounts {
+		root, rest, ofPod := strings.Cut(m.Source, "/pods/"+uid+"/")
+		if ofPod {
+			v.podDir = filepath.Join(root, "pods", uid)
+		}
+		switch parts := strings.Split(rest, "/"); {
+		case len(parts) > 2 && parts[0] == "volumes":
+			if err := sortVolume(c, m, parts[1]); err != nil {
+				return err
+			}
+		case len(parts) > 2 && parts[0] == "volume-subpaths":
+			if err := v.sortSubPath(c, m, parts[1]); err != nil {
+				return err
+			}
+		case ofPod || filepath.Base(filepath.Dir(filepath.Dir(m.Source))) == "sandboxes":
+			c.Private = append(c.Private, m.Destination)
+		}
+	}
+	return nil
+}
+
+func sortVolume(c *transit.Container, m specs.Mount, plugin string) error {
+	if !slices.Contains(copiedPlugins, plugin) && !slices.Contains(nodePlugins, plugin) && !runc.IsReadOnly(m) {
+		return fmt.Errorf("can write to the volume at %s, which two nodes would have at once", m.Destination)
+	}
+	c.Provided = append(c.Provided, m.Destination)
+	return nil
+}
+
+func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) error {
+	var plugin string
+	if found, _ := filepath.Glob(filepath.Join(v.podDir, "volumes", "*", name)); len(found) > 0 { // or else it is of no known kind
+		plugin = filepath.Base(filepath.Dir(found[0]))
+	}
+	if plugin != emptyDir {
+		v.pinned = append(v.pinned, name)
+	} else if info, err := os.Stat(m.Source); err != nil || !info.IsDir() {
+		return fmt.Errorf("has a single file of an emptyDir at %s, where kubelet would give its twin a directory", m.Destination)
+	}
+	return sortVolume(c, m, plugin)
+}
+
+// carried returns the volumes that are copied, by name. Each goes whole, whatever the running containers see of it.
+func (v *volumes) carried() map[string]string {
+	all := map[string]string{}
+	for _, plugin := range copiedPlugins {
+		found, _ := filepath.Glob(filepath.Join(v.podDir, "volumes", plugin, "*")) // the pattern is valid
+		for _, path := range found {
+			if name := filepath.Base(path); !slices.Contains(v.pinned, name) {
+				all[name] = path
+			}
+		}
+	}
+	return all
+}

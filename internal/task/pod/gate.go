@@ -1,0 +1,73 @@
+package pod
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/wait"
+)
+
+// A process that exec started cannot move, and probes start them all the time. So each sandbox has a gate, which closes
+// just before the freeze. Whoever is passing through it holds a shared lock.
+
+const (
+	closedName, passingName = "closed", "passing"
+	gatePoll                = 2 * time.Millisecond
+)
+
+// Pass waits until a sandbox's gate is open. The result must stay open until the new process exists, and outlasts execve.
+func (s Sandboxes) Pass(ctx context.Context, sandbox string) (*os.File, error) {
+	for {
+		lock, err := s.lock(ctx, sandbox, unix.LOCK_SH)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := os.Stat(s.path(sandbox, closedName)); errors.Is(err, fs.ErrNotExist) {
+			_, err := unix.FcntlInt(lock.Fd(), unix.F_SETFD, 0)
+			return lock, err
+		}
+		if _ = lock.Close(); !wait.For(ctx, 5*gatePoll) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// CloseGate returns once nobody is passing.
+func (s Sandboxes) CloseGate(ctx context.Context, sandbox string) error {
+	if err := os.MkdirAll(s.path(sandbox, closedName), 0o700); err != nil {
+		return err
+	}
+	lock, err := s.lock(ctx, sandbox, unix.LOCK_EX)
+	if err != nil {
+		return err
+	}
+	return lock.Close()
+}
+
+// OpenGate undoes that.
+func (s Sandboxes) OpenGate(sandbox string) error { return os.RemoveAll(s.path(sandbox, closedName)) }
+
+func (s Sandboxes) lock(ctx context.Context, sandbox string, how int) (*os.File, error) {
+	if err := os.MkdirAll(s.path(sandbox, ""), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(s.path(sandbox, passingName), os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		switch err := unix.Flock(int(file.Fd()), how|unix.LOCK_NB); {
+		case err == nil:
+			return file, nil
+		case !errors.Is(err, unix.EWOULDBLOCK):
+			return nil, errors.Join(os.NewSyscallError("flock", err), file.Close())
+		case !wait.For(ctx, gatePoll):
+			return nil, errors.Join(context.Cause(ctx), file.Close())
+		}
+	}
+}
