@@ -1,6 +1,7 @@
 package cni
 
 import (
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/transit"
 )
@@ -9,6 +10,8 @@ import (
 func (c *call) admitPod() (*pod.Arrival, error) {
 	for _, uid := range c.argument("K8S_POD_UID") {
 		if _, err := transit.Machine.AdmitPod(uid); err != nil {
+			return nil, err
+		} else if err := netns.ForbidMultipath(c.args.Netns); err != nil { // since a pod may not set that sysctl
 			return nil, err
 		}
 	}

@@ -69,6 +69,14 @@ func withOption(fd, level, name, value int, f func() error) error {
 	return errors.Join(f(), os.NewSyscallError("setsockopt", unix.SetsockoptInt(fd, level, name, old)))
 }
 
+// untranslated runs f while a socket shows its true peers. Under Kubernetes, one with a mark shows their Services instead.
+func untranslated(fd int, f func() error) error {
+	if mark, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_MARK); mark == 0 {
+		return f()
+	}
+	return withOption(fd, unix.SOL_SOCKET, unix.SO_MARK, 0, f)
+}
+
 // addDatagrams checks a datagram socket, and notes its queue.
 func (s *descriptors) addDatagrams(fd, process, theirs int) error {
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -99,7 +107,9 @@ func (s *descriptors) addDatagrams(fd, process, theirs int) error {
 	}
 	q := queue{Process: process, FD: theirs}
 	copyAll := func() error {
-		return peek(fd, maxControl, func(data, control []byte, from unix.Sockaddr) error { return s.copyTo(&q, data, control, from) })
+		return untranslated(fd, func() error {
+			return peek(fd, maxControl, func(data, control []byte, from unix.Sockaddr) error { return s.copyTo(&q, data, control, from) })
+		})
 	}
 	err = withOption(fd, unix.IPPROTO_IP, unix.IP_RECVORIGDSTADDR, 1, func() error {
 		if family == unix.AF_INET {
@@ -204,7 +214,7 @@ func (q queue) refill(fd int) error {
 	}
 	const plenty = 1 << 30
 	if err = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, plenty); err == nil {
-		err = spare.Thread(func() error { return q.deliver(fd) })
+		err = untranslated(fd, func() error { return spare.Thread(func() error { return q.deliver(fd) }) })
 	}
 	return errors.Join(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, room/2)) // which the kernel doubles
 }

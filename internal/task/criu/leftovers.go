@@ -1,14 +1,17 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
@@ -76,12 +79,25 @@ func checkOwnConnections() error {
 	if interfaces, err := net.Interfaces(); err != nil || len(interfaces) <= 2 {
 		return err
 	}
-	return eachConnection(func(c endpoint) error {
-		if own := c.own.Addr(); !own.IsLoopback() && !addr.Prefix().Contains(own) {
-			return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", c.peer.Addr()), Remedy: "close it", Passing: true}
+	check := func(own, peer netip.Addr) error {
+		if !own.IsLoopback() && !addr.Prefix().Contains(own) {
+			return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", peer), Remedy: "close it", Passing: true}
 		}
 		return nil
-	})
+	}
+	for _, family := range []uint8{unix.AF_INET, unix.AF_INET6} {
+		all, err := netlink.SocketDiagUDP(family)
+		for _, s := range all {
+			own, _ := netip.AddrFromSlice(s.ID.Source)
+			if peer, _ := netip.AddrFromSlice(s.ID.Destination); s.ID.DestinationPort != 0 {
+				err = cmp.Or(err, check(own.Unmap(), peer.Unmap()))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return eachConnection(func(c endpoint) error { return check(c.own.Addr(), c.peer.Addr()) })
 }
 
 // checkEmpty fails if a tree's pipe with a name has bytes to read.
