@@ -60,6 +60,8 @@ type Report struct {
 	ColdPolicy ColdPolicy `json:"coldPolicy,omitempty"`
 	// StopTimeout is how long the processes may take to end in a cold move. JSON has it in nanoseconds.
 	StopTimeout time.Duration `json:"stopTimeout,omitempty"`
+	// Scheduled says that only the task's scheduler can ready a target for it, so a drain waits for that to move it.
+	Scheduled bool `json:"scheduled,omitempty"`
 }
 
 // An Obstacle keeps a task from moving.

@@ -90,6 +90,8 @@ type Assessment struct {
 	StopTimeout time.Duration
 	// Needs is for a target's runtime to check.
 	Needs []byte
+	// Scheduled says that only the task's scheduler can ready a target for it, so a drain waits for that to move it.
+	Scheduled bool
 }
 
 // AtSource returns the room that a move takes at its source.
@@ -121,6 +123,7 @@ func assessment(c *coder, a *Assessment) {
 	u8(c, &a.Cold)
 	u64(c, &a.StopTimeout)
 	blob(c, &a.Needs)
+	flag(c, &a.Scheduled)
 }
 
 // detail codes a text of at most MaxDetail bytes.

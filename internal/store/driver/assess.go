@@ -48,7 +48,7 @@ func (r *drainer) assessment(task addr.ID, on *state.Host) *assessed {
 		r.assessed[task] = a
 	} else if a.at.IsZero() {
 		return nil
-	} else if a.hurried || r.now.Sub(a.at) < assessmentLife {
+	} else if a.hurried || a.Scheduled || r.now.Sub(a.at) < assessmentLife {
 		return a
 	}
 	a.at = time.Time{}
@@ -75,7 +75,7 @@ func (r *drainer) askWhoMeasures(now time.Time) {
 
 // reassess has a task's host asked again when the task is next offered.
 func (r *drainer) reassess(task addr.ID) {
-	if a := r.assessed[task]; a != nil && !a.at.IsZero() {
+	if a := r.assessed[task]; a != nil && !a.at.IsZero() && !a.Scheduled {
 		delete(r.assessed, task)
 	}
 }

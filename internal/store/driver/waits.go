@@ -122,7 +122,9 @@ func (r *drainer) obstacle(now time.Time, task addr.ID, on *state.Host, known ma
 	case t.Spent(cold):
 		return UnmovableTask, fmt.Sprintf("task %v cannot be moved: %s%s", task, t.Detail, coldHint(t, a))
 	case !r.m.Covers(r.drain, t):
-		return Unplanned, nil
+		return Unplanned, "are not the drain's to move; plan, move or delete them"
+	case a.Scheduled:
+		return Unplanned, "can be moved only by their scheduler"
 	case r.drain.Paused:
 		return Paused, nil
 	case on.HeldGroup(task) != "":
@@ -184,7 +186,7 @@ func describe(obstacle Obstacle, subject any, task addr.ID, on *state.Host) Wait
 	case GroupHeld:
 		w.Detail = fmt.Sprintf("group %q has a limit of 0", subject)
 	case Unplanned:
-		w.Detail = "these tasks are not the drain's to move; plan, move or delete them"
+		w.Detail = fmt.Sprint("these tasks ", subject)
 	}
 	return w
 }

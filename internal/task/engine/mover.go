@@ -97,6 +97,7 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 	}
 	err = m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, turn *turn) error {
 		n, facts, err := m.describe(ctx, turn, t)
+		defer func() { report.Scheduled = n != nil && n.Engine() == transit.Kubelet }()
 		if err != nil {
 			report.Obstacles = []mover.Obstacle{{Reason: err.Error(), EvenCold: true}}
 			return context.Cause(ctx)

@@ -79,11 +79,11 @@ func (r *Runtime) sharesMachine(peer addr.Locator) bool {
 func assessmentOf(report mover.Report) wire.Assessment {
 	a := wire.Assessment{
 		Size: wire.Resources{Memory: report.Memory, Disk: report.Disk}, StopTimeout: report.StopTimeout, Needs: report.Needs,
-		SourceExtra: wire.Resources(report.SourceExtra), TargetExtra: wire.Resources(report.TargetExtra),
+		SourceExtra: wire.Resources(report.SourceExtra), TargetExtra: wire.Resources(report.TargetExtra), Scheduled: report.Scheduled,
 	}
 	passing := func(o mover.Obstacle) bool { return o.Passing }
 	if i := slices.IndexFunc(report.Obstacles, passing); i >= 0 && a.Size == (wire.Resources{}) { // it hides the size
-		return wire.Assessment{Obstacle: report.Obstacles[i].Error(), Failed: true}
+		return wire.Assessment{Obstacle: report.Obstacles[i].Error(), Failed: true, Scheduled: report.Scheduled}
 	}
 	report.Obstacles = slices.DeleteFunc(report.Obstacles, passing)
 	var reasons, remedies []string
