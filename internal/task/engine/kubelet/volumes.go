@@ -2,12 +2,12 @@ package kubelet
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/opencontainers/runtime-spec/specs-go"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/transit"
@@ -68,9 +68,15 @@ func (v *volumes) sortSubPath(c *transit.Container, m specs.Mount, name string) 
 	if found, _ := filepath.Glob(filepath.Join(v.podDir, "volumes", "*", name)); len(found) > 0 { // or else it is of no known kind
 		plugin = filepath.Base(filepath.Dir(found[0]))
 	}
-	if plugin != emptyDir {
+	var file unix.Stat_t
+	switch err := unix.Stat(m.Source, &file); {
+	case err != nil:
+		return fmt.Errorf("has lost its subPath at %s: %w", m.Destination, err)
+	case file.Nlink == 0:
+		return fmt.Errorf("has an outdated version of %s at %s, and its twin would get the present one; restart it", name, m.Destination)
+	case plugin != emptyDir:
 		v.pinned = append(v.pinned, name)
-	} else if info, err := os.Stat(m.Source); err != nil || !info.IsDir() {
+	case file.Mode&unix.S_IFMT != unix.S_IFDIR:
 		return fmt.Errorf("has a single file of an emptyDir at %s, where kubelet would give its twin a directory", m.Destination)
 	}
 	return sortVolume(c, m, plugin)

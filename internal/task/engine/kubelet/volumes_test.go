@@ -1,0 +1,43 @@
+package kubelet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/opencontainers/runtime-spec/specs-go"
+
+	"perch.example/perch/internal/task/transit"
+)
+
+func TestWhatAMoveDoesWithEachMount(t *testing.T) {
+	dir := t.TempDir() + "/pods/uid/"
+	for _, path := range strings.Fields(`volumes/kubernetes.io~empty-dir/data volumes/kubernetes.io~configmap/conf volumes/kubernetes.io~projected/token
+		volume-subpaths/data/c/0 volume-subpaths/conf/c/1`) {
+		if err := errors.Join(os.MkdirAll(dir+path, 0o700), os.WriteFile(dir+path+"/file", nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, c := range []struct{ source, option, want string }{
+		{dir + "etc-hosts", "rw", "private [/at], provided [], carried [conf data]"},
+		{dir + "volumes/kubernetes.io~projected/token", "ro", "private [], provided [/at], carried [conf data]"},
+		{dir + "volume-subpaths/data/c/0", "rw", "provided [/at], carried [conf data]"},
+		{dir + "volume-subpaths/conf/c/1", "ro", "provided [/at], carried [data]"},
+		{dir + "volume-subpaths/data/c/0/file", "rw", "a single file of an emptyDir"},
+		{dir + "volumes/kubernetes.io~csi/disk/mount", "ro", "provided [/at]"},
+		{dir + "volumes/kubernetes.io~csi/disk/mount", "rw", "two nodes would have"},
+		{"/run/containerd/cri/sandboxes/id/shm", "rw", "private [/at]"},
+		{"/srv/data", "rw", "private [], provided []"},
+	} {
+		var v volumes
+		var noted transit.Container
+		err := v.sort(&noted, "uid", []specs.Mount{{Source: c.source, Destination: "/at", Options: []string{c.option}}})
+		if got := fmt.Sprintf("private %v, provided %v, carried %v: %v", noted.Private, noted.Provided, slices.Sorted(maps.Keys(v.carried())), err); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", c.source, got, c.want)
+		}
+	}
+}

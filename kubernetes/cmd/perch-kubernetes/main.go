@@ -1,0 +1,169 @@
+// Command perch-kubernetes has the parts of Perch that run as pods. See docs/kubernetes.md.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/go-logr/logr"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"k8s.io/client-go/kubernetes/scheme"
+	"k8s.io/klog/v2"
+	"sigs.k8s.io/controller-runtime/pkg/cache"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/client/config"
+	"sigs.k8s.io/controller-runtime/pkg/log"
+	"sigs.k8s.io/controller-runtime/pkg/manager"
+	"sigs.k8s.io/controller-runtime/pkg/manager/signals"
+	metrics "sigs.k8s.io/controller-runtime/pkg/metrics/server"
+	"sigs.k8s.io/controller-runtime/pkg/webhook"
+
+	"perch.example/perch/client"
+	"perch.example/perch/cluster"
+	"perch.example/perch/kubernetes/api"
+	"perch.example/perch/kubernetes/internal/controller"
+	"perch.example/perch/kubernetes/internal/node"
+	"perch.example/perch/kubernetes/internal/services"
+)
+
+func main() {
+	slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, nil)))
+	log.SetLogger(logr.FromSlogHandler(slog.Default().Handler()))
+	klog.SetSlogLogger(slog.Default())
+	api.AddToScheme(scheme.Scheme)
+
+	root := &cobra.Command{Use: "perch-kubernetes", Short: "Move pods with their connections", SilenceUsage: true, PersistentPreRunE: readEnvironment}
+	root.AddCommand(controllerCommand(), servicesCommand(), agentCommand())
+	if root.ExecuteContext(signals.SetupSignalHandler()) != nil {
+		os.Exit(1)
+	}
+}
+
+// readEnvironment takes a flag that was not given from the variable of the same name, which is a key of the ConfigMap perch.
+func readEnvironment(cmd *cobra.Command, _ []string) (failed error) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if value, set := os.LookupEnv(f.Name); set && !f.Changed {
+			failed = errors.Join(failed, cmd.Flags().Set(f.Name, value))
+		}
+	})
+	return failed
+}
+
+func controllerCommand() *cobra.Command {
+	var cfg controller.Config
+	cmd := &cobra.Command{Use: "controller", Short: "Answer evictions by moving pods", Args: cobra.NoArgs}
+	f := cmd.Flags()
+	f.StringVar((*string)(&cfg.Default), "default", string(api.Always), "the `policy` of a pod that has the RuntimeClass and no annotation: always, prefer or never")
+	f.StringVar(&cfg.RuntimeClass, "runtime-class", "perch", "the RuntimeClass that calls perch-runc; empty if the default runtime does")
+	f.IntVar(&cfg.Parallel, "parallel", 2, "how many pods may leave a node at once")
+	f.DurationVar(&cfg.ScheduleTimeout, "schedule-timeout", 30*time.Second, "how long a twin may wait for a node")
+	f.DurationVar(&cfg.StartTimeout, "start-timeout", 10*time.Minute, "how long a twin may take to get ready")
+	keys := f.String("cluster", "/keys", "the `directory` with a scheduler's keys")
+	namespace := f.String("namespace", "perch-system", "the namespace that it runs in")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if !cfg.Default.Valid() {
+			return fmt.Errorf("--default must be always, prefer or never, and is %q", cfg.Default)
+		} else if cfg.Parallel < 1 {
+			return errors.New("--parallel must be at least 1")
+		}
+		return runController(cmd.Context(), cfg, *keys, *namespace)
+	}
+	return cmd
+}
+
+func runController(ctx context.Context, cfg controller.Config, keysDir, namespace string) error {
+	keys, err := cluster.Load(keysDir)
+	if err != nil {
+		return err
+	}
+	store, err := client.New(client.Config{Cluster: keys})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	rest, err := config.GetConfig()
+	if err != nil {
+		return err
+	}
+	direct, err := kube.New(rest, kube.Options{})
+	if err != nil {
+		return err
+	}
+	certificate, err := controller.Certificate(ctx, direct, namespace)
+	if err != nil {
+		return fmt.Errorf("get the webhook's certificate: %w", err)
+	}
+	serve := func(c *tls.Config) {
+		c.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &certificate, nil }
+	}
+	mgr, err := manager.New(rest, manager.Options{
+		LeaderElection: true, LeaderElectionID: "perch-controller", LeaderElectionNamespace: namespace, LeaderElectionReleaseOnCancel: true,
+		LeaseDuration: new(8 * time.Second), RenewDeadline: new(6 * time.Second), RetryPeriod: new(time.Second),
+		Cache:                  cache.Options{DefaultTransform: cache.TransformStripManagedFields()},
+		WebhookServer:          webhook.NewServer(webhook.Options{TLSOpts: []func(*tls.Config){serve}}),
+		HealthProbeBindAddress: ":8081",
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(controller.Add(ctx, mgr, direct, store, cfg), mgr.AddReadyzCheck("webhook", mgr.GetWebhookServer().StartedChecker())); err != nil {
+		return err
+	}
+	return mgr.Start(ctx)
+}
+
+func servicesCommand() *cobra.Command {
+	var cfg services.Config
+	cmd := &cobra.Command{Use: "services", Short: "Connect a node's pods straight to their Services' backends", Args: cobra.NoArgs}
+	f := cmd.Flags()
+	f.StringVar(&cfg.Node, "node", "", "the node's name")
+	f.StringVar(&cfg.Cgroup, "cgroup", "/cgroup", "where the node's cgroups are mounted")
+	outside := f.StringSlice("outside", nil, "the `prefixes` that pods reach through gateways")
+	remove := f.Bool("remove", false, "end the translation on this node, and exit")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if *remove {
+			return services.Remove(cfg.Cgroup)
+		}
+		for _, text := range *outside {
+			prefix, err := netip.ParsePrefix(text)
+			if err != nil {
+				return fmt.Errorf("--outside: %w", err)
+			}
+			cfg.Outside = append(cfg.Outside, prefix)
+		}
+		rest, err := config.GetConfig()
+		if err != nil {
+			return err
+		}
+		mgr, err := manager.New(rest, manager.Options{Metrics: metrics.Options{BindAddress: "0"}})
+		if err != nil {
+			return err
+		}
+		if err := mgr.Add(manager.RunnableFunc(func(ctx context.Context) error {
+			return services.Run(ctx, mgr.GetCache(), cfg, func() { slog.Info("translating") })
+		})); err != nil {
+			return err
+		}
+		return mgr.Start(cmd.Context())
+	}
+	return cmd
+}
+
+func agentCommand() *cobra.Command {
+	cfg := node.Config{Binary: "/perch", Keys: "/keys", Networks: "/networks"}
+	cmd := &cobra.Command{Use: "agent -- FLAGS-OF-PERCH-HOST", Short: "Install Perch on the node, and run its agent"}
+	cmd.Flags().StringVar(&cfg.CNIBin, "cni-bin-dir", "/opt/cni/bin", "the node's `directory` of CNI plugins")
+	cmd.Flags().StringVar(&cfg.CNIConf, "cni-conf-dir", "/etc/cni/net.d", "the node's `directory` of CNI networks")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cfg.Args = args
+		return node.Run(cmd.Context(), cfg)
+	}
+	return cmd
+}

@@ -1,0 +1,93 @@
+// Package controller answers a pod's eviction by moving it.
+//
+// The webhook turns the eviction into a PodMove. The controller then makes a twin of the pod, has the store move the
+// task into it, and hands it to the pod's owner. It keeps nothing in memory that it would miss after a crash, and only
+// the store says which of the two pods is alive.
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/go-logr/logr"
+	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
+	"k8s.io/client-go/tools/events"
+	"k8s.io/client-go/util/workqueue"
+	"sigs.k8s.io/controller-runtime/pkg/builder"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/controller"
+	"sigs.k8s.io/controller-runtime/pkg/manager"
+	"sigs.k8s.io/controller-runtime/pkg/predicate"
+	"sigs.k8s.io/controller-runtime/pkg/reconcile"
+	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/kubernetes/api"
+)
+
+// workers is high because each waits for its move's turn, and then for the move.
+const workers = 1024
+
+// A Store is what the controller needs of a [client.Client].
+type Store interface {
+	GetTask(context.Context, addr.ID) (client.Task, error)
+	ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error]
+	NameTask(context.Context, client.NameRequest) (addr.ID, error)
+	DeleteTasks(context.Context, client.DeleteRequest) (int, error)
+	NewRequestID(context.Context) (string, error)
+	Move(context.Context, client.MoveRequest) (client.Moved, error)
+	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
+	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)
+	ListDrains(context.Context, client.DrainFilter) iter.Seq2[client.DrainInfo, error]
+	GetDrain(context.Context, string) (client.DrainInfo, error)
+}
+
+// Config has the cluster's settings.
+type Config struct {
+	// Default is the policy of a pod that has RuntimeClass and no annotation.
+	Default api.Policy
+	// RuntimeClass is the one that calls perch-runc. Empty means that the default runtime does.
+	RuntimeClass string
+	// Parallel is how many pods may leave one node at once. Their twins all start together.
+	Parallel int
+	// ScheduleTimeout is how long a twin may wait for a node, and StartTimeout until it is ready.
+	ScheduleTimeout, StartTimeout time.Duration
+}
+
+// A Controller is all the parts that share those settings.
+type Controller struct {
+	Config
+	store Store
+	// api reads from the API server, and cache from a copy that may be behind. Whatever deletes a pod uses the first.
+	api    kube.Client
+	cache  kube.Reader
+	events events.EventRecorder
+	turns  turns
+}
+
+// Add adds the controller and its webhook to a manager.
+func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Store, cfg Config) error {
+	c := &Controller{Config: cfg, store: store, api: direct, cache: mgr.GetCache(), events: mgr.GetEventRecorder("perch")}
+	for _, kind := range []kube.Object{&corev1.Pod{}, &api.PodMove{}, &policyv1.PodDisruptionBudget{}} { // for the webhook of a standby
+		if _, err := mgr.GetCache().GetInformer(ctx, kind); err != nil {
+			return err
+		}
+	}
+	mgr.GetWebhookServer().Register("/evict", &admission.Webhook{Handler: admission.HandlerFunc(c.evict)})
+	retry := workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](10*time.Millisecond, 2*time.Second)
+	brief := func(r *reconcile.Request) logr.Logger {
+		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
+	}
+	return errors.Join(
+		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}).
+			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief}).Complete(c),
+		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
+			Complete(reconcile.Func(c.endLingering)),
+		mgr.Add(manager.RunnableFunc(c.followStore)),
+	)
+}

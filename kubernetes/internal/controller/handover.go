@@ -1,0 +1,162 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/controller/controllerutil"
+	"sigs.k8s.io/controller-runtime/pkg/reconcile"
+
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/kubernetes/api"
+)
+
+// This file gives the twin the old pod's place, once the task is in it. An owner that saw a pod too many would choose
+// which to delete. So it sees one too few, and a hold keeps it from making up for that.
+
+// heldMessage is in the refusal of the admission policy that enforces holds.
+const heldMessage = "Perch is moving"
+
+func (m *move) arrived() {
+	m.Status.Hold.Name = m.Name
+	if m.from != nil && !m.Status.KeepsName {
+		if owner := metav1.GetControllerOf(m.from); owner != nil {
+			m.Status.Hold.Owner = owner.UID
+		}
+	}
+	m.enter(api.Releasing, "")
+}
+
+// held reports whether the API server has heard of the hold, by trying to break it.
+func (m *move) held(ctx context.Context) bool {
+	probe := &corev1.Pod{ObjectMeta: metav1.ObjectMeta{Namespace: m.Namespace, Name: m.Name}, Spec: m.to.Spec}
+	err := m.api.Create(ctx, probe.DeepCopy(), kube.DryRunAll)
+	return err != nil && strings.Contains(err.Error(), heldMessage)
+}
+
+func (m *move) release(ctx context.Context) error {
+	if !alive(m.from) || !alive(m.to) {
+		m.enter(api.Abandoning, "it was deleted in mid-move")
+		return nil
+	}
+	if m.from.Annotations[releasedKey] == "" {
+		if !m.held(ctx) {
+			m.Status.Message = "the admission policy perch-hold is not in force"
+			m.again = min(10*time.Millisecond+time.Since(m.Status.Since.Time)/20, poll)
+			return nil
+		} else if err := m.inherit(ctx); err != nil {
+			return err
+		}
+	}
+	if err := m.edit(ctx, m.from, func() {
+		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
+		m.from.Labels, m.from.OwnerReferences, m.from.Finalizers = nil, m.owner(), nil
+		if hasToken(m.from) {
+			m.from.Finalizers = []string{tokenFinalizer}
+		}
+	}); err != nil {
+		return err
+	}
+	m.enter(api.Adopting, "")
+	return nil
+}
+
+// releasedKey names, on the old pod, the twin that has taken its place.
+const releasedKey = "perch.example/moved-to"
+
+func (m *move) owner() []metav1.OwnerReference {
+	owner := metav1.NewControllerRef(m, api.Kind)
+	owner.BlockOwnerDeletion = nil
+	return []metav1.OwnerReference{*owner}
+}
+
+// inherit saves what the old pod is about to lose. Its labels and annotations may have changed since the twin was made.
+func (m *move) inherit(ctx context.Context) error {
+	if err := m.edit(ctx, m.to, func() {
+		m.to.Labels = withPlacement(m.from.Labels, m.to.Labels)
+		maps.Copy(m.to.Annotations, inheritedAnnotations(m.from))
+	}); err != nil || m.Between() {
+		return err
+	}
+	if m.Status.KeepsName { // so that deleting a StatefulSet reaches a pod that is between its hops
+		if err := m.edit(ctx, m.PodMove, func() {
+			m.OwnerReferences = nil
+			for _, o := range m.from.OwnerReferences {
+				o.Controller, o.BlockOwnerDeletion = nil, nil
+				m.OwnerReferences = append(m.OwnerReferences, o)
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	m.Status.Owners, m.Status.Finalizers = m.from.OwnerReferences, m.from.Finalizers
+	return m.api.Status().Update(ctx, m.PodMove)
+}
+
+func (m *move) adopt(ctx context.Context) error {
+	last := !m.Status.KeepsName || m.Between()
+	if alive(m.to) {
+		if err := m.edit(ctx, m.to, func() {
+			delete(m.to.Annotations, pod.ArrivalKey)
+			delete(m.to.Annotations, api.MovingKey)
+			if last {
+				m.to.OwnerReferences = m.Status.Owners
+				for _, f := range m.Status.Finalizers {
+					controllerutil.AddFinalizer(m.to, f)
+				}
+			}
+		}); err != nil {
+			return err
+		}
+	}
+	if err := m.discard(ctx, m.from, kube.GracePeriodSeconds(0)); err != nil { // its node has ended it, and will not start it
+		return err
+	} else if !alive(m.to) {
+		m.enter(api.Abandoning, "it was deleted in mid-move")
+		return nil
+	}
+	m.events.Eventf(m.to, m.PodMove, corev1.EventTypeNormal, "Moved", "Move", "Moved here from %s, where it was %s", m.Status.From.Node, m.Status.From.Name)
+	if last {
+		m.enter(api.Succeeded, "")
+	} else {
+		m.Status.From = m.Status.To
+		m.try("")
+	}
+	return nil
+}
+
+// A service account's token is bound to the pod's record, and works for a minute after its deletion if that record stays.
+// Clients read the twin's token within that time.
+const (
+	tokenFinalizer = "perch.example/token"
+	tokenGrace     = time.Minute
+)
+
+func hasToken(p *corev1.Pod) bool {
+	for _, v := range p.Spec.Volumes {
+		if v.Projected != nil && slices.ContainsFunc(v.Projected.Sources, func(s corev1.VolumeProjection) bool { return s.ServiceAccountToken != nil }) {
+			return true
+		}
+	}
+	return false
+}
+
+func lingers(p kube.Object) bool {
+	return p.GetDeletionTimestamp() != nil && controllerutil.ContainsFinalizer(p, tokenFinalizer)
+}
+
+func (c *Controller) endLingering(ctx context.Context, r reconcile.Request) (reconcile.Result, error) {
+	p, err := c.pod(ctx, r.Namespace, r.Name)
+	if p == nil || !lingers(p) {
+		return reconcile.Result{}, err
+	} else if left := tokenGrace - time.Since(p.DeletionTimestamp.Time); left > 0 {
+		return reconcile.Result{RequeueAfter: left}, nil
+	}
+	return reconcile.Result{}, kube.IgnoreNotFound(c.edit(ctx, p, func() { controllerutil.RemoveFinalizer(p, tokenFinalizer) }))
+}

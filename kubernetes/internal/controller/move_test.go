@@ -1,0 +1,121 @@
+package controller
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	corev1 "k8s.io/api/core/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+
+	"perch.example/perch/client"
+	"perch.example/perch/kubernetes/api"
+)
+
+// atEveryWrite plays a move for each kind of owner, with a crash after each of its writes in turn.
+func atEveryWrite(t *testing.T, play func(*world)) {
+	for _, kind := range []string{"ReplicaSet", "StatefulSet"} {
+		for at, reached := 1, true; reached && !t.Failed(); at++ {
+			t.Run(fmt.Sprint(kind, at), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, kind)
+					w.crashAt = at
+					w.start()
+					play(w)
+					reached = w.writes >= at
+				})
+			})
+		}
+	}
+}
+
+func TestAMoveEndsWhereverTheControllerCrashes(t *testing.T) {
+	atEveryWrite(t, func(w *world) {
+		w.aborts = 1
+		w.run(135, nil)
+		p, hops := w.hasOrdinaryPod(), 1
+		if w.owner.Kind == "StatefulSet" {
+			hops = 2
+		}
+		if w.moves != hops || hops == 2 && p.Name != key.Name || p.Spec.Hostname != key.Name {
+			w.Errorf("it is %s with the host name %s, after %d moves", p.Name, p.Spec.Hostname, w.moves)
+		}
+	})
+}
+
+func TestAMoveThatKeepsAbortingLeavesThePodAsItWas(t *testing.T) {
+	atEveryWrite(t, func(w *world) {
+		w.aborts = tries
+		w.run(30, nil)
+		if s := w.move().Status; w.hasOrdinaryPod().UID != "first" || s.Phase != api.Failed || s.Hold != (api.Hold{}) || !strings.Contains(s.Message, "the restore failed") {
+			w.Errorf("the move is %+v", s)
+		}
+	})
+}
+
+func TestAPodThatEndsInMidMoveLeavesNothing(t *testing.T) {
+	for name, end := range map[string]func(*world){
+		"lost": func(w *world) {
+			if s := w.move().Status; s.Phase == api.Placing || s.Phase == api.Moving {
+				w.doomed, w.task = true, client.Task{State: client.TaskLost}
+			}
+		},
+		"deleted": func(w *world) {
+			for _, p := range w.pods() {
+				if p.UID == "first" && !inMove(&p) && w.move().Status.Phase != "" {
+					w.doomed = true
+					w.must(kube.IgnoreNotFound(w.Delete(w.Context(), &p)))
+				}
+			}
+			if w.doomed && w.holder == "first" {
+				w.task = client.Task{State: client.TaskDeleted}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			atEveryWrite(t, func(w *world) {
+				w.run(135, func() { end(w) })
+				if !w.doomed {
+					w.hasOrdinaryPod()
+				} else if len(w.pods()) > 0 || w.task.State != client.TaskDeleted || w.move().Status.Hold != (api.Hold{}) {
+					w.Errorf("the task is %s, the move %+v, and the pods %+v", w.task.State, w.move().Status, w.pods())
+				}
+			})
+		})
+	}
+}
+
+func TestATwinThatFindsNoNodeIsWithdrawn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, "ReplicaSet")
+		w.change(func(p *corev1.Pod) { p.Spec.NodeSelector = map[string]string{"disk": "none"} })
+		w.start()
+		w.run(40, nil)
+		if s := w.move().Status; w.hasOrdinaryPod().UID != "first" || s.Phase != api.Failed || !strings.Contains(s.Message, "no node") {
+			t.Errorf("the move is %+v", s)
+		}
+	})
+}
+
+func TestATwinAvoidsOnlyTheNodeThatItLeaves(t *testing.T) {
+	p := &corev1.Pod{}
+	for _, node := range []string{"a", "b", "a"} {
+		p.Spec.NodeName = node
+		p, _ = twinOf(p, 7)
+		terms := p.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms
+		if len(terms) != 1 || len(terms[0].MatchFields) != 1 || terms[0].MatchFields[0].Values[0] != node {
+			t.Fatalf("leaving %s, it requires %+v", node, terms)
+		}
+	}
+}
+
+func TestAnImageIsPinnedOnlyToADigestOfItsOwnRepository(t *testing.T) {
+	for id, want := range map[string]string{
+		"docker.io/library/redis@sha256:12": "redis:8@sha256:12", "docker.io/library/import-2027@sha256:12": "redis:8", "sha256:12": "redis:8",
+	} {
+		if got := pinned("redis:8", id); got != want || pinned(got, id) != want {
+			t.Errorf("%s: got %s", id, got)
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/distribution/reference"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/rand"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/kubernetes/api"
+)
+
+// place makes the twin, and waits until it is ready.
+func (m *move) place(ctx context.Context) (err error) {
+	m.again = 2 * time.Second
+	switch {
+	case !alive(m.from):
+		m.giveUp("it was deleted")
+	case m.DeletionTimestamp != nil:
+		m.giveUp("the move was cancelled")
+	case m.to == nil && m.Status.To.UID == "":
+		return m.createTwin(ctx)
+	case !alive(m.to):
+		m.enter(api.Undoing, "its twin was deleted")
+	case m.to.Status.Phase == corev1.PodFailed:
+		m.enter(api.Undoing, "its twin failed: "+m.to.Status.Message)
+	case difference(m.from, m.to) != "":
+		m.giveUp(difference(m.from, m.to))
+	case isReady(m.to):
+		if m.Status.Request, err = m.store.NewRequestID(ctx); err == nil {
+			m.enter(api.Moving, "")
+		}
+	default:
+		return m.awaitTwin(ctx)
+	}
+	return err
+}
+
+func (m *move) createTwin(ctx context.Context) error {
+	twin, err := twinOf(m.from, m.id)
+	if err != nil {
+		return err
+	}
+	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
+	switch err := m.api.Create(ctx, twin); {
+	case apierrors.IsAlreadyExists(err):
+		m.Status.Message = "its first record stays for a minute, so that its token works"
+	case apierrors.IsForbidden(err) || apierrors.IsInvalid(err) || apierrors.IsBadRequest(err):
+		m.giveUp("its twin was refused: " + err.Error())
+	default:
+		return err
+	}
+	return nil
+}
+
+func (m *move) awaitTwin(ctx context.Context) error {
+	waits, limit := fmt.Sprintf("its twin %s is not ready on %s", m.to.Name, m.to.Spec.NodeName), m.StartTimeout
+	if m.to.Spec.NodeName == "" {
+		waits, limit = "no node has taken its twin. "+condition(m.to, corev1.PodScheduled).Message, m.ScheduleTimeout
+	}
+	if m.Status.Message = waits; time.Since(m.to.CreationTimestamp.Time) > limit {
+		m.giveUp(waits)
+		return nil
+	}
+	// Whoever opened the pod's readiness gates would wait to see the twin's address, which shows only once it is ready.
+	before := m.to.DeepCopy()
+	for _, gate := range m.to.Spec.ReadinessGates {
+		if open := condition(m.from, gate.ConditionType); open.Type != "" && condition(m.to, gate.ConditionType).Type == "" {
+			m.to.Status.Conditions = append(m.to.Status.Conditions, open)
+		}
+	}
+	if len(before.Status.Conditions) == len(m.to.Status.Conditions) {
+		return nil
+	}
+	return m.api.Status().Patch(ctx, m.to, kube.StrategicMergeFrom(before))
+}
+
+func condition(p *corev1.Pod, kind corev1.PodConditionType) corev1.PodCondition {
+	if at := slices.IndexFunc(p.Status.Conditions, func(c corev1.PodCondition) bool { return c.Type == kind }); at >= 0 {
+		return p.Status.Conditions[at]
+	}
+	return corev1.PodCondition{}
+}
+
+func isReady(p *corev1.Pod) bool { return condition(p, corev1.PodReady).Status == corev1.ConditionTrue }
+
+// keepsName is false only under the owners that are known not to care what their pods are called.
+func keepsName(p *corev1.Pod) bool {
+	owner := metav1.GetControllerOf(p)
+	return owner == nil || p.GenerateName == "" ||
+		!slices.Contains([]string{"apps/v1 ReplicaSet", "v1 ReplicationController", "batch/v1 Job"}, owner.APIVersion+" "+owner.Kind)
+}
+
+// maxLabel bounds a host name, and the names that Kubernetes generates.
+const maxLabel = 63
+
+func twinName(p *corev1.Pod) string {
+	const random = 5
+	prefix := p.GenerateName
+	if keepsName(p) {
+		prefix = p.Name + "-moving-"
+	}
+	return prefix[:min(len(prefix), maxLabel-random)] + rand.String(random)
+}
+
+func inheritedAnnotations(p *corev1.Pod) map[string]string {
+	all := map[string]string{}
+	maps.Copy(all, p.Annotations)
+	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey} {
+		delete(all, key)
+	}
+	return all
+}
+
+// withPlacement returns a pod's labels, but with another's for those that the API server copies from a pod's node.
+func withPlacement(labels, placed map[string]string) map[string]string {
+	labels = maps.Clone(labels)
+	for _, key := range []string{corev1.LabelTopologyZone, corev1.LabelTopologyRegion} {
+		if labels[key] != "" && placed[key] != "" {
+			labels[key] = placed[key]
+		}
+	}
+	return labels
+}
+
+// twinOf returns a twin with no name or owner. It has the pod's labels, so that the scheduler judges it as it would the pod.
+func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
+	twin := &corev1.Pod{Spec: *p.Spec.DeepCopy(), ObjectMeta: metav1.ObjectMeta{
+		Namespace: p.Namespace, GenerateName: p.GenerateName, Labels: maps.Clone(p.Labels), Annotations: inheritedAnnotations(p),
+	}}
+	arrival, err := json.Marshal(arrivalOf(p, id))
+	twin.Annotations[pod.ArrivalKey], twin.Annotations[api.FromKey] = string(arrival), p.Spec.NodeName
+	twin.Spec.NodeName, twin.Spec.EphemeralContainers = "", nil
+	if !strings.Contains(p.Name, ".") { // which that field cannot have
+		twin.Spec.Hostname = cmp.Or(p.Spec.Hostname, strings.TrimRight(p.Name[:min(len(p.Name), maxLabel)], "-"))
+	}
+	for _, list := range [][]corev1.Container{twin.Spec.InitContainers, twin.Spec.Containers} {
+		for i, c := range list {
+			list[i].Image = pinned(c.Image, imageID(p, c.Name))
+		}
+	}
+	avoid(&twin.Spec, p.Spec.NodeName, p.Annotations[api.FromKey])
+	return twin, err
+}
+
+func arrivalOf(p *corev1.Pod, id addr.ID) pod.Arrival {
+	a := pod.Arrival{Task: id, Excused: map[string][][]string{}}
+	for _, c := range p.Spec.InitContainers {
+		if c.RestartPolicy == nil || *c.RestartPolicy != corev1.ContainerRestartPolicyAlways {
+			a.Finished = append(a.Finished, c.Name)
+		}
+	}
+	for _, c := range containers(p) {
+		for _, probe := range []*corev1.Probe{c.StartupProbe, c.ReadinessProbe, c.LivenessProbe} {
+			if probe != nil && probe.Exec != nil {
+				a.Excused[c.Name] = append(a.Excused[c.Name], probe.Exec.Command)
+			}
+		}
+		if l := c.Lifecycle; l != nil && l.PostStart != nil && l.PostStart.Exec != nil {
+			a.Excused[c.Name] = append(a.Excused[c.Name], l.PostStart.Exec.Command)
+		}
+	}
+	return a
+}
+
+func containers(p *corev1.Pod) []corev1.Container {
+	return slices.Concat(p.Spec.InitContainers, p.Spec.Containers)
+}
+
+// avoid rules a node out, in the place of the one that the pod's last move did. An address has one sandbox on a node.
+func avoid(spec *corev1.PodSpec, node, last string) {
+	spec.Affinity = cmp.Or(spec.Affinity, &corev1.Affinity{})
+	spec.Affinity.NodeAffinity = cmp.Or(spec.Affinity.NodeAffinity, &corev1.NodeAffinity{})
+	required := &spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution
+	*required = cmp.Or(*required, &corev1.NodeSelector{NodeSelectorTerms: make([]corev1.NodeSelectorTerm, 1)})
+	for i, term := range (*required).NodeSelectorTerms {
+		fields := slices.DeleteFunc(term.MatchFields, func(r corev1.NodeSelectorRequirement) bool {
+			return r.Operator == corev1.NodeSelectorOpNotIn && slices.Equal(r.Values, []string{last})
+		})
+		(*required).NodeSelectorTerms[i].MatchFields = append(fields, corev1.NodeSelectorRequirement{
+			Key: metav1.ObjectNameField, Operator: corev1.NodeSelectorOpNotIn, Values: []string{node},
+		})
+	}
+}
+
+// difference says how a twin is unfit to take a pod, if that is known yet. It has passed admission anew, and tags may have moved.
+func difference(p, twin *corev1.Pod) string {
+	if !slices.EqualFunc(containers(p), containers(twin), func(a, b corev1.Container) bool { return a.Name == b.Name }) {
+		return "an admission webhook gave its twin other containers"
+	} else if !isReady(twin) {
+		return ""
+	} else if twin.Status.PodIP != p.Status.PodIP {
+		return fmt.Sprintf("%s gave its twin another address, so its CNI configuration passes no annotations", twin.Spec.NodeName)
+	}
+	for _, c := range containers(twin) {
+		_, ours, _ := strings.Cut(imageID(p, c.Name), "sha256:")
+		_, theirs, _ := strings.Cut(imageID(twin, c.Name), "sha256:")
+		if ours != theirs && !strings.Contains(c.Image, "@") {
+			return fmt.Sprintf("%s has another image under the name %s", twin.Spec.NodeName, c.Image)
+		}
+	}
+	return ""
+}
+
+func imageID(p *corev1.Pod, container string) string {
+	for _, s := range slices.Concat(p.Status.InitContainerStatuses, p.Status.ContainerStatuses) {
+		if s.Name == container {
+			return s.ImageID
+		}
+	}
+	return ""
+}
+
+// pinned adds to an image's name the digest that it was pulled by. One that was imported has none under that name.
+func pinned(image, id string) string {
+	name, err := reference.ParseNormalizedNamed(image)
+	if repository, digest, _ := strings.Cut(id, "@"); err == nil && name.Name() == repository && !strings.Contains(image, "@") {
+		return image + "@" + digest
+	}
+	return image
+}

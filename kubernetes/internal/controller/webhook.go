@@ -1,0 +1,193 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	admissionv1 "k8s.io/api/admission/v1"
+	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
+
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/kubernetes/api"
+)
+
+const (
+	// answerPatience is how long an eviction waits for its move. The API server gives a webhook 30 s.
+	answerPatience = 20 * time.Second
+	// retryWindow is how long after a move's end an eviction is taken to ask about that move. kubectl asks every 5 s.
+	retryWindow = 8 * time.Second
+)
+
+func refusal(code int32, reason metav1.StatusReason, format string, args ...any) admission.Response {
+	return admission.Response{AdmissionResponse: admissionv1.AdmissionResponse{
+		Result: &metav1.Status{Code: code, Reason: reason, Message: fmt.Sprintf(format, args...)},
+	}}
+}
+
+// notYet is the answer that every evictor repeats its call after, as it must for a disruption budget.
+func notYet(format string, args ...any) admission.Response {
+	return refusal(http.StatusTooManyRequests, metav1.StatusReasonTooManyRequests, format, args...)
+}
+
+// gone ends the evictor's work on a pod. Allowing the eviction would delete a twin that has taken its name.
+func gone(format string, args ...any) admission.Response {
+	r := refusal(http.StatusNotFound, metav1.StatusReasonNotFound, format, args...)
+	return r.WithWarnings(r.Result.Message) // which kubectl prints
+}
+
+func moved(m *api.PodMove) admission.Response {
+	now := m.Status.To
+	if !m.Ended() {
+		now = m.Status.From
+	}
+	return gone("pod %s has moved to %s, as %s", m.Name, now.Node, now.Name)
+}
+
+// policy returns what a pod's eviction does.
+func (c *Controller) policy(p *corev1.Pod) api.Policy {
+	owner := cmp.Or(metav1.GetControllerOf(p), &metav1.OwnerReference{})
+	switch chosen := api.Policy(p.Annotations[api.PolicyKey]); {
+	case !alive(p) || p.Status.Phase != corev1.PodRunning || owner.Kind == "DaemonSet" || owner.Kind == "Node":
+		return api.Never
+	case chosen != "":
+		return chosen
+	case *cmp.Or(p.Spec.RuntimeClassName, new("")) == c.RuntimeClass && !p.Spec.HostNetwork:
+		return c.Default
+	}
+	return api.Never
+}
+
+func inMove(p *corev1.Pod) bool {
+	owner := metav1.GetControllerOf(p)
+	return owner != nil && owner.Kind == api.Kind.Kind && owner.APIVersion == api.Kind.GroupVersion().String()
+}
+
+func (c *Controller) evict(ctx context.Context, r admission.Request) admission.Response {
+	var eviction policyv1.Eviction
+	if err := json.Unmarshal(r.Object.Raw, &eviction); err != nil {
+		return admission.Errored(http.StatusBadRequest, err)
+	}
+	options := cmp.Or(eviction.DeleteOptions, &metav1.DeleteOptions{})
+	p, err := c.pod(ctx, r.Namespace, r.Name)
+	if err != nil {
+		return notYet("%v", err)
+	} else if p == nil || options.Preconditions != nil && *cmp.Or(options.Preconditions.UID, &p.UID) != p.UID {
+		return gone("pod %s has gone", r.Name)
+	}
+	answer, err := c.answer(ctx, p, len(options.DryRun) > 0 || r.DryRun != nil && *r.DryRun)
+	if err != nil {
+		return notYet("%v", err)
+	}
+	return answer
+}
+
+func (c *Controller) answer(ctx context.Context, p *corev1.Pod, dryRun bool) (admission.Response, error) {
+	m := new(api.PodMove)
+	if err := c.api.Get(ctx, kube.ObjectKeyFromObject(p), m); kube.IgnoreNotFound(err) != nil {
+		return admission.Response{}, err
+	}
+	recent := time.Since(m.Status.Since.Time) < retryWindow
+	// An eviction goes by name, so this may be the repeat of one that has worked.
+	if m.Between() && (!m.Ended() || m.Status.Phase == api.Succeeded && recent) {
+		if drained, err := c.isCordoned(ctx, p.Spec.NodeName); !drained || p.UID == m.Spec.UID {
+			return moved(m), err
+		}
+	}
+	switch policy := c.policy(p); {
+	case m.Spec.UID == p.UID && m.Status.Phase == api.Succeeded:
+		return moved(m), nil
+	case lingers(p):
+		return gone("pod %s has moved, and is now %s", p.Name, p.Annotations[releasedKey]), nil
+	case inMove(p) && alive(p):
+		return notYet("pod %s is part of a move that has not ended", p.Name), nil
+	case !policy.Valid():
+		return notYet("the annotation %s must be always, prefer or never, and is %q", api.PolicyKey, policy), nil
+	case m.Spec.UID == p.UID && !m.Ended() && !dryRun:
+		return c.await(ctx, p, m)
+	case policy == api.Never:
+		return c.allow(ctx, p)
+	case dryRun:
+		return forecast(p, policy), nil
+	case m.Spec.UID == p.UID && (recent || policy == api.Prefer):
+		return c.await(ctx, p, m)
+	}
+	m, err := c.startMove(ctx, p, m)
+	if err != nil {
+		return admission.Response{}, err
+	}
+	return c.await(ctx, p, m)
+}
+
+// forecast answers a dry run, from the pod's record alone.
+func forecast(p *corev1.Pod, policy api.Policy) admission.Response {
+	switch why := obstacleInSpec(p); {
+	case why == "":
+		return gone("pod %s would be moved, if its node finds no obstacle", p.Name)
+	case policy == api.Prefer:
+		return admission.Allowed("").WithWarnings(fmt.Sprintf("pod %s would be evicted, since it cannot move: %s", p.Name, why))
+	default:
+		return notYet("pod %s cannot move: %s", p.Name, why)
+	}
+}
+
+func (c *Controller) isCordoned(ctx context.Context, name string) (bool, error) {
+	var node corev1.Node
+	if name == "" {
+		return false, nil
+	}
+	err := c.api.Get(ctx, kube.ObjectKey{Name: name}, &node)
+	return node.Spec.Unschedulable, kube.IgnoreNotFound(err)
+}
+
+// startMove replaces the last move under the pod's name, if that exists and has ended.
+func (c *Controller) startMove(ctx context.Context, p *corev1.Pod, last *api.PodMove) (*api.PodMove, error) {
+	if last.Ended() {
+		if err := c.remove(ctx, last); err != nil {
+			return nil, err
+		}
+	}
+	m := &api.PodMove{ObjectMeta: metav1.ObjectMeta{Namespace: p.Namespace, Name: p.Name}, Spec: api.Spec{UID: p.UID}}
+	err := c.api.Create(ctx, m)
+	if apierrors.IsAlreadyExists(err) {
+		err = fmt.Errorf("the last move of a pod %s has not ended", p.Name)
+	}
+	return m, err
+}
+
+func (c *Controller) await(ctx context.Context, p *corev1.Pod, m *api.PodMove) (admission.Response, error) {
+	waiting, cancel := context.WithTimeout(ctx, answerPatience)
+	defer cancel()
+	for !m.Ended() && !m.Between() && wait.For(waiting, 50*time.Millisecond) {
+		if now := new(api.PodMove); c.cache.Get(waiting, kube.ObjectKeyFromObject(m), now) == nil && now.UID == m.UID {
+			m = now
+		}
+	}
+	switch failed := m.Status.Phase == api.Failed; {
+	case failed && c.policy(p) == api.Prefer:
+		answer, err := c.allow(ctx, p)
+		return answer.WithWarnings(fmt.Sprintf("pod %s is evicted, since it cannot move: %s", p.Name, m.Status.Message)), err
+	case failed:
+		return notYet("pod %s cannot move: %s", p.Name, m.Status.Message), nil
+	case m.Ended() || m.Between():
+		return moved(m), nil
+	}
+	return notYet("pod %s is moving: %s", p.Name, cmp.Or(m.Status.Message, string(m.Status.Phase), "it is being checked")), nil
+}
+
+// allow lets Kubernetes evict a pod as usual.
+func (c *Controller) allow(ctx context.Context, p *corev1.Pod) (admission.Response, error) {
+	name, err := c.inflatedBudget(ctx, p)
+	if name != "" {
+		return notYet("the disruption budget %s counts a pod that is moving or has gone", name), nil
+	}
+	return admission.Allowed(""), err
+}

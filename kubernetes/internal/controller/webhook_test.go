@@ -1,0 +1,99 @@
+package controller
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	admissionv1 "k8s.io/api/admission/v1"
+	corev1 "k8s.io/api/core/v1"
+	policyv1 "k8s.io/api/policy/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
+
+	"perch.example/perch/kubernetes/api"
+)
+
+// evicts asks while the world runs, and expects an answer.
+func (w *world) evicts(name, eviction string, code int32, words string) {
+	w.Helper()
+	answer := make(chan admission.Response, 1)
+	go func() {
+		answer <- w.controller.evict(w.Context(), admission.Request{AdmissionRequest: admissionv1.AdmissionRequest{
+			Namespace: key.Namespace, Name: name, Object: runtime.RawExtension{Raw: []byte(eviction)},
+		}})
+	}()
+	for synctest.Wait(); len(answer) == 0; synctest.Wait() {
+		w.run(1, nil)
+	}
+	if r := <-answer; r.Result.Code != code || r.Allowed != (code == 200) || !strings.Contains(r.Result.Message+strings.Join(r.Warnings, ""), words) {
+		w.Errorf("the answer is %d %q %q, want %d %q", r.Result.Code, r.Result.Message, r.Warnings, code, words)
+	}
+}
+
+func TestEvictions(t *testing.T) {
+	fixed := func(p *corev1.Pod) { p.Spec.Containers[0].Ports = []corev1.ContainerPort{{HostPort: 80}} }
+	persistent := func(p *corev1.Pod) {
+		p.Spec.Volumes = []corev1.Volume{{Name: "disk", VolumeSource: corev1.VolumeSource{PersistentVolumeClaim: &corev1.PersistentVolumeClaimVolumeSource{}}}}
+	}
+	for name, c := range map[string]struct {
+		policy, options string
+		change          func(*corev1.Pod)
+		code            int32
+		words           string
+		moves           int
+	}{
+		"by default":             {code: 404, words: "has moved", moves: 1},
+		"of another runtime":     {change: func(p *corev1.Pod) { p.Spec.RuntimeClassName = nil }, code: 200},
+		"opted out":              {policy: "never", code: 200},
+		"misspelt":               {policy: "yes", code: 429, words: "must be always, prefer or never"},
+		"unmovable":              {change: fixed, code: 429, words: "cannot move: its container db has a port of the node"},
+		"with a disk":            {change: persistent, code: 429, words: "its volume disk is persistent"},
+		"unmovable, and willing": {policy: "prefer", change: fixed, code: 200, words: "a port of the node"},
+		"dry":                    {options: `"dryRun": ["All"]`, code: 404, words: "would be moved"},
+		"of an earlier pod":      {options: `"preconditions": {"uid": "earlier"}`, code: 404, words: "has gone"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, "ReplicaSet")
+				w.change(func(p *corev1.Pod) { p.Annotations = map[string]string{api.PolicyKey: c.policy} })
+				if c.change != nil {
+					w.change(c.change)
+				}
+				w.evicts(key.Name, `{"deleteOptions": {`+c.options+`}}`, c.code, c.words)
+				if w.run(70, nil); w.moves != c.moves {
+					t.Errorf("it moved %d times", w.moves)
+				}
+				w.hasOrdinaryPod()
+			})
+		})
+	}
+}
+
+func TestARepeatedEvictionSparesThePodThatHasTakenTheName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, "StatefulSet")
+		for ended := false; !ended; w.run(1, nil) {
+			ended = w.move().Ended()
+			w.evicts(key.Name, "{}", 404, "")
+		}
+		if w.run(70, nil); w.moves != 2 {
+			t.Errorf("it moved %d times", w.moves)
+		}
+	})
+}
+
+func TestNoEvictionSpendsABudgetThatCountsATwin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, "ReplicaSet")
+		meta := metav1.ObjectMeta{Namespace: key.Namespace, Name: "other", UID: "other", Labels: map[string]string{"app": "db"}}
+		w.must(w.Create(t.Context(), &corev1.Pod{ObjectMeta: meta, Spec: corev1.PodSpec{NodeName: "a"}}))
+		w.must(w.Create(t.Context(), &policyv1.PodDisruptionBudget{ObjectMeta: meta, Spec: policyv1.PodDisruptionBudgetSpec{Selector: &metav1.LabelSelector{MatchLabels: meta.Labels}}}))
+		w.start()
+		w.run(1, nil)
+		w.evicts("other", "{}", 429, "disruption budget")
+		w.run(5, nil)
+		w.evicts("other", "{}", 200, "")
+	})
+}

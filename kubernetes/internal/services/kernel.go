@@ -1,0 +1,200 @@
+package services
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+)
+
+// An endpoint is an address as the programs see it. In a key, Extra completes it; see kernel.
+type endpoint struct {
+	IP       [16]byte
+	Port     uint32 // holds the two bytes of the network's order
+	Protocol uint32
+	Extra    uint64
+}
+
+func endpointOf(a netip.AddrPort, protocol uint32, extra uint64) endpoint {
+	port := binary.NativeEndian.Uint16(binary.BigEndian.AppendUint16(nil, a.Port()))
+	return endpoint{a.Addr().As16(), uint32(port), protocol, extra}
+}
+
+type service struct{ Backends, Mark uint32 }
+
+// mark returns a frontend's SO_MARK, which every node agrees on.
+func (f frontend) mark() uint32 {
+	return markTag<<markBits | crc32.ChecksumIEEE([]byte(f.String()))%(1<<markBits-1) + 1
+}
+
+const (
+	programName = "perch_services"
+	// maxEntries bounds maps that take memory only for what they hold. maxSockets does not.
+	maxEntries, maxSockets = 1 << 18, 1 << 16
+)
+
+// A kernel is the maps that one process fills, each by an endpoint.
+type kernel struct {
+	services *ebpf.Map // by frontend
+	backends *ebpf.Map // by frontend and a number below its service's Backends
+	// These two give the frontend that a backend must seem to be. The first is by a socket's cookie, and is lost when that
+	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
+	bySocket, byMark *ebpf.Map
+
+	applied table
+}
+
+func newKernel() (*kernel, error) {
+	var failed error
+	create := func(kind ebpf.MapType, value any, entries, flags uint32) *ebpf.Map {
+		m, err := ebpf.NewMap(&ebpf.MapSpec{Name: programName, Type: kind, KeySize: endpointSize, ValueSize: uint32(binary.Size(value)), MaxEntries: entries, Flags: flags})
+		failed = errors.Join(failed, err)
+		return m
+	}
+	return &kernel{
+		services: create(ebpf.Hash, service{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		backends: create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		byMark:   create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
+	}, failed
+}
+
+func (k *kernel) close() {
+	for _, m := range []*ebpf.Map{k.services, k.backends, k.bySocket, k.byMark} {
+		_ = m.Close() // attached programs keep it
+	}
+}
+
+// apply writes what has changed, in an order that always leaves a connecting socket a backend.
+func (k *kernel) apply(t table) (err error) {
+	for f, backends := range t {
+		old, known := k.applied[f]
+		if known && slices.Equal(old, backends) {
+			continue
+		}
+		self := endpointOf(f.AddrPort, f.protocol, 0)
+		for i, b := range backends {
+			err = errors.Join(err, k.byMark.Put(endpointOf(b, f.protocol, uint64(f.mark())), self),
+				k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
+		}
+		err = errors.Join(err, k.services.Put(self, service{uint32(len(backends)), f.mark()}))
+		k.trim(f, old, backends)
+	}
+	for f, old := range k.applied {
+		if _, stays := t[f]; !stays {
+			err = errors.Join(err, k.services.Delete(endpointOf(f.AddrPort, f.protocol, 0)))
+			k.trim(f, old, nil)
+		}
+	}
+	k.applied = t
+	return err
+}
+
+// trim removes entries that nothing leads to any more, so one that stays does no harm.
+func (k *kernel) trim(f frontend, old, now []netip.AddrPort) {
+	for i, b := range old {
+		if i >= len(now) {
+			_ = k.backends.Delete(endpointOf(f.AddrPort, f.protocol, uint64(i)))
+		}
+		if _, stays := slices.BinarySearchFunc(now, b, netip.AddrPort.Compare); !stays {
+			_ = k.byMark.Delete(endpointOf(b, f.protocol, uint64(f.mark())))
+		}
+	}
+}
+
+var hooks = []ebpf.AttachType{
+	ebpf.AttachCgroupInet6GetPeername, ebpf.AttachCGroupUDP6Recvmsg, ebpf.AttachCGroupUDP6Sendmsg, ebpf.AttachCGroupInet6Connect,
+}
+
+func (k *kernel) program(hook ebpf.AttachType, node uint64) asm.Instructions {
+	switch hook {
+	case ebpf.AttachCGroupInet6Connect:
+		return k.toBackend(node, asm.FnGetPrandomU32)
+	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend
+		return k.toBackend(node, asm.FnGetSocketCookie)
+	}
+	return k.toFrontend()
+}
+
+// openCgroup finds version 2, which a hybrid layout has one level down.
+func openCgroup(root string) (*os.File, error) {
+	for _, path := range []string{root, filepath.Join(root, "unified")} {
+		if fs := new(unix.Statfs_t); unix.Statfs(path, fs) == nil && fs.Type == unix.CGROUP2_SUPER_MAGIC {
+			return os.Open(path)
+		}
+	}
+	return nil, fmt.Errorf("%s has no cgroups of version 2", root)
+}
+
+// attach takes over from the last process's programs. They pass over sockets in the caller's own network namespace.
+func (k *kernel) attach(root string) error {
+	node, err := networkCookie()
+	if err != nil {
+		return err
+	}
+	return replace(root, func(cgroup int, hook ebpf.AttachType) error {
+		p, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: programName, Type: ebpf.CGroupSockAddr, AttachType: hook, Instructions: k.program(hook, node)})
+		if err != nil {
+			return fmt.Errorf("load the program for %v, which needs Linux 6.1: %w", hook, err)
+		}
+		return errors.Join(link.RawAttachProgram(link.RawAttachProgramOptions{Target: cgroup, Program: p, Attach: hook, Flags: unix.BPF_F_ALLOW_MULTI}), p.Close())
+	})
+}
+
+// Remove ends the translation on this node.
+func Remove(root string) error { return replace(root, func(int, ebpf.AttachType) error { return nil }) }
+
+// replace calls attach for each hook, and then detaches the programs of ours that it had before.
+func replace(root string, attach func(cgroup int, hook ebpf.AttachType) error) error {
+	dir, err := openCgroup(root)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = dir.Close() }()
+	cgroup := int(dir.Fd())
+	for _, hook := range hooks {
+		before, err := link.QueryPrograms(link.QueryOptions{Target: cgroup, Attach: hook})
+		if err != nil {
+			return err
+		} else if err := attach(cgroup, hook); err != nil {
+			return err
+		}
+		for _, old := range before.Programs {
+			if err := detachOurs(cgroup, hook, old.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func detachOurs(cgroup int, hook ebpf.AttachType, id ebpf.ProgramID) error {
+	p, err := ebpf.NewProgramFromID(id)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = p.Close() }()
+	if info, err := p.Info(); err != nil || info.Name != programName {
+		return err
+	}
+	return link.RawDetachProgram(link.RawDetachProgramOptions{Target: cgroup, Program: p, Attach: hook})
+}
+
+func networkCookie() (uint64, error) {
+	fd, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, os.NewSyscallError("socket", err)
+	}
+	defer func() { _ = unix.Close(fd) }()
+	cookie, err := unix.GetsockoptUint64(fd, unix.SOL_SOCKET, unix.SO_NETNS_COOKIE)
+	return cookie, os.NewSyscallError("getsockopt", err)
+}

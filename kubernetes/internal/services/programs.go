@@ -1,0 +1,111 @@
+package services
+
+import (
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Offsets in struct bpf_sock_addr, whose port follows its address, and in struct bpf_sock.
+	atAddress, atProtocol, atSocket, atMark = 8, 36, 64, 16
+	// Offsets in an endpoint.
+	protocolAt, extraAt, endpointSize = 20, 24, 32
+	// Offsets on the stack: the endpoint that the call names, the one that replaces it, and a mark.
+	named, chosen, newMark = -endpointSize, -2 * endpointSize, -2*endpointSize - 8
+
+	// A mark of ours is the tag, and then a frontend's hash or zero.
+	markTag, markBits = 0x70, 24
+
+	// Registers that outlast calls.
+	call, count, mark, oldMark = asm.R6, asm.R7, asm.R8, asm.R9
+)
+
+type code = asm.Instructions
+
+func label(name string, c code) code {
+	c[0] = c[0].WithSymbol(name)
+	return c
+}
+
+func copyWords(to asm.Register, toAt int16, from asm.Register, fromAt, size int16) (c code) {
+	for i := int16(0); i < size; i += 4 {
+		c = append(c, asm.LoadMem(asm.R1, from, fromAt+i, asm.Word), asm.StoreMem(to, toAt+i, asm.R1, asm.Word))
+	}
+	return c
+}
+
+func pointTo(r asm.Register, at int32) code { return code{asm.Mov.Reg(r, asm.RFP), asm.Add.Imm(r, at)} }
+
+// onMap calls a helper with a key on the stack, after completing that with R0.
+func onMap(helper asm.BuiltinFunc, m *ebpf.Map, key int16) code {
+	return slices.Concat(
+		code{asm.StoreMem(asm.RFP, key+extraAt, asm.R0, asm.DWord), asm.LoadMapPtr(asm.R1, m.FD())},
+		pointTo(asm.R2, int32(key)), code{helper.Call()})
+}
+
+func ask(helper asm.BuiltinFunc) code { return code{asm.Mov.Reg(asm.R1, call), helper.Call()} }
+
+// begin fills in call, oldMark and named.
+func begin() code {
+	return slices.Concat(
+		code{asm.Mov.Reg(call, asm.R1), asm.LoadMem(oldMark, call, atSocket, asm.DWord), asm.LoadMem(oldMark, oldMark, atMark, asm.Word)},
+		copyWords(asm.RFP, named, call, atAddress, protocolAt),
+		copyWords(asm.RFP, named+protocolAt, call, atProtocol, 4))
+}
+
+func pass() code { return label("pass", code{asm.Mov.Imm(asm.R0, 1), asm.Return()}) }
+
+// toBackend is the program for a socket that connects or sends. pick gives the number that chooses the backend.
+func (k *kernel) toBackend(node uint64, pick asm.BuiltinFunc) code {
+	return slices.Concat(
+		begin(),
+		ask(asm.FnGetNetnsCookie), code{asm.LoadImm(asm.R1, int64(node), asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "pass")},
+
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.services, named),
+		code{
+			asm.JEq.Imm(asm.R0, 0, "direct"),
+			asm.LoadMem(count, asm.R0, 0, asm.Word), asm.LoadMem(mark, asm.R0, 4, asm.Word),
+			asm.JEq.Imm(count, 0, "refuse"),
+		},
+		ask(pick), code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),
+		code{asm.JNE.Imm(asm.R0, 0, "translate")},
+		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.backends, named), // the list has just got shorter
+		code{asm.JEq.Imm(asm.R0, 0, "refuse")},
+
+		label("translate", copyWords(asm.RFP, chosen, asm.R0, 0, extraAt)),
+		copyWords(call, atAddress, asm.RFP, chosen, protocolAt),
+		ask(asm.FnGetSocketCookie), pointTo(asm.R3, named), code{asm.Mov.Imm(asm.R4, unix.BPF_ANY)}, onMap(asm.FnMapUpdateElem, k.bySocket, chosen),
+		code{asm.JEq.Imm(oldMark, 0, "mark"), asm.JEq.Reg(oldMark, mark, "pass")},
+		code{asm.RSh.Imm(oldMark, markBits), asm.JNE.Imm(oldMark, markTag, "pass")}, // the program's own mark stays
+
+		label("mark", code{asm.StoreMem(asm.RFP, newMark, mark, asm.Word), asm.Mov.Imm(asm.R2, unix.SOL_SOCKET), asm.Mov.Imm(asm.R3, unix.SO_MARK)}),
+		pointTo(asm.R4, newMark), code{asm.Mov.Imm(asm.R5, 4)}, ask(asm.FnSetsockopt),
+		code{asm.Ja.Label("pass")},
+
+		// A socket that now names a backend itself must hear from it under that name.
+		label("direct", code{asm.JEq.Imm(oldMark, 0, "pass")}),
+		ask(asm.FnGetSocketCookie), onMap(asm.FnMapDeleteElem, k.bySocket, named),
+		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byMark, named),
+		code{asm.Mov.Imm(mark, markTag<<markBits), asm.JNE.Imm(asm.R0, 0, "mark")},
+		pass(),
+
+		label("refuse", code{asm.Mov.Imm(asm.R1, -int32(unix.ECONNREFUSED)), asm.FnSetRetval.Call(), asm.Mov.Imm(asm.R0, 0), asm.Return()}),
+	)
+}
+
+// toFrontend is the program for a socket that asks for its peer, or receives. A mover sees the true address by clearing the mark.
+func (k *kernel) toFrontend() code {
+	return slices.Concat(
+		begin(),
+		code{asm.JEq.Imm(oldMark, 0, "pass")},
+		ask(asm.FnGetSocketCookie), onMap(asm.FnMapLookupElem, k.bySocket, named),
+		code{asm.JNE.Imm(asm.R0, 0, "translate")},
+		code{asm.Mov.Reg(asm.R0, oldMark)}, onMap(asm.FnMapLookupElem, k.byMark, named),
+		code{asm.JEq.Imm(asm.R0, 0, "pass")},
+		label("translate", copyWords(call, atAddress, asm.R0, 0, protocolAt)),
+		pass(),
+	)
+}

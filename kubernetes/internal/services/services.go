@@ -1,0 +1,149 @@
+// Package services sends pods' connections for a ClusterIP straight to a backend, by changing the address as a socket
+// connects. The socket's peer is then a task, so no node holds any state of the connection, and either end can move.
+package services
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+	corev1 "k8s.io/api/core/v1"
+	discoveryv1 "k8s.io/api/discovery/v1"
+	"k8s.io/apimachinery/pkg/types"
+	toolscache "k8s.io/client-go/tools/cache"
+	"sigs.k8s.io/controller-runtime/pkg/cache"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/wait"
+)
+
+// Config describes a node.
+type Config struct {
+	Node string
+	// Cgroup is the root of its cgroups.
+	Cgroup string
+	// Outside has the prefixes that pods reach through gateways.
+	Outside []netip.Prefix
+}
+
+// A frontend is one port of a Service.
+type frontend struct {
+	netip.AddrPort
+	protocol uint32
+}
+
+// A table has each frontend's backends, sorted. One that it lacks is left to kube-proxy.
+type table map[frontend][]netip.AddrPort
+
+var protocols = map[corev1.Protocol]uint32{corev1.ProtocolTCP: unix.IPPROTO_TCP, corev1.ProtocolUDP: unix.IPPROTO_UDP}
+
+// Run keeps the kernel's table up to date until ctx ends. The last one stays in force until the next Run, or Remove.
+func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error {
+	changed := make(chan struct{}, 1)
+	poke := func(any) {
+		select {
+		case changed <- struct{}{}:
+		default:
+		}
+	}
+	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}} {
+		informer, err := from.GetInformer(ctx, kind)
+		if err != nil {
+			return err
+		}
+		handler := toolscache.ResourceEventHandlerFuncs{AddFunc: poke, DeleteFunc: poke, UpdateFunc: func(_, o any) { poke(o) }}
+		if _, err := informer.AddEventHandler(handler); err != nil {
+			return err
+		}
+	}
+	k, err := newKernel()
+	if err != nil {
+		return err
+	}
+	defer k.close()
+	for first := true; ; first = false {
+		began := time.Now()
+		var services corev1.ServiceList
+		var endpoints discoveryv1.EndpointSliceList
+		if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
+			return err
+		} else if err := k.apply(cfg.tableOf(services.Items, endpoints.Items)); err != nil {
+			return err
+		}
+		if first {
+			if err := k.attach(cfg.Cgroup); err != nil {
+				return err
+			}
+			ready()
+		}
+		wait.For(ctx, 4*time.Since(began)) // so a large and busy cluster costs a fifth of a core at most
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointSlice) table {
+	byService := map[types.NamespacedName][]discoveryv1.EndpointSlice{}
+	for _, s := range all {
+		if key := (types.NamespacedName{Namespace: s.Namespace, Name: s.Labels[discoveryv1.LabelServiceName]}); s.AddressType == discoveryv1.AddressTypeIPv6 {
+			byService[key] = append(byService[key], s)
+		}
+	}
+	t := table{}
+	for _, s := range services {
+		for _, text := range s.Spec.ClusterIPs {
+			// Affinity is state that a node would hold.
+			if ip, _ := netip.ParseAddr(text); ip.Is6() && s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP {
+				cfg.addPorts(t, ip, &s, byService[kube.ObjectKeyFromObject(&s)])
+			}
+		}
+	}
+	return t
+}
+
+func (cfg Config) addPorts(t table, ip netip.Addr, s *corev1.Service, endpoints []discoveryv1.EndpointSlice) {
+	unreachable := func(b netip.AddrPort) bool {
+		return !addr.Prefix().Contains(b.Addr()) && !slices.ContainsFunc(cfg.Outside, func(p netip.Prefix) bool { return p.Contains(b.Addr()) })
+	}
+	local := s.Spec.InternalTrafficPolicy != nil && *s.Spec.InternalTrafficPolicy == corev1.ServiceInternalTrafficPolicyLocal
+	for _, port := range s.Spec.Ports {
+		backends := cfg.backends(port.Name, local, endpoints)
+		if protocol, known := protocols[port.Protocol]; known && !slices.ContainsFunc(backends, unreachable) {
+			t[frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocol}] = backends
+		}
+	}
+}
+
+// backends returns those that are ready or, as kube-proxy does if there are none, those that still serve as they end.
+func (cfg Config) backends(port string, local bool, endpoints []discoveryv1.EndpointSlice) []netip.AddrPort {
+	var ready, ending []netip.AddrPort
+	for _, s := range endpoints {
+		at := slices.IndexFunc(s.Ports, func(p discoveryv1.EndpointPort) bool { return p.Port != nil && *cmp.Or(p.Name, new("")) == port })
+		for _, e := range s.Endpoints {
+			if at < 0 || len(e.Addresses) == 0 || local && *cmp.Or(e.NodeName, new("")) != cfg.Node {
+				continue
+			}
+			ip, err := netip.ParseAddr(e.Addresses[0])
+			switch backend, is := netip.AddrPortFrom(ip, uint16(*s.Ports[at].Port)), e.Conditions; {
+			case err != nil:
+			case *cmp.Or(is.Ready, new(true)):
+				ready = append(ready, backend)
+			case *cmp.Or(is.Serving, new(true)) && *cmp.Or(is.Terminating, new(false)):
+				ending = append(ending, backend)
+			}
+		}
+	}
+	if len(ready) == 0 {
+		ready = ending
+	}
+	slices.SortFunc(ready, netip.AddrPort.Compare)
+	return slices.Compact(ready) // a pod and its twin are one backend
+}

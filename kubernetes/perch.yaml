@@ -1,0 +1,309 @@
+# Installs Perch in a cluster. It needs two Secrets with keys; see docs/kubernetes.md.
+apiVersion: v1
+kind: Namespace
+metadata:
+  name: perch-system
+  labels: {pod-security.kubernetes.io/enforce: privileged}
+---
+apiVersion: node.k8s.io/v1
+kind: RuntimeClass
+metadata: {name: perch}
+handler: perch
+---
+apiVersion: apiextensions.k8s.io/v1
+kind: CustomResourceDefinition
+metadata: {name: podmoves.perch.example}
+spec:
+  group: perch.example
+  names: {kind: PodMove, plural: podmoves}
+  scope: Namespaced
+  versions:
+  - name: v1alpha1
+    served: true
+    storage: true
+    subresources:
+      status: {}
+      # A disruption budget asks each pod's owner how many pods it wants. A twin's wants none.
+      scale: {specReplicasPath: .spec.replicas, statusReplicasPath: .status.replicas}
+    additionalPrinterColumns:
+    - {name: Phase, type: string, jsonPath: .status.phase}
+    - {name: From, type: string, jsonPath: .status.from.node}
+    - {name: To, type: string, jsonPath: .status.to.node}
+    - {name: Twin, type: string, jsonPath: .status.to.name}
+    - {name: Age, type: date, jsonPath: .metadata.creationTimestamp}
+    - {name: Message, type: string, jsonPath: .status.message}
+    schema:
+      openAPIV3Schema:
+        type: object
+        description: The move of the pod that has this name. An eviction creates it.
+        required: [spec]
+        properties:
+          spec:
+            type: object
+            required: [uid]
+            x-kubernetes-validations: [{rule: self == oldSelf, message: it cannot change}]
+            properties:
+              uid: {type: string, description: That of the pod.}
+              replicas: {type: integer, default: 0, maximum: 0}
+          status: {type: object, x-kubernetes-preserve-unknown-fields: true}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-addresses}
+spec:
+  matchConstraints:
+    resourceRules: # A status and a binding can carry annotations too.
+    - {apiGroups: [""], apiVersions: [v1], operations: [CREATE, UPDATE], resources: [pods, pods/status, pods/binding, bindings]}
+  matchConditions:
+  - {name: others, expression: "request.userInfo.username != 'system:serviceaccount:perch-system:perch-controller'"}
+  validations:
+  - message: only Perch's controller may set the annotations perch.example/arrival and perch.example/moving
+    reason: Forbidden
+    expression: >-
+      ['perch.example/arrival', 'perch.example/moving'].all(key, object.metadata.?annotations[?key].orValue('-') ==
+      (oldObject == null ? '-' : oldObject.metadata.?annotations[?key].orValue('-')))
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-addresses}
+spec: {policyName: perch-addresses, validationActions: [Deny]}
+---
+# A pod and its twin have one address. If either reported it unready, kube-proxy might take it out of its Services.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-readiness}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [pods/status]}
+  matchConditions:
+  - {name: moving, expression: "object.metadata.?annotations[?'perch.example/moving'].hasValue()"}
+  # A pod that has moved would otherwise end as Failed.
+  - {name: not-ending, expression: "!has(object.metadata.deletionTimestamp) || object.metadata.?annotations[?'perch.example/moved-to'].hasValue()"}
+  - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
+  validations:
+  - message: a pod that Perch is moving reports its status only when it is ready
+    expression: "object.status.?conditions.orValue([]).exists(c, c.type == 'Ready' && c.status == 'True')"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-readiness}
+spec: {policyName: perch-readiness, validationActions: [Deny]}
+---
+# Keeps an owner from replacing a pod that it has lent to a move, even while the controller is down.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-hold}
+spec:
+  failurePolicy: Ignore # The controller waits until it sees a hold work.
+  paramKind: {apiVersion: perch.example/v1alpha1, kind: PodMove}
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  matchConditions:
+  - {name: no-twin, expression: "!object.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
+  validations:
+  - message: Perch is moving the pod that this one would replace
+    expression: >-
+      object.metadata.name != params.?status.?hold.?name.orValue('') &&
+      !object.metadata.?ownerReferences.orValue([]).exists(o, o.uid == params.?status.?hold.?owner.orValue(''))
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-hold}
+spec:
+  policyName: perch-hold
+  validationActions: [Deny]
+  paramRef: {selector: {}, parameterNotFoundAction: Allow}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingWebhookConfiguration
+metadata: {name: perch-webhook}
+webhooks:
+- name: evictions.perch.example
+  admissionReviewVersions: [v1]
+  clientConfig:
+    service: {namespace: perch-system, name: perch-webhook, path: /evict}
+  rules:
+  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods/eviction]}
+  namespaceSelector:
+    matchExpressions: [{key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system, kube-system]}]
+  failurePolicy: Fail # Otherwise pods would be killed while the controller is down.
+  sideEffects: NoneOnDryRun
+  timeoutSeconds: 30
+---
+apiVersion: v1
+kind: Secret # The controller fills it.
+metadata: {name: perch-webhook, namespace: perch-system}
+---
+apiVersion: v1
+kind: Service
+metadata: {name: perch-webhook, namespace: perch-system}
+spec:
+  selector: {app: perch-controller}
+  ports: [{port: 443, targetPort: 9443}]
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: perch-controller, namespace: perch-system}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: perch-controller}
+rules:
+- {apiGroups: [""], resources: [pods], verbs: [get, list, watch, create, patch, delete]}
+- {apiGroups: [""], resources: [pods/status], verbs: [patch]} # readiness gates
+- {apiGroups: [""], resources: [pods/eviction], verbs: [create]} # perch drain
+- {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # the taint of perch cordon
+- {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get]}
+- {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
+- {apiGroups: [events.k8s.io], resources: [events], verbs: [create, patch]}
+- {apiGroups: [perch.example], resources: [podmoves], verbs: [get, list, watch, create, patch, delete]}
+- {apiGroups: [perch.example], resources: [podmoves/status], verbs: [update]}
+- {apiGroups: [admissionregistration.k8s.io], resources: [validatingwebhookconfigurations], resourceNames: [perch-webhook], verbs: [get, update]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: perch-controller}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: perch-controller}
+subjects: [{kind: ServiceAccount, name: perch-controller, namespace: perch-system}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: perch-controller, namespace: perch-system}
+rules:
+- {apiGroups: [""], resources: [secrets], resourceNames: [perch-webhook], verbs: [get, update]}
+- {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create, get, update]}
+- {apiGroups: [""], resources: [events], verbs: [create, patch]} # of elections
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: perch-controller, namespace: perch-system}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: perch-controller}
+subjects: [{kind: ServiceAccount, name: perch-controller, namespace: perch-system}]
+---
+apiVersion: apps/v1
+kind: Deployment
+metadata: {name: perch-controller, namespace: perch-system}
+spec:
+  replicas: 2
+  selector: {matchLabels: {app: perch-controller}}
+  template:
+    metadata: {labels: {app: perch-controller}}
+    spec:
+      serviceAccountName: perch-controller
+      priorityClassName: system-cluster-critical
+      tolerations: [{key: node-role.kubernetes.io/control-plane, effect: NoSchedule}]
+      topologySpreadConstraints:
+      - {maxSkew: 1, topologyKey: kubernetes.io/hostname, whenUnsatisfiable: ScheduleAnyway, labelSelector: {matchLabels: {app: perch-controller}}}
+      securityContext: {runAsNonRoot: true, runAsUser: 65532, fsGroup: 65532, seccompProfile: {type: RuntimeDefault}}
+      volumes: [{name: keys, secret: {secretName: perch-scheduler-keys, defaultMode: 0440}}]
+      containers:
+      - name: controller
+        image: localhost/perch:0.5
+        args: [controller]
+        envFrom: [{configMapRef: {name: perch, optional: true}}]
+        securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+        resources: {requests: {cpu: 100m, memory: 128Mi}}
+        volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}]
+        ports: [{name: metrics, containerPort: 8080}]
+        readinessProbe: {httpGet: {path: /readyz, port: 8081}, periodSeconds: 2, timeoutSeconds: 5}
+        lifecycle: {preStop: {sleep: {seconds: 2}}} # until the API server has stopped calling it
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: perch-controller, namespace: perch-system}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector: {matchLabels: {app: perch-controller}}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata: {name: perch-networks, namespace: perch-system}
+data:
+  10-perch.conflist: |
+    {"cniVersion": "1.0.0", "name": "perch", "plugins": [
+      {"type": "perch", "cluster": "/etc/perch/cluster", "capabilities": {"io.kubernetes.cri.pod-annotations": true}}
+    ]}
+  # eth1, which the node masquerades. It carries IPv4, and the Services that are left to kube-proxy.
+  20-node.conflist: |
+    {"cniVersion": "1.0.0", "name": "node", "plugins": [
+      {"type": "ptp", "ipMasq": true, "mtu": 1304, "ipam": {
+        "type": "host-local",
+        "ranges": [[{"subnet": "10.88.0.0/16"}], [{"subnet": "fd00:88::/64"}]],
+        "routes": [{"dst": "0.0.0.0/0"}, {"dst": "fd00:96::/108"}]
+      }}
+    ]}
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: perch-agent, namespace: perch-system}
+spec:
+  selector: {matchLabels: {app: perch-agent}}
+  template:
+    metadata: {labels: {app: perch-agent}}
+    spec:
+      automountServiceAccountToken: false
+      enableServiceLinks: false # The agent reads its settings from PERCH_*.
+      priorityClassName: system-node-critical
+      tolerations: [{operator: Exists}]
+      hostNetwork: true
+      hostPID: true
+      hostIPC: true
+      volumes:
+      - {name: keys, secret: {secretName: perch-host-keys, defaultMode: 0400, optional: true}} # or each node has joined by a token
+      - {name: networks, configMap: {name: perch-networks}}
+      containers:
+      - name: agent
+        image: localhost/perch:0.5
+        args: [agent, --, --name=$(NODE), --rack=$(NODE), "--listen=$(IP):7420", "--metrics-listen=$(IP):7421", --namespaces, --machine-address, --mover=criu]
+        readinessProbe: {httpGet: {path: /readyz, port: 7421}, periodSeconds: 2, timeoutSeconds: 5}
+        env:
+        - {name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
+        - {name: IP, valueFrom: {fieldRef: {fieldPath: status.hostIP}}}
+        securityContext: {privileged: true}
+        resources: {requests: {cpu: 100m, memory: 128Mi}}
+        volumeMounts: [{name: keys, mountPath: /keys}, {name: networks, mountPath: /networks}]
+---
+apiVersion: v1
+kind: ServiceAccount
+metadata: {name: perch-services, namespace: perch-system}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: perch-services}
+rules:
+- {apiGroups: [""], resources: [services], verbs: [list, watch]}
+- {apiGroups: [discovery.k8s.io], resources: [endpointslices], verbs: [list, watch]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: perch-services}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: perch-services}
+subjects: [{kind: ServiceAccount, name: perch-services, namespace: perch-system}]
+---
+apiVersion: apps/v1
+kind: DaemonSet
+metadata: {name: perch-services, namespace: perch-system}
+spec:
+  selector: {matchLabels: {app: perch-services}}
+  template:
+    metadata: {labels: {app: perch-services}}
+    spec:
+      serviceAccountName: perch-services
+      priorityClassName: system-node-critical
+      tolerations: [{operator: Exists}]
+      hostNetwork: true
+      volumes: [{name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}]
+      containers:
+      - name: services
+        image: localhost/perch:0.5
+        args: [services, --node=$(NODE)]
+        env: [{name: NODE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}]
+        envFrom: [{configMapRef: {name: perch, optional: true}}]
+        securityContext:
+          readOnlyRootFilesystem: true
+          capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN]} # The last finds its predecessor's programs.
+        resources: {requests: {cpu: 10m, memory: 64Mi}}
+        volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}]
