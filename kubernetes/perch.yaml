@@ -62,6 +62,12 @@ spec:
     expression: >-
       ['perch.example/arrival', 'perch.example/moving'].all(key, object.metadata.?annotations[?key].orValue('-') ==
       (oldObject == null ? '-' : oldObject.metadata.?annotations[?key].orValue('-')))
+  - message: a pod's annotation perch.example/tenant is its namespace's label, and cannot change
+    reason: Forbidden
+    expression: >-
+      object.metadata.?annotations[?'perch.example/tenant'].orValue('') == (
+      oldObject != null ? oldObject.metadata.?annotations[?'perch.example/tenant'].orValue('') :
+      request.kind.kind == 'Pod' && has(namespaceObject.metadata.labels) ? namespaceObject.metadata.labels[?'perch.example/tenant'].orValue('') : '')
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
@@ -132,6 +138,22 @@ webhooks:
   sideEffects: NoneOnDryRun
   timeoutSeconds: 30
 ---
+apiVersion: admissionregistration.k8s.io/v1
+kind: MutatingWebhookConfiguration
+metadata: {name: perch-webhook}
+webhooks:
+- name: tenants.perch.example
+  admissionReviewVersions: [v1]
+  clientConfig:
+    service: {namespace: perch-system, name: perch-webhook, path: /tenant}
+  rules:
+  - {apiGroups: [""], apiVersions: [v1], operations: [CREATE], resources: [pods]}
+  namespaceSelector:
+    matchExpressions:
+    - {key: perch.example/tenant, operator: Exists}
+    - {key: kubernetes.io/metadata.name, operator: NotIn, values: [perch-system]}
+  sideEffects: None
+---
 apiVersion: v1
 kind: Secret # The controller fills it.
 metadata: {name: perch-webhook, namespace: perch-system}
@@ -155,12 +177,15 @@ rules:
 - {apiGroups: [""], resources: [pods/status], verbs: [patch]} # readiness gates
 - {apiGroups: [""], resources: [pods/eviction], verbs: [create]} # perch drain
 - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # the taint of perch cordon
-- {apiGroups: [""], resources: [persistentvolumeclaims], verbs: [get]}
+- {apiGroups: [""], resources: [persistentvolumeclaims, namespaces], verbs: [get]}
 - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
 - {apiGroups: [events.k8s.io], resources: [events], verbs: [create, patch]}
 - {apiGroups: [perch.example], resources: [podmoves], verbs: [get, list, watch, create, patch, delete]}
 - {apiGroups: [perch.example], resources: [podmoves/status], verbs: [update]}
-- {apiGroups: [admissionregistration.k8s.io], resources: [validatingwebhookconfigurations], resourceNames: [perch-webhook], verbs: [get, update]}
+- apiGroups: [admissionregistration.k8s.io]
+  resources: [validatingwebhookconfigurations, mutatingwebhookconfigurations]
+  resourceNames: [perch-webhook]
+  verbs: [get, update]
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: ClusterRoleBinding
@@ -208,7 +233,7 @@ spec:
         volumeMounts: [{name: keys, mountPath: /keys, readOnly: true}]
         ports: [{name: metrics, containerPort: 8080}]
         readinessProbe: {httpGet: {path: /readyz, port: 8081}, periodSeconds: 2, timeoutSeconds: 5}
-        lifecycle: {preStop: {sleep: {seconds: 2}}} # until the API server has stopped calling it
+        lifecycle: {preStop: {sleep: {seconds: 5}}} # until the API server has stopped calling it
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget

@@ -24,9 +24,22 @@ restarts() { kubectl get pods -o json | jq '[.items[].status | .containerStatuse
 
 # only NODE: new pods go there, until the next drain.
 only() { kubectl cordon -l "kubernetes.io/hostname!=$1" >/dev/null && kubectl uncordon "$1" >/dev/null; }
-drain() { kubectl uncordon "${NODES[@]}" >/dev/null && kubectl drain "$@" --ignore-daemonsets --delete-emptydir-data --timeout ${PATIENCE}s; }
+
+# drain NODE [FLAG...]: runs kubectl again if no controller answered, as the manual says.
+drain() {
+  local output end=$((SECONDS + PATIENCE))
+  kubectl uncordon -l "kubernetes.io/hostname!=$1" >/dev/null || return
+  until output=$(kubectl drain "$@" --ignore-daemonsets --delete-emptydir-data --timeout "${PATIENCE}s" 2>&1); do
+    echo "$output"
+    [[ $output == *"failed calling webhook"* ]] && ((SECONDS < end)) || return
+    sleep 0.3
+  done
+  echo "$output"
+}
+
+# evict POD [NAMESPACE]
 evict() {
-  kubectl create --raw "/api/v1/namespaces/default/pods/$1/eviction" -f - <<<'{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "'"$1"'"}}'
+  kubectl create --raw "/api/v1/namespaces/${2:-default}/pods/$1/eviction" -f - <<<'{"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": "'"$1"'"}}'
 }
 moves_have_ended() { kubectl get podmoves -o json | jq -e 'all(.items[].status.phase; . == "Succeeded" or . == "Failed")'; }
 
@@ -39,7 +52,7 @@ deploy() {
       spec: ({runtimeClassName: "perch", terminationGracePeriodSeconds: 1, enableServiceLinks: false,
         containers: [{name: "main", image: "redis:8", command: ["sh", "-c", $command]}]} | '"${4:-.}"')}}}'
 }
-create() { kubectl create -f - >/dev/null || die "a workload"; }
+create() { kubectl create "$@" -f - >/dev/null || die "a workload"; }
 REDIS='exec redis-server --protected-mode no --save "" --enable-debug-command yes'
 
 # ask_probe ADDRESS [reset]
@@ -54,11 +67,15 @@ has_gone_on() {
   ask_probe "$1" | jq -ec --argjson before "$2" '., (.failures != [] or all(.lines | to_entries[]; .value.count > $before.lines[.key].count))'
 }
 
-# nothing_leaked: each pod has one task, and no node has anything left of a move.
+one_task_each() {
+  diff <(perch task list --kind netns --json | jq -r .address | sort) \
+    <(kubectl get pods -A -o json | jq -r '.items[] | select(.spec.hostNetwork or .metadata.deletionTimestamp or .status.phase == "Succeeded" | not) | .status.podIP' | sort)
+}
+
+# nothing_leaked takes a minute, for which a pod's old record stays.
 nothing_leaked() {
   local node
-  diff <(perch task list --kind netns --json | jq -r .address | sort) \
-    <(kubectl get pods -A -o json | jq -r '.items[] | select(.spec.hostNetwork or .metadata.deletionTimestamp or .status.phase == "Succeeded" | not) | .status.podIP' | sort) || return
+  one_task_each || return
   for node in "${NODES[@]}"; do says '^$' on "$node" find /var/lib -maxdepth 2 -path '/var/lib/perch-runc/*' || return; done
 }
 

@@ -172,10 +172,11 @@ func (c *call) taskName() (string, error) {
 
 // tenant does likewise, and leaves "default" as it is written.
 func (c *call) tenant() (addr.Tenant, error) {
-	if c.config.Tenant == "" {
+	pattern := cmp.Or(c.config.Tenant, c.config.RuntimeConfig.Annotations[pod.TenantKey])
+	if pattern == "" {
 		return "", nil
 	}
-	name, err := c.expand(c.config.Tenant)
+	name, err := c.expand(pattern)
 	if err == nil {
 		_, err = addr.ParseTenant(name)
 	}

@@ -37,6 +37,9 @@ func MemberOf(config *specs.Spec) *Member {
 	return nil
 }
 
+// TenantKey is the label with a namespace's tenant, and the annotation with a pod's. An admission policy keeps them equal.
+const TenantKey = "perch.example/tenant"
+
 // ArrivalKey is the annotation that has a twin's Arrival, as JSON. An admission policy keeps it to the controller.
 const ArrivalKey = "perch.example/arrival"
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"time"
@@ -37,17 +38,26 @@ func Certificate(ctx context.Context, api kube.Client, namespace string) (tls.Ce
 				return err
 			}
 		}
-		var hooks admissionv1.ValidatingWebhookConfiguration
-		if err := api.Get(ctx, kube.ObjectKey{Name: webhookName}, &hooks); err != nil {
-			return err
-		}
-		for i := range hooks.Webhooks {
-			hooks.Webhooks[i].ClientConfig.CABundle = secret.Data[corev1.TLSCertKey]
-		}
-		return api.Update(ctx, &hooks)
+		return trust(ctx, api, secret.Data[corev1.TLSCertKey])
 	})
 	if err != nil {
 		return tls.Certificate{}, err
 	}
 	return tls.X509KeyPair(secret.Data[corev1.TLSCertKey], secret.Data[corev1.TLSPrivateKeyKey])
+}
+
+func trust(ctx context.Context, api kube.Client, chain []byte) error {
+	var evictions admissionv1.ValidatingWebhookConfiguration
+	var tenants admissionv1.MutatingWebhookConfiguration
+	key := kube.ObjectKey{Name: webhookName}
+	if err := cmp.Or(api.Get(ctx, key, &evictions), api.Get(ctx, key, &tenants)); err != nil {
+		return err
+	}
+	for i := range evictions.Webhooks {
+		evictions.Webhooks[i].ClientConfig.CABundle = chain
+	}
+	for i := range tenants.Webhooks {
+		tenants.Webhooks[i].ClientConfig.CABundle = chain
+	}
+	return cmp.Or(api.Update(ctx, &evictions), api.Update(ctx, &tenants))
 }

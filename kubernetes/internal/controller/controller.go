@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net/http"
 	"time"
 
 	"github.com/go-logr/logr"
@@ -68,17 +69,20 @@ type Controller struct {
 	cache  kube.Reader
 	events events.EventRecorder
 	turns  turns
+	// life ends when the process is told to stop. It gives up its lease only once the webhook has answered everyone.
+	life context.Context
 }
 
 // Add adds the controller and its webhook to a manager.
 func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Store, cfg Config) error {
-	c := &Controller{Config: cfg, store: store, api: direct, cache: mgr.GetCache(), events: mgr.GetEventRecorder("perch")}
+	c := &Controller{Config: cfg, store: store, api: direct, cache: mgr.GetCache(), events: mgr.GetEventRecorder("perch"), life: ctx}
 	for _, kind := range []kube.Object{&corev1.Pod{}, &api.PodMove{}, &policyv1.PodDisruptionBudget{}} { // for the webhook of a standby
 		if _, err := mgr.GetCache().GetInformer(ctx, kind); err != nil {
 			return err
 		}
 	}
-	mgr.GetWebhookServer().Register("/evict", &admission.Webhook{Handler: admission.HandlerFunc(c.evict)})
+	mgr.GetWebhookServer().Register("/evict", serve(c.evict))
+	mgr.GetWebhookServer().Register("/tenant", serve(c.giveTenant))
 	retry := workqueue.NewTypedItemExponentialFailureRateLimiter[reconcile.Request](10*time.Millisecond, 2*time.Second)
 	brief := func(r *reconcile.Request) logr.Logger {
 		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
@@ -90,4 +94,13 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 			Complete(reconcile.Func(c.endLingering)),
 		mgr.Add(manager.RunnableFunc(c.followStore)),
 	)
+}
+
+// serve keeps no connection open, since the API server would go on using it while a drain evicts this replica.
+func serve(answer admission.HandlerFunc) http.Handler {
+	hook := &admission.Webhook{Handler: answer}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close")
+		hook.ServeHTTP(w, r)
+	})
 }

@@ -199,6 +199,8 @@ func avoid(spec *corev1.PodSpec, node, last string) {
 func difference(p, twin *corev1.Pod) string {
 	if !slices.EqualFunc(containers(p), containers(twin), func(a, b corev1.Container) bool { return a.Name == b.Name }) {
 		return "an admission webhook gave its twin other containers"
+	} else if p.Annotations[pod.TenantKey] != twin.Annotations[pod.TenantKey] {
+		return "its namespace has changed tenants since it started"
 	} else if !isReady(twin) {
 		return ""
 	} else if twin.Status.PodIP != p.Status.PodIP {

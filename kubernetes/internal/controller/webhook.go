@@ -166,7 +166,7 @@ func (c *Controller) startMove(ctx context.Context, p *corev1.Pod, last *api.Pod
 func (c *Controller) await(ctx context.Context, p *corev1.Pod, m *api.PodMove) (admission.Response, error) {
 	waiting, cancel := context.WithTimeout(ctx, answerPatience)
 	defer cancel()
-	for !m.Ended() && !m.Between() && wait.For(waiting, 50*time.Millisecond) {
+	for !m.Ended() && !m.Between() && c.life.Err() == nil && wait.For(waiting, 50*time.Millisecond) {
 		if now := new(api.PodMove); c.cache.Get(waiting, kube.ObjectKeyFromObject(m), now) == nil && now.UID == m.UID {
 			m = now
 		}

@@ -79,7 +79,7 @@ func newWorld(t *testing.T, ownerKind string) *world {
 	w.Client = server
 	w.controller = &Controller{
 		Config: Config{Default: api.Always, RuntimeClass: "perch", Parallel: 1, ScheduleTimeout: 30 * time.Second, StartTimeout: time.Minute},
-		store:  w, cache: server, api: interceptor.NewClient(server, w.intercept()), events: &events.FakeRecorder{},
+		store:  w, cache: server, api: interceptor.NewClient(server, w.intercept()), events: &events.FakeRecorder{}, life: t.Context(),
 	}
 	return w
 }
