@@ -45,9 +45,10 @@ type Engine interface {
 }
 
 func (m *Mover) installed(name transit.Engine, turn *turn) Engine {
-	if name == transit.Podman {
+	switch name {
+	case transit.Podman:
 		return podman.Engine(func(ctx context.Context, args ...string) ([]byte, error) { return m.run(ctx, turn, "podman", args) })
-	} else if name == transit.Kubelet {
+	case transit.Kubelet:
 		return kubelet.Engine{Machine: m.Machine}
 	}
 	return containerd.Engine{LogDir: m.LogDir}
