@@ -64,6 +64,21 @@ func (c *fileCarrier) SendAhead(ctx context.Context, trees []Tree, to io.Writer)
 	return c.sender.SendAhead(ctx, to)
 }
 
+// SendAgain implements Repeater.
+func (c *fileCarrier) SendAgain(ctx context.Context, _ []Tree, to io.Writer) error {
+	if !c.sender.Due() {
+		return nil
+	}
+	return c.sender.SendAhead(ctx, to)
+}
+
+// LetGo implements Repeater.
+func (c *fileCarrier) LetGo() {
+	if c.sender != nil {
+		c.sender.LetGo()
+	}
+}
+
 var errNoFilesAhead = errors.New("the move of the task's files was not prepared")
 
 func (c *fileCarrier) Send(ctx context.Context, _ []Tree, to io.Writer) error {

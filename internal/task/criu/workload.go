@@ -116,4 +116,6 @@ type Carrier interface {
 type Repeater interface {
 	// SendAgain sends what has changed since SendAhead or the last SendAgain. One more ReceiveAhead reads them all.
 	SendAgain(ctx context.Context, trees []Tree, to io.Writer) error
+	// LetGo comes before the workload is stopped, since a runtime then unmounts its files.
+	LetGo()
 }

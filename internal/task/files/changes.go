@@ -3,6 +3,9 @@ package files
 import (
 	"encoding/binary"
 	"os"
+	"strconv"
+	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,15 +17,22 @@ import (
 //
 //   - It has a watch, which the last close or unmapping of any writer would have set off.
 //   - It is on a disk, had no writer when it was read, and was old enough then that a new one would change its time.
+//
+// One that is open for writing needs both, but for having no writer, and must be mapped at neither time.
 
 const (
 	// coarsest is the longest tick of any file system's clock.
 	coarsest = 2 * time.Second
-	// minWatched is the size from which a watch is cheaper than reading the file again.
+	// minWatched is the size from which a file gets a watch even if its times would do, since it may yet be opened.
 	minWatched = 64 << 10
-	// maxWatches leaves the machine most of the 8,192 that are the kernel's least.
-	maxWatches = 4096
 )
+
+// maxWatches leaves the machine most of its own. The kernel allows at least 8,192.
+var maxWatches = sync.OnceValue(func() int {
+	text, _ := os.ReadFile("/proc/sys/fs/inotify/max_user_watches")
+	limit, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return max(limit/16, 4096)
+})
 
 // A watcher tells which files a writer has let go of. Without inotify it watches nothing.
 type watcher struct {
@@ -36,7 +46,7 @@ func (w *watcher) add(f *os.File) int {
 		w.quiet = map[int]bool{}
 		w.fd, _ = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	}
-	if len(w.quiet) >= maxWatches {
+	if len(w.quiet) >= maxWatches() {
 		return 0
 	}
 	watch, err := unix.InotifyAddWatch(w.fd, fdPath(int(f.Fd())), unix.IN_MODIFY|unix.IN_ATTRIB|unix.IN_CLOSE_WRITE|unix.IN_ONESHOT)
@@ -73,27 +83,31 @@ func (w *watcher) close() {
 
 // A copied file is one as the target has it.
 type copied struct {
-	status                 // from before it was read, with its extended attributes
-	target string          // of a symbolic link
-	blocks map[int64]block // each that is not a hole, by its offset
+	status                  // from before it was read, with its extended attributes
+	target string           // of a symbolic link
+	blocks map[int64]*block // each that is not a hole, by its offset
 	watch  int
-	// settled says that its times will show any change.
-	settled bool
-}
-
-// A block is a part of a copied file.
-type block struct {
-	hash   uint64 // keyed, so that no data can be chosen to hide a change
-	digest digest
+	// settled says that its times will show any change, and idle that they will but for a write that had begun.
+	settled, idle bool
+	kept          uint64 // as for its name
 }
 
 // unchanged reports whether a file is certainly as it was sent.
 func (p *pass) unchanged(c *copied, now status) bool {
-	return c.inode == now.inode && c.ctime == now.ctime && c.size == now.size && !p.writable[now.inode] && (c.settled || p.watcher.quiet[c.watch])
+	if c.inode != now.inode || c.ctime != now.ctime || c.size != now.size {
+		return false
+	} else if p.writable[now.inode] {
+		return c.idle && p.watcher.quiet[c.watch] && !p.mapped[now.inode]
+	}
+	return c.settled || p.watcher.quiet[c.watch]
 }
 
 // settled reports whether the times of a file that this round reads will show any later change.
 func (p *pass) settled(s status, inMemory bool) bool {
+	return p.idle(s, inMemory) && !p.writable[s.inode]
+}
+
+func (p *pass) idle(s status, inMemory bool) bool {
 	old := time.Unix(s.ctime.Unix()).Before(p.began.Add(-coarsest))
-	return old && !p.writable[s.inode] && (!inMemory || !s.isRegular())
+	return old && !p.mapped[s.inode] && (!inMemory || !s.isRegular())
 }

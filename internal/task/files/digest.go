@@ -73,7 +73,7 @@ func (s spot) digest(ctx context.Context, now status) (sum digest, err error) {
 		return 0, err
 	}
 	buf, blocks := make([]byte, min(now.size, blockSize)), 0
-	err = extentsOf(f, now.size, func(extents []extent) error {
+	err = extentsOf(f, now.size, nil, func(extents []extent) error {
 		start, data, err := readBlock(f, extents, buf)
 		if err != nil {
 			return err

@@ -11,6 +11,7 @@ package files
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -36,6 +37,8 @@ type Tree struct {
 	Key string
 	// Path is where this machine has it, and may pass through symbolic links.
 	Path string
+	// Top is set instead for an Own tree that is mounted nowhere.
+	Top *os.File
 	// Upper is a Layer's upper directory. Only the source needs it.
 	Upper    string
 	Kind     Kind

@@ -3,13 +3,15 @@ package files
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"os"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
-// writeBehind bounds the memory that a file's unwritten pages take.
+// A file is synced after each writeBehind bytes, while the next arrive. That bounds the memory of its unwritten pages.
 const writeBehind = 32 << 20
 
 // An incoming file is the one whose contents are arriving. They are written, or compared if it is borrowed. The zero
@@ -20,6 +22,7 @@ type incoming struct {
 	mine     bool
 	compared int64 // a borrowed file is equal up to here
 	unsent   int   // bytes that the disk has not been given
+	syncing  errgroup.Group
 }
 
 var zeros [blockSize]byte
@@ -119,13 +122,16 @@ func (in *incoming) write(m message) error {
 	}
 	if in.unsent += len(m.data); in.unsent >= writeBehind {
 		in.unsent = 0
-		if err := unix.Fdatasync(int(in.file.Fd())); err != nil {
-			return &os.PathError{Op: "sync", Path: in.file.Name(), Err: err}
+		if err := in.syncing.Wait(); err != nil {
+			return err
 		}
+		in.syncing.Go(in.file.Sync)
 	}
 	_, err := in.file.WriteAt(m.data, at)
 	return err
 }
+
+func (in *incoming) close() error { return errors.Join(in.syncing.Wait(), in.file.Close()) }
 
 // compare checks that a borrowed file has zeros up to an offset, and then the data.
 func (in *incoming) compare(at int64, data []byte) error {
@@ -154,7 +160,7 @@ func (r *Receiver) closeFile(contents digest) error {
 	if in.borrowed != nil {
 		return cmp.Or(in.compare(in.attrs.size, nil), in.file.Close())
 	}
-	if err := in.file.Close(); err != nil {
+	if err := in.close(); err != nil {
 		return err
 	}
 	in.contents = contents

@@ -1,12 +1,10 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"hash/maphash"
 	"io"
 	"maps"
 	"os"
@@ -14,9 +12,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-// blockSize is the unit in which a file's changes are found.
-const blockSize = 64 << 10
 
 // A name is an entry that a round mirrors.
 type name struct {
@@ -26,6 +21,8 @@ type name struct {
 	mine    bool // the task changes it, or may
 	// compared says that it is not copied: the target must have its equal.
 	compared bool
+	// kept is the last round that had nothing to do for it.
+	kept uint64
 }
 
 // A fileKey is the same for all the hard links of a file that a task could have made.
@@ -37,8 +34,23 @@ type fileKey struct {
 
 func (n *name) key() fileKey { return fileKey{n.inode, n.mount, n.kind()} }
 
+// keep reports whether a name is as the target has it, and no other can depend on it. Nearly all are.
+func (p *pass) keep(n *name) bool {
+	if !n.isRegular() || n.links != 1 {
+		return false
+	}
+	old, c := p.names[n.path], p.files[n.key()]
+	if old == nil || old.key() != n.key() || c == nil || c.links != 1 || !p.unchanged(c, n.status) {
+		return false
+	}
+	*old = *n
+	old.kept, c.kept = p.rounds, p.rounds
+	return true
+}
+
 // mirror sends the difference between what the target has and the names of a scan.
 func (p *pass) mirror(names []*name) error {
+	names = slices.DeleteFunc(names, p.keep)
 	now, wanted := make(map[string]*name, len(names)), map[fileKey]*name{}
 	for _, n := range names {
 		now[n.path], wanted[n.key()] = n, n
@@ -46,7 +58,9 @@ func (p *pass) mirror(names []*name) error {
 	// homes has a name that the target keeps for each file.
 	homes, stale := map[fileKey]*name{}, map[string]*name{}
 	for path, old := range p.names {
-		if n := now[path]; n != nil && (n.key() == old.key() && p.sameLink(n) || n.isDir() && old.isDir()) {
+		if old.kept == p.rounds && wanted[old.key()] == nil { // a scan may meet a file twice, if that is renamed meanwhile
+			continue
+		} else if n := now[path]; old.kept == p.rounds || n != nil && (n.key() == old.key() && p.sameLink(n) || n.isDir() && old.isDir()) {
 			homes[old.key()] = old
 		} else {
 			stale[path] = old
@@ -67,7 +81,12 @@ func (p *pass) mirror(names []*name) error {
 		}
 		delete(p.names, path)
 	}
-	maps.DeleteFunc(p.files, func(key fileKey, _ *copied) bool { return homes[key] == nil })
+	maps.DeleteFunc(p.files, func(key fileKey, c *copied) bool { return c.kept != p.rounds && homes[key] == nil })
+	for key := range p.mappings {
+		if p.files[key] == nil { // or a deleted file would keep its room
+			p.unmap(key)
+		}
+	}
 	updated := map[fileKey]bool{}
 	for _, n := range names {
 		if n.channel.silent {
@@ -208,13 +227,13 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	}
 	defer func() { _ = f.Close() }()
 	c := new(copied)
-	if now.size >= minWatched && !p.final {
+	if !p.final && (now.size >= minWatched || !p.settled(now, n.channel.inMemory)) {
 		c.watch = p.watcher.add(f)
 		if now, err = fstat(f); err != nil {
 			return err
 		}
 	}
-	c.status, c.settled = now, p.settled(now, n.channel.inMemory)
+	c.status, c.settled, c.idle = now, p.settled(now, n.channel.inMemory), p.idle(now, n.channel.inMemory)
 	if c.xattrs, err = pinOf(int(f.Fd()), s.path).xattrs(); err != nil {
 		return err
 	}
@@ -227,92 +246,18 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 		p.sent += uint64(len(m.data))
 		p.put(n.channel, m)
 	}
-	var had map[int64]block
-	if old != nil {
-		had = old.blocks
+	var compared verdicts
+	if old == nil {
+		c.blocks = map[int64]*block{}
+	} else {
+		c.blocks, compared = old.blocks, p.compare(n, f, old, now)
 	}
-	c.blocks, err = p.sendBlocks(n.channel, f, now.size, had, put)
+	err = p.sendBlocks(n.channel, f, c, compared, put)
 	if opened || old == nil || !old.equal(c.attrs) {
 		put(message{op: opClose, offset: uint64(c.contents())})
 	}
 	p.files[n.key()] = c
 	return err
-}
-
-// An extent is a range of a file that is not a hole.
-type extent struct{ start, end int64 }
-
-// extentsOf returns those of a file's first bytes, cut at the ends of blocks, one block's at a time.
-func extentsOf(f *os.File, size int64, visit func([]extent) error) error {
-	var pending []extent
-	for at := int64(0); at < size; {
-		start, err := f.Seek(at, unix.SEEK_DATA)
-		end := start
-		if err == nil {
-			end, err = f.Seek(start, unix.SEEK_HOLE)
-		}
-		if errors.Is(err, unix.ENXIO) {
-			break
-		} else if err != nil {
-			return err
-		}
-		for at = start; at < min(end, size); at = pending[len(pending)-1].end {
-			if len(pending) > 0 && pending[0].start/blockSize != at/blockSize {
-				if err := visit(pending); err != nil {
-					return err
-				}
-				pending = pending[:0]
-			}
-			pending = append(pending, extent{at, min(end, size, at-at%blockSize+blockSize)})
-		}
-	}
-	if len(pending) == 0 {
-		return nil
-	}
-	return visit(pending)
-}
-
-// sendBlocks sends the blocks that differ from those that the target had, and returns what it then has.
-func (p *pass) sendBlocks(c *channel, f *os.File, size int64, had map[int64]block, put func(message)) (map[int64]block, error) {
-	if p.buf == nil {
-		p.buf = make([]byte, blockSize)
-	}
-	has := make(map[int64]block, len(had))
-	err := extentsOf(f, size, func(extents []extent) error {
-		if len(has)%16 == 0 && c.done() {
-			return io.EOF
-		}
-		start, data, err := readBlock(f, extents, p.buf)
-		if err != nil {
-			return err
-		}
-		var sum uint64
-		for _, e := range extents {
-			sum = maphash.Comparable(p.seed, [...]uint64{sum, uint64(e.start), uint64(e.end), maphash.Bytes(p.seed, data[e.start-start:e.end-start])})
-		}
-		old, known := had[start]
-		if known && old.hash == sum {
-			has[start] = old
-			return context.Cause(p.ctx)
-		}
-		has[start] = block{sum, blockDigest(start, data)}
-		if whole := extents[0] == (extent{start, min(start+blockSize, size)}); known && !whole {
-			put(message{op: opHole, offset: uint64(start), attrs: attrs{size: blockSize}})
-		}
-		for _, e := range extents {
-			put(message{op: opData, offset: uint64(e.start), data: data[e.start-start : e.end-start]})
-		}
-		return cmp.Or(context.Cause(p.ctx), p.out.err)
-	})
-	if errors.Is(err, io.EOF) {
-		return has, nil
-	}
-	for start := range had {
-		if _, kept := has[start]; !kept && start < size && err == nil {
-			put(message{op: opHole, offset: uint64(start), attrs: attrs{size: blockSize}})
-		}
-	}
-	return has, err
 }
 
 func (p *pass) sendHash(n *name) error {

@@ -161,9 +161,7 @@ func TestTheFreezeCarriesOnlyChanges(t *testing.T) {
 }
 
 func TestWritesThroughAMappingAreFound(t *testing.T) {
-	memory, err := os.MkdirTemp("/dev/shm", "perch-test-")
-	must(t, err)
-	t.Cleanup(func() { must(t, os.RemoveAll(memory)) })
+	memory := memoryDir(t)
 	var moves []*move
 	mapped := map[string][]byte{}
 	mapFile := func(path string) {

@@ -67,11 +67,7 @@ func (r *Recorder) Close() {
 
 func (r *Recorder) answer(conn net.Conn) {
 	defer func() { _ = conn.Close() }()
-	table, err := readMounts()
-	if err != nil {
-		return
-	}
-	h, _ := r.heard(table) // what it has found is still true
+	h, _ := r.heard() // what it has found is still true
 	out := newEncoder(conn)
 	for dir, d := range h.dirs {
 		for name, u := range d.names {

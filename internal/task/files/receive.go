@@ -37,6 +37,7 @@ type Receiver struct {
 	arrived  map[string]*arrived // by path
 	asides   map[uint64]string   // by mount
 	file     *incoming
+	rounds   uint64 // that have ended
 	complete bool
 
 	// These are emptied by each round.
@@ -86,12 +87,30 @@ func NewReceiver(task Task) *Receiver {
 	}
 }
 
-// Receive applies what one call of a Sender's wrote. When it returns, all of that is on stable storage. final says
-// that it must be the last.
+// Receive applies a Sender's rounds until the stream ends. All of that is then on stable storage. final says that it must
+// have the last round, and no other.
 func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) error {
+	in := newDecoder(from)
+	if final {
+		err := r.receiveRound(ctx, in, true)
+		r.complete = err == nil
+		return err
+	}
+	for {
+		if _, err := in.from.Peek(1); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		} else if err := r.receiveRound(ctx, in, false); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) error {
 	r.mounts = sync.OnceValues(readMounts)
 	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
-	for in := newDecoder(from); ; {
+	for {
 		m, err := in.next()
 		if err := cmp.Or(context.Cause(ctx), err); err != nil {
 			return err
@@ -99,15 +118,12 @@ func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) erro
 		if inFile := m.op == opData || m.op == opHole || m.op == opClose; inFile != (r.file != nil) {
 			return malformed(m)
 		}
-		if m.op != opEnd {
-			err = r.apply(ctx, m)
-		} else if m.flags.has(flagFinal) != final {
-			err = malformed(m)
-		} else if err = r.endRound(final); !m.flags.has(flagMore) {
-			r.complete = final && err == nil
-			return err
-		}
-		if err != nil {
+		if m.op == opEnd && (m.flags.has(flagFinal) != final || m.offset != r.rounds) {
+			return malformed(m)
+		} else if m.op == opEnd {
+			r.rounds++
+			return r.endRound(final)
+		} else if err := r.apply(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -432,7 +448,7 @@ func (r *Receiver) Discard() error { return errors.Join(r.close(), r.journal.end
 
 func (r *Receiver) close() (err error) {
 	if r.file != nil && r.file.file != nil {
-		err = r.file.file.Close()
+		err = r.file.close()
 	}
 	for _, bell := range r.bells {
 		err = errors.Join(err, bell.Close())

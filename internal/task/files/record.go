@@ -56,6 +56,7 @@ type Recorder struct {
 	socket   string // its name, which no other has had
 	listener *net.UnixListener
 
+	watching sync.Mutex
 	mu       sync.Mutex
 	volumes  Volumes
 	broken   error
@@ -133,11 +134,9 @@ func Record(dir, task string) (*Recorder, error) {
 		return nil, os.NewSyscallError("open /proc/self/mountinfo", err)
 	}
 	looked := coarseNow()
-	mounts, err := readMounts()
-	if err != nil {
+	if err := r.watchAll(); err != nil {
 		return nil, err
 	}
-	r.watch(mounts)
 	r.looked = looked
 	go r.followMounts(table)
 	return r, r.serve()
@@ -167,10 +166,7 @@ func (r *Recorder) followMounts(table int) {
 		looked := coarseNow()
 		changes, err := unix.Poll([]unix.PollFd{{Fd: int32(table), Events: unix.POLLPRI}}, 1000)
 		if changes > 0 {
-			var mounts mountTable
-			if mounts, err = readMounts(); err == nil { // or a move finds the new ones
-				r.watch(mounts)
-			}
+			err = r.watchAll() // or a move finds the new ones
 		}
 		if err == nil {
 			r.mu.Lock()
@@ -190,6 +186,17 @@ func coarseNow() time.Time {
 // ignores reports whether a mount holds nothing of a program's.
 func (r *Recorder) ignores(m *mountinfo.Info) bool {
 	return isKernels(m) || within(m.Mountpoint, r.dir) || within(m.Mountpoint, "/sys") || within(m.Mountpoint, "/proc")
+}
+
+// watchAll takes turns, since an older table of mounts would make it forget a new one.
+func (r *Recorder) watchAll() error {
+	r.watching.Lock()
+	defer r.watching.Unlock()
+	table, err := readMounts()
+	if err == nil {
+		r.watch(table)
+	}
+	return err
 }
 
 // watch marks the mounts that are new, and forgets those that have gone.
@@ -487,15 +494,17 @@ type usedDir struct {
 }
 
 // snapshot is complete if the program has stopped.
-func (r *Recorder) snapshot(table mountTable) (history, error) {
-	h, err := r.heard(table)
+func (r *Recorder) snapshot() (history, error) {
+	h, err := r.heard()
 	h.blind = h.unrecorded()
 	return h, err
 }
 
 // heard is a snapshot that does not look into late mounts.
-func (r *Recorder) heard(table mountTable) (h history, err error) {
-	r.watch(table)
+func (r *Recorder) heard() (h history, err error) {
+	if err := r.watchAll(); err != nil {
+		return h, err
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.drain()

@@ -77,7 +77,7 @@ func (r *region) covers(path string) bool {
 }
 
 func (t Tree) regions(mounts mountTable) ([]*region, error) {
-	if !filepath.IsAbs(t.Path) || t.Kind < Own || t.Kind > Bind {
+	if t.Top == nil && !filepath.IsAbs(t.Path) || t.Kind < Own || t.Kind > Bind {
 		return nil, fmt.Errorf("%q, of kind %d, is no tree of files", t.Path, t.Kind)
 	}
 	at, err := t.root()
@@ -116,6 +116,9 @@ func (t Tree) regions(mounts mountTable) ([]*region, error) {
 
 // root leaves the way to a private tree as it is, since that may pass through another process's root.
 func (t Tree) root() (root, error) {
+	if t.Top != nil {
+		return root{path: fdPath(int(t.Top.Fd())), trusted: true, detached: true}, nil
+	}
 	s, err := lstat(t.Path)
 	if err != nil || t.Kind != Bind && t.Kind != Volume && s.kind() != unix.S_IFLNK {
 		return root{path: filepath.Clean(t.Path), trusted: true}, err
@@ -185,7 +188,7 @@ func (w *walk) visit(s spot, rel string, layered bool) error {
 		return err
 	}
 	defer func() { _ = merged.Close() }()
-	return root{w.upper, true}.at(rel, func(upper spot) error {
+	return root{path: w.upper, trusted: true}.at(rel, func(upper spot) error {
 		return upper.each(func(child spot) error {
 			return w.descend(spot{int(merged.Fd()), child.name, filepath.Join(s.path, child.name)}, rel, true)
 		})
@@ -204,7 +207,7 @@ func (w *walk) descend(child spot, dir string, layered bool) error {
 
 // showsImage reports whether a directory of a layer is neither opaque nor renamed.
 func (w *walk) showsImage(rel string) (shows bool, err error) {
-	err = root{w.upper, true}.at(rel, func(s spot) error {
+	err = root{path: w.upper, trusted: true}.at(rel, func(s spot) error {
 		all, err := s.dirXattrs()
 		shows = !slices.ContainsFunc(all, func(x xattr) bool {
 			_, mark, _ := strings.Cut(x.name, ".")

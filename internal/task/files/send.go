@@ -17,12 +17,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/mover"
 )
 
 const (
-	// Rounds are repeated before the freeze until one sends less than smallRound, or no less than the last.
-	maxRounds  = 8
+	// A round that sends less than smallRound is followed by a rest, since each costs a scan here and a sync there.
 	smallRound = 1 << 20
+	leastRest  = 50 * time.Millisecond
 	// Before it sends over largeCopy, a source gives the target bellTime to say that it shares the files.
 	largeCopy = 8 << 20
 	bellTime  = 200 * time.Millisecond
@@ -45,6 +46,13 @@ type Sender struct {
 	files    map[fileKey]*copied
 	hashed   map[string]status // files that the target must have its own of
 	noted    map[[2]string]use // by directory and name
+
+	mappings map[fileKey][]byte
+	paged    int // the blocks that have been given their pages' hashes
+	buf      [blockSize]byte
+
+	rounds uint64    // that have begun
+	due    time.Time // of the next
 
 	recording sync.WaitGroup
 	recordErr error
@@ -74,35 +82,26 @@ func (r *region) key() channelKey { return channelKey{r.path, r.given, r.flags} 
 func NewSender(task Task) *Sender {
 	return &Sender{
 		task: task, seed: maphash.MakeSeed(), channels: map[channelKey]*channel{}, names: map[string]*name{},
-		files: map[fileKey]*copied{}, hashed: map[string]status{}, noted: map[[2]string]use{},
+		files: map[fileKey]*copied{}, hashed: map[string]status{}, noted: map[[2]string]use{}, mappings: map[fileKey][]byte{},
 	}
 }
 
-// SendAhead copies the files while the task runs. It may be repeated, and each call is for one [Receiver.Receive].
+// SendAhead copies the files, or their changes, while the task runs.
 func (s *Sender) SendAhead(ctx context.Context, to io.Writer) error {
-	out := newEncoder(to)
-	for round, last := 1, uint64(0); ; round++ {
-		sent, err := s.round(ctx, out, false)
-		if err != nil {
-			return err
-		}
-		more := round < maxRounds && sent >= smallRound && (round == 1 || sent < last)
-		out.put(message{op: opEnd, flags: flagIf(more, flagMore)})
-		if err := out.flush(); err != nil || !more {
-			return err
-		}
-		last = sent
+	began := time.Now()
+	sent, err := s.round(ctx, newEncoder(to), false)
+	if s.rounds > 1 && sent < smallRound { // the second maps what the freeze will compare
+		s.due = time.Now().Add(max(leastRest, 2*time.Since(began)))
 	}
+	return err
 }
+
+// Due reports whether another round would be worth its cost now.
+func (s *Sender) Due() bool { return !time.Now().Before(s.due) }
 
 // Send sends what has changed since. The task's processes must have stopped or ended.
 func (s *Sender) Send(ctx context.Context, to io.Writer) error {
-	out := newEncoder(to)
-	if _, err := s.round(ctx, out, true); err != nil {
-		return err
-	}
-	out.put(message{op: opEnd, flags: flagFinal})
-	if err := out.flush(); err != nil {
+	if _, err := s.round(ctx, newEncoder(to), true); err != nil {
 		return err
 	}
 	s.recording.Go(s.recordLeftovers) // now, since this process may not live to hear the outcome
@@ -121,13 +120,13 @@ type pass struct {
 	mounts   mountTable
 	own      []string       // a program's directories
 	writable map[inode]bool // has all that the task's processes hold
+	mapped   map[inode]bool // for writing
 	sent     uint64
-	buf      []byte
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
 func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
-	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.history != nil, began: time.Now(), writable: map[inode]bool{}}
+	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.history != nil, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}}
 	if p.pids, err = s.task.Processes(); err != nil {
 		return nil, nil, err
 	}
@@ -137,6 +136,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	}
 	for _, h := range holds {
 		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
+		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
 	}
 	s.watcher.collect()
 	if p.mounts, err = readMounts(); err != nil {
@@ -151,7 +151,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		out.put(message{op: opHistory, names: s.history})
 	}
 	if s.task.Recorder != nil {
-		h, err := s.task.Recorder.snapshot(p.mounts)
+		h, err := s.task.Recorder.snapshot()
 		if err != nil {
 			return nil, nil, err
 		}
@@ -169,6 +169,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 }
 
 func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint64, err error) {
+	s.rounds++
 	p, regions, err := s.begin(ctx, out, final)
 	if err != nil {
 		return 0, err
@@ -201,8 +202,14 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint
 			break
 		}
 	}
-	err = p.mirror(names)
-	return p.sent, err
+	if s.rounds == 1 && sizeOf(names) > largeCopy {
+		mover.BeginRound(ctx, sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { return n.channel.silent })))
+	}
+	if err := p.mirror(names); err != nil {
+		return 0, err
+	}
+	out.put(message{op: opEnd, flags: flagIf(final, flagFinal), offset: s.rounds - 1})
+	return p.sent, out.flush()
 }
 
 func sizeOf(names []*name) (total uint64) {
@@ -437,6 +444,7 @@ func (s *Sender) Left(certainly bool) error {
 
 func (s *Sender) close() error {
 	s.recording.Wait()
+	s.LetGo()
 	s.watcher.close()
 	err := s.recordErr
 	for _, c := range s.channels {

@@ -74,6 +74,8 @@ type root struct {
 	path string
 	// trusted says that a runtime gave the path, so the way to it may have links.
 	trusted bool
+	// detached says that the path is a descriptor's, and no directory is above it.
+	detached bool
 }
 
 // A spot is a name in an open directory.
@@ -96,7 +98,10 @@ func openDir(from int, path string, resolve uint64) (int, error) {
 func (r root) at(rel string, f func(spot) error) error {
 	path := filepath.Join(r.path, rel)
 	first, resolve := r.path, uint64(unix.RESOLVE_NO_SYMLINKS)
-	if rel == "" {
+	name := filepath.Base(path)
+	if rel == "" && r.detached {
+		name = "."
+	} else if rel == "" {
 		first = filepath.Dir(path)
 	}
 	if r.trusted {
@@ -112,7 +117,7 @@ func (r root) at(rel string, f func(spot) error) error {
 		return &fs.PathError{Op: "reach", Path: path, Err: err}
 	}
 	defer func() { _ = unix.Close(dir) }()
-	return f(spot{dir, filepath.Base(path), path})
+	return f(spot{dir, name, path})
 }
 
 // atPath is at for an absolute path with no links.

@@ -17,6 +17,7 @@ type hold struct {
 	path   string // as the process's mounts show it
 	status status
 	writes bool
+	mapped bool
 }
 
 // holdsOf lists what a process has open, given its directory in a procfs. One that ends meanwhile has nothing.
@@ -32,7 +33,7 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 			return nil
 		}
 		if s, err := statAt(link.dir, link.name, cachedOnly); err == nil {
-			all = append(all, hold{path, s, writes})
+			all = append(all, hold{path: path, status: s, writes: writes})
 		}
 		return nil
 	}
@@ -46,9 +47,12 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 			continue
 		}
 		if key := [3]string{f[1][3:], f[3], f[4]}; !seen[key] && (key[0] == "s" || !onlyWritten) {
-			seen[key] = true
 			start, end, _ := strings.Cut(f[0], "-")
+			before := len(all)
 			_ = add(spot{dir: atCwd, name: process + "/map_files/" + strings.TrimLeft(start, "0") + "-" + strings.TrimLeft(end, "0")})
+			if len(all) > before { // a file may be mapped both for reading and for writing
+				all[before].mapped, seen[key] = true, all[before].writes || key[0] != "s"
+			}
 		}
 	}
 	return all

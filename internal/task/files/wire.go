@@ -37,7 +37,7 @@ const (
 	opData
 	opHole  // of size bytes
 	opClose // offset is the digest of its contents
-	opEnd   // of a round
+	opEnd   // of a round, after as many as offset says
 	opNote  // what a program has done to an absolute path, with its use in offset
 
 	opMade    // in a journal: path is about to be made or, with an inode in offset, has been
@@ -59,7 +59,6 @@ const (
 	flagExact                      // a directory that holds nothing but what is sent
 	flagMine                       // a file that the task changes
 	flagFresh                      // one that is sent from its beginning
-	flagMore                       // another round follows at once
 	flagFinal                      // the task has stopped
 )
 
