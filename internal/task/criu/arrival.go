@@ -42,6 +42,11 @@ func (m *member) adopt(b bundle) (err error) {
 	maps.DeleteFunc(m.Config.Linux.Sysctl, func(name, _ string) bool {
 		return strings.HasPrefix(name, "net.") || strings.HasPrefix(name, "net/")
 	})
+	for i := range m.Tmpfs {
+		if err := m.Tmpfs[i].create(); err != nil {
+			return fmt.Errorf("make a tmpfs of the container's: %w", err)
+		}
+	}
 	return m.writeBundle()
 }
 
@@ -126,7 +131,7 @@ func (m *member) restore(images Images) error {
 	if layout, err := runc.LayOut(m.Config); err != nil || !layout.Equal(a.layout) {
 		return cmp.Or(err, errors.New("a link on the way to one of the container's mounts changed during the move"))
 	}
-	tmpfs, err := makeTmpfs(images, m.criu.pid, m.home)
+	tmpfs, err := makeTmpfs(images, m.Tmpfs, m.criu.pid, m.home)
 	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
 	if err == nil {
 		err = m.criu.begin(rpc.CriuReqType_RESTORE, options)

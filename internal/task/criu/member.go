@@ -31,7 +31,8 @@ type bundle struct {
 	// Links has where each mount is whose destination goes through a symbolic link.
 	Links map[string]string `json:"links,omitempty"`
 	// Stdio is runc's note of what its input and output were at its start.
-	Stdio []string `json:"stdio,omitempty"`
+	Stdio []string     `json:"stdio,omitempty"`
+	Tmpfs []largeTmpfs `json:"tmpfs,omitempty"`
 }
 
 // A member is one of a task's containers. This file has its life at the source.
@@ -98,6 +99,9 @@ func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, loc
 	}
 	for _, mount := range options.GetExtMnt() {
 		m.external = append(m.external, mount.GetKey())
+	}
+	if m.Tmpfs, err = findLargeTmpfs(Tree{Root: m.root, Container: true}, m.external); err != nil {
+		return err
 	}
 	if err := t.Enter(func() (err error) {
 		m.criu, err = startWorker([]*os.File{lock})
@@ -168,7 +172,7 @@ func (m *member) pause() (err error) {
 }
 
 func (m *member) dump(tree Tree, images Images) error {
-	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, images) })
+	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, m.Tmpfs, images) })
 	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
 	return m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
 		if n.GetScript() == heldNotice {
@@ -223,6 +227,10 @@ func (m *member) resume(ctx context.Context) (err error) {
 
 // dismiss ends any CRIU and runc that still wait for the freeze.
 func (m *member) dismiss() {
+	for _, t := range m.Tmpfs {
+		_ = t.top.Close()
+	}
+	m.Tmpfs = nil
 	if m.criu.end(); m.arrival != nil {
 		_ = m.arrival.end() // whose failure only follows from that
 	}
@@ -237,11 +245,12 @@ func (m *member) signal(ctx context.Context, sig unix.Signal, grace time.Duratio
 }
 
 func (m *member) end(ctx context.Context) error {
-	switch {
-	case m.record != nil:
+	if m.record == nil && !m.ours {
+		return nil
+	} else if err := m.runtime.Doom(ctx, m.ID); err != nil {
+		return err
+	} else if m.record != nil {
 		return m.record.End(ctx)
-	case m.ours:
-		return m.runtime.Delete(ctx, m.ID)
 	}
-	return nil
+	return m.runtime.Delete(ctx, m.ID)
 }

@@ -49,6 +49,9 @@ func (c *Container) Files() (all []files.Tree, err error) {
 		for _, name := range slices.Sorted(maps.Keys(m.noted.Shared)) {
 			add(files.Tree{Key: "pod:" + name, Path: m.noted.Shared[name], Kind: files.Own})
 		}
+		for _, t := range m.Tmpfs {
+			all = append(all, files.Tree{Key: t.key(), Top: t.top, Kind: files.Own})
+		}
 		if m.noted.Log != "" {
 			add(files.Tree{Key: m.sourceID() + ":log", Path: m.noted.Log, Kind: files.Own})
 		}

@@ -63,12 +63,12 @@ func inMounts(pid int, f func() error) error {
 	})
 }
 
-// takeTmpfs adds a frozen container's to its images, and returns CRIU's names for them. external are the mount points
-// that CRIU leaves alone already.
-func takeTmpfs(tree Tree, external []string, images Images) (names []string, err error) {
+// eachTmpfs visits the plain ones of a container's, on a thread that has its mounts. external are the mount points that CRIU
+// leaves alone already.
+func eachTmpfs(tree Tree, external []string, visit func(*mountinfo.Info)) error {
 	mounts, err := mountinfo.PidMountInfo(tree.Root) //nolint:staticcheck // its successor only leaves the file to be opened
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if tree.eachProcess(func(pid int, _ status) error { // CRIU would go by the same mount points in every namespace
 		if !sameFile(procPath(pid, "ns/mnt"), procPath(tree.Root, "ns/mnt")) || !sameFile(procPath(pid, "ns/user"), "/proc/self/ns/user") {
@@ -76,19 +76,28 @@ func takeTmpfs(tree Tree, external []string, images Images) (names []string, err
 		}
 		return nil
 	}) != nil {
-		return nil, nil
+		return nil
 	}
-	var all []tmpfs
-	err = inMounts(tree.Root, func() error {
+	return inMounts(tree.Root, func() error {
 		for _, m := range mounts {
-			if !isPlainTmpfs(m, mounts, external) {
-				continue
-			} else if root, err := readTmpfs(m); err == nil {
-				names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, tmpfsKey(len(all))))
-				all = append(all, tmpfs{m.Source, strings.Split(m.VFSOptions, ","), root})
+			if isPlainTmpfs(m, mounts, external) {
+				visit(m)
 			}
 		}
 		return nil
+	})
+}
+
+// takeTmpfs adds a frozen container's small ones to its images. It returns CRIU's names for them, and for the large ones.
+func takeTmpfs(tree Tree, external []string, large []largeTmpfs, images Images) (names []string, err error) {
+	var all []tmpfs
+	err = eachTmpfs(tree, external, func(m *mountinfo.Info) {
+		if i := slices.IndexFunc(large, func(t largeTmpfs) bool { return t.is(m) }); i >= 0 {
+			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, large[i].key()))
+		} else if root, err := readTmpfs(m); err == nil {
+			names = append(names, fmt.Sprintf("mnt[%s]:%s", m.Mountpoint, tmpfsKey(len(all))))
+			all = append(all, tmpfs{m.Source, strings.Split(m.VFSOptions, ","), root})
+		}
 	})
 	return names, cmp.Or(err, images.writeJSON(tmpfsName, all))
 }
@@ -108,18 +117,31 @@ func isPlainTmpfs(m *mountinfo.Info, all []*mountinfo.Info, external []string) b
 	return !slices.Contains(external, m.Mountpoint) && !slices.ContainsFunc(strings.Split(m.VFSOptions, ","), unknown) && !slices.ContainsFunc(all, entangled)
 }
 
-// readTmpfs reads one of the calling thread's, with what other mounts hide of it.
-func readTmpfs(m *mountinfo.Info) (root node, err error) {
+// openMount opens one of the calling thread's, unless another hides it.
+func openMount(m *mountinfo.Info) (int, error) {
 	place, err := unix.Openat2(unix.AT_FDCWD, m.Mountpoint, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_SYMLINKS})
+	if err != nil {
+		return 0, err
+	}
+	var seen unix.Statx_t
+	if err := unix.Statx(place, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &seen); err != nil || seen.Mnt_id != uint64(m.ID) {
+		return 0, errors.Join(errUnusual, unix.Close(place))
+	}
+	return place, nil
+}
+
+// uncover returns a copy of an open mount that shows what other mounts hide of it.
+func uncover(place int) (int, error) {
+	return unix.OpenTree(place, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+}
+
+func readTmpfs(m *mountinfo.Info) (root node, err error) {
+	place, err := openMount(m)
 	if err != nil {
 		return root, err
 	}
 	defer func() { _ = unix.Close(place) }()
-	var seen unix.Statx_t
-	if err := unix.Statx(place, "", unix.AT_EMPTY_PATH, unix.STATX_MNT_ID, &seen); err != nil || seen.Mnt_id != uint64(m.ID) {
-		return root, errUnusual
-	}
-	bare, err := unix.OpenTree(place, "", unix.AT_EMPTY_PATH|unix.OPEN_TREE_CLONE|unix.OPEN_TREE_CLOEXEC)
+	bare, err := uncover(place)
 	if err != nil {
 		return root, err
 	}
@@ -170,8 +192,8 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 	return n, err
 }
 
-// makeTmpfs mounts those among some images below dir, for one process's eyes. It returns CRIU's names for them.
-func makeTmpfs(images Images, pid int, dir string) (names []string, err error) {
+// makeTmpfs mounts the large ones and those among some images below dir, for one process's eyes. It returns CRIU's names for them.
+func makeTmpfs(images Images, large []largeTmpfs, pid int, dir string) (names []string, err error) {
 	var all []tmpfs
 	if err := images.readJSON(tmpfsName, &all); err != nil && !gone(err) {
 		return nil, err
@@ -183,6 +205,13 @@ func makeTmpfs(images Images, pid int, dir string) (names []string, err error) {
 				return fmt.Errorf("make a tmpfs of the container's: %w", err)
 			}
 			names = append(names, fmt.Sprintf("mnt[%s]:%s", tmpfsKey(i), path))
+		}
+		for _, t := range large {
+			path := filepath.Join(dir, t.key())
+			if err := t.mount(path); err != nil {
+				return fmt.Errorf("mount a tmpfs of the container's: %w", err)
+			}
+			names = append(names, fmt.Sprintf("mnt[%s]:%s", t.key(), path))
 		}
 		return nil
 	})

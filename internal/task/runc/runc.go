@@ -162,6 +162,21 @@ func (r Runtime) Delete(ctx context.Context, id string) error {
 	return r.Client().Delete(ctx, id, force) // whoever saw it die may have been deleting it too
 }
 
+// Doom sends SIGKILL to every process of a container that is paused. runc kills only the first before it thaws them, so
+// the others would run until that had ended.
+func (r Runtime) Doom(ctx context.Context, id string) error {
+	if state, err := r.Client().State(ctx, id); err != nil || state.Status != "paused" {
+		return ctx.Err() // it may have gone
+	}
+	pids, err := r.Client().Ps(ctx, id)
+	for _, pid := range pids {
+		if pid > 0 {
+			_ = unix.Kill(pid, unix.SIGKILL) // fails if it has just ended
+		}
+	}
+	return err
+}
+
 // Restoring runs f, which calls runc to restore, in a network namespace and with mounts of its own. runc binds the
 // container's root and volumes into its state meanwhile. If it were killed and left those, Delete would empty them.
 func Restoring(network string, f func() error) error {

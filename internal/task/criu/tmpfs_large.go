@@ -1,0 +1,86 @@
+package criu
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+)
+
+// A largeTmpfs is copied ahead, with the container's other files. CRIU takes it for the machine's.
+type largeTmpfs struct {
+	Device  uint64 `json:"device"`
+	Source  string `json:"source"`
+	Options string `json:"options"`
+	// top is a mount of it that is in no namespace.
+	top *os.File
+}
+
+func (t largeTmpfs) key() string { return fmt.Sprint("perch-large-tmpfs-", t.Device) }
+
+func (t largeTmpfs) is(m *mountinfo.Info) bool {
+	return t.Device == deviceOf(m) && t.Options == m.VFSOptions
+}
+
+func deviceOf(m *mountinfo.Info) uint64 { return unix.Mkdev(uint32(m.Major), uint32(m.Minor)) }
+
+// findLargeTmpfs opens those of a running container's that are at least half too large for the freeze.
+func findLargeTmpfs(tree Tree, external []string) (all []largeTmpfs, err error) {
+	err = eachTmpfs(tree, external, func(m *mountinfo.Info) {
+		place, err := openMount(m)
+		if err != nil {
+			return
+		}
+		defer func() { _ = unix.Close(place) }()
+		var s unix.Statfs_t
+		if unix.Fstatfs(place, &s) != nil {
+			return
+		}
+		used := (s.Blocks-s.Bfree)*uint64(s.Bsize) + (s.Files-s.Ffree)*nodeSize
+		if counted := s.Blocks > 0; counted && used < smallTmpfs/2 {
+			return
+		}
+		if top, err := uncover(place); err == nil {
+			all = append(all, largeTmpfs{deviceOf(m), m.Source, m.VFSOptions, os.NewFile(uintptr(top), m.Mountpoint)})
+		}
+	})
+	return all, err
+}
+
+// create makes the target's. It gets its limits later, since a round may add to it before it takes away.
+func (t *largeTmpfs) create() error {
+	system, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return os.NewSyscallError("fsopen", err)
+	}
+	defer func() { _ = unix.Close(system) }()
+	for _, option := range append(strings.Split(t.Options, ","), "source="+cmp.Or(t.Source, "none"), "size=100%", "rw") {
+		if name, value, valued := strings.Cut(option, "="); !valued {
+			err = cmp.Or(err, unix.FsconfigSetFlag(system, name))
+		} else if name != "nr_inodes" {
+			err = cmp.Or(err, unix.FsconfigSetString(system, name, value))
+		}
+	}
+	if err := cmp.Or(err, unix.FsconfigCreate(system)); err != nil {
+		return os.NewSyscallError("fsconfig", err)
+	}
+	top, err := unix.Fsmount(system, unix.FSMOUNT_CLOEXEC, 0)
+	if err == nil {
+		t.top = os.NewFile(uintptr(top), t.key())
+	}
+	return os.NewSyscallError("fsmount", err)
+}
+
+// mount puts the target's among the calling thread's mounts.
+func (t largeTmpfs) mount(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	} else if err := unix.MoveMount(int(t.top.Fd()), "", unix.AT_FDCWD, path, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+		return os.NewSyscallError("move_mount", err)
+	}
+	const defaultSize = "size=50%,"
+	return os.NewSyscallError("mount", unix.Mount("", path, "", unix.MS_REMOUNT, defaultSize+t.Options))
+}
