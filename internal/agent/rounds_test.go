@@ -243,3 +243,17 @@ func TestATargetPausesPrefacesWhileAStateWaitsForItsLink(t *testing.T) {
 		t.Error("the preface was not paused once, and let go on")
 	}
 }
+
+func TestUnevenPreparationsOfSmallTasksOverlap(t *testing.T) {
+	c := newCopiers(t)
+	c.converge = func(id addr.ID) time.Duration { return time.Duration(1+id%4) * 100 * time.Millisecond }
+	var ids []addr.ID
+	for i := range addr.ID(20) {
+		ids = append(ids, 100+i)
+		c.move(100+i, 64<<20, hostA, hostB)
+	}
+	c.run(1700 * time.Millisecond)
+	if _, arrived := countTasks(c.rig, ids); arrived != len(ids) {
+		t.Errorf("%d tasks have arrived in a third of the time that all take one by one", arrived)
+	}
+}
