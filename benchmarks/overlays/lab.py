@@ -58,6 +58,14 @@ def wait(what, ready, seconds=40):
         time.sleep(0.1)
 
 
+def busy_seconds():
+    """Returns a clock of the time for which our cores have not been idle, with the kernel and every process."""
+    cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
+    with open("/proc/stat") as stat:
+        idle = sum(int(f[4]) + int(f[5]) for f in map(str.split, stat) if f[0] in cores)
+    return time.monotonic() * len(cores) - idle / 100
+
+
 def add_namespace(name):
     sh(f"ip netns add {name}")
     sh(
@@ -91,7 +99,8 @@ class Lab:
         batch(FABRIC, ["link add fab type bridge mcast_snooping 0", "link set fab up"])
         for m in self.nodes:
             add_namespace(namespace(m))
-            batch(FABRIC, [f"link add m{m} type veth peer eth0 netns {namespace(m)}", f"link set m{m} master fab up"])
+            link = f"link add m{m} mtu {options.mtu} type veth peer eth0 mtu {options.mtu} netns {namespace(m)}"
+            batch(FABRIC, [link, f"link set m{m} master fab up"])
         if options.test == "drain":
             self.servers = [self._add(0, 1 if options.freeze_ms else 1 + i % 5) for i in range(options.tasks)]
             self.clients = [self._add(m) for m in range(6, 12)]

@@ -2,6 +2,7 @@
 """Runs Perch, BGP EVPN, OVN, VXLAN or wireguard-go on the same work, and prints the run as one line of JSON for table.py.
 
 It needs root, gcc, and Debian's iproute2, iperf3, ethtool, frr, ovn-central, ovn-host and openvswitch-switch.
+The test "services" needs nginx, wrk and postgresql.
 Everything runs in private PID, mount and network namespaces, and ends with this process.
 """
 import argparse
@@ -13,7 +14,8 @@ import sys
 import tempfile
 import time
 
-from lab import Lab, daemon, sh
+from lab import Lab, busy_seconds, daemon, sh
+from services import services
 from systems import FULL_RATE, SYSTEMS
 from table import KINDS, longest_delays
 
@@ -21,10 +23,13 @@ from table import KINDS, longest_delays
 def parse():
     p = argparse.ArgumentParser(description=__doc__)
     p.add_argument("system", choices=SYSTEMS)
-    p.add_argument("test", choices=["drain", "steady"])
+    p.add_argument("test", choices=["drain", "steady", "services"])
     p.add_argument("--perch", type=os.path.abspath, help="the perch program")
     p.add_argument("--wireguard", type=os.path.abspath, help="the wireguard-go program")
     p.add_argument("--work", type=os.path.abspath, help="where to make the run's directory and keep it, with its logs")
+    p.add_argument("--only", default="", help="of services, the loads whose names match")
+    p.add_argument("--mtu", type=int, default=1500, help="between the machines")
+    p.add_argument("--host-flags", default="", help="more flags for perch host")
     p.add_argument("--tasks", type=int, default=50)
     p.add_argument("--every-ms", type=float, default=20, help="between the messages of a busy connection")
     p.add_argument("--rate", type=float, default=FULL_RATE, help="moves a second")
@@ -47,14 +52,6 @@ def parse():
     if os.geteuid() != 0:
         p.error("network namespaces need root")
     return options
-
-
-def busy_seconds():
-    """Returns a clock of the time for which our cores have not been idle, with the kernel and every process."""
-    cores = {f"cpu{n}" for n in os.sched_getaffinity(0)}
-    with open("/proc/stat") as stat:
-        idle = sum(int(f[4]) + int(f[5]) for f in map(str.split, stat) if f[0] in cores)
-    return time.monotonic() * len(cores) - idle / 100
 
 
 def cores_over(seconds):
@@ -141,12 +138,12 @@ def run(options):
     subprocess.run(["gcc", "-O2", "-o", "probe", source], check=True)
     sh("mount -t tmpfs tmpfs /run; mount -t tmpfs tmpfs /dev/shm; mount -t tmpfs tmpfs /var/tmp")
     lab = Lab(options)
-    lab.result.update(system=options.system, test=options.test)
+    lab.result.update(system=options.system, test=options.test, mtu=options.mtu)
     system = SYSTEMS[options.system](lab)
     lab.probe("echo", *[t.namespace for t in lab.servers])
     time.sleep(0.5)
     lab.result["background_cores"] = cores_over(0.5)
-    {"drain": drain, "steady": steady}[options.test](lab, system)
+    {"drain": drain, "steady": steady, "services": services}[options.test](lab, system)
     print(json.dumps(lab.result), flush=True)
 
 

@@ -42,7 +42,7 @@ class Vxlan(Cabled):
     def __init__(self, lab):
         super().__init__(lab)
         lab.address_machines()
-        lab.cable(1450)
+        lab.cable(self.options.mtu - 50)
         for m in lab.machines:
             lines = ["link add br0 type bridge mcast_snooping 0"]
             lines += [
@@ -245,6 +245,7 @@ class Perch(System):
     def __init__(self, lab):
         super().__init__(lab)
         lab.address_machines()
+        lab.result["version"] = self.options.host_flags
         perch, servers, control = self.options.perch, ip(CONTROL), namespace(CONTROL)
         os.environ.update(PERCH_CLUSTER=os.path.abspath("cluster"), FREEZE_US=str(int(self.options.freeze_ms * 1000)))
         sh(f"{perch} keygen cluster --replicas {servers}:7400,{servers}:7401,{servers}:7402")
@@ -260,7 +261,8 @@ class Perch(System):
             daemon(
                 f"host{m}",
                 namespace(m),
-                f"{perch} host --listen {ip(m)}:7420 --name m{m} --rack r{m} --namespaces --namespace-dir {self.directory(m)} {mover}",
+                f"{perch} host --listen {ip(m)}:7420 --name m{m} --rack r{m} --namespaces --namespace-dir {self.directory(m)}"
+                f" {mover} {self.options.host_flags}",
             )
         wait("hosts", lambda: sh(f"{perch} host list --json", control, check=False).count("\n") == len(lab.machines))
         time.sleep(0.5)
@@ -305,6 +307,7 @@ class Wireguard(System):
     def __init__(self, lab):
         super().__init__(lab)
         lab.address_machines()
+        mtu = self.options.mtu - 80
         keys = [self.key_pair() for _ in lab.machines]
         for m in lab.machines:
             sh(
@@ -320,10 +323,10 @@ class Wireguard(System):
                 f"endpoint={ip(1 - m)}:51820",
                 "allowed_ip=fd00::/64",
             )
-            batch(namespace(m), [f"link set wg{m} txqueuelen 4096 up", f"route add fd00::/64 dev wg{m}"])
+            batch(namespace(m), [f"link set wg{m} mtu {mtu} txqueuelen 4096 up", f"route add fd00::/64 dev wg{m}"])
             for t in lab.on(m):
                 veth = [
-                    f"link add {t.port} mtu 1420 type veth peer eth0 mtu 1420 netns {t.namespace}",
+                    f"link add {t.port} mtu {mtu} type veth peer eth0 mtu {mtu} netns {t.namespace}",
                     f"link set {t.port} up",
                 ]
                 batch(

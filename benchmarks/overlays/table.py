@@ -60,7 +60,7 @@ def table(runs):
     """Yields lines. Only runs of the same system on the same work are pooled."""
     alike = collections.defaultdict(list)
     for run in runs:
-        work = "".join(f", {key} {run[key]:g}" for key in ("tasks", "rate", "freeze_ms", "every_ms") if key in run)
+        work = "".join(f", {key} {run[key]:g}" for key in ("mtu", "tasks", "rate", "freeze_ms", "every_ms") if key in run)
         alike[f"{run['test']}{work}: {run['system']} {run.get('version', '')}".strip()].append(run)
     for title, group in sorted(alike.items()):
         yield f"{title}, {len(group)} runs"
