@@ -53,6 +53,9 @@ type Config struct {
 	Network transport.Network // nil is the operating system's
 	// CacheEntries bounds the cache of mappings. Zero is the default.
 	CacheEntries int
+	// NoBusyPoll has the agent sleep between namespaces' packets. That saves up to a core, and is off because a lone client then
+	// gets about half its rate. Set it where cores are scarce. See journal/rounds.md.
+	NoBusyPoll bool
 	// Kinds are the tasks that the host can run, beside EchoKind.
 	Kinds map[string]Kind
 	// Namespaces, if set, adds NamespaceKind.
@@ -133,6 +136,9 @@ func (a *Agent) start(ctx context.Context) error {
 	// The socket comes first, so that a second agent on one address fails before it can replace the first.
 	if a.loop, err = loop.ListenLanes(cfg.Network, cfg.Listen, keys, a.lanes()); err != nil {
 		return err
+	}
+	if cfg.NoBusyPoll {
+		a.loop.NeverPoll()
 	}
 	a.loop.Follow(cfg.Cluster, cluster.Host, cfg.Logger)
 	a.watchKeys()

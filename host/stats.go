@@ -28,6 +28,8 @@ type Stats struct {
 	CacheEvictions, HintsSent uint64
 	// Silences counts the times that packets to a task drew no echo, and Retries the packets that were then sent again.
 	Silences, Retries uint64
+	// Repairs counts the packets that were sent again for want of a receipt.
+	Repairs uint64
 	// Echoes counts those that took a datagram of their own, and Duplicates the copies that were kept from tasks.
 	Echoes, Duplicates uint64
 	// GapsAbandoned counts the times that lost bulletins could not be had again.
@@ -82,7 +84,7 @@ func (a *Agent) Stats() Stats {
 		ControlBytesIn: socket.ControlBytesIn, ControlBytesOut: socket.ControlBytesOut,
 		DataPackets: core.DataPackets, ViaRouter: core.ViaRouter, PassedOn: core.PassedOn,
 		CacheEvictions: core.CacheEvictions, HintsSent: core.HintsSent,
-		Silences: core.Silences, Retries: core.Retries, Echoes: core.Echoes, Duplicates: core.Duplicates,
+		Silences: core.Silences, Retries: core.Retries, Repairs: core.Repairs, Echoes: core.Echoes, Duplicates: core.Duplicates,
 		CacheLimit: cmp.Or(a.cfg.CacheEntries, cache.DefaultLimit), GapsAbandoned: core.GapsAbandoned, FreezeTimes: core.FreezeTimes,
 		Drops: drops, Streams: streams, Failovers: core.Failovers, Gateway: passed,
 	}

@@ -199,6 +199,7 @@ func (a *app) hostCommand() *cobra.Command {
 	flags.StringVar(&cfg.Zone, "zone", "", "the host's zone, in which it prefers routers and its tasks' moves prefer targets")
 	flags.StringVar(&cfg.Cordon, "cordon", "", "join cordoned for this `reason`, if the host is new to the fleet")
 	require(cmd, "rack")
+	flags.BoolVar(&cfg.NoBusyPoll, "no-busy-poll", false, "sleep between packets, which saves up to a core and about halves a lone client's rate")
 	flags.IntVar(&cfg.CacheEntries, "cache-entries", 0, "the most mappings to cache (default: the agent chooses)")
 	var namespaces host.Namespaces
 	withNamespaces := flags.Bool("namespaces", false, "also run programs and containers, in network namespaces that outlive the agent (needs root)")

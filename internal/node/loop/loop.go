@@ -91,6 +91,13 @@ func (l *Loop) Lanes() []*Lane { return l.lanes }
 
 func (l *Loop) laneOf(bucket int) *Lane { return l.lanes[bucket%len(l.lanes)] }
 
+// NeverPoll makes workers sleep as soon as they have no work. It must come before Start.
+func (l *Loop) NeverPoll() {
+	if p, ok := l.driver.(*polled); ok {
+		p.first.pace.frugal = true
+	}
+}
+
 // Start hands the sockets to a node, which was built with this loop as its wire.Sender, and to one for each of the
 // Lanes. The first must take any message, even a lane's.
 func (l *Loop) Start(node wire.Node, lanes ...LaneNode) {
