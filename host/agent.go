@@ -198,6 +198,7 @@ func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced:    func() { a.halt(ErrReplaced) },
 		Releasing: a.runtime.Occupy,
+		MTUTo:     func(to addr.Locator) int { return transport.MTU(cfg.Listen, to) },
 	}
 	for _, lane := range a.loop.Lanes() {
 		core.Lanes = append(core.Lanes, lane)

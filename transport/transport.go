@@ -39,7 +39,7 @@ type PacketConn interface {
 }
 
 // MaxRead is the longest datagram that a PacketConn delivers whole.
-const MaxRead = 1472
+const MaxRead = 9000
 
 // OS is the machine's own network.
 var OS Network = osNetwork{}

@@ -48,6 +48,8 @@ type Config struct {
 
 	// Conduits is as in handoff.Config.
 	Conduits transfer.Conduits
+	// MTUTo is as in path.Config.
+	MTUTo func(addr.Locator) int
 	// Observe, if set, is told of each mapping that the cache installs.
 	Observe func(addr.Mapping)
 	// Fenced, if set, is called once the store has replaced this incarnation. Its tasks have been stopped.
@@ -85,7 +87,7 @@ func New(now time.Time, cfg Config) *Agent {
 				}
 			},
 		},
-		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks,
+		Keeper: a, Lanes: cfg.Lanes, Marks: cfg.Marks, MTUTo: cfg.MTUTo,
 	}
 	if len(cfg.Lanes) == 0 {
 		lanes.Lanes = []wire.Sender{cfg.Sender}

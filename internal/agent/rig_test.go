@@ -44,6 +44,8 @@ type rig struct {
 	// perChunk is how long a chunk of state takes of the one link that they all share, which is busy until linkFree.
 	perChunk time.Duration
 	linkFree time.Time
+	// mtu is that of every host's link.
+	mtu int
 	// outside is what was sent to the store and the routers.
 	outside []envelope
 }
@@ -85,6 +87,7 @@ func newRigAt(t testing.TB, cluster version.Number) *rig {
 		h.Agent = New(r.now, Config{
 			Self: self, Incarnation: 5, Floor: 5, Version: cluster, Routers: []addr.Locator{router1, router2}, Replicas: []addr.Locator{store},
 			Sender: h, Runtime: h, Journal: h.journal, Marks: &h.journal.marks, Rand: rand.New(rand.NewPCG(1, 2)),
+			MTUTo:     func(addr.Locator) int { return r.mtu },
 			Releasing: func(begins bool) { h.releasing = append(h.releasing, begins) },
 		})
 		r.hosts[self] = h

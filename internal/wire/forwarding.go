@@ -178,6 +178,9 @@ func (m *Data) code(c *coder) {
 		room -= receiptSize
 	}
 	rest(c, &m.Payload)
+	if IsIP(m.Payload) {
+		room += MaxLongPayload - MaxPayload
+	}
 	if c.reading {
 		m.Src.ID = addr.ID(high[0])<<56 | addr.ID(high[1])<<48 | low
 		m.EchoOfRetry, m.Jammed, m.Denied = f&formEchoOfRetry != 0, f&formJammed != 0, f&formDenied != 0

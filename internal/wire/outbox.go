@@ -105,7 +105,7 @@ func (o *Outbox) flushChannel(q *queuedChannel, s *Sealer, emit func(Channel, []
 	sizes := append(o.sizes[:0], 0)
 	for i := q.first; ; i = o.records[i].next {
 		size := int(o.records[i].end - o.records[i].start)
-		if sizes[len(sizes)-1]+size > maxRecords {
+		if last := sizes[len(sizes)-1]; last > 0 && last+size > maxRecords {
 			sizes = append(sizes, 0)
 		}
 		sizes[len(sizes)-1] += size
@@ -118,7 +118,8 @@ func (o *Outbox) flushChannel(q *queuedChannel, s *Sealer, emit func(Channel, []
 	longest, r := slices.Max(sizes), o.records[q.first]
 	for i, size := range sizes {
 		padded := size
-		if i < len(sizes)-1 && size >= longest*3/4 { // a much shorter one ends the run instead
+		// A much shorter one ends the run instead. None is padded to a size that its path may not pass.
+		if i < len(sizes)-1 && size >= longest*3/4 && longest <= maxRecords {
 			padded = longest
 		}
 		start := len(o.sealed)

@@ -15,7 +15,7 @@ func (w *Writer) AppendRecord(buf []byte, m Message) []byte {
 	m.code(&w.coder)
 	buf = w.coder.buf
 	size := len(buf) - start - recordHead
-	if size > MaxBody || w.coder.bad {
+	if tooLong := size > MaxBody && m.Type() != TypeData; tooLong || w.coder.bad {
 		panic(fmt.Sprintf("wire: invalid %T of %d bytes", m, size))
 	}
 	binary.BigEndian.PutUint16(buf[start+1:], uint16(size))

@@ -179,7 +179,7 @@ func (d *Opened) AppendTo(buf []byte) []byte {
 
 // Open decrypts a datagram in place.
 func (o *Opener) Open(datagram []byte) (Opened, error) {
-	if len(datagram) < Overhead || len(datagram) > MaxDatagram {
+	if len(datagram) < Overhead || len(datagram) > MaxLongDatagram {
 		return Opened{}, ErrMalformed
 	}
 	if datagram[0] != Version {

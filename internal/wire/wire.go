@@ -11,9 +11,16 @@ const (
 	// Version is the format that this build speaks.
 	Version = 2
 
-	// MaxDatagram fits a 1,400-byte MTU, so that one tunnelled link in a 1,500-byte network does not
-	// make large packets vanish.
-	MaxDatagram = 1372
+	// LeastMTU is what every path must pass. One tunnelled link in a 1,500-byte network leaves that much.
+	LeastMTU = 1400
+	// LongestMTU is the most that is used of a path that has been shown to pass more.
+	LongestMTU = 9000
+
+	// MaxDatagram fits LeastMTU, behind the headers of IPv4 and UDP.
+	MaxDatagram = LeastMTU - 28
+	// MaxLongDatagram and MaxLongPayload are for an IP packet on a path of LongestMTU.
+	MaxLongDatagram = MaxDatagram + LongestMTU - LeastMTU
+	MaxLongPayload  = MaxPayload + LongestMTU - LeastMTU
 
 	// MaxBody is the most that a message may take.
 	MaxBody = MaxDatagram - Overhead - recordHead

@@ -160,6 +160,16 @@ func (p *Port) PayloadRoom() int { return p.task.slot.PayloadRoom() }
 // It keeps no reference to payload, and never calls a guest before it returns.
 func (p *Port) Send(now time.Time, to addr.ID, payload []byte) { p.task.slot.Send(now, to, payload) }
 
+// SendMore is Send for a packet whose loss its transport would find from the next, which follows at once.
+func (p *Port) SendMore(now time.Time, to addr.ID, payload []byte) {
+	p.task.slot.SendMore(now, to, payload)
+}
+
+// RoomTo is PayloadRoom for so many bytes of IP packets to one task, whose way may take longer ones.
+func (p *Port) RoomTo(now time.Time, to addr.ID, bytes int) int {
+	return p.task.slot.RoomTo(now, to, bytes)
+}
+
 // Congestion returns the least time for which overload holds up packets to a task, or its answers. It is zero if there
 // is none. Otherwise a packet that is sent again adds to it.
 func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {

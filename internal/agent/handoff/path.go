@@ -56,7 +56,9 @@ type Slot interface {
 	Close()
 
 	// The rest are the task's own, through its Port.
+	SendMore(now time.Time, to addr.ID, payload []byte)
 	PayloadRoom() int
+	RoomTo(now time.Time, to addr.ID, bytes int) int
 	Reserve(bytes int) bool
 	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)

@@ -92,9 +92,9 @@ func (t *slot) packFlights(ids []addr.ID, clock tick) []byte {
 			continue
 		}
 		for _, c := range f.packets {
-			if c.flags == 0 && count < carriedPackets {
+			if c.flags == 0 && len(c.payload) <= t.PayloadRoom() && count < carriedPackets {
 				b = binary.AppendVarint(packed.AppendUints(b, uint64(id)), int64(clock-c.number))
-				b = packed.AppendBlob(b, c.bytes())
+				b = packed.AppendBlob(b, c.payload)
 				count++
 			}
 		}

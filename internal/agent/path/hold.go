@@ -107,7 +107,7 @@ func (l *Lane) deliverOne(now time.Time, t *slot, h *heldPacket) {
 	payload := h.payload
 	h.taken, h.payload = true, nil
 	l.unhold(t, len(payload)+heldOverhead)
-	l.deliver(now, t, h.from, h.epoch, h.number, payload)
+	l.deliver(now, t.find(h.from, l.path.clock.read(now)), h.epoch, h.number, payload)
 }
 
 func (l *Lane) dropHeld(t *slot) {

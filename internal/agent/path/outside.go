@@ -103,7 +103,7 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 	var left []offer
 	for _, c := range f.packets {
 		if c.flags == 0 {
-			payloads, left = append(payloads, bytes.Clone(c.bytes())), append(left, f.offer(c.number))
+			payloads, left = append(payloads, bytes.Clone(c.payload)), append(left, f.offer(c.number))
 		}
 	}
 	l.endFlight(f)
@@ -117,4 +117,4 @@ func (l *Lane) divert(now time.Time, f *flight) bool {
 	return true
 }
 
-func (c *packet) mindsRepeats() bool { return c.flags == 0 && mindsRepeats(c.bytes()) }
+func (c *packet) mindsRepeats() bool { return c.flags == 0 && mindsRepeats(c.payload) }

@@ -31,6 +31,9 @@ type Config struct {
 	// Lanes has the sender of each lane, and at least one.
 	Lanes []wire.Sender
 
+	// MTUTo, if set, returns the most that the host's route to another may pass. Lanes call it, in parallel.
+	MTUTo func(addr.Locator) int
+
 	// Marks is for a host whose tasks outlive the agent, and nil otherwise. It is memory that the next process is
 	// given as this one leaves it, however it ends, and is zero at first.
 	Marks *[Marks]uint64
@@ -43,6 +46,7 @@ type Path struct {
 	sender wire.Sender
 	keeper Keeper
 	rand   *rand.Rand
+	mtuTo  func(addr.Locator) int
 	muted  bool
 
 	peered map[peering.Pair]bool
@@ -65,7 +69,7 @@ type Path struct {
 
 // New returns a path with no tasks and an empty cache.
 func New(now time.Time, cfg Config) *Path {
-	p := &Path{self: cfg.Self, sender: cfg.Sender, keeper: cfg.Keeper, rand: cfg.Rand}
+	p := &Path{self: cfg.Self, sender: cfg.Sender, keeper: cfg.Keeper, rand: cfg.Rand, mtuTo: cfg.MTUTo}
 	p.clock.start(now, p.marks.open(cfg.Marks, wallTicks(now)))
 	cfg.Config.Keeper, cfg.Sender = cfg.Keeper, control{p}
 	p.routes = routes.New(now, cfg.Config)

@@ -82,6 +82,9 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 		p.asked = true
 	}
 	l.takeReceipt(now, p, m.Receipt)
+	if p.sizing != nil {
+		p.sizing.confirm(m)
+	}
 	l.takeEcho(now, p, m)
 	if m.Registered {
 		l.sign(now, p, m.Number)
@@ -93,7 +96,10 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 	case m.Flags&wire.FlagProbe != 0: // it is not for the task
 	case t.state == running:
 		l.deliverHeldFrom(now, t, m.Src.ID)
-		l.deliver(now, t, m.Src.ID, m.Src.Epoch, m.Number, m.Payload)
+		if m.Flags&wire.FlagRouted == 0 && !m.Registered && !t.gateway {
+			l.arrival = arrival{p, now, headerOf(m)}
+		}
+		l.deliver(now, p, m.Src.Epoch, m.Number, m.Payload)
 		if p.asked && mindsRepeats(m.Payload) { // a stall before the echo would have another gateway send it too
 			l.sendEcho(now, p)
 		}
@@ -116,12 +122,12 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 }
 
 // deliver is the only way to a task, and takes each packet once.
-func (l *Lane) deliver(now time.Time, t *slot, from addr.ID, epoch uint32, number tick, payload []byte) {
-	switch p := t.find(from, l.path.clock.read(now)); {
+func (l *Lane) deliver(now time.Time, p *peer, epoch uint32, number tick, payload []byte) {
+	switch t := p.slot; {
 	case !t.admit(p, epoch, number):
 		l.counters.Duplicates++
 	case !l.postpone(now, p, deferredPacket{epoch, number, payload}):
-		t.inbox.Deliver(now, from, epoch, payload)
+		t.inbox.Deliver(now, p.id, epoch, payload)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // (RFC 8985): a packet is lost once a later one has a receipt, and silence draws one probe, the latest packet.
 
 const (
-	// A lane awaits at most maxAwaited receipts, in about 2.8 MB, of which one task has half, and one of its peers a
+	// A lane awaits at most maxAwaited receipts, of which one task has half, and one of its peers a
 	// quarter. A task that has its half may still await a few from each peer, so that dead ones do not starve the rest.
 	maxAwaited, fewAwaited = 2048, 4
 
@@ -231,7 +231,7 @@ func (l *Lane) repair(now time.Time, r *registry) {
 
 // expired reports whether the packet's transport has sent it again, if it still wanted to.
 func (c *packet) expired(now time.Time) bool {
-	if wire.IsIP(c.bytes()) {
+	if wire.IsIP(c.payload) {
 		return now.Sub(c.born) > tcpBackoff
 	}
 	return now.Sub(c.born) > maxWait
@@ -266,7 +266,7 @@ func (l *Lane) probe(now time.Time, r *registry) {
 	default:
 		if r.probes > 1 { // the way was trusted, and is no longer
 			_, answered := l.way(now, p)
-			l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.bytes()}, l.usualAttempt(now, p), answered)
+			l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.payload}, l.usualAttempt(now, p), answered)
 		}
 		if !p.patient(clock) && l.repairs.spend(now) {
 			l.repeat(now, r, r.remove(last), wire.FlagAsk)
@@ -308,10 +308,10 @@ func (l *Lane) renumber(now time.Time, p *peer, c *packet) {
 		return
 	}
 	l.counters.Repairs++
-	if wire.WayOf(c.bytes()) == wire.Outward {
-		to = t.sendOutside(now, c.bytes())
+	if wire.WayOf(c.payload) == wire.Outward {
+		to = t.sendOutside(now, c.payload)
 	} else {
-		t.Send(now, to, c.bytes())
+		t.Send(now, to, c.payload)
 	}
 	if p = t.peers.byID.Get(to); p == nil || p.registry == nil || len(p.registry.packets) == 0 {
 		return

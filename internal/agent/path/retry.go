@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// A lane keeps at most maxKept packets, in about 700 KiB, of which one task has half, and one of its peers keptPerPeer.
+	// A lane keeps at most maxKept packets, of which one task has half, and one of its peers keptPerPeer.
 	maxKept     = 512
 	keptPerPeer = 8
 
@@ -31,18 +31,15 @@ type packet struct {
 	repairs    uint8
 	number     tick
 	born, sent time.Time // its first sending, and the one that its round trip counts from
-	size       int
-	payload    [wire.MaxPayload]byte
+	payload    []byte
 }
 
 func newPacket(now time.Time, m *wire.Data) *packet {
 	c := packetPool.Get().(*packet)
 	c.flags, c.registered, c.repairs, c.number = m.Flags&wire.FlagProbe, m.Registered, 0, m.Number
-	c.born, c.sent, c.size = now, now, copy(c.payload[:], m.Payload)
+	c.born, c.sent, c.payload = now, now, append(c.payload[:0], m.Payload...)
 	return c
 }
-
-func (c *packet) bytes() []byte { return c.payload[:c.size] }
 
 // A flight is the packets to one peer that await an echo. Only the oldest is retried. The rest follow it once
 // it has found the way.
@@ -240,7 +237,7 @@ func (l *Lane) refuse(now time.Time, f *flight, deleted bool) bool {
 	}
 	for _, c := range f.packets {
 		if c.flags&wire.FlagProbe == 0 {
-			inbox.Refused(now, f.peer.id, c.bytes())
+			inbox.Refused(now, f.peer.id, c.payload)
 		}
 	}
 	if inbox, wants := inbox.(DeletionWatcher); wants && deleted {
@@ -310,7 +307,7 @@ func (l *Lane) resend(p *peer, c *packet, flags wire.Flags, a attempt) {
 }
 
 func (l *Lane) sendCopy(p *peer, c *packet, flags wire.Flags, a attempt) {
-	l.data = wire.Data{Flags: c.flags | flags, Registered: c.registered, Dst: p.id, Number: c.number, Payload: c.bytes()}
+	l.data = wire.Data{Flags: c.flags | flags, Registered: c.registered, Dst: p.id, Number: c.number, Payload: c.payload}
 	l.transmit(p, &l.data, a)
 }
 

@@ -167,8 +167,8 @@ func (t *slot) giveBack(now time.Time, peer addr.ID, c *packet) {
 	}
 	switch inbox := t.inbox.(type) {
 	case Deniable:
-		inbox.Denied(now, peer, c.bytes())
+		inbox.Denied(now, peer, c.payload)
 	case Refusable:
-		inbox.Refused(now, peer, c.bytes())
+		inbox.Refused(now, peer, c.payload)
 	}
 }

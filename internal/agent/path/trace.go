@@ -73,7 +73,7 @@ func (p *Path) sendProbe(now time.Time, asker addr.Locator, probe *wire.Probe) {
 		if t.gateway { // it may come to send this as another tenant
 			payload = payload[:min(len(payload), wire.PortablePayload)]
 		}
-		sent := t.lane.send(now, t, probe.Dst, wire.FlagProbe, payload)
+		sent := t.lane.send(now, t, probe.Dst, wire.FlagProbe, payload, false)
 		s.Fate, s.To, s.Stamp, s.Tenant = wire.Sent, sent.hop, sent.stamp, t.tenantName
 		if sent.hop == 0 {
 			s.Fate = wire.Unroutable

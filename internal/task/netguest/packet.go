@@ -45,7 +45,7 @@ const (
 )
 
 // TCP's flags, as splitting and joining need them.
-const bitFIN, bitPSH, bitACK, bitCWR = 0x01, 0x08, 0x10, 0x80
+const bitFIN, bitSYN, bitRST, bitPSH, bitACK, bitURG, bitCWR = 0x01, 0x02, 0x04, 0x08, 0x10, 0x20, 0x80
 
 // Drop is a reason for discarding a packet.
 type Drop uint8

@@ -138,8 +138,8 @@ func TestDroppedPacketsAreExplained(t *testing.T) {
 		icmp   byte
 	}{
 		{packet(self, peer, unix.IPPROTO_TCP, netns.MTU), dropNone, 0},
-		{packet(self, peer, unix.IPPROTO_TCP, netns.MaxMTU+1), DropTooBig, 2},
-		{packet(self, peer, unix.IPPROTO_ICMPV6, netns.MaxMTU+1), DropTooBig, 0}, // itself an error
+		{packet(self, peer, unix.IPPROTO_TCP, netns.MTU+1), DropTooBig, 2},
+		{packet(self, peer, unix.IPPROTO_ICMPV6, netns.MTU+1), DropTooBig, 0}, // itself an error
 		{packet(3, peer, unix.IPPROTO_TCP, 60), DropForeignSource, 1},
 		{outside, DropNotATask, 1},
 		{multicast, DropNotATask, 0},
@@ -176,19 +176,23 @@ func TestAPacketsClassIsItsDatagrams(t *testing.T) {
 func FuzzPacket(f *testing.F) {
 	_, p, o := someLarge(2, 8)
 	f.Add(p[:min(len(p), 3000)], o.flags, o.kind, o.segment, o.sumStart, o.sumOffset)
-	f.Add(packet(self, peer, unix.IPPROTO_TCP, netns.MTU), uint8(0), uint8(0), uint16(0), uint16(0), uint16(0))
+	p, o = large(rand.New(rand.NewPCG(1, 1)), unix.IPPROTO_TCP, 0, 2000, 1326)
+	f.Add(p, o.flags, o.kind, o.segment, o.sumStart, o.sumOffset)
+	for _, protocol := range []byte{unix.IPPROTO_TCP, unix.IPPROTO_UDP, unix.IPPROTO_FRAGMENT} {
+		f.Add(packet(self, peer, protocol, netns.MTU), uint8(0), uint8(0), uint16(0), uint16(0), uint16(0))
+	}
 	j := new(joiner)
 	f.Fuzz(func(t *testing.T, data []byte, flags, kind uint8, segment, start, field uint16) {
 		if to, why := addressee(self, data); why == dropNone && to != wire.ToOutside {
-			split(bytes.Clone(data), offload{flags, kind, 0, segment, start, field}, true, func(p []byte, unsummed bool) {
+			fitter{netns.LeastMTU, func(p []byte, unsummed, _ bool) {
 				want := bytes.Clone(p)
 				if payload := pack(p, unsummed); len(payload) > wire.MaxPayload || !isPacket(payload) || !bytes.Equal(appendUnpacked(nil, self, to, payload), want) {
 					t.Fatalf("%x travels as %x", want, payload)
 				}
-			})
+			}}.fit(bytes.Clone(data), offload{flags, kind, 0, segment, start, field})
 		}
 		// Whatever another task sends, it arrives from that task.
-		if isPacket(data) && len(data) <= wire.MaxPayload && wire.WayOf(data) == wire.Between {
+		if isPacket(data) && len(data) <= wire.MaxLongPayload && wire.WayOf(data) == wire.Between {
 			j.begin(peer, self, data, true)
 			j.join(peer, data)
 			_, p := j.finish()

@@ -40,10 +40,10 @@ func (f *frame) bytes(packet int) []byte {
 //
 // A task with raw sockets chooses the offload, so none of it is trusted. A packet that is dropped is left unchanged.
 func split(packet []byte, o offload, lazy bool, emit func(packet []byte, unsummed bool)) Drop {
-	return splitAt(netns.MaxMTU, packet, o, lazy, emit)
+	return splitAt(netns.MTU, packet, o, lazy, emit)
 }
 
-// splitAt is split for an MTU that may be lower.
+// splitAt is split for another MTU.
 func splitAt(mtu int, packet []byte, o offload, lazy bool, emit func(packet []byte, unsummed bool)) Drop {
 	start, field := int(o.sumStart), int(o.sumOffset)
 	undone := o.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0
@@ -79,7 +79,7 @@ func splitAt(mtu int, packet []byte, o offload, lazy bool, emit func(packet []by
 	case head+segment > mtu:
 		return DropTooBig
 	}
-	var space [netns.MaxMTU]byte
+	var space [netns.MTU]byte
 	headers := append(space[:0], packet[:head]...)
 	// Each segment's headers go over the end of the one before, so its data is not moved.
 	for at := 0; head+at < len(packet); at += segment {
@@ -188,6 +188,10 @@ func (j *joiner) finish() (frame, packet []byte) {
 	packet = j.packet[:j.size]
 	if j.count > 1 {
 		setLength(packet, ipHeader, packet[atNextHeader])
+	}
+	// The way took longer segments than the task's devices do. A kernel would complain of those, or fail to pass them on.
+	if j.flags != 0 && packet[atNextHeader] == unix.IPPROTO_TCP && j.headers+j.segment > netns.MTU {
+		j.kind, j.segment = unix.VIRTIO_NET_HDR_GSO_TCPV6, netns.LeastMTU-j.headers
 	}
 	if j.flags != 0 {
 		seedChecksum(packet, int(j.sumOffset))

@@ -25,13 +25,13 @@ import (
 const (
 	// Elided is the part of an IPv6 header that does not travel: both addresses and the length.
 	Elided = 34
-	// MTU is that of every task's device.
-	MTU = wire.PortablePayload + Elided
-	// MaxMTU is that of the devices which release 0.4 made. Their tasks have short identifiers, so their packets still fit.
-	MaxMTU = wire.MaxPayload + Elided
+	// MTU is that of every task's device. A full packet fills a datagram on Ethernet, and has room for QUIC's usual 1,350 bytes.
+	MTU = LeastMTU + 1500 - wire.LeastMTU
+	// LeastMTU is the longest packet that every way between tasks takes whole.
+	LeastMTU = wire.PortablePayload + Elided
 
-	// MaxSegments is the most packets that the kernel passes as one. As many datagrams make one UDP send.
-	MaxSegments = 47
+	// MaxSegments is the most packets that the kernel passes as one. Their datagrams make one UDP send, at any size.
+	MaxSegments = 43
 
 	// DefaultDevice names the device in a namespace that Perch makes.
 	DefaultDevice = "perch0"
@@ -254,7 +254,7 @@ func (a Attachment) Check() error {
 		switch attrs := link.Attrs(); {
 		case attrs.Flags&net.FlagUp == 0:
 			return fmt.Errorf("device %s is down", a.Device)
-		case attrs.MTU > MaxMTU:
+		case attrs.MTU > MTU:
 			return fmt.Errorf("device %s has MTU %d, which is over %d", a.Device, attrs.MTU, MTU)
 		}
 		routes, err := netlink.RouteListFiltered(netlink.FAMILY_V6, &netlink.Route{LinkIndex: link.Attrs().Index}, netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)

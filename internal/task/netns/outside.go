@@ -24,10 +24,10 @@ const (
 	outsideMetric = 1 << 20
 )
 
-// MTUTo returns the MTU of a task's way to an address.
+// MTUTo returns the longest packet that is sure to reach an address whole.
 func MTUTo(a netip.Addr) int {
 	if addr.Prefix().Contains(a) {
-		return MTU
+		return LeastMTU
 	}
 	return OutsideMTU
 }
