@@ -34,7 +34,8 @@
 // salt. It draws a new salt at each start and after 2^28 datagrams.
 //
 // A datagram has at most 1,372 bytes, which fits an MTU of 1,400, so one tunnelled link in a 1,500-byte network does
-// not lose large packets. That leaves 1,270 bytes for a task's packet.
+// not lose large packets. That leaves 1,270 bytes for a task's packet. One IP packet alone may have more, up to an
+// MTU of 9,000, once the cluster version is 0.5 and its path has been shown to pass that.
 //
 // A locator is an IPv4 address shifted left 16 bits, plus a port. A lost or deleted task has locator 0.
 //
@@ -102,7 +103,7 @@
 //   - Presence: 1 absent, 2 arriving, 3 running, 4 frozen, 5 released.
 //   - Fate: 1 sent, 2 arrived, 3 held, 4 unroutable, 5 source fenced, 6 source absent, 7 denied.
 //
-// A namespace's payload is an IPv6 packet without its length and addresses, so an MTU of 1,304 fits. It has the flow
+// A namespace's payload is an IPv6 packet without its length and addresses. It has the flow
 // label's top four bits, a bit that says that the TCP or UDP checksum was left undone, three zero bits, class u8,
 // the rest of the flow label u16, next header u8, hop limit u8, and all that follows the fixed header. The datagram
 // has the same class, and a congestion mark on it passes to the packet.

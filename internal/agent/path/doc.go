@@ -57,6 +57,8 @@
 //   - From 62 ms, tries go only through routers.
 //   - From 250 ms it is a jam. The host's packets say so, and no packet is registered.
 //
+// The file size.go finds how long a datagram each way takes, and train.go routes the segments of one write together.
+//
 // Past these limits too, a lost packet waits for its transport.
 //
 //   - Retries and second copies through routers: 1 for every 32 packets and 256 a second, in bursts of 256. One task
