@@ -51,11 +51,18 @@ var checks = []check{
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
 	{at: running | dumped, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumped, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
-	{at: running | dumping, tree: ofContainer(checkNoQueueOf), remedy: "remove the queue"},
+	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
 	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
 		return checkNetwork(t.ID, !p.inside)
 	}, remedy: "remove it"},
+	{at: running | dumping, tree: ofContainer(checkOutlivesParent)},
+	{at: running | dumping, network: func(p *Pipeline, _ mover.Task) error {
+		if p.inside { // so it has no other interface
+			return nil
+		}
+		return checkOwnConnections()
+	}},
 	{at: dumping, network: (*Pipeline).checkSettings},
 	{at: held, tree: checkWatchesBeforeDump},
 	{at: dumped, network: func(p *Pipeline, _ mover.Task) error {
@@ -76,12 +83,12 @@ func ofProgram(f func() error) func(Tree) error {
 	}
 }
 
-func ofContainer(f func(root int) error) func(Tree) error {
+func ofContainer(f func(Tree) error) func(Tree) error {
 	return func(t Tree) error {
 		if !t.Container {
 			return nil
 		}
-		return f(t.Root)
+		return f(t)
 	}
 }
 

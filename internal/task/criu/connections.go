@@ -175,7 +175,7 @@ func sendConnections(all []taken, to io.Writer) error {
 		dir := int(infos.Fd())
 		image, err := borrowEach(t.connections, func(d descriptor, fd int, image []byte) ([]byte, error) {
 			var buffer [256]byte
-			info, err := readStart(dir, strconv.Itoa(d.number), buffer[:])
+			info, err := readProcAt(dir, strconv.Itoa(d.number), buffer[:0])
 			if err == nil {
 				image, err = d.appendHead(image, connectionKind, info)
 			}
@@ -194,16 +194,6 @@ func sendConnections(all []taken, to io.Writer) error {
 		}
 	}
 	return nil
-}
-
-// readStart reads a file of /proc, in a third of the calls that package os makes.
-func readStart(dir int, name string, buffer []byte) ([]byte, error) {
-	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("openat", err)
-	}
-	n, err := unix.Read(fd, buffer)
-	return buffer[:max(n, 0)], errors.Join(os.NewSyscallError("read", err), unix.Close(fd))
 }
 
 func appendConnection(b []byte, fd int) ([]byte, error) {

@@ -117,21 +117,18 @@ func (c *Container) ReadyDump(ctx context.Context, t mover.Task, tree Tree, imag
 }
 
 // Describe implements Workload.
-func (c *Container) Describe(_ context.Context, t mover.Task) (any, error) {
+func (c *Container) Describe(context.Context, mover.Task) (any, error) {
 	c.known = true
 	d := description{bundle: c.members[0].bundle}
 	for _, m := range c.members[1:] {
 		d.Others = append(d.Others, m.bundle)
 	}
-	if t.Cold {
-		return d, nil
-	}
-	return d, t.Enter(checkOwnConnections)
+	return d, nil
 }
 
 // Pause implements Workload.
-func (c *Container) Pause(_ context.Context, t mover.Task) error {
-	return cmp.Or(c.each((*member).pause), t.Enter(checkOwnConnections))
+func (c *Container) Pause(_ context.Context, _ mover.Task, trees []Tree) error {
+	return c.each(func(m *member) error { return m.pause(&trees[slices.Index(c.members, m)]) })
 }
 
 // Dump implements Workload.
@@ -143,7 +140,7 @@ func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Imag
 	if d.Input = m.input(); m.noted.Engine == transit.Containerd {
 		d.Input, err = "", checkEmpty(tree, d.Input) // which need not have ended, since the target's has not
 	}
-	return d, cmp.Or(err, checkOutlivesParent(m.root, images))
+	return d, err
 }
 
 // withDumps runs f with a lock on the task's byte of a file. A dump inherits a shared one, since it can outlive its

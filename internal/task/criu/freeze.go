@@ -32,17 +32,10 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 		return errors.New("the checkpoint was not prepared")
 	}
 	stamp.At("source: pause")
-	if err := p.workload.Pause(ctx, t); err != nil {
+	if err := p.workload.Pause(ctx, t, p.trees); err != nil {
 		return err
 	}
 	stamp.At("source: paused")
-	for i, tree := range p.trees {
-		if !tree.Container { // it still runs
-			continue
-		} else if err := p.trees[i].settle(); err != nil {
-			return err
-		}
-	}
 	if err := p.check(t, p.trees, paused); err != nil {
 		return err
 	}

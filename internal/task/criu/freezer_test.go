@@ -2,10 +2,12 @@ package criu
 
 import (
 	"crypto/rand"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -34,8 +36,8 @@ func TestAFreezerHidesNeitherAStopNorAnEarlierPause(t *testing.T) {
 		}
 		must(0, f.checkThawed())
 		must(0, f.freeze())
-		if checkNoneStopped(pid) == nil || f.checkThawed() == nil || !slices.Equal(must(f.processes()), []int{pid}) {
-			t.Errorf("in %s the checks give %v and %v, for the processes %v", f.dir, checkNoneStopped(pid), f.checkThawed(), must(f.processes()))
+		if !strings.Contains(fmt.Sprint(checkNoneStopped(Tree{Root: pid})), "is stopped") || f.checkThawed() == nil || !slices.Equal(must(f.processes()), []int{pid}) {
+			t.Errorf("in %s the checks give %v and %v, for the processes %v", f.dir, checkNoneStopped(Tree{Root: pid}), f.checkThawed(), must(f.processes()))
 		}
 	}
 }

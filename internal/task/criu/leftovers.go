@@ -21,17 +21,13 @@ import (
 // This file finds what runc's checkpoint of a container would leave behind in silence.
 
 // checkOneTree fails if a paused container has a process that its first did not start, since only that one's are dumped.
-func (m *member) checkOneTree() error {
+func (m *member) checkOneTree(tree Tree) error {
 	all, err := m.freezer.processes()
 	if err != nil {
 		return err
 	}
-	dumped, err := tree(m.root)
-	if err != nil {
-		return err
-	}
 	for _, pid := range all {
-		if slices.Contains(dumped, pid) {
+		if slices.ContainsFunc(tree.still, func(p process) bool { return p.pid == pid }) {
 			continue
 		}
 		if s, err := readStatus(pid); err != nil {
@@ -54,9 +50,9 @@ func (b bundle) input() string {
 
 // checkSettled fails if a paused container was caught between a vfork and its exec, or with a process that is ending. CRIU
 // would wait in vain for such a process to stop.
-func checkSettled(root int) error {
+func checkSettled(tree Tree) error {
 	const exiting = 0x4 // PF_EXITING
-	return eachProcess(root, func(pid int, s status) error {
+	return tree.eachProcess(func(pid int, s status) error {
 		process, err := procfs.NewProc(pid)
 		var stat procfs.ProcStat
 		if err == nil {

@@ -149,20 +149,19 @@ func (m *member) writeDumpSettings(images Images) error {
 	return cmp.Or(err, unwatched, extendSettings(images, images.WorkDir(), yard+watched))
 }
 
-// pause freezes the container, at a moment when CRIU can seize it.
-func (m *member) pause() (err error) {
-	// CRIU leaves a paused container paused. With SIGSTOP it would hang, as it attaches to a stopped
-	// process in the cgroup that it has frozen.
-	if err := cmp.Or(m.freezer.checkThawed(), checkNoneStopped(m.root)); err != nil {
+// pause freezes the container, at a moment when CRIU can seize it. CRIU leaves a paused container paused. With SIGSTOP it
+// would hang, as it attaches to a stopped process in the cgroup that it has frozen.
+func (m *member) pause(tree *Tree) (err error) {
+	if err := m.freezer.checkThawed(); err != nil {
 		return err
 	}
 	for range pauseTries {
 		m.paused = true
-		if err := m.freezer.freeze(); err != nil {
+		if err := cmp.Or(m.freezer.freeze(), tree.settle()); err != nil {
 			return err
 		}
-		if err = checkSettled(m.root); err == nil {
-			return m.checkOneTree()
+		if err = checkSettled(*tree); err == nil {
+			return m.checkOneTree(*tree)
 		} else if err := m.freezer.thaw(); err != nil {
 			return err
 		}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"net"
 	"os"
 	"slices"
@@ -24,21 +23,23 @@ type Network struct {
 	Settings Settings
 }
 
-// ReadNetwork reads the calling thread's namespace, which is a task's.
-func ReadNetwork(id addr.ID) (n Network, err error) {
-	device, err := checkLinks(id, true)
-	if device == nil { // any other failure is checkNetwork's to report
-		return n, err
-	}
-	n.Device = device.Attrs().Name
-	n.Settings, err = changedSettings(n.Device)
-	return n, err
-}
-
 // Network reads what the target must be given ahead of the preface.
 func (p *Pipeline) Network(t mover.Task) (Network, error) {
-	err := p.inNetwork(t, func() (err error) {
-		p.network, err = ReadNetwork(t.ID)
+	p.settings.close()
+	err := p.inNetwork(t, func() error {
+		device, err := checkLinks(t.ID, true)
+		if device == nil { // any other failure is checkNetwork's to report
+			return err
+		}
+		p.network.Device = device.Attrs().Name
+		all, err := readSettings("all", "default", "lo", p.network.Device)
+		if err == nil {
+			p.settings, err = watchSettings(all)
+		}
+		if err != nil {
+			return fmt.Errorf("read the task's network settings: %w", err)
+		}
+		p.network.Settings, err = changedSettings(all, p.network.Device)
 		return err
 	})
 	return p.network, err
@@ -46,11 +47,13 @@ func (p *Pipeline) Network(t mover.Task) (Network, error) {
 
 // checkSettings fails if that has changed since.
 func (p *Pipeline) checkSettings(t mover.Task) error {
-	now, err := ReadNetwork(t.ID)
-	if err == nil && (now.Device != p.network.Device || !maps.Equal(now.Settings, p.network.Settings)) {
+	device, err := checkLinks(t.ID, true)
+	if device == nil {
+		return err
+	} else if device.Attrs().Name != p.network.Device || p.settings.changed() {
 		return errors.New("the task's network settings changed during the move")
 	}
-	return err
+	return nil
 }
 
 // checkNetwork fails if the calling thread's namespace has anything that the target's new one would lack. With others,

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/mover"
 )
 
 func must[T any](v T, err error) T {
@@ -76,7 +77,7 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 		must(0, Settings{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"}.Apply())
 		must(0, Settings{"ipv4/ip_local_port_range": "100 200", "ipv4/ip_unprivileged_port_start": "0"}.Apply())
 		must(0, checkNetwork(taskID, true))
-		carried = must(ReadNetwork(taskID))
+		carried = must((&Pipeline{inside: true}).Network(mover.Task{ID: taskID}))
 	})
 	inTask(t, carried.Device, func() {
 		must(0, Settings{"ipv4/tcp_max_syn_backlog": "99", "ipv4/tcp_max_tw_buckets": "99"}.Apply()) // as on a smaller machine
@@ -87,7 +88,7 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 				t.Errorf("%s is %q, want %s", name, all[name], want)
 			}
 		}
-		if again := must(ReadNetwork(taskID)); !maps.Equal(again.Settings, carried.Settings) {
+		if again := must((&Pipeline{inside: true}).Network(mover.Task{ID: taskID})); !maps.Equal(again.Settings, carried.Settings) {
 			t.Errorf("the next move would carry %q, and not %q", again, carried)
 		}
 	})

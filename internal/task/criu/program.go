@@ -204,8 +204,8 @@ func (p *Program) ReadyDump(_ context.Context, _ mover.Task, _ Tree, images Imag
 }
 
 // Pause implements Workload.
-func (p *Program) Pause(context.Context, mover.Task) (err error) {
-	p.stopped, err = stoppedIn(p.Root())
+func (p *Program) Pause(context.Context, mover.Task, []Tree) (err error) {
+	p.stopped, err = listStopped()
 	return err
 }
 

@@ -42,9 +42,8 @@ func readSettings(interfaces ...string) (Settings, error) {
 		if err != nil || info.Mode()&0o600 != 0o600 || !travels(name) {
 			return err
 		}
-		if value, err := fs.ReadFile(root, name); err == nil { // a secret that was never set cannot be read
-			all[name] = string(value)
-		}
+		value, _ := fs.ReadFile(root, name) // a secret that was never set cannot be read
+		all[name] = string(value)
 		return nil
 	})
 	return all, err
@@ -73,14 +72,10 @@ func travels(name string) bool {
 	return true
 }
 
-func changedSettings(device string) (Settings, error) {
+func changedSettings(all Settings, device string) (Settings, error) {
 	usual, err := newSettings()
 	if err != nil {
 		return nil, fmt.Errorf("read the usual network settings: %w", err)
-	}
-	all, err := readSettings("all", "default", "lo", device)
-	if err != nil {
-		return nil, fmt.Errorf("read the task's network settings: %w", err)
 	}
 	changed := Settings{}
 	for name, value := range all {
@@ -128,4 +123,39 @@ func raisesMTU(name, from, to string) bool {
 	limit, _ := strconv.Atoi(strings.TrimSpace(from))
 	wanted, _ := strconv.Atoi(strings.TrimSpace(to))
 	return path.Base(name) == "mtu" && !slices.Contains([]string{"all", "default"}, path.Base(path.Dir(name))) && wanted > limit
+}
+
+// A settingsWatch keeps a namespace's settings open, so that a freeze can read them again in 1 ms, and not in 18.
+type settingsWatch map[*os.File]string
+
+// watchSettings opens some that were just read in the calling thread's namespace.
+func watchSettings(all Settings) (settingsWatch, error) {
+	w := settingsWatch{}
+	for name, value := range all {
+		fd, err := unix.Open(path.Join(settingsDir, name), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return w, &fs.PathError{Op: "open", Path: name, Err: err}
+		}
+		w[os.NewFile(uintptr(fd), name)] = value
+	}
+	return w, nil
+}
+
+// changed runs in that namespace.
+func (w settingsWatch) changed() bool {
+	var buffer []byte
+	for file, value := range w {
+		buffer = slices.Grow(buffer[:0], len(value)+1)[:len(value)+1]
+		if n, _ := unix.Pread(int(file.Fd()), buffer, 0); string(buffer[:max(n, 0)]) != value {
+			return true
+		}
+	}
+	return false
+}
+
+func (w settingsWatch) close() {
+	for file := range w {
+		_ = file.Close()
+	}
+	clear(w)
 }

@@ -55,10 +55,9 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		if !s.findEnd(t, args, offsets) {
 			return nil
 		}
-		own, err := readStatus(t.ID)
-		s.Thread, s.tid = own.ownID, t.ID
+		s.Thread, s.tid = t.OwnID, t.ID
 		all = append(all, s)
-		return err
+		return nil
 	})
 	return all, err
 }
@@ -67,7 +66,7 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 func callOf(tid int) (string, error) {
 	const patience = 10 * time.Second
 	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
-		call, err := os.ReadFile(fmt.Sprintf("/proc/%d/syscall", tid))
+		call, err := readProc(fmt.Sprintf("/proc/%d/syscall", tid))
 		if gone(err) {
 			return "", nil
 		} else if !bytes.HasPrefix(call, []byte("running")) {

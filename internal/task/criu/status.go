@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/hidden"
 )
 
 // status is what /proc says of a process.
@@ -26,7 +28,7 @@ type status struct {
 func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
 func readStatus(pid int) (s status, err error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	text, err := readProc(fmt.Sprintf("/proc/%d/status", pid))
 	if gone(err) {
 		return status{ended: true}, nil
 	} else if err != nil {
@@ -65,24 +67,49 @@ func tree(pid int) (all []int, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, tid := range threads {
-		children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, tid))
-		if err != nil && !gone(err) {
+	children, err := spread(threads, func(share []int) (children []string, err error) {
+		for _, tid := range share {
+			text, err := readProc(fmt.Sprintf("/proc/%d/task/%d/children", pid, tid))
+			if err != nil && !gone(err) {
+				return nil, err
+			}
+			children = append(children, strings.Fields(string(text))...)
+		}
+		return children, nil
+	})
+	for _, field := range children {
+		child, err := strconv.Atoi(field)
+		if err != nil {
 			return nil, err
 		}
-		for field := range strings.FieldsSeq(string(children)) {
-			child, err := strconv.Atoi(field)
-			if err != nil {
-				return nil, err
-			}
-			below, err := tree(child)
-			if err != nil {
-				return nil, err
-			}
-			all = append(all, below...)
+		below, err := tree(child)
+		if err != nil {
+			return nil, err
 		}
+		all = append(all, below...)
 	}
-	return append(all, pid), nil
+	return append(all, pid), err
+}
+
+// readProc reads a file of /proc, in half the calls that package os makes.
+func readProc(path string) ([]byte, error) {
+	return readProcAt(unix.AT_FDCWD, path, make([]byte, 0, 2<<10))
+}
+
+func readProcAt(dir int, name string, text []byte) ([]byte, error) {
+	fd, err := unix.Openat(dir, name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+	}
+	defer func() { _ = unix.Close(fd) }()
+	for {
+		text = slices.Grow(text, 1)
+		n, err := unix.Read(fd, text[len(text):cap(text)])
+		if n <= 0 {
+			return text, os.NewSyscallError("read", err)
+		}
+		text = text[:len(text)+n]
+	}
 }
 
 // eachProcess visits the live processes of a tree.
@@ -151,55 +178,38 @@ func (t Tree) eachProcess(visit func(pid int, s status) error) error {
 // ids gives the caller's id for each that a tree's processes have in their own PID namespace, and perhaps its threads.
 func (t Tree) ids(threads bool) (map[int]int, error) {
 	ids := map[int]int{}
-	note := func(id int, s status) error {
-		ids[s.ownID] = id
-		return nil
-	}
 	if !threads {
-		return ids, t.eachProcess(note)
-	}
-	return ids, t.eachProcess(func(pid int, _ status) error { return eachThread(pid, note) })
-}
-
-// eachThread visits the live threads of a process.
-func eachThread(pid int, visit func(tid int, s status) error) error {
-	tids, err := threadsOf(pid)
-	for _, tid := range tids {
-		s, err := readStatus(tid)
-		if err == nil && !s.ended {
-			err = visit(tid, s)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return err
-}
-
-// checkNoneStopped fails if job control has stopped part of a tree. Version 1's freezer hides that state, and then only
-// the place where a thread waits tells, in a kernel that has the names.
-func checkNoneStopped(root int) error {
-	return eachProcess(root, func(pid int, process status) error {
-		return eachThread(pid, func(tid int, s status) error {
-			place, err := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", tid))
-			if s.stopped || strings.HasPrefix(string(place), "do_signal_stop") {
-				return fmt.Errorf("process %q is stopped, which in a container cannot be carried", process.name)
-			} else if gone(err) {
-				return nil
-			}
-			return err
+		return ids, t.eachProcess(func(pid int, s status) error {
+			ids[s.ownID] = pid
+			return nil
 		})
+	}
+	return ids, eachHidden(t, func(t, _ hidden.Thread, _ status) error {
+		ids[t.OwnID] = t.ID
+		return nil
 	})
 }
 
-// stoppedIn lists the processes of a tree that job control has stopped.
-func stoppedIn(root int) (stopped []int, err error) {
-	err = eachProcess(root, func(pid int, s status) error {
-		if s.stopped {
+// checkNoneStopped fails if job control has stopped part of a tree. Version 1's freezer hides that state from /proc.
+func checkNoneStopped(tree Tree) error {
+	return eachHidden(tree, func(t, _ hidden.Thread, process status) error {
+		if t.Stopped {
+			return fmt.Errorf("process %q is stopped, which in a container cannot be carried", process.name)
+		}
+		return nil
+	})
+}
+
+// listStopped returns the processes of the caller's PID namespace that job control has stopped.
+func listStopped() (stopped []int, err error) {
+	all, err := listNumbers("/proc")
+	for _, pid := range all {
+		if s, err := readStatus(pid); err != nil {
+			return nil, err
+		} else if s.stopped {
 			stopped = append(stopped, pid)
 		}
-		return nil
-	})
+	}
 	return stopped, err
 }
 

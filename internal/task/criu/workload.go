@@ -49,8 +49,8 @@ type Workload interface {
 	ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error
 	// Describe returns what Adopt is given, as JSON.
 	Describe(ctx context.Context, t mover.Task) (any, error)
-	// Pause freezes every container. A program runs until its Dump.
-	Pause(ctx context.Context, t mover.Task) error
+	// Pause freezes every container, and settles its tree. A program runs until its Dump.
+	Pause(ctx context.Context, t mover.Task, trees []Tree) error
 	// Dump has CRIU write a tree's images, and leaves the tree unable to run. Files that it adds to them travel too.
 	// It is never interrupted, since that would leave sockets in repair mode.
 	Dump(ctx context.Context, t mover.Task, tree Tree, images Images) (Dumped, error)

@@ -16,8 +16,8 @@ import (
 
 // A Thread is what a [Probe] finds of one.
 type Thread struct {
-	// ID is in the caller's PID namespace.
-	ID int
+	// ID is in the caller's PID namespace, and OwnID in its own.
+	ID, OwnID int
 
 	// OwnKeys counts what its thread and process keyrings hold, and SessionKeys what its session keyring does.
 	OwnKeys, SessionKeys int
@@ -25,8 +25,11 @@ type Thread struct {
 	Session, ParentSession int
 	// Landlocked says that it is in a Landlock domain, and DeniesWriteExecute that it has set PR_SET_MDWE.
 	Landlocked, DeniesWriteExecute bool
-	// StopSignal is the one that last stopped it.
+	// Stopped says that job control has stopped its process, or begun to. StopSignal is the one that last did.
+	Stopped    bool
 	StopSignal int
+	// OrphanSignal is the one that it has asked for at its parent's death.
+	OrphanSignal int
 
 	// Restart names the kernel's function that would carry on the thread's last interrupted wait. The rest is that
 	// function's data, of which only the part for that kind of call has a meaning. It outlasts Restart.
@@ -60,11 +63,12 @@ func (p *Probe) Close() error { return p.iterator.Close() }
 
 // Threads returns those in the namespace and the caller's own, by their ids.
 func (p *Probe) Threads() (map[int]Thread, error) {
-	const hasMDWE, stopSignalMask = 1 << 28, 0xffff // MMF_HAS_MDWE and JOBCTL_STOP_SIGMASK
+	const hasMDWE, stopSignalMask, stopped = 1 << 28, 0xffff, 1 // MMF_HAS_MDWE, JOBCTL_STOP_SIGMASK and SIGNAL_STOP_STOPPED
 	all := map[int]Thread{}
 	err := p.each(func(r *record, restart string) {
 		all[int(r.ID)] = Thread{
-			ID:      int(r.ID),
+			ID: int(r.ID), OwnID: int(r.OwnID),
+			Stopped: r.Facts[signalFlags]&stopped != 0 || r.Facts[stopping] != 0, OrphanSignal: int(r.Facts[orphanSignal]),
 			OwnKeys: int(r.Facts[threadKeys] + r.Facts[processKeys]), Session: int(r.Facts[session]), SessionKeys: int(r.Facts[sessionKeys]),
 			ParentSession:      int(r.Facts[parentSession]),
 			Landlocked:         p.landlock >= 0 && r.Security[p.landlock] != 0,

@@ -19,6 +19,9 @@ const (
 	parentSession
 	memoryFlags
 	jobControl
+	signalFlags
+	stopping
+	orphanSignal
 	restartFunction
 	sleepClock
 	sleepEnd
@@ -37,6 +40,9 @@ var facts = [factCount][]string{
 	parentSession:   {"real_parent.real_cred.session_keyring.serial"},
 	memoryFlags:     {"mm.flags"},
 	jobControl:      {"jobctl"},
+	signalFlags:     {"signal.flags"},
+	stopping:        {"signal.group_stop_count"},
+	orphanSignal:    {"pdeath_signal"},
 	restartFunction: {"restart_block.fn"},
 	sleepClock:      {"restart_block.nanosleep.clockid"},
 	sleepEnd:        {"restart_block.nanosleep.expires"},
@@ -47,8 +53,8 @@ var facts = [factCount][]string{
 
 // A record is what the iterator writes of a thread. The name of its restart function follows, as a line.
 type record struct {
-	ID    uint64
-	Facts [factCount]uint64
+	ID, OwnID uint64
+	Facts     [factCount]uint64
 	// Security is the start of what the security modules keep in its credentials.
 	Security [8]uint64
 }
@@ -103,7 +109,8 @@ func (b builder) iterator(network uint32) {
 	for at := recordAt; at < scratch; at += 8 {
 		b.Add(asm.StoreMem(asm.RFP, at, asm.R1, asm.DWord))
 	}
-	b.readID()
+	b.readID(recordAt, caller)
+	b.readID(recordAt+int16(unsafe.Offsetof(record{}.OwnID)), task)
 	for i, names := range facts {
 		if i > parentSession || b.Has("task_struct", "real_cred.session_keyring") { // which a kernel without keyrings lacks
 			b.read(factAt(i), task, names...)
@@ -127,14 +134,14 @@ func (b builder) iterator(network uint32) {
 	)
 }
 
-// readID reads the thread's id at the level of the caller's PID namespace.
-func (b builder) readID() {
+// readID reads the thread's id at the level of the PID namespace of the task in a register.
+func (b builder) readID(to int16, viewer asm.Register) {
 	const upidSize = 16 // a number, and a pointer to its namespace
-	b.read(scratch, caller, "thread_pid.level")
+	b.read(scratch, viewer, "thread_pid.level")
 	b.Add(asm.LoadMem(kept, asm.RFP, scratch, asm.DWord), asm.Mul.Imm(kept, upidSize))
 	b.read(scratch, task, "thread_pid")
 	b.Add(asm.LoadMem(asm.R3, asm.RFP, scratch, asm.DWord), asm.Add.Reg(asm.R3, kept))
 	if way := b.Find("task_struct", "thread_pid.numbers"); way != nil {
-		b.Copy(recordAt, peek.Field{Offset: way[1].Offset, Size: 4})
+		b.Copy(to, peek.Field{Offset: way[1].Offset, Size: 4})
 	}
 }
