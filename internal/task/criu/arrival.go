@@ -137,18 +137,12 @@ func (m *member) restore(images Images) error {
 		err = m.criu.begin(rpc.CriuReqType_RESTORE, options)
 	}
 	var unheard error
-	if exp("t") {
-		pinTo(4, m.criu.pid)
-	}
 	if err == nil {
 		err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
 			images.notice(n.GetScript())
 			unheard = cmp.Or(unheard, a.follow(n))
 			return unheard
 		})
-	}
-	if exp("t") {
-		pinTo(-1, Tree{Root: int(a.root)}.tids()...)
 	}
 	m.criu.end()
 	stamp.At("target: CRIU has ended")

@@ -178,12 +178,6 @@ func (m *member) dump(tree Tree, images Images) error {
 			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
 			reply.Opts.External, err = tmpfs()
 			err = cmp.Or(images.held(), err)
-			if exp("s") {
-				pinTo(4, append(tree.tids(), m.criu.pid)...)
-			}
-		}
-		if n.GetScript() == dumpedNotice && exp("s") {
-			pinTo(-1, append(tree.tids(), m.criu.pid)...)
 		}
 		return err
 	})

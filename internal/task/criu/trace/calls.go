@@ -42,11 +42,6 @@ type Caller struct {
 func Intercept(tid int, f func(*Caller) error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	var a, b unix.CPUSet
-	unix.SchedGetaffinity(0, &a)
-	unix.SchedGetaffinity(tid, &b)
-	unix.SchedSetaffinity(0, &b)
-	defer unix.SchedSetaffinity(0, &a)
 	t, err := seize(tid, unix.PTRACE_O_EXITKILL)
 	if err != nil {
 		return err
