@@ -178,15 +178,22 @@ func (t Tree) eachProcess(visit func(pid int, s status) error) error {
 // ids gives the caller's id for each that a tree's processes have in their own PID namespace, and perhaps its threads.
 func (t Tree) ids(threads bool) (map[int]int, error) {
 	ids := map[int]int{}
-	if !threads {
-		return ids, t.eachProcess(func(pid int, s status) error {
-			ids[s.ownID] = pid
+	return ids, t.eachProcess(func(pid int, s status) error {
+		if ids[s.ownID] = pid; !threads {
 			return nil
+		}
+		tids, unlisted := threadsOf(pid)
+		pairs, err := spread(tids, func(share []int) (pairs [][2]int, err error) {
+			for _, tid := range share {
+				s, unread := readStatus(tid)
+				pairs, err = append(pairs, [2]int{s.ownID, tid}), cmp.Or(err, unread)
+			}
+			return pairs, err
 		})
-	}
-	return ids, eachHidden(t, func(t, _ hidden.Thread, _ status) error {
-		ids[t.OwnID] = t.ID
-		return nil
+		for _, pair := range pairs {
+			ids[pair[0]] = pair[1]
+		}
+		return cmp.Or(unlisted, err)
 	})
 }
 
