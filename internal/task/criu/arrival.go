@@ -72,6 +72,7 @@ type arrival struct {
 	// restored is closed once CRIU has ended.
 	restored chan struct{}
 	closing  sync.Once
+	used     bool // by a restore, which ends it
 	root     int32
 }
 
@@ -131,6 +132,7 @@ func (m *member) restore(images Images) error {
 	if layout, err := runc.LayOut(m.Config); err != nil || !layout.Equal(a.layout) {
 		return cmp.Or(err, errors.New("a link on the way to one of the container's mounts changed during the move"))
 	}
+	a.used = true
 	tmpfs, err := makeTmpfs(images, m.Tmpfs, m.criu.pid, m.home)
 	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
 	if err == nil {

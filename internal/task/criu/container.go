@@ -202,7 +202,7 @@ func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images
 			return 0, err
 		}
 	}
-	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc }, func() error { return m.restore(images) })
+	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
 	m.stopped = m.root != 0
 	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
 }

@@ -54,7 +54,7 @@ type interception struct {
 	line    *os.File // to the shim, and then to CRIU
 	socket  *os.File // to runc
 	shim    pidfd
-	runc    int
+	runc    pidfd
 	ended   chan struct{}
 	result  error // runc's, once it has ended
 }
@@ -113,7 +113,9 @@ func (i *interception) listen() (err error) {
 	}
 	i.socket, i.request = os.NewFile(uintptr(fd), "runc"), new(rpc.CriuReq)
 	s, err := readStatus(pid)
-	i.runc = s.parent
+	if i.runc.close(); err == nil {
+		i.runc, err = openPidfd(s.parent)
+	}
 	return cmp.Or(err, receive(i.socket, i.request))
 }
 
@@ -183,6 +185,15 @@ func (i *interception) succeed(root int32) (err error) {
 	return cmp.Or(err, send(i.socket, &rpc.CriuResp{Type: i.request.Type, Success: new(true)}), i.shim.signal(unix.SIGUSR1))
 }
 
+// silence kills a runc that would otherwise complain in its container's output. It leaves the cgroups empty.
+func (i *interception) silence() {
+	for _, p := range []pidfd{i.runc, i.shim} {
+		if p.signal(unix.SIGKILL) == nil {
+			_ = p.awaitEndOr(nil)
+		}
+	}
+}
+
 // end waits for runc, which fails and clears up unless it has been told of success. It may be repeated.
 func (i *interception) end() error {
 	_ = i.line.Close()
@@ -190,18 +201,22 @@ func (i *interception) end() error {
 	<-i.ended
 	_ = i.socket.Close()
 	i.shim.close()
+	i.runc.close()
 	return i.result
 }
 
 // A pidfd names a process that need not be a child.
-type pidfd struct{ file *os.File }
+type pidfd struct {
+	pid  int
+	file *os.File
+}
 
 func openPidfd(pid int) (pidfd, error) {
 	fd, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return pidfd{}, os.NewSyscallError("pidfd_open", err)
 	}
-	return pidfd{os.NewFile(uintptr(fd), "process")}, nil
+	return pidfd{pid, os.NewFile(uintptr(fd), "process")}, nil
 }
 
 func (p pidfd) close() { _ = p.file.Close() }

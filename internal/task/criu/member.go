@@ -230,9 +230,13 @@ func (m *member) dismiss() {
 		_ = t.top.Close()
 	}
 	m.Tmpfs = nil
-	if m.criu.end(); m.arrival != nil {
+	if m.arrival != nil && !m.arrival.used {
+		m.arrival.silence()
+		m.criu.end()
 		_ = m.arrival.end() // whose failure only follows from that
+		m.runtime.RemoveCgroups(m.Config)
 	}
+	m.criu.end()
 	m.criu, m.arrival, m.external = nil, nil, nil
 }
 

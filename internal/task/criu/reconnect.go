@@ -2,7 +2,6 @@ package criu
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -22,10 +21,10 @@ import (
 
 // A reopening is a descriptor that a restored process lacks: a connection, or an epoll set.
 type reopening struct {
-	number, flags uint32
+	number, flags uint64
 	socket        *tcprepair.Socket
 	options       []option
-	watches       []trace.Small
+	watches       []trace.Call
 }
 
 // readConnections returns them by their processes' own ids.
@@ -39,7 +38,7 @@ func readConnections(images Images) (map[int][]reopening, error) {
 
 func parseConnections(image []byte) (map[int][]reopening, error) {
 	all, r := map[int][]reopening{}, packed.NewReader(image)
-	small := func() uint32 { return uint32(r.UpTo(math.MaxUint32)) }
+	small := func() uint64 { return r.UpTo(math.MaxUint32) }
 	for r.Len() > 0 && r.Err() == nil {
 		kind, process, o := r.Uint(), int(small()), reopening{number: small(), flags: small()}
 		switch kind {
@@ -53,10 +52,8 @@ func parseConnections(image []byte) (map[int][]reopening, error) {
 			}
 		case setKind:
 			for range r.Count(3) {
-				watch := call(unix.SYS_EPOLL_CTL, o.number, unix.EPOLL_CTL_ADD, small())
-				binary.NativeEndian.PutUint32(watch.Data[:], small())
-				binary.NativeEndian.PutUint64(watch.Data[4:], r.Uint())
-				o.watches = append(o.watches, watch)
+				member, events, data := small(), small(), r.Uint() // which struct epoll_event packs in 12 bytes
+				o.watches = append(o.watches, trace.NewCall(unix.SYS_EPOLL_CTL, o.number, unix.EPOLL_CTL_ADD, member, trace.LastTwo, events|data<<32, data>>32))
 			}
 		default:
 			r.Failf("a descriptor is of the unknown kind %d", kind)
@@ -66,31 +63,25 @@ func parseConnections(image []byte) (map[int][]reopening, error) {
 	return all, r.Err()
 }
 
-func call(number uint32, args ...uint32) trace.Small {
-	c := trace.Small{Number: number}
-	copy(c.Args[:], args)
-	return c
-}
-
 // openingCalls returns those that give a process some descriptors, in order of their numbers, when it has others already.
-func openingCalls(lacking []reopening, has []int) (calls []trace.Small) {
-	used := make(map[uint32]bool, len(has)+len(lacking))
+func openingCalls(lacking []reopening, has []int) (calls []trace.Call) {
+	used := make(map[uint64]bool, len(has)+len(lacking))
 	for _, number := range has {
-		used[uint32(number)] = true
+		used[uint64(number)] = true
 	}
-	var next uint32 // the lowest that is free, which a new file gets
-	var watches []trace.Small
+	var next uint64 // the lowest that is free, which a new file gets
+	var watches []trace.Call
 	for _, o := range lacking {
 		for used[next] {
 			next++
 		}
 		if used[o.number] = true; o.socket != nil {
-			calls = append(calls, call(unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM|o.flags, unix.IPPROTO_TCP))
+			calls = append(calls, trace.NewCall(unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM|o.flags, unix.IPPROTO_TCP))
 		} else {
-			calls = append(calls, call(unix.SYS_EPOLL_CREATE1, o.flags&unix.O_CLOEXEC), call(unix.SYS_FCNTL, next, unix.F_SETFL, o.flags))
+			calls = append(calls, trace.NewCall(unix.SYS_EPOLL_CREATE1, o.flags&unix.O_CLOEXEC), trace.NewCall(unix.SYS_FCNTL, next, unix.F_SETFL, o.flags))
 		}
 		if watches = append(watches, o.watches...); next != o.number {
-			calls = append(calls, call(unix.SYS_DUP3, next, o.number, o.flags&unix.O_CLOEXEC), call(unix.SYS_CLOSE, next))
+			calls = append(calls, trace.NewCall(unix.SYS_DUP3, next, o.number, o.flags&unix.O_CLOEXEC), trace.NewCall(unix.SYS_CLOSE, next))
 		}
 	}
 	// A socket that is not yet connected counts as ready, so its sets ask it again for its events at their next wait.

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"

@@ -107,6 +107,14 @@ func (r Runtime) CgroupPath(config *specs.Spec) string {
 	return filepath.Join(slicePath(cmp.Or(parts[0], "system.slice")), parts[1]+"-"+parts[2]+".scope")
 }
 
+// RemoveCgroups removes a container's if they are empty, for a runc that did not know them to be its own.
+func (r Runtime) RemoveCgroups(config *specs.Spec) {
+	if path := r.CgroupPath(config); path != "" {
+		own, _ := CgroupsOf(os.Getpid()) // or else empty ones stay
+		own.At(path).Remove()
+	}
+}
+
 // slicePath follows systemd, for which a-b.slice lies in a.slice.
 func slicePath(slice string) string {
 	name, path := strings.TrimSuffix(slice, ".slice"), "/"

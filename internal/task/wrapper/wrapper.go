@@ -258,9 +258,8 @@ func (c call) delete(r *Record) error {
 
 // Forget removes the record of a container that has ended, and any cgroups that runc did not know to be its own.
 func (r *Record) Forget() error {
-	if config, err := r.Config(); err == nil && r.Arrived && r.Runtime.CgroupPath(config) != "" {
-		own, _ := runc.CgroupsOf(os.Getpid()) // or else empty ones stay
-		own.At(r.Runtime.CgroupPath(config)).Remove()
+	if config, err := r.Config(); err == nil && r.Arrived {
+		r.Runtime.RemoveCgroups(config)
 	}
 	return r.remove()
 }

@@ -62,16 +62,16 @@ func Inherit(pid int, areas []Placement, proceed func() error) error {
 	})
 }
 
-func place(c *trace.Caller, areas []Placement) (err error) {
-	call := func(number uint64, args ...uint64) {
-		if err == nil {
-			err = c.Insert(number, args...)
-		}
-	}
+func place(c *trace.Caller, areas []Placement) error {
+	var calls []trace.Call
+	call := func(number uint64, args ...uint64) { calls = append(calls, trace.NewCall(number, args...)) }
+	unused := Arena // private areas fill it from below, and objects from above
 	for _, a := range joined(areas) {
 		moved := a.Size()
 		if a.Object != 0 { // which another area may show too, so it is mapped again
-			moved = 0
+			moved, unused.End = 0, min(unused.End, a.At)
+		} else {
+			unused.Start = max(unused.Start, a.At+a.Size())
 		}
 		call(unix.SYS_MREMAP, a.At, moved, a.Size(), unix.MREMAP_MAYMOVE|unix.MREMAP_FIXED, a.Start)
 		if a.Protection != unix.PROT_READ|unix.PROT_WRITE {
@@ -85,8 +85,12 @@ func place(c *trace.Caller, areas []Placement) (err error) {
 			call(unix.SYS_MLOCK2, a.Start, a.Size(), onFault)
 		}
 	}
-	call(unix.SYS_MUNMAP, Arena.Start, Arena.Size())
-	return err
+	if unused.Start+1<<30 > unused.End {
+		return errors.New("the arena has no room for the calls that empty it")
+	} else if err := c.InsertAll(unused.Start, calls); err != nil {
+		return err
+	}
+	return c.Insert(unix.SYS_MUNMAP, Arena.Start, Arena.Size())
 }
 
 func (a Placement) continues(b Placement) bool {

@@ -1,60 +1,75 @@
 package trace
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"os"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
 )
 
+// This file has a thread make many calls by itself, since under a tracer each costs two stops.
+
 // batchCode makes one call with the registers that it is given. It then makes those at rbx until one fails, and stops itself.
 var batchCode = []byte{
 	0x0f, 0x05, // syscall
-	0x8b, 0x03, 0x8b, 0x7b, 4, 0x8b, 0x73, 8, 0x8b, 0x53, 12, // next: mov eax, edi, esi and edx from [rbx]
-	0x4c, 0x8d, 0x53, 16, // lea r10, [rbx+16]
-	0x48, 0x83, 0xc3, 32, // add rbx, 32
+	0x48, 0x8b, 0x03, 0x48, 0x8b, 0x7b, 8, 0x48, 0x8b, 0x73, 16, 0x48, 0x8b, 0x53, 24, // next: mov rax, rdi, rsi and rdx from [rbx]
+	0x4c, 0x8b, 0x53, 32, 0x4c, 0x8b, 0x43, 40, 0x4c, 0x8b, 0x4b, 48, // and r10, r8 and r9
+	0x48, 0x83, 0xc3, listedSize, // add rbx, listedSize
 	0x0f, 0x05, // syscall
-	0x48, 0x85, 0xc0, 0x79, 0xe6, // test rax, rax; jns next
+	0x48, 0x85, 0xc0, 0x79, 0xda, // test rax, rax; jns next
 	0x49, 0x89, 0xc4, // mov r12, rax
 	0xb8, unix.SYS_GETTID, 0, 0, 0, 0x0f, 0x05, // gettid
 	0x89, 0xc7, 0xbe, byte(unix.SIGSTOP), 0, 0, 0, 0xb8, unix.SYS_TKILL, 0, 0, 0, 0x0f, 0x05, // tkill
 }
 
-// Batch has a stopped process make many calls, without the two stops that each would cost under a tracer. The process stays
-// stopped. It is killed if anything fails, so this is not for a task's only copy.
-func Batch(pid int, calls []Small) error {
-	calls = append(slices.Clip(calls), Small{Number: unix.SYS_CLOSE, Args: [3]uint32{math.MaxUint32}}) // which fails
-	list := unsafe.Slice((*byte)(unsafe.Pointer(&calls[0])), len(calls)*int(unsafe.Sizeof(calls[0])))
+// listedSize is that of a Call.
+const listedSize = 56
+
+func listSize(calls []Call) uint64 { return uint64(len(calls)+1) * listedSize }
+
+// InsertAll is Insert for many calls. It leaves a mapping at an address, which none of them may touch.
+func (c *Caller) InsertAll(at uint64, calls []Call) error {
+	const codeRoom, all = 128, unix.PROT_READ | unix.PROT_WRITE | unix.PROT_EXEC
+	pending := c.stop
+	return inOrder(
+		func() error {
+			return c.Insert(unix.SYS_MMAP, at, codeRoom+listSize(calls), all, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_FIXED)
+		},
+		func() error { return c.write(at, batchCode) },
+		func() error { return c.runBatch(at, at+codeRoom, calls) },
+		func() error { return unix.PtraceSetRegs(int(c.thread), new(rewound(c.regs))) },
+		func() error {
+			c.stop = pending // which drops the signal
+			return c.step()
+		},
+	)
+}
+
+// Batch has a stopped process make some calls, and leaves it stopped. It is killed if anything fails, so this is not for a
+// task's only copy. Its security policy may forbid new code, so that goes where OpenIn's does.
+func Batch(pid int, calls []Call) error {
 	return spare.Thread(func() error {
 		t, err := seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP|unix.PTRACE_O_EXITKILL)
 		if err != nil {
 			return err
 		}
-		d, size := &detour{Caller: Caller{thread: t}}, uint64(len(list))
+		d := &detour{Caller: Caller{thread: t}}
 		if d.stop, err = t.Wait(); err != nil {
 			return err
 		} else if err := d.divert(func() []byte { return batchCode }); err != nil {
 			return err
 		}
-		at, err := d.call(unix.SYS_MMAP, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		list, err := d.call(unix.SYS_MMAP, 0, listSize(calls), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 		if err != nil {
 			return err
-		}
-		if _, err := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &list[0], Len: size}}, []unix.RemoteIovec{{Base: uintptr(at), Len: len(list)}}, 0); err != nil {
-			return os.NewSyscallError("process_vm_writev", err)
-		}
-		regs, err := d.runBatch(at)
-		if err != nil {
+		} else if err := d.runBatch(uint64(d.at), list, calls); err != nil {
 			return err
-		} else if regs.Rbx != at+size {
-			_, err := newCall(uint64(calls[(regs.Rbx-at-1)/uint64(unsafe.Sizeof(calls[0]))].Number)).result(regs.R12)
-			return err
-		} else if _, err := d.call(unix.SYS_MUNMAP, at, size); err != nil {
+		} else if _, err := d.call(unix.SYS_MUNMAP, list, listSize(calls)); err != nil { // with which the signal passes
 			return err
 		}
 		return d.end()
@@ -63,7 +78,7 @@ func Batch(pid int, calls []Small) error {
 
 // call makes one at the start of batchCode.
 func (d *detour) call(number uint64, args ...uint64) (uint64, error) {
-	call, tid := newCall(number, args...), int(d.thread)
+	call, tid := NewCall(number, args...), int(d.thread)
 	regs := withCall(d.regs, call)
 	regs.Rip, regs.Rax, regs.Orig_rax = uint64(d.at), number, math.MaxUint64
 	if err := inOrder(func() error { return unix.PtraceSetRegs(tid, &regs) }, d.step, d.step, func() error { return unix.PtraceGetRegs(tid, &regs) }); err != nil {
@@ -72,17 +87,38 @@ func (d *detour) call(number uint64, args ...uint64) (uint64, error) {
 	return call.result(regs.Rax)
 }
 
-// runBatch follows a call, and returns the registers at the end of batchCode. Its signal passes with the next step.
-func (d *detour) runBatch(list uint64) (regs unix.PtraceRegs, err error) {
-	tid := int(d.thread)
-	err = unix.PtraceGetRegs(tid, &regs)
-	regs.Rbx = list
-	err = errors.Join(err, unix.PtraceSetRegs(tid, &regs))
-	for err == nil && regs.Rip != uint64(d.at)+uint64(len(batchCode)) {
-		if err = d.thread.ptrace(unix.PTRACE_CONT, uintptr(d.stop.Signal())); err == nil {
-			d.stop, err = d.thread.Wait()
+func (c *Caller) write(at uint64, b []byte) error {
+	n, err := unix.ProcessVMWritev(int(c.thread), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(at), Len: len(b)}}, 0)
+	if err == nil && n < len(b) {
+		err = unix.ENOMEM
+	}
+	return os.NewSyscallError("process_vm_writev", err)
+}
+
+// runBatch takes the address of batchCode, and of room for the list. It leaves the thread at the code's signal.
+func (c *Caller) runBatch(code, at uint64, calls []Call) error {
+	calls = append(slices.Clip(calls), NewCall(unix.SYS_CLOSE, math.MaxUint32)) // which fails
+	list := make([]byte, 0, len(calls)*listedSize)
+	for i, call := range calls {
+		list = binary.NativeEndian.AppendUint64(list, call.Number)
+		for _, arg := range call.Args {
+			if arg == LastTwo {
+				arg = at + uint64(i+1)*listedSize - 16
+			}
+			list = binary.NativeEndian.AppendUint64(list, arg)
+		}
+	}
+	regs, tid := c.regs, int(c.thread)
+	regs.Rip, regs.Rbx, regs.Orig_rax = code+CallSize, at, math.MaxUint64 // which skips a pending call
+	err := errors.Join(c.write(at, list), unix.PtraceSetRegs(tid, &regs))
+	for err == nil && regs.Rip != code+uint64(len(batchCode)) {
+		if err = c.thread.ptrace(unix.PTRACE_CONT, uintptr(c.stop.Signal())); err == nil {
+			c.stop, err = c.thread.Wait()
 		}
 		err = errors.Join(err, unix.PtraceGetRegs(tid, &regs))
 	}
-	return regs, err
+	if made := int((regs.Rbx - at) / listedSize); err == nil && made < len(calls) {
+		_, err = calls[made-1].result(regs.R12)
+	}
+	return err
 }

@@ -16,7 +16,11 @@ type Call struct {
 	Args   [6]uint64
 }
 
-func newCall(number uint64, args ...uint64) Call {
+// LastTwo, as an argument of a call in a batch, stands for the address of that call's fifth and sixth.
+const LastTwo = 1 << 63
+
+// NewCall takes up to six arguments.
+func NewCall(number uint64, args ...uint64) Call {
 	c := Call{Number: number}
 	copy(c.Args[:], args)
 	return c
@@ -82,13 +86,13 @@ func (c *Caller) Next() error {
 
 // Change gives the pending call other arguments.
 func (c *Caller) Change(args ...uint64) error {
-	c.regs = withCall(c.regs, newCall(c.Pending().Number, args...))
+	c.regs = withCall(c.regs, NewCall(c.Pending().Number, args...))
 	return unix.PtraceSetRegs(int(c.thread), &c.regs)
 }
 
 // Insert has the thread make a call ahead of the pending one.
 func (c *Caller) Insert(number uint64, args ...uint64) error {
-	call, tid := newCall(number, args...), int(c.thread)
+	call, tid := NewCall(number, args...), int(c.thread)
 	regs := withCall(c.regs, call)
 	if err := inOrder(
 		func() error { return unix.PtraceSetRegs(tid, &regs) },

@@ -31,7 +31,7 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 		if err := inOrder(d.step, d.step, func() error { return unix.PtraceGetRegs(pid, &regs) }); err != nil {
 			return err
 		}
-		theirs, failure := newCall(number).result(regs.Rax)
+		theirs, failure := NewCall(number).result(regs.Rax)
 		if failure == nil {
 			var ours int
 			if ours, failure = unix.PidfdGetfd(process, int(theirs), 0); failure == nil {

@@ -25,4 +25,7 @@ func (Thread) repeatInterrupted() error { return nil }
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
 
 // Batch needs x86-64.
-func Batch(int, []Small) error { return errors.ErrUnsupported }
+func Batch(int, []Call) error { return errors.ErrUnsupported }
+
+// InsertAll needs x86-64.
+func (*Caller) InsertAll(uint64, []Call) error { return errors.ErrUnsupported }
