@@ -154,12 +154,13 @@ while True: os.read(watch, 4096)
 	s.move(service.id, 1)
 }
 
-func TestCRIURefusesAFirewallOrASharedLock(t *testing.T) {
+func TestCRIURefusesAddressTranslationOrASharedLock(t *testing.T) {
 	need(t, "nft", "flock")
 	s := newCRIUSite(t, 0, 1)
 	for cause, script := range map[string]string{
-		"a firewall": "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }'",
-		"lock on":    fmt.Sprintf("exec 9>%s/lock; flock 9", t.TempDir()),
+		"address translation": "nft 'add table inet t; add chain inet t c { type nat hook output priority 0; }'",
+		"over loopback":       "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; policy drop; }'",
+		"lock on":             fmt.Sprintf("exec 9>%s/lock; flock 9", t.TempDir()),
 	} {
 		service := s.run(0, "sh", "-c", script+"; "+saver)
 		s.prints(service.process, "ready")

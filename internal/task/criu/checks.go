@@ -53,8 +53,12 @@ var checks = []check{
 	{at: running | dumped, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
 	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
-	{at: running | dumped, network: func(p *Pipeline, t mover.Task) error {
-		return checkNetwork(t.ID, !p.inside)
+	{at: running, network: func(p *Pipeline, t mover.Task) error { // and again as they are sent
+		rules, err := readRules(t.ID, !p.inside)
+		if err == nil && p.inside && len(rules.Firewall) > 0 {
+			return checkLoopbackOpen()
+		}
+		return err
 	}, remedy: "remove it"},
 	{at: running | dumping, tree: ofContainer(checkOutlivesParent)},
 	{at: running | dumping, network: func(p *Pipeline, _ mover.Task) error {

@@ -56,6 +56,9 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 	if err == nil {
 		err = p.check(t, p.trees, dumped)
 	}
+	if err == nil {
+		err = p.sendRules(t, out)
+	}
 	stamp.At("source: checked")
 	err = cmp.Or(err, f.jobs.Wait())
 	p.sleeps = sleepsIn(found)

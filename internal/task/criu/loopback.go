@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/netrules"
 	"perch.example/perch/internal/task/segment"
 )
 
@@ -180,7 +181,7 @@ func holdLoopback(ports []uint16) error {
 func releaseLoopback() error {
 	var c nftables.Conn
 	c.DelTable(&nftables.Table{Family: nftables.TableFamilyINet, Name: holdTable})
-	if err := c.Flush(); err != nil && !gone(err) && !unsupported(err) {
+	if err := c.Flush(); err != nil && !gone(err) && !netrules.Unsupported(err) {
 		return fmt.Errorf("release the connections over loopback: %w", err)
 	}
 	if all, err := listLoops(); err == nil {

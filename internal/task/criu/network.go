@@ -2,18 +2,18 @@ package criu
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
-	"os"
 	"slices"
+	"time"
 
-	"github.com/google/nftables"
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/netrules"
 	"perch.example/perch/mover"
 )
 
@@ -28,7 +28,7 @@ func (p *Pipeline) Network(t mover.Task) (Network, error) {
 	p.settings.close()
 	err := p.inNetwork(t, func() error {
 		device, err := checkLinks(t.ID, true)
-		if device == nil { // any other failure is checkNetwork's to report
+		if device == nil { // any other failure is for readRules to report
 			return err
 		}
 		p.network.Device = device.Attrs().Name
@@ -56,23 +56,68 @@ func (p *Pipeline) checkSettings(t mover.Task) error {
 	return nil
 }
 
-// checkNetwork fails if the calling thread's namespace has anything that the target's new one would lack. With others,
-// more interfaces may stay behind, as a runtime's do.
-func checkNetwork(id addr.ID, others bool) error {
+// readRules returns what the task has added to the calling thread's namespace. It fails if the target's new one would lack
+// anything else. With others, more interfaces may stay behind, as a runtime's do.
+func readRules(id addr.ID, others bool) (netrules.Rules, error) {
 	device, err := checkLinks(id, others)
+	if err != nil {
+		return netrules.Rules{}, err
+	}
+	return netrules.Read(id, device.Attrs().Index, holdTable)
+}
+
+// checkLoopbackOpen fails if CRIU, which runs in a program's namespace, would hang on the connection with which it probes the kernel.
+func checkLoopbackOpen() error {
+	const patience = 2 * time.Second
+	l, err := net.Listen("tcp4", "127.0.0.1:0")
 	if err != nil {
 		return err
 	}
-	return cmp.Or(checkFirewall(), checkPolicies(), checkRoutes(id, device))
+	defer func() { _ = l.Close() }()
+	conn, err := net.DialTimeout("tcp4", l.Addr().String(), patience)
+	if err != nil {
+		return mover.Obstacle{Reason: "the task's firewall blocks connections over loopback, which CRIU needs", Remedy: "add the rule `iif lo accept`"}
+	}
+	return errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
+}
+
+// rulesStream is in a checkpoint only if the task has added something.
+const rulesStream = carrierPrefix + "rules"
+
+func (p *Pipeline) sendRules(t mover.Task, out *sender) error {
+	var rules netrules.Rules
+	err := p.inNetwork(t, func() (err error) {
+		rules, err = readRules(t.ID, !p.inside)
+		return err
+	})
+	if err != nil || rules.Empty() {
+		return err
+	}
+	return out.stream(rulesStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(rules) })
+}
+
+func (p *Pipeline) receiveRules(from io.Reader) error {
+	text, err := io.ReadAll(from)
+	return cmp.Or(err, json.Unmarshal(text, &p.rules))
+}
+
+// applyRules follows the restore, so that the task's firewall does not meet CRIU's own packets.
+func (p *Pipeline) applyRules(t mover.Task) error {
+	rules := p.rules
+	if p.rules = (netrules.Rules{}); rules.Empty() {
+		return nil
+	}
+	return p.inNetwork(t, func() error {
+		device, err := checkLinks(t.ID, true)
+		if device == nil {
+			return err
+		}
+		return rules.Apply(device.Attrs().Index)
+	})
 }
 
 func leftBehind(format string, args ...any) error {
-	return fmt.Errorf("the task's network namespace has %s, which would be left behind", fmt.Sprintf(format, args...))
-}
-
-// unsupported reports whether a request failed because the kernel lacks that part of netlink.
-func unsupported(err error) bool {
-	return slices.ContainsFunc([]error{unix.EPROTONOSUPPORT, unix.EAFNOSUPPORT, unix.EOPNOTSUPP, unix.EINVAL}, func(e error) bool { return errors.Is(err, e) })
+	return netrules.Immovable(fmt.Sprintf(format, args...))
 }
 
 // checkLinks returns the task's device.
@@ -105,70 +150,7 @@ func checkLinks(id addr.ID, others bool) (device netlink.Link, err error) {
 	return device, nil
 }
 
-// goesAlong reports whether the target has a link like the one with an index. Routes that refuse packets may have none.
+// goesAlong reports whether the target has a link like the one with an index.
 func goesAlong(index int, device netlink.Link) bool {
 	return index <= loopbackIndex || index == device.Attrs().Index
-}
-
-func checkFirewall() error {
-	chains, err := new(nftables.Conn).ListChains()
-	if err != nil && !unsupported(err) {
-		return fmt.Errorf("list the firewall's chains: %w", err)
-	}
-	for _, c := range chains {
-		if c.Table.Name != holdTable {
-			return leftBehind("a firewall (nftables' table %q)", c.Table.Name)
-		}
-	}
-	for _, list := range []string{"ip_tables_names", "ip6_tables_names"} {
-		if tables, err := os.ReadFile("/proc/thread-self/net/" + list); err != nil && !gone(err) {
-			return err
-		} else if len(tables) > 0 {
-			return leftBehind("a firewall (iptables-legacy)")
-		}
-	}
-	return nil
-}
-
-func checkPolicies() error {
-	rules, err := netlink.RuleList(netlink.FAMILY_ALL)
-	if err != nil && !unsupported(err) {
-		return fmt.Errorf("list the routing rules: %w", err)
-	}
-	for _, r := range rules {
-		if r.Protocol != unix.RTPROT_KERNEL {
-			return leftBehind("a routing rule of priority %d", r.Priority)
-		}
-	}
-	policies, err := netlink.XfrmPolicyList(netlink.FAMILY_ALL)
-	if err != nil && !unsupported(err) {
-		return fmt.Errorf("list the IPsec policies: %w", err)
-	} else if len(policies) > 0 {
-		return leftBehind("an IPsec policy")
-	}
-	return nil
-}
-
-func checkRoutes(id addr.ID, device netlink.Link) error {
-	routes, err := netlink.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{}, netlink.RT_FILTER_TABLE)
-	if err != nil {
-		return fmt.Errorf("list the routes: %w", err)
-	}
-	for _, r := range routes {
-		perchs := r.LinkIndex == device.Attrs().Index &&
-			(r.MTU == netns.OutsideMTU || r.Type == unix.RTN_LOCAL && r.Dst != nil && r.Dst.IP.Equal(id.Addr().AsSlice()))
-		if goesAlong(r.LinkIndex, device) && r.Protocol != unix.RTPROT_KERNEL && !perchs {
-			return leftBehind("a route to %v", r.Dst)
-		}
-	}
-	disciplines, err := netlink.QdiscList(nil)
-	if err != nil && !unsupported(err) {
-		return fmt.Errorf("list the queueing disciplines: %w", err)
-	}
-	for _, d := range disciplines {
-		if goesAlong(d.Attrs().LinkIndex, device) && d.Attrs().Handle != netlink.HANDLE_NONE { // which the kernel's own have
-			return leftBehind("the queueing discipline %s", d.Type())
-		}
-	}
-	return nil
 }

@@ -54,17 +54,14 @@ func shell(t *testing.T, script string) {
 
 func TestWhatTheTargetWouldLackIsRefused(t *testing.T) {
 	for want, script := range map[string]string{
-		"a firewall":            "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; policy drop; }'",
-		"a route to 2001:db8::": "ip route add blackhole 2001:db8::/32",
-		"a routing rule":        "ip -6 rule add to 2001:db8::/32 prohibit",
 		"the address 192.0.2.1": "ip address add 192.0.2.1/32 dev lo",
 		"the interface other":   "ip tuntap add other mode tun; ip link set other up",
 		"discipline pfifo":      "tc qdisc add dev perch0 root pfifo",
 	} {
 		inTask(t, "perch0", func() {
-			must(0, checkNetwork(taskID, false))
+			must(readRules(taskID, false))
 			shell(t, script)
-			if err := checkNetwork(taskID, false); err == nil || !strings.Contains(err.Error(), want) {
+			if _, err := readRules(taskID, false); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("after %q, want %q refused: %v", script, want, err)
 			}
 		})
@@ -76,8 +73,8 @@ func TestChangedSettingsAreCarried(t *testing.T) {
 	inTask(t, "eth0", func() {
 		must(0, Settings{"core/somaxconn": "77", "ipv6/conf/all/forwarding": "1", "ipv6/conf/eth0/forwarding": "0", "ipv6/conf/eth0/hop_limit": "9"}.Apply())
 		must(0, Settings{"ipv4/ip_local_port_range": "100 200", "ipv4/ip_unprivileged_port_start": "0"}.Apply())
-		must(0, checkNetwork(taskID, true))
 		carried = must((&Pipeline{inside: true}).Network(mover.Task{ID: taskID}))
+		must(readRules(taskID, true))
 	})
 	inTask(t, carried.Device, func() {
 		must(0, Settings{"ipv4/tcp_max_syn_backlog": "99", "ipv4/tcp_max_tw_buckets": "99"}.Apply()) // as on a smaller machine
@@ -115,7 +112,7 @@ func TestBusyLoopbackIsHeld(t *testing.T) {
 			t.Errorf("while it was held, a read gave %v", err)
 		}
 		must(0, must(net.Dial("tcp4", l.Addr().String())).Close())
-		must(0, checkNetwork(taskID, false))
+		must(readRules(taskID, false))
 		must(0, errors.Join(releaseLoopback(), releaseLoopback(), read(time.Minute)))
 	})
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/netrules"
 	"perch.example/perch/internal/task/segment"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -139,9 +141,24 @@ func (g *gathering) takeClosed(t *table, closed []flow) error {
 
 // states has each socket send a segment that shows its numbers.
 func (s *still) states(flows []flow) map[flow]segment.Segment {
-	states := s.ask(flows, s.stray, 0)
-	// One that was asked lately still answers data that is outside its window.
+	return s.insist(flows, s.ask(flows, s.stray, 0))
+}
+
+// insist adds the states of those that have not answered a stray: they were asked lately, or the task's firewall took it
+// for invalid. They still answer data that is outside their window.
+func (s *still) insist(flows []flow, states map[flow]segment.Segment) map[flow]segment.Segment {
 	quiet := slices.DeleteFunc(slices.Clone(flows), func(f flow) bool { return states[f].Packet != nil })
+	if len(quiet) == 0 {
+		return states
+	}
+	var ends [][2]netip.AddrPort
+	for _, f := range quiet {
+		ends = append(ends, [2]netip.AddrPort{netip.AddrPortFrom(s.self.Addr(), f.local), netip.AddrPortFrom(f.peer, f.remote)})
+	}
+	s.check(s.kernel.Inside(func() error {
+		netrules.Tolerate(ends)
+		return nil
+	}))
 	maps.Copy(states, s.ask(quiet, func(f flow) segment.Segment { return f.toward(s.self, segment.ACK, 0, 0).Build(0) }, answerPatience))
 	return states
 }

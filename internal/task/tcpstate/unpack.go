@@ -51,7 +51,8 @@ func (w *Watch) Unpack(l *State) ([][]byte, error) {
 	for _, f := range l.connecting {
 		delete(old.segments, f)
 	}
-	states := s.ask(slices.Collect(maps.Keys(old.segments)), s.stray, answerPatience)
+	flows := slices.Collect(maps.Keys(old.segments))
+	states := s.insist(flows, s.ask(flows, s.stray, answerPatience))
 	maps.DeleteFunc(states, func(_ flow, state segment.Segment) bool { return state.Has(segment.RST) })
 	for f, state := range states {
 		old.segments[f] = append(fit(old.segments[f], state), state)

@@ -29,7 +29,7 @@ func (g *gathering) checkNoUrgent(sending []flow) error {
 			})
 		}))
 	}
-	for f, state := range states {
+	for f, state := range g.insist(sending, states) {
 		if !state.Has(segment.RST) { // it stands for any acknowledgement that the socket had delayed
 			g.segments[f] = append(g.segments[f], state)
 		}

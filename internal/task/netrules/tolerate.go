@@ -1,0 +1,30 @@
+package netrules
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+
+	"github.com/mdlayher/netlink"
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+)
+
+// Tolerate stops the tracker from calling a segment invalid for being outside the window of one of these connections, each
+// given by its two ends. A move's probes are such segments. Nothing tells whether it worked but their answers.
+func Tolerate(connections [][2]netip.AddrPort) {
+	if count, err := os.ReadFile("/proc/sys/net/netfilter/nf_conntrack_count"); err != nil || string(count) == "0\n" {
+		return
+	}
+	_ = withConn(unix.NETLINK_NETFILTER, func(conn *netlink.Conn) error {
+		for _, ends := range connections {
+			port := func(end int) []byte { return binary.BigEndian.AppendUint16(nil, ends[end].Port()) }
+			tuple := attributes{}.
+				withNested(nl.CTA_TUPLE_IP, attributes{}.with(nl.CTA_IP_V6_SRC, ends[0].Addr().AsSlice()).with(nl.CTA_IP_V6_DST, ends[1].Addr().AsSlice())).
+				withNested(nl.CTA_TUPLE_PROTO, attributes{}.with(nl.CTA_PROTO_NUM, []byte{unix.IPPROTO_TCP}).with(nl.CTA_PROTO_SRC_PORT, port(0)).with(nl.CTA_PROTO_DST_PORT, port(1)))
+			change := attributes{}.withNested(nl.CTA_TUPLE_ORIG, tuple).withLiberal(nil)
+			_, _ = conn.Execute(message{unix.NFNL_SUBSYS_CTNETLINK<<8 | nl.IPCTNL_MSG_CT_NEW, netfilterHeader(unix.AF_INET6), change}.request(netlink.Acknowledge))
+		}
+		return nil
+	})
+}
