@@ -78,6 +78,8 @@ const (
 	// StoreServiceTaskHistoryProcedure is the fully-qualified name of the StoreService's TaskHistory
 	// RPC.
 	StoreServiceTaskHistoryProcedure = "/perch.v1.StoreService/TaskHistory"
+	// StoreServiceGetTrafficProcedure is the fully-qualified name of the StoreService's GetTraffic RPC.
+	StoreServiceGetTrafficProcedure = "/perch.v1.StoreService/GetTraffic"
 	// StoreServiceWatchProcedure is the fully-qualified name of the StoreService's Watch RPC.
 	StoreServiceWatchProcedure = "/perch.v1.StoreService/Watch"
 	// StoreServiceMoveProcedure is the fully-qualified name of the StoreService's Move RPC.
@@ -181,6 +183,8 @@ type StoreServiceClient interface {
 	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
+	// Asks a host what each of its tasks has sent and received. Any replica answers, with no majority.
+	GetTraffic(context.Context, *connect.Request[GetTrafficRequest]) (*connect.Response[GetTrafficResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest]) (*connect.ServerStreamForClient[WatchResponse], error)
 	// Moves a task, and answers when the move has ended.
@@ -356,6 +360,12 @@ func NewStoreServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+StoreServiceTaskHistoryProcedure,
 			connect.WithSchema(storeServiceMethods.ByName("TaskHistory")),
+			connect.WithClientOptions(opts...),
+		),
+		getTraffic: connect.NewClient[GetTrafficRequest, GetTrafficResponse](
+			httpClient,
+			baseURL+StoreServiceGetTrafficProcedure,
+			connect.WithSchema(storeServiceMethods.ByName("GetTraffic")),
 			connect.WithClientOptions(opts...),
 		),
 		watch: connect.NewClient[WatchRequest, WatchResponse](
@@ -561,6 +571,7 @@ type storeServiceClient struct {
 	restartTasks    *connect.Client[RestartTasksRequest, RestartTasksResponse]
 	nameTask        *connect.Client[NameTaskRequest, NameTaskResponse]
 	taskHistory     *connect.Client[TaskHistoryRequest, TaskHistoryResponse]
+	getTraffic      *connect.Client[GetTrafficRequest, GetTrafficResponse]
 	watch           *connect.Client[WatchRequest, WatchResponse]
 	move            *connect.Client[MoveRequest, MoveResponse]
 	cancelMove      *connect.Client[CancelMoveRequest, CancelMoveResponse]
@@ -681,6 +692,11 @@ func (c *storeServiceClient) NameTask(ctx context.Context, req *connect.Request[
 // TaskHistory calls perch.v1.StoreService.TaskHistory.
 func (c *storeServiceClient) TaskHistory(ctx context.Context, req *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
 	return c.taskHistory.CallUnary(ctx, req)
+}
+
+// GetTraffic calls perch.v1.StoreService.GetTraffic.
+func (c *storeServiceClient) GetTraffic(ctx context.Context, req *connect.Request[GetTrafficRequest]) (*connect.Response[GetTrafficResponse], error) {
+	return c.getTraffic.CallUnary(ctx, req)
 }
 
 // Watch calls perch.v1.StoreService.Watch.
@@ -864,6 +880,8 @@ type StoreServiceHandler interface {
 	NameTask(context.Context, *connect.Request[NameTaskRequest]) (*connect.Response[NameTaskResponse], error)
 	// Lists a task's recent changes, as the replica that is called has them.
 	TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error)
+	// Asks a host what each of its tasks has sent and received. Any replica answers, with no majority.
+	GetTraffic(context.Context, *connect.Request[GetTrafficRequest]) (*connect.Response[GetTrafficResponse], error)
 	// Streams committed changes in revision order.
 	Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error
 	// Moves a task, and answers when the move has ended.
@@ -1035,6 +1053,12 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 		StoreServiceTaskHistoryProcedure,
 		svc.TaskHistory,
 		connect.WithSchema(storeServiceMethods.ByName("TaskHistory")),
+		connect.WithHandlerOptions(opts...),
+	)
+	storeServiceGetTrafficHandler := connect.NewUnaryHandler(
+		StoreServiceGetTrafficProcedure,
+		svc.GetTraffic,
+		connect.WithSchema(storeServiceMethods.ByName("GetTraffic")),
 		connect.WithHandlerOptions(opts...),
 	)
 	storeServiceWatchHandler := connect.NewServerStreamHandler(
@@ -1255,6 +1279,8 @@ func NewStoreServiceHandler(svc StoreServiceHandler, opts ...connect.HandlerOpti
 			storeServiceNameTaskHandler.ServeHTTP(w, r)
 		case StoreServiceTaskHistoryProcedure:
 			storeServiceTaskHistoryHandler.ServeHTTP(w, r)
+		case StoreServiceGetTrafficProcedure:
+			storeServiceGetTrafficHandler.ServeHTTP(w, r)
 		case StoreServiceWatchProcedure:
 			storeServiceWatchHandler.ServeHTTP(w, r)
 		case StoreServiceMoveProcedure:
@@ -1394,6 +1420,10 @@ func (UnimplementedStoreServiceHandler) NameTask(context.Context, *connect.Reque
 
 func (UnimplementedStoreServiceHandler) TaskHistory(context.Context, *connect.Request[TaskHistoryRequest]) (*connect.Response[TaskHistoryResponse], error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.TaskHistory is not implemented"))
+}
+
+func (UnimplementedStoreServiceHandler) GetTraffic(context.Context, *connect.Request[GetTrafficRequest]) (*connect.Response[GetTrafficResponse], error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("perch.v1.StoreService.GetTraffic is not implemented"))
 }
 
 func (UnimplementedStoreServiceHandler) Watch(context.Context, *connect.Request[WatchRequest], *connect.ServerStream[WatchResponse]) error {

@@ -24,7 +24,7 @@ var File_perch_v1_store_proto protoreflect.FileDescriptor
 
 const file_perch_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/upgrade.proto2\x82\x1b\n" +
+	"\x14perch/v1/store.proto\x12\bperch.v1\x1a\x15perch/v1/drains.proto\x1a\x14perch/v1/hosts.proto\x1a\x13perch/v1/keys.proto\x1a\x14perch/v1/moves.proto\x1a\x16perch/v1/operate.proto\x1a\x18perch/v1/scheduler.proto\x1a\x15perch/v1/status.proto\x1a\x14perch/v1/tasks.proto\x1a\x16perch/v1/tenants.proto\x1a\x16perch/v1/traffic.proto\x1a\x16perch/v1/upgrade.proto2\xcb\x1b\n" +
 	"\fStoreService\x12M\n" +
 	"\fRegisterHost\x12\x1d.perch.v1.RegisterHostRequest\x1a\x1e.perch.v1.RegisterHostResponse\x12S\n" +
 	"\x0eRegisterRouter\x12\x1f.perch.v1.RegisterRouterRequest\x1a .perch.v1.RegisterRouterResponse\x12M\n" +
@@ -43,7 +43,9 @@ const file_perch_v1_store_proto_rawDesc = "" +
 	"\vRestartTask\x12\x1c.perch.v1.RestartTaskRequest\x1a\x1d.perch.v1.RestartTaskResponse\x12M\n" +
 	"\fRestartTasks\x12\x1d.perch.v1.RestartTasksRequest\x1a\x1e.perch.v1.RestartTasksResponse\x12A\n" +
 	"\bNameTask\x12\x19.perch.v1.NameTaskRequest\x1a\x1a.perch.v1.NameTaskResponse\x12J\n" +
-	"\vTaskHistory\x12\x1c.perch.v1.TaskHistoryRequest\x1a\x1d.perch.v1.TaskHistoryResponse\x12:\n" +
+	"\vTaskHistory\x12\x1c.perch.v1.TaskHistoryRequest\x1a\x1d.perch.v1.TaskHistoryResponse\x12G\n" +
+	"\n" +
+	"GetTraffic\x12\x1b.perch.v1.GetTrafficRequest\x1a\x1c.perch.v1.GetTrafficResponse\x12:\n" +
 	"\x05Watch\x12\x16.perch.v1.WatchRequest\x1a\x17.perch.v1.WatchResponse0\x01\x125\n" +
 	"\x04Move\x12\x15.perch.v1.MoveRequest\x1a\x16.perch.v1.MoveResponse\x12G\n" +
 	"\n" +
@@ -101,81 +103,83 @@ var file_perch_v1_store_proto_goTypes = []any{
 	(*RestartTasksRequest)(nil),     // 15: perch.v1.RestartTasksRequest
 	(*NameTaskRequest)(nil),         // 16: perch.v1.NameTaskRequest
 	(*TaskHistoryRequest)(nil),      // 17: perch.v1.TaskHistoryRequest
-	(*WatchRequest)(nil),            // 18: perch.v1.WatchRequest
-	(*MoveRequest)(nil),             // 19: perch.v1.MoveRequest
-	(*CancelMoveRequest)(nil),       // 20: perch.v1.CancelMoveRequest
-	(*DrainRequest)(nil),            // 21: perch.v1.DrainRequest
-	(*WatchDrainRequest)(nil),       // 22: perch.v1.WatchDrainRequest
-	(*GetDrainRequest)(nil),         // 23: perch.v1.GetDrainRequest
-	(*ListDrainsRequest)(nil),       // 24: perch.v1.ListDrainsRequest
-	(*UpdateDrainRequest)(nil),      // 25: perch.v1.UpdateDrainRequest
-	(*CancelDrainRequest)(nil),      // 26: perch.v1.CancelDrainRequest
-	(*SetPeeringRequest)(nil),       // 27: perch.v1.SetPeeringRequest
-	(*ListPeeringsRequest)(nil),     // 28: perch.v1.ListPeeringsRequest
-	(*BeginTermRequest)(nil),        // 29: perch.v1.BeginTermRequest
-	(*GetSchedulerRequest)(nil),     // 30: perch.v1.GetSchedulerRequest
-	(*SetPlacementRequest)(nil),     // 31: perch.v1.SetPlacementRequest
-	(*GetLeaderRequest)(nil),        // 32: perch.v1.GetLeaderRequest
-	(*StatusRequest)(nil),           // 33: perch.v1.StatusRequest
-	(*VouchRequest)(nil),            // 34: perch.v1.VouchRequest
-	(*CreateJoinTokenRequest)(nil),  // 35: perch.v1.CreateJoinTokenRequest
-	(*JoinRequest)(nil),             // 36: perch.v1.JoinRequest
-	(*RevokeHostRequest)(nil),       // 37: perch.v1.RevokeHostRequest
-	(*GetKeyRotationRequest)(nil),   // 38: perch.v1.GetKeyRotationRequest
-	(*FetchKeysRequest)(nil),        // 39: perch.v1.FetchKeysRequest
-	(*FinishUpgradeRequest)(nil),    // 40: perch.v1.FinishUpgradeRequest
-	(*ChangeReplicasRequest)(nil),   // 41: perch.v1.ChangeReplicasRequest
-	(*BackupRequest)(nil),           // 42: perch.v1.BackupRequest
-	(*FollowBackupRequest)(nil),     // 43: perch.v1.FollowBackupRequest
-	(*ReconcileRequest)(nil),        // 44: perch.v1.ReconcileRequest
-	(*ReopenRequest)(nil),           // 45: perch.v1.ReopenRequest
-	(*RegisterHostResponse)(nil),    // 46: perch.v1.RegisterHostResponse
-	(*RegisterRouterResponse)(nil),  // 47: perch.v1.RegisterRouterResponse
-	(*RemoveRouterResponse)(nil),    // 48: perch.v1.RemoveRouterResponse
-	(*ListHostsResponse)(nil),       // 49: perch.v1.ListHostsResponse
-	(*CordonResponse)(nil),          // 50: perch.v1.CordonResponse
-	(*UncordonResponse)(nil),        // 51: perch.v1.UncordonResponse
-	(*SwitchOffResponse)(nil),       // 52: perch.v1.SwitchOffResponse
-	(*RetireHostsResponse)(nil),     // 53: perch.v1.RetireHostsResponse
-	(*CreateTasksResponse)(nil),     // 54: perch.v1.CreateTasksResponse
-	(*GetTaskResponse)(nil),         // 55: perch.v1.GetTaskResponse
-	(*ListTasksResponse)(nil),       // 56: perch.v1.ListTasksResponse
-	(*ListOwnedTasksResponse)(nil),  // 57: perch.v1.ListOwnedTasksResponse
-	(*DeleteTasksResponse)(nil),     // 58: perch.v1.DeleteTasksResponse
-	(*BatchResponse)(nil),           // 59: perch.v1.BatchResponse
-	(*RestartTaskResponse)(nil),     // 60: perch.v1.RestartTaskResponse
-	(*RestartTasksResponse)(nil),    // 61: perch.v1.RestartTasksResponse
-	(*NameTaskResponse)(nil),        // 62: perch.v1.NameTaskResponse
-	(*TaskHistoryResponse)(nil),     // 63: perch.v1.TaskHistoryResponse
-	(*WatchResponse)(nil),           // 64: perch.v1.WatchResponse
-	(*MoveResponse)(nil),            // 65: perch.v1.MoveResponse
-	(*CancelMoveResponse)(nil),      // 66: perch.v1.CancelMoveResponse
-	(*DrainResponse)(nil),           // 67: perch.v1.DrainResponse
-	(*StartDrainResponse)(nil),      // 68: perch.v1.StartDrainResponse
-	(*CheckDrainResponse)(nil),      // 69: perch.v1.CheckDrainResponse
-	(*GetDrainResponse)(nil),        // 70: perch.v1.GetDrainResponse
-	(*ListDrainsResponse)(nil),      // 71: perch.v1.ListDrainsResponse
-	(*UpdateDrainResponse)(nil),     // 72: perch.v1.UpdateDrainResponse
-	(*CancelDrainResponse)(nil),     // 73: perch.v1.CancelDrainResponse
-	(*SetPeeringResponse)(nil),      // 74: perch.v1.SetPeeringResponse
-	(*ListPeeringsResponse)(nil),    // 75: perch.v1.ListPeeringsResponse
-	(*BeginTermResponse)(nil),       // 76: perch.v1.BeginTermResponse
-	(*GetSchedulerResponse)(nil),    // 77: perch.v1.GetSchedulerResponse
-	(*SetPlacementResponse)(nil),    // 78: perch.v1.SetPlacementResponse
-	(*GetLeaderResponse)(nil),       // 79: perch.v1.GetLeaderResponse
-	(*StatusResponse)(nil),          // 80: perch.v1.StatusResponse
-	(*VouchResponse)(nil),           // 81: perch.v1.VouchResponse
-	(*CreateJoinTokenResponse)(nil), // 82: perch.v1.CreateJoinTokenResponse
-	(*JoinResponse)(nil),            // 83: perch.v1.JoinResponse
-	(*RevokeHostResponse)(nil),      // 84: perch.v1.RevokeHostResponse
-	(*GetKeyRotationResponse)(nil),  // 85: perch.v1.GetKeyRotationResponse
-	(*FetchKeysResponse)(nil),       // 86: perch.v1.FetchKeysResponse
-	(*FinishUpgradeResponse)(nil),   // 87: perch.v1.FinishUpgradeResponse
-	(*ChangeReplicasResponse)(nil),  // 88: perch.v1.ChangeReplicasResponse
-	(*BackupResponse)(nil),          // 89: perch.v1.BackupResponse
-	(*FollowBackupResponse)(nil),    // 90: perch.v1.FollowBackupResponse
-	(*ReconcileResponse)(nil),       // 91: perch.v1.ReconcileResponse
-	(*ReopenResponse)(nil),          // 92: perch.v1.ReopenResponse
+	(*GetTrafficRequest)(nil),       // 18: perch.v1.GetTrafficRequest
+	(*WatchRequest)(nil),            // 19: perch.v1.WatchRequest
+	(*MoveRequest)(nil),             // 20: perch.v1.MoveRequest
+	(*CancelMoveRequest)(nil),       // 21: perch.v1.CancelMoveRequest
+	(*DrainRequest)(nil),            // 22: perch.v1.DrainRequest
+	(*WatchDrainRequest)(nil),       // 23: perch.v1.WatchDrainRequest
+	(*GetDrainRequest)(nil),         // 24: perch.v1.GetDrainRequest
+	(*ListDrainsRequest)(nil),       // 25: perch.v1.ListDrainsRequest
+	(*UpdateDrainRequest)(nil),      // 26: perch.v1.UpdateDrainRequest
+	(*CancelDrainRequest)(nil),      // 27: perch.v1.CancelDrainRequest
+	(*SetPeeringRequest)(nil),       // 28: perch.v1.SetPeeringRequest
+	(*ListPeeringsRequest)(nil),     // 29: perch.v1.ListPeeringsRequest
+	(*BeginTermRequest)(nil),        // 30: perch.v1.BeginTermRequest
+	(*GetSchedulerRequest)(nil),     // 31: perch.v1.GetSchedulerRequest
+	(*SetPlacementRequest)(nil),     // 32: perch.v1.SetPlacementRequest
+	(*GetLeaderRequest)(nil),        // 33: perch.v1.GetLeaderRequest
+	(*StatusRequest)(nil),           // 34: perch.v1.StatusRequest
+	(*VouchRequest)(nil),            // 35: perch.v1.VouchRequest
+	(*CreateJoinTokenRequest)(nil),  // 36: perch.v1.CreateJoinTokenRequest
+	(*JoinRequest)(nil),             // 37: perch.v1.JoinRequest
+	(*RevokeHostRequest)(nil),       // 38: perch.v1.RevokeHostRequest
+	(*GetKeyRotationRequest)(nil),   // 39: perch.v1.GetKeyRotationRequest
+	(*FetchKeysRequest)(nil),        // 40: perch.v1.FetchKeysRequest
+	(*FinishUpgradeRequest)(nil),    // 41: perch.v1.FinishUpgradeRequest
+	(*ChangeReplicasRequest)(nil),   // 42: perch.v1.ChangeReplicasRequest
+	(*BackupRequest)(nil),           // 43: perch.v1.BackupRequest
+	(*FollowBackupRequest)(nil),     // 44: perch.v1.FollowBackupRequest
+	(*ReconcileRequest)(nil),        // 45: perch.v1.ReconcileRequest
+	(*ReopenRequest)(nil),           // 46: perch.v1.ReopenRequest
+	(*RegisterHostResponse)(nil),    // 47: perch.v1.RegisterHostResponse
+	(*RegisterRouterResponse)(nil),  // 48: perch.v1.RegisterRouterResponse
+	(*RemoveRouterResponse)(nil),    // 49: perch.v1.RemoveRouterResponse
+	(*ListHostsResponse)(nil),       // 50: perch.v1.ListHostsResponse
+	(*CordonResponse)(nil),          // 51: perch.v1.CordonResponse
+	(*UncordonResponse)(nil),        // 52: perch.v1.UncordonResponse
+	(*SwitchOffResponse)(nil),       // 53: perch.v1.SwitchOffResponse
+	(*RetireHostsResponse)(nil),     // 54: perch.v1.RetireHostsResponse
+	(*CreateTasksResponse)(nil),     // 55: perch.v1.CreateTasksResponse
+	(*GetTaskResponse)(nil),         // 56: perch.v1.GetTaskResponse
+	(*ListTasksResponse)(nil),       // 57: perch.v1.ListTasksResponse
+	(*ListOwnedTasksResponse)(nil),  // 58: perch.v1.ListOwnedTasksResponse
+	(*DeleteTasksResponse)(nil),     // 59: perch.v1.DeleteTasksResponse
+	(*BatchResponse)(nil),           // 60: perch.v1.BatchResponse
+	(*RestartTaskResponse)(nil),     // 61: perch.v1.RestartTaskResponse
+	(*RestartTasksResponse)(nil),    // 62: perch.v1.RestartTasksResponse
+	(*NameTaskResponse)(nil),        // 63: perch.v1.NameTaskResponse
+	(*TaskHistoryResponse)(nil),     // 64: perch.v1.TaskHistoryResponse
+	(*GetTrafficResponse)(nil),      // 65: perch.v1.GetTrafficResponse
+	(*WatchResponse)(nil),           // 66: perch.v1.WatchResponse
+	(*MoveResponse)(nil),            // 67: perch.v1.MoveResponse
+	(*CancelMoveResponse)(nil),      // 68: perch.v1.CancelMoveResponse
+	(*DrainResponse)(nil),           // 69: perch.v1.DrainResponse
+	(*StartDrainResponse)(nil),      // 70: perch.v1.StartDrainResponse
+	(*CheckDrainResponse)(nil),      // 71: perch.v1.CheckDrainResponse
+	(*GetDrainResponse)(nil),        // 72: perch.v1.GetDrainResponse
+	(*ListDrainsResponse)(nil),      // 73: perch.v1.ListDrainsResponse
+	(*UpdateDrainResponse)(nil),     // 74: perch.v1.UpdateDrainResponse
+	(*CancelDrainResponse)(nil),     // 75: perch.v1.CancelDrainResponse
+	(*SetPeeringResponse)(nil),      // 76: perch.v1.SetPeeringResponse
+	(*ListPeeringsResponse)(nil),    // 77: perch.v1.ListPeeringsResponse
+	(*BeginTermResponse)(nil),       // 78: perch.v1.BeginTermResponse
+	(*GetSchedulerResponse)(nil),    // 79: perch.v1.GetSchedulerResponse
+	(*SetPlacementResponse)(nil),    // 80: perch.v1.SetPlacementResponse
+	(*GetLeaderResponse)(nil),       // 81: perch.v1.GetLeaderResponse
+	(*StatusResponse)(nil),          // 82: perch.v1.StatusResponse
+	(*VouchResponse)(nil),           // 83: perch.v1.VouchResponse
+	(*CreateJoinTokenResponse)(nil), // 84: perch.v1.CreateJoinTokenResponse
+	(*JoinResponse)(nil),            // 85: perch.v1.JoinResponse
+	(*RevokeHostResponse)(nil),      // 86: perch.v1.RevokeHostResponse
+	(*GetKeyRotationResponse)(nil),  // 87: perch.v1.GetKeyRotationResponse
+	(*FetchKeysResponse)(nil),       // 88: perch.v1.FetchKeysResponse
+	(*FinishUpgradeResponse)(nil),   // 89: perch.v1.FinishUpgradeResponse
+	(*ChangeReplicasResponse)(nil),  // 90: perch.v1.ChangeReplicasResponse
+	(*BackupResponse)(nil),          // 91: perch.v1.BackupResponse
+	(*FollowBackupResponse)(nil),    // 92: perch.v1.FollowBackupResponse
+	(*ReconcileResponse)(nil),       // 93: perch.v1.ReconcileResponse
+	(*ReopenResponse)(nil),          // 94: perch.v1.ReopenResponse
 }
 var file_perch_v1_store_proto_depIdxs = []int32{
 	0,  // 0: perch.v1.StoreService.RegisterHost:input_type -> perch.v1.RegisterHostRequest
@@ -196,86 +200,88 @@ var file_perch_v1_store_proto_depIdxs = []int32{
 	15, // 15: perch.v1.StoreService.RestartTasks:input_type -> perch.v1.RestartTasksRequest
 	16, // 16: perch.v1.StoreService.NameTask:input_type -> perch.v1.NameTaskRequest
 	17, // 17: perch.v1.StoreService.TaskHistory:input_type -> perch.v1.TaskHistoryRequest
-	18, // 18: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
-	19, // 19: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
-	20, // 20: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
-	21, // 21: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
-	21, // 22: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
-	21, // 23: perch.v1.StoreService.CheckDrain:input_type -> perch.v1.DrainRequest
-	22, // 24: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
-	23, // 25: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
-	24, // 26: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
-	25, // 27: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
-	26, // 28: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
-	27, // 29: perch.v1.StoreService.SetPeering:input_type -> perch.v1.SetPeeringRequest
-	28, // 30: perch.v1.StoreService.ListPeerings:input_type -> perch.v1.ListPeeringsRequest
-	29, // 31: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
-	30, // 32: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
-	31, // 33: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
-	32, // 34: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
-	33, // 35: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
-	34, // 36: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
-	35, // 37: perch.v1.StoreService.CreateJoinToken:input_type -> perch.v1.CreateJoinTokenRequest
-	36, // 38: perch.v1.StoreService.Join:input_type -> perch.v1.JoinRequest
-	37, // 39: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
-	38, // 40: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
-	39, // 41: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
-	40, // 42: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
-	41, // 43: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
-	42, // 44: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
-	43, // 45: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
-	44, // 46: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
-	45, // 47: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
-	46, // 48: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
-	47, // 49: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
-	48, // 50: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
-	49, // 51: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
-	50, // 52: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
-	51, // 53: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
-	52, // 54: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
-	53, // 55: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
-	54, // 56: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
-	55, // 57: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
-	56, // 58: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
-	57, // 59: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
-	58, // 60: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
-	59, // 61: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
-	60, // 62: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
-	61, // 63: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
-	62, // 64: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
-	63, // 65: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
-	64, // 66: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
-	65, // 67: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
-	66, // 68: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
-	67, // 69: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
-	68, // 70: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
-	69, // 71: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
-	67, // 72: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
-	70, // 73: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
-	71, // 74: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
-	72, // 75: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
-	73, // 76: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
-	74, // 77: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
-	75, // 78: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
-	76, // 79: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
-	77, // 80: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
-	78, // 81: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
-	79, // 82: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
-	80, // 83: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
-	81, // 84: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
-	82, // 85: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
-	83, // 86: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
-	84, // 87: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
-	85, // 88: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
-	86, // 89: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
-	87, // 90: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
-	88, // 91: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
-	89, // 92: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
-	90, // 93: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
-	91, // 94: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
-	92, // 95: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
-	48, // [48:96] is the sub-list for method output_type
-	0,  // [0:48] is the sub-list for method input_type
+	18, // 18: perch.v1.StoreService.GetTraffic:input_type -> perch.v1.GetTrafficRequest
+	19, // 19: perch.v1.StoreService.Watch:input_type -> perch.v1.WatchRequest
+	20, // 20: perch.v1.StoreService.Move:input_type -> perch.v1.MoveRequest
+	21, // 21: perch.v1.StoreService.CancelMove:input_type -> perch.v1.CancelMoveRequest
+	22, // 22: perch.v1.StoreService.Drain:input_type -> perch.v1.DrainRequest
+	22, // 23: perch.v1.StoreService.StartDrain:input_type -> perch.v1.DrainRequest
+	22, // 24: perch.v1.StoreService.CheckDrain:input_type -> perch.v1.DrainRequest
+	23, // 25: perch.v1.StoreService.WatchDrain:input_type -> perch.v1.WatchDrainRequest
+	24, // 26: perch.v1.StoreService.GetDrain:input_type -> perch.v1.GetDrainRequest
+	25, // 27: perch.v1.StoreService.ListDrains:input_type -> perch.v1.ListDrainsRequest
+	26, // 28: perch.v1.StoreService.UpdateDrain:input_type -> perch.v1.UpdateDrainRequest
+	27, // 29: perch.v1.StoreService.CancelDrain:input_type -> perch.v1.CancelDrainRequest
+	28, // 30: perch.v1.StoreService.SetPeering:input_type -> perch.v1.SetPeeringRequest
+	29, // 31: perch.v1.StoreService.ListPeerings:input_type -> perch.v1.ListPeeringsRequest
+	30, // 32: perch.v1.StoreService.BeginTerm:input_type -> perch.v1.BeginTermRequest
+	31, // 33: perch.v1.StoreService.GetScheduler:input_type -> perch.v1.GetSchedulerRequest
+	32, // 34: perch.v1.StoreService.SetPlacement:input_type -> perch.v1.SetPlacementRequest
+	33, // 35: perch.v1.StoreService.GetLeader:input_type -> perch.v1.GetLeaderRequest
+	34, // 36: perch.v1.StoreService.Status:input_type -> perch.v1.StatusRequest
+	35, // 37: perch.v1.StoreService.Vouch:input_type -> perch.v1.VouchRequest
+	36, // 38: perch.v1.StoreService.CreateJoinToken:input_type -> perch.v1.CreateJoinTokenRequest
+	37, // 39: perch.v1.StoreService.Join:input_type -> perch.v1.JoinRequest
+	38, // 40: perch.v1.StoreService.RevokeHost:input_type -> perch.v1.RevokeHostRequest
+	39, // 41: perch.v1.StoreService.GetKeyRotation:input_type -> perch.v1.GetKeyRotationRequest
+	40, // 42: perch.v1.StoreService.FetchKeys:input_type -> perch.v1.FetchKeysRequest
+	41, // 43: perch.v1.StoreService.FinishUpgrade:input_type -> perch.v1.FinishUpgradeRequest
+	42, // 44: perch.v1.StoreService.ChangeReplicas:input_type -> perch.v1.ChangeReplicasRequest
+	43, // 45: perch.v1.StoreService.Backup:input_type -> perch.v1.BackupRequest
+	44, // 46: perch.v1.StoreService.FollowBackup:input_type -> perch.v1.FollowBackupRequest
+	45, // 47: perch.v1.StoreService.Reconcile:input_type -> perch.v1.ReconcileRequest
+	46, // 48: perch.v1.StoreService.Reopen:input_type -> perch.v1.ReopenRequest
+	47, // 49: perch.v1.StoreService.RegisterHost:output_type -> perch.v1.RegisterHostResponse
+	48, // 50: perch.v1.StoreService.RegisterRouter:output_type -> perch.v1.RegisterRouterResponse
+	49, // 51: perch.v1.StoreService.RemoveRouter:output_type -> perch.v1.RemoveRouterResponse
+	50, // 52: perch.v1.StoreService.ListHosts:output_type -> perch.v1.ListHostsResponse
+	51, // 53: perch.v1.StoreService.Cordon:output_type -> perch.v1.CordonResponse
+	52, // 54: perch.v1.StoreService.Uncordon:output_type -> perch.v1.UncordonResponse
+	53, // 55: perch.v1.StoreService.SwitchOff:output_type -> perch.v1.SwitchOffResponse
+	54, // 56: perch.v1.StoreService.RetireHosts:output_type -> perch.v1.RetireHostsResponse
+	55, // 57: perch.v1.StoreService.CreateTasks:output_type -> perch.v1.CreateTasksResponse
+	56, // 58: perch.v1.StoreService.GetTask:output_type -> perch.v1.GetTaskResponse
+	57, // 59: perch.v1.StoreService.ListTasks:output_type -> perch.v1.ListTasksResponse
+	58, // 60: perch.v1.StoreService.ListOwnedTasks:output_type -> perch.v1.ListOwnedTasksResponse
+	59, // 61: perch.v1.StoreService.DeleteTasks:output_type -> perch.v1.DeleteTasksResponse
+	60, // 62: perch.v1.StoreService.Batch:output_type -> perch.v1.BatchResponse
+	61, // 63: perch.v1.StoreService.RestartTask:output_type -> perch.v1.RestartTaskResponse
+	62, // 64: perch.v1.StoreService.RestartTasks:output_type -> perch.v1.RestartTasksResponse
+	63, // 65: perch.v1.StoreService.NameTask:output_type -> perch.v1.NameTaskResponse
+	64, // 66: perch.v1.StoreService.TaskHistory:output_type -> perch.v1.TaskHistoryResponse
+	65, // 67: perch.v1.StoreService.GetTraffic:output_type -> perch.v1.GetTrafficResponse
+	66, // 68: perch.v1.StoreService.Watch:output_type -> perch.v1.WatchResponse
+	67, // 69: perch.v1.StoreService.Move:output_type -> perch.v1.MoveResponse
+	68, // 70: perch.v1.StoreService.CancelMove:output_type -> perch.v1.CancelMoveResponse
+	69, // 71: perch.v1.StoreService.Drain:output_type -> perch.v1.DrainResponse
+	70, // 72: perch.v1.StoreService.StartDrain:output_type -> perch.v1.StartDrainResponse
+	71, // 73: perch.v1.StoreService.CheckDrain:output_type -> perch.v1.CheckDrainResponse
+	69, // 74: perch.v1.StoreService.WatchDrain:output_type -> perch.v1.DrainResponse
+	72, // 75: perch.v1.StoreService.GetDrain:output_type -> perch.v1.GetDrainResponse
+	73, // 76: perch.v1.StoreService.ListDrains:output_type -> perch.v1.ListDrainsResponse
+	74, // 77: perch.v1.StoreService.UpdateDrain:output_type -> perch.v1.UpdateDrainResponse
+	75, // 78: perch.v1.StoreService.CancelDrain:output_type -> perch.v1.CancelDrainResponse
+	76, // 79: perch.v1.StoreService.SetPeering:output_type -> perch.v1.SetPeeringResponse
+	77, // 80: perch.v1.StoreService.ListPeerings:output_type -> perch.v1.ListPeeringsResponse
+	78, // 81: perch.v1.StoreService.BeginTerm:output_type -> perch.v1.BeginTermResponse
+	79, // 82: perch.v1.StoreService.GetScheduler:output_type -> perch.v1.GetSchedulerResponse
+	80, // 83: perch.v1.StoreService.SetPlacement:output_type -> perch.v1.SetPlacementResponse
+	81, // 84: perch.v1.StoreService.GetLeader:output_type -> perch.v1.GetLeaderResponse
+	82, // 85: perch.v1.StoreService.Status:output_type -> perch.v1.StatusResponse
+	83, // 86: perch.v1.StoreService.Vouch:output_type -> perch.v1.VouchResponse
+	84, // 87: perch.v1.StoreService.CreateJoinToken:output_type -> perch.v1.CreateJoinTokenResponse
+	85, // 88: perch.v1.StoreService.Join:output_type -> perch.v1.JoinResponse
+	86, // 89: perch.v1.StoreService.RevokeHost:output_type -> perch.v1.RevokeHostResponse
+	87, // 90: perch.v1.StoreService.GetKeyRotation:output_type -> perch.v1.GetKeyRotationResponse
+	88, // 91: perch.v1.StoreService.FetchKeys:output_type -> perch.v1.FetchKeysResponse
+	89, // 92: perch.v1.StoreService.FinishUpgrade:output_type -> perch.v1.FinishUpgradeResponse
+	90, // 93: perch.v1.StoreService.ChangeReplicas:output_type -> perch.v1.ChangeReplicasResponse
+	91, // 94: perch.v1.StoreService.Backup:output_type -> perch.v1.BackupResponse
+	92, // 95: perch.v1.StoreService.FollowBackup:output_type -> perch.v1.FollowBackupResponse
+	93, // 96: perch.v1.StoreService.Reconcile:output_type -> perch.v1.ReconcileResponse
+	94, // 97: perch.v1.StoreService.Reopen:output_type -> perch.v1.ReopenResponse
+	49, // [49:98] is the sub-list for method output_type
+	0,  // [0:49] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -295,6 +301,7 @@ func file_perch_v1_store_proto_init() {
 	file_perch_v1_status_proto_init()
 	file_perch_v1_tasks_proto_init()
 	file_perch_v1_tenants_proto_init()
+	file_perch_v1_traffic_proto_init()
 	file_perch_v1_upgrade_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -83,8 +83,8 @@ func (a *app) rootCommand(line []string, extra []*cobra.Command) *cobra.Command 
 			root.AddCommand(cmd)
 		}
 	}
-	group("On this machine:", append(extra, a.upCommand(), a.downCommand(), a.runCommand(), a.copiesCommand())...)
-	group("Operate a cluster:", a.statusCommand(), a.traceCommand(), a.taskCommand(), a.tenantCommand(), a.moveCommand(), a.drainCommand(), a.drainsCommand(), a.watchCommand(),
+	group("On this machine:", append(extra, a.upCommand(), a.downCommand(), a.runCommand(), a.execCommand(), a.copiesCommand())...)
+	group("Operate a cluster:", a.statusCommand(), a.traceCommand(), a.topCommand(), a.taskCommand(), a.tenantCommand(), a.moveCommand(), a.drainCommand(), a.drainsCommand(), a.watchCommand(),
 		a.streamCommand(), a.cordonCommand(), a.uncordonCommand(), a.schedulerCommand())
 	group("Run and manage nodes:", a.keygenCommand(), a.keysCommand(), a.storeCommand(), a.replicaCommand(), a.upgradeCommand(), a.backupCommand(), a.routerCommand(), a.hostCommand(), a.gatewayCommand())
 	root.AddCommand(a.versionCommand(), superviseCommand())

@@ -84,6 +84,8 @@
 //   - 25, [Exit]: tracer to host.
 //   - 28, [DNS]: host and router.
 //   - 64, [Hello]: any node to any.
+//   - 104, [TrafficQuery]: replica to host.
+//   - 105, [Traffic]: host to replica.
 //
 // The enumerated fields:
 //

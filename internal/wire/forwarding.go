@@ -94,7 +94,8 @@ type Data struct {
 	Receipt DataReceipt
 	// Tenant is that of Src, or zero for the default one.
 	Tenant Tenant
-	// Denied, with FlagBare, says that the packet numbered Echo was turned away, as one of another tenant.
+	// Denied, with FlagBare, says that the packet numbered Echo was turned away, as one of another tenant. With no
+	// Echo it says only that Dst sends much to a host which other tenants use.
 	Denied  bool
 	Payload []byte
 

@@ -30,7 +30,7 @@ func (s *site) ofTenant(host int, tenant string, flags ...string) *task {
 
 func (s *site) operate(code int, args ...string) string {
 	s.Helper()
-	p := s.start(exec.Command(binary.Path, append(args, "--cluster", s.home.ClusterDir())...))
+	p := s.start(exec.Command(binary.Path, append(args, "--patience", hung.String(), "--cluster", s.home.ClusterDir())...))
 	s.exits(p, code)
 	return p.stdout.String() + p.stderr.String()
 }

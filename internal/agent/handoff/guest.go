@@ -170,6 +170,9 @@ func (p *Port) RoomTo(now time.Time, to addr.ID, bytes int) int {
 	return p.task.slot.RoomTo(now, to, bytes)
 }
 
+// Dropped counts a packet of the task's, or for it, that the guest has discarded.
+func (p *Port) Dropped() { p.task.slot.Dropped() }
+
 // Congestion returns the least time for which overload holds up packets to a task, or its answers. It is zero if there
 // is none. Otherwise a packet that is sent again adds to it.
 func (p *Port) Congestion(now time.Time, to addr.ID) time.Duration {

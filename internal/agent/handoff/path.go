@@ -59,6 +59,7 @@ type Slot interface {
 	SendMore(now time.Time, to addr.ID, payload []byte)
 	PayloadRoom() int
 	RoomTo(now time.Time, to addr.ID, bytes int) int
+	Dropped()
 	Reserve(bytes int) bool
 	Unreserve(bytes int)
 	Send(now time.Time, to addr.ID, payload []byte)

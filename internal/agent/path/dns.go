@@ -45,14 +45,14 @@ func (t *slot) AskDNS(now time.Time, query []byte, answer func(now time.Time, re
 	l, all := t.lane, &t.lane.questions
 	switch {
 	case t.state != running:
-		l.drop(DropNotRunning)
+		t.drop(DropNotRunning)
 		return
 	case len(query) < dnsHeader || len(query) > wire.MaxDNS || query[2]&0x80 != 0: // the bit of a response
-		l.drop(DropDNS)
+		t.drop(DropDNS)
 		return
 	case t.asking >= taskQuestionBurst || len(all.open) >= laneQuestionBurst ||
 		!t.asked.Has(now, taskQuestionEvery, taskQuestionBurst) || !all.allowance.Has(now, laneQuestionEvery, laneQuestionBurst):
-		l.drop(DropDNS)
+		t.drop(DropDNS)
 		return
 	}
 	t.asked.Take(now, taskQuestionEvery, taskQuestionBurst)

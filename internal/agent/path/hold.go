@@ -53,7 +53,7 @@ func (t *slot) Unreserve(bytes int)    { t.lane.path.held.now.Add(-int64(bytes))
 func (l *Lane) hold(t *slot, m *wire.Data) {
 	size := len(m.Payload) + heldOverhead
 	if t.heldLen+size > MaxHeldPerTask || !l.path.held.reserve(int64(size)) {
-		l.drop(DropHoldFull)
+		t.drop(DropHoldFull)
 		return
 	}
 	t.held = append(t.held, heldPacket{from: m.Src.ID, epoch: m.Src.Epoch, number: m.Number, payload: slices.Clone(m.Payload)})

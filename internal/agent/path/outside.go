@@ -51,7 +51,7 @@ func (t *slot) sendOutside(now time.Time, payload []byte) addr.ID {
 		l.timers.Set(&t.parked.timer, now)
 	}
 	if t.parked.size >= maxParked {
-		l.drop(DropNoGateway)
+		t.drop(DropNoGateway)
 		return 0
 	}
 	t.parked.add(bytes.Clone(payload))
@@ -70,7 +70,7 @@ func (t *slot) unpark(now time.Time) {
 		case !final && waited < retryFor:
 			p.add(payload)
 		default:
-			l.drop(DropNoGateway)
+			t.drop(DropNoGateway)
 			// Silence from the routers does not show that there is no way.
 			if inbox, wants := t.inbox.(Refusable); wants && final && t.state == running {
 				inbox.Refused(now, wire.ToOutside, payload)

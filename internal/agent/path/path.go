@@ -55,12 +55,13 @@ type Path struct {
 	lanes  []*Lane
 	driven []*Lane // those that Tick covers
 
-	clock  clock
-	marks  marks
-	held   heldBytes
-	budget hostBudget
-	gauge  gauge
-	queue  queue
+	clock      clock
+	attendance attendance
+	marks      marks
+	held       heldBytes
+	budget     hostBudget
+	gauge      gauge
+	queue      queue
 
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old
@@ -110,6 +111,8 @@ func (p *Path) Receive(now time.Time, from addr.Locator, m wire.Message) {
 		p.laneOf(m.Dst).receive(now, from, t, m)
 	case *wire.Query:
 		p.account(from, m)
+	case *wire.TrafficQuery:
+		p.reportTraffic(from, m)
 	case *wire.Exit:
 		p.exit(now, from, m)
 	case *wire.Probe:

@@ -67,7 +67,7 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 	if known := l.path.routes.Use(m.Src.ID); known.Epoch > m.Src.Epoch {
 		l.notify(now, m.Origin, wire.Stale, known) // which fences the old copy
 		if !l.path.routes.JustDeleted(now, m.Src) {
-			l.drop(DropFenced)
+			t.drop(DropFenced)
 			return wire.SourceFenced
 		}
 	}
@@ -123,10 +123,14 @@ func (l *Lane) take(now time.Time, t *slot, m *wire.Data) wire.Fate {
 
 // deliver is the only way to a task, and takes each packet once.
 func (l *Lane) deliver(now time.Time, p *peer, epoch uint32, number tick, payload []byte) {
-	switch t := p.slot; {
-	case !t.admit(p, epoch, number):
+	t := p.slot
+	if !t.admit(p, epoch, number) {
 		l.counters.Duplicates++
-	case !l.postpone(now, p, deferredPacket{epoch, number, payload}):
+		return
+	}
+	t.countIn(p, payload)
+	t.watchIn(p)
+	if !l.postpone(now, p, deferredPacket{epoch, number, payload}) {
 		t.inbox.Deliver(now, p.id, epoch, payload)
 	}
 }

@@ -57,11 +57,12 @@ func (l *Lane) screen(now time.Time, t *slot, m *wire.Data) bool {
 	admitted := t.mayTake(m)
 	switch {
 	case m.Denied:
+		t.flood.harm(l.path.clock.read(now))
 		l.takeDenial(now, t, m, admitted && t.gateway)
 	case admitted:
 		return true
 	case m.Flags&wire.FlagBare == 0:
-		l.drop(DropTenant)
+		t.drop(DropTenant)
 		l.deny(now, t, m)
 	}
 	return false
@@ -112,15 +113,16 @@ func (l *Lane) deny(now time.Time, t *slot, m *wire.Data) {
 	if m.Flags&wire.FlagAsk == 0 || m.Old || !t.present() {
 		return
 	}
-	l.data = wire.Data{
-		Flags: wire.FlagBare | wire.FlagTwin, Denied: true,
-		Origin: l.path.self, Src: t.mapping, Tenant: t.tenant, Dst: m.Src.ID, Echo: m.Number,
-	}
+	l.data = t.denial(m.Src.ID, m.Number)
 	l.Send(m.Origin, &l.data)
 	if routers := &l.path.routes.Routers; m.Flags&wire.FlagRetry != 0 && len(routers.All()) > 0 { // the direct way may be cut
 		l.data.Flags = wire.FlagBare
 		l.Send(routers.At(routers.First(now)), &l.data)
 	}
+}
+
+func (t *slot) denial(to addr.ID, number tick) wire.Data {
+	return wire.Data{Flags: wire.FlagBare | wire.FlagTwin, Denied: true, Origin: t.lane.path.self, Src: t.mapping, Tenant: t.tenant, Dst: to, Echo: number}
 }
 
 // A Deniable inbox is given back its packets that another tenant's host has turned away. A Refusable that is not one

@@ -28,6 +28,7 @@ func (t *slot) SendMore(now time.Time, to addr.ID, payload []byte) {
 		return
 	}
 	p.earn(p.active)
+	t.countOut(p, payload)
 	d.data.Number, d.data.Payload = p.number(p.active), payload
 	l.counters.DataPackets++
 	l.Send(d.host, &d.data)
@@ -67,7 +68,10 @@ func headerOf(m *wire.Data) header {
 // followedBy reports whether a packet says nothing that the last has not, so that the same checks would pass again.
 func (a *arrival) followedBy(now time.Time, m *wire.Data) bool {
 	plain := m.Flags == 0 && m.Echo|m.Receipt.Bits == 0 && !m.Registered
-	return plain && a.current(now) && headerOf(m) == a.header
+	if !plain || !a.current(now) || headerOf(m) != a.header {
+		return false
+	}
+	return m.Tenant == a.peer.slot.tenant || a.peer.slot.mayTake(m) // which may depend on the payload
 }
 
 func (a *arrival) current(now time.Time) bool {

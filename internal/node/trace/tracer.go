@@ -70,15 +70,16 @@ type Tracer struct {
 	boxes map[uint64]chan letter
 }
 
-// A letter is an account or else a sighting.
+// A letter is an account, a page of traffic, or else a sighting.
 type letter struct {
 	from     addr.Locator
 	index    int // which of its exchange's questions it answers
 	account  *wire.Account
 	sighting wire.Sighting
+	traffic  *wire.Traffic
 }
 
-// New returns a tracer, whose node must pass it every Account and Sighting.
+// New returns a tracer, whose node must pass it every Account, Sighting and Traffic.
 func New(cfg Config) *Tracer {
 	send := func(to addr.Locator, m wire.Message) { cfg.Loop.Do(func(time.Time) { cfg.Loop.Send(to, m) }) }
 	return &Tracer{cfg: cfg, send: send, running: make(chan struct{}, MaxTraces), boxes: make(map[uint64]chan letter)}
@@ -99,6 +100,8 @@ func (t *Tracer) Receive(from addr.Locator, m wire.Message) {
 		l.account.Routers = slices.Clone(m.Routers)
 	case *wire.Sighting:
 		nonce, l.sighting = m.Nonce, *m
+	case *wire.Traffic:
+		nonce, l.traffic = m.Nonce, cloneTraffic(m)
 	}
 	l.index = int(nonce & indexMask)
 	t.mu.Lock()

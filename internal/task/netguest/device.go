@@ -11,6 +11,7 @@ import (
 
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/pace"
+	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/task/netns"
 )
@@ -24,6 +25,7 @@ type device struct {
 
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused
+	rest      timer.Timer    // pending in the place of watch, while the task's flood is held back
 	gone      bool           // it has been closed, or is about to be
 	explained pace.Allowance // of ICMP errors
 
@@ -37,6 +39,7 @@ type owner struct {
 	port    *agent.Port
 	tap     *tap
 	removed func(*device) // called on the loop if the device is deleted from its namespace
+	dropped func()        // counts a packet for the task
 }
 
 // newDevice takes over fd, even if it fails.

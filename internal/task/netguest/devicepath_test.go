@@ -37,7 +37,7 @@ func pausedDevice(t *testing.T, id addr.ID) (*device, *netns.Private) {
 	check(err)
 	fd, err := a.OpenDevice()
 	check(err)
-	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{tcpstate.NewWatch(id)}}, a, fd)
+	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{tcpstate.NewWatch(id)}, dropped: func() {}}, a, fd)
 	check(err)
 	t.Cleanup(func() { _ = d.close() })
 	return d, ns

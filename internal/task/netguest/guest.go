@@ -256,6 +256,7 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 		g.waiting = append(g.waiting, waitingPacket{from, bytes.Clone(payload)})
 		g.waitingLen += len(payload) + waitingOverhead
 	case g.waking || g.device == nil:
+		g.port.Dropped()
 		r.drop(DropDetached)
 		g.knock(from, payload)
 	default:

@@ -33,7 +33,7 @@ func (k kernel) Drain(patience time.Duration, take func([]byte) bool) error {
 
 func (k kernel) Send(packets [][]byte) {
 	k.runtime.cfg.Enter(func(now time.Time) {
-		for i := 0; i < len(packets) && k.watch != nil; i++ {
+		for i := 0; i < len(packets) && k.flowing(); i++ {
 			k.send(now, packets[i])
 		}
 	})

@@ -24,7 +24,9 @@ var viaResolved = regexp.MustCompile(`(?m)^(hosts:[^#\n]*)\bresolve\b(?:[ \t]*\[
 
 // useResolver points programs at the tasks' resolver, in this process's own mount namespace. A checkpoint holds no
 // mount, and the supervisor that restores one has done the same.
-func useResolver(machineDir string) error {
+func useResolver(machineDir string) error { return mountResolver(machineDir, coverForGood) }
+
+func mountResolver(machineDir string, cover func(map[string]string) error) error {
 	dir := filepath.Join(machineDir, "etc")
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -45,7 +47,7 @@ func useResolver(machineDir string) error {
 			return err
 		}
 	}
-	err := coverForGood(covers)
+	err := cover(covers)
 	if errors.Is(err, fs.ErrNotExist) {
 		fmt.Fprintf(os.Stderr, "perch: warning: names will not resolve, since there is no file to cover: %v\n", err)
 		return nil

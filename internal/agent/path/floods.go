@@ -1,0 +1,107 @@
+package path
+
+import (
+	"sync"
+	"time"
+
+	"perch.example/perch/internal/wire"
+)
+
+// A flood is packets that draw no answers, so that nothing slows their sender. It keeps the agents at both ends busy with
+// full batches, behind which every other task's packets wait. So a task's flood is held to floodRate while it is denied,
+// or while another tenant uses either host. The excess stays in the task's own device. See journal/floods.md.
+const (
+	floodRate = 5000 // packets a second
+	// Each packet that a task gets excuses so many that it sends, up to floodGrace in all.
+	answerExcuses, floodGrace = 64, 4096
+	mostExcess                = floodGrace + 4*floodBatch
+	// A flood is looked at once in floodBatch packets.
+	floodBatch = 16
+	floodRest  = floodBatch * time.Second / floodRate
+
+	// A tenant counts as using a host for crowdedFor after a packet. Its tasks say so once in attendEvery.
+	crowdedFor, attendEvery = 250 * time.Millisecond, 50 * time.Millisecond
+)
+
+// A Restable inbox can leave its task's packets unread for a while.
+type Restable interface {
+	// Rest runs on the task's lane, inside the task's call of Send.
+	Rest(until time.Time)
+}
+
+// attendance is the last two tenants that have used a host. It is safe for concurrent use.
+type attendance struct {
+	mu           sync.Mutex
+	last, before attendee
+}
+
+type attendee struct {
+	tenant wire.Tenant
+	until  tick
+}
+
+// note reports whether another tenant uses the host too.
+func (a *attendance) note(tenant wire.Tenant, clock tick) (crowded bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.last.tenant != tenant {
+		a.before = a.last
+	}
+	a.last = attendee{tenant, clock + ticks(crowdedFor)}
+	return clock < a.before.until
+}
+
+// flood is a slot's part in that.
+type flood struct {
+	attendAt  tick
+	inThen    uint64 // its packets at the last attendance
+	outThen   uint64
+	harmUntil tick // its flood would harm another tenant
+	excess    int  // packets beyond what answers and floodRate excuse
+	sent      uint
+	drainedAt tick
+}
+
+// attend reports whether the task has lately got many packets and sent few, on a host that another tenant uses.
+func (t *slot) attend(clock tick) (swamped bool) {
+	f := &t.flood
+	in, out := t.traffic.PacketsIn-f.inThen, t.traffic.PacketsOut-f.outThen
+	f.attendAt, f.inThen, f.outThen = clock+ticks(attendEvery), t.traffic.PacketsIn, t.traffic.PacketsOut
+	if t.machine || !t.lane.path.attendance.note(t.tenant, clock) && len(t.callers) == 0 {
+		return false
+	}
+	f.harm(clock)
+	return in > (out+1)*answerExcuses
+}
+
+func (f *flood) harm(clock tick) { f.harmUntil = clock + ticks(crowdedFor) }
+
+// watchIn follows countIn. Now and then it tells a swamped task's latest sender, which is most likely the flood's.
+func (t *slot) watchIn(p *peer) {
+	f := &t.flood
+	if f.excess = max(f.excess-answerExcuses, 0); p.active >= f.attendAt && t.attend(p.active) && p.heard.Host != 0 {
+		t.lane.Send(p.heard.Host, new(t.denial(p.id, 0)))
+	}
+}
+
+// watchOut follows countOut.
+func (t *slot) watchOut(now time.Time, clock tick, payload []byte) {
+	f := &t.flood
+	if clock >= f.attendAt {
+		t.attend(clock)
+	}
+	if clock >= f.harmUntil {
+		return
+	}
+	if isTCP, opens := wire.OpensTCP(payload); isTCP && !opens || wire.WayOf(payload) != wire.Between && wire.OutsideTCP(payload) {
+		return // one acknowledgement may be for hundreds
+	}
+	if f.excess, f.sent = f.excess+1, f.sent+1; f.sent%floodBatch != 0 {
+		return
+	}
+	earned := min((clock-f.drainedAt)/ticks(time.Second/floodRate), mostExcess)
+	f.excess, f.drainedAt = max(min(f.excess, mostExcess)-int(earned), 0), clock
+	if inbox, can := t.inbox.(Restable); can && f.excess >= floodGrace {
+		inbox.Rest(now.Add(floodRest))
+	}
+}

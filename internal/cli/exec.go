@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/task/netns"
+	"perch.example/perch/internal/task/records"
+	"perch.example/perch/internal/task/supervisor"
+)
+
+func (a *app) execCommand() *cobra.Command {
+	var (
+		dir  string
+		refs []client.TaskRef
+	)
+	cmd := &cobra.Command{
+		Use:   "exec TASK -- COMMAND [ARG...]",
+		Short: "Run a command in a task's network",
+		Long: "Run one of this machine's commands in the network namespace of a task that is here, with its\n" +
+			"address, tenant and names. It needs root, and the command keeps the caller's rights and files.\n\n" +
+			"The command does not move with the task, and is ended if that leaves. The exit code is the command's.",
+		Example: "  perch exec db -- ss -tn\n  perch exec db@acme -- tcpdump -ni perch0",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) < 2 {
+				return errors.New("give a task and a command")
+			}
+			return tasks(cobra.ArbitraryArgs, &refs)(cmd, args[:1])
+		},
+	}
+	namespaceDirFlag(cmd, &dir)
+	return a.asHost(cmd, func(ctx context.Context, s session, args []string) error {
+		machine, err := a.openMachine(s, dir)
+		if err != nil {
+			return err
+		}
+		id := refs[0].ID
+		if id == 0 {
+			task, err := s.FindTask(ctx, refs[0].Name)
+			if err != nil {
+				return err
+			}
+			id = task.ID
+		}
+		err = a.visit(ctx, machine, id, args[1:])
+		if errors.Is(err, netns.ErrNotAttached) {
+			return fmt.Errorf("%w; `perch task get %v` names its host and kind", err, id)
+		}
+		return err
+	})
+}
+
+func (a *app) visit(ctx context.Context, machine *records.Machine, id addr.ID, args []string) error {
+	attachment, err := machine.Find(id)
+	if err != nil {
+		return err
+	}
+	namespace, err := attachment.OpenNamespace()
+	if namespace == nil {
+		return cmp.Or(err, netns.ErrNotAttached)
+	}
+	defer func() { _ = namespace.Close() }()
+	here, left := context.WithCancel(context.WithoutCancel(ctx)) // an interrupt is the command's to act on
+	defer left()
+	go func() {
+		if attachment.WaitRemoved(here) == nil {
+			left()
+		}
+	}()
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer signal.Stop(signals)
+	cmd := exec.CommandContext(here, args[0], args[1:]...)
+	cmd.Env = append(os.Environ(), "PERCH_ADDRESS="+id.String())
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = a.stdin, a.stdout, a.stderr
+	if err := supervisor.Visit(namespace, machine.Dir(), cmd); err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	for {
+		select {
+		case sig := <-signals:
+			_ = cmd.Process.Signal(sig) // it may have just ended
+		case err := <-ended:
+			if err != nil && !attachment.Exists() {
+				return fmt.Errorf("task %v has left this machine, or ended", id)
+			} else if cmd.ProcessState == nil {
+				return err
+			}
+			return exitStatus(supervisor.ExitCode(cmd))
+		}
+	}
+}
