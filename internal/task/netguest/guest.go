@@ -94,6 +94,7 @@ type waitingPacket struct {
 type room interface {
 	Reserve(bytes int) bool
 	Unreserve(bytes int)
+	Dropped() // counts a packet that has found none
 }
 
 func (r *Runtime) newGuest(port *agent.Port) *guest {
@@ -256,7 +257,7 @@ func (g *guest) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 		g.waiting = append(g.waiting, waitingPacket{from, bytes.Clone(payload)})
 		g.waitingLen += len(payload) + waitingOverhead
 	case g.waking || g.device == nil:
-		g.port.Dropped()
+		g.room.Dropped()
 		r.drop(DropDetached)
 		g.knock(from, payload)
 	default:

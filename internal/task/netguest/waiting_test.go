@@ -11,6 +11,7 @@ import (
 // A fixedRoom is the bytes that are left.
 type fixedRoom int
 
+func (*fixedRoom) Dropped()              {}
 func (r *fixedRoom) Unreserve(bytes int) { *r += fixedRoom(bytes) }
 func (r *fixedRoom) Reserve(bytes int) bool {
 	fits := bytes <= int(*r)
