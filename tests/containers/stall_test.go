@@ -110,13 +110,14 @@ func withLibraries(program string) []string {
 
 func measureStalls(b *testing.B, s *site, id addr.ID, c *counter) {
 	var stalls []time.Duration
+	began := time.Now()
 	for to := s.b; b.Loop(); to = s.other(to) {
 		stalls = append(stalls, c.longestWait(func() error { return s.moveFirmly(id, to) }).Round(100*time.Microsecond))
 		c.askAll()
 		_, _ = s.a.try("ip", "netns", "delete", "web") // which only containerd's first source has
 		s.other(to).awaitEmpty()
 	}
-	b.Log(stalls)
+	b.Logf("%v%s", stalls, timeLine(began))
 	slices.Sort(stalls)
 	b.ReportMetric(stalls[len(stalls)/2].Seconds()*1000, "median-ms")
 	b.ReportMetric(stalls[len(stalls)-1].Seconds()*1000, "worst-ms")
