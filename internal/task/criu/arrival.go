@@ -14,7 +14,6 @@ import (
 
 	"github.com/checkpoint-restore/go-criu/v8/rpc"
 
-	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/wrapper"
 	"perch.example/perch/mover"
@@ -128,28 +127,36 @@ func (m *member) writeRestoreSettings(images Images) error {
 // so ends beside the rest.
 func (m *member) restore(images Images) error {
 	a := m.arrival
+	tmpfs, mountTmpfs, err := planTmpfs(images, m.Tmpfs, m.home)
+	if err != nil {
+		return err
+	}
 	options := withImages(a.request.GetOpts(), ourRoot(), images)
-	if layout, err := runc.LayOut(m.Config); err != nil || !layout.Equal(a.layout) {
-		return cmp.Or(err, errors.New("a link on the way to one of the container's mounts changed during the move"))
+	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
+	// CRIU touches no mount before its first notice.
+	if err := atOnce(func() error { return m.criu.begin(rpc.CriuReqType_RESTORE, options) }, m.checkLayout, func() error { return inMounts(m.criu.pid, mountTmpfs) }); err != nil {
+		return err
 	}
 	a.used = true
-	tmpfs, err := makeTmpfs(images, m.Tmpfs, m.criu.pid, m.home)
-	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
-	if err == nil {
-		err = m.criu.begin(rpc.CriuReqType_RESTORE, options)
-	}
 	var unheard error
-	if err == nil {
-		err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
-			images.notice(n.GetScript())
-			unheard = cmp.Or(unheard, a.follow(n))
-			return unheard
-		})
+	err = m.criu.finish(filepath.Join(m.home, logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+		images.notice(n.GetScript())
+		unheard = cmp.Or(unheard, a.follow(n))
+		return unheard
+	})
+	if err != nil { // or runc could not remove the cgroups
+		m.criu.end()
 	}
-	m.criu.end()
-	stamp.At("target: CRIU has ended")
 	if failure := a.end(); unheard != nil || err == nil {
 		return cmp.Or(failure, unheard)
+	}
+	return err
+}
+
+func (m *member) checkLayout() error {
+	layout, err := runc.LayOut(m.Config)
+	if err == nil && !layout.Equal(m.arrival.layout) {
+		return errors.New("a link on the way to one of the container's mounts changed during the move")
 	}
 	return err
 }

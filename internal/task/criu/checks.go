@@ -49,8 +49,8 @@ var checks = []check{
 	{at: running, tree: checkInputRead},
 	{at: running, tree: checkNoneDetached, remedy: "run it in the foreground"},
 	{at: running | held, tree: checkNoLease, remedy: "give up the lease"},
-	{at: running | dumped, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
-	{at: running | dumped, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
+	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
+	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
 	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
 	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
 	{at: running, network: func(p *Pipeline, t mover.Task) error { // and again as they are sent

@@ -10,7 +10,13 @@ import (
 	"path/filepath"
 	"sync"
 
+	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/timens"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
 // These are CRIU's settings for which runc has no flag.
@@ -99,6 +105,27 @@ func readEntries(path string, first proto.Message) (magic []byte, others [][]byt
 		return nil, nil, fmt.Errorf("read CRIU's image %s: %w", filepath.Base(path), err)
 	}
 	return image[:magicSize:magicSize], others[1:], nil
+}
+
+// loadFormats has package proto build its tables for the images that a restore edits, which would take 2 ms of the freeze.
+func loadFormats() {
+	seen := map[protoreflect.FullName]bool{}
+	var load func(protoreflect.MessageDescriptor)
+	load = func(d protoreflect.MessageDescriptor) {
+		if d == nil || seen[d.FullName()] {
+			return
+		}
+		seen[d.FullName()] = true
+		if kind, err := protoregistry.GlobalTypes.FindMessageByName(d.FullName()); err == nil {
+			proto.Size(kind.New().Interface())
+		}
+		for i := range d.Fields().Len() {
+			load(d.Fields().Get(i).Message())
+		}
+	}
+	for _, image := range []proto.Message{new(core.CoreEntry), new(mm.MmEntry), new(pstree.PstreeEntry), new(timens.TimensEntry)} {
+		load(image.ProtoReflect().Descriptor())
+	}
 }
 
 func readImage(path string, entry proto.Message) (magic []byte, err error) {

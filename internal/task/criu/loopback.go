@@ -44,7 +44,8 @@ type endpoint struct {
 
 // eachConnection visits those that processes have.
 func eachConnection(visit func(endpoint) error) error {
-	return eachTCPSocket(0, func(m []byte) error {
+	const connected = 0xfff &^ (1<<netlink.TCP_LISTEN | 1<<netlink.TCP_CLOSE | 1<<netlink.TCP_TIME_WAIT) // the rest are in other tables
+	return eachTCPSocket(connected, 0, func(m []byte) error {
 		end := func(port, address []byte) netip.AddrPort {
 			if m[0] == unix.AF_INET {
 				address = address[:4]
@@ -53,7 +54,7 @@ func eachConnection(visit func(endpoint) error) error {
 			return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(port))
 		}
 		state, queued, inode := m[1], binary.NativeEndian.Uint32(m[60:]), binary.NativeEndian.Uint32(m[68:])
-		if inode == 0 || state == netlink.TCP_LISTEN || state == netlink.TCP_CLOSE {
+		if inode == 0 {
 			return nil
 		}
 		return visit(endpoint{end(m[4:], m[8:24]), end(m[6:], m[24:40]), queued > 0, state == netlink.TCP_SYN_SENT})

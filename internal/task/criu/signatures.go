@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"os"
 	"unsafe"
 
@@ -65,7 +66,7 @@ func (s *descriptors) checkUnsigned(fd int) error {
 }
 
 func checkNoMD5() error {
-	return eachTCPSocket(diagWithInfo, func(socket []byte) error {
+	return eachTCPSocket(math.MaxUint32, diagWithInfo, func(socket []byte) error {
 		attributes, err := nl.ParseRouteAttrAsMap(socket[diagHeadSize:])
 		if _, signed := attributes[diagMD5Keys]; signed {
 			return errSigned
@@ -74,13 +75,13 @@ func checkNoMD5() error {
 	})
 }
 
-// eachTCPSocket visits the inet_diag_msg of each in the calling thread's namespace, with some extensions.
-func eachTCPSocket(extensions byte, visit func([]byte) error) (failure error) {
+// eachTCPSocket visits the inet_diag_msg of each in the calling thread's namespace that is in one of some states.
+func eachTCPSocket(states uint32, extensions byte, visit func([]byte) error) (failure error) {
 	for _, family := range []byte{unix.AF_INET, unix.AF_INET6} {
-		everyState := make([]byte, diagRequestSize)
-		copy(everyState, []byte{family, unix.IPPROTO_TCP, extensions, 0, 0xff, 0xff, 0xff, 0xff})
+		query := make([]byte, diagRequestSize)
+		copy(query, binary.NativeEndian.AppendUint32([]byte{family, unix.IPPROTO_TCP, extensions, 0}, states))
 		request := nl.NewNetlinkRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP)
-		request.AddRawData(everyState)
+		request.AddRawData(query)
 		if err := request.ExecuteIter(unix.NETLINK_INET_DIAG, nl.SOCK_DIAG_BY_FAMILY, func(socket []byte) bool {
 			failure = visit(socket)
 			return failure == nil

@@ -192,30 +192,30 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 	return n, err
 }
 
-// makeTmpfs mounts the large ones and those among some images below dir, for one process's eyes. It returns CRIU's names for them.
-func makeTmpfs(images Images, large []largeTmpfs, pid int, dir string) (names []string, err error) {
-	var all []tmpfs
-	if err := images.readJSON(tmpfsName, &all); err != nil && !gone(err) {
-		return nil, err
+// planTmpfs returns CRIU's names for those among some images, and a function that mounts them below dir in the calling thread.
+func planTmpfs(images Images, large []largeTmpfs, dir string) (names []string, mount func() error, err error) {
+	var small []tmpfs
+	if err := images.readJSON(tmpfsName, &small); err != nil && !gone(err) {
+		return nil, nil, err
 	}
-	err = inMounts(pid, func() error {
-		for i, t := range all {
-			path := filepath.Join(dir, tmpfsKey(i))
-			if err := t.mount(path); err != nil {
-				return fmt.Errorf("make a tmpfs of the container's: %w", err)
-			}
-			names = append(names, fmt.Sprintf("mnt[%s]:%s", tmpfsKey(i), path))
-		}
-		for _, t := range large {
-			path := filepath.Join(dir, t.key())
-			if err := t.mount(path); err != nil {
+	mounts := map[string]func(path string) error{}
+	for i, t := range small {
+		mounts[tmpfsKey(i)] = t.mount
+	}
+	for _, t := range large {
+		mounts[t.key()] = t.mount
+	}
+	for key := range mounts {
+		names = append(names, fmt.Sprintf("mnt[%s]:%s", key, filepath.Join(dir, key)))
+	}
+	return names, func() error {
+		for key, mount := range mounts {
+			if err := mount(filepath.Join(dir, key)); err != nil {
 				return fmt.Errorf("mount a tmpfs of the container's: %w", err)
 			}
-			names = append(names, fmt.Sprintf("mnt[%s]:%s", t.key(), path))
 		}
 		return nil
-	})
-	return names, err
+	}, nil
 }
 
 func (t tmpfs) mount(path string) error {
