@@ -54,6 +54,7 @@ before = look()
 watch = libc.inotify_init(); libc.inotify_rm_watch(watch, libc.inotify_add_watch(watch, b"/", 0x400))
 reach("unread"); os.close(watch); reach("ready")
 print("changed:", list(look() ^ before)[:20])
+print("few by CRIU:", sum(c.getsockopt(S, socket.SO_REUSEPORT) for c, _ in clients.values()) < 10) # which leaves that set
 while clients:
     for fd, _ in level.poll(.01) + edge.poll(.01):
         c = clients[fd]; c[1] += c[0].recv(100)
@@ -77,6 +78,9 @@ func TestCRIUCarriesManyConnectionsAsTheyWere(t *testing.T) {
 	})
 	if got := p.said("changed:"); got != "[]" {
 		t.Error("these changed:", got)
+	}
+	if p.said("few by CRIU:") != "True" {
+		t.Error("CRIU carried the plain connections too")
 	}
 	for i, c := range clients {
 		want := fmt.Sprint("before ", i, " after")
