@@ -15,6 +15,7 @@ Both agents share three cores of a busy machine, on loopback. Each figure is the
 | Its CPU seconds, for both agents | 2.8 | 1.5 to 1.7 |
 | The longest freeze for 32 MiB, with a delay of 0.5 to 2.5 ms each way | 2,567 to 3,416 ms | 84 to 97 ms |
 | Draining 24 such tasks with no delay, which the CPU binds | 1.6 to 2.2 s | 1.6 to 1.9 s |
+| Draining 100 tasks of 256 KiB, which stay in datagrams, beside 100 MB/s of traffic | 1.6 to 2.0 s | 1.6 to 1.9 s |
 
 The harness delays a connection's bytes, but has no congestion window, so the third row flatters TCP. `state-crawls-when-delay-varies` delays real packets:
 the move takes 535 ms, where a bare copy by TCP takes 379.
