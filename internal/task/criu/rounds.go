@@ -93,7 +93,9 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		}
 		mover.Progress(ctx)
 		next := p.after(round{sent - before, time.Since(began), early})
-		stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, throttled by %d%%, then %+v", c.stream, (sent-before)>>10, time.Since(began), percent.Load(), next))
+		if sent > before {
+			stamp.At(fmt.Sprintf("round of %s: %d KiB in %v, throttled by %d%%, then %+v", c.stream, (sent-before)>>10, time.Since(began), percent.Load(), next))
+		}
 		if next.ready {
 			ready()
 		}
