@@ -24,7 +24,7 @@ var (
 const mebibyte = 1 << 20
 
 func TestRandomMovesChangeNoByte(t *testing.T) {
-	for i, habits := range []string{"locked shares memfd open", "forks huge", "forks children shares", "watches-parent forks children shares memfd"} {
+	for i, habits := range []string{"locked diverges shares memfd open", "forks huge maps", "forks children shares", "watches-parent forks children shares memfd maps"} {
 		t.Run(habits, func(t *testing.T) {
 			r, random := newRig(t, *seed, 6, strings.Fields(habits)...), rand.New(rand.NewPCG(*seed, uint64(i)))
 			for range *moves {

@@ -63,7 +63,7 @@ func supervise(scratch, run string, command []string) {
 	program := criu.NewProgram(stdio{})
 	if len(command) > 0 {
 		cmd := exec.Command(command[0], command[1:]...)
-		cmd.Env = []string{"GLIBC_TUNABLES=glibc.pthread.rseq=0"} // or the kernel would write each copy's processor in its memory
+		cmd.Env = []string{"GLIBC_TUNABLES=glibc.pthread.rseq=0", "LARGE_FILE=" + must(os.Executable())} // rseq would write each copy's processor in its memory
 		check(program.Start(cmd))
 	}
 	go func() {

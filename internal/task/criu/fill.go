@@ -29,7 +29,7 @@ func (h *heir) fill(images Images, stage *precopy.Stage) error {
 
 // shareAgain tells CRIU which areas show shared memory after all. It returns what they cover of each object, by its number.
 func shareAgain(heirs []*heir) map[uint64]precopy.Staged {
-	const anonymousShared = 1<<8 | 1
+	const anonymousShared = 1<<8 | regularArea
 	objects := map[uint64]precopy.Staged{}
 	for _, h := range heirs {
 		for i, a := range h.staged {

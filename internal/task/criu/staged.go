@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/criu/precopy"
 )
 
@@ -24,7 +25,8 @@ import (
 type heir struct {
 	id      int
 	staged  []precopy.Area
-	entries []*vma.VmaEntry // of those, in image
+	patches []precopy.Area
+	entries []*vma.VmaEntry // of the staged ones, in image
 	image   mm.MmEntry
 	magic   []byte
 }
@@ -39,14 +41,19 @@ func readHeirs(images Images) (all []*heir, err error) {
 	}
 	for id, memory := range layout {
 		staged := memory.Areas
-		h := &heir{id: id, staged: staged}
+		h := &heir{id: id}
 		if h.magic, err = readImage(images.areas(id), &h.image); err != nil {
 			return nil, err
 		}
 		for _, e := range h.image.Vmas {
 			if len(staged) > 0 && spanOf(e) == staged[0].Span && e.GetFlags()&unix.MAP_TYPE == unix.MAP_DROPPABLE {
 				*e.Flags = *e.Flags&^unix.MAP_TYPE | unix.MAP_PRIVATE
-				h.entries, staged = append(h.entries, e), staged[1:]
+				if staged[0].IsPatch() {
+					h.patches = append(h.patches, staged[0])
+				} else {
+					h.staged, h.entries = append(h.staged, staged[0]), append(h.entries, e)
+				}
+				staged = staged[1:]
 			}
 		}
 		if len(staged) > 0 {
@@ -68,16 +75,40 @@ func readHeirs(images Images) (all []*heir, err error) {
 	return all, nil
 }
 
+// regularArea is the status without which CRIU does not map an area, but still keeps its place free.
+const regularArea = 1
+
 func spanOf(e *vma.VmaEntry) precopy.Span { return precopy.Span{Start: e.GetStart(), End: e.GetEnd()} }
 
 func (h *heir) save(images Images) error { return writeImage(images.areas(h.id), h.magic, &h.image) }
 
 // withMemory runs a restore whose processes get the pages of a stage.
-func withMemory(ctx context.Context, stage *precopy.Stage, images Images, restore func(context.Context, Images) error) error {
+func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Images, restore func(context.Context, Images) error) error {
 	heirs, err := readHeirs(images)
 	if err != nil {
 		return err
-	} else if len(heirs) == 0 {
+	}
+	err = withAreas(ctx, stage, images, heirs, func(ctx context.Context, images Images) error {
+		if err := keepProtections(images); err != nil {
+			return err
+		}
+		return restore(ctx, images)
+	})
+	if err != nil || !slices.ContainsFunc(heirs, func(h *heir) bool { return h.patches != nil }) {
+		return err
+	}
+	defer stamp.At("files' pages patched")
+	ids, err := tree.ids(false)
+	for _, h := range heirs {
+		for i := 0; i < len(h.patches) && err == nil; i++ {
+			err = stage.Patch(ids[h.id], h.patches[i])
+		}
+	}
+	return err
+}
+
+func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
+	if len(heirs) == 0 {
 		return restore(ctx, images)
 	}
 	if can, err := canInherit(images, heirs); err != nil {
@@ -117,9 +148,8 @@ func canInherit(images Images, heirs []*heir) (bool, error) {
 func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
 	gates := make([]*gate, len(heirs))
 	for i, h := range heirs {
-		const regular = 1 // without which CRIU neither maps an area nor takes its place
 		for _, e := range h.entries {
-			*e.Status &^= regular
+			*e.Status &^= regularArea
 		}
 		var err error
 		gates[i], err = h.gate(images)

@@ -25,7 +25,7 @@ enum { RW = PROT_READ | PROT_WRITE, ANON = MAP_PRIVATE | MAP_ANONYMOUS };
 static char **habits;
 static unsigned first_seed;
 static volatile long *sweeps; // of each churner, in any process
-static char *bulk, *shared;
+static char *bulk, *shared, *mapped;
 static long bulk_size;
 
 static int has(const char *habit) {
@@ -94,11 +94,13 @@ static void *churn(void *number) {
 		case 11:
 			if (madvise(at, PAGE, GUARD_INSTALL) == 0) usleep(2000), madvise(at, PAGE, GUARD_REMOVE), a->model[i] = 0;
 			break;
+		case 13: need(!mapped || madvise(mapped + i * PAGE, PAGE, MADV_DONTNEED) == 0); break;
 		case 12:
 			if (shared && !has("idle")) need(madvise(shared + i * PAGE, n * PAGE, MADV_REMOVE) == 0);
 			break;
 		default:
 			if (shared && !has("idle")) shared[v % bulk_size] = v;
+			if (mapped) mapped[v % SIZE] = v;
 			if (v % 2) fill(at, a->model[i] = v);
 			else fill(buffer, a->model[i] = v), need(write(ends[1], buffer, PAGE) == PAGE && read(ends[0], at, PAGE) == PAGE);
 			if (!has("idle")) bulk[v % bulk_size] = v;
@@ -146,6 +148,23 @@ static void share(void) {
 	if (!has("open")) close(fd);
 }
 
+// map_file writes to half of a private area of a file.
+static void map_file(const char *path) {
+	int fd = open(path, O_RDONLY);
+	need((mapped = mmap(0, SIZE, RW, MAP_PRIVATE, fd, 0)) != MAP_FAILED && close(fd) == 0);
+	memset(mapped, 1, SIZE / 2);
+}
+
+// diverge makes a child whose area has other protections than its parent's.
+static void diverge(void) {
+	char *code = mmap((void *)(1L << 32), 2 * PAGE, RW, ANON | MAP_FIXED, -1, 0), done;
+	int ends[2];
+	need(pipe(ends) == 0);
+	if (!fork())
+		for (mprotect(code, 2 * PAGE, RW | PROT_EXEC), need(write(ends[1], "", 1) == 1);;) pause();
+	need(read(ends[0], &done, 1) == 1);
+}
+
 int main(int argc, char **argv) {
 	first_seed = atol(argv[1]), bulk_size = atol(argv[2]) << 20, habits = argv + 3;
 	sweeps = mmap(0, PAGE, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
@@ -153,6 +172,8 @@ int main(int argc, char **argv) {
 	sigemptyset(&blocked), sigaddset(&blocked, SIGUSR1), sigaddset(&blocked, SIGUSR2), sigprocmask(SIG_BLOCK, &blocked, 0);
 	kill(getpid(), SIGUSR2); // which stays pending
 	if (has("shares")) share();
+	if (has("diverges")) diverge();
+	if (has("maps")) map_file(getenv("LARGE_FILE"));
 	long churners = CHURNERS;
 	for (int i = 0; has("children") && i < 2; i++, churners++)
 		if (!fork()) fill_bulk(), churn((void *)churners);

@@ -20,6 +20,9 @@ const (
 	readable     areaFlags = 1 << 0
 	executable   areaFlags = 1 << 2
 	sharedWrites areaFlags = 1 << 3
+	writable     areaFlags = 1 << 1
+	mayBeShared  areaFlags = 1 << 7
+	hugeTLB      areaFlags = 1 << 22
 	growsDown    areaFlags = 1 << 8
 	noHuge       areaFlags = 1 << 30
 	shadowStack  areaFlags = 1 << 37
@@ -32,7 +35,7 @@ var flagNames = []struct {
 	flag areaFlags
 }{
 	{"rd", readable}, {"ex", executable}, {"gd", growsDown}, {"pf", 1 << 10}, {"lo", 1 << 13}, {"io", 1 << 14}, {"sr", 1 << 15}, {"rr", 1 << 16},
-	{"dc", 1 << 17}, {"nr", 1 << 21}, {"ht", 1 << 22}, {"wf", 1 << 25}, {"dd", 1 << 26}, {"hg", 1 << 29}, {"nh", noHuge}, {"mg", 1 << 31},
+	{"dc", 1 << 17}, {"nr", 1 << 21}, {"ht", hugeTLB}, {"wf", 1 << 25}, {"dd", 1 << 26}, {"hg", 1 << 29}, {"nh", noHuge}, {"mg", 1 << 31},
 	{"ss", shadowStack}, {"dp", droppable},
 }
 
@@ -109,7 +112,7 @@ func stageable(areas []area) set {
 }
 
 // describe returns what CRIU needs of a stopped process's smaps, in which some areas are hidden. Each is
-// anonymous and droppable there, so CRIU does not dump its pages.
+// droppable there, so CRIU does not dump its pages.
 func describe(pid int, areas []area, hidden []Area) (smaps []byte, err error) {
 	maps, err := os.ReadFile(procPath(pid, "maps"))
 	if err != nil {
@@ -124,6 +127,8 @@ func describe(pid int, areas []area, hidden []Area) (smaps []byte, err error) {
 		a := areas[0]
 		if areas = areas[1:]; len(hidden) == 0 || !a.contains(hidden[0].Span) {
 			smaps = a.flags.append(append(smaps, line...))
+		} else if hidden[0].IsPatch() {
+			smaps, hidden = (a.flags | droppable).append(append(smaps, line...)), hidden[1:]
 		}
 		for ; len(hidden) > 0 && a.contains(hidden[0].Span); hidden = hidden[1:] {
 			smaps = (a.flags | droppable).append(fmt.Appendf(smaps, "%08x-%08x %.3sp 00000000 00:00 0 \n", hidden[0].Start, hidden[0].End, bytes.Fields(line)[1]))

@@ -47,6 +47,10 @@ func (s *Source) freezePrivate(processes []Process) error {
 				runs = runs[1:]
 			}
 		}
+		s.unwanted = append(s.unwanted, t.findPatches(f.areas, nil)...)
+		for _, p := range t.patches {
+			f.Areas = append(f.Areas, Area{Staged: p.runs[0]})
+		}
 		s.frozen[t.Process] = f
 	}
 	return err
@@ -83,7 +87,7 @@ func (s *Source) SendRest(ctx context.Context, to io.Writer) (Layout, error) {
 		if t := s.trackers[p.PID]; t != nil && err == nil {
 			var c change
 			c, err = t.scan(f.runs, true)
-			changes, guards = append(changes, c), guards.plus(t.guards)
+			changes, guards = append(append(changes, c), t.comparePatches()...), guards.plus(t.guards)
 		}
 		if err != nil {
 			return nil, err

@@ -72,6 +72,7 @@ const protect, onlyRegistered = 1, 2
 const (
 	isRegistered = 1 << 0
 	isWritten    = 1 << 1
+	isFile       = 1 << 2
 	isPresent    = 1 << 3
 	isSwapped    = 1 << 4
 	isZero       = 1 << 5
@@ -116,12 +117,22 @@ var regionBuffers = sync.Pool{New: func() any { return new([4096]region) }}
 
 // scan visits the pages of a span that hold data. Unless it protects them, it visits guard pages too.
 func (m pagemap) scan(s Span, flags uint64, visit func(region)) error {
-	found := regionBuffers.Get().(*[4096]region)
-	defer regionBuffers.Put(found)
 	empty := uint64(isZero)
 	if flags&protect != 0 {
 		empty |= guards()
 	}
+	return m.scanWithout(empty, s, flags, visit)
+}
+
+// copied lists the pages of a file's private area that are no longer the file's.
+func (m pagemap) copied(s Span) (pages set, err error) {
+	err = m.scanWithout(isZero|isFile|guards(), s, 0, func(r region) { pages.add(r.Span) })
+	return pages, err
+}
+
+func (m pagemap) scanWithout(empty uint64, s Span, flags uint64, visit func(region)) error {
+	found := regionBuffers.Get().(*[4096]region)
+	defer regionBuffers.Put(found)
 	for s.Start < s.End {
 		r := scanRequest{
 			flags: flags, Span: s, regions: &found[0], room: uint64(len(found)),

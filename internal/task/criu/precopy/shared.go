@@ -4,27 +4,21 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"os"
 	"runtime/debug"
-	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
-// Shared memory cannot be tracked as private memory is: each process has its own marks, and they end with it. So every
-// round, and the last too, compares each page with a hash of what was sent.
+// Shared memory cannot be tracked as private memory is: each process has its own marks, and they end with it.
 
 // An object is anonymous shared memory, or a memfd that is only mapped. CRIU would dump one that has a descriptor.
 type object struct {
-	staging        // whose one run is its offsets
-	number  uint64 // of its inode
-	file    sparseFile
-	bytes   []byte
-	hashes  []uint64
+	hashed        // by its offsets
+	number uint64 // of its inode
+	file   sparseFile
+	bytes  []byte
 }
-
-var hashSeed = maphash.MakeSeed()
 
 // mayShare reports whether a process may have an object, without the cost of loading a kernel.
 func mayShare(p Process) bool {
@@ -96,9 +90,10 @@ func openObject(v view, free *Span) (*object, error) {
 	if o.bytes, err = unix.Mmap(int(file.Fd()), 0, int(v.fileSize), unix.PROT_READ, unix.MAP_SHARED); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	all := Span{0, v.fileSize}
 	free.End -= v.fileSize
-	o.runs, o.small, o.hashes = []Staged{{all, free.End}}, set{all}, make([]uint64, v.fileSize/page)
+	o.hashed = newHashed(Staged{Span{0, v.fileSize}, free.End}, func(s Span, use func([]byte)) bool {
+		return unlessCut(func() { use(o.bytes[s.Start:s.End]) })
+	})
 	return o, nil
 }
 
@@ -106,44 +101,8 @@ func openObject(v view, free *Span) (*object, error) {
 const largestObject = 256 << 30
 
 func (o *object) scan() (change, error) {
-	type piece struct {
-		Span
-		same set
-	}
-	var pieces []piece
-	for part := range o.runs[0].cut(8 << 20) {
-		pieces = append(pieces, piece{Span: part})
-	}
-	all, err := o.file.data(o.runs[0].Span) // since reading a hole would fill it
-	inParallel(pieces, func(p *piece) {
-		unlessCut(func() {
-			for _, s := range (set{p.Span}).within(all) {
-				for at := s.Start; at < s.End; at += page {
-					if o.hashes[at/page] == maphash.Bytes(hashSeed, o.bytes[at:at+page]) {
-						p.same.add(Span{at, at + page})
-					}
-				}
-			}
-		})
-	})
-	var same set
-	for _, p := range pieces {
-		same.add(p.same...)
-	}
-	kept := o.held.within(all)
-	c := change{staging: &o.staging, read: o.read, send: all.minus(kept.within(same).minus(o.stale)), drop: o.unwanted(kept)}
-	o.held, o.stale = all, nil
-	return c, err
-}
-
-func (o *object) read(s Span, b []byte) bool {
-	whole := unlessCut(func() { copy(b, o.bytes[s.Start:s.End]) })
-	i := s.Start / page
-	for sent := range slices.Chunk(b, page) {
-		o.hashes[i] = maphash.Bytes(hashSeed, sent)
-		i++
-	}
-	return whole
+	data, err := o.file.data(o.runs[0].Span) // since reading a hole would fill it
+	return o.compare(data), err
 }
 
 // unlessCut runs f, and reports whether it ended without reading past the end of a file that has been truncated.

@@ -27,6 +27,7 @@ type Source struct {
 	retired  []interface{ release() }
 	failures map[int]int // to begin tracking each process
 	free     Span        // of the arena
+	annex    Span        // what is free of it
 	unwanted []Span      // of the arena, and yet to be dropped
 	gaveUp   error
 	writers  atomic.Pointer[[]int] // the tracked processes
@@ -36,7 +37,7 @@ type Source struct {
 
 // NewSource returns the source of a tree whose memory has a limit, or none if that is zero.
 func NewSource(limit uint64) *Source {
-	return &Source{forks: forks{limit: limit}, trackers: map[int]*tracker{}, failures: map[int]int{}, objects: map[uint64]*object{}, free: Arena}
+	return &Source{forks: forks{limit: limit}, trackers: map[int]*tracker{}, failures: map[int]int{}, objects: map[uint64]*object{}, free: Arena, annex: annex}
 }
 
 // GaveUp returns why all the tree's private memory is left to the dump, if it is.
@@ -153,6 +154,8 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 			return err
 		}
 		r.changes, writers = append(r.changes, c), append(writers, t.PID)
+		s.unwanted = append(s.unwanted, t.findPatches(areas[t], &s.annex)...)
+		r.changes = append(r.changes, t.comparePatches()...)
 	}
 	s.writers.Store(&writers)
 	return s.checkNoPins(processes)
@@ -220,7 +223,7 @@ func (s *Source) survey(processes []Process) (areas map[*tracker][]area, err err
 func (s *Source) retire(due func(*tracker) bool) {
 	for pid, t := range s.trackers {
 		if due(t) {
-			s.unwanted, s.retired = append(s.unwanted, t.unwanted(nil)...), append(s.retired, t)
+			s.unwanted, s.retired = slices.Concat(s.unwanted, t.unwanted(nil), t.findPatches(nil, nil)), append(s.retired, t)
 			delete(s.trackers, pid)
 		}
 	}

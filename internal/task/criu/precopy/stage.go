@@ -19,7 +19,8 @@ import (
 type Stage struct {
 	// Restorer is the id of the CRIU that waits to restore it. If that is zero, or cannot map the arena, a file has the pages.
 	Restorer int
-	store    store // nil until a page comes
+	store    store      // nil until a page comes
+	annex    sparseFile // likewise
 }
 
 // A store holds the arena.
@@ -34,30 +35,36 @@ type store interface {
 	io.Closer
 }
 
-func (s *Stage) open() (err error) {
-	if s.store != nil {
-		return nil
+// open returns the store for some spans.
+func (s *Stage) open(spans set) (_ store, err error) {
+	if slices.ContainsFunc(spans, annex.Meets) {
+		if s.annex.File == nil {
+			s.annex, err = newSparseFile()
+		}
+		return s.annex, err
 	}
-	if s.Restorer != 0 && trace.Supported {
+	if s.store == nil && s.Restorer != 0 && trace.Supported {
 		if h, err := newHolder(s.Restorer); err == nil { // it cannot if the machine never overcommits memory
 			s.store = h
-			return nil
 		}
 	}
-	fd, err := unix.MemfdCreate("stage", unix.MFD_CLOEXEC)
-	if err == nil {
-		s.store = sparseFile{os.NewFile(uintptr(fd), "stage")}
+	if s.store == nil {
+		s.store, err = newSparseFile()
 	}
-	return os.NewSyscallError("memfd_create", err)
+	return s.store, err
 }
 
-func (s *Stage) arrange(o op, spans set) error {
-	if s.store == nil {
-		return nil
-	} else if o == opShare {
-		return s.store.share(spans)
+func (s *Stage) arrange(o op, spans set) (err error) {
+	inArena := slices.DeleteFunc(slices.Clone(spans), annex.Meets)
+	if s.annex.File != nil && o == opDrop {
+		err = s.annex.drop(slices.DeleteFunc(spans, Arena.Meets))
 	}
-	return s.store.drop(spans)
+	if err != nil || s.store == nil {
+		return err
+	} else if o == opShare {
+		return s.store.share(inArena)
+	}
+	return s.store.drop(inArena)
 }
 
 // Inheritable reports whether the restorer has the arena.
@@ -94,6 +101,7 @@ func (s *Stage) Drain(area Staged, to io.Writer) (spans []Span, err error) {
 
 // Close frees all that the restorer's end does not.
 func (s *Stage) Close() {
+	_ = s.annex.Close()
 	if s.store != nil {
 		_ = s.store.Close()
 	}
@@ -228,6 +236,11 @@ func (h *holder) Close() error {
 
 // A sparseFile has each page of the arena at its address.
 type sparseFile struct{ *os.File }
+
+func newSparseFile() (sparseFile, error) {
+	fd, err := unix.MemfdCreate("stage", unix.MFD_CLOEXEC)
+	return sparseFile{os.NewFile(uintptr(fd), "stage")}, os.NewSyscallError("memfd_create", err)
+}
 
 func (f sparseFile) put(spans set, data []byte, _ bool) (err error) {
 	for i := 0; i < len(spans) && err == nil; i++ {

@@ -27,6 +27,7 @@ type tracker struct {
 	extents []Staged // the places that its areas may have in the arena
 	trusted set      // where marks have been cleared since the area was last found unregistered
 	wasHuge set
+	patches []*patch
 	guards  set // that the last round found
 }
 

@@ -74,7 +74,7 @@ func (f *frame) read(from io.Reader) (err error) {
 	}
 	for b := range slices.Chunk(f.buffer[:f.Spans*spanSize], spanSize) {
 		s := Span{binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:])}
-		if !Arena.contains(s) || s.inner(page) != s {
+		if !Arena.contains(s) && !annex.contains(s) || s.inner(page) != s {
 			return fmt.Errorf("a frame of memory has the span %#x", s)
 		}
 		f.spans = append(f.spans, s)
@@ -99,8 +99,10 @@ func (s *Stage) Receive(from io.Reader) error {
 		err := f.read(from)
 		if errors.Is(err, io.EOF) {
 			break
-		} else if err == nil && f.Op != opDrop {
-			err = s.open()
+		}
+		var into store
+		if err == nil && f.Op != opDrop {
+			into, err = s.open(f.spans)
 		}
 		if err != nil {
 			return errors.Join(err, puts.Wait())
@@ -114,7 +116,7 @@ func (s *Stage) Receive(from io.Reader) error {
 		}
 		puts.Go(func() error {
 			defer buffers.Put(f.buffer)
-			if err := s.store.put(f.spans, f.data, f.Op == opPutHuge); err != nil {
+			if err := into.put(f.spans, f.data, f.Op == opPutHuge); err != nil {
 				failed.Store(true)
 				return fmt.Errorf("keep the task's memory, which may have passed its limit: %w", err)
 			}

@@ -1,0 +1,72 @@
+package criu
+
+import (
+	"errors"
+	"os"
+
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/vma"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"perch.example/perch/internal/task/criu/precopy"
+)
+
+// CRIU gives a child each private area of its parent's that has the same bounds as one of its own. If the child's is
+// writable, it is left with the parent's protection. So such an area is described as two.
+
+// keepProtections does that to the images of a tree.
+func keepProtections(images Images) error {
+	var root pstree.PstreeEntry
+	_, others, err := readEntries(images.path("pstree.img"), &root)
+	if err != nil || len(others) == 0 {
+		return err
+	}
+	protections := map[uint32]map[precopy.Span]uint32{}
+	protections[root.GetPid()], err = separateAreas(images.areas(int(root.GetPid())), nil)
+	for i := 0; i < len(others) && err == nil; i++ { // parents come first
+		var p pstree.PstreeEntry
+		if err = proto.Unmarshal(others[i], &p); err == nil {
+			protections[p.GetPid()], err = separateAreas(images.areas(int(p.GetPid())), protections[p.GetPpid()])
+		}
+	}
+	return err
+}
+
+// separateAreas takes the protections of a parent's private areas, and returns the child's.
+func separateAreas(path string, parents map[precopy.Span]uint32) (map[precopy.Span]uint32, error) {
+	var image mm.MmEntry
+	magic, err := readImage(path, &image)
+	if gone(err) { // it is a zombie
+		return nil, nil
+	}
+	own, page := map[precopy.Span]uint32{}, uint64(os.Getpagesize())
+	var areas []*vma.VmaEntry
+	for _, e := range image.Vmas {
+		if e.GetFlags()&(unix.MAP_TYPE|unix.MAP_HUGETLB) != unix.MAP_PRIVATE || e.GetStatus()&regularArea == 0 {
+			areas = append(areas, e)
+			continue
+		}
+		given, paired := parents[spanOf(e)]
+		wrong := (given | unix.PROT_WRITE) ^ e.GetProt()
+		switch {
+		case !paired || wrong == 0 || wrong&unix.PROT_WRITE != 0:
+		case spanOf(e).Size() > page:
+			first := proto.CloneOf(e)
+			first.End, e.Start = new(e.GetStart()+page), new(e.GetStart()+page)
+			if e.GetFlags()&unix.MAP_ANONYMOUS == 0 {
+				e.Pgoff = new(e.GetPgoff() + page)
+			}
+			areas, own[spanOf(first)] = append(areas, first), e.GetProt()
+		case wrong&unix.PROT_EXEC != 0: // while a writable page can always be read
+			return nil, errors.New("a writable page is executable in only one of a process and its parent, which cannot be carried")
+		}
+		areas, own[spanOf(e)] = append(areas, e), e.GetProt()
+	}
+	if err != nil || len(areas) == len(image.Vmas) {
+		return own, err
+	}
+	image.Vmas = areas
+	return own, writeImage(path, magic, &image)
+}
