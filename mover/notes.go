@@ -18,9 +18,10 @@ import (
 type note struct {
 	Note  string `json:"note,omitempty"`
 	Bytes uint64 `json:"bytes,omitempty"`
+	Text  string `json:"text,omitempty"`
 }
 
-const progressNote, roundNote, flushNote, turnNote = "progress", "round", "flush", "turn"
+const progressNote, roundNote, flushNote, turnNote, warningNote = "progress", "round", "flush", "turn", "warning"
 
 // progressGap is the least time between two notes of progress.
 const progressGap = 200 * time.Millisecond
@@ -42,6 +43,8 @@ func awaitReply(ctx context.Context, conn *net.UnixConn, state *statePipe) (repl
 			return m.reply, err
 		case m.Note == progressNote:
 			Progress(ctx)
+		case m.Note == warningNote:
+			Warn(ctx, m.Text)
 		case m.Note == roundNote:
 			BeginRound(ctx, m.Bytes)
 		case m.Note == flushNote || m.Note == turnNote:
@@ -106,6 +109,7 @@ func hearCaller(ctx context.Context, conn *net.UnixConn, takesNotes bool) (conte
 	if !takesNotes {
 		return ctx, cancel
 	}
+	ctx = WithWarnings(ctx, func(text string) { c.say(note{Note: warningNote, Text: text}) })
 	return WithRounds(WithProgress(ctx, c.progress), c), cancel
 }
 
@@ -118,7 +122,7 @@ func (c *caller) progress() {
 	}
 }
 
-func (c *caller) BeginRound(bytes uint64) { c.say(note{roundNote, bytes}) }
+func (c *caller) BeginRound(bytes uint64) { c.say(note{Note: roundNote, Bytes: bytes}) }
 
 func (c *caller) Flush(ctx context.Context) error {
 	c.flushing.Lock()

@@ -15,3 +15,17 @@ func Progress(ctx context.Context) {
 		f()
 	}
 }
+
+type warningsKey struct{}
+
+// WithWarnings returns a context for a step, on which [Warn] calls f.
+func WithWarnings(ctx context.Context, f func(text string)) context.Context {
+	return context.WithValue(ctx, warningsKey{}, f)
+}
+
+// Warn tells the step's caller of something that makes a move worse, but does not stop it.
+func Warn(ctx context.Context, text string) {
+	if f, ok := ctx.Value(warningsKey{}).(func(string)); ok {
+		f(text)
+	}
+}

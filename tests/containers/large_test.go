@@ -32,7 +32,7 @@ func BenchmarkLargeRedis(b *testing.B) {
 				var stalls []time.Duration
 				for to := s.b; b.Loop(); to = s.other(to) {
 					l := w.during(func() error { return s.moveFirmly(id, to) })
-					b.Logf("the move took %v and stalled %v, at %.0f writes a second, and %.0f just after", l.took, l.stall, l.rate, l.rateAfter)
+					b.Logf("the move took %v and stalled %v at %v, at %.0f writes a second, and %.0f just after", l.took, l.stall, l.at, l.rate, l.rateAfter)
 					stalls = append(stalls, l.stall)
 					_, _ = s.a.try("ip", "netns", "delete", "web") // which only containerd's first source has
 					s.other(to).awaitEmpty()
@@ -86,7 +86,7 @@ func (w *writer) checkAll() {
 
 // A load is what the writes met in one move.
 type load struct {
-	took, stall     time.Duration
+	took, stall, at time.Duration
 	rate, rateAfter float64 // the latter in the 100 ms after the longest stall
 }
 
@@ -130,6 +130,7 @@ func (w *writer) during(move func() error) (l load) {
 		}
 	}
 	w.check(err)
+	l.at = resumed.Sub(began).Round(time.Millisecond)
 	l.rate, l.rateAfter = float64(answered)/time.Since(began).Seconds(), float64(soonAfter)/after.Seconds()
 	return l
 }

@@ -92,8 +92,8 @@ func TestWhatCannotBeTrackedIsDumped(t *testing.T) {
 				r.signal(r.processes()[0], unix.SIGUSR1)
 				r.eventually("it has begun", func() bool { return !r.tracked() || len(r.processes()) > 1 })
 			}})
-			if m.frozen < large*mebibyte || r.inherited() {
-				t.Errorf("only %d MiB were dumped", m.frozen/mebibyte)
+			if m.frozen < large*mebibyte || r.inherited() || !strings.Contains(m.warnings, "in the freeze") {
+				t.Errorf("%d MiB were dumped, with the warning %q", m.frozen/mebibyte, m.warnings)
 			}
 		})
 	}

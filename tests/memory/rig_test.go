@@ -220,6 +220,7 @@ type move struct {
 	aborts bool
 
 	rounds        atomic.Int64
+	warnings      string
 	ahead, frozen int64 // bytes
 	turn          chan struct{}
 	asked         sync.Once
@@ -275,6 +276,7 @@ func (r *rig) move(m *move) *move {
 	r.Helper()
 	ctx, cancel := context.WithTimeout(r.Context(), hung)
 	defer cancel()
+	ctx = mover.WithWarnings(ctx, func(text string) { m.warnings += text })
 	source, target := r.instance, r.newCopy()
 	var err error
 	if m.ahead, err = pass(mover.WithRounds(ctx, m), m.rate, source.PrepareCheckpoint, target.PrepareRestore); err == nil {

@@ -20,7 +20,9 @@ import (
 func keepProtections(images Images) error {
 	var root pstree.PstreeEntry
 	_, others, err := readEntries(images.path("pstree.img"), &root)
-	if err != nil || len(others) == 0 {
+	if gone(err) { // as CRIU will say
+		return nil
+	} else if err != nil || len(others) == 0 {
 		return err
 	}
 	protections := map[uint32]map[precopy.Span]uint32{}

@@ -27,6 +27,7 @@ type departure struct {
 	*precopy.Source
 	jobs errgroup.Group
 	screen
+	warned bool
 }
 
 // parentsFirst lists a tree's processes.
@@ -49,6 +50,7 @@ func (d *departure) copier(tree Tree) copier {
 			return false, errors.New("the task has ended")
 		}
 		defer d.Release()
+		defer d.warn(ctx)
 		round, err := d.Scan(processes)
 		if err != nil {
 			return false, err
@@ -58,6 +60,13 @@ func (d *departure) copier(tree Tree) copier {
 		}
 		return round.Early, round.Send(ctx, to)
 	}}
+}
+
+func (d *departure) warn(ctx context.Context) {
+	if why := d.GaveUp(); why != nil && !d.warned {
+		d.warned = true
+		mover.Warn(ctx, "its memory must be copied in the freeze: "+why.Error())
+	}
 }
 
 // hide keeps the staged areas of a tree that cannot run out of its dump, and begins their last round. CRIU shares this
@@ -72,6 +81,7 @@ func (d *departure) hide(ctx context.Context, tree Tree, images Images, out *sen
 	if err != nil {
 		return err
 	}
+	d.warn(ctx)
 	d.jobs.Go(func() error {
 		return out.stream(memoryStream(tree), func(to io.Writer) error {
 			layout, err := d.SendRest(ctx, to)

@@ -188,7 +188,7 @@ func (m *Mover) Check(ctx context.Context, t mover.Task) (report mover.Report, e
 
 // PrepareCheckpoint implements mover.Mover.
 func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.Writer) error {
-	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(ctx, t, preface) })
+	err := m.call(t, func(s mover.Mover) error { return s.PrepareCheckpoint(m.warning(ctx, t), t, preface) })
 	if absent(err) {
 		return errUnsupervised
 	}
@@ -197,7 +197,12 @@ func (m *Mover) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.
 
 // Checkpoint implements mover.Mover.
 func (m *Mover) Checkpoint(ctx context.Context, t mover.Task, state io.Writer) error {
-	return supervisorOf(t).Checkpoint(ctx, t, state)
+	return supervisorOf(t).Checkpoint(m.warning(ctx, t), t, state)
+}
+
+// warning returns the context of a step whose warnings are logged.
+func (m *Mover) warning(ctx context.Context, t mover.Task) context.Context {
+	return mover.WithWarnings(ctx, func(text string) { m.logger.Warn("a task's freeze may be long", "task", t.ID, "why", text) })
 }
 
 // formatMark begins a preface, so that a target of 0.4 refuses it before the freeze. A supervisor of 0.4 sends none.

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -8,9 +9,11 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/records"
 )
 
@@ -74,6 +77,15 @@ func (m *mailbox) take(held bool) (due []syscall.Signal) {
 		due, m.waiting = m.waiting, nil
 	}
 	return due
+}
+
+func (m *mailbox) takeUnlessEnding() (due []syscall.Signal, ending bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !m.ending {
+		due, m.waiting = m.waiting, nil
+	}
+	return due, m.ending
 }
 
 // obstacle returns why the program must not leave now, if it must not.
@@ -142,6 +154,27 @@ func (s *supervisor) deliver() {
 			_ = unix.Kill(root, sig)
 		}
 	}
+}
+
+// passingSignals runs a long step in which the program runs too. The caller has mu, so deliver waits. The step is cancelled
+// if the program is told to end.
+func (s *supervisor) passingSignals(ctx context.Context, step func(context.Context) error) error {
+	var passing sync.WaitGroup
+	defer passing.Wait()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	passing.Go(func() {
+		for root := s.root(); root != 0 && wait.For(ctx, 20*time.Millisecond); {
+			due, ending := s.mail.takeUnlessEnding()
+			for _, sig := range due {
+				_ = unix.Kill(root, sig) // it cannot have been collected
+			}
+			if ending {
+				cancel(errEnding)
+			}
+		}
+	})
+	return step(ctx)
 }
 
 // keepHere aborts a move whose checkpoint is complete, if it would leave a signal behind.

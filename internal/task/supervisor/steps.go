@@ -88,7 +88,7 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 		if err := json.NewEncoder(preface).Encode(network.Settings); err != nil {
 			return err
 		}
-		return s.workload.PrepareCheckpoint(ctx, t, preface)
+		return s.passingSignals(ctx, func(ctx context.Context) error { return s.workload.PrepareCheckpoint(ctx, t, preface) })
 	})
 }
 

@@ -2,8 +2,11 @@ package supervisor
 
 import (
 	"context"
+	"errors"
 	"io"
+	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,5 +61,26 @@ func TestAProgramOutlivesADumpThatOutlastsItsMove(t *testing.T) {
 				t.Errorf("the program does not run after a dump of %v", takes)
 			}
 		})
+	}
+}
+
+func TestSignalsReachAProgramWhileItIsCopied(t *testing.T) {
+	program := exec.Command("sleep", "60")
+	if err := program.Start(); err != nil {
+		t.Fatal(err)
+	}
+	s := &supervisor{fixed: program.Process.Pid}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if err := s.passingSignals(ctx, func(ctx context.Context) error {
+		s.mail.post(syscall.SIGUSR1)
+		if err := program.Wait(); program.ProcessState.Sys().(syscall.WaitStatus).Signal() != syscall.SIGUSR1 {
+			t.Error("the program ended with", err)
+		}
+		s.mail.end(syscall.SIGTERM)
+		<-ctx.Done()
+		return context.Cause(ctx)
+	}); !errors.Is(err, errEnding) {
+		t.Error("the copy ended with", err)
 	}
 }

@@ -96,5 +96,5 @@ func (s *Source) SendRest(ctx context.Context, to io.Writer) (Layout, error) {
 	}
 	stamp.At("last round scanned")
 	defer stamp.At("last round sent")
-	return layout, s.send(ctx, to, changes, true)
+	return layout, s.send(ctx, to, changes, true, nil)
 }

@@ -49,9 +49,9 @@ type (
 // loadKernel fails if memory cannot be copied ahead on this machine.
 var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	if !trace.Supported {
-		return nil, errors.New("that needs x86-64")
+		return nil, errors.New("copying ahead needs x86-64")
 	} else if err := checkTracking(); err != nil {
-		return nil, fmt.Errorf("that needs Linux 6.7, with userfaultfd: %w", err)
+		return nil, fmt.Errorf("copying ahead needs Linux 6.7, with userfaultfd: %w", err)
 	}
 	var k kernel
 	var errs [3]error

@@ -49,13 +49,14 @@ type Round struct {
 	// Early says that a freeze would be long now, but may not be later.
 	Early bool
 
-	source  *Source
-	changes []change
+	source    *Source
+	changes   []change
+	processes []Process
 }
 
 // Scan begins a round, which must be sent before the next. Parents come before their children in processes.
 func (s *Source) Scan(processes []Process) (r Round, err error) {
-	r.source = s
+	r.source, r.processes = s, processes
 	sizes := measure(processes)
 	if s.kernel == nil && s.gaveUp == nil && (slices.ContainsFunc(sizes, sized.worthTracking) || slices.ContainsFunc(processes, mayShare)) {
 		s.kernel, s.gaveUp = loadKernel()
@@ -70,7 +71,7 @@ func (s *Source) Scan(processes []Process) (r Round, err error) {
 	if s.gaveUp == nil {
 		if why := s.scan(processes, sizes, &r); why != nil {
 			s.giveUp(why)
-			r = Round{source: s}
+			r.changes, r.Early = nil, false
 		}
 	}
 	r.changes = append(r.changes, shared...)
@@ -119,17 +120,7 @@ func (s *Source) scanObjects() (changes []change, err error) {
 
 // Send writes the round.
 func (r Round) Send(ctx context.Context, to io.Writer) error {
-	return r.source.send(ctx, to, r.changes, false)
-}
-
-func (s *Source) send(ctx context.Context, to io.Writer, changes []change, frozen bool) error {
-	for some := range slices.Chunk(s.unshared, maxSpans) {
-		if _, err := to.Write(appendFrame(nil, opShare, some...)); err != nil {
-			return err
-		}
-	}
-	changes, s.unshared, s.unwanted = append(changes, change{drop: s.unwanted, staging: new(staging)}), nil, nil
-	return transmit(ctx, to, changes, frozen)
+	return r.source.send(ctx, to, r.changes, false, func() error { return r.source.checkNoPins(r.processes) })
 }
 
 func (s *Source) scan(processes []Process, large []sized, r *Round) error {

@@ -14,6 +14,8 @@ type change struct {
 	read func(Span, []byte) (whole bool)
 	send set
 	drop []Span // in the arena
+	// protect, if set, forgets the writes so far to a span that is yet to be read.
+	protect func(Span)
 }
 
 // unwanted returns the parts of the arena with pages that are not kept. Each costs the target a call, so each is a whole gap.

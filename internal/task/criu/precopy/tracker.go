@@ -130,7 +130,7 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 	}
 	t.trusted, t.wasHuge = t.trusted.minus(failed), t.wasHuge.plus(wasHuge)
 	kept := t.held.within(data).minus(displaced(t.runs, runs))
-	c := change{&t.staging, t.read, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept)}
+	c := change{&t.staging, t.read, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept), t.protect}
 	t.runs, t.held, t.stale = runs, data, nil
 	return c, nil
 }
@@ -198,6 +198,10 @@ func (t *tracker) register(areas []area, runs set) {
 		}
 	}
 	t.trusted = t.trusted.plus(gained)
+}
+
+func (t *tracker) protect(s Span) {
+	_ = t.pagemap.scan(s, protect|onlyRegistered, func(region) {}) // or the next round finds it changed
 }
 
 // read goes through a file, since process_vm_readv would give the process a copy of each page that it shares.

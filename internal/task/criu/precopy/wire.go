@@ -1,7 +1,6 @@
 package precopy
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -124,91 +123,4 @@ func (s *Stage) Receive(from io.Reader) error {
 		})
 	}
 	return puts.Wait()
-}
-
-// A batch is the pages of one put.
-type batch struct {
-	*change
-	parts  []Staged
-	size   uint64
-	missed set
-}
-
-func batchesOf(changes []change) (all []batch) {
-	for i := range changes {
-		c := &changes[i]
-		for s := range inRuns(c.send, c.runs) {
-			for part := range s.cut(huge) {
-				if n := len(all); n == 0 || all[n-1].change != c || all[n-1].size+part.Size() > frameSize {
-					all = append(all, batch{change: c})
-				}
-				b := &all[len(all)-1]
-				b.parts, b.size = append(b.parts, Staged{part, s.inArena(part).Start}), b.size+part.Size()
-			}
-		}
-	}
-	return all
-}
-
-// encode reads the batch's pages into a frame.
-func (b *batch) encode(buffer []byte, frozen bool) []byte {
-	o, spans := opPut, make([]Span, len(b.parts))
-	if b.size == huge && !frozen && !slices.ContainsFunc(b.small, b.parts[0].Meets) { // finding one can take the target long
-		o = opPutHuge
-	}
-	for i, part := range b.parts {
-		spans[i] = part.inArena(part.Span)
-	}
-	buffer = appendFrame(buffer, o, spans...)
-	for _, part := range b.parts {
-		at := uint64(len(buffer))
-		buffer = buffer[:at+part.Size()]
-		if !b.read(part.Span, buffer[at:]) { // it has gone since the scan
-			clear(buffer[at:])
-			b.missed.add(part.Span)
-		}
-	}
-	return buffer
-}
-
-// transmit writes the frames for some changes.
-func transmit(ctx context.Context, to io.Writer, changes []change, frozen bool) error {
-	var drops []Span
-	for _, c := range changes {
-		drops = append(drops, c.drop...)
-	}
-	batches := batchesOf(changes)
-	if len(drops)+len(batches) == 0 {
-		return nil
-	}
-	head := appendFrame(nil, opDrop)
-	for some := range slices.Chunk(drops, maxSpans) {
-		head = appendFrame(head, opDrop, some...)
-	}
-	if _, err := to.Write(head); err != nil {
-		return err
-	}
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	var writing sync.Mutex
-	inParallel(batches, func(b *batch) {
-		if ctx.Err() != nil {
-			return
-		}
-		buffer := buffers.Get().(*[bufferSize]byte)
-		defer buffers.Put(buffer)
-		encoded := b.encode(buffer[:0], frozen)
-		writing.Lock()
-		defer writing.Unlock()
-		if _, err := to.Write(encoded); err != nil {
-			fail(err)
-		}
-	})
-	for _, b := range batches {
-		if b.missed != nil && frozen {
-			return fmt.Errorf("cannot read the memory at %#x", b.missed[0])
-		}
-		b.stale.add(b.missed...)
-	}
-	return context.Cause(ctx)
 }
