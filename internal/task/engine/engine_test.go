@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/transit"
 	"perch.example/perch/mover"
@@ -31,9 +32,10 @@ func must[T any](v T, err error) T {
 type fake struct {
 	Engine
 	Store
-	task    client.Task
-	down    error
-	removed bool
+	task     client.Task
+	down     error
+	removed  bool
+	detached bool
 }
 
 func (f *fake) GetTask(context.Context, addr.ID) (client.Task, error) { return f.task, nil }
@@ -43,6 +45,11 @@ func (f *fake) Settle(context.Context, *transit.Note) error           { return f
 func (f *fake) Remove(context.Context, *transit.Note) error {
 	f.removed = f.down == nil
 	return f.down
+}
+
+func (f *fake) Detach(context.Context, netns.Attachment) error {
+	f.detached = true
+	return nil
 }
 
 type discarder struct{ mover.Mover }
@@ -130,4 +137,14 @@ func TestACommandThatOutlivesItsStepKeepsTheTurn(t *testing.T) {
 	}
 	input.Close()
 	must(m.awaitTurn(t.Context(), 1)).end()
+}
+
+// The agent takes the copy's token off a namespace whose restore never began.
+func TestANamespaceOfOursIsDetachedThoughItWasNeverUsed(t *testing.T) {
+	f := new(fake)
+	m, n := newTestMover(t, f), &transit.Note{Token: "copy", Task: 1, Namespace: t.TempDir() + "/copy"}
+	must(0, m.Machine.Rewrite(netns.Attachment{ID: n.Task, Token: "own", Namespace: n.Namespace}))
+	if must(0, m.removeNamespace(t.Context(), n)); !f.detached {
+		t.Error("its record was left behind")
+	}
 }

@@ -20,7 +20,8 @@ const namespacesDir = "/run/netns"
 // attachment returns that of a note's copy, or netns.ErrNotAttached.
 func (m *Mover) attachment(n *transit.Note) (netns.Attachment, error) {
 	a, err := m.Machine.Find(n.Task)
-	if err == nil && a.CopyToken() != n.Token {
+	ours := n.Namespace != "" && a.Namespace == n.Namespace // even once an early abort has unbound it
+	if err == nil && a.CopyToken() != n.Token && !ours {
 		err = netns.ErrNotAttached
 	}
 	return a, err
