@@ -15,6 +15,7 @@ import (
 	"perch.example/perch/client"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netguest"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/wire"
@@ -23,9 +24,9 @@ import (
 // GatewayKind names the tasks that a gateway makes for itself. The store deletes them when it stops or restarts.
 const GatewayKind = wire.GatewayKind
 
-// Gateway makes a host join the tasks' prefix to an ordinary IPv6 network, and run nothing else. It needs CAP_NET_ADMIN.
+// Gateway makes a host join the tasks' prefix to an ordinary network, and run nothing else. It needs CAP_NET_ADMIN.
 type Gateway struct {
-	// Prefixes are the outside addresses that may reach namespaces, and that those may reach.
+	// Prefixes are the outside addresses that may reach namespaces, and that those may reach. To IPv4 ones, tasks are in 240.0.0.0/4.
 	Prefixes []netip.Prefix
 	// Tenants are those whose tasks it serves, unless it serves AllTenants. With none it serves the default one.
 	Tenants    []addr.Tenant
@@ -51,11 +52,11 @@ func (g Gateway) Check() error {
 	}
 	for _, p := range g.Prefixes {
 		switch {
-		case !p.IsValid() || !p.Addr().Is6() || p.Addr().Is4In6():
-			return fmt.Errorf("%v is not an IPv6 prefix", p)
+		case !p.IsValid() || p.Addr().Is4In6():
+			return fmt.Errorf("%v is not an IPv4 or IPv6 prefix", p)
 		case p != p.Masked():
-			return fmt.Errorf("%v has bits after its length; write %v, or %v/128", p, p.Masked(), p.Addr())
-		case p.Bits() >= addr.Prefix().Bits() && addr.Prefix().Overlaps(p):
+			return fmt.Errorf("%v has bits after its length; write %v, or %v/%d", p, p.Masked(), p.Addr(), p.Addr().BitLen())
+		case p.Bits() >= addr.Prefix().Bits() && addr.Prefix().Overlaps(p), ipv4.Range.Contains(p.Addr()):
 			return fmt.Errorf("%v holds only tasks; give the addresses outside", p)
 		}
 	}
@@ -63,6 +64,17 @@ func (g Gateway) Check() error {
 		return fmt.Errorf("the address %v is not an outside one in the gateway's prefixes", a)
 	}
 	return nil
+}
+
+// prefixes returns them as tasks know them, and those that it translates.
+func (g Gateway) prefixes() (all, translated []netip.Prefix) {
+	for _, p := range g.Prefixes {
+		if p.Addr().Is4() {
+			translated, p = append(translated, p), ipv4.Embed(p)
+		}
+		all = append(all, p)
+	}
+	return all, translated
 }
 
 // tenants returns them in order, so the default one is first.
@@ -136,8 +148,10 @@ func (a *Agent) openGateway(core *agent.Config) error {
 	}
 	g := &gateway{device: device, started: make(chan addr.ID, len(device.Queues))}
 	a.gateway = g
+	prefixes, translated := cfg.prefixes()
+	device.IPv4 = len(translated) > 0
 	g.Gateway, err = netguest.NewGateway(netguest.GatewayConfig{
-		Queues: device.Queues, Prefixes: slices.Clone(cfg.Prefixes), Watch: a.loop.Watch, Failed: a.halt,
+		Queues: device.Queues, Prefixes: prefixes, IPv4: translated, Watch: a.loop.Watch, Failed: a.halt,
 		Started: func(id addr.ID) { g.started <- id },
 		Placed: func(id addr.ID) bool {
 			m, _ := a.core.Lookup(id)
@@ -164,8 +178,9 @@ func (a *Agent) serveGateway(ctx context.Context) error {
 	}
 	go g.keepRoute(a.life, cfg.Address)
 	tenants, _ := cfg.tenants() // Check has passed them
+	prefixes, _ := cfg.prefixes()
 	a.loop.Do(func(now time.Time) {
-		a.core.Routes().Gateways.Announce(now, tasks, slices.Clone(cfg.Prefixes), wire.NewServed(cfg.AllTenants, tenants))
+		a.core.Routes().Gateways.Announce(now, tasks, prefixes, wire.NewServed(cfg.AllTenants, tenants))
 	})
 	return nil
 }

@@ -94,7 +94,7 @@ func (a *app) gatewayCommand() *cobra.Command {
 		Example: "  perch gateway --listen 192.0.2.5:7403 --prefix 2001:db8::/32",
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&prefixes, "prefix", nil, "the outside IPv6 `prefixes` to pass, with commas between")
+	flags.StringSliceVar(&prefixes, "prefix", nil, "the outside IPv6 or IPv4 `prefixes` to pass, with commas between")
 	require(cmd, "prefix")
 	flags.Var((*tenantList)(&gateway.Tenants), "tenant", "the `tenants` to serve, with commas between (default: the default tenant)")
 	flags.BoolVar(&gateway.AllTenants, "all-tenants", false, "serve every tenant")

@@ -15,6 +15,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/task/ipv4"
 )
 
 // CRIU's images have no UDP socket's queue. The source copies each without taking it, since the move may abort, and the
@@ -53,6 +54,8 @@ func (d datagram) travels() bool {
 	from, to := d.From.Addr(), d.To.Addr()
 	if to.IsLoopback() {
 		return from.IsLoopback() || addr.Prefix().Contains(from)
+	} else if ipv4.Range.Contains(to) && to.IsGlobalUnicast() {
+		return from.IsGlobalUnicast()
 	}
 	return (from.IsLoopback() || from.Is6() && from.IsGlobalUnicast()) && addr.Prefix().Contains(to)
 }
@@ -275,8 +278,10 @@ func (d datagram) send() error {
 		return os.NewSyscallError("socket", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
-	if d.To.Addr().Is6() { // IPv4 needs no checksum, and its sender is local
+	if d.To.Addr().Is6() {
 		err = cmp.Or(unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_FREEBIND, 1), unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_CHECKSUM, udpChecksumAt))
+	} else { // which needs no checksum
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1)
 	}
 	if err := cmp.Or(err, unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BROADCAST, 1), unix.Bind(fd, sockaddrOf(d.From.Addr()))); err != nil {
 		return err

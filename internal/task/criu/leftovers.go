@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/mover"
 )
 
@@ -76,7 +77,7 @@ func checkOwnConnections() error {
 		return err
 	}
 	check := func(own, peer netip.Addr) error {
-		if !own.IsLoopback() && !addr.Prefix().Contains(own) {
+		if !own.IsLoopback() && !addr.Prefix().Contains(own) && !ipv4.Range.Contains(own) {
 			return mover.Obstacle{Reason: fmt.Sprintf("the task's connection to %v goes through another interface", peer), Remedy: "close it", Passing: true}
 		}
 		return nil

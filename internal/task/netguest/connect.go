@@ -142,7 +142,7 @@ func (g *guest) disconnect(token string) error {
 
 // install makes an open device the task's. It runs off the loop.
 func (g *guest) install(a netns.Attachment, fd int) error {
-	spare, err := newDevice(owner{g.runtime, g.port, &g.tap, g.removed, g.port.Dropped}, a, fd)
+	spare, err := newDevice(owner{g.runtime, g.port, &g.tap, g.aliases, g.removed, g.port.Dropped}, a, fd)
 	if err != nil {
 		return err
 	}

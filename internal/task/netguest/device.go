@@ -13,6 +13,7 @@ import (
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 )
 
@@ -21,7 +22,8 @@ type device struct {
 	netns.Attachment
 	owner
 	tun
-	namespace *os.File // whatever becomes of its path
+	namespace *os.File    // whatever becomes of its path
+	stack     *ipv4.Stack // nil if it has no IPv4
 
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused
@@ -38,6 +40,7 @@ type owner struct {
 	runtime *Runtime
 	port    *agent.Port
 	tap     *tap
+	aliases *ipv4.Aliases
 	removed func(*device) // called on the loop if the device is deleted from its namespace
 	dropped func()        // counts a packet for the task
 }
@@ -54,6 +57,9 @@ func newDevice(o owner, a netns.Attachment, fd int) (*device, error) {
 		return nil, errors.Join(fmt.Errorf("set up device %s: %w", a.Device, err), unix.Close(fd))
 	}
 	d.namespace = os.NewFile(uintptr(namespace), "namespace")
+	if err := d.openStack(); err != nil {
+		return nil, errors.Join(fmt.Errorf("set up IPv4: %w", err), d.namespace.Close(), unix.Close(fd))
+	}
 	return d, nil
 }
 
@@ -69,7 +75,7 @@ func (d *device) close() error {
 		return nil
 	}
 	d.closed = true
-	return errors.Join(d.namespace.Close(), unix.Close(d.fd))
+	return errors.Join(d.stack.Close(), d.namespace.Close(), unix.Close(d.fd))
 }
 
 // use runs f while the descriptor is open.
@@ -95,7 +101,8 @@ func (d *device) descriptor() (fd int, err error) {
 // answer is queued by the time that it returns.
 func (d *device) inject(packet []byte) error {
 	return d.use(func() error {
-		_, err := unix.Write(d.fd, append(make([]byte, offloadSize, offloadSize+len(packet)), packet...))
+		frame := append(make([]byte, offloadSize, offloadSize+len(packet)), packet...)
+		_, err := unix.Write(d.fd, frame[:offloadSize+len(d.asWanted(frame[offloadSize:]))])
 		return os.NewSyscallError("write", err)
 	})
 }

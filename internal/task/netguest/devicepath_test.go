@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/tcpstate"
@@ -37,7 +38,7 @@ func pausedDevice(t *testing.T, id addr.ID) (*device, *netns.Private) {
 	check(err)
 	fd, err := a.OpenDevice()
 	check(err)
-	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{tcpstate.NewWatch(id)}, dropped: func() {}}, a, fd)
+	d, err := newDevice(owner{runtime: NewRuntime(Config{Machine: machine, Enter: func(func(time.Time)) bool { return false }}), tap: &tap{tcpstate.NewWatch(id)}, aliases: ipv4.NewAliases(id), dropped: func() {}}, a, fd)
 	check(err)
 	t.Cleanup(func() { _ = d.close() })
 	return d, ns

@@ -21,8 +21,9 @@ func (d *device) askResolver(now time.Time, packet []byte, o offload) Drop {
 	}
 	port := binary.BigEndian.Uint16(udp)
 	return split(packet, o, true, func(p []byte, _ bool) {
-		d.port.AskDNS(now, p[ipHeader+atUDPEnd:], func(now time.Time, reply []byte) {
-			d.deliver(now, addr.Resolver, pack(dnsPacket(d.ID, port, reply), false))
+		query, reply := d.aliases.Ask(p[ipHeader+atUDPEnd:])
+		d.port.AskDNS(now, query, func(now time.Time, answer []byte) {
+			d.deliver(now, addr.Resolver, pack(dnsPacket(d.ID, port, reply(answer)), false))
 		})
 	})
 }

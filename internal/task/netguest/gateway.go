@@ -11,14 +11,16 @@ import (
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/wire"
 )
 
 // GatewayConfig describes the runtime of a gateway.
 type GatewayConfig struct {
 	// Queues are the descriptors of one TUN device, which stay the caller's. Each gets a task.
-	Queues   []int
-	Prefixes []netip.Prefix
+	Queues []int
+	// Prefixes include the embedded forms of those in IPv4.
+	Prefixes, IPv4 []netip.Prefix
 	// Watch is as in Config.
 	Watch func(task addr.ID, fd int, turn loop.Turn) (*loop.Watch, error)
 	// Placed reports whether the cache has a place for a task. Lanes call it.
@@ -31,8 +33,9 @@ type GatewayConfig struct {
 // Gateway implements agent.Runtime. Its tasks pass packets between the other tasks and a device in an ordinary network.
 // They are alike, and are several only to use several lanes.
 type Gateway struct {
-	cfg    GatewayConfig
-	queues []*queue
+	cfg     GatewayConfig
+	queues  []*queue
+	aliases ipv4.Aliases
 	packetPath
 	inward, outward traffic
 }

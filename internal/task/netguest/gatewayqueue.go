@@ -98,7 +98,7 @@ func (q *queue) answer(now time.Time, build func() []byte) {
 	if packet := build(); len(packet) > 0 {
 		q.writeOut()
 		q.out.offload = offload{}
-		q.write(q.out.bytes(copy(q.out.packet[:], packet)))
+		q.give(copy(q.out.packet[:], packet))
 	}
 }
 
@@ -125,10 +125,10 @@ func (q *queue) Refused(now time.Time, peer addr.ID, payload []byte) {
 
 func (q *queue) writeOut() {
 	if q.writing {
-		frame, packet := q.out.finish()
+		_, packet := q.out.finish()
 		q.writing = false
 		q.gateway.outward.add(q.out.count, len(packet))
-		q.write(frame)
+		q.give(len(packet))
 	}
 }
 

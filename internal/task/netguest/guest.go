@@ -14,6 +14,7 @@ import (
 	"perch.example/perch/internal/agent/path"
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/tcpstate"
 	"perch.example/perch/internal/wire"
@@ -76,6 +77,9 @@ type guest struct {
 	// peers are for any namespace that is attached before its sockets have been restored. connecting guards them.
 	peers tcpstate.Peers
 
+	aliases *ipv4.Aliases
+	told    int // how far a move has sent them
+
 	moving atomic.Value // the token in ending, for those outside its chores
 
 	// These belong to its chores.
@@ -98,7 +102,7 @@ type room interface {
 }
 
 func (r *Runtime) newGuest(port *agent.Port) *guest {
-	g := &guest{runtime: r, port: port, room: port, tap: tap{tcpstate.NewWatch(port.ID())}, cancel: func() {}}
+	g := &guest{runtime: r, port: port, room: port, tap: tap{tcpstate.NewWatch(port.ID())}, aliases: ipv4.NewAliases(port.ID()), cancel: func() {}}
 	g.reconnect.Fire = func(time.Time) { g.wake() }
 	g.unstick.Fire = func(time.Time) { r.later(port.ID(), g.resumeUnasked, nil) }
 	r.guests[port.ID()] = g

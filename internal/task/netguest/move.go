@@ -1,6 +1,7 @@
 package netguest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -30,7 +31,16 @@ const (
 
 // A preface is this version, the way, and for carried the task's peers and the mover's preface. Its checkpoint
 // has the peers that it has gained since, the mover's state in chunks, and then the TCP state. For lent it has TCP state alone, if any.
+// Its new IPv4 aliases come before each list of peers, and before the TCP state.
 const prefaceVersion = 4
+
+// version returns that of a preface. Only carried has changed since release 0.4.
+func (w way) version() byte {
+	if w == carried {
+		return prefaceVersion + 1
+	}
+	return prefaceVersion
+}
 
 // coldBit marks the way in the preface of a cold move, whose TCP state is empty.
 const coldBit = 0x80
@@ -75,7 +85,7 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	case r.cfg.Mover == nil:
 		return errNoMover
 	}
-	head := []byte{prefaceVersion, byte(how)}
+	head := []byte{how.version(), byte(how)}
 	if task.Cold && how == carried {
 		if err := g.checkCold(ctx); err != nil {
 			return err
@@ -92,7 +102,8 @@ func (g *guest) prepareOut(ctx context.Context, task mover.Task, preface io.Writ
 	if err != nil {
 		return err
 	}
-	if _, err := preface.Write(g.tap.NewPeers().Append(nil)); err != nil {
+	g.told = 0
+	if _, err := preface.Write(g.newPeers()); err != nil {
 		return err
 	}
 	return run(ctx, g.ending, r.cfg.Mover.PrepareCheckpoint, preface)
@@ -229,7 +240,7 @@ func (g *guest) mend() {
 }
 
 func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpstate.State, error)) error {
-	if _, err := w.Write(g.tap.NewPeers().Append(nil)); err != nil {
+	if _, err := w.Write(g.newPeers()); err != nil {
 		return err
 	}
 	e := g.ending
@@ -244,7 +255,7 @@ func (g *guest) checkpoint(ctx context.Context, w io.Writer, pack func() (*tcpst
 	l, err := pack()
 	stamp.At("agent: gathered")
 	if err == nil {
-		_, err = w.Write(l.Append(lastChunk()))
+		_, err = w.Write(l.Append(g.aliases.Tell(lastChunk(), &g.told)))
 	}
 	return err
 }
@@ -276,7 +287,7 @@ func (g *guest) prepareIn(ctx context.Context, task mover.Task, preface io.Reade
 	how := way(head[1] &^ coldBit)
 	task.Cold = head[1]&coldBit != 0
 	switch {
-	case head[0] != prefaceVersion || how < bare || how > carried:
+	case head[0] != how.version() || how < bare || how > carried:
 		return errors.New("the source's checkpoint is not in a format that this build reads")
 	case how == carried && r.cfg.Mover == nil:
 		return errNoMover
@@ -316,8 +327,14 @@ func (g *guest) learnAttachment() error {
 	return err
 }
 
+// newPeers encodes those that the move has yet to send, and their aliases.
+func (g *guest) newPeers() []byte { return g.tap.NewPeers().Append(g.aliases.Tell(nil, &g.told)) }
+
 // learnPeers reads some of an arriving task's peers, and introduces them to its kernel if it has one yet.
 func (g *guest) learnPeers(from io.Reader) error {
+	if err := g.aliases.Learn(from); err != nil {
+		return err
+	}
 	peers, err := tcpstate.ReadPeers(from)
 	if err != nil || len(peers) == 0 {
 		return err
@@ -379,10 +396,11 @@ func (g *guest) restore(ctx context.Context, in io.Reader) error {
 		}
 	}
 	encoded, err := state.rest()
-	if err != nil {
+	rest := bytes.NewBuffer(encoded)
+	if err := cmp.Or(err, g.aliases.Learn(rest)); err != nil {
 		return err
 	}
-	l, err := tcpstate.Parse(encoded)
+	l, err := tcpstate.Parse(rest.Bytes())
 	if err == nil {
 		g.outbox, err = g.tap.Unpack(l)
 	}

@@ -2,12 +2,13 @@ package netguest
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"net/netip"
 
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/checksum"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/wire"
 )
@@ -60,13 +61,14 @@ const (
 	DropDetached           // for a task with no namespace
 	DropDevice             // the device would not pass it
 	DropMissLimit          // from outside, beyond the rate of packets for tasks that are not cached
+	DropUntranslated       // it has no form in the other family of IP
 	dropEnd
 	// peerGone is not counted: the packet has been sent, to a task that is deleted or lost.
 	peerGone
 )
 
 func (d Drop) String() string {
-	return [dropEnd]string{"", "not_ipv6", "foreign_source", "not_a_task", "over_mtu", "no_namespace", "device", "miss_limit"}[d]
+	return [dropEnd]string{"", "not_ipv6", "foreign_source", "not_a_task", "over_mtu", "no_namespace", "device", "miss_limit", "untranslated"}[d]
 }
 
 func isIPv6(packet []byte) bool {
@@ -77,6 +79,8 @@ func isIPv6(packet []byte) bool {
 // addressee returns the task that another's packet is for, or wire.ToOutside.
 func addressee(self addr.ID, packet []byte) (addr.ID, Drop) {
 	switch {
+	case ipv4.Is(packet):
+		return 0, DropUntranslated
 	case !isIPv6(packet):
 		return 0, DropNotIPv6
 	case netip.AddrFrom16([16]byte(packet[atSource:])) != self.Addr():
@@ -160,32 +164,16 @@ func checksumField(protocol byte) int {
 	return atTCPChecksum
 }
 
-// onesSum adds bytes to an Internet checksum that has yet to be inverted.
-func onesSum(sum uint64, b []byte) uint16 {
-	var carry uint64
-	for ; len(b) >= 8; b = b[8:] {
-		sum, carry = bits.Add64(sum, binary.BigEndian.Uint64(b), carry)
-	}
-	var tail [8]byte
-	copy(tail[:], b)
-	sum, carry = bits.Add64(sum, binary.BigEndian.Uint64(tail[:]), carry)
-	sum = sum>>32 + sum&(1<<32-1) + carry
-	for sum > 0xffff {
-		sum = sum>>16 + sum&0xffff
-	}
-	return uint16(sum)
-}
-
 // seedChecksum puts the sum of the pseudo-header in a checksum's field, as a kernel does for its device. The packet has
 // no extension header.
 func seedChecksum(packet []byte, field int) {
-	sum := onesSum(uint64(packet[atNextHeader])+uint64(len(packet)-ipHeader), packet[atSource:ipHeader])
+	sum := checksum.Add(uint64(packet[atNextHeader])+uint64(len(packet)-ipHeader), packet[atSource:ipHeader])
 	binary.BigEndian.PutUint16(packet[ipHeader+field:], sum)
 }
 
 // finishChecksum does what a kernel leaves to its device: it sums b, whose field has been seeded.
 func finishChecksum(b []byte, field int) {
-	sum := ^onesSum(0, b)
+	sum := ^checksum.Add(0, b)
 	if sum == 0 {
 		sum = 0xffff // the same number, but in UDP zero would mean that there is none
 	}

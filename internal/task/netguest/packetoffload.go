@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/base/checksum"
 	"perch.example/perch/internal/task/netns"
 )
 
@@ -91,7 +92,7 @@ func splitAt(mtu int, packet []byte, o offload, lazy bool, emit func(packet []by
 		}
 		if !unsummed { // the seed covers the length of the whole
 			seed := uint64(binary.BigEndian.Uint16(p[start+field:])) + uint64(^uint16(len(packet)-start)) + uint64(len(p)-start)
-			binary.BigEndian.PutUint16(p[start+field:], onesSum(seed, nil))
+			binary.BigEndian.PutUint16(p[start+field:], checksum.Add(seed, nil))
 			finishChecksum(p[start:], field)
 		}
 		emit(p, unsummed)

@@ -14,7 +14,7 @@ type tun struct {
 
 // newTUN turns the offloads on, and blocking off.
 func newTUN(fd int) (tun, error) {
-	const tcp, udp = unix.TUN_F_CSUM | unix.TUN_F_TSO6, unix.TUN_F_USO4 | unix.TUN_F_USO6
+	const tcp, udp = unix.TUN_F_CSUM | unix.TUN_F_TSO4 | unix.TUN_F_TSO6, unix.TUN_F_USO4 | unix.TUN_F_USO6
 	t := tun{fd, unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, tcp|udp) == nil}
 	err := unix.SetNonblock(fd, true)
 	if err == nil && !t.joinsUDP {

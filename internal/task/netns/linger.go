@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/ipv4"
 )
 
 // finPatience is how long to wait for connections that have nothing left to send but their end.
@@ -56,6 +58,11 @@ func (a Attachment) closing() (c closing, err error) {
 		if err != nil {
 			return err
 		}
+		short, err := netlink.SocketDiagTCP(unix.AF_INET)
+		if err != nil {
+			return err
+		}
+		sockets = append(sockets, slices.DeleteFunc(short, func(s *netlink.Socket) bool { return !s.ID.Source.Equal(ipv4.Own(a.ID).AsSlice()) })...)
 		for _, s := range sockets {
 			if s.State == netlink.TCP_FIN_WAIT1 || s.State == netlink.TCP_CLOSING || s.State == netlink.TCP_LAST_ACK {
 				c.sockets++

@@ -33,7 +33,7 @@ func MTUTo(a netip.Addr) int {
 }
 
 func ipNet(p netip.Prefix) *net.IPNet {
-	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), 128)}
+	return &net.IPNet{IP: p.Addr().AsSlice(), Mask: net.CIDRMask(p.Bits(), p.Addr().BitLen())}
 }
 
 // routeOutside sends the agent what has no other way. It runs in the namespace, and leaves the machine's own alone.
@@ -74,6 +74,7 @@ func addDefaultRoute(link netlink.Link, from netip.Addr) error {
 type GatewayDevice struct {
 	Name      string
 	Queues    []int
+	IPv4      bool     // whether Up also routes the tasks' aliases to it
 	namespace *os.File // nil for this process's; its path may pass to another
 	index     int      // once it is up
 }
@@ -166,7 +167,7 @@ func (d *GatewayDevice) route(link netlink.Link, address netip.Addr) error {
 	if err := netlink.RouteAppend(&netlink.Route{LinkIndex: d.index, Dst: ipNet(addr.Prefix())}); err != nil && !errors.Is(err, unix.EEXIST) {
 		return fmt.Errorf("route %v to device %s: %w", addr.Prefix(), d.Name, err)
 	}
-	return nil
+	return d.routeIPv4()
 }
 
 // Close removes the device.

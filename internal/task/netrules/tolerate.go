@@ -19,11 +19,15 @@ func Tolerate(connections [][2]netip.AddrPort) {
 	_ = withConn(unix.NETLINK_NETFILTER, func(conn *netlink.Conn) error {
 		for _, ends := range connections {
 			port := func(end int) []byte { return binary.BigEndian.AppendUint16(nil, ends[end].Port()) }
+			family, from, to := byte(unix.AF_INET6), uint16(nl.CTA_IP_V6_SRC), uint16(nl.CTA_IP_V6_DST)
+			if ends[0].Addr().Is4In6() {
+				family, from, to = unix.AF_INET, nl.CTA_IP_V4_SRC, nl.CTA_IP_V4_DST
+			}
 			tuple := attributes{}.
-				withNested(nl.CTA_TUPLE_IP, attributes{}.with(nl.CTA_IP_V6_SRC, ends[0].Addr().AsSlice()).with(nl.CTA_IP_V6_DST, ends[1].Addr().AsSlice())).
+				withNested(nl.CTA_TUPLE_IP, attributes{}.with(from, ends[0].Addr().Unmap().AsSlice()).with(to, ends[1].Addr().Unmap().AsSlice())).
 				withNested(nl.CTA_TUPLE_PROTO, attributes{}.with(nl.CTA_PROTO_NUM, []byte{unix.IPPROTO_TCP}).with(nl.CTA_PROTO_SRC_PORT, port(0)).with(nl.CTA_PROTO_DST_PORT, port(1)))
 			change := attributes{}.withNested(nl.CTA_TUPLE_ORIG, tuple).withLiberal(nil)
-			_, _ = conn.Execute(message{unix.NFNL_SUBSYS_CTNETLINK<<8 | nl.IPCTNL_MSG_CT_NEW, netfilterHeader(unix.AF_INET6), change}.request(netlink.Acknowledge))
+			_, _ = conn.Execute(message{unix.NFNL_SUBSYS_CTNETLINK<<8 | nl.IPCTNL_MSG_CT_NEW, netfilterHeader(family), change}.request(netlink.Acknowledge))
 		}
 		return nil
 	})

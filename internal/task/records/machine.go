@@ -11,6 +11,7 @@
 package records
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,6 +30,7 @@ import (
 // A Machine is the directory that one cluster's agents on one machine share:
 //
 //	attached/ID           an Attachment
+//	aliases/ID            the IPv4 addresses that its task has been shown
 //	intended/TOKEN        one whose task is being created, or is still to be deleted
 //	moved/TOKEN           a mark that an attachment ended because its task moved away
 //	lock                  whose byte number ID guards that attachment
@@ -263,7 +265,7 @@ func (m *Machine) Forget(a netns.Attachment) error {
 	err := m.locked(a.ID, func() error {
 		now, err := m.Find(a.ID)
 		if err == nil && now.Token == a.Token || errors.Is(err, ErrCorrupt) && a.Exists() {
-			return os.Remove(m.recordPath(a.ID))
+			return cmp.Or(removeFile(string(m.Aliases(a.ID))), os.Remove(m.recordPath(a.ID)))
 		}
 		return err
 	})

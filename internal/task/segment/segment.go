@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+
+	"perch.example/perch/internal/base/checksum"
 )
 
 // Flags are a TCP header's.
@@ -233,16 +235,8 @@ func (s Segment) NoRoute() []byte {
 func (s Segment) sum() uint16 { return s.sumAs(protocolTCP) }
 
 func (s Segment) sumAs(protocol int) uint16 {
-	sum := uint64(protocol + len(s.Packet) - s.at)
-	for _, part := range [][]byte{s.Packet[8:ipHeader], s.Packet[s.at:]} {
-		for ; len(part) >= 4; part = part[4:] {
-			sum += uint64(be.Uint32(part))
-		}
-		var last [4]byte
-		copy(last[:], part)
-		sum += uint64(be.Uint32(last[:]))
-	}
-	return uint16((sum-1)%0xffff + 1)
+	pseudoHeader := checksum.Add(uint64(protocol+len(s.Packet)-s.at), s.Packet[8:ipHeader])
+	return checksum.Add(uint64(pseudoHeader), s.Packet[s.at:])
 }
 
 // Before compares sequence numbers, or timestamps.

@@ -153,7 +153,8 @@ func (s *still) insist(flows []flow, states map[flow]segment.Segment) map[flow]s
 	}
 	var ends [][2]netip.AddrPort
 	for _, f := range quiet {
-		ends = append(ends, [2]netip.AddrPort{netip.AddrPortFrom(s.self.Addr(), f.local), netip.AddrPortFrom(f.peer, f.remote)})
+		local, remote := f.ends(s.kernel.IPv4(), s.self, false)
+		ends = append(ends, [2]netip.AddrPort{local, remote})
 	}
 	s.check(s.kernel.Inside(func() error {
 		netrules.Tolerate(ends)

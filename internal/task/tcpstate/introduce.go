@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/segment"
 )
 
@@ -85,7 +86,12 @@ func (w *Watch) Introduce(peers Peers) error {
 	}
 	s.check(s.kernel.Inside(func() error {
 		for batch := range slices.Chunk(peers, introBatch) {
-			if err := s.introduce(batch); err != nil {
+			err := s.introduce(batch, mapped)
+			if stack := s.kernel.IPv4(); err == nil && stack != nil && stack.Used() { // whose round trips the kernel keeps apart
+				shown := slices.DeleteFunc(slices.Clone(batch), func(peer netip.Addr) bool { return !ipv4.Range.Contains(stack.Shown(peer)) })
+				err = s.introduce(shown, func(a netip.Addr) netip.Addr { return mapped(stack.Shown(a)) })
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -98,7 +104,7 @@ func (w *Watch) Introduce(peers Peers) error {
 }
 
 // introduce runs in the namespace. The peer closes first, so nothing is left in TIME_WAIT.
-func (s *still) introduce(peers Peers) error {
+func (s *still) introduce(peers Peers, as ipv4.Mapper) error {
 	sockets := map[flow]int{}
 	defer func() {
 		s.drain(0)
@@ -108,10 +114,11 @@ func (s *still) introduce(peers Peers) error {
 		}
 	}()
 	for _, peer := range peers {
-		f, fd, err := dial(s.self.Addr(), peer)
+		f, fd, err := dial(as(s.self.Addr()), as(peer))
 		if err != nil {
 			return err
 		}
+		f.peer = peer
 		sockets[f] = fd
 	}
 	for f, fd := range sockets {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/mover/tcprepair"
@@ -37,6 +38,8 @@ type stack struct {
 }
 
 const offloadHeader = 10
+
+func (*stack) IPv4() *ipv4.Stack { return nil }
 
 func (s *stack) Inject(packet []byte) error {
 	_, err := unix.Write(s.tun, append(make([]byte, offloadHeader), packet...))

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 )
 
 const (
@@ -72,15 +73,16 @@ func (s socket) inFlight() uint32 { return s.queued - min(s.info.Notsent_bytes, 
 // A table asks one namespace's kernel about its TCP sockets. The netlink library can neither choose states nor look
 // up one IPv6 socket, and a freeze has no time for the rest.
 type table struct {
-	fd   int
-	self addr.ID
-	buf  *[32 << 10]byte
+	fd    int
+	self  addr.ID
+	stack *ipv4.Stack
+	buf   *[32 << 10]byte
 }
 
 var tableBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 
 func withTable(k Kernel, self addr.ID, f func(*table) error) error {
-	t := &table{self: self, buf: tableBuffers.Get().(*[32 << 10]byte)}
+	t := &table{self: self, stack: k.IPv4(), buf: tableBuffers.Get().(*[32 << 10]byte)}
 	defer tableBuffers.Put(t.buf)
 	if err := k.Inside(func() (err error) {
 		t.fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
@@ -168,7 +170,8 @@ func (t *table) request(kind, flags uint16, f flow, cookie uint64) []byte {
 	r := newRequest(kind, flags, findSize)
 	r[16], r[17], r[18] = unix.AF_INET6, unix.IPPROTO_TCP, withInfo
 	id := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(r[:24], f.local), f.remote)
-	id = append(append(id, t.self.Addr().AsSlice()...), f.peer.AsSlice()...)
+	local, remote := f.ends(t.stack, t.self, false)
+	id = append(append(id, local.Addr().AsSlice()...), remote.Addr().AsSlice()...)
 	binary.NativeEndian.PutUint64(r[len(id)+4:], cookie)
 	return r
 }
@@ -208,17 +211,23 @@ func (t *table) exchange(request []byte, take func(socket) (more bool)) error {
 				}
 				return nil
 			}
-			if !take(parseSocket(body)) {
+			if !take(t.parse(body)) {
 				return nil
 			}
 		}
 	}
 }
 
-func parseSocket(b []byte) socket {
+func (t *table) parse(b []byte) socket {
 	native := binary.NativeEndian
-	local := netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[8:])), binary.BigEndian.Uint16(b[4:]))
-	remote := netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[24:])), binary.BigEndian.Uint16(b[6:]))
+	address := func(at int) netip.Addr {
+		if b[0] == unix.AF_INET {
+			return meant(t.stack, mapped(netip.AddrFrom4([4]byte(b[at:]))))
+		}
+		return meant(t.stack, netip.AddrFrom16([16]byte(b[at:])))
+	}
+	local := netip.AddrPortFrom(address(8), binary.BigEndian.Uint16(b[4:]))
+	remote := netip.AddrPortFrom(address(24), binary.BigEndian.Uint16(b[6:]))
 	s := socket{flow: flowOf(local, remote), address: local.Addr(), state: b[1], unread: native.Uint32(b[56:]), queued: native.Uint32(b[60:]), owned: native.Uint32(b[68:]) != 0}
 	s.timer, s.info = time.Duration(native.Uint32(b[52:]))*time.Millisecond, &noInfo
 	s.local, s.cookie = local.Port(), native.Uint64(b[44:])

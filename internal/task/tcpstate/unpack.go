@@ -111,8 +111,9 @@ func (s *still) openAgain(all []*opening) {
 	for _, o := range all {
 		if syn := o.received[0]; o.answered {
 			answered, syns[o.flow] = append(answered, o.flow), syn.HideTimestamps().Seal()
+			local, remote := o.ends(s.kernel.IPv4(), s.self, true)
 			waiting = append(waiting, tcprepair.Socket{
-				Local: syn.To(), Remote: syn.From(), Closed: true, Finished: true, PeerClosed: true,
+				Local: local, Remote: remote, Closed: true, Finished: true, PeerClosed: true,
 				SendSeq: o.isn - timeWaitStep - 1, Sent: 1, ReceiveSeq: syn.Seq() - 2,
 				Window: tcprepair.Window{UpdateSeq: syn.Seq() - 3, Send: 1, MaxSend: 1, Receive: 1 << 16, ReceiveFrom: syn.Seq() - 2},
 			})

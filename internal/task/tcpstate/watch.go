@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/task/segment"
 )
 
@@ -26,6 +27,8 @@ type Kernel interface {
 	Stretch(long bool) error
 	// Inside runs f on a thread in its namespace.
 	Inside(f func() error) error
+	// IPv4 returns nil if it has none.
+	IPv4() *ipv4.Stack
 }
 
 // A Watch follows a task's TCP as far as a move needs. Away from moves, outages and new connections, a packet costs it a

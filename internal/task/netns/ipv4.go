@@ -1,0 +1,44 @@
+package netns
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/ipv4"
+)
+
+// routeIPv4 makes the task's alias local, and sends the agent what it can translate. The alias is no address of the
+// device, so a program that looks for one to advertise still finds only the task's own.
+func (a Attachment) routeIPv4(link netlink.Link) error {
+	if a.Machine {
+		return nil
+	}
+	own := ipv4.Own(a.ID)
+	for _, r := range []netlink.Route{
+		{Dst: ipNet(netip.PrefixFrom(own, own.BitLen())), Table: unix.RT_TABLE_LOCAL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST},
+		{Dst: ipNet(ipv4.Range), MTU: MTU - ipv4.Growth},
+		{Dst: ipNet(ipv4.Outsiders), MTU: OutsideMTU - ipv4.Growth},
+		{Dst: ipNet(netip.PrefixFrom(netip.IPv4Unspecified(), 0)), MTU: OutsideMTU - ipv4.Growth, Priority: outsideMetric},
+	} {
+		r.LinkIndex, r.Src, r.Protocol = link.Attrs().Index, own.AsSlice(), unix.RTPROT_KERNEL // so no move takes it for the task's
+		if err := netlink.RouteAppend(&r); err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENETDOWN) {
+			return fmt.Errorf("add the route to %v: %w", r.Dst, err)
+		}
+	}
+	return nil
+}
+
+func (d *GatewayDevice) routeIPv4() error {
+	if !d.IPv4 {
+		return nil
+	}
+	err := netlink.RouteAppend(&netlink.Route{LinkIndex: d.index, Dst: ipNet(ipv4.Range), MTU: OutsideMTU - ipv4.Growth})
+	if err != nil && !errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("route %v to device %s: %w", ipv4.Range, d.Name, err)
+	}
+	return nil
+}
