@@ -97,9 +97,12 @@ func (s *shell) eventually(what string, check func() bool) {
 	}
 }
 
-func (s *shell) awaitHealth() {
+// awaitHealth returns the status that was healthy, since a second look could fall in an election.
+func (s *shell) awaitHealth() record {
 	s.Helper()
-	s.eventually("status is healthy", func() bool { return s.try("", "status").code == 0 })
+	var r result
+	s.eventually("status is healthy", func() bool { r = s.try("", "status", "--json"); return r.code == 0 })
+	return parseRecord(s, r.stdout)
 }
 
 // A record has the fields of every object that --json prints.
@@ -200,8 +203,7 @@ func (s *site) node(nameOrLocator string) node {
 }
 
 func (s *site) leader() node {
-	s.awaitHealth()
-	return s.node(s.records(0, "status")[0].Leader)
+	return s.node(s.awaitHealth().Leader)
 }
 
 func (s *site) signal(n node, signal syscall.Signal) {
