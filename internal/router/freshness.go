@@ -64,6 +64,21 @@ func (f *freshness) learn(r addr.Revision) { f.known = max(f.known, r) }
 
 func (f *freshness) lag(applied addr.Revision) addr.Revision { return max(f.known, applied) - applied }
 
+// lacked returns the highest revision that it knows of, if a router at this one is stale.
+func (f *freshness) lacked(applied addr.Revision) addr.Revision {
+	if !f.stale(applied) {
+		return 0
+	}
+	return f.history[0]
+}
+
+// overhear takes what another router has lacked. While the store has no majority, nobody else may know of that commit.
+func (f *freshness) overhear(r addr.Revision) {
+	if f.survey != nil {
+		f.learn(r)
+	}
+}
+
 // stale reports whether a peer at this revision has fallen behind.
 func (f *freshness) stale(applied addr.Revision) bool { return applied < f.history[staleBeats] }
 

@@ -40,6 +40,8 @@ type RouterStatus struct {
 	Unused addr.Revision
 	// Process is the router's own, and Echo that of the router which it tells, as last heard.
 	Process, Echo Process
+	// Known is a revision that it has for some time known of and lacked, or 0.
+	Known addr.Revision
 }
 
 // Type implements Message.
@@ -60,6 +62,7 @@ func (m *RouterStatus) code(c *coder) {
 		flag(c, &m.Notices)
 		u64(c, &m.Process)
 		u64(c, &m.Echo)
+		u64(c, &m.Known)
 	})
 }
 
