@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -139,7 +140,12 @@ func (s *site) perch(args ...string) string {
 	s.Helper()
 	ctx, cancel := context.WithTimeout(s.Context(), hung)
 	defer cancel()
-	out, err := exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys, "--patience", hung.String())...).CombinedOutput()
+	var out []byte
+	var err error
+	s.eventually("a router serves", func() bool { // a busy machine can hold up the only one at any time
+		out, err = exec.CommandContext(ctx, binary.Path, append(args, "--cluster", s.keys, "--patience", hung.String())...).CombinedOutput()
+		return err == nil || !slices.Contains(args, "--dry-run") || !strings.Contains(string(out), "no router serves")
+	})
 	if err != nil {
 		s.Fatalf("perch %s: %v\n%s", args, err, out)
 	}

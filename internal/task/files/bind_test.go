@@ -158,13 +158,13 @@ func TestACrashAtAnyPointIsUndone(t *testing.T) {
 			alike(t, picture(t, a.dir), picture(t, b.dir))
 		}
 		m.crash(t)
-		must(t, Sweep(b.task.Ledger.dir()))
+		must(t, b.task.Ledger.Recover(end == len(m.stream)))
 		alike(t, want, contents(t, filepath.Dir(b.dir)))
 	}
 }
 
 func TestACrashSparesFilesThatTheTaskHasGoneOnWith(t *testing.T) {
-	for _, script := range []string{"echo more >>db", "echo >new", "rm db"} {
+	for _, script := range []string{":", "echo more >>db", "echo >new", "rm db"} {
 		a, b := pair(t, Tree{Kind: Bind})
 		fill(t, a.dir, "db", "one", "idle", "two")
 		m := begin(a, b)
@@ -172,9 +172,23 @@ func TestACrashSparesFilesThatTheTaskHasGoneOnWith(t *testing.T) {
 		shell(t, b.dir, script)
 		want := picture(t, b.dir)
 		m.crash(t)
-		must(t, b.task.Ledger.Recover())
+		must(t, b.task.Ledger.Recover(false))
 		alike(t, want, picture(t, b.dir))
 	}
+}
+
+func TestFilesThatACrashedTargetKeptDoNotBlockTheNextTry(t *testing.T) {
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "db", "one", "sub/gone", "two")
+	shell(t, a.dir, "ln -s db link; ln db twin")
+	m := begin(a, b)
+	must(t, m.step(false), m.step(true), m.sender.Stayed())
+	m.crash(t)
+	must(t, Sweep(b.task.Ledger.dir()))
+	alike(t, picture(t, a.dir), picture(t, b.dir))
+	shell(t, a.dir, "echo more >>db; rm -r sub link")
+	must(t, carry(t, a, b))
+	alike(t, contents(t, a.dir), contents(t, b.dir))
 }
 
 func TestTwoArrivalsDoNotJoin(t *testing.T) {

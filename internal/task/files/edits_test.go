@@ -56,7 +56,7 @@ func TestACrashSparesAQuietEdit(t *testing.T) {
 			edit(b.dir + name)
 			want := picture(t, b.dir)
 			m.crash(t)
-			must(t, b.task.Ledger.Recover())
+			must(t, b.task.Ledger.Recover(false))
 			alike(t, want, picture(t, b.dir))
 		}
 	})

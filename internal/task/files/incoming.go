@@ -50,10 +50,7 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	default:
 		var occupant *status
 		if occupant, err = r.vacateFor(p, s, m); err == nil && occupant != nil {
-			if in.arrived, err = r.borrow(p, s, m, *occupant); err == nil && in.mine {
-				err = r.journal.add(in.borrowed.message(opLeft, s.path))
-			}
-			if err != nil {
+			if in.arrived, err = r.borrow(p, s, m, *occupant); err != nil {
 				return err
 			}
 			return open(unix.O_RDONLY)(s)

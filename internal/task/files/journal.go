@@ -84,9 +84,9 @@ func (j *journal) end(settle func([]message) error) error {
 	return os.Remove(f.Name())
 }
 
-// Recover ends an arrival whose process has died. Its files are removed, unless the task has run here and changed them.
-// It does nothing while that process lives.
-func (l Ledger) Recover() error {
+// Recover ends an arrival whose process has died, and does nothing while that lives. If every file had come, the move may
+// have committed, so they stay unless it is known to have been abandoned. If it had not committed, the task may replace them.
+func (l Ledger) Recover(abandoned bool) error {
 	f, err := os.Open(string(l) + journalSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -97,10 +97,12 @@ func (l Ledger) Recover() error {
 		return errors.Join(err, f.Close())
 	}
 	return (&journal{file: f}).end(func(steps []message) error {
-		if hasRun(steps) {
-			return keep(steps)
+		placed := slices.IndexFunc(steps, func(m message) bool { return m.op == opPlaced && len(m.names) > 0 })
+		if placed < 0 || abandoned {
+			return undo(steps)
 		}
-		return undo(steps)
+		history := steps[placed].names
+		return errors.Join(l.write(record{history: history, token: history[len(history)-1], left: lastMade(steps)}), keep(steps))
 	})
 }
 
@@ -140,45 +142,6 @@ func lastMade(steps []message) map[string]likeness {
 }
 
 var errFound = errors.New("found")
-
-func hasRun(steps []message) bool {
-	if !slices.ContainsFunc(steps, func(m message) bool { return m.op == opPlaced }) {
-		return false
-	}
-	made := lastMade(steps)
-	for _, m := range steps {
-		if m.op == opLeft && atPath(m.path, func(s spot) error {
-			if now, err := s.stat(); err != nil || !m.likeness().fits(s, now) {
-				return errFound
-			}
-			return nil
-		}) != nil {
-			return true
-		}
-	}
-	for path, was := range made {
-		changed := atPath(path, func(s spot) error {
-			now, err := s.stat()
-			if err != nil || !was.fits(s, now) {
-				return errFound
-			} else if !now.isDir() || isAside(path) {
-				return nil
-			}
-			return s.each(func(child spot) error {
-				if _, ours := made[child.path]; ours {
-					return nil
-				} else if now, _ := child.stat(); now.isSocket() {
-					return nil
-				}
-				return errFound
-			})
-		})
-		if changed != nil && was.mode&unix.S_IFMT != unix.S_IFSOCK { // a restore binds those afresh
-			return true
-		}
-	}
-	return false
-}
 
 const asidePrefix = movePrefix + "old-"
 

@@ -138,7 +138,7 @@ func ledgersIn(dir, suffix string) (all []Ledger, err error) {
 func Sweep(dir string) error {
 	all, err := ledgersIn(dir, journalSuffix)
 	for _, l := range all {
-		err = errors.Join(err, l.Recover())
+		err = errors.Join(err, l.Recover(false))
 	}
 	return err
 }

@@ -390,7 +390,7 @@ func (r *Receiver) endRound(final bool) error {
 		}
 	}
 	if final && r.journal.file != nil {
-		if err := r.journal.add(message{op: opPlaced}); err != nil {
+		if err := r.journal.add(message{op: opPlaced, names: r.history}); err != nil {
 			return err
 		}
 	}

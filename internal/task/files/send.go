@@ -418,7 +418,7 @@ func (s *Sender) recordLeftovers() {
 func (s *Sender) Stayed() error {
 	err := s.close()
 	if s.recorded {
-		err = errors.Join(err, s.task.Ledger.write(record{history: s.history[:len(s.history)-1]}))
+		err = errors.Join(err, s.task.Ledger.write(record{history: s.history})) // a target that crashed may have kept the files
 	}
 	return err
 }

@@ -43,8 +43,8 @@ const (
 	opMade    // in a journal: path is about to be made or, with an inode in offset, has been
 	opSetAway // path is about to be renamed to other
 	opAdopted // a directory had these attributes
-	opPlaced  // every file is in place, so the task may have run
-	opLeft    // in a ledger: the task left this file behind; in a journal, it finds this one, which the machine had
+	opPlaced  // every file is in place, so the move may commit; names are as in opHistory
+	opLeft    // in a ledger: the task left this file behind
 
 	opVolumes // names are a program's
 )

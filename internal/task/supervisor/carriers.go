@@ -72,7 +72,7 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 // recoverFiles ends an arrival whose supervisor has died.
 func (m *Mover) recoverFiles(t mover.Task) {
 	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived
-		if err := ledger.Recover(); err != nil {
+		if err := ledger.Recover(t.Fate == mover.Abandoned); err != nil {
 			m.logger.Error("cannot clear up the files of a move", "task", t.ID, "err", err)
 		}
 	}
