@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"perch.example/perch/client"
 )
 
 // hoard has a shell keep 38 MiB, and returns a function that fails if they have changed.
@@ -30,6 +32,26 @@ func TestAContainerInheritsMemoryThatIsChargedToItself(t *testing.T) {
 	}, " ")), &inherited, &charged))
 	if inherited < 32<<20 || charged < inherited {
 		t.Errorf("it has inherited %d MiB, and is charged %d", inherited>>20, charged>>20)
+	}
+	check()
+}
+
+func TestAContainerIsLeftAsItWasByWhateverDiesWhileItIsCopied(t *testing.T) {
+	s := newContainerdSite(t)
+	id := s.a.attach()
+	s.a.ctrRun("web", server(7))
+	sh := s.dial(id, 7)
+	check := sh.hoard()
+	tracked := func() bool { // with no fork, which would share its memory
+		return sh.do(`n=; while read l; do case $l in *\ uw*) n=1; esac; done </proc/$$/smaps`, "$n") != ""
+	}
+	for _, crash := range []func(){func() { s.a.kill("perch supervise") }, s.a.restartAgent, func() { s.b.kill("perch supervise") }} {
+		drain := strings.TrimSpace(s.perch("drain", s.a.name, "--bandwidth", "1Mbit", "--detach"))
+		s.eventually("its memory is tracked", tracked)
+		crash()
+		s.perch("drains", "cancel", drain)
+		s.eventually("the move has ended", func() bool { return !tracked() && s.task(id).State == client.TaskRunning })
+		s.b.awaitEmpty()
 	}
 	check()
 }

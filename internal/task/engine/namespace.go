@@ -73,8 +73,8 @@ func (m *Mover) removeNamespace(ctx context.Context, n *transit.Note) error {
 	if n.Namespace == "" {
 		return nil
 	}
-	a, err := m.attachment(n)
-	if err == nil {
+	a, err := m.Machine.Find(n.Task)
+	if err == nil && a.Namespace == n.Namespace { // after an early abort, it no longer has the copy's token
 		err = m.Store.Detach(ctx, a)
 	}
 	if err != nil && !errors.Is(err, netns.ErrNotAttached) {
