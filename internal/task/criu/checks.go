@@ -40,6 +40,7 @@ type check struct {
 var checks = []check{
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
 	{at: running | dumped, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
+	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
 	// The dump itself looks for these four again.
 	{at: running, tree: checkDescriptors, remedy: "close it"},
 	{at: running, tree: func(t Tree) error {

@@ -114,3 +114,12 @@ func (d *departure) spareSearch(p precopy.Process, images Images) error {
 	}
 	return cmp.Or(err, d.cover(p.PID, "pagemap", procPath(os.Getpid(), "pagemap")))
 }
+
+func checkMemorySettings(tree Tree) error {
+	return tree.eachProcess(func(pid int, s status) error {
+		if err := precopy.CheckSettings(pid); err != nil {
+			return fmt.Errorf("process %q %w", s.name, err)
+		}
+		return nil
+	})
+}

@@ -3,9 +3,12 @@
 package peek
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"weak"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -20,9 +23,18 @@ type Builder struct {
 	err    error
 }
 
+// last has the types that were read last, for as long as their memory is not wanted.
+var last struct {
+	sync.Mutex
+	cache weak.Pointer[btf.Cache]
+}
+
 // NewBuilder reads the kernel's types, which takes tens of milliseconds. Load reports a failure.
 func NewBuilder() *Builder {
-	b := &Builder{cache: btf.NewCache()}
+	last.Lock()
+	defer last.Unlock()
+	b := &Builder{cache: cmp.Or(last.cache.Value(), btf.NewCache())}
+	last.cache = weak.Make(b.cache)
 	b.kernel, b.err = b.cache.Kernel()
 	return b
 }

@@ -23,10 +23,16 @@ const (
 	writable     areaFlags = 1 << 1
 	mayBeShared  areaFlags = 1 << 7
 	hugeTLB      areaFlags = 1 << 22
+	frameMap     areaFlags = 1 << 10
+	registered   areaFlags = 1 << 12
+	locked       areaFlags = 1 << 13
+	deviceIO     areaFlags = 1 << 14
 	growsDown    areaFlags = 1 << 8
 	noHuge       areaFlags = 1 << 30
 	shadowStack  areaFlags = 1 << 37
 	droppable    areaFlags = 1 << 40
+
+	unregistrable = mayBeShared | frameMap | deviceIO | hugeTLB | shadowStack | droppable
 )
 
 // flagNames has all that CRIU reads in smaps.
@@ -34,7 +40,7 @@ var flagNames = []struct {
 	name string
 	flag areaFlags
 }{
-	{"rd", readable}, {"ex", executable}, {"gd", growsDown}, {"pf", 1 << 10}, {"lo", 1 << 13}, {"io", 1 << 14}, {"sr", 1 << 15}, {"rr", 1 << 16},
+	{"rd", readable}, {"ex", executable}, {"gd", growsDown}, {"pf", frameMap}, {"lo", locked}, {"io", deviceIO}, {"sr", 1 << 15}, {"rr", 1 << 16},
 	{"dc", 1 << 17}, {"nr", 1 << 21}, {"ht", hugeTLB}, {"wf", 1 << 25}, {"dd", 1 << 26}, {"hg", 1 << 29}, {"nh", noHuge}, {"mg", 1 << 31},
 	{"ss", shadowStack}, {"dp", droppable},
 }
@@ -95,6 +101,9 @@ func (k *kernel) ownAreas(b []byte) ([]area, error) {
 }
 
 func (a area) anonymous() bool { return a.kind == kind{} }
+
+// kernels reports whether the kernel has made the area, as it does the vDSO.
+func (a area) kernels() bool { return !a.anonymous() && a.inode == 0 }
 
 // smallestRun is the size below which CRIU copies an area sooner than it can be moved into place.
 const smallestRun = 64 << 10

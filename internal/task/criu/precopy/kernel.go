@@ -3,7 +3,6 @@ package precopy
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -34,34 +33,36 @@ type (
 		flags  areaFlags
 		kind   kind
 		memory uint64 // the address space's identity
+		policy uint64
 		// These are of its file.
 		inode, number, fileSize, firstPage uint64
 	}
 	// A kind is an area's operations and its file system. It is zero for private anonymous memory.
 	kind   [2]uint64
-	thread struct{ ring, aio, pinned, call uint64 }
-	file   struct {
+	thread struct {
+		ring, aio, pinned, policy uint64
+		newAreas                  areaFlags
+		memoryFlags, call         uint64
+	}
+	file struct {
 		flags, mode, system, inode uint64
 		name                       [8]byte // its start
 	}
 )
 
-// loadKernel fails if memory cannot be copied ahead on this machine.
 var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	if !trace.Supported {
 		return nil, errors.New("copying ahead needs x86-64")
-	} else if err := checkTracking(); err != nil {
-		return nil, fmt.Errorf("copying ahead needs Linux 6.7, with userfaultfd: %w", err)
 	}
 	var k kernel
 	var errs [3]error
 	b := peek.NewBuilder()
-	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm",
+	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm", "?vm_policy",
 		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff")
 	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
 		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
 		b.Read(last, asm.R0, "pt_regs", "orig_ax")
-	}, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm")
+	}, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm", "?mempolicy", "mm.def_flags", "mm.flags")
 	k.files, errs[2] = newIterator[file](b, "task_file", 24, "file", func(last int16) {
 		b.Read(last, subject, "file", "f_path.dentry.d_name.name")
 		b.Copy(last, peek.Field{Size: 8})

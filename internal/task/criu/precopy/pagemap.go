@@ -1,72 +1,33 @@
 package precopy
 
 import (
-	"errors"
+	"cmp"
 	"os"
 	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/internal/task/criu/trace"
 )
 
-func ioctl[T any](f *os.File, request uintptr, arg *T) (int, error) {
-	n, _, errno := unix.Syscall(unix.SYS_IOCTL, f.Fd(), request, uintptr(unsafe.Pointer(arg)))
-	if errno != 0 {
-		return 0, &os.PathError{Op: "ioctl", Path: f.Name(), Err: errno}
-	}
-	return int(n), nil
-}
-
-// A userfault is a userfaultfd whose protection the kernel lifts by itself, at a page's first write.
-type userfault struct{ *os.File }
-
-const userfaultFlags = unix.O_CLOEXEC | 1 // UFFD_USER_MODE_ONLY, which needs no privilege and still shows the kernel's writes
-
-// openUserfault returns one for a process, which only that can open.
-func openUserfault(pid int) (userfault, error) {
-	file, err := trace.OpenIn(pid, unix.SYS_USERFAULTFD, userfaultFlags)
+func ioctl[T any](f *os.File, request uintptr, arg *T) (n int, err error) {
+	raw, err := f.SyscallConn()
 	if err != nil {
-		return userfault{}, err
+		return 0, err
 	}
-	return userfault{file}, userfault{file}.begin()
-}
-
-func checkTracking() error {
-	fd, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, userfaultFlags, 0, 0)
-	if errno != 0 {
-		return errno
-	}
-	u := userfault{os.NewFile(fd, "userfaultfd")}
-	return errors.Join(u.begin(), u.Close())
-}
-
-func (u userfault) call(request uintptr, words ...uint64) error {
-	_, err := ioctl(u.File, request, &words[0])
-	return err
-}
-
-func (u userfault) begin() error {
-	const api, version, asynchronous, unpopulated = 0xc018aa3f, 0xaa, 1 << 15, 1 << 13
-	return u.call(api, version, asynchronous|unpopulated, 0)
-}
-
-func (u userfault) register(s Span) error {
-	const register, forWrites = 0xc020aa00, 2
-	return u.call(register, s.Start, s.Size(), forWrites, 0)
-}
-
-func (u userfault) unprotect(s Span) error {
-	const writeProtect = 0xc018aa06
-	return u.call(writeProtect, s.Start, s.Size(), 0)
+	closed := raw.Control(func(fd uintptr) {
+		result, _, errno := unix.Syscall(unix.SYS_IOCTL, fd, request, uintptr(unsafe.Pointer(arg)))
+		if n = int(result); errno != 0 {
+			n, err = 0, &os.PathError{Op: "ioctl", Path: f.Name(), Err: errno}
+		}
+	})
+	return n, cmp.Or(closed, err)
 }
 
 // A pagemap is a process's file of that name.
 type pagemap struct{ *os.File }
 
-// These are PAGEMAP_SCAN's flags.
-const protect, onlyRegistered = 1, 2
+// protect is a flag of PAGEMAP_SCAN, with which it passes over areas that are not registered.
+const protect = 1
 
 // These are its categories of pages.
 const (

@@ -84,8 +84,8 @@ func openObject(v view, free *Span) (*object, error) {
 	}
 	o := &object{number: v.number, file: sparseFile{file}}
 	var status unix.Stat_t
-	if err = unix.Fstat(int(file.Fd()), &status); err != nil || status.Ino != v.number || v.fileSize > min(free.Size()/2, largestObject) {
-		return nil, errors.Join(errors.New("the area has been replaced, or is too large"), file.Close())
+	if err = unix.Fstat(int(file.Fd()), &status); err != nil || status.Ino != v.number || o.sealed() || v.fileSize > min(free.Size()/2, largestObject) {
+		return nil, errors.Join(errors.New("the area has been replaced, or is sealed or too large"), file.Close())
 	}
 	if o.bytes, err = unix.Mmap(int(file.Fd()), 0, int(v.fileSize), unix.PROT_READ, unix.MAP_SHARED); err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -99,6 +99,12 @@ func openObject(v view, free *Span) (*object, error) {
 
 // largestObject bounds the hashes, to 512 MiB.
 const largestObject = 256 << 30
+
+// sealed reports whether it has a seal that matters without a descriptor. The target's object has none.
+func (o *object) sealed() bool {
+	seals, err := unix.FcntlInt(o.file.Fd(), unix.F_GET_SEALS, 0)
+	return err != nil || seals&(unix.F_SEAL_WRITE|unix.F_SEAL_FUTURE_WRITE) != 0
+}
 
 func (o *object) scan() (change, error) {
 	data, err := o.file.data(o.runs[0].Span) // since reading a hole would fill it

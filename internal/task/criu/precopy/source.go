@@ -59,7 +59,9 @@ func (s *Source) Scan(processes []Process) (r Round, err error) {
 	r.source, r.processes = s, processes
 	sizes := measure(processes)
 	if s.kernel == nil && s.gaveUp == nil && (slices.ContainsFunc(sizes, sized.worthTracking) || slices.ContainsFunc(processes, mayShare)) {
-		s.kernel, s.gaveUp = loadKernel()
+		if s.gaveUp = checkTracking(); s.gaveUp == nil {
+			s.kernel, s.gaveUp = loadKernel()
+		}
 	}
 	if s.kernel == nil {
 		return r, nil
@@ -91,7 +93,7 @@ func (s *Source) giveUp(why error) {
 func (s *Source) findObjects(processes []Process, adopt bool) (map[uint64][]view, map[Process][]area, error) {
 	views, areas, err := s.kernel.findObjects(processes)
 	for inode, o := range s.objects {
-		if views[inode] == nil || views[inode][0].fileSize != o.runs[0].Size() {
+		if views[inode] == nil || views[inode][0].fileSize != o.runs[0].Size() || o.sealed() {
 			s.unwanted, s.retired = append(s.unwanted, o.unwanted(nil)...), append(s.retired, o)
 			delete(s.objects, inode)
 		}
@@ -139,7 +141,7 @@ func (s *Source) scan(processes []Process, large []sized, r *Round) error {
 	var writers []int
 	for _, t := range s.trackers {
 		runs := stageable(areas[t])
-		t.register(areas[t], runs)
+		t.register(areas[t])
 		c, err := t.scan(t.place(runs, &s.free), false)
 		if err != nil {
 			return err
@@ -164,7 +166,7 @@ func (s *Source) checkNoPins(processes []Process) error {
 
 // track begins to follow the processes that have become large enough.
 func (s *Source) track(processes []Process, large []sized) error {
-	const tries = 5
+	const tries = 8
 	checked := false
 	for _, p := range large {
 		for p.worthTracking() && s.trackers[p.PID] == nil && len(s.trackers) < maxHeirs && s.failures[p.PID] < tries {

@@ -96,8 +96,8 @@ const base, size = 0x5400_4000_0000 + 64<<30, 8 << 20
 func start(t *testing.T, args ...string) *puppet {
 	if os.Geteuid() != 0 {
 		t.Skip("tracking needs root")
-	} else if _, err := loadKernel(); err != nil {
-		t.Skip(err)
+	} else if _, err := loadKernel(); err != nil || checkTracking() != nil {
+		t.Skip(err, checkTracking())
 	}
 	p := &puppet{T: t, Cmd: &exec.Cmd{Path: "/proc/self/exe", Args: args, Stderr: os.Stderr}}
 	p.in, p.out = must(p.StdinPipe()), bufio.NewReader(must(p.StdoutPipe()))
@@ -204,6 +204,11 @@ func TestEveryChangeReachesTheStage(t *testing.T) {
 			p.scribble(away, page)
 			move(p, away, base)
 			p.scribble(base+half, page)
+		}},
+		"two areas that change places": {nothing, func(p *puppet) {
+			move(p, base, away)
+			move(p, base+half, base)
+			move(p, away, base+half)
 		}},
 		"a time without access": {
 			func(p *puppet) { p.call(unix.SYS_MPROTECT, base, half, unix.PROT_NONE) },

@@ -21,11 +21,10 @@ type tracker struct {
 	process int    // a pidfd
 	mem     *os.File
 	pagemap pagemap
-	faults  userfault
+	faults  *userfault
 
 	staging
 	extents []Staged // the places that its areas may have in the arena
-	trusted set      // where marks have been cleared since the area was last found unregistered
 	wasHuge set
 	patches []*patch
 	guards  set // that the last round found
@@ -86,8 +85,8 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 		covered.add(r.Span)
 	}
 	flags := uint64(0)
-	if t.trusted = t.trusted.within(covered); !frozen {
-		covered, flags = t.trusted, protect|onlyRegistered
+	if !frozen {
+		flags = protect
 	}
 	type piece struct {
 		Span
@@ -114,23 +113,19 @@ func (t *tracker) scan(runs []Staged, frozen bool) (change, error) {
 			}
 		})
 	})
-	var data, clean, wasHuge, failed set
+	var data, clean, wasHuge set
 	for _, p := range pieces {
-		if p.err != nil && frozen {
+		if p.err != nil {
 			return change{}, p.err
-		} else if p.err != nil { // an area has changed under the scan. The target keeps its pages, which the next round replaces.
-			failed.add(p.Span)
-			data.add(t.held.within(set{p.Span})...)
-			continue
 		}
 		data.add(p.data...)
 		clean.add(p.clean...)
 		t.guards.add(p.guards...)
 		wasHuge.add(p.huge...)
 	}
-	t.trusted, t.wasHuge = t.trusted.minus(failed), t.wasHuge.plus(wasHuge)
+	t.wasHuge = t.wasHuge.plus(wasHuge)
 	kept := t.held.within(data).minus(displaced(t.runs, runs))
-	c := change{&t.staging, t.read, data.minus(failed).minus(kept.within(clean).within(t.trusted).minus(t.stale)), t.unwanted(kept), t.protect}
+	c := change{&t.staging, t.read, data.minus(kept.within(clean).minus(t.stale).minus(t.faults.takeMoved())), t.unwanted(kept), t.protect}
 	t.runs, t.held, t.stale = runs, data, nil
 	return c, nil
 }
@@ -173,35 +168,29 @@ func displaced(old, runs []Staged) (moved set) {
 	return moved
 }
 
-// register has the kernel follow the areas of runs that it does not yet: new ones, and those that mremap has moved or
-// merged. Such an area may have pages that are marked as protected and yet are writable, so its marks are cleared.
-func (t *tracker) register(areas []area, runs set) {
-	var lost, small []Span
-	for _, a := range areas {
+// register has the kernel follow new areas. Any may have grown since it was listed, and one that is registered in part is cut
+// in two, which fails its mremap. So each call covers all that lies between two areas that cannot be registered.
+func (t *tracker) register(areas []area) {
+	const lowest, highest = 64 << 10, 1<<47 - page
+	t.small = nil
+	start, due := uint64(lowest), false
+	for _, a := range append(slices.Clip(areas), area{Span: Span{highest, highest}, flags: unregistrable}) {
 		if a.flags&noHuge != 0 {
-			small = append(small, a.Span)
+			t.small.add(a.Span)
 		}
-		if a.anonymous() && t.pagemap.scan(Span{a.Start, a.Start + page}, onlyRegistered, func(region) {}) != nil {
-			lost = append(lost, a.Span)
-		}
-	}
-	t.trusted, t.small = t.trusted.minus(setOf(lost...)), setOf(small...)
-	var gained set
-	for _, s := range runs.minus(t.trusted) {
-		if t.faults.register(s) != nil { // it has changed since it was listed
+		if a.flags&unregistrable == 0 && !a.kernels() {
+			due = due || a.anonymous() && a.flags&registered == 0
 			continue
 		}
-		for part := range s.cut(scanPiece) {
-			if t.faults.unprotect(part) == nil {
-				gained.add(part)
-			}
+		if due {
+			_ = t.faults.register(Span{start, a.Start}) // or such an area has come since, and the next round goes round it
 		}
+		start, due = a.End, false
 	}
-	t.trusted = t.trusted.plus(gained)
 }
 
 func (t *tracker) protect(s Span) {
-	_ = t.pagemap.scan(s, protect|onlyRegistered, func(region) {}) // or the next round finds it changed
+	_ = t.pagemap.scan(s, protect, func(region) {}) // or it is sent once more
 }
 
 // read goes through a file, since process_vm_readv would give the process a copy of each page that it shares.
@@ -212,7 +201,7 @@ func (t *tracker) read(s Span, b []byte) bool {
 
 // release leaves a process that runs on as it was. Closing alone would keep it from its memory for 40 ms a GiB.
 func (t *tracker) release() {
-	for _, s := range t.trusted {
+	for _, s := range t.runs {
 		for part := range s.cut(16 << 20) {
 			_ = t.faults.unprotect(part) // it may have gone
 		}

@@ -3,8 +3,10 @@ package trace
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"os"
+	"strconv"
 	"time"
 	"unsafe"
 
@@ -22,7 +24,18 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 		return nil, os.NewSyscallError("pidfd_open", err)
 	}
 	defer func() { _ = unix.Close(process) }()
+	tracing.Lock()
+	defer tracing.Unlock()
 	err = spare.Thread(func() error {
+		others, err := stopOthers(pid) // or one might fork while the file is open
+		defer func() {
+			for _, t := range others {
+				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
+			}
+		}()
+		if err != nil {
+			return err
+		}
 		d, err := beginDetour(pid, number, arg)
 		if err != nil {
 			return err
@@ -47,6 +60,47 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	return file, nil
 }
 
+// stopPatience bounds the time for which some threads of a process wait for another to stop.
+const stopPatience = 250 * time.Millisecond
+
+// stopOthers stops all of a process's threads but the first.
+func stopOthers(pid int) (all []Thread, err error) {
+	seen, deadline := map[int]bool{pid: true}, time.Now().Add(stopPatience)
+	for stopped := -1; stopped < len(all); {
+		stopped = len(all)
+		entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		if err != nil {
+			return all, err
+		}
+		for _, e := range entries {
+			if tid, _ := strconv.Atoi(e.Name()); !seen[tid] {
+				seen[tid] = true
+				if t, _ := Seize(tid); t != 0 { // or it is ending
+					all = append(all, t)
+				}
+			}
+		}
+		for _, t := range all[stopped:] {
+			if err := t.settle(deadline); err != nil && !errors.Is(err, unix.ESRCH) && !errors.Is(err, unix.ECHILD) {
+				return all, err
+			}
+		}
+	}
+	return all, nil
+}
+
+// settle waits for a stop that holds no signal back.
+func (t Thread) settle(deadline time.Time) error {
+	for {
+		stop, err := t.waitUntil(deadline)
+		if err != nil || stop.Signal() == 0 {
+			return err
+		} else if err := errors.Join(t.Interrupt(), t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal()))); err != nil {
+			return err
+		}
+	}
+}
+
 // A detour is a thread that is about to run code of ours, and all that it had before.
 type detour struct {
 	Caller
@@ -61,7 +115,7 @@ func beginDetour(pid int, number, arg uint64) (*detour, error) {
 		return nil, err
 	}
 	d := &detour{Caller: Caller{thread: t}}
-	if d.stop, err = t.waitUntil(time.Now().Add(time.Second)); err != nil {
+	if d.stop, err = t.waitUntil(time.Now().Add(stopPatience)); err != nil {
 		return nil, err
 	} else if !d.stop.requested() {
 		return nil, errors.Join(errors.New("a signal came first"), t.Detach(d.stop))

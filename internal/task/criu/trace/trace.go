@@ -4,6 +4,7 @@ package trace
 import (
 	"errors"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -107,8 +108,13 @@ func (t Thread) Step(stop *Stop, vet func(unix.Signal) error) (err error) {
 // Detach lets the thread go, with the signal that its stop holds back.
 func (t Thread) Detach(stop Stop) error { return t.ptrace(unix.PTRACE_DETACH, uintptr(stop.Signal())) }
 
+// tracing keeps Hold from taking a thread that OpenIn must stop.
+var tracing sync.RWMutex
+
 // Hold keeps threads that are running from doing so until a time. If it fails, the calling thread must end to free them all.
 func Hold(tids []int, until time.Time) (failure error) {
+	tracing.RLock()
+	defer tracing.RUnlock()
 	var seized []Thread
 	for _, tid := range tids {
 		if t, err := Seize(tid); t != 0 { // or it has ended, or has another tracer
