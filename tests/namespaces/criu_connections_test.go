@@ -37,6 +37,9 @@ for i in range(300):
     select.select([c], [], [])
 for fd in gaps: os.close(fd)
 level.register(listener); level.register(wake[0]); edge.register(listener, select.EPOLLIN | select.EPOLLEXCLUSIVE)
+once, spent, armed = select.epoll(), os.pipe(), os.pipe(); os.write(spent[1], b"x")
+for fd in spent[0], *list(clients)[::10]: once.register(fd, select.EPOLLIN | select.EPOLLONESHOT)
+once.poll(); os.read(spent[0], 1); once.register(armed[1], select.EPOLLOUT | select.EPOLLONESHOT)
 def filters(fd):
     libc.getsockopt(fd, S, 26, None, ctypes.byref(size := ctypes.c_int(0)))
     return size.value
@@ -47,9 +50,9 @@ def look():
     for fd, (c, _) in clients.items():
         seen.add((fd, c.getpeername(), filters(fd), c.getsockopt(V6, socket.IPV6_V6ONLY), os.path.sameopenfile(fd, twins[0])))
         seen |= {(fd, at, name, c.getsockopt(at, name, 16)) for at, name, _ in options}
-    for e in level, edge:
+    for e in level, edge, once:
         seen |= {(e.fileno(), *line.split()[:6]) for line in open(f"/proc/self/fdinfo/{e.fileno()}") if line.startswith("tfd")}
-    return seen
+    return seen | {("readable", *select.select(spent[:1], [], [], 0)[0])}
 before = look()
 watch = libc.inotify_init(); libc.inotify_rm_watch(watch, libc.inotify_add_watch(watch, b"/", 0x400))
 reach("unread"); os.close(watch); reach("ready")

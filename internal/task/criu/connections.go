@@ -53,7 +53,7 @@ func takeConnections(tree Tree, images Images, s *screen) (all []taken, err erro
 			continue
 		}
 		rest := t.rest(p.descriptors)
-		if err := s.showOnly(p, rest, images); err == nil {
+		if err := s.showOnly(p, slices.DeleteFunc(slices.Clone(rest), func(d descriptor) bool { return d.name == epollName }), images); err == nil {
 			all, tree.still[i].descriptors = append(all, t), rest
 		} else if !errors.Is(err, errUnusual) {
 			return nil, err
@@ -121,7 +121,7 @@ func canReopen(pid, number int) bool {
 func (t taken) rest(all []descriptor) []descriptor {
 	return slices.DeleteFunc(slices.Clone(all), func(d descriptor) bool {
 		_, found := findDescriptor(t.connections, d.number)
-		return found || d.name == epollName
+		return found
 	})
 }
 
@@ -166,7 +166,8 @@ func (d descriptor) appendHead(b []byte, kind uint64, info []byte) ([]byte, erro
 }
 
 // sendConnections writes their image. Each is in repair mode for a moment, so the tree must stay stopped whatever becomes of CRIU.
-func sendConnections(all []taken, to io.Writer) error {
+func sendConnections(all []taken, settings Settings, to io.Writer) error {
+	usual := settings.usual(slices.DeleteFunc(slices.Concat(omittedOptions, criusOptions, connected), func(o option) bool { return o.Level == unix.IPPROTO_UDP }))
 	for _, t := range all {
 		infos, err := os.Open(procPath(t.connections[0].pid, "fdinfo"))
 		if err != nil {
@@ -182,7 +183,7 @@ func sendConnections(all []taken, to io.Writer) error {
 			if err != nil {
 				return nil, err
 			}
-			return appendConnection(image, fd)
+			return appendConnection(image, fd, usual)
 		})
 		for _, set := range t.sets {
 			image = append(image, set...)
@@ -196,9 +197,9 @@ func sendConnections(all []taken, to io.Writer) error {
 	return nil
 }
 
-func appendConnection(b []byte, fd int) ([]byte, error) {
+func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	var found descriptors
-	if err := cmp.Or(checkCarriedOptions(fd), found.addChanged(fd, option{}, omittedOptions), found.addCRIUsOptions(fd)); err != nil {
+	if err := cmp.Or(checkCarriedOptions(fd), found.addChanged(fd, option{}, usual)); err != nil {
 		return nil, err
 	}
 	socket, err := tcprepair.Dump(fd)
@@ -207,7 +208,7 @@ func appendConnection(b []byte, fd int) ([]byte, error) {
 	}
 	b = packed.AppendUints(b, uint64(len(found.Options)))
 	for _, o := range found.Options {
-		b = packed.AppendBlob(packed.AppendUints(b, uint64(o.Level), uint64(o.Name), uint64(uint32(o.Value))), []byte(o.Text))
+		b = packed.AppendUints(b, uint64(o.Level), uint64(o.Name), uint64(uint32(o.Value)), uint64(o.Size), o.Wide[0], o.Wide[1])
 	}
 	return packed.AppendBlob(b, socket.Append(make([]byte, 0, 256))), err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func FuzzParseConnections(f *testing.F) {
-	image := packed.AppendBlob(packed.AppendUints(nil, connectionKind, 1, 9, 0, 1, 1, 2, 3, 0), new(tcprepair.Socket).Append(nil))
+	image := packed.AppendBlob(packed.AppendUints(nil, connectionKind, 1, 9, 0, 1, 1, 2, 3, 0, 0, 0), new(tcprepair.Socket).Append(nil))
 	f.Add(packed.AppendUints(image, setKind, 1, 4, 0, 1, 9, 1, 9))
 	f.Fuzz(func(t *testing.T, image []byte) {
 		all, _ := parseConnections(image)

@@ -23,10 +23,13 @@ type descriptors struct {
 	Queues   []queue      `json:"queues,omitempty"`
 	Files    []socketFile `json:"files,omitempty"`
 	Timers   []timer      `json:"timers,omitempty"`
+	Spent    []spentSet   `json:"spent,omitempty"`
 
-	root   int  // the tree's first process
-	listed bool // by checkUnsigned
-	unseen int  // what the task's Unix sockets are charged, less the charge for the messages that they show
+	settings Settings     // the namespace's
+	sets     []descriptor // that have been looked at for Spent
+	root     int          // the tree's first process
+	listed   bool         // by checkUnsigned
+	unseen   int          // what the task's Unix sockets are charged, less the charge for the messages that they show
 
 	datagrams, datagramBytes int // that have been looked at for Queues
 }
@@ -172,7 +175,7 @@ func borrowEach[R any](all []descriptor, add func(d descriptor, fd int, results 
 // inspect looks at the descriptors of a tree that cannot run, and fails if one holds what CRIU would silently drop.
 // input is the name of a pipe that stays behind, or empty.
 func inspect(ctx context.Context, tree Tree, input string) (found descriptors, err error) {
-	found.root = tree.Root
+	found.root, found.settings = tree.Root, tree.settings
 	seen := map[string]bool{}
 	err = eachDescriptor(tree, func(d descriptor) error {
 		switch {
@@ -180,6 +183,8 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 			return context.Cause(ctx)
 		case d.name == input:
 			return d.borrow(checkRead)
+		case d.name == epollName:
+			return found.addSpent(d)
 		case isWatch(d.name):
 			return d.borrow(func(fd int) error { return checkNoEvents(fd, false) })
 		case d.name == "anon_inode:[timerfd]":

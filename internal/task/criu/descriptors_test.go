@@ -156,12 +156,17 @@ func TestEveryOmittedOptionIsCarriedAndOnlyIfSet(t *testing.T) {
 			}
 			must(0, unix.Close(fd))
 			for _, o := range omittedOptions {
-				level, name, usual := o.Level, o.Name, o.Value
+				level, name := o.Level, o.Name
+				if o.Size == 0 {
+					o.Value ^= 1
+				} else {
+					o.Wide[0] ^= 1
+				}
 				fd := must(unix.Socket(domain, kind|unix.SOCK_CLOEXEC, 0))
-				if unix.SetsockoptInt(fd, level, name, usual^1) == nil {
+				if o.set(fd) == nil {
 					var found descriptors
 					must(0, found.addOptions(fd, 0, 0))
-					carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, option{Level: level, Name: name, Value: usual ^ 1})
+					carried[[2]int{level, name}] = carried[[2]int{level, name}] || slices.Contains(found.Options, o)
 				}
 				must(0, unix.Close(fd))
 			}

@@ -1,9 +1,8 @@
 package criu
 
 import (
-	"bytes"
 	"errors"
-	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -11,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/packed"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 const epollName = "anon_inode:[eventpoll]"
@@ -39,36 +39,31 @@ func readSets(tree Tree, p process) (all []epollSet, err error) {
 	return all, nil
 }
 
-// hasTwin reports whether another descriptor may have the same open file.
 func hasTwin(tree Tree, d descriptor) bool {
-	for _, p := range tree.still {
-		for _, other := range p.descriptors {
-			if other.name != d.name || other == d {
-				continue
-			}
-			if order, _, failure := unix.Syscall6(unix.SYS_KCMP, uintptr(d.pid), uintptr(other.pid), compareFiles, uintptr(d.number), uintptr(other.number), 0); order == 0 || failure != 0 {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(tree.still, func(p process) bool { return slices.ContainsFunc(p.descriptors, d.isTwin) })
 }
 
-func readSet(p process, set descriptor) (epollSet, error) {
-	info, err := os.ReadFile(procPath(p.pid, "fdinfo/"+strconv.Itoa(set.number)))
-	if err != nil {
-		return nil, err
+// isTwin reports whether another descriptor has the same open file. CRIU needs kcmp too.
+func (d descriptor) isTwin(other descriptor) bool {
+	if other.name != d.name || other == d {
+		return false
 	}
-	record, err := set.appendHead(nil, setKind, info)
-	if err != nil {
-		return nil, errUnusual
-	}
-	count := bytes.Count(info, []byte("\ntfd:"))
-	record, seen := packed.AppendUints(record, uint64(count)), make(map[uint64]bool, count)
+	order, _, _ := unix.Syscall6(unix.SYS_KCMP, uintptr(d.pid), uintptr(other.pid), compareFiles, uintptr(d.number), uintptr(other.number), 0)
+	return order == 0
+}
+
+// A watch is a member of a set.
+type watch struct{ number, events, data, inode uint64 }
+
+// call packs a struct epoll_event in its 12 bytes.
+func (w watch) call(set, operation uint64) trace.Call {
+	return trace.NewCall(unix.SYS_EPOLL_CTL, set, operation, w.number, trace.LastTwo, w.events|w.data<<32, w.data>>32)
+}
+
+// readWatches returns a set's fdinfo too.
+func (d descriptor) readWatches() (info []byte, all []watch, err error) {
+	info, err = readProc(procPath(d.pid, "fdinfo/"+strconv.Itoa(d.number)))
 	for line := range strings.Lines(string(info)) {
-		if !strings.HasPrefix(line, "tfd:") {
-			continue
-		}
 		field := func(name string, base int) uint64 {
 			_, text, _ := strings.Cut(line, name)
 			text, _, _ = strings.Cut(strings.TrimLeft(text, " "), " ")
@@ -76,14 +71,31 @@ func readSet(p process, set descriptor) (epollSet, error) {
 			err = errors.Join(err, failure)
 			return value
 		}
-		number := field("tfd:", 10)
-		member, open := findDescriptor(p.descriptors, int(number))
-		if !open || seen[number] || member.name == epollName || !set.watches(member, field(" ino:", 16)) {
+		if strings.HasPrefix(line, "tfd:") {
+			all = append(all, watch{field("tfd:", 10), field("events:", 16), field("data:", 16), field(" ino:", 16)})
+		}
+	}
+	return info, all, err
+}
+
+func readSet(p process, set descriptor) (epollSet, error) {
+	info, watches, err := set.readWatches()
+	if err != nil {
+		return nil, err
+	}
+	record, err := set.appendHead(nil, setKind, info)
+	if err != nil {
+		return nil, errUnusual
+	}
+	record, seen := packed.AppendUints(record, uint64(len(watches))), make(map[uint64]bool, len(watches))
+	for _, w := range watches {
+		member, open := findDescriptor(p.descriptors, int(w.number))
+		if !open || seen[w.number] || member.name == epollName || !set.watches(member, w.inode) {
 			return nil, errUnusual
 		}
-		record, seen[number] = packed.AppendUints(record, number, field("events:", 16), field("data:", 16)), true
+		record, seen[w.number] = packed.AppendUints(record, w.number, w.events, w.data), true
 	}
-	return record, err
+	return record, nil
 }
 
 // watches reports whether the file that a set has under a descriptor's number is that descriptor's. A socket's inode tells,

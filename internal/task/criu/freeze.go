@@ -68,6 +68,7 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 // dump returns once CRIU has let go of a tree. It leaves jobs to send the images, with what they omit.
 func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	tree, images := &f.trees[i], f.pages[i].images
+	tree.settings = f.network.Settings
 	h := holding{dumped: make(chan struct{}), reconnect: func() error { return nil }}
 	images.held = sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
 	var early sync.WaitGroup
@@ -172,6 +173,6 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 func (f *freeze) sendConnections(tree Tree, all []taken) {
 	f.jobs.Go(func() error {
 		defer stamp.At("source: connections sent")
-		return f.out.stream(imagePrefix(tree)+connectionsName, func(to io.Writer) error { return sendConnections(all, to) })
+		return f.out.stream(imagePrefix(tree)+connectionsName, func(to io.Writer) error { return sendConnections(all, tree.settings, to) })
 	})
 }

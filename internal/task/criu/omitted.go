@@ -84,6 +84,16 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	}
 	for process, descriptors := range lacking {
 		if err := reopen(ids[process], descriptors); err != nil {
+			return fmt.Errorf("open the sockets: %w", err)
+		}
+	}
+	for _, set := range o.Spent { // now, since a socket that is not yet connected always has an event
+		if err := set.spend(ids[set.Process]); err != nil {
+			return err
+		}
+	}
+	for process, descriptors := range lacking {
+		if err := reconnect(ids[process], descriptors); err != nil {
 			return fmt.Errorf("restore the connections: %w", err)
 		}
 	}

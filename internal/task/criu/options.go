@@ -4,10 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,7 +18,9 @@ import (
 // An option is set on one descriptor of the process that has an id in its own PID namespace.
 type option struct {
 	Process, FD, Level, Name, Value int
-	Text                            string `json:",omitempty"` // in place of Value
+	Text                            string    `json:",omitempty"` // in place of Value
+	Wide                            [2]uint64 `json:",omitzero"`  // or the first Size bytes of this
+	Size                            int       `json:",omitempty"`
 }
 
 // Package unix lacks these.
@@ -26,16 +31,17 @@ const (
 )
 
 // omittedOptions are the options that CRIU would put back to their defaults, by level, with those defaults.
-var omittedOptions = listOptions(map[int]map[int]int{
+var omittedOptions = append(listOptions(map[int]map[int]int{
 	unix.SOL_SOCKET: {
-		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1, unix.SO_MAX_PACING_RATE: -1,
+		unix.SO_TIMESTAMP_OLD: 0, unix.SO_TIMESTAMPNS_OLD: 0, unix.SO_RXQ_OVFL: 0, unix.SO_PEEK_OFF: -1,
 		unix.SO_BUSY_POLL: 0, unix.SO_SELECT_ERR_QUEUE: 0, unix.SO_TIMESTAMP_NEW: 0, unix.SO_TIMESTAMPNS_NEW: 0,
-		unix.SO_PASSPIDFD: 0, unix.SO_PASSRIGHTS: 1,
+		unix.SO_PASSPIDFD: 0, unix.SO_PASSRIGHTS: 1, unix.SO_TXREHASH: 1, unix.SO_RCVMARK: 0, unix.SO_RCVPRIORITY: 0,
+		unix.SO_PREFER_BUSY_POLL: 0, unix.SO_LOCK_FILTER: 0,
 	},
 	unix.IPPROTO_TCP: {
 		unix.TCP_USER_TIMEOUT: 0, unix.TCP_NOTSENT_LOWAT: 0, unix.TCP_DEFER_ACCEPT: 0, unix.TCP_SYNCNT: 6,
 		unix.TCP_LINGER2: 60, unix.TCP_SAVE_SYN: 0, unix.TCP_INQ: 0, unix.TCP_THIN_LINEAR_TIMEOUTS: 0,
-		tcpRTOMaxMS: 120_000, tcpRTOMinUS: 200_000, tcpDelackMaxUS: 200_000,
+		tcpRTOMaxMS: 120_000, tcpRTOMinUS: 200_000, tcpDelackMaxUS: 200_000, unix.TCP_TX_DELAY: 0,
 	},
 	unix.IPPROTO_UDP: {unix.UDP_SEGMENT: 0, unix.UDP_GRO: 0, unix.UDP_NO_CHECK6_RX: 0, unix.UDP_NO_CHECK6_TX: 0},
 	unix.IPPROTO_IPV6: {
@@ -43,23 +49,69 @@ var omittedOptions = listOptions(map[int]map[int]int{
 		unix.IPV6_DONTFRAG: 0, unix.IPV6_RECVERR: 0, unix.IPV6_RECVHOPLIMIT: 0, unix.IPV6_RECVTCLASS: 0, unix.IPV6_RECVORIGDSTADDR: 0,
 		unix.IPV6_RECVPATHMTU: 0, unix.IPV6_RECVFRAGSIZE: 0, unix.IPV6_RECVDSTOPTS: 0, unix.IPV6_RECVHOPOPTS: 0, unix.IPV6_RECVRTHDR: 0,
 		unix.IPV6_AUTOFLOWLABEL: 1, ipv6FlowInfo: 0, ipv6FlowInfoSend: 0, unix.IPV6_2292PKTINFO: 0, unix.IPV6_2292HOPLIMIT: 0,
-		unix.IPV6_TRANSPARENT: 0, unix.IPV6_ADDR_PREFERENCES: usualPreferences,
+		unix.IPV6_TRANSPARENT: 0, unix.IPV6_ADDR_PREFERENCES: usualPreferences, unix.IPV6_RECVERR_RFC4884: 0,
 	},
 	unix.IPPROTO_IP: {
 		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
 		unix.IP_RECVORIGDSTADDR: 0, unix.IP_PKTINFO: 0, unix.IP_TOS: 0, unix.IP_TTL: 64, unix.IP_BIND_ADDRESS_NO_PORT: 0, unix.IP_LOCAL_PORT_RANGE: 0,
+		unix.IP_RECVERR_RFC4884: 0,
 	},
-})
+}), wide(unix.SO_MAX_PACING_RATE, 8, math.MaxUint64), wide(unix.SO_TXTIME, 8, 0))
 
 // criusOptions are those that CRIU carries for a connection, and package tcprepair does not.
-var criusOptions = listOptions(map[int]map[int]int{
+var criusOptions = append(listOptions(map[int]map[int]int{
 	unix.SOL_SOCKET: {
 		unix.SO_PRIORITY: 0, unix.SO_RCVLOWAT: 1, unix.SO_MARK: 0, unix.SO_REUSEPORT: 0, unix.SO_DONTROUTE: 0, unix.SO_NO_CHECK: 0,
 		unix.SO_BROADCAST: 0, unix.SO_OOBINLINE: 0,
 	},
 	unix.IPPROTO_TCP:  {unix.TCP_CORK: 0, unix.TCP_KEEPIDLE: 7200, unix.TCP_KEEPINTVL: 75, unix.TCP_KEEPCNT: 9},
 	unix.IPPROTO_IPV6: {unix.IPV6_FREEBIND: 0, unix.IPV6_RECVPKTINFO: 0},
-})
+}), wide(unix.SO_LINGER, 8, 0), wide(unix.SO_RCVTIMEO, 16, 0), wide(unix.SO_SNDTIMEO, 16, 0))
+
+// wide returns an option of the socket's level that is longer than an int.
+func wide(name, size int, usual uint64) option {
+	return option{Level: unix.SOL_SOCKET, Name: name, Size: size, Wide: [2]uint64{usual}}
+}
+
+func (o *option) wideBytes() []byte {
+	return (*[16]byte)(unsafe.Pointer(&o.Wide))[:min(uint(o.Size), 16)]
+}
+
+// unknown is the usual value of an option that is always carried.
+const unknown = math.MinInt
+
+// connected are those of a connection that the kernel changes too, so that nothing tells whether the program has.
+var connected = []option{{Level: unix.IPPROTO_TCP, Name: unix.TCP_WINDOW_CLAMP, Value: unknown}}
+
+// defaultedBy names the sysctl that gives an option its default.
+var defaultedBy = map[[2]int]string{
+	{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE}: "tcp_keepalive_time", {unix.IPPROTO_TCP, unix.TCP_KEEPINTVL}: "tcp_keepalive_intvl",
+	{unix.IPPROTO_TCP, unix.TCP_KEEPCNT}: "tcp_keepalive_probes", {unix.IPPROTO_TCP, unix.TCP_SYNCNT}: "tcp_syn_retries",
+	{unix.IPPROTO_TCP, unix.TCP_LINGER2}: "tcp_fin_timeout", {unix.IPPROTO_TCP, tcpRTOMaxMS}: "tcp_rto_max_ms",
+	{unix.IPPROTO_TCP, tcpRTOMinUS}: "tcp_rto_min_us", {unix.SOL_SOCKET, unix.SO_TXREHASH}: "txrehash",
+	{unix.IPPROTO_IPV6, unix.IPV6_UNICAST_HOPS}: "hop_limit", {unix.IPPROTO_IPV6, unix.IPV6_AUTOFLOWLABEL}: "auto_flowlabels",
+	{unix.IPPROTO_IP, unix.IP_TTL}: "ip_default_ttl", {unix.IPPROTO_IP, unix.IP_MTU_DISCOVER}: "ip_no_pmtu_disc",
+}
+
+// usual returns some options, less the usual values that a namespace's settings have overridden.
+func (s Settings) usual(options []option) []option {
+	options = slices.Clone(options)
+	for i, o := range options {
+		if name, has := defaultedBy[[2]int{o.Level, o.Name}]; has && s.has(name) {
+			options[i].Value = unknown
+		}
+	}
+	return options
+}
+
+func (s Settings) has(base string) bool {
+	for name := range s {
+		if path.Base(name) == base {
+			return true
+		}
+	}
+	return false
+}
 
 func listOptions(byLevel map[int]map[int]int) (all []option) {
 	for level, options := range byLevel {
@@ -113,27 +165,30 @@ func checkCarriedOptions(fd int) error {
 // addChanged notes those that a socket has with other values than usual. on names its descriptor.
 func (s *descriptors) addChanged(fd int, on option, usual []option) error {
 	for _, o := range usual {
-		if value, set, err := changed(fd, o.Level, o.Name, o.Value); err != nil {
+		found, set, err := o.read(fd)
+		if err != nil {
 			return err
-		} else if set && [3]int{o.Level, o.Name, value} != [3]int{unix.SOL_SOCKET, unix.SO_PEEK_OFF, hidesEmpty} { // the target's queue hides nothing
-			on.Level, on.Name, on.Value = o.Level, o.Name, value
-			s.Options = append(s.Options, on)
+		} else if set && !slices.Contains(unsettable, found) {
+			found.Process, found.FD = on.Process, on.FD
+			s.Options = append(s.Options, found)
 		}
 	}
 	return nil
 }
 
-// addCRIUsOptions is for a connection that CRIU does not see.
-func (s *descriptors) addCRIUsOptions(fd int) error {
-	for _, name := range []int{unix.SO_LINGER, unix.SO_RCVTIMEO, unix.SO_SNDTIMEO} {
-		var value [16]byte
-		if errno := getsockopt(fd, unix.SOL_SOCKET, name, value[:]); errno != 0 {
-			return os.NewSyscallError("getsockopt", errno)
-		} else if value != [16]byte{} {
-			s.Options = append(s.Options, option{Level: unix.SOL_SOCKET, Name: name, Text: string(value[:])})
-		}
+// unsettable are values that the target must not be given: its queue hides nothing, and some kernels show a default that they do not take.
+var unsettable = []option{{Level: unix.SOL_SOCKET, Name: unix.SO_PEEK_OFF, Value: hidesEmpty}, {Level: unix.SOL_SOCKET, Name: unix.SO_TXREHASH, Value: 255}}
+
+// read is changed, for an option of any size.
+func (o option) read(fd int) (found option, set bool, err error) {
+	if found = o; o.Size == 0 {
+		found.Value, set, err = changed(fd, o.Level, o.Name, o.Value)
+		return found, set, err
 	}
-	return s.addChanged(fd, option{}, criusOptions)
+	if errno := getsockopt(fd, o.Level, o.Name, found.wideBytes()); errno != 0 {
+		return found, false, os.NewSyscallError("getsockopt", errno)
+	}
+	return found, found != o, nil
 }
 
 func (s *descriptors) addOptions(fd, process, theirs int) error {
@@ -141,7 +196,7 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 		return err
 	}
 	on := option{Process: process, FD: theirs}
-	if err := s.addChanged(fd, on, omittedOptions); err != nil {
+	if err := s.addChanged(fd, on, s.settings.usual(omittedOptions)); err != nil {
 		return err
 	}
 	if protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); err != nil || protocol != unix.IPPROTO_TCP {
@@ -153,11 +208,11 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 	if err := errors.Join(err, usualErr, infoErr, s.checkUnsigned(fd)); err != nil {
 		return err
 	}
-	if control != usual {
+	if control != usual || s.settings.has("tcp_congestion_control") {
 		s.Options = append(s.Options, option{Process: process, FD: theirs, Level: unix.IPPROTO_TCP, Name: unix.TCP_CONGESTION, Text: control})
 	}
 	if info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0) {
-		return nil
+		return s.addChanged(fd, on, connected)
 	}
 	return s.addChanged(fd, on, unconnected)
 }
@@ -168,6 +223,9 @@ var usualCongestion = sync.OnceValues(func() (string, error) {
 })
 
 func (o option) set(fd int) error {
+	if o.Size != 0 {
+		o.Text = string(o.wideBytes())
+	}
 	if o.Text != "" {
 		return unix.SetsockoptString(fd, o.Level, o.Name, o.Text)
 	}

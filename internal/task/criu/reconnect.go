@@ -43,8 +43,8 @@ func parseConnections(image []byte) (map[int][]reopening, error) {
 		kind, process, o := r.Uint(), int(small()), reopening{number: small(), flags: small()}
 		switch kind {
 		case connectionKind:
-			for range r.Count(4) {
-				o.options = append(o.options, option{Level: int(small()), Name: int(small()), Value: int(int32(small())), Text: string(r.Blob())})
+			for range r.Count(6) {
+				o.options = append(o.options, option{Level: int(small()), Name: int(small()), Value: int(int32(small())), Size: int(r.UpTo(16)), Wide: [2]uint64{r.Uint(), r.Uint()}})
 			}
 			socket, _, err := tcprepair.Parse(r.Blob())
 			if o.socket = &socket; err != nil {
@@ -52,8 +52,7 @@ func parseConnections(image []byte) (map[int][]reopening, error) {
 			}
 		case setKind:
 			for range r.Count(3) {
-				member, events, data := small(), small(), r.Uint() // which struct epoll_event packs in 12 bytes
-				o.watches = append(o.watches, trace.NewCall(unix.SYS_EPOLL_CTL, o.number, unix.EPOLL_CTL_ADD, member, trace.LastTwo, events|data<<32, data>>32))
+				o.watches = append(o.watches, watch{number: small(), events: small(), data: r.Uint()}.call(o.number, unix.EPOLL_CTL_ADD))
 			}
 		default:
 			r.Failf("a descriptor is of the unknown kind %d", kind)
@@ -94,9 +93,12 @@ func reopen(pid int, lacking []reopening) error {
 	has, err := listNumbers(procPath(pid, "fd"))
 	if err != nil {
 		return err
-	} else if err := trace.Batch(pid, openingCalls(lacking, has)); err != nil {
-		return err
 	}
+	return trace.Batch(pid, openingCalls(lacking, has))
+}
+
+// reconnect follows reopen.
+func reconnect(pid int, lacking []reopening) error {
 	stamp.At("target: sockets opened")
 	process, err := openPidfd(pid)
 	if err != nil {

@@ -24,6 +24,8 @@ type Tree struct {
 	memoryLimit uint64
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
+	// settings are those of its network namespace, in the freeze.
+	settings Settings
 	// input is a program's Dumped.Input, which is known beforehand.
 	input string
 	// keyring is the session keyring that a program was given.
