@@ -120,7 +120,7 @@ metadata: {name: perch-hold}
 spec:
   policyName: perch-hold
   validationActions: [Deny]
-  paramRef: {selector: {}, parameterNotFoundAction: Allow}
+  paramRef: {selector: {matchLabels: {perch.example/holding: "true"}}, parameterNotFoundAction: Allow}
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingWebhookConfiguration

@@ -20,8 +20,8 @@ import (
 // This file gives the twin the old pod's place, once the task is in it. An owner that saw a pod too many would choose
 // which to delete. So it sees one too few, and a hold keeps it from making up for that.
 
-// heldMessage is in the refusal of the admission policy that enforces holds.
-const heldMessage = "Perch is moving"
+// heldMessage is in the refusal of the admission policy that enforces holds, and holdingKey in its selector.
+const heldMessage, holdingKey = "Perch is moving", "perch.example/holding"
 
 func (m *move) arrived() {
 	m.Status.Hold.Name = m.Name
@@ -31,6 +31,15 @@ func (m *move) arrived() {
 		}
 	}
 	m.enter(api.Releasing, "")
+}
+
+// showHold labels a move that has a hold. The API server checks every new pod against each of those.
+func (m *move) showHold(ctx context.Context) error {
+	return m.edit(ctx, m.PodMove, func() {
+		if delete(m.Labels, holdingKey); m.Status.Hold != (api.Hold{}) {
+			metav1.SetMetaDataLabel(&m.ObjectMeta, holdingKey, "true")
+		}
+	})
 }
 
 // held reports whether the API server has heard of the hold, by trying to break it.

@@ -67,7 +67,9 @@ func (c *Controller) Reconcile(ctx context.Context, r reconcile.Request) (reconc
 }
 
 func (m *move) step(ctx context.Context) (err error) {
-	if m.Status.Phase == "" {
+	if err := m.showHold(ctx); err != nil {
+		return err
+	} else if m.Status.Phase == "" {
 		return m.begin(ctx)
 	} else if m.Ended() {
 		return m.expire(ctx)

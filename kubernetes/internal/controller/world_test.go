@@ -100,7 +100,7 @@ func (w *world) write(f func() error) error {
 func (w *world) intercept() interceptor.Funcs {
 	return interceptor.Funcs{
 		Create: func(ctx context.Context, c kube.WithWatch, o kube.Object, options ...kube.CreateOption) error {
-			if slices.Contains(options, kube.CreateOption(kube.DryRunAll)) && w.move().Status.Hold.Name == o.GetName() {
+			if slices.Contains(options, kube.CreateOption(kube.DryRunAll)) && w.hold().Name == o.GetName() {
 				return errors.New(heldMessage)
 			}
 			o.SetUID(types.UID(fmt.Sprint(w.writes)))
@@ -166,6 +166,13 @@ func (w *world) move() *api.PodMove {
 	return m
 }
 
+func (w *world) hold() api.Hold {
+	if m := w.move(); m.Labels[holdingKey] == "true" {
+		return m.Status.Hold
+	}
+	return api.Hold{}
+}
+
 func (w *world) change(f func(*corev1.Pod)) {
 	p := &w.pods()[0]
 	f(p)
@@ -183,7 +190,7 @@ func (w *world) checkRules() {
 		}
 		served = served || p.UID == w.holder && alive(&p) && p.Labels["app"] == "db"
 	}
-	hold := w.move().Status.Hold
+	hold := w.hold()
 	held := hold.Owner == w.owner.UID || w.owner.Kind == "StatefulSet" && hold.Name == key.Name
 	if !served || w.task.State != client.TaskRunning {
 		w.Fatalf("write %d took the living pod away, or out of its Service", w.writes+1)
