@@ -109,6 +109,8 @@ func runController(ctx context.Context, cfg controller.Config, keysDir, namespac
 		Cache:                  cache.Options{DefaultTransform: cache.TransformStripManagedFields()},
 		WebhookServer:          webhook.NewServer(webhook.Options{TLSOpts: []func(*tls.Config){serve}}),
 		HealthProbeBindAddress: ":8081",
+		// Its successor waits for the lease, and can carry on from any point.
+		GracefulShutdownTimeout: new(2 * time.Second),
 	})
 	if err != nil {
 		return err

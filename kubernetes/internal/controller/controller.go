@@ -89,7 +89,7 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 	}
 	return errors.Join(
 		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}).
-			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief}).Complete(c),
+			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief, UsePriorityQueue: new(false)}).Complete(c),
 		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
 			Complete(reconcile.Func(c.endLingering)),
 		mgr.Add(manager.RunnableFunc(c.followStore)),
