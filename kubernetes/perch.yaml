@@ -86,6 +86,8 @@ spec:
   - {name: moving, expression: "object.metadata.?annotations[?'perch.example/moving'].hasValue()"}
   # A pod that has moved would otherwise end as Failed.
   - {name: not-ending, expression: "!has(object.metadata.deletionTimestamp) || object.metadata.?annotations[?'perch.example/moved-to'].hasValue()"}
+  - name: node-answers
+    expression: "!(request.userInfo.username in ['system:serviceaccount:kube-system:node-controller', 'system:kube-controller-manager'])"
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready

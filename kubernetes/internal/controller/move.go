@@ -100,6 +100,8 @@ func (m *move) enter(phase api.Phase, message string) {
 	m.Status.Phase, m.Status.Since, m.Status.Message = phase, metav1.Now(), message
 	if m.Ended() {
 		m.Status.Hold = api.Hold{}
+	} else if phase == api.Abandoning { // which may wait for a dead node
+		m.Status.Hold.Owner = ""
 	}
 }
 
