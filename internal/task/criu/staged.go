@@ -111,10 +111,13 @@ func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs [
 	if len(heirs) == 0 {
 		return restore(ctx, images)
 	}
-	if can, err := canInherit(images, heirs); err != nil {
+	var root pstree.PstreeEntry
+	if _, _, err := readEntries(images.path("pstree.img"), &root); err != nil {
+		return err
+	} else if can, err := canInherit(images, int(root.GetPid()), heirs); err != nil {
 		return err
 	} else if can && stage.Inheritable() {
-		return bequeath(ctx, stage, images, heirs, restore)
+		return bequeath(ctx, stage, images, int(root.GetPid()), heirs, restore)
 	}
 	var jobs errgroup.Group
 	for number, object := range shareAgain(heirs) {
@@ -129,23 +132,19 @@ func withAreas(ctx context.Context, stage *precopy.Stage, images Images, heirs [
 	return restore(ctx, images)
 }
 
-func canInherit(images Images, heirs []*heir) (bool, error) {
+func canInherit(images Images, root int, heirs []*heir) (bool, error) {
 	for _, h := range heirs {
 		if slices.ContainsFunc(h.image.Vmas, func(e *vma.VmaEntry) bool { return spanOf(e).Meets(precopy.Arena) }) {
 			return false, nil
 		}
 	}
-	var root pstree.PstreeEntry
 	var entry core.CoreEntry
-	_, _, err := readEntries(images.path("pstree.img"), &root)
-	if err == nil {
-		_, err = readImage(images.core(int(root.GetPid())), &entry)
-	}
+	_, err := readImage(images.core(root), &entry)
 	return entry.GetThreadCore().GetPdeathSig() == 0, err // since its parent has to be CRIU, which ends
 }
 
 // bequeath runs a restore whose processes inherit their pages from CRIU.
-func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []*heir, restore func(context.Context, Images) error) error {
+func bequeath(ctx context.Context, stage *precopy.Stage, images Images, root int, heirs []*heir, restore func(context.Context, Images) error) error {
 	gates := make([]*gate, len(heirs))
 	for i, h := range heirs {
 		for _, e := range h.entries {
@@ -158,11 +157,23 @@ func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []
 		}
 	}
 	jobs, ctx := errgroup.WithContext(ctx)
+	var first int // the caller's id for root
 	images.inherits, images.notice = true, func(name string) {
-		if name == "pre-restore" {
-			err := stage.Bequeath()
-			jobs.Go(func() error { return err })
+		var err error
+		switch name {
+		case "pre-restore":
+			err = precopy.Bequeath(stage.Restorer, true)
+		case "setup-namespaces": // for which the first process forks helpers
+			var ids map[int]int
+			if ids, err = idsBelow(stage.Restorer); err == nil {
+				first, err = ids[root], precopy.Bequeath(ids[root], false)
+			}
+		case "post-setup-namespaces":
+			if slices.ContainsFunc(heirs, func(h *heir) bool { return h.id != root }) {
+				err = precopy.Bequeath(first, true)
+			}
 		}
+		jobs.Go(func() error { return err })
 	}
 	forked := sync.OnceValues(func() (map[int]int, error) { // all are, before the first reaches its gate
 		jobs.Go(stage.Disown)
@@ -186,7 +197,8 @@ func bequeath(ctx context.Context, stage *precopy.Stage, images Images, heirs []
 	return err
 }
 
-// idsBelow gives the caller's id for each that a restorer's processes have in their own PID namespace.
+// idsBelow gives the caller's id for each that a restorer's processes have in their own PID namespace. CRIU's daemons may have
+// the same numbers in theirs, but are its older children, and so are listed first.
 func idsBelow(restorer int) (map[int]int, error) {
 	ids := map[int]int{}
 	return ids, eachProcess(restorer, func(pid int, s status) error {

@@ -10,12 +10,13 @@ import (
 	"perch.example/perch/internal/task/criu/trace"
 )
 
-// Bequeath lets the restorer's next fork have the arena.
-func (s *Stage) Bequeath() error {
-	defer stamp.At("arena bequeathed")
-	return trace.Intercept(s.Restorer, func(c *trace.Caller) error {
-		return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_DOFORK)
-	})
+// Bequeath says whether the next children of a process have the arena too. That costs each fork a millisecond a GiB.
+func Bequeath(pid int, inherited bool) error {
+	advice := uint64(unix.MADV_DONTFORK)
+	if inherited {
+		advice = unix.MADV_DOFORK
+	}
+	return trace.Intercept(pid, func(c *trace.Caller) error { return c.Insert(unix.SYS_MADVISE, Arena.Start, Arena.Size(), advice) })
 }
 
 // Disown takes the arena from a restorer that has forked. While it has the pages too, each write copies one.
@@ -66,6 +67,7 @@ func place(c *trace.Caller, areas []Placement) error {
 	var calls []trace.Call
 	call := func(number uint64, args ...uint64) { calls = append(calls, trace.NewCall(number, args...)) }
 	unused := Arena // private areas fill it from below, and objects from above
+	call(unix.SYS_MADVISE, Arena.Start, Arena.Size(), unix.MADV_DOFORK)
 	for _, a := range joined(areas) {
 		moved := a.Size()
 		if a.Object != 0 { // which another area may show too, so it is mapped again
