@@ -66,9 +66,6 @@ func (c *fileCarrier) SendAhead(ctx context.Context, trees []Tree, to io.Writer)
 
 // SendAgain implements Repeater.
 func (c *fileCarrier) SendAgain(ctx context.Context, _ []Tree, to io.Writer) error {
-	if !c.sender.Due() {
-		return nil
-	}
 	return c.sender.SendAhead(ctx, to)
 }
 

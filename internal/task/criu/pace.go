@@ -12,6 +12,11 @@ const (
 	// patience bounds the wait for a round that is not early, and the throttling of a task that waits for its turn.
 	patience  = 10 * time.Second
 	leastRest = 5 * time.Millisecond
+	// A drain keeps many tasks waiting for their turns. So rests double while rounds have at most quietBytes, up to longestRest.
+	quietBytes  = 1 << 20
+	longestRest = time.Second
+	// After a rest of staleRest, one more round comes before the freeze.
+	staleRest = 25 * time.Millisecond
 )
 
 // throttles are the percentages of the time for which a task may be held back.
@@ -30,6 +35,7 @@ type pace struct {
 	stuck, level int
 	ready        bool
 	early, idle  time.Duration // spent in early rounds, and since it was ready
+	rest         time.Duration // the last
 }
 
 type plan struct {
@@ -66,7 +72,10 @@ func (p *pace) after(r round) (next plan) {
 	if short {
 		next.rest = max(leastRest, r.took-p.onLink(r.bytes)) // so that looking for changes takes half a core at most
 	}
-	if r.early {
+	if p.ready && next.rest > 0 && r.bytes <= quietBytes {
+		next.rest = max(next.rest, min(2*p.rest, longestRest))
+	}
+	if p.rest = next.rest; r.early {
 		p.early += r.took + next.rest
 	}
 	if p.ready {

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -40,5 +41,17 @@ func TestAnEarlyFreezeIsPutOffForAWhile(t *testing.T) {
 	var p pace
 	if p.after(round{took: time.Second, early: true}).ready || !p.after(round{took: patience, early: true}).ready {
 		t.Error("it was ready too soon, or never")
+	}
+}
+
+func TestAQuietTaskThatWaitsRestsLongerUntilItWritesMore(t *testing.T) {
+	var p pace
+	p.after(round{bytes: 1 << 30, took: time.Second})
+	var rests []time.Duration
+	for _, bytes := range append(slices.Repeat([]uint64{fewBytes}, 10), 2*quietBytes) {
+		rests = append(rests, p.after(round{bytes: bytes, took: time.Millisecond}).rest/time.Millisecond)
+	}
+	if !slices.Equal(rests, []time.Duration{5, 10, 20, 40, 80, 160, 320, 640, 1000, 1000, 5}) {
+		t.Errorf("it rested for %d ms", rests)
 	}
 }

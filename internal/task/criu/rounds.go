@@ -75,7 +75,7 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 	end, cancel := context.WithCancel(end)
 	defer cancel()
 	throttle := sync.OnceFunc(func() { throttling.Go(func() { c.throttle(end, &percent) }) })
-	for end.Err() == nil {
+	for stale := false; ctx.Err() == nil && (stale || end.Err() == nil); {
 		began, before := time.Now(), sent
 		early, err := c.round(ctx, to, func(bytes uint64) {
 			if percent.Store(int64(p.throttle(bytes))); percent.Load() > 0 {
@@ -99,7 +99,9 @@ func (c copier) run(ctx, end context.Context, to *stream, ready func()) error {
 		if next.ready {
 			ready()
 		}
+		rested := time.Now()
 		wait.For(end, next.rest)
+		stale = next.rest > staleRest && time.Since(rested) > staleRest
 	}
 	return context.Cause(ctx)
 }

@@ -243,7 +243,6 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 			opened = true
 			p.put(n.channel, message{op: opFile, flags: flagIf(old == nil, flagFresh) | flagIf(n.mine, flagMine), path: n.rel, attrs: c.attrs})
 		}
-		p.sent += uint64(len(m.data))
 		p.put(n.channel, m)
 	}
 	var compared verdicts

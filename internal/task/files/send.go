@@ -21,9 +21,6 @@ import (
 )
 
 const (
-	// A round that sends less than smallRound is followed by a rest, since each costs a scan here and a sync there.
-	smallRound = 1 << 20
-	leastRest  = 50 * time.Millisecond
 	// Before it sends over largeCopy, a source gives the target bellTime to say that it shares the files.
 	largeCopy = 8 << 20
 	bellTime  = 200 * time.Millisecond
@@ -51,8 +48,7 @@ type Sender struct {
 	paged    int // the blocks that have been given their pages' hashes
 	buf      [blockSize]byte
 
-	rounds uint64    // that have begun
-	due    time.Time // of the next
+	rounds uint64 // that have begun
 
 	recording sync.WaitGroup
 	recordErr error
@@ -88,20 +84,12 @@ func NewSender(task Task) *Sender {
 
 // SendAhead copies the files, or their changes, while the task runs.
 func (s *Sender) SendAhead(ctx context.Context, to io.Writer) error {
-	began := time.Now()
-	sent, err := s.round(ctx, newEncoder(to), false)
-	if s.rounds > 1 && sent < smallRound { // the second maps what the freeze will compare
-		s.due = time.Now().Add(max(leastRest, 2*time.Since(began)))
-	}
-	return err
+	return s.round(ctx, newEncoder(to), false)
 }
-
-// Due reports whether another round would be worth its cost now.
-func (s *Sender) Due() bool { return !time.Now().Before(s.due) }
 
 // Send sends what has changed since. The task's processes must have stopped or ended.
 func (s *Sender) Send(ctx context.Context, to io.Writer) error {
-	if _, err := s.round(ctx, newEncoder(to), true); err != nil {
+	if err := s.round(ctx, newEncoder(to), true); err != nil {
 		return err
 	}
 	s.recording.Go(s.recordLeftovers) // now, since this process may not live to hear the outcome
@@ -121,7 +109,6 @@ type pass struct {
 	own      []string       // a program's directories
 	writable map[inode]bool // has all that the task's processes hold
 	mapped   map[inode]bool // for writing
-	sent     uint64
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
@@ -168,11 +155,11 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	return p, regions, err
 }
 
-func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint64, err error) {
+func (s *Sender) round(ctx context.Context, out *encoder, final bool) error {
 	s.rounds++
 	p, regions, err := s.begin(ctx, out, final)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	var names []*name
 	var unanswered []*channel
@@ -181,7 +168,7 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint
 		if displaced(err) && r.flags.has(flagProgram) {
 			continue
 		} else if err != nil {
-			return 0, err
+			return err
 		}
 		found, err := p.list(c)
 		if isNew && !r.flags.has(flagPrivate) && sizeOf(found) > largeCopy {
@@ -190,12 +177,12 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint
 			}
 		}
 		if err := p.refuse(c, err); err != nil {
-			return 0, err
+			return err
 		}
 		names = append(names, found...)
 	}
 	if err := out.flush(); err != nil {
-		return 0, err
+		return err
 	}
 	for end := time.Now().Add(bellTime); time.Now().Before(end); {
 		if unanswered = slices.DeleteFunc(unanswered, (*channel).done); len(unanswered) == 0 || !wait.For(ctx, time.Millisecond) {
@@ -206,10 +193,10 @@ func (s *Sender) round(ctx context.Context, out *encoder, final bool) (sent uint
 		mover.BeginRound(ctx, sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { return n.channel.silent })))
 	}
 	if err := p.mirror(names); err != nil {
-		return 0, err
+		return err
 	}
 	out.put(message{op: opEnd, flags: flagIf(final, flagFinal), offset: s.rounds - 1})
-	return p.sent, out.flush()
+	return out.flush()
 }
 
 func sizeOf(names []*name) (total uint64) {
