@@ -85,10 +85,56 @@ A file that the target already had is read again after each round, unless it was
 
 ## Finding changes
 
-Times miss two writes in one tick, and writes through a mapping; a tmpfs never shows the latter. A read lease would prove that a file has no writer, but makes the task's own `open` wait or fail. So large files get a
-one-shot inotify watch, which the last unmapping sets off. Small ones are trusted only if they were old, on a disk, and had no writer. The rest are read again, and compared by 64 KiB blocks.
+Times miss two writes in one tick, and writes through a mapping; a tmpfs never shows the latter. A read lease would prove that a file has no writer, but makes the task's own `open` wait or fail. So files get a
+one-shot inotify watch, which the last unmapping sets off. Small ones need none if they were old, on a disk, and had no writer. The rest are compared by hashes.
 
-One move each, with a client's longest wait: 82 ms with no files, 136 with an idle GiB, 207 with 10,000 names, and 377 with a GiB that is open for writing.
-That last reading binds, at about 4 GiB a second on one core. To do better needs the kernel's record of dirty ranges.
+At first the freeze read all of each file that was open for writing. A client's longest wait was 82 ms with no files, 207 with 10,000 names, and 377 with such a GiB.
+
+| Option | Verdict |
+|---|---|
+| Record written ranges with BPF, at the end of `vfs_write` | The only one whose cost does not grow with the file. The test machine's kernel refused to load such programs, so it is not built. |
+| `cachestat`, or the page cache's dirty bits | The task's own `fsync` clears them, and a tmpfs has none. Not built. |
+| Trust a descriptor with `O_APPEND` | It can still truncate the file. Not built. |
+| Compare extents with a reflinked copy | Exact, but only on XFS and btrfs. Untried. |
+| Hash at the speed of memory, beside the dump | **Chosen.** It also finds writes through mappings. |
+
+One core's time for a GiB, in pieces of 4 KiB:
+
+| Hash | Read from ext4 | Read from a tmpfs | Through a mapping |
+|---|---|---|---|
+| `maphash.Bytes`, as before | 153 ms | 283 ms | 105 ms |
+| XXH64 | 122 ms | 252 ms | 66 ms |
+| GMAC | 207 ms | 365 ms | 152 ms |
+| `maphash.Comparable` of a string, which is not cut into 128 bytes | 71 ms | 205 ms | **42 ms** |
+
+That is 25 GB/s, about what one core can fetch. A mapping takes 50 to 210 ms to fill, so it lasts from round to round. Touching a hole would fill it in a tmpfs, so `mincore` goes first.
+`SEEK_HOLE` was a surprise: a tmpfs takes 28 ms to find that a GiB has none.
+
+`BenchmarkFreeze` times the source's last round, on three busy cores. Each row shows one change:
+
+| Files | Change | Before | After |
+|---|---|---|---|
+| A GiB on a disk, open but idle | Trust its time and its watch, if it is not mapped | 178 ms | 1 ms |
+| A GiB on a disk, being written | The mapping, and a thread for each core | 175 ms | 28 to 33 ms |
+| The same in a tmpfs | The same | 441 ms | 34 to 42 ms |
+| 100 scattered writes of 4 KiB | A hash for each page | 6,338 KiB | 402 KiB |
+| 10,000 small files in a tmpfs | Watch them all | 286 ms | 49 ms |
+| The same | Leave unchanged names out of the round's tables | 49 ms | 34 ms |
+
+Both costs still grow: 42 ms of one core for each GiB that is being written, and 3 µs for each name. Watching directories would spare the second, but misses a write through a hard link elsewhere.
+
+Writing the benchmark found a worse bug. A move back was refused, because the file that was left behind had grown. runc kills only a paused container's first process before it thaws it, so the children ran on for up to 60 ms after the commit.
+
+## A container's tmpfs
+
+CRIU packs a tmpfs with tar, in the freeze. A large one is now a tree like any other, read through a detached copy of its mount. The target fills one that is mounted nowhere, and gives it to CRIU as an external mount.
+Neither has a path, so no clean-up of a directory can empty it. The price is that its pages are charged to the supervisor's cgroup, which wrote them.
+
+## After a crash
+
+Recovery used to ask the files whether the task had run, and removed them if none had changed. That lost the files of a task that had only read them. A mark before the task resumes would cost the stall a sync,
+and would miss a move that commits after the target has died. So a whole arrival stays unless its abort is known. Its files become leftovers, which the task's next try may replace.
+
+## Layers
 
 A layer is listed by its upper directory, but read and written through the mounted overlay. Whiteouts, redirects and metadata-only copies then need no common format, and the machines' options may differ.
