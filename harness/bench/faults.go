@@ -166,7 +166,9 @@ func describe(s scenario.NodeSelector, nodes []scenario.Node) string {
 }
 
 func list(nodes []scenario.Node) string {
-	if len(nodes) > 5 {
+	if len(nodes) > 5 && nodes[0].Role != nodes[len(nodes)-1].Role {
+		return count(len(nodes), "node")
+	} else if len(nodes) > 5 {
 		return count(len(nodes), string(nodes[0].Role))
 	}
 	names := make([]string, len(nodes))

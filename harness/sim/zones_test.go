@@ -38,3 +38,31 @@ func TestADrainOutlastsTheLossOfAnotherZone(t *testing.T) {
 		mend()
 	})
 }
+
+func TestAZoneThatHungThroughADrainFindsItsPeers(t *testing.T) {
+	direct(t, shape{replicas: 3, routers: 6, hosts: 6, zones: 3, diskTime: ms}, func(s stage) {
+		const hang = 6 * time.Second
+		var flows []*flow
+		for _, l := range s.startMany(s.a, 20) {
+			flows = append(flows, s.chatter(s.connect(s.start(s.b), l), 200*ms))
+		}
+		d := s.drain([]*hostNode{s.a}, time.Second, ignore)
+		s.untilCommitted(feed.TaskMoved)
+		for _, n := range s.nodes {
+			if n != s.scheduler && n.zone() == s.b.zone() {
+				n.pause()
+				s.after(hang, n.unpause)
+			}
+		}
+		wakes, overflow := s.now+hang, s.withhold(to(s.b))
+		s.after(hang, overflow.stop)
+		s.drained(d, state.Committed)
+		s.a.crash()
+		s.run(wakes - s.now + ms)
+		for _, f := range flows {
+			s.say(f)
+		}
+		s.demand(500*ms, "every stream", func() bool { return !slices.ContainsFunc(flows, func(f *flow) bool { return f.echoed < len(f.sent) }) })
+		s.a.start()
+	})
+}

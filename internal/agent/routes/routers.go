@@ -13,7 +13,7 @@ import (
 // one which has come back gets its share.
 const preferFor = 10 * time.Second
 
-// Routers ranks the routers for one host: those of its zone first, and then by rendezvous hashing.
+// Routers ranks the routers for one host: by rendezvous hashing, from one of its zone on.
 // A rank may be any number from zero: they wrap. Its methods may run in parallel.
 type Routers struct {
 	ranked []addr.Locator
@@ -26,15 +26,18 @@ type Routers struct {
 }
 
 func (r *Routers) set(self addr.Locator, routers []addr.Locator) {
-	distance := func(router addr.Locator) int {
-		if slices.Contains(r.near, router) {
-			return 0
-		}
-		return 1
-	}
 	ranked := slices.SortedFunc(slices.Values(routers), func(x, y addr.Locator) int {
-		return cmp.Or(distance(x)-distance(y), cmp.Compare(addr.Affinity(self, y), addr.Affinity(self, x)))
+		return cmp.Compare(addr.Affinity(self, y), addr.Affinity(self, x))
 	})
+	// A zone's routers fail together, so those of other zones take every second rank.
+	for i := 0; i < min(2*len(r.near), len(ranked)); i++ {
+		wanted := func(router addr.Locator) bool { return slices.Contains(r.near, router) == (i%2 == 0) }
+		if at := slices.IndexFunc(ranked[i:], wanted); at > 0 {
+			router := ranked[i+at]
+			copy(ranked[i+1:], ranked[i:i+at])
+			ranked[i] = router
+		}
+	}
 	if !slices.Equal(ranked, r.ranked) {
 		r.ranked, r.preferred = ranked, 0
 		r.silence.interrupt()

@@ -106,6 +106,13 @@ func (l *Limiter) Next(now time.Time) time.Time {
 	return l.since.Add(patience << (2 * min(l.extra, 8)))
 }
 
+// SetLeast changes Least while jobs may be open.
+func (l *Limiter) SetLeast(n int) {
+	if n != l.Least {
+		l.Least, l.limit = n, 0
+	}
+}
+
 // Open returns how many jobs are.
 func (l *Limiter) Open() int { return l.open }
 

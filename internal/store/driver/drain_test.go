@@ -144,7 +144,7 @@ func TestADrainRetriesAwayFromADeadTarget(t *testing.T) {
 	r.create(60, "")
 	r.hosts[2].down = true
 	d := r.drain(state.StartDrain{Targets: []string{"h2", "h3"}})
-	if took := d.finish(20); took > time.Second || r.Stats().Aborted != 10 || r.m.HostNamed("h3").Tasks() != 30 {
+	if took := d.finish(20); took > time.Second || r.Stats().Aborted != 8 || r.m.HostNamed("h3").Tasks() != 30 {
 		t.Fatalf("took %v with %+v", took, r.Stats())
 	}
 }

@@ -11,8 +11,11 @@ const (
 	// Moves may wait in the log, on a link, in a host or in a router's feed for as long again as the way takes, up to
 	// HarmlessWait. A quick way that has slowed by more is close to giving out, and a caller's move passes it three times.
 	HarmlessWait = 20 * time.Millisecond
-	// leastFlying moves may be in flight whatever has been measured.
-	leastFlying = 64
+	// Whatever has been measured, one move may be in flight for each tasksPerFlight that drains have in all, between
+	// fewFlying and manyFlying. The way's idle time is measured with so many, and the more they are, the more they queue.
+	// Single moves may always have manyFlying.
+	fewFlying, manyFlying = 16, 64
+	tasksPerFlight        = 160
 	// usualOver is about how many moves say what is usual.
 	usualOver = 16
 	// keptTrips of the latest round trips between hosts are dealt out to flights in turn.
@@ -42,7 +45,7 @@ type network struct {
 	next   time.Time // of the next drained start
 }
 
-func newNetwork() network { return network{limiter: pace.Limiter{Alike: true, Least: leastFlying}} }
+func newNetwork() network { return network{limiter: pace.Limiter{Alike: true, Least: manyFlying}} }
 
 // Usual returns how long moves' orders have been taking, and when that was last measured.
 func (n *network) Usual() (time.Duration, time.Time) { return n.usual, n.usualAt }

@@ -75,7 +75,10 @@ func New(timers *timer.Heap, news News, times *Times) *Scheduler {
 			return share(news.Room(now), s.untold(now, c), s.untold(now, Drained-c))
 		}}
 		own.network = Gate{limit: Network, room: func(now time.Time) int {
-			if c == Drained && s.next.After(now) {
+			switch {
+			case c == Single:
+				return share(max(s.limiter.Limit(now), manyFlying), own.flying, other.flying)
+			case s.next.After(now):
 				return 0
 			}
 			return share(s.limiter.Limit(now), own.flying, other.flying)
@@ -159,6 +162,11 @@ func (s *Scheduler) runBy(at time.Time) {
 // run begins the moves that are due, one for each drain in turn.
 func (s *Scheduler) run(now time.Time) {
 	s.ranAt = now
+	total := 0
+	for _, d := range s.turns {
+		total += d.owner.Terms().Total
+	}
+	s.limiter.SetLeast(min(max(total/tasksPerFlight, s.classes[Single].flying, fewFlying), manyFlying))
 	var waiting []*Drain
 	for len(s.turns) > 0 {
 		d := s.turns[0]
