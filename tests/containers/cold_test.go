@@ -125,9 +125,12 @@ func TestContainersMoveThereAndBackUnderUnifiedCgroups(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s, id := runtimes[name](t, withUnifiedCgroups)
 			sh := s.dial(id, 7)
+			const cgroup = "$(busybox grep ^0: /proc/self/cgroup)"
+			before := sh.ask(cgroup)
 			for _, to := range []*machine{s.b, s.a, s.b} {
 				sh.tally()
 				s.move(id, to)
+				s.equal("its cgroup, as it sees that", sh.ask(cgroup), before)
 			}
 			if sh.tally(); name == "runc" {
 				s.equal("exec", s.b.run("runc", "exec", "web", "cat", "/data/life"), "start")

@@ -69,10 +69,11 @@ type arrival struct {
 	*interception
 	layout runc.Layout // that runc has gone by
 	// restored is closed once CRIU has ended.
-	restored chan struct{}
-	closing  sync.Once
-	used     bool // by a restore, which ends it
-	root     int32
+	restored       chan struct{}
+	closing        sync.Once
+	privateCgroups bool // it needs a namespace that CRIU will not make
+	used           bool // by a restore, which ends it
+	root           int32
 }
 
 func (a *arrival) end() error {
@@ -133,6 +134,9 @@ func (m *member) restore(images Images) error {
 	}
 	options := withImages(a.request.GetOpts(), ourRoot(), images)
 	options.External, options.RstSibling = append(options.External, tmpfs...), new(false)
+	if flat, private := hasFlatCgroups(images); flat {
+		options.ManageCgroupsMode, a.privateCgroups = new(rpc.CriuCgMode_IGNORE), private
+	}
 	// CRIU touches no mount before its first notice.
 	if err := atOnce(func() error { return m.criu.begin(rpc.CriuReqType_RESTORE, options) }, m.checkLayout, func() error { return inMounts(m.criu.pid, mountTmpfs) }); err != nil {
 		return err
@@ -165,7 +169,11 @@ func (m *member) checkLayout() error {
 func (a *arrival) follow(n *rpc.CriuNotify) error {
 	switch n.GetScript() {
 	case "setup-namespaces": // for the container's hooks
-		a.root = n.GetPid()
+		if a.root = n.GetPid(); a.privateCgroups {
+			if err := unshareCgroups(int(a.root)); err != nil {
+				return err
+			}
+		}
 		return a.notify(n.GetScript(), a.root)
 	case "post-setup-namespaces":
 		return a.succeed(a.root)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/cgroup"
 	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
@@ -123,7 +124,9 @@ func loadFormats() {
 			load(d.Fields().Get(i).Message())
 		}
 	}
-	for _, image := range []proto.Message{new(core.CoreEntry), new(mm.MmEntry), new(pstree.PstreeEntry), new(timens.TimensEntry)} {
+	for _, image := range []proto.Message{
+		new(core.CoreEntry), new(mm.MmEntry), new(pstree.PstreeEntry), new(timens.TimensEntry), new(cgroup.CgroupEntry),
+	} {
 		load(image.ProtoReflect().Descriptor())
 	}
 }
