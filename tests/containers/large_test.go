@@ -23,6 +23,9 @@ var writeRate = flag.Int("writes", 20_000, "how many writes a second BenchmarkLa
 func BenchmarkLargeRedis(b *testing.B) {
 	for _, mebibytes := range []int{256, 1 << 10, 4 << 10, 16 << 10, 32 << 10} {
 		for _, launcher := range launchers {
+			if launcher.name == "quota" { // which cannot serve this load
+				continue
+			}
 			b.Run(fmt.Sprintf("%dMiB/%s", mebibytes, launcher.name), func(b *testing.B) {
 				need(b)
 				s := newSiteWith(b, newLayer(withLibraries("redis-server")...))

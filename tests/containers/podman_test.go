@@ -84,7 +84,7 @@ func (m *machine) podmanRun(flags ...string) addr.ID {
 func TestAMovedContainerIsAnOrdinaryOneOfPodmans(t *testing.T) {
 	s := newPodmanSite(t)
 	a, b := s.a, s.b
-	id := a.podmanRun("--restart", "always", "--memory", "64m", "--shm-size", "16m", "--label", "team=blue", "--env", "KEY=value", "--cap-drop", "CHOWN", "--volume", "/anonymous")
+	id := a.podmanRun("--restart", "always", "--memory", "64m", "--cpus", "2", "--shm-size", "16m", "--label", "team=blue", "--env", "KEY=value", "--cap-drop", "CHOWN", "--volume", "/anonymous")
 	const settings = "{{.Id}} {{.Config.Labels}} {{json .HostConfig}} {{len .Mounts}}"
 	before, sh := a.inspect("web", settings), s.dial(id, 7)
 	sh.tally()
@@ -113,6 +113,7 @@ func TestAMovedContainerIsAnOrdinaryOneOfPodmans(t *testing.T) {
 	b.run("podman", "volume", "prune", "--force")
 	s.equal("its files", sh.ask("$(ls /etc/original 2>/dev/null; tail -n 1 /etc/hosts; cat /anonymous/file /tmp/copied)"), "mine kept copied")
 	s.equal("its limit", sh.ask("$(cat /sys/fs/cgroup/memory/memory.limit_in_bytes /sys/fs/cgroup/memory.max 2>/dev/null)"), fmt.Sprint(64<<20))
+	s.equal("its quota", sh.ask("$(cat /sys/fs/cgroup/cpu/cpu.cfs_quota_us /sys/fs/cgroup/cpu.max 2>/dev/null | awk '{print $1}')"), "200000")
 	sh.do("dd if=/dev/zero of=/dev/shm/fill bs=1M count=40 2>/dev/null", "")
 	var used int
 	must(fmt.Sscan(b.run("podman", "stats", "--no-stream", "--format", "{{.ContainerStats.MemUsage}}", "web"), &used))

@@ -55,16 +55,8 @@ var launchers = []struct {
 	name   string
 	launch func(m *machine, words, binds []string) addr.ID
 }{
-	{"containerd", func(m *machine, words, binds []string) addr.ID {
-		m.startContainerd()
-		m.other(m).startContainerd()
-		id, flags := m.attach(), strings.Fields("--seccomp --rlimit-nofile 12000 --log-uri file:///var/log/web")
-		for _, dir := range binds {
-			flags = append(flags, "--mount", fmt.Sprintf("type=bind,src=%s,dst=%[1]s,options=rbind:ro", dir))
-		}
-		m.ctrRun("web", words, flags...)
-		return id
-	}},
+	{"containerd", underContainerd()},
+	{"quota", underContainerd("--cpus", "0.2")},
 	{"podman", func(m *machine, words, binds []string) addr.ID {
 		m.createPodmanNetworks()
 		args := strings.Fields("podman run --detach --name web --network perch --ulimit nofile=12000:12000 --ulimit nproc=1024:1024")
@@ -86,6 +78,19 @@ var launchers = []struct {
 		})
 		return tasks[0].ID
 	}},
+}
+
+func underContainerd(more ...string) func(m *machine, words, binds []string) addr.ID {
+	return func(m *machine, words, binds []string) addr.ID {
+		m.startContainerd()
+		m.other(m).startContainerd()
+		id, flags := m.attach(), strings.Fields("--seccomp --rlimit-nofile 12000 --log-uri file:///var/log/web")
+		for _, dir := range binds {
+			flags = append(flags, "--mount", fmt.Sprintf("type=bind,src=%s,dst=%[1]s,options=rbind:ro", dir))
+		}
+		m.ctrRun("web", words, append(flags, more...)...)
+		return id
+	}
 }
 
 // BenchmarkStall moves a server to and fro through the agents. A move's stall is the longest that a client waits for an

@@ -72,6 +72,7 @@ type arrival struct {
 	restored       chan struct{}
 	closing        sync.Once
 	privateCgroups bool // it needs a namespace that CRIU will not make
+	imposeQuota    func() error
 	used           bool // by a restore, which ends it
 	root           int32
 }
@@ -108,6 +109,9 @@ func (c *Container) readyRestore(ctx context.Context, t mover.Task, m *member, i
 		return err
 	}
 	m.arrival = a
+	if a.imposeQuota, err = liftQuota(m.runtime.CgroupPath(m.Config)); err != nil {
+		return err
+	}
 	m.criu, err = a.startCRIU()
 	return err
 }
@@ -152,7 +156,7 @@ func (m *member) restore(images Images) error {
 		m.criu.end()
 	}
 	if failure := a.end(); unheard != nil || err == nil {
-		return cmp.Or(failure, unheard)
+		return cmp.Or(failure, unheard, a.imposeQuota())
 	}
 	return err
 }
