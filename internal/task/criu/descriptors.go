@@ -25,11 +25,12 @@ type descriptors struct {
 	Timers   []timer      `json:"timers,omitempty"`
 	Spent    []spentSet   `json:"spent,omitempty"`
 
-	settings Settings     // the namespace's
-	sets     []descriptor // that have been looked at for Spent
-	root     int          // the tree's first process
-	listed   bool         // by checkUnsigned
-	unseen   int          // what the task's Unix sockets are charged, less the charge for the messages that they show
+	pipes    map[uint32][]pipeState // the named ones, by their inodes
+	settings Settings               // the namespace's
+	sets     []descriptor           // that have been looked at for Spent
+	root     int                    // the tree's first process
+	listed   bool                   // by checkUnsigned
+	unseen   int                    // what the task's Unix sockets are charged, less the charge for the messages that they show
 
 	datagrams, datagramBytes int // that have been looked at for Queues
 }
@@ -183,6 +184,8 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 			return context.Cause(ctx)
 		case d.name == input:
 			return d.borrow(checkRead)
+		case strings.HasPrefix(d.name, namedPipe):
+			return d.borrow(found.checkPipeApart)
 		case d.name == epollName:
 			return found.addSpent(d)
 		case isWatch(d.name):
@@ -200,6 +203,29 @@ func inspect(ctx context.Context, tree Tree, input string) (found descriptors, e
 		err = errUnseenMessage
 	}
 	return found, err
+}
+
+type pipeState struct {
+	device, inode uint64
+	unread        int
+}
+
+// checkPipeApart fails if CRIU would mix a named pipe's data up with another's. It goes by 32 bits of the inode alone.
+func (s *descriptors) checkPipeApart(fd int) error {
+	var file unix.Stat_t
+	if err := unix.Fstat(fd, &file); err != nil {
+		return os.NewSyscallError("fstat", err)
+	} else if s.pipes == nil {
+		s.pipes = map[uint32][]pipeState{}
+	}
+	unread, _ := unix.IoctlGetInt(fd, unix.TIOCINQ) // which fails under O_PATH
+	for _, other := range s.pipes[uint32(file.Ino)] {
+		if (other.device != file.Dev || other.inode != file.Ino) && other.unread+unread > 0 {
+			return errors.New("two named pipes have one inode number, and their unread data cannot be told apart")
+		}
+	}
+	s.pipes[uint32(file.Ino)] = append(s.pipes[uint32(file.Ino)], pipeState{file.Dev, file.Ino, unread})
+	return nil
 }
 
 // checkRead fails if a pipe holds input or may yet be given more, whose loss the program would take for its end.

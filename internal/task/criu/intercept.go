@@ -45,7 +45,7 @@ func writeShim(dir string) error {
 
 // withShim returns the environment in which runc finds the shim in dir.
 func withShim(dir string) []string {
-	return append(os.Environ(), "PATH="+dir+":"+os.Getenv("PATH"), "CRIU_CONFIG_FILE="+os.DevNull)
+	return append(environment(), "PATH="+dir+":"+os.Getenv("PATH"))
 }
 
 // An interception is a run of runc that waits for CRIU's answer.

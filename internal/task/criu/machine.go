@@ -53,9 +53,14 @@ func Check(ctx context.Context) (warnings []string, err error) {
 	return warnings, checkKernel(ctx)
 }
 
+// environment is CRIU's. Its tar would drop a tmpfs's extended attributes, and the fractions of its times.
+func environment() []string {
+	return append(os.Environ(), "CRIU_CONFIG_FILE="+os.DevNull, "TAR_OPTIONS=--format=posix --xattrs --xattrs-include=*")
+}
+
 func criuCommand(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, "criu", append([]string{noSettings}, args...)...)
-	cmd.Env = append(os.Environ(), "CRIU_CONFIG_FILE="+os.DevNull)
+	cmd.Env = environment()
 	return cmd
 }
 

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -42,8 +43,9 @@ type node struct {
 	Mode, UID, GID uint32
 	Device         uint64 `json:",omitempty"`
 	Times          []unix.Timespec
-	Data           []byte `json:",omitempty"` // or a link's target
-	Children       []node `json:",omitempty"`
+	Data           []byte      `json:",omitempty"` // or a link's target
+	Children       []node      `json:",omitempty"`
+	Attributes     [][2][]byte `json:",omitempty"` // extended ones, as names and values
 }
 
 func tmpfsKey(i int) string { return fmt.Sprint("perch-tmpfs-", i) }
@@ -155,6 +157,9 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 		return n, err
 	}
 	n = node{Name: []byte(name), Mode: s.Mode, UID: s.Uid, GID: s.Gid, Device: s.Rdev, Times: []unix.Timespec{s.Atim, s.Mtim}}
+	if n.Attributes, err = readAttributes(dir, name, room); err != nil {
+		return n, err
+	}
 	kind := s.Mode & unix.S_IFMT
 	linked, sparse := kind != unix.S_IFDIR && s.Nlink > 1, kind == unix.S_IFREG && s.Blocks*512 < s.Size
 	switch *room -= nodeSize + s.Size; {
@@ -190,6 +195,21 @@ func readNode(dir int, name string, room *int64) (n node, err error) {
 		return n, nil
 	}
 	return n, err
+}
+
+// readAttributes changes the calling thread's directory. It fails for any that are long.
+func readAttributes(dir int, file string, room *int64) (all [][2][]byte, err error) {
+	if err := unix.Fchdir(dir); err != nil {
+		return nil, err
+	}
+	names := make([]byte, nodeSize)
+	size, err := unix.Llistxattr(file, names)
+	for name := range bytes.FieldsFuncSeq(names[:max(size, 0)], func(r rune) bool { return r == 0 }) {
+		value := make([]byte, nodeSize)
+		size, unread := unix.Lgetxattr(file, string(name), value)
+		all, err, *room = append(all, [2][]byte{name, value[:max(size, 0)]}), cmp.Or(err, unread), *room-nodeSize
+	}
+	return all, err
 }
 
 // planTmpfs returns CRIU's names for those among some images, and a function that mounts them below dir in the calling thread.
@@ -260,6 +280,9 @@ func (n node) fill(path string) error {
 	err := unix.Lchown(path, int(n.UID), int(n.GID))
 	if n.Mode&unix.S_IFMT != unix.S_IFLNK {
 		err = cmp.Or(err, unix.Chmod(path, n.Mode&^unix.S_IFMT))
+	}
+	for _, a := range n.Attributes {
+		err = cmp.Or(err, unix.Lsetxattr(path, string(a[0]), a[1], 0))
 	}
 	return cmp.Or(err, unix.UtimesNanoAt(unix.AT_FDCWD, path, n.Times, unix.AT_SYMLINK_NOFOLLOW))
 }
