@@ -28,3 +28,17 @@ Bulk TCP kept 2.6 to 4.1 Gbit/s throughout. Turns share bytes fairly, but a requ
 
 The sender's agent stops reading the task's device for a while, so the excess costs the agent nothing. It learns of harm from a denial, from another tenant's traffic on its own host, or from a notice
 that the receiving host sends at most every 50 ms. The price is that a one-way stream of UDP gets 5,000 packets a second on shared hosts. A flood that is answered is not held back.
+
+## Result
+
+With the flooder on a core of its own, and all three agents and the neighbour's programs sharing two more, on a busy machine. Medians of 15 runs, with their ranges:
+
+| Flood | Gbit/s | GET/s |
+|---|---|---|
+| None | 4.8 (3.5 to 6.7) | 33,100 (24,100 to 42,600) |
+| Denied, from a third host | 4.6 (2.0 to 6.5) | 31,400 (14,000 to 42,600) |
+| Denied, from the client's host | 4.2 (1.8 to 6.7) | 31,100 (14,800 to 45,100) |
+| Within its own tenant, from a third host | 4.0 (2.6 to 6.7) | 27,600 (18,000 to 41,700) |
+| Within its own tenant, from the client's host | 3.6 (2.4 to 6.4) | 28,200 (16,900 to 43,400) |
+
+So where cores are short, a flood still takes 4 to 24%, and the aim is missed.
