@@ -238,4 +238,5 @@ report() {
   kubectl get pods,podmoves --all-namespaces -o wide --request-timeout 10s
   kubectl events --all-namespaces --types Warning --request-timeout 10s | tail -n 10
   grep -hE "level=(WARN|ERROR)|msg=(Undoing|Abandoning|Failed)" "$T"/?-{agent,controller}.log | cut -d " " -f 4- | sort | tail -n 20
+  grep -hs -A 25 -m 1 -E 'fatal error|panic:|Killed|Segmentation fault|SIG[A-Z]+:' "$T"/?/var/log/pods/default_*/*/*.log
 } 2>&1
