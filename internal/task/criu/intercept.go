@@ -20,10 +20,10 @@ import (
 // runc takes 25 ms to make its request to CRIU, and 10 more to end. So it starts before the freeze, and its criu is a
 // shim. The supervisor takes runc's socket from that, and has it start the real CRIU on a line of the supervisor's own.
 // The shim is a shell, since runc puts it under the container's limits. SIGUSR1 ends it while CRIU runs on.
+// It waits in a subshell, because runc meanwhile notes the shim's input and output as the container's.
 const shim = `#!/bin/sh
 trap 'exit 0' USR1
-echo $$ $2 >&%[1]d
-read _ <&%[1]d || exit
+(echo $$ $2 >&%[1]d; read _ <&%[1]d) || exit
 exec 8<&0
 %[2]s %[3]s swrk %[1]d <&8 8<&- &
 echo $! >&%[1]d
