@@ -88,6 +88,7 @@ spec:
   - {name: not-ending, expression: "!has(object.metadata.deletionTimestamp) || object.metadata.?annotations[?'perch.example/moved-to'].hasValue()"}
   - name: node-answers
     expression: "!(request.userInfo.username in ['system:serviceaccount:kube-system:node-controller', 'system:kube-controller-manager'])"
+  - {name: no-failed-twin, expression: "object.status.phase != 'Failed' || !object.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	gorunc "github.com/containerd/go-runc"
@@ -173,6 +174,9 @@ func (r Runtime) Doom(ctx context.Context, id string) error {
 		if pid > 0 {
 			_ = unix.Kill(pid, unix.SIGKILL) // fails if it has just ended
 		}
+	}
+	if err != nil && strings.Contains(err.Error(), "does not exist") { // its runtime has just removed it
+		return nil
 	}
 	return err
 }
