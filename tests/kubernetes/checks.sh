@@ -20,7 +20,10 @@ says() {
 pod() { kubectl get pods -l "app=$1" -o json | jq -r ".items[] | $2"; }
 inside() { kubectl exec "$(pod "$1" .metadata.name)" --quiet -- "${@:2}"; }
 ready() { eventually kubectl wait pods --for condition=Ready --timeout 0 -l "app=$1"; }
-restarts() { kubectl get pods -o json | jq '[.items[].status | .containerStatuses[]?, .initContainerStatuses[]? | .restartCount] | add'; }
+restarts() { # of all but twins that have been given up
+  kubectl get pods -o json |
+    jq '[.items[] | select(.metadata.annotations["perch.example/arrival"] | not).status | .containerStatuses[]?, .initContainerStatuses[]? | .restartCount] | add'
+}
 
 # only NODE: new pods go there, until the next drain.
 only() { kubectl cordon -l "kubernetes.io/hostname!=$1" >/dev/null && kubectl uncordon "$1" >/dev/null; }
