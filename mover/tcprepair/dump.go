@@ -40,7 +40,9 @@ func Dump(fd int) (s Socket, err error) {
 	if c.checkNoUrgent(s.mark.unread); c.err != nil {
 		return s, c.err
 	}
-	s.setState(c, info.State)
+	if s.setState(c, info.State); s.Local.Addr().Is4In6() && s.Ending() {
+		return s, errors.New("an IPv4 connection that is ending cannot be carried")
+	}
 	s.SACK, s.Timestamps = info.Options&hasSACK != 0, info.Options&hasTimestamps != 0
 	if scales := (*[8]byte)(unsafe.Pointer(&info))[6]; info.Options&hasWindowScale != 0 { // unix.TCPInfo omits them
 		s.SendScale, s.ReceiveScale = scales&15, scales>>4
@@ -63,19 +65,29 @@ func (c *calls) leaveRepair(how int, o *Options) {
 }
 
 func (c *calls) ends() (local, remote netip.AddrPort) {
+	size, at, length := unix.SizeofSockaddrInet6, 8, 16 // of a sockaddr, and of the address in it
 	c.do("getsockname", func() error {
 		name, err := unix.Getsockname(c.fd)
-		if a, ok := name.(*unix.SockaddrInet6); ok {
-			local = netip.AddrPortFrom(netip.AddrFrom16(a.Addr), uint16(a.Port))
-		} else if err == nil {
-			err = errors.New("the socket is not IPv6")
+		switch a := name.(type) {
+		case *unix.SockaddrInet6:
+			local = netip.AddrPortFrom(mapped(a.Addr[:]), uint16(a.Port))
+		case *unix.SockaddrInet4:
+			local, size, at, length = netip.AddrPortFrom(mapped(a.Addr[:]), uint16(a.Port)), unix.SizeofSockaddrInet4, 4, 4
+		default:
+			return cmp.Or(err, errors.New("the socket is not an Internet one"))
 		}
-		return err
+		return nil
 	})
 	// Unlike getpeername, this answers before the handshake and after the close.
 	var peer [unix.SizeofSockaddrInet6]byte
-	c.getBytes(unix.SOL_SOCKET, unix.SO_PEERNAME, unsafe.Pointer(&peer), uint32(len(peer)))
-	return local, netip.AddrPortFrom(netip.AddrFrom16([16]byte(peer[8:])), uint16(peer[2])<<8|uint16(peer[3]))
+	c.getBytes(unix.SOL_SOCKET, unix.SO_PEERNAME, unsafe.Pointer(&peer), uint32(size))
+	return local, netip.AddrPortFrom(mapped(peer[at:at+length]), uint16(peer[2])<<8|uint16(peer[3]))
+}
+
+// mapped returns an address of either length as IPv6.
+func mapped(ip []byte) netip.Addr {
+	a, _ := netip.AddrFromSlice(ip)
+	return netip.AddrFrom16(a.As16())
 }
 
 func (c *calls) congestion() string {

@@ -47,7 +47,7 @@ func NewBlank() (Blank, error) {
 	return BlankOf(fd)
 }
 
-// BlankOf makes one of a new IPv6 TCP socket, which it closes if it fails.
+// BlankOf makes one of a new TCP socket, which it closes if it fails.
 func BlankOf(fd int) (Blank, error) {
 	c := calls{fd: fd}
 	b := Blank{fd, c.congestion(), c.get(unix.SOL_SOCKET, unix.SO_RCVBUF)}
@@ -90,7 +90,10 @@ func (s *Socket) fits(b Blank) bool {
 	return o == nil || o.BufferLocks == 0 && o.ReceiveBuffer == b.receiveBuffer && len(s.Unread)+len(s.Unacked) == 0
 }
 
-func sockaddr(a netip.AddrPort) unix.Sockaddr {
+func sockaddr(a netip.AddrPort, family int) unix.Sockaddr {
+	if family == unix.AF_INET && a.Addr().Is4In6() {
+		return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
+	}
 	return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
 }
 
@@ -104,7 +107,13 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 	c.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(s.ReceiveSeq))
 	c.choose(sendQueue)
 	c.set(unix.SOL_TCP, unix.TCP_QUEUE_SEQ, int(s.SendSeq))
-	c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local)) })
+	family := unix.AF_INET6
+	if s.Local.Addr().Is4In6() {
+		if family = c.get(unix.SOL_SOCKET, unix.SO_DOMAIN); family == unix.AF_INET6 {
+			c.set(unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0)
+		}
+	}
+	c.do("bind", func() error { return unix.Bind(c.fd, sockaddr(s.Local, family)) })
 	if s.Connecting {
 		c.leaveRepair(unix.TCP_REPAIR_OFF_NO_WP, s.Options)
 	} else {
@@ -115,7 +124,7 @@ func (s *Socket) open(c *calls, b Blank, sized bool) {
 		}
 	}
 	c.do("connect", func() error {
-		if err := unix.Connect(c.fd, sockaddr(s.Remote)); !errors.Is(err, unix.EINPROGRESS) {
+		if err := unix.Connect(c.fd, sockaddr(s.Remote, family)); !errors.Is(err, unix.EINPROGRESS) {
 			return err
 		}
 		return nil

@@ -19,12 +19,13 @@ options = [(S, socket.SO_KEEPALIVE, 1), (T, socket.TCP_KEEPIDLE, 777), (T, socke
     (S, socket.SO_RCVLOWAT, 2), (S, socket.SO_PRIORITY, 3), (S, socket.SO_MARK, 5), (S, socket.SO_OOBINLINE, 1),
     (S, socket.SO_REUSEADDR, 0), (V6, socket.IPV6_RECVPKTINFO, 1)]
 listener, level, edge = socket.create_server(("::", 7), family=socket.AF_INET6, backlog=1000), select.epoll(), select.epoll()
+old = socket.create_server(("0.0.0.0", 8), backlog=1000)
 everything = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0xffffffff))
 signal.signal(signal.SIGIO, signal.SIG_IGN)
 reach("listening")
 clients, sized, gaps, twins, wake = {}, [], [], [], os.pipe()
 for i in range(300):
-    c = listener.accept()[0]; fd = c.fileno(); clients[fd] = [c, b""]
+    c = (old if i % 4 == 2 else listener).accept()[0]; fd = c.fileno(); clients[fd] = [c, b""]
     if i % 2: c.setsockopt(*options[i % len(options)])
     c.setblocking(i % 3 == 0); os.set_inheritable(fd, i % 5 == 0)
     edge.register(fd, select.EPOLLIN | select.EPOLLET) if i % 4 == 0 else level.register(fd, select.EPOLLIN)
@@ -48,8 +49,8 @@ def look():
     for fd in range(3, 500):
         if libc.fcntl(fd, fcntl.F_GETFD) >= 0: seen.add((fd, *(fcntl.fcntl(fd, what) for what in (fcntl.F_GETFD, fcntl.F_GETFL, fcntl.F_GETOWN))))
     for fd, (c, _) in clients.items():
-        seen.add((fd, c.getpeername(), filters(fd), c.getsockopt(V6, socket.IPV6_V6ONLY), os.path.sameopenfile(fd, twins[0])))
-        seen |= {(fd, at, name, c.getsockopt(at, name, 16)) for at, name, _ in options}
+        seen.add((fd, c.getpeername(), c.getsockname(), filters(fd), c.family == socket.AF_INET or c.getsockopt(V6, socket.IPV6_V6ONLY), os.path.sameopenfile(fd, twins[0])))
+        seen |= {(fd, at, name, c.getsockopt(at, name, 16)) for at, name, _ in options if (at, c.family) != (V6, socket.AF_INET)}
     for e in level, edge, once:
         seen |= {(e.fileno(), *line.split()[:6]) for line in open(f"/proc/self/fdinfo/{e.fileno()}") if line.startswith("tfd")}
     return seen | {("readable", *select.select(spent[:1], [], [], 0)[0])}
@@ -71,7 +72,11 @@ func TestCRIUCarriesManyConnectionsAsTheyWere(t *testing.T) {
 	p.at("listening", func() {})
 	clients := make([]net.Conn, 300)
 	for i := range clients {
-		clients[i] = peer.dial(p.task.at(7))
+		port := uint16(7)
+		if i%4 == 2 { // which has only IPv4
+			port = 8
+		}
+		clients[i] = peer.dial(p.task.at(port))
 		must(fmt.Fprint(clients[i], "before ", i))
 	}
 	p.at("unread", func() { s.aborts(s.tryMove(p.id, 1), "watches") }) // which is found only after the dump

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"perch.example/perch/addr"
 	"perch.example/perch/internal/base/packed"
 	"perch.example/perch/internal/task/criu/trace"
 	"perch.example/perch/mover/tcprepair"
@@ -125,7 +124,7 @@ func (t taken) rest(all []descriptor) []descriptor {
 	})
 }
 
-// isPlain reports whether a socket is an open connection through the task's device, with nothing that only CRIU carries.
+// isPlain reports whether a socket is an open connection that does not pass through loopback, with nothing that only CRIU carries.
 func isPlain(fd int) bool {
 	var state [1]byte
 	if getsockopt(fd, unix.IPPROTO_TCP, unix.TCP_INFO, state[:]) != 0 || state[0] != unix.BPF_TCP_ESTABLISHED {
@@ -133,7 +132,7 @@ func isPlain(fd int) bool {
 	}
 	own, _ := unix.Getsockname(fd)
 	peer, _ := unix.Getpeername(fd)
-	if own := addressOf(own).Addr(); !addr.Prefix().Contains(own) || loops(own, addressOf(peer).Addr()) {
+	if loops(addressOf(own).Addr(), addressOf(peer).Addr()) {
 		return false
 	}
 	for _, o := range [][2]int{{unix.SO_PROTOCOL, unix.IPPROTO_TCP}, {unix.SO_BINDTOIFINDEX, 0}, {unix.SO_PEEK_OFF, -1}} {
@@ -202,11 +201,15 @@ func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	if err := cmp.Or(checkCarriedOptions(fd), found.addChanged(fd, option{}, usual)); err != nil {
 		return nil, err
 	}
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if err != nil {
+		return nil, os.NewSyscallError("getsockopt", err)
+	}
 	socket, err := tcprepair.Dump(fd)
 	if err == nil && socket.Ending() { // it has timed out since it was chosen
 		return nil, errUnheardFailure
 	}
-	b = packed.AppendUints(b, uint64(len(found.Options)))
+	b = packed.AppendUints(b, uint64(family), uint64(len(found.Options)))
 	for _, o := range found.Options {
 		b = packed.AppendUints(b, uint64(o.Level), uint64(o.Name), uint64(uint32(o.Value)), uint64(o.Size), o.Wide[0], o.Wide[1])
 	}

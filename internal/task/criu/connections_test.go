@@ -15,7 +15,7 @@ import (
 )
 
 func FuzzParseConnections(f *testing.F) {
-	image := packed.AppendBlob(packed.AppendUints(nil, connectionKind, 1, 9, 0, 1, 1, 2, 3, 0, 0, 0), new(tcprepair.Socket).Append(nil))
+	image := packed.AppendBlob(packed.AppendUints(nil, connectionKind, 1, 9, 0, unix.AF_INET6, 1, 1, 2, 3, 0, 0, 0), new(tcprepair.Socket).Append(nil))
 	f.Add(packed.AppendUints(image, setKind, 1, 4, 0, 1, 9, 1, 9))
 	f.Fuzz(func(t *testing.T, image []byte) {
 		all, _ := parseConnections(image)
@@ -49,7 +49,7 @@ func TestAStoppedProcessOpensDescriptorsAroundItsGaps(t *testing.T) {
 	}
 	socket := new(tcprepair.Socket)
 	must(0, trace.Batch(pid, []trace.Call{trace.NewCall(unix.SYS_CLOSE_RANGE, 3, 1<<20)}))
-	must(0, trace.Batch(pid, openingCalls([]reopening{{number: 3, socket: socket}, {number: 5}, {number: 7, socket: socket}}, []int{0, 1, 2})))
+	must(0, trace.Batch(pid, openingCalls([]reopening{{number: 3, family: unix.AF_INET, socket: socket}, {number: 5}, {number: 7, family: unix.AF_INET6, socket: socket}}, []int{0, 1, 2})))
 	if got := list(); !slices.Equal(got, []string{"sock", "", "anon", "", "sock"}) {
 		t.Errorf("from 3 on it has %q", got)
 	}
@@ -60,7 +60,7 @@ func TestAStoppedProcessOpensDescriptorsAroundItsGaps(t *testing.T) {
 
 func TestAConnectionThatWasLeftInRepairIsMended(t *testing.T) {
 	pid := stoppedJob(t)
-	must(0, trace.Batch(pid, openingCalls([]reopening{{number: 99, socket: new(tcprepair.Socket)}}, must(listNumbers(procPath(pid, "fd"))))))
+	must(0, trace.Batch(pid, openingCalls([]reopening{{number: 99, family: unix.AF_INET6, socket: new(tcprepair.Socket)}}, must(listNumbers(procPath(pid, "fd"))))))
 	must(0, borrow(pid, 99, func(fd int) error {
 		must(0, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR, unix.TCP_REPAIR_ON))
 		if must(0, endRepairs(Tree{Root: pid})); must(unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_REPAIR)) != 0 {

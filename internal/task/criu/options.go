@@ -66,6 +66,7 @@ var criusOptions = append(listOptions(map[int]map[int]int{
 	},
 	unix.IPPROTO_TCP:  {unix.TCP_CORK: 0, unix.TCP_KEEPIDLE: 7200, unix.TCP_KEEPINTVL: 75, unix.TCP_KEEPCNT: 9},
 	unix.IPPROTO_IPV6: {unix.IPV6_FREEBIND: 0, unix.IPV6_RECVPKTINFO: 0},
+	unix.IPPROTO_IP:   {unix.IP_FREEBIND: 0},
 }), wide(unix.SO_LINGER, 8, 0), wide(unix.SO_RCVTIMEO, 16, 0), wide(unix.SO_SNDTIMEO, 16, 0))
 
 // wide returns an option of the socket's level that is longer than an int.

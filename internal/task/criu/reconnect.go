@@ -22,6 +22,7 @@ import (
 // A reopening is a descriptor that a restored process lacks: a connection, or an epoll set.
 type reopening struct {
 	number, flags uint64
+	family        uint64
 	socket        *tcprepair.Socket
 	options       []option
 	watches       []trace.Call
@@ -43,6 +44,7 @@ func parseConnections(image []byte) (map[int][]reopening, error) {
 		kind, process, o := r.Uint(), int(small()), reopening{number: small(), flags: small()}
 		switch kind {
 		case connectionKind:
+			o.family = small()
 			for range r.Count(6) {
 				o.options = append(o.options, option{Level: int(small()), Name: int(small()), Value: int(int32(small())), Size: int(r.UpTo(16)), Wide: [2]uint64{r.Uint(), r.Uint()}})
 			}
@@ -75,7 +77,7 @@ func openingCalls(lacking []reopening, has []int) (calls []trace.Call) {
 			next++
 		}
 		if used[o.number] = true; o.socket != nil {
-			calls = append(calls, trace.NewCall(unix.SYS_SOCKET, unix.AF_INET6, unix.SOCK_STREAM|o.flags, unix.IPPROTO_TCP))
+			calls = append(calls, trace.NewCall(unix.SYS_SOCKET, o.family, unix.SOCK_STREAM|o.flags, unix.IPPROTO_TCP))
 		} else {
 			calls = append(calls, trace.NewCall(unix.SYS_EPOLL_CREATE1, o.flags&unix.O_CLOEXEC), trace.NewCall(unix.SYS_FCNTL, next, unix.F_SETFL, o.flags))
 		}
