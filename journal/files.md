@@ -130,6 +130,16 @@ Writing the benchmark found a worse bug. A move back was refused, because the fi
 CRIU packs a tmpfs with tar, in the freeze. A large one is now a tree like any other, read through a detached copy of its mount. The target fills one that is mounted nowhere, and gives it to CRIU as an external mount.
 Neither has a path, so no clean-up of a directory can empty it. The price is that its pages are charged to the supervisor's cgroup, which wrote them.
 
+## Where a copy is not as good
+
+An independent test found three things that CRIU takes to be the same on a copy.
+
+| What | Choice |
+|---|---|
+| A place in a directory's listing, which on a tmpfs skipped 329 names and repeated 656 | The target lists from that place, and must find the same names. To refuse every such descriptor would stop shared storage too. |
+| A file from `O_TMPFILE`, which could not be linked afterwards | Refused. `tmpfile(3)` makes these too, with `O_EXCL`, so the inode is asked whether it can be linked. Carrying it is untried. |
+| A watch, which CRIU keeps by the first mount that shows its file | Refused if the file's paths part on the target. Nothing says which one the program meant. |
+
 ## After a crash
 
 Recovery used to ask the files whether the task had run, and removed them if none had changed. That lost the files of a task that had only read them. A mark before the task resumes would cost the stall a sync,

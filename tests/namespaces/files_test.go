@@ -85,6 +85,7 @@ func TestCRIUCarriesAllThatAProgramDidToFiles(t *testing.T) {
 	p.shell("old", "cd /tmp; mv renamed moved; rm removed; chmod 600 mode; echo new >closed; mkdir -p made/deep; echo new >made/deep/x; mv made kept; cat input")
 	p.expect("", `os.truncate("/tmp/truncated", 1); db = sqlite3.connect("/srv/db/main", isolation_level=None); db.executescript("pragma journal_mode=wal; create table t(x)")`)
 	p.expect("", `f = open("/dev/shm/count", "w+b"); f.truncate(4096); shm = mmap.mmap(f.fileno(), 0); f.close()`)
+	p.expect("", `unnamed = os.open("/srv/db", os.O_TMPFILE|os.O_EXCL|os.O_RDWR); listed = os.scandir("/srv/db/base"); next(listed)`) // neither is in the way
 	for i, to := range []int{1, 2, 0, 1} {
 		p.expect("", `db.execute("insert into t values (1)"); shm[0] += 1`)
 		p.shell("", fmt.Sprintf("rm -f /srv/db/segment-* /srv/lone-*; echo >/srv/db/segment-%d; echo >/srv/lone-%[1]d", i))

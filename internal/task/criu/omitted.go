@@ -12,6 +12,7 @@ const omittedName = "sockets.json"
 // omitted is what CRIU's images leave out of a tree, or get wrong. Ids are those in the tree's own PID namespace.
 // A supervisor of 0.4 sends only the part about sockets.
 type omitted struct {
+	Open []openFile `json:"open,omitempty"`
 	descriptors
 	Clocks     *clockReading `json:"clocks,omitempty"`
 	Sleeps     []sleep       `json:"sleeps,omitempty"`
@@ -22,11 +23,12 @@ type omitted struct {
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [4]error
+	var errs [5]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
 	o.Code, errs[3] = readFirstCode(tree)
+	o.Open, errs[4] = readOpenFiles(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -74,6 +76,11 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	}
 	for _, a := range o.Affinities {
 		if err := a.set(ids[a.Thread]); err != nil {
+			return err
+		}
+	}
+	for _, f := range o.Open {
+		if err := borrow(ids[f.Process], f.FD, f.check); err != nil {
 			return err
 		}
 	}

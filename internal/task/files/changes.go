@@ -89,7 +89,9 @@ type copied struct {
 	watch  int
 	// settled says that its times will show any change, and idle that they will but for a write that had begun.
 	settled, idle bool
-	kept          uint64 // as for its name
+	// reserved says that room is allocated for its holes.
+	reserved bool
+	kept     uint64 // as for its name
 }
 
 // unchanged reports whether a file is certainly as it was sent.

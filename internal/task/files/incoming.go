@@ -128,6 +128,16 @@ func (in *incoming) write(m message) error {
 	return err
 }
 
+func (in *incoming) reserve() error {
+	err := unix.Fallocate(int(in.file.Fd()), 0, 0, in.attrs.size)
+	if errors.Is(err, unix.EINTR) {
+		return in.reserve()
+	} else if err == nil || errors.Is(err, unix.EOPNOTSUPP) {
+		return nil
+	}
+	return &os.PathError{Op: "allocate", Path: in.file.Name(), Err: err}
+}
+
 func (in *incoming) close() error { return errors.Join(in.syncing.Wait(), in.file.Close()) }
 
 // compare checks that a borrowed file has zeros up to an offset, and then the data.
@@ -149,7 +159,7 @@ func (in *incoming) compare(at int64, data []byte) error {
 	return nil
 }
 
-func (r *Receiver) closeFile(contents digest) error {
+func (r *Receiver) closeFile(contents digest, reserved bool) error {
 	in := r.file
 	if r.file = nil; in.file == nil {
 		return nil
@@ -157,7 +167,11 @@ func (r *Receiver) closeFile(contents digest) error {
 	if in.borrowed != nil {
 		return cmp.Or(in.compare(in.attrs.size, nil), in.file.Close())
 	}
-	if err := in.close(); err != nil {
+	var err error
+	if now, _ := fstat(in.file); reserved && now.stored < uint64(in.attrs.size) {
+		err = in.reserve()
+	}
+	if err := errors.Join(err, in.close()); err != nil {
 		return err
 	}
 	in.contents = contents

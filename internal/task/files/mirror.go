@@ -48,9 +48,20 @@ func (p *pass) keep(n *name) bool {
 	return true
 }
 
+// withoutContradictions drops a name that was found absent, if a later look has found a region there.
+func withoutContradictions(names []*name) []*name {
+	roots := map[string]bool{}
+	for _, n := range names {
+		if n.rel == "" && n.mode != 0 {
+			roots[n.path] = true
+		}
+	}
+	return slices.DeleteFunc(names, func(n *name) bool { return n.mode == 0 && roots[n.path] })
+}
+
 // mirror sends the difference between what the target has and the names of a scan.
 func (p *pass) mirror(names []*name) error {
-	names = slices.DeleteFunc(names, p.keep)
+	names = withoutContradictions(slices.DeleteFunc(names, p.keep))
 	now, wanted := make(map[string]*name, len(names)), map[fileKey]*name{}
 	for _, n := range names {
 		now[n.path], wanted[n.key()] = n, n
@@ -252,8 +263,9 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 		c.blocks, compared = old.blocks, p.compare(n, f, old, now)
 	}
 	err = p.sendBlocks(n.channel, f, c, compared, put)
-	if opened || old == nil || !old.equal(c.attrs) {
-		put(message{op: opClose, offset: uint64(c.contents())})
+	c.reserved = now.stored >= uint64(now.size) && int64(len(c.blocks))*blockSize < now.size
+	if opened || old == nil || !old.equal(c.attrs) || c.reserved != old.reserved {
+		put(message{op: opClose, flags: flagIf(c.reserved, flagReserved), offset: uint64(c.contents())})
 	}
 	p.files[n.key()] = c
 	return err

@@ -161,7 +161,7 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 	}
 	var partial []*region
 	for _, dir := range sortedKeys(h.dirs) {
-		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) {
+		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) && !withinAny(dir, p.own) { // which it may be renaming
 			r := add(dir, flagPartial)
 			r.installed = !d.common || d.systems
 			r.names = slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })

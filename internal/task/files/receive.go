@@ -162,7 +162,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 	case opData, opHole:
 		return r.file.write(m)
 	case opClose:
-		return r.closeFile(digest(m.offset))
+		return r.closeFile(digest(m.offset), m.flags.has(flagReserved))
 	}
 	if m.region >= uint64(len(r.places)) || m.op != opAncestor && !isRelative(m.path) {
 		return malformed(m)

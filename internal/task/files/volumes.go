@@ -89,10 +89,18 @@ func (r *Recorder) Declare(v Volumes) {
 // volumes count as read, so the target gets them or is refused.
 func (p *pass) ownDirs(h history) []string {
 	own, links := h.volumes.locate()
+	leadsToUsed := map[string]bool{}
+	for dir := range h.dirs {
+		for ; !leadsToUsed[dir]; dir = filepath.Dir(dir) {
+			leadsToUsed[dir] = true
+		}
+	}
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
 			if path := filepath.Join(dir, name); d.common && u.has(changed) && !h.dirs[path].common {
-				if s, err := lstat(path); err == nil && s.isDir() && !isCommon(path) { // which it has made, or renamed
+				s, err := lstat(path)
+				renamed := err != nil && leadsToUsed[path]     // since it was heard of
+				if (renamed || s.isDir()) && !isCommon(path) { // which it has made, or renamed
 					own = append(own, path)
 				}
 			}

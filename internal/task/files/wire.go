@@ -60,6 +60,7 @@ const (
 	flagMine                       // a file that the task changes
 	flagFresh                      // one that is sent from its beginning
 	flagFinal                      // the task has stopped
+	flagReserved                   // a file whose holes have room allocated
 )
 
 func (f flags) has(other flags) bool { return f&other != 0 }

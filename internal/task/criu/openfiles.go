@@ -1,0 +1,156 @@
+package criu
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/criu/precopy"
+)
+
+// CRIU takes the target's files for the very ones that the task had. This file finds where a copy is not as good.
+
+// checkNoUnnamed fails for a file that may yet be given its first name, since CRIU restores it as one that was deleted.
+func checkNoUnnamed(tree Tree) error {
+	return eachDescriptor(tree, func(d descriptor) error {
+		if !strings.HasSuffix(d.name, " (deleted)") {
+			return nil
+		}
+		return d.borrow(func(fd int) error {
+			flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+			if err == nil && flags&unix.O_TMPFILE == unix.O_TMPFILE && precopy.MayHaveLinkable(d.pid) {
+				return errors.New("a file that was made with O_TMPFILE could not be linked after a move")
+			}
+			return err
+		})
+	})
+}
+
+// An openFile has what a descriptor must still show after a restore.
+type openFile struct {
+	Process, FD int
+	// Unlisted stands for the names after its place in a directory, if it has begun to list that.
+	Unlisted *uint64 `json:",omitempty"`
+	// Watched has the paths of each watched file that has several. CRIU keeps any one, and a move may part them.
+	Watched [][][]byte `json:",omitempty"`
+}
+
+func readOpenFiles(tree Tree) (all []openFile, err error) {
+	err = eachDescriptor(tree, func(d descriptor) (err error) {
+		f := openFile{Process: d.process.ownID, FD: d.number}
+		if isWatch(d.name) && !tree.Container {
+			err = d.borrow(f.readWatched)
+		} else if strings.HasPrefix(d.name, "/") && isDirectory(d.link()) {
+			err = d.borrow(f.readUnlisted)
+		}
+		if f.Unlisted != nil || f.Watched != nil {
+			all = append(all, f)
+		}
+		return err
+	})
+	return all, err
+}
+
+func isDirectory(path string) bool {
+	var s unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &s) == nil && s.Mode&unix.S_IFMT == unix.S_IFDIR
+}
+
+func (f *openFile) readUnlisted(fd int) error {
+	var system unix.Statfs_t
+	place, _ := unix.Seek(fd, 0, io.SeekCurrent) // which fails with O_PATH
+	if place <= 0 || unix.Fstatfs(fd, &system) == nil && system.Type == unix.PROC_SUPER_MAGIC {
+		return nil
+	}
+	dir, err := os.Open(fmt.Sprint("/proc/self/fd/", fd))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = dir.Close() }()
+	if _, err := dir.Seek(place, io.SeekStart); err != nil {
+		return err
+	}
+	names, err := dir.Readdirnames(0)
+	f.Unlisted = new(uint64)
+	for _, name := range names {
+		*f.Unlisted += xxhash.Sum64String(name)
+	}
+	if gone(err) {
+		return nil
+	}
+	return err
+}
+
+func (f *openFile) readWatched(fd int) error {
+	info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", fd))
+	mounts, unread := mountinfo.GetMounts(nil)
+	for _, watch := range strings.Split(string(info), " sdev:")[1:] {
+		var device int
+		var kind int32
+		var text string
+		_, rest, _ := strings.Cut(watch, "fhandle-type:")
+		_, _ = fmt.Sscanf(watch, "%x", &device)
+		_, _ = fmt.Sscanf(rest, "%x f_handle:%s", &kind, &text) // without a handle, no path is found
+		handle, _ := hex.DecodeString(text)
+		var paths [][]byte
+		for _, m := range mounts {
+			if m.Major<<20|m.Minor != device {
+				continue
+			} else if path := pathOf(m.Mountpoint, unix.NewFileHandle(kind, handle)); path != "" {
+				paths = append(paths, []byte(path))
+			}
+		}
+		if len(paths) > 1 {
+			f.Watched = append(f.Watched, paths)
+		}
+	}
+	return errors.Join(err, unread)
+}
+
+// pathOf returns nothing unless a mount shows the file.
+func pathOf(point string, handle unix.FileHandle) string {
+	mount, err := unix.Open(point, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = unix.Close(mount) }()
+	fd, err := unix.OpenByHandleAt(mount, handle, unix.O_PATH|unix.O_CLOEXEC)
+	if err != nil {
+		return ""
+	}
+	defer func() { _ = unix.Close(fd) }()
+	link := fmt.Sprint("/proc/self/fd/", fd)
+	if path, _ := os.Readlink(link); sameFile(path, link) {
+		return path
+	}
+	return ""
+}
+
+// check looks at the restored descriptor.
+func (f openFile) check(fd int) error {
+	var here openFile
+	if f.Unlisted != nil {
+		if err := here.readUnlisted(fd); err != nil {
+			return err
+		} else if here.Unlisted == nil || *here.Unlisted != *f.Unlisted {
+			return errors.New("the program has listed a part of a directory, whose names are in another order here")
+		}
+	}
+	for _, paths := range f.Watched {
+		paths = slices.DeleteFunc(paths, func(path []byte) bool { return unix.Access(string(path), unix.F_OK) != nil })
+		for _, path := range paths {
+			if !sameFile(string(path), string(paths[0])) {
+				return fmt.Errorf("the program watches %s, which on the source is %s too, but not here", path, paths[0])
+			}
+		}
+	}
+	return nil
+}
