@@ -11,7 +11,7 @@ A live move gives a task a new network namespace. Whatever the task had added to
 | Decode with google/nftables, which Perch has | It skips an expression that it does not know, so a rule could come back wider. |
 | **Replay the kernel's own netlink messages** | No text and no decoding of expressions. The kernel refuses what it cannot make, and the move aborts. |
 
-The firewall goes in as one transaction, after the restore and before any packet. A task without rules sends nothing more.
+The firewall goes in as one transaction, after the restore and before any packet.
 
 ## What a plain replay got wrong
 
@@ -24,6 +24,8 @@ The firewall goes in as one transaction, after the restore and before any packet
 
 **That the rules were the whole state.** With `ct state established accept` and a policy of drop, the target cut off every open connection. So the tracked connections move as well.
 The kernel does not report their windows, so they are marked liberal.
+
+**That a task only adds.** The first version sent the routes that it did not recognize. So a task that had deleted its default route got it back. Now every live move sends them all, and the target makes its own match.
 
 **That only peers' packets meet the firewall.** Perch learns a socket's sequence numbers by giving it a stray SYN-ACK ([tcpstate](../internal/task/tcpstate)). The tracker calls that invalid, and a move with a
 closed connection aborted. Three ways round it:

@@ -63,7 +63,7 @@ func readRules(id addr.ID, others bool) (netrules.Rules, error) {
 	if err != nil {
 		return netrules.Rules{}, err
 	}
-	return netrules.Read(id, device.Attrs().Index, holdTable)
+	return netrules.Read(device.Attrs().Index, holdTable)
 }
 
 // checkLoopbackOpen fails if CRIU, which runs in a program's namespace, would hang on the connection with which it probes the kernel.
@@ -81,7 +81,7 @@ func checkLoopbackOpen() error {
 	return errors.Join(conn.(*net.TCPConn).SetLinger(0), conn.Close())
 }
 
-// rulesStream is in a checkpoint only if the task has added something.
+// rulesStream is in the checkpoint of every live move.
 const rulesStream = carrierPrefix + "rules"
 
 func (p *Pipeline) sendRules(t mover.Task, out *sender) error {
@@ -90,7 +90,7 @@ func (p *Pipeline) sendRules(t mover.Task, out *sender) error {
 		rules, err = readRules(t.ID, !p.inside)
 		return err
 	})
-	if err != nil || rules.Empty() {
+	if err != nil {
 		return err
 	}
 	return out.stream(rulesStream, func(to io.Writer) error { return json.NewEncoder(to).Encode(rules) })

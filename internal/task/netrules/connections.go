@@ -41,7 +41,7 @@ func readConnections() (all []message, err error) {
 }
 
 func applyConnections(all []message) error {
-	return createEach(unix.NETLINK_NETFILTER, all, func(message) netlink.HeaderFlags { return netlink.Excl })
+	return executeEach(unix.NETLINK_NETFILTER, all, func(message) netlink.HeaderFlags { return netlink.Create | netlink.Excl })
 }
 
 // withLiberal adds the state of a TCP connection whose windows are not enforced.

@@ -1,4 +1,4 @@
-// Package netrules copies what a task has added to its own network namespace: routes, routing rules, nftables, and the
+// Package netrules copies what a task may have changed in its network namespace: MTUs, routes, routing rules, nftables, and the
 // connections that those track. All of it runs in the calling thread's namespace.
 //
 // It replays the kernel's own netlink messages. A task chooses their names and comments, so as text for a root's nft they
@@ -13,13 +13,12 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/addr"
 )
 
 // Rules are one namespace's.
 type Rules struct {
 	Device      int       `json:"device"` // the index of the task's
+	MTUs        [2]int    `json:"mtus"`   // of loopback and that device
 	Routing     []message `json:"routing,omitempty"`
 	Firewall    []message `json:"firewall,omitempty"`
 	Connections []message `json:"connections,omitempty"`
@@ -33,12 +32,15 @@ func (what Immovable) Error() string {
 }
 
 // Read leaves out what belongs to other interfaces than loopback and the task's, and one table of the mover's own.
-func Read(id addr.ID, device int, moversTable string) (r Rules, err error) {
+func Read(device int, moversTable string) (r Rules, err error) {
 	r.Device = device
 	if err := checkTheRest(device); err != nil {
 		return r, err
 	}
-	if r.Routing, err = readRouting(id, device); err != nil {
+	if r.MTUs, err = readMTUs(device); err != nil {
+		return r, err
+	}
+	if r.Routing, err = readRouting(device); err != nil {
 		return r, err
 	}
 	if r.Firewall, err = readFirewall(moversTable); err == nil && slices.ContainsFunc(r.Firewall, message.tracks) {
@@ -47,12 +49,12 @@ func Read(id addr.ID, device int, moversTable string) (r Rules, err error) {
 	return r, err
 }
 
-// Empty reports whether the task has added nothing.
-func (r Rules) Empty() bool { return len(r.Routing)+len(r.Firewall) == 0 }
+// Empty reports whether none have been read.
+func (r Rules) Empty() bool { return r.Device == 0 }
 
 // Apply makes the rules in a new namespace, whose task's device has some index.
 func (r Rules) Apply(device int) error {
-	if err := applyRouting(r.Routing, r.Device, device); err != nil {
+	if err := cmp.Or(applyMTUs(r.MTUs, device), applyRouting(r.Routing, r.Device, device)); err != nil {
 		return fmt.Errorf("restore the task's routes: %w", err)
 	}
 	if len(r.Firewall) == 0 {
@@ -156,11 +158,11 @@ func withConn(family int, f func(*netlink.Conn) error) error {
 	return f(conn)
 }
 
-// createEach passes over what is there already.
-func createEach(family int, all []message, flags func(message) netlink.HeaderFlags) error {
+// executeEach passes over what is there already.
+func executeEach(family int, all []message, flags func(message) netlink.HeaderFlags) error {
 	return withConn(family, func(conn *netlink.Conn) error {
 		for _, m := range all {
-			if _, err := conn.Execute(m.request(netlink.Create | netlink.Acknowledge | flags(m))); err != nil && !errors.Is(err, unix.EEXIST) {
+			if _, err := conn.Execute(m.request(netlink.Acknowledge | flags(m))); err != nil && !errors.Is(err, unix.EEXIST) {
 				return err
 			}
 		}

@@ -52,7 +52,7 @@ func copied(t *testing.T, script, show string, from, to int) (before, after stri
 	inTask(t, from, func() {
 		shell(t, script)
 		var r Rules
-		r, err = Read(taskID, from, "mover")
+		r, err = Read(from, "mover")
 		sent, _ = json.Marshal(r)
 		before = shell(t, "nft 'add table inet mover; delete table inet mover';"+show)
 	})
@@ -77,6 +77,21 @@ func TestRoutesAreCopied(t *testing.T) {
 		ip rule add to 203.0.113.0/24 unreachable priority 30`,
 		"(ip route show table all; ip rule; ip -6 rule) | grep -v kernel", 5, 6)
 	if err != nil || before != after || !strings.Contains(after, "via") {
+		t.Errorf("%v\nbefore:\n%safter:\n%s", err, before, after)
+	}
+}
+
+func TestWhatWasDeletedStaysSo(t *testing.T) {
+	before, after, err := copied(t, `
+		ip route del `+addr.Prefix().String()+`
+		ip -6 rule add priority 100 table local
+		ip -6 rule del priority 0
+		ip rule del priority 32767
+		ip route add blackhole 2001:db8::/32 proto kernel
+		ip link set perch0 mtu 1280
+		ip link set lo mtu 9000`,
+		"ip -6 route; ip rule; ip -6 rule; ip link | grep -o 'mtu [0-9]*' | sort", 5, 6)
+	if err != nil || before != after {
 		t.Errorf("%v\nbefore:\n%safter:\n%s", err, before, after)
 	}
 }

@@ -9,15 +9,12 @@ import (
 
 	"github.com/mdlayher/netlink"
 	"golang.org/x/sys/unix"
-
-	"perch.example/perch/addr"
-	"perch.example/perch/internal/task/netns"
 )
 
 const (
 	loopbackIndex = 1
 	// These are offsets in struct rtmsg. A routing rule's header is as long.
-	atProtocol, atFlags = 5, 8
+	atTable, atProtocol, atFlags = 4, 5, 8
 	// nextHopID is RTA_NH_ID.
 	nextHopID = 30
 	// userHZ is the unit of the time that a route has left.
@@ -26,7 +23,7 @@ const (
 
 func native(n int) []byte { return binary.NativeEndian.AppendUint32(nil, uint32(n)) }
 
-func readRouting(id addr.ID, device int) (own []message, err error) {
+func readRouting(device int) (own []message, err error) {
 	var routes, rules []message
 	err = withConn(unix.NETLINK_ROUTE, func(conn *netlink.Conn) (err error) {
 		if routes, err = dump(conn, message{Type: unix.RTM_GETROUTE, Header: make([]byte, unix.SizeofRtMsg)}); err != nil {
@@ -42,7 +39,7 @@ func readRouting(id addr.ID, device int) (own []message, err error) {
 	}
 	for _, m := range routes {
 		switch {
-		case !m.isOwnRoute(id, device):
+		case !m.travels(device):
 		case m.Attributes.get(unix.RTA_MULTIPATH) != nil, m.Attributes.get(nextHopID) != nil:
 			return nil, Immovable("a route with several next hops, or with a nexthop object")
 		default:
@@ -53,21 +50,37 @@ func readRouting(id addr.ID, device int) (own []message, err error) {
 	slices.SortStableFunc(own, func(a, b message) int {
 		return cmp.Compare(len(a.Attributes.only(unix.RTA_GATEWAY, unix.RTA_VIA)), len(b.Attributes.only(unix.RTA_GATEWAY, unix.RTA_VIA)))
 	})
-	return append(own, slices.DeleteFunc(rules, func(m message) bool {
-		return bytes.Equal(m.Attributes.get(unix.FRA_PROTOCOL), []byte{unix.RTPROT_KERNEL})
-	})...), nil
+	return append(own, slices.DeleteFunc(rules, func(m message) bool { return !m.isIP() && m.isStandard() })...), nil // not every kernel routes multicast
 }
 
-func (m message) isOwnRoute(id addr.ID, device int) bool {
-	way := m.Attributes.get(unix.RTA_OIF)
-	if m.Header[atProtocol] == unix.RTPROT_KERNEL || binary.NativeEndian.Uint32(m.Header[atFlags:])&unix.RTM_F_CLONED != 0 {
+// travels leaves out other interfaces' routes, and those that IPv6 makes in its own time for an address or a link.
+func (m message) travels(device int) bool {
+	h, way := m.Header, m.Attributes.get(unix.RTA_OIF)
+	automatic := h[0] == unix.AF_INET6 && h[atTable] == unix.RT_TABLE_LOCAL && h[atProtocol] == unix.RTPROT_KERNEL
+	if automatic || binary.NativeEndian.Uint32(h[atFlags:])&unix.RTM_F_CLONED != 0 {
 		return false
 	}
-	if !bytes.Equal(way, native(device)) {
-		return way == nil || bytes.Equal(way, native(loopbackIndex)) // one that refuses packets may have no interface
+	return way == nil || bytes.Equal(way, native(loopbackIndex)) || bytes.Equal(way, native(device)) // one that refuses packets may have no interface
+}
+
+// isStandard reports whether a new namespace's route or rule is in every task's. Any other is its runtime's, for that machine.
+func (m message) isStandard() bool {
+	if m.Type == unix.RTM_NEWRULE {
+		return bytes.Equal(m.Attributes.get(unix.FRA_PROTOCOL), []byte{unix.RTPROT_KERNEL})
 	}
-	toOutside := bytes.Equal(parse(m.Attributes.get(unix.RTA_METRICS)).get(unix.RTAX_MTU), native(netns.OutsideMTU)) && m.Attributes.get(unix.RTA_DST) == nil
-	return !toOutside && !bytes.Equal(m.Attributes.get(unix.RTA_DST), id.Addr().AsSlice())
+	return m.Attributes.get(unix.RTA_OIF) != nil
+}
+
+func (m message) isIP() bool { return m.Header[0] == unix.AF_INET || m.Header[0] == unix.AF_INET6 }
+
+// lacking returns those of some messages that others lack.
+func lacking(some, others []message) []message {
+	key := func(m message) string { return fmt.Sprint(m.Type) + string(m.request(0).Data) }
+	have := map[string]bool{}
+	for _, m := range others {
+		have[key(m)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(some), func(m message) bool { return have[key(m)] })
 }
 
 func (m message) asNewRoute() message {
@@ -82,6 +95,7 @@ func (m message) asNewRoute() message {
 	return m
 }
 
+// applyRouting also deletes what the task had deleted.
 func applyRouting(all []message, oldDevice, device int) error {
 	all = slices.Clone(all)
 	for i, m := range all {
@@ -89,10 +103,25 @@ func applyRouting(all []message, oldDevice, device int) error {
 			all[i].Attributes = m.Attributes.with(unix.RTA_OIF, native(device))
 		}
 	}
-	return createEach(unix.NETLINK_ROUTE, all, func(m message) netlink.HeaderFlags {
-		if m.Type == unix.RTM_NEWRULE {
-			return netlink.Excl
+	fresh, err := readRouting(device)
+	if err != nil {
+		return err
+	}
+	var changes []message
+	for _, m := range lacking(fresh, all) {
+		hadAny := slices.ContainsFunc(all, func(old message) bool { return old.Type == m.Type && old.Header[0] == m.Header[0] })
+		if m.isStandard() && (hadAny || m.Type == unix.RTM_NEWROUTE) { // some kernels have no rules
+			m.Type += unix.RTM_DELROUTE - unix.RTM_NEWROUTE
+			changes = append(changes, m)
 		}
-		return netlink.Append
+	}
+	return executeEach(unix.NETLINK_ROUTE, append(changes, lacking(all, fresh)...), func(m message) netlink.HeaderFlags {
+		switch m.Type {
+		case unix.RTM_NEWRULE:
+			return netlink.Create | netlink.Excl
+		case unix.RTM_NEWROUTE:
+			return netlink.Create | netlink.Append
+		}
+		return 0
 	})
 }
