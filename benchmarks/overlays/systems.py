@@ -46,7 +46,7 @@ class Vxlan(Cabled):
         for m in lab.machines:
             lines = ["link add br0 type bridge mcast_snooping 0"]
             lines += [
-                f"link add vx0 type vxlan id 100 dstport 4789 local {ip(m)} {'learning' if self.learns else 'nolearning'}",
+                f"link add vx0 mtu {self.options.mtu - 50} type vxlan id 100 dstport 4789 local {ip(m)} {'learning' if self.learns else 'nolearning'}",
                 "link set vx0 master br0",
             ]
             if not self.learns:
