@@ -53,7 +53,7 @@
 //
 //   - A peer must be silent for 16 times as long before it is retried, but for 1 copy in 32 packets.
 //   - Tries are 200 ms apart, and a host that is itself overloaded earns 8 of them a second.
-//   - Streams' packets are not registered, and streams are told the delay.
+//   - Receipts are awaited for at least that long, and streams are told of it.
 //   - From 62 ms, tries go only through routers.
 //   - From 250 ms it is a jam. The host's packets say so, and no packet is registered.
 //

@@ -40,17 +40,13 @@ type registry struct {
 
 var registryPool sync.Pool
 
-// registers reports whether a new packet should await a receipt. Congestion leaves streams to their own timers, which
-// keep the promise. TCP's do not.
+// registers reports whether a new packet should await a receipt.
 func (l *Lane) registers(p *peer, payload []byte) bool {
-	switch {
-	case l.path.keeper.Version() < version.V5:
+	if l.path.keeper.Version() < version.V5 || !wire.NeedsAck(payload) || p.delay(p.active) >= jamDelay {
 		return false
-	case wire.IsIP(payload):
-		return wire.NeedsAck(payload) && p.delay(p.active) < jamDelay
-	default: // a reply need not, since the peer asks again for the receipt that it carries
-		return wire.NeedsAck(payload) && p.delay(p.active) == 0 && !p.hasReceiptFor(payload)
 	}
+	// A stream's reply need not, since the peer asks again for the receipt that it carries. TCP's is kept through outages too.
+	return wire.IsIP(payload) || !p.hasReceiptFor(payload)
 }
 
 // register keeps a new packet, and reports whether there was room. The peer's oldest makes way.
@@ -172,7 +168,7 @@ func (l *Lane) takeReceipt(now time.Time, p *peer, receipt wire.DataReceipt) {
 
 // receiptWait returns a time that few receipts take.
 func (l *Lane) receiptWait(now time.Time, p *peer) time.Duration {
-	return max(minWait, l.roundTrip.timeout(now)+echoDelay, p.late.timeout(p.active))
+	return max(minWait, l.roundTrip.timeout(now)+echoDelay, p.late.timeout(p.active), p.delay(p.active))
 }
 
 // probeDue returns when silence calls for the next probe.
@@ -268,7 +264,7 @@ func (l *Lane) probe(now time.Time, r *registry) {
 			_, answered := l.way(now, p)
 			l.keep(now, p, &wire.Data{Registered: true, Number: c.number, Payload: c.payload}, l.usualAttempt(now, p), answered)
 		}
-		if !p.patient(clock) && l.repairs.spend(now) {
+		if p.delay(clock) < jamDelay && l.repairs.spend(now) {
 			l.repeat(now, r, r.remove(last), wire.FlagAsk)
 		}
 	}
