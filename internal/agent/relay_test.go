@@ -64,3 +64,20 @@ func TestAHostStaysWithTheRouterThatAnswered(t *testing.T) {
 		}
 	}
 }
+
+// Behind a queue, retries come through routers long after the packets that came straight.
+func TestARoutersCopyOfAPacketThatCameStraightDoesNotCondemnTheDirectWay(t *testing.T) {
+	r, condemned := newRig(t), false
+	r.say("x")
+	r.watch(func(_, _ addr.Locator, m *wire.Data) bool {
+		condemned = condemned || m.Flags&wire.FlagRelayed != 0
+		return true
+	})
+	for range 50 {
+		r.run(10 * time.Millisecond)
+		r.inject(router1, hostA, &wire.Data{Flags: wire.FlagRouted | wire.FlagRetry | wire.FlagAsk, Origin: hostC, Src: peer, Dst: mover.ID, Number: 1})
+	}
+	if condemned {
+		t.Error("the sender was told that its packets come only through routers")
+	}
+}
