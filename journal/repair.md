@@ -44,7 +44,7 @@ Repairs fed congestion. The cells are the seconds until the [model's](retry-stor
 | And no prompt echo ends a backoff while that share is spent | 2 to 4.5 | 6.5 to 8 |
 | And repairs go on under any overload short of a jam | 2 to 3 | 6.5 to 8 |
 
-We had thought repeated replies harmless, since each answers a copy that was paid for. They took half of the full link. And a repair that got through looked like a prompt echo, which hid the congestion.
+We had thought repeated replies harmless, since each answers a copy that was paid for. Repairs then came to 200 a second, beside a full link that carried 400. And a repair that got through looked like a prompt echo, which hid the congestion.
 
 ## What it does not replace
 
