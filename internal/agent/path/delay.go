@@ -66,7 +66,7 @@ func (l *Lane) delay(clock tick) time.Duration {
 
 // delay returns what overload adds at either end.
 func (p *peer) delay(clock tick) time.Duration {
-	return max(p.far().read(clock), p.slot.lane.delay(clock))
+	return max(p.gauge.read(clock), p.slot.lane.delay(clock))
 }
 
 // patient reports whether the peer's silence is still left to its transport. Short of a jam, that ends in time to keep the promise.

@@ -63,7 +63,6 @@ type Path struct {
 	gauge      gauge
 	queue      queue
 
-	fars       [1024]gauge
 	met        acquaintances
 	detoured   time.Time // when a Detour last came that was not old
 	unexpected uint64

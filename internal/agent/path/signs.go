@@ -90,14 +90,14 @@ func (p *peer) judgePacket(clock tick, m *wire.Data) {
 // full, so those who send into it see too little to tell that from a fault.
 func (p *peer) hearJam(m *wire.Data) {
 	if m.Jammed {
-		p.far().hold(p.active, jamDelay, m.Number+ticks(jamLasts))
+		p.gauge.hold(p.active, jamDelay, m.Number+ticks(jamLasts))
 	} else {
-		p.far().disprove(p.active, jamDelay)
+		p.gauge.disprove(p.active, jamDelay)
 	}
 }
 
 func (p *peer) suspect(clock tick) {
-	p.far().suspect(clock)
+	p.gauge.suspect(clock)
 	p.slot.lane.path.gauge.suspect(clock)
 }
 
@@ -105,7 +105,7 @@ func (p *peer) suspect(clock tick) {
 // suspicion than to raise one.
 func (p *peer) judgeEcho(now time.Time, m *wire.Data) {
 	l, clock, slow := p.slot.lane, p.active, maxWait
-	if p.far().read(clock) > 0 {
+	if p.gauge.read(clock) > 0 {
 		slow = lateAfter
 	}
 	answers := p.unanswered != 0 && m.Echo >= p.unanswered && clock < m.Echo+ticks(maxBackoff)
@@ -120,7 +120,7 @@ func (p *peer) judgeEcho(now time.Time, m *wire.Data) {
 		p.suspect(clock) // the first way was right after all
 	case m.EchoOfRetry || m.Jammed:
 	case clock < m.Echo+ticks(lateAfter) && p.delay(clock) > 0 && !l.repairs.spent(now): // a full link that drops is prompt too
-		p.far().disprove(clock, lateAfter)
+		p.gauge.disprove(clock, lateAfter)
 		l.path.gauge.disprove(clock, lateAfter)
 	}
 }

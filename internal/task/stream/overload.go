@@ -72,8 +72,6 @@ func (s *Stream) putOff() bool {
 		wait = max(s.rtt.timeout(0), 2*max(delay, p.usual)) << min(f.retries, 8)
 	case delay > 0 && p.usual > maxTimeout: // three long waits in a row show a queue that the host cannot see
 		wait = 2 * p.usual
-	case delay > 0 && kA:
-		wait = min(s.rtt.timeout(f.retries)+6*delay, maxTimeout)
 	}
 	more := min(min(wait, maxCongestedTimeout)-s.rtt.timeout(f.retries)-p.extra, maxTimeout)
 	if more <= 0 {

@@ -1,5 +1,0 @@
-package stream
-
-import "os"
-
-var kA, kB = os.Getenv("KA") != "", os.Getenv("KB") != ""
