@@ -11,11 +11,9 @@ const (
 	// Moves may wait in the log, on a link, in a host or in a router's feed for as long again as the way takes, up to
 	// HarmlessWait. A quick way that has slowed by more is close to giving out, and a caller's move passes it three times.
 	HarmlessWait = 20 * time.Millisecond
-	// Whatever has been measured, one move may be in flight for each tasksPerFlight that drains have in all, between
-	// fewFlying and manyFlying. The way's idle time is measured with so many, and the more they are, the more they queue.
-	// Single moves may always have manyFlying.
+	// The way's idle time is measured with fewFlying moves, since more would already queue. Up to manyFlying may be in flight
+	// whatever has been measured: single ones always, and drains' if their starts would otherwise take over restsInAll.
 	fewFlying, manyFlying = 16, 64
-	tasksPerFlight        = 160
 	// usualOver is about how many moves say what is usual.
 	usualOver = 16
 	// keptTrips of the latest round trips between hosts are dealt out to flights in turn.

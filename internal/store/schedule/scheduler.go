@@ -166,7 +166,8 @@ func (s *Scheduler) run(now time.Time) {
 	for _, d := range s.turns {
 		total += d.owner.Terms().Total
 	}
-	s.limiter.SetLeast(min(max(total/tasksPerFlight, s.classes[Single].flying, fewFlying), manyFlying))
+	needed := int(time.Duration(total) * s.flight.value / restsInAll)
+	s.limiter.SetLeast(min(max(needed, s.classes[Single].flying, fewFlying), manyFlying))
 	var waiting []*Drain
 	for len(s.turns) > 0 {
 		d := s.turns[0]
