@@ -23,7 +23,7 @@ const (
 	// Alike jobs are timed afresh, from the least at a time, every quickestLasts or, if they are slow, every remembered
 	// jobs' time. The way may have grown longer, and only an empty queue tells that from waiting.
 	quickestLasts = 10 * time.Second
-	// Their limit doubles until they first meet a queue. Then it rises by small steps, since those that meet one are the last to say so.
+	// In a crowd their limit rises by small steps, since those that meet a queue are the last to say so.
 	alikeGrowth = 1.125
 	// An Alike job that takes under this many times the quickest has not waited.
 	unqueued = 1.25
@@ -63,8 +63,7 @@ type Limiter struct {
 	samples     []sample // oldest first
 	quickest    float64  // since firstAt
 	firstAt     time.Time
-	queued      bool // alike jobs have met a queue since then
-	limit       int  // zero when it must be worked out again
+	limit       int // zero when it must be worked out again
 	since       time.Time
 	extra       int           // jobs let in past the limit since one last ended
 	failedAfter time.Duration // how long the last job that ended took, if it was too long
@@ -137,7 +136,7 @@ func (l *Limiter) Finish(now time.Time, j *Job, size float64) {
 	l.advance(now)
 	defer l.close(now, j)
 	if l.Alike && len(l.samples) > 0 && now.Sub(l.firstAt) >= max(quickestLasts, seconds(remembered*l.quickest)) {
-		l.samples, l.timed, l.limit, l.queued = nil, nil, 0, false
+		l.samples, l.timed, l.limit = nil, nil, 0
 	}
 	if !slices.Contains(l.timed, j) {
 		return
@@ -239,12 +238,7 @@ func (l *Limiter) estimate() int {
 		if slowest < unqueued*l.quickest { // or jobs far longer than Harmless would hardly ever gain company
 			limit = max(limit, 2*tried+0.5)
 		}
-		growth := 2.0
-		l.queued = l.queued || (tried >= remembered/2 && limit < unqueued*tried)
-		if l.queued {
-			growth = alikeGrowth
-		}
-		return int(min(limit, max(remembered, growth*tried)))
+		return int(min(limit, max(remembered, alikeGrowth*tried)))
 	}
 	best, bar := unlimited, l.likelihood(unlimited)+evidence
 	for i := 0; capacities[i] < 2*tried && i < unlimited; i++ {
