@@ -42,7 +42,7 @@ Two of `real-rack`'s sources, with a real host's traffic and idle cores, drained
 - **That rests would pace Go tasks.** Their freeze is hardly longer than a round trip, so their measured cost is near zero. The counts showed at once that `network` bound, and not by capacity: its window never grew past 64, since groups refilled it late.
 - **That a wide least window is harmless.** The way's idle time is measured with it. Sixty-four moves that start together already queue, so that queue passed for distance, and the same burst came round with every flight.
 - **That the window should double at first,** as in "Space a drain's starts, double its window at first, and send light tasks in runs". A twentieth of `evacuate` on three overloaded cores stalled for 130, 92 and 218 ms with it,
-  and for 105, 123 and 89 without, in 0.5 s more. The stall comes first, so it went.
+  and for 105, 123 and 89 without, in 0.5 s more. The stall comes first, so it now doubles only while no flight has waited at all.
 - **That 16 in flight would always do.** On that rig flights take tens of milliseconds, and a narrow window took 5.2 s against 2.7. The least window now widens to 64 if the starts would take over 1 s.
 - **That a source should earn its credit from one move up.** That broke a plan's order in the first milliseconds.
 - **That making namespaces is the cost of their moves.** In a profile of 300, it was 0.7 of 11 CPU seconds. The store took 3, since so slow a drain gives each start a round of the log.

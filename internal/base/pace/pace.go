@@ -23,7 +23,7 @@ const (
 	// Alike jobs are timed afresh, from the least at a time, every quickestLasts or, if they are slow, every remembered
 	// jobs' time. The way may have grown longer, and only an empty queue tells that from waiting.
 	quickestLasts = 10 * time.Second
-	// In a crowd their limit rises by small steps, since those that meet a queue are the last to say so.
+	// In a crowd their limit rises by small steps unless none has waited, since those that meet a queue are the last to say so.
 	alikeGrowth = 1.125
 	// An Alike job that takes under this many times the quickest has not waited.
 	unqueued = 1.25
@@ -236,7 +236,7 @@ func (l *Limiter) estimate() int {
 	if l.Alike {
 		limit := within((l.quickest+l.Harmless.Seconds())*l.evenness()) + 0.5
 		if slowest < unqueued*l.quickest { // or jobs far longer than Harmless would hardly ever gain company
-			limit = max(limit, 2*tried+0.5)
+			return int(min(max(limit, 2*tried+0.5), max(remembered, 2*tried)))
 		}
 		return int(min(limit, max(remembered, alikeGrowth*tried)))
 	}
