@@ -18,3 +18,15 @@ A drain sent two tasks in three to other zones, and a task that is released to a
 ## Measured
 
 `zone-loss.yaml` and `zone-hang.yaml` have three zones 1 ms apart, and strike one 80 ms into a drain in another. The simulation has seeds with zones, of which 600 held.
+
+A tenth of each ran on three cores of a busy machine. Stalls are the worst group's p99.
+
+| Scenario | Drain, s | Stall, ms | Of streams between surviving zones, ms |
+|---|---|---|---|
+| `zone-loss` | 0.86, 1.16, 0.73 | 14, 25, 15 | The same |
+| `zone-hang` | 0.91, 1.15, 0.73 | 441, 560, 245 | 15, 27, 11 |
+
+The long stalls are those of the woken hosts, which all send 6 s of messages at once. They were no shorter when the drained rack was left running, so stale caches are not the cause.
+
+Each ran once in full on 32 cores, and lost a fifth of its CPU to the hypervisor. `zone-loss` held, at 52 ms. **`zone-hang` broke the 2 s promise,** with 828 messages that waited up to 2.9 s, while the
+groups between surviving zones stayed at 18 ms. Nothing was lost.
