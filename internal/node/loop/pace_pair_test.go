@@ -8,7 +8,7 @@ import (
 )
 
 // exchanges plays two hosts' workers for four seconds, with clients on one that each wait for a server on the other.
-// The workers take no time, so only rounds can slow the clients down. The second host begins in rounds, as after other traffic.
+// The workers take no time, so only rounds can slow the clients down.
 func exchanges(seed uint64, clients int, think time.Duration, rounds bool) (done int) {
 	const tick, link = 10 * time.Microsecond, 20 * time.Microsecond
 	type packet struct {
@@ -19,9 +19,6 @@ func exchanges(seed uint64, clients int, think time.Duration, rounds bool) (done
 		pace
 		queue []packet
 		next  time.Duration
-	}
-	if rounds {
-		hosts[1].pace = pace{since: origin, round: longestRound}
 	}
 	random := rand.New(rand.NewPCG(seed, 0))
 	for range clients {
