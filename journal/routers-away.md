@@ -60,4 +60,14 @@ named the routers, and asks it once a second, not twice. That accounts for the r
 | p99, s | 13.3, 13.0, 9.3 | 4.2, 5.7, 3.9 |
 | Hosts' CPU, s | 491, 518, 458 | 394, 407, 424 |
 
-So it halves the stall, and the 2 s promise is still broken. What else fills the machine has not been traced.
+So it halved the stall, and the 2 s promise was still broken.
+
+## What filled the machine
+
+Counters at full size showed no storm. About 18,000 datagrams a second went to dead routers, beside 130,000 of streams. But the kernel's share of the cores leapt from 31% to 80%, and `perf` put 49% of all
+time in `__udp4_lib_lookup`.
+
+The benchmark gave each node its own address and all of them one port. For a datagram that finds no socket, Linux walks every socket of that port. So each packet for a dead router cost over half a millisecond, which a real
+one would not. The cost grows with the square of the fleet, which is why no small copy showed it. Nodes now share 64 ports. Every earlier figure for a large fleet on one machine, with nodes killed, includes that cost.
+
+We had read only Go's profiles and our own counters, which cannot show this.
