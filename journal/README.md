@@ -11,6 +11,8 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [drain-tail](drain-tail.md) | Where the last milliseconds of a drain's stall go |
 | [wrong-answers](wrong-answers.md) | Each known wrong answer of the third release, its test, and how that was seen to fail |
 | **The store** | |
+| [drain-scheduler](drain-scheduler.md) | One mechanism for a drain's pace, which says what binds |
+| [zones](zones.md) | Preferring a zone, and losing one |
 | [rolling-upgrades](rolling-upgrades.md) | One cluster version, and upgrades that roll |
 | [notices](notices.md) | Writing names to all routers, and reading them from one |
 | [relayed-orders](relayed-orders.md) | Reaching a host that the leader cannot |
@@ -35,6 +37,13 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [late-retries](late-retries.md) | A retry that comes after the store has forgotten |
 | [shares](shares.md) | What one caller can make a replica hold |
 | **Routers and hosts** | |
+| [repair](repair.md) | Repairing lost packets by exact receipts |
+| [one-measure-of-overload](one-measure-of-overload.md) | One load state in place of three |
+| [rounds](rounds.md) | The rounds that pace packets |
+| [packet-sizes](packet-sizes.md) | Letting datagrams follow the path's MTU |
+| [tenants](tenants.md) | Keeping tenants apart |
+| [floods](floods.md) | One tenant's flood, and its neighbours |
+| [ipv4](ipv4.md) | Translating IPv4, so that its connections move |
 | [routers-away](routers-away.md) | Looking for routers that are all away |
 | [host-agent](host-agent.md) | The cache floor, the handoff, and finding silent nodes |
 | [wire-format-2](wire-format-2.md) | Derived keys, replay windows, and room for later releases |
@@ -50,6 +59,11 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [overload](overload.md) | Failure detection that does not feed on overload |
 | [retry-storms](retry-storms.md) | Retries that kept a full link full, and how hosts back off |
 | **Tasks** | |
+| [precopy](precopy.md) | Copying memory before the freeze |
+| [freeze](freeze.md) | The fixed part of a container's pause |
+| [transfer](transfer.md) | TLS over TCP against datagrams, and sharing a link |
+| [pods](pods.md) | Moving pods under `kubectl drain` |
+| [own-rules](own-rules.md) | Carrying a task's routes and firewall |
 | [copies](copies.md) | Knowing a copy by a token and an open namespace |
 | [files](files.md) | Carrying a task's files, and proving what is shared |
 | [stand-ins](stand-ins.md) | Leaving a moved container to the target's runtime |
@@ -70,6 +84,7 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [movers](movers.md) | Resident movers, and endings through crashes |
 | [criu](criu.md) | Moving unmodified programs and containers |
 | **Operation** | |
+| [revocation](revocation.md) | Shutting one machine out, also across a restore |
 | [lost-history](lost-history.md) | The census, by which the first four releases restored a store under a running fleet |
 | [timelines](timelines.md) | Restoring without a census: hosts rejoin one at a time, and the store denies only what it saw |
 | [continuous-backups](continuous-backups.md) | Routers keep the log, so that a restore has little to make up |
@@ -82,6 +97,8 @@ those of the time; the [docs](../README.md#documentation) have today's.
 | [installing](installing.md) | Settings and the package |
 | [sizing](sizing.md) | Where the sizing rules come from, and where the design ends |
 | **Checking and measuring** | |
+| [container-rack](container-rack.md) | Draining 100 real containers, and what binds |
+| [fast-drains-on-many-machines](fast-drains-on-many-machines.md) | A question that starved machines left open |
 | [ci](ci.md) | A CI that can fail, and does not fail by chance |
 | [simulation](simulation.md) | The simulation, and the bugs that it found |
 | [audit](audit.md) | The check from the outside, and what it found |

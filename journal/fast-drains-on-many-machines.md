@@ -18,6 +18,6 @@ They are of the commit "Ask what fast drains do on many machines", in turn with 
 Every promise held, except in `kestrel`. There streams that had nothing to do with the drain stalled for seconds before it began, and later for a minute. No message was lost.
 Starved machines are the likely cause, but 0.4 was not run beside it, so a regression is not ruled out. `evacuate` and the loss of a leader were not run.
 
-The lossy run did show a fault. Any late timer turned the [repair of lost packets](README.md) off for 4 s, so on starved machines it was never on.
+The lossy run did show a fault. Any late timer turned the [repair of lost packets](repair.md) off for 4 s, so on starved machines it was never on.
 
 The mistake was to read the stolen time only after three runs, and on one machine. Read it on all of them after the first, and start again elsewhere.
