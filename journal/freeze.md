@@ -5,6 +5,19 @@ Once memory is copied ahead, a task's stall is what any dump and restore costs. 
 `BenchmarkStall` in `tests/containers` gives a client's longest wait in each move. With `PERCH_STAMPS=FILE` it adds a time line, and `PERCH_STAMPS_LOGS=1` keeps CRIU's logs beside that.
 Figures here are medians in ms. Unless marked, both hosts and the client shared three cores of a busy virtual machine, where runs differed by a fifth.
 
+On 32 idle cores, with the two commits in turn, in one run of 3 to 11 moves for each row:
+
+| Task | 001af0c | 74b8404 | Target | What binds it |
+|---|---|---|---|---|
+| redis, `perch run` | 65 | 44 | 50 | CRIU's dump, and then its restore |
+| redis, containerd | 259 | 72 | 75 | The same, with namespaces and mounts |
+| redis, Podman | 298 | 82 | 75 | The same |
+| 1,000 connections, containerd | 607 | 117 | 75 | The 72, which leave 3 µs for a connection |
+| 10,000 | Ran out of time | 380 | 300 | System calls: 1.3 s of CPU on eight cores, 90 ms in series and the 72 make about 320. |
+| A JVM of 200 threads, containerd | 817 | 363 | 150 | CRIU's visits to threads, 160 ms or more |
+
+The rows with connections are not finished. One design was built, and it was not tried on more than eight cores or with the opening overlapped.
+
 ## Where it went
 
 | Part | containerd | Podman | `perch run` |
@@ -70,7 +83,7 @@ The first try broke the dump, since CRIU looks for its own memfd in the covered 
 The process makes its calls in a loop of 60 bytes, since two ptrace stops for each would take a second. The same loop places inherited memory, which took a JVM from 69 ms to 21.
 
 A connection costs 130 µs of CPU, a quarter of it to read 80 options. That is spread over up to eight cores. Reading an epoll set and opening the sockets are serial, at 3 and 6 µs each.
-Sockets that several processes share stay with CRIU, as do those of a process with a shared or nested set. So a redis in mid-snapshot is as slow as before.
+IPv4 connections go the same way. Loopback ones and those that several processes share stay with CRIU, as do those of a process with a shared or nested set. So a redis in mid-snapshot is as slow as before.
 
 We killed a supervisor at random in 62 moves of 1,500 connections, and no count was wrong. That found a record left behind by an early abort, since fixed.
 The CRIU tests and TCP scripts also passed with every connection on this path.
