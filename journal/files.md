@@ -128,7 +128,7 @@ Writing the benchmark found a worse bug. A move back was refused, because the fi
 ## A container's tmpfs
 
 CRIU packs a tmpfs with tar, in the freeze. A large one is now a tree like any other, read through a detached copy of its mount. The target fills one that is mounted nowhere, and gives it to CRIU as an external mount.
-Neither has a path, so no clean-up of a directory can empty it. The price is that its pages are charged to the supervisor's cgroup, which wrote them.
+Neither has a path, so no clean-up of a directory can empty it. Its pages were then charged to the supervisor's cgroup, so a container could double its memory with each move. Its own cgroup exists only after the first copy, so a helper there now writes each file afresh. What later rounds add is still the supervisor's.
 
 ## Where a copy is not as good
 

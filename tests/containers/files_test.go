@@ -2,6 +2,7 @@ package containers
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -25,6 +26,9 @@ func TestALargeTmpfsIsCopiedAhead(t *testing.T) {
 		before := sh.do("echo more >&5", look)
 		s.move(id, to)
 		s.equal("its mounts and their files", sh.ask(look), before)
+		if metrics := to.run("ctr", "task", "metrics", "web"); !regexp.MustCompile(`memory.usage(_in_bytes)? +\d{8}`).MatchString(metrics) {
+			t.Errorf("its 12 MiB of files are not charged to it:\n%s", metrics)
+		}
 		_, _ = s.a.try("ip", "netns", "delete", "web") // which only the first source has
 		s.other(to).awaitEmpty()
 	}

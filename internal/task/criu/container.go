@@ -191,7 +191,7 @@ func (c *Container) ReadyRestore(ctx context.Context, t mover.Task, tree Tree, i
 	if err := c.readyRestore(ctx, t, m, images); err != nil {
 		return 0, err
 	}
-	return m.criu.pid, nil
+	return m.criu.pid, c.charge(ctx, m)
 }
 
 // Restore implements Workload.

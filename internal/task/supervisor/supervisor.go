@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -61,6 +62,9 @@ type supervisor struct {
 
 // Main supervises a task until it ends or leaves, and returns its program's exit code.
 func Main(args []string) (code int, err error) {
+	if slices.Equal(args, criu.RechargeCommand[1:]) {
+		return 0, criu.Recharge()
+	}
 	rest()
 	runtime.LockOSThread()      // others take the first thread's user and namespaces for the process's
 	debug.SetTraceback("crash") // so that no crash passes for the program's exit
