@@ -30,3 +30,5 @@ The long stalls are those of the woken hosts, which all send 6 s of messages at 
 
 Each ran once in full on 32 cores, and lost a fifth of its CPU to the hypervisor. `zone-loss` held, at 52 ms. **`zone-hang` broke the 2 s promise,** with 828 messages that waited up to 2.9 s, while the
 groups between surviving zones stayed at 18 ms. Nothing was lost.
+
+Both later held in full on 31 separate machines, though those lost still more of their CPU, so that run gives no figure.
