@@ -52,4 +52,6 @@ Wrong guess: that the target's `fsync` in the freeze waits for the other machine
 
 Moves waited up to 25 s for their turns, and looked for changes every 5 ms meanwhile. Rests now double while rounds stay small. By itself that took a drain of 24 containers on three cores from 20.0 and 17.2 s to 17.8 and 15.7 s.
 
-Untried: a higher priority for a freeze than for copies, and admitting preparations by a host's idle cores. Separate machines would show how much of the stall is this one's crowding.
+The supervisors and CRIU now run at nice -15 during a freeze. In two noisy pairs of runs, with 16 containers on three cores, that took the longest stall from 1,474 and 3,153 ms to 1,027 and 1,377.
+
+Untried: one freeze at a time, more weight for the cgroup in which CRIU restores, and admitting preparations by a host's idle cores. Separate machines would show how much of the stall is this one's crowding.

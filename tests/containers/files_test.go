@@ -16,7 +16,7 @@ func TestALargeTmpfsIsCopiedAhead(t *testing.T) {
 		cd /cache; mkdir -m 3751 dir; ln large dir/twin; ln -s /etc link; busybox mkfifo fifo; busybox truncate -s 20M sparse
 		echo ghost >ghost; exec 4<ghost 5<>large; rm ghost`, "")
 	const look = `$(busybox find /cache /dev /dev/shm -xdev | busybox sort | busybox xargs busybox stat -c '%N %F %a %t %T %h';` +
-		`busybox stat -c %b sparse; busybox md5sum dir/twin /dev/large /dev/shm/large; busybox sort /proc/mounts | busybox grep -E " (/cache|/dev|/dev/shm) ")`
+		`awk '{print "nice", $19}' /proc/1/stat /proc/$$/stat; busybox stat -c %b sparse; busybox md5sum dir/twin /dev/large /dev/shm/large; busybox sort /proc/mounts | busybox grep -E " (/cache|/dev|/dev/shm) ")`
 	for _, m := range []*machine{s.a, s.b} { // which CRIU would run in the freeze
 		m.write("bin/tar", "#!/bin/sh\nexit 1\n")
 		m.run("chmod", "+x", m.path("bin/tar"))

@@ -160,8 +160,10 @@ func TestCRIUCarriesVolumesWholeAndNoOtherDirectory(t *testing.T) {
 		s.check(os.Symlink(to, s.onDisk(0, link)))
 	}
 	p := s.puppet(0, "/srv/a/b/c/db", "/srv/disk/space")
+	p.expect("", "nice = os.nice(0)")
 	s.move(p.id, 1)
 	s.move(p.id, 2)
+	p.expect("0", "r = os.nice(0) - nice") // and not the freeze's
 	p.shell("rows rows", "cd /srv/a/b/c; test ! -e x; cat db/base/table db/space/table")
 
 	s.refusesFiles(s.puppet(0, "/srv/half"), 1, "/srv/half/space leads to /srv/other, which is not among the program's volumes")

@@ -80,6 +80,7 @@ func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 
 // finish lets CRIU go on. It waits while notice runs, which may add options to the reply, and gives up if that fails.
 func (w *worker) finish(log string, notice func(n *rpc.CriuNotify, reply *rpc.CriuReq) error) (refusal error) {
+	setNice(w.pid, freezeNice)
 	for {
 		var answer rpc.CriuResp
 		switch err := receive(w.socket, &answer); {
