@@ -204,8 +204,10 @@ func TestARuncThatIsKilledInARestoreCostsNoFile(t *testing.T) {
 	s, id := runtimes["runc"](t)
 	sh := s.dial(id, 7)
 	sh.tally()
-	s.b.onNotice("pre-restore", `pid=$PPID; while read _ name _ parent _ </proc/$pid/stat; [ $name = '(criu)' ]; do pid=$parent; done; kill -KILL $pid; exit 1`)
+	s.b.onNotice("pre-restore", `pid=$PPID; while read _ name _ parent _ </proc/$pid/stat; [ $name = '(criu)' ]; do pid=$parent; done
+		echo $name >`+s.b.path("killed")+`; kill -KILL $pid; exit 1`)
 	s.refused(s.moveFirmly(id, s.b), "could not restore")
+	s.equal("what was killed", s.b.run("cat", s.b.path("killed")), "(runc)")
 	s.b.awaitEmpty()
 	sh.tally()
 	s.check(os.Remove(s.b.path("bin/criu")))

@@ -122,8 +122,20 @@ func TestADrainsCommitsShareTheRoundsOfItsStarts(t *testing.T) {
 	r.run(200 * ms)
 	entries, moved := len(r.applied), len(d.of(state.MoveEnded))
 	r.run(800 * ms)
-	if entries, moved = len(r.applied)-entries, len(d.of(state.MoveEnded))-moved; entries > int(800*ms/schedule.GroupFor) || moved < 1950 {
+	if entries, moved = len(r.applied)-entries, len(d.of(state.MoveEnded))-moved; entries > 400 || moved < 1950 {
 		t.Errorf("%d commits took %d entries", moved, entries)
+	}
+}
+
+func TestMovesThatCostNothingAreNotSpreadAndTakeFewEntries(t *testing.T) {
+	for _, c := range []struct{ hosts, leaving int }{{360, 60}, {20, 2}} {
+		r := newRig(t, c.hosts, c.leaving)
+		r.create(c.hosts*50, "")
+		before := len(r.applied)
+		took := r.drain(state.StartDrain{}).finish(c.leaving * 50)
+		if entries := len(r.applied) - before; took > quietTime+100*ms || entries > 50 {
+			t.Errorf("%+v: took %v and %d entries", c, took, entries)
+		}
 	}
 }
 
