@@ -193,7 +193,7 @@ func (a *Agent) lanes() int {
 func (a *Agent) startCore(ctx context.Context, kinds []string) error {
 	cfg := a.cfg
 	core := agent.Config{
-		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds,
+		Self: cfg.Listen, Name: cfg.Name, Rack: cfg.Rack, Zone: cfg.Zone, Kinds: kinds, Member: a.member,
 		CacheEntries: cfg.CacheEntries, Sender: a.loop, Runtime: a.runtime, Logger: cfg.Logger,
 		Rand:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Fenced:    func() { a.halt(ErrReplaced) },

@@ -26,3 +26,8 @@ func (a *Agent) keepKeys() {
 		cancel()
 	})
 }
+
+func (a *Agent) member() (name string, stamp uint64) {
+	m := a.cfg.Cluster.Member()
+	return m.Name, m.Stamp
+}

@@ -31,7 +31,10 @@ A revocation in the middle of a replacement asks for one more generation, becaus
 A list of valid certificates would lock out every machine that joined after the backup. So the store lists only revocations, each with a stamp, and a certificate carries the stamp of its invitation.
 A list of revocations has the opposite fault: a restore would readmit the thief. So each node holds a receipt, which only the seed can make, with the last 64. It shows that whenever it fetches.
 
-Learning a revocation again switches no host off. The first draft did, which would have stopped the tasks of a new machine that had since taken the name.
+Learning a revocation again switches off only the incarnation that the backup knew, since a new machine may have taken the name.
+
+An independent test found four faults, all in a restore, which was the part that had been argued most. A host that started after the backup with the shared certificate was shut out. A used token worked again.
+A machine that had joined lost its hold on its name. And the store waited for a host that it knew to be revoked. The first and third had one cause: a host's account did not say which certificate it has.
 
 A token is itself a short-lived certificate. That makes it about 2 kB, but replicas still talk to nobody without a certificate.
 
@@ -41,4 +44,5 @@ Changing over by itself at the first revocation was rejected: a fleet whose dire
 
 - A backup that lacks a revocation admits that machine to the API until the first node shows its receipt. The machine gets no new key meanwhile, and the store places no task.
 - If the store is lost in the first step, and only a machine that is later revoked had fetched that step, then that machine has the next key. A second `perch host revoke` replaces it.
+- A host with the shared certificate needs a token if a backup lacks both it and the first revocation, and it is away until the key has been replaced again.
 - The simulation does not seal datagrams, so it does not cover this. The tests on real processes do.

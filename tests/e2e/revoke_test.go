@@ -184,12 +184,43 @@ func TestARestoreKeepsARevocationThatItsBackupLacks(t *testing.T) {
 		r, err := s.api.KeyRotation(s.ctx)
 		return err == nil && r.Generation == 2
 	})
-	s.run("host", "off", "stolen")
 	s.run("store", "reconcile", "--wait", "1m")
 	s.run("store", "reopen")
 	s.run("keys", "check", "--wait", "1m")
 	s.expectShutOut(stolen, stolenDir, "has been revoked")
 	s.startMachine("later", laterDir) // whose joining was forgotten
 	s.run("drain", "host-0", "--to", "later")
+	s.streamsFlow()
+}
+
+func TestARestoreSparesTheMachineThatTookARevokedName(t *testing.T) {
+	s := upBusy(t)
+	stolenDir, _ := s.join("reused")
+	stolen := s.startMachine("reused", stolenDir)
+	drained := s.create(1, "reused")
+	file := filepath.Join(t.TempDir(), "backup")
+	s.run("backup", "save", file)
+	s.run("drain", "reused")
+	s.run("host", "revoke", "reused")
+	s.restarted[stolen.Locator].wait()
+	freshDir, _ := s.join("reused")
+	fresh := s.startMachine("reused", freshDir)
+	s.run("uncordon", "reused")
+	s.talkTo(drained[0], s.create(1, "reused")[0])
+	s.streamsFlow()
+
+	s.signal(fresh, syscall.SIGSTOP)
+	defer func() { _ = syscall.Kill(fresh.PID, syscall.SIGCONT) }()
+	s.restore(file, s.loseStore())
+	s.eventually("the store has replaced the key again", func() bool {
+		r, err := s.api.KeyRotation(s.ctx)
+		return err == nil && r.Generation == 2
+	})
+	s.signal(fresh, syscall.SIGCONT)
+	s.eventually("it rejoins", func() bool {
+		return strings.Contains(s.try("", "host", "list", "--name", "reused").stdout, fresh.Locator)
+	})
+	s.run("store", "reconcile", "--wait", "1m")
+	s.contains(s.run("store", "reopen"), "0 lost tasks")
 	s.streamsFlow()
 }

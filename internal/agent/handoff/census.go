@@ -72,6 +72,9 @@ func (k *Keeper) takeCount(base uint64) *count {
 	if k.Version() >= version.V5 {
 		h.Releases, h.Peerings = k.reporter.releases, k.peerings
 		h.Merge(census.Highest{Revision: k.peerings.Version})
+		if k.cfg.Member != nil {
+			h.Member, h.Stamp = k.cfg.Member()
+		}
 	}
 	epochs := make(map[addr.ID]uint32, len(k.tasks))
 	for _, id := range slices.Sorted(maps.Keys(k.tasks)) {

@@ -21,6 +21,8 @@ import (
 // Config describes one incarnation of a host.
 type Config struct {
 	Self addr.Locator
+	// Member, if set, gives the name and stamp of the machine's own certificate.
+	Member func() (string, uint64)
 	// Name, Rack and Kinds are as registered. They are for a store that has forgotten them.
 	Name, Rack string
 	Kinds      []string

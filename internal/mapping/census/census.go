@@ -72,7 +72,10 @@ type Host struct {
 	// Releases are the moves whose tasks it had given up when it made this account, or an earlier one.
 	Releases []addr.Revision
 	Peerings peering.Set
-	Copies   []Copy // in identifier order
+	// Member and Stamp are those of its machine's own certificate, if it has one.
+	Member string
+	Stamp  uint64
+	Copies []Copy // in identifier order
 	// Packed is the copies as they were encoded, in place of Copies. That takes a fifth of the memory; see All.
 	Packed []byte
 }

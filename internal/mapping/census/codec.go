@@ -20,6 +20,7 @@ import (
 //	host     = 1 highest name rack kinds incarnation count (id version epoch kind stage move [peer] [tenant])...
 //	         | 12 the same, with count move... after incarnation
 //	         | 13 the same, where that count may be zero, with peerings after the moves
+//	         | 14 the same, where peerings may be empty, and then member stamp
 //	router   = 4 highest hosts routers count (gap length)... cordoned store unproven
 //	         | 6 the same, and then names
 //	         | 8 the same, where names may be empty, and then count occupant... count (gap epochDelta)... blind count (gap length)...
@@ -42,6 +43,7 @@ const (
 	ruledFindingsLayout
 	releasesHostLayout
 	peeringsHostLayout
+	memberHostLayout
 )
 
 // hasPeer is added to the stage of a copy that names one, hasTenant likewise, and isCheckpoint to that of one which is.
@@ -95,7 +97,9 @@ func readLocators(r *packed.Reader) (all []addr.Locator) {
 // Append appends the account's encoding to b.
 func (h *Host) Append(b []byte) []byte {
 	layout := byte(hostLayout)
-	if h.Peerings.Version != 0 {
+	if h.Member != "" {
+		layout = memberHostLayout
+	} else if h.Peerings.Version != 0 {
 		layout = peeringsHostLayout
 	} else if len(h.Releases) > 0 {
 		layout = releasesHostLayout
@@ -109,8 +113,11 @@ func (h *Host) Append(b []byte) []byte {
 	if layout != hostLayout {
 		b = AppendReleases(b, h.Releases)
 	}
-	if layout == peeringsHostLayout {
+	if layout >= peeringsHostLayout {
 		b = h.Peerings.Append(b)
+	}
+	if layout == memberHostLayout {
+		b = packed.AppendUints(append(packed.AppendUints(b, uint64(len(h.Member))), h.Member...), h.Stamp)
 	}
 	copies := slices.Collect(h.All())
 	b = packed.AppendUints(b, uint64(len(copies)))
@@ -150,7 +157,7 @@ func ReadReleases(r *packed.Reader) (moves []addr.Revision) {
 }
 
 func readHeader(r *packed.Reader, layout byte) *Host {
-	if layout != hostLayout && layout != releasesHostLayout && layout != peeringsHostLayout {
+	if layout != hostLayout && layout != releasesHostLayout && layout != peeringsHostLayout && layout != memberHostLayout {
 		r.Failf("unknown layout %d", layout)
 	}
 	h := &Host{Highest: readHighest(r), Name: string(r.Blob()), Rack: string(r.Blob())}
@@ -163,9 +170,15 @@ func readHeader(r *packed.Reader, layout byte) *Host {
 			r.Failf("layout %d has no releases", layout)
 		}
 	}
-	if layout == peeringsHostLayout {
-		if h.Releases, h.Peerings = ReadReleases(r), peering.Read(r); h.Peerings.Version == 0 || h.Peerings.Version > h.Revision {
+	if layout >= peeringsHostLayout {
+		h.Releases, h.Peerings = ReadReleases(r), peering.Read(r)
+		if h.Peerings.Version == 0 && layout == peeringsHostLayout || h.Peerings.Version > h.Revision {
 			r.Failf("impossible peerings")
+		}
+	}
+	if layout == memberHostLayout {
+		if h.Member, h.Stamp = string(r.Blob()), r.UpTo(math.MaxInt64); h.Member == "" {
+			r.Failf("layout %d has no member", layout)
 		}
 	}
 	return h
@@ -363,7 +376,7 @@ func Parse(b []byte) (h *Host, r *Router, err error) {
 func ParsePacked(b []byte) (h *Host, r *Router, err error) {
 	in := packed.NewReader(b)
 	switch layout := in.Byte(); layout {
-	case hostLayout, releasesHostLayout, peeringsHostLayout:
+	case hostLayout, releasesHostLayout, peeringsHostLayout, memberHostLayout:
 		h = readHost(in, layout)
 	case routerLayout, namedRouterLayout, fullRouterLayout, witnessRouterLayout:
 		r = readRouter(in, layout)

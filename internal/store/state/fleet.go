@@ -117,6 +117,7 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 			h.Fenced = FencedIncarnation{}
 		}
 	})
+	m.recallMember(op.Credential)
 	m.needGateway(h)
 	m.tellPeerings(h)
 	m.tellCordon(h)

@@ -114,7 +114,7 @@ func (m *Machine) narrowShared(first bool) {
 	}
 	needed := make(map[ipv4]bool)
 	for _, h := range m.hosts {
-		if !h.Retired && h.Member == "" && m.membership.members[h.Name].revoked == 0 {
+		if m.needsShared(h) {
 			needed[ipOf(h.Locator)] = true
 		}
 	}
@@ -151,6 +151,40 @@ func (m *Machine) mayRegister(op *RegisterHost) error {
 		return fmt.Errorf("the name %q is only for the machine that joins under it, with `perch host join`", op.Name)
 	}
 	return m.Admits(op.Credential, op.Locator.AddrPort().Addr())
+}
+
+// forgottenKey stands for that of a machine whose joining a restore has forgotten.
+const forgottenKey = "forgotten"
+
+// recallMember keeps the name of such a machine for it.
+func (m *Machine) recallMember(c Credential) {
+	if v := m.membership.members[c.Member]; c.Member != "" && v.key == "" && v.invited <= c.Stamp {
+		v.name, v.key = c.Member, forgottenKey
+		m.setMember(v)
+	}
+}
+
+// recallCredential records which certificate a host that rejoins has. It has the datagram key, so it was admitted with that.
+func (m *Machine) recallCredential(h *Host, c Credential) {
+	m.recallMember(c)
+	m.edit(h, func() { h.Member = cmp.Or(c.Member, h.Member) })
+	if m.Keys().Wanted > 0 && m.needsShared(h) {
+		m.setShared(ipOf(h.Locator), true)
+	}
+}
+
+// endInvitations is for a new timeline, since the lost one may have used any token.
+func (m *Machine) endInvitations() {
+	for _, v := range m.membership.members {
+		if v.key == "" {
+			v.invited = 0
+			m.setMember(v)
+		}
+	}
+}
+
+func (m *Machine) needsShared(h *Host) bool {
+	return !h.Retired && h.Member == "" && m.membership.members[h.Name].revoked == 0
 }
 
 // Invited returns the stamp of a name's latest invitation.
@@ -222,7 +256,7 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 	case op.Invited == 0:
 		return op.changeOver(m, v)
 	case op.Invited != v.invited || v.invited < v.revoked:
-		return Refusal(WrongState, "the token for %q has been replaced or revoked; make another with `perch host token`", op.Name)
+		return Refusal(WrongState, "the token for %q has been replaced or revoked, or is from before a restore; make another with `perch host token`", op.Name)
 	case v.key != "" && v.key != op.Key:
 		return Refusal(WrongState, "the token for %q has been used by another machine; make another with `perch host token`", op.Name)
 	}

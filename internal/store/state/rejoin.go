@@ -102,6 +102,7 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 		}
 		m.noteReleases(header.Releases)
 		m.adoptPeerings(header.Peerings)
+		m.recallCredential(h, Credential{header.Member, header.Stamp})
 	}
 	if m.takePage(h, a, copies); !h.account.whole() || m.WaitsForPeer(h) {
 		return Outcome{Status: Open}

@@ -340,7 +340,7 @@ func wellNamed(h *census.Host) bool {
 	fits := func(s string, least, most int) bool {
 		return len(s) >= least && len(s) <= most && !strings.ContainsFunc(s, func(r rune) bool { return r == utf8.RuneError || !unicode.IsPrint(r) })
 	}
-	return fits(h.Name, 1, MaxName) && fits(h.Rack, 0, MaxName) && len(h.Kinds) <= MaxKinds &&
+	return fits(h.Name, 1, MaxName) && fits(h.Rack, 0, MaxName) && fits(h.Member, 0, MaxName) && len(h.Kinds) <= MaxKinds &&
 		!slices.ContainsFunc(h.Kinds, func(kind string) bool { return !fits(kind, 1, wire.MaxKind) })
 }
 

@@ -168,8 +168,8 @@ func (op *AdvanceKeys) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
-// RecallKeys gives a store that has lost history what a node's receipt says of it. It switches no host off, since a
-// revoked name may have gone to a new machine since.
+// RecallKeys gives a store that has lost history what a node's receipt says of it. It switches off only hosts that
+// have not rejoined: a revoked name may have gone to a new machine, whose later incarnation that leaves alone.
 type RecallKeys struct {
 	Step   wire.KeyStep
 	Seed   uint64
@@ -188,6 +188,15 @@ func (op *RecallKeys) code(c *codec) {
 func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
 	if op.Step <= m.Keys().Step {
 		return outdated
+	}
+	news := make(map[string]bool)
+	for _, r := range op.Recent {
+		news[r.Name] = m.membership.members[r.Name].revoked < r.Stamp
+	}
+	for _, h := range m.hosts {
+		if _, heard := h.AccountRead(); news[cmp.Or(h.Member, h.Name)] && h.account != nil && heard == 0 && !h.nameless() {
+			m.switchOff(h)
+		}
 	}
 	m.revoke(op.Step, op.Seed, op.Recent...)
 	return Outcome{Status: Committed}

@@ -107,6 +107,7 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 		return nil, err
 	}
 	m.noteReleases(released)
+	m.endInvitations()
 	m.doubtPeerings(committed)
 	for _, at := range slices.Concat(op.Hosts, doubted) {
 		m.await(at)
