@@ -45,6 +45,8 @@ type OpenMove struct {
 	ID       addr.ID
 	From, To string
 	Age      time.Duration
+	// RequestID is that of the request that began it, or its drain.
+	RequestID string
 }
 
 func taskFrom(t *perchv1.Task) Task {
@@ -65,7 +67,7 @@ func taskFrom(t *perchv1.Task) Task {
 }
 
 func openMoveFrom(m *perchv1.OpenMove) OpenMove {
-	return OpenMove{addr.Revision(m.Id), idFrom(m.Address), m.From, m.To, time.Duration(m.AgeMs) * time.Millisecond}
+	return OpenMove{addr.Revision(m.Id), idFrom(m.Address), m.From, m.To, time.Duration(m.AgeMs) * time.Millisecond, m.RequestId}
 }
 
 // A TaskGroup describes tasks that are alike.

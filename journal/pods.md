@@ -52,7 +52,7 @@ The programs are attached without links, so they outlive their process with no B
 
 First guess: let the store's drain fail harmlessly at targets with no twin, while the controller moves the pods. Each pod aborted at every host and was then reported as having no target. A drain could also have moved a task into a twin that the controller was deleting.
 Now a source's assessment says `Scheduled`, and the drain waits. It remembers that, because a check that fell just after an aborted move lacked the word, and the drain moved in.
-A plain `perch move` can still hit a waiting twin. The controller asks the store where the task is before every step, so that is harmless unless it lands while the twin is being deleted.
+A plain `perch move` could still hit a waiting twin. So the controller's request id is the twin's UID, and the target refuses a move under any other. Renaming the task for each twin would have needed every router.
 
 ## What went wrong
 

@@ -666,7 +666,9 @@ type OpenMove struct {
 	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	To   string `protobuf:"bytes,4,opt,name=to,proto3" json:"to,omitempty"`
 	// How long it has been open while the store had a leader, up to 1 s less. It never falls.
-	AgeMs         uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,5,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// Of the request that began it, or its drain.
+	RequestId     string `protobuf:"bytes,6,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *OpenMove) GetAgeMs() uint64 {
 		return x.AgeMs
 	}
 	return 0
+}
+
+func (x *OpenMove) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type Host struct {
@@ -918,13 +927,15 @@ const file_perch_v1_types_proto_rawDesc = "" +
 	"\x04name\x18\t \x01(\tR\x04name\x12'\n" +
 	"\x0fcheckpoint_host\x18\n" +
 	" \x01(\tR\x0echeckpointHost\x12\x16\n" +
-	"\x06tenant\x18\x0f \x01(\tR\x06tenant\"o\n" +
+	"\x06tenant\x18\x0f \x01(\tR\x06tenant\"\x8e\x01\n" +
 	"\bOpenMove\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x04 \x01(\tR\x02to\x12\x15\n" +
-	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\"\xe9\x02\n" +
+	"\x06age_ms\x18\x05 \x01(\x04R\x05ageMs\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x06 \x01(\tR\trequestId\"\xe9\x02\n" +
 	"\x04Host\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +

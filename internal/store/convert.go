@@ -194,7 +194,7 @@ func (s service) openMove(now time.Time, mv *state.Move) *perchv1.OpenMove {
 	m := s.core.Machine
 	return &perchv1.OpenMove{
 		Id: uint64(mv.ID), Address: mv.Task.ID.String(), From: hostName(m, mv.From), To: hostName(m, mv.To),
-		AgeMs: uint64(s.core.Machine.Since(mv.Begun).Milliseconds()),
+		AgeMs: uint64(s.core.Machine.Since(mv.Begun).Milliseconds()), RequestId: mv.RequestID(),
 	}
 }
 

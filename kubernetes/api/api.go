@@ -86,8 +86,6 @@ type Status struct {
 	Address string `json:"address,omitempty"`
 	From    Place  `json:"from,omitzero"`
 	To      Place  `json:"to,omitzero"`
-	// Request is the id under which the store is asked for the move, so that it happens once.
-	Request string `json:"request,omitempty"`
 	// Tries is how many more twins may be made.
 	Tries int `json:"tries,omitempty"`
 

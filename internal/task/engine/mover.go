@@ -230,6 +230,8 @@ func (m *Mover) admit(ctx context.Context, turn *turn, t mover.Task, p parcel[js
 	}
 	if err := engine.Prepare(ctx, n, p.Records); err != nil {
 		return err
+	} else if err := m.checkMeant(ctx, n); err != nil {
+		return err
 	}
 	return patiently(ctx, enginePatience, func(ctx context.Context) error {
 		if err := m.saveWithNamespace(n); err != nil {

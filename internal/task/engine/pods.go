@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 
 	"perch.example/perch/internal/task/engine/kubelet"
 	"perch.example/perch/internal/task/transit"
@@ -16,4 +17,17 @@ func (m *Mover) quiesce(ctx context.Context, t mover.Task, n *transit.Note) erro
 	return m.inTurn(ctx, t.ID, enginePatience, func(ctx context.Context, _ *turn) error {
 		return kubelet.Engine{Machine: m.Machine}.Quiesce(ctx, n)
 	})
+}
+
+// checkMeant fails unless a pod's move is the controller's, whose request id is the twin's UID. Any other could arrive
+// in a twin that the controller is deleting.
+func (m *Mover) checkMeant(ctx context.Context, n *transit.Note) error {
+	if n.Engine() != transit.Kubelet {
+		return nil
+	}
+	task, err := m.Store.GetTask(ctx, n.Task)
+	if err == nil && (task.Move == nil || task.Move.RequestID != n.PodUID) {
+		err = errors.New("only its controller can move a pod; evict it")
+	}
+	return err
 }

@@ -40,7 +40,6 @@ type Store interface {
 	ListTasks(context.Context, client.TaskFilter) iter.Seq2[client.Task, error]
 	NameTask(context.Context, client.NameRequest) (addr.ID, error)
 	DeleteTasks(context.Context, client.DeleteRequest) (int, error)
-	NewRequestID(context.Context) (string, error)
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
 	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)

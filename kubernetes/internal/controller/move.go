@@ -175,7 +175,7 @@ func (m *move) begin(ctx context.Context) (err error) {
 
 // try names the next twin.
 func (m *move) try(message string) {
-	m.Status.To, m.Status.Request, m.Status.Tries = api.Place{Name: m.Name}, "", max(m.Status.Tries-1, 0)
+	m.Status.To, m.Status.Tries = api.Place{Name: m.Name}, max(m.Status.Tries-1, 0)
 	if !m.Between() {
 		m.Status.To.Name = twinName(m.from)
 	}
@@ -238,7 +238,8 @@ func (m *move) carry(ctx context.Context) error {
 	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {
 		return err
 	}
-	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: m.Status.Request, ID: m.id, To: m.Status.To.Node})
+	// Under this id the move happens once, and the twin takes no other.
+	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: string(m.to.UID), ID: m.id, To: m.Status.To.Node})
 	switch refusal, _ := errors.AsType[*client.Error](err); {
 	case err == nil:
 		m.arrived()

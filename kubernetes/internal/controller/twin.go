@@ -23,7 +23,7 @@ import (
 )
 
 // place makes the twin, and waits until it is ready.
-func (m *move) place(ctx context.Context) (err error) {
+func (m *move) place(ctx context.Context) error {
 	m.again = 2 * time.Second
 	switch {
 	case !alive(m.from):
@@ -39,13 +39,11 @@ func (m *move) place(ctx context.Context) (err error) {
 	case difference(m.from, m.to) != "":
 		m.giveUp(difference(m.from, m.to))
 	case isReady(m.to):
-		if m.Status.Request, err = m.store.NewRequestID(ctx); err == nil {
-			m.enter(api.Moving, "")
-		}
+		m.enter(api.Moving, "")
 	default:
 		return m.awaitTwin(ctx)
 	}
-	return err
+	return nil
 }
 
 func (m *move) createTwin(ctx context.Context) error {

@@ -120,7 +120,6 @@ func (w *world) intercept() interceptor.Funcs {
 }
 
 func (w *world) GetTask(context.Context, addr.ID) (client.Task, error) { return w.task, nil }
-func (w *world) NewRequestID(context.Context) (string, error)          { return fmt.Sprint(w.writes), nil }
 
 func (w *world) NameTask(context.Context, client.NameRequest) (addr.ID, error) { return 0, nil }
 
