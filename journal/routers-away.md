@@ -71,3 +71,5 @@ The benchmark gave each node its own address and all of them one port. For a dat
 one would not. The cost grows with the square of the fleet, which is why no small copy showed it. Nodes now share 64 ports. Every earlier figure for a large fleet on one machine, with nodes killed, includes that cost.
 
 We had read only Go's profiles and our own counters, which cannot show this.
+
+With 64 ports, one run's longest wait was 3.8 s and its p99 0.44 s, while the hypervisor took a sixth of the CPU.

@@ -275,13 +275,6 @@ func (l *Lane) repeat(now time.Time, r *registry, c *packet, flags wire.Flags) {
 	p := r.peer
 	c.sent = now
 	r.add(c)
-	if p.flight != nil {
-		for _, kept := range p.flight.packets {
-			if kept.number == c.number {
-				kept.sent = now // or the wait would count as a round trip
-			}
-		}
-	}
 	l.counters.Repairs++
 	l.sendCopy(p, c, flags, l.usualAttempt(now, p))
 }
