@@ -134,7 +134,9 @@ func (c *Container) Pause(_ context.Context, _ mover.Task, trees []Tree) error {
 // Dump implements Workload.
 func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
 	m := c.member(tree)
-	if err := m.dump(tree, images); err != nil {
+	var checks errgroup.Group
+	checks.Go(func() error { return m.checkLimitsUnchanged(m.root) })
+	if err := cmp.Or(m.dump(tree, images), checks.Wait()); err != nil {
 		return d, err
 	}
 	if d.Input = m.input(); m.noted.Engine == transit.Containerd {

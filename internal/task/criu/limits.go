@@ -158,6 +158,19 @@ func (b bundle) updateLimits(pid int, id string) error {
 	return convert(resources, &b.Config.Linux.Resources)
 }
 
+// checkLimitsUnchanged fails if the container no longer has those that updateLimits found, which the target has been given.
+func (b bundle) checkLimitsUnchanged(pid int) error {
+	now := bundle{Config: &specs.Spec{Linux: &specs.Linux{CgroupsPath: b.Config.Linux.CgroupsPath}}}
+	if err := cmp.Or(convert(b.Config.Linux.Resources, &now.Config.Linux.Resources), now.updateLimits(pid, b.ID)); err != nil {
+		return err
+	}
+	before, err := json.Marshal(b.Config.Linux.Resources)
+	if after, _ := json.Marshal(now.Config.Linux.Resources); err == nil && !bytes.Equal(before, after) {
+		return errors.New("the container's limits changed during the move")
+	}
+	return err
+}
+
 // memoryLimit follows updateLimits. It returns zero if there is none.
 func (b bundle) memoryLimit() uint64 {
 	r := cmp.Or(b.Config.Linux.Resources, new(specs.LinuxResources))

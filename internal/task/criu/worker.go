@@ -74,6 +74,9 @@ func receive(from io.Reader, message interface{ UnmarshalVT([]byte) error }) err
 // begin makes the request. CRIU goes as far as its first notice, by which a dump has not touched the task.
 func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 	options.NotifyScripts, options.LogFile, options.LogLevel = new(true), new(logName), logLevel()
+	if kind == rpc.CriuReqType_DUMP { // whose death can take the task along
+		_ = os.WriteFile(procPath(w.pid, "oom_score_adj"), []byte("-1000"), 0) // that needs CAP_SYS_RESOURCE
+	}
 	stamp.At("criu: asked")
 	return send(w.socket, &rpc.CriuReq{Type: &kind, Opts: options})
 }
