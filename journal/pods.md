@@ -64,6 +64,25 @@ A plain `perch move` could still hit a waiting twin. So the controller's request
 - Every PodMove was a parameter of the hold, so 100 moves made each pod's creation 100 evaluations. Only those with a label are now. The API server took 40% of a core before; the load changed too, so the gain alone is not known.
 - In one drain of 100 pods an evicted leader kept its lease until it was killed, and nothing moved for most of a minute. Its log went with it, and an idle leader did not do it again. Its stop is now bounded at 2 s.
 
+## Figures
+
+All nodes shared one machine of 32 cores, with their files in memory.
+
+| Work | Target | Result |
+|---|---|---|
+| Two containers and 1 GiB, 3 × 6 drains | p99 of 100 ms | **Missed.** Medians of 170, 197 and 199 ms; worst 194, 249 and 224. |
+| 100 pods | 60 s | 51 and 56 s, with 1% and 7% of the time stolen. A run with 40% stolen was cut off. With about one free core it was not done in 200 s. |
+| The same | p99 of 150 ms | **Missed.** 200 and 269 ms, with medians of 157 and 153. |
+| Drains with kills | 300 | **78,** in three runs on three shared cores, stopped before their final checks for leaks. An earlier run of 14 passed those. |
+
+A gibibyte adds little to the stall, so the freeze's fixed cost is what is left to cut. It has not been profiled for pods.
+
+The first three long soaks all failed, at drains 6, 11 and 31:
+
+- Twice a sidecar died seconds after a move, and its Service refused connections while it restarted. The first guess was corrupt memory. But it left no trace, and died just as it was asked to print, which points to SIGPIPE.
+  runc notes the descriptors of CRIU's shim as the container's, and could look while the shell had redirected one. The *next* move then did not reconnect that pipe. The shim now waits in a subshell, and it has not recurred.
+- Once containerd was killed as it started a Job's twin. The twin failed, and the policy that hides an unready status hid that too. It now lets a failed twin through.
+
 ## Refused, and not solved
 
 - **HTTP lifecycle hooks.** kubelet sends an aborted twin's `preStop` to the living pod. Ending the stand-ins first needs a way from the controller to each node, and would not cover a twin that someone else deletes.
