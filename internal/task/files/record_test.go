@@ -116,6 +116,9 @@ func TestTruncatingWhatAnotherWritesSteadilyIsHeard(t *testing.T) {
 	busy, err := os.OpenFile(dir+"/busy", os.O_WRONLY, 0)
 	must(t, err)
 	defer func() { must(t, busy.Close()) }()
+	// The loop ends once nothing is heard, and the machine's other file systems may never be quiet.
+	must(t, unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_FLUSH|unix.FAN_MARK_FILESYSTEM, 0, atCwd, ""))
+	must(t, unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_ADD|unix.FAN_MARK_FILESYSTEM, changeEvents|unix.FAN_ONDIR, atCwd, dir))
 	for now, heard := time.Now(), true; heard; now = now.Add(nap) {
 		r.mu.Lock()
 		_, err := busy.WriteString("x")
