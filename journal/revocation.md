@@ -31,10 +31,13 @@ A revocation in the middle of a replacement asks for one more generation, becaus
 A list of valid certificates would lock out every machine that joined after the backup. So the store lists only revocations, each with a stamp, and a certificate carries the stamp of its invitation.
 A list of revocations has the opposite fault: a restore would readmit the thief. So each node holds a receipt, which only the seed can make, with the last 64. It shows that whenever it fetches.
 
-Learning a revocation again switches off only the incarnation that the backup knew, since a new machine may have taken the name.
+Learning a revocation again switches no host off, since a new machine may have taken the name.
 
 An independent test found four faults, all in a restore, which was the part that had been argued most. A host that started after the backup with the shared certificate was shut out. A used token worked again.
 A machine that had joined lost its hold on its name. And the store waited for a host that it knew to be revoked. The first and third had one cause: a host's account did not say which certificate it has.
+
+The first cure for the fourth switched off the incarnation that the backup knew, on the argument that this spares a later one. The same tester showed within minutes that it lost data:
+the store stopped waiting for a successor at the same address, and called its tasks lost. It was undone. The operator states that the host is off, or revokes it again.
 
 A token is itself a short-lived certificate. That makes it about 2 kB, but replicas still talk to nobody without a certificate.
 

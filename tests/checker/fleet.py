@@ -44,10 +44,11 @@ class Fleet(Judge):
             for a, b in zip(revs, revs[1:]): check("R8", all[a][4] <= all[b][4] or b - a > 500_000 and forgotten(a), "a task's epoch went back", id, all[a], all[b])
         s.top = max([*s.seen, s.R["end"][0]["revision"]]) + 1
         s.last = {ident(t["address"]): t for t in s.lists[-1]["res"]["tasks"]}
-        s.deletions, s.offs = dd(lambda: INF), dd(list)
+        s.deletions, s.confirmed, s.offs = dd(lambda: INF), dd(lambda: INF), dd(list)
         for c in s.R["call"]:
             if c["m"] == "DeleteTasks":
                 for id, _ in s.refs(c["req"]): s.deletions[id] = min(s.deletions[id], c["t0"])
+                for id, _ in s.refs(c["req"]) if outcome(c["res"]) == "committed" else []: s.confirmed[id] = min(s.confirmed[id], c["t0"])
             if c["m"] == "SwitchOff": s.offs[c["req"]["host"]].append(c["t0"])
 
     def committed(s, id, version, epoch, at):
@@ -58,7 +59,8 @@ class Fleet(Judge):
         life = s.lives.get(key)  # the watches may have missed its end
         if not life: return min(super().died(key), s.deletions[key[0]])
         # A deletion that one restore forgot holds again under a backup that has it.
-        back = [x["t"] for x in s.R["restored"] if s.deletions[key[0]] < int(x["file"].split("-")[-1]) < life[0][0] < x["t"]]
+        restores = [x for x in s.R["restored"] if any(r["t0"] < x["t"] < r["t1"] and x["on"] in r["nodes"] for r in s.recoveries)]
+        back = [x["t"] for x in restores if s.confirmed[key[0]] < int(x["file"].split("-")[-1]) < life[0][0] < x["t"]]
         return min(super().died(key), life[-1][2], *back)
 
     def forgettable(s, t):

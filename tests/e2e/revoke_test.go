@@ -184,6 +184,7 @@ func TestARestoreKeepsARevocationThatItsBackupLacks(t *testing.T) {
 		r, err := s.api.KeyRotation(s.ctx)
 		return err == nil && r.Generation == 2
 	})
+	s.run("host", "off", "stolen")
 	s.run("store", "reconcile", "--wait", "1m")
 	s.run("store", "reopen")
 	s.run("keys", "check", "--wait", "1m")

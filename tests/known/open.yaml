@@ -8,6 +8,11 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
+  - name: killed-dump-kills-the-task
+    kind: lost data
+    text: >-
+      If CRIU is killed while it dumps a task, the task can die with its memory, since CRIU's own code may be running in its threads. Its files stay on the source. Do not kill CRIU: cancel the move.
+    scripts: [killed-dump-kills-the-task]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -41,7 +46,7 @@ bugs:
   - name: second-fault-costs-a-second
     kind: other promise
     text: >-
-      Just after an outage, a second fault, congestion, a spent retry budget or a clock that is seconds behind can cost a stream another second, and so pass the 2 s. Nothing is lost. Keep timeouts above 3 s.
+      Just after an outage, congestion, a spent retry budget or a clock that is seconds behind can cost a stream another second, and so pass the 2 s. Nothing is lost. Keep timeouts above 3 s.
     tests:
       - {package: internal/agent, name: TestOnePacketFindsAnOpenWayWithinASecond}
       - {package: internal/agent/path, name: TestNoPeerWhoseClockIsBehindLosesItsFirstPacket}

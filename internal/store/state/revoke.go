@@ -125,9 +125,15 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	if seed := m.Keys().Seed; seed != 0 && seed != op.Seed {
 		return Refusal(WrongState, "the leader's replica.pem has another seed than at the last revocation; give every replica the file that they had")
 	}
+	known := m.membership.members[name]
+	repeat := known.revoked > known.invited && !m.Closed()
 	for _, h := range hosts {
-		if !op.Force && !h.Off && (h.load()+len(h.checkpoints) > 0 || h.Uncounted != 0) {
+		switch {
+		case op.Force || h.Off:
+		case h.load()+len(h.checkpoints) > 0:
 			return Refusal(WrongState, "host %q still has tasks; drain it first, or lose them with --force", h.Name)
+		case h.Uncounted != 0 && !repeat:
+			return Refusal(WrongState, "host %q has yet to tell the restored store what it runs; wait, or lose its tasks with --force", h.Name)
 		}
 	}
 	o := Outcome{Status: Committed}
@@ -168,8 +174,8 @@ func (op *AdvanceKeys) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
-// RecallKeys gives a store that has lost history what a node's receipt says of it. It switches off only hosts that
-// have not rejoined: a revoked name may have gone to a new machine, whose later incarnation that leaves alone.
+// RecallKeys gives a store that has lost history what a node's receipt says of it. It switches no host off, since a
+// new machine may have taken a revoked one's name and address, and must be waited for.
 type RecallKeys struct {
 	Step   wire.KeyStep
 	Seed   uint64
@@ -188,15 +194,6 @@ func (op *RecallKeys) code(c *codec) {
 func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
 	if op.Step <= m.Keys().Step {
 		return outdated
-	}
-	news := make(map[string]bool)
-	for _, r := range op.Recent {
-		news[r.Name] = m.membership.members[r.Name].revoked < r.Stamp
-	}
-	for _, h := range m.hosts {
-		if _, heard := h.AccountRead(); news[cmp.Or(h.Member, h.Name)] && h.account != nil && heard == 0 && !h.nameless() {
-			m.switchOff(h)
-		}
 	}
 	m.revoke(op.Step, op.Seed, op.Recent...)
 	return Outcome{Status: Committed}
