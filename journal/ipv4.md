@@ -17,6 +17,9 @@ A table of connections would have to move, and outlive the agent. Instead the ag
 record, and CRIU moves those. A task that has never used IPv4 pays one lookup for each SYN, and one in 100 ms for each busy UDP port. The other way was to deliver as IPv6 and try again on a refusal.
 But an ICMP error is rate-limited, and quotes only part of its datagram.
 
+The two families take two lookups, and a program can bind between them. The audit caught a server of both families that was then shown one client's alias for good, since a tie keeps the last answer.
+So IPv4 wins only if IPv6 still loses when it is asked again.
+
 A closed connection has no program to see its family, so a move rebuilds it as IPv6. One that waits to be accepted is played again to its listener, in the listener's family.
 
 ## Aliases

@@ -117,7 +117,7 @@ func FuzzTranslate(f *testing.F) {
 		if Is(b) {
 			there, back = back, there
 		}
-		stack := &Stack{Aliases: NewAliases(1), sockets: -1}
+		stack := &Stack{Aliases: NewAliases(1), claimOn: sockets(-1).claimOn}
 		stack.Sent(b, true)
 		stack.Wants(b)
 		NoRoute(b)

@@ -25,6 +25,7 @@ type Stack struct {
 
 	mu      sync.Mutex
 	sockets sockets
+	claimOn func(protocol byte, local, remote netip.AddrPort) claim
 	answers map[flow]answer
 	// sixes stands in for answers until the task uses IPv4. It has UDP ports.
 	sixes [8]struct {
@@ -51,7 +52,11 @@ func Open(aliases *Aliases) (*Stack, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("socket", err)
 	}
-	return &Stack{Aliases: aliases, sockets: sockets(fd)}, nil
+	s := &Stack{Aliases: aliases, sockets: sockets(fd)}
+	s.claimOn = func(protocol byte, local, remote netip.AddrPort) claim {
+		return s.sockets.claimOn(protocol, local, remote) // which Close replaces
+	}
+	return s, nil
 }
 
 // Close does nothing for a nil Stack.
@@ -187,12 +192,16 @@ func (s *Stack) ask(f flow, opens bool) bool {
 
 // weigh prefers the better match, then the family in which the task last sent a datagram, and then IPv6.
 func (s *Stack) weigh(f flow) (four, claimed bool) {
-	as6 := s.sockets.claimOn(f.protocol, netip.AddrPortFrom(s.self.Addr(), f.local), netip.AddrPortFrom(f.peer, f.remote))
+	local6, remote6 := netip.AddrPortFrom(s.self.Addr(), f.local), netip.AddrPortFrom(f.peer, f.remote)
+	as6 := s.claimOn(f.protocol, local6, remote6)
 	if as6 == connected || as6 != unclaimed && (!s.Used() || f.remote == 0) {
 		return false, true
 	}
 	peer := cmp.Or(s.Shown(f.peer), Range.Addr())
-	as4 := s.sockets.claimOn(f.protocol, netip.AddrPortFrom(Own(s.self), f.local), netip.AddrPortFrom(peer, f.remote))
+	as4 := s.claimOn(f.protocol, netip.AddrPortFrom(Own(s.self), f.local), netip.AddrPortFrom(peer, f.remote))
+	if as4 > as6 { // a socket of both families may have been bound between the two lookups
+		as6 = s.claimOn(f.protocol, local6, remote6)
+	}
 	tied := as4 == as6 && as4 != unclaimed && f.protocol == unix.IPPROTO_UDP
 	return as4 > as6 || tied && s.answers[f].four, max(as4, as6) != unclaimed
 }
