@@ -55,3 +55,13 @@ Moves waited up to 25 s for their turns, and looked for changes every 5 ms meanw
 The supervisors and CRIU now run at nice -15 during a freeze. In two noisy pairs of runs, with 16 containers on three cores, that took the longest stall from 1,474 and 3,153 ms to 1,027 and 1,377.
 
 Untried: one freeze at a time, more weight for the cgroup in which CRIU restores, and admitting preparations by a host's idle cores. Separate machines would show how much of the stall is this one's crowding.
+
+## Later runs
+
+| Commit | p99 stall | Drain | Median freeze |
+|---|---|---|---|
+| 1a23ba2, before freezes had priority | Cut off at 180 s, with no figure; then 2.2 s | 50 s | 608 ms |
+| f9220e5 | 2.2 s | 55 s | 399 ms |
+| f9220e5 and the same seed, just after `real-rack` on that machine | 17.6 s | 93 s | 500 ms |
+
+The last had no stolen time, and is not explained. The kernel may still have been removing 9,000 namespaces.

@@ -60,3 +60,8 @@ On one machine the cores bind next: a drain of `rack-drain` cost about 14 CPU se
 A log of appended records would be linear, but needs room reserved as it grows, and a rule for a torn tail. Two files that exchange names need neither.
 
 **200 lists at once deposed the leader,** which answered all waiting reads in one turn. Pages now take turns, and get at most half of its thread.
+
+## The whole of `real-rack` on one machine
+
+In turn with release 0.4, on three fresh seeds, with at most 3% stolen. The p99 stall was 148, 103 and 130 ms, against 105, 95 and 85. The drain took 19.7, 17.9 and 29.5 s, against 15.0, 15.5 and 31.9.
+So where 180 hosts share a kernel, this build stalls longer and is no faster. Which change costs that is not known.

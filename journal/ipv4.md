@@ -20,7 +20,8 @@ But an ICMP error is rate-limited, and quotes only part of its datagram.
 The two families take two lookups, and a program can bind between them. The audit caught a server of both families that was then shown one client's alias for good, since a tie keeps the last answer.
 So IPv4 wins only if IPv6 still loses when it is asked again.
 
-A closed connection has no program to see its family, so a move rebuilds it as IPv6. One that waits to be accepted is played again to its listener, in the listener's family.
+A closed connection has no program to see its family, so a move rebuilds it as IPv6. The listener's reset of a probe once left such a flow remembered as IPv4, which seems to be why 3 of 21 runs lost it. With resets forgotten, none of 27 did.
+One that waits to be accepted is played again to its listener, in the listener's family.
 
 ## Aliases
 

@@ -73,3 +73,7 @@ one would not. The cost grows with the square of the fleet, which is why no smal
 We had read only Go's profiles and our own counters, which cannot show this.
 
 With 64 ports, one run's longest wait was 3.8 s and its p99 0.44 s, while the hypervisor took a sixth of the CPU.
+
+## The result
+
+On 28 idle cores and three fresh seeds, the longest wait of an open stream was 432, 429 and 184 ms, and every promise held. Most of that gain is the harness's.

@@ -63,6 +63,9 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 		return s.permitHost(m, op.Host)
 	case *state.Create:
 		for _, g := range op.Groups {
+			if m.Closed() && g.Host != "" && m.HostNamed(g.Host) == nil { // the backup may lack it
+				return rpc.Overloaded(rpc.MachineUncounted)
+			}
 			if err := s.permitHost(m, g.Host); err != nil {
 				return err
 			}

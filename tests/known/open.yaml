@@ -55,11 +55,6 @@ bugs:
     text: >-
       If an agent restarts just after a pause of seconds, its tasks' TCP can stall for several times that pause. No byte is lost. Let an agent that was paused run for 15 s before you restart it.
     scripts: [tcp-sleeps-after-a-pause-and-a-restart]
-  - name: routers-away-stalls-open-streams
-    kind: other promise
-    text: >-
-      With every router away for 8 s, streams that are open and never move can stall for 10 s, if their hosts are short of CPU.
-    scripts: [routers-away-stalls-open-streams]
   - name: hot-task-storm-outlasts-its-moves
     kind: other promise
     text: >-

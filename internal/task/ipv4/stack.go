@@ -15,7 +15,7 @@ const (
 	askAgainAfter  = 100 * time.Millisecond
 	mostRemembered = 1 << 15
 
-	atTCPFlags, flagSYN, flagACK = 13, 0x02, 0x10
+	atTCPFlags, flagSYN, flagRST, flagACK = 13, 0x02, 0x04, 0x10
 )
 
 // A Stack tells in which family a task's kernel wants each packet. The kernel's own sockets decide that, so a move or an
@@ -92,7 +92,9 @@ func (s *Stack) Sent(b []byte, four bool) {
 	if f, ok := p.outward(); ok {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.answers[f].four != four {
+		if p.protocol == unix.IPPROTO_TCP && resets(p.body) { // no socket has the flow, and a move may make one in either family
+			delete(s.answers, f)
+		} else if s.answers[f].four != four {
 			s.remember(f, answer{four: four})
 		}
 	}
@@ -109,6 +111,8 @@ func (s *Stack) remember(f flow, a answer) bool {
 func opens(tcp []byte) bool {
 	return len(tcp) > atTCPFlags && tcp[atTCPFlags]&(flagSYN|flagACK) == flagSYN
 }
+
+func resets(tcp []byte) bool { return len(tcp) > atTCPFlags && tcp[atTCPFlags]&flagRST != 0 }
 
 // Wants reports whether an IPv6 packet for the task is to be given as IPv4.
 func (s *Stack) Wants(b []byte) bool {
