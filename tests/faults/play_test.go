@@ -45,8 +45,8 @@ const (
 
 func TestMain(m *testing.M) { os.Exit(binary.Main(m)) }
 
-// TestScripts expects the scripts of open bugs to fail, and all others to hold. Scripts depend on timing, so no outcome of
-// an open bug's script fails the test: one that holds, or shows nothing, is reported as skipped.
+// TestScripts expects the scripts of open bugs to fail, and all others to hold. Scripts depend on timing, so an open
+// bug's that holds is only reported. Any that shows nothing fails the test.
 func TestScripts(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("the scripts need root")
@@ -109,7 +109,7 @@ func TestScripts(t *testing.T) {
 				case code == holds:
 					t.Skipf("UNEXPECTED PASS: the open bug %s did not show: %s", bug, last)
 				default:
-					t.Skipf("NOT PLAYED: exit %d:\n%s", code, output)
+					t.Errorf("exit %d, so the script of the open bug %s has shown nothing:\n%s", code, bug, output)
 				}
 			})
 		})
@@ -155,7 +155,8 @@ func play(t *testing.T, checkout, script, cores string) (code int, output string
 	cmd := exec.CommandContext(ctx, "taskset", "-c", cores, "unshare", "--pid", "--fork", "--mount-proc", "--kill-child",
 		"sh", "-c", `"$@"; exit $?`, "sh", script, cmp.Or(*perch, binary.Path))
 	cmd.Dir = checkout
-	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp, "OLD_BACKUPS="+cmp.Or(os.Getenv("OLD_BACKUPS"), filepath.Join(os.TempDir(), "perch-old-backups")))
+	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp, "PERCH_SOURCE="+checkout,
+		"OLD_BACKUPS="+cmp.Or(os.Getenv("OLD_BACKUPS"), filepath.Join(os.TempDir(), "perch-old-backups")))
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	cmd.WaitDelay = 2 * time.Second
 	out, err := cmd.CombinedOutput()

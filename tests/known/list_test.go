@@ -14,13 +14,13 @@ import (
 	"perch.example/perch/tests/internal/buglist"
 )
 
-var update = flag.Bool("update", false, "rewrite docs/known-issues.md from open.yaml")
+var update = flag.Bool("update", false, "rewrite the known issues of README.md from open.yaml")
 
 const root = "../.."
 
 type kind struct{ name, heading string }
 
-// kinds are in the page's order, worst first.
+// kinds are in the README's order, worst first.
 var kinds = []kind{
 	{"lost data", "Lost data"},
 	{"wrong answer", "Wrong answers"},
@@ -92,7 +92,7 @@ func TestEachOpenBugIsDescribedAndHasATest(t *testing.T) {
 
 func knownIssues(bugs []buglist.Bug) string {
 	var s strings.Builder
-	s.WriteString("# Known issues\n\nThese bugs are open, worst first. [Each has a test](../tests/known/open.yaml) that is expected to fail.\n")
+	s.WriteString("\nThese bugs are open, worst first. Each breaks a promise above or in the manual, and [has a test](tests/known/open.yaml) that is expected to fail.\n")
 	for _, k := range kinds {
 		var lines string
 		for _, b := range bugs {
@@ -101,19 +101,21 @@ func knownIssues(bugs []buglist.Bug) string {
 			}
 		}
 		if lines != "" {
-			fmt.Fprintf(&s, "\n## %s\n\n%s", k.heading, lines)
+			fmt.Fprintf(&s, "\n### %s\n\n%s", k.heading, lines)
 		}
 	}
 	return s.String()
 }
 
-func TestTheManualGivesExactlyTheOpenBugs(t *testing.T) {
-	path, want := filepath.Join(root, "docs/known-issues.md"), knownIssues(openBugs(t))
+func TestTheReadmeEndsWithExactlyTheOpenBugs(t *testing.T) {
+	const heading = "\n## Known issues\n"
+	path, want := filepath.Join(root, "README.md"), knownIssues(openBugs(t))
+	before, got, _ := strings.Cut(read(t, path), heading)
 	if *update {
-		if err := os.WriteFile(path, []byte(want), 0o644); err != nil {
+		if err := os.WriteFile(path, []byte(before+heading+want), 0o644); err != nil {
 			t.Fatal(err)
 		}
-	} else if diff := cmp.Diff(want, read(t, path)); diff != "" {
-		t.Errorf("the page differs from open.yaml; run `go test ./tests/known -update` (-want +got):\n%s", diff)
+	} else if diff := cmp.Diff(want, got); diff != "" {
+		t.Errorf("the README differs from open.yaml; run `go test ./tests/known -update` (-want +got):\n%s", diff)
 	}
 }

@@ -1,5 +1,5 @@
 # The bugs that are still open, worst first within each kind. A bug leaves this list when its fix is merged.
-# After a change, `go test ./tests/known -update` rewrites docs/known-issues.md.
+# After a change, `go test ./tests/known -update` rewrites the known issues of README.md, so links are relative to that.
 #
 #   - name: plain-words
 #     kind: lost data                  # or: wrong answer, crash or hang, hole, other promise
@@ -8,25 +8,1100 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
+  - name: drain-makes-sqlite-lose-commits
+    kind: lost data
+    text: >-
+      A program has a lasting SQLite connection in WAL mode, and opens and closes a second one after a drain. Its later commits succeed and are lost: the files have 10 of 20 rows.
+    scripts: [drain-makes-sqlite-lose-commits]
+  - name: drain-gives-sqlite-two-writers
+    kind: lost data
+    text: >-
+      Two processes of a task write to SQLite in WAL mode. After a drain both are in a write transaction at once, and a committed row is gone.
+    scripts: [drain-gives-sqlite-two-writers]
+  - name: drain-loses-mapped-writes-in-a-layer
+    kind: lost data
+    text: >-
+      A container fills log segments in its layer through mappings, and syncs each. After a drain one saved segment has 46 of its 64 records.
+    scripts: [drain-loses-mapped-writes-in-a-layer]
+  - name: cold-move-loses-mapped-writes-in-a-layer
+    kind: lost data
+    text: >-
+      At SIGTERM a container writes its last state through a mapping, syncs it and exits. It starts on the target from the state before.
+    scripts: [cold-move-loses-mapped-writes-in-a-layer]
+  - name: cold-move-loses-a-daemons-mapped-writes
+    kind: lost data
+    text: >-
+      A start script's daemon syncs its last state to a mapped file in the volume. After `drain --allow-cold` it starts from an older one.
+    scripts: [cold-move-loses-a-daemons-mapped-writes]
+  - name: move-loses-an-execs-mapped-writes
+    kind: lost data
+    text: >-
+      A job under `podman exec` syncs its result to a mapped file in a volume, and exits while memory is being copied. The moved container has an older state of the file.
+    scripts: [move-loses-an-execs-mapped-writes]
+  - name: move-loses-a-write-after-a-metadata-copy
+    kind: lost data
+    text: >-
+      With `metacopy=on`, a container changes the mode of a file of its image, and writes and syncs it during the move. On the target it reads the image's bytes.
+    scripts: [move-loses-a-write-after-a-metadata-copy]
+  - name: drain-joins-two-programs-volumes
+    kind: lost data
+    text: >-
+      A redis that has saved is drained to a host whose own redis has the same `--volume`, still empty. The second's next save overwrites the first's snapshot.
+    scripts: [drain-joins-two-programs-volumes]
+  - name: drain-joins-two-containers-directories
+    kind: lost data
+    text: >-
+      One drain takes two containers with the same empty bind path from two hosts to one. They then share the directory, and one reads what the other saved.
+    scripts: [drain-joins-two-containers-directories]
+  - name: same-path-mount-joins-two-containers
+    kind: lost data
+    text: >-
+      With `-v /var/lib/app:/var/lib/app`, a container is drained into the directory of one that runs on the target and has an equal first state. Each then overwrites the other's. Mounted at `/data`, it is refused.
+    scripts: [same-path-mount-joins-two-containers]
+  - name: shared-memory-kills-a-task-on-the-target
+    kind: lost data
+    text: >-
+      A server has 400 MB of shared memory that an ended worker filled. It is sized at 7.7 MiB and admitted where 234 MiB is free, and the kernel kills the target's other task. The move reports success.
+    scripts: [shared-memory-kills-a-task-on-the-target]
+  - name: deleted-files-kill-a-task-on-the-source
+    kind: lost data
+    text: >-
+      A program has two unlinked temporary files of 200 MB on disk. Its move takes that much memory on the source with none reserved, and the kernel kills another task there.
+    scripts: [deleted-files-kill-a-task-on-the-source]
+  - name: deleted-files-kill-a-task-on-the-target
+    kind: lost data
+    text: >-
+      The same program is admitted as 7.7 MiB at a target with about 230 MiB free, and the kernel kills the task that ran there.
+    scripts: [deleted-files-kill-a-task-on-the-target]
+  - name: memfd-kills-a-task-on-the-target
+    kind: lost data
+    text: >-
+      A program has written 400 MB to a memfd that it has not mapped. It is sized at 7.7 MiB, and its arrival gets the target's other task killed.
+    scripts: [memfd-kills-a-task-on-the-target]
+  - name: move-joins-a-program-and-a-container
+    kind: lost data
+    text: >-
+      A program moves into an empty directory that a running container of the target mounts, or a container into a program's empty volume. The resident's next save overwrites the newcomer's state.
+    scripts: [move-joins-a-program-and-a-container]
+  - name: move-puts-a-volume-inside-anothers
+    kind: lost data
+    text: >-
+      A container's `/var/lib/data/orders` is made inside the `/var/lib/data` that an unrelated container of the target mounts. That one sees the files, and deletes them when it empties its own directory.
+    scripts: [move-puts-a-volume-inside-anothers]
+  - name: move-fills-a-stopped-containers-parent-mount
+    kind: lost data
+    text: >-
+      The same happens below a directory that a stopped container of the target mounts. At its next start that job deletes the newcomer's files.
+    scripts: [move-fills-a-stopped-containers-parent-mount]
+  - name: task-started-in-mid-move-takes-the-arriving-volume
+    kind: lost data
+    text: >-
+      While a program is being copied, another is started on the target with the same `--volume`, and saves its state. The move commits, and the first reads the second's state as its own.
+    scripts: [task-started-in-mid-move-takes-the-arriving-volume]
+  - name: move-back-overwrites-a-file-that-was-only-read
+    kind: lost data
+    text: >-
+      A program once read a file that both hosts have. It moves to b, b's own file is edited, and it moves back: a's own file is replaced by b's.
+    scripts: [move-back-overwrites-a-file-that-was-only-read]
+  - name: move-deletes-anothers-file-of-a-name-once-used
+    kind: lost data
+    text: >-
+      A program made and removed `/tmp/export.csv`, and a job of the host later saves a file of that name. The program's move takes the job's file to the target, and deletes it on the source.
+    scripts: [move-deletes-anothers-file-of-a-name-once-used]
+  - name: equal-copy-loses-links-and-acls
+    kind: lost data
+    text: >-
+      The target has a plain copy of a volume. After the move the hard links are parted, the time and the ACL are gone, and the group has gained the ACL's mask.
+    scripts: [equal-copy-loses-links-and-acls]
+  - name: move-drops-a-new-home-directory
+    kind: lost data
+    text: >-
+      A program makes an empty `/home/alice`, and a `/home/bob` with an ACL. After the move the first is gone, and the second has lost its ACL and is open to its group.
+    scripts: [move-drops-a-new-home-directory]
+  - name: move-drops-pycache-from-a-volume
+    kind: lost data
+    text: >-
+      Every file or directory called `__pycache__` in a program's volume is left behind with all that it holds, as in a store of users' uploads.
+    scripts: [move-drops-pycache-from-a-volume]
+  - name: link-in-a-volume-leaves-its-files-behind
+    kind: lost data
+    text: >-
+      A volume has links to `/mnt`, to `/var/cache/db` and to one file elsewhere, with tables yet to be opened. The move commits, and the program can read none of the three.
+    scripts: [link-in-a-volume-leaves-its-files-behind]
+  - name: undeclared-directory-stays-behind
+    kind: lost data
+    text: >-
+      A program has only looked a file up, in an undeclared directory. After a move it reads the target's file of that name.
+    scripts: [undeclared-directory-stays-behind]
+  - name: pod-move-empties-an-images-volume
+    kind: lost data
+    text: >-
+      A pod whose image declares `VOLUME /data` moves, and `/data` is empty afterwards; a redis lost its saved dump. If a file there is open, the move instead aborts in the restore.
+    scripts: [pod-move-empties-an-images-volume]
+  - name: moved-pods-probe-gets-another-environment
+    kind: lost data
+    text: >-
+      After a move, exec probes get the twin's environment: another `POD_NAME`, and a Secret's present value. Two healthy pods failed their liveness probes seconds after moving, and were restarted with empty memory.
+    scripts: [moved-pods-probe-gets-another-environment]
+  - name: pod-move-deletes-what-the-pod-owns
+    kind: lost data
+    text: >-
+      A pod that is the owner of a ConfigMap and a worker pod moves. The garbage collector deletes both, while the pod runs on under its name.
+    scripts: [pod-move-deletes-what-the-pod-owns]
+  - name: podmove-cancelled-before-the-copy-deletes-the-pod
+    kind: lost data
+    text: >-
+      The PodMove of a StatefulSet's pod is deleted while that waits for its turn. The pod is deleted, and an empty one replaces it.
+    scripts: [podmove-cancelled-before-the-copy-deletes-the-pod]
+  - name: cancel-between-hops-deletes-the-pod
+    kind: lost data
+    text: >-
+      `kubectl delete podmoves --all` between two hops kills a StatefulSet's running pod.
+    scripts: [cancel-between-hops-deletes-the-pod]
+  - name: orphaned-statefulset-loses-its-moved-pod
+    kind: lost data
+    text: >-
+      A StatefulSet is deleted with `--cascade=orphan` and created again while its pod is between hops. After the second hop the pod is deleted, and an empty one replaces it.
+    scripts: [orphaned-statefulset-loses-its-moved-pod]
+  - name: pod-that-ends-between-hops-is-deleted
+    kind: lost data
+    text: >-
+      A pod with no owner exits 0 between its hops. Its record, exit status and log are deleted, and the PodMove says `Failed`.
+    scripts: [pod-that-ends-between-hops-is-deleted]
+  - name: podman-move-kills-a-late-sidecar
+    kind: lost data
+    text: >-
+      A sidecar, or with POD=1 a pod's new container, starts while files are copied ahead. The move commits without it, and it is killed on the source. Without a pod, the moved container also stays listed there.
+    scripts: [podman-move-kills-a-late-sidecar]
+  - name: containerd-delete-cuts-off-a-later-container
+    kind: lost data
+    text: >-
+      After a move, a successor is started in the task's namespace and the old container is deleted. The task is deleted under the successor, which is cut off for good.
+    scripts: [containerd-delete-cuts-off-a-later-container]
+  - name: podman-cold-move-to-a-smaller-host-loses-the-task
+    kind: lost data
+    text: >-
+      A container whose `--cpuset-cpus` the target lacks is moved cold. It is stopped, cannot start, and its task is lost, though the source keeps a checkpoint. A live move aborts harmlessly.
+    scripts: [podman-cold-move-to-a-smaller-host-loses-the-task]
+  - name: runc-cold-move-onto-a-namesake-loses-the-task
+    kind: lost data
+    text: >-
+      A runc container is moved cold to a host whose runc has that id. Its task is lost, though the source keeps a checkpoint. A live move aborts harmlessly.
+    scripts: [runc-cold-move-onto-a-namesake-loses-the-task]
+  - name: podman-move-drops-the-hosts-system-v
+    kind: lost data
+    text: >-
+      A container with `--ipc host` makes a System V segment and a semaphore. The live move commits, and both are gone.
+    scripts: [podman-move-drops-the-hosts-system-v]
+  - name: move-splits-a-deleted-file-that-two-containers-share
+    kind: lost data
+    text: >-
+      Two containers of a pod hold one unlinked file of `/dev/shm`. After the move each has its own, and one's writes never reach the other. Some tries abort first.
+    scripts: [move-splits-a-deleted-file-that-two-containers-share]
+  - name: precopy-misses-a-write-in-a-frozen-container
+    kind: lost data
+    text: >-
+      A container's thread waits in `sigwaitinfo`. After a committed move the call returns its signal with the siginfo unwritten, which happened 5 times in 12 moves.
+    scripts: [precopy-misses-a-write-in-a-frozen-container]
+  - name: criu-move-loses-a-daemon-whose-first-thread-has-ended
+    kind: lost data
+    text: >-
+      A daemon whose first thread called `pthread_exit` is not refused as detached. The move commits, and the daemon is gone with its memory.
+    scripts: [criu-move-loses-a-daemon-whose-first-thread-has-ended]
+  - name: criu-dump-garbles-a-ptys-unread-data
+    kind: lost data
+    text: >-
+      A program has both ends of a pseudo-terminal with unread data. After an aborted move the lines "one" and "halfrest" read as "halfone" and "rest", and the output gains a carriage return and a second echo.
+    scripts: [criu-dump-garbles-a-ptys-unread-data]
+  - name: criu-move-turns-a-semaphore-into-a-counter
+    kind: lost data
+    text: >-
+      An eventfd loses `EFD_SEMAPHORE`, so one read takes all five tokens.
+    scripts: [criu-move-turns-a-semaphore-into-a-counter]
+  - name: criu-move-drops-a-raw-sockets-packets
+    kind: lost data
+    text: >-
+      A raw socket's unread packet is gone after a committed move.
+    scripts: [criu-move-drops-a-raw-sockets-packets]
+  - name: backup-follow-deletes-saved-backups
+    kind: lost data
+    text: >-
+      Files from `perch backup save` that are named by date and time, as in `20270104-0300.bak`, lie in the directory of `perch backup follow`. It deletes all but three of the seven, and logs nothing of that.
+    scripts: [backup-follow-deletes-saved-backups]
+  - name: programs-of-0-4-move-without-their-files
+    kind: lost data
+    text: >-
+      After a finished upgrade, a drain moves a program that 0.4 started. The dry run and the drain exit 0, and the program then lacks the row that it had synced to its file.
+    scripts: [programs-of-0-4-move-without-their-files]
+  - name: backup-follow-stops-after-new-keys
+    kind: lost data
+    text: >-
+      After `perch keys add`, `promote` and `retire`, a running `perch backup follow` gets no more commits. It logs one warning, the same as for any outage, and runs on.
+    scripts: [backup-follow-stops-after-new-keys]
+  - name: ipv4-client-resets-its-tasks-ipv6-connections
+    kind: lost data
+    text: >-
+      A task holds 50 connections to `db` and makes some thousands of short ones to `db.ipv4`. With no move or fault, each short one that gets the port of one of the 50 resets it.
+    scripts: [ipv4-client-resets-its-tasks-ipv6-connections]
+  - name: closed-connection-on-a-device-is-lost-in-a-move
+    kind: lost data
+    text: >-
+      An IPv6 server whose listener has `SO_BINDTODEVICE` writes 300,000 bytes, closes and is moved. The move commits, and the client gets a third of them and a reset.
+    scripts: [closed-connection-on-a-device-is-lost-in-a-move]
+  - name: ipv4-closed-connection-is-cut-by-its-firewall
+    kind: lost data
+    text: >-
+      A server on 0.0.0.0, whose firewall admits only aliases, writes 300,000 bytes, closes and is moved. The move commits, and the client gets a third of them and no end.
+    scripts: [ipv4-closed-connection-is-cut-by-its-firewall]
+  - name: closed-connection-is-cut-by-its-firewall
+    kind: lost data
+    text: >-
+      An IPv6 client, whose firewall lets out only SYNs and established connections, uploads 300,000 bytes, closes and is moved. The move commits, and the server gets a third of them and no end.
+    scripts: [closed-connection-is-cut-by-its-firewall]
+  - name: ipv4-socket-on-a-device-is-reset
+    kind: lost data
+    text: >-
+      An IPv4 connection whose socket has `SO_BINDTODEVICE` works until its task moves or its agent restarts. The peer's next segment then draws a reset.
+    scripts: [ipv4-socket-on-a-device-is-reset]
+  - name: move-commits-files-that-its-disk-dropped
+    kind: lost data
+    text: >-
+      The target's thin disk is full for a moment, and another process's sync hears of it first. The move commits with about 50 of 400 files damaged, and the source deletes its volume.
+    scripts: [move-commits-files-that-its-disk-dropped]
+  - name: killed-checkpoint-takes-the-last-files
+    kind: lost data
+    text: >-
+      The source has died for good, and on the target the frozen program is killed, or all processes get SIGTERM as in a reboot (`SHUTDOWN=1`). Its supervisor deletes the only copy of the volume, and the task is still listed as `checkpoint:b`.
+    scripts: [killed-checkpoint-takes-the-last-files]
+  - name: power-cut-breaks-a-moved-containers-layer
+    kind: lost data
+    text: >-
+      The target loses power 3 s after a drain. Podman can then neither start the container nor copy from it, and the source has removed its own. Its files can be had only from Podman's storage, by hand.
+    scripts: [power-cut-breaks-a-moved-containers-layer]
+  - name: move-commits-without-a-file-that-was-cleaned-away
+    kind: lost data
+    text: >-
+      A job on the target removes old files during the copy, among them one that has just arrived with its old time. The move commits, and the task lacks the file.
+    scripts: [move-commits-without-a-file-that-was-cleaned-away]
+  - name: abort-deletes-what-a-resident-wrote
+    kind: lost data
+    text: >-
+      A task of the target appends to a log and syncs it, just after an arrival has put a file of that name there. The move is cancelled, and the file goes with the resident's line.
+    scripts: [abort-deletes-what-a-resident-wrote]
+  - name: preempted-twin-kills-its-pod
+    kind: lost data
+    text: >-
+      The scheduler preempts the twin of a pod with a `preStop` sleep during the copy. The move commits into the dying twin, and both are deleted, though nobody touched the pod.
+    scripts: [preempted-twin-kills-its-pod]
+  - name: pod-lost-in-mid-move-drops-its-checkpoint
+    kind: lost data
+    text: >-
+      A pod's node dies once the target has restored it, and the task shows `checkpoint:b`. The controller deletes the task and so the checkpoint, which resumes with its key if no controller runs.
+    scripts: [pod-lost-in-mid-move-drops-its-checkpoint]
+  - name: containerd-cold-abort-loses-an-rm-container
+    kind: lost data
+    text: >-
+      A container under `ctr run --rm` is moved cold and the move aborts. Its client deletes it, so neither host has the container or its layer, and the task is deleted.
+    scripts: [containerd-cold-abort-loses-an-rm-container]
+  - name: restore-stops-waiting-for-a-reused-address
+    kind: lost data
+    text: >-
+      Since the backup a host's name has gone to another machine, and its address to a new host, which is paused during the restore. Though the routers list that address, `reconcile` and `reopen` exit 0, and its live task is called lost; the restart ends it.
+    scripts: [restore-stops-waiting-for-a-reused-address]
   - name: killed-dump-kills-the-task
     kind: lost data
     text: >-
       If CRIU is killed while it dumps a task, the task can die with its memory, since CRIU's own code may be running in its threads. Its files stay on the source. Do not kill CRIU: cancel the move.
     scripts: [killed-dump-kills-the-task]
+  - name: power-cut-empties-a-file-that-was-not-copied
+    kind: lost data
+    text: >-
+      The operator copies a volume to the target just before the move, which uses those files. After a power cut there, a file that the program had synced is empty. The source still has its old copy.
+    scripts: [power-cut-empties-a-file-that-was-not-copied]
+  - name: files-in-a-targets-tmpfs-kill-its-task
+    kind: lost data
+    text: >-
+      A volume of 400 MB is on the source's disk, and its path is in a tmpfs on the target. No memory is reserved for it, and the kernel kills the target's other task.
+    scripts: [files-in-a-targets-tmpfs-kill-its-task]
+  - name: move-deletes-a-volume-that-a-program-uses
+    kind: lost data
+    text: >-
+      A program has declared a Podman volume's directory with `--volume`, and saved a file there. The container moves, and the volume is deleted under the program.
+    scripts: [move-deletes-a-volume-that-a-program-uses]
+  - name: equal-copy-lets-a-task-overwrite-a-backup
+    kind: lost data
+    text: >-
+      The target's equal copy is hard-linked to a backup made with `cp -al`. The container takes that inode, and its next write changes the backup.
+    scripts: [equal-copy-lets-a-task-overwrite-a-backup]
+  - name: move-on-deletes-a-file-that-the-host-had
+    kind: lost data
+    text: >-
+      A program made a file in a's `/tmp`, and b has its own equal one. When the program moves on from b, b's file is deleted.
+    scripts: [move-on-deletes-a-file-that-the-host-had]
+  - name: pod-move-swaps-a-renamed-subpath
+    kind: lost data
+    text: >-
+      A container's subPath of an emptyDir was renamed by a sidecar, which made a new one. After the move the container has the new, empty directory instead of its files.
+    scripts: [pod-move-swaps-a-renamed-subpath]
+  - name: containerd-abort-kills-a-namesake
+    kind: lost data
+    text: >-
+      While the target pulls the image, another container of the same id is started there. The move aborts, and its clearing up kills that unrelated container.
+    scripts: [containerd-abort-kills-a-namesake]
+  - name: criu-move-kills-a-program-with-a-guarded-executable-stack
+    kind: lost data
+    text: >-
+      An executable stack begins with a page of `MADV_GUARD_INSTALL`. The dump faults in the task, the move aborts, and the program never answers again. A process too small to be copied ahead fares the same.
+    scripts: [criu-move-kills-a-program-with-a-guarded-executable-stack]
+  - name: precopy-kills-a-program-that-traps-its-calls
+    kind: lost data
+    text: >-
+      A program with `PR_SET_SYSCALL_USER_DISPATCH` dies as its rounds begin, and the move aborts with "the task has ended". One too small to be copied ahead runs on.
+    scripts: [precopy-kills-a-program-that-traps-its-calls]
+  - name: precopy-cuts-off-unmapped-shared-memory
+    kind: lost data
+    text: >-
+      A program that cannot inherit its pages has shared memory whose second half is unmapped for now. After the move that half gives SIGBUS. It arrives whole if inherited, or if left to CRIU.
+    scripts: [precopy-cuts-off-unmapped-shared-memory]
+  - name: criu-move-cuts-an-eventfd-to-32-bits
+    kind: lost data
+    text: >-
+      A count of 5,000,000,000 arrives as 705,032,704.
+    scripts: [criu-move-cuts-an-eventfd-to-32-bits]
+  - name: criu-move-strips-a-deleted-files-attributes
+    kind: lost data
+    text: >-
+      An open deleted file and a memfd lose their extended attributes.
+    scripts: [criu-move-strips-a-deleted-files-attributes]
+  - name: old-disks-overwrite-the-continuous-backup
+    kind: lost data
+    text: >-
+      The fleet's disks are rolled back, and the store serves an older state. Within seconds `perch backup follow` replaces its file, the last copy of the later commits, with that state.
+    scripts: [old-disks-overwrite-the-continuous-backup]
+  - name: rehearsal-with-the-fleets-keys
+    kind: lost data
+    text: >-
+      A restore is rehearsed with a copy of the fleet's keys, and a spare's agent is left running. After a real restore on that machine, the spare's copy replaces the live task, which is stopped.
+    scripts: [rehearsal-with-the-fleets-keys]
+  - name: second-restore-ends-a-restarted-task
+    kind: lost data
+    text: >-
+      A deleted task is restarted after a restore that forgot the deletion. A second restore, from the routers' file that has the deletion, ends the running task.
+    scripts: [second-restore-ends-a-restarted-task]
+  - name: ipv4-connections-reset-after-run-is-cleared
+    kind: lost data
+    text: >-
+      The agent's directory is removed while it runs, and it is later restarted. A connection to a server on 0.0.0.0 is reset, where one to `::` lasts.
+    scripts: [ipv4-connections-reset-after-run-is-cleared]
+  - name: list-calls-an-unknown-task-lost
+    kind: lost data
+    text: >-
+      After a restore, `perch task list` (the Go client's `ListTasks`) calls an `unknown` task `lost`, while `GetTask` says `unknown`. After `reopen --leave-silent`, a scheduler that restarts the lost ones, as step 6 says, ends a task that still runs on a silent host.
+    scripts: [list-calls-an-unknown-task-lost]
+  - name: move-drops-an-fcntl-lock-on-a-mapped-file
+    kind: wrong answer
+    text: >-
+      A process loses its fcntl locks on each file that it has also mapped, though the descriptor is open. A second process then gets the lock. Containers lose them too, in volumes, layers and a tmpfs.
+    scripts: [move-drops-an-fcntl-lock-on-a-mapped-file]
+  - name: move-drops-a-workers-fcntl-lock
+    kind: wrong answer
+    text: >-
+      A worker holds an fcntl lock through a descriptor that it inherited, as in a pre-forking server. After a move a second worker gets the lock too. Nothing is mapped.
+    scripts: [move-drops-a-workers-fcntl-lock]
+  - name: drain-makes-sqlite-read-only
+    kind: wrong answer
+    text: >-
+      After a drain, each write on an open SQLite connection with default settings fails with "attempt to write a readonly database".
+    scripts: [drain-makes-sqlite-read-only]
+  - name: drain-parts-two-programs-that-share-a-volume
+    kind: wrong answer
+    text: >-
+      A producer and a consumer have the same `--volume`, which is empty just then. A drain sends them to two hosts, and the consumer never gets the next job.
+    scripts: [drain-parts-two-programs-that-share-a-volume]
+  - name: same-path-mount-parts-two-containers
+    kind: wrong answer
+    text: >-
+      Two containers share `-v /var/lib/app:/var/lib/app`. One is moved with a copy, and no longer sees what the other writes.
+    scripts: [same-path-mount-parts-two-containers]
+  - name: move-parts-a-program-from-a-container
+    kind: wrong answer
+    text: >-
+      A program's volume is mounted by a container, and both append to one file. Either can be moved, and then reads a stale copy.
+    scripts: [move-parts-a-program-from-a-container]
+  - name: move-parts-a-task-from-one-that-joined-it-meanwhile
+    kind: wrong answer
+    text: >-
+      A second container is started on the source during the copy, and holds a file of the same directory open for writing. The move commits, and the first reads a stale copy.
+    scripts: [move-parts-a-task-from-one-that-joined-it-meanwhile]
+  - name: move-skips-the-check-of-many-read-files
+    kind: wrong answer
+    text: >-
+      A program has read 5,000 files of one directory, and one differs on the target. The move commits, and it reads the old version. With 50 files it is refused.
+    scripts: [move-skips-the-check-of-many-read-files]
+  - name: move-replaces-a-locked-file
+    kind: wrong answer
+    text: >-
+      A job of the target holds `flock` on an empty file, and a program that once took a lock of that name arrives. The file is replaced, so a second job gets the lock too.
+    scripts: [move-replaces-a-locked-file]
+  - name: move-drops-the-acl-of-a-volumes-parent
+    kind: wrong answer
+    text: >-
+      A move makes a volume's parent without its ACL. The user whom it admitted is shut out of the volume, and the group that it shut out gets in.
+    scripts: [move-drops-the-acl-of-a-volumes-parent]
+  - name: dry-run-overfills-a-disk
+    kind: wrong answer
+    text: >-
+      A dry run says that 180 MiB of volumes can go to a host with 102 MiB free on the disk of its `task-data-dir`.
+    scripts: [dry-run-overfills-a-disk]
+  - name: dry-run-misses-a-programs-full-data-disk
+    kind: wrong answer
+    text: >-
+      A dry run passes a volume of 8 MiB for a file system of 2 MiB, if the program has not changed its files.
+    scripts: [dry-run-misses-a-programs-full-data-disk]
+  - name: dry-run-misses-a-targets-mount
+    kind: wrong answer
+    text: >-
+      Only the target has a mount below the path. The dry run exits 0, and the move is refused.
+    scripts: [dry-run-misses-a-targets-mount]
+  - name: dry-run-misses-a-container-on-the-target
+    kind: wrong answer
+    text: >-
+      A container runs on the target with the same bind path. The dry run exits 0, and the move is refused.
+    scripts: [dry-run-misses-a-container-on-the-target]
+  - name: dry-run-gives-one-path-to-two-tasks
+    kind: wrong answer
+    text: >-
+      A dry run gives one target to two programs with the same volume path, and exits 0. The drain moves one, and is refused the other.
+    scripts: [dry-run-gives-one-path-to-two-tasks]
+  - name: dry-run-misses-files-that-the-target-lacks
+    kind: wrong answer
+    text: >-
+      The target lacks the directory from which the program read its code. The dry run exits 0, and the move is refused.
+    scripts: [dry-run-misses-files-that-the-target-lacks]
+  - name: tmpfs-filled-in-mid-move-escapes-the-limit
+    kind: wrong answer
+    text: >-
+      Of a container's 33 MiB in a tmpfs, the 32 written during the copy no longer count against it.
+    scripts: [tmpfs-filled-in-mid-move-escapes-the-limit]
+  - name: pod-deleted-between-hops-comes-back
+    kind: wrong answer
+    text: >-
+      `kubectl delete pod db` between hops says that it is deleted. The program runs on, and the pod `db` comes back.
+    scripts: [pod-deleted-between-hops-comes-back]
+  - name: statefulset-scaled-to-zero-keeps-its-moved-pod
+    kind: wrong answer
+    text: >-
+      A StatefulSet is scaled to zero while its pod is between hops. It reports no replicas, and 40 s later the pod still takes writes.
+    scripts: [statefulset-scaled-to-zero-keeps-its-moved-pod]
+  - name: move-sends-a-udp-session-to-another-backend
+    kind: wrong answer
+    text: >-
+      A pod has twelve unconnected UDP sockets to a ClusterIP with three backends. After it moves, several of them are answered by another backend than before.
+    scripts: [move-sends-a-udp-session-to-another-backend]
+  - name: pod-move-restarts-its-deadline
+    kind: wrong answer
+    text: >-
+      A pod with `activeDeadlineSeconds: 30` moves after 18 s, and still runs after 42 s. Unmoved, it had ended by 32 s.
+    scripts: [pod-move-restarts-its-deadline]
+  - name: containerd-cold-move-repeats-a-finished-job
+    kind: wrong answer
+    text: >-
+      A job does its work and exits 0 while a cold move copies its files ahead. The move commits, and the job runs again on the target.
+    scripts: [containerd-cold-move-repeats-a-finished-job]
+  - name: podman-cold-move-repeats-a-finished-job
+    kind: wrong answer
+    text: >-
+      The same under Podman: the move aborts, and the abort runs the finished job again on the source.
+    scripts: [podman-cold-move-repeats-a-finished-job]
+  - name: runc-cold-move-repeats-a-finished-job
+    kind: wrong answer
+    text: >-
+      The same under runc alone: the move commits, and the job runs again on the target.
+    scripts: [runc-cold-move-repeats-a-finished-job]
+  - name: podman-restart-resets-a-moved-volumes-owner
+    kind: wrong answer
+    text: >-
+      A volume belongs to 999:999 with the mode 700. At the first `podman restart` after a move it becomes 0:0 and 755.
+    scripts: [podman-restart-resets-a-moved-volumes-owner]
+  - name: exec-in-a-moved-container-has-another-clock
+    kind: wrong answer
+    text: >-
+      Under runc 1.1, a process of `podman exec` in a moved container has the target's uptime, here a day ahead of the container's own. It holds under runc 1.4.
+    scripts: [exec-in-a-moved-container-has-another-clock]
+  - name: podman-cold-move-drops-a-pods-sysctl
+    kind: wrong answer
+    text: >-
+      A pod's `--sysctl kernel.msgmax` goes back to the default in a cold move, or with RESTART=1 at the first restart after a live one.
+    scripts: [podman-cold-move-drops-a-pods-sysctl]
+  - name: move-changes-the-start-time-of-a-process
+    kind: wrong answer
+    text: >-
+      A process's start time in `/proc/PID/stat` becomes that of the restore, so a lock that names its holder by id and start time looks stale.
+    scripts: [move-changes-the-start-time-of-a-process]
+  - name: criu-move-makes-a-unix-peer-root
+    kind: wrong answer
+    text: >-
+      `SO_PEERCRED` on an accepted Unix connection named user 1234 and the client. After the move it names root and another process.
+    scripts: [criu-move-makes-a-unix-peer-root]
+  - name: criu-move-stops-a-threads-cpu-timer
+    kind: wrong answer
+    text: >-
+      A second thread's timer on `CLOCK_THREAD_CPUTIME_ID` no longer fires as that thread works.
+    scripts: [criu-move-stops-a-threads-cpu-timer]
+  - name: criu-move-forgets-a-timers-overruns
+    kind: wrong answer
+    text: >-
+      A POSIX timer with a pending signal loses its overruns, so a program counted 7 ticks of 162.
+    scripts: [criu-move-forgets-a-timers-overruns]
+  - name: criu-move-resets-a-processs-settings
+    kind: wrong answer
+    text: >-
+      I/O priority, timer slack, personality, `coredump_filter` and the machine check policy all return to their defaults.
+    scripts: [criu-move-resets-a-processs-settings]
+  - name: criu-move-tells-a-parent-of-its-childs-stop
+    kind: wrong answer
+    text: >-
+      A parent gets a SIGCHLD, and `waitpid` reports that its child was continued. A blocked, pending SIGTSTP is discarded.
+    scripts: [criu-move-tells-a-parent-of-its-childs-stop]
+  - name: criu-move-drops-a-reuseport-filter
+    kind: wrong answer
+    text: >-
+      `SO_ATTACH_REUSEPORT_CBPF` is lost, so 18 of 40 datagrams missed the socket that it chose.
+    scripts: [criu-move-drops-a-reuseport-filter]
+  - name: criu-move-leaves-multicast-groups
+    kind: wrong answer
+    text: >-
+      A socket is no longer in its multicast group, and its hop limit and loopback setting are reset.
+    scripts: [criu-move-leaves-multicast-groups]
+  - name: criu-move-resets-netlink-and-proxy-options
+    kind: wrong answer
+    text: >-
+      `IP_TRANSPARENT`, `IP_RECVOPTS`, `SO_INCOMING_CPU`, `NETLINK_EXT_ACK` and `NETLINK_GET_STRICT_CHK` are reset.
+    scripts: [criu-move-resets-netlink-and-proxy-options]
+  - name: criu-move-repeats-an-edge-and-a-watchs-number
+    kind: wrong answer
+    text: >-
+      An edge-triggered epoll event that was collected comes again, and inotify reuses a removed watch's number.
+    scripts: [criu-move-repeats-an-edge-and-a-watchs-number]
+  - name: criu-move-sets-reuseport-on-a-connection
+    kind: wrong answer
+    text: >-
+      Both ends of a loopback connection read `SO_REUSEPORT` as set.
+    scripts: [criu-move-sets-reuseport-on-a-connection]
+  - name: copied-backup-directory-gives-an-old-timeline
+    kind: wrong answer
+    text: >-
+      A continuous backup with two timelines is copied without its times, the newer file first. `backup verify` and `store restore` of the copy take the old timeline without a word, so a name goes back to its old task and a cordon is gone.
+    scripts: [copied-backup-directory-gives-an-old-timeline]
+  - name: ipv4-socket-loses-its-answer-to-an-ipv6-one
+    kind: wrong answer
+    text: >-
+      A task has 200 connected `IPV6_V6ONLY` UDP sockets to a server, and asks it 1,500 questions by IPv4. About 10 answers go to an IPv6 socket, which reads each as its own.
+    scripts: [ipv4-socket-loses-its-answer-to-an-ipv6-one]
+  - name: name-ending-in-ipv4-leads-to-another-task
+    kind: wrong answer
+    text: >-
+      The name `mirror.ipv4` is accepted, and commands find its task. A client of that name reaches the task `mirror`.
+    scripts: [name-ending-in-ipv4-leads-to-another-task]
+  - name: name-ending-in-tenant-leads-to-another-task
+    kind: wrong answer
+    text: >-
+      A default task is named `db.acme.tenant`. Its tenant's tasks now get it in place of acme's `db`, while outside clients still get acme's.
+    scripts: [name-ending-in-tenant-leads-to-another-task]
+  - name: ipv4-sender-changes-its-address-in-a-move
+    kind: wrong answer
+    text: >-
+      A UDP socket of both families writes to an alias and then only reads. After a move or an agent's restart, all of that peer's datagrams come from its IPv6 address instead.
+    scripts: [ipv4-sender-changes-its-address-in-a-move]
+  - name: stale-term-still-peers-tenants
+    kind: wrong answer
+    text: >-
+      A Go client with `admin.pem` whose term has ended calls `SetPeering`, and the write commits. `Client.BeginTerm` says that every later write carries the term and is then refused.
+    scripts: [stale-term-still-peers-tenants]
+  - name: repeated-move-names-another-tenant
+    kind: wrong answer
+    text: >-
+      A move is repeated with its request id after its task was deleted and some 70 others were created. The answer gives the task another task's tenant.
+    scripts: [repeated-move-names-another-tenant]
+  - name: job-that-ends-in-mid-move-runs-again
+    kind: wrong answer
+    text: >-
+      The leading controller crashes during the copy, and the Job's pod exits 0. The Job counts a failure and runs the work a second time.
+    scripts: [job-that-ends-in-mid-move-runs-again]
+  - name: twin-keeps-an-unready-pod-in-its-service
+    kind: wrong answer
+    text: >-
+      A pod's readiness probe begins to fail while it is copied. 15 s later its Service still sends it new connections.
+    scripts: [twin-keeps-an-unready-pod-in-its-service]
+  - name: own-request-id-takes-effect-twice-after-a-restore
+    kind: wrong answer
+    text: >-
+      `perch task create --request-id create-1` is repeated seconds after a restore from a backup that lacks it. It exits 0 with a second task.
+    scripts: [own-request-id-takes-effect-twice-after-a-restore]
+  - name: removed-backup-is-called-current
+    kind: wrong answer
+    text: >-
+      The continuous backup's file is removed. The router and `perch backup follow` go on writing to the unlinked file, and 25 s later there is no backup, no warning, and `perch_router_backup_age_seconds` is 0.
+    scripts: [removed-backup-is-called-current]
+  - name: retried-revocation-counts-none-lost
+    kind: wrong answer
+    text: >-
+      The answer to `perch host revoke --force` is lost, and the command retries. It exits 0 and says that 0 tasks were lost, when 5 were.
+    scripts: [retried-revocation-counts-none-lost]
+  - name: cut-off-router-names-a-deleted-task
+    kind: wrong answer
+    text: >-
+      A router is cut off with one host. `db` is deleted and created again, and 4 s later that router still gives the dead address.
+    scripts: [cut-off-router-names-a-deleted-task]
+  - name: move-swaps-an-overwritten-library-under-a-process
+    kind: wrong answer
+    text: >-
+      A container copies a new library over one of its image that it has loaded, and runs on with the old. After a move the same process runs the new file's code.
+    scripts: [move-swaps-an-overwritten-library-under-a-process]
+  - name: move-fires-a-tasks-own-watches
+    kind: wrong answer
+    text: >-
+      A program that watches its volume is told that its file was opened and read, when only the move did so.
+    scripts: [move-fires-a-tasks-own-watches]
+  - name: pod-move-undoes-a-change-to-its-spec
+    kind: wrong answer
+    text: >-
+      A pod is resized from 100Mi to 500Mi and given a toleration while its twin gets ready. Both are confirmed, and the moved pod's record has neither.
+    scripts: [pod-move-undoes-a-change-to-its-spec]
+  - name: eviction-says-a-pod-has-moved-that-stays
+    kind: wrong answer
+    text: >-
+      Just after both hops, an eviction that names the pod's new UID gets "not found: has moved". The pod stays on its tainted node.
+    scripts: [eviction-says-a-pod-has-moved-that-stays]
+  - name: move-repeats-a-pipe-that-two-containers-share
+    kind: wrong answer
+    text: >-
+      Two containers of a task have a named pipe open for reading and writing, with one unread line. After the move the line is read twice.
+    scripts: [move-repeats-a-pipe-that-two-containers-share]
+  - name: move-into-a-taken-cgroup-cuts-anothers-limit
+    kind: wrong answer
+    text: >-
+      Under runc 1.1, a container arrives in a cgroup that a container of the target has. That one's memory limit falls from 300 to 40 MB, and its work is killed. runc 1.4 refuses.
+    scripts: [move-into-a-taken-cgroup-cuts-anothers-limit]
+  - name: criu-move-drops-the-lock-of-a-mapped-file
+    kind: wrong answer
+    text: >-
+      A file is locked with `flock`, mapped and closed, so the mapping keeps the lock. After the move a second exclusive lock is granted.
+    scripts: [criu-move-drops-the-lock-of-a-mapped-file]
+  - name: criu-move-changes-a-threads-directory
+    kind: wrong answer
+    text: >-
+      A thread with its own directory and umask, by `unshare(CLONE_FS)`, gets the first thread's: `/usr` and 077 become `/` and 022.
+    scripts: [criu-move-changes-a-threads-directory]
+  - name: criu-move-lifts-a-programs-traps
+    kind: wrong answer
+    text: >-
+      Trapped system calls reach the kernel, a forbidden RDTSC is allowed, and the LDT is empty.
+    scripts: [criu-move-lifts-a-programs-traps]
+  - name: criu-move-drops-a-dnotify-watch
+    kind: wrong answer
+    text: >-
+      An `F_NOTIFY` watch is silent after the move.
+    scripts: [criu-move-drops-a-dnotify-watch]
+  - name: criu-move-changes-a-childs-exit-signal
+    kind: wrong answer
+    text: >-
+      A child that was cloned to send SIGUSR1 at its end no longer does, and an ignored SIGTRAP is no longer ignored.
+    scripts: [criu-move-changes-a-childs-exit-signal]
+  - name: precopy-splits-a-reserved-mapping-for-good
+    kind: wrong answer
+    text: >-
+      Half of a mapping is `PROT_NONE` during the move. The halves then never merge, and `mremap` of the whole fails. It holds if nothing is copied ahead.
+    scripts: [precopy-splits-a-reserved-mapping-for-good]
+  - name: precopy-keeps-a-new-mapping-from-merging
+    kind: wrong answer
+    text: >-
+      During one move, 143 and 227 calls of `mremap` across an old mapping and a new neighbour failed.
+    scripts: [precopy-keeps-a-new-mapping-from-merging]
+  - name: unknown-hosts-task-is-called-lost
+    kind: wrong answer
+    text: >-
+      The replicas and routers lose their disks, and a task is on a host that joined after the backup. `reconcile` exits 0, the reopened store calls the live task lost, and its stream ends. It was also called lost with that host not paused.
+    scripts: [unknown-hosts-task-is-called-lost]
+  - name: init-after-a-revocation-serves-an-empty-store
+    kind: wrong answer
+    text: >-
+      After any revocation, the replicas' machines are rebuilt and `perch store init` is run again under the live fleet. The empty store serves and says that a live task does not exist, and the routers' backup directories verify as empty. With no revocation it waits.
+    scripts: [init-after-a-revocation-serves-an-empty-store]
+  - name: revocation-after-a-restore-needs-no-force
+    kind: wrong answer
+    text: >-
+      The backup has a host as off, which has since come back and is cut off during the restore. `perch host revoke` without `--force` says that 0 tasks are lost and that the node will catch up, but its live task stays unknown and out of reach.
+    scripts: [revocation-after-a-restore-needs-no-force]
+  - name: ipv4-alias-leads-to-another-task-after-a-gateways-restart
+    kind: wrong answer
+    text: >-
+      Among 6,000 to 13,000 tasks created after a restore, two have one alias. After the gateway restarts, an outside server's datagram for the first is delivered to the second.
+    scripts: [ipv4-alias-leads-to-another-task-after-a-gateways-restart]
+  - name: ipv4-datagrams-are-spliced-after-a-loss
+    kind: wrong answer
+    text: >-
+      An IPv4 client sends 10,000 datagrams of 2,000 bytes a second to a server on `::`, with 1% loss for a second. Over 150 arrive with the head of one and the tail of another. The script's payload always passes the checksum, where random data would once in 65,536. Neither family does this alone.
+    scripts: [ipv4-datagrams-are-spliced-after-a-loss]
+  - name: live-dotted-name-is-called-missing
+    kind: wrong answer
+    text: >-
+      The store is down and the routers have restarted. `getaddrinfo` says "no such name" for `db.prod` and `web.ipv4`, whose tasks run, but "try again" for `web`.
+    scripts: [live-dotted-name-is-called-missing]
+  - name: refused-rename-commits-when-repeated
+    kind: wrong answer
+    text: >-
+      Before `perch store reopen`, a `NameTask` with `take` is refused as `wrong_state`. The same request with the same dated id commits after the reopening, and the name changes hands.
+    scripts: [refused-rename-commits-when-repeated]
+  - name: shared-script-makes-a-drain-give-up
+    kind: crash or hang
+    text: >-
+      Two programs read one script in `/tmp`. While the first is copied, the second is told "try again" three times, and the drain then waits with "no target" though the target would now take it.
+    scripts: [shared-script-makes-a-drain-give-up]
+  - name: udp-socket-keeps-a-services-dead-backend
+    kind: crash or hang
+    text: >-
+      A rollout replaces a Service's backend. 30 s later a connected UDP socket to the ClusterIP still gets no answer; through kube-proxy it recovers.
+    scripts: [udp-socket-keeps-a-services-dead-backend]
+  - name: tenants-pod-with-a-probe-never-moves
+    kind: crash or hang
+    text: >-
+      A pod with a TCP readiness probe, in a tenant that is no peer of `default`, is evicted. Its twin's probes are refused, so the move stays in `Placing`.
+    scripts: [tenants-pod-with-a-probe-never-moves]
+  - name: drain-in-mid-upgrade-moves-no-program
+    kind: crash or hang
+    text: >-
+      No program moves by CRIU between a host of 0.4 and one of 0.5, in either direction. So the drain that the upgrade's steps prescribe for the last old host never ends.
+    scripts: [drain-in-mid-upgrade-moves-no-program]
+  - name: revocation-in-a-change-over-cuts-a-host-off
+    kind: crash or hang
+    text: >-
+      A machine has run `perch host join --name`, and its agent has yet to get SIGHUP, when another is revoked. `keys check` had passed, and the command says that the host will catch up, but its task has not answered 35 s later.
+    scripts: [revocation-in-a-change-over-cuts-a-host-off]
+  - name: ipv4-answers-by-another-gateway-miss-a-later-task
+    kind: crash or hang
+    text: >-
+      In a cluster that was once restored, with two gateways and the way back through one, about half of 16 new tasks cannot connect to an outside IPv4 server.
+    scripts: [ipv4-answers-by-another-gateway-miss-a-later-task]
+  - name: ipv4-host-is-told-too-large-a-segment
+    kind: crash or hang
+    text: >-
+      An IPv6 program connects to a host under `64:ff9b::` whose firewall drops ICMP errors, and gets no byte of a download. That host's IPv6 address, and an IPv4 socket, both work.
+    scripts: [ipv4-host-is-told-too-large-a-segment]
+  - name: moved-pod-keeps-its-statefulset-from-replacing-another
+    kind: crash or hang
+    text: >-
+      While `set-0` waits between hops, as it does with two nodes, its StatefulSet does not replace a deleted `set-1` within 40 s, and reports no ready pod.
+    scripts: [moved-pod-keeps-its-statefulset-from-replacing-another]
+  - name: restore-elsewhere-after-a-revocation-finds-no-host
+    kind: crash or hang
+    text: >-
+      The store is restored on new machines from a backup that is older than a revocation. No host or router rejoins, though each has the new `cluster.yaml`, and `reconcile` advises stating the live hosts off.
+    scripts: [restore-elsewhere-after-a-revocation-finds-no-host]
+  - name: ipv4-connection-of-a-later-task-dies-with-its-gateway
+    kind: crash or hang
+    text: >-
+      A task created after a restore reads a feed from an outside IPv4 server. After the gateway restarts nothing arrives, and neither end is told.
+    scripts: [ipv4-connection-of-a-later-task-dies-with-its-gateway]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
-      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](operations.md#bad-disks).
+      If the replicas that have not rebooted are no majority, as with one of three dead and one rebooted, the store waits for every replica. One with a clock past the certificates' end counts as absent, and so does one with a full disk that has not rebooted. Mend it, start an empty one at its address, or [vouch](docs/operations.md#bad-disks).
     scripts: [one-dead-and-one-rebooted]
+  - name: exec-as-the-rounds-begin-hangs-the-task
+    kind: crash or hang
+    text: >-
+      A program with threads calls `exec` just as its tracking begins. The program and the move both hang. `perch move --cancel` then calls the task running, but the program still hung 30 s later.
+    scripts: [exec-as-the-rounds-begin-hangs-the-task]
+  - name: going-back-in-mid-move-leaves-a-program-frozen
+    kind: crash or hang
+    text: >-
+      Before `upgrade finish`, a source's agent is stopped cleanly during a freeze and started at 0.4. The move aborts and the task is listed as running, but its program has not answered 35 s later.
+    scripts: [going-back-in-mid-move-leaves-a-program-frozen]
+  - name: former-hosts-certificate-stops-a-router
+    kind: crash or hang
+    text: >-
+      A router's machine was once also a joined host, now retired. After the authority is replaced by the manual's steps, the router refuses the last stage and then cannot start.
+    scripts: [former-hosts-certificate-stops-a-router]
+  - name: tenants-pods-reach-each-other-on-eth1
+    kind: hole
+    text: >-
+      A pod reads a key from another tenant's redis on its node, at the address of that pod's `eth1`. No Service or NodePort is involved.
+    scripts: [tenants-pods-reach-each-other-on-eth1]
+  - name: revoked-machine-that-was-off-gets-the-new-key
+    kind: hole
+    text: >-
+      A machine with the shared `host.pem` and two agents falls silent, and its host is stated off before it is revoked. The command exits 0, but a new process on that machine then registers and talks to tasks.
+    scripts: [revoked-machine-that-was-off-gets-the-new-key]
+  - name: shared-certificate-outlives-a-change-over
+    kind: hole
+    text: >-
+      A host changes over to its own certificate after the first revocation. The revoked machine's `host.pem` still works at that host's address, and gets the new key.
+    scripts: [shared-certificate-outlives-a-change-over]
+  - name: network-gives-out-another-tenants-address
+    kind: hole
+    text: >-
+      With `PERCH_EPOCH` in `CNI_ARGS`, a network of the tenant zenith gives a container the address of a task of acme. It then reaches acme's server.
+    scripts: [network-gives-out-another-tenants-address]
+  - name: replaced-machine-takes-its-name-back
+    kind: hole
+    text: >-
+      A new machine joins under a dead one's name with a new token. While the new one is off, the old one boots and registers the name, and the new one is then refused.
+    scripts: [replaced-machine-takes-its-name-back]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
-      On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
+      On a host that has `mover: criu` and lacks `CAP_SYS_RESOURCE`, a program under `perch run` is root by default, so that it can move. It can then [read other copies of the keys](docs/security.md#programs-under-perch-run). Pass `--user`, or give the host that capability.
     scripts: [run-can-open-a-copy-of-the-keys-under-criu]
+  - name: revocation-after-a-restore-misses-the-machine
+    kind: hole
+    text: >-
+      After a restore, a silent machine that joined since the backup is listed only by its address. Revoking that name exits 0 and replaces the key, but the machine boots and is an active host again.
+    scripts: [revocation-after-a-restore-misses-the-machine]
+  - name: restore-readmits-a-revoked-machine
+    kind: hole
+    text: >-
+      A machine is revoked after the backup, and its agent keeps running. A store that is restored on new machines counts it as an active host, and gives it a new task.
+    scripts: [restore-readmits-a-revoked-machine]
+  - name: containers-deleted-file-stops-its-moves
+    kind: other promise
+    text: >-
+      A container that has a deleted file of 4 MiB open is frozen, and its move aborts. `docs/containers.md` promises 256 MiB.
+    scripts: [containers-deleted-file-stops-its-moves]
+  - name: replaced-image-file-stops-a-drain
+    kind: other promise
+    text: >-
+      A container has a file of its image open or mapped that it has since replaced or deleted, as after a package's upgrade. The dry run exits 0, but the dump fails, and the container had not moved after 20 s of a drain.
+    scripts: [replaced-image-file-stops-a-drain]
+  - name: cold-move-empties-a-containers-tmpfs
+    kind: other promise
+    text: >-
+      A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`. `docs/files.md` says that those are copied, and that it holds for cold moves too.
+    scripts: [cold-move-empties-a-containers-tmpfs]
+  - name: drain-fills-its-targets-disk
+    kind: other promise
+    text: >-
+      No disk is ever reserved. A drain sends 150 MiB to a host with a disk of 128 MiB though another has room, fills it, and dozens of writes of that host's own task fail.
+    scripts: [drain-fills-its-targets-disk]
+  - name: cold-move-commits-a-program-that-cannot-start
+    kind: other promise
+    text: >-
+      A program read its settings in `/etc`, which the target lacks. A drain with a deadline moves it cold and says "1 task moved, 0 lost"; it exits at once, and the task is lost. The manual says only that system files are the target's.
+    scripts: [cold-move-commits-a-program-that-cannot-start]
+  - name: move-drops-an-immutable-flag
+    kind: other promise
+    text: >-
+      Immutable and append-only files in a program's volume lose their flags, if the program has not changed them.
+    scripts: [move-drops-an-immutable-flag]
+  - name: move-frees-room-reserved-for-a-whole-file
+    kind: other promise
+    text: >-
+      A file with 16 MiB reserved, and a few bytes written in every 64 KiB, has 1 MiB on the target.
+    scripts: [move-frees-room-reserved-for-a-whole-file]
+  - name: move-frees-room-reserved-for-part-of-a-file
+    kind: other promise
+    text: >-
+      16 MiB reserved beyond a log's end becomes 4 KiB.
+    scripts: [move-frees-room-reserved-for-part-of-a-file]
+  - name: cold-move-fails-on-what-is-saved-at-the-stop
+    kind: other promise
+    text: >-
+      A program saves 20 MiB in a new directory of `/tmp` when told to stop. Each of three cold moves stops it, aborts with "try again", and restarts it.
+    scripts: [cold-move-fails-on-what-is-saved-at-the-stop]
+  - name: neighbours-read-refuses-a-move-back
+    kind: other promise
+    text: >-
+      Two programs read one script in `/tmp`. One moves away, and cannot come back, though the file is equal and nobody writes it.
+    scripts: [neighbours-read-refuses-a-move-back]
+  - name: own-notice-refuses-a-move-back
+    kind: other promise
+    text: >-
+      The output of `perch run` goes to a file in the volume. Its notice that the task has moved changes that file, so the move back is refused.
+    scripts: [own-notice-refuses-a-move-back]
+  - name: seeded-target-refuses-a-move-back
+    kind: other promise
+    text: >-
+      A program moves to a host that has an equal copy of its volume, and writes there. Its move back is refused, since its own files on the first host count as foreign.
+    scripts: [seeded-target-refuses-a-move-back]
+  - name: read-only-copy-refuses-a-move-back
+    kind: other promise
+    text: >-
+      A move copies a read-only mount to b. Once the original has been edited, that untouched copy refuses the container's next move to b.
+    scripts: [read-only-copy-refuses-a-move-back]
+  - name: pod-with-matchlabelkeys-never-moves
+    kind: other promise
+    text: >-
+      A pod with `matchLabelKeys` in a spread constraint or an anti-affinity cannot move: its twin is invalid, as the key "exists in both matchLabelKeys and labelSelector".
+    scripts: [pod-with-matchlabelkeys-never-moves]
+  - name: pod-with-a-subpathexpr-never-moves
+    kind: other promise
+    text: >-
+      A pod that mounts an emptyDir with `subPathExpr: $(POD_NAME)` aborts three times, with runc's "no such file or directory". It keeps its files.
+    scripts: [pod-with-a-subpathexpr-never-moves]
+  - name: podman-pod-with-system-v-never-moves
+    kind: other promise
+    text: >-
+      A pod of two containers has a System V segment. A dry run passes, and the live move aborts in the restore with "File exists".
+    scripts: [podman-pod-with-system-v-never-moves]
+  - name: containerd-move-leaves-a-stopped-sidecar
+    kind: other promise
+    text: >-
+      A task's stopped second container is left on the source without a word, with its files. Podman's is refused.
+    scripts: [containerd-move-leaves-a-stopped-sidecar]
+  - name: podman-takes-an-id-prefix-for-a-name
+    kind: other promise
+    text: >-
+      A container with a hexadecimal name, like the manual's `db`, is refused by a target on which any container's id begins so. The reason given is false.
+    scripts: [podman-takes-an-id-prefix-for-a-name]
+  - name: podman-move-leaves-a-log-with-its-own-path
+    kind: other promise
+    text: >-
+      A `k8s-file` log at a `--log-opt path` is not copied, so `podman logs` is empty after the move.
+    scripts: [podman-move-leaves-a-log-with-its-own-path]
+  - name: ending-child-stops-the-copying-ahead
+    kind: other promise
+    text: >-
+      A program of 256 MiB runs brief commands. One ends during a scan, and all the tree's memory is copied in the freeze, with the reason "pagemap: no such process".
+    scripts: [ending-child-stops-the-copying-ahead]
+  - name: going-back-orphans-a-moved-program
+    kind: other promise
+    text: >-
+      Before `upgrade finish`, a program moves between upgraded hosts, which then go back to 0.4. It can no longer move, and it runs on after its task is deleted.
+    scripts: [going-back-orphans-a-moved-program]
+  - name: switched-off-host-refuses-its-task-back
+    kind: other promise
+    text: >-
+      A host's power is cut as soon as its drain calls it safe. After the boot its program cannot move back, since the volume that it left is taken for another's.
+    scripts: [switched-off-host-refuses-its-task-back]
+  - name: revocation-loses-tasks-unlogged
+    kind: other promise
+    text: >-
+      `perch host revoke --force` loses tasks, and no replica logs it.
+    scripts: [revocation-loses-tasks-unlogged]
+  - name: gateway-for-all-tenants-drops-a-first-burst
+    kind: other promise
+    text: >-
+      An outside host sends 40 datagrams at once to a task of acme through a gateway with `--all-tenants`. Mostly only 8 arrive, and the host counts the rest as another tenant's.
+    scripts: [gateway-for-all-tenants-drops-a-first-burst]
+  - name: gateway-for-all-tenants-throttles-a-lone-tenant
+    kind: other promise
+    text: >-
+      The cluster's only task, of acme, sends 12,000 datagrams a second to an outside collector. Through a gateway with `--all-tenants` 45% are dropped, and with `--tenant acme` none.
+    scripts: [gateway-for-all-tenants-throttles-a-lone-tenant]
+  - name: ipv4-datagram-without-a-checksum-is-dropped
+    kind: other promise
+    text: >-
+      Every datagram of 1,316 bytes from an outside IPv4 sender that uses no UDP checksum is dropped. Those of 1,000 arrive.
+    scripts: [ipv4-datagram-without-a-checksum-is-dropped]
+  - name: one-way-udp-stalls-its-tasks-tcp
+    kind: other promise
+    text: >-
+      While a task's one-way UDP is held to 5,000 packets a second, its TCP connection makes under 50 echoes in 12 s in place of 977, and stalls for 4 to 9 s.
+    scripts: [one-way-udp-stalls-its-tasks-tcp]
+  - name: ipv4-server-refuses-its-own-task
+    kind: other promise
+    text: >-
+      A task that calls its own TCP or UDP server on 0.0.0.0 by its own name is refused.
+    scripts: [ipv4-server-refuses-its-own-task]
+  - name: ipv4-client-finds-no-name-with-addrconfig
+    kind: other promise
+    text: >-
+      An IPv4 lookup with `AI_ADDRCONFIG` finds no `web.ipv4`. Node's `net.connect` and `getent ahostsv4` fail so.
+    scripts: [ipv4-client-finds-no-name-with-addrconfig]
+  - name: ipv4-server-on-a-device-is-unreachable
+    kind: other promise
+    text: >-
+      TCP and UDP servers on 0.0.0.0 with `SO_BINDTODEVICE` refuse every client. On `::` they work.
+    scripts: [ipv4-server-on-a-device-is-unreachable]
+  - name: waiting-connection-on-a-device-aborts-a-move
+    kind: other promise
+    text: >-
+      A move aborts in its restore if a listener with `SO_BINDTODEVICE` has connections that wait to be accepted. They are then served on the source.
+    scripts: [waiting-connection-on-a-device-aborts-a-move]
+  - name: power-cut-leaves-half-a-volume
+    kind: other promise
+    text: >-
+      The target loses power in mid-copy. After its boot it keeps half-written files of full length, and refuses the task's next move.
+    scripts: [power-cut-leaves-half-a-volume]
+  - name: crashed-move-back-makes-a-directory-foreign
+    kind: other promise
+    text: >-
+      A target crashes in a move back, once every file has come. The task then removes a directory, and its next move there is refused for that directory.
+    scripts: [crashed-move-back-makes-a-directory-foreign]
+  - name: next-controller-moves-a-budgets-pods-at-once
+    kind: other promise
+    text: >-
+      One pod of a budget is copied while another waits. After the leading controller's crash, both are in a move at once.
+    scripts: [next-controller-moves-a-budgets-pods-at-once]
+  - name: podman-crash-in-mid-move-is-never-restarted
+    kind: other promise
+    text: >-
+      A container with `--restart=always` crashes while its files are copied ahead. The move aborts, and the container stays down on both hosts.
+    scripts: [podman-crash-in-mid-move-is-never-restarted]
+  - name: moved-containerd-container-never-starts-after-a-reboot
+    kind: other promise
+    text: >-
+      After its new host reboots, `ctr task start` of a moved container fails, since its record names a namespace that is gone. One that never moved starts.
+    scripts: [moved-containerd-container-never-starts-after-a-reboot]
+  - name: slow-write-stops-the-copying-ahead
+    kind: other promise
+    text: >-
+      The first thread is in a write of 6 s as the rounds begin. The process is never tracked, its 256 MiB go in the freeze, and the agent logs no reason.
+    scripts: [slow-write-stops-the-copying-ahead]
+  - name: host-that-missed-a-revocation-stays-deaf
+    kind: other promise
+    text: >-
+      A host has no route to the replicas during a revocation and for 19 s after. Its task stays unreachable for 8 to 10 s after the route is back.
+    scripts: [host-that-missed-a-revocation-stays-deaf]
+  - name: trace-via-a-router-takes-no-names
+    kind: other promise
+    text: >-
+      With every replica down, `perch trace web db --via ROUTER` exits 3, though that router resolves the names for DNS.
+    scripts: [trace-via-a-router-takes-no-names]
+  - name: top-needs-a-majority
+    kind: other promise
+    text: >-
+      With two replicas of three down, `perch top` exits 3, though the third answers `GetTraffic`.
+    scripts: [top-needs-a-majority]
+  - name: ipv4-server-loses-reordered-fragments
+    kind: other promise
+    text: >-
+      With 0.2 ms of jitter and no loss, a server on 0.0.0.0 gets about 100 of 300 datagrams of 4,000 bytes, and no drop is counted. One on `::` gets all.
+    scripts: [ipv4-server-loses-reordered-fragments]
+  - name: ipv4-stops-when-run-is-full
+    kind: other promise
+    text: >-
+      With the agent's directory full, a running server on 0.0.0.0 never sees its first client, and a running task's first lookup of `NAME.ipv4` says that the name is not known.
+    scripts: [ipv4-stops-when-run-is-full]
+  - name: ipv4-closed-connection-blocks-the-next-move
+    kind: other promise
+    text: >-
+      A task with a stateful firewall is moved before the FIN of an IPv4 connection is acknowledged. Its next five moves, over 15 s, abort with "a closed connection does not tell its state".
+    scripts: [ipv4-closed-connection-blocks-the-next-move]
+  - name: dead-gateway-loses-all-but-eight-datagrams
+    kind: other promise
+    text: >-
+      A task sends 40 datagrams just after its gateway is killed. Only 8 are resent through the other.
+    scripts: [dead-gateway-loses-all-but-eight-datagrams]
+  - name: dead-upstream-hides-ipv4-and-peers-names
+    kind: other promise
+    text: >-
+      With a dead upstream, looking up `web.ipv4` takes 10 s and `db.acme.tenant` 4.9 s, where other dotted names of tasks get 1.5 s.
+    scripts: [dead-upstream-hides-ipv4-and-peers-names]
+  - name: ipv4-is-gone-after-a-link-bounce
+    kind: other promise
+    text: >-
+      A container takes its interface down and up. Its server on 0.0.0.0 is no longer reached, where one on `::` is.
+    scripts: [ipv4-is-gone-after-a-link-bounce]
+  - name: watch-hides-a-lost-tasks-checkpoint
+    kind: other promise
+    text: >-
+      A task is lost in mid-move and `GetTask` shows its checkpoint's host, but the watch gives a plain `task_lost`. A scheduler that mirrors by list and watch cannot tell that a plain restart would discard the only state.
+    scripts: [watch-hides-a-lost-tasks-checkpoint]
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-
-      A host of 0.4 cannot follow a store that 0.5 has restored. Its tasks take no new stream, and cannot be drained. If you lose the store in mid-upgrade, [go back](upgrades.md#going-back) first.
+      A host of 0.4 cannot follow a store that 0.5 has restored. Its tasks take no new stream, and cannot be drained. If you lose the store in mid-upgrade, [go back](docs/upgrades.md#going-back) first.
     scripts: [restore-in-mid-upgrade-strands-hosts]
   - name: overload-feeds-itself
     kind: other promise
@@ -60,6 +1135,11 @@ bugs:
     text: >-
       A hot task's retransmissions outlast its moves by 8 to 16 s, with a third of the CPU to spare. It holds with more.
     scripts: [hot-task-storm-outlasts-its-moves]
+  - name: listen-again-gives-up-on-an-open-move
+    kind: other promise
+    text: >-
+      A program crashes and starts again while a move of its listener's task is open and the target is paused. `ListenAgain` fails with `refused (moving)` though its context has time left, and the address stays lost.
+    scripts: [listen-again-gives-up-on-an-open-move]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
