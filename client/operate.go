@@ -89,7 +89,10 @@ func (c *Client) FollowBackup(ctx context.Context, from BackupPosition, take fun
 	err := k.run(ctx, func(ctx context.Context, leader *replica) error {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		request := &perchv1.FollowBackupRequest{StoreId: from.StoreID, Timeline: from.Timeline, Digest: from.Digest}
+		request := &perchv1.FollowBackupRequest{StoreId: from.StoreID, Timeline: from.Timeline, Digest: from.Digest, Held: from.Held}
+		if leader.earlier() {
+			request.Held = 0
+		}
 		stream, err := leader.FollowBackup(ctx, connect.NewRequest(request))
 		if err != nil {
 			return err
@@ -97,8 +100,8 @@ func (c *Client) FollowBackup(ctx context.Context, from BackupPosition, take fun
 		defer func() { cancel(); _ = stream.Close() }()
 		for ; failure == nil && stream.Receive(); k.progress() {
 			m := stream.Msg()
-			from = BackupPosition{m.StoreId, m.Timeline, m.Digest}
-			failure = take(BackupPart{m.Part, m.First, m.Whole, from})
+			from = BackupPosition{m.StoreId, m.Timeline, m.Digest, cmp.Or(m.Digest, from.Held)}
+			failure = take(BackupPart{m.Part, m.First, m.Whole, from, m.Supersedes})
 		}
 		return stream.Err()
 	})
@@ -106,7 +109,11 @@ func (c *Client) FollowBackup(ctx context.Context, from BackupPosition, take fun
 }
 
 // A BackupPosition names a state of the store. The zero BackupPosition is none.
-type BackupPosition struct{ StoreID, Timeline, Digest uint64 }
+type BackupPosition struct {
+	StoreID, Timeline, Digest uint64
+	// Held is the digest of the last state that the follower has whole. It may be given alone.
+	Held uint64
+}
 
 // A BackupPart is the next bytes of a backup file that keeps growing.
 type BackupPart struct {
@@ -114,6 +121,8 @@ type BackupPart struct {
 	// First says that they begin another file, and Whole that the file can now be restored, to Position.
 	First, Whole bool
 	Position     BackupPosition
+	// Supersedes comes with First. Unless it is zero, the new file has every commit of one that ends at this digest.
+	Supersedes uint64
 }
 
 // A Census is how far a store is with making up for lost history. It refuses

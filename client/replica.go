@@ -28,6 +28,9 @@ func newReplica(l listening) *replica {
 	return &replica{&coalescer{StoreServiceClient: binary}, l.at, l.Client, &replica{json, l.at, l.Client, nil}}
 }
 
+// earlier reports whether this is the form for a replica of an earlier release.
+func (r *replica) earlier() bool { return r.json == nil }
+
 // send makes an attempt in the form that the replica's release takes.
 func (r *replica) send(ctx context.Context, send attempt) error {
 	err := send(ctx, r)

@@ -204,6 +204,10 @@ func (c *Client) ListTasks(ctx context.Context, f TaskFilter) iter.Seq2[Task, er
 			return nil, "", err
 		}
 		tasks, err := tasksFrom(answer)
+		if errors.Is(err, errNoState) {
+			answer, err = c.listTasks(ctx, f, &perchv1.ListTasksRequest{PageSize: recordsPerPage, PageToken: token})
+			return each(answer.GetTasks(), taskFrom), answer.GetNextPageToken(), err
+		}
 		return tasks, answer.NextPageToken, err
 	})
 }
@@ -220,7 +224,10 @@ func (c *Client) ListMappings(ctx context.Context, f TaskFilter) iter.Seq2[addr.
 	})
 }
 
-var errColumns = errors.New("client: the store sent columns that do not fit together")
+var (
+	errColumns = errors.New("client: the store sent columns that do not fit together")
+	errNoState = errors.New("client: the columns of a release before 0.6 do not tell a lost task from an unknown one")
+)
 
 func mappingsFrom(m *perchv1.Mappings) ([]addr.Mapping, error) {
 	n := len(m.GetIds())
@@ -257,11 +264,17 @@ func tasksFrom(page *perchv1.ListTasksResponse) ([]Task, error) {
 		if len(d.Tenants) > 0 {
 			t.Tenant = addr.Tenant(d.Tenants[i])
 		}
-		if t.Move != nil {
+		among := func(positions []uint32) bool { _, found := slices.BinarySearch(positions, uint32(i)); return found }
+		switch {
+		case t.Move != nil:
 			t.State = TaskMoving
-		} else if m.Locator == 0 {
+		case among(d.Lost):
 			t.State = TaskLost
-		} else if _, stuck := slices.BinarySearch(d.Stuck, uint32(i)); stuck {
+		case among(d.Unknown):
+			t.State = TaskUnknown
+		case m.Locator == 0:
+			return nil, errNoState
+		case among(d.Stuck):
 			t.State = TaskStuck
 		}
 		t.CheckpointHost = d.CheckpointHosts[uint32(i)]

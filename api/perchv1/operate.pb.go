@@ -104,10 +104,12 @@ func (x *BackupResponse) GetPart() []byte {
 
 // All zero at first, and after a break the fields of the last response, to go on from there.
 type FollowBackupRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Timeline      uint64                 `protobuf:"varint,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Digest        uint64                 `protobuf:"varint,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StoreId  uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Timeline uint64                 `protobuf:"varint,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Digest   uint64                 `protobuf:"varint,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The digest of the last state that the caller holds, even if it asks for another file.
+	Held          uint64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *FollowBackupRequest) GetDigest() uint64 {
 	return 0
 }
 
+func (x *FollowBackupRequest) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 // The parts, joined in order from one that has `first`, are a backup file that
 // keeps growing. One comes at least every second, and may be empty.
 type FollowBackupResponse struct {
@@ -170,10 +179,13 @@ type FollowBackupResponse struct {
 	Part  []byte                 `protobuf:"bytes,1,opt,name=part,proto3" json:"part,omitempty"`
 	First bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
 	// The file so far can be restored, and the rest names its state.
-	Whole         bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
-	StoreId       uint64 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Timeline      uint64 `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Digest        uint64 `protobuf:"varint,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	Whole    bool   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"`
+	StoreId  uint64 `protobuf:"varint,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Timeline uint64 `protobuf:"varint,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Digest   uint64 `protobuf:"varint,6,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With `first`: the digest of a state that the store has passed through, so that a file which ends there
+	// is superseded. It is zero if the store cannot tell that of the state which the caller holds.
+	Supersedes    uint64 `protobuf:"varint,7,opt,name=supersedes,proto3" json:"supersedes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +258,13 @@ func (x *FollowBackupResponse) GetTimeline() uint64 {
 func (x *FollowBackupResponse) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
+	}
+	return 0
+}
+
+func (x *FollowBackupResponse) GetSupersedes() uint64 {
+	if x != nil {
+		return x.Supersedes
 	}
 	return 0
 }
@@ -836,18 +855,22 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x16perch/v1/operate.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04part\x18\x01 \x01(\fR\x04part\"d\n" +
+	"\x04part\x18\x01 \x01(\fR\x04part\"x\n" +
 	"\x13FollowBackupRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x04R\btimeline\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\x04R\x06digest\"\xa5\x01\n" +
+	"\x06digest\x18\x03 \x01(\x04R\x06digest\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x04R\x04held\"\xc5\x01\n" +
 	"\x14FollowBackupResponse\x12\x12\n" +
 	"\x04part\x18\x01 \x01(\fR\x04part\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x12\x19\n" +
 	"\bstore_id\x18\x04 \x01(\x04R\astoreId\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x04R\btimeline\x12\x16\n" +
-	"\x06digest\x18\x06 \x01(\x04R\x06digest\"l\n" +
+	"\x06digest\x18\x06 \x01(\x04R\x06digest\x12\x1e\n" +
+	"\n" +
+	"supersedes\x18\a \x01(\x04R\n" +
+	"supersedes\"l\n" +
 	"\x10ReconcileRequest\x12\x10\n" +
 	"\x03ask\x18\x01 \x03(\tR\x03ask\x12\x1b\n" +
 	"\ttake_over\x18\x04 \x01(\bR\btakeOverJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04R\agive_upR\x14accept_other_history\"=\n" +

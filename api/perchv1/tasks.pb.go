@@ -923,6 +923,10 @@ type Details struct {
 	Stuck []uint32 `protobuf:"varint,6,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	// Task.checkpoint_host, by position.
 	CheckpointHosts map[uint32]string `protobuf:"bytes,7,rep,name=checkpoint_hosts,json=checkpointHosts,proto3" json:"checkpoint_hosts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The positions of the tasks that are lost, and of those that are unknown, in order. Before release 0.6 both are
+	// empty, and only `tasks` tells the two states apart.
+	Lost    []uint32 `protobuf:"varint,8,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Unknown []uint32 `protobuf:"varint,9,rep,packed,name=unknown,proto3" json:"unknown,omitempty"`
 	// Task.tenant, parallel to the columns. Empty if all are of the default tenant.
 	Tenants       []string `protobuf:"bytes,15,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1004,6 +1008,20 @@ func (x *Details) GetStuck() []uint32 {
 func (x *Details) GetCheckpointHosts() map[uint32]string {
 	if x != nil {
 		return x.CheckpointHosts
+	}
+	return nil
+}
+
+func (x *Details) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *Details) GetUnknown() []uint32 {
+	if x != nil {
+		return x.Unknown
 	}
 	return nil
 }
@@ -2713,7 +2731,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x03 \x01(\tR\rnextPageToken\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12+\n" +
 	"\adetails\x18\x05 \x01(\v2\x11.perch.v1.DetailsR\adetails\x12\x18\n" +
-	"\awarning\x18\x06 \x01(\tR\awarning\"\xdb\x02\n" +
+	"\awarning\x18\x06 \x01(\tR\awarning\"\x89\x03\n" +
 	"\aDetails\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\rR\x05hosts\x12\x14\n" +
 	"\x05kinds\x18\x02 \x03(\rR\x05kinds\x12\x14\n" +
@@ -2722,7 +2740,9 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\n" +
 	"task_names\x18\x05 \x03(\tR\ttaskNames\x12\x14\n" +
 	"\x05stuck\x18\x06 \x03(\rR\x05stuck\x12Q\n" +
-	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x12\x18\n" +
+	"\x10checkpoint_hosts\x18\a \x03(\v2&.perch.v1.Details.CheckpointHostsEntryR\x0fcheckpointHosts\x12\x12\n" +
+	"\x04lost\x18\b \x03(\rR\x04lost\x12\x18\n" +
+	"\aunknown\x18\t \x03(\rR\aunknown\x12\x18\n" +
 	"\atenants\x18\x0f \x03(\tR\atenants\x1aB\n" +
 	"\x14CheckpointHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/vfs"
 	"perch.example/perch/internal/node/archive"
@@ -29,7 +30,7 @@ func (a *app) backupCommand() *cobra.Command {
 	verify := &cobra.Command{
 		Use:   "verify FILE|DIR",
 		Short: "Check that a backup can be restored",
-		Long:  "Rebuild the store's state from a backup, and check it against the digest that the store had.\nIt needs no cluster. Of a continuous backup's directory, it takes the file that was written last.",
+		Long:  "Rebuild the store's state from a backup, and check it against the digest that the store had.\nIt needs no cluster. Of a continuous backup's directory, it takes the file of the latest timeline.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			b, path, err := readBackup(args[0])
@@ -66,27 +67,57 @@ func (a *app) backupFollowCommand() *cobra.Command {
 		if s.role != cluster.Admin {
 			return errors.New("a backup needs admin.pem")
 		}
-		return archive.New(args[0], a.newLogger(slog.LevelInfo)).Follow(ctx, s.FollowBackup)
+		following, end := context.WithCancelCause(ctx)
+		defer end(nil)
+		source := func(ctx context.Context, from client.BackupPosition, take func(client.BackupPart) error) error {
+			err := s.FollowBackup(ctx, from, take)
+			if stuck := reloadIfChanged(s.cluster, s.role); stuck != nil { // or it would wait for ever, as if the store were down
+				end(stuck)
+			}
+			return err
+		}
+		if err := archive.New(args[0], a.newLogger(slog.LevelInfo)).Follow(following, source); err != nil || ctx.Err() != nil {
+			return err
+		}
+		return fmt.Errorf("cannot take up the new keys: %w", context.Cause(following))
 	})
 }
 
 // readBackup takes a file, or the directory of a continuous backup, and returns which file it read.
 func readBackup(path string) (*backup.Backup, string, error) {
-	if files, err := archive.Files(path); len(files) > 0 {
-		path = files[0]
-	} else if err == nil {
-		return nil, "", fmt.Errorf("%s is a directory, and holds no continuous backup", path)
+	info, err := os.Stat(path)
+	var aside []string
+	if err == nil && info.IsDir() {
+		path, aside, err = archive.Latest(path)
 	}
-	file, err := os.Open(path)
 	if err != nil {
 		return nil, "", err
+	}
+	b, err := loadBackup(path)
+	if err != nil {
+		return nil, "", err
+	}
+	for _, other := range aside {
+		// Damage is one reason for setting a file aside, and such a file is no rival.
+		if o, err := loadBackup(other); err == nil && o.Machine.Revision() > b.Machine.Revision() {
+			return nil, "", fmt.Errorf("the store has gone back in time: %s is at revision %d, and %s at %d; name the file that you want",
+				path, b.Machine.Revision(), other, o.Machine.Revision())
+		}
+	}
+	return b, path, nil
+}
+
+func loadBackup(path string) (*backup.Backup, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
 	}
 	defer func() { _ = file.Close() }()
 	b, err := backup.Load(file)
 	if err != nil {
-		return nil, "", fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return b, path, nil
+	return b, nil
 }
 
 // createFile makes a private file that is never partly written.

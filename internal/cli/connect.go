@@ -51,6 +51,7 @@ var operatorRoles = []cluster.Role{cluster.Admin, cluster.Scheduler, cluster.Rea
 func (a *app) withStore(cmd *cobra.Command, run func(ctx context.Context, s session, args []string) error) *cobra.Command {
 	return a.withRoles(cmd, operatorRoles, func(ctx context.Context, s session, args []string) error {
 		a.yieldOutput(ctx)
+		defer a.followKeys(s.cluster, s.role)()
 		return run(ctx, s, args)
 	})
 }

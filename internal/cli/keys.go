@@ -238,9 +238,8 @@ func reloadOnHangup(c *cluster.Cluster, logger *slog.Logger) (stop func()) {
 // keysPoll is well within the time for which `perch keys` waits for a node.
 const keysPoll = 250 * time.Millisecond
 
-// followKeys reloads the keys whenever their files change, until stop is called. It is for a host that SIGHUP ends,
-// and which would otherwise hold up a rotation.
-func (a *app) followKeys(c *cluster.Cluster) (stop func()) {
+// followKeys reloads the keys whenever their files change, until stop is called. It is for commands, which SIGHUP ends.
+func (a *app) followKeys(c *cluster.Cluster, role cluster.Role) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var following sync.WaitGroup
 	following.Go(func() {
@@ -252,7 +251,7 @@ func (a *app) followKeys(c *cluster.Cluster) (stop func()) {
 				return
 			case <-time.After(keysPoll):
 			}
-			if err := reloadIfChanged(c); err == nil {
+			if err := reloadIfChanged(c, role); err == nil {
 				failures = 0
 			} else if failures++; failures == failuresToWarn {
 				fmt.Fprintln(a.stderr, "perch: warning: keeping the old keys:", plain(err.Error()))
@@ -265,12 +264,12 @@ func (a *app) followKeys(c *cluster.Cluster) (stop func()) {
 	}
 }
 
-func reloadIfChanged(c *cluster.Cluster) error {
+func reloadIfChanged(c *cluster.Cluster, role cluster.Role) error {
 	files, err := cluster.Load(c.Dir())
 	if err != nil {
 		return err
 	}
-	if files.Fingerprint(cluster.Host) == c.Fingerprint(cluster.Host) && files.CertificateSum(cluster.Host) == c.CertificateSum(cluster.Host) {
+	if files.Fingerprint(role) == c.Fingerprint(role) && files.CertificateSum(role) == c.CertificateSum(role) {
 		return nil
 	}
 	return c.Reload()

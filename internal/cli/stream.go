@@ -19,6 +19,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/cluster"
 	"perch.example/perch/host"
 )
 
@@ -54,7 +55,7 @@ func (a *app) streamCommand() *cobra.Command {
 		ctx, stop := outliveTerminal(ctx)
 		defer stop()
 		a.yieldOutput(ctx)
-		defer a.followKeys(s.cluster)()
+		defer a.followKeys(s.cluster, cluster.Host)()
 		task, err := s.FindTask(ctx, refText(refs[0]))
 		if err != nil {
 			return err

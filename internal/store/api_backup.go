@@ -59,7 +59,7 @@ func (s service) FollowBackup(ctx context.Context, call *connect.Request[perchv1
 	if err := s.read(ctx, func(time.Time, *state.Machine) error { return nil }); err != nil {
 		return err
 	}
-	f := follower{stream: stream, at: position{call.Msg.StoreId, call.Msg.Timeline, call.Msg.Digest}}
+	f := follower{stream: stream, at: position{call.Msg.StoreId, call.Msg.Timeline, call.Msg.Digest}, held: call.Msg.Held}
 	for {
 		advanced := *s.advanced.Load()
 		if err := s.extendBackup(ctx, &f); err != nil {
@@ -87,6 +87,9 @@ func (s service) extendBackup(ctx context.Context, f *follower) error {
 			s.core.mu.Lock() // a snapshot counts as a write to the feed
 			defer s.core.mu.Unlock()
 			write, at, f.next.First = backup.Begin(s.cfg.Cluster.ID(), now, m), positionOf(m), true
+			if s.core.tail.Since(f.held, at.digest, now) != nil {
+				f.next.Supersedes = f.held
+			}
 			return nil
 		})
 		if err != nil {
@@ -97,6 +100,7 @@ func (s service) extendBackup(ctx context.Context, f *follower) error {
 		return err
 	}
 	f.at, f.next.Whole, f.next.StoreId, f.next.Timeline, f.next.Digest = at, true, at.store, at.timeline, at.digest
+	f.held = at.digest
 	return f.send()
 }
 
@@ -124,6 +128,7 @@ func (c *Core) entriesSince(from position) (write func(io.Writer) error, to posi
 type follower struct {
 	stream *connect.ServerStream[perchv1.FollowBackupResponse]
 	at     position
+	held   uint64 // the digest of the last state that it has whole
 	next   perchv1.FollowBackupResponse
 }
 

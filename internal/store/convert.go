@@ -162,8 +162,13 @@ func columns(rows []taskRow) (*perchv1.Mappings, *perchv1.Details) {
 	}
 	for i, r := range rows {
 		addMapping(mappings, r.Mapping)
-		if r.state == state.TaskStuck {
+		switch r.state {
+		case state.TaskStuck:
 			d.Stuck = append(d.Stuck, uint32(i))
+		case state.TaskLost:
+			d.Lost = append(d.Lost, uint32(i))
+		case state.TaskUnknown:
+			d.Unknown = append(d.Unknown, uint32(i))
 		}
 		if r.checkpointHost != "" {
 			if d.CheckpointHosts == nil {

@@ -1,7 +1,7 @@
 // Package archive keeps a continuous backup of the store in a directory, as routers and "perch backup follow" do.
 //
-// It has one file for each timeline, so a restore of the wrong backup does not destroy the right one. It writes what the
-// store sends, and reads none of it.
+// It has one file for each timeline, so a restore of the wrong backup does not destroy the right one. It removes no
+// backup, and replaces one only on the store's word that the new file has all its commits.
 package archive
 
 import (
@@ -14,8 +14,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,16 +23,14 @@ import (
 )
 
 const (
-	suffix  = ".bak"
 	partial = "partial"
-	// keptFiles is how many timelines have one.
-	keptFiles = 4
 	// A file is begun afresh once its log takes more than its snapshot and minLog.
 	minLog    = 16 << 20
 	syncEvery = time.Second
 	retry     = 250 * time.Millisecond
 	// failedRest follows a failure of the disk, since each try costs the store a snapshot.
 	failedRest = 10 * time.Second
+	warnEvery  = time.Minute
 )
 
 // A Source is client.Client.FollowBackup.
@@ -47,10 +43,12 @@ type Archive struct {
 	synced atomic.Int64 // in Unix nanoseconds
 
 	file       *os.File
-	position   client.BackupPosition // zero unless the file is whole
+	path       string                // of the file, once it is whole
+	position   client.BackupPosition // has only Held unless the file is whole
+	supersedes uint64                // as in the file's first part
 	size, base int64                 // base is that of its snapshot, or 0 while it is partial
 	dirty      bool
-	warned     bool
+	warned     time.Time
 }
 
 // New touches no file.
@@ -63,36 +61,46 @@ func New(dir string, logger *slog.Logger) *Archive {
 // Age returns how long it is since the backup was known to hold every commit, or else since New.
 func (a *Archive) Age() time.Duration { return time.Since(time.Unix(0, a.synced.Load())) }
 
-var errLong = errors.New("the log has outgrown the snapshot")
+var (
+	errLong = errors.New("the log has outgrown the snapshot")
+	errGone = errors.New("its file was removed or changed, so another is begun")
+)
 
 // Follow keeps the backup current through any failure until the context ends. It fails only if it cannot make and lock the directory.
 func (a *Archive) Follow(ctx context.Context, source Source) error {
-	if err := os.MkdirAll(a.dir, 0o700); err != nil {
-		return err
+	for ctx.Err() == nil {
+		if err := os.MkdirAll(a.dir, 0o700); err != nil {
+			return err
+		}
+		lock, err := vfs.Dir(a.dir).Lock()
+		if err != nil {
+			return err
+		}
+		a.position = client.BackupPosition{Held: lastWritten(a.dir)}
+		failure := a.follow(ctx, source)
+		if a.closeFile(); !errors.Is(failure, errLong) && !errors.Is(failure, errGone) {
+			wait.For(ctx, failedRest)
+		}
+		if err := lock.Close(); err != nil { // the directory itself may have gone
+			return err
+		}
 	}
-	lock, err := vfs.Dir(a.dir).Lock()
-	if err != nil {
-		return err
-	}
-	for rest := time.Duration(0); wait.For(ctx, rest); {
-		var failure error
+	return nil
+}
+
+// follow outlasts the source's failures, and returns why it needs another file.
+func (a *Archive) follow(ctx context.Context, source Source) (failure error) {
+	for rest := time.Duration(0); failure == nil && wait.For(ctx, rest); rest = retry + rand.N(retry) {
 		err := source(ctx, a.position, func(p client.BackupPart) error {
 			failure = a.take(p)
 			return failure
 		})
-		if rest = retry + rand.N(retry); failure != nil {
-			a.position, rest = client.BackupPosition{}, failedRest
-			a.closeFile()
-		}
-		if errors.Is(failure, errLong) {
-			rest = 0
-		} else if !a.warned && ctx.Err() == nil {
-			a.warned = true
-			a.logger.Warn("the continuous backup is falling behind", "dir", a.dir, "error", err)
+		if !errors.Is(failure, errLong) && ctx.Err() == nil && time.Since(a.warned) >= warnEvery {
+			a.warned = time.Now()
+			a.logger.Warn("the continuous backup is falling behind", "dir", a.dir, "age", a.Age().Round(time.Second), "error", err)
 		}
 	}
-	a.closeFile()
-	return lock.Close()
+	return failure
 }
 
 // closeFile leaves what is whole, as well as the disk allows.
@@ -106,10 +114,10 @@ func (a *Archive) closeFile() {
 func (a *Archive) take(p client.BackupPart) (err error) {
 	if p.First {
 		a.closeFile()
-		if a.file, err = os.OpenFile(filepath.Join(a.dir, partial), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		if a.file, err = os.OpenFile(filepath.Join(a.dir, partial), os.O_WRONLY|os.O_APPEND|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
 			return err
 		}
-		a.size, a.base = 0, 0
+		a.size, a.base, a.supersedes = 0, 0, p.Supersedes
 	}
 	if _, err := a.file.Write(p.Bytes); err != nil {
 		return err
@@ -128,51 +136,52 @@ func (a *Archive) take(p client.BackupPart) (err error) {
 	return nil
 }
 
+// sync counts the backup as current only if its name still leads to all that was written.
 func (a *Archive) sync() error {
 	if a.dirty {
 		if err := a.file.Sync(); err != nil {
 			return err
 		}
 	}
-	a.dirty, a.warned = false, false
+	open, err := a.file.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(a.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && (!os.SameFile(open, named) || named.Size() != a.size) {
+		return errGone
+	} else if err != nil {
+		return err
+	}
+	a.dirty, a.warned = false, time.Time{}
 	a.synced.Store(time.Now().UnixNano())
 	return nil
 }
 
 // publish puts a new file in the place of its timeline's last.
 func (a *Archive) publish() error {
-	if err := a.sync(); err != nil {
+	a.path = filepath.Join(a.dir, fmt.Sprintf("%d-%d%s", a.position.StoreID, a.position.Timeline, suffix))
+	if err := a.file.Sync(); err != nil {
 		return err
 	}
-	path := filepath.Join(a.dir, fmt.Sprintf("%d-%d%s", a.position.StoreID, a.position.Timeline, suffix))
-	if err := cmp.Or(os.Rename(a.file.Name(), path), vfs.Dir(a.dir).Sync()); err != nil {
+	if err := a.makeWay(); err != nil {
 		return err
 	}
-	a.base = a.size
-	a.logger.Info("keeping a continuous backup", "file", path)
-	files, err := Files(a.dir)
-	files = slices.DeleteFunc(files, func(f string) bool { return f == path })
-	for _, old := range files[min(len(files), keptFiles-1):] {
-		err = errors.Join(err, os.Remove(old))
+	if err := cmp.Or(os.Rename(a.file.Name(), a.path), vfs.Dir(a.dir).Sync()); err != nil {
+		return err
 	}
-	return err
+	a.base, a.dirty = a.size, false
+	a.logger.Info("keeping a continuous backup", "file", a.path)
+	return a.sync()
 }
 
-var fileName = regexp.MustCompile(`^\d+-\d+\` + suffix + `$`)
-
-// Files returns the paths of an archive's backups, the last written first.
-func Files(dir string) ([]string, error) {
-	entries, err := os.ReadDir(dir)
-	var found []fs.FileInfo
-	for _, e := range entries {
-		if info, err := e.Info(); err == nil && fileName.MatchString(e.Name()) {
-			found = append(found, info)
-		}
+// makeWay sets aside the file that has the new one's name, unless that supersedes it.
+func (a *Archive) makeWay() error {
+	digest, err := lastDigest(a.path)
+	if errors.Is(err, fs.ErrNotExist) || digest != 0 && (digest == a.supersedes || digest == a.position.Digest) {
+		return nil
 	}
-	slices.SortFunc(found, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
-	paths := make([]string, len(found))
-	for i, info := range found {
-		paths[i] = filepath.Join(dir, info.Name())
-	}
-	return paths, err
+	aside := a.path + asideMark + time.Now().UTC().Format("20060102T150405.000000000Z")
+	a.logger.Warn("setting a backup aside, since the store cannot show that it has all its commits", "file", aside)
+	return os.Rename(a.path, aside)
 }

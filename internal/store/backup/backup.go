@@ -28,6 +28,14 @@ const (
 	format = 1
 )
 
+var errDamaged = errors.New("the backup is damaged or cut short: it fails its checksum")
+
+// IsSaved reports whether a file begins as one that Take wrote.
+func IsSaved(r io.Reader) (bool, error) {
+	start, err := io.ReadAll(io.LimitReader(r, int64(len(magic))))
+	return string(start) == magic, err
+}
+
 // A Backup is a file that has been read and checked.
 type Backup struct {
 	Cluster string
@@ -80,23 +88,33 @@ func Read(file []byte) (*Backup, error) {
 	return readSaved(file)
 }
 
-func readSaved(file []byte) (*Backup, error) {
+// openSaved checks a file, and returns its parts. The Backup has no Machine.
+func openSaved(file []byte) (b *Backup, digest uint64, snapshot []byte, err error) {
 	end := len(file) - sha256.Size
 	if end <= len(magic) || !bytes.HasPrefix(file, []byte(magic)) {
-		return nil, errors.New("not a Perch backup")
+		return nil, 0, nil, errors.New("not a Perch backup")
 	}
 	if sha256.Sum256(file[:end]) != [sha256.Size]byte(file[end:]) {
-		return nil, errors.New("the backup is damaged or cut short: it fails its checksum")
+		return nil, 0, nil, errDamaged
 	}
 	in := packed.NewReader(file[len(magic):end])
 	if got := in.Byte(); got != format {
-		return nil, fmt.Errorf("the backup has format %d, and this build reads %d", got, format)
+		return nil, 0, nil, fmt.Errorf("the backup has format %d, and this build reads %d", got, format)
 	}
-	b := &Backup{Cluster: string(in.Blob()), Taken: time.UnixMilli(int64(in.UpTo(math.MaxInt64))).UTC(), Machine: state.New(0)}
-	digest, snapshot := in.Uint(), in.Bytes(in.Len())
+	b = &Backup{Cluster: string(in.Blob()), Taken: time.UnixMilli(int64(in.UpTo(math.MaxInt64))).UTC()}
+	digest, snapshot = in.Uint(), in.Bytes(in.Len())
 	if err := in.Finish(); err != nil {
-		return nil, fmt.Errorf("the backup's header: %w", err)
+		return nil, 0, nil, fmt.Errorf("the backup's header: %w", err)
 	}
+	return b, digest, snapshot, nil
+}
+
+func readSaved(file []byte) (*Backup, error) {
+	b, digest, snapshot, err := openSaved(file)
+	if err != nil {
+		return nil, err
+	}
+	b.Machine = state.New(0)
 	install, err := b.Machine.Restore(bytes.NewReader(snapshot))
 	if err != nil {
 		return nil, err

@@ -1,9 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -57,16 +57,42 @@ func cutFrame(frames []byte) (body, rest []byte, ok bool) {
 	return body, frames[end:], true
 }
 
-func readFollowing(frames []byte) (*Backup, error) {
-	var saved []byte
+// cutSaved returns the saved file with which the frames begin.
+func cutSaved(frames []byte) (saved, rest []byte, ok bool) {
 	body, frames, ok := cutFrame(frames)
 	for ; len(body) > 0; body, frames, ok = cutFrame(frames) {
 		saved = append(saved, body...)
 	}
+	return saved, frames, ok
+}
+
+// LastDigest returns that of the last state in a file that Begin began, without rebuilding any. It is zero if the file
+// is of another kind, or damaged.
+func LastDigest(file []byte) uint64 {
+	frames, following := bytes.CutPrefix(file, []byte(followMagic))
+	saved, frames, ok := cutSaved(frames)
+	_, digest, _, err := openSaved(saved)
+	if !following || !ok || err != nil {
+		return 0
+	}
+	var body []byte
+	for body, frames, ok = cutFrame(frames); ok; body, frames, ok = cutFrame(frames) {
+		in := packed.NewReader(body)
+		_, digest = in.Uint(), in.Uint()
+	}
+	if hasFrame(frames) {
+		return 0
+	}
+	return digest
+}
+
+func readFollowing(frames []byte) (*Backup, error) {
+	saved, frames, ok := cutSaved(frames)
 	if !ok {
-		return nil, errors.New("the backup is damaged or cut short: it fails its checksum")
+		return nil, errDamaged
 	}
 	b, err := readSaved(saved)
+	var body []byte
 	for body, frames, ok = cutFrame(frames); ok && err == nil; body, frames, ok = cutFrame(frames) {
 		err = b.replay(body)
 	}
