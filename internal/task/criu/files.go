@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"slices"
 
 	"perch.example/perch/internal/task/files"
 	"perch.example/perch/internal/task/transit"
@@ -35,7 +37,35 @@ func (c *fileCarrier) taskOf(trees []Tree) (files.Task, error) {
 		}
 		return all, nil
 	}
+	task.Strays = func(processes []int) ([]int, error) { return straysBeside(processes, task.Recorder != nil) }
 	return task, err
+}
+
+// straysBeside returns a live thread of each other process that has the mounts of one of a task's. If the task has all
+// of /proc to itself, any mounts will do.
+func straysBeside(task []int, hasProc bool) (strays []int, err error) {
+	mountsOf := func(pid int) string {
+		namespace, _ := os.Readlink(procPath(pid, "ns/mnt")) // or it has ended
+		return namespace
+	}
+	ours := map[string]bool{}
+	for _, pid := range task {
+		ours[mountsOf(pid)] = true
+	}
+	all, err := listNumbers("/proc")
+	for _, pid := range all {
+		mounts := mountsOf(pid)
+		if mounts == "" { // its other threads may live on
+			threads, unlisted := threadsOf(pid)
+			if err = errors.Join(err, unlisted); len(threads) > 1 {
+				pid, mounts = threads[1], mountsOf(threads[1])
+			}
+		}
+		if mounts != "" && (hasProc || ours[mounts]) && pid != os.Getpid() && !slices.Contains(task, pid) {
+			strays = append(strays, pid)
+		}
+	}
+	return strays, err
 }
 
 func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Report) error {
@@ -107,10 +137,10 @@ func (c *fileCarrier) Keep() error { return c.end((*files.Sender).Stayed, (*file
 
 func (c *fileCarrier) Discard(fate mover.Fate) error {
 	return c.end(func(s *files.Sender) error { return s.Left(fate == mover.Moved) }, func(r *files.Receiver) error {
-		if fate == mover.Lost && r.Complete() { // the move may have committed, and its source be switched off
-			return r.Keep()
+		if fate == mover.Abandoned || fate == mover.Deleted || !r.Complete() {
+			return r.Discard()
 		}
-		return r.Discard()
+		return r.Release() // the move may have committed, and its source be switched off
 	})
 }
 

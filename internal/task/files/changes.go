@@ -12,19 +12,19 @@ import (
 )
 
 // A file's times do not show every change. Two writes in one tick of the clock have one time. A write through a mapping
-// sets none if its page is dirty already, and in a tmpfs never does. So a file is passed over only if no process of
-// the task can write to it now, and one of these shows that none could since it was read:
+// sets none if its page is dirty already, and in a tmpfs never does. So a file is read again if it is mapped for
+// writing, was so when it was read, or has set off its watch. Otherwise one of these must show that it is unchanged:
 //
-//   - It has a watch, which the last close or unmapping of any writer would have set off.
+//   - It has a watch, which the last close or unmapping of any writer would have set off. An overlay's hears no unmapping.
 //   - It is on a disk, had no writer when it was read, and was old enough then that a new one would change its time.
 //
-// One that is open for writing needs both, but for having no writer, and must be mapped at neither time.
+// One that is open for writing needs both, but for having no writer.
 
 const (
 	// coarsest is the longest tick of any file system's clock.
 	coarsest = 2 * time.Second
-	// minWatched is the size from which a file gets a watch even if its times would do, since it may yet be opened.
-	minWatched = 64 << 10
+	// minWatched is the size below which a file whose times would do gets a watch only among the first spareWatches.
+	minWatched, spareWatches = 64 << 10, 2048
 )
 
 // maxWatches leaves the machine most of its own. The kernel allows at least 8,192.
@@ -40,8 +40,11 @@ type watcher struct {
 	quiet map[int]bool
 }
 
+// anyChange has the events by which a file may come to differ.
+const anyChange = unix.IN_MODIFY | unix.IN_ATTRIB | unix.IN_CLOSE_WRITE
+
 // add returns a file's watch, or zero.
-func (w *watcher) add(f *os.File) int {
+func (w *watcher) add(f *os.File, events uint32) int {
 	if w.quiet == nil {
 		w.quiet = map[int]bool{}
 		w.fd, _ = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
@@ -49,7 +52,7 @@ func (w *watcher) add(f *os.File) int {
 	if len(w.quiet) >= maxWatches() {
 		return 0
 	}
-	watch, err := unix.InotifyAddWatch(w.fd, fdPath(int(f.Fd())), unix.IN_MODIFY|unix.IN_ATTRIB|unix.IN_CLOSE_WRITE|unix.IN_ONESHOT)
+	watch, err := unix.InotifyAddWatch(w.fd, fdPath(int(f.Fd())), events|unix.IN_ONESHOT)
 	if err != nil {
 		return 0
 	}
@@ -89,6 +92,8 @@ type copied struct {
 	watch  int
 	// settled says that its times will show any change, and idle that they will but for a write that had begun.
 	settled, idle bool
+	// audible says that its watch alone will.
+	audible bool
 	// reserved says that room is allocated for its holes.
 	reserved bool
 	kept     uint64 // as for its name
@@ -96,12 +101,13 @@ type copied struct {
 
 // unchanged reports whether a file is certainly as it was sent.
 func (p *pass) unchanged(c *copied, now status) bool {
-	if c.inode != now.inode || c.ctime != now.ctime || c.size != now.size {
+	if c.inode != now.inode || c.ctime != now.ctime || c.size != now.size || p.mapped[now.inode] {
 		return false
-	} else if p.writable[now.inode] {
-		return c.idle && p.watcher.quiet[c.watch] && !p.mapped[now.inode]
 	}
-	return c.settled || p.watcher.quiet[c.watch]
+	if c.watch == 0 {
+		return c.settled && !p.writable[now.inode]
+	}
+	return p.watcher.quiet[c.watch] && (c.idle || c.audible && !p.writable[now.inode])
 }
 
 // settled reports whether the times of a file that this round reads will show any later change.

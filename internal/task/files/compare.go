@@ -3,9 +3,11 @@ package files
 import (
 	"hash/maphash"
 	"os"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -57,6 +59,15 @@ func (s *Sender) mapping(key fileKey, f *os.File, size int64) []byte {
 		s.mappings[key] = m
 	}
 	return m
+}
+
+// mayBeCopiedUp reports whether a file's data may still be that of an image. A mapping would go on showing that.
+func (n *name) mayBeCopiedUp() bool {
+	if n.channel.upper == "" {
+		return n.channel.overlay
+	}
+	marks, err := pin{link: filepath.Join(n.channel.upper, n.rel)}.xattrs()
+	return err != nil || slices.ContainsFunc(marks, func(x xattr) bool { return strings.HasSuffix(x.name, ".overlay.metacopy") })
 }
 
 func (s *Sender) unmap(key fileKey) {

@@ -55,6 +55,10 @@ type Task struct {
 	Recorder *Recorder
 	// Processes returns the ids of the task's processes. Only the source needs it.
 	Processes func() ([]int, error)
+	// Strays returns the others that have the mounts of those, such as a daemon or a runtime's exec. It may be nil.
+	Strays func(processes []int) ([]int, error)
+	// Cold says that all will have ended by the last round.
+	Cold bool
 }
 
 // A Size is the room that files take.

@@ -64,6 +64,14 @@ func syncPath(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+func (j *journal) release() error {
+	f := j.file
+	if j.file, j.dirty = nil, false; f == nil {
+		return nil
+	}
+	return errors.Join(unix.Flock(int(f.Fd()), unix.LOCK_UN), f.Close()) // a child that has yet to exec would keep the lock
+}
+
 // end settles the journal's steps. If that fails, it stays for a later recovery.
 func (j *journal) end(settle func([]message) error) error {
 	f := j.file

@@ -232,14 +232,17 @@ func openScanned(n *name, s spot) (*os.File, status, error) {
 }
 
 func (p *pass) sendFile(n *name, s spot, old *copied) error {
+	if old != nil && n.mayBeCopiedUp() { // which is asked first, since a descriptor keeps to the file that it found
+		defer p.unmap(n.key())
+	}
 	f, now, err := openScanned(n, s)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = f.Close() }()
-	c := new(copied)
-	if !p.final && (now.size >= minWatched || !p.settled(now, n.channel.inMemory)) {
-		c.watch = p.watcher.add(f)
+	c := &copied{audible: !n.channel.overlay && !p.mapped[now.inode]}
+	if spare := len(p.watcher.quiet) < spareWatches; !p.final && (spare || now.size >= minWatched || !p.settled(now, n.channel.inMemory)) {
+		c.watch = p.watcher.add(f, anyChange)
 		if now, err = fstat(f); err != nil {
 			return err
 		}

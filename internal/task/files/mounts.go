@@ -30,6 +30,11 @@ func inMemory(path string) bool {
 	return unix.Statfs(path, &s) == nil && (s.Type == unix.TMPFS_MAGIC || s.Type == unix.RAMFS_MAGIC)
 }
 
+func isOverlay(path string) bool {
+	var s unix.Statfs_t
+	return unix.Statfs(path, &s) != nil || s.Type == unix.OVERLAYFS_SUPER_MAGIC // which is trusted least
+}
+
 func isReadOnly(m *mountinfo.Info) bool { return strings.HasPrefix(m.Options, "ro") }
 
 // A mountTable lists a namespace's mounts.

@@ -77,7 +77,7 @@ type loan struct {
 
 func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 
-// NewReceiver begins an arrival. It must end with Keep or Discard, or else with [Ledger.Recover].
+// NewReceiver begins an arrival. It must end with Keep, Discard or Release, or else with [Ledger.Recover].
 func NewReceiver(task Task) *Receiver {
 	return &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
@@ -437,7 +437,7 @@ func (r *Receiver) Complete() bool { return r.complete }
 
 // Keep ends an arrival whose task now runs here.
 func (r *Receiver) Keep() (err error) {
-	if r.journal.file != nil {
+	if slices.ContainsFunc(r.places, func(p *place) bool { return !p.flags.has(flagPrivate) }) { // the task may have left such files elsewhere
 		err = r.task.Ledger.write(record{history: r.history})
 	}
 	return errors.Join(err, r.journal.end(keep), r.close())
@@ -445,6 +445,9 @@ func (r *Receiver) Keep() (err error) {
 
 // Discard ends one whose task has not run here. The machine's files are as they were. Private trees are left to their runtime.
 func (r *Receiver) Discard() error { return errors.Join(r.close(), r.journal.end(undo)) }
+
+// Release ends one whose outcome is not known. Its files stay, and [Ledger.Recover] settles them.
+func (r *Receiver) Release() error { return errors.Join(r.close(), r.journal.release()) }
 
 func (r *Receiver) close() (err error) {
 	if r.file != nil && r.file.file != nil {

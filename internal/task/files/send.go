@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"hash/maphash"
 	"io"
 	"path/filepath"
@@ -61,6 +60,7 @@ type channel struct {
 	number   uint64
 	offer    offer
 	inMemory bool
+	overlay  bool
 	// ahead says that it had a bell before the freeze, so the last round has heard whether it is shared.
 	ahead bool
 	// silent says that nothing more need be sent: the target shares it, or else refuses the move.
@@ -102,7 +102,7 @@ type pass struct {
 	ctx      context.Context
 	out      *encoder
 	final    bool
-	hurried  bool // it is the last of several
+	hurried  bool // it is the last of several, and the task is frozen
 	began    time.Time
 	pids     []int
 	mounts   mountTable
@@ -113,15 +113,18 @@ type pass struct {
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
 func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, regions []*region, err error) {
-	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.history != nil, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}}
+	p = &pass{Sender: s, ctx: ctx, out: out, final: final, hurried: final && s.rounds > 1 && !s.task.Cold, began: time.Now(), writable: map[inode]bool{}, mapped: map[inode]bool{}}
 	if p.pids, err = s.task.Processes(); err != nil {
 		return nil, nil, err
 	}
-	var holds []hold
-	for _, pid := range p.pids {
-		holds = append(holds, holdsOf(fmt.Sprint("/proc/", pid), false)...)
+	var strays []int
+	if s.task.Strays != nil && !final { // by which they have ended, or else refuse the move
+		if strays, err = s.task.Strays(p.pids); err != nil {
+			return nil, nil, err
+		}
 	}
-	for _, h := range holds {
+	holds := holdsOfAll(p.pids)
+	for _, h := range slices.Concat(holds, holdsOfAll(strays)) {
 		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
 		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
 	}
@@ -248,7 +251,7 @@ func (p *pass) announce(r *region) (*channel, error) {
 		return nil, err
 	}
 	mount := p.mounts.of(top)
-	c := &channel{region: r, number: uint64(len(p.channels)), inMemory: inMemory(cmp.Or(r.upper, r.path))}
+	c := &channel{region: r, number: uint64(len(p.channels)), inMemory: inMemory(cmp.Or(r.upper, r.path)), overlay: isOverlay(r.path)}
 	var proof []byte
 	if !r.flags.has(flagPrivate) {
 		if c.offer, err = newOffer(r.path, top, mount); err != nil {

@@ -58,6 +58,13 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 	return all
 }
 
+func holdsOfAll(pids []int) (all []hold) {
+	for _, pid := range pids {
+		all = append(all, holdsOf(fmt.Sprint("/proc/", pid), false)...)
+	}
+	return all
+}
+
 // users has what the machine's other processes and containers use.
 type users struct {
 	holders map[inode]string

@@ -23,6 +23,7 @@ func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
 	var carriers []criu.Carrier
 	if task.Recorder != nil || task.Trees != nil {
 		carriers = append(carriers, criu.CarryFiles(func() (_ files.Task, err error) {
+			task.Cold = s.cold
 			task.Ledger, err = ledgerOf(s.Task)
 			return task, err
 		}))

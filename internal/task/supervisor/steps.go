@@ -66,7 +66,7 @@ func (s steps) PrepareCheckpoint(ctx context.Context, t mover.Task, preface io.W
 		return errBehind
 	}
 	return s.do(func() error {
-		s.moving = true
+		s.moving, s.cold = true, t.Cold
 		hurry()
 		if s.rootEnded || errors.Is(s.mail.obstacle(), errEnding) {
 			return errEnding
@@ -221,11 +221,15 @@ func (s steps) Discard(ctx context.Context, t mover.Task) error {
 	}
 	return s.do(func() error {
 		defer s.leave()
-		if s.unrestored { // the agent calls that a loss, but no such move commits
-			t.Fate = mover.Abandoned
-		}
-		return s.workload.Discard(ctx, t)
+		return s.discardWorkload(ctx, t)
 	})
+}
+
+func (s *supervisor) discardWorkload(ctx context.Context, t mover.Task) error {
+	if s.unrestored { // the agent calls that a loss, but no such move commits
+		t.Fate = mover.Abandoned
+	}
+	return s.workload.Discard(ctx, t)
 }
 
 // leave ends the supervisor, and frees its socket's name at once for the task's next one.

@@ -48,6 +48,7 @@ type supervisor struct {
 	fixed      int      // its id
 	held       bool     // a move may have stopped this copy, or has yet to start it
 	moving     bool     // a move has begun in this process
+	cold       bool     // the last one is a cold one
 	unrestored bool     // its restore has failed
 	rootEnded  bool
 	orphans    orphans
@@ -245,7 +246,7 @@ func (s *supervisor) end(status syscall.WaitStatus, abandoned <-chan struct{}) e
 	var err error
 	gone := isClosed(s.discarded)
 	if s.workload != nil && !gone {
-		err = s.workload.Discard(context.Background(), s.Task) // whatever is left
+		err = s.discardWorkload(context.Background(), s.Task) // whatever is left
 	}
 	s.mu.Unlock()
 	if err != nil {
