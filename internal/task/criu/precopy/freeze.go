@@ -3,6 +3,7 @@ package precopy
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"slices"
 
@@ -20,6 +21,11 @@ type frozen struct {
 func (s *Source) Freeze(processes []Process) (smaps map[Process][]byte, err error) {
 	if len(s.trackers) > 0 && s.forks.shareTooMuch(measure(processes), false) {
 		s.giveUp(errForked)
+	}
+	for _, p := range processes {
+		if why := s.failures[p.PID].why; why != nil {
+			s.missed = fmt.Errorf("process %d could not be tracked: %w", p.OwnID, why)
+		}
 	}
 	s.frozen, smaps = map[Process]*frozen{}, map[Process][]byte{}
 	if err := cmp.Or(s.freezePrivate(processes), s.freezeShared(processes)); err != nil {

@@ -64,20 +64,20 @@ func Batch(pid int, calls []Call) error {
 		} else if err := d.divert(func() []byte { return batchCode }); err != nil {
 			return err
 		}
-		list, err := d.call(unix.SYS_MMAP, 0, listSize(calls), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+		list, err := d.Call(unix.SYS_MMAP, 0, listSize(calls), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 		if err != nil {
 			return err
 		} else if err := d.runBatch(uint64(d.at), list, calls); err != nil {
 			return err
-		} else if _, err := d.call(unix.SYS_MUNMAP, list, listSize(calls)); err != nil { // with which the signal passes
+		} else if _, err := d.Call(unix.SYS_MUNMAP, list, listSize(calls)); err != nil { // with which the signal passes
 			return err
 		}
 		return d.end()
 	})
 }
 
-// call makes one at the start of batchCode.
-func (d *detour) call(number uint64, args ...uint64) (uint64, error) {
+// Call makes one at the start of the code.
+func (d *detour) Call(number uint64, args ...uint64) (uint64, error) {
 	call, tid := NewCall(number, args...), int(d.thread)
 	regs := withCall(d.regs, call)
 	regs.Rip, regs.Rax, regs.Orig_rax = uint64(d.at), number, math.MaxUint64

@@ -1,6 +1,8 @@
 package trace
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,7 +12,6 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/base/spare"
@@ -27,17 +28,17 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 	tracing.Lock()
 	defer tracing.Unlock()
 	err = spare.Thread(func() error {
-		others, err := stopOthers(pid) // or one might fork while the file is open
+		var all group
 		defer func() {
-			for _, t := range others {
+			for _, t := range all {
 				_ = t.ptrace(unix.PTRACE_DETACH, 0) // or this thread's end frees it
 			}
 		}()
-		if err != nil {
+		if err := all.stop(pid); err != nil { // or another thread might fork while the file is open
 			return err
 		}
-		d, err := beginDetour(pid, number, arg)
-		if err != nil {
+		d := &detour{Caller: Caller{thread: Thread(pid), stop: requestedStop}}
+		if err := d.divert(func() []byte { return d.opening(number, arg) }); err != nil {
 			return err
 		}
 		var regs unix.PtraceRegs
@@ -63,30 +64,41 @@ func OpenIn(pid int, number, arg uint64) (file *os.File, err error) {
 // stopPatience bounds the time for which some threads of a process wait for another to stop.
 const stopPatience = 250 * time.Millisecond
 
-// stopOthers stops all of a process's threads but the first.
-func stopOthers(pid int) (all []Thread, err error) {
-	seen, deadline := map[int]bool{pid: true}, time.Now().Add(stopPatience)
-	for stopped := -1; stopped < len(all); {
-		stopped = len(all)
-		entries, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+// stop stops all of a process's threads. The first goes first, since an exec of its own could bring others unseen.
+func (g *group) stop(pid int) error {
+	deadline := time.Now().Add(stopPatience)
+	if err := g.seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
+		return err
+	} else if err := Thread(pid).settle(deadline); err != nil {
+		return err
+	}
+	for seen, stopped := map[int]bool{pid: true}, 0; stopped < len(*g); {
+		stopped = len(*g)
+		entries, err := os.ReadDir(procPath(pid, "task"))
 		if err != nil {
-			return all, err
+			return err
 		}
 		for _, e := range entries {
 			if tid, _ := strconv.Atoi(e.Name()); !seen[tid] {
 				seen[tid] = true
-				if t, _ := Seize(tid); t != 0 { // or it is ending
-					all = append(all, t)
+				if err := g.seize(tid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil && !isEnding(tid) {
+					return err
 				}
 			}
 		}
-		for _, t := range all[stopped:] {
-			if err := t.settle(deadline); err != nil && !errors.Is(err, unix.ESRCH) && !errors.Is(err, unix.ECHILD) {
-				return all, err
+		for _, t := range (*g)[stopped:] {
+			if err := t.settle(deadline); err != nil && !isEnding(int(t)) {
+				return err
 			}
 		}
 	}
-	return all, nil
+	return nil
+}
+
+// isEnding reports whether a thread has let go of its program, or has gone.
+func isEnding(tid int) bool {
+	_, err := os.Readlink(procPath(tid, "exe"))
+	return err != nil
 }
 
 // settle waits for a stop that holds no signal back.
@@ -109,38 +121,25 @@ type detour struct {
 	saved []byte
 }
 
-func beginDetour(pid int, number, arg uint64) (*detour, error) {
-	t, err := seize(pid, unix.PTRACE_O_SUSPEND_SECCOMP)
-	if err != nil {
-		return nil, err
-	}
-	d := &detour{Caller: Caller{thread: t}}
-	if d.stop, err = t.waitUntil(time.Now().Add(stopPatience)); err != nil {
-		return nil, err
-	} else if !d.stop.requested() {
-		return nil, errors.Join(errors.New("a signal came first"), t.Detach(d.stop))
-	}
-	return d, d.divert(func() []byte { return d.code(number, arg) })
-}
-
 // divert points a stopped thread at some code, and blocks its signals.
 func (d *detour) divert(write func() []byte) error {
-	const longMode = 0x33
 	t, pid := d.thread, int(d.thread)
 	end, err := vdsoEnd(pid)
 	if err := errors.Join(err, unix.PtraceGetRegs(pid, &d.regs), ptraceWith(t, unix.PTRACE_GETSIGMASK, &d.mask)); err != nil {
 		return err
 	} else if d.regs.Cs != longMode {
-		return errors.New("it is a 32-bit program")
+		return ErrUnfit
+	} else if t.trapsCalls() {
+		return errors.New("it traps its own system calls")
 	} else if err := d.leaveCriticalSection(); err != nil {
 		return err
 	}
 	code, regs := write(), d.regs
 	d.at, d.saved = end-uintptr(len(code)), make([]byte, len(code)) // which is padding, or the headers of sections
-	if d.regs.Rip-uint64(d.at) < uint64(len(code)) {
+	if uint64(end)-1-d.regs.Rip < longestCode {
 		return errors.New("it is still on the detour of a caller that was killed")
 	}
-	regs.Rip, regs.Orig_rax = uint64(d.at), math.MaxUint64
+	regs.Rip, regs.Rax, regs.Orig_rax = uint64(d.at), unix.SYS_GETPID, math.MaxUint64 // for code that begins with a call
 	return inOrder(
 		func() error { return access(unix.PtracePeekData, pid, d.at, d.saved) },
 		func() error { return access(unix.PtracePokeData, pid, d.at, code) },
@@ -161,36 +160,48 @@ func (d *detour) end() error {
 	)
 }
 
-// code makes the call, closes its result, unblocks the thread's signals, and gives it back its registers.
-func (d *detour) code(number, arg uint64) (code []byte) {
-	const rax, rcx, rdx, rsi, rdi, r10, r11 = 0, 1, 2, 6, 7, 10, 11
-	add := func(bytes ...byte) { code = append(code, bytes...) }
-	word := func(value uint64) { code = binary.LittleEndian.AppendUint64(code, value) }
-	set := func(register byte, value uint64) {
-		add(0x48|register>>3, 0xb8|register&7)
-		word(value)
-	}
-	call := func(number uint64) {
-		set(rax, number)
-		add(0x0f, 0x05)
-	}
-	set(rdi, arg)
-	call(number)
-	add(0x48, 0x89, 0xc7) // mov rdi, rax
-	call(unix.SYS_CLOSE)
-	add(0x48, 0x8d, 0x35, 2, 0, 0, 0, 0xeb, 8) // lea rsi, [the next word]; jmp over it
-	word(d.mask)
-	set(rdi, unix.SIG_SETMASK)
-	set(rdx, 0)
-	set(r10, 8)
-	call(unix.SYS_RT_SIGPROCMASK)
+// longestCode bounds that of any detour.
+const longestCode = 256
+
+// code is instructions.
+type code []byte
+
+// The numbers of some registers.
+const rax, rcx, rdx, rsi, rdi, r8, r9, r10, r11 = 0, 1, 2, 6, 7, 8, 9, 10, 11
+
+var callCode = [CallSize]byte{0x0f, 0x05}
+
+func (c code) word(value uint64) code { return binary.LittleEndian.AppendUint64(c, value) }
+
+func (c code) set(register byte, value uint64) code {
+	return append(c, 0x48|register>>3, 0xb8|register&7).word(value)
+}
+
+func (c code) call(number uint64) code { return append(c.set(rax, number), callCode[:]...) }
+
+// opening makes a call, closes its result, and goes back.
+func (d *detour) opening(number, arg uint64) code {
+	c := append(code{}.set(rdi, arg).call(number), 0x48, 0x89, 0xc7) // mov rdi, rax
+	return d.wayBack(c.call(unix.SYS_CLOSE))
+}
+
+// wayBack adds what unblocks the thread's signals, and gives it back its registers.
+func (d *detour) wayBack(c code) code {
+	c = append(c, 0x48, 0x8d, 0x35, 2, 0, 0, 0, 0xeb, 8).word(d.mask) // lea rsi, [the next word]; jmp over it
+	c = c.set(rdi, unix.SIG_SETMASK).set(rdx, 0).set(r10, 8).call(unix.SYS_RT_SIGPROCMASK)
 	back := restarted(d.regs)
-	for register, value := range map[byte]uint64{rax: back.Rax, rcx: back.Rcx, rdx: back.Rdx, rsi: back.Rsi, rdi: back.Rdi, r10: back.R10, r11: back.R11} {
-		set(register, value)
+	for register, value := range map[byte]uint64{
+		rax: back.Rax, rcx: back.Rcx, rdx: back.Rdx, rsi: back.Rsi, rdi: back.Rdi, r8: back.R8, r9: back.R9, r10: back.R10, r11: back.R11,
+	} {
+		c = c.set(register, value)
 	}
-	add(0xff, 0x25, 0, 0, 0, 0) // jmp [the next word]
-	word(back.Rip)
-	return code
+	return append(c, 0xff, 0x25, 0, 0, 0, 0).word(back.Rip) // jmp [the next word]
+}
+
+// trapsCalls reports whether a call would raise SIGSYS. Linux tells that from 6.4 on.
+func (t Thread) trapsCalls() bool {
+	var dispatch struct{ mode, _, _, _ uint64 }
+	return ptraceWith(t, unix.PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG, &dispatch) == nil && dispatch.mode != 0
 }
 
 // restarted returns the registers with which the kernel would let a stopped thread go on.
@@ -242,16 +253,16 @@ func ptraceWith[T any](t Thread, request uintptr, value *T) error {
 	return nil
 }
 
-func vdsoEnd(pid int) (uintptr, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
+func procPath(pid int, name ...any) string {
+	return fmt.Sprint("/proc/", pid, "/", fmt.Sprint(name...))
+}
+
+func vdsoEnd(pid int) (end uintptr, err error) {
+	maps, err := os.ReadFile(procPath(pid, "maps"))
+	before, _, found := bytes.Cut(maps, []byte(" [vdso]\n"))
+	if !found {
+		return 0, cmp.Or(err, ErrUnfit)
 	}
-	areas, err := process.ProcMaps()
-	for _, a := range areas {
-		if a.Pathname == "[vdso]" {
-			return a.EndAddr, nil
-		}
-	}
-	return 0, errors.Join(err, errors.New("it has no vDSO"))
+	_, err = fmt.Sscanf(string(before[bytes.LastIndexByte(before, '\n')+1:]), "%x-%x", new(uintptr), &end)
+	return end, err
 }

@@ -12,6 +12,9 @@ const Supported = true
 // CallSize is the length of the instruction that makes a system call.
 const CallSize = 2
 
+// longMode is the code segment of a 64-bit program.
+const longMode = 0x33
+
 // An interrupted call has one of these results, negated, until the kernel restarts it.
 const restartSys, restartAlways, restartUnlessHandled, restartBlock = 512, 513, 514, 516
 

@@ -24,6 +24,9 @@ func (Thread) repeatInterrupted() error { return nil }
 // OpenIn needs x86-64.
 func OpenIn(int, uint64, uint64) (*os.File, error) { return nil, errors.ErrUnsupported }
 
+// Visit needs x86-64.
+func Visit(int, func(Guest) error) error { return ErrUnfit }
+
 // Batch needs x86-64.
 func Batch(int, []Call) error { return errors.ErrUnsupported }
 

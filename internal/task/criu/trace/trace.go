@@ -27,10 +27,8 @@ func (s Stop) Signal() unix.Signal {
 	return unix.WaitStatus(s).StopSignal()
 }
 
-// requested reports whether nothing but the tracer has stopped the thread.
-func (s Stop) requested() bool {
-	return s>>16 == unix.PTRACE_EVENT_STOP && unix.WaitStatus(s).StopSignal() == unix.SIGTRAP
-}
+// requestedStop is that of a thread which nothing but its tracer has stopped.
+const requestedStop = unix.PTRACE_EVENT_STOP<<16 | Stop(unix.SIGTRAP)<<8 | 0x7f
 
 func (t Thread) ptrace(request int, data uintptr) error {
 	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(t), 0, data, 0, 0); errno != 0 {
@@ -115,16 +113,14 @@ var tracing sync.RWMutex
 func Hold(tids []int, until time.Time) (failure error) {
 	tracing.RLock()
 	defer tracing.RUnlock()
-	var seized []Thread
+	var seized group
 	for _, tid := range tids {
-		if t, err := Seize(tid); t != 0 { // or it has ended, or has another tracer
-			seized, failure = append(seized, t), errors.Join(failure, err)
-		}
+		_ = seized.seize(tid, 0) // or it has ended, or has another tracer
 	}
 	var held []Thread
 	for _, t := range seized {
 		stop, err := t.waitUntil(until)
-		if err == nil && stop.requested() {
+		if err == nil && stop == requestedStop {
 			held, err = append(held, t), t.repeatInterrupted()
 		} else if err == nil {
 			err = t.Detach(stop)

@@ -1,0 +1,68 @@
+package trace
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+)
+
+// Visit lets f make calls in a thread that job control has stopped, and leaves it on its way back to that stop. If the caller
+// is killed meanwhile, the thread finds its own way back once it is continued.
+func Visit(tid int, f func(Guest) error) error {
+	return visit(tid, func(g *guest) error { return f(g) })
+}
+
+type guest struct {
+	detour
+	scratch uint64 // a page of its process, or zero
+}
+
+const scratchSize = 4 << 10
+
+func visit(tid int, f func(*guest) error) error {
+	return spare.Thread(func() (err error) {
+		g := new(guest)
+		if g.thread, err = seize(tid, unix.PTRACE_O_SUSPEND_SECCOMP); err != nil {
+			return err
+		} else if g.stop, err = g.thread.Wait(); err != nil {
+			return err
+		} else if err := g.divert(func() []byte { return g.wayBack(callCode[:]) }); err != nil {
+			return errors.Join(err, g.thread.Detach(g.stop))
+		}
+		if err = f(g); g.scratch != 0 {
+			_, failure := g.Call(unix.SYS_MUNMAP, g.scratch, scratchSize)
+			err = errors.Join(err, failure)
+		}
+		return errors.Join(err, g.end())
+	})
+}
+
+func (g *guest) CallWith(data any, number uint64, args ...uint64) (result uint64, err error) {
+	if g.scratch == 0 {
+		if g.scratch, err = g.Call(unix.SYS_MMAP, 0, scratchSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+			return 0, err
+		}
+	}
+	args = slices.Clone(args)
+	for i, arg := range args {
+		if arg-Data < scratchSize {
+			args[i] += g.scratch - Data
+		}
+	}
+	encoded, err := binary.Append(nil, binary.NativeEndian, data)
+	if err != nil {
+		return 0, err
+	} else if err := access(unix.PtracePokeData, int(g.thread), uintptr(g.scratch), encoded); err != nil {
+		return 0, err
+	} else if result, err = g.Call(number, args...); err != nil {
+		return 0, err
+	} else if err := access(unix.PtracePeekData, int(g.thread), uintptr(g.scratch), encoded); err != nil {
+		return 0, err
+	}
+	_, err = binary.Decode(encoded, binary.NativeEndian, data)
+	return result, err
+}
