@@ -115,6 +115,12 @@ type instance struct {
 
 // newRig starts testdata/churn.c.
 func newRig(t *testing.T, seed uint64, mebibytes int, habits ...string) *rig {
+	r := startRig(t, "churn", append([]string{fmt.Sprint(seed), fmt.Sprint(mebibytes)}, habits...)...)
+	r.awaitCheck()
+	return r
+}
+
+func startRig(t *testing.T, program string, args ...string) *rig {
 	if _, err := exec.LookPath("gcc"); err != nil || os.Geteuid() != 0 {
 		t.Skip("that needs root and gcc")
 	} else if _, err := exec.LookPath("criu"); err != nil {
@@ -125,9 +131,8 @@ func newRig(t *testing.T, seed uint64, mebibytes int, habits ...string) *rig {
 	r.run = must(os.MkdirTemp("/dev/shm", "perch-memory"))
 	t.Cleanup(func() { check(os.RemoveAll(r.dir), os.RemoveAll(r.run)) })
 	check(os.Mkdir(r.dir+"/scratch", 0o700))
-	must(exec.Command("gcc", "-O1", "-pthread", "-o", r.dir+"/churn", "testdata/churn.c").Output())
-	r.instance = r.newCopy(append([]string{r.dir + "/churn", fmt.Sprint(seed), fmt.Sprint(mebibytes)}, habits...)...)
-	r.awaitCheck()
+	must(exec.Command("gcc", "-O1", "-pthread", "-o", r.dir+"/program", "testdata/"+program+".c").Output())
+	r.instance = r.newCopy(append([]string{r.dir + "/program"}, args...)...)
 	return r
 }
 
@@ -162,7 +167,7 @@ func (c *instance) proc() string { return fmt.Sprintf("/proc/%d/root/proc/", c.s
 // processes returns the ids of the program's in there, the first one first.
 func (c *instance) processes() (ids []string) {
 	for _, link := range must(filepath.Glob(c.proc() + "[0-9]*/exe")) {
-		if program, _ := os.Readlink(link); filepath.Base(program) != "churn" {
+		if program, _ := os.Readlink(link); filepath.Base(program) != "program" {
 			continue
 		} else if id := filepath.Base(filepath.Dir(link)); strings.Contains(c.read(id, "status"), "PPid:\t1\n") {
 			ids = slices.Insert(ids, 0, id)
@@ -274,24 +279,31 @@ func pass(ctx context.Context, rate int, send func(context.Context, mover.Task, 
 // move compares the copies, and waits until the one that runs on has checked itself.
 func (r *rig) move(m *move) *move {
 	r.Helper()
+	if err := r.try(m, r.compare); err != nil {
+		r.Fatal(err)
+	}
+	r.awaitCheck()
+	return m
+}
+
+// try calls restored while both copies are stopped. After a failure the source runs on.
+func (r *rig) try(m *move, restored func(source, target *instance)) (err error) {
+	r.Helper()
 	ctx, cancel := context.WithTimeout(r.Context(), hung)
 	defer cancel()
 	ctx = mover.WithWarnings(ctx, func(text string) { m.warnings += text })
 	source, target := r.instance, r.newCopy()
-	var err error
 	if m.ahead, err = pass(mover.WithRounds(ctx, m), m.rate, source.PrepareCheckpoint, target.PrepareRestore); err == nil {
 		m.frozen, err = pass(ctx, 0, source.Checkpoint, target.Restore)
 	}
-	if err != nil {
-		r.Fatal(err)
+	if err == nil {
+		restored(source, target)
 	}
-	r.compare(source, target)
-	if m.aborts {
+	if m.aborts || err != nil {
 		source, target = target, source
 	}
 	source.end()
 	r.instance = target
-	check(r.Resume(ctx, task))
-	r.awaitCheck()
-	return m
+	check(r.Resume(context.WithoutCancel(ctx), task))
+	return err
 }

@@ -62,7 +62,7 @@ func (w watch) call(set, operation uint64) trace.Call {
 
 // readWatches returns a set's fdinfo too.
 func (d descriptor) readWatches() (info []byte, all []watch, err error) {
-	info, err = readProc(procPath(d.pid, "fdinfo/"+strconv.Itoa(d.number)))
+	info, err = d.info()
 	for line := range strings.Lines(string(info)) {
 		field := func(name string, base int) uint64 {
 			_, text, _ := strings.Cut(line, name)

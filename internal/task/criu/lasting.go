@@ -83,7 +83,7 @@ func checkNoLease(tree Tree) error {
 			return nil
 		}
 		// A borrowed descriptor would tell too, but closing it could wait for a file server.
-		info, err := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", d.pid, d.number))
+		info, err := d.info()
 		for line := range strings.Lines(string(info)) {
 			if words := strings.Fields(line); slices.Contains(words, "LEASE") && (slices.Contains(words, "WRITE") || slices.Contains(words, "BREAKING")) {
 				return fmt.Errorf("a write lease on %s cannot be carried", d.name)

@@ -19,16 +19,18 @@ type omitted struct {
 	Services   []service     `json:"services,omitempty"`
 	Affinities []affinity    `json:"affinities,omitempty"`
 	Code       []firstCode   `json:"code,omitempty"` // of every process
+	Inventory  inventory     `json:"inventory,omitempty"`
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [5]error
+	var errs [6]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
 	o.Code, errs[3] = readFirstCode(tree)
 	o.Open, errs[4] = readOpenFiles(tree)
+	o.Inventory, errs[5] = readInventory(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -104,5 +106,8 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 			return fmt.Errorf("restore the connections: %w", err)
 		}
 	}
-	return o.completeSockets(ids)
+	if err := o.completeSockets(ids); err != nil {
+		return err
+	}
+	return o.Inventory.impose(ids)
 }

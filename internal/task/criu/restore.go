@@ -58,7 +58,7 @@ func (w lockWaits) check(pids []int, now time.Time) error {
 		key := strconv.Itoa(pid) + " " + strings.TrimSpace(string(call))
 		if w[key] = cmp.Or(w[key], now); now.Sub(w[key]) >= lockPatience {
 			file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd))
-			return fmt.Errorf("the program's lock on %s cannot be taken here; on a shared volume the source still holds it", file)
+			return lockRefused(file)
 		}
 	}
 	return nil

@@ -1,0 +1,14 @@
+# A move dropped fcntl locks, and gave SQLite two writers
+
+**Found by** an independent test of files.
+
+**How it showed.** After a move a second process got a lock that the first still relied on (`move-drops-an-fcntl-lock-on-a-mapped-file`, `move-drops-a-workers-fcntl-lock`).
+Two processes then wrote to one SQLite database at once, and a committed row was lost (`drain-gives-sqlite-two-writers`).
+
+**Cause.** Locks were left to CRIU, and never checked. It loses those on a file that the process has mapped, and those taken through an inherited descriptor.
+
+**Fix.** Each descriptor's locks are in [the inventory](../inventory.md). The restored process takes those that it lacks, and the move aborts unless both lists then match.
+
+**Tests.** `TestStateIsCarried` (`mapped_lock`, `workers_lock`), and the three scripts. The test's first form gave both copies one file, and so showed the abort for a lock that the source still holds.
+
+**Cost.** One read of `fdinfo` for each open file, after the dump. A worker with an exclusive lock on a shared volume used to move without it, and now stays until it lets go.

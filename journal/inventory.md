@@ -1,0 +1,16 @@
+# An inventory of what CRIU may drop
+
+**The problem.** An independent test of 0.5 found over twenty kinds of state that a committed move had changed, from file locks to an eventfd's mode. Each earlier one had got its own reader, record and setter, and nothing checked that a setter had worked.
+
+| Option | Verdict |
+|---|---|
+| Compare all of `/proc`'s text between the copies | Rejected on paper. Inodes, mount ids and counters differ, so it needs a list of exceptions, and a new kernel's new line would stop every move. |
+| Patch CRIU | Rejected on paper. Hosts use their distribution's. |
+| **A table of traits, each with one reader for both copies** | **Chosen.** |
+
+A trait has a reader, and perhaps a giver. The source sends the values that are not the usual ones. The target reads its copy, gives what differs, reads everything again, and aborts the move unless all agree.
+So a giver that fails, or that undoes another's work, costs a move and never an answer. A target of 0.5 ignores the inventory, and a later one refuses a trait that it does not know.
+
+Much can be set only by the process itself. `trace.Visit` has a stopped thread make calls, by code that leads back to the program by itself if the mover is killed.
+
+It is still a list. State that no trait reads passes unseen.

@@ -1,0 +1,51 @@
+package memory
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// awaitName waits until testdata/keeper.c has given itself one of some names, and returns that.
+func (r *rig) awaitName(names ...string) (name string) {
+	r.Helper()
+	r.eventually("the program is "+names[0], func() bool {
+		if all := r.processes(); len(all) > 0 {
+			name = strings.TrimSpace(r.read(all[0], "comm"))
+		}
+		return slices.Contains(names, name)
+	})
+	return name
+}
+
+func newKeeper(t *testing.T, habit string) *rig {
+	r := startRig(t, "keeper", habit)
+	if r.awaitName("ready", "lost") == "lost" {
+		t.Skip("this machine cannot set that up")
+	}
+	return r
+}
+
+func (r *rig) tryMove(m *move) error { return r.try(m, func(_, _ *instance) {}) }
+
+func (r *rig) expectKept() {
+	r.Helper()
+	if r.signal(r.processes()[0], syscall.SIGUSR1); r.awaitName("kept", "lost") != "kept" {
+		r.Error("the program has lost it")
+	}
+}
+
+func TestStateIsCarried(t *testing.T) {
+	for habit := range strings.FieldsSeq(`mapped_lock workers_lock`) {
+		t.Run(habit, func(t *testing.T) {
+			r := newKeeper(t, habit)
+			for _, aborts := range []bool{false, true} {
+				if err := r.tryMove(&move{aborts: aborts}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			r.expectKept()
+		})
+	}
+}
