@@ -125,6 +125,48 @@ spec:
   validationActions: [Deny]
   paramRef: {selector: {matchLabels: {perch.example/holding: "true"}}, parameterNotFoundAction: Allow}
 ---
+# Between two hops a pod's name is that of an empty record. Whoever deletes by that name means the pod, and would miss it.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-names}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [DELETE], resources: [pods]}
+  matchConditions:
+  - {name: empty, expression: "oldObject.metadata.?annotations[?'perch.example/runs-as'].hasValue()"}
+  - {name: by-name, expression: "request.?name.orValue('') != '' && !request.?options.?preconditions.?uid.hasValue()"}
+  - {name: not-for-its-node, expression: "!oldObject.status.?conditions.orValue([]).exists(c, c.type == 'DisruptionTarget' && c.status == 'True')"}
+  validations:
+  - expression: "false"
+    reason: Forbidden
+    messageExpression: "'until its move ends it runs as ' + oldObject.metadata.annotations['perch.example/runs-as'] + '; delete that pod'"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-names}
+spec: {policyName: perch-names, validationActions: [Deny]}
+---
+# A deletion in the foreground takes the twin at once, and the pod may be in it. One with owners goes that way with them.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-cancel}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [perch.example], apiVersions: ["*"], operations: [DELETE], resources: [podmoves]}
+  matchConditions:
+  - {name: open, expression: "'perch.example/move' in oldObject.metadata.?finalizers.orValue([])"}
+  validations:
+  - message: that could delete the running pod; cancel the move without --cascade=foreground
+    reason: Forbidden
+    expression: "request.?options.?propagationPolicy.orValue('') != 'Foreground' || has(oldObject.metadata.ownerReferences)"
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-cancel}
+spec: {policyName: perch-cancel, validationActions: [Deny]}
+---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingWebhookConfiguration
 metadata: {name: perch-webhook}
@@ -181,6 +223,10 @@ rules:
 - {apiGroups: [""], resources: [pods/eviction], verbs: [create]} # perch drain
 - {apiGroups: [""], resources: [nodes], verbs: [get, list, watch, patch]} # the taint of perch cordon
 - {apiGroups: [""], resources: [persistentvolumeclaims, namespaces], verbs: [get]}
+# What a pod owns is handed to its twin.
+- {apiGroups: [""], resources: [configmaps, services, persistentvolumeclaims], verbs: [list, patch]}
+- {apiGroups: [batch], resources: [jobs], verbs: [list, patch]}
+- {apiGroups: [apps], resources: [statefulsets], verbs: [get]} # whether a pod between hops is still wanted
 - {apiGroups: [policy], resources: [poddisruptionbudgets], verbs: [list, watch]}
 - {apiGroups: [events.k8s.io], resources: [events], verbs: [create, patch]}
 - {apiGroups: [perch.example], resources: [podmoves], verbs: [get, list, watch, create, patch, delete]}

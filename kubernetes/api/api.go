@@ -18,6 +18,11 @@ const (
 	MovingKey = "perch.example/moving"
 	// FromKey names the node that a pod last left, and that its affinity therefore rules out.
 	FromKey = "perch.example/moved-from"
+	// NameKey has the name that a pod between two hops will get back.
+	NameKey = "perch.example/name"
+	// RunsAsKey names that pod, on a record that has its name meanwhile. An admission policy refuses to delete such a
+	// record by name, which would not end the pod.
+	RunsAsKey = "perch.example/runs-as"
 )
 
 // A Policy says what an eviction does to a pod.
@@ -58,7 +63,8 @@ const (
 	Releasing  Phase = "Releasing"  // the old pod loses its owner and labels
 	Adopting   Phase = "Adopting"   // the twin gets that owner, and the old pod is deleted
 	Undoing    Phase = "Undoing"    // the twin is deleted, and the pod runs on
-	Abandoning Phase = "Abandoning" // the pod was lost or deleted in mid-move, so both go
+	Lost       Phase = "Lost"       // the task was lost, and both pods stay while either has its checkpoint
+	Abandoning Phase = "Abandoning" // someone deleted the pod, or nothing of it is left to keep, so both go
 	Succeeded  Phase = "Succeeded"
 	Failed     Phase = "Failed"
 )

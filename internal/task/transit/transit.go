@@ -89,6 +89,8 @@ type Container struct {
 	Provided []string `json:"provided,omitempty"`
 	// Shared has, by name, directories of its pod's that are copied with it.
 	Shared map[string]string `json:"shared,omitempty"`
+	// SubPaths has, by destination, which directory of an emptyDir a mount shows.
+	SubPaths map[string]string `json:"subPaths,omitempty"`
 }
 
 // A Volume is one of the runtime's, which goes with the task.

@@ -62,6 +62,11 @@ func (r *Record) arrival() *pod.Arrival {
 
 // execInPod has an exec wait while its pod is frozen, or about to be.
 func (c call) execInPod(r *Record) error {
+	if err := pod.Bundle(r.Dir()).MendExec(c.flags["process"]); err != nil {
+		return err
+	} else if r.Waiting() {
+		return c.answerForStandIn(r)
+	}
 	ctx, cancel := context.WithTimeoutCause(context.Background(), arrivalPatience, errors.New("the pod is moving"))
 	defer cancel()
 	passing, err := pod.Machine.Pass(ctx, r.Pod.Sandbox)

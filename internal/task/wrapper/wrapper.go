@@ -105,10 +105,10 @@ func (c call) run() (err error) {
 		}
 	case c.verb == "exec" && c.asksForHold():
 		return known.startHold(c.flags["pid-file"])
-	case known.Waiting():
-		return c.answerForStandIn(known)
 	case c.verb == "exec" && known.Pod != nil:
 		return c.execInPod(known)
+	case known.Waiting():
+		return c.answerForStandIn(known)
 	}
 	return c.become(known)
 }

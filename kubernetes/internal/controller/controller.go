@@ -41,6 +41,7 @@ type Store interface {
 	NameTask(context.Context, client.NameRequest) (addr.ID, error)
 	DeleteTasks(context.Context, client.DeleteRequest) (int, error)
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
+	CancelMove(context.Context, client.CancelMoveRequest) error
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
 	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)
 	ListDrains(context.Context, client.DrainFilter) iter.Seq2[client.DrainInfo, error]

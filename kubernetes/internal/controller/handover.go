@@ -50,8 +50,14 @@ func (m *move) held(ctx context.Context) bool {
 }
 
 func (m *move) release(ctx context.Context) error {
-	if !alive(m.from) || !alive(m.to) {
+	switch unwanted, err := m.unwanted(ctx); {
+	case err != nil:
+		return err
+	case unwanted:
 		m.enter(api.Abandoning, "it was deleted in mid-move")
+		return nil
+	case m.from == nil: // its owner adopts the twin by its labels
+		m.enter(api.Adopting, "")
 		return nil
 	}
 	if m.from.Annotations[releasedKey] == "" {
@@ -66,14 +72,32 @@ func (m *move) release(ctx context.Context) error {
 	if err := m.edit(ctx, m.from, func() {
 		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, releasedKey, m.to.Name)
 		m.from.Labels, m.from.OwnerReferences, m.from.Finalizers = nil, m.owner(), nil
-		if hasToken(m.from) {
+		if hasToken(m.from) && alive(m.from) { // or it takes no new finalizer
 			m.from.Finalizers = []string{tokenFinalizer}
+		}
+		if m.Status.KeepsName && !m.Between() {
+			m.from.Annotations[api.RunsAsKey] = m.to.Name
 		}
 	}); err != nil {
 		return err
 	}
 	m.enter(api.Adopting, "")
 	return nil
+}
+
+// unwanted reports whether someone has deleted the pod, which is now in the twin. The old record is also deleted to
+// make room on its node, or because that has failed, and neither says anything of the twin.
+func (m *move) unwanted(ctx context.Context) (bool, error) {
+	if !alive(m.to) {
+		return true, nil
+	} else if alive(m.from) || m.from != nil && condition(m.from, corev1.DisruptionTarget).Status == corev1.ConditionTrue {
+		return false, nil
+	}
+	var node corev1.Node
+	err := m.api.Get(ctx, kube.ObjectKey{Name: m.Status.From.Node}, &node)
+	return slices.ContainsFunc(node.Status.Conditions, func(c corev1.NodeCondition) bool {
+		return c.Type == corev1.NodeReady && c.Status == corev1.ConditionTrue
+	}), kube.IgnoreNotFound(err)
 }
 
 // releasedKey names, on the old pod, the twin that has taken its place.
@@ -93,16 +117,9 @@ func (m *move) inherit(ctx context.Context) error {
 	}); err != nil || m.Between() {
 		return err
 	}
-	if m.Status.KeepsName { // so that deleting a StatefulSet reaches a pod that is between its hops
-		if err := m.edit(ctx, m.PodMove, func() {
-			m.OwnerReferences = nil
-			for _, o := range m.from.OwnerReferences {
-				o.Controller, o.BlockOwnerDeletion = nil, nil
-				m.OwnerReferences = append(m.OwnerReferences, o)
-			}
-		}); err != nil {
-			return err
-		}
+	// The garbage collector tells a PodMove what becomes of the pod's owners, as it would have told the pod.
+	if err := m.edit(ctx, m.PodMove, func() { m.OwnerReferences = withoutControl(m.from.OwnerReferences) }); err != nil {
+		return err
 	}
 	m.Status.Owners, m.Status.Finalizers = m.from.OwnerReferences, m.from.Finalizers
 	return m.api.Status().Update(ctx, m.PodMove)
@@ -114,17 +131,22 @@ func (m *move) adopt(ctx context.Context) error {
 		if err := m.edit(ctx, m.to, func() {
 			delete(m.to.Annotations, pod.ArrivalKey)
 			delete(m.to.Annotations, api.MovingKey)
+			delete(m.to.Annotations, api.RunsAsKey)
 			if last {
-				m.to.OwnerReferences = m.Status.Owners
-				for _, f := range m.Status.Finalizers {
-					controllerutil.AddFinalizer(m.to, f)
-				}
+				m.giveBack(m.to)
 			}
 		}); err != nil {
 			return err
+		} else if err := m.handOverDependents(ctx); err != nil {
+			return err
 		}
 	}
-	if err := m.discard(ctx, m.from, kube.GracePeriodSeconds(0)); err != nil { // its node has ended it, and will not start it
+	// Its node has ended it, and will not start it. Whatever it still owns outlasts it, if the twin does.
+	dependents := metav1.DeletePropagationOrphan
+	if !alive(m.to) {
+		dependents = metav1.DeletePropagationBackground
+	}
+	if err := m.discard(ctx, m.from, kube.GracePeriodSeconds(0), kube.PropagationPolicy(dependents)); err != nil {
 		return err
 	} else if !alive(m.to) {
 		m.enter(api.Abandoning, "it was deleted in mid-move")
@@ -161,7 +183,7 @@ func lingers(p kube.Object) bool {
 }
 
 func (c *Controller) endLingering(ctx context.Context, r reconcile.Request) (reconcile.Result, error) {
-	p, err := c.pod(ctx, r.Namespace, r.Name)
+	p, err := readPod(ctx, c.api, r.Namespace, r.Name)
 	if p == nil || !lingers(p) {
 		return reconcile.Result{}, err
 	} else if left := tokenGrace - time.Since(p.DeletionTimestamp.Time); left > 0 {

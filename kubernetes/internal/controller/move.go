@@ -76,7 +76,9 @@ func (m *move) step(ctx context.Context) (err error) {
 	}
 	if m.id, err = addr.ParseID(m.Status.Address); err != nil {
 		return err
-	} else if err := m.readPods(ctx); err != nil {
+	} else if err := m.readPods(ctx, m.api); err != nil {
+		return err
+	} else if err := m.obeyOwners(ctx); err != nil {
 		return err
 	}
 	switch m.Status.Phase {
@@ -90,6 +92,8 @@ func (m *move) step(ctx context.Context) (err error) {
 		return m.release(ctx)
 	case api.Adopting:
 		return m.adopt(ctx)
+	case api.Lost:
+		return m.salvage(ctx)
 	case api.Abandoning:
 		return m.abandon(ctx)
 	}
@@ -100,27 +104,28 @@ func (m *move) enter(phase api.Phase, message string) {
 	m.Status.Phase, m.Status.Since, m.Status.Message = phase, metav1.Now(), message
 	if m.Ended() {
 		m.Status.Hold = api.Hold{}
-	} else if phase == api.Abandoning { // which may wait for a dead node
+	} else if phase == api.Abandoning || phase == api.Lost { // which may wait for a dead node
 		m.Status.Hold.Owner = ""
 	}
 }
 
-// pod returns nil if there is none with the name.
-func (c *Controller) pod(ctx context.Context, namespace, name string) (*corev1.Pod, error) {
+// readPod returns nil if there is none with the name.
+func readPod(ctx context.Context, r kube.Reader, namespace, name string) (*corev1.Pod, error) {
 	p := new(corev1.Pod)
-	if err := c.api.Get(ctx, kube.ObjectKey{Namespace: namespace, Name: name}, p); err != nil {
+	if err := r.Get(ctx, kube.ObjectKey{Namespace: namespace, Name: name}, p); err != nil {
 		return nil, kube.IgnoreNotFound(err)
 	}
 	return p, nil
 }
 
-func (m *move) readPods(ctx context.Context) error {
-	from, err := m.pod(ctx, m.Namespace, m.Status.From.Name)
+func (m *move) readPods(ctx context.Context, r kube.Reader) error {
+	m.from, m.to = nil, nil
+	from, err := readPod(ctx, r, m.Namespace, m.Status.From.Name)
 	if from != nil && from.UID == m.Status.From.UID {
 		m.from = from
 	}
-	to, failed := m.pod(ctx, m.Namespace, m.Status.To.Name)
-	if to != nil && (to.UID == m.Status.To.UID || metav1.IsControlledBy(to, m) && to.Annotations[pod.ArrivalKey] != "") {
+	to, failed := readPod(ctx, r, m.Namespace, m.Status.To.Name)
+	if to != nil && (to.UID == m.Status.To.UID || isOwnedBy(to, m.UID) && to.Annotations[pod.ArrivalKey] != "") {
 		m.to, m.Status.To = to, placeOf(to)
 	}
 	return errors.Join(err, failed)
@@ -148,7 +153,7 @@ func (c *Controller) remove(ctx context.Context, o kube.Object, options ...kube.
 }
 
 func (m *move) begin(ctx context.Context) (err error) {
-	if m.from, err = m.pod(ctx, m.Namespace, m.Name); err != nil {
+	if m.from, err = readPod(ctx, m.api, m.Namespace, m.Name); err != nil {
 		return err
 	} else if !alive(m.from) || m.from.UID != m.Spec.UID || m.DeletionTimestamp != nil {
 		m.enter(api.Failed, "it was deleted")
@@ -196,80 +201,55 @@ func (m *move) fail(why string) {
 
 // whileAtSource runs a step only if the task is still in the old pod. A crash may have hidden that it left.
 func (m *move) whileAtSource(ctx context.Context, step func(context.Context) error) error {
-	task, err := m.store.GetTask(ctx, m.id)
-	restarted := m.from != nil && m.from.Status.PodIP != "" && m.from.Status.PodIP != m.Status.Address
-	switch ended := task.State == client.TaskLost || task.State == client.TaskDeleted; {
+	switch task, err := m.store.GetTask(ctx, m.id); {
 	case err != nil:
 		return err
-	case restarted && m.Status.Phase != api.Undoing:
-		m.giveUp("it was restarted with another address")
-	case ended && (!restarted || m.Between()):
-		m.enter(api.Abandoning, fmt.Sprintf("its task was %s in mid-move", task.State))
+	case task.State == client.TaskLost:
+		m.enter(api.Lost, lostMessage)
+	case task.State == client.TaskDeleted:
+		return m.ended(ctx)
 	case task.State == client.TaskMoving || task.State == client.TaskUnknown:
 		m.again = poll
-	case !ended && task.Host == m.Status.To.Node:
+		return m.oversee(ctx)
+	case task.Host == m.Status.To.Node:
 		m.arrived()
+	case m.restarted():
+		return m.retreat(ctx, "it was restarted with another address")
 	default:
 		return step(ctx)
 	}
 	return nil
 }
 
-// carry has the store move the task. It waits for its turn, and then for the outcome.
-func (m *move) carry(ctx context.Context) error {
-	if alive(m.from) {
-		end, err := m.awaitTurn(ctx, m.from)
-		if err != nil {
-			return err
-		}
-		defer end()
-	}
-	m.from, m.to = nil, nil
-	switch err := m.readPods(ctx); {
-	case err != nil:
-		return err
-	case !alive(m.from):
-		m.giveUp("it was deleted")
-		return nil
-	case !alive(m.to):
-		m.enter(api.Undoing, "its twin was deleted")
-		return nil
-	}
-	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {
-		return err
-	}
-	// Under this id the move happens once, and the twin takes no other.
-	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: string(m.to.UID), ID: m.id, To: m.Status.To.Node})
-	switch refusal, _ := errors.AsType[*client.Error](err); {
-	case err == nil:
-		m.arrived()
-	case client.OutcomeOf(err) == client.Unknown && client.ReasonOf(err) != client.Forgotten:
-		return err
-	case refusal != nil && refusal.Cause == client.HasObstacle:
-		m.giveUp(refusal.Detail)
-	default: // that phase begins by asking where the task is
-		m.enter(api.Undoing, err.Error())
-	}
-	return nil
+func (m *move) restarted() bool {
+	return m.from != nil && m.from.Status.PodIP != "" && m.from.Status.PodIP != m.Status.Address
 }
 
 // retryPause spaces a move's tries, which for a second hop never end. Each also waits for the last twin to free the
 // address on its node, but for no longer than twinPatience, since that node may be dead.
 const retryPause, twinPatience = 2 * time.Second, 15 * time.Second
 
-func (m *move) undo(ctx context.Context) error {
+// withdraw deletes a twin that the task is known not to be in, and lets the pod report its status again.
+func (m *move) withdraw(ctx context.Context) error {
 	if m.from != nil {
 		if err := m.edit(ctx, m.from, func() { delete(m.from.Annotations, api.MovingKey) }); err != nil {
 			return err
 		}
 	}
-	if err := m.discard(ctx, m.to, kube.GracePeriodSeconds(1)); err != nil {
+	return m.discard(ctx, m.to, kube.GracePeriodSeconds(1))
+}
+
+// cancelled reports whether the PodMove's deletion stops it. After a first hop, only the second gives the pod its name back.
+func cancelled(m *api.PodMove) bool { return m.DeletionTimestamp != nil && !m.Between() }
+
+func (m *move) undo(ctx context.Context) error {
+	if err := m.withdraw(ctx); err != nil {
 		return err
 	}
-	switch wanted, waited := alive(m.from) && m.DeletionTimestamp == nil, time.Since(m.Status.Since.Time); {
-	case m.Between() && !wanted:
+	switch waited := time.Since(m.Status.Since.Time); {
+	case m.Between() && !alive(m.from):
 		m.enter(api.Abandoning, m.Status.Message)
-	case !wanted || !m.Between() && m.Status.Tries == 0:
+	case !alive(m.from) || cancelled(m.PodMove) || !m.Between() && m.Status.Tries == 0:
 		m.fail(m.Status.Message)
 	case waited < retryPause || m.to != nil && waited < twinPatience:
 		m.again = poll

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -47,18 +46,6 @@ func (c *Controller) tag(ctx context.Context, task client.Task, p *corev1.Pod) e
 	}
 	_, err := c.store.NameTask(ctx, client.NameRequest{ID: task.ID, NewName: string(p.UID) + tagSuffix})
 	return err
-}
-
-func (c *Controller) deleteLostTasks(ctx context.Context) error {
-	for task, err := range c.store.ListTasks(ctx, client.TaskFilter{State: client.TaskLost}) {
-		if err == nil && strings.Contains(task.Name, tagSuffix) {
-			_, err = c.store.DeleteTasks(ctx, client.DeleteRequest{Tasks: []client.TaskRef{{ID: task.ID, Version: task.Version}}})
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (c *Controller) followHosts(ctx context.Context) error {
@@ -139,7 +126,6 @@ func (c *Controller) sendAway(ctx context.Context, p *corev1.Pod) error {
 // replaceable reports whether another node would get a pod like this one, with nothing missing.
 func replaceable(p *corev1.Pod) bool {
 	owner := metav1.GetControllerOf(p)
-	return owner != nil && owner.Kind != "DaemonSet" && owner.Kind != "Node" &&
-		p.Status.Phase != corev1.PodSucceeded && p.Status.Phase != corev1.PodFailed &&
+	return owner != nil && owner.Kind != "DaemonSet" && owner.Kind != "Node" && !finished(p) &&
 		!slices.ContainsFunc(p.Spec.Volumes, func(v corev1.Volume) bool { return v.EmptyDir != nil })
 }

@@ -28,7 +28,7 @@ func (m *move) place(ctx context.Context) error {
 	switch {
 	case !alive(m.from):
 		m.giveUp("it was deleted")
-	case m.DeletionTimestamp != nil:
+	case cancelled(m.PodMove):
 		m.giveUp("the move was cancelled")
 	case m.to == nil && m.Status.To.UID == "":
 		return m.createTwin(ctx)
@@ -52,10 +52,13 @@ func (m *move) createTwin(ctx context.Context) error {
 		return err
 	}
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
+	if m.Between() {
+		twin.Annotations[api.RunsAsKey] = m.from.Name
+	}
 	switch err := m.api.Create(ctx, twin); {
 	case apierrors.IsAlreadyExists(err):
 		m.Status.Message = "its first record stays for a minute, so that its token works"
-	case apierrors.IsForbidden(err) || apierrors.IsInvalid(err) || apierrors.IsBadRequest(err):
+	case refused(err):
 		m.giveUp("its twin was refused: " + err.Error())
 	default:
 		return err
@@ -68,7 +71,8 @@ func (m *move) awaitTwin(ctx context.Context) error {
 	if m.to.Spec.NodeName == "" {
 		waits, limit = "no node has taken its twin. "+condition(m.to, corev1.PodScheduled).Message, m.ScheduleTimeout
 	}
-	if m.Status.Message = waits; time.Since(m.to.CreationTimestamp.Time) > limit {
+	patient := m.Between() && m.to.Spec.NodeName == "" // since another twin would only wait in its place
+	if m.Status.Message = waits; !patient && time.Since(waitingSince(m.to)) > limit {
 		m.giveUp(waits)
 		return nil
 	}
@@ -83,6 +87,14 @@ func (m *move) awaitTwin(ctx context.Context) error {
 		return nil
 	}
 	return m.api.Status().Patch(ctx, m.to, kube.StrategicMergeFrom(before))
+}
+
+// waitingSince returns when a twin found its node, or else when it was made.
+func waitingSince(twin *corev1.Pod) time.Time {
+	if c := condition(twin, corev1.PodScheduled); c.Status == corev1.ConditionTrue {
+		return c.LastTransitionTime.Time
+	}
+	return twin.CreationTimestamp.Time
 }
 
 func condition(p *corev1.Pod, kind corev1.PodConditionType) corev1.PodCondition {
@@ -116,7 +128,7 @@ func twinName(p *corev1.Pod) string {
 func inheritedAnnotations(p *corev1.Pod) map[string]string {
 	all := map[string]string{}
 	maps.Copy(all, p.Annotations)
-	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey} {
+	for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.FromKey, api.NameKey} {
 		delete(all, key)
 	}
 	return all

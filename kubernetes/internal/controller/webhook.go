@@ -17,6 +17,7 @@ import (
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
 	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -68,7 +69,8 @@ func (c *Controller) policy(p *corev1.Pod) api.Policy {
 
 func inMove(p *corev1.Pod) bool {
 	owner := metav1.GetControllerOf(p)
-	return owner != nil && owner.Kind == api.Kind.Kind && owner.APIVersion == api.Kind.GroupVersion().String()
+	return p.Annotations[api.NameKey] != "" || p.Annotations[pod.ArrivalKey] != "" ||
+		owner != nil && owner.Kind == api.Kind.Kind && owner.APIVersion == api.Kind.GroupVersion().String()
 }
 
 func (c *Controller) evict(ctx context.Context, r admission.Request) admission.Response {
@@ -77,7 +79,7 @@ func (c *Controller) evict(ctx context.Context, r admission.Request) admission.R
 		return admission.Errored(http.StatusBadRequest, err)
 	}
 	options := cmp.Or(eviction.DeleteOptions, &metav1.DeleteOptions{})
-	p, err := c.pod(ctx, r.Namespace, r.Name)
+	p, err := readPod(ctx, c.api, r.Namespace, r.Name)
 	if err != nil {
 		return notYet("%v", err)
 	} else if p == nil || options.Preconditions != nil && *cmp.Or(options.Preconditions.UID, &p.UID) != p.UID {

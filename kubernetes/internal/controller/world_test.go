@@ -4,11 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	appsv1 "k8s.io/api/apps/v1"
+	batchv1 "k8s.io/api/batch/v1"
 	corev1 "k8s.io/api/core/v1"
 	policyv1 "k8s.io/api/policy/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
@@ -44,6 +48,12 @@ type world struct {
 	requests map[string]error
 	aborts   int // how many moves will
 	moves    int
+	// copying is called in each move, which then takes a second unless it is cancelled.
+	copying   func()
+	open      atomic.Pointer[client.OpenMove]
+	cancelled atomic.Bool
+	// full says that no node takes a second hop.
+	full bool
 
 	// The controller dies just after its crashAt-th write, and does not hear its result.
 	writes, crashAt int
@@ -63,7 +73,7 @@ func newWorld(t *testing.T, ownerKind string) *world {
 	scheme := runtime.NewScheme()
 	api.AddToScheme(scheme)
 	w := &world{T: t, holder: "first", requests: map[string]error{}, task: client.Task{State: client.TaskRunning, Host: "a"}}
-	w.must(errors.Join(corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme)))
+	w.must(errors.Join(corev1.AddToScheme(scheme), policyv1.AddToScheme(scheme), appsv1.AddToScheme(scheme), batchv1.AddToScheme(scheme)))
 	w.owner = metav1.OwnerReference{APIVersion: "apps/v1", Kind: ownerKind, Name: "db", UID: "owner", Controller: new(true)}
 	p := &corev1.Pod{
 		ObjectMeta: metav1.ObjectMeta{
@@ -74,8 +84,10 @@ func newWorld(t *testing.T, ownerKind string) *world {
 		}}},
 		Status: readyStatus(),
 	}
+	node := &corev1.Node{ObjectMeta: metav1.ObjectMeta{Name: "a"}}
+	node.Status.Conditions = []corev1.NodeCondition{{Type: corev1.NodeReady, Status: corev1.ConditionTrue}}
 	tracker := clienttesting.NewObjectTracker(scheme, serializer.NewCodecFactory(scheme).UniversalDecoder())
-	server := fake.NewClientBuilder().WithScheme(scheme).WithObjectTracker(tracker).WithObjects(p).WithStatusSubresource(&api.PodMove{}).Build()
+	server := fake.NewClientBuilder().WithScheme(scheme).WithObjectTracker(tracker).WithObjects(p, node).WithStatusSubresource(&api.PodMove{}).Build()
 	w.Client = server
 	w.controller = &Controller{
 		Config: Config{Default: api.Always, RuntimeClass: "perch", Parallel: 1, ScheduleTimeout: 30 * time.Second, StartTimeout: time.Minute},
@@ -119,7 +131,26 @@ func (w *world) intercept() interceptor.Funcs {
 	}
 }
 
-func (w *world) GetTask(context.Context, addr.ID) (client.Task, error) { return w.task, nil }
+func (w *world) GetTask(context.Context, addr.ID) (client.Task, error) {
+	if open := w.open.Load(); open != nil {
+		return client.Task{State: client.TaskMoving, Move: open}, nil
+	}
+	return w.task, nil
+}
+
+func (w *world) ListTasks(_ context.Context, f client.TaskFilter) iter.Seq2[client.Task, error] {
+	return func(yield func(client.Task, error) bool) {
+		if task := w.task; task.State == f.State {
+			task.ID, task.Name = 7, "first"+tagSuffix
+			yield(task, nil)
+		}
+	}
+}
+
+func (w *world) CancelMove(context.Context, client.CancelMoveRequest) error {
+	w.cancelled.Store(true)
+	return nil
+}
 
 func (w *world) NameTask(context.Context, client.NameRequest) (addr.ID, error) { return 0, nil }
 
@@ -138,10 +169,18 @@ func (w *world) Move(_ context.Context, r client.MoveRequest) (client.Moved, err
 	return client.Moved{}, w.write(func() error {
 		if err, repeated := w.requests[r.RequestID]; repeated {
 			return err
+		} else if w.task.State != client.TaskRunning {
+			return &client.Error{Outcome: client.Refused}
 		}
 		pods := w.pods()
 		at := slices.IndexFunc(pods, func(p corev1.Pod) bool { return p.Spec.NodeName == r.To && alive(&p) })
-		if w.aborts--; w.aborts >= 0 || at < 0 {
+		if w.copying != nil {
+			w.open.Store(&client.OpenMove{RequestID: r.RequestID})
+			defer w.open.Store(nil)
+			w.copying()
+			time.Sleep(time.Second)
+		}
+		if w.aborts--; w.cancelled.Swap(false) || w.aborts >= 0 || at < 0 {
 			w.requests[r.RequestID] = &client.Error{Outcome: client.Aborted, Detail: "the restore failed"}
 		} else {
 			w.requests[r.RequestID], w.task.Host, w.holder = nil, r.To, pods[at].UID
@@ -215,7 +254,7 @@ func (w *world) run(seconds int, onCrash func()) {
 		for _, p := range w.pods() {
 			if lingers(&p) {
 				_, _ = w.controller.endLingering(w.Context(), reconcile.Request{NamespacedName: kube.ObjectKeyFromObject(&p)})
-			} else if p.Spec.NodeName == "" && p.Spec.NodeSelector == nil {
+			} else if p.Spec.NodeName == "" && p.Spec.NodeSelector == nil && (!w.full || p.Name != key.Name) {
 				p.Spec.NodeName = "node-" + string(p.UID)
 				w.must(w.Update(w.Context(), &p))
 				p.Status = readyStatus()

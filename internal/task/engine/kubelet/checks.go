@@ -30,6 +30,8 @@ func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 	all, err := e.running(n)
 	if err != nil {
 		return err
+	} else if err := checkSubPathsStayed(n, all); err != nil {
+		return err
 	} else if err := pod.Machine.CloseGate(ctx, n.Attached); err != nil {
 		return err
 	}
@@ -43,6 +45,18 @@ func (e Engine) Quiesce(ctx context.Context, n *transit.Note) error {
 		}
 	}
 	return nil
+}
+
+// checkSubPathsStayed fails if one was renamed while the pod was copied.
+func checkSubPathsStayed(n *transit.Note, all []*wrapper.Record) error {
+	var now transit.Note
+	failed := fill(&now, all)
+	for _, c := range now.Containers {
+		if at := slices.IndexFunc(n.Containers, func(noted transit.Container) bool { return noted.Ref == c.Ref }); at >= 0 {
+			failed = errors.Join(failed, checkSubPaths(c.Name, c.SubPaths, n.Containers[at].SubPaths))
+		}
+	}
+	return failed
 }
 
 // processes lists those in a container's cgroup.

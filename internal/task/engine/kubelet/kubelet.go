@@ -9,6 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"sync"
+
+	"github.com/moby/sys/mountinfo"
 
 	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/internal/task/records"
@@ -46,7 +49,7 @@ func (e Engine) running(n *transit.Note) ([]*wrapper.Record, error) {
 // fill makes a note that of this node's pod.
 func fill(n *transit.Note, all []*wrapper.Record) error {
 	n.PodUID, n.Attached, n.PodDir, n.Containers = all[0].Pod.UID, all[0].Pod.Sandbox, "", nil
-	var v volumes
+	v := volumes{mounts: sync.OnceValues(func() ([]*mountinfo.Info, error) { return mountinfo.GetMounts(nil) })}
 	for _, r := range all {
 		c := transit.Container{Ref: r.Ref, Name: r.Pod.Name, Pause: r.Pod.Name == "", Layer: true}
 		config, err := r.Config()
@@ -73,9 +76,6 @@ func (e Engine) Describe(_ context.Context, n *transit.Note) (transit.Facts, err
 	return facts, errors.Join(checkSystemV(all), checkNodeFilesUnused(n, all))
 }
 
-// Export implements engine.Engine. The note says all that the target needs.
-func (Engine) Export(context.Context, *transit.Note) (any, error) { return nil, nil }
-
 // Names implements engine.Engine.
 func (Engine) Names(context.Context, string) ([]string, error) { return nil, nil }
 
@@ -101,9 +101,6 @@ func (e Engine) Prepare(_ context.Context, n *transit.Note, _ []byte) error {
 	}
 	return nil
 }
-
-// Import implements engine.Engine.
-func (Engine) Import(context.Context, *transit.Note, []byte, func() error) error { return nil }
 
 // Stop implements engine.Engine.
 func (Engine) Stop(context.Context, *transit.Note) error { return errCold }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/moby/sys/mountinfo"
 	"github.com/opencontainers/runtime-spec/specs-go"
 
 	"perch.example/perch/internal/task/transit"
@@ -31,13 +32,38 @@ func TestWhatAMoveDoesWithEachMount(t *testing.T) {
 		{dir + "volumes/kubernetes.io~csi/disk/mount", "ro", "provided [/at]"},
 		{dir + "volumes/kubernetes.io~csi/disk/mount", "rw", "two nodes would have"},
 		{"/run/containerd/cri/sandboxes/id/shm", "rw", "private [/at]"},
-		{"/srv/data", "rw", "private [], provided []"},
+		{"/var/lib/containerd/cri/containers/id/volumes/1", "rw", "private [/at]"},
+		{"/srv/data", "ro", "private [], provided [], carried []: <nil>"},
+		{"/srv/data", "rw", "none of the pod's volumes"},
 	} {
-		var v volumes
-		var noted transit.Container
-		err := v.sort(&noted, "uid", []specs.Mount{{Source: c.source, Destination: "/at", Options: []string{c.option}}})
+		v, noted := volumes{mounts: mounted(c.source, "/")}, transit.Container{Ref: transit.Ref{ID: "id"}}
+		err := v.sort(&noted, "uid", []specs.Mount{{Type: "bind", Source: c.source, Destination: "/at", Options: []string{c.option}}})
 		if got := fmt.Sprintf("private %v, provided %v, carried %v: %v", noted.Private, noted.Provided, slices.Sorted(maps.Keys(v.carried())), err); !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", c.source, got, c.want)
+		}
+	}
+}
+
+func mounted(point, root string) func() ([]*mountinfo.Info, error) {
+	return func() ([]*mountinfo.Info, error) { return []*mountinfo.Info{{Mountpoint: point, Root: root}}, nil }
+}
+
+func TestATwinMustBindTheSameSubPath(t *testing.T) {
+	bound := func(uid, root string) map[string]string {
+		dir := t.TempDir() + "/pods/" + uid
+		source := dir + "/volume-subpaths/v/c/0"
+		v, c := volumes{mounts: mounted(source, root)}, transit.Container{}
+		if err := errors.Join(os.MkdirAll(source, 0o700), os.MkdirAll(dir+"/volumes/"+emptyDir+"/v", 0o700),
+			v.sort(&c, uid, []specs.Mount{{Source: source, Destination: "/at"}})); err != nil {
+			t.Fatal(err)
+		}
+		return c.SubPaths
+	}
+	const ofPod = "/lib/kubelet/pods/pod/volumes/" + emptyDir + "/v"
+	twin := bound("twin", "/pods/twin/volumes/"+emptyDir+"/v/current")
+	for root, same := range map[string]bool{ofPod + "/current": true, "/current": true, ofPod + "/earlier": false, "/earlier": false} {
+		if err := checkSubPaths("c", bound("pod", root), twin); same != (err == nil) {
+			t.Errorf("%s: %v", root, err)
 		}
 	}
 }

@@ -1,0 +1,114 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/log"
+
+	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
+	"perch.example/perch/kubernetes/api"
+)
+
+// overseeEvery is how often the cached pods are looked at while the task is copied.
+const overseeEvery = 20 * time.Millisecond
+
+// carry has the store move the task. It waits for its turn, and then for the outcome.
+func (m *move) carry(ctx context.Context) error {
+	if alive(m.from) && !cancelled(m.PodMove) {
+		end, err := m.awaitTurn(ctx, m.from)
+		if err != nil {
+			return err
+		}
+		defer end()
+	}
+	now := new(api.PodMove)
+	switch err := errors.Join(m.api.Get(ctx, kube.ObjectKeyFromObject(m), now), m.readPods(ctx, m.api)); {
+	case err != nil:
+		return err
+	case cancelled(now):
+		m.giveUp("the move was cancelled")
+		return nil
+	case !alive(m.from):
+		m.giveUp("it was deleted")
+		return nil
+	case !alive(m.to):
+		m.enter(api.Undoing, "its twin was deleted")
+		return nil
+	}
+	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {
+		return err
+	}
+	stop := m.keepOverseeing(ctx)
+	err := m.request(ctx)
+	stop()
+	switch refusal, _ := errors.AsType[*client.Error](err); {
+	case err == nil:
+		m.arrived()
+	case undecided(err):
+		return err
+	case refusal != nil && refusal.Cause == client.HasObstacle:
+		m.giveUp(refusal.Detail)
+	default: // that phase begins by asking where the task is
+		m.enter(api.Undoing, err.Error())
+	}
+	return nil
+}
+
+// request moves the task, or repeats how that ended. Under this id the move happens once, and the twin takes no other.
+func (m *move) request(ctx context.Context) error {
+	_, err := m.store.Move(ctx, client.MoveRequest{RequestID: string(m.Status.To.UID), ID: m.id, To: m.Status.To.Node})
+	return err
+}
+
+// undecided reports whether asking again may give another answer.
+func undecided(err error) bool {
+	return err != nil && client.OutcomeOf(err) == client.Unknown && client.ReasonOf(err) != client.Forgotten
+}
+
+func (m *move) keepOverseeing(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	seen := &move{Controller: m.Controller, PodMove: m.DeepCopy(), id: m.id}
+	var overseer sync.WaitGroup
+	overseer.Go(func() {
+		for wait.For(ctx, overseeEvery) {
+			if seen.readPods(ctx, m.cache) == nil && !seen.disturbed() {
+				continue
+			}
+			err := seen.readPods(ctx, m.api) // since the cache may be behind
+			if err == nil {
+				err = seen.oversee(ctx)
+			}
+			if err != nil && wait.For(ctx, poll) {
+				log.FromContext(ctx).Error(err, "cannot follow a change to a pod that is being copied; still trying")
+			}
+		}
+	})
+	return func() {
+		cancel()
+		overseer.Wait()
+	}
+}
+
+// disturbed reports whether oversee has anything to do.
+func (m *move) disturbed() bool { return !alive(m.from) || !alive(m.to) }
+
+// oversee stops the copying once either pod is deleted. kubelet may take long to end a twin, and the task would die in it.
+func (m *move) oversee(ctx context.Context) error {
+	if !m.disturbed() {
+		return nil
+	}
+	task, err := m.store.GetTask(ctx, m.id)
+	if err != nil || task.Move == nil || task.Move.RequestID != string(m.Status.To.UID) {
+		return err
+	}
+	if err := m.store.CancelMove(ctx, client.CancelMoveRequest{ID: m.id, MoveID: task.Move.MoveID}); undecided(err) {
+		return err
+	}
+	return nil // the move's own outcome says whether that was in time
+}

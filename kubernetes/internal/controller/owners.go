@@ -1,0 +1,159 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	appsv1 "k8s.io/api/apps/v1"
+	corev1 "k8s.io/api/core/v1"
+	apierrors "k8s.io/apimachinery/pkg/api/errors"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/types"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/controller/controllerutil"
+
+	"perch.example/perch/kubernetes/api"
+)
+
+// This file keeps a pod's ties to its owners and to what it owns, while it changes records.
+
+func isOwnedBy(o metav1.Object, uid types.UID) bool {
+	return slices.ContainsFunc(o.GetOwnerReferences(), func(r metav1.OwnerReference) bool { return r.UID == uid })
+}
+
+// withoutControl returns references that only the garbage collector acts on.
+func withoutControl(owners []metav1.OwnerReference) (all []metav1.OwnerReference) {
+	for _, o := range owners {
+		o.Controller, o.BlockOwnerDeletion = nil, nil
+		all = append(all, o)
+	}
+	return all
+}
+
+// owners returns those that the pod had, but for any that have orphaned it since.
+func (m *move) owners() []metav1.OwnerReference {
+	return slices.DeleteFunc(slices.Clone(m.Status.Owners), func(o metav1.OwnerReference) bool { return !isOwnedBy(m, o.UID) })
+}
+
+// giveBack makes a record the pod's last.
+func (m *move) giveBack(p *corev1.Pod) {
+	delete(p.Annotations, api.NameKey)
+	p.OwnerReferences = m.owners()
+	for _, f := range m.Status.Finalizers {
+		controllerutil.AddFinalizer(p, f)
+	}
+}
+
+// asOwned returns a pod as it would be outside the move.
+func (m *move) asOwned(p *corev1.Pod) *corev1.Pod {
+	if p = p.DeepCopy(); m.Between() {
+		m.giveBack(p)
+	}
+	return p
+}
+
+// obeyOwners does to a pod between hops what its owners would, which do not know it by that name.
+func (m *move) obeyOwners(ctx context.Context) error {
+	if !m.Between() || !alive(m.from) || finished(m.from) || m.from.Annotations[releasedKey] != "" {
+		return nil
+	}
+	// Someone may delete a PodMove to cancel it, and the garbage collector does once the owners have gone. With only
+	// those owners left, the pod is collected in just the second case.
+	owners := withoutControl(m.owners())
+	if m.DeletionTimestamp == nil {
+		owners = append(m.owner(), owners...)
+	}
+	if err := m.edit(ctx, m.from, func() {
+		metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.NameKey, m.Name)
+		m.from.OwnerReferences = owners
+	}); err != nil {
+		return err
+	}
+	if spare, err := m.scaledAway(ctx); !spare || err != nil {
+		return err
+	} else if err := m.remove(ctx, m.from); err != nil {
+		return err
+	}
+	return m.readPods(ctx, m.api)
+}
+
+// statefulSet returns the one that controls the pod, or nil.
+func (m *move) statefulSet() *metav1.OwnerReference {
+	owner := metav1.GetControllerOf(&metav1.ObjectMeta{OwnerReferences: m.owners()})
+	if owner == nil || owner.APIVersion != "apps/v1" || owner.Kind != "StatefulSet" {
+		return nil
+	}
+	return owner
+}
+
+// scaledAway reports whether the pod's StatefulSet would delete it now.
+func (m *move) scaledAway(ctx context.Context) (bool, error) {
+	owner := m.statefulSet()
+	if owner == nil {
+		return false, nil
+	}
+	var set appsv1.StatefulSet
+	if err := m.api.Get(ctx, kube.ObjectKey{Namespace: m.Namespace, Name: owner.Name}, &set); err != nil || set.UID != owner.UID {
+		return false, kube.IgnoreNotFound(err)
+	}
+	ordinal, err := strconv.Atoi(strings.TrimPrefix(m.Name, set.Name+"-"))
+	first, count := int(cmp.Or(set.Spec.Ordinals, &appsv1.StatefulSetOrdinals{}).Start), int(*cmp.Or(set.Spec.Replicas, new(int32(1))))
+	if err != nil || first <= ordinal && ordinal < first+count {
+		return false, err
+	} else if ordinal+1 == first || set.Spec.PodManagementPolicy == appsv1.ParallelPodManagement {
+		return true, nil
+	}
+	next, err := readPod(ctx, m.api, m.Namespace, fmt.Sprintf("%s-%d", set.Name, ordinal+1)) // which goes first
+	return next == nil, err
+}
+
+// dependentKinds are those that the controller may read. An object of another kind is orphaned instead.
+var dependentKinds = []metav1.TypeMeta{
+	{APIVersion: "v1", Kind: "Pod"},
+	{APIVersion: "v1", Kind: "ConfigMap"},
+	{APIVersion: "v1", Kind: "Service"},
+	{APIVersion: "v1", Kind: "PersistentVolumeClaim"},
+	{APIVersion: "batch/v1", Kind: "Job"},
+}
+
+// handOverDependents makes the twin the owner of what the old record owns.
+func (m *move) handOverDependents(ctx context.Context) error {
+	for _, kind := range dependentKinds {
+		if err := m.handOver(ctx, kind); refused(err) {
+			m.events.Eventf(m.to, m.PodMove, corev1.EventTypeWarning, "Orphaned", "Move", "What it owned will outlast it: %.900s", err.Error())
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *move) handOver(ctx context.Context, kind metav1.TypeMeta) (refusal error) {
+	all := metav1.PartialObjectMetadataList{TypeMeta: metav1.TypeMeta{APIVersion: kind.APIVersion, Kind: kind.Kind + "List"}}
+	if err := m.api.List(ctx, &all, kube.InNamespace(m.Namespace)); err != nil {
+		return err
+	}
+	for _, o := range all.Items {
+		at := slices.IndexFunc(o.OwnerReferences, func(r metav1.OwnerReference) bool { return r.UID == m.Status.From.UID })
+		if at < 0 {
+			continue
+		}
+		o.TypeMeta = kind
+		err := m.edit(ctx, &o, func() { o.OwnerReferences[at].Name, o.OwnerReferences[at].UID = m.to.Name, m.to.UID })
+		if refused(err) {
+			refusal = err
+		} else if kube.IgnoreNotFound(err) != nil {
+			return err
+		}
+	}
+	return refusal
+}
+
+// refused reports whether the API server would answer the same again.
+func refused(err error) bool {
+	return apierrors.IsForbidden(err) || apierrors.IsInvalid(err) || apierrors.IsBadRequest(err)
+}
