@@ -13,15 +13,30 @@ A server on 0.0.0.0 started without complaint and refused every client. It had t
 
 ## Which family a packet gets
 
-A table of connections would have to move, and outlive the agent. Instead the agent asks the task's kernel, by one `sock_diag` lookup, which socket would take the packet. So the sockets are the only
+A table of connections would have to move, and outlive the agent. Instead the agent asks the task's kernel, by one `sock_diag` lookup, which socket would take the packet. So the sockets are the
 record, and CRIU moves those. A task that has never used IPv4 pays one lookup for each SYN, and one in 100 ms for each busy UDP port. The other way was to deliver as IPv6 and try again on a refusal.
 But an ICMP error is rate-limited, and quotes only part of its datagram.
 
 The two families take two lookups, and a program can bind between them. The audit caught a server of both families that was then shown one client's alias for good, since a tie keeps the last answer.
 So IPv4 wins only if IPv6 still loses when it is asked again.
 
-A closed connection has no program to see its family, so a move rebuilds it as IPv6. The listener's reset of a probe once left such a flow remembered as IPv4, which seems to be why 3 of 21 runs lost it. With resets forgotten, none of 27 did.
+At first a move rebuilt every closed connection as IPv6, since no program sees its family. The task's firewall does, so the family is now noted and carried.
 One that waits to be accepted is played again to its listener, in the listener's family.
+
+## Two sockets with one flow
+
+The kernel keeps the families' ports apart, so an IPv4 and an IPv6 socket can have the same port and peer. Translated, they were one connection.
+
+| Option | Verdict |
+|---|---|
+| Drop the later socket's SYN | It hangs until it times out: once in 280 connections, beside a pool of 50. |
+| Disjoint ephemeral ranges | Linux has one range for both families. |
+| Move every IPv4 port, by a fixed rule | Peers would see other ports than programs bind, and open connections would not last an upgrade. |
+| Mark the family on the wire | The server's kernel would still see one flow. |
+| **Give the later socket a spare port on the wire** | Nothing changes for a flow that has no rival. |
+
+The sockets cannot tell that port, so it is a *note*, which is recorded and moved among the aliases, in a form that 0.5 passes over. Notes also keep the two other things that no socket tells:
+that a UDP socket of both families wrote to a peer by IPv4, and the family of a closed connection that a move rebuilds. A note goes when another socket has its flow, or some time after it has had none for 30 s.
 
 ## Aliases
 

@@ -3,6 +3,7 @@
 package ipv4
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -98,6 +99,7 @@ func Own(id addr.ID) netip.Addr {
 // Aliases are those that one task or gateway has been shown. They are safe for concurrent use. The zero value is a gateway's.
 type Aliases struct {
 	self addr.ID
+	own  netip.Addr
 	used atomic.Bool
 
 	mu              sync.Mutex
@@ -106,6 +108,10 @@ type Aliases struct {
 	late, outsiders int
 	record          Record
 	recorded        int
+
+	notes   map[side]*note
+	shifted map[flow]side // by their flows on the wire
+	free    []int         // offsets of entries
 }
 
 // A Record keeps a task's entries for the next agent that opens its device.
@@ -115,69 +121,92 @@ type Record interface {
 }
 
 // NewAliases returns those of a task that has yet to use IPv4.
-func NewAliases(self addr.ID) *Aliases { return &Aliases{self: self} }
+func NewAliases(self addr.ID) *Aliases {
+	return &Aliases{self: self, own: Own(self), notes: map[side]*note{}, shifted: map[flow]side{}}
+}
 
 // Used reports whether the task may have a connection of IPv4.
 func (t *Aliases) Used() bool { return t.used.Load() }
 
-// use reports false if that cannot be recorded.
-func (t *Aliases) use() bool {
+// Use notes that it may.
+func (t *Aliases) Use() {
 	if t.self == 0 || t.Used() {
-		return true
+		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.add(t.self.Addr(), Own(t.self))
-	return t.save() == nil
+	t.use()
+	_ = t.save() // an agent that finds no record looks at the task's sockets
+}
+
+func (t *Aliases) use() {
+	t.add(t.self.Addr(), t.own)
+	t.used.Store(true)
 }
 
 // Show returns an address's alias, which is for good. It returns the zero Addr if it can give none.
 func (t *Aliases) Show(a netip.Addr) netip.Addr {
 	alias, fixed := choice(a, 0)
-	if !t.use() {
-		return netip.Addr{}
-	} else if fixed {
+	if t.Use(); fixed {
 		return alias
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if full := late.Contains(alias) && t.late >= mostLate || Outsiders.Contains(alias) && t.outsiders >= mostOutsiders; !full && !t.other[a].IsValid() {
-		for later := uint32(1); t.other[alias].IsValid(); later++ {
-			alias, _ = choice(a, later)
-		}
-		t.add(a, alias)
+	if full := late.Contains(alias) && t.late >= mostLate || Outsiders.Contains(alias) && t.outsiders >= mostOutsiders; full || t.other[a].IsValid() {
+		return t.other[a]
 	}
-	if t.save() != nil {
+	for later := uint32(1); t.other[alias].IsValid(); later++ {
+		alias, _ = choice(a, later)
+	}
+	if t.save(slices.Concat(a.AsSlice(), alias.AsSlice())...) != nil {
 		return netip.Addr{}
 	}
-	return t.other[a]
+	t.add(a, alias)
+	return alias
 }
 
 // Shown is Show without giving a new one.
 func (t *Aliases) Shown(a netip.Addr) netip.Addr {
-	if alias, fixed := choice(a, 0); fixed || a == t.self.Addr() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.shown(a)
+}
+
+func (t *Aliases) shown(a netip.Addr) netip.Addr {
+	if alias := t.other[a]; alias.IsValid() {
+		return alias
+	} else if alias, fixed := choice(a, 0); fixed || a == t.self.Addr() {
 		return alias
 	}
-	return t.find(a)
+	return netip.Addr{}
 }
 
 // Meant returns the address that an IPv4 one stands for, or else the zero Addr.
 func (t *Aliases) Meant(alias netip.Addr) netip.Addr {
+	if a := fixedMeaning(alias); a.IsValid() {
+		return a
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.meant(alias)
+}
+
+func (t *Aliases) meant(alias netip.Addr) netip.Addr {
+	if alias == t.own && t.self != 0 {
+		return t.self.Addr()
+	}
+	return cmp.Or(fixedMeaning(alias), t.other[alias])
+}
+
+// fixedMeaning is Meant for an alias that needs no table.
+func fixedMeaning(alias netip.Addr) netip.Addr {
 	switch {
 	case early.Contains(alias) && alias != early.Addr():
 		return addr.ID(number(alias) % size(early)).Addr()
 	case isOutside(alias):
 		return embed(alias)
-	case !t.Used() && t.self != 0 && alias == Own(t.self):
-		return t.self.Addr()
 	}
-	return t.find(alias)
-}
-
-func (t *Aliases) find(a netip.Addr) netip.Addr {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.other[a]
+	return netip.Addr{}
 }
 
 // add passes over an entry of which either half is taken.
@@ -196,22 +225,30 @@ func (t *Aliases) add(a, alias netip.Addr) {
 	}
 }
 
-func (t *Aliases) save() error {
-	if t.record != nil && t.recorded < len(t.entries) {
-		if _, err := t.record.WriteAt(t.entries[t.recorded:], int64(t.recorded)); err != nil {
-			return err
-		}
-		t.recorded = len(t.entries)
+// save records the entries, and one that is about to be added.
+func (t *Aliases) save(next ...byte) error {
+	if t.record == nil || t.recorded == len(t.entries)+len(next) {
+		return nil
 	}
-	t.used.Store(len(t.entries) > 0)
-	return nil
+	_, err := t.record.WriteAt(append(t.entries[t.recorded:], next...), int64(t.recorded))
+	if err == nil {
+		t.recorded = len(t.entries) + len(next)
+	}
+	return err
 }
 
-func (t *Aliases) merge(entries []byte) error {
+func (t *Aliases) merge(entries []byte) {
+	var notes [][]byte // which may come before their peers' aliases
 	for e := range slices.Chunk(entries[:len(entries)-len(entries)%entrySize], entrySize) {
-		t.add(netip.AddrFrom16([16]byte(e)), netip.AddrFrom4([4]byte(e[16:])))
+		if t.use(); t.isNote(e) {
+			notes = append(notes, e)
+		} else if alias := netip.AddrFrom4([4]byte(e[16:])); Range.Contains(alias) { // a record that was removed has holes
+			t.add(netip.AddrFrom16([16]byte(e)), alias)
+		}
 	}
-	return t.save()
+	for _, e := range notes {
+		t.mergeNote(e)
+	}
 }
 
 // Keep takes what a record has, and from then on shows no alias that it lacks.
@@ -223,14 +260,34 @@ func (t *Aliases) Keep(r Record) error {
 		return err
 	}
 	t.record, t.recorded = r, 0
-	return t.merge(entries)
+	t.merge(entries)
+	for len(t.entries)+entrySize <= len(entries) { // so that no old note is left at its end
+		t.addFreeEntry()
+	}
+	return t.save()
 }
 
-// Tell encodes the entries from a mark on, which it advances, for Learn on another machine.
+// Rewrite writes the whole record again, since it may have been removed.
+func (t *Aliases) Rewrite() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.recorded = 0
+	return t.save()
+}
+
+// Tell encodes the aliases from a mark on, which it advances, and all the notes, for Learn on another machine.
 func (t *Aliases) Tell(b []byte, mark *int) []byte {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	news := t.entries[*mark:]
+	var news []byte
+	for e := range slices.Chunk(t.entries[*mark:], entrySize) {
+		if !t.isNote(e) {
+			news = append(news, e...)
+		}
+	}
+	for _, n := range t.notes {
+		news = append(news, t.entries[n.offset:][:entrySize]...)
+	}
 	*mark = len(t.entries)
 	return append(be.AppendUint32(b, uint32(len(news))), news...)
 }
@@ -240,7 +297,7 @@ func (t *Aliases) Learn(r io.Reader) error {
 	var length uint32
 	if err := binary.Read(r, be, &length); err != nil {
 		return err
-	} else if length > (mostLate+mostOutsiders)*entrySize {
+	} else if length > (mostLate+mostOutsiders+mostNotes)*entrySize {
 		return errors.New("the task has too many IPv4 aliases")
 	}
 	entries := make([]byte, length)
@@ -249,5 +306,10 @@ func (t *Aliases) Learn(r io.Reader) error {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.merge(entries)
+	for s, n := range t.notes {
+		t.recorded = min(t.recorded, n.offset) // one write for all
+		t.dropNote(s)
+	}
+	t.merge(entries)
+	return t.save()
 }

@@ -117,9 +117,9 @@ func FuzzTranslate(f *testing.F) {
 		if Is(b) {
 			there, back = back, there
 		}
-		stack := &Stack{Aliases: NewAliases(1), claimOn: sockets(-1).claimOn}
-		stack.Sent(b, true)
-		stack.Wants(b)
+		stack := &Stack{Aliases: NewAliases(1), find: (&sockets{fd: -1}).find}
+		stack.Sent(b, true, false)
+		stack.Wants(b, false)
 		NoRoute(b)
 		once := Translate(slices.Clone(b), false, there)
 		if once == nil {

@@ -12,11 +12,11 @@ import (
 func TestAServerOfBothFamiliesGetsIPv6WheneverItBinds(t *testing.T) {
 	for boundAfter := range 4 {
 		lookups := 0
-		s := Stack{Aliases: NewAliases(1), claimOn: func(byte, netip.AddrPort, netip.AddrPort) claim {
+		s := Stack{Aliases: NewAliases(1), find: func(byte, netip.AddrPort, netip.AddrPort) holder {
 			if lookups++; lookups > boundAfter {
-				return listening
+				return holder{listening, 1}
 			}
-			return unclaimed
+			return holder{}
 		}}
 		for range 3 {
 			if s.wantsDatagram(flow{addr.ID(2).Addr(), 7, 7, unix.IPPROTO_UDP}) {

@@ -67,6 +67,17 @@ func (p packet) isICMP() bool {
 	return p.protocol == unix.IPPROTO_ICMP && p.from.Is4() || p.protocol == unix.IPPROTO_ICMPV6 && p.from.Is6()
 }
 
+// atChecksum returns its offset in the body.
+func (p packet) atChecksum() int {
+	switch p.protocol {
+	case unix.IPPROTO_TCP:
+		return 16
+	case unix.IPPROTO_UDP:
+		return 6
+	}
+	return 2
+}
+
 // build puts it together in a buffer, which may hold its body.
 func (p packet) build(b []byte) []byte {
 	h := make([]byte, 0, header6+fragmentHeader)
@@ -140,10 +151,7 @@ func (t translation) apply(b []byte) []byte {
 
 // resum makes a checksum cover the new addresses.
 func (t translation) resum(old, p packet) bool {
-	at := 16
-	if p.protocol == unix.IPPROTO_UDP {
-		at = 6
-	}
+	at := p.atChecksum()
 	if len(p.body) < at+2 {
 		return t.quoted
 	}

@@ -13,6 +13,7 @@ import (
 	"perch.example/perch/internal/task/agentsock"
 	"perch.example/perch/internal/task/netns"
 	"perch.example/perch/internal/task/records"
+	"perch.example/perch/internal/task/tcpstate"
 )
 
 // connect opens the device of the task's attachment, and returns that, or nil if there is none. It runs off the loop.
@@ -42,6 +43,9 @@ func (g *guest) connectWith(offer agentsock.Offer) (*netns.Attachment, error) {
 		a.Epoch, a.Agent = epoch, r.cfg.Self
 		if failed := machine.Rewrite(a); missing {
 			err = failed
+		}
+		if failed := g.aliases.Rewrite(); failed != nil {
+			r.cfg.Logger.Warn("cannot record the task's IPv4 aliases again", "task", a.ID, "error", failed)
 		}
 	}
 	switch {
@@ -92,7 +96,7 @@ func (g *guest) connectWith(offer agentsock.Offer) (*netns.Attachment, error) {
 	case err != nil:
 		return nil, errors.Join(err, unix.Close(fd))
 	}
-	if err = g.install(a, fd); err != nil {
+	if err = g.install(a, fd, used); err != nil {
 		return &a, err
 	}
 	if g.introduce(g.peers); used {
@@ -140,11 +144,16 @@ func (g *guest) disconnect(token string) error {
 	return d.close()
 }
 
-// install makes an open device the task's. It runs off the loop.
-func (g *guest) install(a netns.Attachment, fd int) error {
+// install makes an open device the task's. An inherited one has been another process's. It runs off the loop.
+func (g *guest) install(a netns.Attachment, fd int, inherited bool) error {
 	spare, err := newDevice(owner{g.runtime, g.port, &g.tap, g.aliases, g.removed, g.port.Dropped}, a, fd)
 	if err != nil {
 		return err
+	}
+	if inherited {
+		if err := tcpstate.FindIPv4(kernel{spare}, a.ID); err != nil {
+			return errors.Join(err, spare.close())
+		}
 	}
 	g.runtime.cfg.Enter(func(now time.Time) {
 		if old := g.device; !g.stopped {
@@ -195,7 +204,7 @@ func (g *guest) borrow() error {
 	if err != nil {
 		return err
 	}
-	return g.install(*reply.Attachment, fd)
+	return g.install(*reply.Attachment, fd, false) // lend has written the record
 }
 
 // lend answers borrow, off the loop.
@@ -209,6 +218,9 @@ func (g *guest) lend(request agentsock.Request) (*netns.Attachment, *os.File, er
 	})
 	if d == nil {
 		return nil, nil, err
+	}
+	if err := g.aliases.Rewrite(); err != nil {
+		return nil, nil, fmt.Errorf("record the task's IPv4 aliases: %w", err)
 	}
 	fd, err := d.descriptor()
 	if err != nil {

@@ -24,6 +24,7 @@ type device struct {
 	tun
 	namespace *os.File    // whatever becomes of its path
 	stack     *ipv4.Stack // nil if it has no IPv4
+	index     int         // in its namespace, if it has a stack
 
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused

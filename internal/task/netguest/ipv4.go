@@ -13,11 +13,12 @@ import (
 
 // IPv4 becomes IPv6 as it is read from a device, and the reverse as it is written.
 
+func (f *frame) lacksSum() bool { return f.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 }
+
 // translate turns the frame's packet of a size into the other family, or returns nil.
 func (f *frame) translate(size int, other ipv4.Mapper) []byte {
-	unsummed := f.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0
-	packet := ipv4.Translate(f.packet[:size], unsummed, other)
-	if packet == nil || !unsummed {
+	packet := ipv4.Translate(f.packet[:size], f.lacksSum(), other)
+	if packet == nil || !f.lacksSum() {
 		return packet
 	}
 	growth := uint16(len(packet) - size)
@@ -39,7 +40,9 @@ func (d *device) openStack() error {
 		return err
 	}
 	return netns.Inside(d.namespace, func() (err error) {
-		d.stack, err = ipv4.Open(d.aliases)
+		if d.index, err = d.DeviceIndex(); err == nil {
+			d.stack, err = ipv4.Open(d.aliases, d.index)
+		}
 		return err
 	})
 }
@@ -49,18 +52,24 @@ func (d *device) read(f *frame) ([]byte, unix.Errno) {
 	packet, errno := d.tun.read(f)
 	if d.stack == nil || errno != 0 {
 		return packet, errno
-	} else if !ipv4.Is(packet) {
-		d.stack.Sent(packet, false)
-	} else if translated := f.translate(len(packet), d.stack.Meant); translated != nil {
-		d.stack.Sent(translated, true)
-		return translated, 0
+	}
+	four := ipv4.Is(packet)
+	if four {
+		translated := f.translate(len(packet), d.stack.Meant)
+		if translated == nil {
+			return packet, 0
+		}
+		packet = translated
+	}
+	if !d.stack.Sent(packet, four, f.lacksSum()) {
+		return nil, unix.EADDRINUSE
 	}
 	return packet, 0
 }
 
 // give writes a frame's IPv6 packet of a size, in the family that the kernel wants.
 func (d *device) give(f *frame, size int) {
-	if d.stack != nil && d.stack.Wants(f.packet[:size]) {
+	if d.stack != nil && d.stack.Wants(f.packet[:size], f.lacksSum()) {
 		if size = len(f.translate(size, d.stack.Show)); size == 0 {
 			d.dropped()
 			d.runtime.drop(DropUntranslated)
@@ -70,16 +79,15 @@ func (d *device) give(f *frame, size int) {
 	d.write(f.bytes(size))
 }
 
-// asWanted does the same for one of tcpstate's segments, in place. One with mapped addresses is IPv4 already.
+// asWanted does the same for one of tcpstate's segments, in place.
 func (d *device) asWanted(packet []byte) []byte {
-	switch s, ok := segment.Parse(packet); {
-	case ok && s.To().Addr().Is4In6():
-		return ipv4.Translate(packet, false, netip.Addr.Unmap)
-	case ok && d.stack != nil && d.stack.WantsTCP(s.To().Port(), s.From(), s.Has(segment.SYN) && !s.Has(segment.ACK)):
+	if _, ok := segment.Parse(packet); ok && d.stack != nil && d.stack.WantsSegment(packet) {
 		return ipv4.Translate(packet, false, d.stack.Show)
 	}
 	return packet
 }
+
+func (k kernel) Index() int { return k.index }
 
 func (k kernel) IPv4() *ipv4.Stack { return k.stack }
 

@@ -136,3 +136,15 @@ func listLinks() (links []netlink.Link, err error) {
 	}
 	return links, err
 }
+
+// DeviceIndex runs in the namespace.
+func (a Attachment) DeviceIndex() (int, error) {
+	if a.Identity.Index != 0 {
+		return a.Identity.Index, nil
+	}
+	link, err := a.link()
+	if err != nil {
+		return 0, err
+	}
+	return link.Attrs().Index, nil
+}

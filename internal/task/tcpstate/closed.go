@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/task/netrules"
 	"perch.example/perch/internal/task/segment"
 	"perch.example/perch/mover/tcprepair"
 )
@@ -157,18 +158,35 @@ func (s *still) extend(c *tcprepair.Socket, journal io.Writer) bool {
 	return true
 }
 
-// closeAgain makes sockets, leaves them to the kernel, and takes what they send.
+// closeAgain rebuilds connections that were closed. The task's firewall may have seen the reset with which empty ends them.
 func (s *still) closeAgain(sockets []tcprepair.Socket) error {
 	if len(sockets) == 0 {
 		return nil
 	}
+	var ends [][2]netip.AddrPort
+	for _, c := range sockets {
+		local, remote := s.pinned(flowOf(c.Local, c.Remote))
+		ends = append(ends, [2]netip.AddrPort{local, remote})
+	}
+	return cmp.Or(s.kernel.Inside(func() error { return netrules.Revive(ends) }), s.rebuild(sockets, s.pinned))
+}
+
+// rebuild makes sockets with ends of their own, leaves them to the kernel, and takes what they send.
+func (s *still) rebuild(sockets []tcprepair.Socket, ends func(flow) (local, remote netip.AddrPort)) error {
 	return s.kernel.Inside(func() (failed error) {
 		defer s.drain(0)
 		for i, c := range sockets {
 			if i%rebuildBatch == rebuildBatch-1 {
 				s.drain(0)
 			}
-			fd, err := c.RestoreBy(s.kernel.Inject)
+			f := flowOf(c.Local, c.Remote)
+			c.Local, c.Remote = ends(f)
+			fd, err := c.RestoreBy(func(packet []byte) error {
+				t, _ := segment.Parse(packet)
+				h := f.toward(s.self, t.Flags(), t.Seq(), t.Ack())
+				h.Window = t.Window()
+				return s.kernel.Inject(h.Build().Packet)
+			})
 			if err == nil {
 				err = unix.Close(fd)
 			}

@@ -122,7 +122,7 @@ func (g *gathering) takeClosed(t *table, closed []flow) error {
 			return fmt.Errorf("at port %d, %w", s.local, errUrgent)
 		}
 		c, err := g.describe(s, states[f])
-		if err != nil {
+		if err := cmp.Or(err, g.pin(f)); err != nil {
 			return err
 		}
 		if g.closing = append(g.closing, c); !c.Closed {

@@ -39,6 +39,8 @@ type stack struct {
 
 const offloadHeader = 10
 
+func (s *stack) Index() int { return s.Identity.Index }
+
 func (*stack) IPv4() *ipv4.Stack { return nil }
 
 func (s *stack) Inject(packet []byte) error {

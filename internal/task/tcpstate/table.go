@@ -40,6 +40,7 @@ const (
 type socket struct {
 	flow
 	address netip.Addr // its own, which in a container may be another interface's
+	four    bool
 	state   uint8
 	cookie  uint64
 	owned   bool // a process has a descriptor for it, so a mover can carry it
@@ -73,16 +74,17 @@ func (s socket) inFlight() uint32 { return s.queued - min(s.info.Notsent_bytes, 
 // A table asks one namespace's kernel about its TCP sockets. The netlink library can neither choose states nor look
 // up one IPv6 socket, and a freeze has no time for the rest.
 type table struct {
-	fd    int
-	self  addr.ID
-	stack *ipv4.Stack
-	buf   *[32 << 10]byte
+	fd     int
+	device int // its index, without which no lookup finds a socket that is bound to it
+	self   addr.ID
+	stack  *ipv4.Stack
+	buf    *[32 << 10]byte
 }
 
 var tableBuffers = sync.Pool{New: func() any { return new([32 << 10]byte) }}
 
 func withTable(k Kernel, self addr.ID, f func(*table) error) error {
-	t := &table{self: self, stack: k.IPv4(), buf: tableBuffers.Get().(*[32 << 10]byte)}
+	t := &table{device: k.Index(), self: self, stack: k.IPv4(), buf: tableBuffers.Get().(*[32 << 10]byte)}
 	defer tableBuffers.Put(t.buf)
 	if err := k.Inside(func() (err error) {
 		t.fd, err = unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
@@ -169,9 +171,10 @@ func (t *table) listAny(states uint32, extensions byte, wanted func(socket) bool
 func (t *table) request(kind, flags uint16, f flow, cookie uint64) []byte {
 	r := newRequest(kind, flags, findSize)
 	r[16], r[17], r[18] = unix.AF_INET6, unix.IPPROTO_TCP, withInfo
-	id := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(r[:24], f.local), f.remote)
 	local, remote := f.ends(t.stack, t.self, false)
+	id := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(r[:24], local.Port()), remote.Port())
 	id = append(append(id, local.Addr().AsSlice()...), remote.Addr().AsSlice()...)
+	binary.NativeEndian.PutUint32(r[len(id):], uint32(t.device))
 	binary.NativeEndian.PutUint64(r[len(id)+4:], cookie)
 	return r
 }
@@ -231,6 +234,10 @@ func (t *table) parse(b []byte) socket {
 	s := socket{flow: flowOf(local, remote), address: local.Addr(), state: b[1], unread: native.Uint32(b[56:]), queued: native.Uint32(b[60:]), owned: native.Uint32(b[68:]) != 0}
 	s.timer, s.info = time.Duration(native.Uint32(b[52:]))*time.Millisecond, &noInfo
 	s.local, s.cookie = local.Port(), native.Uint64(b[44:])
+	s.four = b[0] == unix.AF_INET || netip.AddrFrom16([16]byte(b[8:])).Is4In6()
+	if t.stack != nil && t.throughDevice(s) {
+		s.local = t.stack.WirePort(s.four, s.local, remote)
+	}
 	for b = b[messageSize:]; len(b) > 4; b = b[min(len(b), max(4, int(native.Uint16(b)+3)&^3)):] {
 		if native.Uint16(b[2:]) == infoAttribute {
 			s.info, s.scales = new(unix.TCPInfo), b[4+6] // which unix.TCPInfo omits

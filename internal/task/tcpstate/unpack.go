@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/netip"
 	"slices"
 
 	"perch.example/perch/internal/task/netns"
@@ -111,9 +112,8 @@ func (s *still) openAgain(all []*opening) {
 	for _, o := range all {
 		if syn := o.received[0]; o.answered {
 			answered, syns[o.flow] = append(answered, o.flow), syn.HideTimestamps().Seal()
-			local, remote := o.ends(s.kernel.IPv4(), s.self, true)
 			waiting = append(waiting, tcprepair.Socket{
-				Local: local, Remote: remote, Closed: true, Finished: true, PeerClosed: true,
+				Local: netip.AddrPortFrom(s.self.Addr(), o.local), Remote: o.far(), Closed: true, Finished: true, PeerClosed: true,
 				SendSeq: o.isn - timeWaitStep - 1, Sent: 1, ReceiveSeq: syn.Seq() - 2,
 				Window: tcprepair.Window{UpdateSeq: syn.Seq() - 3, Send: 1, MaxSend: 1, Receive: 1 << 16, ReceiveFrom: syn.Seq() - 2},
 			})
@@ -122,7 +122,7 @@ func (s *still) openAgain(all []*opening) {
 	if len(answered) == 0 {
 		return
 	}
-	s.check(s.closeAgain(waiting))
+	s.check(s.rebuild(waiting, func(f flow) (local, remote netip.AddrPort) { return f.ends(s.kernel.IPv4(), s.self, true) }))
 	for _, f := range answered {
 		delete(s.segments, f)
 	}

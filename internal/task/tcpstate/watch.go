@@ -27,6 +27,8 @@ type Kernel interface {
 	Stretch(long bool) error
 	// Inside runs f on a thread in its namespace.
 	Inside(f func() error) error
+	// Index returns its device's.
+	Index() int
 	// IPv4 returns nil if it has none.
 	IPv4() *ipv4.Stack
 }
