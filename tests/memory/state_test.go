@@ -37,7 +37,7 @@ func (r *rig) expectKept() {
 }
 
 func TestStateIsCarried(t *testing.T) {
-	for habit := range strings.FieldsSeq(`mapped_lock workers_lock`) {
+	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {

@@ -181,6 +181,8 @@ func (a *arrival) follow(n *rpc.CriuNotify) error {
 		return a.notify(n.GetScript(), a.root)
 	case "post-setup-namespaces":
 		return a.succeed(a.root)
+	case resumingNotice:
+		return stopParentsFirst(int(a.root))
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ type moment uint8
 const (
 	// running is before the freeze, when any process or descriptor may go while a check looks at it.
 	running moment = 1 << iota
-	// paused is just before the dump of containers, which are frozen.
+	// paused is just before the dump, when nothing runs.
 	paused
 	// held is when nothing runs, and CRIU has yet to look at any file.
 	held
@@ -38,10 +38,12 @@ type check struct {
 // checks has all that hold for every workload. What lasts is looked for before the freeze, and again in it. What passes
 // by itself, such as an unread event, is looked for only in the freeze.
 var checks = []check{
+	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere"},
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
-	{at: running | dumped, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
+	{at: running | paused, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
-	// The dump itself looks for these four again.
+	// The dump itself looks for these five again.
+	{at: running, tree: checkDeletedFiles},
 	{at: running, tree: checkDescriptors, remedy: "close it"},
 	{at: running, tree: func(t Tree) error {
 		_, err := findServices(t)
@@ -54,7 +56,8 @@ var checks = []check{
 	{at: running | dumping, tree: ofProgram(checkNoSystemV), remedy: "run it in a container, whose System V objects are carried"},
 	{at: running | dumping, tree: ofProgram(checkNoQueue), remedy: "remove the queue"},
 	{at: running | dumping, tree: ofContainer(func(t Tree) error { return checkNoQueueOf(t.Root) }), remedy: "remove the queue"},
-	{at: running | paused, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
+	{at: running, tree: ofContainer(checkNoneStopped), remedy: "send it SIGCONT"},
+	{at: paused, tree: ofContainer(checkAllRan), remedy: "send it SIGCONT"},
 	{at: running, network: func(p *Pipeline, t mover.Task) error { // and again as they are sent
 		rules, err := readRules(t.ID, !p.inside)
 		if err == nil && p.inside && len(rules.Firewall) > 0 {

@@ -216,7 +216,7 @@ func appendConnection(b []byte, fd int, usual []option) ([]byte, error) {
 	return packed.AppendBlob(b, socket.Append(make([]byte, 0, 256))), err
 }
 
-// endRepairs mends the connections of a tree whose supervisor was killed in sendConnections.
+// endRepairs mends the connections of a tree whose CRIU or supervisor was killed while it read them.
 func endRepairs(tree Tree) error {
 	return eachDescriptor(tree, func(d descriptor) error {
 		if !d.isSocket() {

@@ -128,8 +128,13 @@ func (c *Container) Describe(context.Context, mover.Task) (any, error) {
 
 // Pause implements Workload.
 func (c *Container) Pause(_ context.Context, _ mover.Task, trees []Tree) error {
-	return c.each(func(m *member) error { return m.pause(&trees[slices.Index(c.members, m)]) })
+	return c.each(func(m *member) error {
+		m.brake = c.newBrake(m)
+		return m.pause(&trees[slices.Index(c.members, m)])
+	})
 }
+
+func (c *Container) newBrake(m *member) *brake { return &brake{path: c.note + ".brake-" + m.ID} }
 
 // Dump implements Workload.
 func (c *Container) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
@@ -205,24 +210,34 @@ func (c *Container) Restore(ctx context.Context, t mover.Task, tree Tree, images
 		}
 	}
 	err = watchRestore(ctx, cmp.Or(m.standIn, os.Getpid()), func() int { return m.arrival.runc.pid }, func() error { return m.restore(images) })
-	m.stopped = m.root != 0
+	if m.stopped = m.root != 0; err == nil {
+		err = hideStops(m.root, allBut(nil))
+	}
 	return m.root, cmp.Or(err, m.checkAwaited(), m.writeBundle()) // which its next move reads
 }
 
-// Resume implements Workload.
-func (c *Container) Resume(ctx context.Context, t mover.Task) error {
+func (c *Container) mend(ctx context.Context, t mover.Task) (all []sleep, err error) {
 	if !c.known && !t.Untouched { // the last supervisor died in a move
 		if err := c.recover(ctx, t); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	for _, m := range c.members {
+		sleeps, failure := m.mend(ctx)
+		all, err = append(all, sleeps...), errors.Join(err, failure)
+	}
+	return all, err
+}
+
+// Resume implements Workload.
+func (c *Container) Resume(context.Context, mover.Task) error {
 	return c.each(func(m *member) error {
 		if m.due {
 			if err := c.run(m); err != nil {
 				return err
 			}
 		}
-		return m.resume(ctx)
+		return m.resume()
 	})
 }
 
@@ -231,7 +246,10 @@ func (c *Container) recover(ctx context.Context, t mover.Task) (err error) {
 		return err
 	}
 	if c.members, err = c.find(ctx, t); err == nil {
-		err = c.each(func(m *member) error { return m.recover(ctx) })
+		err = c.each(func(m *member) error {
+			m.brake = c.newBrake(m)
+			return m.recover(ctx)
+		})
 	}
 	c.known = err == nil
 	return err
@@ -266,5 +284,6 @@ func (c *Container) Discard(ctx context.Context, t mover.Task) (err error) {
 	if err := errors.Join(err, c.Tidy(), c.each(func(m *member) error { return m.end(ctx) })); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(c.bundles()), os.RemoveAll(c.note))
+	err = c.each(func(m *member) error { return c.newBrake(m).forget() })
+	return errors.Join(err, os.RemoveAll(c.bundles()), os.RemoveAll(c.note))
 }

@@ -53,6 +53,9 @@ func TestTargetDeletesOnlyTheContainerThatItRestored(t *testing.T) {
 		"restored":                  {state: state, wantedDeletion: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if c.wantedDeletion && os.Geteuid() != 0 {
+				t.Skip("entering the container's namespaces needs root")
+			}
 			bin, dir := t.TempDir(), t.TempDir()
 			script := fmt.Sprintf("#!/bin/sh\ncase $* in\n*' restore '*) printf 77 >%q/note.d/0/pid; [ %d = 0 ] && PLAY_RUNC=1 %q;;\ndelete*) : >%q/deleted;;\nesac\n", dir, c.exit, must(os.Executable()), dir)
 			must(0, errors.Join(os.WriteFile(bin+"/runc", []byte(script), 0o700), os.WriteFile(bin+"/criu", []byte(agreeableCRIU), 0o700)))

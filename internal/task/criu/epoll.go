@@ -16,7 +16,7 @@ import (
 const epollName = "anon_inode:[eventpoll]"
 
 // What kcmp can compare.
-const compareFiles, compareMemory, compareWatched = 0, 1, 7
+const compareFiles, compareWatched = 0, 7
 
 // An epollSet is the record of one among the connections' image.
 type epollSet []byte

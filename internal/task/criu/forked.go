@@ -11,38 +11,53 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"perch.example/perch/internal/task/criu/precopy"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 // CRIU gives a child each private area of its parent's that has the same bounds as one of its own. If the child's is
 // writable, it is left with the parent's protection. So such an area is described as two.
 
-// keepProtections does that to the images of a tree.
-func keepProtections(images Images) error {
-	var root pstree.PstreeEntry
-	_, others, err := readEntries(images.path("pstree.img"), &root)
+// fitAreas does that to the images of a tree. It returns the calls that each process must make once it has been restored.
+func fitAreas(images Images) (map[int][]trace.Call, error) {
+	var p pstree.PstreeEntry
+	_, others, err := readEntries(images.path("pstree.img"), &p)
 	if gone(err) { // as CRIU will say
-		return nil
-	} else if err != nil || len(others) == 0 {
-		return err
+		return nil, nil
 	}
-	protections := map[uint32]map[precopy.Span]uint32{}
-	protections[root.GetPid()], err = separateAreas(images.areas(int(root.GetPid())), nil)
+	protections, calls := map[uint32]map[precopy.Span]uint32{}, map[int][]trace.Call{}
+	fit := func() error {
+		var image mm.MmEntry
+		path := images.areas(int(p.GetPid()))
+		magic, err := readImage(path, &image)
+		if gone(err) { // it is a zombie
+			return nil
+		} else if err != nil {
+			return err
+		}
+		guards := takeLockedGuards(&image)
+		count := len(image.Vmas)
+		if protections[p.GetPid()], err = separateAreas(&image, protections[p.GetPpid()]); err != nil {
+			return err
+		} else if guards != nil {
+			calls[int(p.GetPid())] = guards
+		} else if len(image.Vmas) == count {
+			return nil
+		}
+		return writeImage(path, magic, &image)
+	}
+	if err == nil {
+		err = fit()
+	}
 	for i := 0; i < len(others) && err == nil; i++ { // parents come first
-		var p pstree.PstreeEntry
 		if err = proto.Unmarshal(others[i], &p); err == nil {
-			protections[p.GetPid()], err = separateAreas(images.areas(int(p.GetPid())), protections[p.GetPpid()])
+			err = fit()
 		}
 	}
-	return err
+	return calls, err
 }
 
 // separateAreas takes the protections of a parent's private areas, and returns the child's.
-func separateAreas(path string, parents map[precopy.Span]uint32) (map[precopy.Span]uint32, error) {
-	var image mm.MmEntry
-	magic, err := readImage(path, &image)
-	if gone(err) { // it is a zombie
-		return nil, nil
-	}
+func separateAreas(image *mm.MmEntry, parents map[precopy.Span]uint32) (map[precopy.Span]uint32, error) {
 	own, page := map[precopy.Span]uint32{}, uint64(os.Getpagesize())
 	var areas []*vma.VmaEntry
 	for _, e := range image.Vmas {
@@ -66,9 +81,6 @@ func separateAreas(path string, parents map[precopy.Span]uint32) (map[precopy.Sp
 		}
 		areas, own[spanOf(e)] = append(areas, e), e.GetProt()
 	}
-	if err != nil || len(areas) == len(image.Vmas) {
-		return own, err
-	}
 	image.Vmas = areas
-	return own, writeImage(path, magic, &image)
+	return own, nil
 }

@@ -61,9 +61,7 @@ func (p *Pipeline) freeze(ctx context.Context, t mover.Task, out *sender, sendRe
 		err = p.sendRules(t, out)
 	}
 	stamp.At("source: checked")
-	err = cmp.Or(err, f.jobs.Wait())
-	p.sleeps = sleepsIn(found)
-	return err
+	return cmp.Or(err, f.jobs.Wait())
 }
 
 // dump returns once CRIU has let go of a tree. It leaves jobs to send the images, with what they omit.
@@ -71,10 +69,16 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	tree, images := &f.trees[i], f.pages[i].images
 	tree.settings = f.network.Settings
 	h := holding{dumped: make(chan struct{}), reconnect: func() error { return nil }}
-	images.held = sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
+	hold := sync.OnceValue(func() error { return f.hold(ctx, i, &h) })
 	var early sync.WaitGroup
-	if tree.Container { // which cannot run, though CRIU has yet to seize it
-		early.Go(func() { _ = images.held() })
+	early.Go(func() { _ = hold() }) // while CRIU seizes the threads
+	var restarts map[int]string
+	images.held = func() (err error) {
+		restarts, err = tree.brake.seized(*tree)
+		if err = cmp.Or(err, hold()); err == nil {
+			f.sendConnections(*tree, h.connections)
+		}
+		return err
 	}
 	var dumped Dumped
 	var undumped error
@@ -84,25 +88,20 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	early.Wait()
 	close(h.dumped)
 	stamp.At("source: dumped")
+	if err := cmp.Or(undumped, unsent, h.reconnect()); err != nil {
+		return err
+	}
 	readSleeps := func() (err error) {
 		defer stamp.At("source: sleeps read")
-		found.Sleeps, err = readSleeps(*tree, h.restarts)
+		found.Sleeps, err = readSleeps(*tree, restarts)
 		return err
-	}
-	if err := cmp.Or(undumped, unsent, h.reconnect()); err != nil {
-		if undumped == nil || tree.Container { // an abort needs them too, but a program runs on once its dump has failed
-			f.jobs.Go(readSleeps)
-		} else {
-			f.memory[i].reveal()
-		}
-		return err
-	}
-	if !tree.Container {
-		f.sendConnections(*tree, h.connections)
 	}
 	found.Services = h.services
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
+		if err := tree.brake.hide(*tree, images); err != nil {
+			return err
+		}
 		return images.send(f.out, *tree)
 	})
 	f.jobs.Go(func() error {
@@ -118,7 +117,6 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 // A holding is what is found of a tree before CRIU looks at it.
 type holding struct {
 	dumped      chan struct{} // closed once CRIU has let go
-	restarts    map[int]string
 	connections []taken
 	services    []service
 	reconnect   func() error
@@ -132,34 +130,25 @@ func (f *freeze) hold(ctx context.Context, i int, h *holding) error {
 		defer stamp.At("source: memory sent")
 		return cmp.Or(memory.attend(h.dumped), memory.jobs.Wait())
 	})
-	if !tree.Container {
-		if err := tree.settle(); err != nil {
-			return err
-		}
-	}
-	if err := atOnce(f.holdLoopback, func() (err error) {
-		h.restarts, err = readRestarts(tree.Root)
-		return err
-	}, func() error {
+	if err := atOnce(f.holdLoopback, func() error {
 		defer stamp.At("source: memory hidden")
 		return memory.hide(ctx, *tree, images, f.out)
 	}, func() (err error) {
 		if err := tree.settleDescriptors(); err != nil {
 			return err
+		} else if err := tree.brake.noteDescriptors(*tree); err != nil {
+			return err
 		}
 		stamp.At("source: descriptors listed")
 		if h.connections, err = takeConnections(*tree, images, &memory.screen); err != nil {
 			return err
-		} else if err := f.check(f.task, []Tree{*tree}, held); err != nil {
+		} else if err := cmp.Or(f.check(f.task, []Tree{*tree}, held), tree.brake.noteSockets(*tree)); err != nil {
 			return err
 		}
 		h.services, h.reconnect, err = disconnectServices(*tree)
 		return err
 	}); err != nil {
 		return err
-	}
-	if tree.Container {
-		f.sendConnections(*tree, h.connections)
 	}
 	if f.unchecked.Add(-1) == 0 {
 		f.jobs.Go(func() error {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/procfs"
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
 
@@ -47,27 +46,6 @@ func (b bundle) input() string {
 		return ""
 	}
 	return b.Stdio[0]
-}
-
-// checkSettled fails if a paused container was caught between a vfork and its exec, or with a process that is ending. CRIU
-// would wait in vain for such a process to stop.
-func checkSettled(tree Tree) error {
-	const exiting = 0x4 // PF_EXITING
-	return tree.eachProcess(func(pid int, s status) error {
-		process, err := procfs.NewProc(pid)
-		var stat procfs.ProcStat
-		if err == nil {
-			stat, err = process.Stat()
-		}
-		if err != nil && !gone(err) {
-			return err
-		}
-		order, _, failure := unix.Syscall6(unix.SYS_KCMP, uintptr(pid), uintptr(stat.PPID), compareMemory, 0, 0, 0)
-		if err != nil || stat.Flags&exiting != 0 || failure == 0 && order == 0 {
-			return fmt.Errorf("process %q was starting or ending whenever the container was paused", s.name)
-		}
-		return nil
-	})
 }
 
 // checkOwnConnections fails if the calling thread's namespace has a connection through a second interface. The target's

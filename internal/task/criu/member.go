@@ -20,10 +20,6 @@ import (
 	"perch.example/perch/mover"
 )
 
-// pauseTries is how often a container is paused in the search for a moment at which it can be dumped. It runs for
-// settleTime in between.
-const pauseTries, settleTime = 50, 10 * time.Millisecond
-
 // A bundle is what the target is told of one container.
 type bundle struct {
 	ID     string      `json:"id"`
@@ -49,6 +45,7 @@ type member struct {
 	standIn  int      // that of the one which Adopt found
 	criu     *worker  // that waits to dump or restore it, or nil
 	freezer  freezer  // at the source
+	brake    *brake   // likewise
 	external []string // likewise: the mount points that CRIU leaves alone
 	arrival  *arrival // at the target
 	paused   bool     // by a checkpoint
@@ -97,6 +94,11 @@ func (m *member) readyDump(ctx context.Context, t mover.Task, images Images, loc
 	if m.freezer, err = newFreezer(options.GetFreezeCgroup()); err != nil {
 		return err
 	}
+	if err := keepMasks(m.root, options); err != nil {
+		return err
+	}
+	options.GhostLimit = new(uint32(ghostLimit))
+	options.FreezeCgroup = nil // since CRIU would hang as it seized a stopped process that is frozen
 	for _, mount := range options.GetExtMnt() {
 		m.external = append(m.external, mount.GetKey())
 	}
@@ -149,35 +151,28 @@ func (m *member) writeDumpSettings(images Images) error {
 	return cmp.Or(err, unwatched, extendSettings(images, images.WorkDir(), yard+watched))
 }
 
-// pause freezes the container, at a moment when CRIU can seize it. CRIU leaves a paused container paused. With SIGSTOP it
-// would hang, as it attaches to a stopped process in the cgroup that it has frozen.
-func (m *member) pause(tree *Tree) (err error) {
+func (m *member) pause(tree *Tree) error {
 	if err := m.freezer.checkThawed(); err != nil {
 		return err
+	} else if err := m.brake.apply(tree); err != nil {
+		return err
 	}
-	for range pauseTries {
-		m.paused = true
-		if err := cmp.Or(m.freezer.freeze(), tree.settle()); err != nil {
-			return err
-		}
-		if err = checkSettled(*tree); err == nil {
-			return m.checkOneTree(*tree)
-		} else if err := m.freezer.thaw(); err != nil {
-			return err
-		}
-		time.Sleep(settleTime)
-	}
-	return err
+	return m.checkOneTree(*tree)
 }
 
+// dump leaves the container frozen too, so that neither a SIGCONT nor its runtime can make anything run in it.
 func (m *member) dump(tree Tree, images Images) error {
 	tmpfs := sync.OnceValues(func() ([]string, error) { return takeTmpfs(tree, m.external, m.Tmpfs, images) })
 	go func() { _, _ = tmpfs() }() // while CRIU seizes the threads
 	return m.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, reply *rpc.CriuReq) (err error) {
-		if n.GetScript() == heldNotice {
+		switch n.GetScript() {
+		case heldNotice:
 			reply.Opts = &rpc.CriuOpts{ImagesDirFd: new(int32(-1))}
 			reply.Opts.External, err = tmpfs()
 			err = cmp.Or(images.held(), err)
+		case dumpedNotice:
+			m.paused = true
+			err = cmp.Or(m.freezer.freeze(), m.checkOneTree(tree))
 		}
 		return err
 	})
@@ -200,25 +195,40 @@ func (m *member) recover(ctx context.Context) error {
 		return nil
 	}
 	state, err := m.runtime.Client().State(ctx, m.ID)
-	if m.paused = err == nil && state.Status == "paused"; m.paused {
-		return endRepairs(Tree{Root: state.Pid})
+	if err != nil {
+		return err
 	}
-	return err
+	m.root, m.paused = state.Pid, state.Status == "paused"
+	return m.brake.load()
 }
 
-func (m *member) resume(ctx context.Context) (err error) {
-	switch {
-	case m.stopped:
-		err = continueTree(m.root, nil)
+func (m *member) mend(ctx context.Context) (_ []sleep, err error) {
+	if m.brake == nil {
+		return nil, nil
+	}
+	switch m.criu.end(); {
 	case m.paused && m.freezer == freezer{}: // by the last supervisor
 		err = m.runtime.Client().Resume(ctx, m.ID)
 	case m.paused:
 		err = m.freezer.thaw()
 	}
 	if err != nil {
+		return nil, err
+	}
+	m.paused = false
+	return m.brake.mend(ctx, m.root), nil
+}
+
+func (m *member) resume() (err error) {
+	if m.stopped {
+		err = cmp.Or(unix.Kill(m.root, 0), continueTree(m.root, allBut(nil)))
+	} else if m.brake != nil {
+		err = m.brake.release(m.root)
+	}
+	if err != nil {
 		return err
 	}
-	if m.stopped, m.paused = false, false; m.record != nil {
+	if m.stopped = false; m.record != nil {
 		return m.record.Release()
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"perch.example/perch/internal/base/stamp"
+	"perch.example/perch/internal/task/criu/hidden"
 	"perch.example/perch/internal/task/criu/precopy"
 	"perch.example/perch/mover"
 )
@@ -115,11 +116,19 @@ func (d *departure) spareSearch(p precopy.Process, images Images) error {
 	return cmp.Or(err, d.cover(p.PID, "pagemap", procPath(os.Getpid(), "pagemap")))
 }
 
+// checkMemorySettings fails for one that CRIU would drop.
 func checkMemorySettings(tree Tree) error {
-	return tree.eachProcess(func(pid int, s status) error {
-		if err := precopy.CheckSettings(pid); err != nil {
-			return fmt.Errorf("process %q %w", s.name, err)
+	lost := func(s status, call string, err error) error {
+		if call != "" {
+			return fmt.Errorf("process %q has used %s, which a move would undo", s.name, call)
 		}
-		return nil
+		return err
+	}
+	if err := eachHidden(tree, func(t, _ hidden.Thread, s status) error { return lost(s, t.MemorySetting, nil) }); err != nil {
+		return err
+	}
+	return tree.eachProcess(func(pid int, s status) error {
+		call, err := precopy.AreaSetting(pid)
+		return lost(s, call, err)
 	})
 }

@@ -21,7 +21,7 @@ import (
 // checkNoUnnamed fails for a file that may yet be given its first name, since CRIU restores it as one that was deleted.
 func checkNoUnnamed(tree Tree) error {
 	return eachDescriptor(tree, func(d descriptor) error {
-		if !strings.HasSuffix(d.name, " (deleted)") {
+		if !strings.HasSuffix(d.name, deletedMark) {
 			return nil
 		}
 		return d.borrow(func(fd int) error {

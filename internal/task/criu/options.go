@@ -84,6 +84,9 @@ const unknown = math.MinInt
 // connected are those of a connection that the kernel changes too, so that nothing tells whether the program has.
 var connected = []option{{Level: unix.IPPROTO_TCP, Name: unix.TCP_WINDOW_CLAMP, Value: unknown}}
 
+// leftSet are those that CRIU sets to restore a connection, and does not put back.
+var leftSet = []option{{Level: unix.SOL_SOCKET, Name: unix.SO_REUSEPORT, Value: 1}}
+
 // defaultedBy names the sysctl that gives an option its default.
 var defaultedBy = map[[2]int]string{
 	{unix.IPPROTO_TCP, unix.TCP_KEEPIDLE}: "tcp_keepalive_time", {unix.IPPROTO_TCP, unix.TCP_KEEPINTVL}: "tcp_keepalive_intvl",
@@ -213,7 +216,7 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 		s.Options = append(s.Options, option{Process: process, FD: theirs, Level: unix.IPPROTO_TCP, Name: unix.TCP_CONGESTION, Text: control})
 	}
 	if info.State != unix.BPF_TCP_LISTEN && (info.State != unix.BPF_TCP_CLOSE || info.Segs_in+info.Segs_out > 0) {
-		return s.addChanged(fd, on, connected)
+		return s.addChanged(fd, on, slices.Concat(connected, leftSet))
 	}
 	return s.addChanged(fd, on, unconnected)
 }

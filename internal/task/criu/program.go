@@ -43,7 +43,8 @@ type Program struct {
 
 	criu *worker // started ahead of its step, or nil
 
-	held    bool  // by a checkpoint or a restore
+	brake   brake
+	held    bool  // by a restore
 	stopped []int // the processes that were so before that, and stay so
 }
 
@@ -204,30 +205,33 @@ func (p *Program) ReadyDump(_ context.Context, _ mover.Task, _ Tree, images Imag
 }
 
 // Pause implements Workload.
-func (p *Program) Pause(context.Context, mover.Task, []Tree) (err error) {
-	p.stopped, err = listStopped()
-	return err
+func (p *Program) Pause(_ context.Context, _ mover.Task, trees []Tree) error {
+	return p.brake.apply(&trees[0])
 }
 
 // Dump implements Workload.
-func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (d Dumped, err error) {
+func (p *Program) Dump(_ context.Context, _ mover.Task, tree Tree, images Images) (d Dumped, err error) {
 	if p.criu == nil {
 		return d, errors.New("the checkpoint was not prepared")
 	}
-	p.held = true
 	if err := p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
 		switch n.GetScript() {
 		case heldNotice:
 			return images.held()
 		case dumpedNotice:
-			return stopHeld()
+			return checkAllHeld()
 		}
 		return nil
 	}); err != nil {
 		return d, err
 	}
 	d.Input = p.input()
-	note := programNote{Root: p.Root(), Pipes: p.pipes, Stopped: p.stopped}
+	note := programNote{Root: p.Root(), Pipes: p.pipes}
+	for _, process := range tree.still {
+		if process.stopped {
+			note.Stopped = append(note.Stopped, process.pid)
+		}
+	}
 	if note.LastPID, err = readNumber(lastPID); err != nil {
 		return d, err
 	}
@@ -237,9 +241,8 @@ func (p *Program) Dump(_ context.Context, _ mover.Task, _ Tree, images Images) (
 	return d, images.writeJSON(programNoteName, note)
 }
 
-// stopHeld sends SIGSTOP to the processes that CRIU holds, so that they run nothing once it lets go. It fails if any
-// other is left in the namespace, since the move would lose that one.
-func stopHeld() error {
+// checkAllHeld fails if the namespace has a process that CRIU does not hold, since the move would lose that one.
+func checkAllHeld() error {
 	entries, err := os.ReadDir("/proc")
 	if err != nil {
 		return err
@@ -259,9 +262,6 @@ func stopHeld() error {
 			free[pid] = s.name
 		default:
 			tracer = s.tracer
-			if err := unix.Kill(pid, unix.SIGSTOP); err != nil {
-				return os.NewSyscallError("kill", err)
-			}
 		}
 	}
 	delete(free, tracer)
@@ -329,7 +329,9 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 			return err
 		}
 		return p.criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
-			images.notice(n.GetScript())
+			if images.notice(n.GetScript()); n.GetScript() == resumingNotice {
+				return stopParentsFirst(note.Root)
+			}
 			return nil
 		})
 	}); err != nil {
@@ -340,7 +342,14 @@ func (p *Program) Restore(ctx context.Context, _ mover.Task, _ Tree, images Imag
 	if images.early.Wait(); !sibling {
 		p.endCRIU() // which leaves the program to the supervisor
 	}
-	return note.Root, cmp.Or(unadopted, setLastPID(max(note.LastPID, reservedPIDs)))
+	return note.Root, cmp.Or(unadopted, hideStops(note.Root, allBut(p.stopped)), setLastPID(max(note.LastPID, reservedPIDs)))
+}
+
+func (p *Program) mend(ctx context.Context, _ mover.Task) ([]sleep, error) {
+	if p.brake.notes != nil {
+		p.endCRIU()
+	}
+	return p.brake.mend(ctx, p.Root()), nil
 }
 
 // Resume implements Workload.
@@ -349,12 +358,12 @@ func (p *Program) Resume(context.Context, mover.Task) error {
 		return errors.New("no program has been restored")
 	}
 	if p.held {
-		if err := continueTree(p.Root(), p.stopped); err != nil {
+		if err := cmp.Or(unix.Kill(p.Root(), 0), continueTree(p.Root(), allBut(p.stopped))); err != nil {
 			return fmt.Errorf("continue the program: %w", err)
 		}
 		p.held = false
 	}
-	return nil
+	return p.brake.release(p.Root())
 }
 
 // Tidy implements Workload.

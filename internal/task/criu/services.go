@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -103,6 +104,15 @@ func disconnectServices(tree Tree) (all []service, reconnect func() error, err e
 	}
 	if all, err = findServices(tree); err != nil {
 		return nil, reconnect, err
+	}
+	if tree.Container && len(all) > 0 { // which outlives its supervisor
+		ids, err := tree.ids(false)
+		for _, s := range all {
+			err = cmp.Or(err, tree.brake.note(brakeNote{PID: ids[s.Process], Services: []service{s}}))
+		}
+		if err != nil {
+			return nil, reconnect, err
+		}
 	}
 	return all, reconnect, eachService(tree, all, func(s service, fd int) error {
 		kept, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)

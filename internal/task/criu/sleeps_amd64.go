@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,27 +18,20 @@ import (
 const (
 	futexWait, futexWaitBitset, futexCommand = 0, 9, 0x7f
 	interrupted                              = math.MaxUint64 - uint64(unix.EINTR) + 1
-	// redZone is what a function may use below its stack pointer.
-	redZone = 128
+	// unfinished is ERESTART_RESTARTBLOCK, which a brake gives back.
+	unfinished = math.MaxUint64 - uint64(516) + 1
 )
 
-// readRestarts returns the function that would carry on each thread's wait. A dump makes the kernel forget some.
-func readRestarts(root int) (map[int]string, error) {
-	all, err := hiddenThreads(root)
-	restarts := map[int]string{}
-	for tid, t := range all {
-		restarts[tid] = t.Restart
-	}
-	return restarts, err
-}
-
-// readSleeps finds those of a tree that has been dumped.
+// readSleeps finds those of a tree that has been dumped, among the threads in restarts.
 func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 	offsets, err := clockOffsets(os.Getpid())
 	if err != nil {
 		return nil, err
 	}
 	err = eachHidden(tree, func(t, _ hidden.Thread, _ status) error {
+		if _, wanted := restarts[t.ID]; !wanted {
+			return nil
+		}
 		call, err := callOf(t.ID)
 		if err != nil {
 			return err
@@ -60,20 +52,6 @@ func readSleeps(tree Tree, restarts map[int]string) (all []sleep, err error) {
 		return nil
 	})
 	return all, err
-}
-
-// callOf returns what /proc says of a thread's system call. One that CRIU has just let go is still on its way to a stop.
-func callOf(tid int) (string, error) {
-	const patience = 10 * time.Second
-	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
-		call, err := readProc(fmt.Sprintf("/proc/%d/syscall", tid))
-		if gone(err) {
-			return "", nil
-		} else if !bytes.HasPrefix(call, []byte("running")) {
-			return string(call), err
-		}
-	}
-	return "", fmt.Errorf("thread %d has not stopped", tid)
 }
 
 // restartedCall returns the call that a function of the kernel's carries on. Its arguments are still in their registers.
@@ -119,23 +97,17 @@ func (s *sleep) findEnd(t hidden.Thread, args [6]uint64, offsets clocks) bool {
 	return false
 }
 
-// resumeSleeps lets a task run by calling resume, and puts its sleepers back to sleep before they can notice.
-// One that cannot be carried on ends as CRIU left it, with EINTR.
-func resumeSleeps(all []sleep, resume func() error) error {
+// resumeSleeps puts the sleepers of a stopped task back to sleep. One that cannot be carried on ends as CRIU left it, with EINTR.
+func resumeSleeps(all []sleep) {
 	if len(all) == 0 {
-		return resume()
+		return
 	}
-	return spare.Thread(func() error { // whose end frees any thread that is still traced
+	_ = spare.Thread(func() error { // whose end frees any thread that is still traced
 		seized := map[trace.Thread]sleep{}
 		for _, s := range all {
 			if t, err := trace.Seize(s.tid); err == nil {
 				seized[t] = s
 			}
-		}
-		resumed := make(chan error)
-		go func() { resumed <- resume() }() // which may start a process that must outlive this thread
-		if err := <-resumed; err != nil {
-			return err
 		}
 		for t, s := range seized {
 			_ = s.carryOn(t)
@@ -152,7 +124,7 @@ func (s sleep) carryOn(t trace.Thread) error {
 	if err := errors.Join(err, unix.PtraceGetRegs(int(t), &regs)); err != nil {
 		return err
 	}
-	if regs.Rip != s.Next || regs.Rsp != s.Stack || regs.Rax != interrupted {
+	if regs.Rip != s.Next || regs.Rsp != s.Stack || regs.Rax != interrupted && regs.Rax != unfinished {
 		return t.Release(&regs, stop)
 	}
 	call := regs
@@ -189,7 +161,7 @@ func (s sleep) carryOn(t trace.Thread) error {
 // shorten gives a call another timeout.
 func (s sleep) shorten(t trace.Thread, call *unix.PtraceRegs, left time.Duration) error {
 	timeout, _ := binary.Append(nil, binary.NativeEndian, unix.NsecToTimespec(int64(left))) // whose size is fixed
-	at := (call.Rsp - redZone - uint64(len(timeout))) &^ 7
+	at := (call.Rsp - trace.RedZone - uint64(len(timeout))) &^ 7
 	switch s.Call {
 	case unix.SYS_POLL:
 		call.Rdx = uint64(min(math.MaxInt32, (left + time.Millisecond - 1).Milliseconds()))

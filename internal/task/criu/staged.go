@@ -17,6 +17,7 @@ import (
 
 	"perch.example/perch/internal/base/stamp"
 	"perch.example/perch/internal/task/criu/precopy"
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 // This file gives a tree at the target the memory that was copied ahead.
@@ -65,9 +66,8 @@ func readHeirs(images Images) (all []*heir, err error) {
 			}
 		}
 		for _, s := range memory.Guards {
-			const guard = 1 << 16
 			h.image.Vmas = append(h.image.Vmas, &vma.VmaEntry{
-				Start: &s.Start, End: &s.End, Status: new(uint32(guard)), Pgoff: new(uint64), Shmid: new(uint64), Prot: new(uint32), Flags: new(uint32), Fd: new(int64(-1)),
+				Start: &s.Start, End: &s.End, Status: new(uint32(guardArea)), Pgoff: new(uint64), Shmid: new(uint64), Prot: new(uint32), Flags: new(uint32), Fd: new(int64(-1)),
 			})
 		}
 		all = append(all, h)
@@ -88,17 +88,23 @@ func withMemory(ctx context.Context, stage *precopy.Stage, tree *Tree, images Im
 	if err != nil {
 		return err
 	}
-	err = withAreas(ctx, stage, images, heirs, func(ctx context.Context, images Images) error {
-		if err := keepProtections(images); err != nil {
+	var calls map[int][]trace.Call
+	err = withAreas(ctx, stage, images, heirs, func(ctx context.Context, images Images) (err error) {
+		if calls, err = fitAreas(images); err != nil {
 			return err
 		}
 		return restore(ctx, images)
 	})
-	if err != nil || !slices.ContainsFunc(heirs, func(h *heir) bool { return h.patches != nil }) {
+	if err != nil || len(calls) == 0 && !slices.ContainsFunc(heirs, func(h *heir) bool { return h.patches != nil }) {
 		return err
 	}
 	defer stamp.At("files' pages patched")
 	ids, err := tree.ids(false)
+	for process, guards := range calls {
+		if err == nil {
+			err = trace.Batch(ids[process], guards)
+		}
+	}
 	for _, h := range heirs {
 		for i := 0; i < len(h.patches) && err == nil; i++ {
 			err = stage.Patch(ids[h.id], h.patches[i])

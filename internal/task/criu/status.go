@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,11 +21,15 @@ import (
 type status struct {
 	name           string
 	ended, stopped bool
+	headless       bool // its first thread has ended, and others have not
 	tracer, parent int
 	caught         uint64 // a bit for each signal that has a handler
+	pending        uint64 // and for each that waits for any of its threads
 	resident       uint64 // bytes of private and shared memory, and of swap
 	ownID          int    // in its own PID namespace, which a restore keeps
 }
+
+func (s status) awaits(signal unix.Signal) bool { return s.pending>>(signal-1)&1 != 0 }
 
 // gone reports whether a call failed because its process, thread or descriptor no longer exists.
 func gone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
@@ -40,7 +46,7 @@ func readStatus(pid int) (s status, err error) {
 		case "Name":
 			s.name = value
 		case "State":
-			s.ended, s.stopped = strings.HasPrefix(value, "Z"), strings.HasPrefix(value, "T")
+			s.ended, s.stopped = strings.HasPrefix(value, "Z") || strings.HasPrefix(value, "X"), strings.HasPrefix(value, "T")
 		case "PPid":
 			s.parent, err = strconv.Atoi(value)
 		case "TracerPid":
@@ -51,6 +57,10 @@ func readStatus(pid int) (s status, err error) {
 			var kilobytes uint64
 			_, err = fmt.Sscan(value, &kilobytes)
 			s.resident += kilobytes << 10
+		case "Threads":
+			s.ended, s.headless = s.ended && (value == "0" || value == "1"), s.ended && value != "0" && value != "1"
+		case "ShdPnd":
+			s.pending, err = strconv.ParseUint(value, 16, 64)
 		case "SigCgt":
 			s.caught, err = strconv.ParseUint(value, 16, 64)
 			return s, err
@@ -202,35 +212,55 @@ func (t Tree) ids(threads bool) (map[int]int, error) {
 func checkNoneStopped(tree Tree) error {
 	return eachHidden(tree, func(t, _ hidden.Thread, process status) error {
 		if t.Stopped {
-			return fmt.Errorf("process %q is stopped, which in a container cannot be carried", process.name)
+			return stoppedInContainer(process)
 		}
 		return nil
 	})
 }
 
-// listStopped returns the processes of the caller's PID namespace that job control has stopped.
-func listStopped() (stopped []int, err error) {
-	all, err := listNumbers("/proc")
-	for _, pid := range all {
-		if s, err := readStatus(pid); err != nil {
-			return nil, err
-		} else if s.stopped {
-			stopped = append(stopped, pid)
-		}
-	}
-	return stopped, err
+func stoppedInContainer(s status) error {
+	return fmt.Errorf("process %q is stopped, which in a container cannot be carried", s.name)
 }
 
-// continueTree continues a stopped process and all below it, but for some. Children go first, so no parent finds one stopped.
-func continueTree(root int, except []int) error {
-	all, err := tree(root)
-	for _, pid := range all {
-		if slices.Contains(except, pid) {
-			continue
+// checkAllRan is checkNoneStopped for a tree that has its brake on.
+func checkAllRan(tree Tree) error {
+	return tree.eachProcess(func(_ int, s status) error {
+		if s.stopped {
+			return stoppedInContainer(s)
 		}
-		if err := unix.Kill(pid, unix.SIGCONT); err != nil && (pid == root || !gone(err)) {
-			return os.NewSyscallError("kill", err)
+		return nil
+	})
+}
+
+// callOf returns what /proc says of a thread's system call. One that CRIU has just let go is still on its way to a stop.
+func callOf(tid int) (string, error) {
+	const patience = 10 * time.Second
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
+		call, err := readProc(fmt.Sprintf("/proc/%d/syscall", tid))
+		if gone(err) {
+			return "", nil
+		} else if !bytes.HasPrefix(call, []byte("running")) {
+			return string(call), err
 		}
 	}
-	return err
+	return "", fmt.Errorf("thread %d has not stopped", tid)
+}
+
+// awaitHead returns a process's status. It fails if its first thread has ended alone, and not as part of an exit or an exec.
+func awaitHead(pid int) (status, error) {
+	const patience = 2 * time.Second
+	for began := time.Now(); ; time.Sleep(time.Millisecond) {
+		if s, err := readStatus(pid); err != nil || !s.headless {
+			return s, err
+		} else if time.Since(began) > patience {
+			return s, fmt.Errorf("the first thread of process %q has ended, and CRIU cannot carry its others", s.name)
+		}
+	}
+}
+
+func checkNoneHeadless(tree Tree) error {
+	return tree.eachProcess(func(pid int, _ status) error {
+		_, err := awaitHead(pid)
+		return err
+	})
 }

@@ -113,7 +113,7 @@ func isPlainTmpfs(m *mountinfo.Info, all []*mountinfo.Info, external []string) b
 		return !slices.Contains(tmpfsOptions, name)
 	}
 	entangled := func(other *mountinfo.Info) bool {
-		mask := other.Root == "/null" && slices.Contains(external, other.Mountpoint)
+		mask := m.Mountpoint == "/dev" && masks(other, m)
 		return other != m && (other.Mountpoint == m.Mountpoint || other.Major == m.Major && other.Minor == m.Minor && !mask)
 	}
 	return !slices.Contains(external, m.Mountpoint) && !slices.ContainsFunc(strings.Split(m.VFSOptions, ","), unknown) && !slices.ContainsFunc(all, entangled)

@@ -49,8 +49,16 @@ func startWorker(inherited []*os.File) (*worker, error) {
 	if err := cmd.Start(); err != nil {
 		return nil, errors.Join(fmt.Errorf("start CRIU: %w", err), ours.Close())
 	}
-	// Its exit code says nothing more, and the supervisor may have collected it.
-	return &worker{pid: cmd.Process.Pid, socket: ours, wait: func() { _ = cmd.Wait() }}, nil
+	process, err := openPidfd(cmd.Process.Pid)
+	w := &worker{pid: cmd.Process.Pid, socket: lineTo{ours, process}, wait: func() {
+		_ = cmd.Wait() // whose exit code says nothing more, and the supervisor may have collected it
+		process.close()
+	}}
+	if err != nil {
+		w.end()
+		return nil, fmt.Errorf("start CRIU: %w", err)
+	}
+	return w, nil
 }
 
 func send(to io.Writer, message interface{ MarshalVT() ([]byte, error) }) error {
@@ -74,7 +82,7 @@ func receive(from io.Reader, message interface{ UnmarshalVT([]byte) error }) err
 // begin makes the request. CRIU goes as far as its first notice, by which a dump has not touched the task.
 func (w *worker) begin(kind rpc.CriuReqType, options *rpc.CriuOpts) error {
 	options.NotifyScripts, options.LogFile, options.LogLevel = new(true), new(logName), logLevel()
-	if kind == rpc.CriuReqType_DUMP { // whose death can take the task along
+	if kind == rpc.CriuReqType_DUMP { // whose death costs the move
 		_ = os.WriteFile(procPath(w.pid, "oom_score_adj"), []byte("-1000"), 0) // that needs CAP_SYS_RESOURCE
 	}
 	stamp.At("criu: asked")

@@ -15,13 +15,15 @@ type Tree struct {
 	Name string
 	// Root is the id of the first process. At the target it is zero until the restore.
 	Root int
-	// Container says that the tree has its own root and PID namespace, and that Pause freezes it.
+	// Container says that the tree has its own root and PID namespace.
 	Container bool
 
 	// restorer is the id of the CRIU that waits to restore it, in the memory cgroup that it will have. It may be zero.
 	restorer int
 	// memoryLimit is that of a container, or zero.
 	memoryLimit uint64
+	// brake holds it in the freeze.
+	brake *brake
 	// still has its processes while none can run, since listing them takes a look at every thread.
 	still []process
 	// settings are those of its network namespace, in the freeze.
@@ -51,10 +53,10 @@ type Workload interface {
 	ReadyDump(ctx context.Context, t mover.Task, tree Tree, images Images) error
 	// Describe returns what Adopt is given, as JSON.
 	Describe(ctx context.Context, t mover.Task) (any, error)
-	// Pause freezes every container, and settles its tree. A program runs until its Dump.
+	// Pause gives each tree its brake, and applies that.
 	Pause(ctx context.Context, t mover.Task, trees []Tree) error
 	// Dump has CRIU write a tree's images, and leaves the tree unable to run. Files that it adds to them travel too.
-	// It is never interrupted, since that would leave sockets in repair mode.
+	// It is never interrupted.
 	Dump(ctx context.Context, t mover.Task, tree Tree, images Images) (Dumped, error)
 
 	// Adopt readies the target, and lists the trees that will arrive.
@@ -65,6 +67,8 @@ type Workload interface {
 	// Restore rebuilds a tree, leaves it stopped, and returns its first process. It ends soon after ctx does.
 	Restore(ctx context.Context, t mover.Task, tree Tree, images Images) (root int, err error)
 
+	// mend comes before Resume. It undoes what a dump has done, but for the stop, and returns the sleeps to carry on.
+	mend(ctx context.Context, t mover.Task) ([]sleep, error)
 	// Resume and Discard are a [mover.Mover]'s.
 	Resume(ctx context.Context, t mover.Task) error
 	Discard(ctx context.Context, t mover.Task) error

@@ -42,6 +42,21 @@ func NewBuilder() *Builder {
 // Add appends instructions.
 func (b *Builder) Add(code ...asm.Instruction) { b.code = append(b.code, code...) }
 
+// Call appends a call of one of the kernel's own functions.
+func (b *Builder) Call(name string) {
+	if b.kernel == nil {
+		return
+	}
+	var function *btf.Func
+	var id btf.TypeID
+	err := b.kernel.TypeByName(name, &function)
+	if err == nil {
+		id, err = b.kernel.TypeID(function)
+	}
+	b.err = errors.Join(b.err, err)
+	b.Add(asm.Instruction{OpCode: asm.OpCode(asm.JumpClass).SetJumpOp(asm.Call), Src: asm.PseudoKfuncCall, Constant: int64(id)})
+}
+
 // Load gives the kernel the instructions so far, as a tracing program. The builder can then make another.
 func (b *Builder) Load(name string, how ebpf.AttachType, to string) (*ebpf.Program, error) {
 	code := b.code

@@ -64,10 +64,50 @@ static int workers_lock(void) {
 	return holder(fd, bytes(F_WRLCK, 0)) == worker;
 }
 
+static volatile int heard[NSIG];
+
+static void hear(int signal) { heard[signal]++; }
+
+static int pending(int signal) {
+	sigset_t set;
+	return !sigpending(&set) && sigismember(&set, signal);
+}
+
+static int no_news(void) {
+	for (int i = 0; i < 3; i++) if (!fork()) rest();
+	await_move();
+	return !heard[SIGCHLD] && !pending(SIGCHLD) && !waitpid(-1, 0, WNOHANG | WUNTRACED | WCONTINUED);
+}
+
+static int handling_parent(void) { return signal(SIGCHLD, hear), no_news(); }
+
+static int reading_parent(void) { return only(SIGCHLD), no_news(); } // as with a signalfd
+
+static int bereaved_parent(void) {
+	siginfo_t info;
+	sigset_t set = only(SIGCHLD);
+	if (!fork()) rest();
+	int child = fork();
+	if (!child) _exit(7);
+	waitid(P_PID, child, &info, WEXITED | WNOWAIT);
+	await_move();
+	return sigtimedwait(&set, &info, &(struct timespec){0}) > 0 && info.si_pid == child && info.si_code == CLD_EXITED && info.si_status == 7;
+}
+
+static int odd_signals(void) {
+	only(SIGTSTP), kill(getpid(), SIGTSTP), signal(SIGTRAP, SIG_IGN);
+	await_move();
+	return pending(SIGTSTP) && signal(SIGTRAP, SIG_IGN) == SIG_IGN;
+}
+
 int main(int count, char **words) {
 	only(SIGUSR1);
 #define HABIT(f) if (!strcmp(words[1], #f)) name(f() ? "kept" : "lost"), rest()
 	HABIT(mapped_lock);
 	HABIT(workers_lock);
+	HABIT(handling_parent);
+	HABIT(reading_parent);
+	HABIT(bereaved_parent);
+	HABIT(odd_signals);
 	abort();
 }

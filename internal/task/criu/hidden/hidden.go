@@ -25,6 +25,8 @@ type Thread struct {
 	Session, ParentSession int
 	// Landlocked says that it is in a Landlock domain, and DeniesWriteExecute that it has set PR_SET_MDWE.
 	Landlocked, DeniesWriteExecute bool
+	// MemorySetting names the call by which it has asked for something of all its future memory, if it has.
+	MemorySetting string
 	// Stopped says that job control has stopped its process, or begun to. StopSignal is the one that last did.
 	Stopped    bool
 	StopSignal int
@@ -74,6 +76,7 @@ func (p *Probe) Threads() (map[int]Thread, error) {
 			Landlocked:         p.landlock >= 0 && r.Security[p.landlock] != 0,
 			DeniesWriteExecute: r.Facts[memoryFlags]&hasMDWE != 0,
 			StopSignal:         int(r.Facts[jobControl] & stopSignalMask),
+			MemorySetting:      r.memorySetting(),
 			Restart:            restart,
 			SleepClock:         int32(r.Facts[sleepClock]), SleepEnd: time.Duration(r.Facts[sleepEnd]),
 			PollEnd:  time.Duration(r.Facts[pollSeconds])*time.Second + time.Duration(r.Facts[pollNanoseconds]),
@@ -81,6 +84,19 @@ func (p *Probe) Threads() (map[int]Thread, error) {
 		}
 	})
 	return all, err
+}
+
+func (r *record) memorySetting() string {
+	const locked, mergesAll = 1 << 13, 1 << 30 // VM_LOCKED and MMF_VM_MERGE_ANY
+	switch {
+	case r.Facts[memoryPolicy] != 0:
+		return "set_mempolicy"
+	case r.Facts[newAreaFlags]&locked != 0:
+		return "mlockall with MCL_FUTURE"
+	case r.Facts[memoryFlags]&mergesAll != 0:
+		return "PR_SET_MEMORY_MERGE"
+	}
+	return ""
 }
 
 func (p *Probe) each(visit func(r *record, restart string)) error {

@@ -18,6 +18,8 @@ const (
 	session
 	parentSession
 	memoryFlags
+	newAreaFlags
+	memoryPolicy
 	jobControl
 	signalFlags
 	stopping
@@ -39,6 +41,8 @@ var facts = [factCount][]string{
 	session:         {"real_cred.session_keyring.serial"},
 	parentSession:   {"real_parent.real_cred.session_keyring.serial"},
 	memoryFlags:     {"mm.flags"},
+	newAreaFlags:    {"mm.def_flags"},
+	memoryPolicy:    {"mempolicy"},
 	jobControl:      {"jobctl"},
 	signalFlags:     {"signal.flags"},
 	stopping:        {"signal.group_stop_count"},
@@ -112,7 +116,7 @@ func (b builder) iterator(network uint32) {
 	b.readID(recordAt, caller)
 	b.readID(recordAt+int16(unsafe.Offsetof(record{}.OwnID)), task)
 	for i, names := range facts {
-		if i > parentSession || b.Has("task_struct", "real_cred.session_keyring") { // which a kernel without keyrings lacks
+		if optional := i <= parentSession || i == memoryPolicy; !optional || b.Has("task_struct", names[0]) { // a kernel may lack keyrings or NUMA
 			b.read(factAt(i), task, names...)
 		}
 	}

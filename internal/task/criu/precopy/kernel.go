@@ -40,9 +40,7 @@ type (
 	// A kind is an area's operations and its file system. It is zero for private anonymous memory.
 	kind   [2]uint64
 	thread struct {
-		ring, aio, pinned, policy uint64
-		newAreas                  areaFlags
-		memoryFlags, call         uint64
+		ring, aio, pinned, memoryFlags, call uint64
 	}
 	file struct {
 		flags, mode, system, inode, state uint64
@@ -62,7 +60,7 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
 		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
 		b.Read(last, asm.R0, "pt_regs", "orig_ax")
-	}, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm", "?mempolicy", "mm.def_flags", "mm.flags")
+	}, "?io_uring", "?mm.ioctx_table", "mm.pinned_vm", "mm.flags")
 	k.files, errs[2] = newIterator[file](b, "task_file", 24, "file", func(last int16) {
 		b.Read(last, subject, "file", "f_path.dentry.d_name.name")
 		b.Copy(last, peek.Field{Size: 8})
@@ -113,8 +111,12 @@ func newIterator[T any](b *peek.Builder, kind string, offset int16, structure st
 }
 
 // of finds nothing if the process has gone.
-func (i iterator[T]) of(pid int) ([]T, error) {
-	only := [4]uint32{1: uint32(pid)} // for which the library has no option
+func (i iterator[T]) of(pid int) ([]T, error) { return i.run([4]uint32{1: uint32(pid)}) }
+
+func (i iterator[T]) ofThread(tid int) ([]T, error) { return i.run([4]uint32{uint32(tid)}) }
+
+// run takes a filter for which the library has no option.
+func (i iterator[T]) run(only [4]uint32) ([]T, error) {
 	request := struct {
 		program, _, kind, _ uint32
 		only                *[4]uint32

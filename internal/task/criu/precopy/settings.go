@@ -1,38 +1,55 @@
 package precopy
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
 )
 
-// CheckSettings fails if a process has a setting for its memory that CRIU would drop. It finds none before Linux 6.1.
-func CheckSettings(pid int) error {
+// AreaSetting names the call by which a process has given an area a setting that CRIU would drop, if it has.
+func AreaSetting(pid int) (call string, err error) {
 	k, err := loadKernel()
-	if err != nil {
-		return nil
+	if err != nil { // as before Linux 6.1
+		return areaSettingInProc(pid)
 	}
-	threads, err := k.threads.of(pid)
-	areas, areasErr := k.areas.of(pid)
-	lost := func(call string) error { return fmt.Errorf("has used %s, which a move would undo", call) }
-	for _, t := range threads {
-		const mergesAll = 1 << 30 // MMF_VM_MERGE_ANY
-		switch {
-		case t.policy != 0:
-			return lost("set_mempolicy")
-		case t.newAreas&locked != 0:
-			return lost("mlockall with MCL_FUTURE")
-		case t.memoryFlags&mergesAll != 0:
-			return lost("PR_SET_MEMORY_MERGE")
-		}
-	}
+	areas, err := k.areas.of(pid)
 	for _, a := range areas {
 		const sealed = 1<<42 | 1<<63 // the latter before Linux 6.17
 		switch {
 		case a.policy != 0:
-			return lost("mbind")
+			return "mbind", nil
 		case a.flags&sealed != 0 && !a.kernels():
-			return lost("mseal")
+			return "mseal", nil
 		}
 	}
-	return errors.Join(err, areasErr)
+	return "", err
+}
+
+// areaSettingInProc is slower, since the kernel walks every page for these files.
+func areaSettingInProc(pid int) (call string, failure error) {
+	read := func(name string) []byte {
+		text, err := os.ReadFile(procPath(pid, name))
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, unix.ESRCH) { // it has ended, or the kernel has no NUMA
+			failure = errors.Join(failure, err)
+		}
+		return text
+	}
+	for line := range bytes.Lines(read("numa_maps")) {
+		if fields := bytes.Fields(line); len(fields) > 1 && string(fields[1]) != "default" {
+			return "mbind", nil
+		}
+	}
+	kernels := false // the area is the vDSO, or its data
+	for line := range bytes.Lines(read("smaps")) {
+		switch fields := bytes.Fields(line); {
+		case !bytes.HasSuffix(fields[0], []byte(":")):
+			kernels = len(fields) == 6 && bytes.HasPrefix(fields[5], []byte("[v"))
+		case string(fields[0]) == "VmFlags:" && bytes.Contains(line, []byte(" sl ")) && !kernels:
+			return "mseal", nil
+		}
+	}
+	return "", failure
 }

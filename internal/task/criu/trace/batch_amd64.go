@@ -87,12 +87,14 @@ func (d *detour) Call(number uint64, args ...uint64) (uint64, error) {
 	return call.result(regs.Rax)
 }
 
+// write does not use process_vm_writev, after which the process would for ever count as one that has had pages pinned.
 func (c *Caller) write(at uint64, b []byte) error {
-	n, err := unix.ProcessVMWritev(int(c.thread), []unix.Iovec{{Base: &b[0], Len: uint64(len(b))}}, []unix.RemoteIovec{{Base: uintptr(at), Len: len(b)}}, 0)
-	if err == nil && n < len(b) {
-		err = unix.ENOMEM
+	mem, err := os.OpenFile(procPath(int(c.thread), "mem"), os.O_WRONLY, 0)
+	if err != nil {
+		return err
 	}
-	return os.NewSyscallError("process_vm_writev", err)
+	_, err = mem.WriteAt(b, int64(at))
+	return errors.Join(err, mem.Close())
 }
 
 // runBatch takes the address of batchCode, and of room for the list. It leaves the thread at the code's signal.

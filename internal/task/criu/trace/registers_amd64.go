@@ -12,6 +12,9 @@ const Supported = true
 // CallSize is the length of the instruction that makes a system call.
 const CallSize = 2
 
+// RedZone is what a function may use below its stack pointer.
+const RedZone = 128
+
 // longMode is the code segment of a 64-bit program.
 const longMode = 0x33
 

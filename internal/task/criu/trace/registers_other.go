@@ -32,3 +32,21 @@ func Batch(int, []Call) error { return errors.ErrUnsupported }
 
 // InsertAll needs x86-64.
 func (*Caller) InsertAll(uint64, []Call) error { return errors.ErrUnsupported }
+
+// SaveThreads saves nothing but on x86-64.
+func SaveThreads([]int) ([]Context, error) { return nil, nil }
+
+// RestoreThreads has nothing to restore.
+func RestoreThreads([]Context) ([]int, error) { return nil, nil }
+
+// SaveAreas saves nothing.
+func (*Saved) SaveAreas() error { return nil }
+
+// Arm changes nothing.
+func (*Saved) Arm(func(Action) error) error { return nil }
+
+// Disarm has nothing to undo.
+func (*Saved) Disarm(Action) error { return nil }
+
+// Clean removes nothing.
+func (*Saved) Clean(_, _ []int) error { return nil }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
 )
 
 // A Thread is one that the calling thread traces. It runs on when that ends.
@@ -53,6 +55,9 @@ func (t Thread) Interrupt() error { return t.ptrace(unix.PTRACE_INTERRUPT, 0) }
 
 // Wait returns the thread's next stop. It leaves its end for its parent to collect.
 func (t Thread) Wait() (Stop, error) { return t.wait(0) }
+
+// ErrContinued says that a process which had to stay stopped has been sent SIGCONT.
+var ErrContinued = errors.New("it was sent SIGCONT in its freeze")
 
 var errRunning = errors.New("the thread has not stopped")
 
@@ -132,4 +137,23 @@ func Hold(tids []int, until time.Time) (failure error) {
 		failure = errors.Join(failure, t.ptrace(unix.PTRACE_DETACH, 0))
 	}
 	return failure
+}
+
+// Continue sends a stopped process SIGCONT, and returns once that has told its parent, which it does as it wakes.
+func Continue(pid int) error {
+	return spare.Thread(func() error {
+		t, err := Seize(pid)
+		if err != nil {
+			return err
+		}
+		var stop Stop
+		wait := func() (err error) {
+			stop, err = t.Wait()
+			return err
+		}
+		return inOrder(
+			wait, func() error { return unix.Kill(pid, unix.SIGCONT) }, t.Interrupt,
+			func() error { return t.ptrace(unix.PTRACE_CONT, uintptr(stop.Signal())) }, wait, func() error { return t.Detach(stop) },
+		)
+	})
 }

@@ -1,0 +1,203 @@
+package criu
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/checkpoint-restore/go-criu/v8/rpc"
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/internal/task/criu/trace"
+)
+
+var killStride = flag.Int("kill-stride", 9, "kill CRIU at one in this many of its calls")
+
+// sleepers starts the program of that name, and returns its first process and all that can be seen of it.
+func sleepers(t *testing.T) (root int, state string) {
+	if _, err := exec.LookPath("criu"); err != nil || os.Geteuid() != 0 {
+		t.Skip("it needs root, and CRIU on PATH")
+	}
+	program := filepath.Join(t.TempDir(), "sleepers")
+	if out, err := exec.Command("gcc", "-pthread", "-o", program, "testdata/sleepers.c").CombinedOutput(); err != nil {
+		t.Fatal(err, string(out))
+	}
+	runtime.LockOSThread() // which then ends with the test
+	must(0, unix.Unshare(unix.CLONE_NEWNS|unix.CLONE_NEWNET))
+	must(0, unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""))
+	must(0, netlink.LinkSetUp(must(netlink.LinkByName("lo"))))
+	job := exec.Command(program)
+	job.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	must(0, job.Start())
+	t.Cleanup(func() { _, _ = unix.Kill(-job.Process.Pid, unix.SIGKILL), job.Wait() })
+	return job.Process.Pid, stateOf(job.Process.Pid)
+}
+
+// stateOf waits until all three threads sleep, and describes them.
+func stateOf(root int) (state string) {
+	wanted := regexp.MustCompile(`(?m)^(Name|State|TracerPid|SigPnd|ShdPnd|SigBlk|SigIgn|SigCgt):.*\n`)
+	for began := time.Now(); strings.Count(state, "sleeper\nState:\tS") < 3; time.Sleep(time.Millisecond) {
+		if must(readStatus(root)).ended || time.Since(began) > time.Minute {
+			return "they do not all sleep:\n" + state
+		}
+		state = ""
+		for _, pid := range must(tree(root)) {
+			for _, tid := range must(threadsOf(pid)) {
+				status, _ := readProc(procPath(tid, "status"))
+				state += strings.Join(wanted.FindAllString(string(status), -1), "")
+			}
+		}
+	}
+	for _, pid := range must(tree(root)) {
+		saved := trace.Saved{PID: pid}
+		must(0, saved.SaveAreas())
+		state += fmt.Sprintf("%x\n%s", saved.Code, must(readProc(procPath(pid, "maps"))))
+	}
+	must(0, eachDescriptor(Tree{Root: root}, func(d descriptor) error {
+		return d.borrow(func(fd int) error {
+			state += fmt.Sprint("\n", d.number, " ", d.name)
+			for _, o := range [][2]int{{unix.SOL_SOCKET, unix.SO_PEEK_OFF}, {unix.SOL_SOCKET, unix.SO_REUSEADDR}, {unix.IPPROTO_TCP, unix.TCP_REPAIR}} {
+				value, _ := unix.GetsockoptInt(fd, o[0], o[1])
+				state += fmt.Sprint(" ", value)
+			}
+			return nil
+		})
+	}))
+	return state
+}
+
+// registersOf describes those of a tree whose brake is on.
+func registersOf(tree Tree) (text string) {
+	for _, p := range tree.still {
+		for _, c := range tree.brake.notes[p.pid].Saved.Threads {
+			const xmmStart, xmmEnd = 160, 416
+			c.Regs.Orig_rax = 0 // which becomes restart_syscall
+			text += fmt.Sprintf("%x %x\n", c.Regs, c.Vectors[xmmStart:xmmEnd])
+		}
+	}
+	return text
+}
+
+func letGo(t *testing.T, b *brake, root int) {
+	resumeSleeps(b.mend(t.Context(), root))
+	must(0, b.release(root))
+}
+
+// dumpUntil kills CRIU just before the nth of its calls that may bear on the tree. It reports whether there were so many.
+func dumpUntil(t *testing.T, root, n int) (killed bool) {
+	images := Images{dir: scratch(filepath.Join(t.TempDir(), "dump"))}
+	must(0, errors.Join(images.create(dumpSettings), extendSettings(images, images.WorkDir(), "")))
+	options := programOptions(images)
+	options.Pid, options.LeaveRunning = new(int32(root)), new(true)
+	criu, result := must(startWorker(nil)), make(chan error, 1)
+	defer criu.end()
+	must(0, criu.begin(rpc.CriuReqType_DUMP, options))
+	var dumped atomic.Bool
+	bearing := []uint64{unix.SYS_PTRACE, unix.SYS_WAIT4, unix.SYS_SENDTO, unix.SYS_SENDMSG, unix.SYS_RECVMSG, unix.SYS_SETSOCKOPT}
+	_ = trace.Intercept(criu.pid, func(c *trace.Caller) (err error) { // which cannot let go of what it has killed
+		go func() {
+			result <- criu.finish(images.dir.path(logName), func(n *rpc.CriuNotify, _ *rpc.CriuReq) error {
+				dumped.CompareAndSwap(false, n.GetScript() == dumpedNotice)
+				return nil
+			})
+		}()
+		for ; err == nil; err = c.Next() {
+			if !slices.Contains(bearing, c.Pending().Number) {
+				continue
+			} else if n--; n < 0 {
+				killed = true
+				return unix.Kill(criu.pid, unix.SIGKILL)
+			}
+		}
+		return err
+	})
+	if err := <-result; !killed && !dumped.Load() {
+		t.Fatal("the dump has failed by itself: ", err)
+	}
+	return killed
+}
+
+func TestATreeIsAsItWasWheneverCRIUIsKilled(t *testing.T) {
+	t.Parallel()
+	root, state := sleepers(t)
+	must(0, unix.Mount("run", "/run", "tmpfs", 0, "")) // where CRIU keeps what it learns of the kernel
+	must(0, criuCommand(t.Context(), "check").Run())
+	notes, registers := filepath.Join(t.TempDir(), "brake"), ""
+	for n, killed := 0, true; killed; n += *killStride {
+		tree, first, next := Tree{Root: root}, &brake{path: notes}, &brake{path: notes}
+		must(0, errors.Join(first.apply(&tree), tree.settleDescriptors(), first.noteDescriptors(tree), first.noteSockets(tree)))
+		must(first.seized(tree))
+		if now := registersOf(tree); n > 0 && now != registers {
+			t.Fatalf("before call %d the registers are\n%swere\n%s", n, now, registers)
+		}
+		registers, killed = registersOf(tree), dumpUntil(t, root, n)
+		must(0, errors.Join(first.file.Close(), next.load())) // as if the supervisor had died too
+		letGo(t, next, root)
+		if now := stateOf(root); now != state {
+			t.Fatalf("after a kill at call %d:\n%s\nbefore:\n%s", n, now, state)
+		} else if !killed {
+			t.Log("a dump makes fewer calls than", n)
+		}
+	}
+}
+
+func TestABrakeThatAnotherHasLiftedRewindsNothing(t *testing.T) {
+	t.Parallel()
+	root, state := sleepers(t)
+	tree, b := Tree{Root: root}, new(brake)
+	must(0, errors.Join(b.apply(&tree), unix.Kill(root, unix.SIGCONT)))
+	if _, err := b.seized(tree); !errors.Is(err, trace.ErrContinued) {
+		t.Error("the dump would go on:", err)
+	}
+	if letGo(t, b, root); stateOf(root) != state {
+		t.Errorf("now:\n%s\nbefore:\n%s", stateOf(root), state)
+	}
+}
+
+func TestABrakeNeedsNoXSAVE(t *testing.T) {
+	defer func(has bool) { cpu.X86.HasOSXSAVE = has }(cpu.X86.HasOSXSAVE)
+	cpu.X86.HasOSXSAVE = false
+	root, state := sleepers(t)
+	b := new(brake)
+	must(0, b.apply(&Tree{Root: root}))
+	if size := b.notes[root].Saved.Threads[0].VectorsSize; size != 512 {
+		t.Error("it has saved more than FXSAVE does:", size)
+	}
+	if letGo(t, b, root); stateOf(root) != state {
+		t.Errorf("now:\n%s\nbefore:\n%s", stateOf(root), state)
+	}
+}
+
+func TestASleepIsFoundThatWasJustAboutToGoOn(t *testing.T) {
+	t.Parallel()
+	root, _ := sleepers(t)
+	must(0, stopProcess(root))
+	must(0, spare.Thread(func() error { // it does as the kernel would after a SIGCONT
+		var regs unix.PtraceRegs
+		thread := must(trace.Seize(root))
+		stop := must(thread.Wait())
+		must(0, unix.PtraceGetRegs(root, &regs))
+		regs.Rax, regs.Orig_rax, regs.Rip = unix.SYS_RESTART_SYSCALL, ^uint64(0), regs.Rip-trace.CallSize
+		return thread.Release(&regs, stop)
+	}))
+	must(awaitStop(root, time.Minute))
+	tree, b := Tree{Root: root}, new(brake)
+	must(0, b.apply(&tree))
+	if found := must(readSleeps(tree, must(b.seized(tree)))); len(found) != 3 {
+		t.Errorf("the sleeps of three threads are %+v", found)
+	}
+}

@@ -1,0 +1,48 @@
+package trace
+
+import (
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Context is what a stopped thread needs to go on.
+type Context struct {
+	Thread int
+	Regs   unix.PtraceRegs
+	Mask   uint64
+	// Vectors is the processor's further state, which has VectorsSize bytes with the zeros at its end.
+	Vectors     []byte
+	VectorsSize int
+}
+
+// Saved is all that CRIU changes for a while in a process that it dumps, but for its descriptors.
+type Saved struct {
+	PID     int
+	Threads []Context
+	// Code is the start of the first executable area, where CRIU puts its system calls.
+	CodeAt uint64
+	Code   []byte
+	// Protections would close the areas again that CRIU makes readable.
+	Protections []Call
+
+	// Tripwire is a signal to leave waiting for the first thread. CRIU's sockets close a moment before it stops tracing, and
+	// its code then returns that thread to the program. That unblocks the signal, at which a traced thread stops.
+	Tripwire unix.Signal
+	// Unblocked has its bit, if the program blocks it.
+	Unblocked uint64
+}
+
+// ChooseTripwire takes one of those that SIGCONT discards, so the program never gets it. It leaves zero if all are caught.
+func (s *Saved) ChooseTripwire(caught uint64) {
+	first := slices.IndexFunc(s.Threads, func(c Context) bool { return c.Thread == s.PID })
+	for _, signal := range []unix.Signal{unix.SIGTTIN, unix.SIGTTOU, unix.SIGTSTP} {
+		if bit := uint64(1) << (signal - 1); first >= 0 && caught&bit == 0 {
+			s.Tripwire, s.Unblocked = signal, s.Threads[first].Mask&bit
+			return
+		}
+	}
+}
+
+// An Action is the kernel's struct sigaction.
+type Action struct{ Handler, Flags, Restorer, Mask uint64 }

@@ -1,0 +1,257 @@
+package trace
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/cpu"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+)
+
+// All in this file is for a process that job control has stopped. Linux stops its threads again if their tracer dies.
+
+// eachStopped runs f for each of some stopped threads, and leaves them on their way back to that stop.
+func eachStopped(tids []int, f func(*detour) error) error {
+	return spare.Thread(func() error {
+		for _, tid := range tids {
+			t, err := Seize(tid)
+			if err != nil {
+				return err
+			}
+			d := &detour{Caller: Caller{thread: t}}
+			if d.stop, err = t.Wait(); err != nil {
+				return err
+			} else if d.stop == requestedStop {
+				return errors.Join(ErrContinued, t.Detach(d.stop))
+			}
+			err = errors.Join(t.registers(unix.PTRACE_GETREGS, &d.regs), ptraceWith(t, unix.PTRACE_GETSIGMASK, &d.mask))
+			if err == nil {
+				err = f(d)
+			}
+			if err := errors.Join(err, t.Detach(d.stop)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// registers has the same layout for a 32-bit thread, unlike the library's calls.
+func (t Thread) registers(request uintptr, regs *unix.PtraceRegs) error {
+	return ptraceWith(t, request, regs)
+}
+
+func (t Thread) vectors(request uintptr, b []byte) (int, error) {
+	set := uintptr(unix.NT_X86_XSTATE)
+	if !cpu.X86.HasOSXSAVE {
+		set = unix.NT_PRFPREG
+	}
+	v := unix.Iovec{Base: &b[0], Len: uint64(len(b))}
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, request, uintptr(t), set, uintptr(unsafe.Pointer(&v)), 0, 0); errno != 0 {
+		return 0, os.NewSyscallError("ptrace", errno)
+	}
+	return int(v.Len), nil
+}
+
+// SaveThreads returns the contexts of some stopped threads.
+func SaveThreads(tids []int) (all []Context, err error) {
+	buffer := make([]byte, 64<<10)
+	err = eachStopped(tids, func(d *detour) error {
+		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
+		err = errors.Join(err, d.leaveCriticalSection(), d.returnToWait())
+		all = append(all, Context{int(d.thread), d.regs, d.mask, bytes.Clone(bytes.TrimRight(buffer[:size], "\x00")), size})
+		return err
+	})
+	return all, err
+}
+
+// returnToWait is for a thread that was stopped again just as it went on from a stop in a timed wait. It is about to call
+// restart_syscall, which would fail after a dump, and nothing shows that it waits. So it is put back into that call.
+func (d *detour) returnToWait() error {
+	var next [CallSize]byte
+	if d.regs.Rax != unix.SYS_RESTART_SYSCALL || access(unix.PtracePeekData, int(d.thread), uintptr(d.regs.Rip), next[:]) != nil || next != callCode {
+		return nil
+	}
+	d.regs.Orig_rax, d.regs.Rax, d.regs.Rip = unix.SYS_RESTART_SYSCALL, ^uint64(restartBlock-1), d.regs.Rip+CallSize
+	return d.thread.registers(unix.PTRACE_SETREGS, &d.regs)
+}
+
+// criusCallSize is more than CRIU writes over to make a call.
+const criusCallSize = 16
+
+func areasOf(pid int) ([]*procfs.ProcMap, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil, err
+	}
+	return process.ProcMaps()
+}
+
+// SaveAreas fills in the code and the protections.
+func (s *Saved) SaveAreas() error {
+	areas, err := areasOf(s.PID)
+	if err != nil {
+		return err
+	}
+	for _, a := range areas {
+		var protection uint64
+		if a.Perms.Write {
+			protection = unix.PROT_WRITE
+		}
+		if a.Perms.Execute {
+			if protection |= unix.PROT_EXEC; s.CodeAt == 0 {
+				s.CodeAt = uint64(a.StartAddr)
+			}
+		}
+		if !a.Perms.Read && a.Pathname != "[vsyscall]" && a.Pathname != "[uprobes]" {
+			s.Protections = append(s.Protections, NewCall(unix.SYS_MPROTECT, uint64(a.StartAddr), uint64(a.EndAddr-a.StartAddr), protection))
+		}
+	}
+	mem, err := os.Open(procPath(s.PID, "mem"))
+	if err != nil {
+		return err
+	}
+	s.Code = make([]byte, criusCallSize)
+	_, err = mem.ReadAt(s.Code, int64(s.CodeAt))
+	return errors.Join(err, mem.Close())
+}
+
+// CRIU blocks a thread's signals before it changes anything else, and unblocks them last. So do we. No program has
+// these masks, which therefore mark a thread that is in foreign code.
+const (
+	allSignals = math.MaxUint64 &^ uint64(1<<(unix.SIGKILL-1)|1<<(unix.SIGSTOP-1))
+	criusMask  = allSignals &^ (1 << (unix.SIGTRAP - 1))
+	ourMask    = allSignals &^ (1 << (unix.SIGSTKFLT - 1)) // which nothing sends
+)
+
+// calling lets f make calls in the first thread, unless that can make none.
+func (s *Saved) calling(f func(*guest) error) error {
+	if err := visit(s.PID, f); !errors.Is(err, ErrUnfit) {
+		return err
+	}
+	return nil
+}
+
+func (g *guest) trap() (a Action, err error) {
+	_, err = g.CallWith(&a, unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), 0, Data, 8)
+	return a, err
+}
+
+func (g *guest) setTrap(a Action) error {
+	_, err := g.CallWith(&a, unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), Data, 0, 8)
+	return err
+}
+
+// nowhere is an address that no program maps. As a restorer, it marks our actions.
+const nowhere = 0xca7
+
+// ourAction has the flags SA_NODEFER, SA_ONSTACK and SA_RESTORER.
+func ourAction(handler uint64) Action {
+	return Action{Handler: handler, Flags: 0x4c000000, Restorer: nowhere}
+}
+
+// Arm unblocks the tripwire, and gives the process a handler for SIGTRAP, with which CRIU's code ends. One that CRIU had not
+// collected at its death would otherwise kill the process. The handler never runs, since its thread stops first. note is given
+// the old action beforehand.
+func (s *Saved) Arm(note func(Action) error) error {
+	return s.calling(func(g *guest) error {
+		old, err := g.trap()
+		if err != nil {
+			return err
+		} else if err := note(old); err != nil {
+			return err
+		}
+		g.mask &^= s.Unblocked
+		return g.setTrap(ourAction(nowhere))
+	})
+}
+
+// Disarm undoes Arm. It leaves an action that the process has set since.
+func (s *Saved) Disarm(old Action) error {
+	return s.calling(func(g *guest) error {
+		g.mask |= s.Unblocked
+		if now, err := g.trap(); err != nil || now.Restorer != nowhere {
+			return err
+		}
+		return g.setTrap(old)
+	})
+}
+
+// RestoreThreads gives their contexts back to the threads that a dump has changed. It returns those that were in foreign code.
+func RestoreThreads(all []Context) (diverted []int, err error) {
+	var tids []int
+	for _, c := range all {
+		tids = append(tids, c.Thread)
+	}
+	err = eachStopped(tids, func(d *detour) error {
+		c, t := all[0], d.thread
+		all = all[1:]
+		if d.mask == criusMask || d.mask == ourMask {
+			diverted = append(diverted, c.Thread)
+		} else if !cutShort(d.regs, c.Regs) {
+			return nil
+		}
+		_, err := t.vectors(unix.PTRACE_SETREGSET, append(slices.Clip(c.Vectors), make([]byte, c.VectorsSize-len(c.Vectors))...))
+		return errors.Join(err, t.registers(unix.PTRACE_SETREGS, &c.Regs), ptraceWith(t, unix.PTRACE_SETSIGMASK, &c.Mask))
+	})
+	return diverted, err
+}
+
+// cutShort reports whether CRIU has only made a timed wait fail.
+func cutShort(now, before unix.PtraceRegs) bool {
+	failed := -now.Rax == uint64(unix.EINTR) && -before.Rax == restartBlock
+	now.Rax, now.Orig_rax, now.Eflags = before.Rax, before.Orig_rax, before.Eflags
+	return failed && now == before
+}
+
+const criusCode = "/memfd:CRIUMFD"
+
+// Clean follows RestoreThreads, and removes all else that CRIU may have left. Its descriptors have numbers among free.
+func (s *Saved) Clean(free, diverted []int) error {
+	serving := slices.Contains(diverted, s.PID) // the first thread, which alone opens files and areas for CRIU
+	areas, err := areasOf(s.PID)
+	if err != nil {
+		return err
+	}
+	var calls []Call
+	for _, a := range areas {
+		start, end := uint64(a.StartAddr), uint64(a.EndAddr)
+		if strings.HasPrefix(a.Pathname, criusCode) {
+			calls = append(calls, NewCall(unix.SYS_MUNMAP, start, end-start))
+		}
+		for _, c := range s.Protections {
+			if serving && a.Perms.Read && start <= c.Args[0] && c.Args[0] < end {
+				calls = append(calls, c)
+			}
+		}
+	}
+	for _, fd := range free {
+		if name, err := os.Readlink(procPath(s.PID, "fd/", fd)); err == nil && (serving || strings.HasPrefix(name, criusCode)) {
+			calls = append(calls, NewCall(unix.SYS_CLOSE, uint64(fd)))
+		}
+	}
+	if err := eachStopped([]int{s.PID}, func(*detour) error { return access(unix.PtracePokeData, s.PID, uintptr(s.CodeAt), s.Code) }); err != nil {
+		return err
+	}
+	return s.calling(func(g *guest) error {
+		const breakpoints, ignore = 904, 1                              // u_debugreg[7] in struct user, and SIG_IGN
+		_, _ = unix.PtracePokeUser(s.PID, breakpoints, make([]byte, 8)) // or CRIU could set none
+		for _, c := range calls {
+			if _, err := g.Call(c.Number, c.Args[:]...); err != nil {
+				return err
+			}
+		}
+		if len(diverted) > 0 {
+			return g.setTrap(ourAction(ignore)) // which drops any that waits
+		}
+		return nil
+	})
+}
