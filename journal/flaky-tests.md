@@ -88,3 +88,6 @@ The check of a program's input turned every error into an obstacle, and so hid t
 Now only the look at the pipe makes an obstacle. Then 300 moves of a program that starts a child every 2 ms all committed.
 
 `TestUnitsRestartAfterCrashesButNotAfterBadSettings` took 240 s and passed. It never read the crashed router's output, so the router presumably blocked on a full pipe until the test's deadline killed it. Reading the output brought it to 4 s.
+
+**A signal after the last word.** `TestRunSaysWhenLastWordsAreLost` repeats SIGTERM until `perch run` ends, and once saw it die of that signal after it had printed its error.
+The command gave the signals back just before it exited. Sixty plain tries never hit that instant, and holding `exit_group` with strace hit it at once. The signals now stay caught.

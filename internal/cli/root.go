@@ -28,8 +28,8 @@ type app struct {
 // A command's context ends on SIGINT or SIGTERM. If its error has a method
 // ExitCode() int, that chooses the code; an error with no text prints nothing.
 func Main(extra ...*cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	// The signals stay caught until the process ends, or a late one would replace its exit code.
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	a := &app{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr}
 	return a.run(ctx, os.Args[1:], extra...)
 }

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"perch.example/perch/harness/sandbox"
 	"perch.example/perch/internal/task/records"
@@ -96,15 +96,23 @@ func (m *machine) spawn(log string, args ...string) { m.check(m.Spawn(log, args.
 
 func (m *machine) processes(words string) []procfs.Proc { return must(m.Processes(words)) }
 
-// kill ends such processes, and reports whether there were any.
+// kill ends such processes, and reports whether there were any. One loses its command line before it lets go of its ports.
 func (m *machine) kill(words string) (any bool) {
+	var dying []unix.PollFd
 	m.eventually(words+" has ended", func() bool {
 		found := m.processes(words)
 		for _, p := range found {
-			_, any = syscall.Kill(p.PID, syscall.SIGKILL), true
+			if process, err := unix.PidfdOpen(p.PID, 0); err == nil {
+				dying = append(dying, unix.PollFd{Fd: int32(process), Events: unix.POLLIN})
+			}
+			_, any = unix.Kill(p.PID, unix.SIGKILL), true
 		}
-		return found == nil
+		ended, _ := unix.Poll(dying, 0)
+		return found == nil && ended == len(dying)
 	})
+	for _, process := range dying {
+		_ = unix.Close(int(process.Fd))
+	}
 	return any
 }
 
