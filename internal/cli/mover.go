@@ -12,6 +12,7 @@ import (
 	"perch.example/perch/host"
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/engine"
+	"perch.example/perch/internal/task/netguest"
 	"perch.example/perch/internal/task/records"
 	"perch.example/perch/internal/task/runc"
 	"perch.example/perch/internal/task/supervisor"
@@ -70,14 +71,17 @@ func (o *moverOptions) open(n node, dir string) (mover.Mover, error) {
 	}
 }
 
+// Without it the disk would count as unlimited.
+var _ netguest.Meter = (*engine.Mover)(nil)
+
 // withEngines adds the machine's container runtimes to the CRIU mover, for as long as this process lasts.
-func (o *moverOptions) withEngines(n node, dir string, inner mover.Mover) (mover.Mover, error) {
+func (o *moverOptions) withEngines(n node, dir string, inner *supervisor.Mover) (mover.Mover, error) {
 	machine, err := records.Open(cmp.Or(dir, records.DefaultDir(n.cluster.ID())))
 	if err != nil {
 		return nil, err
 	}
 	m := engine.NewMover(engine.Config{
-		Inner: inner, Machine: machine, LogDir: o.logDir, Start: supervisor.StartOrdinary, Logger: n.logger,
+		Inner: inner, Room: inner.Free, Machine: machine, LogDir: o.logDir, Start: supervisor.StartOrdinary, Logger: n.logger,
 		Store: engine.StoreOf(machine, n.cluster.Dir()),
 	})
 	go m.Tend(context.Background())

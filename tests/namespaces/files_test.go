@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"perch.example/perch/tests/known"
 )
 
 // interpreter runs each line that it is sent, and answers with the value of r.
@@ -83,19 +85,38 @@ func TestCRIUCarriesAllThatAProgramDidToFiles(t *testing.T) {
 	}
 	p := s.puppet(0, "/srv/db")
 	p.shell("old", "cd /tmp; mv renamed moved; rm removed; chmod 600 mode; echo new >closed; mkdir -p made/deep; echo new >made/deep/x; mv made kept; cat input")
-	p.expect("", `os.truncate("/tmp/truncated", 1); db = sqlite3.connect("/srv/db/main", isolation_level=None); db.executescript("pragma journal_mode=wal; create table t(x)")`)
+	p.expect("", `os.truncate("/tmp/truncated", 1); connect = lambda: sqlite3.connect("/srv/db/main", isolation_level=None)`)
+	p.expect("", `db = connect(); db.executescript("pragma journal_mode=wal; create table t(x)")`)
+	p.expect("", `log = open("/srv/db/log", "w+b", 0); index = open("/srv/db/index", "w+b"); index.truncate(4096); mapped = mmap.mmap(index.fileno(), 0)`)
 	p.expect("", `f = open("/dev/shm/count", "w+b"); f.truncate(4096); shm = mmap.mmap(f.fileno(), 0); f.close()`)
 	p.expect("", `unnamed = os.open("/srv/db", os.O_TMPFILE|os.O_EXCL|os.O_RDWR); listed = os.scandir("/srv/db/base"); next(listed)`) // neither is in the way
 	for i, to := range []int{1, 2, 0, 1} {
-		p.expect("", `db.execute("insert into t values (1)"); shm[0] += 1`)
+		p.expect("", `db.execute("insert into t values (1)"); db.close(); shm[0] += 1; mapped[0] += 1; log.write(b"x")`)
 		p.shell("", fmt.Sprintf("rm -f /srv/db/segment-* /srv/lone-*; echo >/srv/db/segment-%d; echo >/srv/lone-%[1]d", i))
 		s.move(p.id, to)
-		p.expect(fmt.Sprint(i+1, i+1), `r = f"{db.execute('select count(*) from t').fetchone()[0]} {shm[0]}"`)
+		p.expect(fmt.Sprint(i+1, i+1, i+1, i+1),
+			`db = connect(); r = f"{db.execute('select count(*) from t').fetchone()[0]} {shm[0]} {mapped[0]} {os.pread(log.fileno(), 9, 0).count(b'x')}"`)
 		p.shell(fmt.Sprintf("600 /srv/db/segment-%d /srv/lone-%[1]d old new new old old o", i),
 			"cd /tmp; test ! -e renamed; test ! -e removed; stat -c %a mode; ls /srv/db/segment-* /srv/lone-*; cat moved closed kept/deep/x input /srv/db/base/unopened truncated")
 		s.eventually("only its own machine has its shared memory", func() bool { return len(must(filepath.Glob(s.disks+"/*/dev/shm/count"))) == 1 })
 	}
 	s.eventually("no move has left anything", func() bool { return len(must(filepath.Glob(s.disks+"/*/*/.perch-*"))) == 0 })
+}
+
+func TestAnOpenDatabaseLosesNoCommitToAMove(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	s := newCRIUSite(t, 0, 1)
+	p := s.puppet(0, "/srv/db")
+	p.expect("", `connect = lambda: sqlite3.connect("/srv/db/main", isolation_level=None); db = connect()`)
+	p.expect("", `db.executescript("pragma journal_mode=wal; create table t(x); insert into t values (1)")`)
+	refusal := s.tryMove(p.id, 1)
+	p.expect("", `other = connect(); other.execute("select * from t").fetchall(); other.close(); db.execute("insert into t values (2)")`)
+	p.expect("2", `r = connect().execute("select count(*) from t").fetchone()[0]`)
+	if refusal != nil && !strings.Contains(refusal.Error(), "SQLite has /srv/db/main open") {
+		t.Fatal(refusal)
+	}
+	known.Fails(t, "sqlite-moves-only-cold", refusal)
 }
 
 func TestCRIURefusesATargetWithOtherFiles(t *testing.T) {

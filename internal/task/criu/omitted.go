@@ -109,5 +109,8 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	if err := o.completeSockets(ids); err != nil {
 		return err
 	}
+	if o.Inventory == nil { // as from a supervisor of 0.5, which lets a database go
+		return checkNoDatabase(tree)
+	}
 	return o.Inventory.impose(ids)
 }

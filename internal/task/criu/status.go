@@ -25,7 +25,7 @@ type status struct {
 	tracer, parent int
 	caught         uint64 // a bit for each signal that has a handler
 	pending        uint64 // and for each that waits for any of its threads
-	resident       uint64 // bytes of private and shared memory, and of swap
+	resident       uint64 // bytes of private memory, and of swap
 	ownID          int    // in its own PID namespace, which a restore keeps
 }
 
@@ -53,7 +53,7 @@ func readStatus(pid int) (s status, err error) {
 			s.tracer, err = strconv.Atoi(value)
 		case "NSpid":
 			s.ownID, err = strconv.Atoi(value[strings.LastIndexByte(value, '\t')+1:])
-		case "RssAnon", "RssShmem", "VmSwap":
+		case "RssAnon", "VmSwap":
 			var kilobytes uint64
 			_, err = fmt.Sscan(value, &kilobytes)
 			s.resident += kilobytes << 10

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"perch.example/perch/internal/task/headroom"
 )
 
 // Many streams share a preface or a state. It is a tar archive, in which each entry is the next piece of the stream that
@@ -142,7 +144,7 @@ type sorter struct {
 // receive returns once every carrier that it started has.
 func (r *sorter) receive(from io.Reader) error {
 	r.pipes = map[string]*io.PipeWriter{}
-	err := r.sort(tar.NewReader(bufio.NewReader(from)))
+	err := r.sort(tar.NewReader(headroom.MemoryGauge().Reader(bufio.NewReader(from))))
 	for _, pipe := range r.pipes {
 		_ = pipe.CloseWithError(err) // which never fails
 	}

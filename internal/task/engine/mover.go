@@ -39,7 +39,9 @@ type parcel[T any] struct {
 // Config describes a Mover.
 type Config struct {
 	// Inner carries processes and files.
-	Inner   mover.Mover
+	Inner mover.Mover
+	// Room measures where Inner puts tasks.
+	Room    func() (mover.Room, error)
 	Machine *records.Machine
 	// LogDir takes the output of a container that has nowhere else to write.
 	LogDir string
@@ -66,6 +68,9 @@ func NewMover(cfg Config) *Mover {
 
 // StepsRunInParallel implements netguest.Parallel.
 func (*Mover) StepsRunInParallel() {}
+
+// Free implements netguest.Meter.
+func (m *Mover) Free() (mover.Room, error) { return m.Room() }
 
 // patiently keeps a move from being taken for stalled while f waits for a runtime.
 func patiently(ctx context.Context, limit time.Duration, f func(context.Context) error) error {

@@ -17,7 +17,7 @@ import (
 
 // A Survey tells beforehand what moving a task's files would take.
 type Survey struct {
-	// Size is what a target that shares nothing but remote storage needs.
+	// Size is what a target that shares nothing but remote storage needs, if it has the files that the task only reads.
 	Size
 	// Obstacles hold for every target.
 	Obstacles []*Obstacle
@@ -86,10 +86,13 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 	} else if ok {
 		return []claim{{r.given, top.inode, 0, *o, false}}, nil
 	}
+	size := sizeOf(slices.DeleteFunc(slices.Clone(names), func(n *name) bool { // the target may have its own
+		return !private && !n.mine && r.flags&(flagReadOnly|flagPartial) != 0
+	}))
 	if inMemory(cmp.Or(r.upper, r.path)) {
-		survey.Memory += sizeOf(names)
+		survey.Memory += size
 	} else {
-		survey.Disk += sizeOf(names)
+		survey.Disk += size
 	}
 	dirs := map[string]status{}
 	for _, n := range names {
@@ -101,8 +104,7 @@ func (p *pass) survey(r *region, survey *Survey) (claims []claim, err error) {
 			claims = append(claims, claim{path: filepath.Join(r.given, n.rel), inode: dirs[dir].inode, size: n.size})
 		}
 	}
-	own := slices.DeleteFunc(names, func(n *name) bool { return !n.mine }) // the target may have the others already
-	if size := sizeOf(own); !private && size >= minRoomClaim {
+	if !private && size >= minRoomClaim {
 		claims = append(claims, claim{path: r.given, inode: top.inode, size: int64(size), room: true})
 	}
 	return claims, err

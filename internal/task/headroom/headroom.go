@@ -23,7 +23,12 @@ const (
 	maxSpare   = 1 << 30
 )
 
-func lessSpare(free, total uint64) uint64 { return free - min(free, total/spareShare, maxSpare) }
+func spare(total uint64) uint64 { return min(total/spareShare, maxSpare) }
+
+// A margin returns how much of what is free may be taken.
+type margin func(free, total uint64) uint64
+
+func lessSpare(free, total uint64) uint64 { return free - min(free, spare(total)) }
 
 // Memory returns the bytes that this process's children may take before the machine, or any cgroup that holds them, has
 // to kill or swap. It counts the cache of files as free.
@@ -32,15 +37,15 @@ func Memory() (uint64, error) {
 	if err != nil {
 		return 0, fmt.Errorf("find this process's memory cgroup: %w", err)
 	}
-	return memoryIn(procfs.DefaultMountPoint, group)
+	return memoryIn(procfs.DefaultMountPoint, group, lessSpare)
 }
 
 // MemoryIn is Memory for processes that are held by the given cgroups of version 2.
 func MemoryIn(dirs ...string) (uint64, error) {
-	return memoryIn(procfs.DefaultMountPoint, cgroup{dirs, version2})
+	return memoryIn(procfs.DefaultMountPoint, cgroup{dirs, version2}, lessSpare)
 }
 
-func memoryIn(proc string, group cgroup) (uint64, error) {
+func memoryIn(proc string, group cgroup, less margin) (uint64, error) {
 	machine, err := procfs.NewFS(proc)
 	if err != nil {
 		return 0, err
@@ -51,9 +56,9 @@ func memoryIn(proc string, group cgroup) (uint64, error) {
 	} else if info.MemAvailableBytes == nil || info.MemTotalBytes == nil {
 		return 0, errors.New("/proc/meminfo lacks MemAvailable or MemTotal")
 	}
-	free := lessSpare(*info.MemAvailableBytes, *info.MemTotalBytes)
+	free := less(*info.MemAvailableBytes, *info.MemTotalBytes)
 	for _, dir := range group.dirs {
-		left, err := group.files.left(dir)
+		left, err := group.files.left(dir, less)
 		if err != nil {
 			return 0, err
 		}
@@ -63,15 +68,19 @@ func memoryIn(proc string, group cgroup) (uint64, error) {
 }
 
 // Disk returns the bytes that may be written under a directory, which need not exist yet.
-func Disk(dir string) (uint64, error) {
+func Disk(dir string) (uint64, error) { return diskAt(dir, lessSpare) }
+
+func diskAt(dir string, less margin) (uint64, error) {
 	var disk unix.Statfs_t
 	err := unix.Statfs(dir, &disk)
 	if parent := filepath.Dir(dir); errors.Is(err, unix.ENOENT) && parent != dir {
-		return Disk(parent)
+		return diskAt(parent, less)
 	} else if err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	} else if disk.Blocks == 0 { // as of a tmpfs with no limit
+		return unlimited, nil
 	}
-	return lessSpare(disk.Bavail*uint64(disk.Frsize), disk.Blocks*uint64(disk.Frsize)), nil
+	return less(disk.Bavail*uint64(disk.Frsize), disk.Blocks*uint64(disk.Frsize)), nil
 }
 
 // A cgroup has its own directory and its ancestors', as far as they are mounted.
@@ -133,7 +142,7 @@ func findGroup(groups []procfs.Cgroup, mounts []*mountinfo.Info) cgroup {
 const unlimited = 1 << 62
 
 // left returns what one cgroup's own limit leaves.
-func (l layout) left(dir string) (uint64, error) {
+func (l layout) left(dir string, less margin) (uint64, error) {
 	limit, err := readBytes(filepath.Join(dir, l.limit))
 	if errors.Is(err, fs.ErrNotExist) || limit >= unlimited { // the root has no such file, nor has a cgroup without the controller
 		return unlimited, nil
@@ -152,7 +161,7 @@ func (l layout) left(dir string) (uint64, error) {
 			used -= min(used, cached)
 		}
 	}
-	return lessSpare(limit-min(limit, used), limit), nil
+	return less(limit-min(limit, used), limit), nil
 }
 
 func readBytes(path string) (uint64, error) {

@@ -41,7 +41,7 @@ func TestTheTightestLimitBinds(t *testing.T) {
 			{FSType: "cgroup", VFSOptions: "rw,cpu", Root: "/", Mountpoint: dir + "/cpu"},
 			{FSType: "cgroup2", Root: "/", Mountpoint: dir + "/v2"},
 			{FSType: "cgroup", VFSOptions: "rw,memory", Root: "/outer", Mountpoint: dir + "/v1"},
-		}))
+		}), lessSpare)
 		if got != c.want || err != nil {
 			t.Errorf("%s: %d bytes are free, with error %v; want %d", name, got, err, c.want)
 		}

@@ -123,7 +123,7 @@ func (r *Runtime) free() (_ wire.Resources, err error) {
 	if err != nil {
 		return wire.Resources{}, err
 	}
-	return wire.Resources(free), nil
+	return wire.Resources{Memory: free.Memory, Disk: min(free.Disk, wire.MaxResource)}, nil
 }
 
 // A Meter is a mover that knows where its tasks go. With any other, they are taken to share the agent's memory, and

@@ -1,0 +1,181 @@
+package criu
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/base/spare"
+	"perch.example/perch/mover"
+)
+
+// This file measures the room that a task takes, but for the files that a carrier copies.
+
+const (
+	// workingMemory is what a supervisor, CRIU and the agent's buffers take for one tree, at either end.
+	workingMemory = 64 << 20
+	// restoreBatch is how much CRIU reads into a process before it frees that part of the images.
+	restoreBatch = 128 << 20
+)
+
+// A measure adds to a report, and counts once what several processes have.
+type measure struct {
+	*mover.Report
+	counted map[[2]uint64]bool // by device and inode
+}
+
+func (p *Pipeline) addSize(report *mover.Report, trees []Tree) error {
+	m := measure{report, map[[2]uint64]bool{}}
+	for _, tree := range listed(trees) {
+		if err := cmp.Or(m.addPrivate(tree), m.addUnnamed(tree), m.addSystemV(tree)); err != nil {
+			return err
+		}
+	}
+	if c, is := p.workload.(*Container); is {
+		return m.addTmpfs(c)
+	}
+	return nil
+}
+
+// isNew reports whether the file that a path leads to has yet to be counted.
+func (m measure) isNew(path string) (file unix.Stat_t, is bool, err error) {
+	if err := unix.Stat(path, &file); gone(err) {
+		return file, false, nil
+	} else if err != nil {
+		return file, false, &os.PathError{Op: "stat", Path: path, Err: err}
+	}
+	id := [2]uint64{file.Dev, file.Ino}
+	is, m.counted[id] = !m.counted[id], true
+	return file, is, nil
+}
+
+// addPrivate counts a page that several processes have once for each, as the images may.
+func (m measure) addPrivate(tree Tree) error {
+	m.SourceExtra.Memory += workingMemory
+	m.TargetExtra.Memory += workingMemory
+	sizes := map[string][]uint64{} // by program
+	err := tree.eachProcess(func(pid int, s status) error {
+		program, _ := os.Readlink(procPath(pid, "exe")) // it may have ended
+		sizes[program] = append(sizes[program], s.resident)
+		return nil
+	})
+	for _, family := range sizes {
+		for _, size := range family {
+			m.Memory += size
+			if len(family) == 1 { // memory that a fork may inherit is read in one go
+				size = min(size, restoreBatch)
+			}
+			m.TargetExtra.Memory += size
+		}
+	}
+	return err
+}
+
+// addUnnamed counts deleted files, memfds and anonymous shared memory, whether or not any process has touched them.
+func (m measure) addUnnamed(tree Tree) error {
+	const mark = " (deleted)"
+	return cmp.Or(eachDescriptor(tree, func(d descriptor) error {
+		if !strings.HasSuffix(d.name, mark) {
+			return nil
+		}
+		return m.addUnnamedFile(d.link(), d.name)
+	}), tree.eachProcess(func(pid int, _ status) error {
+		maps, err := readProc(procPath(pid, "maps"))
+		if gone(err) {
+			return nil
+		}
+		for line := range strings.Lines(string(maps)) {
+			if !strings.HasSuffix(line, mark+"\n") && !strings.Contains(line, " [anon_shmem:") {
+				continue
+			}
+			var start, end uint64
+			_, unread := fmt.Sscanf(line, "%x-%x", &start, &end)
+			if name := line[strings.IndexAny(line, "/[")+1:]; !strings.HasPrefix(name, "SYSV") {
+				err = cmp.Or(err, unread, m.addUnnamedFile(procPath(pid, fmt.Sprintf("map_files/%x-%x", start, end)), "/"+name))
+			}
+		}
+		return err
+	}))
+}
+
+// addUnnamedFile counts its image too, which is in memory. Only that of anonymous memory is sent as it is dumped.
+func (m measure) addUnnamedFile(link, name string) error {
+	file, isNew, err := m.isNew(link)
+	if !isNew || file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return err
+	}
+	var system unix.Statfs_t
+	if err := unix.Statfs(link, &system); gone(err) {
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("statfs", err)
+	}
+	size := uint64(file.Blocks) * 512
+	if m.TargetExtra.Memory += size; system.Type == unix.TMPFS_MAGIC || system.Type == unix.HUGETLBFS_MAGIC {
+		m.Memory += size
+	} else {
+		m.Disk += size
+	}
+	if !strings.HasPrefix(name, "/dev/zero ") && !strings.HasPrefix(name, "/anon_shmem:") && !strings.HasPrefix(name, "/memfd:") {
+		m.SourceExtra.Memory += size
+	}
+	return nil
+}
+
+// addSystemV counts the segments of a container's own IPC namespace, attached or not.
+func (m measure) addSystemV(tree Tree) error {
+	path := procPath(tree.Root, "ns/ipc")
+	if _, isNew, err := m.isNew(path); !isNew || sameFile(path, "/proc/self/ns/ipc") {
+		return err
+	}
+	namespace, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = namespace.Close() }()
+	return spare.Thread(func() error {
+		if err := unix.Setns(int(namespace.Fd()), unix.CLONE_NEWIPC); err != nil {
+			return os.NewSyscallError("setns", err)
+		}
+		table, err := os.ReadFile("/proc/sysvipc/shm")
+		if errors.Is(err, os.ErrNotExist) { // which a kernel without them gives
+			return nil
+		}
+		_, rows, _ := strings.Cut(string(table), "\n")
+		for row := range strings.Lines(rows) {
+			fields := strings.Fields(row)
+			for _, residentOrSwapped := range fields[len(fields)-2:] {
+				size, unread := strconv.ParseUint(residentOrSwapped, 10, 64)
+				m.Memory, m.TargetExtra.Memory, err = m.Memory+size, m.TargetExtra.Memory+size, cmp.Or(err, unread)
+			}
+		}
+		return err
+	})
+}
+
+// addTmpfs counts the containers' own.
+func (m measure) addTmpfs(c *Container) error {
+	for _, member := range c.members {
+		if err := inMounts(member.root, func() error {
+			for _, mount := range member.Config.Mounts {
+				var s unix.Statfs_t
+				if mount.Type != "tmpfs" {
+					continue
+				} else if err := unix.Statfs(mount.Destination, &s); err != nil && !gone(err) {
+					return os.NewSyscallError("statfs", err)
+				} else if s.Type == unix.TMPFS_MAGIC {
+					m.Memory += (s.Blocks - s.Bfree) * uint64(s.Bsize)
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
