@@ -8,11 +8,6 @@
 #     tests:                           # exact Go tests, which call known.Fails with this name
 #       - {package: internal/store, name: TestSomething}
 bugs:
-  - name: drain-makes-sqlite-lose-commits
-    kind: lost data
-    text: >-
-      A program has a lasting SQLite connection in WAL mode, and opens and closes a second one after a drain. Its later commits succeed and are lost: the files have 10 of 20 rows.
-    scripts: [drain-makes-sqlite-lose-commits]
   - name: drain-gives-sqlite-two-writers
     kind: lost data
     text: >-
@@ -58,26 +53,6 @@ bugs:
     text: >-
       With `-v /var/lib/app:/var/lib/app`, a container is drained into the directory of one that runs on the target and has an equal first state. Each then overwrites the other's. Mounted at `/data`, it is refused.
     scripts: [same-path-mount-joins-two-containers]
-  - name: shared-memory-kills-a-task-on-the-target
-    kind: lost data
-    text: >-
-      A server has 400 MB of shared memory that an ended worker filled. It is sized at 7.7 MiB and admitted where 234 MiB is free, and the kernel kills the target's other task. The move reports success.
-    scripts: [shared-memory-kills-a-task-on-the-target]
-  - name: deleted-files-kill-a-task-on-the-source
-    kind: lost data
-    text: >-
-      A program has two unlinked temporary files of 200 MB on disk. Its move takes that much memory on the source with none reserved, and the kernel kills another task there.
-    scripts: [deleted-files-kill-a-task-on-the-source]
-  - name: deleted-files-kill-a-task-on-the-target
-    kind: lost data
-    text: >-
-      The same program is admitted as 7.7 MiB at a target with about 230 MiB free, and the kernel kills the task that ran there.
-    scripts: [deleted-files-kill-a-task-on-the-target]
-  - name: memfd-kills-a-task-on-the-target
-    kind: lost data
-    text: >-
-      A program has written 400 MB to a memfd that it has not mapped. It is sized at 7.7 MiB, and its arrival gets the target's other task killed.
-    scripts: [memfd-kills-a-task-on-the-target]
   - name: move-joins-a-program-and-a-container
     kind: lost data
     text: >-
@@ -238,31 +213,6 @@ bugs:
     text: >-
       After `perch keys add`, `promote` and `retire`, a running `perch backup follow` gets no more commits. It logs one warning, the same as for any outage, and runs on.
     scripts: [backup-follow-stops-after-new-keys]
-  - name: ipv4-client-resets-its-tasks-ipv6-connections
-    kind: lost data
-    text: >-
-      A task holds 50 connections to `db` and makes some thousands of short ones to `db.ipv4`. With no move or fault, each short one that gets the port of one of the 50 resets it.
-    scripts: [ipv4-client-resets-its-tasks-ipv6-connections]
-  - name: closed-connection-on-a-device-is-lost-in-a-move
-    kind: lost data
-    text: >-
-      An IPv6 server whose listener has `SO_BINDTODEVICE` writes 300,000 bytes, closes and is moved. The move commits, and the client gets a third of them and a reset.
-    scripts: [closed-connection-on-a-device-is-lost-in-a-move]
-  - name: ipv4-closed-connection-is-cut-by-its-firewall
-    kind: lost data
-    text: >-
-      A server on 0.0.0.0, whose firewall admits only aliases, writes 300,000 bytes, closes and is moved. The move commits, and the client gets a third of them and no end.
-    scripts: [ipv4-closed-connection-is-cut-by-its-firewall]
-  - name: closed-connection-is-cut-by-its-firewall
-    kind: lost data
-    text: >-
-      An IPv6 client, whose firewall lets out only SYNs and established connections, uploads 300,000 bytes, closes and is moved. The move commits, and the server gets a third of them and no end.
-    scripts: [closed-connection-is-cut-by-its-firewall]
-  - name: ipv4-socket-on-a-device-is-reset
-    kind: lost data
-    text: >-
-      An IPv4 connection whose socket has `SO_BINDTODEVICE` works until its task moves or its agent restarts. The peer's next segment then draws a reset.
-    scripts: [ipv4-socket-on-a-device-is-reset]
   - name: move-commits-files-that-its-disk-dropped
     kind: lost data
     text: >-
@@ -318,11 +268,6 @@ bugs:
     text: >-
       The operator copies a volume to the target just before the move, which uses those files. After a power cut there, a file that the program had synced is empty. The source still has its old copy.
     scripts: [power-cut-empties-a-file-that-was-not-copied]
-  - name: files-in-a-targets-tmpfs-kill-its-task
-    kind: lost data
-    text: >-
-      A volume of 400 MB is on the source's disk, and its path is in a tmpfs on the target. No memory is reserved for it, and the kernel kills the target's other task.
-    scripts: [files-in-a-targets-tmpfs-kill-its-task]
   - name: move-deletes-a-volume-that-a-program-uses
     kind: lost data
     text: >-
@@ -388,11 +333,6 @@ bugs:
     text: >-
       A deleted task is restarted after a restore that forgot the deletion. A second restore, from the routers' file that has the deletion, ends the running task.
     scripts: [second-restore-ends-a-restarted-task]
-  - name: ipv4-connections-reset-after-run-is-cleared
-    kind: lost data
-    text: >-
-      The agent's directory is removed while it runs, and it is later restarted. A connection to a server on 0.0.0.0 is reset, where one to `::` lasts.
-    scripts: [ipv4-connections-reset-after-run-is-cleared]
   - name: list-calls-an-unknown-task-lost
     kind: lost data
     text: >-
@@ -408,11 +348,6 @@ bugs:
     text: >-
       A worker holds an fcntl lock through a descriptor that it inherited, as in a pre-forking server. After a move a second worker gets the lock too. Nothing is mapped.
     scripts: [move-drops-a-workers-fcntl-lock]
-  - name: drain-makes-sqlite-read-only
-    kind: wrong answer
-    text: >-
-      After a drain, each write on an open SQLite connection with default settings fails with "attempt to write a readonly database".
-    scripts: [drain-makes-sqlite-read-only]
   - name: drain-parts-two-programs-that-share-a-volume
     kind: wrong answer
     text: >-
@@ -448,16 +383,6 @@ bugs:
     text: >-
       A move makes a volume's parent without its ACL. The user whom it admitted is shut out of the volume, and the group that it shut out gets in.
     scripts: [move-drops-the-acl-of-a-volumes-parent]
-  - name: dry-run-overfills-a-disk
-    kind: wrong answer
-    text: >-
-      A dry run says that 180 MiB of volumes can go to a host with 102 MiB free on the disk of its `task-data-dir`.
-    scripts: [dry-run-overfills-a-disk]
-  - name: dry-run-misses-a-programs-full-data-disk
-    kind: wrong answer
-    text: >-
-      A dry run passes a volume of 8 MiB for a file system of 2 MiB, if the program has not changed its files.
-    scripts: [dry-run-misses-a-programs-full-data-disk]
   - name: dry-run-misses-a-targets-mount
     kind: wrong answer
     text: >-
@@ -593,11 +518,6 @@ bugs:
     text: >-
       A continuous backup with two timelines is copied without its times, the newer file first. `backup verify` and `store restore` of the copy take the old timeline without a word, so a name goes back to its old task and a cordon is gone.
     scripts: [copied-backup-directory-gives-an-old-timeline]
-  - name: ipv4-socket-loses-its-answer-to-an-ipv6-one
-    kind: wrong answer
-    text: >-
-      A task has 200 connected `IPV6_V6ONLY` UDP sockets to a server, and asks it 1,500 questions by IPv4. About 10 answers go to an IPv6 socket, which reads each as its own.
-    scripts: [ipv4-socket-loses-its-answer-to-an-ipv6-one]
   - name: name-ending-in-ipv4-leads-to-another-task
     kind: wrong answer
     text: >-
@@ -608,11 +528,6 @@ bugs:
     text: >-
       A default task is named `db.acme.tenant`. Its tenant's tasks now get it in place of acme's `db`, while outside clients still get acme's.
     scripts: [name-ending-in-tenant-leads-to-another-task]
-  - name: ipv4-sender-changes-its-address-in-a-move
-    kind: wrong answer
-    text: >-
-      A UDP socket of both families writes to an alias and then only reads. After a move or an agent's restart, all of that peer's datagrams come from its IPv6 address instead.
-    scripts: [ipv4-sender-changes-its-address-in-a-move]
   - name: stale-term-still-peers-tenants
     kind: wrong answer
     text: >-
@@ -863,6 +778,13 @@ bugs:
     text: >-
       A machine is revoked after the backup, and its agent keeps running. A store that is restored on new machines counts it as an active host, and gives it a new task.
     scripts: [restore-readmits-a-revoked-machine]
+  - name: sqlite-moves-only-cold
+    kind: other promise
+    text: >-
+      A task that has an SQLite database open is refused a live move, and holds up its drain. Drain with `--allow-cold`, or close the database. An encrypted database outside WAL mode is not recognised, and may refuse writes after a live move until it is opened again.
+    scripts: [sqlite-moves-only-cold]
+    tests:
+      - {package: tests/namespaces, name: TestAnOpenDatabaseLosesNoCommitToAMove}
   - name: containers-deleted-file-stops-its-moves
     kind: other promise
     text: >-
@@ -878,11 +800,6 @@ bugs:
     text: >-
       A cold move drops a container's tmpfs mounts, `/dev/shm` and edits of `/etc/hosts`. `docs/files.md` says that those are copied, and that it holds for cold moves too.
     scripts: [cold-move-empties-a-containers-tmpfs]
-  - name: drain-fills-its-targets-disk
-    kind: other promise
-    text: >-
-      No disk is ever reserved. A drain sends 150 MiB to a host with a disk of 128 MiB though another has room, fills it, and dozens of writes of that host's own task fail.
-    scripts: [drain-fills-its-targets-disk]
   - name: cold-move-commits-a-program-that-cannot-start
     kind: other promise
     text: >-
@@ -1008,16 +925,6 @@ bugs:
     text: >-
       An IPv4 lookup with `AI_ADDRCONFIG` finds no `web.ipv4`. Node's `net.connect` and `getent ahostsv4` fail so.
     scripts: [ipv4-client-finds-no-name-with-addrconfig]
-  - name: ipv4-server-on-a-device-is-unreachable
-    kind: other promise
-    text: >-
-      TCP and UDP servers on 0.0.0.0 with `SO_BINDTODEVICE` refuse every client. On `::` they work.
-    scripts: [ipv4-server-on-a-device-is-unreachable]
-  - name: waiting-connection-on-a-device-aborts-a-move
-    kind: other promise
-    text: >-
-      A move aborts in its restore if a listener with `SO_BINDTODEVICE` has connections that wait to be accepted. They are then served on the source.
-    scripts: [waiting-connection-on-a-device-aborts-a-move]
   - name: power-cut-leaves-half-a-volume
     kind: other promise
     text: >-
@@ -1068,16 +975,6 @@ bugs:
     text: >-
       With 0.2 ms of jitter and no loss, a server on 0.0.0.0 gets about 100 of 300 datagrams of 4,000 bytes, and no drop is counted. One on `::` gets all.
     scripts: [ipv4-server-loses-reordered-fragments]
-  - name: ipv4-stops-when-run-is-full
-    kind: other promise
-    text: >-
-      With the agent's directory full, a running server on 0.0.0.0 never sees its first client, and a running task's first lookup of `NAME.ipv4` says that the name is not known.
-    scripts: [ipv4-stops-when-run-is-full]
-  - name: ipv4-closed-connection-blocks-the-next-move
-    kind: other promise
-    text: >-
-      A task with a stateful firewall is moved before the FIN of an IPv4 connection is acknowledged. Its next five moves, over 15 s, abort with "a closed connection does not tell its state".
-    scripts: [ipv4-closed-connection-blocks-the-next-move]
   - name: dead-gateway-loses-all-but-eight-datagrams
     kind: other promise
     text: >-
