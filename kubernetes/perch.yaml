@@ -74,7 +74,7 @@ kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-addresses}
 spec: {policyName: perch-addresses, validationActions: [Deny]}
 ---
-# A pod and its twin have one address. If either reported it unready, kube-proxy might take it out of its Services.
+# A pod and its twin have one address. If the empty one reported it unready, kube-proxy might take it out of its Services.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy
 metadata: {name: perch-readiness}
@@ -89,6 +89,11 @@ spec:
   - name: node-answers
     expression: "!(request.userInfo.username in ['system:serviceaccount:kube-system:node-controller', 'system:kube-controller-manager'])"
   - {name: no-failed-twin, expression: "object.status.phase != 'Failed' || !object.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
+  - name: no-failed-probe # of containers that still run
+    expression: >-
+      ['perch.example/arrival', 'perch.example/moved-to'].exists(key, key in object.metadata.?annotations.orValue({})) ||
+      object.status.?containerStatuses.orValue([]).map(c, c.state) != oldObject.status.?containerStatuses.orValue([]).map(c, c.state) ||
+      object.status.?initContainerStatuses.orValue([]).map(c, c.state) != oldObject.status.?initContainerStatuses.orValue([]).map(c, c.state)
   - {name: addressed, expression: "has(object.status.podIP) || has(oldObject.status.podIP)"}
   validations:
   - message: a pod that Perch is moving reports its status only when it is ready
@@ -98,6 +103,25 @@ apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
 metadata: {name: perch-readiness}
 spec: {policyName: perch-readiness, validationActions: [Deny]}
+---
+# The twin has the spec from before the copying.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: perch-spec}
+spec:
+  matchConstraints:
+    resourceRules:
+    - {apiGroups: [""], apiVersions: [v1], operations: [UPDATE], resources: [pods, pods/resize, pods/ephemeralcontainers]}
+  matchConditions:
+  - {name: moving, expression: "oldObject.metadata.?annotations[?'perch.example/moving'].hasValue()"}
+  - {name: no-twin, expression: "!oldObject.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
+  validations:
+  - {expression: "object.spec == oldObject.spec", reason: Forbidden, message: Perch is moving the pod; change it once that has ended}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: perch-spec}
+spec: {policyName: perch-spec, validationActions: [Deny]}
 ---
 # Keeps an owner from replacing a pod that it has lent to a move, even while the controller is down.
 apiVersion: admissionregistration.k8s.io/v1
@@ -369,6 +393,7 @@ spec:
       priorityClassName: system-node-critical
       tolerations: [{operator: Exists}]
       hostNetwork: true
+      hostPID: true
       volumes: [{name: cgroup, hostPath: {path: /sys/fs/cgroup, type: Directory}}]
       containers:
       - name: services
@@ -378,6 +403,7 @@ spec:
         envFrom: [{configMapRef: {name: perch, optional: true}}]
         securityContext:
           readOnlyRootFilesystem: true
-          capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN]} # The last finds its predecessor's programs.
+          # SYS_ADMIN finds its predecessor's programs. The last two reach the UDP sockets whose backend has left.
+          capabilities: {drop: [ALL], add: [BPF, NET_ADMIN, SYS_ADMIN, SYS_PTRACE, DAC_READ_SEARCH]}
         resources: {requests: {cpu: 10m, memory: 64Mi}}
         volumeMounts: [{name: cgroup, mountPath: /cgroup, readOnly: true}]

@@ -1,7 +1,9 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	corev1 "k8s.io/api/core/v1"
@@ -10,7 +12,11 @@ import (
 	"k8s.io/apimachinery/pkg/labels"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/base/wait"
 	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/kubernetes/api"
 )
 
 // A pod that moves stays available, so a move spends nothing of a disruption budget. But the pods of one budget freeze in turn.
@@ -62,11 +68,49 @@ func (c *Controller) awaitTurn(ctx context.Context, p *corev1.Pod) (end func(), 
 	if err != nil {
 		return nil, err
 	}
-	limits := map[string]int{"node " + p.Spec.NodeName: c.Parallel}
+	limits := map[string]int{"node " + p.Spec.NodeName: c.Parallel, turnOf(p): 1}
 	for _, b := range budgets {
 		limits[b.Namespace+"/"+b.Name] = 1
 	}
-	return c.turns.take(ctx, limits)
+	free, err := c.turns.take(ctx, limits)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		switch busy, err := c.inheritedMove(ctx, p, budgets); {
+		case err == nil && !busy:
+			return free, nil
+		case err != nil || !wait.For(ctx, poll):
+			free()
+			return nil, cmp.Or(err, ctx.Err())
+		}
+	}
+}
+
+func turnOf(p *corev1.Pod) string { return "pod " + string(p.UID) }
+
+// inheritedMove reports whether a pod of the same node or budgets is being copied without a turn, as after a crash.
+func (c *Controller) inheritedMove(ctx context.Context, p *corev1.Pod, budgets []budget) (bool, error) {
+	var pods corev1.PodList
+	if err := c.cache.List(ctx, &pods, kube.UnsafeDisableDeepCopy); err != nil {
+		return false, err
+	}
+	for i := range pods.Items {
+		other := &pods.Items[i]
+		shares := func(b budget) bool {
+			return b.Namespace == other.Namespace && b.selector.Matches(labels.Set(other.Labels))
+		}
+		marked := other.Annotations[api.MovingKey] != "" && other.Annotations[pod.ArrivalKey] == "" && other.Annotations[releasedKey] == ""
+		if !marked || c.turns.has(turnOf(other)) || other.Spec.NodeName != p.Spec.NodeName && !slices.ContainsFunc(budgets, shares) {
+			continue
+		}
+		if id, err := addr.ParseID(other.Status.PodIP); err != nil { // it has no task
+			continue
+		} else if task, err := c.store.GetTask(ctx, id); err != nil || task.State == client.TaskMoving {
+			return true, err
+		}
+	}
+	return false, nil
 }
 
 // turns counts the holders of each key.
@@ -74,6 +118,12 @@ type turns struct {
 	mu    sync.Mutex
 	held  map[string]int
 	freed chan struct{} // closed when a turn ends
+}
+
+func (t *turns) has(key string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.held[key] > 0
 }
 
 // take waits until every key has fewer holders than its limit.

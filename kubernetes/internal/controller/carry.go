@@ -3,6 +3,8 @@ package controller
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,11 +17,12 @@ import (
 	"perch.example/perch/kubernetes/api"
 )
 
-// overseeEvery is how often the cached pods are looked at while the task is copied.
+// overseeEvery is how often the cached pods are looked at while the task waits for its turn, or is copied.
 const overseeEvery = 20 * time.Millisecond
 
 // carry has the store move the task. It waits for its turn, and then for the outcome.
 func (m *move) carry(ctx context.Context) error {
+	defer m.keepOverseeing(ctx)()
 	if alive(m.from) && !cancelled(m.PodMove) {
 		end, err := m.awaitTurn(ctx, m.from)
 		if err != nil {
@@ -40,13 +43,14 @@ func (m *move) carry(ctx context.Context) error {
 	case !alive(m.to):
 		m.enter(api.Undoing, "its twin was deleted")
 		return nil
+	case outdated(m.from, m.to): // Once it is marked, a policy refuses changes.
+		m.remake()
+		return nil
 	}
 	if err := m.edit(ctx, m.from, func() { metav1.SetMetaDataAnnotation(&m.from.ObjectMeta, api.MovingKey, m.Name) }); err != nil {
 		return err
 	}
-	stop := m.keepOverseeing(ctx)
 	err := m.request(ctx)
-	stop()
 	switch refusal, _ := errors.AsType[*client.Error](err); {
 	case err == nil:
 		m.arrived()
@@ -84,7 +88,7 @@ func (m *move) keepOverseeing(ctx context.Context) (stop func()) {
 			if err == nil {
 				err = seen.oversee(ctx)
 			}
-			if err != nil && wait.For(ctx, poll) {
+			if wait.For(ctx, poll) && err != nil {
 				log.FromContext(ctx).Error(err, "cannot follow a change to a pod that is being copied; still trying")
 			}
 		}
@@ -96,12 +100,25 @@ func (m *move) keepOverseeing(ctx context.Context) (stop func()) {
 }
 
 // disturbed reports whether oversee has anything to do.
-func (m *move) disturbed() bool { return !alive(m.from) || !alive(m.to) }
+func (m *move) disturbed() bool {
+	return !alive(m.from) || !alive(m.to) || !maps.Equal(m.to.Labels, m.twinsLabels())
+}
+
+// twinsLabels keeps a twin in the pod's Services only while the pod is, since its own exec probes pass unrun.
+func (m *move) twinsLabels() map[string]string {
+	labels := withPlacement(m.from.Labels, m.to.Labels)
+	maps.DeleteFunc(labels, func(key, _ string) bool { return !isReady(m.from) && !slices.Contains(placementKeys, key) })
+	return labels
+}
+
+func (m *move) relabel(ctx context.Context) error {
+	return m.edit(ctx, m.to, func() { m.to.Labels = m.twinsLabels() })
+}
 
 // oversee stops the copying once either pod is deleted. kubelet may take long to end a twin, and the task would die in it.
 func (m *move) oversee(ctx context.Context) error {
-	if !m.disturbed() {
-		return nil
+	if alive(m.from) && alive(m.to) {
+		return m.relabel(ctx)
 	}
 	task, err := m.store.GetTask(ctx, m.id)
 	if err != nil || task.Move == nil || task.Move.RequestID != string(m.Status.To.UID) {

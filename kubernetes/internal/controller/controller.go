@@ -43,6 +43,7 @@ type Store interface {
 	Move(context.Context, client.MoveRequest) (client.Moved, error)
 	CancelMove(context.Context, client.CancelMoveRequest) error
 	ListHosts(context.Context, client.HostFilter) iter.Seq2[client.Host, error]
+	ListPeerings(context.Context) ([]client.Peering, []string, error)
 	CheckDrain(context.Context, client.DrainRequest) (client.DrainForecast, error)
 	ListDrains(context.Context, client.DrainFilter) iter.Seq2[client.DrainInfo, error]
 	GetDrain(context.Context, string) (client.DrainInfo, error)
@@ -88,7 +89,7 @@ func Add(ctx context.Context, mgr manager.Manager, direct kube.Client, store Sto
 		return mgr.GetLogger().WithValues("pod", cmp.Or(r, &reconcile.Request{}).String())
 	}
 	return errors.Join(
-		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}).
+		builder.ControllerManagedBy(mgr).For(&api.PodMove{}).Owns(&corev1.Pod{}, builder.MatchEveryOwner).
 			WithOptions(controller.Options{MaxConcurrentReconciles: workers, RateLimiter: retry, LogConstructor: brief, UsePriorityQueue: new(false)}).Complete(c),
 		builder.ControllerManagedBy(mgr).For(&corev1.Pod{}).WithEventFilter(predicate.NewPredicateFuncs(lingers)).
 			Complete(reconcile.Func(c.endLingering)),

@@ -114,6 +114,7 @@ func (m *move) inherit(ctx context.Context) error {
 	if err := m.edit(ctx, m.to, func() {
 		m.to.Labels = withPlacement(m.from.Labels, m.to.Labels)
 		maps.Copy(m.to.Annotations, inheritedAnnotations(m.from))
+		m.to.Spec.ActiveDeadlineSeconds = deadlineLeft(m.from, m.to)
 	}); err != nil || m.Between() {
 		return err
 	}
@@ -129,9 +130,9 @@ func (m *move) adopt(ctx context.Context) error {
 	last := !m.Status.KeepsName || m.Between()
 	if alive(m.to) {
 		if err := m.edit(ctx, m.to, func() {
-			delete(m.to.Annotations, pod.ArrivalKey)
-			delete(m.to.Annotations, api.MovingKey)
-			delete(m.to.Annotations, api.RunsAsKey)
+			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey} {
+				delete(m.to.Annotations, key)
+			}
 			if last {
 				m.giveBack(m.to)
 			}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
@@ -98,6 +99,47 @@ func TestAPodBetweenHopsEndsOnceItsSetIsScaledBelowIt(t *testing.T) {
 		w.must(w.Update(w.Context(), set))
 		if w.run(5, nil); len(w.pods()) > 0 || w.task.State != client.TaskDeleted {
 			w.Errorf("the task is %s, with %d pods", w.task.State, len(w.pods()))
+		}
+	})
+}
+
+func TestASetSeesItsPodBetweenHops(t *testing.T) {
+	inWorld(t, "StatefulSet", func(w *world) {
+		w.stopBetweenHops()
+		if p := w.twin(); p.Name != key.Name || !isReady(p) || p.Status.Phase != corev1.PodRunning || metav1.GetControllerOf(p).UID != w.owner.UID {
+			w.Errorf("the set sees %+v", p)
+		}
+	})
+}
+
+func TestATwinLeavesTheServicesOfAnUnreadyPod(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.copying = func() {
+			p := w.living()
+			p.Status.Conditions = nil
+			w.must(w.Status().Update(w.Context(), p))
+			time.Sleep(poll)
+			if synctest.Wait(); len(w.twin().Labels) > 0 {
+				w.Error("the twin keeps its labels")
+			}
+		}
+		w.doomed = true // since neither pod is in its Service
+		w.start()
+		if w.run(70, nil); w.moves != 1 || w.hasOrdinaryPod().Labels["app"] != "db" {
+			w.Errorf("after %d moves its labels are %v", w.moves, w.living().Labels)
+		}
+	})
+}
+
+func TestATurnWaitsForTheLastControllersMove(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		next := w.living()
+		next.UID = "next"
+		w.change(func(p *corev1.Pod) { p.Annotations = map[string]string{api.MovingKey: p.Name} })
+		w.open.Store(&client.OpenMove{})
+		time.AfterFunc(time.Minute, func() { w.open.Store(nil) })
+		if _, err := w.controller.awaitTurn(w.Context(), next); err != nil || w.open.Load() != nil {
+			w.Errorf("it did not wait: %v", err)
 		}
 	})
 }

@@ -36,14 +36,22 @@ func (m *move) place(ctx context.Context) error {
 		m.enter(api.Undoing, "its twin was deleted")
 	case m.to.Status.Phase == corev1.PodFailed:
 		m.enter(api.Undoing, "its twin failed: "+m.to.Status.Message)
+	case outdated(m.from, m.to):
+		m.remake()
 	case difference(m.from, m.to) != "":
 		m.giveUp(difference(m.from, m.to))
-	case isReady(m.to):
+	case hasStarted(m.to):
 		m.enter(api.Moving, "")
 	default:
 		return m.awaitTwin(ctx)
 	}
 	return nil
+}
+
+// remake replaces a twin that is outdated, which costs no try.
+func (m *move) remake() {
+	m.Status.Tries++
+	m.enter(api.Undoing, "it was changed while its twin got ready")
 }
 
 func (m *move) createTwin(ctx context.Context) error {
@@ -54,6 +62,9 @@ func (m *move) createTwin(ctx context.Context) error {
 	twin.Name, twin.OwnerReferences, twin.Annotations[api.MovingKey] = m.Status.To.Name, m.owner(), m.Name
 	if m.Between() {
 		twin.Annotations[api.RunsAsKey] = m.from.Name
+		if set := m.statefulSet(); set != nil { // which does nothing for its other pods while it lacks this one
+			twin.OwnerReferences = append(withoutControl(m.owner()), *set)
+		}
 	}
 	switch err := m.api.Create(ctx, twin); {
 	case apierrors.IsAlreadyExists(err):
@@ -76,6 +87,9 @@ func (m *move) awaitTwin(ctx context.Context) error {
 		m.giveUp(waits)
 		return nil
 	}
+	if patient && m.statefulSet() != nil {
+		return m.standIn(ctx)
+	}
 	// Whoever opened the pod's readiness gates would wait to see the twin's address, which shows only once it is ready.
 	before := m.to.DeepCopy()
 	for _, gate := range m.to.Spec.ReadinessGates {
@@ -87,6 +101,19 @@ func (m *move) awaitTwin(ctx context.Context) error {
 		return nil
 	}
 	return m.api.Status().Patch(ctx, m.to, kube.StrategicMergeFrom(before))
+}
+
+// standIn shows a StatefulSet whether its pod is ready, on the twin that has the pod's name and no node yet.
+func (m *move) standIn(ctx context.Context) error {
+	if isReady(m.from) == isReady(m.to) {
+		return nil
+	}
+	before := m.to.DeepCopy()
+	m.to.Status.Conditions = slices.DeleteFunc(m.to.Status.Conditions, func(c corev1.PodCondition) bool { return c.Type == corev1.PodReady })
+	if isReady(m.from) {
+		m.to.Status.Phase, m.to.Status.Conditions = corev1.PodRunning, append(m.to.Status.Conditions, condition(m.from, corev1.PodReady))
+	}
+	return m.api.Status().Patch(ctx, m.to, kube.MergeFromWithOptions(before, kube.MergeFromWithOptimisticLock{}))
 }
 
 // waitingSince returns when a twin found its node, or else when it was made.
@@ -105,6 +132,9 @@ func condition(p *corev1.Pod, kind corev1.PodConditionType) corev1.PodCondition 
 }
 
 func isReady(p *corev1.Pod) bool { return condition(p, corev1.PodReady).Status == corev1.ConditionTrue }
+
+// hasStarted tells a twin that is ready itself from one that shows the readiness of a pod between hops.
+func hasStarted(twin *corev1.Pod) bool { return isReady(twin) && twin.Status.PodIP != "" }
 
 // keepsName is false only under the owners that are known not to care what their pods are called.
 func keepsName(p *corev1.Pod) bool {
@@ -134,10 +164,13 @@ func inheritedAnnotations(p *corev1.Pod) map[string]string {
 	return all
 }
 
-// withPlacement returns a pod's labels, but with another's for those that the API server copies from a pod's node.
+// placementKeys are the labels that the API server copies from a pod's node.
+var placementKeys = []string{corev1.LabelTopologyZone, corev1.LabelTopologyRegion}
+
+// withPlacement returns a pod's labels, but with another's for those.
 func withPlacement(labels, placed map[string]string) map[string]string {
 	labels = maps.Clone(labels)
-	for _, key := range []string{corev1.LabelTopologyZone, corev1.LabelTopologyRegion} {
+	for _, key := range placementKeys {
 		if labels[key] != "" && placed[key] != "" {
 			labels[key] = placed[key]
 		}
@@ -152,6 +185,7 @@ func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
 	}}
 	arrival, err := json.Marshal(arrivalOf(p, id))
 	twin.Annotations[pod.ArrivalKey], twin.Annotations[api.FromKey] = string(arrival), p.Spec.NodeName
+	twin.Annotations[digestKey] = digest(p)
 	twin.Spec.NodeName, twin.Spec.EphemeralContainers = "", nil
 	if !strings.Contains(p.Name, ".") { // which that field cannot have
 		twin.Spec.Hostname = cmp.Or(p.Spec.Hostname, strings.TrimRight(p.Name[:min(len(p.Name), maxLabel)], "-"))
@@ -159,8 +193,12 @@ func twinOf(p *corev1.Pod, id addr.ID) (*corev1.Pod, error) {
 	for _, list := range [][]corev1.Container{twin.Spec.InitContainers, twin.Spec.Containers} {
 		for i, c := range list {
 			list[i].Image = pinned(c.Image, imageID(p, c.Name))
+			pinSubPaths(&list[i], p)
 		}
 	}
+	// Admission takes these from the pod's classes, and refuses a pod that has them from before a change to those.
+	twin.Spec.Priority, twin.Spec.PreemptionPolicy, twin.Spec.Overhead = nil, nil, nil
+	dropMergedKeys(&twin.Spec)
 	avoid(&twin.Spec, p.Spec.NodeName, p.Annotations[api.FromKey])
 	return twin, err
 }
@@ -211,7 +249,13 @@ func difference(p, twin *corev1.Pod) string {
 		return "an admission webhook gave its twin other containers"
 	} else if p.Annotations[pod.TenantKey] != twin.Annotations[pod.TenantKey] {
 		return "its namespace has changed tenants since it started"
-	} else if !isReady(twin) {
+	}
+	for i, c := range containers(twin) {
+		if hasLessMemory(containers(p)[i], c) {
+			return fmt.Sprintf("a LimitRange or a webhook gave its twin's container %s a lower memory limit, of %v", c.Name, c.Resources.Limits.Memory())
+		}
+	}
+	if !hasStarted(twin) {
 		return ""
 	} else if twin.Status.PodIP != p.Status.PodIP {
 		return fmt.Sprintf("%s gave its twin another address, so its CNI configuration passes no annotations", twin.Spec.NodeName)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	admissionv1 "k8s.io/api/admission/v1"
@@ -14,6 +15,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
+	"sigs.k8s.io/controller-runtime/pkg/log"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
 	"perch.example/perch/internal/base/wait"
@@ -85,22 +87,22 @@ func (c *Controller) evict(ctx context.Context, r admission.Request) admission.R
 	} else if p == nil || options.Preconditions != nil && *cmp.Or(options.Preconditions.UID, &p.UID) != p.UID {
 		return gone("pod %s has gone", r.Name)
 	}
-	answer, err := c.answer(ctx, p, len(options.DryRun) > 0 || r.DryRun != nil && *r.DryRun)
+	answer, err := c.answer(ctx, p, options.Preconditions != nil && options.Preconditions.UID != nil, len(options.DryRun) > 0 || r.DryRun != nil && *r.DryRun)
 	if err != nil {
 		return notYet("%v", err)
 	}
 	return answer
 }
 
-func (c *Controller) answer(ctx context.Context, p *corev1.Pod, dryRun bool) (admission.Response, error) {
+func (c *Controller) answer(ctx context.Context, p *corev1.Pod, byUID, dryRun bool) (admission.Response, error) {
 	m := new(api.PodMove)
 	if err := c.api.Get(ctx, kube.ObjectKeyFromObject(p), m); kube.IgnoreNotFound(err) != nil {
 		return admission.Response{}, err
 	}
 	recent := time.Since(m.Status.Since.Time) < retryWindow
-	// An eviction goes by name, so this may be the repeat of one that has worked.
+	// An eviction that goes by name may be the repeat of one that has worked.
 	if m.Between() && (!m.Ended() || m.Status.Phase == api.Succeeded && recent) {
-		if drained, err := c.isCordoned(ctx, p.Spec.NodeName); !drained || p.UID == m.Spec.UID {
+		if drained, err := c.isShunned(ctx, p); !drained && !byUID || p.UID == m.Spec.UID {
 			return moved(m), err
 		}
 	}
@@ -141,13 +143,18 @@ func forecast(p *corev1.Pod, policy api.Policy) admission.Response {
 	}
 }
 
-func (c *Controller) isCordoned(ctx context.Context, name string) (bool, error) {
+// isShunned reports whether a pod's node has been cordoned or tainted since the pod was placed there.
+func (c *Controller) isShunned(ctx context.Context, p *corev1.Pod) (bool, error) {
 	var node corev1.Node
-	if name == "" {
+	if p.Spec.NodeName == "" {
 		return false, nil
 	}
-	err := c.api.Get(ctx, kube.ObjectKey{Name: name}, &node)
-	return node.Spec.Unschedulable, kube.IgnoreNotFound(err)
+	err := c.api.Get(ctx, kube.ObjectKey{Name: p.Spec.NodeName}, &node)
+	repels := func(taint corev1.Taint) bool {
+		return taint.Effect != corev1.TaintEffectPreferNoSchedule &&
+			!slices.ContainsFunc(p.Spec.Tolerations, func(t corev1.Toleration) bool { return t.ToleratesTaint(log.FromContext(ctx), &taint, true) })
+	}
+	return node.Spec.Unschedulable || slices.ContainsFunc(node.Spec.Taints, repels), kube.IgnoreNotFound(err)
 }
 
 // startMove replaces the last move under the pod's name, if that exists and has ended.

@@ -12,6 +12,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -82,6 +83,36 @@ func TestARepeatedEvictionSparesThePodThatHasTakenTheName(t *testing.T) {
 			t.Errorf("it moved %d times", w.moves)
 		}
 	})
+}
+
+func TestANewEvictionIsNotTakenForARepeat(t *testing.T) {
+	for _, byUID := range []bool{true, false} {
+		inWorld(t, "StatefulSet", func(w *world) {
+			for w.start(); !w.move().Ended(); {
+				w.run(1, nil)
+			}
+			eviction := `{"deleteOptions": {"preconditions": {"uid": "` + string(w.holder) + `"}}}`
+			if !byUID {
+				eviction = "{}"
+				w.must(w.Create(t.Context(), &corev1.Node{
+					ObjectMeta: metav1.ObjectMeta{Name: w.task.Host}, Spec: corev1.NodeSpec{Taints: []corev1.Taint{{Key: "leaving", Effect: corev1.TaintEffectNoSchedule}}},
+				}))
+			}
+			if w.evicts(key.Name, eviction, 404, "has moved"); w.moves != 3 {
+				w.Errorf("it moved %d times", w.moves)
+			}
+		})
+	}
+}
+
+func TestAPodThatNoOtherNodeMayProbeIsRefusedAtOnce(t *testing.T) {
+	for tenant, code := range map[addr.Tenant]int32{addr.DefaultTenant: 404, "peer": 404, "acme": 429} {
+		inWorld(t, "ReplicaSet", func(w *world) {
+			w.task.Tenant = tenant
+			w.change(func(p *corev1.Pod) { p.Spec.Containers[0].ReadinessProbe = &corev1.Probe{} })
+			w.evicts(key.Name, "{}", code, "")
+		})
+	}
 }
 
 func TestNoEvictionSpendsABudgetThatCountsATwin(t *testing.T) {

@@ -58,6 +58,8 @@ func Run(ctx context.Context, cfg Config) error {
 	files, err := cfg.read()
 	if err != nil {
 		return err
+	} else if err := isolate(files); err != nil {
+		return fmt.Errorf("keep pods from each other's eth1, which needs nftables: %w", err)
 	}
 	return spare.Thread(func() error {
 		if err := enterNode(); err != nil {

@@ -29,7 +29,7 @@ func endpointOf(a netip.AddrPort, protocol uint32, extra uint64) endpoint {
 	return endpoint{a.Addr().As16(), uint32(port), protocol, extra}
 }
 
-type service struct{ Backends, Mark uint32 }
+type service struct{ Slots, Mark uint32 }
 
 // mark returns a frontend's SO_MARK, which every node agrees on.
 func (f frontend) mark() uint32 {
@@ -38,19 +38,20 @@ func (f frontend) mark() uint32 {
 
 const (
 	programName = "perch_services"
-	// maxEntries bounds maps that take memory only for what they hold. maxSockets does not.
-	maxEntries, maxSockets = 1 << 18, 1 << 16
+	// The first two bound maps that take memory mostly for what they hold. maxSockets does not.
+	maxEntries, maxSlots, maxSockets = 1 << 18, 1 << 20, 1 << 16
 )
 
 // A kernel is the maps that one process fills, each by an endpoint.
 type kernel struct {
 	services *ebpf.Map // by frontend
-	backends *ebpf.Map // by frontend and a number below its service's Backends
+	backends *ebpf.Map // by frontend and a number below its service's Slots
 	// These two give the frontend that a backend must seem to be. The first is by a socket's cookie, and is lost when that
 	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
 	bySocket, byMark *ebpf.Map
 
-	applied table
+	applied  table
+	departed departures
 }
 
 func newKernel() (*kernel, error) {
@@ -62,9 +63,10 @@ func newKernel() (*kernel, error) {
 	}
 	return &kernel{
 		services: create(ebpf.Hash, service{}, maxEntries, unix.BPF_F_NO_PREALLOC),
-		backends: create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
+		backends: create(ebpf.Hash, endpoint{}, maxSlots, unix.BPF_F_NO_PREALLOC),
 		byMark:   create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
 		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
+		departed: departures{},
 	}, failed
 }
 
@@ -82,11 +84,15 @@ func (k *kernel) apply(t table) (err error) {
 			continue
 		}
 		self := endpointOf(f.AddrPort, f.protocol, 0)
-		for i, b := range backends {
-			err = errors.Join(err, k.byMark.Put(endpointOf(b, f.protocol, uint64(f.mark())), self),
-				k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
+		for _, b := range backends {
+			err = errors.Join(err, k.byMark.Put(endpointOf(b, f.protocol, uint64(f.mark())), self))
+			delete(k.departed, departure{f, b})
 		}
-		err = errors.Join(err, k.services.Put(self, service{uint32(len(backends)), f.mark()}))
+		slots := f.slots(backends)
+		for i, b := range slots {
+			err = errors.Join(err, k.backends.Put(endpointOf(f.AddrPort, f.protocol, uint64(i)), endpointOf(b, f.protocol, 0)))
+		}
+		err = errors.Join(err, k.services.Put(self, service{uint32(len(slots)), f.mark()}))
 		k.trim(f, old, backends)
 	}
 	for f, old := range k.applied {
@@ -101,12 +107,15 @@ func (k *kernel) apply(t table) (err error) {
 
 // trim removes entries that nothing leads to any more, so one that stays does no harm.
 func (k *kernel) trim(f frontend, old, now []netip.AddrPort) {
-	for i, b := range old {
-		if i >= len(now) {
-			_ = k.backends.Delete(endpointOf(f.AddrPort, f.protocol, uint64(i)))
+	for i := f.slotCount(now); i < f.slotCount(old); i++ {
+		_ = k.backends.Delete(endpointOf(f.AddrPort, f.protocol, uint64(i)))
+	}
+	for _, b := range old {
+		if _, stays := slices.BinarySearchFunc(now, b, netip.AddrPort.Compare); stays {
+			continue
 		}
-		if _, stays := slices.BinarySearchFunc(now, b, netip.AddrPort.Compare); !stays {
-			_ = k.byMark.Delete(endpointOf(b, f.protocol, uint64(f.mark())))
+		if _ = k.byMark.Delete(endpointOf(b, f.protocol, uint64(f.mark()))); f.protocol == unix.IPPROTO_UDP {
+			k.departed[departure{f, b}] = searches
 		}
 	}
 }
@@ -118,9 +127,9 @@ var hooks = []ebpf.AttachType{
 func (k *kernel) program(hook ebpf.AttachType, node uint64) asm.Instructions {
 	switch hook {
 	case ebpf.AttachCGroupInet6Connect:
-		return k.toBackend(node, asm.FnGetPrandomU32)
-	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend
-		return k.toBackend(node, asm.FnGetSocketCookie)
+		return k.toBackend(node, ask(asm.FnGetPrandomU32))
+	case ebpf.AttachCGroupUDP6Sendmsg: // one socket's datagrams keep to one backend, on any node
+		return k.toBackend(node, localPort())
 	}
 	return k.toFrontend()
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	// Offsets in struct bpf_sock_addr, whose port follows its address, and in struct bpf_sock.
-	atAddress, atProtocol, atSocket, atMark = 8, 36, 64, 16
+	atAddress, atProtocol, atSocket, atMark, atLocalPort = 8, 36, 64, 16, 44
 	// Offsets in an endpoint.
 	protocolAt, extraAt, endpointSize = 20, 24, 32
 	// Offsets on the stack: the endpoint that the call names, the one that replaces it, and a mark.
@@ -56,10 +56,14 @@ func begin() code {
 		copyWords(asm.RFP, named+protocolAt, call, atProtocol, 4))
 }
 
+func localPort() code {
+	return code{asm.LoadMem(asm.R0, call, atSocket, asm.DWord), asm.LoadMem(asm.R0, asm.R0, atLocalPort, asm.Word)}
+}
+
 func pass() code { return label("pass", code{asm.Mov.Imm(asm.R0, 1), asm.Return()}) }
 
-// toBackend is the program for a socket that connects or sends. pick gives the number that chooses the backend.
-func (k *kernel) toBackend(node uint64, pick asm.BuiltinFunc) code {
+// toBackend is the program for a socket that connects or sends. pick leaves in R0 the number that chooses the backend.
+func (k *kernel) toBackend(node uint64, pick code) code {
 	return slices.Concat(
 		begin(),
 		ask(asm.FnGetNetnsCookie), code{asm.LoadImm(asm.R1, int64(node), asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "pass")},
@@ -70,7 +74,7 @@ func (k *kernel) toBackend(node uint64, pick asm.BuiltinFunc) code {
 			asm.LoadMem(count, asm.R0, 0, asm.Word), asm.LoadMem(mark, asm.R0, 4, asm.Word),
 			asm.JEq.Imm(count, 0, "refuse"),
 		},
-		ask(pick), code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),
+		pick, code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),
 		code{asm.JNE.Imm(asm.R0, 0, "translate")},
 		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.backends, named), // the list has just got shorter
 		code{asm.JEq.Imm(asm.R0, 0, "refuse")},

@@ -6,10 +6,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
@@ -66,6 +68,8 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		return err
 	}
 	defer k.close()
+	search := time.NewTicker(searchEvery)
+	defer search.Stop()
 	for first := true; ; first = false {
 		began := time.Now()
 		var services corev1.ServiceList
@@ -82,10 +86,24 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 			ready()
 		}
 		wait.For(ctx, 4*time.Since(began)) // so a large and busy cluster costs a fifth of a core at most
+		if !k.awaitChange(ctx, changed, search.C) {
+			return nil
+		}
+	}
+}
+
+// awaitChange meanwhile looks for sockets whose backend has left, at each tick. It reports false once ctx has ended.
+func (k *kernel) awaitChange(ctx context.Context, changed <-chan struct{}, tick <-chan time.Time) bool {
+	for {
 		select {
 		case <-changed:
+			return true
 		case <-ctx.Done():
-			return nil
+			return false
+		case <-tick:
+			if err := reconnect(k.departed.due(k.applied), procfs.AllProcs); err != nil {
+				slog.Warn("some UDP sockets may keep a backend that has left", "err", err)
+			}
 		}
 	}
 }

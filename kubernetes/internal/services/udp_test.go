@@ -1,0 +1,84 @@
+package services
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+func TestAUDPSocketKeepsItsBackendUntilThatLeaves(t *testing.T) {
+	cgroup := inOwnCgroup(t)
+	if cgroup == "" {
+		return
+	}
+	runtime.LockOSThread() // This thread is the pod, and the others the node.
+	must(0, errors.Join(unix.Unshare(unix.CLONE_NEWNET), exec.Command("ip", "link", "set", "lo", "up").Run()))
+	f := frontend{netip.MustParseAddrPort("[fd00:96::1]:1"), unix.IPPROTO_UDP}
+	var backends []netip.AddrPort
+	for i := range byte(3) {
+		backends = append(backends, netip.AddrPortFrom(netip.IPv6Loopback(), 80+uint16(i)))
+		server := must(net.ListenUDP("udp6", net.UDPAddrFromAddrPort(backends[i])))
+		go func() {
+			for {
+				_, from, err := server.ReadFrom(make([]byte, 1))
+				must(server.WriteTo([]byte{i}, must(from, err)))
+			}
+		}()
+	}
+	start := func(backends []netip.AddrPort) *kernel {
+		k, attached := must(newKernel()), make(chan error)
+		must(0, k.apply(table{f: backends}))
+		go func() { attached <- k.attach(cgroup) }()
+		return must(k, <-attached)
+	}
+	answer := func(c *net.UDPConn) byte {
+		b := make([]byte, 1)
+		must(c.Read(b))
+		return b[0]
+	}
+	sessions := func() (all []byte) { // each time with new sockets at the same ports, as after a restore
+		for port := range 60 {
+			c := must(net.ListenUDP("udp6", &net.UDPAddr{Port: 2000 + port}))
+			must(c.WriteToUDPAddrPort([]byte{1}, f.AddrPort))
+			all = append(all, answer(c))
+			must(0, c.Close())
+		}
+		return all
+	}
+
+	start(backends)
+	before := sessions()
+	k := start(backends)
+	if after := sessions(); !slices.Equal(before, after) || slices.Min(after) == slices.Max(after) {
+		t.Errorf("the backends were %v, and on another node are %v", before, after)
+	}
+	must(0, k.apply(table{f: backends[1:]}))
+	for i, now := range sessions() {
+		if now == 0 || before[i] != 0 && now != before[i] {
+			t.Errorf("when backend 0 left, a socket went from %d to %d", before[i], now)
+		}
+	}
+
+	must(0, k.apply(table{f: backends[:1]}))
+	connected, direct := must(net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(f.AddrPort))), must(net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(backends[0])))
+	holder := exec.Command("cat")
+	holder.ExtraFiles = []*os.File{must(connected.File()), must(direct.File())}
+	input := must(holder.StdinPipe())
+	must(0, holder.Start())
+	defer func() { must(0, errors.Join(input.Close(), holder.Wait())) }()
+	must(0, errors.Join(k.apply(table{f: nil}), k.apply(table{f: backends[2:]})))
+	must(0, reconnect(k.departed.due(k.applied), func() (procfs.Procs, error) { return procfs.Procs{must(procfs.NewProc(holder.Process.Pid))}, nil }))
+	for c, want := range map[*net.UDPConn]byte{connected: 2, direct: 0} {
+		if must(c.Write([]byte{1})); answer(c) != want {
+			t.Errorf("a socket to %v does not reach backend %d", c.RemoteAddr(), want)
+		}
+	}
+}
