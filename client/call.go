@@ -35,6 +35,8 @@ type call struct {
 	sent    bool
 	// harmless marks a write that may take effect twice, and so needs no date.
 	harmless bool
+	// newID marks a write whose id the last release has no field for.
+	newID bool
 	// ownDate is set if this call dated the id, and may therefore date it again.
 	ownDate bool
 	// route is nil for a call that goes to the leader.
@@ -78,7 +80,7 @@ func (m method[Request, Response]) call(ctx context.Context, r *replica, request
 func unary[Request, Response any](ctx context.Context, k *call, m method[Request, Response], request *Request) (*Response, error) {
 	var response *Response
 	err := k.run(ctx, func(ctx context.Context, r *replica) (err error) {
-		k.sign(any(request).(proto.Message))
+		k.sign(any(request).(proto.Message), r)
 		if response, err = m.call(ctx, r, request); err != nil {
 			return err
 		}

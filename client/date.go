@@ -57,7 +57,11 @@ func (k *call) date(ctx context.Context, v *view) (err error) {
 	} else if text, err = k.client.readDate(ctx, v.leader); err != nil {
 		return err
 	}
-	k.requestID, k.undated, k.ownDate = k.requestID+text, false, true
+	if k.repeated {
+		text = rpc.Belated(text)
+	}
+	// After a restore the store refuses a caller's id under any date, so that is dated again only once.
+	k.requestID, k.undated, k.ownDate = k.requestID+text, false, !k.repeated || !k.ownDate
 	return nil
 }
 
@@ -78,9 +82,11 @@ func (k *call) redate() bool {
 }
 
 // sign puts the call's id, as it now stands, and its term into a write's request.
-func (k *call) sign(request proto.Message) {
+func (k *call) sign(request proto.Message, to *replica) {
 	m := request.ProtoReflect()
-	if field := m.Descriptor().Fields().ByName("request_id"); field != nil {
+	if field := m.Descriptor().Fields().ByName("request_id"); field != nil && k.newID && to.earlier() {
+		m.Clear(field)
+	} else if field != nil {
 		m.Set(field, protoreflect.ValueOfString(k.requestID))
 	}
 	if field := m.Descriptor().Fields().ByName("term"); field != nil {

@@ -203,7 +203,7 @@ func (c *Client) Drain(ctx context.Context, r DrainRequest, report func(DrainEve
 	}
 	d := &drain{call: c.newWrite(r.RequestID), report: report}
 	d.open = func(ctx context.Context, r *replica) (*drainStream, error) {
-		d.sign(request)
+		d.sign(request, r)
 		request.AfterSequence = d.after
 		return r.Drain(ctx, connect.NewRequest(request))
 	}

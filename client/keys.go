@@ -20,13 +20,18 @@ func repeatable[Request, Response any](ctx context.Context, c *Client, m method[
 	k := c.newWrite("")
 	k.harmless = true
 	answer, err := unary(ctx, k, m, request)
+	return answer, withoutID(err)
+}
+
+// withoutID completes the error of a write that its caller repeats with no id.
+func withoutID(err error) error {
 	if e, ok := errors.AsType[*Error](err); ok {
 		e.RequestID = ""
 		if connect.CodeOf(e.Err) == connect.CodeUnimplemented {
 			e.Reason, e.Detail = WrongState, "the leader runs an earlier release; upgrade it first"
 		}
 	}
-	return answer, err
+	return err
 }
 
 // CreateJoinToken returns a secret with which one machine can join under a name, and ends any earlier one that has not been
@@ -56,8 +61,10 @@ type RevokeRequest struct {
 // RevokeHost shuts a machine out of the API, switches its hosts off, and has the store replace the datagram key. It
 // returns how many tasks were lost, and does not wait for the key: see [Client.KeyRotation]. It needs the admin role.
 func (c *Client) RevokeHost(ctx context.Context, r RevokeRequest) (lost int, err error) {
-	answer, err := repeatable(ctx, c, perchv1.StoreServiceClient.RevokeHost, &perchv1.RevokeHostRequest{Name: r.Name, Force: r.Force})
-	return int(answer.GetLost()), err
+	k := c.newWrite("")
+	k.newID = true
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RevokeHost, &perchv1.RevokeHostRequest{Name: r.Name, Force: r.Force})
+	return int(answer.GetLost()), withoutID(err)
 }
 
 // A KeyRotation says how far the store has got in replacing the datagram key.

@@ -179,12 +179,15 @@ type ReopenRequest struct {
 	RequestID string
 	// LeaveSilent goes on without the hosts that have yet to rejoin. They keep their tasks.
 	LeaveSilent bool
+	// LoseUnclaimed states that the store knows of every host. If no router kept its table, the tasks that no host has
+	// claimed stay unknown until then.
+	LoseUnclaimed bool
 }
 
 // Reopen lets a store that has lost history place tasks again, so repeat recent cordons
 // first. It returns how many tasks no host had claimed, which are now lost.
 func (c *Client) Reopen(ctx context.Context, r ReopenRequest) (lost int, err error) {
 	k := c.newWrite(r.RequestID)
-	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{RequestId: k.requestID, LeaveSilent: r.LeaveSilent})
+	answer, err := unary(ctx, k, perchv1.StoreServiceClient.Reopen, &perchv1.ReopenRequest{RequestId: k.requestID, LeaveSilent: r.LeaveSilent, LoseUnclaimed: r.LoseUnclaimed})
 	return int(answer.GetLost()), err
 }

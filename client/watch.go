@@ -58,6 +58,8 @@ type Event struct {
 	// Name is what a creation or naming gave, or a deletion freed. For a task's other events in a watch, it is
 	// the name when the event was sent.
 	Name string
+	// CheckpointHost is set for a loss, to what Task.CheckpointHost was when the event was sent.
+	CheckpointHost string
 }
 
 // A WatchRequest selects changes.
@@ -109,6 +111,7 @@ func eventFrom(e *perchv1.WatchEvent) Event {
 	event := Event{
 		Revision: addr.Revision(e.Revision), Type: nameOf[EventType](e.Type, "EVENT_TYPE_"),
 		ID: idFrom(e.Address), Locator: locatorFrom(e.Locator), Epoch: e.Epoch, Kind: e.Kind, Tenant: addr.Tenant(e.Tenant), Name: e.Name,
+		CheckpointHost: e.CheckpointHost,
 	}
 	if e.Host != nil {
 		event.Host = new(hostFrom(e.Host))

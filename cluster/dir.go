@@ -72,12 +72,12 @@ func loadCredentials(dir string) (*credentials, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := c.loadOwn(dir); err != nil {
-		return nil, err
+	if c.staleHost = c.loadOwn(dir); c.staleHost != nil && !errors.Is(c.staleHost, errForeign) {
+		return nil, c.staleHost
 	}
 	_, ofNode := c.certs[Host]
 	for _, role := range []Role{Host, Router, Replica, Admin, Scheduler, Reader} {
-		if _, own := c.certs[role]; own {
+		if _, own := c.certs[role]; own || role == Host && c.staleHost != nil {
 			continue
 		}
 		node := role == Host || role.serves()
@@ -90,6 +90,9 @@ func loadCredentials(dir string) (*credentials, error) {
 		default:
 			return nil, err
 		}
+	}
+	if c.staleHost != nil && !ofNode { // a router's or replica's machine may once have been a host too
+		return nil, c.staleHost
 	}
 	return c, nil
 }

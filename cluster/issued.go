@@ -127,6 +127,24 @@ func (c *credentials) loadOwn(dir string) error {
 	return err
 }
 
+// AdoptOwn puts the machine's own certificate in force, if it has changed over from the shared one since the directory was
+// read. Nodes do so by themselves, since the store may no longer take the shared one.
+func (c *Cluster) AdoptOwn() error {
+	k := c.keyring
+	if k.dir == "" || c.Member() != (Member{}) {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	next := k.Load().clone()
+	if err := next.loadOwn(k.dir); err != nil || next.certs[Host].Leaf == k.Load().certs[Host].Leaf {
+		return err
+	}
+	k.Store(next)
+	k.notify()
+	return nil
+}
+
 // Member returns the machine's own identity. It is zero if the machine has only the certificate that hosts share.
 func (c *Cluster) Member() Member {
 	if cert, ok := c.keyring.Load().certs[Host]; ok {

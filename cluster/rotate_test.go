@@ -204,3 +204,15 @@ func TestAuthoritiesAreReadWholeOrNotAtAll(t *testing.T) {
 		t.Errorf("a file that is cut short gives %v", err)
 	}
 }
+
+func TestARouterIsNotStoppedByAFormerHostsCertificate(t *testing.T) {
+	_, dir := written(t)
+	old, err := os.ReadFile(filepath.Join(dir, roleFile(Host)))
+	check(t, err)
+	rotate(t, dir, Add, Promote, Retire)
+	check(t, withIssued(dir, func() error { return replaceIssued(dir, file{ownFile, secret, old}) }))
+	c := load(t, dir)
+	if _, err := c.baseTLS(Host); !c.Has(Router) || !errors.Is(err, errForeign) || c.Fingerprint(Host) == c.Fingerprint(Router) {
+		t.Errorf("a host there would pass as current, or get the error %v", err)
+	}
+}

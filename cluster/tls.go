@@ -118,7 +118,9 @@ func PeerRole(state *tls.ConnectionState) Role {
 
 func (c *Cluster) baseTLS(as Role) (*tls.Config, error) {
 	cert, ok := c.keyring.Load().certs[as]
-	if !ok {
+	if stale := c.keyring.Load().staleHost; !ok && as == Host && stale != nil {
+		return nil, stale
+	} else if !ok {
 		return nil, fmt.Errorf("the cluster directory has no %s", roleFile(as))
 	}
 	// The certificates that are loaded have been issued, so a clock that says otherwise is behind.

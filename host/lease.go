@@ -139,7 +139,7 @@ func (l *Listener) acquire(again addr.ID) (got addr.Mapping, err error) {
 			var task client.Task
 			task, err = c.RestartTask(a.life, client.RestartRequest{RequestID: request, ID: again, Host: a.cfg.Name, Args: args})
 			got = task.Mapping
-			if client.ReasonOf(err) == client.WrongState && a.awaitsLoss(c, again) {
+			if reason := client.ReasonOf(err); reason == client.Moving || reason == client.WrongState && a.awaitsLoss(c, again) {
 				request = ""
 				return !l.isStopped(), err
 			}

@@ -37,6 +37,4 @@ Of ten guards that were removed in turn, it caught seven within 300 runs. Unit t
 
 ## Limits
 
-- A deletion that the restored backup has beats a restart on a sibling timeline.
-- A task on a host that nobody knew of is called lost at the reopening, so its peers hang up, though that host keeps it.
 - A store whose whole fleet is down cannot tell whether it was replaced, and answers nobody until `reconcile --take-over`.

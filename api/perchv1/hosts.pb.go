@@ -353,7 +353,9 @@ type RemoveRouterRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Locator   string                 `protobuf:"bytes,2,opt,name=locator,proto3" json:"locator,omitempty"`
 	// States that the router's process has ended. Without it, a router that does not answer is not removed.
-	Stopped       bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Stopped bool `protobuf:"varint,3,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +409,13 @@ func (x *RemoveRouterRequest) GetStopped() bool {
 		return x.Stopped
 	}
 	return false
+}
+
+func (x *RemoveRouterRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type RemoveRouterResponse struct {
@@ -1063,12 +1072,13 @@ const file_perch_v1_hosts_proto_rawDesc = "" +
 	"\alocator\x18\x02 \x01(\tR\alocator\"\\\n" +
 	"\x16RegisterRouterResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x18\n" +
-	"\arouters\x18\x02 \x03(\tR\arouters\"h\n" +
+	"\arouters\x18\x02 \x03(\tR\arouters\"|\n" +
 	"\x13RemoveRouterRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\alocator\x18\x02 \x01(\tR\alocator\x12\x18\n" +
-	"\astopped\x18\x03 \x01(\bR\astopped\"@\n" +
+	"\astopped\x18\x03 \x01(\bR\astopped\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"@\n" +
 	"\x14RemoveRouterResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\"\xa1\x01\n" +
 	"\x10ListHostsRequest\x12\x12\n" +

@@ -246,12 +246,16 @@ func (x *JoinResponse) GetKeysFile() []byte {
 	return nil
 }
 
-// It takes no request id. A repeat replaces the datagram key once more.
+// A repeat under another request id replaces the datagram key once more.
 type RevokeHostRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Revoke a machine that has tasks, which are then lost.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// From cluster version 0.6, a repeat with this id gets the first answer.
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +302,20 @@ func (x *RevokeHostRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *RevokeHostRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RevokeHostRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 type RevokeHostResponse struct {
@@ -661,10 +679,13 @@ const file_perch_v1_keys_proto_rawDesc = "" +
 	"\fJoinResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1b\n" +
-	"\tkeys_file\x18\x03 \x01(\fR\bkeysFile\"=\n" +
+	"\tkeys_file\x18\x03 \x01(\fR\bkeysFile\"p\n" +
 	"\x11RevokeHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"R\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"R\n" +
 	"\x12RevokeHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +
 	"\x04lost\x18\x02 \x01(\rR\x04lost\"\x17\n" +

@@ -507,6 +507,9 @@ type ReopenRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Goes on without the hosts that have yet to rejoin. They keep their tasks.
 	LeaveSilent bool `protobuf:"varint,2,opt,name=leave_silent,json=leaveSilent,proto3" json:"leave_silent,omitempty"`
+	// If no router kept its table, tasks that no host claims stay unknown, since they may run on a host that the backup
+	// lacks. This states that there is no such host. It may also come after the store has been reopened.
+	LoseUnclaimed bool `protobuf:"varint,3,opt,name=lose_unclaimed,json=loseUnclaimed,proto3" json:"lose_unclaimed,omitempty"`
 	// See BeginTermRequest.
 	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -553,6 +556,13 @@ func (x *ReopenRequest) GetRequestId() string {
 func (x *ReopenRequest) GetLeaveSilent() bool {
 	if x != nil {
 		return x.LeaveSilent
+	}
+	return false
+}
+
+func (x *ReopenRequest) GetLoseUnclaimed() bool {
+	if x != nil {
+		return x.LoseUnclaimed
 	}
 	return false
 }
@@ -888,11 +898,12 @@ const file_perch_v1_operate_proto_rawDesc = "" +
 	"\x0efleet_store_id\x18\n" +
 	" \x01(\x04R\ffleetStoreId\x12\x18\n" +
 	"\aserving\x18\b \x01(\bR\aserving\x12\x16\n" +
-	"\x06closed\x18\v \x01(\bR\x06closed\"e\n" +
+	"\x06closed\x18\v \x01(\bR\x06closed\"\x8c\x01\n" +
 	"\rReopenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
-	"\fleave_silent\x18\x02 \x01(\bR\vleaveSilent\x12\x12\n" +
+	"\fleave_silent\x18\x02 \x01(\bR\vleaveSilent\x12%\n" +
+	"\x0elose_unclaimed\x18\x03 \x01(\bR\rloseUnclaimed\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\"N\n" +
 	"\x0eReopenResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +

@@ -2306,6 +2306,9 @@ type WatchEvent struct {
 	// The name that a creation or naming gave, or a deletion freed. For a task's other
 	// events in a watch: its name when the event is sent.
 	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
+	// For a loss in a watch: Task.checkpoint_host when the event is sent. The checkpoint goes with the task's
+	// restart or deletion, or when that host registers again or is switched off.
+	CheckpointHost string `protobuf:"bytes,9,opt,name=checkpoint_host,json=checkpointHost,proto3" json:"checkpoint_host,omitempty"`
 	// With `kind`: as Task.tenant.
 	Tenant        string `protobuf:"bytes,15,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2394,6 +2397,13 @@ func (x *WatchEvent) GetKind() string {
 func (x *WatchEvent) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *WatchEvent) GetCheckpointHost() string {
+	if x != nil {
+		return x.CheckpointHost
 	}
 	return ""
 }
@@ -2836,7 +2846,7 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\rWatchResponse\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.perch.v1.WatchEventR\x06events\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05named\x18\x03 \x03(\tR\x05named\"\xff\x01\n" +
+	"\x05named\x18\x03 \x03(\tR\x05named\"\xa8\x02\n" +
 	"\n" +
 	"WatchEvent\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12'\n" +
@@ -2846,7 +2856,8 @@ const file_perch_v1_tasks_proto_rawDesc = "" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\"\n" +
 	"\x04host\x18\x06 \x01(\v2\x0e.perch.v1.HostR\x04host\x12\x12\n" +
 	"\x04kind\x18\a \x01(\tR\x04kind\x12\x12\n" +
-	"\x04name\x18\b \x01(\tR\x04name\x12\x16\n" +
+	"\x04name\x18\b \x01(\tR\x04name\x12'\n" +
+	"\x0fcheckpoint_host\x18\t \x01(\tR\x0echeckpointHost\x12\x16\n" +
 	"\x06tenant\x18\x0f \x01(\tR\x06tenant\".\n" +
 	"\x12TaskHistoryRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xd0\x01\n" +

@@ -80,7 +80,9 @@ type SetPeeringRequest struct {
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Peering   *Peering               `protobuf:"bytes,2,opt,name=peering,proto3" json:"peering,omitempty"`
 	// False ends the peering, and with it the open connections.
-	Peered        bool `protobuf:"varint,3,opt,name=peered,proto3" json:"peered,omitempty"`
+	Peered bool `protobuf:"varint,3,opt,name=peered,proto3" json:"peered,omitempty"`
+	// See BeginTermRequest.
+	Term          uint64 `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +136,13 @@ func (x *SetPeeringRequest) GetPeered() bool {
 		return x.Peered
 	}
 	return false
+}
+
+func (x *SetPeeringRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // It comes once every host has the change, or after 2 s.
@@ -303,12 +312,13 @@ const file_perch_v1_tenants_proto_rawDesc = "" +
 	"\x16perch/v1/tenants.proto\x12\bperch.v1\x1a\x14perch/v1/types.proto\"%\n" +
 	"\aPeering\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
-	"\x01b\x18\x02 \x01(\tR\x01b\"w\n" +
+	"\x01b\x18\x02 \x01(\tR\x01b\"\x8b\x01\n" +
 	"\x11SetPeeringRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12+\n" +
 	"\apeering\x18\x02 \x01(\v2\x11.perch.v1.PeeringR\apeering\x12\x16\n" +
-	"\x06peered\x18\x03 \x01(\bR\x06peered\"\x85\x01\n" +
+	"\x06peered\x18\x03 \x01(\bR\x06peered\x12\x12\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"\x85\x01\n" +
 	"\x12SetPeeringResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x18\n" +
 	"\achanged\x18\x02 \x01(\bR\achanged\x12+\n" +

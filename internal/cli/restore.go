@@ -93,10 +93,11 @@ func (a *app) storeReopenCommand() *cobra.Command {
 		Short: "Let a store that has lost history place tasks again",
 		Long: "After a restore or a vouch, the store places no task and begins no drain, since it may lack\n" +
 			"cordons and hosts. Repeat recent cordons, and then run this. Tasks that no host has claimed\n" +
-			"are then lost.",
+			"are then lost. If no router kept its table, they stay unknown until you give --lose-unclaimed.",
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&request.LeaveSilent, "leave-silent", false, "go on without the hosts that have yet to rejoin; they keep their tasks")
+	cmd.Flags().BoolVar(&request.LoseUnclaimed, "lose-unclaimed", false, "state that the store lacks no host")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
 		lost, err := s.Reopen(ctx, request)
 		if err != nil {

@@ -42,12 +42,21 @@ func (a *app) traceCommand() *cobra.Command {
 	}
 	locatorFlag(cmd, &via, "via", "the `IP:PORT` of the replica or router to trace from (default: a replica in reach)")
 	return a.withStore(cmd, func(ctx context.Context, s session, _ []string) error {
-		from, fromErr := s.identify(ctx, refs[0])
-		to, toErr := s.identify(ctx, refs[1])
-		if err := cmp.Or(fromErr, toErr); err != nil {
+		request := trace.Request{Cluster: s.cluster, Role: s.role, From: refs[0].ID, To: refs[1].ID, Outside: outside, Via: via, Patience: s.patience}
+		from, err := s.identify(ctx, refs[0])
+		var to addr.ID
+		if err == nil {
+			to, err = s.identify(ctx, refs[1])
+		}
+		switch reason := client.ReasonOf(err); {
+		case err == nil:
+			request.From, request.To = from, to
+		case via != 0 && (reason == client.NoMajority || reason == client.Overloaded):
+			request.FromName, request.ToName = refs[0].Name, refs[1].Name
+		default:
 			return err
 		}
-		report, via, err := trace.Run(ctx, trace.Request{Cluster: s.cluster, Role: s.role, From: from, To: to, Outside: outside, Via: via, Patience: s.patience})
+		report, via, err := trace.Run(ctx, request)
 		if err != nil {
 			return err
 		}

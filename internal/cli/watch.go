@@ -19,10 +19,12 @@ type eventJSON struct {
 	Host     *hostRow         `json:"host,omitempty"`
 	Kind     string           `json:"kind,omitempty"`
 	Name     string           `json:"name,omitempty"`
+
+	CheckpointHost string `json:"checkpoint_host,omitempty"`
 }
 
 func newEventJSON(e client.Event) eventJSON {
-	row := eventJSON{Revision: e.Revision, Type: e.Type, ID: e.ID, Locator: e.Locator, Epoch: e.Epoch, Kind: e.Kind, Name: e.Name}
+	row := eventJSON{Revision: e.Revision, Type: e.Type, ID: e.ID, Locator: e.Locator, Epoch: e.Epoch, Kind: e.Kind, Name: e.Name, CheckpointHost: e.CheckpointHost}
 	if e.Host != nil {
 		row.Host = new(newHostRow(*e.Host))
 	}
@@ -62,6 +64,9 @@ func (a *app) watchCommand() *cobra.Command {
 			}
 			if e.Name != "" {
 				place += " " + e.Name
+			}
+			if e.CheckpointHost != "" {
+				place += " checkpoint:" + e.CheckpointHost
 			}
 			if err := a.result(newEventJSON(e), "%-8d %-16s %-24s %s", e.Revision, strings.ReplaceAll(string(e.Type), "_", " "), subject, place); err != nil {
 				return err

@@ -18,6 +18,7 @@ import (
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/node/rpc"
 	"perch.example/perch/internal/store/state"
+	"perch.example/perch/internal/version"
 )
 
 const defaultTokenLife, maxTokenLife = time.Hour, 30 * 24 * time.Hour
@@ -98,12 +99,17 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 }
 
 func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.RevokeHostRequest]) (*connect.Response[perchv1.RevokeHostResponse], error) {
-	issuer, refusal, err := s.issuer()
+	issuer, refusal, err := s.sharedIssuer(ctx)
 	if refusal != nil || err != nil {
 		return respond(&perchv1.RevokeHostResponse{Result: refusal}, err)
 	}
-	o, err := s.submitOnce(ctx, &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Seed: issuer.Sum(), Now: stampNow()}, nil)
-	return respond(&perchv1.RevokeHostResponse{Result: result(o), Lost: o.Count}, err)
+	op := &state.Revoke{Name: call.Msg.Name, Force: call.Msg.Force, Seed: issuer.Sum(), Now: stampNow(), Repeatable: s.clusterVersion() >= version.V6}
+	if !op.Repeatable { // a repeat would be taken for another request with the same id
+		call.Msg.RequestId = ""
+	}
+	res := new(perchv1.RevokeHostResponse)
+	res.Result, err = s.write(ctx, call.Msg, op, func(_ *state.Machine, o state.Outcome) { res.Lost = o.Count })
+	return respond(res, err)
 }
 
 func (s service) GetKeyRotation(ctx context.Context, _ *connect.Request[perchv1.GetKeyRotationRequest]) (*connect.Response[perchv1.GetKeyRotationResponse], error) {

@@ -164,7 +164,7 @@ func watchEvents(changes []feed.Change) []*perchv1.WatchEvent {
 	return events
 }
 
-// describeChanges adds what a mirror needs and the feed leaves out: hosts' records, new tasks' kinds, and names.
+// describeChanges adds what a mirror needs and the feed leaves out: hosts' records, new tasks' kinds, names and checkpoints.
 func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]*perchv1.WatchEvent, error) {
 	events := watchEvents(changes)
 	if len(changes) == 0 {
@@ -184,6 +184,9 @@ func (s service) describeChanges(ctx context.Context, changes []feed.Change) ([]
 				}
 			case c.Kind != feed.TaskNamed && c.Kind != feed.TaskDeleted && c.Kind != feed.ZoneSet:
 				events[i].Name = m.Name(c.ID)
+				if keeper := m.CheckpointHost(c.ID); keeper != nil && (c.Kind == feed.TaskLost || c.Kind == feed.TaskUnknown) {
+					events[i].CheckpointHost = keeper.Name
+				}
 			}
 		}
 		return nil

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"time"
 
 	"perch.example/perch/addr"
 	"perch.example/perch/api/perchv1"
+	"perch.example/perch/internal/mapping/table"
 	"perch.example/perch/internal/store/state"
 )
 
@@ -118,7 +120,10 @@ func (s service) row(now time.Time, t addr.Mapping) taskRow {
 
 // outcomeRow returns the task as a move or a restart left it.
 func (s service) outcomeRow(m *state.Machine, o state.Outcome) taskRow {
-	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID), tenant: m.Tenant(o.Task.ID)}
+	r := taskRow{Mapping: o.Task, state: state.TaskRunning, kind: o.Kind, name: m.Name(o.Task.ID), tenant: o.Tenant}
+	if _, status := m.Feed().Table().Get(o.Task.ID); status == table.Present { // outcomes before cluster version 0.6 have none
+		r.tenant = cmp.Or(o.Tenant, m.Tenant(o.Task.ID))
+	}
 	switch o.Status {
 	case state.Committed:
 		r.host = hostName(m, o.To)

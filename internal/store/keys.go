@@ -23,6 +23,8 @@ const (
 	keyRound = 200 * time.Millisecond
 	// keyBatch questions leave each millisecond, so that the answers fit the socket's buffer.
 	keyBatch = 64
+	// For keyNewcomers after a step begins, the nodes that register are asked too. Later ones ask by themselves.
+	keyNewcomers = 15 * time.Second
 )
 
 // A keyView is the state of the datagram key, for other goroutines.
@@ -39,7 +41,11 @@ func (s *Store) watchKeys() {
 		Cluster: s.cfg.Cluster, Role: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Replicas: service{s}.liveMembers, Logger: s.cfg.Logger,
 	})
 	answered := func(from addr.Locator, step wire.KeyStep) { s.rollout.Answered(time.Now(), from, step) }
-	s.udp.WatchKeys(loop.KeyWatcher{Unreadable: s.fetcher.Unreadable, Asked: s.fetcher.Asked, Answered: answered})
+	unreadable := func() {
+		s.deafness.note(time.Now())
+		s.fetcher.Unreadable()
+	}
+	s.udp.WatchKeys(loop.KeyWatcher{Unreadable: unreadable, Asked: s.fetcher.Asked, Answered: answered})
 }
 
 func (s *Store) runKeys() (stop func()) {
@@ -101,9 +107,16 @@ type keyLead struct {
 	step wire.KeyStep
 }
 
+// keysLed is the last of those, with the revision at which its nodes were listed.
+type keysLed struct {
+	keyLead
+	began  time.Time
+	listed uint64
+}
+
 // tendKeys keeps the replica's datagram key that of its log, and leads the fleet through each replacement.
 func (s service) tendKeys(ctx context.Context) {
-	var led keyLead
+	var led keysLed
 	for ctx.Err() == nil {
 		keys, v := s.keys.Load(), s.view.Load()
 		if keys.Wanted == 0 && !keys.restored && s.cfg.Cluster.Grant().Step == 0 {
@@ -156,12 +169,15 @@ func (s service) recallKeys(ctx context.Context, own cluster.Grant) {
 }
 
 // askKeys names the step to each node that has yet to confirm it.
-func (s service) askKeys(ctx context.Context, lead keyLead, led *keyLead) error {
+func (s service) askKeys(ctx context.Context, lead keyLead, led *keysLed) error {
 	var behind []addr.Locator
 	err := s.inspect(ctx, func(now time.Time) error {
-		if lead != *led {
-			*led = lead
+		if revision := s.core.Machine.Revision(); lead != led.keyLead {
+			*led = keysLed{lead, now, revision}
 			s.rollout.Begin(now, lead.step, s.keyHolders())
+		} else if revision != led.listed && now.Sub(led.began) < keyNewcomers {
+			led.listed = revision
+			s.rollout.Meet(now, s.keyHolders())
 		}
 		behind = s.rollout.Behind(s.hasLeft)
 		return nil
@@ -189,7 +205,7 @@ func (s service) keyHolders() (nodes []rollout.Node) {
 	}
 	for _, h := range s.core.Machine.Hosts() {
 		if !h.Off {
-			nodes = append(nodes, rollout.Node{At: h.Locator, Role: cluster.Host, Name: h.Name})
+			nodes = append(nodes, rollout.Node{At: h.Locator, Role: cluster.Host, Name: h.Name, Incarnation: h.Incarnation})
 		}
 	}
 	return nodes

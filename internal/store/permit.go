@@ -57,7 +57,10 @@ func (s hostScope) permit(m *state.Machine, op state.Op) error {
 	switch op := op.(type) {
 	case *state.RegisterHost:
 		return s.permitLocator(op.Locator)
-	case *state.Admit: // which checks the address itself
+	case *state.Admit: // which checks this too, but a revoked machine must not fill the log
+		if err := m.Admits(state.Credential{}, s.from); err != nil && !op.Repeats(m) {
+			return connect.NewError(connect.CodePermissionDenied, err)
+		}
 		return nil
 	case *state.SwitchOff:
 		return s.permitHost(m, op.Host)

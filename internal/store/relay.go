@@ -106,7 +106,7 @@ func (s service) linkToLeader() *link {
 		return nil
 	}
 	if r.link == nil || r.link.leader != leader || r.link.closed.Load() {
-		conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: s.cfg.Cluster, As: cluster.Replica, To: cluster.Replica, Network: s.cfg.Network, From: s.cfg.Listen, Server: leader})
+		conn, err := s.dialReplica(leader)
 		if err != nil {
 			return nil
 		}

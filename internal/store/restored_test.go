@@ -55,3 +55,21 @@ func TestANewBackupSupersedesOnlyAStateThatTheStoreHasHad(t *testing.T) {
 		t.Errorf("for the state %x it supersedes %x, and for another %x", held, had, other)
 	}
 }
+
+func TestACallersOwnIDTakesEffectOnceAcrossARestore(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1)
+	file, request := must(c.Backup(c.ctx)), echoes(1, "h0")
+	request.RequestID = "mine"
+	must(c.CreateTasks(c.ctx, request))
+	c.restore(file)
+	must(c.Reopen(c.ctx, client.ReopenRequest{}))
+	for range 2 { // the second time under the id that the error gives
+		failure, _ := errors.AsType[*client.Error](errorOf(c.CreateTasks(c.ctx, request)))
+		if failure == nil || failure.Reason != client.Forgotten {
+			t.Fatalf("the repeat as %q gives %v", request.RequestID, failure)
+		}
+		request.RequestID = failure.RequestID
+	}
+	c.create(1, "h0")
+}

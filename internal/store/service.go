@@ -87,6 +87,8 @@ func (s service) read(ctx context.Context, look func(now time.Time, m *state.Mac
 			}
 			if err == nil && s.core.Machine.Rewound() {
 				err = errNotWhole
+			} else if err == nil && s.mayBeDeaf(now) {
+				err = errDeaf
 			} else if _, isHost := rpc.HostCaller(ctx); err == nil && s.core.MayBeReplaced() && !isHost { // a host reads in order to register
 				err = errUnconfirmed
 			} else if err == nil {
@@ -141,7 +143,8 @@ func command(ctx context.Context, req writeRequest, op state.Op, names ...string
 	}
 	if dated {
 		cmd = cmd.Dated(since.Clock, since.Census)
-	} else if req.GetRequestId() != "" {
+	}
+	if since.Belated || !dated && req.GetRequestId() != "" {
 		cmd = cmd.Undated()
 	}
 	return cmd, nil
@@ -166,7 +169,11 @@ func (s service) submit(ctx context.Context, cmd state.Command, then func(*state
 	defer cancel()
 	var outcome state.Outcome
 	err := s.await(ctx, func(now time.Time, done func(error)) func() {
-		if err := s.permit(ctx, cmd.Op()); err != nil {
+		err := s.permit(ctx, cmd.Op())
+		if s.mayBeDeaf(now) {
+			err = errDeaf
+		}
+		if err != nil {
 			done(err)
 			return func() {}
 		}

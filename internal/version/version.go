@@ -17,11 +17,13 @@ const (
 	V4 Number = 4
 	// V5 writes log edition 3 and snapshot 5.
 	V5 Number = 5
+	// V6 writes log edition 4 and snapshot 6.
+	V6 Number = 6
 
 	// Oldest is the earliest release that this build runs beside.
 	Oldest = V4
 	// Latest is this build's release.
-	Latest = V5
+	Latest = V6
 )
 
 // String returns the release's name, such as "0.5".

@@ -111,16 +111,19 @@ func (s *site) finishUpgrade() {
 	s.eventually("the upgrade is finished", func() bool { return s.try("", "upgrade", "finish", patient).code == 0 })
 }
 
-func TestUpgradeRollsFrom04(t *testing.T) {
-	old := binary.Release(t, "0.4")
+func TestUpgradeRollsFrom04(t *testing.T) { rollFrom(t, "0.4") }
+func TestUpgradeRollsFrom05(t *testing.T) { rollFrom(t, "0.5") }
+
+func rollFrom(t *testing.T, release string) {
+	old := binary.Release(t, release)
 	r := upOn(t, old)
 	if _, err := r.api.FinishUpgrade(r.ctx); client.ReasonOf(err) != client.WrongState {
-		t.Fatalf("finishing under a leader of 0.4 gives %v", err)
+		t.Fatalf("finishing under a leader of %s gives %v", release, err)
 	}
 	r.rollReplicas(old, binary.Path)
-	r.heldBack("router " + r.role("router")[0].Locator + " (0.4)")
+	r.heldBack("router " + r.role("router")[0].Locator + " (" + release + ")")
 	r.roll("router", binary.Path)
-	r.heldBack("host host-2 (0.4)")
+	r.heldBack("host host-2 (" + release + ")")
 	r.roll("host", binary.Path)
 	r.awaitStatus("every node supports")
 
@@ -139,7 +142,7 @@ func TestUpgradeRollsFrom04(t *testing.T) {
 	r.end(away, syscall.SIGKILL)
 	r.finishUpgrade()
 	r.awaitStatus("Cluster version " + version.Latest.String())
-	r.contains(r.operator.try("", away.Command[1:]...).stderr, "a node of release 0.4 cannot join")
+	r.contains(r.operator.try("", away.Command[1:]...).stderr, "a node of release "+release+" cannot join")
 	r.launch(away)
 	r.works()
 
@@ -154,7 +157,7 @@ func TestUpgradeRollsFrom04(t *testing.T) {
 	router := r.role("router")[0]
 	r.end(router, syscall.SIGTERM)
 	r.operator.start(router.Command[1:]...)
-	r.awaitStatus("refused until upgraded: router " + router.Locator + " (0.4)")
+	r.awaitStatus("refused until upgraded: router " + router.Locator + " (" + release + ")")
 	r.streamsFlow()
 }
 

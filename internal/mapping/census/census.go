@@ -226,13 +226,10 @@ type Findings struct {
 
 // RouterOf returns the account of a router that holds a state.
 func RouterOf(s *feed.State) *Router {
-	r := &Router{Highest: Highest{Revision: s.Revision(), ID: s.Table().Last()}, Hosts: s.Hosts(), Routers: s.Routers(), Cordoned: s.Cordoned(), Store: s.Store()}
-	r.Blind = s.BlindSpot()
+	r := Outline(s)
+	r.ID, r.Cordoned, r.Blind = s.Table().Last(), s.Cordoned(), s.BlindSpot()
 	for first, last := range s.Table().MissingRuns() {
 		r.Missing = Extend(r.Missing, first, last)
-	}
-	for _, at := range r.Hosts {
-		r.Occupants = append(r.Occupants, s.Occupant(at))
 	}
 	for t := range s.Table().From(1) {
 		if r.Note(t); t.Epoch > 1 {
@@ -252,5 +249,9 @@ func (r *Router) AddNames(s *feed.State) {
 
 // Outline returns what a router tells a store that has lost history: whose table it has, how far that got, and where the nodes are.
 func Outline(s *feed.State) *Router {
-	return &Router{Highest: Highest{Revision: s.Revision()}, Hosts: s.Hosts(), Routers: s.Routers(), Store: s.Store()}
+	r := &Router{Highest: Highest{Revision: s.Revision()}, Hosts: s.Hosts(), Routers: s.Routers(), Store: s.Store()}
+	for _, at := range r.Hosts {
+		r.Occupants = append(r.Occupants, s.Occupant(at))
+	}
+	return r
 }

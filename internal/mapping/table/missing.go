@@ -26,12 +26,13 @@ func (t *Table) Missing(id addr.ID) bool {
 	return !held && c.hasMissing()
 }
 
-// Find adds a task that was Missing.
+// Find adds a task that was Missing, or a life that began after its deletion on another timeline.
 func (t *Table) Find(m addr.Mapping) error {
-	if !t.Missing(m.ID) {
+	old, status := t.Get(m.ID)
+	if !t.Missing(m.ID) && (status != Deleted || m.Epoch <= old.Epoch) {
 		return fmt.Errorf("table: %v is not missing", m.ID)
 	}
-	if old, _ := t.Get(m.ID); m.Version <= old.Version {
+	if m.Version <= old.Version {
 		return fmt.Errorf("table: %v from %d to %d: %w", m.ID, old.Version, m.Version, ErrOlder)
 	}
 	t.Overwrite(m)

@@ -32,7 +32,7 @@ const (
 	Unissued Status = iota
 	// Present tasks exist. A lost one has locator 0.
 	Present
-	// Deleted is final, unless the task is only Missing.
+	// Deleted is final, but for Find.
 	Deleted
 )
 

@@ -4,11 +4,13 @@
 package keyfetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +32,16 @@ const (
 	rest       = 100 * time.Millisecond
 	// Anyone can send a datagram that no key opens. While those bring no news, the wait between fetches doubles up to longestRest.
 	longestRest = 30 * time.Second
-	checkEvery  = time.Hour
+	// unansweredRest follows a fetch that reached no replica, and so cost the store nothing.
+	unansweredRest = 500 * time.Millisecond
+	// A node that still accepts two keys asks again after unsettledRest or more, since the leader may not know of it.
+	unsettledRest = 5 * time.Second
+	checkEvery    = time.Hour
+)
+
+var (
+	errBehind     = errors.New("it is behind")
+	errUnanswered = errors.New("no replica answers")
 )
 
 // Config describes the node.
@@ -89,7 +100,11 @@ func (f *Fetcher) renewalDue() bool {
 	return f.cfg.Role == cluster.Host && f.cfg.Cluster.RenewalDue(time.Now())
 }
 
-// Run fetches whenever it is prompted or the certificate is due, until ctx ends.
+func (f *Fetcher) step() wire.KeyStep { return f.cfg.Cluster.Grant().Step }
+
+func (f *Fetcher) unsettled() bool { return f.step().Oldest() != f.step().Newest() }
+
+// Run fetches whenever it is prompted, a key is half replaced or the certificate is due, until ctx ends.
 func (f *Fetcher) Run(ctx context.Context) {
 	var complained time.Time
 	check := time.NewTimer(0)
@@ -98,18 +113,30 @@ func (f *Fetcher) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-check.C:
-			if check.Reset(checkEvery/2 + rand.N(checkEvery)); !f.renewalDue() {
+			if check.Reset(checkEvery/2 + rand.N(checkEvery)); !f.renewalDue() && !f.unsettled() {
 				continue
 			}
 		case <-f.wake:
 		}
-		before := f.cfg.Cluster.Grant().Step
-		err := f.Fetch(ctx, wire.KeyStep(f.heard.Swap(0)))
-		if deaf = min(2*deaf, longestRest); f.cfg.Cluster.Grant().Step != before {
-			deaf = rest
+		before, heard := f.step(), wire.KeyStep(f.heard.Swap(0))
+		least := heard
+		if !f.renewalDue() { // a replica with no news may only be behind the others
+			least = max(heard, before+1)
 		}
-		f.deafUntil.Store(int64(time.Since(f.began) + deaf))
-		if err != nil && ctx.Err() == nil && time.Since(complained) > time.Minute {
+		err := f.Fetch(ctx, least)
+		switch {
+		case f.step() != before:
+			deaf = rest
+		case errors.Is(err, errUnanswered):
+			deaf = unansweredRest
+		default:
+			deaf = min(2*deaf, longestRest)
+		}
+		if f.deafUntil.Store(int64(time.Since(f.began) + deaf)); f.unsettled() {
+			check.Reset(max(deaf, unsettledRest) + rand.N(unsettledRest))
+		}
+		noNews := errors.Is(err, errBehind) && heard <= f.step()
+		if err != nil && !noNews && ctx.Err() == nil && time.Since(complained) > time.Minute {
 			complained = time.Now()
 			f.cfg.Logger.Warn("cannot fetch keys from the store", "error", err)
 		}
@@ -117,40 +144,60 @@ func (f *Fetcher) Run(ctx context.Context) {
 	}
 }
 
+// replicas adds those that cluster.yaml has gained, since a node that lacks a store's key can learn of it in no other way.
+func (f *Fetcher) replicas() []addr.Locator {
+	listed, _ := f.cfg.Cluster.NewlyListed() // a file that is being copied is read again at the next fetch
+	all := slices.Concat(f.cfg.Replicas(), listed)
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
 // Fetch asks replicas until one has reached a step, and the node's own. So each replica of a store that has lost history
-// is shown the node's receipt.
+// is shown the node's receipt. It takes any lesser step on the way, since a revoked machine may have named that one.
 func (f *Fetcher) Fetch(ctx context.Context, least wire.KeyStep) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	own, replicas := f.cfg.Cluster.Grant(), f.cfg.Replicas()
+	if f.cfg.Role == cluster.Host {
+		if err := f.cfg.Cluster.AdoptOwn(); err != nil {
+			f.cfg.Logger.Warn("cannot take up the machine's own certificate", "error", err)
+		}
+	}
+	own, replicas := f.cfg.Cluster.Grant(), f.replicas()
 	request := &perchv1.FetchKeysRequest{Receipt: own.Receipt, Renew: f.renewalDue()}
 	type result struct {
 		*perchv1.FetchKeysResponse
-		err error
+		from addr.Locator
+		err  error
 	}
 	results, order := make(chan result, len(replicas)), rand.Perm(len(replicas))
 	var failures []error
+	silence := errUnanswered
 	for len(failures) < len(replicas) {
 		if len(order) > 0 {
 			go func(at addr.Locator) {
-				answer, err := f.ask(ctx, at, request, max(least, own.Step))
-				results <- result{answer, err}
+				answer, err := f.ask(ctx, at, request)
+				results <- result{answer, at, err}
 			}(replicas[order[0]])
 			order = order[1:]
 		}
 		select {
 		case <-time.After(hedgeAfter << (len(replicas) - len(order) - 1)):
 		case r := <-results:
-			if r.err == nil {
-				return f.accept(r.FetchKeysResponse)
+			if r.err == nil || connect.IsWireError(r.err) {
+				silence = nil
 			}
-			failures = append(failures, r.err)
+			if step := wire.KeyStep(r.GetStep()); r.err == nil && step >= own.Step {
+				if err := f.accept(r.FetchKeysResponse); err != nil || step >= least {
+					return err
+				}
+			}
+			failures = append(failures, cmp.Or(r.err, fmt.Errorf("replica %v: %w", r.from, errBehind)))
 		}
 	}
-	return errors.Join(failures...)
+	return errors.Join(append(failures, silence)...)
 }
 
-func (f *Fetcher) ask(ctx context.Context, at addr.Locator, request *perchv1.FetchKeysRequest, least wire.KeyStep) (*perchv1.FetchKeysResponse, error) {
+func (f *Fetcher) ask(ctx context.Context, at addr.Locator, request *perchv1.FetchKeysRequest) (*perchv1.FetchKeysResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	conn, err := rpc.NewClient(rpc.ClientConfig{Cluster: f.cfg.Cluster, As: f.cfg.Role, To: cluster.Replica, Network: f.cfg.Network, From: f.cfg.From, Server: at})
@@ -160,12 +207,10 @@ func (f *Fetcher) ask(ctx context.Context, at addr.Locator, request *perchv1.Fet
 	defer conn.Close()
 	answer, err := perchv1.NewStoreServiceClient(conn, conn.URL(), rpc.ClientOptions()).FetchKeys(ctx, connect.NewRequest(request))
 	switch {
-	case connect.CodeOf(err) == connect.CodeUnimplemented && least == 0: // in mid-upgrade nobody has been revoked
+	case connect.CodeOf(err) == connect.CodeUnimplemented: // in mid-upgrade nobody has been revoked
 		return new(perchv1.FetchKeysResponse), nil
 	case err != nil:
 		return nil, err
-	case wire.KeyStep(answer.Msg.Step) < least:
-		return nil, fmt.Errorf("replica %v is behind", at)
 	}
 	return answer.Msg, nil
 }

@@ -19,10 +19,15 @@ func Date(clock time.Duration, census uint32) string {
 	return text
 }
 
+// Belated marks a date as added to an id that may have been sent before without one. The mark is a leading zero, which
+// earlier releases pass over.
+func Belated(date string) string { return strings.Replace(date, dateMark, dateMark+"0", 1) }
+
 // A Since is what Date was given.
 type Since struct {
-	Clock  time.Duration
-	Census uint32
+	Clock   time.Duration
+	Census  uint32
+	Belated bool
 }
 
 // CutDate splits a request id from its date, if it has one.
@@ -41,5 +46,5 @@ func CutDate(requestID string) (id string, since Since, dated bool) {
 	if err != nil {
 		return requestID, since, false
 	}
-	return requestID[:i], Since{time.Duration(ms) * time.Millisecond, uint32(census)}, true
+	return requestID[:i], Since{time.Duration(ms) * time.Millisecond, uint32(census), len(clock) > 1 && clock[0] == '0'}, true
 }

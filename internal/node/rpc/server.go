@@ -152,7 +152,8 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r = scoped(r)
-	if s.admit != nil && r.URL.Path != perchv1.StoreServiceGetLeaderProcedure { // a client would take that refusal for an outage
+	// A client would take the refusal of GetLeader for an outage. Join checks for itself, since it must pass a repeat.
+	if s.admit != nil && r.URL.Path != perchv1.StoreServiceGetLeaderProcedure && r.URL.Path != perchv1.StoreServiceJoinProcedure {
 		if err := s.admit(r.Context()); err != nil {
 			s.denied.Add(1)
 			_ = connect.NewErrorWriter().Write(w, r, err)

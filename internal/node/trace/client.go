@@ -25,6 +25,8 @@ type Request struct {
 	Cluster  *cluster.Cluster
 	Role     cluster.Role
 	From, To addr.ID
+	// FromName and ToName, if set, stand for those, and are looked up by the node that traces.
+	FromName, ToName string
 	// Outside, if set, is an address beyond a gateway, and stands for To.
 	Outside netip.Addr
 	// Via is the replica or router to run it. Zero means a replica that can.
@@ -94,8 +96,12 @@ func Run(ctx context.Context, r Request) (best *perchv1.TraceResponse, via addr.
 func (r *Request) call(ctx context.Context, c *rpc.Client) (*perchv1.TraceResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
+	to := cmp.Or(r.ToName, r.To.String())
+	if r.Outside.IsValid() {
+		to = r.Outside.String()
+	}
 	res, err := perchv1.NewTraceServiceClient(c, c.URL(), rpc.ClientOptions()).
-		Trace(ctx, connect.NewRequest(&perchv1.TraceRequest{From: r.From.String(), To: cmp.Or(r.Outside, r.To.Addr()).String()}))
+		Trace(ctx, connect.NewRequest(&perchv1.TraceRequest{From: cmp.Or(r.FromName, r.From.String()), To: to}))
 	if err != nil {
 		return nil, err
 	}

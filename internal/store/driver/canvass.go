@@ -239,7 +239,13 @@ func (s *canvass) branch(timeline addr.Revision) *state.Branch {
 	best, committed, digest := s.furthest(op.Store), s.m.Committed(), s.m.Feed().Digest()
 	if best != nil && best.outline.Revision > committed {
 		op.Store, op.Hosts, op.Routers = best.outline.Store, slices.Clone(best.outline.Hosts), slices.Clone(best.routers)
+		for _, at := range op.Hosts {
+			if h, occupant := s.m.HostAt(at), best.outline.Occupant(at); h != nil && occupant.Host != 0 && state.HostID(occupant.Host) != h.ID {
+				op.Reused = append(op.Reused, at)
+			}
+		}
 	}
+	op.Unlisted, op.Reach = best == nil || best.outline.Unproven && best.outline.Revision < committed, s.reach(op.Store)
 	for _, n := range s.all {
 		op.Witnessed = op.Witnessed || n.outline != nil && n.digest == digest
 		if n.incarnation > uint64(committed) || s.m.Feed().MissedHost(n.locator, n.incarnation) {
@@ -251,6 +257,22 @@ func (s *canvass) branch(timeline addr.Revision) *state.Branch {
 	}
 	op.Hosts, op.Routers = unlisted(op.Hosts, s.m.Feed().Hosts()), unlisted(op.Routers, s.m.Feed().Routers())
 	return op
+}
+
+// reach is state.Branch.Reach.
+func (s *canvass) reach(store wire.StoreID) (reach addr.Revision) {
+	witnessed := false
+	for _, n := range s.all {
+		router := slices.Contains(s.m.Feed().Routers(), n.locator)
+		if router || s.m.HostAt(n.locator) != nil {
+			reach = max(reach, addr.Revision(n.base)+census.Margin)
+		}
+		witnessed = witnessed || router && n.outline != nil && n.outline.Store == store && !n.outline.Unproven
+	}
+	if !witnessed {
+		return 0
+	}
+	return reach
 }
 
 func unlisted(found, listed []addr.Locator) []addr.Locator {

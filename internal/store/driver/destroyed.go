@@ -15,9 +15,9 @@ type deletions struct {
 	logged, skipped int
 }
 
-// logDestruction says who asked for a request that has deleted or lost tasks.
+// logDestruction says who asked for a request that has deleted or lost tasks, or revoked a machine.
 func (l *leader) logDestruction(now time.Time, cmd state.Command, o state.Outcome) {
-	if o.Status != state.Committed || o.Count+o.Moving == 0 {
+	if _, revokes := cmd.Op().(*state.Revoke); o.Status != state.Committed || o.Count+o.Moving == 0 && !revokes {
 		return
 	}
 	origin := cmd.Origin()
@@ -29,6 +29,10 @@ func (l *leader) logDestruction(now time.Time, cmd state.Command, o state.Outcom
 		l.logger.Warn("tasks lost: stated to be switched off", who("host", op.Host, "rack", op.More.Rack, "hosts", len(op.More.Hosts), "moving", o.Moving)...)
 	case *state.RegisterHost:
 		l.logger.Warn("tasks lost: their host registered again", who("host", op.Name)...)
+	case *state.Revoke:
+		l.logger.Warn("a machine is revoked, and its tasks are lost", who("host", op.Name)...)
+	case *state.Reopen:
+		l.logger.Warn("tasks lost: no host had claimed them at the reopening", who()...)
 	case *state.Delete:
 		d := &l.deletions
 		if now.Sub(d.second) >= time.Second {

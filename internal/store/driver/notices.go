@@ -131,8 +131,8 @@ func (l *leader) advance(now time.Time, c *noticedCall, needed []feed.Notice) {
 		l.answer(now, c.call, o)
 	case takesName && l.version() < version.V5:
 		l.finish(now, c.call, state.NeedsVersion(version.V5), nil)
-	case takesName && l.m.Closed(): // it may not list every router yet
-		l.finish(now, c.call, state.Refusal(state.WrongState, "the store has lost part of its history, and takes no name from a task until `perch store reopen`"), nil)
+	case takesName && l.m.Closed(): // it may not list every router yet; the log never sees this refusal, so it is not final
+		l.finish(now, c.call, state.Refusal(state.Overloaded, "the store has lost part of its history, and takes no name from a task until `perch store reopen`"), nil)
 	case had:
 		if takesName {
 			l.propose(&state.Spread{Revision: latest}, func(time.Time, state.Outcome, error) {})

@@ -30,11 +30,12 @@ type rejoiner struct {
 	heard       time.Time
 	later       uint64       // the base under which it is next greeted, if it has refused this timeline's
 	rival       addr.Locator // a replica of the later store that it obeys, if any
+	stranger    bool         // its account waits for an operator's word
 	timer       timer.Timer
 }
 
 func (j *rejoiner) silent(now time.Time) bool {
-	return j == nil || j.heard.IsZero() || j.tries > 1 && now.Sub(j.heard) >= unreachableAfter
+	return j == nil || j.stranger || j.heard.IsZero() || j.tries > 1 && now.Sub(j.heard) >= unreachableAfter
 }
 
 func (l *leader) awaitHosts(now time.Time) {
@@ -145,7 +146,11 @@ func (l *leader) hearPage(now time.Time, j *rejoiner, h *state.Host, m *wire.Hol
 func (l *leader) passOn(j *rejoiner, op state.Op) {
 	j.busy, j.pages = true, pages{}
 	l.propose(op, func(now time.Time, o state.Outcome, _ error) {
-		j.busy = false
+		stranger := o.Reason == state.Conflict
+		if stranger && !j.stranger {
+			l.logger.Warn("a host cannot rejoin until it or the other is stated to be off", "address", j.at, "detail", o.Detail)
+		}
+		j.busy, j.stranger = false, stranger
 		l.watchResumes(now)
 		if h := l.uncountedAt(j.at); h != nil {
 			if j.sum, j.from = h.AccountRead(); o.Status == state.Open && !l.m.WaitsForPeer(h) {

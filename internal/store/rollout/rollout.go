@@ -25,6 +25,8 @@ type Node struct {
 	At   addr.Locator
 	Role cluster.Role
 	Name string // of a host
+	// Incarnation tells a host from the one before it at that address.
+	Incarnation uint64
 }
 
 // A Rollout follows one step at a time. It is safe for concurrent use, and the zero Rollout follows none.
@@ -32,6 +34,7 @@ type Rollout struct {
 	mu     sync.Mutex
 	step   wire.KeyStep
 	behind map[addr.Locator]Node // nil while no step is followed
+	met    map[Node]bool
 	// confirmed is when a node last had the step, and answered when one last spoke at all.
 	confirmed, answered time.Time
 	over                bool
@@ -39,13 +42,25 @@ type Rollout struct {
 
 // Begin follows a step that no node is known to have.
 func (r *Rollout) Begin(now time.Time, step wire.KeyStep, nodes []Node) {
-	behind := make(map[addr.Locator]Node, len(nodes))
-	for _, n := range nodes {
-		behind[n.At] = n
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.step, r.behind, r.confirmed, r.answered, r.over = step, behind, now, now, false
+	r.step, r.behind, r.met, r.over = step, make(map[addr.Locator]Node, len(nodes)), make(map[Node]bool, len(nodes)), false
+	r.meet(now, nodes)
+}
+
+// Meet adds those of the nodes that have joined since the step began, since they may have fetched the one before.
+func (r *Rollout) Meet(now time.Time, nodes []Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.meet(now, nodes)
+}
+
+func (r *Rollout) meet(now time.Time, nodes []Node) {
+	for _, n := range nodes {
+		if !r.met[n] {
+			r.met[n], r.behind[n.At], r.confirmed, r.answered = true, n, now, now
+		}
+	}
 }
 
 // Answered notes which step a node has.

@@ -32,3 +32,15 @@ func TestAStepWaitsOnlyForNodesInReach(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWaitsForAHostThatRegistersMeanwhile(t *testing.T) {
+	var r Rollout
+	now := time.Unix(1, 0)
+	r.Begin(now, 3, []Node{{At: 1, Incarnation: 1}, {At: 2}})
+	r.Answered(now, 1, 3)
+	r.Answered(now, 2, 3)
+	r.Meet(now, []Node{{At: 1, Incarnation: 2}, {At: 2}, {At: 3}})
+	if behind, _ := r.Progress(3); r.Over(now) || len(behind) != 2 {
+		t.Errorf("it waits for %v", behind)
+	}
+}

@@ -13,8 +13,9 @@ const (
 	edition1 edition = iota + 1
 	edition2
 	edition3
+	edition4
 
-	latestEdition = edition3
+	latestEdition = edition4
 )
 
 // upgrades convert the state when the log enters an edition. That is one place in the log, so replicas

@@ -28,6 +28,16 @@ type member struct {
 	key     string
 	// revoked ends every certificate with an earlier stamp.
 	revoked uint64
+	// joined is the stamp of the last machine to join, once another invitation has replaced that one's.
+	joined uint64
+}
+
+// latest returns the stamp of the last certificate that is known to have been issued under the name.
+func (v member) latest() uint64 {
+	if v.key == "" {
+		return v.joined
+	}
+	return max(v.joined, v.invited)
 }
 
 func codeMember(c *codec, v *member) {
@@ -35,6 +45,7 @@ func codeMember(c *codec, v *member) {
 	number(c, &v.invited)
 	text(c, &v.key)
 	number(c, &v.revoked)
+	added(c, edition4, func() { number(c, &v.joined) })
 }
 
 // An ipv4 is an address as a number.
@@ -147,7 +158,11 @@ func ipOfAddr(a netip.Addr) (ip ipv4) {
 
 // mayRegister is checked as a registration is applied, since the replica that took the call may have been behind.
 func (m *Machine) mayRegister(op *RegisterHost) error {
-	if owner := m.membership.members[op.Name]; op.Member != op.Name && (owner.key != "" || owner.revoked != 0) {
+	owner := m.membership.members[op.Name]
+	if op.Member == op.Name && op.Stamp < owner.latest() && op.Stamp >= owner.revoked && m.edition >= edition4 {
+		return fmt.Errorf("another machine has joined as %q since this one did; if this one is to have the name, join again with a new token", op.Name)
+	}
+	if op.Member != op.Name && (owner.key != "" || owner.revoked != 0 || owner.joined != 0) {
 		return fmt.Errorf("the name %q is only for the machine that joins under it, with `perch host join`", op.Name)
 	}
 	return m.Admits(op.Credential, op.Locator.AddrPort().Addr())
@@ -161,6 +176,11 @@ func (m *Machine) recallMember(c Credential) {
 	if v := m.membership.members[c.Member]; c.Member != "" && v.key == "" && v.invited <= c.Stamp {
 		v.name, v.key = c.Member, forgottenKey
 		m.setMember(v)
+	}
+	if v, k := m.membership.members[c.Member], m.Keys(); c.Member != "" && c.Stamp > v.latest() && m.edition >= edition4 {
+		v.joined, k.stamp = c.Stamp, max(k.stamp, c.Stamp)
+		m.setMember(v)
+		m.setKeys(k)
 	}
 }
 
@@ -215,7 +235,11 @@ func (op *Invite) apply(m *Machine, _ request) Outcome {
 	if !known && len(m.membership.members) >= maxMembers {
 		return Refusal(Overloaded, "the store already knows %d machines", maxMembers)
 	}
-	m.setMember(member{name: op.Name, invited: m.nextStamp(op.Now), revoked: v.revoked})
+	next := member{name: op.Name, invited: m.nextStamp(op.Now), revoked: v.revoked}
+	if m.edition >= edition4 && (v.key != "" || v.joined != 0) {
+		next.joined = max(v.latest(), changeOverStamp)
+	}
+	m.setMember(next)
 	return Outcome{Status: Committed}
 }
 
@@ -265,8 +289,17 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 	return Outcome{Status: Committed}
 }
 
+// Repeats reports whether this change-over has been made, and so has ended the shared certificate that asks for it.
+func (op *Admit) Repeats(m *Machine) bool {
+	v, h := m.membership.members[op.Name], m.byName[op.Name]
+	return m.edition >= edition4 && v.key == op.Key && v.invited == 0 && v.revoked == 0 && h != nil && ipOf(h.Locator) == ipOf(op.From)
+}
+
 func (op *Admit) changeOver(m *Machine, v member) Outcome {
 	from := op.From.AddrPort().Addr()
+	if op.Repeats(m) {
+		return Outcome{Status: Committed}
+	}
 	if err := m.Admits(Credential{}, from); err != nil {
 		return Refusal(WrongState, "%v", err)
 	}
@@ -278,6 +311,9 @@ func (op *Admit) changeOver(m *Machine, v member) Outcome {
 		if !h.Off && h.Member == "" && ipOf(h.Locator) == ipOf(op.From) {
 			m.edit(h, func() { h.Member = op.Name })
 		}
+	}
+	if m.edition >= edition4 {
+		m.setShared(ipOf(op.From), false)
 	}
 	return Outcome{Status: Committed}
 }

@@ -19,6 +19,7 @@ type account struct {
 	rack             string
 	running          []census.Run  // the tasks that go on there
 	moving           []census.Copy // the copies that do not run
+	reused           bool          // it has said nothing, and a router has another host at its address
 }
 
 func codeAccount(c *codec, held **account) {
@@ -48,6 +49,7 @@ func codeAccount(c *codec, held **account) {
 		number(c, &x.Peer)
 		flag(c, &x.Checkpoint)
 	})
+	added(c, edition4, func() { flag(c, &a.reused) })
 }
 
 func (a *account) whole() bool { return a != nil && a.total > 0 && a.read == a.total }
@@ -95,6 +97,9 @@ func (op *Rejoin) apply(m *Machine, _ request) Outcome {
 	}
 	if ahead := m.outrunBy(header, copies); ahead != 0 {
 		return (&Outrun{ahead}).apply(m, request{})
+	}
+	if rival := m.displaced(h, header, copies); rival != nil {
+		return Refusal(Conflict, "it registered with a store that the fleet never saw, and would displace host %q or a task of that", rival.Name)
 	}
 	if header != nil {
 		if h = m.admit(h, header); h == nil {
@@ -207,13 +212,13 @@ func (m *Machine) settleCopies(h *Host, copies []census.Copy) (kept []census.Cop
 	return kept
 }
 
-// settleCopy maps a task to a host that has it, unless the store has seen it end or knows of a later life.
+// settleCopy maps a task to a host that has it, unless the store has seen that life end or knows of a later one.
 func (m *Machine) settleCopy(h *Host, c census.Copy) bool {
 	t, status := m.feed.Table().Get(c.ID)
 	kind, holder := feed.TaskRestarted, m.byLocator[t.Locator]
 	claimed := holder != nil && (holder.Uncounted == 0 || holder.account.runs(c.ID))
 	switch _, moving := m.feed.Move(c.ID); {
-	case m.feed.Table().Missing(c.ID):
+	case m.feed.Table().Missing(c.ID), status == table.Deleted && c.Epoch > t.Epoch && m.edition >= edition4:
 		kind = feed.TaskFound
 	case status != table.Present, t.Epoch > c.Epoch, moving:
 		return false

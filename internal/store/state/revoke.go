@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/internal/wire"
 )
 
@@ -63,6 +64,9 @@ func (m *Machine) setKeys(k KeyState) {
 
 func (m *Machine) nextStamp(now Stamp) uint64 {
 	k := m.Keys()
+	if m.edition >= edition4 { // the clock may have been set back
+		now = max(now, Stamp(m.Timeline()))
+	}
 	k.stamp = max(k.stamp, changeOverStamp, uint64(now)) + 1
 	m.setKeys(k)
 	return k.stamp
@@ -90,6 +94,8 @@ type Revoke struct {
 	Force bool
 	Seed  uint64 // the sum of the leader's
 	Now   Stamp
+	// Repeatable keeps Seed and Now, which differ between attempts, out of the request's identity.
+	Repeatable bool
 }
 
 func (*Revoke) opcode() opcode { return opRevoke }
@@ -97,8 +103,11 @@ func (*Revoke) opcode() opcode { return opRevoke }
 func (op *Revoke) code(c *codec) {
 	text(c, &op.Name)
 	flag(c, &op.Force)
-	number(c, &op.Seed)
-	number(c, &op.Now)
+	if !op.Repeatable || c.edition != bare {
+		number(c, &op.Seed)
+		number(c, &op.Now)
+	}
+	added(c, edition4, func() { flag(c, &op.Repeatable) })
 }
 
 func (op *Revoke) check() error { return checkText("a host name", op.Name, MaxName) }
@@ -109,7 +118,8 @@ func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
 	name = cmp.Or(named.Member, op.Name)
 	for _, h := range m.hosts {
 		// The address of a host that is off may have gone to another machine.
-		beside := !named.Off && !h.Off && h.Member == "" && ipOf(h.Locator) == ipOf(named.Locator)
+		same := !named.Off || m.edition >= edition4 && named.machine != "" && h.machine == named.machine && !m.shutOut(name)
+		beside := same && h.sharesAt(named.Locator)
 		if h == named || h.Member == name || beside {
 			hosts = append(hosts, h)
 		}
@@ -117,16 +127,53 @@ func (op *Revoke) machine(m *Machine) (name string, hosts []*Host) {
 	return name, hosts
 }
 
+// sharesAt reports whether a host runs with the shared certificate at another's IP address.
+func (h *Host) sharesAt(other addr.Locator) bool {
+	return !h.Off && h.Member == "" && ipOf(h.Locator) == ipOf(other)
+}
+
+// shutOut reports whether a name has been revoked, and not invited since.
+func (m *Machine) shutOut(name string) bool {
+	v := m.membership.members[name]
+	return v.revoked > v.invited
+}
+
+// doubt refuses a revocation if the hosts' records do not show what the machine is, or runs.
+func (op *Revoke) doubt(m *Machine, hosts []*Host) (refusal Outcome, doubted bool) {
+	named := m.byName[op.Name]
+	if named != nil && named.Name == named.Locator.String() && named.Incarnation == 1 && m.branched() {
+		return Refusal(WrongState, "the restored store knows only the address of that host, and not its certificate; "+
+			"state that it is off, retire it, and revoke its own name with --force"), true
+	}
+	allOff := !slices.ContainsFunc(hosts, func(h *Host) bool { return !h.Off })
+	for _, h := range m.hosts {
+		switch {
+		case h.nameless():
+			if allOff && !op.Force {
+				return Refusal(WrongState, "the machine may be the host at %v, which has yet to tell the restored store what it runs; "+
+					"wait, or lose its tasks with --force", h.Locator), true
+			}
+		case named != nil && named.Off && named.Member == "" && h.sharesAt(named.Locator) && (h.machine == "" || named.machine == ""):
+			return Refusal(WrongState, "host %q runs at its address with the shared host.pem; if that is the same machine, revoke that host, "+
+				"and otherwise first run `perch host join --name` there", h.Name), true
+		}
+	}
+	return refusal, false
+}
+
 func (op *Revoke) apply(m *Machine, _ request) Outcome {
 	name, hosts := op.machine(m)
-	if _, joined := m.membership.members[name]; !joined && hosts == nil {
+	forgotten := op.Force && m.branched() && m.edition >= edition4 && len(m.membership.members) < maxMembers // it may have joined in the lost history
+	if _, joined := m.membership.members[name]; !joined && hosts == nil && !forgotten {
 		return noHost(op.Name)
 	}
 	if seed := m.Keys().Seed; seed != 0 && seed != op.Seed {
 		return Refusal(WrongState, "the leader's replica.pem has another seed than at the last revocation; give every replica the file that they had")
 	}
-	known := m.membership.members[name]
-	repeat := known.revoked > known.invited && !m.Closed()
+	repeat := m.shutOut(name) && !m.Closed()
+	if refusal, doubted := op.doubt(m, hosts); doubted && !repeat && m.edition >= edition4 {
+		return refusal
+	}
 	for _, h := range hosts {
 		switch {
 		case op.Force || h.Off:

@@ -33,6 +33,9 @@ type recovery struct {
 	sure       certainty
 	ahead      addr.Revision // that a node is known to have seen
 	rehearsal  bool
+	// unlisted and reach are as in the Branch that began the timeline.
+	unlisted bool
+	reach    addr.Revision
 
 	// The rest is for replay.go.
 	base    uint64       // of the present census, or 0 before the first
@@ -51,7 +54,7 @@ type certainty struct {
 
 // afresh returns what outlasts one attempt at a census.
 func (r recovery) afresh(history History) recovery {
-	return recovery{history: history, leastEpoch: r.leastEpoch, sure: r.sure, ahead: r.ahead, rehearsal: r.rehearsal}
+	return recovery{history: history, leastEpoch: r.leastEpoch, sure: r.sure, ahead: r.ahead, rehearsal: r.rehearsal, unlisted: r.unlisted}
 }
 
 func codeRecovery(c *codec, r *recovery) {
@@ -69,6 +72,10 @@ func codeRecovery(c *codec, r *recovery) {
 	added(c, edition3, func() {
 		number(c, &r.ahead)
 		flag(c, &r.rehearsal)
+	})
+	added(c, edition4, func() {
+		flag(c, &r.unlisted)
+		number(c, &r.reach)
 	})
 }
 

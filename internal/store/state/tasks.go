@@ -337,7 +337,7 @@ func (op *Restart) start(m *Machine, h *Host) Outcome {
 		m.discardCheckpoint(t)
 		m.order(h, order{op: wire.OpStart, task: t, kind: kind, tenant: tenant, args: op.Args})
 	}
-	return Outcome{Status: Committed, Task: t, Kind: kind, To: h.ID}
+	return Outcome{Status: Committed, Task: t, Kind: kind, Tenant: m.Tenant(t.ID), To: h.ID}
 }
 
 // Failed is a host's word that a task or a checkpoint of its own ended by itself or could not start.

@@ -61,6 +61,12 @@ type Branch struct {
 	Witnessed bool
 	// Hosts and Routers are where the lost history had more of them.
 	Hosts, Routers []addr.Locator
+	// Reused are the addresses of this state's hosts that the lost history gave to others.
+	Reused []addr.Locator
+	// Unlisted says that no router has the lost history's hosts, so a task may run on one that nobody awaits.
+	Unlisted bool
+	// Reach is above every revision that this state's own nodes have seen, or 0 if none of its routers ran throughout.
+	Reach addr.Revision
 }
 
 func (*Branch) opcode() opcode { return opBranch }
@@ -73,6 +79,11 @@ func (op *Branch) code(c *codec) {
 	flag(c, &op.Witnessed)
 	list(c, &op.Hosts, number)
 	list(c, &op.Routers, number)
+	added(c, edition4, func() {
+		list(c, &op.Reused, number)
+		flag(c, &op.Unlisted)
+		number(c, &op.Reach)
+	})
 }
 
 func (op *Branch) current(m *Machine) bool {
@@ -92,7 +103,11 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 		return nil, err
 	}
 	for i := range im.hosts {
-		im.uncount(&im.hosts[i], op.Timeline)
+		h := &im.hosts[i]
+		reused := !was.rehearsal && (h.addressReused() || slices.Contains(op.Reused, h.Locator))
+		if im.uncount(h, op.Timeline); h.account != nil {
+			h.account.reused = reused
+		}
 	}
 	if was.rehearsal { // its keys are another cluster's
 		im.sections = slices.DeleteFunc(slices.Clone(im.sections), func(s section) bool { _, is := s.(*membership); return is })
@@ -101,7 +116,7 @@ func (op *Branch) remake(im *image, logSize int) (*Machine, error) {
 	committed := was.committed(im.feed)
 	im.feed.Branch(committed, op.Timeline, addr.ID(age)<<idShift+addr.ID(op.Luck%idLuck))
 	im.feed.SetStore(cmp.Or(op.Store, im.feed.Store()))
-	im.recent, im.recovery = nil, recovery{leastEpoch: uint32(age / TimelineStep)}
+	im.recent, im.recovery = nil, recovery{leastEpoch: uint32(age / TimelineStep), unlisted: !was.rehearsal && (op.Unlisted || was.unlisted), reach: op.Reach}
 	m, err := im.rebuild(logSize)
 	if err != nil {
 		return nil, err
@@ -192,27 +207,39 @@ func (h *Host) takesWork() bool { return !slices.Equal(h.Kinds, []string{wire.Pr
 type Reopen struct {
 	// LeaveSilent goes on without the hosts that have yet to rejoin. They keep their tasks, and the unclaimed ones stay unknown.
 	LeaveSilent bool
+	// LoseUnclaimed states that the store knows of every host, if no router could.
+	LoseUnclaimed bool
 }
 
-func (*Reopen) opcode() opcode   { return opReopen }
-func (*Reopen) check() error     { return nil }
-func (op *Reopen) code(c *codec) { flag(c, &op.LeaveSilent) }
+func (*Reopen) opcode() opcode { return opReopen }
+func (*Reopen) check() error   { return nil }
+
+func (op *Reopen) code(c *codec) {
+	flag(c, &op.LeaveSilent)
+	added(c, edition4, func() { flag(c, &op.LoseUnclaimed) })
+}
 
 func (op *Reopen) apply(m *Machine, _ request) Outcome {
-	if !m.Closed() {
+	if !m.Closed() && !op.LoseUnclaimed {
 		return Outcome{Status: Committed}
 	}
 	if m.uncounted > 0 && !op.LeaveSilent {
 		return Refusal(WrongState, "%d of the hosts have yet to rejoin, such as %q; wait for them, state that they are off, or reopen with --leave-silent",
 			m.uncounted, m.Uncounted()[0].Name)
 	}
-	m.change(feed.StoreReopened, 0, 0, 0)
-	m.tellPeerings(m.hosts...)
+	if m.Closed() {
+		m.change(feed.StoreReopened, 0, 0, 0)
+		m.tellPeerings(m.hosts...)
+	}
+	if r := m.recovery; op.LoseUnclaimed {
+		r.unlisted = false
+		m.setRecovery(r)
+	}
 	if m.uncounted > 0 {
 		return Outcome{Status: Committed}
 	}
 	m.loseUnclaimed()
-	return Outcome{Status: Committed, Count: uint32(m.counts.LostTasks)}
+	return Outcome{Status: Committed, Count: uint32(m.Counts().LostTasks)}
 }
 
 // countUnknown comes before each change. The unknown tasks are counted from the reopening on, after which they only dwindle.
@@ -228,10 +255,10 @@ func (m *Machine) countUnknown(c feed.Change) {
 	}
 }
 
-// loseUnclaimed acts once the store is open and awaits no host. It leaves the epochs as they are, so a host that nobody
+// loseUnclaimed acts once the store is open, and no host is awaited or may be unknown. It leaves the epochs as they are, so a host that nobody
 // knew of keeps the tasks that nobody has restarted.
 func (m *Machine) loseUnclaimed() {
-	if !m.branched() || m.Closed() || m.uncounted > 0 || m.counts.LostTasks == 0 {
+	if !m.branched() || m.Closed() || m.uncounted > 0 || m.recovery.unlisted || m.counts.LostTasks == 0 {
 		return
 	}
 	defer m.because(Why{Origin: m.why.Origin, Detail: "no host has claimed it since the store lost history"})()

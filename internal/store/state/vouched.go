@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -38,7 +39,13 @@ func (im *image) doubtTail(sure certainty) (hosts []addr.Locator, err error) {
 func (im *image) doubtTasks(then *census.Router) {
 	tasks := im.feed.Table()
 	var kinds []kindRun
-	for _, run := range append(slices.Clip(then.Tasks), census.Run{First: then.ID + 1, Last: tasks.Last()}) {
+	added := []census.Run{{First: then.ID + 1, Last: tasks.Last()}}
+	if im.edition >= edition4 { // an earlier timeline may have left tasks unknown
+		added = knownAmong(then.Unseen(), tasks)
+	}
+	runs := slices.Concat(then.Tasks, added)
+	slices.SortFunc(runs, func(a, b census.Run) int { return cmp.Compare(a.First, b.First) })
+	for _, run := range runs {
 		for id := run.First; id <= run.Last && !tasks.Missing(id); id++ {
 			t, status := tasks.Get(id)
 			if t.Version <= then.Revision {
@@ -47,13 +54,34 @@ func (im *image) doubtTasks(then *census.Router) {
 			if epoch := then.EpochOf(id); status != table.Present || t.Epoch != epoch {
 				tasks.Overwrite(addr.Mapping{ID: id, Version: t.Version, Epoch: epoch})
 			}
-			if status != table.Present || id > then.ID {
+			if status != table.Present || !then.Has(id) {
 				kinds = append(kinds, kindRun{id, class{kind: UnknownKind}})
 				im.feed.Names().Set(id, "")
 			}
 		}
 	}
 	im.kinds.runs = im.kinds.with(kinds)
+}
+
+// knownAmong returns the parts of some runs, which are in order, that a table has issued and does not miss.
+func knownAmong(runs []census.Run, tasks *table.Table) (known []census.Run) {
+	next := addr.ID(1)
+	keep := func(last addr.ID) {
+		for ; len(runs) > 0; runs = runs[1:] {
+			if part := (census.Run{First: max(next, runs[0].First), Last: min(last, runs[0].Last)}); part.First <= part.Last {
+				known = append(known, part)
+			}
+			if runs[0].Last > last {
+				return
+			}
+		}
+	}
+	for first, last := range tasks.MissingRuns() {
+		keep(first - 1)
+		next = last + 1
+	}
+	keep(tasks.Last())
+	return known
 }
 
 // doubtOutcomes makes those of the entries that may never have committed unknown. A drain's is judged when it is read.

@@ -1,0 +1,175 @@
+package state
+
+import (
+	"net/netip"
+	"testing"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/census"
+)
+
+// branchWith restores a copy of the state, with what a canvass has found.
+func (w *world) branchWith(op Branch) *world {
+	restored := &world{Machine: restore(w.t, snapshot(w.t, w.Machine)), t: w.t, requests: w.requests}
+	restored.Rewind()
+	op.Timeline = firstTimeline + 60e6
+	restored.must(&op, Committed)
+	restored.Machine = restore(w.t, snapshot(w.t, restored.Machine))
+	return restored
+}
+
+func TestAVouchEndsNoTaskThatAnEarlierRestoreLeftUnknown(t *testing.T) {
+	lost := newWorld(t, 1)
+	w := lost.branch(0)
+	lost.register(1)
+	id := lost.createOn(1, 5)
+	w.rejoin(locator(0), lost.account(0))
+	w.must(&Reopen{}, Committed)
+	rewind := w.Mark()
+	w.must(&Delete{Tasks: []Ref{{ID: id + 1}}}, Committed)
+	w.must(&Restart{Task: Ref{ID: id + 3}, Kind: kind}, Committed)
+	rewind()
+	w.must(&Branch{Timeline: firstTimeline + 60e6}, Committed)
+	w.rejoin(locator(1), lost.account(1))
+	w.expectOn(locator(1), id, id+1, id+2, id+3, id+4)
+}
+
+func TestARestartOutranksAnEarlierTimelinesDeletion(t *testing.T) {
+	first := newWorld(t, 1)
+	id := first.createOn(0, 2)
+	second := first.branch(0)
+	account := first.account(0)
+	first.must(&Delete{Tasks: []Ref{{ID: id}, {ID: id + 1}}}, Committed)
+	account.Copies = account.Copies[1:] // the other has yet to be stopped
+	second.rejoin(locator(0), account)
+	second.must(&Reopen{}, Committed)
+	second.must(&Restart{Task: Ref{ID: id}}, Committed)
+	third := first.branch(1)
+	third.rejoin(locator(0), second.account(0))
+	third.expectOn(locator(0), id)
+	third.expectOn(0, id+1)
+}
+
+func TestAnAddressThatWentToAnotherHostStaysAwaited(t *testing.T) {
+	backup := newWorld(t, 1)
+	moved := backup.account(0)
+	moved.Revision, moved.Incarnation = 99, 99
+	for _, end := range []func(*world){
+		func(w *world) { w.rejoin(locator(1), moved) },
+		func(w *world) { w.must(&SwitchOff{Host: name(0)}, Committed) },
+	} {
+		w := backup.branchWith(Branch{Reused: []addr.Locator{locator(0)}})
+		end(w)
+		w.must(&Reopen{}, Refused)
+		w.must(&SwitchOff{Host: locator(0).String()}, Committed)
+		w.must(&Reopen{}, Committed)
+	}
+}
+
+func TestWithNoListOfHostsAnUnclaimedTaskIsLostOnlyOnAnOperatorsWord(t *testing.T) {
+	backup := newWorld(t, 1)
+	empty := backup.account(0)
+	backup.createOn(0, 1)
+	w := backup.branchWith(Branch{Unlisted: true})
+	w.rejoin(locator(0), empty)
+	for lost, op := range []*Reopen{{}, {LoseUnclaimed: true}} {
+		if o, n := w.must(op, Committed), w.Counts(); int(o.Count) != lost || n.LostTasks != lost || n.UnknownTasks != 1-lost {
+			t.Errorf("%+v counts %d, and leaves %+v", op, o.Count, n)
+		}
+	}
+}
+
+func TestAStrangerDisplacesNothingUntilTheFleetsHostIsOff(t *testing.T) {
+	backup := newWorld(t, 1)
+	id := backup.createOn(0, 1)
+	for _, stranger := range []*census.Host{
+		{Name: "spare", Copies: []census.Copy{{ID: id, Epoch: 9, Kind: kind, Stage: census.Running}}},
+		{Name: name(0)},
+	} {
+		stranger.Incarnation, stranger.Revision = uint64(firstTimeline), firstTimeline
+		w := backup.branchWith(Branch{Reach: firstTimeline - 1})
+		w.rejoin(locator(1), stranger)
+		w.rejoin(locator(0), backup.account(0))
+		w.rejoin(locator(1), stranger)
+		w.expectOn(locator(0), id)
+		if w.must(&SwitchOff{Host: name(0)}, Committed); w.rejoin(locator(1), stranger).Status != Committed {
+			t.Errorf("%s still cannot rejoin", stranger.Name)
+		}
+	}
+}
+
+func TestARevocationTakesTheOtherHostsOfAMachineThatIsOff(t *testing.T) {
+	for machine, want := range map[string]struct {
+		Status
+		off bool
+	}{"same": {Committed, true}, "other": {Committed, false}, "": {Refused, false}} {
+		e := enrolment{t, Founded()}
+		e.expect(Committed, &RegisterHost{Name: "stolen", Locator: machineAt(1, 1), Machine: "same"})
+		e.expect(Committed, &RegisterHost{Name: "beside", Locator: machineAt(1, 2), Machine: machine})
+		e.expect(Committed, &SwitchOff{Host: "stolen"})
+		if e.expect(want.Status, &Revoke{Name: "stolen", Seed: 1}); e.m.HostNamed("beside").Off != want.off {
+			t.Errorf("the host of the machine %q is off: %v", machine, !want.off)
+		}
+	}
+}
+
+func TestARestoredStoreRevokesNoMachineByGuess(t *testing.T) {
+	backup := newWorld(t, 1)
+	backup.must(&SwitchOff{Host: name(0)}, Committed)
+	w := backup.branchWith(Branch{Hosts: []addr.Locator{locator(0)}})
+	w.must(&Revoke{Name: name(0), Seed: 1}, Refused)
+	w.must(&Revoke{Name: locator(0).String(), Seed: 1, Force: true}, Refused)
+	w.must(&Revoke{Name: "forgotten", Seed: 1}, Refused)
+	w.must(&Revoke{Name: "forgotten", Seed: 1, Force: true}, Committed) // by a clock that was set back
+	if w.Admits(Credential{"forgotten", uint64(firstTimeline)}, netip.Addr{}) == nil {
+		t.Error("the machine is admitted")
+	}
+}
+
+func TestAChangeOverEndsTheSharedCertificateThere(t *testing.T) {
+	e := enrolment{t, Founded()}
+	e.expect(Committed, &RegisterHost{Name: "stolen", Locator: machineAt(1, 1)})
+	e.expect(Committed, &RegisterHost{Name: "kept", Locator: machineAt(2, 1)})
+	e.expect(Committed, &Revoke{Name: "stolen", Seed: 1})
+	for range 2 {
+		e.expect(Committed, &Admit{Name: "kept", Key: "k", From: machineAt(2, 1)})
+	}
+	e.expect(Refused, &Admit{Name: "kept", Key: "thief's", From: machineAt(2, 1)})
+	e.expect(Refused, &RegisterHost{Name: "new", Locator: machineAt(2, 2)})
+}
+
+func TestOnlyTheLastMachineToJoinRegistersItsName(t *testing.T) {
+	e := enrolment{t, Founded()}
+	join := func(key string) Credential {
+		e.expect(Committed, &Invite{Name: "a"})
+		e.expect(Committed, &Admit{Name: "a", Key: key, Invited: e.m.Invited("a")})
+		return Credential{"a", e.m.Invited("a")}
+	}
+	old, last := join("old"), join("last")
+	for range 2 { // a token that is not used changes nothing
+		e.expect(Refused, &RegisterHost{Name: "a", Locator: machineAt(1, 1), Credential: old})
+		e.expect(Refused, &RegisterHost{Name: "a", Locator: machineAt(1, 1)})
+		e.expect(Committed, &Invite{Name: "a"})
+	}
+	e.expect(Committed, &RegisterHost{Name: "a", Locator: machineAt(2, 1), Credential: last})
+}
+
+func TestARepeatedRevocationGetsItsFirstAnswer(t *testing.T) {
+	w := newWorld(t, 1)
+	w.createOn(0, 5)
+	for now := range Stamp(2) {
+		if o := w.as(KeyOf("revoke"), &Revoke{Name: name(0), Force: true, Seed: 1, Now: now, Repeatable: true}); o.Count != 5 {
+			t.Errorf("attempt %d gives %+v", now, o)
+		}
+	}
+}
+
+func TestAnOutcomeKeepsItsTasksTenant(t *testing.T) {
+	w := newWorld(t, 2)
+	id := w.must(&Create{Groups: []Group{{Kind: kind, Count: 1, Host: name(0), Tenant: "red"}}}, Committed).Task.ID
+	w.must(&SwitchOff{Host: name(0)}, Committed)
+	w.must(&Restart{Task: Ref{ID: id}}, Committed)
+	if o, _ := restore(t, snapshot(t, w.Machine)).Outcome(w.lastKey()); o.Tenant != "red" {
+		t.Errorf("it remembers %+v", o)
+	}
+}

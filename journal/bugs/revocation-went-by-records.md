@@ -1,0 +1,21 @@
+# A revocation missed the machine, and old certificates lived on
+
+**Found by** independent tests of the operator's tools, in the release.
+
+**Cause.** The store found a machine through its hosts' records, and ended a certificate only at a revocation.
+
+| Script | How it showed | Fix |
+|---|---|---|
+| `revoked-machine-that-was-off-gets-the-new-key` | A second agent kept `host.pem` alive at the address. | Hosts there with the same machine identity go too. If an identity is unknown, the command is refused. |
+| `revocation-after-a-restore-needs-no-force` | A host that the backup had as off lost its live task without `--force`. | That needs `--force` while a nameless host is awaited. |
+| `revocation-after-a-restore-misses-the-machine` | An address was recorded as the revoked name. | It is refused, and a restored store revokes an unknown name with `--force`. |
+| `shared-certificate-outlives-a-change-over` | The stolen `host.pem` worked at a host that had changed over. | The change-over ends it there. Its own repeat still passes. |
+| `replaced-machine-takes-its-name-back`, `unused-token-frees-a-machines-name` | An earlier machine, or any after an unused token, took a name. | The store keeps the stamp of the last join. |
+| `retried-revocation-counts-none-lost` | A retry said that no task was lost. | `RevokeHost` has a request id. The leader's clock and seed are no part of the request's identity. |
+| `revocation-loses-tasks-unlogged` | No replica logged it. | Revocations and reopenings are logged. |
+
+A stamp is now also no lower than the timeline, so a clock that was set back does not revoke in vain.
+
+**Tests.** The scripts, and those of revocations in `internal/store/state/lost_history_test.go`.
+
+**Cost.** All but the logging begin with [cluster version 0.6](../edition-4.md). After a revocation, an agent that has changed over cannot call the store until it gets SIGHUP or next fetches a key.
