@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -17,12 +18,12 @@ import (
 // files, only what this arrival made is removed, what the task left is set aside, and the rest is borrowed or refused.
 
 // isLeftover reports whether a file is as the task left it, and nobody else has taken it up.
-func (r *Receiver) isLeftover(s spot, now status) (bool, error) {
+func (r *Receiver) isLeftover(p *place, s spot, now status) (bool, error) {
 	was, ok := r.left[s.path]
-	if !ok || was.stamp != stampOf(now) {
+	if !ok || was.stamp != stampOf(now) || p.inUse {
 		return false, nil
 	}
-	if err := r.checkUnused(s, now); err != nil {
+	if err := r.checkUnused(s, now, s.isLocked(now)); err != nil {
 		return true, err
 	}
 	if a := r.arrived[s.path]; a != nil && a.leftover {
@@ -32,12 +33,32 @@ func (r *Receiver) isLeftover(s spot, now status) (bool, error) {
 	return has == was.digest, err
 }
 
-func (r *Receiver) checkUnused(s spot, now status) error {
+// isLocked reports whether anybody has a lock on a regular file.
+func (s spot) isLocked(now status) bool {
+	if !now.isRegular() {
+		return false
+	}
+	f, err := s.open(unix.O_RDONLY)
+	if err != nil {
+		return true
+	}
+	defer func() { _ = f.Close() }()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	return unix.FcntlFlock(f.Fd(), unix.F_OFD_GETLK, &lock) != nil || lock.Type != unix.F_UNLCK ||
+		cmp.Or(unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.Flock(int(f.Fd()), unix.LOCK_UN)) != nil
+}
+
+// checkUnused fails if another writes to a file, or another program has read it. With anyHolder, none may have it open.
+func (r *Receiver) checkUnused(s spot, now status, anyHolder bool) error {
 	u, err := r.users()
 	if err != nil {
 		return err
 	}
-	if who := u.rival(s.path, now, true); who != "" {
+	who := u.rival(s.path, now, true)
+	if who == "" && anyHolder {
+		who = u.holders[now.id()]
+	}
+	if who != "" {
 		return taken(who, s.path)
 	}
 	return nil
@@ -47,30 +68,17 @@ func taken(who, path string) error {
 	return obstacle("choose another host, or stop the other", "%s uses %s on the target", who, path)
 }
 
-// checkUnmounted keeps a container from joining another in a path that the target has already.
-func (r *Receiver) checkUnmounted(p *place, s spot) error {
-	if s.path != p.path || p.flags.has(flagPrivate|flagProgram|flagReadOnly) {
-		return nil
-	}
-	u, err := r.users()
-	if err != nil {
-		return err
-	}
-	if who := u.mounter(p.path, false); who != "" {
-		return taken(who, s.path)
-	}
-	return nil
-}
-
 // changing notes that a name is about to come or go.
-func (r *Receiver) changing(s spot) {
+func (r *Receiver) changing(p *place, s spot) {
 	path := filepath.Dir(s.path)
 	if dir := r.arrived[path]; dir != nil && dir.borrowed == nil {
 		r.touched[path] = dir
 	} else {
-		r.unsynced[path] = func(f func(spot) error) error { return atPath(path, f) }
+		r.unsynced.addPath(p.disk, path)
 	}
 }
+
+func (r *Receiver) remove(p *place, s spot, _ message) error { return r.clear(p, s) }
 
 // clear removes a name, and all below it.
 func (r *Receiver) clear(p *place, s spot) error {
@@ -79,7 +87,7 @@ func (r *Receiver) clear(p *place, s spot) error {
 		return unlessDisplaced(err)
 	}
 	a := r.arrived[s.path]
-	r.changing(s)
+	r.changing(p, s)
 	defer func() {
 		delete(r.arrived, s.path)
 		delete(r.touched, s.path)
@@ -91,7 +99,7 @@ func (r *Receiver) clear(p *place, s spot) error {
 		}
 		return removeAll(s)
 	}
-	leftover, err := r.isLeftover(s, now)
+	leftover, err := r.isLeftover(p, s, now)
 	made := a != nil && a.made
 	switch {
 	case err != nil && !made:
@@ -108,7 +116,18 @@ func (r *Receiver) clear(p *place, s spot) error {
 	if !made {
 		return r.setAside(p, s, now)
 	}
-	if err := s.remove(now.isDir()); err != nil {
+	if !now.isDir() {
+		if err := r.checkIntact(s.path, a); err != nil {
+			return err
+		}
+	}
+	if err := s.pinned(now.kind(), func(file pin, _ status) error {
+		err := s.remove(now.isDir())
+		if after, unknown := statAt(file.dir, "", unix.AT_EMPTY_PATH); unknown == nil && a.own != nil { // for its other names
+			a.own.ctime = after.ctime
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	return r.journal.add(message{op: opRemove, path: s.path})
@@ -132,18 +151,25 @@ func (r *Receiver) clearExtra(p *place, s spot) error {
 			return nil
 		}
 	}
-	if isNobodys(p, s.name) {
+	if _, left := r.left[s.path]; isMoves(s.name) || isNobodys(p, s) && !left {
 		return nil
 	}
 	return r.clear(p, s)
 }
 
-func isNobodys(p *place, name string) bool {
-	return strings.HasPrefix(name, movePrefix) || name == "lost+found" || p.flags.has(flagProgram) && name == cacheDir
+// isNobodys reports whether a name that only the target has may stay in the task's directory.
+func isNobodys(p *place, s spot) bool {
+	return s.name == "lost+found" || p.flags.has(flagProgram) && s.name == cacheDir || isCompiled(p, s)
+}
+
+// isCompiled reports whether a name is that of code which Python would make again.
+func isCompiled(p *place, s spot) bool {
+	return p.flags.has(flagProgram) && filepath.Ext(s.name) == ".pyc" && filepath.Base(filepath.Dir(s.path)) == cacheDir
 }
 
 // setAside keeps an earlier state of the task's until the move has ended. That is beside its region, if the mount allows.
 func (r *Receiver) setAside(p *place, s spot, now status) error {
+	r.changing(p, s)
 	dir := r.asides[now.mount]
 	if dir == "" {
 		dir = filepath.Dir(p.path)
@@ -151,7 +177,7 @@ func (r *Receiver) setAside(p *place, s spot, now status) error {
 			dir = p.path
 		}
 		dir = filepath.Join(dir, asidePrefix+rand.Text())
-		if err := atPath(dir, func(s spot) error { return r.record(s, stamp{mode: unix.S_IFDIR}, mkdir) }); err != nil {
+		if err := atPath(dir, func(s spot) error { return r.record(s, stamp{mode: unix.S_IFDIR}, r.durably(p, mkdir)) }); err != nil {
 			return err
 		}
 		r.asides[now.mount] = dir
@@ -159,6 +185,11 @@ func (r *Receiver) setAside(p *place, s spot, now status) error {
 	aside := filepath.Join(dir, rand.Text())
 	if err := r.journal.add(message{op: opSetAway, path: s.path, other: aside}); err != nil {
 		return err
+	}
+	if err := os.Symlink(s.path, aside+originSuffix); err != nil {
+		if err := r.journal.sync(); err != nil { // which does as well, but slowly
+			return err
+		}
 	}
 	return rename(s.path, aside)
 }
@@ -173,19 +204,38 @@ func (r *Receiver) record(s spot, expected stamp, create func(spot) error) error
 	if err := create(s); err != nil {
 		return errors.Join(err, r.journal.add(message{op: opRemove, path: s.path}))
 	}
-	return r.restamp(s)
+	return r.restamp(s, 0)
 }
 
-func (r *Receiver) restamp(s spot) error {
+// durably is for a name that no window has.
+func (r *Receiver) durably(p *place, create func(spot) error) func(spot) error {
+	return func(s spot) error {
+		if p.disk != nil {
+			if err := r.journal.sync(); err != nil {
+				return err
+			}
+		}
+		return create(s)
+	}
+}
+
+// restamp notes a file as it is now. With flagFinal, any later change is another's.
+func (r *Receiver) restamp(s spot, f flags) error {
 	now, err := s.stat()
 	if err != nil {
 		return err
 	}
-	sum, err := s.accessDigest(now.kind())
-	if a := r.arrived[s.path]; a != nil {
-		sum += a.contents
+	file, step := likeness{stamp: stampOf(now)}, opMade
+	file.digest, err = s.accessDigest(now.kind())
+	if a := r.arrived[s.path]; a != nil && a.own != nil {
+		file.digest += a.own.contents
+		if a.own.loan = (loan{file, now.ctime, true}); !a.made {
+			step = opLeft
+		}
 	}
-	return errors.Join(err, r.journal.add(likeness{stampOf(now), sum}.message(opMade, s.path)))
+	m := file.message(step, s.path)
+	m.flags = f
+	return errors.Join(err, r.journal.add(m))
 }
 
 // create makes a name where there is none.
@@ -193,16 +243,40 @@ func (r *Receiver) create(p *place, s spot, m message, expected stamp, create fu
 	if dir := r.arrived[filepath.Dir(s.path)]; dir != nil && dir.borrowed != nil && p.flags.has(flagReadOnly) {
 		return nil, obstacle(remedyInstall, "the target lacks %s, which the task reads", s.path)
 	}
-	r.changing(s)
+	if err := r.openWindow(p); err != nil {
+		return nil, err
+	}
+	if p.flags.has(flagPartial) && !m.isRegular() {
+		create = r.durably(p, create)
+	} else if p.flags.has(flagPartial) && !strings.HasPrefix(s.name, hiddenPrefix) {
+		if err := r.hide(p, &s, &m); err != nil {
+			return nil, err
+		}
+	}
+	r.changing(p, s)
 	a := &arrived{place: p, rel: m.path, attrs: m.attrs, made: !p.flags.has(flagPrivate)}
 	if r.arrived[s.path] = a; !a.made {
 		return a, create(s)
 	}
-	expected.mode = m.kind()
+	a.own, expected.mode = new(product), m.kind()
 	return a, r.record(s, expected, create)
 }
 
-func (r *Receiver) borrow(p *place, s spot, m message, now status) (a *arrived, err error) {
+// borrow takes the machine's file for one that would have been copied. Whoever wrote it may not have synced it.
+func (r *Receiver) borrow(p *place, s spot, m message, now status) (*arrived, error) {
+	a, err := r.rely(p, s, m, now)
+	if err == nil && (p.flags.letWrite(m.flags.has(flagMine)) || time.Since(timeOf(now.ctime)) < writtenBack) {
+		r.unsynced.add(p.disk, s.path, a.at)
+		r.unsynced.addPath(p.disk, filepath.Dir(s.path))
+	}
+	return a, err
+}
+
+// writtenBack is an age by which the kernel has long written a file. A mount of all of /usr is not synced for each move.
+const writtenBack = 10 * time.Minute
+
+// rely notes a file of the machine's that must stay as it is.
+func (r *Receiver) rely(p *place, s spot, m message, now status) (a *arrived, err error) {
 	was := &loan{likeness: likeness{stamp: stampOf(now)}, ctime: now.ctime}
 	if old := time.Unix(now.ctime.Unix()).Before(r.began.Add(-coarsest)); old && now.isRegular() && !inMemory(s.path) {
 		u, err := r.users()
@@ -227,12 +301,11 @@ func (r *Receiver) vacate(p *place, s spot) (occupant *status, err error) {
 	if p.flags.has(flagPrivate) || a != nil && a.made {
 		return nil, r.clear(p, s)
 	}
-	leftover, err := r.isLeftover(s, now)
-	if err := cmp.Or(err, r.checkUnmounted(p, s)); err != nil || !leftover {
+	leftover, err := r.isLeftover(p, s, now)
+	if err != nil || !leftover {
 		return &now, err
 	}
 	if a == nil && now.isRegular() { // which clear would read again
-		r.changing(s)
 		return nil, r.setAside(p, s, now)
 	}
 	return nil, r.clear(p, s)
@@ -250,13 +323,13 @@ func (r *Receiver) makeAncestor(p *place, m message) error {
 		path, _ = resolve(path)
 	}
 	return atPath(path, func(s spot) error {
-		r.changing(s)
-		if err := r.record(s, stamp{mode: unix.S_IFDIR}, mkdir); errors.Is(err, unix.EEXIST) { // another arrival needs it too
+		r.changing(p, s)
+		if err := r.record(s, stamp{mode: unix.S_IFDIR}, r.durably(p, mkdir)); errors.Is(err, unix.EEXIST) { // another arrival needs it too
 			return nil
 		} else if err != nil {
 			return err
 		}
-		return cmp.Or(s.setAttrs(m.attrs), r.restamp(s))
+		return cmp.Or(s.setAttrs(m.attrs), r.restamp(s, flagFinal))
 	})
 }
 
@@ -264,9 +337,11 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 	if !m.isDir() {
 		return malformed(m)
 	}
-	a := r.arrived[s.path]
+	a, exact := r.arrived[s.path], m.flags.has(flagExact)
 	now, missing := s.stat()
 	switch {
+	case a != nil && a.own != nil && a.attrs.isDir() && stampOf(now) != a.own.stamp:
+		return changedMeanwhile(s.path)
 	case missing != nil || !now.isDir():
 		if occupant, err := r.vacate(p, s); err != nil || occupant != nil {
 			return cmp.Or(err, inTheWay(s.path))
@@ -282,40 +357,50 @@ func (r *Receiver) makeDir(p *place, s spot, m message) (err error) {
 	if err != nil {
 		return err
 	}
-	if a.attrs = m.attrs; m.flags.has(flagExact) {
+	if a.attrs, a.exact = m.attrs, exact; m.flags.has(flagExact) {
 		r.unchecked[s.path] = a
 	}
 	if a.borrowed == nil {
 		r.touched[s.path] = a
 	} else if !now.sameAccess(m.attrs) {
-		return obstacle(remedyEqual, "%s has another owner or mode on the target", s.path)
+		return otherAccess(s.path)
 	}
 	return nil
 }
 
-// joinDir takes up a directory that the machine has. It gets the task's attributes if it is empty, or was the task's.
+func otherAccess(path string) error {
+	return obstacle(remedyEqual, "%s has another owner or mode on the target", path)
+}
+
+// joinDir takes up a directory that the machine has. It gets the task's attributes, unless it is the machine's and is only read.
 func (r *Receiver) joinDir(p *place, s spot, m message, now status) (*arrived, error) {
-	leftover, err := r.isLeftover(s, now)
-	if err := cmp.Or(err, r.checkUnmounted(p, s)); err != nil {
+	leftover, err := r.isLeftover(p, s, now)
+	if err != nil {
 		return nil, err
 	}
 	inhabited := s.each(func(child spot) error {
-		if isNobodys(p, child.name) || r.arrived[child.path] != nil && r.arrived[child.path].made {
+		if isMoves(child.name) || isNobodys(p, child) || r.arrived[child.path] != nil && r.arrived[child.path].made {
 			return nil
 		}
 		return errFound
 	})
-	if edited := !leftover && r.left[s.path].stamp == stampOf(now); edited {
+	if edited := !leftover && !p.inUse && r.left[s.path].stamp == stampOf(now); edited {
 		if has, err := s.accessDigest(now.kind()); err != nil || has != m.accessDigest() {
 			return nil, cmp.Or[error](err, obstacle(remedyEqual, "%s has been given another owner, mode or attribute on the target", s.path))
 		}
-	} else if !leftover && (inhabited != nil || p.flags.has(flagReadOnly)) {
+	} else if !leftover && p.flags.has(flagReadOnly) {
 		return r.borrow(p, s, m, now)
+	} else if !leftover && inhabited != nil && !now.sameAccess(m.attrs) {
+		return nil, otherAccess(s.path)
+	}
+	if m.path == "" {
+		r.unsynced.addWayTo(p.disk, s.path)
 	}
 	if now.xattrs, err = s.dirXattrs(); err != nil {
 		return nil, err
 	}
-	r.arrived[s.path] = &arrived{place: p, rel: m.path, leftover: leftover}
+	r.arrived[s.path] = &arrived{place: p, rel: m.path, leftover: leftover, own: &product{loan: loan{likeness: likeness{stamp: stampOf(now)}}}}
+	r.adopted = true
 	return r.arrived[s.path], r.journal.add(message{op: opAdopted, path: s.path, attrs: now.attrs})
 }
 
@@ -328,15 +413,18 @@ func (r *Receiver) known(s spot, m message) (*arrived, error) {
 		return nil, inTheWay(s.path)
 	}
 	a.attrs = m.attrs
-	return a, nil
+	if err := cmp.Or(r.checkIntact(s.path, a), r.openWindow(a.place)); err != nil || !a.made {
+		return a, err
+	}
+	return a, r.restamp(s, 0)
 }
 
 // finish gives a file its attributes.
 func (r *Receiver) finish(a *arrived, s spot) error {
-	if err := s.setAttrs(a.attrs); err != nil || !a.made {
+	if err := s.setAttrs(a.attrs); err != nil || a.own == nil {
 		return err
 	}
-	return r.restamp(s)
+	return r.restamp(s, flagFinal)
 }
 
 func (r *Receiver) makeNode(p *place, s spot, m message) error {
@@ -345,7 +433,7 @@ func (r *Receiver) makeNode(p *place, s spot, m message) error {
 	}
 	if !m.flags.has(flagFresh) {
 		a, err := r.known(s, m)
-		if was := r.arrived[s.path]; err != nil && was != nil && was.attrs.sameAccess(m.attrs) { // a pipe's time changes with its use
+		if was := r.arrived[s.path]; was != nil && was.borrowed != nil && was.attrs.sameAccess(m.attrs) { // a pipe's time changes with its use
 			return nil
 		} else if err != nil {
 			return err
@@ -358,6 +446,8 @@ func (r *Receiver) makeNode(p *place, s spot, m message) error {
 	} else if occupant != nil {
 		if target, _ := s.readlink(); occupant.kind() != m.kind() || occupant.rdev != m.rdev || target != m.other {
 			return inTheWay(s.path)
+		} else if p.flags.letWrite(false) && m.kind() != unix.S_IFLNK && !m.isSocket() && !occupant.sameAccess(m.attrs) {
+			return otherAccess(s.path)
 		}
 		_, err := r.borrow(p, s, m, *occupant)
 		return err
@@ -378,7 +468,7 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 	if m.offset >= uint64(len(r.places)) || !isRelative(m.other) {
 		return malformed(m)
 	}
-	first := r.arrived[filepath.Join(r.places[m.offset].path, m.other)]
+	first := r.arrived[filepath.Join(r.places[m.offset].path, r.places[m.offset].nameOf(m.other))]
 	if first == nil || first.attrs.isDir() || first.place.flags.has(flagPrivate) != p.flags.has(flagPrivate) {
 		return obstacle("remove the link", "%s is a hard link to a file that does not move with it", s.path)
 	}
@@ -389,10 +479,21 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 	}
 	return first.at(func(from spot) error {
 		file, err := from.stat()
+		if err == nil && first.own != nil {
+			err = r.checkIntact(from.path, first)
+		}
 		if err != nil {
 			return err
 		}
-		if occupant != nil {
+		if occupant != nil && first.writable { // for which an equal file is not the same
+			if !occupant.isRegular() || occupant.size > 0 && (!occupant.sameAccess(file.attrs) || !sameContents(from, s)) {
+				return inTheWay(s.path)
+			} else if err := r.checkUnused(s, *occupant, true); err != nil {
+				return err
+			} else if err := r.setAside(p, s, *occupant); err != nil {
+				return err
+			}
+		} else if occupant != nil {
 			_, err := r.borrow(p, s, m, *occupant)
 			if first.borrowed == nil || occupant.inode != file.inode && !sameContents(from, s) {
 				return inTheWay(s.path)
@@ -403,10 +504,10 @@ func (r *Receiver) makeLink(p *place, s spot, m message) error {
 		if err != nil {
 			return err
 		}
-		if a.borrowed, a.contents = first.borrowed, first.contents; !a.made {
+		if a.borrowed, a.own, a.writable, a.replaces = first.borrowed, first.own, first.writable, occupant != nil; !a.made {
 			return nil
 		}
-		return r.restamp(s)
+		return a.at(func(s spot) error { return r.restamp(s, flagFinal) })
 	})
 }
 

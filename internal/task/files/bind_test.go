@@ -56,7 +56,8 @@ func TestWhatTheTargetHasAtABind(t *testing.T) {
 func TestAFileThatTheTargetHadIsNeverWritten(t *testing.T) {
 	for _, changer := range []int{0, 1} {
 		a, b := pair(t, Tree{Kind: Bind})
-		dirs := []string{fill(t, a.dir, "db", "one"), fill(t, b.dir, "db", "one")}
+		dirs := []string{fill(t, a.dir, "db", "one"), b.dir}
+		shell(t, a.dir, "cp -a . "+b.dir)
 		m := begin(a, b)
 		must(t, m.step(false))
 		fill(t, dirs[changer], "db", "changed")
@@ -232,9 +233,9 @@ func TestAnotherContainersMountIsSeen(t *testing.T) {
 		fill(t, a.dir, "sub/db", "one")
 		stop := contain(a.dir + part)
 		refused(t, carry(t, a, b), "the container of")
-		during, err := UsedByOthers(a.dir)
+		during, err := UsedByOthers("", a.dir)
 		stop()
-		if after, afterErr := UsedByOthers(a.dir); during == "" || after != "" || err != nil || afterErr != nil {
+		if after, afterErr := UsedByOthers("", a.dir); during == "" || after != "" || err != nil || afterErr != nil {
 			t.Errorf("%q: it was used by %q (%v), and then by %q (%v)", part, during, err, after, afterErr)
 		}
 	}

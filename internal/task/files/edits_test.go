@@ -50,7 +50,7 @@ func TestACrashSparesAQuietEdit(t *testing.T) {
 		for _, name := range []string{"/sub/db", "/sub", "/borrowed"} {
 			a, b := pair(t, Tree{Kind: Bind})
 			fill(t, a.dir, "sub/db", "one", "borrowed", "two")
-			fill(t, b.dir, "borrowed", "two")
+			shell(t, a.dir, "cp -a borrowed "+fill(t, b.dir))
 			m := begin(a, b)
 			must(t, m.step(false), m.step(true), m.sender.Left(true))
 			edit(b.dir + name)
@@ -67,7 +67,7 @@ func TestAQuietEditOfABorrowedFileAbortsTheMove(t *testing.T) {
 		for _, old := range []bool{false, true} {
 			a, b := pair(t, Tree{Kind: Bind})
 			fill(t, a.dir, "db", "one")
-			fill(t, b.dir, "db", "one")
+			shell(t, a.dir, "cp -a . "+b.dir)
 			m := begin(a, b)
 			if old {
 				m.receiver.began = m.receiver.began.Add(2 * coarsest)

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -53,6 +54,8 @@ type Task struct {
 	Trees func() ([]Tree, error)
 	// Recorder is set instead for a program, which sees all the machine's files.
 	Recorder *Recorder
+	// Machine is the directory of a container's machine, in which programs tell what they use.
+	Machine string
 	// Processes returns the ids of the task's processes. Only the source needs it.
 	Processes func() ([]int, error)
 	// Strays returns the others that have the mounts of those, such as a daemon or a runtime's exec. It may be nil.
@@ -88,6 +91,13 @@ const (
 
 // movePrefix begins the names that a move gives to its own files. They belong to no task.
 const movePrefix = ".perch-move-"
+
+var movesName = regexp.MustCompile(`^` + regexp.QuoteMeta(movePrefix) + `(old-|new-)?[A-Z2-7]{26,}$`)
+
+// isMoves reports whether a move has given a name.
+func isMoves(name string) bool {
+	return strings.HasPrefix(name, movePrefix) && movesName.MatchString(name)
+}
 
 // below returns the rest of a clean path that is dir or lies in it.
 func below(path, dir string) (rest string, ok bool) {

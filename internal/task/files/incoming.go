@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -14,15 +15,19 @@ import (
 // A file is synced after each writeBehind bytes, while the next arrive. That bounds the memory of its unwritten pages.
 const writeBehind = 32 << 20
 
-// An incoming file is the one whose contents are arriving. They are written, or compared if it is borrowed. The zero
-// value drops them.
+// An incoming file is the one whose contents are arriving. They are written, or compared with the machine's file of that
+// name, or both. The zero value drops them.
 type incoming struct {
 	*arrived
-	file     *os.File
-	mine     bool
-	compared int64 // a borrowed file is equal up to here
-	unsent   int   // bytes that the disk has not been given
-	syncing  errgroup.Group
+	file    *os.File
+	watch   int // for other writers
+	unsent  int // bytes that the disk has not been given
+	syncing errgroup.Group
+
+	name     string   // in its place
+	occupant *status  // of that name
+	equal    *os.File // the occupant, if it must be so
+	compared int64    // it is, up to here
 }
 
 var zeros [blockSize]byte
@@ -31,66 +36,108 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	if !m.isRegular() {
 		return malformed(m)
 	}
-	in := &incoming{mine: m.flags.has(flagMine)}
+	in := &incoming{name: m.path}
 	r.file = in
-	open := func(flags int) func(spot) error {
-		return func(s spot) (err error) {
-			in.file, err = s.open(flags)
-			return err
-		}
-	}
 	switch {
 	case !m.flags.has(flagFresh):
 		if in.arrived, err = r.known(s, m); err == nil {
-			err = open(unix.O_WRONLY)(s)
+			in.file, err = s.open(unix.O_WRONLY)
 		}
 	case p.flags.has(flagPrivate) && m.path == "": // the runtime may have mounted this very file
 		in.arrived = &arrived{place: p, attrs: m.attrs}
-		r.arrived[s.path], err = in.arrived, open(unix.O_WRONLY|unix.O_TRUNC)(s)
+		r.arrived[s.path] = in.arrived
+		in.file, err = s.open(unix.O_WRONLY | unix.O_TRUNC)
 	default:
-		var occupant *status
-		if occupant, err = r.vacateFor(p, s, m); err == nil && occupant != nil {
-			if in.arrived, err = r.borrow(p, s, m, *occupant); err != nil {
-				return err
-			}
-			return open(unix.O_RDONLY)(s)
-		} else if err == nil {
-			in.arrived, err = r.create(p, s, m, stamp{}, open(unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL))
-		}
+		err = r.openFresh(in, p, s, m)
 	}
 	if err != nil {
 		return err
 	}
-	r.unsynced[s.path] = in.at
+	if in.writable = p.flags.letWrite(m.flags.has(flagMine)); in.file == nil {
+		return nil
+	} else if in.made {
+		in.watch = r.watcher.add(in.file, unix.IN_CLOSE_WRITE)
+	}
 	return in.file.Truncate(m.size)
 }
 
-// vacateFor frees the name of a regular file, or returns the machine's file there, which may be its equal. An empty one
-// that nobody uses gives way to a file that the task writes, since packages make such logs.
-func (r *Receiver) vacateFor(p *place, s spot, m message) (*status, error) {
-	occupant, err := r.vacate(p, s)
-	if err != nil || occupant == nil {
-		return nil, err
+// openFresh makes a file, or borrows the machine's.
+func (r *Receiver) openFresh(in *incoming, p *place, s spot, m message) (err error) {
+	writable := p.flags.letWrite(m.flags.has(flagMine))
+	if in.occupant, err = r.vacateFor(p, s, writable); err != nil {
+		return err
 	}
-	mine := m.flags.has(flagMine)
-	if mine {
-		if err := r.checkUnused(s, *occupant); err != nil {
-			return nil, err
-		}
-		if occupant.isRegular() && occupant.size == 0 {
-			if others, err := r.task.Ledger.arriving(); err != nil || others[s.path] {
-				return nil, cmp.Or(err, inTheWay(s.path))
+	if has := in.occupant; has != nil {
+		// An empty file gives way to one that the task writes, since packages make such logs.
+		spare := writable && has.isRegular() && (has.size == 0 || isCompiled(p, s))
+		if !spare && (has.size != m.size || !has.sameAccess(m.attrs)) {
+			return mismatch(s.path, writable)
+		} else if !spare {
+			if in.equal, err = s.open(unix.O_RDONLY); err != nil {
+				return err
 			}
-			return nil, r.setAside(p, s, *occupant)
+		}
+		borrowed := !writable || !spare && isTwin(in.equal, *has, m.attrs)
+		if writable {
+			if err := r.take(s, *has, !borrowed); err != nil {
+				return err
+			}
+		}
+		switch {
+		case borrowed:
+			in.arrived, err = r.borrow(p, s, m, *has)
+			return err
+		case m.path == "": // which has no directory in the region to hide in
+			err = r.setAside(p, s, *has)
+		default:
+			err = r.hide(p, &s, &m)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	if occupant.size != m.size || !occupant.sameAccess(m.attrs) {
-		return nil, mismatch(s.path, mine)
+	if in.arrived, err = r.create(p, s, m, stamp{}, func(s spot) (err error) {
+		in.file, err = s.open(unix.O_WRONLY | unix.O_CREAT | unix.O_EXCL)
+		return err
+	}); err == nil {
+		in.replaces = in.occupant != nil
 	}
-	if mine { // so that two tasks that arrive at once do not both take it
-		return occupant, r.journal.add(message{op: opSame, path: s.path})
+	return err
+}
+
+// isTwin reports whether the machine's file, if its contents are equal, is all that a copy would be. The system's files keep their own times.
+func isTwin(f *os.File, has status, want attrs) bool {
+	xattrs, err := pinOf(int(f.Fd()), f.Name()).xattrs()
+	return err == nil && has.links == 1 && slices.Equal(xattrs, want.xattrs) && (has.mtime == want.mtime || withinAny(f.Name(), installedPaths))
+}
+
+// take fails unless a file of the machine's can be this task's alone.
+func (r *Receiver) take(s spot, has status, replaced bool) error {
+	if err := r.checkUnused(s, has, replaced); err != nil || r.arrived[filepath.Dir(s.path)] != nil { // which is claimed
+		return err
 	}
-	return occupant, nil
+	if err := r.journal.add(message{op: opSame, path: s.path}); err != nil { // so that two tasks that arrive at once do not both take it
+		return err
+	}
+	if others, err := r.task.Ledger.arriving(); err != nil || others[s.path] {
+		return cmp.Or(err, inTheWay(s.path))
+	}
+	return nil
+}
+
+// vacateFor frees the name of a regular file, or returns the machine's file there, which may be its equal.
+func (r *Receiver) vacateFor(p *place, s spot, writable bool) (*status, error) {
+	if _, left := r.left[s.path]; p.flags.has(flagPartial) && (writable || left) {
+		u, err := r.users()
+		if err != nil {
+			return nil, err
+		} else if who := u.owner(s.path); writable && who != "" {
+			return nil, taken(who, s.path)
+		} else if now, err := s.stat(); !writable && err == nil && cmp.Or(u.rival(s.path, now, true), u.holders[now.id()]) != "" {
+			return &now, nil // though the task left it, since another reads it too
+		}
+	}
+	return r.vacate(p, s)
 }
 
 func mismatch(path string, mine bool) error {
@@ -101,17 +148,17 @@ func mismatch(path string, mine bool) error {
 }
 
 func (in *incoming) write(m message) error {
-	if in.file == nil {
+	if in.arrived == nil {
 		return nil
 	}
 	if m.offset > uint64(in.attrs.size) || int64(len(m.data)) > min(in.attrs.size-int64(m.offset), blockSize) || m.size > blockSize {
 		return malformed(m)
 	}
 	at := int64(m.offset)
-	switch {
-	case in.borrowed != nil:
-		return in.compare(at, m.data)
-	case m.op == opHole:
+	if err := in.compare(at, m.data); err != nil || in.file == nil {
+		return err
+	}
+	if m.op == opHole {
 		if unix.Fallocate(int(in.file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, m.size) == nil {
 			return nil
 		}
@@ -138,12 +185,22 @@ func (in *incoming) reserve() error {
 	return &os.PathError{Op: "allocate", Path: in.file.Name(), Err: err}
 }
 
-func (in *incoming) close() error { return errors.Join(in.syncing.Wait(), in.file.Close()) }
+func (in *incoming) close() error {
+	err := in.syncing.Wait()
+	for _, f := range []*os.File{in.file, in.equal} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}
 
-// compare checks that a borrowed file has zeros up to an offset, and then the data.
+// compare checks that a file which must be equal has zeros up to an offset, and then the data.
 func (in *incoming) compare(at int64, data []byte) error {
-	if at < in.compared {
-		return mismatch(in.file.Name(), in.mine)
+	if in.equal == nil {
+		return nil
+	} else if at < in.compared {
+		return mismatch(in.equal.Name(), in.writable)
 	}
 	var buf []byte
 	for end := at + int64(len(data)); in.compared < end; in.compared += int64(len(buf)) {
@@ -152,28 +209,65 @@ func (in *incoming) compare(at int64, data []byte) error {
 			want = zeros[:min(at-in.compared, blockSize)]
 		}
 		buf = slices.Grow(buf[:0], len(want))[:len(want)]
-		if _, err := in.file.ReadAt(buf, in.compared); err != nil || !bytes.Equal(buf, want) {
-			return mismatch(in.file.Name(), in.mine)
+		if _, err := in.equal.ReadAt(buf, in.compared); err != nil || !bytes.Equal(buf, want) {
+			return mismatch(in.equal.Name(), in.writable)
 		}
 	}
 	return nil
 }
 
-func (r *Receiver) closeFile(contents digest, reserved bool) error {
+func (r *Receiver) closeFile(contents digest, reserved bool) (err error) {
 	in := r.file
-	if r.file = nil; in.file == nil {
+	if r.file = nil; in.arrived == nil {
 		return nil
 	}
-	if in.borrowed != nil {
-		return cmp.Or(in.compare(in.attrs.size, nil), in.file.Close())
+	defer func() { err = errors.Join(err, in.close()) }()
+	if err := in.compare(in.attrs.size, nil); err != nil || in.file == nil {
+		return err
 	}
-	var err error
 	if now, _ := fstat(in.file); reserved && now.stored < uint64(in.attrs.size) {
 		err = in.reserve()
 	}
-	if err := errors.Join(err, in.close()); err != nil {
+	if err := cmp.Or(err, in.syncing.Wait()); err != nil {
 		return err
 	}
-	in.contents = contents
-	return in.at(func(s spot) error { return r.finish(in.arrived, s) })
+	if err := in.at(func(s spot) error {
+		if err := r.checkUndisturbed(in, s, contents); err != nil {
+			return err
+		}
+		return r.finish(in.arrived, s)
+	}); err != nil {
+		return err
+	}
+	if in.occupant != nil && in.name != "" {
+		if err := r.replace(in.place, in.name, *in.occupant); err != nil {
+			return err
+		}
+	}
+	written := in.file
+	in.file = nil
+	return r.unsynced.take(in.place.disk, written)
+}
+
+// checkUndisturbed fails if another has written to a file while it was arriving.
+func (r *Receiver) checkUndisturbed(in *incoming, s spot, contents digest) error {
+	if !in.made {
+		return nil
+	}
+	now, err := s.stat()
+	if err != nil || stampOf(now).identity() != in.own.identity() {
+		return changedMeanwhile(s.path)
+	}
+	in.own.contents = contents
+	if r.watcher.collect(); r.watcher.quiet[in.watch] && now.size == in.attrs.size {
+		return nil
+	}
+	access, unread := s.accessDigest(now.kind())
+	has, err := r.digest(s, now)
+	if err := cmp.Or(unread, err); err != nil || has == access+contents && now.size == in.attrs.size {
+		return err
+	}
+	spared := in.own.message(opMade, s.path) // as it was when it was opened
+	spared.flags = flagFinal
+	return errors.Join(changedMeanwhile(s.path), r.journal.add(spared))
 }

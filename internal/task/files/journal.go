@@ -1,7 +1,6 @@
 package files
 
 import (
-	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -12,6 +11,7 @@ import (
 )
 
 // A journal lists what an arrival does to the machine's files, each step before it is taken. Its writer keeps it locked.
+// A step is synced first, unless it is in a [window].
 type journal struct {
 	ledger Ledger
 	file   *os.File // nil until the first step
@@ -53,7 +53,7 @@ func (j *journal) sync() error {
 		return nil
 	}
 	j.dirty = false
-	return j.file.Sync()
+	return syncFile(j.file, false)
 }
 
 func syncPath(path string) error {
@@ -61,7 +61,7 @@ func syncPath(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(syncFile(f, false), f.Close())
 }
 
 func (j *journal) release() error {
@@ -110,7 +110,7 @@ func (l Ledger) Recover(abandoned bool) error {
 			return undo(steps)
 		}
 		history := steps[placed].names
-		return errors.Join(l.write(record{history: history, token: history[len(history)-1], left: lastMade(steps)}), keep(steps))
+		return errors.Join(l.write(record{history: history, token: history[len(history)-1], left: leftBy(steps)}), keep(steps))
 	})
 }
 
@@ -128,25 +128,44 @@ func (l Ledger) arriving() (map[string]bool, error) {
 		}
 		steps, unread := readAll(f)
 		for _, m := range steps {
-			paths[m.path] = true
+			paths[m.path] = paths[m.path] || m.op != opWindow
 		}
 		err = errors.Join(err, unread, f.Close())
 	}
 	return paths, err
 }
 
-// lastMade returns the likeness of each file that an arrival has made and not removed. One with no inode was being made.
-func lastMade(steps []message) map[string]likeness {
-	made := map[string]likeness{}
+// lastMade returns the last step about each file that an arrival has made and not removed. One with no inode was being made.
+func lastMade(steps []message) map[string]message {
+	made, latest := map[string]message{}, map[stamp]message{}
 	for _, m := range steps {
 		switch m.op {
 		case opMade:
-			made[m.path] = m.likeness()
+			made[m.path], latest[m.stamp().identity()] = m, m
 		case opRemove:
 			delete(made, m.path)
 		}
 	}
+	for path, m := range made {
+		if file := m.stamp(); file.ino != 0 && file.born.Sec != 0 { // it may have been written by another of its names
+			made[path] = latest[file.identity()]
+		}
+	}
 	return made
+}
+
+// leftBy returns the files that an arrival leaves for its task to replace.
+func leftBy(steps []message) map[string]likeness {
+	left := map[string]likeness{}
+	for _, m := range steps {
+		if m.op == opLeft {
+			left[m.path] = m.likeness()
+		}
+	}
+	for path, m := range lastMade(steps) {
+		left[path] = m.likeness()
+	}
+	return left
 }
 
 var errFound = errors.New("found")
@@ -173,48 +192,6 @@ func unlessDisplaced(err error) error {
 		return nil
 	}
 	return err
-}
-
-// undo leaves whatever another has put in the place of the arrival's files, or beside them.
-func undo(steps []message) (failed error) {
-	made := lastMade(steps)
-	for _, path := range slices.Backward(sortedKeys(made)) {
-		if !isAside(path) {
-			failed = cmp.Or(failed, unmake(path, made[path]))
-		}
-	}
-	for _, m := range slices.Backward(steps) {
-		var err error
-		switch {
-		case m.op == opMade && isAside(m.path):
-			err = unmake(m.path, made[m.path])
-		case m.op == opSetAway:
-			if err = rename(m.other, m.path); errors.Is(err, unix.EEXIST) {
-				err = nil
-			}
-		case m.op == opAdopted:
-			err = atPath(m.path, func(s spot) error { return s.setAttrs(m.attrs) })
-		}
-		failed = cmp.Or(failed, unlessDisplaced(err))
-	}
-	return failed
-}
-
-func unmake(path string, was likeness) error {
-	return unlessDisplaced(atPath(path, func(s spot) error {
-		now, err := s.stat()
-		if err != nil {
-			return err
-		}
-		ours := now.ino == was.ino && now.born == was.born || now.isSocket() || was.ino == 0 && now.size == 0
-		if !ours || now.kind() != was.mode&unix.S_IFMT {
-			return nil
-		}
-		if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
-			return err
-		}
-		return nil
-	}))
 }
 
 func rename(from, to string) error {

@@ -37,6 +37,9 @@ func stampOf(s status) stamp {
 	return stamp{s.ino, s.born, s.mode, s.size, s.mtime}
 }
 
+// identity is the part that no write changes.
+func (s stamp) identity() stamp { return stamp{ino: s.ino, born: s.born} }
+
 func (s stamp) message(o op, path string) message {
 	return message{op: o, path: path, offset: s.ino, attrs: attrs{mode: s.mode, size: s.size, atime: s.born, mtime: s.mtime}}
 }
@@ -73,6 +76,8 @@ type record struct {
 	// token is that of the move that took them away. Only a task with that in its history has a later state of what was left.
 	token string
 	left  map[string]likeness
+	// brought has the files that moves made here, among those that the task only reads. The others are the machine's.
+	brought map[string]likeness
 }
 
 func (l Ledger) read() (r record, err error) {
@@ -83,18 +88,21 @@ func (l Ledger) read() (r record, err error) {
 		return r, err
 	}
 	all, err := readAll(f)
-	r.left = map[string]likeness{}
+	r.left, r.brought = map[string]likeness{}, map[string]likeness{}
 	for _, m := range all {
-		if m.op == opHistory {
+		switch m.op {
+		case opHistory:
 			r.history, r.token = m.names, m.other
-		} else {
+		case opMade:
+			r.brought[m.path] = m.likeness()
+		default:
 			r.left[m.path] = m.likeness()
 		}
 	}
 	return r, errors.Join(err, f.Close())
 }
 
-// write need not sync: without its record, a task that comes back is refused.
+// write syncs, since without its record a task that comes back is refused.
 func (l Ledger) write(r record) error {
 	f, err := l.create(recordSuffix+".new", os.O_TRUNC)
 	if err != nil {
@@ -105,11 +113,17 @@ func (l Ledger) write(r record) error {
 	for path, file := range r.left {
 		out.put(file.message(opLeft, path))
 	}
-	if err := errors.Join(out.flush(), f.Close()); err != nil {
+	for path, file := range r.brought {
+		out.put(file.message(opMade, path))
+	}
+	if err := errors.Join(out.flush(), syncFile(f, false), f.Close()); err != nil {
 		return err
 	}
-	return os.Rename(f.Name(), string(l)+recordSuffix)
+	return cmp.Or(os.Rename(f.Name(), string(l)+recordSuffix), syncPath(l.dir()))
 }
+
+// Drop removes the record of a task that will never need it.
+func (l Ledger) Drop() error { return os.RemoveAll(string(l) + recordSuffix) }
 
 func (l Ledger) dir() string { return filepath.Dir(string(l)) }
 
@@ -149,7 +163,7 @@ func Forget(dir string) error {
 	for _, l := range all {
 		r, unread := l.read()
 		if err = cmp.Or(err, unread); r.token != "" && !r.anyLeft() {
-			err = cmp.Or(err, os.RemoveAll(string(l)+recordSuffix))
+			err = cmp.Or(err, l.Drop())
 		}
 	}
 	return err

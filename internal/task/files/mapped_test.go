@@ -23,7 +23,7 @@ func layers(t *testing.T, options string, image ...string) (a, b *site) {
 // dirtyPage maps a file's first page, closes the file, and writes once. Later writes set no time.
 func dirtyPage(t *testing.T, path string) []byte {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
-	must(t, err)
+	must(t, err, f.Sync()) // or the next commit of its file system would clean the page
 	page, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	must(t, err, f.Close())
 	page[0]++

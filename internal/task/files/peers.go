@@ -15,7 +15,7 @@ import (
 
 const peerPatience = 10 * time.Second
 
-// allBelow follows the path of a volume, any of whose files its program may yet read.
+// allBelow follows the path of a directory that is a program's own, any of whose files its program may yet read.
 const allBelow = "/"
 
 type peerUse struct {
@@ -24,8 +24,8 @@ type peerUse struct {
 }
 
 // withSockets gives f a path to the directory of the machine's recorders that is short enough for their sockets.
-func (r *Recorder) withSockets(f func(dir string) error) error {
-	path := filepath.Join(r.dir, "files")
+func withSockets(machine string, f func(dir string) error) error {
+	path := filepath.Join(machine, "files")
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
@@ -37,7 +37,7 @@ func (r *Recorder) withSockets(f func(dir string) error) error {
 }
 
 func (r *Recorder) serve() error {
-	return r.withSockets(func(dir string) (err error) {
+	return withSockets(r.dir, func(dir string) (err error) {
 		// It gets its name once it listens, so one that refuses a call is dead.
 		early := filepath.Join(dir, "."+r.socket)
 		if r.listener, err = net.ListenUnix("unix", &net.UnixAddr{Name: early}); err != nil {
@@ -75,19 +75,21 @@ func (r *Recorder) answer(conn net.Conn) {
 		}
 	}
 	volumes, _ := h.volumes.locate()
-	for _, dir := range volumes {
+	for _, dir := range append(volumes, h.madeDirs()...) {
 		out.put(message{op: opNote, path: dir + allBelow, other: r.task, offset: uint64(read)})
 	}
 	_ = out.flush() // the asker has gone
 }
 
-// peers returns what the machine's other programs have done to files, by path.
-func (r *Recorder) peers() (map[string]peerUse, error) {
-	all := map[string]peerUse{}
-	return all, r.withSockets(func(dir string) error {
+// askPeers adds what a machine's other programs have done to files.
+func (u *users) askPeers(machine, task string, due func(socket string) bool) error {
+	if machine == "" {
+		return nil
+	}
+	return withSockets(machine, func(dir string) error {
 		entries, err := os.ReadDir(dir)
 		for _, e := range entries {
-			if e.Name() == r.socket || e.Name()[0] == '.' {
+			if e.Name()[0] == '.' || !due(e.Name()) {
 				continue
 			}
 			notes, err := askPeer(filepath.Join(dir, e.Name()))
@@ -95,8 +97,8 @@ func (r *Recorder) peers() (map[string]peerUse, error) {
 				return fmt.Errorf("ask another task's supervisor which files it uses: %w", err)
 			}
 			for _, m := range notes {
-				if m.other != r.task && !all[m.path].use.has(changed) { // its own copy that has left may not have ended yet
-					all[m.path] = peerUse{m.other, use(m.offset)}
+				if m.other != task && !u.peers[m.path].use.has(changed) { // its own copy that has left may not have ended yet
+					u.peers[m.path] = peerUse{m.other, use(m.offset)}
 				}
 			}
 		}

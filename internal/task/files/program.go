@@ -164,7 +164,7 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) && !withinAny(dir, p.own) { // which it may be renaming
 			r := add(dir, flagPartial)
 			r.installed = !d.common || d.systems
-			r.names = slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })
+			r.names = d.list(dir)
 			if _, known := p.channels[r.key()]; !known && used[dir].names != nil && !d.common && !d.systems {
 				partial = append(partial, r)
 			}
@@ -180,6 +180,22 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		r.findOthers(entered)
 	}
 	return all
+}
+
+// list returns the names in a directory that the program has used, or may have.
+func (d usedDir) list(dir string) []string {
+	names := slices.DeleteFunc(sortedKeys(d.names), func(name string) bool { return name == "." || name == anyName })
+	if d.names[anyName] == 0 {
+		return names
+	}
+	entries, _ := os.ReadDir(dir) // a scan reports a failure
+	for _, e := range entries {
+		if e.Type().IsRegular() && !isMoves(e.Name()) {
+			names = append(names, e.Name())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // findOthers lists what lies beside the files that the program has read, but for the directories that lead to regions.

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -27,6 +28,8 @@ type Receiver struct {
 	mounts  func() (mountTable, error)         // as of this round
 	digest  func(spot, status) (digest, error) // ends with this round's context
 	users   func() (*users, error)
+	seen    *users // by that, if it has been called
+	volumes Volumes
 	history []string
 	left    map[string]likeness       // what the task left here, if it has a later state of that
 	notes   map[string]map[string]use // by directory and name
@@ -38,12 +41,21 @@ type Receiver struct {
 	asides   map[uint64]string   // by mount
 	file     *incoming
 	rounds   uint64 // that have ended
+	final    bool   // the present one is the last
 	complete bool
+
+	claims  []*os.File
+	claimed int     // how many of the places those cover
+	watcher watcher // of the file that is being written
+
+	unsynced  *syncer
+	synced    time.Time // as in a window
+	windowEnd time.Time
+	adopted   bool // a directory in this round
 
 	// These are emptied by each round.
 	unchecked map[string]*arrived // directories that may hold more than was sent
 	touched   map[string]*arrived // directories whose attributes are to be set
-	unsynced  map[string]func(func(spot) error) error
 }
 
 // A place is a region at the target.
@@ -53,6 +65,11 @@ type place struct {
 	flags  flags
 	proof  proof
 	shared bool
+	disk   *os.File // see [syncer.system]
+	// written says that it has had a window, and inUse that another task reads it too.
+	written, inUse bool
+	// hidden has the names that files have until they are published, by their own.
+	hidden map[string]string
 }
 
 // An arrived file is one that the task has here.
@@ -63,8 +80,19 @@ type arrived struct {
 	made  bool // among the machine's files, and so in the journal
 	// borrowed is set for one that the machine had already. It is never written to.
 	borrowed *loan
-	contents digest // of one that is made
-	leftover bool   // a directory that was as the task left it, before it got new attributes
+	// own is set for any other among the machine's files. Its hard links have the same.
+	own      *product
+	leftover bool // a directory that was as the task left it, before it got new attributes
+	exact    bool // see flagExact
+	writable bool // by the task
+	// replaces says that the machine had its own file of that name, equal or empty.
+	replaces bool
+}
+
+// A product is a file as the arrival last left it.
+type product struct {
+	loan
+	contents digest
 }
 
 // A loan is a borrowed file, from before it was compared with the task's.
@@ -79,12 +107,16 @@ func (a *arrived) at(f func(spot) error) error { return a.place.at(a.rel, f) }
 
 // NewReceiver begins an arrival. It must end with Keep, Discard or Release, or else with [Ledger.Recover].
 func NewReceiver(task Task) *Receiver {
-	return &Receiver{
+	r := &Receiver{
 		task: task, began: time.Now(), trees: sync.OnceValues(task.Trees), journal: journal{ledger: task.Ledger}, notes: map[string]map[string]use{},
-		users:   sync.OnceValues(func() (*users, error) { return task.findUsers(nil) }),
 		arrived: map[string]*arrived{}, asides: map[uint64]string{},
-		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: map[string]func(func(spot) error) error{},
+		unchecked: map[string]*arrived{}, touched: map[string]*arrived{}, unsynced: newSyncer(), synced: coarseNow(),
 	}
+	r.users = sync.OnceValues(func() (*users, error) {
+		r.seen = &users{task: task, later: r.rounds > 0}
+		return r.seen, r.seen.lookAtAll(nil)
+	})
+	return r
 }
 
 // Receive applies a Sender's rounds until the stream ends. All of that is then on stable storage. final says that it must
@@ -108,6 +140,9 @@ func (r *Receiver) Receive(ctx context.Context, from io.Reader, final bool) erro
 }
 
 func (r *Receiver) receiveRound(ctx context.Context, in *decoder, final bool) error {
+	if r.final = final; final {
+		r.unsynced.many = manyFilesInFreeze
+	}
 	r.mounts = sync.OnceValues(readMounts)
 	r.digest = func(s spot, now status) (digest, error) { return s.digest(ctx, now) }
 	for {
@@ -149,7 +184,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		if r.task.Recorder == nil || slices.ContainsFunc(m.names, func(path string) bool { return !isAbsolute(path) }) {
 			return malformed(m)
 		}
-		r.task.Recorder.Declare(m.names)
+		r.volumes = m.names
 		return nil
 	case opNote:
 		if !isAbsolute(m.path) || !filepath.IsLocal(m.other) || strings.Contains(m.other, "/") {
@@ -160,6 +195,11 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		r.notes[m.path][m.other] = use(m.offset)
 		return nil
 	case opData, opHole:
+		if r.file.arrived != nil && r.file.made {
+			if err := r.openWindow(r.file.place); err != nil {
+				return err
+			}
+		}
 		return r.file.write(m)
 	case opClose:
 		return r.closeFile(digest(m.offset), m.flags.has(flagReserved))
@@ -201,7 +241,7 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	case opSame:
 		return r.checkSame(ctx, p, m)
 	case opRemove:
-		return unlessDisplaced(p.at(m.path, func(s spot) error { return r.clear(p, s) }))
+		act = r.remove
 	case opDir:
 		act = r.makeDir
 	case opNode:
@@ -213,7 +253,19 @@ func (r *Receiver) applyUnshared(ctx context.Context, p *place, m message) error
 	default:
 		return malformed(m)
 	}
-	return p.at(m.path, func(s spot) error { return act(p, s, m) })
+	if err := r.claim(ctx); err != nil {
+		return err
+	}
+	name := m.path
+	m.path = p.nameOf(name)
+	err := p.at(m.path, func(s spot) error { return act(p, s, m) })
+	if m.op == opRemove {
+		delete(p.hidden, name)
+		return unlessDisplaced(err)
+	} else if dir := filepath.Dir(filepath.Join(p.path, name)); absent(err) && r.arrived[dir] != nil {
+		return fmt.Errorf("%w: %w", err, changedMeanwhile(dir))
+	}
+	return err
 }
 
 func (r *Receiver) begin(history []string) error {
@@ -238,16 +290,16 @@ func resolve(path string) (string, error) {
 }
 
 func (r *Receiver) addPlace(m message) (err error) {
-	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags}
+	p := &place{root: root{path: m.path}, given: m.path, flags: m.flags, hidden: map[string]string{}}
 	if isProgram := r.task.Recorder != nil; isProgram != p.flags.has(flagProgram) || isProgram && p.flags.has(flagPrivate) {
 		return malformed(m)
 	}
 	if p.flags.has(flagPrivate) {
-		p.root, err = r.privateRoot(m.path)
+		err = r.locatePrivate(p)
 	} else if !isAbsolute(m.path) || json.Unmarshal(m.data, &p.proof) != nil {
 		err = malformed(m)
-	} else {
-		err = r.locate(p)
+	} else if err = r.locate(p); err == nil && !p.shared {
+		p.disk, err = r.unsynced.system(p.path)
 	}
 	if err == nil {
 		r.places = append(r.places, p)
@@ -255,16 +307,31 @@ func (r *Receiver) addPlace(m message) (err error) {
 	return err
 }
 
-func (r *Receiver) privateRoot(key string) (root, error) {
+// locatePrivate finds a tree that the runtime has just made, and has not synced.
+func (r *Receiver) locatePrivate(p *place) error {
 	trees, err := r.trees()
 	if err != nil {
-		return root{}, err
+		return err
 	}
-	i := slices.IndexFunc(trees, func(t Tree) bool { return t.Key == key && t.Kind != Bind })
+	i := slices.IndexFunc(trees, func(t Tree) bool { return t.Key == p.given && t.Kind != Bind })
 	if i < 0 {
-		return root{}, fmt.Errorf("the target has no place for the container's files %.200q", key)
+		return fmt.Errorf("the target has no place for the container's files %.200q", p.given)
 	}
-	return trees[i].root()
+	if p.root, err = trees[i].root(); err != nil {
+		return err
+	}
+	stored := cmp.Or(trees[i].Upper, p.path)
+	if p.disk, err = r.unsynced.system(stored); err != nil || p.disk == nil {
+		return err
+	}
+	if r.unsynced.addWayTo(p.disk, stored); trees[i].Upper == "" {
+		return nil
+	}
+	beside, err := os.ReadDir(filepath.Dir(stored)) // which say what the layer is made of
+	for _, e := range beside {
+		r.unsynced.addPath(p.disk, filepath.Join(filepath.Dir(stored), e.Name()))
+	}
+	return err
 }
 
 // locate finds a region among the machine's files, and whether they are the source's.
@@ -333,7 +400,7 @@ func (r *Receiver) checkSame(ctx context.Context, p *place, m message) error {
 			return differs(s.path)
 		}
 		m.attrs = now.attrs
-		if _, err := r.borrow(p, s, m, now); err != nil {
+		if _, err := r.rely(p, s, m, now); err != nil {
 			return err
 		}
 		f, err := s.open(unix.O_RDONLY)
@@ -367,8 +434,44 @@ func occupied(path string) *Obstacle {
 func sortedKeys[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
 
 func (r *Receiver) endRound(final bool) error {
-	for _, dir := range r.unchecked {
-		if err := dir.at(func(s spot) error { return s.each(func(child spot) error { return r.clearExtra(dir.place, child) }) }); err != nil {
+	last := r.checkAlone
+	if final {
+		last = r.publishAll
+	}
+	for _, step := range []func() error{last, r.finishDirs, r.checkArrived} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	if final {
+		if err := r.handOver(); err != nil {
+			return err
+		}
+	}
+	var jobs errgroup.Group
+	jobs.Go(r.journal.sync)
+	jobs.Go(r.unsynced.sync)
+	r.synced = coarseNow()
+	return jobs.Wait()
+}
+
+func (r *Receiver) finishDirs() error {
+	if r.final {
+		for path, a := range r.arrived {
+			if a.exact && a.own != nil { // another may have added to it
+				r.unchecked[path] = a
+			}
+		}
+	}
+	for path, dir := range r.unchecked {
+		if err := dir.at(func(s spot) error { return s.each(func(child spot) error { return r.clearExtra(dir.place, child) }) }); displaced(err) {
+			return changedMeanwhile(path)
+		} else if err != nil {
+			return err
+		}
+	}
+	if r.adopted {
+		if err := r.journal.sync(); err != nil {
 			return err
 		}
 	}
@@ -377,59 +480,98 @@ func (r *Receiver) endRound(final bool) error {
 		if err := dir.at(func(s spot) error { return r.finish(dir, s) }); err != nil {
 			return err
 		}
-		r.unsynced[path] = dir.at
+		r.unsynced.add(dir.place.disk, path, dir.at)
 	}
 	clear(r.unchecked)
 	clear(r.touched)
-	if err := r.checkBorrowed(); err != nil {
-		return err
-	}
-	if final {
-		if err := r.task.Recorder.inherit(r.notes); err != nil {
-			return err
-		}
-	}
-	if final && r.journal.file != nil {
-		if err := r.journal.add(message{op: opPlaced, names: r.history}); err != nil {
-			return err
-		}
-	}
-	return r.sync(final)
+	r.adopted = false
+	return nil
 }
 
-// checkBorrowed fails if a file that the machine had is no longer the task's equal, or may go away.
-func (r *Receiver) checkBorrowed() error {
+// handOver makes the files the task's.
+func (r *Receiver) handOver() error {
+	for dir, names := range r.notes {
+		for name := range names {
+			a := r.arrived[filepath.Join(dir, name)]
+			if a == nil {
+				continue
+			} else if names[name] &^= removed; a.attrs.isRegular() && (a.borrowed != nil || a.replaces) { // so it stays when the task moves on
+				names[name] &^= made
+			}
+		}
+	}
+	if r.task.Recorder != nil {
+		r.task.Recorder.Declare(r.volumes)
+	}
+	if err := r.task.Recorder.inherit(r.notes); err != nil || r.journal.file == nil {
+		return err
+	}
+	return r.journal.add(message{op: opPlaced, names: r.history})
+}
+
+// checkArrived fails if a file that the machine had is no longer the task's equal, or may go away. In the last round, so
+// it does if another has changed one that the arrival made.
+func (r *Receiver) checkArrived() error {
 	arriving := sync.OnceValues(r.task.Ledger.arriving)
 	for path, a := range r.arrived {
-		if a.borrowed == nil || a.attrs.isDir() || a.attrs.isSocket() {
+		if a.borrowed != nil && !a.attrs.isDir() && !a.attrs.isSocket() {
+			if others, err := arriving(); err != nil {
+				return err
+			} else if others[path] {
+				return beingBrought(remedyRetry, path)
+			}
+		} else if a.own == nil || !r.final {
 			continue
 		}
-		if others, err := arriving(); err != nil {
+		if err := r.checkIntact(path, a); err != nil {
 			return err
-		} else if others[path] {
-			return obstacle(remedyRetry, "another task is bringing %s to the target", path)
-		}
-		if !r.isAsBorrowed(path, a) {
-			return obstacle(remedyRetry, "%s changed on the target during the move", path)
 		}
 	}
 	return nil
 }
 
-func (r *Receiver) isAsBorrowed(path string, a *arrived) bool {
+// checkIntact fails if a file is not as the arrival last found or left it, or another is writing to one that it made.
+func (r *Receiver) checkIntact(path string, a *arrived) error {
 	was := a.borrowed
+	if a.own != nil {
+		was = &a.own.loan
+	}
+	if was == nil || a.attrs.isSocket() {
+		return nil
+	}
 	now, err := lstat(path)
 	if err != nil || stampOf(now) != was.stamp {
-		return false
+		return changedMeanwhile(path)
+	} else if a.own != nil && r.seen != nil && now.isRegular() && r.seen.writers[now.id()] != "" {
+		return taken(r.seen.writers[now.id()], path)
 	} else if was.settled && now.ctime == was.ctime {
-		return true
+		return nil
 	}
-	var has digest
-	err = a.at(func(s spot) (err error) {
-		has, err = r.digest(s, now)
-		return err
+	return a.at(func(s spot) error {
+		if has, err := r.digest(s, now); err != nil || has != was.digest {
+			return errors.Join(changedMeanwhile(path), err)
+		}
+		return nil
 	})
-	return err == nil && has == was.digest
+}
+
+func changedMeanwhile(path string) error {
+	return obstacle(remedyRetry, "%s changed on the target during the move", path)
+}
+
+// brought is as in a record.
+func (r *Receiver) brought() map[string]likeness {
+	all := map[string]likeness{}
+	for path, a := range r.arrived {
+		switch {
+		case a.place.flags.letWrite(a.writable):
+		case a.own != nil && (a.made || a.leftover):
+			all[path] = a.own.likeness
+		case a.borrowed != nil && a.borrowed.likeness == r.left[path]:
+			all[path] = r.left[path]
+		}
+	}
+	return all
 }
 
 // Complete reports whether every file has arrived.
@@ -437,25 +579,28 @@ func (r *Receiver) Complete() bool { return r.complete }
 
 // Keep ends an arrival whose task now runs here.
 func (r *Receiver) Keep() (err error) {
+	err = r.unclaim()
 	if slices.ContainsFunc(r.places, func(p *place) bool { return !p.flags.has(flagPrivate) }) { // the task may have left such files elsewhere
-		err = r.task.Ledger.write(record{history: r.history})
+		err = errors.Join(err, r.task.Ledger.write(record{history: r.history, brought: r.brought()}))
 	}
 	return errors.Join(err, r.journal.end(keep), r.close())
 }
 
 // Discard ends one whose task has not run here. The machine's files are as they were. Private trees are left to their runtime.
-func (r *Receiver) Discard() error { return errors.Join(r.close(), r.journal.end(undo)) }
+func (r *Receiver) Discard() error { return errors.Join(r.journal.end(undo), r.close()) }
 
 // Release ends one whose outcome is not known. Its files stay, and [Ledger.Recover] settles them.
 func (r *Receiver) Release() error { return errors.Join(r.close(), r.journal.release()) }
 
 func (r *Receiver) close() (err error) {
-	if r.file != nil && r.file.file != nil {
+	if r.file != nil {
 		err = r.file.close()
 	}
 	for _, bell := range r.bells {
 		err = errors.Join(err, bell.Close())
 	}
 	r.file, r.bells = nil, nil
-	return err
+	r.unsynced.close()
+	r.watcher.close()
+	return errors.Join(err, r.unclaim())
 }

@@ -28,6 +28,7 @@ const (
 	made        // and nothing had that name before
 	brought     // on another machine, which may still have such a file
 	missed      // it was found gone, but the event that says so may still have been queued
+	removed     // by the program, which has put no other file there
 )
 
 func (u use) has(other use) bool { return u&other != 0 }
@@ -330,7 +331,8 @@ func (r *Recorder) take(event []byte, now time.Time) {
 		r.broken = errors.New("the kernel dropped some of its events")
 	}
 	ours, written := pid != 0 && pid != r.self, mask&unix.FAN_MODIFY != 0
-	if !ours && !written {
+	named := mask&(unix.FAN_CREATE|unix.FAN_MOVED_TO) != 0
+	if !ours && !written && !named {
 		return
 	}
 	u := read
@@ -340,11 +342,17 @@ func (r *Recorder) take(event []byte, now time.Time) {
 	if mask&unix.FAN_CREATE != 0 {
 		u |= made
 	}
+	if mask&(unix.FAN_DELETE|unix.FAN_MOVED_FROM) != 0 {
+		u |= removed
+	}
 	for info := event[unix.FAN_EVENT_METADATA_LEN:]; len(info) > 0; info = info[binary.NativeEndian.Uint16(info[2:]):] {
 		if info[0] == unix.FAN_EVENT_INFO_TYPE_DFID_NAME {
 			size := binary.NativeEndian.Uint32(info[12:])
 			name, _, _ := bytes.Cut(info[20+size:], []byte{0})
 			f := fileName{dirKey{[8]byte(info[4:]), int32(binary.NativeEndian.Uint32(info[16:])), string(info[20 : 20+size])}, string(name)}
+			if named {
+				r.rename(f, ours)
+			}
 			if ours {
 				r.add(f.dir, f.name, u)
 			}
@@ -352,6 +360,21 @@ func (r *Recorder) take(event []byte, now time.Time) {
 				r.noteWrite(f, now)
 			}
 		}
+	}
+}
+
+// rename notes that a name has been given to a file. Another's is not one that the program made, and is not the program's
+// at all if that had done with the name.
+func (r *Recorder) rename(f fileName, ours bool) {
+	d := r.dirs[f.dir]
+	switch {
+	case d == nil || d.names[f.name] == 0:
+	case ours:
+		d.names[f.name] &^= removed
+	case d.names[f.name].has(removed):
+		delete(d.names, f.name)
+	default:
+		d.names[f.name] &^= made
 	}
 }
 
@@ -544,6 +567,7 @@ func (r *Recorder) inherit(notes map[string]map[string]use) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.drain() // of the events by which its files arrived
 	for dir, names := range notes {
 		handle, mount, err := unix.NameToHandleAt(atCwd, dir, 0)
 		if absent(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind

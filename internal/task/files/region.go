@@ -199,7 +199,7 @@ func (w *walk) visit(s spot, rel string, layered bool) error {
 }
 
 func (w *walk) descend(child spot, dir string, layered bool) error {
-	if strings.HasPrefix(child.name, movePrefix) && !w.flags.has(flagPrivate) || child.name == cacheDir && w.flags.has(flagProgram) {
+	if isMoves(child.name) && !w.flags.has(flagPrivate) {
 		return nil
 	}
 	if err := w.visit(child, filepath.Join(dir, child.name), layered); !displaced(err) {

@@ -36,6 +36,7 @@ type Sender struct {
 	seed    maphash.Seed
 	watcher watcher
 	users   *users
+	brought map[string]likeness // as in a record
 
 	channels map[channelKey]*channel
 	names    map[string]*name // by path
@@ -109,6 +110,8 @@ type pass struct {
 	own      []string       // a program's directories
 	writable map[inode]bool // has all that the task's processes hold
 	mapped   map[inode]bool // for writing
+	looked   bool           // for other users
+	unseen   error          // by that look
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
@@ -124,6 +127,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		}
 	}
 	holds := holdsOfAll(p.pids)
+	p.pids = append(p.pids, strays...)
 	for _, h := range slices.Concat(holds, holdsOfAll(strays)) {
 		p.writable[h.status.inode] = p.writable[h.status.inode] || h.writes
 		p.mapped[h.status.inode] = p.mapped[h.status.inode] || h.writes && h.mapped
@@ -137,6 +141,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 		if err != nil {
 			return nil, nil, err
 		}
+		s.brought = record.brought
 		s.history = append(record.history[max(len(record.history)-maxHistory, 0):], rand.Text())
 		out.put(message{op: opHistory, names: s.history})
 	}
@@ -282,6 +287,9 @@ func (p *pass) announce(r *region) (*channel, error) {
 	}
 	for _, dir := range above {
 		if s, err := stat(dir); err == nil {
+			if s.xattrs, err = (pin{spot{path: dir}, dir}).xattrs(); unlessDisplaced(err) != nil {
+				return c, p.refuse(c, err)
+			}
 			p.put(c, message{op: opAncestor, path: dir, attrs: s.attrs})
 		}
 	}
@@ -331,7 +339,7 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 				}
 			}
 		}
-		if e.pinned && n.mine {
+		if e.pinned && c.flags.letWrite(n.mine) {
 			return nil, obstacle("clear that with chattr", "%s is immutable or append-only, which a move does not keep", e.path)
 		}
 		names = append(names, n)
@@ -355,16 +363,19 @@ func (p *pass) knows(n *name) bool {
 	return c != nil && p.unchanged(c, n.status)
 }
 
-// checkAlone fails if a copy would part the task from another that uses its files. The freeze does not wait for a new
-// look at every process.
+// checkAlone fails if a copy would part the task from another that uses its files. The freeze goes by the last round's look.
 func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 	if p.users == nil {
-		if p.users, err = p.task.findUsers(p.pids); err != nil {
-			return err
-		}
+		p.users = &users{task: p.task, later: p.rounds > 1}
+		p.unseen = p.users.lookAtAll(p.pids)
+	} else if !p.looked && !p.hurried {
+		p.unseen = p.users.update(p.pids)
 	}
-	if !c.flags.has(flagProgram) {
-		if who := p.users.mounter(c.path, c.flags.has(flagReadOnly)); who != "" {
+	if p.looked = true; p.unseen != nil {
+		return p.unseen
+	}
+	if !c.flags.has(flagPartial) {
+		if who := cmp.Or(p.users.sharer(c.path, c.flags), p.users.supplier(c.path)); who != "" {
 			return obstacle(remedyShare, "%s also uses %s", who, c.path)
 		}
 	}
@@ -379,7 +390,9 @@ func (p *pass) checkAlone(c *channel, names []*name) (err error) {
 // leftovers returns the machine's files that the task has taken with it.
 func (s *Sender) leftovers() (all []*name) {
 	for _, n := range s.names {
-		if n.mode != 0 && !n.channel.flags.has(flagPrivate|flagReadOnly) && !n.channel.silent {
+		if n.mode == 0 || n.channel.flags.has(flagPrivate) || n.channel.silent {
+			continue
+		} else if n.channel.flags.letWrite(n.mine) || s.brought[n.path].stamp == stampOf(n.status) { // or it is the machine's own
 			all = append(all, n)
 		}
 	}
@@ -408,7 +421,7 @@ func (s *Sender) recordLeftovers() {
 func (s *Sender) Stayed() error {
 	err := s.close()
 	if s.recorded {
-		err = errors.Join(err, s.task.Ledger.write(record{history: s.history})) // a target that crashed may have kept the files
+		err = errors.Join(err, s.task.Ledger.write(record{history: s.history, brought: s.brought})) // a target that crashed may have kept the files
 	}
 	return err
 }
@@ -418,7 +431,12 @@ func (s *Sender) Stayed() error {
 func (s *Sender) Left(certainly bool) error {
 	s.recording.Wait()
 	var err error
+	var paths []string
+	if certainly && !s.recorded {
+		err = s.task.Ledger.Drop()
+	}
 	for _, n := range s.leftovers() {
+		paths = append(paths, n.path)
 		temporary := n.use.has(made) && n.isRegular() && (n.channel.inMemory || isTemporary(filepath.Dir(n.path)))
 		if certainly && s.recorded && temporary && n.channel.ahead {
 			err = errors.Join(err, n.channel.at(n.rel, func(at spot) error {
@@ -429,6 +447,7 @@ func (s *Sender) Left(certainly bool) error {
 			}))
 		}
 	}
+	_ = syncPaths(paths) // so that they fit their record after a power cut, though the task no longer depends on them
 	return errors.Join(err, s.close())
 }
 

@@ -2,14 +2,17 @@ package files
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/moby/sys/mountinfo"
+	"golang.org/x/sys/unix"
 )
 
 // A hold is a process's descriptor, mapping or working directory.
@@ -21,7 +24,8 @@ type hold struct {
 }
 
 // holdsOf lists what a process has open, given its directory in a procfs. One that ends meanwhile has nothing.
-func holdsOf(process string, onlyWritten bool) (all []hold) {
+// skipPrivate leaves out private mappings, which are many.
+func holdsOf(process string, skipPrivate bool) (all []hold) {
 	add := func(link spot) error {
 		path, err := link.readlink()
 		if err != nil || !filepath.IsAbs(path) {
@@ -29,9 +33,6 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 		}
 		mode, err := link.stat()
 		writes := err == nil && mode.mode&0o222 == 0o200 // the link's mode tells how it was opened
-		if !writes && onlyWritten {
-			return nil
-		}
 		if s, err := statAt(link.dir, link.name, cachedOnly); err == nil {
 			all = append(all, hold{path: path, status: s, writes: writes})
 		}
@@ -46,7 +47,7 @@ func holdsOf(process string, onlyWritten bool) (all []hold) {
 		if len(f) < 6 || f[4] == "0" {
 			continue
 		}
-		if key := [3]string{f[1][3:], f[3], f[4]}; !seen[key] && (key[0] == "s" || !onlyWritten) {
+		if key := [3]string{f[1][3:], f[3], f[4]}; !seen[key] && (key[0] == "s" || !skipPrivate) {
 			start, end, _ := strings.Cut(f[0], "-")
 			before := len(all)
 			_ = add(spot{dir: atCwd, name: process + "/map_files/" + strings.TrimLeft(start, "0") + "-" + strings.TrimLeft(end, "0")})
@@ -65,55 +66,107 @@ func holdsOfAll(pids []int) (all []hold) {
 	return all
 }
 
+const (
+	// youth is how long a new process or program is looked at in every round, since it is still taking up its files.
+	youth = 2 * time.Second
+	// All are looked at again after lookEvery, or later if that would take more than one part in lookShare of the time.
+	lookEvery, lookShare = 5 * time.Second, 20
+)
+
 // users has what the machine's other processes and containers use.
 type users struct {
-	holders map[inode]string
-	mounts  []foreignMount
-	table   mountTable
-	peers   map[string]peerUse // by path
+	task    Task
+	private bool // private mappings count
+
+	holders, writers map[fileID]string
+	mounts           map[foreignMount]string
+	table            mountTable
+	peers            map[string]peerUse // by path
+
+	// mature has the time after which each process and peer has had its last look, or zero if that is past.
+	mature  map[string]time.Time
+	expires time.Time
+	// later says that the move's own helpers may have mounted the task's files by now.
+	later bool
 }
 
-// A foreignMount shows part of the machine's files in another place, as a container's volume does.
+// A fileID tells a file from an earlier one with its inode.
+type fileID struct {
+	inode
+	born unix.Timespec
+}
+
+func (s status) id() fileID { return fileID{s.inode, s.born} }
+
+// A foreignMount shows part of the machine's files to another, as a container's volume does.
 type foreignMount struct {
 	location
-	who    string
 	writes bool
+	// point is set if that is the machine's own path to them.
+	point string
 }
 
-func (t Task) findUsers(pids []int) (*users, error) {
-	u, err := findUsers(t.Recorder.machineProc(), pids, true)
-	if err != nil || t.Recorder == nil {
-		return u, err
+var (
+	// installedPaths are mounted in their usual places by containers that want the machine's own, and write nothing there.
+	installedPaths = []string{
+		"/bin", "/boot", "/etc/hosts", "/etc/localtime", "/etc/machine-id", "/etc/pki", "/etc/ssl", "/etc/ssl/certs", "/etc/timezone",
+		"/lib", "/lib64", "/lib/modules", "/sbin", "/usr", "/usr/lib", "/usr/lib64", "/usr/lib/modules", "/usr/share/zoneinfo", "/usr/share/zoneinfo/*", "/usr/share/zoneinfo/*/*",
 	}
-	for _, output := range []*os.File{os.Stdout, os.Stderr} { // which `perch run` holds too
-		if s, err := fstat(output); err == nil {
-			delete(u.holders, s.inode)
+	// watchedPaths are mounted so by those that look after the whole machine, and own none of the directories in them.
+	watchedPaths = []string{"/dev/shm", "/etc", "/run", "/tmp", "/var", "/var/lib", "/var/log", "/var/run"}
+)
+
+// lookAtAll looks at every process but this one and those that have the mounts of the task's, and asks every other program.
+func (u *users) lookAtAll(pids []int) error {
+	began := time.Now()
+	u.holders, u.writers, u.mounts = map[fileID]string{}, map[fileID]string{}, map[foreignMount]string{}
+	u.peers, u.mature = map[string]peerUse{}, map[string]time.Time{}
+	err := u.look(pids, func(key string) bool {
+		u.mature[key] = time.Time{}
+		return true
+	})
+	u.expires, u.later = time.Now().Add(max(lookEvery, lookShare*time.Since(began))), true
+	return err
+}
+
+// update looks at those that are new, and now and then at all.
+func (u *users) update(pids []int) error {
+	now := time.Now()
+	if u.expires.IsZero() { // it was told to look at none
+		return nil
+	} else if now.After(u.expires) {
+		return u.lookAtAll(pids)
+	}
+	return u.look(pids, func(key string) bool {
+		mature, known := u.mature[key]
+		if !known {
+			u.mature[key] = now.Add(youth)
+		} else if now.After(mature) {
+			u.mature[key] = time.Time{}
 		}
-	}
-	u.peers, err = t.Recorder.peers()
-	return u, err
+		return !known || !mature.IsZero()
+	})
 }
 
-// findUsers looks at every process in a procfs, but this one and those that have the mounts of the task's.
-func findUsers(proc string, task []int, onlyWriters bool) (*users, error) {
-	table, err := readMounts()
-	if err != nil {
-		return nil, err
+func (u *users) look(task []int, due func(key string) bool) (err error) {
+	if u.table, err = readMounts(); err != nil {
+		return err
 	}
+	proc := u.task.Recorder.machineProc()
 	entries, err := os.ReadDir(proc)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	u := &users{holders: map[inode]string{}, table: table}
 	self, _ := os.Readlink(proc + "/self")
 	here, _ := os.Readlink("/proc/self/ns/mnt")
+	first, _ := os.Readlink(proc + "/1/ns/mnt")
 	ours, seen := map[string]bool{}, map[string]bool{here: true}
 	for _, pid := range task {
 		namespace, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/mnt", pid))
 		ours[namespace] = true
 	}
 	for _, e := range entries {
-		if _, err := strconv.Atoi(e.Name()); err != nil || e.Name() == self {
+		if _, err := strconv.Atoi(e.Name()); err != nil || e.Name() == self || !due(e.Name()) {
 			continue
 		}
 		process := proc + "/" + e.Name()
@@ -123,45 +176,99 @@ func findUsers(proc string, task []int, onlyWriters bool) (*users, error) {
 		}
 		name, _ := os.ReadFile(process + "/comm")
 		who := fmt.Sprintf("process %s (%s)", e.Name(), bytes.TrimSpace(name))
-		for _, h := range holdsOf(process, onlyWriters) {
-			u.holders[h.status.inode] = who
+		for _, h := range holdsOf(process, !u.private) {
+			if u.holders[h.status.id()] = who; h.writes {
+				u.writers[h.status.id()] = who
+			}
 		}
 		if !seen[namespace] {
-			seen[namespace] = u.addMounts(process, who)
+			seen[namespace] = u.addMounts(process, who, namespace == first)
 		}
 	}
-	return u, nil
+	if r := u.task.Recorder; r != nil {
+		for _, output := range []*os.File{os.Stdout, os.Stderr} { // which `perch run` holds too
+			if s, err := fstat(output); err == nil {
+				delete(u.writers, s.id())
+			}
+		}
+		return u.askPeers(r.dir, r.task, func(socket string) bool { return socket != r.socket && due(socket) })
+	}
+	return u.askPeers(u.task.Machine, "", due)
 }
 
-func (u *users) addMounts(process, who string) (read bool) {
+// addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.
+func (u *users) addMounts(process, who string, isMachines bool) (read bool) {
 	text, err := os.ReadFile(process + "/mountinfo")
 	if err != nil {
 		return false
 	}
 	theirs, err := mountinfo.GetMountsFromReader(bytes.NewReader(text), nil)
+	shows := func(path string, at location) bool {
+		return slices.ContainsFunc(u.table, func(ours *mountinfo.Info) bool { return within(path, ours.Mountpoint) && locate(ours, path) == at })
+	}
+	var roots []string // where it has the machine's
+	if isMachines {
+		roots = append(roots, "/")
+	}
 	for _, m := range theirs {
-		at := locate(m, m.Mountpoint)
-		// A view of the machine's files in their usual places, or of its whole root, is what any process has.
-		usual := func(ours *mountinfo.Info) bool {
-			return within(m.Mountpoint, ours.Mountpoint) && locate(ours, m.Mountpoint) == at || ours.Mountpoint == "/" && locate(ours, "/") == at
+		if shows("/", locate(m, m.Mountpoint)) {
+			roots = append(roots, m.Mountpoint)
 		}
-		if !isKernels(m) && !slices.ContainsFunc(u.table, usual) {
-			u.mounts = append(u.mounts, foreignMount{at, "the container of " + who, !isReadOnly(m)})
+	}
+	if u.later && slices.Contains(roots, "/") {
+		return err == nil
+	}
+	for _, m := range theirs {
+		found := foreignMount{location: locate(m, m.Mountpoint), writes: !isReadOnly(m)}
+		usual := func(root string) bool {
+			rest, ok := below(m.Mountpoint, root)
+			return ok && shows("/"+rest, found.location)
+		}
+		if isKernels(m) || slices.ContainsFunc(roots, usual) {
+			continue
+		} else if shows(m.Mountpoint, found.location) {
+			found.point = m.Mountpoint
+		}
+		if !matchesAny(installedPaths, found.point) {
+			u.mounts[found] = "the container of " + who
 		}
 	}
 	return err == nil
 }
 
-// mounter returns who has mounted a path with no links, a part of it, or a directory above it.
-func (u *users) mounter(path string, onlyWriters bool) string {
-	s, err := lstat(path)
-	if err != nil {
+// sharer returns who else owns a region's path, a part of it, or a directory above it. The path has no links, and need not exist.
+func (u *users) sharer(path string, region flags) string {
+	for theirs, peer := range u.peers {
+		if dir, whole := strings.CutSuffix(theirs, allBelow); whole && dir != "" && overlap(dir, path) {
+			return "task " + peer.task
+		}
+	}
+	_, s, err := nearest(path)
+	if err != nil { // as the copy will find
 		return ""
 	}
 	at := locate(u.table.of(s), path)
-	for _, m := range u.mounts {
-		if (m.writes || !onlyWriters) && (m.within(at) || at.within(m.location)) {
-			return m.who
+	for m, who := range u.mounts {
+		// A runtime's own storage is seen by the machine's plugins too.
+		watches := m.point != "" && (region.has(flagPrivate) || slices.Contains(watchedPaths, m.point))
+		if (m.writes || !region.has(flagReadOnly)) && (m.within(at) || at.within(m.location) && !watches) {
+			return who
+		}
+	}
+	return ""
+}
+
+// MountReaches reports whether a container that mounts source at dest would share any of the files at a path. No path has links.
+func MountReaches(source, dest, path string) bool {
+	watches := source == "/" || source == dest && (slices.Contains(watchedPaths, dest) || matchesAny(installedPaths, dest))
+	return filepath.IsAbs(source) && (within(source, path) || within(path, source) && !watches)
+}
+
+// supplier returns a program that has changed any name in a directory, though the file may have gone.
+func (u *users) supplier(dir string) string {
+	for path, peer := range u.peers {
+		if peer.use.has(changed) && within(path, dir) {
+			return "task " + peer.task
 		}
 	}
 	return ""
@@ -174,31 +281,38 @@ func (u *users) rival(path string, s status, changes bool) string {
 	}
 	if peer, ok := u.peers[path]; ok && (changes || peer.use.has(changed)) {
 		return "task " + peer.task
+	} else if who := u.writers[s.id()]; who != "" || !changes {
+		return who
 	}
-	for dir := filepath.Dir(path); changes && len(u.peers) > 0 && dir != "/"; dir = filepath.Dir(dir) {
+	return u.owner(path)
+}
+
+// owner returns the program in one of whose own directories a path lies.
+func (u *users) owner(path string) string {
+	for dir := filepath.Dir(path); len(u.peers) > 0 && dir != "/"; dir = filepath.Dir(dir) {
 		if peer, ok := u.peers[dir+allBelow]; ok {
 			return "task " + peer.task
 		}
 	}
-	return u.holders[s.inode]
+	return ""
 }
 
-// UsedByOthers returns a running process or container that uses a directory, or nothing. It is for the moment before a
-// volume is deleted, when the task's own processes have ended.
-func UsedByOthers(path string) (who string, err error) {
+// UsedByOthers returns a running process, container or program that uses a directory, or nothing. It is for the moment
+// before a volume is deleted, when the task's own processes have ended. machine is as in [Task].
+func UsedByOthers(machine, path string) (who string, err error) {
 	if path, err = filepath.EvalSymlinks(path); err != nil {
 		return "", err
 	}
-	u, err := findUsers("/proc", nil, false)
-	if err != nil {
+	u := &users{task: Task{Machine: machine}, private: true}
+	if err := u.lookAtAll(nil); err != nil {
 		return "", err
 	}
-	if who := u.mounter(path, false); who != "" {
+	if who := cmp.Or(u.sharer(path, flagPrivate), u.supplier(path)); who != "" {
 		return who, nil
 	}
 	entries, err := (&region{root: root{path: path}}).scan()
 	for _, e := range entries {
-		if who := u.holders[e.inode]; who != "" {
+		if who := cmp.Or(u.holders[e.id()], u.rival(e.path, e.status, true)); who != "" {
 			return who, nil
 		}
 	}

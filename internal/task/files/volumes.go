@@ -2,6 +2,7 @@ package files
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -85,10 +86,8 @@ func (r *Recorder) Declare(v Volumes) {
 	r.volumes = v
 }
 
-// ownDirs returns the directories that are wholly the program's, and the mounts in them. The links that lead to its
-// volumes count as read, so the target gets them or is refused.
-func (p *pass) ownDirs(h history) []string {
-	own, links := h.volumes.locate()
+// madeDirs returns the directories that the program has made or renamed in common ones.
+func (h history) madeDirs() (own []string) {
 	leadsToUsed := map[string]bool{}
 	for dir := range h.dirs {
 		for ; !leadsToUsed[dir]; dir = filepath.Dir(dir) {
@@ -97,12 +96,36 @@ func (p *pass) ownDirs(h history) []string {
 	}
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
-			if path := filepath.Join(dir, name); d.common && u.has(changed) && !h.dirs[path].common {
+			if path := filepath.Join(dir, name); d.common && u.has(changed) && name != "." {
 				s, err := lstat(path)
-				renamed := err != nil && leadsToUsed[path]     // since it was heard of
-				if (renamed || s.isDir()) && !isCommon(path) { // which it has made, or renamed
+				renamed := err != nil && leadsToUsed[path] // since it was heard of
+				if (renamed || s.isDir()) && (u.has(made) && !isAnyones(path) || !h.dirs[path].common && !isCommon(path)) {
 					own = append(own, path)
 				}
+			}
+		}
+	}
+	return own
+}
+
+// isAnyones reports whether a common directory is made by whichever program first needs it, as ~/.cache is.
+func isAnyones(dir string) bool {
+	if !isTemporary(dir) && !strings.Contains(dir, "/.") && !within(dir, "/run") {
+		return false
+	}
+	s, _ := lstat(dir)
+	return s.isDir() && isCommon(dir)
+}
+
+// ownDirs returns the directories that are wholly the program's, and the mounts in them. The links that lead to its
+// volumes count as read, so the target gets them or is refused. So do the common directories that it has made.
+func (p *pass) ownDirs(h history) []string {
+	own, links := h.volumes.locate()
+	own = append(own, h.madeDirs()...)
+	for dir, d := range maps.Clone(h.dirs) {
+		for name, u := range d.names {
+			if path := filepath.Join(dir, name); d.common && u.has(made) && isAnyones(path) {
+				h.add(path, ".", read)
 			}
 		}
 	}

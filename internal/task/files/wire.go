@@ -44,9 +44,12 @@ const (
 	opSetAway // path is about to be renamed to other
 	opAdopted // a directory had these attributes
 	opPlaced  // every file is in place, so the move may commit; names are as in opHistory
-	opLeft    // in a ledger: the task left this file behind
+	opLeft    // the task left this file behind or, in a journal, would leave this adopted directory
 
 	opVolumes // names are a program's
+
+	opHidden // in a journal: the file at path will be renamed to other
+	opWindow // see [window]
 )
 
 type flags uint16
@@ -59,11 +62,14 @@ const (
 	flagExact                      // a directory that holds nothing but what is sent
 	flagMine                       // a file that the task changes
 	flagFresh                      // one that is sent from its beginning
-	flagFinal                      // the task has stopped
+	flagFinal                      // the task has stopped or, in a journal, the file is not being written
 	flagReserved                   // a file whose holes have room allocated
 )
 
 func (f flags) has(other flags) bool { return f&other != 0 }
+
+// letWrite reports whether a task may write to a file of a region, given whether it has been seen to.
+func (f flags) letWrite(mine bool) bool { return mine || !f.has(flagPartial|flagReadOnly) }
 
 func flagIf(set bool, f flags) flags {
 	if set {

@@ -16,7 +16,7 @@ import (
 
 // pipeline returns a workload's mover, with all that travels beside its images.
 func (s *supervisor) pipeline(scratch string, w criu.Workload) *criu.Pipeline {
-	task := files.Task{Recorder: s.recorder}
+	task := files.Task{Recorder: s.recorder, Machine: s.Task.Dir}
 	if container, ok := w.(interface{ Files() ([]files.Tree, error) }); ok {
 		task.Trees = container.Files
 	}
@@ -40,6 +40,9 @@ func (s *supervisor) recordFiles() (err error) {
 		return fmt.Errorf("record which files the program uses: %w", err)
 	}
 	s.recorder.Declare(s.Volumes)
+	if ledger, err := ledgerOf(s.Task); err == nil { // or nothing can arrive
+		return ledger.CheckUnclaimed(s.Volumes)
+	}
 	return nil
 }
 
@@ -73,7 +76,10 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 // recoverFiles ends an arrival whose supervisor has died.
 func (m *Mover) recoverFiles(t mover.Task) {
 	if ledger, err := ledgerOf(t); err == nil { // or nothing has arrived
-		if err := ledger.Recover(t.Fate == mover.Abandoned); err != nil {
+		if err = ledger.Recover(t.Fate == mover.Abandoned); err == nil && t.Fate == mover.Deleted {
+			err = ledger.Drop()
+		}
+		if err != nil {
 			m.logger.Error("cannot clear up the files of a move", "task", t.ID, "err", err)
 		}
 	}

@@ -70,10 +70,10 @@ func (v volume) userAmong(containers []container) string {
 // localDisks are the kinds of file system that no other machine can have.
 var localDisks = []int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1 /* ZFS */}
 
-// sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some of.
+// sharesLocalBind returns a path of this machine's that a container may write, and that a stopped one mounts some or all of.
 func (c container) sharesLocalBind(other container) string {
 	for _, m := range c.Mounts {
-		within := func(o mount) bool { return strings.HasPrefix(resolve(o.Source)+"/", resolve(m.Source)+"/") }
+		within := func(o mount) bool { return files.MountReaches(resolve(o.Source), o.Destination, resolve(m.Source)) }
 		if m.Type != "bind" || !m.RW || other.State.Status == "running" || !slices.ContainsFunc(other.Mounts, within) {
 			continue
 		}
@@ -174,7 +174,7 @@ func (e Engine) removeVolumes(ctx context.Context, n *transit.Note) error {
 		if ours := v.Anonymous || v.Labels[transit.Label] == n.Token || v.CreatedAt == noted.Created; !ours || v.userAmong(others) != "" {
 			continue
 		}
-		user, err := files.UsedByOthers(v.Mountpoint)
+		user, err := files.UsedByOthers(n.Machine, v.Mountpoint)
 		if err == nil && user == "" {
 			err = e.do(ctx, "volume", "rm", v.Name)
 		}

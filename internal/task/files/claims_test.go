@@ -1,0 +1,190 @@
+package files
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// another returns the same machine as another task sees it.
+func (s site) another() *site {
+	s.task.Ledger += "-other"
+	return &s
+}
+
+// neighbour starts the recorder of another program on a machine, which uses nothing but its volumes.
+func neighbour(t *testing.T, machine string, volumes ...string) *Recorder {
+	r, err := Record(machine, "neighbour")
+	must(t, err)
+	for _, kind := range []uint{unix.FAN_MARK_MOUNT, unix.FAN_MARK_FILESYSTEM} {
+		must(t, unix.FanotifyMark(r.eventsFD, unix.FAN_MARK_FLUSH|kind, 0, atCwd, ""))
+	}
+	r.Declare(volumes)
+	t.Cleanup(r.Close)
+	return r
+}
+
+func TestAnArrivalClaimsItsPathBothWays(t *testing.T) {
+	watchSyncs(t)
+	for _, paths := range [][2]string{{"", ""}, {"", "/sub"}, {"/sub", ""}} {
+		all := sites(t, t.TempDir(), Tree{Kind: Bind}, "a", "b", "c")
+		at := func(s *site, path string) *site {
+			trees, _ := s.task.Trees()
+			trees[0].Path += path
+			s.task.Trees = func() ([]Tree, error) { return trees, nil }
+			return s
+		}
+		fill(t, all[0].dir+paths[0])
+		fill(t, all[1].dir+paths[1])
+		from, to := at(all[1], paths[1]), at(all[2].another(), paths[1])
+		first := begin(at(all[0], paths[0]), at(all[2], paths[0]))
+		must(t, first.step(false))
+		refused(t, carry(t, from, to), "another task is bringing")
+		if paths[1] != "" {
+			refused(t, to.task.Ledger.CheckUnclaimed(Volumes{to.dir}), "is moving to this machine")
+		}
+		first.abort(t)
+		must(t, carry(t, from, to), first.to.task.Ledger.CheckUnclaimed(Volumes{to.dir}))
+	}
+}
+
+func TestAProgramsVolumeIsItsOwnThoughEmpty(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	a.task.Machine = t.TempDir()
+	b.task.Machine = a.task.Machine
+	other := neighbour(t, a.task.Machine)
+	for volume, want := range map[string]string{
+		fill(t, a.dir): "task neighbour also uses", fill(t, a.dir+"/sub"): "task neighbour also uses", filepath.Dir(b.dir): "task neighbour uses",
+	} {
+		other.Declare(Volumes{volume})
+		refused(t, carry(t, a, b), want)
+		if who, err := UsedByOthers(a.task.Machine, volume); who == "" {
+			t.Errorf("nobody uses %s (%v)", volume, err)
+		}
+	}
+	other.Close()
+	must(t, carry(t, a, b))
+}
+
+// contained starts a process with a root of its own, in which one of the machine's directories is at its usual path.
+func contained(t *testing.T, dir string) (stop func()) {
+	top := t.TempDir()
+	_, stop = linger(t, &syscall.SysProcAttr{Unshareflags: unix.CLONE_NEWNS}, "mount -t tmpfs tmpfs "+top+"; cd "+top+
+		"; for d in /usr /bin /lib /lib64 "+dir+"; do [ ! -d $d ] || { mkdir -p .$d; mount --bind $d .$d; }; done; exec chroot . sh -c 'echo; read x'")
+	return stop
+}
+
+func TestAContainerWithTheSamePathIsSeenWheneverItStarts(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	for _, dir := range []string{fill(t, a.dir), filepath.Dir(b.dir)} {
+		m := begin(a, b)
+		must(t, m.step(false))
+		stop := contained(t, dir)
+		refused(t, m.step(false), "the container of")
+		m.abort(t)
+		refused(t, carry(t, a, b), "the container of")
+		stop()
+	}
+	must(t, carry(t, a, b))
+}
+
+func TestWhichMountsReachAPath(t *testing.T) {
+	for mount, want := range map[[2]string]bool{
+		{"/var/lib/app", "/data"}: true, {"/var/lib/app/db/x", "/x"}: true, {"/var/lib", "/data"}: true,
+		{"/var/lib", "/var/lib"}: false, {"/", "/host"}: false, {"/var/lib/app/db2", "/data"}: false, {"", "/tmp"}: false,
+	} {
+		if MountReaches(mount[0], mount[1], "/var/lib/app/db") != want {
+			t.Errorf("%q was misjudged", mount)
+		}
+	}
+}
+
+func TestAChangeToWhatHasArrivedAbortsTheMove(t *testing.T) {
+	watchSyncs(t)
+	for script, stays := range map[string]string{
+		"rm sub/db": "", "rm -r sub": "", "chmod 600 sub/db": "", "chmod 700 sub": "", "rmdir empty": "",
+		"echo theirs >>sub/db": "sub/db", "echo theirs >new; mv new sub/db": "sub/db", "echo theirs >sub/new": "sub/new",
+	} {
+		for _, sentAgain := range []bool{false, true} {
+			a, b := pair(t, Tree{Kind: Bind})
+			fill(t, a.dir, "sub/db", "one", "empty/", "")
+			m := begin(a, b)
+			m.sender.users, m.receiver.users = new(users), func() (*users, error) { return new(users), nil } // which only take time
+			must(t, m.step(false))
+			if shell(t, b.dir, script); sentAgain {
+				fill(t, a.dir, "sub/db", "two")
+			}
+			refused(t, m.step(true), "target")
+			m.abort(t)
+			if data, _ := os.ReadFile(b.dir + "/" + stays); stays != "" && !bytes.Contains(data, []byte("theirs")) {
+				t.Errorf("after %q, the abort left %q", script, data)
+			}
+		}
+	}
+}
+
+func TestAWriteToAHalfArrivedFileAbortsTheMove(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "db", noise(0, 4*blockSize))
+	m := begin(a, b)
+	must(t, m.send(false))
+	stream := &pausing{bytes.NewReader(m.stream), 2 * blockSize, func() { shell(t, b.dir, "echo theirs 1<>db") }}
+	refused(t, m.receiver.Receive(t.Context(), stream, false), "changed on the target")
+	m.abort(t)
+}
+
+func TestAnEqualCopyGivesWayToTheTasksOwn(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "db", "one", "backed-up", "two", "sub/x", "three")
+	shell(t, a.dir, "cp -a . "+b.dir+"; cp db "+b.dir+"/link; ln db link; touch -d 2020-01-01 db sub; cd "+b.dir+"; ln backed-up ../backup")
+	before, m := contents(t, filepath.Dir(b.dir)), begin(a, b)
+	must(t, m.step(false))
+	m.abort(t)
+	alike(t, before, contents(t, filepath.Dir(b.dir)))
+	must(t, carry(t, a, b))
+	alike(t, picture(t, a.dir), picture(t, b.dir))
+	if s, err := lstat(b.dir + "/backed-up"); s.links != 1 {
+		t.Errorf("the task's file has %d names (%v)", s.links, err)
+	}
+}
+
+func TestAFileThatAnotherHoldsIsNotReplaced(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	fill(t, a.dir, "lock", "")
+	_, stop := linger(t, nil, "exec 3<"+fill(t, b.dir, "lock", "")+"/lock")
+	refused(t, carry(t, a, b), "(sh) uses")
+	stop()
+	must(t, carry(t, a, b))
+	linger(t, nil, "exec 3<"+a.dir+"/lock") // a mere reader does not keep what the task left
+	_, stop = linger(t, nil, "exec 3<"+a.dir+"/lock; flock 3")
+	refused(t, carry(t, b, a), "(sh) uses")
+	stop()
+	must(t, carry(t, b, a))
+}
+
+func TestOnlyAReadOnlyCopyThatAMoveMadeIsReplaced(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind, ReadOnly: true})
+	fill(t, a.dir, "sub/settings", "first")
+	must(t, carry(t, a, b), carry(t, b, a))
+	fill(t, a.dir, "sub/settings", "second", "more", "")
+	must(t, carry(t, a, b))
+	alike(t, picture(t, a.dir), picture(t, b.dir))
+	fill(t, b.dir, "sub/settings", "only b's")
+	refused(t, carry(t, b, a), "differs")
+}

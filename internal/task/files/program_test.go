@@ -1,0 +1,149 @@
+package files
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// A traveller is a program among machines that each have their own directory at one common path. The test's children are
+// its processes, and the test itself is everybody else.
+type traveller struct {
+	t      *testing.T
+	common string
+	shown  string // the machine whose directory is there
+	at     *site
+}
+
+// travel starts one on the machine a, with some files and perhaps a volume.
+func travel(t *testing.T, volume string, has ...string) *traveller {
+	watchSyncs(t)
+	p := &traveller{t: t, common: mount(t, "tmpfs", t.TempDir(), "tmpfs", 0, "") + "/common", shown: "a"}
+	for _, machine := range []string{"a", "b", "c"} {
+		must(t, unix.Chmod(fill(t, p.dir(machine)), 0o1777))
+	}
+	fill(t, p.common, has...)
+	if p.at = p.site("a"); volume != "" {
+		p.at.task.Recorder.Declare(Volumes{filepath.Join(p.common, volume)})
+	}
+	return p
+}
+
+// dir returns where a machine's directory is for now.
+func (p *traveller) dir(machine string) string {
+	if machine == p.shown {
+		return p.common
+	}
+	return p.common + "-" + machine
+}
+
+func (p *traveller) site(machine string) *site {
+	own := fill(p.t, p.common+"-of-"+machine)
+	r, err := Record(own, "task")
+	must(p.t, err)
+	p.t.Cleanup(r.Close)
+	return &site{task: Task{Ledger: Ledger(own + "/ledgers/task"), Recorder: r, Processes: func() ([]int, error) { return nil, nil }}, enter: func() {
+		if machine != p.shown {
+			must(p.t, os.Rename(p.common, p.common+"-"+p.shown), os.Rename(p.dir(machine), p.common))
+			p.shown = machine
+		}
+	}}
+}
+
+func (p *traveller) run(script string) {
+	p.t.Helper()
+	p.at.enter()
+	shell(p.t, p.common, script)
+}
+
+func (p *traveller) move(machine string) error {
+	p.t.Helper()
+	to := p.site(machine)
+	err := carry(p.t, p.at, to)
+	if err == nil {
+		p.at = to
+	}
+	return err
+}
+
+// expect takes pairs of a path and its contents, which are empty if it must not exist.
+func (p *traveller) expect(machine string, pairs ...string) {
+	p.t.Helper()
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		if data, err := os.ReadFile(filepath.Join(p.dir(machine), pairs[0])); string(data) != pairs[1] || pairs[1] == "" && !absent(err) {
+			p.t.Errorf("%s has %q in %s (%v), want %q", machine, data, pairs[0], err, pairs[1])
+		}
+	}
+}
+
+func TestAMoveTakesNoFileOfTheMachinesForTheProgramsOwn(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "", "settings", "common")
+	fill(t, p.dir("b"), "settings", "common", "helper", "equal")
+	p.run("umask 22; cat settings; printf equal >helper; printf own | tee scratch export edited; rm export")
+	fill(t, p.common, "export", "a job's", "new", "an operator's")
+	must(t, os.Rename(p.common+"/new", p.common+"/edited"), p.move("b"))
+	p.expect("a", "export", "a job's", "edited", "an operator's")
+	p.expect("b", "export", "", "edited", "an operator's", "scratch", "own")
+
+	fill(t, p.dir("b"), "settings", "only b's")
+	refused(t, p.move("a"), "differs")
+	p.expect("a", "settings", "common")
+
+	m := begin(p.at, p.site("c"))
+	must(t, m.step(false), m.step(true), m.receiver.Keep())
+	m.from.enter()
+	must(t, m.sender.Left(true))
+	p.expect("b", "helper", "equal", "scratch", "")
+}
+
+func TestAFileInACommonDirectoryIsHiddenUntilTheLastRound(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "", "script", "equal")
+	p.run("cat script; printf mine >log; printf old >state; printf x >brief")
+	m := begin(p.at, p.site("b"))
+	must(t, m.step(false))
+	p.expect("b", "log", "")
+	fill(t, p.dir("b"), "log", "a resident's")
+	refused(t, m.step(true), "another")
+	m.abort(t)
+	if all, _ := os.ReadDir(p.dir("b")); len(all) != 1 {
+		t.Error("the abort left", all)
+	}
+	p.expect("b", "log", "a resident's")
+
+	m = begin(p.at, p.site("c"))
+	must(t, m.step(false))
+	p.run("mv log log.1; ln log.1 twin; printf next >log; printf new >state; rm brief")
+	fill(t, p.dir("c"), "script", "equal")
+	must(t, m.step(true))
+	m.commit(t)
+	alike(t, contents(t, p.dir("a")), contents(t, p.dir("c")))
+}
+
+func TestNoNameOrModeKeepsAProgramsOwnFromMoving(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "team/db", "team/db/__pycache__/notes", "one", "team/db/__pycache__/x.pyc", "code", "team/db/"+movePrefix+"notes", "two")
+	_ = unix.Setxattr(p.common+"/team", "user.note", []byte("x"), 0) // which a tmpfs has since Linux 6.6
+	p.run("mkdir -m 1777 uploads .X11-unix; echo >uploads/x")
+	must(t, p.move("b"))
+	alike(t, contents(t, p.dir("a")), contents(t, p.dir("b")))
+	fill(t, p.dir("c"), "team/db/__pycache__/x.pyc", "older code", "team/db/__pycache__/y.pyc", "more")
+	must(t, p.move("c"))
+	p.expect("c", "team/db/__pycache__/x.pyc", "code")
+}
+
+func TestEveryFileOfACrowdedDirectoryCounts(t *testing.T) {
+	dir := fill(t, t.TempDir(), "a", "", "b", "", "sub/", "")
+	if got := (usedDir{names: map[string]use{".": read, anyName: read, "b": read}}).list(dir); len(got) != 2 {
+		t.Error("got", got)
+	}
+}

@@ -1,0 +1,101 @@
+package files
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// originSuffix names the symbolic link that says where a file which is set aside belongs. It is made first and in the same
+// directory, so it outlasts a power cut that the journal's step does not.
+const originSuffix = ".from"
+
+// undo leaves whatever another has written to the arrival's files, or has put in their place or beside them.
+func undo(steps []message) (failed error) {
+	made, windows := lastMade(steps), lostWindows(steps)
+	for _, m := range steps {
+		if hidden, ok := made[m.path]; ok && m.op == opHidden && made[m.other].op == 0 && hidden.stamp().ino != 0 { // it may have its name by now
+			made[m.other] = hidden
+		}
+	}
+	var lost *window // all end at once
+	for _, w := range windows {
+		failed, lost = cmp.Or(failed, w.addLost(made)), &w
+	}
+	paths := sortedKeys(made)
+	for _, path := range slices.Backward(paths) {
+		if !isAside(path) {
+			failed = cmp.Or(failed, unmake(path, made[path], lost))
+		}
+	}
+	for _, m := range slices.Backward(steps) {
+		if m.op == opSetAway {
+			failed, paths = cmp.Or(failed, putBack(m.other, m.path)), append(paths, m.path)
+		} else if m.op == opMade && isAside(m.path) {
+			failed = cmp.Or(failed, emptyAside(m.path), unmake(m.path, made[m.path], lost))
+		}
+	}
+	for _, m := range slices.Backward(steps) {
+		if m.op == opAdopted {
+			failed = cmp.Or(failed, unlessDisplaced(atPath(m.path, func(s spot) error { return s.setAttrs(m.attrs) })))
+		}
+	}
+	return cmp.Or(failed, syncPaths(paths)) // before the journal goes
+}
+
+func putBack(aside, path string) error {
+	if err := rename(aside, path); !errors.Is(err, unix.EEXIST) {
+		return unlessDisplaced(err)
+	}
+	return nil
+}
+
+// emptyAside puts back what no step has told of. A file whose name has been taken stays, and so does its link.
+func emptyAside(dir string) error {
+	asides := map[string]string{} // by origin
+	err := atPath(dir, func(s spot) error {
+		return s.each(func(link spot) error {
+			aside, is := strings.CutSuffix(link.path, originSuffix)
+			if !is {
+				return nil
+			}
+			origin, err := link.readlink()
+			asides[origin] = aside
+			return err
+		})
+	})
+	for _, origin := range sortedKeys(asides) {
+		err = cmp.Or(err, putBack(asides[origin], origin))
+		if _, missing := lstat(asides[origin]); absent(missing) {
+			err = cmp.Or(err, atPath(asides[origin]+originSuffix, removeAll))
+		}
+	}
+	return unlessDisplaced(err)
+}
+
+// unmake removes a file if it is still the arrival's alone. lost is set if the journal may lack later steps.
+func unmake(path string, step message, lost *window) error {
+	return unlessDisplaced(atPath(path, func(s spot) error {
+		now, err := s.stat()
+		if err != nil {
+			return err
+		}
+		was := step.stamp()
+		ours := stampOf(now).identity() == was.identity() || now.isSocket() || was.ino == 0 && now.size == 0
+		written := now.isRegular() && (now.size != was.size || now.mtime != was.mtime)
+		byAnother := step.flags.has(flagFinal)
+		if lost != nil {
+			byAnother = !lost.mayHaveChanged(now)
+		}
+		if !ours || now.kind() != was.mode&unix.S_IFMT || written && byAnother {
+			return nil
+		}
+		if err := s.remove(now.isDir()); !errors.Is(err, unix.ENOTEMPTY) {
+			return err
+		}
+		return nil
+	}))
+}

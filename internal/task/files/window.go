@@ -1,0 +1,113 @@
+package files
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// windowLength is less than a machine takes to boot.
+const windowLength = 8 * time.Second
+
+// A window is a time in which an arrival may change a region before its journal's steps are on disk, since a sync for each
+// would take too long. The window itself is synced first, and tells after a power cut which files may be the arrival's.
+type window struct {
+	path   string
+	prefix string    // of the names that it makes, if the directory is not the task's own
+	synced time.Time // all that it did before then is on disk
+	end    time.Time
+	boot   string
+}
+
+// thisBoot differs after any start of the machine. It is a variable so that tests can reboot.
+var thisBoot = func() string {
+	id, _ := bootID()
+	run, _ := stat("/run") // a machine that is itself a container keeps its kernel
+	return fmt.Sprint(id, run.inode, run.born)
+}
+
+func timeOf(t unix.Timespec) time.Time { return time.Unix(t.Unix()) }
+
+func (w window) message() message {
+	times := attrs{atime: unix.NsecToTimespec(w.synced.UnixNano()), mtime: unix.NsecToTimespec(w.end.UnixNano())}
+	return message{op: opWindow, path: w.path, other: w.prefix, names: []string{w.boot}, attrs: times}
+}
+
+// openWindow comes before each change to a place.
+func (r *Receiver) openWindow(p *place) error {
+	if p.disk == nil || p.flags.has(flagPrivate) || p.written && time.Until(r.windowEnd) > windowLength/2 {
+		return nil
+	}
+	p.written, r.windowEnd = true, coarseNow().Add(windowLength)
+	for _, p := range r.places { // all at once, so that the freeze waits for one sync at most
+		if !p.written {
+			continue
+		}
+		w := window{path: p.path, synced: r.synced, end: r.windowEnd, boot: thisBoot()}
+		if p.flags.has(flagPartial) {
+			w.prefix = hiddenPrefix
+		}
+		if err := r.journal.add(w.message()); err != nil {
+			return err
+		}
+	}
+	return r.journal.sync()
+}
+
+// lostWindows returns the last of each region, if the machine has stopped since. Otherwise the journal has every step.
+func lostWindows(steps []message) map[string]window {
+	all, boot := map[string]window{}, thisBoot()
+	for _, m := range steps {
+		if m.op == opWindow && strings.Join(m.names, "") != boot {
+			all[m.path] = window{path: m.path, prefix: m.other, synced: timeOf(m.atime), end: timeOf(m.mtime)}
+		}
+	}
+	return all
+}
+
+// mayHaveChanged reports whether the last change to a file that the arrival made may be its own. It leaves none with the
+// time of its write.
+func (w window) mayHaveChanged(s status) bool {
+	changed := timeOf(s.ctime)
+	return !changed.After(w.end) && (!changed.Before(w.synced) || s.mtime != s.ctime)
+}
+
+// made reports whether a file was born in the window as an arrival's are: closed to all others until it has the source's times.
+func (w window) made(s status) bool {
+	born := timeOf(s.born)
+	unfinished := s.mode&0o077 == 0 && int(s.uid) == os.Geteuid()
+	return !born.After(w.end) && !born.Before(w.end.Add(-windowLength)) && (unfinished || timeOf(s.mtime).Before(born))
+}
+
+// addLost adds the files whose steps did not reach the disk.
+func (w window) addLost(made map[string]message) error {
+	known := map[stamp]bool{}
+	for _, m := range made {
+		known[m.stamp().identity()] = true
+	}
+	r := &region{root: root{path: w.path}, flags: flagPrivate} // so that a move's own names are listed
+	if w.prefix != "" {
+		all, err := os.ReadDir(w.path)
+		if r.flags = flagPartial; err != nil {
+			return unlessDisplaced(err)
+		}
+		for _, e := range all {
+			if strings.HasPrefix(e.Name(), w.prefix) {
+				r.names = append(r.names, e.Name())
+			}
+		}
+	}
+	entries, err := r.scan()
+	for _, e := range entries {
+		file, listed := stampOf(e.status), made[e.path]
+		aside := isAside(e.path) || isAside(filepath.Dir(e.path))
+		if listed.stamp().identity() != file.identity() && !aside && (w.made(e.status) || known[file.identity()]) {
+			made[e.path] = file.message(opMade, e.path)
+		}
+	}
+	return unlessDisplaced(err)
+}
