@@ -49,9 +49,12 @@ type kernel struct {
 	// These two give the frontend that a backend must seem to be. The first is by a socket's cookie, and is lost when that
 	// moves. The second is by its mark, which moves with it, but recalls only the last Service that it sent to.
 	bySocket, byMark *ebpf.Map
+	// affine has the frontends with session affinity, and byPod their last backend for the cookie of each network namespace.
+	affine, byPod *ebpf.Map
 
-	applied  table
-	departed departures
+	applied       table
+	appliedAffine map[frontend]bool
+	departed      departures
 }
 
 func newKernel() (*kernel, error) {
@@ -66,14 +69,31 @@ func newKernel() (*kernel, error) {
 		backends: create(ebpf.Hash, endpoint{}, maxSlots, unix.BPF_F_NO_PREALLOC),
 		byMark:   create(ebpf.Hash, endpoint{}, maxEntries, unix.BPF_F_NO_PREALLOC),
 		bySocket: create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
+		affine:   create(ebpf.Hash, uint32(0), maxEntries, unix.BPF_F_NO_PREALLOC),
+		byPod:    create(ebpf.LRUHash, endpoint{}, maxSockets, 0),
 		departed: departures{},
 	}, failed
 }
 
 func (k *kernel) close() {
-	for _, m := range []*ebpf.Map{k.services, k.backends, k.bySocket, k.byMark} {
+	for _, m := range []*ebpf.Map{k.services, k.backends, k.bySocket, k.byMark, k.affine, k.byPod} {
 		_ = m.Close() // attached programs keep it
 	}
+}
+
+func (k *kernel) setAffine(all map[frontend]bool) (err error) {
+	for f := range all {
+		if !k.appliedAffine[f] {
+			err = errors.Join(err, k.affine.Put(endpointOf(f.AddrPort, f.protocol, 0), uint32(0)))
+		}
+	}
+	for f := range k.appliedAffine {
+		if !all[f] {
+			err = errors.Join(err, k.affine.Delete(endpointOf(f.AddrPort, f.protocol, 0)))
+		}
+	}
+	k.appliedAffine = all
+	return err
 }
 
 // apply writes what has changed, in an order that always leaves a connecting socket a backend.
@@ -160,7 +180,9 @@ func (k *kernel) attach(root string) error {
 }
 
 // Remove ends the translation on this node.
-func Remove(root string) error { return replace(root, func(int, ebpf.AttachType) error { return nil }) }
+func Remove(root string) error {
+	return errors.Join(replace(root, func(int, ebpf.AttachType) error { return nil }), keepApart(false))
+}
 
 // replace calls attach for each hook, and then detaches the programs of ours that it had before.
 func replace(root string, attach func(cgroup int, hook ebpf.AttachType) error) error {

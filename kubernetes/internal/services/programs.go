@@ -64,6 +64,9 @@ func pass() code { return label("pass", code{asm.Mov.Imm(asm.R0, 1), asm.Return(
 
 // toBackend is the program for a socket that connects or sends. pick leaves in R0 the number that chooses the backend.
 func (k *kernel) toBackend(node uint64, pick code) code {
+	unlessAffine := func(to string) code {
+		return slices.Concat(code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.affine, named), code{asm.JEq.Imm(asm.R0, 0, to)})
+	}
 	return slices.Concat(
 		begin(),
 		ask(asm.FnGetNetnsCookie), code{asm.LoadImm(asm.R1, int64(node), asm.DWord), asm.JEq.Reg(asm.R0, asm.R1, "pass")},
@@ -74,13 +77,21 @@ func (k *kernel) toBackend(node uint64, pick code) code {
 			asm.LoadMem(count, asm.R0, 0, asm.Word), asm.LoadMem(mark, asm.R0, 4, asm.Word),
 			asm.JEq.Imm(count, 0, "refuse"),
 		},
-		pick, code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),
+		unlessAffine("pick"), ask(asm.FnGetNetnsCookie), onMap(asm.FnMapLookupElem, k.byPod, named),
+		code{asm.JEq.Imm(asm.R0, 0, "pick")}, copyWords(asm.RFP, chosen, asm.R0, 0, extraAt),
+		code{asm.Mov.Reg(asm.R0, mark)}, onMap(asm.FnMapLookupElem, k.byMark, chosen), // which has it until it leaves
+		code{asm.JNE.Imm(asm.R0, 0, "rewrite")},
+
+		label("pick", pick), code{asm.Mod.Reg32(asm.R0, count)}, onMap(asm.FnMapLookupElem, k.backends, named),
 		code{asm.JNE.Imm(asm.R0, 0, "translate")},
 		code{asm.Mov.Imm(asm.R0, 0)}, onMap(asm.FnMapLookupElem, k.backends, named), // the list has just got shorter
 		code{asm.JEq.Imm(asm.R0, 0, "refuse")},
 
-		label("translate", copyWords(asm.RFP, chosen, asm.R0, 0, extraAt)),
-		copyWords(call, atAddress, asm.RFP, chosen, protocolAt),
+		label("translate", copyWords(asm.RFP, chosen, asm.R0, 0, endpointSize)),
+		unlessAffine("rewrite"),
+		ask(asm.FnGetNetnsCookie), pointTo(asm.R3, chosen), code{asm.Mov.Imm(asm.R4, unix.BPF_ANY)}, onMap(asm.FnMapUpdateElem, k.byPod, named),
+
+		label("rewrite", copyWords(call, atAddress, asm.RFP, chosen, protocolAt)),
 		ask(asm.FnGetSocketCookie), pointTo(asm.R3, named), code{asm.Mov.Imm(asm.R4, unix.BPF_ANY)}, onMap(asm.FnMapUpdateElem, k.bySocket, chosen),
 		code{asm.JEq.Imm(oldMark, 0, "mark"), asm.JEq.Reg(oldMark, mark, "pass")},
 		code{asm.RSh.Imm(oldMark, markBits), asm.JNE.Imm(oldMark, markTag, "pass")}, // the program's own mark stays

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/netip"
 	"slices"
@@ -31,6 +32,9 @@ type Config struct {
 	Cgroup string
 	// Outside has the prefixes that pods reach through gateways.
 	Outside []netip.Prefix
+
+	// apart says that the cluster has tenants.
+	apart bool
 }
 
 // A frontend is one port of a Service.
@@ -53,7 +57,7 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		default:
 		}
 	}
-	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}} {
+	for _, kind := range []kube.Object{&corev1.Service{}, &discoveryv1.EndpointSlice{}, &corev1.Namespace{}} {
 		informer, err := from.GetInformer(ctx, kind)
 		if err != nil {
 			return err
@@ -74,10 +78,18 @@ func Run(ctx context.Context, from cache.Cache, cfg Config, ready func()) error 
 		began := time.Now()
 		var services corev1.ServiceList
 		var endpoints discoveryv1.EndpointSliceList
-		if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
+		was := cfg.apart
+		if cfg.apart, err = hasTenants(ctx, from); err != nil {
 			return err
-		} else if err := k.apply(cfg.tableOf(services.Items, endpoints.Items)); err != nil {
+		} else if err := errors.Join(from.List(ctx, &services, kube.UnsafeDisableDeepCopy), from.List(ctx, &endpoints, kube.UnsafeDisableDeepCopy)); err != nil {
 			return err
+		} else if err := errors.Join(k.setAffine(affine(services.Items)), k.apply(cfg.tableOf(services.Items, endpoints.Items))); err != nil {
+			return err
+		}
+		if first || cfg.apart != was {
+			if err := keepApart(cfg.apart); err != nil {
+				return fmt.Errorf("keep kube-proxy from crossing tenants: %w", err)
+			}
 		}
 		if first {
 			if err := k.attach(cfg.Cgroup); err != nil {
@@ -119,12 +131,27 @@ func (cfg Config) tableOf(services []corev1.Service, all []discoveryv1.EndpointS
 	for _, s := range services {
 		for _, text := range s.Spec.ClusterIPs {
 			// Affinity is state that a node would hold.
-			if ip, _ := netip.ParseAddr(text); ip.Is6() && s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP {
+			if ip, _ := netip.ParseAddr(text); ip.Is6() && (cfg.apart || s.Spec.SessionAffinity != corev1.ServiceAffinityClientIP) {
 				cfg.addPorts(t, ip, &s, byService[kube.ObjectKeyFromObject(&s)])
 			}
 		}
 	}
 	return t
+}
+
+// affine returns the frontends at which a pod keeps its backend.
+func affine(services []corev1.Service) map[frontend]bool {
+	all := map[frontend]bool{}
+	for _, s := range services {
+		for _, text := range s.Spec.ClusterIPs {
+			if ip, _ := netip.ParseAddr(text); ip.Is6() && s.Spec.SessionAffinity == corev1.ServiceAffinityClientIP {
+				for _, port := range s.Spec.Ports {
+					all[frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocols[port.Protocol]}] = true
+				}
+			}
+		}
+	}
+	return all
 }
 
 func (cfg Config) addPorts(t table, ip netip.Addr, s *corev1.Service, endpoints []discoveryv1.EndpointSlice) {
@@ -134,6 +161,9 @@ func (cfg Config) addPorts(t table, ip netip.Addr, s *corev1.Service, endpoints 
 	local := s.Spec.InternalTrafficPolicy != nil && *s.Spec.InternalTrafficPolicy == corev1.ServiceInternalTrafficPolicyLocal
 	for _, port := range s.Spec.Ports {
 		backends := cfg.backends(port.Name, local, endpoints)
+		if cfg.apart && slices.ContainsFunc(backends, func(b netip.AddrPort) bool { return addr.Prefix().Contains(b.Addr()) }) {
+			backends = slices.DeleteFunc(backends, unreachable)
+		}
 		if protocol, known := protocols[port.Protocol]; known && !slices.ContainsFunc(backends, unreachable) {
 			t[frontend{netip.AddrPortFrom(ip, uint16(port.Port)), protocol}] = backends
 		}

@@ -59,6 +59,21 @@ func TestWhichBackendsAServiceGets(t *testing.T) {
 	}
 }
 
+func TestWithTenantsNoPodIsLeftToKubeProxy(t *testing.T) {
+	const pod = "fd70:6572:6368::1"
+	table := Config{apart: true}.tableOf(
+		[]corev1.Service{{ObjectMeta: metav1.ObjectMeta{Name: "s"}, Spec: corev1.ServiceSpec{
+			ClusterIPs: []string{"fd00:96::5"}, Ports: []corev1.ServicePort{{Port: 80, Protocol: corev1.ProtocolTCP}}, SessionAffinity: corev1.ServiceAffinityClientIP,
+		}}},
+		[]discoveryv1.EndpointSlice{{
+			ObjectMeta: metav1.ObjectMeta{Labels: map[string]string{discoveryv1.LabelServiceName: "s"}}, AddressType: discoveryv1.AddressTypeIPv6,
+			Endpoints: []discoveryv1.Endpoint{{Addresses: []string{pod}}, {Addresses: []string{"fd00::1"}}}, Ports: []discoveryv1.EndpointPort{{Port: new(int32(80))}},
+		}})
+	if got := table[frontend{netip.MustParseAddrPort("[fd00:96::5]:80"), unix.IPPROTO_TCP}]; fmt.Sprint(got) != "[["+pod+"]:80]" {
+		t.Errorf("the table is %v", table)
+	}
+}
+
 // inOwnCgroup runs the test again in a cgroup that only it has. It returns that in the child, and otherwise nothing.
 func inOwnCgroup(t *testing.T) string {
 	const variable = "PERCH_TEST_CGROUP"

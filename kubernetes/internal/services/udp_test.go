@@ -67,6 +67,12 @@ func TestAUDPSocketKeepsItsBackendUntilThatLeaves(t *testing.T) {
 		}
 	}
 
+	must(0, k.setAffine(map[frontend]bool{f: true}))
+	kept := sessions()
+	if must(0, k.apply(table{f: backends})); slices.Min(kept) != slices.Max(kept) || !slices.Equal(kept, sessions()) {
+		t.Errorf("with affinity, the backends were %v, and then %v", kept, sessions())
+	}
+
 	must(0, k.apply(table{f: backends[:1]}))
 	connected, direct := must(net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(f.AddrPort))), must(net.DialUDP("udp6", nil, net.UDPAddrFromAddrPort(backends[0])))
 	holder := exec.Command("cat")

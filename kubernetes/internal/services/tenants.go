@@ -1,0 +1,32 @@
+package services
+
+import (
+	"context"
+
+	"github.com/google/nftables/expr"
+	corev1 "k8s.io/api/core/v1"
+	kube "sigs.k8s.io/controller-runtime/pkg/client"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/pod"
+	"perch.example/perch/kubernetes/internal/forward"
+)
+
+// What kube-proxy carries to a pod comes from the node's address, and so has lost its tenant. In a cluster with tenants
+// it therefore carries nothing from one pod to another, and every Service that has a pod as a backend is translated.
+
+func hasTenants(ctx context.Context, from kube.Reader) (bool, error) {
+	var namespaces corev1.NamespaceList
+	err := from.List(ctx, &namespaces, kube.HasLabels{pod.TenantKey}, kube.UnsafeDisableDeepCopy)
+	return len(namespaces.Items) > 0, err
+}
+
+// keepApart begins or ends that.
+func keepApart(apart bool) error {
+	const chain = "tenants"
+	if !apart {
+		return forward.Drop(chain)
+	}
+	fromPod := forward.Match{&expr.Meta{Key: expr.MetaKeyIIFNAME, Register: 1}, &expr.Cmp{Register: 1, Data: []byte("veth")}}
+	return forward.Drop(chain, append(fromPod, forward.Unasked(addr.Prefix())...))
+}
