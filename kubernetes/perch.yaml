@@ -89,6 +89,7 @@ spec:
   - name: node-answers
     expression: "!(request.userInfo.username in ['system:serviceaccount:kube-system:node-controller', 'system:kube-controller-manager'])"
   - {name: no-failed-twin, expression: "object.status.phase != 'Failed' || !object.metadata.?annotations[?'perch.example/arrival'].hasValue()"}
+  - {name: in-services, expression: "!object.metadata.?annotations[?'perch.example/unprobed'].hasValue()"}
   - name: no-failed-probe # of containers that still run
     expression: >-
       ['perch.example/arrival', 'perch.example/moved-to'].exists(key, key in object.metadata.?annotations.orValue({})) ||

@@ -28,6 +28,6 @@ The garbage collector also deletes a PodMove, once the pod's owners have gone. T
 | Look the owners up | The controller would have to read every kind. |
 | Resume the checkpoint at once | The other node may have done later work, which only the operator can judge. |
 
-**Tests.** Those scripts, and `surprises_test.go` of the controller.
+**Tests.** Those scripts, `holds-pods-checkpoint-outlasts-its-sources-reboot`, and `surprises_test.go` of the controller.
 
 **Cost.** A lost StatefulSet's pod with a checkpoint or an emptyDir is not replaced until the operator acts. A twin that is preempted too late to cancel, or while no controller runs, still takes the pod with it, as a preemption just after the move would.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/log"
 
@@ -106,13 +107,22 @@ func (m *move) disturbed() bool {
 
 // twinsLabels keeps a twin in the pod's Services only while the pod is, since its own exec probes pass unrun.
 func (m *move) twinsLabels() map[string]string {
-	labels := withPlacement(m.from.Labels, m.to.Labels)
-	maps.DeleteFunc(labels, func(key, _ string) bool { return !isReady(m.from) && !slices.Contains(placementKeys, key) })
-	return labels
+	all := withPlacement(m.from.Labels, m.to.Labels)
+	maps.DeleteFunc(all, func(key, _ string) bool {
+		return (!isReady(m.from) || unprobed(m.to)) && !slices.Contains(placementKeys, key)
+	})
+	return all
 }
 
 func (m *move) relabel(ctx context.Context) error {
-	return m.edit(ctx, m.to, func() { m.to.Labels = m.twinsLabels() })
+	return m.edit(ctx, m.to, m.setTwinsLabels)
+}
+
+// labelsKey has a twin's labels while it goes without, since the old record may go with its node.
+const labelsKey = "perch.example/labels"
+
+func (m *move) setTwinsLabels() {
+	m.to.Annotations[labelsKey], m.to.Labels = labels.Set(withPlacement(m.from.Labels, m.to.Labels)).String(), m.twinsLabels()
 }
 
 // oversee stops the copying once either pod is deleted. kubelet may take long to end a twin, and the task would die in it.

@@ -9,6 +9,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 	"sigs.k8s.io/controller-runtime/pkg/controller/controllerutil"
 	"sigs.k8s.io/controller-runtime/pkg/reconcile"
@@ -58,10 +59,17 @@ func (m *move) release(ctx context.Context) error {
 		return nil
 	case m.from == nil: // its owner adopts the twin by its labels
 		m.enter(api.Adopting, "")
-		return nil
+		saved, err := labels.ConvertSelectorToLabelsMap(m.to.Annotations[labelsKey])
+		if err != nil {
+			return err
+		}
+		return m.edit(ctx, m.to, func() { m.to.Labels = labels.Merge(saved, m.to.Labels) })
 	}
 	if m.from.Annotations[releasedKey] == "" {
-		if !m.held(ctx) {
+		if m.awaitsProbes() {
+			m.again = poll
+			return nil
+		} else if !m.held(ctx) {
 			m.Status.Message = "the admission policy perch-hold is not in force"
 			m.again = min(10*time.Millisecond+time.Since(m.Status.Since.Time)/20, poll)
 			return nil
@@ -130,7 +138,7 @@ func (m *move) adopt(ctx context.Context) error {
 	last := !m.Status.KeepsName || m.Between()
 	if alive(m.to) {
 		if err := m.edit(ctx, m.to, func() {
-			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey} {
+			for _, key := range []string{pod.ArrivalKey, api.MovingKey, api.RunsAsKey, digestKey, labelsKey, unprobedKey} {
 				delete(m.to.Annotations, key)
 			}
 			if last {

@@ -36,7 +36,7 @@ func (c *Controller) obstacle(ctx context.Context, p *corev1.Pod) (string, error
 	case task.Host != p.Spec.NodeName:
 		return fmt.Sprintf("its task is on the host %q; give each agent its node's name", task.Host), nil
 	}
-	if why, err := c.obstacleInProbes(ctx, p, task.Tenant); why != "" || err != nil {
+	if why, err := c.obstacleInProbes(ctx, p); why != "" || err != nil {
 		return why, err
 	} else if why := c.obstacleOnNode(ctx, task); why != "" {
 		return why, nil
@@ -101,20 +101,6 @@ func (c *Controller) obstacleInVolume(ctx context.Context, p *corev1.Pod, v core
 		return fmt.Sprintf("its volume %s can be on only one node", v.Name), nil
 	}
 	return "", nil
-}
-
-// obstacleInProbes finds a twin that would never get ready. Its node probes the running pod, as a task of the default tenant.
-func (c *Controller) obstacleInProbes(ctx context.Context, p *corev1.Pod, tenant addr.Tenant) (string, error) {
-	remote := func(probe *corev1.Probe) bool { return probe != nil && probe.Exec == nil }
-	if tenant == addr.DefaultTenant ||
-		!slices.ContainsFunc(containers(p), func(c corev1.Container) bool { return remote(c.ReadinessProbe) || remote(c.StartupProbe) }) {
-		return "", nil
-	}
-	peerings, _, err := c.store.ListPeerings(ctx)
-	if err != nil || slices.Contains(peerings, client.Peering{A: tenant}) || slices.Contains(peerings, client.Peering{B: tenant}) {
-		return "", err
-	}
-	return fmt.Sprintf("no other node may probe it; run `perch tenant peer %s default`, or use exec probes", tenant), nil
 }
 
 // obstacleOnNode asks the agents, by a dry run of a drain that covers only this task. That is refused beside a real

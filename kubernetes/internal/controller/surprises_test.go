@@ -13,6 +13,7 @@ import (
 	kube "sigs.k8s.io/controller-runtime/pkg/client"
 
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -127,6 +128,30 @@ func TestATwinLeavesTheServicesOfAnUnreadyPod(t *testing.T) {
 		w.start()
 		if w.run(70, nil); w.moves != 1 || w.hasOrdinaryPod().Labels["app"] != "db" {
 			w.Errorf("after %d moves its labels are %v", w.moves, w.living().Labels)
+		}
+	})
+}
+
+func TestATwinThatItsNodeMayNotProbeGetsReadyAfterTheMove(t *testing.T) {
+	inWorld(t, "ReplicaSet", func(w *world) {
+		w.change(func(p *corev1.Pod) {
+			p.Annotations, p.Spec.Containers[0].ReadinessProbe = map[string]string{pod.TenantKey: "acme"}, &corev1.Probe{PeriodSeconds: 10}
+		})
+		report := func(status corev1.PodStatus) {
+			twin := w.twin()
+			twin.Status = status
+			w.must(w.Status().Update(w.Context(), twin))
+		}
+		w.doomed = true // since the old record has the address in its Service meanwhile
+		w.start()
+		w.run(1, nil)
+		report(corev1.PodStatus{PodIP: address, ContainerStatuses: []corev1.ContainerStatus{{Started: new(true)}}})
+		if w.run(5, nil); w.moves != 1 || len(w.twin().Labels) > 0 || w.move().Status.Phase != api.Releasing {
+			w.Fatalf("after %d moves the twin has the labels %v, and the move is %+v", w.moves, w.twin().Labels, w.move().Status)
+		}
+		report(readyStatus())
+		if w.run(65, nil); w.hasOrdinaryPod().Labels["app"] != "db" {
+			w.Error("it has lost its labels")
 		}
 	})
 }

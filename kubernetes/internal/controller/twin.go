@@ -89,6 +89,8 @@ func (m *move) awaitTwin(ctx context.Context) error {
 	}
 	if patient && m.statefulSet() != nil {
 		return m.standIn(ctx)
+	} else if err := m.excuseProbes(ctx); err != nil {
+		return err
 	}
 	// Whoever opened the pod's readiness gates would wait to see the twin's address, which shows only once it is ready.
 	before := m.to.DeepCopy()
@@ -132,9 +134,6 @@ func condition(p *corev1.Pod, kind corev1.PodConditionType) corev1.PodCondition 
 }
 
 func isReady(p *corev1.Pod) bool { return condition(p, corev1.PodReady).Status == corev1.ConditionTrue }
-
-// hasStarted tells a twin that is ready itself from one that shows the readiness of a pod between hops.
-func hasStarted(twin *corev1.Pod) bool { return isReady(twin) && twin.Status.PodIP != "" }
 
 // keepsName is false only under the owners that are known not to care what their pods are called.
 func keepsName(p *corev1.Pod) bool {

@@ -12,7 +12,7 @@ import (
 	"k8s.io/apimachinery/pkg/runtime"
 	"sigs.k8s.io/controller-runtime/pkg/webhook/admission"
 
-	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -105,11 +105,12 @@ func TestANewEvictionIsNotTakenForARepeat(t *testing.T) {
 	}
 }
 
-func TestAPodThatNoOtherNodeMayProbeIsRefusedAtOnce(t *testing.T) {
-	for tenant, code := range map[addr.Tenant]int32{addr.DefaultTenant: 404, "peer": 404, "acme": 429} {
+func TestATwinThatItsNodeWouldKillForItsProbesIsRefused(t *testing.T) {
+	for tenant, code := range map[string]int32{"default": 404, "peer": 404, "acme": 429} {
 		inWorld(t, "ReplicaSet", func(w *world) {
-			w.task.Tenant = tenant
-			w.change(func(p *corev1.Pod) { p.Spec.Containers[0].ReadinessProbe = &corev1.Probe{} })
+			w.change(func(p *corev1.Pod) {
+				p.Annotations, p.Spec.Containers[0].LivenessProbe = map[string]string{pod.TenantKey: tenant}, &corev1.Probe{}
+			})
 			w.evicts(key.Name, "{}", code, "")
 		})
 	}

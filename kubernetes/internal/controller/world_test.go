@@ -28,6 +28,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/client"
+	"perch.example/perch/internal/task/pod"
 	"perch.example/perch/kubernetes/api"
 )
 
@@ -281,7 +282,7 @@ func (w *world) hasOrdinaryPod() corev1.Pod {
 		w.Fatalf("the pods are %+v, and the move %+v", pods, w.move().Status)
 	}
 	for key := range pods[0].Annotations {
-		if strings.HasPrefix(key, "perch.example/") && key != api.FromKey && key != api.PolicyKey {
+		if strings.HasPrefix(key, "perch.example/") && key != api.FromKey && key != api.PolicyKey && key != pod.TenantKey {
 			w.Errorf("the pod keeps the annotation %s", key)
 		}
 	}

@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	corev1 "k8s.io/api/core/v1"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/client"
+	"perch.example/perch/internal/task/pod"
+)
+
+// A twin's network probes go to the running pod, from another node and so as a task of the default tenant. This file is
+// for the pods that admit no such task.
+
+// unprobedKey marks a twin that is in no Service, and so may report that it is not ready.
+const unprobedKey = "perch.example/unprobed"
+
+func unprobed(twin *corev1.Pod) bool { return twin.Annotations[unprobedKey] != "" }
+
+// hasStarted reports whether a twin can take its pod. One that shows the readiness of a pod between hops has no address.
+func hasStarted(twin *corev1.Pod) bool {
+	all := twin.Status.ContainerStatuses
+	waits := func(c corev1.ContainerStatus) bool { return c.Started == nil || !*c.Started }
+	return twin.Status.PodIP != "" && (isReady(twin) || unprobed(twin) && len(all) > 0 && !slices.ContainsFunc(all, waits))
+}
+
+func overNetwork(probe *corev1.Probe) bool { return probe != nil && probe.Exec == nil }
+
+// refusesProbes reports whether a pod has such a container, and only its own node may probe it.
+func (c *Controller) refusesProbes(ctx context.Context, p *corev1.Pod, probed func(corev1.Container) bool) (bool, error) {
+	if p.Annotations[pod.TenantKey] == "" || !slices.ContainsFunc(containers(p), probed) {
+		return false, nil
+	}
+	tenant, err := addr.ParseTenant(p.Annotations[pod.TenantKey])
+	if tenant == addr.DefaultTenant {
+		return false, err
+	}
+	peerings, _, err := c.store.ListPeerings(ctx)
+	return !slices.Contains(peerings, client.Peering{A: tenant}) && !slices.Contains(peerings, client.Peering{B: tenant}), err
+}
+
+// obstacleInProbes finds a twin that kubelet would end, perhaps just as the pod arrives in it.
+func (c *Controller) obstacleInProbes(ctx context.Context, p *corev1.Pod) (string, error) {
+	fatal := func(c corev1.Container) bool { return overNetwork(c.StartupProbe) || overNetwork(c.LivenessProbe) }
+	if refuses, err := c.refusesProbes(ctx, p, fatal); !refuses || err != nil {
+		return "", err
+	}
+	return fmt.Sprintf("no other node may probe its startup or liveness; run `perch tenant peer %s default`, or use exec probes", p.Annotations[pod.TenantKey]), nil
+}
+
+// excuseProbes marks a twin that cannot get ready, once the scheduler has judged it by its labels.
+func (m *move) excuseProbes(ctx context.Context) error {
+	if m.to.Spec.NodeName == "" || unprobed(m.to) {
+		return nil
+	}
+	if refuses, err := m.refusesProbes(ctx, m.to, func(c corev1.Container) bool { return overNetwork(c.ReadinessProbe) }); !refuses || err != nil {
+		return err
+	}
+	return m.edit(ctx, m.to, func() {
+		m.to.Annotations[unprobedKey] = "true"
+		m.setTwinsLabels()
+	})
+}
+
+// awaitsProbes reports whether such a twin has the pod, and has had no time to get ready. The old record keeps the
+// address in its Services meanwhile.
+func (m *move) awaitsProbes() bool {
+	return unprobed(m.to) && !isReady(m.to) && slices.ContainsFunc(containers(m.to), func(c corev1.Container) bool {
+		const reporting = 10 * time.Second // kubelet's period
+		p := c.ReadinessProbe
+		return p != nil && time.Since(m.Status.Since.Time) < reporting+time.Duration(p.InitialDelaySeconds+p.PeriodSeconds*(p.SuccessThreshold+1))*time.Second
+	})
+}
