@@ -8,6 +8,8 @@ import (
 const (
 	// Zone is the DNS domain under which tasks' names resolve.
 	Zone = "perch.internal"
+	// In the zone, NAME.ipv4 has a task's IPv4 alias, and NAME.TENANT.tenant is a task of any tenant.
+	AliasLabel, TenantLabel = "ipv4", "tenant"
 	// Resolver is where every task finds DNS, on UDP port 53. The store never issues it.
 	Resolver ID = 0xffff_0000_0000_0053
 
@@ -42,6 +44,15 @@ func ParseName(s string) (string, error) {
 func CheckName(name string) error {
 	if problem := nameProblem(name); problem != "" {
 		return fmt.Errorf("%.210q is not a task's name: %s", name, problem)
+	}
+	return nil
+}
+
+// CheckUnreserved refuses a new name that DNS would read as another task's.
+func CheckUnreserved(name string) error {
+	short, _ := SplitName(name)
+	if strings.HasSuffix(short, "."+AliasLabel) || strings.HasSuffix(short, "."+TenantLabel) && strings.Count(short, ".") > 1 {
+		return fmt.Errorf("the name %.210q is reserved: NAME.%s and NAME.TENANT.%s lead to other tasks", name, AliasLabel, TenantLabel)
 	}
 	return nil
 }

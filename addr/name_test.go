@@ -34,3 +34,13 @@ func FuzzParseTask(f *testing.F) {
 		}
 	})
 }
+
+func TestNamesThatDNSReadsAsOthersAreReserved(t *testing.T) {
+	for name, reserved := range map[string]bool{
+		"web.ipv4": true, "web.ipv4@acme": true, "db.acme.tenant": true, "ipv4": false, "ipv4.web": false, "web.tenant": false, "web@tenant": false,
+	} {
+		if err := CheckUnreserved(name); (err != nil) != reserved || CheckName(name) != nil {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+}

@@ -42,7 +42,19 @@ that a UDP socket of both families wrote to a peer by IPv4, and the family of a 
 
 Identifiers have 63 bits and are never reused, so the first 2^27 fit 240.0.0.0/5 with no table at all. I hoped that would do. But a restore or a vouch skips 2^40 identifiers, so any cluster may need the rest.
 Those get a hash, in a table of each task's own that only grows, is written before it is used, and moves with the task. A counter would have been simpler. With a hash, an alias that escapes its
-table almost surely leads nowhere or to the same task: with n entries, it leads to another n times in 2^26. That is also the chance for a gateway that has restarted, which keeps no record.
+table almost surely leads nowhere or to the same task: with n entries, it leads to another n times in 2^26.
+
+Gateways at first had such tables too, in memory. But outsiders know an alias through any gateway, and for longer than one runs.
+
+| Option | Verdict |
+|---|---|
+| A file for each gateway | The way back may be through another. |
+| The identifier's low bits | The high bits are a time, which a gateway must still learn, and two timelines can overlap. |
+| The store skips identifiers whose alias is taken | A new log edition, and identifiers of one request are consecutive. |
+| The oldest living task has the alias | It would pass to another at a deletion. |
+| **Routers give every identifier ever issued, in order, the first free alias from its hash on** | Each gets the same from its own table, with nothing stored, and nearly every task keeps the alias that it had. |
+
+A gateway asks by the message that carries tasks' DNS questions, and holds the packet meanwhile. A router of 0.5 refuses that question, and the gateway then uses the hash.
 
 ## Names
 

@@ -333,3 +333,16 @@ func TestAHostThatWithholdsRetriesLeavesASilentGateway(t *testing.T) {
 		t.Errorf("within a second, %d packets arrived, at host %d", times, at)
 	}
 }
+
+func TestAWholeBurstLeavesADeadGateway(t *testing.T) {
+	r, heard := withGateways(t)
+	dead, _ := heard("first")
+	r.delayEchoes(0, dead)
+	for i := range 40 {
+		r.sendOutside(udp, fmt.Sprint("<", i, ">"))
+	}
+	r.run(time.Second)
+	if _, times := heard("<"); times != 40 {
+		t.Errorf("%d datagrams of 40 left", times)
+	}
+}

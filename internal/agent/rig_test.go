@@ -74,6 +74,7 @@ type rigGuest struct {
 	refused     bool // it has been given a packet back
 	peerDeleted bool
 	stopped     StopReason
+	rests       int
 }
 
 func newRig(t testing.TB) *rig { return newRigAt(t, version.Latest) }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/miekg/dns"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/aliases"
 	"perch.example/perch/internal/router/zone"
 	"perch.example/perch/internal/wire"
 )
@@ -37,11 +37,20 @@ func (v *view) resolve(now time.Time, by zone.Asker, query *dns.Msg) (*dns.Msg, 
 	return zone.Answer(query, by, v.names(now, by))
 }
 
-// isTask reports whether an outside name is also a task's, once the zone is added.
-func (v *view) isTask(tenant addr.Tenant, name string) bool {
+// search says what a task will find if it goes on to look for an outside name in the zone.
+func (v *view) search(now time.Time, tenant addr.Tenant, query *dns.Msg) zone.Prospect {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.state.Names().Find(tenant.Qualify(strings.ToLower(strings.TrimSuffix(name, ".")))) != 0
+	by := zone.Asker{Tenant: tenant}
+	return zone.Search(query.Question[0], by, v.names(now, by))
+}
+
+// findAlias reports false if another router may know better.
+func (v *view) findAlias(now time.Time, sought aliases.Entry) (aliases.Entry, bool) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	found, sure := v.aliases.Find(v.state.Table(), sought)
+	return found, found.Task != 0 || sure && v.names(now, zone.Asker{}).Current
 }
 
 func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
@@ -50,14 +59,21 @@ func (l *Lane) answerDNS(now time.Time, from addr.Locator, m *wire.DNS) {
 		l.view.questions[zone.Rejected].Add(1)
 		return
 	}
+	if sought, ok := aliases.Sought(query); ok {
+		if found, sure := l.view.findAlias(now, sought); sure {
+			sendDNS(l.sender, from, wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true, Tenant: m.Tenant}, query, found.Reply(query))
+		}
+		return
+	}
 	reply, owner, result := l.view.resolve(now, zone.Asker{Tenant: m.Tenant}, query)
 	ticket := wire.DNS{Task: m.Task, Ticket: m.Ticket, Reply: true, Tenant: owner}
 	switch l.view.questions[result].Add(1); {
 	case reply == nil, result == zone.Behind, result == zone.Changing: // the host asks another router
 	case result == zone.Foreign && l.view.forward != nil:
-		if l.view.forward(from, ticket, query, l.view.isTask(m.Tenant, query.Question[0].Name)) {
+		if l.view.forward(from, ticket, query, l.view.search(now, m.Tenant, query) == zone.Likely) {
 			l.sender.Send(from, &ticket)
 		}
+	case result == zone.Foreign && l.view.search(now, m.Tenant, query) == zone.Unknown: // glibc would report this denial, and not the search's failure
 	case result == zone.Foreign: // for tasks there are no outside names, and they would take a refusal as temporary
 		sendDNS(l.sender, from, ticket, query, zone.Failure(query, dns.RcodeNameError))
 	default:
@@ -84,7 +100,12 @@ func (r *Router) forwardDNS(ctx context.Context) Forward {
 		}
 		r.running.Go(func() {
 			r.forwarder.Ask(ctx, host, query, alsoTask, func(reply *dns.Msg) {
-				r.loops[0].Do(func(time.Time) { sendDNS(r.loops[0], host, ticket, query, reply) })
+				r.loops[0].Do(func(now time.Time) {
+					if reply.Rcode == dns.RcodeNameError && r.core.search(now, ticket.Tenant, query) == zone.Unknown {
+						reply = zone.Failure(query, dns.RcodeServerFailure)
+					}
+					sendDNS(r.loops[0], host, ticket, query, reply)
+				})
 			})
 		})
 		return true

@@ -18,6 +18,7 @@ const (
 // gateways are those that a router has heard lately. Nothing stores them, so they need no majority.
 type gateways struct {
 	since time.Time
+	beat  time.Time
 	heard []heardGateway // in order of locator
 }
 
@@ -26,7 +27,12 @@ type heardGateway struct {
 	at time.Time
 }
 
+// expire comes at each beat. A router that has stalled has heard nobody meanwhile, and so is as good as new.
 func (g *gateways) expire(now time.Time) {
+	if !g.beat.IsZero() && now.Sub(g.beat) > wire.GatewayLife/2 {
+		g.since = now
+	}
+	g.beat = now
 	g.heard = slices.DeleteFunc(g.heard, func(h heardGateway) bool { return now.Sub(h.at) > wire.GatewayLife })
 }
 

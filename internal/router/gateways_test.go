@@ -43,9 +43,25 @@ func TestRouterListsTheGatewaysThatItHears(t *testing.T) {
 	if a := ask(); a.listed != maxGateways || a.final != 1 || a.largest > wire.MaxGateways {
 		t.Errorf("it answered with %+v", a)
 	}
-	now = now.Add(wire.GatewayLife + 1)
+	for range 4 {
+		now = now.Add(wire.GatewayLife/4 + 1)
+		g.expire(now)
+	}
 	g.hear(now, 1, &wire.Gateway{Age: wire.Age{Old: true}, At: 1})
 	if a := ask(); a != (gatewayAnswers{parts: 1, final: 1}) {
 		t.Errorf("after they fell silent it answered with %+v", a)
+	}
+}
+
+func TestARouterThatHasStalledCallsNoGatewayGone(t *testing.T) {
+	var g gateways
+	var a gatewayAnswers
+	now := time.Unix(1e9, 0)
+	g.expire(now)
+	g.hear(now, 1, &wire.Gateway{At: 1})
+	now = now.Add(2 * wire.GatewayLife)
+	g.expire(now)
+	if g.answer(now, &a, 1); a.parts > 0 {
+		t.Errorf("it answered with %+v", a)
 	}
 }

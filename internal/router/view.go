@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/aliases"
 	"perch.example/perch/internal/mapping/feed"
 	"perch.example/perch/internal/version"
 	"perch.example/perch/internal/wire"
@@ -26,6 +27,7 @@ type view struct {
 	// These need no lock.
 	forward   Forward
 	questions dnsCounts
+	aliases   aliases.Registry
 }
 
 func newView(state *feed.State, logSize int) *view {
@@ -84,7 +86,9 @@ func (v *view) advance(change feed.Change) error {
 	if err := v.state.Apply(change); err != nil {
 		return err
 	}
-	v.log.Append(change)
+	if v.log.Append(change); change.Kind == feed.TaskFound {
+		v.aliases.Reset()
+	}
 	return nil
 }
 
@@ -95,6 +99,7 @@ func (v *view) replace(state *feed.State) {
 		state.RaiseVersion(v.state.Version())
 	}
 	v.state = state
+	v.aliases.Reset()
 	v.log.Reset(state.Revision())
 }
 

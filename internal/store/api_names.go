@@ -36,6 +36,9 @@ func parseName(text string) (string, error) {
 		return "", nil
 	}
 	name, err := addr.ParseName(text)
+	if err == nil {
+		err = addr.CheckUnreserved(name)
+	}
 	if err != nil {
 		return "", invalid(err)
 	}

@@ -269,7 +269,7 @@ func TestRouteToOutsideIsAddedLateAndYieldsToAnother(t *testing.T) {
 	o, a := s.outside(), s.run(0)
 	o.gateway(0)
 	s.Hosts[0].Stop()
-	a.sh("sh", "-ec", "ip -6 route del default from "+a.id.String()+"; ip -6 route del default") // as an earlier release made it
+	a.sh("sh", "-ec", "ip -6 route del default from "+a.id.String()+"; ip -6 route del default; ip -4 route flush table all dev perch0") // as an earlier release made it
 	s.startHost(0)
 	s.eventually("the route is back", func() bool { return strings.Count(a.sh("ip", "-6", "route"), "default") == 2 })
 	a.sh("sh", "-ec", `

@@ -116,6 +116,9 @@ type Port struct {
 // ID returns the task's identifier.
 func (p *Port) ID() addr.ID { return p.id }
 
+// Tenant returns the task's.
+func (p *Port) Tenant() addr.Tenant { return p.task.tenant }
+
 // Epoch returns the task's incarnation.
 func (p *Port) Epoch() uint32 { return atomic.LoadUint32(&p.epoch) }
 

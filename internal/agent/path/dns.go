@@ -50,8 +50,11 @@ func (t *slot) AskDNS(now time.Time, query []byte, answer func(now time.Time, re
 	case len(query) < dnsHeader || len(query) > wire.MaxDNS || query[2]&0x80 != 0: // the bit of a response
 		t.drop(DropDNS)
 		return
-	case t.asking >= taskQuestionBurst || len(all.open) >= laneQuestionBurst ||
-		!t.asked.Has(now, taskQuestionEvery, taskQuestionBurst) || !all.allowance.Has(now, laneQuestionEvery, laneQuestionBurst):
+	case t.asking >= taskQuestionBurst || len(all.open) >= laneQuestionBurst:
+		t.drop(DropDNS)
+		return
+	case t.gateway: // it asks for many tasks, and limits what outsiders cause
+	case !t.asked.Has(now, taskQuestionEvery, taskQuestionBurst) || !all.allowance.Has(now, laneQuestionEvery, laneQuestionBurst):
 		t.drop(DropDNS)
 		return
 	}

@@ -18,6 +18,8 @@ const (
 	// A flood is looked at once in floodBatch packets.
 	floodBatch = 16
 	floodRest  = floodBatch * time.Second / floodRate
+	// A rest would stall the task's TCP too. So while it has any, the excess is dropped instead, up to shedBatch in a floodRest.
+	shedBatch = 16 * floodBatch
 
 	// A tenant counts as using a host for crowdedFor after a packet. Its tasks say so once in attendEvery.
 	crowdedFor, attendEvery = 250 * time.Millisecond, 50 * time.Millisecond
@@ -60,14 +62,23 @@ type flood struct {
 	excess    int  // packets beyond what answers and floodRate excuse
 	sent      uint
 	drainedAt tick
+	tcpUntil  tick        // it has lately sent on a connection
+	shedUntil tick        // its flood is dropped
+	shed      int         // packets, since that began
+	attendee  wire.Tenant // as which it last attended, which varies only at a gateway
 }
 
 // attend reports whether the task has lately got many packets and sent few, on a host that another tenant uses.
-func (t *slot) attend(clock tick) (swamped bool) {
-	f := &t.flood
+// It looks once in attendEvery, and when a gateway that seemed to have one tenant meets another.
+func (t *slot) attend(p *peer) (swamped bool) {
+	f, clock, tenant := &t.flood, p.active, t.tenantFor(p.id)
+	if clock < f.attendAt && (tenant == f.attendee || clock+ticks(crowdedFor-attendEvery) < f.harmUntil) {
+		return false
+	}
+	f.attendee = tenant
 	in, out := t.traffic.PacketsIn-f.inThen, t.traffic.PacketsOut-f.outThen
 	f.attendAt, f.inThen, f.outThen = clock+ticks(attendEvery), t.traffic.PacketsIn, t.traffic.PacketsOut
-	if t.machine || !t.lane.path.attendance.note(t.tenant, clock) && len(t.callers) == 0 {
+	if t.machine || !t.lane.path.attendance.note(tenant, clock) {
 		return false
 	}
 	f.harm(clock)
@@ -79,29 +90,45 @@ func (f *flood) harm(clock tick) { f.harmUntil = clock + ticks(crowdedFor) }
 // watchIn follows countIn. Now and then it tells a swamped task's latest sender, which is most likely the flood's.
 func (t *slot) watchIn(p *peer) {
 	f := &t.flood
-	if f.excess = max(f.excess-answerExcuses, 0); p.active >= f.attendAt && t.attend(p.active) && p.heard.Host != 0 {
+	p.unrequited = 0
+	if f.excess = max(f.excess-answerExcuses, 0); t.attend(p) && p.heard.Host != 0 {
 		t.lane.Send(p.heard.Host, new(t.denial(p.id, 0)))
 	}
 }
 
-// watchOut follows countOut.
-func (t *slot) watchOut(now time.Time, clock tick, payload []byte) {
-	f := &t.flood
-	if clock >= f.attendAt {
-		t.attend(clock)
-	}
-	if clock >= f.harmUntil {
-		return
+// watchOut follows countOut, and reports whether the packet may go.
+func (t *slot) watchOut(now time.Time, p *peer, payload []byte) bool {
+	f, clock := &t.flood, p.active
+	if t.attend(p); clock >= f.harmUntil {
+		return true
 	}
 	if isTCP, opens := wire.OpensTCP(payload); isTCP && !opens || wire.WayOf(payload) != wire.Between && wire.OutsideTCP(payload) {
-		return // one acknowledgement may be for hundreds
+		f.tcpUntil = clock + ticks(promise)
+		return true // one acknowledgement may be for hundreds
+	}
+	inbox, can := t.inbox.(Restable)
+	if !can {
+		return true
+	}
+	p.unrequited = min(p.unrequited+1, answerExcuses)
+	if clock < f.shedUntil && p.unrequited == answerExcuses {
+		if f.shed++; f.shed == shedBatch {
+			inbox.Rest(now.Add(floodRest))
+		}
+		t.drop(DropFlood)
+		return false
 	}
 	if f.excess, f.sent = f.excess+1, f.sent+1; f.sent%floodBatch != 0 {
-		return
+		return true
 	}
 	earned := min((clock-f.drainedAt)/ticks(time.Second/floodRate), mostExcess)
 	f.excess, f.drainedAt = max(min(f.excess, mostExcess)-int(earned), 0), clock
-	if inbox, can := t.inbox.(Restable); can && f.excess >= floodGrace {
+	switch {
+	case f.excess < floodGrace:
+	case clock < f.tcpUntil && clock >= f.shedUntil:
+		f.shedUntil, f.shed = clock+ticks(floodRest), 0
+	default:
 		inbox.Rest(now.Add(floodRest))
 	}
+	return true
 }

@@ -17,6 +17,8 @@ const (
 	// A lane keeps at most maxKept packets, of which one task has half, and one of its peers keptPerPeer.
 	maxKept     = 512
 	keptPerPeer = 8
+	// keptBurst takes its place where a whole burst may have to go again: by another gateway, or as another tenant's.
+	keptBurst = maxKept / 4
 
 	// maxFanOut is the most routers that one attempt goes through.
 	maxFanOut = 8
@@ -105,10 +107,14 @@ func (l *Lane) keep(now time.Time, p *peer, m *wire.Data, first attempt, answere
 		f.resting = p.down && m.Number < answered.Number+ticks(promise)
 		l.timers.Advance(&f.timer, now.Add(l.firstWait(now, f))) // or a steady sender would put a long wait off for ever
 	}
-	if len(f.packets) == keptPerPeer && now.Sub(f.packets[0].sent) >= maxWait {
+	most := keptPerPeer
+	if mindsRepeats(m.Payload) || p.slot.gateway && p.heard.Host == 0 && !p.down {
+		most = keptBurst
+	}
+	if len(f.packets) == most && now.Sub(f.packets[0].sent) >= maxWait {
 		l.discard(f, 1)
 	}
-	if len(f.packets) < keptPerPeer && l.kept < maxKept && p.slot.kept < maxKept/2 {
+	if len(f.packets) < most && l.kept < maxKept && p.slot.kept < maxKept/2 {
 		f.packets = append(f.packets, newPacket(now, m))
 		l.kept++
 		p.slot.kept++

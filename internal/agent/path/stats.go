@@ -16,11 +16,12 @@ const (
 	DropNoGateway              // for an outside address that no known gateway passes
 	DropDNS                    // a DNS question that is malformed, or over its task's or its lane's limit
 	DropTenant                 // from a tenant that may not reach its task's
+	DropFlood                  // beyond the rate to which a flood is held
 	dropEnd
 )
 
 func (d Drop) String() string {
-	return [dropEnd]string{"no_router", "hold_full", "fenced_source", "not_running", "oversize", "unexpected", "no_gateway", "dns", "tenant"}[d]
+	return [dropEnd]string{"no_router", "hold_full", "fenced_source", "not_running", "oversize", "unexpected", "no_gateway", "dns", "tenant", "flood"}[d]
 }
 
 // Counters is what a lane has done.

@@ -8,9 +8,6 @@ import (
 	"perch.example/perch/internal/mapping/names"
 )
 
-// A plain name is one of the asker's own tenant. Any tenant's is NAME.TENANT and then tenantsLabel.
-const tenantsLabel = "tenant"
-
 // An Asker is a task or an outside client. Its plain names are those of Tenant.
 type Asker struct {
 	Tenant addr.Tenant
@@ -24,9 +21,9 @@ func (a Asker) sees(tenant addr.Tenant) bool {
 	return !a.Outside || tenant == a.Tenant || slices.Contains(a.Published, tenant)
 }
 
-// cutTenant reads labels that end in a tenant's and tenantsLabel. The name is empty if no more come before.
+// cutTenant reads labels that end in a tenant's and addr.TenantLabel. The name is empty if no more come before.
 func cutTenant(labels string) (name string, tenant addr.Tenant, ok bool) {
-	rest, ok := strings.CutSuffix(labels, "."+tenantsLabel)
+	rest, ok := strings.CutSuffix(labels, "."+addr.TenantLabel)
 	if !ok {
 		return "", "", false
 	}
@@ -42,14 +39,14 @@ func (a Asker) find(all *names.Index, labels string) (id addr.ID, owner addr.Ten
 	switch {
 	case strings.Contains(labels, "@"): // that is the stored form, which would pass for a plain name
 		return 0, a.Tenant, false
-	case !spelt, !a.sees(owner), !a.Outside && all.Find(a.Tenant.Qualify(labels)) != 0:
+	case !spelt, !a.sees(owner), (!a.Outside || name == "") && all.Find(a.Tenant.Qualify(labels)) != 0:
 		name, owner = labels, a.Tenant
 	case name == "":
 		return 0, owner, true
 	}
 	stored := owner.Qualify(name)
 	id = all.Find(stored)
-	return id, owner, id != 0 || all.IsParent(stored) || labels == tenantsLabel
+	return id, owner, id != 0 || all.IsParent(stored) || labels == addr.TenantLabel
 }
 
 // spell undoes find.
@@ -58,5 +55,5 @@ func (a Asker) spell(stored string) (labels string, owner addr.Tenant) {
 	if owner == a.Tenant {
 		return name, owner
 	}
-	return name + "." + owner.String() + "." + tenantsLabel, owner
+	return name + "." + owner.String() + "." + addr.TenantLabel, owner
 }

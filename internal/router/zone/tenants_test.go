@@ -7,6 +7,7 @@ import (
 	"github.com/miekg/dns"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/task/ipv4"
 )
 
 func TestAnswersSayWhoseNamesTheyAre(t *testing.T) {
@@ -49,6 +50,45 @@ func TestAnswersSayWhoseNamesTheyAre(t *testing.T) {
 		}
 		if !strings.HasSuffix(got, c.want) || c.want == none && got != none || owner != c.owner {
 			t.Errorf("%+v asks for %s, and gets %q of %v; want %q of %v", c.by, c.name, got, owner, c.want, c.owner)
+		}
+	}
+}
+
+func TestAnOutsideNameIsDeniedOnlyIfNoTaskCanHaveIt(t *testing.T) {
+	state := stateOf(t, "db.prod", "db@red")
+	for name, want := range map[string][3]Prospect{ // with a current table, an old one and none
+		"DB.prod.":       {Likely, Likely, Unknown},
+		"db.prod.ipv4.":  {Likely, Likely, Unknown},
+		"db.red.tenant.": {Likely, Likely, Unknown},
+		"example.com.":   {None, Unknown, Unknown},
+	} {
+		for i, table := range []Table{{state, true}, {state, false}, {}} {
+			if got := Search(dns.Question{Name: name, Qtype: dns.TypeA}, Asker{}, table); got != want[i] {
+				t.Errorf("%s gives %d in table %d", name, got, i)
+			}
+		}
+	}
+}
+
+func TestAnOldNameWinsOverAnAlias(t *testing.T) {
+	table := Table{State: stateOf(t, "mirror", "mirror.ipv4", "web")}
+	for _, c := range []struct {
+		name string
+		kind uint16
+		want string
+	}{{"mirror", dns.TypeAAAA, addr.ID(2).String()}, {"mirror", dns.TypeA, ""}, {"web", dns.TypeA, "240.0.0.3"}} {
+		query, _ := new(dns.Msg).SetQuestion(c.name+".ipv4."+forward, c.kind).Pack()
+		sent, finish := ipv4.NewAliases(9).Ask(query)
+		var m dns.Msg
+		_ = m.Unpack(sent)
+		reply, _, _ := Answer(&m, Asker{}, table)
+		answer, _ := reply.Pack()
+		got, err := "", m.Unpack(finish(answer))
+		for _, record := range m.Answer {
+			got += dns.Field(record, 1)
+		}
+		if err != nil || m.Rcode != dns.RcodeSuccess || got != c.want {
+			t.Errorf("%v: %v", err, &m)
 		}
 	}
 }

@@ -85,6 +85,9 @@ func Answer(query *dns.Msg, by Asker, table Table) (reply *dns.Msg, owner addr.T
 		reply.Rcode = dns.RcodeServerFailure
 		return reply, by.Tenant, Behind
 	}
+	if literal, labels := literalName(query); labels != "" && state.Names().Find(by.Tenant.Qualify(labels)) != 0 {
+		q.Name, below = literal, labels
+	}
 	records, holder, owner, exists := lookUp(state, by, q.Name, apex, below)
 	if below != "" && !table.Sure(holder) {
 		if reply.Rcode = dns.RcodeServerFailure; holder != 0 {
@@ -106,6 +109,45 @@ func Answer(query *dns.Msg, by Asker, table Table) (reply *dns.Msg, owner addr.T
 		return reply, owner, NoSuchName
 	}
 	return reply, owner, Answered
+}
+
+// literalName returns the name that a task asked for, if its host has taken addr.AliasLabel off. A task that has such a name
+// from an earlier release keeps it.
+func literalName(query *dns.Msg) (name, labels string) {
+	for _, rr := range query.Extra {
+		if apex, below, _ := cut(rr.Header().Name); rr.Header().Rrtype == dns.TypeCNAME && apex == forward {
+			return rr.Header().Name, below
+		}
+	}
+	return "", ""
+}
+
+// A Prospect says whether an outside name is also a task's, once the zone is added.
+type Prospect uint8
+
+// The prospects.
+const (
+	None Prospect = iota
+	Likely
+	Unknown // the table cannot be trusted
+)
+
+// Search returns that of a Foreign question. A name with a reserved ending is never None, which would tell of other tenants' names.
+func Search(q dns.Question, by Asker, table Table) Prospect {
+	whole := strings.ToLower(strings.TrimSuffix(q.Name, "."))
+	labels := strings.TrimSuffix(whole, "."+addr.AliasLabel)
+	if q.Qtype != dns.TypeA && q.Qtype != dns.TypeAAAA && q.Qtype != dns.TypeANY {
+		return None
+	} else if table.State == nil {
+		return Unknown
+	}
+	switch holder, _, _ := by.find(table.State.Names(), labels); {
+	case !table.Sure(holder):
+		return Unknown
+	case holder != 0 || addr.CheckUnreserved(whole) != nil:
+		return Likely
+	}
+	return None
 }
 
 // Failure returns a reply with no records.

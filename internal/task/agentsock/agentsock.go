@@ -75,6 +75,8 @@ type Reply struct {
 	HasTask bool `json:"hasTask,omitempty"`
 	// Epoch is then that copy's.
 	Epoch uint32 `json:"epoch,omitempty"`
+	// Tenant is its tenant, with the default one spelt out. An agent of release 0.5 names none.
+	Tenant string `json:"tenant,omitempty"`
 	// Moving is the token of that copy while a mover has it.
 	Moving string `json:"moving,omitempty"`
 	// Awaited says that a move is bringing it from another machine, and has no namespace for it yet.

@@ -4,7 +4,6 @@ package ipv4
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -14,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"perch.example/perch/addr"
+	"perch.example/perch/internal/mapping/aliases"
 )
 
 var be = binary.BigEndian
@@ -77,7 +77,7 @@ func nth(p netip.Prefix, n uint32) netip.Addr {
 func choice(a netip.Addr, later uint32) (alias netip.Addr, fixed bool) {
 	pool, whole := late, a.As16()
 	switch id, isTask := addr.IDFrom(a); {
-	case isTask && id < addr.ID(size(early)):
+	case isTask && id < aliases.FirstLate:
 		return nth(early, uint32(id)), true
 	case Embedded(a).IsValid():
 		return Embedded(a), true
@@ -86,8 +86,7 @@ func choice(a netip.Addr, later uint32) (alias netip.Addr, fixed bool) {
 	case !isTask:
 		return netip.Addr{}, true
 	}
-	hash := sha256.Sum256(whole[:])
-	return nth(pool, be.Uint32(hash[:])+later), false
+	return nth(pool, aliases.Hash(whole)+later), false
 }
 
 // Own returns the alias by which a task knows itself.
@@ -96,7 +95,7 @@ func Own(id addr.ID) netip.Addr {
 	return alias
 }
 
-// Aliases are those that one task or gateway has been shown. They are safe for concurrent use. The zero value is a gateway's.
+// Aliases are those that one task has been shown. They are safe for concurrent use.
 type Aliases struct {
 	self addr.ID
 	own  netip.Addr
@@ -130,7 +129,7 @@ func (t *Aliases) Used() bool { return t.used.Load() }
 
 // Use notes that it may.
 func (t *Aliases) Use() {
-	if t.self == 0 || t.Used() {
+	if t.Used() {
 		return
 	}
 	t.mu.Lock()
@@ -192,7 +191,7 @@ func (t *Aliases) Meant(alias netip.Addr) netip.Addr {
 }
 
 func (t *Aliases) meant(alias netip.Addr) netip.Addr {
-	if alias == t.own && t.self != 0 {
+	if alias == t.own {
 		return t.self.Addr()
 	}
 	return cmp.Or(fixedMeaning(alias), t.other[alias])

@@ -112,7 +112,7 @@ func FuzzTranslate(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		table := new(Aliases)
+		table := NewAliases(1)
 		there, back := Mapper(table.Show), Mapper(table.Meant)
 		if Is(b) {
 			there, back = back, there

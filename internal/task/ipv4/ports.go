@@ -174,12 +174,17 @@ func (s *Stack) Pinned(wire uint16, remote netip.AddrPort) (four bool, local uin
 
 // setPort changes the one at an offset in the body, which may be in an ICMP error's quote.
 func (p packet) setPort(at int, port uint16, unsummed bool) {
-	old, atSum := be.Uint16(p.body[at:]), p.atChecksum()
-	if old == port || len(p.body) < atSum+2 {
+	old := be.Uint16(p.body[at:])
+	if old == port || len(p.body) < p.atChecksum()+2 {
 		return
 	}
 	if be.PutUint16(p.body[at:], port); !unsummed {
-		sum := ^checksum.Add(uint64(^be.Uint16(p.body[atSum:]))+uint64(^old)+uint64(port), nil)
-		be.PutUint16(p.body[atSum:], cmp.Or(sum, 0xffff))
+		p.amendSum(old, port)
 	}
+}
+
+// amendSum follows a change to a part of the body, given that part's sums.
+func (p packet) amendSum(before, after uint16) {
+	field := p.body[p.atChecksum():]
+	be.PutUint16(field, cmp.Or(^checksum.Add(uint64(^be.Uint16(field))+uint64(^before)+uint64(after), nil), 0xffff))
 }

@@ -3,6 +3,7 @@ package netguest
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"sync"
 	"time"
@@ -22,15 +23,18 @@ type device struct {
 	netns.Attachment
 	owner
 	tun
-	namespace *os.File    // whatever becomes of its path
-	stack     *ipv4.Stack // nil if it has no IPv4
-	index     int         // in its namespace, if it has a stack
+	namespace *os.File     // whatever becomes of its path
+	stack     *ipv4.Stack  // nil if it has no IPv4
+	index     int          // in its namespace, if it has a stack
+	routes    io.Closer    // likewise
+	widener   ipv4.Widener // belongs to whoever reads the device
 
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused
 	rest      timer.Timer    // pending in the place of watch, while the task's flood is held back
 	gone      bool           // it has been closed, or is about to be
 	explained pace.Allowance // of ICMP errors
+	sorter    ipv4.Sorter
 
 	offLoop sync.RWMutex // keeps fd open for its users off the loop
 	closed  bool
@@ -59,7 +63,7 @@ func newDevice(o owner, a netns.Attachment, fd int) (*device, error) {
 	}
 	d.namespace = os.NewFile(uintptr(namespace), "namespace")
 	if err := d.openStack(); err != nil {
-		return nil, errors.Join(fmt.Errorf("set up IPv4: %w", err), d.namespace.Close(), unix.Close(fd))
+		return nil, errors.Join(fmt.Errorf("set up IPv4: %w", err), d.stack.Close(), d.namespace.Close(), unix.Close(fd))
 	}
 	return d, nil
 }
@@ -75,7 +79,9 @@ func (d *device) close() error {
 	if d.closed {
 		return nil
 	}
-	d.closed = true
+	if d.closed = true; d.routes != nil {
+		_ = d.routes.Close() // nothing was written to it
+	}
 	return errors.Join(d.stack.Close(), d.namespace.Close(), unix.Close(d.fd))
 }
 
@@ -120,13 +126,15 @@ func (d *device) drain(patience time.Duration, take func(packet []byte) bool) er
 		err := d.use(func() error {
 			d.await(patience)
 			var errno unix.Errno
-			if packet, errno = d.read(f); errno == unix.EAGAIN || errno == unix.EBADFD {
+			if packet, errno = d.read(f); errno == unix.EAGAIN || errno == unix.EBADFD || errno == errHeld {
 				return errno
 			}
 			return nil
 		})
 		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EBADFD) {
 			return nil
+		} else if errors.Is(err, errHeld) {
+			continue
 		} else if err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/agent"
+	"perch.example/perch/internal/mapping/aliases"
 	"perch.example/perch/internal/node/loop"
 	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/wire"
@@ -35,7 +36,7 @@ type GatewayConfig struct {
 type Gateway struct {
 	cfg     GatewayConfig
 	queues  []*queue
-	aliases ipv4.Aliases
+	aliases ipv4.Directory
 	packetPath
 	inward, outward traffic
 }
@@ -58,7 +59,7 @@ func NewGateway(cfg GatewayConfig) (*Gateway, error) {
 		if err != nil {
 			return nil, fmt.Errorf("set up the device: %w", err)
 		}
-		g.queues = append(g.queues, &queue{gateway: g, tun: t})
+		g.queues = append(g.queues, &queue{gateway: g, tun: t, inquiries: map[aliases.Entry]*inquiry{}})
 	}
 	return g, nil
 }

@@ -13,7 +13,9 @@ import (
 	"perch.example/perch/internal/agent"
 	"perch.example/perch/internal/base/pace"
 	"perch.example/perch/internal/base/timer"
+	"perch.example/perch/internal/mapping/aliases"
 	"perch.example/perch/internal/node/loop"
+	"perch.example/perch/internal/task/ipv4"
 	"perch.example/perch/internal/wire"
 )
 
@@ -41,6 +43,10 @@ type queue struct {
 
 	misses  [missClasses]pace.Allowance
 	answers pace.Allowance
+
+	widener   ipv4.Widener
+	inquiries map[aliases.Entry]*inquiry
+	answered  [][]byte // frames that have waited for one, and are read first
 }
 
 // turn is a loop.Turn.
@@ -48,12 +54,13 @@ func (q *queue) turn(now time.Time) (bytes int, more bool) {
 	packets, passed := 0, 0
 	defer func() { q.gateway.inward.add(packets, passed) }()
 	for reads := 0; reads < turnReads && bytes < turnBytes; reads++ {
-		switch packet, errno := q.read(&q.in); errno {
+		switch packet, errno := q.read(now); errno {
 		case 0:
 			bytes += len(packet)
 			if n := q.forward(now, packet); n > 0 {
 				packets, passed = packets+n, passed+len(packet)
 			}
+		case errHeld:
 		case unix.EAGAIN:
 			return bytes, false
 		case unix.EBADFD:
@@ -71,11 +78,8 @@ func (q *queue) turn(now time.Time) (bytes int, more bool) {
 func (q *queue) forward(now time.Time, packet []byte) (sent int) {
 	g := q.gateway
 	to, why := g.admit(packet)
-	if why == dropNone && !g.cfg.Placed(to) {
-		class := maphash.Bytes(missSeed, packet[atSource:atDestination]) % missClasses
-		if !q.misses[class].Take(now, missEvery, missBurst) {
-			why = DropMissLimit
-		}
+	if why == dropNone && !g.cfg.Placed(to) && !q.mayMiss(now, packet[atSource:atDestination]) {
+		why = DropMissLimit
 	}
 	if why == dropNone {
 		why = splitOutside(packet, q.in.offload, wire.Inward, func(payload []byte) {
@@ -88,6 +92,11 @@ func (q *queue) forward(now time.Time, packet []byte) (sent int) {
 		q.answer(now, func() []byte { return appendICMPError(nil, packet, why) })
 	}
 	return sent
+}
+
+// mayMiss reports whether an outside address may cause the routers more work.
+func (q *queue) mayMiss(now time.Time, source []byte) bool {
+	return q.misses[maphash.Bytes(missSeed, source)%missClasses].Take(now, missEvery, missBurst)
 }
 
 // answer writes a packet of the gateway's own, if there is one and the rate allows.
@@ -109,6 +118,8 @@ func (q *queue) Deliver(now time.Time, from addr.ID, _ uint32, payload []byte) {
 		g.drop(DropNotIPv6)
 	case !g.passes(wire.Outsider(payload)):
 		g.drop(DropNotATask)
+	case from >= aliases.FirstLate && g.translates(wire.Outsider(payload)) && !g.aliases.Shown(from.Addr()).IsValid():
+		q.inquire(now, aliases.Entry{Task: from}, payload)
 	case q.writing && q.out.join(from, payload):
 	default:
 		q.writeOut()

@@ -1,9 +1,6 @@
 package netguest
 
 import (
-	"net/netip"
-	"slices"
-
 	"golang.org/x/sys/unix"
 
 	"perch.example/perch/internal/task/ipv4"
@@ -17,7 +14,29 @@ func (f *frame) lacksSum() bool { return f.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSU
 
 // translate turns the frame's packet of a size into the other family, or returns nil.
 func (f *frame) translate(size int, other ipv4.Mapper) []byte {
-	packet := ipv4.Translate(f.packet[:size], f.lacksSum(), other)
+	return f.refit(size, ipv4.Translate(f.packet[:size], f.lacksSum(), other))
+}
+
+// errHeld says that a read has taken a packet, which a later one may return.
+const errHeld = unix.EINPROGRESS
+
+// widen is translate for IPv4.
+func (f *frame) widen(size int, w *ipv4.Widener, meant ipv4.Mapper) ([]byte, unix.Errno) {
+	packet, held := w.Widen(f.packet[:size], f.lacksSum(), meant)
+	if held {
+		return nil, errHeld
+	}
+	return f.refit(size, packet), 0
+}
+
+// load puts a complete packet in the frame.
+func (f *frame) load(packet []byte) []byte {
+	f.offload = offload{}
+	return f.packet[:copy(f.packet[:], packet)]
+}
+
+// refit makes the offload suit a packet that had another size before it was translated.
+func (f *frame) refit(size int, packet []byte) []byte {
 	if packet == nil || !f.lacksSum() {
 		return packet
 	}
@@ -40,27 +59,38 @@ func (d *device) openStack() error {
 		return err
 	}
 	return netns.Inside(d.namespace, func() (err error) {
-		if d.index, err = d.DeviceIndex(); err == nil {
-			d.stack, err = ipv4.Open(d.aliases, d.index)
+		if d.index, err = d.DeviceIndex(); err != nil {
+			return err
+		} else if d.stack, err = ipv4.Open(d.aliases, d.index); err != nil {
+			return err
 		}
+		id := d.ID
+		d.routes, err = d.KeepRoutes(func(err error) {
+			d.runtime.cfg.Logger.Warn("cannot give a task its routes again", "task", id, "error", err)
+		})
 		return err
 	})
 }
 
 // read returns IPv4 only if that has no translation.
 func (d *device) read(f *frame) ([]byte, unix.Errno) {
+	if due := d.widener.Due(); due != nil {
+		return d.sending(f, f.load(due), true)
+	}
 	packet, errno := d.tun.read(f)
 	if d.stack == nil || errno != 0 {
 		return packet, errno
+	} else if !ipv4.Is(packet) {
+		return d.sending(f, packet, false)
 	}
-	four := ipv4.Is(packet)
-	if four {
-		translated := f.translate(len(packet), d.stack.Meant)
-		if translated == nil {
-			return packet, 0
-		}
-		packet = translated
+	widened, errno := f.widen(len(packet), &d.widener, d.stack.Meant)
+	if widened == nil {
+		return packet, errno
 	}
+	return d.sending(f, widened, true)
+}
+
+func (d *device) sending(f *frame, packet []byte, four bool) ([]byte, unix.Errno) {
 	if !d.stack.Sent(packet, four, f.lacksSum()) {
 		return nil, unix.EADDRINUSE
 	}
@@ -69,7 +99,21 @@ func (d *device) read(f *frame) ([]byte, unix.Errno) {
 
 // give writes a frame's IPv6 packet of a size, in the family that the kernel wants.
 func (d *device) give(f *frame, size int) {
-	if d.stack != nil && d.stack.Wants(f.packet[:size], f.lacksSum()) {
+	if d.stack == nil {
+		d.write(f.bytes(size))
+		return
+	}
+	now, then := d.sorter.Sort(f.packet[:size])
+	if now {
+		d.giveSorted(f, size)
+	}
+	for _, fragment := range then {
+		d.giveSorted(f, len(f.load(fragment)))
+	}
+}
+
+func (d *device) giveSorted(f *frame, size int) {
+	if d.stack.Wants(f.packet[:size], f.lacksSum()) {
 		if size = len(f.translate(size, d.stack.Show)); size == 0 {
 			d.dropped()
 			d.runtime.drop(DropUntranslated)
@@ -90,31 +134,3 @@ func (d *device) asWanted(packet []byte) []byte {
 func (k kernel) Index() int { return k.index }
 
 func (k kernel) IPv4() *ipv4.Stack { return k.stack }
-
-// translates reports whether an address stands for one in the gateway's IPv4 prefixes.
-func (g *Gateway) translates(address []byte) bool {
-	inner := ipv4.Embedded(netip.AddrFrom16([16]byte(address)))
-	return slices.ContainsFunc(g.cfg.IPv4, func(p netip.Prefix) bool { return p.Contains(inner) })
-}
-
-// read returns an empty packet for IPv4 that the gateway does not pass.
-func (q *queue) read(f *frame) ([]byte, unix.Errno) {
-	packet, errno := q.tun.read(f)
-	if ipv4.Is(packet) {
-		if packet = f.translate(len(packet), q.gateway.aliases.Meant); packet != nil && !q.gateway.translates(packet[atSource:]) {
-			return nil, 0
-		}
-	}
-	return packet, errno
-}
-
-// give writes the IPv6 packet of a size that is in out.
-func (q *queue) give(size int) {
-	if g := q.gateway; len(g.cfg.IPv4) > 0 && g.translates(q.out.packet[atDestination:]) {
-		if size = len(q.out.translate(size, g.aliases.Show)); size == 0 {
-			g.drop(DropUntranslated)
-			return
-		}
-	}
-	q.write(q.out.bytes(size))
-}

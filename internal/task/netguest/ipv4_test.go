@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -314,4 +315,43 @@ func TestAClosedConnectionDeliversAllItsBytes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func (w *wired) shell(script string) string {
+	w.t.Helper()
+	var out []byte
+	w.check(w.ns.Do(func() (err error) {
+		out, err = exec.Command("sh", "-ec", script).Output()
+		return err
+	}))
+	return string(out)
+}
+
+const defaultRoutes = "ip -4 route show default; ip -6 route show default"
+
+func TestRoutesComeBackWithTheLink(t *testing.T) {
+	task, _ := wiredPair(t)
+	before := strings.Count(task.shell(defaultRoutes), "default")
+	task.shell("ip link set perch0 down; ip link set perch0 up")
+	task.until(func() error {
+		if strings.Count(task.shell(defaultRoutes), "default") != before {
+			return unix.EAGAIN
+		}
+		return nil
+	})
+}
+
+func TestTheNextAgentLeavesDeletedRoutesDeleted(t *testing.T) {
+	task := wiredTask(t, self)
+	task.shell("ip -4 route flush dev perch0; ip -6 route flush dev perch0")
+	task.check(task.close())
+	fd, err := task.OpenDevice()
+	task.check(err)
+	if task.keep(fd); task.shell(defaultRoutes) != "" {
+		t.Error("it has a default route again")
+	}
+}
+
+func TestTheCLibrarySeesThatATaskHasIPv4(t *testing.T) {
+	wiredTask(t, self).shell("getent ahostsv4 240.0.0.2") // which sets AI_ADDRCONFIG
 }

@@ -292,6 +292,7 @@ func (r *Runtime) answer(request agentsock.Request) agentsock.Reply {
 		reply.Awaited = g != nil && g.newcomer && !g.running && g.device == nil
 		if g != nil {
 			reply.Epoch, reply.Moving, reply.Parked = g.port.Epoch(), g.movingToken(), g.running && g.port.Parked()
+			reply.Tenant = g.port.Tenant().String()
 		}
 	}) {
 		return agentsock.Reply{Error: "the agent has stopped"}

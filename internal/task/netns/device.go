@@ -133,8 +133,7 @@ func (a *Attachment) configure() error {
 		setAttributes(link, a.Token, MTU, MaxSegments),
 		netlink.LinkSetUp(link),
 		addLocalAddress(link, netip.PrefixFrom(a.ID.Addr(), addr.Prefix().Bits())),
-		a.routeOutside(link),
-		a.routeIPv4(link),
+		a.route(link),
 		a.identify(link),
 		a.fitContainer(link),
 	)
@@ -333,7 +332,7 @@ func (a *Attachment) openDevice(group, epoch uint32, offered *os.File) (fd int, 
 			fd, err = Duplicate(offered)
 			return err
 		}
-		if err := cmp.Or(a.routeOutside(link), a.routeIPv4(link)); err != nil { // which a device of an earlier release lacks
+		if err := a.routeIfBare(link); err != nil {
 			return err
 		}
 		if fd, err = openTUN(name, 0); errors.Is(err, unix.EBUSY) {

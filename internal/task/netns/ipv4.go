@@ -3,6 +3,7 @@ package netns
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 
 	"github.com/vishvananda/netlink"
@@ -23,11 +24,24 @@ func (a Attachment) routeIPv4(link netlink.Link) error {
 		{Dst: ipNet(ipv4.Range), MTU: MTU - ipv4.Growth},
 		{Dst: ipNet(ipv4.Outsiders), MTU: OutsideMTU - ipv4.Growth},
 		{Dst: ipNet(netip.PrefixFrom(netip.IPv4Unspecified(), 0)), MTU: OutsideMTU - ipv4.Growth, Priority: outsideMetric},
+		// This leads to no alias, and is for routeIfBare: it goes with the link, but not with a flush of the main table.
+		{Dst: ipNet(netip.PrefixFrom(ipv4.Range.Addr(), own.BitLen())), Table: unix.RT_TABLE_LOCAL},
 	} {
 		r.LinkIndex, r.Src, r.Protocol = link.Attrs().Index, own.AsSlice(), unix.RTPROT_KERNEL // so no move takes it for the task's
 		if err := netlink.RouteAppend(&r); err != nil && !errors.Is(err, unix.EEXIST) && !errors.Is(err, unix.ENETDOWN) {
 			return fmt.Errorf("add the route to %v: %w", r.Dst, err)
 		}
+	}
+	return showIPv4()
+}
+
+// showIPv4 makes glibc's AI_ADDRCONFIG see that the task has IPv4. It counts any address but 127.0.0.1, and looks at the peer's if
+// there is one. So no program finds a new address to advertise, and no move one to carry.
+func showIPv4() error {
+	only := func(last byte) *net.IPNet { return netlink.NewIPNet(net.IP{127, 0, 0, last}) }
+	err := netlink.AddrAdd(loopback(), &netlink.Addr{IPNet: only(1), Peer: only(2), Scope: unix.RT_SCOPE_HOST})
+	if err != nil && !errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("give loopback a peer: %w", err)
 	}
 	return nil
 }

@@ -1,5 +1,5 @@
-// Package netrules copies what a task may have changed in its network namespace: MTUs, routes, routing rules, nftables, and the
-// connections that those track. All of it runs in the calling thread's namespace.
+// Package netrules copies what a task may have changed in its network namespace: MTUs, routes, routing rules, address labels,
+// proxy neighbours, nftables, and the connections that those track. All of it runs in the calling thread's namespace.
 //
 // It replays the kernel's own netlink messages. A task chooses their names and comments, so as text for a root's nft they
 // could include any of the machine's files. See journal/own-rules.md.
@@ -20,6 +20,7 @@ type Rules struct {
 	Device      int       `json:"device"` // the index of the task's
 	MTUs        [2]int    `json:"mtus"`   // of loopback and that device
 	Routing     []message `json:"routing,omitempty"`
+	Tables      []message `json:"tables,omitempty"` // address labels and proxy neighbours
 	Firewall    []message `json:"firewall,omitempty"`
 	Connections []message `json:"connections,omitempty"`
 }
@@ -43,6 +44,9 @@ func Read(device int, moversTable string) (r Rules, err error) {
 	if r.Routing, err = readRouting(device); err != nil {
 		return r, err
 	}
+	if r.Tables, err = readTables(device); err != nil {
+		return r, err
+	}
 	if r.Firewall, err = readFirewall(moversTable); err == nil && slices.ContainsFunc(r.Firewall, message.tracks) {
 		r.Connections, err = readConnections()
 	}
@@ -54,7 +58,7 @@ func (r Rules) Empty() bool { return r.Device == 0 }
 
 // Apply makes the rules in a new namespace, whose task's device has some index.
 func (r Rules) Apply(device int) error {
-	if err := cmp.Or(applyMTUs(r.MTUs, device), applyRouting(r.Routing, r.Device, device)); err != nil {
+	if err := cmp.Or(applyMTUs(r.MTUs, device), applyRouting(r.Routing, r.Device, device), applyTables(r.Tables, r.Device, device)); err != nil {
 		return fmt.Errorf("restore the task's routes: %w", err)
 	}
 	if len(r.Firewall) == 0 {

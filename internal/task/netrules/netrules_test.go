@@ -142,3 +142,18 @@ func TestWhatCannotBeCopiedIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressLabelsAndProxyNeighboursAreCopied(t *testing.T) {
+	before, after, err := copied(t, `
+		ip addrlabel add prefix 2001:db8::/32 label 77
+		ip addrlabel add prefix 2001:db8:1::/48 dev perch0 label 78
+		ip addrlabel del prefix 2002::/16 label 2
+		ip addrlabel del prefix fc00::/7 label 5
+		ip addrlabel add prefix fc00::/7 label 1
+		ip neighbour add proxy 2001:db8::9 dev perch0
+		ip neighbour add proxy 192.0.2.9 dev lo`,
+		"(ip addrlabel; ip neighbour show proxy) | sort", 5, 6)
+	if err != nil || before != after || !strings.Contains(after, "2001:db8::9") {
+		t.Errorf("%v\nbefore:\n%safter:\n%s", err, before, after)
+	}
+}

@@ -48,19 +48,23 @@ func (m Tasks) Claim(ctx context.Context, keys *cluster.Cluster, a netns.Attachm
 		return a, fmt.Errorf("%s is %q, which is no step's token", netns.TokenVariable, a.Copy)
 	}
 	hosts, err := m.Ask(agentsock.Request{Op: agentsock.OpHello, ID: a.ID})
-	meant := func(h records.Host) bool {
-		if a.LeastEpoch != 0 {
-			return h.Epoch == a.LeastEpoch
-		}
-		return (h.Awaited && a.Tenant == "") || (a.Copy != "" && h.Moving == a.Copy)
-	}
-	if err == nil && !slices.ContainsFunc(hosts, meant) {
+	if err == nil && !slices.ContainsFunc(hosts, func(h records.Host) bool { return vouches(h, a) }) {
 		a.LeastEpoch, err = currentEpoch(ctx, keys, a.ID, a.LeastEpoch, a.Tenant)
 	}
 	if err != nil {
 		return a, fmt.Errorf("check the address %v: %w", a.ID, err)
 	}
 	return m.AttachAgain(a)
+}
+
+// vouches reports whether an agent's word shows that an attachment is for its copy, and of the right tenant.
+func vouches(h records.Host, a netns.Attachment) bool {
+	if a.Tenant != "" && a.Tenant.String() != h.Tenant {
+		return false
+	} else if a.LeastEpoch != 0 {
+		return h.Epoch == a.LeastEpoch
+	}
+	return (h.Awaited && a.Tenant == "") || (a.Copy != "" && h.Moving == a.Copy)
 }
 
 // currentEpoch asks the store, and fails if the answer is not want, unless that is zero. It refuses an address that no

@@ -56,3 +56,14 @@ func TestADeletionWaitsForPacketsThatAreParked(t *testing.T) {
 		t.Errorf("it went on after %d answers, of which the third says that nothing waits", n)
 	}
 }
+
+func TestNeitherAnEpochNorATokenGivesAnotherTenantsAddress(t *testing.T) {
+	h := records.Host{Reply: agentsock.Reply{Epoch: 3, Moving: "token", Tenant: "acme"}}
+	for _, a := range []netns.Attachment{{LeastEpoch: 3}, {Copy: "token"}} {
+		for tenant, want := range map[addr.Tenant]bool{"": true, "acme": true, "zenith": false, "default": false} {
+			if a.Tenant = tenant; vouches(h, a) != want {
+				t.Errorf("%+v gives %v", a, !want)
+			}
+		}
+	}
+}

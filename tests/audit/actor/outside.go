@@ -85,6 +85,11 @@ func startOutsider(id addr.ID, out *record.Writer) error {
 	if err := netlink.AddrReplace(lo, own); err != nil {
 		return err
 	}
+	// The kernel makes an address local in the background, and until then answers its callers with "no route".
+	local := &netlink.Route{LinkIndex: lo.Attrs().Index, Dst: own.IPNet, Table: syscall.RT_TABLE_LOCAL, Type: syscall.RTN_LOCAL}
+	if err := netlink.RouteReplace(local); err != nil {
+		return err
+	}
 	p := newProgramProbe(id, out.Write)
 	if err := p.listen(); err != nil {
 		return err

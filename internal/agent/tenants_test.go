@@ -1,0 +1,73 @@
+package agent
+
+import (
+	"bytes"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"perch.example/perch/addr"
+	"perch.example/perch/internal/wire"
+)
+
+func (g *rigGuest) Rest(time.Time) { g.rests++ }
+
+// withTenants adds a task of acme beside the peer, and a gateway for all tenants.
+func withTenants(t *testing.T) (r *rig, gateway, task *rigGuest) {
+	r = newRig(t)
+	acme := addr.Mapping{ID: 9, Locator: hostC, Version: 13, Epoch: 1}
+	r.order(hostC, wire.Order{Op: wire.OpStart, Task: acme, Tenant: "acme"})
+	r.order(hostB, wire.Order{Op: wire.OpStart, Task: third, Kind: []byte(wire.GatewayKind)})
+	r.hosts[hostB].Routes().Gateways.Announce(r.now, []addr.ID{third.ID}, []netip.Prefix{netip.MustParsePrefix("::/0")}, wire.NewServed(true, nil))
+	for _, host := range []addr.Locator{hostB, hostC} {
+		r.inject(router1, host, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: third, AsOf: 13}, {Mapping: acme, AsOf: 13}}})
+	}
+	return r, r.hosts[hostB].guests[third.ID], r.hosts[hostC].guests[acme.ID]
+}
+
+func datagramOutside(way wire.Way) []byte {
+	return slices.Concat([]byte{4: wire.OutsideMark, 6: udp, 7: byte(way)}, netip.MustParseAddr("2001:db8::1").AsSlice(), []byte("<>"))
+}
+
+func TestAGatewaySendsAWholeFirstBurstAsItsTasksTenant(t *testing.T) {
+	r, gateway, task := withTenants(t)
+	for range 40 {
+		gateway.port.Send(r.now, task.port.ID(), datagramOutside(wire.Inward))
+	}
+	if r.run(time.Second); bytes.Count(task.state, []byte("<>")) != 40 {
+		t.Errorf("%d datagrams of 40 arrived", bytes.Count(task.state, []byte("<>")))
+	}
+}
+
+func TestAGatewayHoldsBackAFloodOnlyForAnotherTenant(t *testing.T) {
+	for _, crowded := range []bool{false, true} {
+		r, gateway, task := withTenants(t)
+		r.inject(router1, hostA, &wire.Hints{Kind: wire.Answer, Hints: []wire.Hint{{Mapping: third, AsOf: 13}}})
+		for i := range 12_000 {
+			if crowded && i%1000 == 7 {
+				r.hosts[hostA].guests[mover.ID].port.Send(r.now, gateway.port.ID(), datagramOutside(wire.Outward))
+			}
+			task.port.Send(r.now, gateway.port.ID(), datagramOutside(wire.Outward))
+			r.run(50 * time.Microsecond)
+		}
+		if task.rests > 0 != crowded {
+			t.Errorf("with another tenant %v, it had %d rests", crowded, task.rests)
+		}
+	}
+}
+
+func TestAFloodIsHeldBackWithoutItsTasksTCP(t *testing.T) {
+	r, gateway, task := withTenants(t)
+	for i := range 40_000 {
+		if i%200 == 0 {
+			r.say("?")
+			task.port.Send(r.now, task.port.ID(), []byte{4: tcp, 30: 0})
+		}
+		task.port.Send(r.now, gateway.port.ID(), datagramOutside(wire.Outward))
+		r.run(50 * time.Microsecond)
+	}
+	if passed := bytes.Count(gateway.state, []byte("<>")); task.rests > 0 || passed > 39_000 {
+		t.Errorf("its device had %d rests, and %d datagrams passed", task.rests, passed)
+	}
+}
