@@ -13,4 +13,7 @@ So a giver that fails, or that undoes another's work, costs a move and never an 
 
 Much can be set only by the process itself. `trace.Visit` has a stopped thread make calls, by code that leads back to the program by itself if the mover is killed.
 
+Much else can be read only in the kernel's structures: a socket's groups, an epoll set's ready list, a timer's thread. A BPF iterator for each would have been hundreds of instructions.
+`peek.Reader` is one small program that reads a word, and the lists are walked in Go, by the names in the kernel's BTF. It needs Linux 5.14, and a kernel that lacks a member fails only the moves that need it.
+
 It is still a list. State that no trait reads passes unseen.

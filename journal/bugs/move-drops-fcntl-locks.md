@@ -9,6 +9,9 @@ Two processes then wrote to one SQLite database at once, and a committed row was
 
 **Fix.** Each descriptor's locks are in [the inventory](../inventory.md). The restored process takes those that it lacks, and the move aborts unless both lists then match.
 
-**Tests.** `TestStateIsCarried` (`mapped_lock`, `workers_lock`), and the three scripts. The test's first form gave both copies one file, and so showed the abort for a lock that the source still holds.
+An `flock` that only a mapping keeps was lost too (`criu-move-drops-the-lock-of-a-mapped-file`). We took that for rare and refused it, and then no JVM moved: each holds its counters' file so.
+The restored process now maps that file again, through a descriptor that has the lock.
+
+**Tests.** `TestStateIsCarried` (`mapped_lock`, `workers_lock`, `open_flock`, `closed_flock`), and the four scripts. The test's first form gave both copies one file, and so showed the abort for a lock that the source still holds.
 
 **Cost.** One read of `fdinfo` for each open file, after the dump. A worker with an exclusive lock on a shared volume used to move without it, and now stays until it lets go.

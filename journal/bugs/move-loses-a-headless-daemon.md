@@ -8,6 +8,6 @@
 
 **Fix.** A zombie has ended only if it has no other thread. In the task's own tree such a process is refused by name, after 2 s in which an exit or an `exec` would have finished.
 
-**Tests.** The script.
+**Tests.** The script, and `TestWhatCannotBeCarriedIsRefusedUnharmed` (`headless_child`).
 
 **Cost.** None in the freeze.

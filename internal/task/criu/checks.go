@@ -40,7 +40,12 @@ type check struct {
 var checks = []check{
 	{at: running, tree: checkNoneHeadless, remedy: "stop it and start it elsewhere"},
 	{at: running, tree: checkLimitsReadable, remedy: "give the agent, and perch run, that capability"},
-	{at: running | paused, tree: checkNothingHidden, remedy: "stop it and start it elsewhere"},
+	{at: running | paused, tree: confirmed(checkNothingHidden), remedy: "stop it and start it elsewhere"},
+	{at: paused, tree: checkProcessorState},
+	{at: running | held, tree: confirmed(checkCodeReadable), remedy: "stop it and start it elsewhere"},
+	{at: running | dumping, tree: confirmed(checkNoHiddenFilter), remedy: "close it"},
+	{at: running | dumping, tree: confirmed(checkMappedLocks), remedy: "unmap the file"},
+	{at: held, tree: checkTerminalsRead},
 	{at: running | dumping, tree: checkMemorySettings, remedy: "run it without that"},
 	// The dump itself looks for these five again.
 	{at: running, tree: checkDeletedFiles},

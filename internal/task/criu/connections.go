@@ -158,10 +158,16 @@ func (d descriptor) appendHead(b []byte, kind uint64, info []byte) ([]byte, erro
 	if bytes.Contains(info, []byte("\nlock:")) {
 		return nil, errors.New("its lock cannot be carried")
 	}
+	flags, err := descriptorFlags(info)
+	return packed.AppendUints(b, kind, uint64(d.process.ownID), uint64(d.number), flags), err
+}
+
+// descriptorFlags finds O_NONBLOCK and O_CLOEXEC in an fdinfo.
+func descriptorFlags(info []byte) (uint64, error) {
 	_, text, _ := strings.Cut(string(info[:min(len(info), 64)]), "flags:\t")
 	text, _, _ = strings.Cut(text, "\n")
 	flags, err := strconv.ParseUint(text, 8, 32)
-	return packed.AppendUints(b, kind, uint64(d.process.ownID), uint64(d.number), flags&(unix.O_NONBLOCK|unix.O_CLOEXEC)), err
+	return flags & (unix.O_NONBLOCK | unix.O_CLOEXEC), err
 }
 
 // sendConnections writes their image. Each is in repair mode for a moment, so the tree must stay stopped whatever becomes of CRIU.

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/task/criu/trace"
 	"perch.example/perch/mover/tcprepair"
 )
 
@@ -50,6 +52,17 @@ func borrow(pid, theirs int, f func(fd int) error) error {
 	return f(fd)
 }
 
+// lend gives another process a copy of a descriptor while f runs.
+func lend(to trace.Guest, ours int, f func(theirs uint64) error) error {
+	theirs, err := to.Receive(ours)
+	if err != nil {
+		return err
+	}
+	failure := f(theirs)
+	_, err = to.Call(unix.SYS_CLOSE, theirs)
+	return cmp.Or(failure, err)
+}
+
 // namedPipe begins CRIU's name for one, which unlike its path lasts through a rename or a removal.
 const namedPipe = "file["
 
@@ -77,6 +90,8 @@ type descriptor struct {
 func (d descriptor) borrow(f func(fd int) error) error { return borrow(d.pid, d.number, f) }
 
 func (d descriptor) isSocket() bool { return strings.HasPrefix(d.name, "socket:") }
+
+func (d descriptor) isPipe() bool { return strings.HasPrefix(d.name, "pipe:") }
 
 // descriptorsDir is the list that takeConnections leaves uncovered.
 func descriptorsDir(pid int) string { return fmt.Sprintf("/proc/%d/task/%[1]d/fd/", pid) }
@@ -259,7 +274,7 @@ func (s *descriptors) add(fd, process, theirs int) error {
 	if err != nil {
 		return err
 	}
-	if err := s.addUnix(fd, kind); err != nil {
+	if err := cmp.Or(s.addUnix(fd, kind), checkNoPackets(fd, kind)); err != nil {
 		return err
 	}
 	switch kind {
@@ -274,6 +289,20 @@ func (s *descriptors) add(fd, process, theirs int) error {
 		}
 	}
 	return s.addOptions(fd, process, theirs)
+}
+
+// checkNoPackets fails if a socket has unread data, and is not of a kind whose queue is carried.
+func checkNoPackets(fd, kind int) error {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	protocol, unasked := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL)
+	if err := cmp.Or(err, unasked); err != nil || family == unix.AF_UNIX || kind == unix.SOCK_STREAM || kind == unix.SOCK_DGRAM && protocol == unix.IPPROTO_UDP {
+		return os.NewSyscallError("getsockopt", err)
+	}
+	unread, err := socketMemory(fd, unix.SK_MEMINFO_RMEM_ALLOC)
+	if unread > 0 {
+		return errors.New("a raw or ICMP socket has unread packets, which cannot be carried")
+	}
+	return err
 }
 
 var errUnheardFailure = errors.New("the program has yet to learn of a connection's failure, which cannot be carried")

@@ -99,7 +99,7 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 	found.Services = h.services
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
-		if err := tree.brake.hide(*tree, images); err != nil {
+		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images)); err != nil {
 			return err
 		}
 		return images.send(f.out, *tree)

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -30,6 +31,8 @@ func checkDescriptors(tree Tree) error {
 			return d.borrow(found.checkSocket)
 		case strings.HasPrefix(d.name, "/dev/tty"), d.name == "/dev/console":
 			return d.borrow(checkNoTerminal)
+		case strings.HasPrefix(d.name, "/") && isDirectory(d.link()):
+			return d.borrow(checkNoNotify)
 		}
 		return nil
 	})
@@ -50,7 +53,7 @@ func (s *descriptors) checkSocket(fd int) error {
 	}
 	switch {
 	case family == unix.AF_UNIX:
-		return s.addFile(fd)
+		return cmp.Or(checkPeerUser(fd), s.addFile(fd))
 	case family != unix.AF_INET && family != unix.AF_INET6:
 		return nil
 	case protocol == unix.IPPROTO_MPTCP:

@@ -2,13 +2,17 @@ package criu
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"perch.example/perch/internal/task/criu/hidden"
+	"perch.example/perch/internal/task/criu/precopy"
 	"perch.example/perch/internal/task/criu/trace"
 )
 
@@ -92,4 +96,92 @@ func takeLocks(s subject, all []lock) error {
 
 func lockRefused(file string) error {
 	return fmt.Errorf("the program's lock on %s cannot be taken here; on a shared volume the source still holds it", file)
+}
+
+// A mappedLock is an flock that only a mapping keeps, as the JVM's on its counters. CRIU finds locks through descriptors.
+type mappedLock struct {
+	precopy.Span
+	Protection, Offset uint64
+	Write              bool
+
+	file hidden.File
+}
+
+var errMappedLock = errors.New("the task has locked, mapped and closed a file, which can be carried only for flock and one shared mapping")
+
+func readMappedLocks(s subject) (all []mappedLock, _ error) {
+	mappings, err := precopy.Mappings(s.pid)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil, nil
+	}
+	for _, m := range mappings {
+		if m.Lockable == 0 {
+			continue
+		}
+		file := s.hidden().FileAt(m.Lockable)
+		locks, err := file.Locks()
+		if err == nil && locks != nil {
+			err = eachDescriptor(s.view.tree, func(d descriptor) error {
+				if !d.isSocket() && file.Is(s.view.of(d.pid).File(d.number)) {
+					locks = nil
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return nil, err
+		} else if locks != nil && (len(locks) > 1 || !locks[0].Whole || !m.Shared) {
+			return nil, errMappedLock
+		} else if locks != nil {
+			all = append(all, mappedLock{m.Span, m.Protection, m.Offset, locks[0].Write, file})
+		}
+	}
+	return all, err
+}
+
+func checkMappedLocks(tree Tree) error {
+	view := &hiddenView{tree: tree}
+	var seen []hidden.File
+	return tree.eachProcess(func(pid int, _ status) error {
+		all, err := readMappedLocks(subject{descriptor{pid: pid}, view, nil})
+		for _, l := range all {
+			if l.Write && slices.ContainsFunc(seen, l.file.Is) {
+				return errMappedLock
+			}
+			seen = append(seen, l.file)
+		}
+		return cmp.Or(view.err, err)
+	})
+}
+
+// takeMappedLocks maps each file again, through an open file that has the lock.
+func takeMappedLocks(s subject, all []mappedLock) error {
+	return trace.Visit(s.pid, func(g trace.Guest) (err error) {
+		for i := 0; i < len(all) && err == nil; i++ {
+			err = all[i].take(g, procPath(s.pid, fmt.Sprintf("map_files/%x-%x", all[i].Start, all[i].End)))
+		}
+		return err
+	})
+}
+
+func (l mappedLock) take(g trace.Guest, link string) error {
+	access, how := os.O_RDONLY, uint64(unix.LOCK_SH)
+	if opened, err := os.Lstat(link); err == nil && opened.Mode()&unix.S_IWUSR != 0 {
+		access = os.O_RDWR
+	}
+	if l.Write {
+		how = unix.LOCK_EX
+	}
+	file, err := os.OpenFile(link, access, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(lend(g, int(file.Fd()), func(theirs uint64) error {
+		if _, err := g.Call(unix.SYS_FLOCK, theirs, how|unix.LOCK_NB); err != nil {
+			name, _ := os.Readlink(link)
+			return fmt.Errorf("%w (%w)", lockRefused(name), err)
+		}
+		_, err := g.Call(unix.SYS_MMAP, l.Start, l.Size(), l.Protection, unix.MAP_SHARED|unix.MAP_FIXED, theirs, l.Offset)
+		return err
+	}), file.Close())
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"perch.example/perch/internal/task/criu/trace"
 )
 
 // omittedName is the file among a tree's images that holds an omitted.
@@ -19,28 +21,36 @@ type omitted struct {
 	Services   []service     `json:"services,omitempty"`
 	Affinities []affinity    `json:"affinities,omitempty"`
 	Code       []firstCode   `json:"code,omitempty"` // of every process
-	Inventory  inventory     `json:"inventory,omitempty"`
+	Inventory  inventory     `json:"inventory,omitzero"`
+	Semaphores []semaphore   `json:"semaphores,omitempty"`
+	Told       []toldSet     `json:"told,omitempty"`
+
+	late []lateAlarm // at the target
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [6]error
+	var errs [8]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
 	o.Code, errs[3] = readFirstCode(tree)
 	o.Open, errs[4] = readOpenFiles(tree)
-	o.Inventory, errs[5] = readInventory(tree)
+	view := &hiddenView{tree: tree}
+	o.Inventory, errs[5] = readInventory(tree, view)
+	o.Semaphores, errs[6] = readSemaphores(tree, view)
+	o.Told, errs[7] = readTold(o.sets, view)
 	return errors.Join(errs[:]...)
 }
 
 // during runs a restore, and has it count the time since the dump.
-func (o omitted) during(restore func() error, images Images, source sourceClock) error {
+func (o *omitted) during(restore func() error, images Images, source sourceClock) error {
 	if o.Clocks == nil {
 		return restore()
 	}
 	for _, c := range o.Code {
-		if err := shortenAlarms(images, c.Process, -source.until(o.Clocks.At)); err != nil {
+		late, err := shortenAlarms(images, c.Process, -source.until(o.Clocks.At))
+		if o.late = append(o.late, late...); err != nil {
 			return err
 		}
 	}
@@ -91,6 +101,14 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 			return fmt.Errorf("restore a timer: %w", err)
 		}
 	}
+	for _, a := range o.late {
+		if err := trace.Visit(ids[a.process], a.set); err != nil {
+			return fmt.Errorf("restore a timer: %w", err)
+		}
+	}
+	if err := remakeSemaphores(tree, ids, o.Semaphores); err != nil {
+		return fmt.Errorf("restore an eventfd with EFD_SEMAPHORE: %w", err)
+	}
 	for process, descriptors := range lacking {
 		if err := reopen(ids[process], descriptors); err != nil {
 			return fmt.Errorf("open the sockets: %w", err)
@@ -112,5 +130,13 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	if o.Inventory == nil { // as from a supervisor of 0.5, which lets a database go
 		return checkNoDatabase(tree)
 	}
-	return o.Inventory.impose(ids)
+	if err := o.Inventory.impose(tree, ids); err != nil {
+		return err
+	}
+	for _, set := range o.Told { // last, since much of the above makes edges
+		if err := set.collect(ids[set.Process]); err != nil {
+			return fmt.Errorf("restore an epoll set: %w", err)
+		}
+	}
+	return nil
 }

@@ -58,17 +58,14 @@ func (s spentSet) spend(pid int) error {
 			w.events |= unix.EPOLLIN | unix.EPOLLOUT
 			arm = append(arm, w.call(uint64(s.FD), unix.EPOLL_CTL_MOD))
 			defer prime(descriptor{pid: pid, number: int(w.number)})()
-		} else if w.events&(unix.EPOLLET|unix.EPOLLONESHOT) != 0 { // whose event the wait takes too
-			renew = append(renew, w.call(uint64(s.FD), unix.EPOLL_CTL_DEL), w.call(uint64(s.FD), unix.EPOLL_CTL_ADD))
+		} else if w.firesOnce() {
+			renew = append(renew, w.renewal(s.FD)...)
 		}
 	}
 	if err := trace.Batch(pid, arm); err != nil {
 		return err
 	}
-	unwaited := set.borrow(func(fd int) error {
-		_, err := unix.EpollWait(fd, make([]unix.EpollEvent, len(watches)), 0)
-		return os.NewSyscallError("epoll_wait", err)
-	})
+	_, unwaited := set.takeEvents(len(watches))
 	_, watches, err = set.readWatches()
 	if slices.ContainsFunc(watches, func(w watch) bool {
 		return s.has(w) && !w.isSpent() && canHangUp(descriptor{pid: pid, number: int(w.number)})

@@ -49,7 +49,7 @@ func readOpenFiles(tree Tree) (all []openFile, err error) {
 		if isWatch(d.name) && !tree.Container {
 			err = d.borrow(f.readWatched)
 		} else if strings.HasPrefix(d.name, "/") && isDirectory(d.link()) {
-			err = d.borrow(f.readUnlisted)
+			err = d.borrow(func(fd int) error { return errors.Join(checkNoNotify(fd), f.readUnlisted(fd)) })
 		}
 		if f.Unlisted != nil || f.Watched != nil {
 			all = append(all, f)

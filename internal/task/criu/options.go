@@ -54,7 +54,7 @@ var omittedOptions = append(listOptions(map[int]map[int]int{
 	unix.IPPROTO_IP: {
 		unix.IP_MTU_DISCOVER: unix.IP_PMTUDISC_WANT, unix.IP_MINTTL: 0, unix.IP_RECVERR: 0, unix.IP_RECVTTL: 0, unix.IP_RECVTOS: 0,
 		unix.IP_RECVORIGDSTADDR: 0, unix.IP_PKTINFO: 0, unix.IP_TOS: 0, unix.IP_TTL: 64, unix.IP_BIND_ADDRESS_NO_PORT: 0, unix.IP_LOCAL_PORT_RANGE: 0,
-		unix.IP_RECVERR_RFC4884: 0,
+		unix.IP_RECVERR_RFC4884: 0, unix.IP_TRANSPARENT: 0,
 	},
 }), wide(unix.SO_MAX_PACING_RATE, 8, math.MaxUint64), wide(unix.SO_TXTIME, 8, 0))
 
@@ -129,6 +129,21 @@ func listOptions(byLevel map[int]map[int]int) (all []option) {
 // unconnected are TCP options that are omitted too, and that on a connection cannot be set or are the kernel's own.
 var unconnected = listOptions(map[int]map[int]int{
 	unix.IPPROTO_TCP: {unix.TCP_FASTOPEN: 0, unix.TCP_FASTOPEN_CONNECT: 0, unix.TCP_MAXSEG: 536, unix.TCP_WINDOW_CLAMP: 0},
+	unix.SOL_SOCKET:  {unix.SO_INCOMING_CPU: -1},
+})
+
+// connectionless are omitted too, and TCP has no use for them.
+var connectionless = listOptions(map[int]map[int]int{
+	unix.SOL_SOCKET: {unix.SO_INCOMING_CPU: -1},
+	unix.IPPROTO_IP: {
+		unix.IP_RECVOPTS: 0, unix.IP_RETOPTS: 0, unix.IP_RECVFRAGSIZE: 0, unix.IP_CHECKSUM: 0, unix.IP_PASSSEC: 0,
+		unix.IP_MULTICAST_TTL: 1, unix.IP_MULTICAST_LOOP: 1, unix.IP_MULTICAST_IF: 0,
+	},
+	unix.IPPROTO_IPV6: {unix.IPV6_MULTICAST_HOPS: 1, unix.IPV6_MULTICAST_LOOP: 1, unix.IPV6_MULTICAST_ALL: 1},
+	unix.SOL_NETLINK: {
+		unix.NETLINK_PKTINFO: 0, unix.NETLINK_BROADCAST_ERROR: 0, unix.NETLINK_NO_ENOBUFS: 0, unix.NETLINK_LISTEN_ALL_NSID: 0,
+		unix.NETLINK_CAP_ACK: 0, unix.NETLINK_EXT_ACK: 0, unix.NETLINK_GET_STRICT_CHK: 0,
+	},
 })
 
 // uncarried are options behind which the kernel keeps state that cannot be set: a count of notices, or keys.
@@ -204,7 +219,7 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 		return err
 	}
 	if protocol, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PROTOCOL); err != nil || protocol != unix.IPPROTO_TCP {
-		return err
+		return errors.Join(err, s.addConnectionless(fd, on))
 	}
 	control, err := unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 	usual, usualErr := usualCongestion()
@@ -219,6 +234,15 @@ func (s *descriptors) addOptions(fd, process, theirs int) error {
 		return s.addChanged(fd, on, slices.Concat(connected, leftSet))
 	}
 	return s.addChanged(fd, on, unconnected)
+}
+
+func (s *descriptors) addConnectionless(fd int, on option) error {
+	hearsAll := option{Level: unix.IPPROTO_IP, Name: unix.IP_MULTICAST_ALL}
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if family == unix.AF_INET {
+		hearsAll.Value = 1
+	}
+	return errors.Join(err, s.addChanged(fd, on, append(slices.Clip(connectionless), hearsAll)))
 }
 
 var usualCongestion = sync.OnceValues(func() (string, error) {

@@ -41,6 +41,21 @@ func hiddenThreads(pid int) (map[int]hidden.Thread, error) {
 	return probe.Threads()
 }
 
+// A hiddenView reads a tree's threads when one is first asked for.
+type hiddenView struct {
+	tree    Tree
+	threads map[int]hidden.Thread
+	err     error
+}
+
+// of returns a thread that has nothing if that has gone, or if err is set.
+func (v *hiddenView) of(tid int) hidden.Thread {
+	if v.threads == nil && v.err == nil {
+		v.threads, v.err = hiddenThreads(v.tree.Root)
+	}
+	return v.threads[tid]
+}
+
 // eachHidden visits the threads of a tree, each with its process's status. The first thread is given too.
 func eachHidden(tree Tree, visit func(t, first hidden.Thread, process status) error) error {
 	all, err := hiddenThreads(tree.Root)
@@ -58,7 +73,7 @@ func eachHidden(tree Tree, visit func(t, first hidden.Thread, process status) er
 	})
 }
 
-// checkNothingHidden fails if a tree has keys, a sandbox, or a stop that would come back as SIGSTOP's.
+// checkNothingHidden fails if a tree has keys, a sandbox, an odd kind of thread or child, or a stop that would come back as SIGSTOP's.
 func checkNothingHidden(tree Tree) error {
 	return eachHidden(tree, func(t, first hidden.Thread, process status) error {
 		switch {
@@ -68,6 +83,12 @@ func checkNothingHidden(tree Tree) error {
 			return fmt.Errorf("process %q is in a Landlock sandbox, which a move would lift", process.name)
 		case t.DeniesWriteExecute:
 			return fmt.Errorf("process %q has set PR_SET_MDWE, which a move would lift", process.name)
+		case t.TrapsCalls || t.HasSegments:
+			return fmt.Errorf("process %q traps its own system calls or has an LDT, which cannot be carried", process.name)
+		case t.Unshared:
+			return fmt.Errorf("a thread of process %q has its own directory or descriptors, which cannot be carried", process.name)
+		case t.ID != 0 && t.OwnID == process.ownID && t.ID != first.ID && t.ExitSignal != int(unix.SIGCHLD):
+			return fmt.Errorf("process %q is not to send SIGCHLD at its end, which cannot be carried", process.name)
 		case process.stopped && t.StopSignal != 0 && t.StopSignal != int(unix.SIGSTOP):
 			return withRemedy(fmt.Errorf("process %q is stopped by %s, which cannot be carried", process.name, unix.SignalName(unix.Signal(t.StopSignal))), "send it SIGCONT")
 		}

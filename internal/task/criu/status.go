@@ -19,14 +19,14 @@ import (
 
 // status is what /proc says of a process.
 type status struct {
-	name           string
-	ended, stopped bool
-	headless       bool // its first thread has ended, and others have not
-	tracer, parent int
-	caught         uint64 // a bit for each signal that has a handler
-	pending        uint64 // and for each that waits for any of its threads
-	resident       uint64 // bytes of private memory, and of swap
-	ownID          int    // in its own PID namespace, which a restore keeps
+	name            string
+	ended, stopped  bool
+	headless        bool // its first thread has ended, and others have not
+	tracer, parent  int
+	caught, ignored uint64 // a bit for each signal that has a handler, or is ignored
+	pending         uint64 // and for each that waits for any of its threads
+	resident        uint64 // bytes of private memory, and of swap
+	ownID           int    // in its own PID namespace, which a restore keeps
 }
 
 func (s status) awaits(signal unix.Signal) bool { return s.pending>>(signal-1)&1 != 0 }
@@ -61,6 +61,8 @@ func readStatus(pid int) (s status, err error) {
 			s.ended, s.headless = s.ended && (value == "0" || value == "1"), s.ended && value != "0" && value != "1"
 		case "ShdPnd":
 			s.pending, err = strconv.ParseUint(value, 16, 64)
+		case "SigIgn":
+			s.ignored, err = strconv.ParseUint(value, 16, 64)
 		case "SigCgt":
 			s.caught, err = strconv.ParseUint(value, 16, 64)
 			return s, err

@@ -8,7 +8,6 @@ import (
 	"time"
 	"unsafe"
 
-	core "github.com/checkpoint-restore/go-criu/v8/crit/images/criu-core"
 	"golang.org/x/sys/unix"
 )
 
@@ -76,32 +75,4 @@ func (t timer) set(fd int, source sourceClock) error {
 		return os.NewSyscallError("ioctl", errno)
 	}
 	return nil
-}
-
-// shortenAlarms takes the time that has passed off a dumped process's timers that send signals.
-func shortenAlarms(images Images, process int, passed time.Duration) error {
-	var entry core.CoreEntry
-	magic, err := readImage(images.core(process), &entry)
-	timers, changed := entry.GetTc().GetTimers(), false
-	if err != nil || timers == nil {
-		return err
-	}
-	shorten := func(seconds, rest *uint64, unit time.Duration) {
-		if *seconds+*rest == 0 || *seconds > uint64(forever/time.Second) {
-			return
-		}
-		left := max(unit, time.Duration(*seconds)*time.Second+time.Duration(*rest)*unit-passed)
-		*seconds, *rest, changed = uint64(left/time.Second), uint64(left%time.Second/unit), true
-	}
-	shorten(timers.Real.Vsec, timers.Real.Vusec, time.Microsecond)
-	for _, t := range timers.Posix {
-		switch t.GetClockId() {
-		case unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME, unix.CLOCK_TAI:
-			shorten(t.Vsec, t.Vnsec, time.Nanosecond)
-		}
-	}
-	if !changed {
-		return nil
-	}
-	return writeImage(images.core(process), magic, &entry)
 }

@@ -23,6 +23,9 @@ type Builder struct {
 	err    error
 }
 
+// license is one without which the kernel lets a program read nothing.
+const license = "Dual MIT/GPL"
+
 // last has the types that were read last, for as long as their memory is not wanted.
 var last struct {
 	sync.Mutex
@@ -65,7 +68,7 @@ func (b *Builder) Load(name string, how ebpf.AttachType, to string) (*ebpf.Progr
 	}
 	loaded, err := ebpf.NewCollectionWithOptions(&ebpf.CollectionSpec{Programs: map[string]*ebpf.ProgramSpec{name: {
 		Name: name, Type: ebpf.Tracing, AttachType: how, AttachTo: to,
-		Instructions: code, License: "Dual MIT/GPL", // without which the kernel lets it read nothing
+		Instructions: code, License: license,
 	}}}, ebpf.CollectionOptions{Cache: b.cache})
 	if err != nil {
 		return nil, err

@@ -1,13 +1,28 @@
 // Sets up the state that its argument names, and is then called "ready". At SIGUSR1 it looks, and is called "kept" or "lost".
 #define _GNU_SOURCE
+#include <arpa/inet.h>
+#include <asm/ldt.h>
+#include <errno.h>
 #include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/netlink.h>
 #include <pthread.h>
+#include <pty.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
+#include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/wait.h>
+#include <sys/xattr.h>
+#include <time.h>
 #include <unistd.h>
 
 #define RW (PROT_READ | PROT_WRITE)
@@ -100,6 +115,254 @@ static int odd_signals(void) {
 	return pending(SIGTSTP) && signal(SIGTRAP, SIG_IGN) == SIG_IGN;
 }
 
+static int in_thread(void *(*f)(void *)) {
+	pthread_t thread;
+	void *result;
+	return !pthread_create(&thread, 0, f, 0) && !pthread_join(thread, &result) && result;
+}
+
+static void *set_things(void *unused) {
+	char filter[9] = "";
+	int fd = open("/proc/self/coredump_filter", O_WRONLY);
+	if (write(fd, "0x11", 4) < 0 || close(fd)) abort();
+	syscall(SYS_ioprio_set, 1, 0, 3 << 13), prctl(PR_SET_TIMERSLACK, 1000), personality(ADDR_NO_RANDOMIZE);
+	prctl(PR_MCE_KILL, PR_MCE_KILL_SET, PR_MCE_KILL_LATE, 0, 0);
+	await_move();
+	return read(open("/proc/self/coredump_filter", O_RDONLY), filter, 8) && !strcmp(filter, "00000011") && syscall(SYS_ioprio_get, 1, 0) == 3 << 13 &&
+		prctl(PR_GET_TIMERSLACK) == 1000 && personality(-1) == ADDR_NO_RANDOMIZE && prctl(PR_MCE_KILL_GET, 0, 0, 0, 0) == PR_MCE_KILL_LATE ? "" : 0;
+}
+
+static int settings(void) { return in_thread(set_things); }
+
+static int watch(int set, int fd, int events) { return epoll_ctl(set, EPOLL_CTL_ADD, fd, &(struct epoll_event){events, {.fd = fd}}), fd; }
+
+// events has a bit for each descriptor that a set reports.
+static int events(int set) {
+	struct epoll_event found[8];
+	int all = 0;
+	for (int n = epoll_wait(set, found, 8, 0); n-- > 0;) all |= 1 << found[n].data.fd;
+	return all;
+}
+
+static int counters(void) {
+	eventfd_t value;
+	int set = epoll_create1(0), tokens = watch(set, eventfd(3, EFD_SEMAPHORE | EFD_NONBLOCK | EFD_CLOEXEC), EPOLLIN), twin = dup(tokens), large = eventfd(0, 0), go = eventfd(0, 0);
+	if (!fork()) eventfd_read(go, &value), _exit(eventfd_read(tokens, &value));
+	eventfd_write(large, 5000000000);
+	await_move();
+	eventfd_write(go, 1), wait(0);
+	return events(set) == 1 << tokens && !eventfd_read(tokens, &value) && !eventfd_read(twin, &value) && eventfd_read(tokens, &value) &&
+		fcntl(tokens, F_GETFD) && !fcntl(twin, F_GETFD) && !eventfd_read(large, &value) && value == 5000000000;
+}
+
+static int edges(void) {
+	int set = epoll_create1(0), pair[2];
+	socketpair(AF_UNIX, SOCK_STREAM, 0, pair);
+	watch(set, eventfd(1, 0), EPOLLIN | EPOLLET), watch(set, pair[0], EPOLLIN | EPOLLOUT | EPOLLET), watch(set, pair[1], EPOLLIN | EPOLLOUT | EPOLLET);
+	events(set);
+	int due = 1 << pair[0] | 1 << watch(set, eventfd(1, 0), EPOLLIN) | 1 << watch(set, eventfd(1, 0), EPOLLIN | EPOLLONESHOT);
+	send(pair[1], "x", 1, 0);
+	await_move();
+	return events(set) == due && send(pair[0], "x", 1, 0) && events(set) >> pair[1] & 1;
+}
+
+static int watch_numbers(void) {
+	char removal[256];
+	int watches = inotify_init();
+	inotify_rm_watch(watches, inotify_add_watch(watches, "/usr", IN_CREATE));
+	if (read(watches, removal, sizeof removal) < 0) abort();
+	await_move();
+	return inotify_add_watch(watches, "/usr", IN_CREATE) == 2;
+}
+
+static int attributes(void) {
+	int fd = memfd_create("m", 0);
+	if (fsetxattr(fd, "user.sum", "abc", 3, 0)) return 0;
+	await_move();
+	return fgetxattr(fd, "user.sum", 0, 0) == 3;
+}
+
+static int option(int fd, int level, int name) {
+	int value = -1;
+	return getsockopt(fd, level, name, &value, &(socklen_t){sizeof value}), value;
+}
+
+#define SET(fd, level, name, value) setsockopt(fd, level, name, &value, sizeof value)
+
+static int sockets(void) {
+	struct ipv6_mreq six = {{{{0xff, 2, [15] = 0xfb}}}, 1};
+	struct ip_mreqn four = {{htonl(0xe00000fb)}, .imr_ifindex = 1};
+	int fd = socket(AF_INET6, SOCK_DGRAM, 0), netlink = socket(AF_NETLINK, SOCK_RAW, 0), one = 1, nine = 9;
+	SET(fd, IPPROTO_IPV6, IPV6_JOIN_GROUP, six), SET(fd, IPPROTO_IP, IP_ADD_MEMBERSHIP, four), SET(fd, IPPROTO_IPV6, IPV6_MULTICAST_IF, one);
+	SET(fd, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, nine), SET(netlink, SOL_NETLINK, NETLINK_GET_STRICT_CHK, one);
+	await_move();
+	return !SET(fd, IPPROTO_IPV6, IPV6_LEAVE_GROUP, six) && !SET(fd, IPPROTO_IP, IP_DROP_MEMBERSHIP, four) && option(fd, IPPROTO_IPV6, IPV6_MULTICAST_IF) == 1 &&
+		option(fd, IPPROTO_IPV6, IPV6_MULTICAST_HOPS) == 9 && option(netlink, SOL_NETLINK, NETLINK_GET_STRICT_CHK) == 1;
+}
+
+static int connection(void) {
+	struct sockaddr_in6 at = {AF_INET6, htons(7), 0, IN6ADDR_LOOPBACK_INIT};
+	int listener = socket(AF_INET6, SOCK_STREAM, 0), client = socket(AF_INET6, SOCK_STREAM, 0);
+	if (bind(listener, (void *)&at, sizeof at) || listen(listener, 1) || connect(client, (void *)&at, sizeof at)) abort();
+	int server = accept(listener, 0, 0);
+	await_move();
+	return !option(client, SOL_SOCKET, SO_REUSEPORT) && !option(server, SOL_SOCKET, SO_REUSEPORT);
+}
+
+static int flocked(int closed) {
+	int fd = new_file();
+	int other = open("/proc/self/fd/3", O_RDWR);
+	char *at = mmap(0, 4096, RW, MAP_SHARED, fd, 0), byte;
+	if (flock(fd, LOCK_EX) || closed && close(fd)) abort();
+	await_move();
+	*at = 7;
+	return flock(other, LOCK_SH | LOCK_NB) && errno == EWOULDBLOCK && read(other, &byte, 1) && byte == 7 && !munmap(at, 4096) && !flock(other, LOCK_EX | LOCK_NB) == closed;
+}
+
+static int open_flock(void) { return flocked(0); }
+
+static int closed_flock(void) { return flocked(1); }
+
+static long milliseconds(clockid_t clock) {
+	struct timespec t;
+	return clock_gettime(clock, &t), t.tv_sec * 1000 + t.tv_nsec / 1000000;
+}
+
+static void tick(clockid_t clock, int flags, long first) { // each millisecond
+	timer_t timer;
+	timer_create(clock, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
+	timer_settime(timer, flags, &(struct itimerspec){{0, 1000000}, {first / 1000, first % 1000 * 1000000}}, 0);
+}
+
+static int overruns(void) {
+	enum { DAY = 86400000 };
+	siginfo_t info;
+	sigset_t set = only(SIGRTMIN);
+	tick(CLOCK_REALTIME, TIMER_ABSTIME, milliseconds(CLOCK_REALTIME) - DAY);
+	await_move();
+	return sigwaitinfo(&set, &info) > 0 && info.si_overrun >= DAY;
+}
+
+static void *work(void *unused) {
+	timer_t timer;
+	timer_create(CLOCK_THREAD_CPUTIME_ID, &(struct sigevent){.sigev_signo = SIGRTMIN}, &timer);
+	timer_settime(timer, 0, &(struct itimerspec){.it_value = {1000}}, 0);
+	await_move();
+	struct itimerspec before, after;
+	timer_gettime(timer, &before);
+	for (long began = milliseconds(CLOCK_THREAD_CPUTIME_ID); milliseconds(CLOCK_THREAD_CPUTIME_ID) < began + 30;) {}
+	timer_gettime(timer, &after);
+	return (before.it_value.tv_sec - after.it_value.tv_sec) * 1000 + (before.it_value.tv_nsec - after.it_value.tv_nsec) / 1000000 >= 20 ? "" : 0;
+}
+
+static int threads_timer(void) { return in_thread(work); }
+
+enum { HALF = 4 << 20 };
+
+static int narrowed(void) {
+	prctl(PR_SET_PDEATHSIG, SIGTERM); // so it cannot inherit its pages
+	char *shared = memset(mmap(0, 2 * HALF, RW, MAP_SHARED | MAP_ANONYMOUS, -1, 0), 7, 2 * HALF);
+	mremap(shared, 2 * HALF, HALF, 0);
+	await_move();
+	shared = mremap(shared, HALF, 2 * HALF, MREMAP_MAYMOVE);
+	return !madvise(shared, 2 * HALF, MADV_POPULATE_READ) && shared[2 * HALF - 1] == 7;
+}
+
+static int reserved(void) {
+	char *at = mmap(0, 2 * HALF, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	memset(at, 7, HALF + 1), mprotect(at + HALF, HALF, PROT_NONE);
+	await_move();
+	mprotect(at, 2 * HALF, RW);
+	return at[HALF] == 7 && mremap(at, 2 * HALF, 4 * HALF, MREMAP_MAYMOVE) != MAP_FAILED;
+}
+
+static int protection_keys(void) {
+	int spare = pkey_alloc(0, 0), key = pkey_alloc(0, PKEY_DISABLE_WRITE);
+	char *at = mmap(0, 4096, RW, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	if (key < 0 || pkey_free(spare) || pkey_mprotect(at, 4096, RW, key)) return 0;
+	await_move();
+	return pkey_get(key) == PKEY_DISABLE_WRITE && !getcwd(at, 4096) && !pkey_mprotect(at, 4096, RW, key) && pkey_alloc(0, 0) == spare;
+}
+
+static int tile_permission(void) {
+	enum { GET = 0x1022, REQUEST, TILES = 18 };
+	long permitted = 0;
+	if (syscall(SYS_arch_prctl, REQUEST, TILES)) return 0;
+	await_move();
+	return !syscall(SYS_arch_prctl, GET, &permitted) && permitted >> TILES & 1;
+}
+
+// The rest cannot be carried.
+
+static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
+
+static int mapping_keeps_lock(void) {
+	int fd = new_file();
+	return stays(!flock(fd, LOCK_EX) && mmap(0, 4096, RW, MAP_PRIVATE, fd, 0) && !close(fd));
+}
+
+static int terminal(void) {
+	char line[16];
+	int master, slave;
+	if (openpty(&master, &slave, 0, 0, 0) || write(master, "h", 1) < 0 || read(master, line, 1) < 0) return 0; // the echo
+	await_move();
+	return write(master, "i\n", 2) > 0 && read(slave, line, sizeof line) == 3 && read(master, line, 1) > 0 && *line == 'i';
+}
+
+static int raw_packet(void) {
+	char packet[9];
+	struct sockaddr_in6 to = {AF_INET6, .sin6_addr = IN6ADDR_LOOPBACK_INIT};
+	int fd = socket(AF_INET6, SOCK_RAW, 253);
+	return stays(sendto(fd, "abc", 3, 0, (void *)&to, sizeof to) > 0 && recv(fd, packet, 9, MSG_PEEK)) && recv(fd, packet, 9, MSG_DONTWAIT) == 3;
+}
+
+static int guarded_code(void) {
+	enum { GUARD_INSTALL = 102 };
+	return stays(!madvise(mmap(0, HALF, RW | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 4096, GUARD_INSTALL));
+}
+
+static int trapped_calls(void) {
+	static char selector;
+	return stays(!prctl(PR_SET_SYSCALL_USER_DISPATCH, 1, 0, 0, &selector));
+}
+
+static int trapped_clock(void) { return stays(!prctl(PR_SET_TSC, PR_TSC_SIGSEGV)); }
+
+static int segment(void) { return stays(!syscall(SYS_modify_ldt, 1, &(struct user_desc){0, 4096, 100, 1}, sizeof(struct user_desc))); }
+
+static void *wander(void *unused) { return stays(!unshare(CLONE_FS)) ? "" : 0; }
+
+static int threads_directory(void) { return in_thread(wander); }
+
+static int exit_signal(void) {
+	if (!syscall(SYS_clone, SIGUSR2, 0, 0, 0, 0)) rest();
+	return stays(1);
+}
+
+static void *outlive(void *first) { return pthread_join((pthread_t)first, 0), kill(getppid(), SIGUSR2), rest(), first; }
+
+static int headless_child(void) {
+	pthread_t thread;
+	sigset_t set = only(SIGUSR2);
+	if (!fork()) pthread_create(&thread, 0, outlive, (void *)pthread_self()), pthread_exit(0);
+	return stays(sigwaitinfo(&set, 0));
+}
+
+static int notify(void) { return stays(!fcntl(open("/usr", O_RDONLY), F_NOTIFY, DN_CREATE)); }
+
+static int steered_port(void) {
+	struct sock_fprog filter = {1, &(struct sock_filter){BPF_RET}};
+	int fd = socket(AF_INET6, SOCK_DGRAM, 0), one = 1;
+	return stays(!SET(fd, SOL_SOCKET, SO_REUSEPORT, one) && !SET(fd, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, filter));
+}
+
+static int other_user(void) {
+	struct sockaddr_un at = {AF_UNIX, "\0server"};
+	int listener = socket(AF_UNIX, SOCK_STREAM, 0);
+	return stays(!bind(listener, (void *)&at, 9) && !listen(listener, 1) && !seteuid(1234) && !connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&at, 9) &&
+		!seteuid(0) && accept(listener, 0, 0) > 0);
+}
+
 int main(int count, char **words) {
 	only(SIGUSR1);
 #define HABIT(f) if (!strcmp(words[1], #f)) name(f() ? "kept" : "lost"), rest()
@@ -109,5 +372,33 @@ int main(int count, char **words) {
 	HABIT(reading_parent);
 	HABIT(bereaved_parent);
 	HABIT(odd_signals);
+	HABIT(settings);
+	HABIT(counters);
+	HABIT(edges);
+	HABIT(watch_numbers);
+	HABIT(attributes);
+	HABIT(sockets);
+	HABIT(connection);
+	HABIT(open_flock);
+	HABIT(closed_flock);
+	HABIT(overruns);
+	HABIT(threads_timer);
+	HABIT(narrowed);
+	HABIT(reserved);
+	HABIT(protection_keys);
+	HABIT(tile_permission);
+	HABIT(mapping_keeps_lock);
+	HABIT(terminal);
+	HABIT(raw_packet);
+	HABIT(guarded_code);
+	HABIT(trapped_calls);
+	HABIT(trapped_clock);
+	HABIT(segment);
+	HABIT(threads_directory);
+	HABIT(exit_signal);
+	HABIT(headless_child);
+	HABIT(notify);
+	HABIT(steered_port);
+	HABIT(other_user);
 	abort();
 }

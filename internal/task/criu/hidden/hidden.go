@@ -12,6 +12,9 @@ import (
 	"unsafe"
 
 	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/peek"
 )
 
 // A Thread is what a [Probe] finds of one.
@@ -32,6 +35,17 @@ type Thread struct {
 	StopSignal int
 	// OrphanSignal is the one that it has asked for at its parent's death.
 	OrphanSignal int
+	// ExitSignal is the one that its process's end sends the parent.
+	ExitSignal int
+	// Unshared says that it has other descriptors than its process's first thread, or another directory and umask.
+	Unshared bool
+	// TrapsCalls says that it has set PR_SET_SYSCALL_USER_DISPATCH, and HasSegments that its process has an LDT.
+	TrapsCalls, HasSegments bool
+	// ProtectionKeys has a bit for each that its process has.
+	ProtectionKeys          uint16
+	Personality, TimerSlack uint64
+	// MachineCheckPolicy is that of PR_MCE_KILL, or nil for the machine's.
+	MachineCheckPolicy *int
 
 	// Restart names the kernel's function that would carry on the thread's last interrupted wait. The rest is that
 	// function's data, of which only the part for that kind of call has a meaning. It outlasts Restart.
@@ -39,21 +53,30 @@ type Thread struct {
 	// SleepEnd is by SleepClock, and the others by CLOCK_MONOTONIC, all as in the machine's first time namespace.
 	SleepClock                  int32
 	SleepEnd, PollEnd, FutexEnd time.Duration
+
+	probe   *Probe
+	address uint64
 }
 
 // A Probe looks at the threads of one network namespace.
 type Probe struct {
 	iterator *link.Iter
+	reader   peek.Reader
+	ways     map[*member][]peek.Field
 	landlock int // the word of record.Security that holds the domain, or -1 if the kernel has no Landlock
 }
 
 // NewProbe takes the inode of a network namespace. It needs CAP_BPF, CAP_PERFMON and a kernel with BTF.
 func NewProbe(network uint32) (*Probe, error) {
-	iterator, err := load(network)
+	b := builder{peek.NewBuilder()}
+	iterator, err := b.load(network)
 	if err != nil {
 		return nil, err
 	}
-	p := &Probe{iterator: iterator}
+	p := &Probe{iterator: iterator, ways: b.findMembers()}
+	if p.reader, err = peek.NewReader(); err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
 	if p.landlock, err = p.findLandlock(); err != nil {
 		return nil, errors.Join(fmt.Errorf("find where the kernel keeps Landlock domains: %w", err), p.Close())
 	}
@@ -61,11 +84,12 @@ func NewProbe(network uint32) (*Probe, error) {
 }
 
 // Close frees the probe.
-func (p *Probe) Close() error { return p.iterator.Close() }
+func (p *Probe) Close() error { return errors.Join(p.iterator.Close(), p.reader.Close()) }
 
 // Threads returns those in the namespace and the caller's own, by their ids.
 func (p *Probe) Threads() (map[int]Thread, error) {
 	const hasMDWE, stopSignalMask, stopped = 1 << 28, 0xffff, 1 // MMF_HAS_MDWE, JOBCTL_STOP_SIGMASK and SIGNAL_STOP_STOPPED
+	const dispatches = 1 << 5                                   // SYSCALL_WORK_SYSCALL_USER_DISPATCH
 	all := map[int]Thread{}
 	err := p.each(func(r *record, restart string) {
 		all[int(r.ID)] = Thread{
@@ -81,9 +105,30 @@ func (p *Probe) Threads() (map[int]Thread, error) {
 			SleepClock:         int32(r.Facts[sleepClock]), SleepEnd: time.Duration(r.Facts[sleepEnd]),
 			PollEnd:  time.Duration(r.Facts[pollSeconds])*time.Second + time.Duration(r.Facts[pollNanoseconds]),
 			FutexEnd: time.Duration(r.Facts[futexEnd]),
+
+			ExitSignal: int(r.Facts[exitSignal]), Unshared: r.differ(directories, firstDirectories) || r.differ(descriptors, firstDescriptors),
+			TrapsCalls: r.Facts[callWork]&dispatches != 0, HasSegments: r.Facts[segments] != 0, ProtectionKeys: uint16(r.Facts[protectionKeys]),
+			Personality: r.Facts[personality], TimerSlack: r.Facts[timerSlack], MachineCheckPolicy: r.machineCheckPolicy(),
+			probe: p, address: r.Address,
 		}
 	})
 	return all, err
+}
+
+// differ is false if either thread is ending, and so has none.
+func (r *record) differ(own, first int) bool {
+	return r.Facts[own] != r.Facts[first] && r.Facts[own] != 0 && r.Facts[first] != 0
+}
+
+func (r *record) machineCheckPolicy() *int {
+	const chosen, early = 0x80, 1 << 27 // PF_MCE_PROCESS and PF_MCE_EARLY
+	switch r.Facts[taskFlags] & (chosen | early) {
+	case chosen:
+		return new(unix.PR_MCE_KILL_LATE)
+	case chosen | early:
+		return new(unix.PR_MCE_KILL_EARLY)
+	}
+	return nil
 }
 
 func (r *record) memorySetting() string {

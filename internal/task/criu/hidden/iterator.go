@@ -30,35 +30,57 @@ const (
 	pollSeconds
 	pollNanoseconds
 	futexEnd
+	personality
+	timerSlack
+	taskFlags
+	exitSignal
+	directories
+	firstDirectories
+	descriptors
+	firstDescriptors
+	callWork
+	segments
+	protectionKeys
 	factCount
 )
 
 // facts has the way from a task_struct to each, under every name that kernels have given it.
 var facts = [factCount][]string{
-	threadKeys:      {"real_cred.thread_keyring.keys.nr_leaves_on_tree"},
-	processKeys:     {"real_cred.process_keyring.keys.nr_leaves_on_tree"},
-	sessionKeys:     {"real_cred.session_keyring.keys.nr_leaves_on_tree"},
-	session:         {"real_cred.session_keyring.serial"},
-	parentSession:   {"real_parent.real_cred.session_keyring.serial"},
-	memoryFlags:     {"mm.flags"},
-	newAreaFlags:    {"mm.def_flags"},
-	memoryPolicy:    {"mempolicy"},
-	jobControl:      {"jobctl"},
-	signalFlags:     {"signal.flags"},
-	stopping:        {"signal.group_stop_count"},
-	orphanSignal:    {"pdeath_signal"},
-	restartFunction: {"restart_block.fn"},
-	sleepClock:      {"restart_block.nanosleep.clockid"},
-	sleepEnd:        {"restart_block.nanosleep.expires"},
-	pollSeconds:     {"restart_block.poll.end_time.tv_sec", "restart_block.poll.tv_sec"},
-	pollNanoseconds: {"restart_block.poll.end_time.tv_nsec", "restart_block.poll.tv_nsec"},
-	futexEnd:        {"restart_block.futex.time"},
+	threadKeys:       {"real_cred.thread_keyring.keys.nr_leaves_on_tree"},
+	processKeys:      {"real_cred.process_keyring.keys.nr_leaves_on_tree"},
+	sessionKeys:      {"real_cred.session_keyring.keys.nr_leaves_on_tree"},
+	session:          {"real_cred.session_keyring.serial"},
+	parentSession:    {"real_parent.real_cred.session_keyring.serial"},
+	memoryFlags:      {"mm.flags"},
+	newAreaFlags:     {"mm.def_flags"},
+	memoryPolicy:     {"mempolicy"},
+	jobControl:       {"jobctl"},
+	signalFlags:      {"signal.flags"},
+	stopping:         {"signal.group_stop_count"},
+	orphanSignal:     {"pdeath_signal"},
+	restartFunction:  {"restart_block.fn"},
+	sleepClock:       {"restart_block.nanosleep.clockid"},
+	sleepEnd:         {"restart_block.nanosleep.expires"},
+	pollSeconds:      {"restart_block.poll.end_time.tv_sec", "restart_block.poll.tv_sec"},
+	pollNanoseconds:  {"restart_block.poll.end_time.tv_nsec", "restart_block.poll.tv_nsec"},
+	futexEnd:         {"restart_block.futex.time"},
+	personality:      {"personality"},
+	timerSlack:       {"timer_slack_ns"},
+	taskFlags:        {"flags"},
+	exitSignal:       {"group_leader.exit_signal"},
+	directories:      {"fs"},
+	firstDirectories: {"group_leader.fs"},
+	descriptors:      {"files"},
+	firstDescriptors: {"group_leader.files"},
+	callWork:         {"thread_info.syscall_work"},
+	segments:         {"mm.context.ldt"},
+	protectionKeys:   {"mm.context.pkey_allocation_map"},
 }
 
 // A record is what the iterator writes of a thread. The name of its restart function follows, as a line.
 type record struct {
-	ID, OwnID uint64
-	Facts     [factCount]uint64
+	ID, OwnID, Address uint64
+	Facts              [factCount]uint64
 	// Security is the start of what the security modules keep in its credentials.
 	Security [8]uint64
 }
@@ -76,8 +98,7 @@ func factAt(i int) int16 { return recordAt + int16(unsafe.Offsetof(record{}.Fact
 const output, task, caller, kept = asm.R6, asm.R7, asm.R8, asm.R9
 
 // load builds the iterator for the running kernel.
-func load(network uint32) (*link.Iter, error) {
-	b := builder{peek.NewBuilder()}
+func (b builder) load(network uint32) (*link.Iter, error) {
 	b.iterator(network)
 	program, err := b.Load("perch_hidden", ebpf.AttachTraceIter, "task")
 	if err != nil {
@@ -113,10 +134,11 @@ func (b builder) iterator(network uint32) {
 	for at := recordAt; at < scratch; at += 8 {
 		b.Add(asm.StoreMem(asm.RFP, at, asm.R1, asm.DWord))
 	}
+	b.Add(asm.StoreMem(asm.RFP, recordAt+int16(unsafe.Offsetof(record{}.Address)), task, asm.DWord))
 	b.readID(recordAt, caller)
 	b.readID(recordAt+int16(unsafe.Offsetof(record{}.OwnID)), task)
 	for i, names := range facts {
-		if optional := i <= parentSession || i == memoryPolicy; !optional || b.Has("task_struct", names[0]) { // a kernel may lack keyrings or NUMA
+		if optional := i <= parentSession || i == memoryPolicy || i >= callWork; !optional || b.Has("task_struct", names[0]) { // a kernel may lack keyrings, NUMA or what x86 has
 			b.read(factAt(i), task, names...)
 		}
 	}

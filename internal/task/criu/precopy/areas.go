@@ -108,12 +108,20 @@ func (a area) kernels() bool { return !a.anonymous() && a.inode == 0 }
 // smallestRun is the size below which CRIU copies an area sooner than it can be moved into place.
 const smallestRun = 64 << 10
 
+// largestReserve keeps such room as V8's sandbox from filling the arena.
+const largestReserve = 64 << 30
+
 // stageable returns the runs of adjacent areas that can be copied ahead.
 func stageable(areas []area) set {
 	var spans []Span
 	firstCode := slices.IndexFunc(areas, func(a area) bool { return a.flags&executable != 0 }) // which CRIU writes to for a moment
+	is := func(i int, access areaFlags) bool {
+		return i >= 0 && i < len(areas) && areas[i].anonymous() && areas[i].flags&(readable|growsDown|shadowStack|droppable) == access && i != firstCode
+	}
 	for i, a := range areas {
-		if a.anonymous() && a.flags&(readable|growsDown|shadowStack|droppable) == readable && i != firstCode {
+		// Room that an area may yet grow into must come from the arena too, or the two could never merge again.
+		reserved := is(i, 0) && a.flags&(writable|executable) == 0 && a.Size() >= smallestRun && a.Size() <= largestReserve
+		if is(i, readable) || reserved && (is(i-1, readable) && areas[i-1].End == a.Start || is(i+1, readable) && areas[i+1].Start == a.End) {
 			spans = append(spans, a.Span)
 		}
 	}

@@ -35,7 +35,7 @@ type (
 		memory uint64 // the address space's identity
 		policy uint64
 		// These are of its file.
-		inode, number, fileSize, firstPage uint64
+		inode, number, fileSize, firstPage, file, locks uint64
 	}
 	// A kind is an area's operations and its file system. It is zero for private anonymous memory.
 	kind   [2]uint64
@@ -56,7 +56,7 @@ var loadKernel = sync.OnceValues(func() (*kernel, error) {
 	var errs [3]error
 	b := peek.NewBuilder()
 	k.areas, errs[0] = newIterator[area](b, "task_vma", 16, "vm_area_struct", nil, "vm_start", "vm_end", "vm_flags", "vm_ops", "vm_file.f_inode.i_sb", "vm_mm", "?vm_policy",
-		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff")
+		"vm_file.f_inode", "vm_file.f_inode.i_ino", "vm_file.f_inode.i_size", "vm_pgoff", "vm_file", "?vm_file.f_inode.i_flctx")
 	k.threads, errs[1] = newIterator[thread](b, "task", 8, "task_struct", func(last int16) {
 		b.Add(asm.Mov.Reg(asm.R1, subject), asm.FnTaskPtRegs.Call())
 		b.Read(last, asm.R0, "pt_regs", "orig_ax")

@@ -53,3 +53,32 @@ func areaSettingInProc(pid int) (call string, failure error) {
 	}
 	return "", failure
 }
+
+// A Mapping is what the kernel knows of an area.
+type Mapping struct {
+	Span
+	// Protection is as for mprotect, and Key as for pkey_mprotect.
+	Protection, Key uint64
+	Shared          bool
+	Offset          uint64
+	// Lockable is the kernel's address of its open file, if that one's inode has ever been locked.
+	Lockable uint64
+}
+
+// Mappings lists a process's. Before Linux 6.1 it fails with [errors.ErrUnsupported].
+func Mappings(pid int) (all []Mapping, err error) {
+	k, err := loadKernel()
+	if err != nil {
+		return nil, errors.Join(errors.ErrUnsupported, err)
+	}
+	areas, err := k.areas.of(pid)
+	for _, a := range areas {
+		const keyShift, keyMask = 32, 15 // VM_PKEY_SHIFT
+		m := Mapping{Span: a.Span, Protection: uint64(a.flags & (readable | writable | executable)), Key: uint64(a.flags >> keyShift & keyMask)}
+		if m.Shared, m.Offset = a.flags&mayBeShared != 0, a.firstPage*page; a.locks != 0 {
+			m.Lockable = a.file
+		}
+		all = append(all, m)
+	}
+	return all, err
+}

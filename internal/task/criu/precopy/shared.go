@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -66,6 +67,11 @@ func (k *kernel) findObjects(processes []Process) (map[uint64][]view, map[Proces
 		}
 		for _, f := range files {
 			unfit = append(unfit, f.inode)
+		}
+	}
+	for inode, all := range views { // since a target that fills in the images learns its size from its areas
+		if !slices.ContainsFunc(all, func(v view) bool { return v.firstPage*page+v.Size() == v.fileSize }) {
+			unfit = append(unfit, inode)
 		}
 	}
 	for _, inode := range unfit {

@@ -50,3 +50,18 @@ func (*Saved) Disarm(Action) error { return nil }
 
 // Clean removes nothing.
 func (*Saved) Clean(_, _ []int) error { return nil }
+
+// VisitKeepingVectors needs x86-64.
+func VisitKeepingVectors(int, func(Guest) error) error { return ErrUnfit }
+
+// SetTrap needs x86-64.
+func SetTrap(Guest, Action) error { return ErrUnfit }
+
+// PermitTiles needs x86-64.
+func PermitTiles(Guest) error { return ErrUnfit }
+
+// MayUseTiles is false, since only x86-64 has them.
+func MayUseTiles(Guest) bool { return false }
+
+// UsesNewRegisters knows of none.
+func (Context) UsesNewRegisters() bool { return false }

@@ -31,6 +31,9 @@ type Saved struct {
 	Tripwire unix.Signal
 	// Unblocked has its bit, if the program blocks it.
 	Unblocked uint64
+
+	// Arm asks for these, which only the process can tell. The instructions are RDTSC and CPUID.
+	MayUseTiles, TrapsInstructions bool
 }
 
 // ChooseTripwire takes one of those that SIGCONT discards, so the program never gets it. It leaves zero if all are caught.
@@ -46,3 +49,6 @@ func (s *Saved) ChooseTripwire(caught uint64) {
 
 // An Action is the kernel's struct sigaction.
 type Action struct{ Handler, Flags, Restorer, Mask uint64 }
+
+// Ignore is SIG_IGN.
+const Ignore = 1

@@ -49,6 +49,8 @@ func (t Thread) registers(request uintptr, regs *unix.PtraceRegs) error {
 	return ptraceWith(t, request, regs)
 }
 
+const largestVectors = 64 << 10
+
 func (t Thread) vectors(request uintptr, b []byte) (int, error) {
 	set := uintptr(unix.NT_X86_XSTATE)
 	if !cpu.X86.HasOSXSAVE {
@@ -63,7 +65,7 @@ func (t Thread) vectors(request uintptr, b []byte) (int, error) {
 
 // SaveThreads returns the contexts of some stopped threads.
 func SaveThreads(tids []int) (all []Context, err error) {
-	buffer := make([]byte, 64<<10)
+	buffer := make([]byte, largestVectors)
 	err = eachStopped(tids, func(d *detour) error {
 		size, err := d.thread.vectors(unix.PTRACE_GETREGSET, buffer)
 		err = errors.Join(err, d.leaveCriticalSection(), d.returnToWait())
@@ -145,7 +147,8 @@ func (g *guest) trap() (a Action, err error) {
 	return a, err
 }
 
-func (g *guest) setTrap(a Action) error {
+// SetTrap gives a process an action for SIGTRAP.
+func SetTrap(g Guest, a Action) error {
 	_, err := g.CallWith(&a, unix.SYS_RT_SIGACTION, uint64(unix.SIGTRAP), Data, 0, 8)
 	return err
 }
@@ -169,8 +172,12 @@ func (s *Saved) Arm(note func(Action) error) error {
 		} else if err := note(old); err != nil {
 			return err
 		}
+		if s.TrapsInstructions, err = trapsInstructions(g); err != nil {
+			return err
+		}
+		s.MayUseTiles = MayUseTiles(g)
 		g.mask &^= s.Unblocked
-		return g.setTrap(ourAction(nowhere))
+		return SetTrap(g, ourAction(nowhere))
 	})
 }
 
@@ -181,7 +188,7 @@ func (s *Saved) Disarm(old Action) error {
 		if now, err := g.trap(); err != nil || now.Restorer != nowhere {
 			return err
 		}
-		return g.setTrap(old)
+		return SetTrap(g, old)
 	})
 }
 
@@ -242,7 +249,7 @@ func (s *Saved) Clean(free, diverted []int) error {
 		return err
 	}
 	return s.calling(func(g *guest) error {
-		const breakpoints, ignore = 904, 1                              // u_debugreg[7] in struct user, and SIG_IGN
+		const breakpoints = 904                                         // u_debugreg[7] in struct user
 		_, _ = unix.PtracePokeUser(s.PID, breakpoints, make([]byte, 8)) // or CRIU could set none
 		for _, c := range calls {
 			if _, err := g.Call(c.Number, c.Args[:]...); err != nil {
@@ -250,7 +257,7 @@ func (s *Saved) Clean(free, diverted []int) error {
 			}
 		}
 		if len(diverted) > 0 {
-			return g.setTrap(ourAction(ignore)) // which drops any that waits
+			return SetTrap(g, ourAction(Ignore)) // which drops any that waits
 		}
 		return nil
 	})

@@ -93,7 +93,7 @@ func TestAVisitLeavesAProcessAsItWas(t *testing.T) {
 	}
 	areas := string(must(os.ReadFile(procPath(r.pid, "maps"))))
 	var name [24]byte
-	must(0, Visit(r.pid, func(g Guest) error {
+	must(0, VisitKeepingVectors(r.pid, func(g Guest) error {
 		if _, err := g.Call(unix.SYS_CLOSE, 999); !errors.Is(err, unix.EBADF) {
 			t.Error("a call that fails gave", err)
 		}
@@ -109,4 +109,12 @@ func TestAVisitLeavesAProcessAsItWas(t *testing.T) {
 	must(0, unix.Kill(r.pid, unix.SIGCONT))
 	must(r.in.Write([]byte{0}))
 	must(r.out.ReadString('\n'))
+}
+
+func TestTilesInUseAreNoticed(t *testing.T) {
+	for inUse, want := range map[string]bool{"": false, "\xe7\x02": false, "\xe7\x02\x02": true, "\x03\x00\x06": true} {
+		if c := (Context{Vectors: append(make([]byte, 512), inUse...)}); c.UsesNewRegisters() != want {
+			t.Errorf("with the components %x it says %v", inUse, !want)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -65,4 +66,32 @@ func (g *guest) CallWith(data any, number uint64, args ...uint64) (result uint64
 	}
 	_, err = binary.Decode(encoded, binary.NativeEndian, data)
 	return result, err
+}
+
+func (g *guest) Receive(ours int) (theirs uint64, err error) {
+	var pair [2]int32
+	if _, err := g.CallWith(&pair, unix.SYS_SOCKETPAIR, unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK, 0, Data); err != nil {
+		return 0, err
+	}
+	defer func() {
+		for _, fd := range pair {
+			_, failure := g.Call(unix.SYS_CLOSE, uint64(fd))
+			err = errors.Join(err, failure)
+		}
+	}()
+	process, unopened := unix.PidfdOpen(int(g.thread), 0)
+	end, untaken := unix.PidfdGetfd(process, int(pair[0]), 0)
+	if err := cmp.Or(unopened, untaken, unix.Sendmsg(end, nil, unix.UnixRights(ours), nil, 0), unix.Close(end), unix.Close(process)); err != nil {
+		return 0, err
+	}
+	message := struct {
+		_                           [4]uint64 // a msghdr's name and data
+		Control, ControlSize, Flags uint64
+		_                           unix.Cmsghdr
+		FD                          uint32
+	}{Control: g.scratch + unix.SizeofMsghdr, ControlSize: uint64(unix.CmsgSpace(4))}
+	if _, err = g.CallWith(&message, unix.SYS_RECVMSG, uint64(pair[1]), Data); err == nil && message.Flags&unix.MSG_CTRUNC != 0 {
+		return 0, errors.New("the process may not take another descriptor")
+	}
+	return uint64(message.FD), err
 }

@@ -37,13 +37,41 @@ func (r *rig) expectKept() {
 }
 
 func TestStateIsCarried(t *testing.T) {
-	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent`) {
+	for habit := range strings.FieldsSeq(`mapped_lock workers_lock handling_parent reading_parent bereaved_parent
+		odd_signals settings counters edges watch_numbers attributes sockets connection open_flock closed_flock
+		overruns threads_timer narrowed reserved protection_keys tile_permission`) {
 		t.Run(habit, func(t *testing.T) {
 			r := newKeeper(t, habit)
 			for _, aborts := range []bool{false, true} {
 				if err := r.tryMove(&move{aborts: aborts}); err != nil {
 					t.Fatal(err)
 				}
+			}
+			r.expectKept()
+		})
+	}
+}
+
+func TestWhatCannotBeCarriedIsRefusedUnharmed(t *testing.T) {
+	for habit, reason := range map[string]string{
+		"mapping_keeps_lock": "mapped and closed",
+		"terminal":           "pseudo-terminal",
+		"raw_packet":         "unread packets",
+		"guarded_code":       "guard page",
+		"trapped_calls":      "traps its own",
+		"trapped_clock":      "RDTSC",
+		"segment":            "LDT",
+		"threads_directory":  "its own directory",
+		"exit_signal":        "SIGCHLD",
+		"headless_child":     "first thread",
+		"notify":             "F_NOTIFY",
+		"steered_port":       "sockets of its port",
+		"other_user":         "user 1234",
+	} {
+		t.Run(habit, func(t *testing.T) {
+			r := newKeeper(t, habit)
+			if err := r.tryMove(new(move)); err == nil || !strings.Contains(err.Error(), reason) {
+				t.Fatal("the move gave", err)
 			}
 			r.expectKept()
 		})

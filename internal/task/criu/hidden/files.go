@@ -1,0 +1,161 @@
+package hidden
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"golang.org/x/sys/unix"
+)
+
+// A File is an open one. Each of its methods is for one kind, which the caller must know it to be.
+type File struct {
+	walk
+	address uint64
+}
+
+var (
+	descriptorTable = memberOf("task_struct", "files.fdt.fd")
+	privateData     = memberOf("file", "private_data")
+)
+
+// File returns that of one of the thread's descriptors.
+func (t Thread) File(fd int) File {
+	f := File{walk: walk{Probe: t.probe}}
+	if table := f.read(t.address, descriptorTable); table != 0 {
+		f.address = f.read(table+8*uint64(fd), listNext)
+	}
+	return f
+}
+
+// FileAt takes the kernel's address of one.
+func (t Thread) FileAt(address uint64) File {
+	if t.probe == nil { // the thread has gone
+		return File{}
+	}
+	return File{walk{Probe: t.probe}, address}
+}
+
+func (f *File) private() uint64 { return f.read(f.address, privateData) }
+
+var (
+	lockContext        = memberOf("file", "f_inode.i_flctx")
+	flocks, rangeLocks = memberOf("file_lock_context", "flc_flock"), memberOf("file_lock_context", "flc_posix")
+	lockLink           = memberOf("file_lock", "c.flc_list", "fl_list")
+	lockOwner          = memberOf("file_lock", "c.flc_owner", "fl_owner")
+	lockType           = memberOf("file_lock", "c.flc_type", "fl_type")
+)
+
+// A Lock lasts as long as its open file.
+type Lock struct {
+	// Whole says that it is flock's.
+	Whole, Write bool
+}
+
+// Locks returns those that it owns.
+func (f File) Locks() (all []Lock, _ error) {
+	context := f.read(f.address, lockContext)
+	for _, list := range []*member{flocks, rangeLocks} {
+		for _, lock := range f.list(context, list, lockLink) {
+			if f.read(lock, lockOwner) == f.address {
+				all = append(all, Lock{list == flocks, f.read(lock, lockType) == unix.F_WRLCK})
+			}
+		}
+	}
+	return all, f.err
+}
+
+// Is reports whether two are the same open file.
+func (f File) Is(other File) bool { return f.address == other.address }
+
+var eventFlags = memberOf("eventfd_ctx", "flags")
+
+// IsSemaphore is for an eventfd.
+func (f File) IsSemaphore() (bool, error) {
+	flags := f.read(f.private(), eventFlags)
+	return flags&unix.EFD_SEMAPHORE != 0, f.err
+}
+
+var watchCounter = memberOf("fsnotify_group", "inotify_data.idr.idr_next")
+
+// NextWatch returns the number that inotify would give, or zero if it has given none.
+func (f File) NextWatch() (int, error) {
+	next := f.read(f.private(), watchCounter)
+	return int(next), f.err
+}
+
+var readyList, readyLink, readyNumber = memberOf("eventpoll", "rdllist"), memberOf("epitem", "rdllink"), memberOf("epitem", "ffd.fd")
+
+// Ready returns the descriptors that an epoll set would look at in its next wait.
+func (f File) Ready() (map[int]bool, error) {
+	ready := map[int]bool{}
+	for _, item := range f.list(f.private(), readyList, readyLink) {
+		ready[int(f.read(item, readyNumber))] = true
+	}
+	return ready, f.err
+}
+
+var (
+	terminalInputs       = []*member{memberOf("tty_file_private", "tty.disc_data"), memberOf("tty_file_private", "tty.link.disc_data")}
+	inputHead, inputTail = memberOf("n_tty_data", "read_head"), memberOf("n_tty_data", "read_tail")
+)
+
+// HasUnread reports whether either end of a pseudo-terminal has input, even if that is only the start of a line.
+func (f File) HasUnread() (has bool, _ error) {
+	for _, end := range terminalInputs {
+		input := f.read(f.private(), end)
+		has = has || f.read(input, inputHead) != f.read(input, inputTail)
+	}
+	return has, f.err
+}
+
+var portProgram = memberOf("socket", "sk.sk_reuseport_cb.prog")
+
+// IsSteered reports whether a program chooses among the sockets that share this one's port.
+func (f File) IsSteered() (bool, error) {
+	program := f.read(f.private(), portProgram)
+	return program != 0, f.err
+}
+
+// A Group is a socket's membership of a multicast group.
+type Group struct {
+	Address   netip.Addr
+	Interface int
+	// Filtered says that it names sources.
+	Filtered bool
+}
+
+type groupList struct{ first, next, address, device, sources *member }
+
+var (
+	socketState, socketFamily = memberOf("socket", "sk"), memberOf("sock_common", "skc_family")
+
+	groups4 = groupList{
+		memberOf("inet_sock", "mc_list"), memberOf("ip_mc_socklist", "next_rcu"),
+		memberOf("ip_mc_socklist", "multi.imr_multiaddr"), memberOf("ip_mc_socklist", "multi.imr_ifindex"), memberOf("ip_mc_socklist", "sflist"),
+	}
+	groups6 = groupList{
+		memberOf("inet_sock", "pinet6.ipv6_mc_list"), memberOf("ipv6_mc_socklist", "next"),
+		memberOf("ipv6_mc_socklist", "addr"), memberOf("ipv6_mc_socklist", "ifindex"), memberOf("ipv6_mc_socklist", "sflist"),
+	}
+)
+
+// Groups returns a socket's, with the latest of each family first.
+func (f File) Groups() (all []Group, _ error) {
+	socket := f.read(f.private(), socketState)
+	if family := f.read(socket, socketFamily); family != unix.AF_INET && family != unix.AF_INET6 {
+		return nil, f.err
+	}
+	for _, l := range []groupList{groups4, groups6} {
+		for _, at := range f.chain(f.read(socket, l.first), l.next, 0) {
+			raw := binary.NativeEndian.AppendUint64(nil, f.read(at, l.address))
+			if l == groups4 {
+				raw = raw[:4]
+			} else {
+				raw = binary.NativeEndian.AppendUint64(raw, f.read(at+8, l.address))
+			}
+			address, _ := netip.AddrFromSlice(raw)
+			all = append(all, Group{address, int(f.read(at, l.device)), f.read(at, l.sources) != 0})
+		}
+	}
+	return all, f.err
+}
