@@ -14,4 +14,4 @@ The scripts are `drain-joins-two-programs-volumes`, `drain-joins-two-containers-
 `move-fills-a-stopped-containers-parent-mount`, `move-deletes-a-volume-that-a-program-uses`, `drain-parts-two-programs-that-share-a-volume`, `same-path-mount-parts-two-containers`, `move-parts-a-program-from-a-container`,
 `move-parts-a-task-from-one-that-joined-it-meanwhile` and `move-replaces-a-locked-file`.
 
-**Cost.** Those moves are refused. A target looks at every process once for each arrival that has a directory, and both ends at the new ones in each round. A container with a volume now needs an answer from each program's supervisor on both machines.
+**Cost.** Those moves are refused. So are those of two programs that declare one volume and have only read it so far, which `TestCRIUKeepsNeighboursFilesApart` used to part and join again. A target looks at every process once for each arrival that has a directory, and both ends at the new ones in each round. A container with a volume now needs an answer from each program's supervisor on both machines.

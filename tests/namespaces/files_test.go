@@ -155,19 +155,24 @@ func TestCRIUKeepsNeighboursFilesApart(t *testing.T) {
 	s := newCRIUSite(t, 0, 1)
 	s.put(0, "/srv/app/settings", "common")
 	one, two := s.puppet(0, "/srv/app"), s.puppet(0, "/srv/app")
-	one.shell("", "cd /srv; echo one >one; echo one >>both")
-	two.shell("", "cd /srv; echo two >two; echo two >>both")
+	for _, script := range []string{":", "echo >/srv/app/unread", "rm /srv/app/unread"} { // either may yet write what the other reads
+		two.shell("", script)
+		s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/app", two.id))
+		s.refusesFiles(two, 1, fmt.Sprintf("task %v also uses /srv/app", one.id))
+	}
+
+	s.put(0, "/srv/settings", "common")
+	one, two = s.puppet(0), s.puppet(0)
+	one.shell("common", "cd /srv; echo one >one; echo one >>both; cat settings")
+	two.shell("common", "cd /srv; echo two >two; echo two >>both; cat settings")
 	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/both", two.id))
-	two.shell("", "rm /srv/both; echo >/srv/app/unread")
-	s.refusesFiles(one, 1, fmt.Sprintf("task %v also uses /srv/app/unread", two.id))
-	s.refusesFiles(two, 1, fmt.Sprintf("task %v also uses /srv/app/unread", one.id))
-	two.shell("", "rm /srv/app/unread")
+	two.shell("", "rm /srv/both")
 	s.move(one.id, 1)
-	one.shell("one common", "cd /srv; test ! -e two; cat one app/settings")
+	one.shell("one common", "cd /srv; test ! -e two; cat one settings")
 	two.shell("", "echo later >>/srv/two")
 	s.exits(one.process, 0)
 	s.move(two.id, 1)
-	two.shell("one two later common", "cd /srv; cat one two app/settings")
+	two.shell("one two later common", "cd /srv; cat one two settings")
 }
 
 func TestCRIUCarriesVolumesWholeAndNoOtherDirectory(t *testing.T) {
