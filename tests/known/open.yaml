@@ -213,6 +213,26 @@ bugs:
     text: >-
       After `perch keys add`, `promote` and `retire`, a running `perch backup follow` gets no more commits. It logs one warning, the same as for any outage, and runs on.
     scripts: [backup-follow-stops-after-new-keys]
+  - name: move-kills-the-writer-of-a-named-pipe
+    kind: lost data
+    text: >-
+      A program logs to a named pipe in its volume, which a process of the machine reads. The move commits, its next write kills it with SIGPIPE, and the task is lost. A container gets EPIPE too.
+    scripts: [move-kills-the-writer-of-a-named-pipe]
+  - name: move-removes-a-directory-that-was-made-again
+    kind: lost data
+    text: >-
+      A directory is removed and made again while a process still has the old one as its working directory. The move commits, and the new, empty directory is gone. Containers too. If it holds anything, the restore aborts.
+    scripts: [move-removes-a-directory-that-was-made-again]
+  - name: move-drops-a-sticky-directory
+    kind: lost data
+    text: >-
+      A program makes an empty directory of mode 1777 in `/tmp`. It is gone after the move. This is a second trigger of the known `move-drops-a-new-home-directory`.
+    scripts: [move-drops-a-sticky-directory]
+  - name: deadline-moves-a-spread-drain-cold
+    kind: lost data
+    text: >-
+      A drain with `--over 10m` is given `--deadline 20s`. It idles until time is short, and then restarts two of three small programs, which lose their memory and connections. With `--over 0` all move live.
+    scripts: [deadline-moves-a-spread-drain-cold]
   - name: move-commits-files-that-its-disk-dropped
     kind: lost data
     text: >-
@@ -338,6 +358,21 @@ bugs:
     text: >-
       After a restore, `perch task list` (the Go client's `ListTasks`) calls an `unknown` task `lost`, while `GetTask` says `unknown`. After `reopen --leave-silent`, a scheduler that restarts the lost ones, as step 6 says, ends a task that still runs on a silent host.
     scripts: [list-calls-an-unknown-task-lost]
+  - name: overlapping-restores-swap-deleted-files
+    kind: lost data
+    text: >-
+      Three programs each hold a deleted file that had the same path, and are restored on one host at once. One commits with **another task's file** in place of its own. The script pauses two restores. In plain drains of 6 to 16 such programs, about half had moves that aborted on another's ghost; none of about 50 had a swap.
+    scripts: [overlapping-restores-swap-deleted-files]
+  - name: restore-in-mid-move-deletes-a-pod
+    kind: lost data
+    text: >-
+      The store is lost while a pod is being copied, and the nodes finish the handover. A backup is restored while the two agents are paused for 30 s. The controller deletes the twin, in which the redis now runs. Its address then refuses connections; the PodMove said `Failed` in one run, and `Succeeded` in the other. With no pause the move succeeds.
+    scripts: [restore-in-mid-move-deletes-a-pod]
+  - name: restore-deletes-a-rebooted-sources-container
+    kind: lost data
+    text: >-
+      After the backup a Podman container moves from b to a, and syncs a file. While it is being copied onwards, the power fails and the store's disks are lost. The backup is restored, and a boots before b. It deletes the container and the only whole copy of its files, while the store is still closed.
+    scripts: [restore-deletes-a-rebooted-sources-container]
   - name: move-drops-an-fcntl-lock-on-a-mapped-file
     kind: wrong answer
     text: >-
@@ -518,16 +553,6 @@ bugs:
     text: >-
       A continuous backup with two timelines is copied without its times, the newer file first. `backup verify` and `store restore` of the copy take the old timeline without a word, so a name goes back to its old task and a cordon is gone.
     scripts: [copied-backup-directory-gives-an-old-timeline]
-  - name: name-ending-in-ipv4-leads-to-another-task
-    kind: wrong answer
-    text: >-
-      The name `mirror.ipv4` is accepted, and commands find its task. A client of that name reaches the task `mirror`.
-    scripts: [name-ending-in-ipv4-leads-to-another-task]
-  - name: name-ending-in-tenant-leads-to-another-task
-    kind: wrong answer
-    text: >-
-      A default task is named `db.acme.tenant`. Its tenant's tasks now get it in place of acme's `db`, while outside clients still get acme's.
-    scripts: [name-ending-in-tenant-leads-to-another-task]
   - name: stale-term-still-peers-tenants
     kind: wrong answer
     text: >-
@@ -538,6 +563,51 @@ bugs:
     text: >-
       A move is repeated with its request id after its task was deleted and some 70 others were created. The answer gives the task another task's tenant.
     scripts: [repeated-move-names-another-tenant]
+  - name: move-makes-a-listing-skip-files
+    kind: wrong answer
+    text: >-
+      A container lists a directory that its image has, such as `/tmp`, and removes each file that it has dealt with. After a move the listing ends early, with no error: 1,022 of 1,500 jobs.
+    scripts: [move-makes-a-listing-skip-files]
+  - name: move-parts-two-programs-on-a-named-pipe
+    kind: wrong answer
+    text: >-
+      One task feeds another through a named pipe. The reader is moved, and sees a clean end of input in mid-stream. The writer gets EPIPE.
+    scripts: [move-parts-two-programs-on-a-named-pipe]
+  - name: move-cuts-a-walk-of-a-tree-short
+    kind: wrong answer
+    text: >-
+      GNU `find` is moved while deep in a volume. It gives up with an error after 2,000 of 4,000 files.
+    scripts: [move-cuts-a-walk-of-a-tree-short]
+  - name: move-makes-tail-repeat-a-log
+    kind: wrong answer
+    text: >-
+      After a move, `tail -F` takes its log for a new one when that is next touched, and ships every line again.
+    scripts: [move-makes-tail-repeat-a-log]
+  - name: move-invents-file-events
+    kind: wrong answer
+    text: >-
+      A program that watches its volume, and holds a deleted file there, is told that `scratch.cr.1.ghost` was deleted. A renamed Unix socket gives false rename events too. Containers too.
+    scripts: [move-invents-file-events]
+  - name: deleted-file-changes-its-directorys-time
+    kind: wrong answer
+    text: >-
+      The directory of an open deleted file gets the time of the move. The file's own time loses its nanoseconds.
+    scripts: [deleted-file-changes-its-directorys-time]
+  - name: list-on-several-lines-is-cut-to-its-first
+    kind: wrong answer
+    text: >-
+      `drain --exclude-rack "$(cat racks)"` exits 0 with half the tasks in an excluded rack. A gateway's `prefix:` block keeps only its first line. `keygen --replicas` so given makes a cluster of one.
+    scripts: [list-on-several-lines-is-cut-to-its-first]
+  - name: repeated-reopen-counts-none-lost
+    kind: wrong answer
+    text: >-
+      A second `perch store reopen`, as after exit 4, says "0 lost tasks to restart or delete" while five are lost. It takes no request id.
+    scripts: [repeated-reopen-counts-none-lost]
+  - name: dry-run-blocks-go-tasks-for-want-of-a-mover
+    kind: wrong answer
+    text: >-
+      A dry run calls a Go task blocked and exits 1, if the target has `--namespaces` and no mover. The drain moves it.
+    scripts: [dry-run-blocks-go-tasks-for-want-of-a-mover]
   - name: job-that-ends-in-mid-move-runs-again
     kind: wrong answer
     text: >-
@@ -568,6 +638,11 @@ bugs:
     text: >-
       A router is cut off with one host. `db` is deleted and created again, and 4 s later that router still gives the dead address.
     scripts: [cut-off-router-names-a-deleted-task]
+  - name: revocation-in-mid-move-counts-none-lost
+    kind: wrong answer
+    text: >-
+      A dead host whose drain has begun is revoked with `--force`. It says "0 tasks lost", and five are.
+    scripts: [revocation-in-mid-move-counts-none-lost]
   - name: move-swaps-an-overwritten-library-under-a-process
     kind: wrong answer
     text: >-
@@ -648,26 +723,31 @@ bugs:
     text: >-
       The backup has a host as off, which has since come back and is cut off during the restore. `perch host revoke` without `--force` says that 0 tasks are lost and that the node will catch up, but its live task stays unknown and out of reach.
     scripts: [revocation-after-a-restore-needs-no-force]
-  - name: ipv4-alias-leads-to-another-task-after-a-gateways-restart
-    kind: wrong answer
-    text: >-
-      Among 6,000 to 13,000 tasks created after a restore, two have one alias. After the gateway restarts, an outside server's datagram for the first is delivered to the second.
-    scripts: [ipv4-alias-leads-to-another-task-after-a-gateways-restart]
-  - name: ipv4-datagrams-are-spliced-after-a-loss
-    kind: wrong answer
-    text: >-
-      An IPv4 client sends 10,000 datagrams of 2,000 bytes a second to a server on `::`, with 1% loss for a second. Over 150 arrive with the head of one and the tail of another. The script's payload always passes the checksum, where random data would once in 65,536. Neither family does this alone.
-    scripts: [ipv4-datagrams-are-spliced-after-a-loss]
-  - name: live-dotted-name-is-called-missing
-    kind: wrong answer
-    text: >-
-      The store is down and the routers have restarted. `getaddrinfo` says "no such name" for `db.prod` and `web.ipv4`, whose tasks run, but "try again" for `web`.
-    scripts: [live-dotted-name-is-called-missing]
   - name: refused-rename-commits-when-repeated
     kind: wrong answer
     text: >-
       Before `perch store reopen`, a `NameTask` with `take` is refused as `wrong_state`. The same request with the same dated id commits after the reopening, and the name changes hands.
     scripts: [refused-rename-commits-when-repeated]
+  - name: move-drops-a-files-sync-flag
+    kind: wrong answer
+    text: >-
+      `chattr +S` and `+D` are lost without a word, so writes that were synchronous no longer are. So are `+d` and `+A`. F2 does not list them.
+    scripts: [move-drops-a-files-sync-flag]
+  - name: small-tmpfs-loses-a-pipes-link-and-a-socket
+    kind: wrong answer
+    text: >-
+      In a container's small tmpfs, a named pipe's two hard links become two pipes, and a closed socket's file is gone.
+    scripts: [small-tmpfs-loses-a-pipes-link-and-a-socket]
+  - name: move-brings-back-a-file-that-podman-made
+    kind: wrong answer
+    text: >-
+      A container renames or removes `/etc/mtab`. After a live move it is back.
+    scripts: [move-brings-back-a-file-that-podman-made]
+  - name: if-empty-passes-a-rack-that-a-restore-awaits
+    kind: wrong answer
+    text: >-
+      A restored store awaits a host by its address. `host off --rack R --if-empty` says "Rack R is off; 0 tasks lost", and `retire --rack R` exits 0, while that host runs a task in R. A drain is refused.
+    scripts: [if-empty-passes-a-rack-that-a-restore-awaits]
   - name: shared-script-makes-a-drain-give-up
     kind: crash or hang
     text: >-
@@ -693,16 +773,16 @@ bugs:
     text: >-
       A machine has run `perch host join --name`, and its agent has yet to get SIGHUP, when another is revoked. `keys check` had passed, and the command says that the host will catch up, but its task has not answered 35 s later.
     scripts: [revocation-in-a-change-over-cuts-a-host-off]
-  - name: ipv4-answers-by-another-gateway-miss-a-later-task
+  - name: move-forgets-a-semaphores-undo
     kind: crash or hang
     text: >-
-      In a cluster that was once restored, with two gateways and the way back through one, about half of 16 new tasks cannot connect to an outside IPv4 server.
-    scripts: [ipv4-answers-by-another-gateway-miss-a-later-task]
-  - name: ipv4-host-is-told-too-large-a-segment
+      A container's worker holds a System V semaphore with `SEM_UNDO` through a move. If it then exits or dies, the lock is held for ever. `sem_otime` is zero too, which clients take for "not yet set up".
+    scripts: [move-forgets-a-semaphores-undo]
+  - name: change-over-renames-the-host
     kind: crash or hang
     text: >-
-      An IPv6 program connects to a host under `64:ff9b::` whose firewall drops ICMP errors, and gets no byte of a download. That host's IPv6 address, and an IPv4 socket, both work.
-    scripts: [ipv4-host-is-told-too-large-a-segment]
+      A machine with a default-named host changes over under its gateway's name (or with a token for `web-1`, where the host is `web-1.example.com`). At its next restart the agent exits, and its tasks are cut off.
+    scripts: [change-over-renames-the-host]
   - name: moved-pod-keeps-its-statefulset-from-replacing-another
     kind: crash or hang
     text: >-
@@ -713,11 +793,11 @@ bugs:
     text: >-
       The store is restored on new machines from a backup that is older than a revocation. No host or router rejoins, though each has the new `cluster.yaml`, and `reconcile` advises stating the live hosts off.
     scripts: [restore-elsewhere-after-a-revocation-finds-no-host]
-  - name: ipv4-connection-of-a-later-task-dies-with-its-gateway
+  - name: full-disk-in-a-rotation-locks-a-host-out
     kind: crash or hang
     text: >-
-      A task created after a restore reads a feed from an outside IPv4 server. After the gateway restarts nothing arrives, and neither end is told.
-    scripts: [ipv4-connection-of-a-later-task-dies-with-its-gateway]
+      A joined machine's disk is full for a moment at `promote`. The check passes and `retire` runs. Its agent then cannot start without a new token, and its tasks are cut off.
+    scripts: [full-disk-in-a-rotation-locks-a-host-out]
   - name: rebooted-majority-waits-for-all
     kind: crash or hang
     text: >-
@@ -738,6 +818,11 @@ bugs:
     text: >-
       A router's machine was once also a joined host, now retired. After the authority is replaced by the manual's steps, the router refuses the last stage and then cannot start.
     scripts: [former-hosts-certificate-stops-a-router]
+  - name: restore-after-a-revocation-deafens-an-unlisted-host
+    kind: crash or hang
+    text: >-
+      After the backup a host starts with the shared `host.pem`, and another machine is revoked. Replicas and routers lose their disks. The restore cuts that running host off: its connection stalls to the test's end, and naming it to `reconcile` does not help.
+    scripts: [restore-after-a-revocation-deafens-an-unlisted-host]
   - name: tenants-pods-reach-each-other-on-eth1
     kind: hole
     text: >-
@@ -753,16 +838,36 @@ bugs:
     text: >-
       A host changes over to its own certificate after the first revocation. The revoked machine's `host.pem` still works at that host's address, and gets the new key.
     scripts: [shared-certificate-outlives-a-change-over]
-  - name: network-gives-out-another-tenants-address
+  - name: move-drops-a-sockets-acl
     kind: hole
     text: >-
-      With `PERCH_EPOCH` in `CNI_ARGS`, a network of the tenant zenith gives a container the address of a task of acme. It then reaches acme's server.
-    scripts: [network-gives-out-another-tenants-address]
+      A listening Unix socket loses its ACL. The admitted user is shut out, and **the group that was shut out can connect**. Containers too. It also gains its directory's default ACL, and a new time.
+    scripts: [move-drops-a-sockets-acl]
+  - name: revocation-misses-a-certificate-taken-by-token
+    kind: hole
+    text: >-
+      The running host `h1.example.com` takes a token for `h1` and SIGHUP, as `host join` advises. Revoking its listed name exits 0, but a new process there still reaches tasks.
+    scripts: [revocation-misses-a-certificate-taken-by-token]
+  - name: unused-token-frees-a-machines-name
+    kind: hole
+    text: >-
+      A second token is made for a joined machine's name, and expires unused. While that host is off, another machine with `host.pem` takes the name, and the real one cannot come back.
+    scripts: [unused-token-frees-a-machines-name]
+  - name: token-brings-back-a-retired-authority
+    kind: hole
+    text: >-
+      A token from between `promote` and `retire` is used afterwards. The machine trusts the retired authority, and `keys check` fails.
+    scripts: [token-brings-back-a-retired-authority]
   - name: replaced-machine-takes-its-name-back
     kind: hole
     text: >-
       A new machine joins under a dead one's name with a new token. While the new one is off, the old one boots and registers the name, and the new one is then refused.
     scripts: [replaced-machine-takes-its-name-back]
+  - name: restore-readmits-a-revoked-machine-with-two-agents
+    kind: hole
+    text: >-
+      A machine with the shared `host.pem` and two agents is revoked after the backup. After a restore in place, with both hosts stated off, it gets the new key and reaches tasks.
+    scripts: [restore-readmits-a-revoked-machine-with-two-agents]
   - name: root-task-reaches-the-keys
     kind: hole
     text: >-
@@ -895,36 +1000,56 @@ bugs:
     text: >-
       `perch host revoke --force` loses tasks, and no replica logs it.
     scripts: [revocation-loses-tasks-unlogged]
-  - name: gateway-for-all-tenants-drops-a-first-burst
-    kind: other promise
-    text: >-
-      An outside host sends 40 datagrams at once to a task of acme through a gateway with `--all-tenants`. Mostly only 8 arrive, and the host counts the rest as another tenant's.
-    scripts: [gateway-for-all-tenants-drops-a-first-burst]
-  - name: gateway-for-all-tenants-throttles-a-lone-tenant
-    kind: other promise
-    text: >-
-      The cluster's only task, of acme, sends 12,000 datagrams a second to an outside collector. Through a gateway with `--all-tenants` 45% are dropped, and with `--tenant acme` none.
-    scripts: [gateway-for-all-tenants-throttles-a-lone-tenant]
-  - name: ipv4-datagram-without-a-checksum-is-dropped
-    kind: other promise
-    text: >-
-      Every datagram of 1,316 bytes from an outside IPv4 sender that uses no UDP checksum is dropped. Those of 1,000 arrive.
-    scripts: [ipv4-datagram-without-a-checksum-is-dropped]
-  - name: one-way-udp-stalls-its-tasks-tcp
-    kind: other promise
-    text: >-
-      While a task's one-way UDP is held to 5,000 packets a second, its TCP connection makes under 50 echoes in 12 s in place of 977, and stalls for 4 to 9 s.
-    scripts: [one-way-udp-stalls-its-tasks-tcp]
   - name: ipv4-server-refuses-its-own-task
     kind: other promise
     text: >-
       A task that calls its own TCP or UDP server on 0.0.0.0 by its own name is refused.
     scripts: [ipv4-server-refuses-its-own-task]
-  - name: ipv4-client-finds-no-name-with-addrconfig
+  - name: go-program-never-moves-from-its-own-cgroup
     kind: other promise
     text: >-
-      An IPv4 lookup with `AI_ADDRCONFIG` finds no `web.ipv4`. Node's `net.connect` and `getent ahostsv4` fail so.
-    scripts: [ipv4-client-finds-no-name-with-addrconfig]
+      A program of Go 1.25 or later keeps its cgroup's CPU limit open. If the target lacks that cgroup, as with a session's or a unit's, a dry run passes and the live move aborts in the restore. Run on cgroup v1, without systemd.
+    scripts: [go-program-never-moves-from-its-own-cgroup]
+  - name: reused-inode-refuses-a-move
+    kind: other promise
+    text: >-
+      A move aborts, saying that an unrelated process "also uses" a file of the task's. With git, redis and `cp` on one disk, this aborted 17 of 58 moves.
+    scripts: [reused-inode-refuses-a-move]
+  - name: upgraded-library-stops-a-programs-second-move
+    kind: other promise
+    text: >-
+      A loaded library is replaced, as by a package upgrade. The program moves once. After that it is refused, live and cold, since it "has changed" the library's directory.
+    scripts: [upgraded-library-stops-a-programs-second-move]
+  - name: file-published-by-a-link-stops-a-move
+    kind: other promise
+    text: >-
+      A file is opened, linked to its real name, and its first name removed. A dry run passes, and each live move freezes the task and aborts. The manual's "anything else that CRIU refuses" may cover it.
+    scripts: [file-published-by-a-link-stops-a-move]
+  - name: move-revives-a-removed-segment
+    kind: other promise
+    text: >-
+      A container's System V segment that was marked with `IPC_RMID` loses the mark, so its memory is never freed.
+    scripts: [move-revives-a-removed-segment]
+  - name: router-beside-a-joined-host-refuses-the-last-stage
+    kind: other promise
+    text: >-
+      A router or replica shares its cluster directory with a joined host, as under the package. By the manual's steps it refuses `retire` as a skipped stage, and keeps the old keys.
+    scripts: [router-beside-a-joined-host-refuses-the-last-stage]
+  - name: deadline-does-not-hurry-a-spread-drain
+    kind: other promise
+    text: >-
+      A drain of Go tasks with `--over 10m` accepts `--deadline 8s`. Nine of ten are left after it.
+    scripts: [deadline-does-not-hurry-a-spread-drain]
+  - name: revocation-stops-the-change-over-of-a-second-address
+    kind: other promise
+    text: >-
+      A host listens on its machine's second address. Once any other machine is revoked, `host join --name` and `stream --listen` are denied there.
+    scripts: [revocation-stops-the-change-over-of-a-second-address]
+  - name: drain-forgets-a-plan-after-a-move-in-its-rack
+    kind: other promise
+    text: >-
+      A task is moving between two hosts of a rack as that rack's drain begins. The drain then forgets the task's step, and moves it though its group's limit is 0, to another host than the planned one.
+    scripts: [drain-forgets-a-plan-after-a-move-in-its-rack]
   - name: power-cut-leaves-half-a-volume
     kind: other promise
     text: >-
@@ -970,31 +1095,36 @@ bugs:
     text: >-
       With two replicas of three down, `perch top` exits 3, though the third answers `GetTraffic`.
     scripts: [top-needs-a-majority]
-  - name: ipv4-server-loses-reordered-fragments
-    kind: other promise
-    text: >-
-      With 0.2 ms of jitter and no loss, a server on 0.0.0.0 gets about 100 of 300 datagrams of 4,000 bytes, and no drop is counted. One on `::` gets all.
-    scripts: [ipv4-server-loses-reordered-fragments]
-  - name: dead-gateway-loses-all-but-eight-datagrams
-    kind: other promise
-    text: >-
-      A task sends 40 datagrams just after its gateway is killed. Only 8 are resent through the other.
-    scripts: [dead-gateway-loses-all-but-eight-datagrams]
-  - name: dead-upstream-hides-ipv4-and-peers-names
-    kind: other promise
-    text: >-
-      With a dead upstream, looking up `web.ipv4` takes 10 s and `db.acme.tenant` 4.9 s, where other dotted names of tasks get 1.5 s.
-    scripts: [dead-upstream-hides-ipv4-and-peers-names]
-  - name: ipv4-is-gone-after-a-link-bounce
-    kind: other promise
-    text: >-
-      A container takes its interface down and up. Its server on 0.0.0.0 is no longer reached, where one on `::` is.
-    scripts: [ipv4-is-gone-after-a-link-bounce]
   - name: watch-hides-a-lost-tasks-checkpoint
     kind: other promise
     text: >-
       A task is lost in mid-move and `GetTask` shows its checkpoint's host, but the watch gives a plain `task_lost`. A scheduler that mirrors by list and watch cannot tell that a plain restart would discard the only state.
     scripts: [watch-hides-a-lost-tasks-checkpoint]
+  - name: cancelled-restore-leaves-a-deleted-file
+    kind: other promise
+    text: >-
+      A move is cancelled in its restore. The task's deleted file stays on the target as `scratch.cr.1.ghost`, and refuses the next move there.
+    scripts: [cancelled-restore-leaves-a-deleted-file]
+  - name: deadline-stands-still-without-a-leader
+    kind: other promise
+    text: >-
+      The store lacks a majority from second 2 to 12 of a drain with `--deadline 20s`. The host is empty after 26 s, of which the drain counts 15.
+    scripts: [deadline-stands-still-without-a-leader]
+  - name: drain-forgets-a-revived-tasks-plan
+    kind: other promise
+    text: >-
+      A drain's target dies in mid-move, and the task is restarted from its checkpoint, as the drain asks. The drain then moves it despite its group's limit of 0, to a host of its own choice.
+    scripts: [drain-forgets-a-revived-tasks-plan]
+  - name: listen-again-fails-under-a-cordon
+    kind: other promise
+    text: >-
+      A Go program crashes on a cordoned host. `ListenAgain` is refused as `no_target`, and its address stays lost. A drain cordons too, and waits for just such listeners.
+    scripts: [listen-again-fails-under-a-cordon]
+  - name: crashed-dialer-leaves-a-lost-task
+    kind: other promise
+    text: >-
+      Each crash of a Go program that has called `Agent.Dial` leaves a lost task, so `perch status` exits 1 until an operator deletes it. This was a lead of review/record.md.
+    scripts: [crashed-dialer-leaves-a-lost-task]
   - name: restore-in-mid-upgrade-strands-hosts
     kind: other promise
     text: >-
@@ -1037,6 +1167,31 @@ bugs:
     text: >-
       A program crashes and starts again while a move of its listener's task is open and the target is paused. `ListenAgain` fails with `refused (moving)` though its context has time left, and the address stays lost.
     scripts: [listen-again-gives-up-on-an-open-move]
+  - name: directory-replaced-in-mid-move-stops-later-moves
+    kind: other promise
+    text: >-
+      During the copy, a file takes the name of a directory that the program made. That move commits, and later ones are refused with a false reason.
+    scripts: [directory-replaced-in-mid-move-stops-later-moves]
+  - name: deleted-file-under-a-reused-name-stops-a-move
+    kind: other promise
+    text: >-
+      A plain file has taken the name of an open deleted file's directory. A dry run passes, and the restore aborts.
+    scripts: [deleted-file-under-a-reused-name-stops-a-move]
+  - name: move-fills-a-hole-punched-in-zeros
+    kind: other promise
+    text: >-
+      Zeros that become a hole during the copy arrive allocated.
+    scripts: [move-fills-a-hole-punched-in-zeros]
+  - name: restore-shuts-out-a-host-that-rebooted
+    kind: other promise
+    text: >-
+      After the backup a host starts with `host.pem`, and another machine is revoked. The host reboots during the restore. It registers and is listed as active, but `perch run` there is denied.
+    scripts: [restore-shuts-out-a-host-that-rebooted]
+  - name: checkpoint-delivers-a-message-again
+    kind: other promise
+    text: >-
+      A Go task moves with an unread message. Its target reads it and dies before the source hears that it runs. The copy that is restarted from the checkpoint gets the same message.
+    scripts: [checkpoint-delivers-a-message-again]
 
 # These scripts break an assumption of docs/guarantees.md, and show what then happens.
 beyond_assumptions: [disks-go-back-in-time, full-link-stalls-a-stream]
