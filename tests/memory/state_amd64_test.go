@@ -52,6 +52,19 @@ func TestStateIsCarried(t *testing.T) {
 	}
 }
 
+// These have no aborted move, since the rig's copies share their files.
+func TestFilesThatCRIUMakesAnewAreAsTheyWere(t *testing.T) {
+	for _, habit := range []string{"ghosts", "socket_attribute"} {
+		t.Run(habit, func(t *testing.T) {
+			r := newKeeper(t, habit)
+			if err := r.tryMove(new(move)); err != nil {
+				t.Fatal(err)
+			}
+			r.expectKept()
+		})
+	}
+}
+
 func TestWhatCannotBeCarriedIsRefusedUnharmed(t *testing.T) {
 	for habit, reason := range map[string]string{
 		"mapping_keeps_lock": "mapped and closed",

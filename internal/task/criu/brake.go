@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -47,12 +48,19 @@ type brakeNote struct {
 	// Free are the numbers that its next descriptors would get.
 	Free    []int        `json:",omitempty"`
 	Sockets []usedSocket `json:",omitempty"`
+	Places  []usedPlace  `json:",omitempty"`
 	// Services are disconnected for the dump.
 	Services []service `json:",omitempty"`
 }
 
 // A usedSocket has the options that a dump changes.
 type usedSocket struct{ FD, PeekOffset, ReuseAddress int }
+
+// A usedPlace is how far a directory had been listed.
+type usedPlace struct {
+	FD    int
+	Place int64
+}
 
 func (b *brake) note(n brakeNote) (err error) {
 	b.mu.Lock()
@@ -80,7 +88,7 @@ func (b *brake) merge(n brakeNote) {
 	old := cmp.Or(b.notes[n.PID], new(brakeNote))
 	b.notes[n.PID] = &brakeNote{
 		n.PID, n.Running || old.Running, cmp.Or(n.Saved, old.Saved), cmp.Or(n.Trap, old.Trap), cmp.Or(n.Restart, old.Restart),
-		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Services, n.Services...),
+		append(old.Free, n.Free...), append(old.Sockets, n.Sockets...), append(old.Places, n.Places...), append(old.Services, n.Services...),
 	}
 }
 
@@ -367,6 +375,12 @@ func (n *brakeNote) restore(root int) error {
 		err = cmp.Or(err, borrow(n.PID, s.FD, func(fd int) error {
 			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PEEK_OFF, s.PeekOffset)
 			return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, s.ReuseAddress)
+		}))
+	}
+	for _, p := range n.Places {
+		err = cmp.Or(err, borrow(n.PID, p.FD, func(fd int) error {
+			_, err := unix.Seek(fd, p.Place, io.SeekStart)
+			return err
 		}))
 	}
 	for _, s := range n.Services {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,11 @@ func (f *freeze) dump(ctx context.Context, i int, found *omitted) error {
 		found.Sleeps, err = readSleeps(*tree, restarts)
 		return err
 	}
-	found.Services = h.services
+	ghosts, err := renameGhosts(*tree, images)
+	if err != nil {
+		return fmt.Errorf("name the task's deleted files: %w", err)
+	}
+	found.Services, found.Ghosts = h.services, ghosts
 	f.jobs.Go(func() error {
 		defer stamp.At("source: images sent")
 		if err := cmp.Or(tree.brake.hide(*tree, images), completeAlarms(*tree, images)); err != nil {

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -106,6 +107,38 @@ func readEntries(path string, first proto.Message) (magic []byte, others [][]byt
 		return nil, nil, fmt.Errorf("read CRIU's image %s: %w", filepath.Base(path), err)
 	}
 	return image[:magicSize:magicSize], others[1:], nil
+}
+
+// editEntries lets edit change each of an image's.
+func editEntries[T any, P interface {
+	*T
+	proto.Message
+}](path string, edit func(P) error) error {
+	entry := P(new(T))
+	image, others, err := readEntries(path, entry)
+	for i := 0; err == nil; i++ {
+		if err = edit(entry); err == nil {
+			image, err = encodeImage(image, entry)
+		}
+		if err == nil && i == len(others) {
+			return os.WriteFile(path, image, 0o600)
+		} else if err == nil {
+			err = proto.Unmarshal(others[i], entry)
+		}
+	}
+	return err
+}
+
+// readHead decodes the first entry of an image in which data follows.
+func readHead(path string, entry proto.Message) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	var head struct{ _, _, Size uint32 }
+	err = binary.Read(file, binary.NativeEndian, &head)
+	encoded, unread := io.ReadAll(io.LimitReader(file, int64(head.Size)))
+	return cmp.Or(err, unread, proto.Unmarshal(encoded, entry), file.Close())
 }
 
 // loadFormats has package proto build its tables for the images that a restore edits, which would take 2 ms of the freeze.

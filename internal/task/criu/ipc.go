@@ -61,7 +61,10 @@ func openQueues() (*os.File, error) {
 }
 
 // checkNoQueueOf is checkNoQueue for another process's IPC namespace, unless that is the machine's. CRIU sees only queues that are mounted.
-func checkNoQueueOf(pid int) error {
+func checkNoQueueOf(pid int) error { return inOwnIPC(pid, checkNoQueue) }
+
+// inOwnIPC runs f in a process's IPC namespace, unless that is the caller's.
+func inOwnIPC(pid int, f func() error) error {
 	namespace, err := os.Open(fmt.Sprintf("/proc/%d/ns/ipc", pid))
 	if err != nil {
 		return err
@@ -79,7 +82,7 @@ func checkNoQueueOf(pid int) error {
 			result <- os.NewSyscallError("setns", err)
 			return
 		}
-		result <- checkNoQueue()
+		result <- f()
 	}()
 	return <-result
 }

@@ -16,21 +16,23 @@ const omittedName = "sockets.json"
 type omitted struct {
 	Open []openFile `json:"open,omitempty"`
 	descriptors
-	Clocks     *clockReading `json:"clocks,omitempty"`
-	Sleeps     []sleep       `json:"sleeps,omitempty"`
-	Services   []service     `json:"services,omitempty"`
-	Affinities []affinity    `json:"affinities,omitempty"`
-	Code       []firstCode   `json:"code,omitempty"` // of every process
-	Inventory  inventory     `json:"inventory,omitzero"`
-	Semaphores []semaphore   `json:"semaphores,omitempty"`
-	Told       []toldSet     `json:"told,omitempty"`
+	Clocks      *clockReading `json:"clocks,omitempty"`
+	Sleeps      []sleep       `json:"sleeps,omitempty"`
+	Services    []service     `json:"services,omitempty"`
+	Affinities  []affinity    `json:"affinities,omitempty"`
+	Code        []firstCode   `json:"code,omitempty"` // of every process
+	Inventory   inventory     `json:"inventory,omitzero"`
+	Semaphores  []semaphore   `json:"semaphores,omitempty"`
+	Told        []toldSet     `json:"told,omitempty"`
+	Ghosts      []ghost       `json:"ghosts,omitempty"`
+	CgroupFiles []string      `json:"cgroup_files,omitempty"`
 
 	late []lateAlarm // at the target
 }
 
 // read looks at a tree that has been dumped, for all but its sleeps and services. It fails if the tree has what cannot be carried.
 func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
-	var errs [8]error
+	var errs [9]error
 	o.descriptors, errs[0] = inspect(ctx, tree, d.Input)
 	o.Clocks, errs[1] = readClocks(tree.Root)
 	o.Affinities, errs[2] = readAffinities(tree)
@@ -40,6 +42,7 @@ func (o *omitted) read(ctx context.Context, tree Tree, d Dumped) error {
 	o.Inventory, errs[5] = readInventory(tree, view)
 	o.Semaphores, errs[6] = readSemaphores(tree, view)
 	o.Told, errs[7] = readTold(o.sets, view)
+	o.CgroupFiles, errs[8] = readCgroupFiles(tree)
 	return errors.Join(errs[:]...)
 }
 
@@ -132,6 +135,11 @@ func (o omitted) complete(tree Tree, lacking map[int][]reopening) error {
 	}
 	if err := o.Inventory.impose(tree, ids); err != nil {
 		return err
+	}
+	if len(o.Ghosts)+len(o.Files) > 0 {
+		if err := dropEvents(tree); err != nil {
+			return err
+		}
 	}
 	for _, set := range o.Told { // last, since much of the above makes edges
 		if err := set.collect(ids[set.Process]); err != nil {

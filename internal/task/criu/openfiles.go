@@ -49,7 +49,10 @@ func readOpenFiles(tree Tree) (all []openFile, err error) {
 		if isWatch(d.name) && !tree.Container {
 			err = d.borrow(f.readWatched)
 		} else if strings.HasPrefix(d.name, "/") && isDirectory(d.link()) {
-			err = d.borrow(func(fd int) error { return errors.Join(checkNoNotify(fd), f.readUnlisted(fd)) })
+			moving := func(place int64) error {
+				return tree.brake.note(brakeNote{PID: d.pid, Places: []usedPlace{{d.number, place}}})
+			}
+			err = d.borrow(func(fd int) error { return errors.Join(checkNoNotify(fd), f.readUnlisted(fd, moving)) })
 		}
 		if f.Unlisted != nil || f.Watched != nil {
 			all = append(all, f)
@@ -64,17 +67,26 @@ func isDirectory(path string) bool {
 	return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &s) == nil && s.Mode&unix.S_IFMT == unix.S_IFDIR
 }
 
-func (f *openFile) readUnlisted(fd int) error {
+// readUnlisted calls moving before it moves the descriptor for a moment.
+func (f *openFile) readUnlisted(fd int, moving func(place int64) error) (err error) {
 	var system unix.Statfs_t
 	place, _ := unix.Seek(fd, 0, io.SeekCurrent) // which fails with O_PATH
 	if place <= 0 || unix.Fstatfs(fd, &system) == nil && system.Type == unix.PROC_SUPER_MAGIC {
 		return nil
 	}
-	dir, err := os.Open(fmt.Sprint("/proc/self/fd/", fd))
+	if system.Type != unix.OVERLAYFS_SUPER_MAGIC {
+		fd, err = unix.Open(fmt.Sprint("/proc/self/fd/", fd), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	} else if err = moving(place); err == nil { // there a place counts in the list that this open file made at its start
+		fd, err = unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { _ = dir.Close() }()
+	dir := os.NewFile(uintptr(fd), "directory")
+	defer func() {
+		_, unplaced := dir.Seek(place, io.SeekStart)
+		err = errors.Join(err, unplaced, dir.Close())
+	}()
 	if _, err := dir.Seek(place, io.SeekStart); err != nil {
 		return err
 	}
@@ -138,7 +150,7 @@ func pathOf(point string, handle unix.FileHandle) string {
 func (f openFile) check(fd int) error {
 	var here openFile
 	if f.Unlisted != nil {
-		if err := here.readUnlisted(fd); err != nil {
+		if err := here.readUnlisted(fd, func(int64) error { return nil }); err != nil {
 			return err
 		} else if here.Unlisted == nil || *here.Unlisted != *f.Unlisted {
 			return errors.New("the program has listed a part of a directory, whose names are in another order here")

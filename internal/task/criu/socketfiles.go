@@ -51,19 +51,27 @@ func identify(info fs.FileInfo) (fileID, error) {
 
 func ownLink(f *os.File) string { return "/proc/self/fd/" + strconv.Itoa(int(f.Fd())) }
 
+// openSocketFile returns nil for a Unix socket that has none.
+func openSocketFile(fd int) (*os.File, error) {
+	opened, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), siocUnixFile, 0)
+	if errno == unix.ENOENT { // it has no name, or an abstract one
+		return nil, nil
+	} else if errno != 0 {
+		return nil, os.NewSyscallError("ioctl", errno)
+	}
+	return os.NewFile(opened, "socket"), nil
+}
+
 // addFile notes a Unix socket's path, if it has one.
 func (s *descriptors) addFile(fd int) error {
 	at, err := unix.Getsockname(fd)
 	if err != nil {
 		return os.NewSyscallError("getsockname", err)
 	}
-	opened, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(fd), siocUnixFile, 0)
-	if errno == unix.ENOENT { // it has no name, or an abstract one
-		return nil
-	} else if errno != 0 {
-		return os.NewSyscallError("ioctl", errno)
+	file, err := openSocketFile(fd)
+	if file == nil {
+		return err
 	}
-	file := os.NewFile(opened, "socket")
 	defer func() { _ = file.Close() }()
 	link, err := os.Readlink(ownLink(file))
 	info, statErr := file.Stat()

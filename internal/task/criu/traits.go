@@ -2,7 +2,6 @@ package criu
 
 import (
 	"bytes"
-	"errors"
 	"os"
 	"strconv"
 	"strings"
@@ -27,6 +26,9 @@ var processTraits = []trait{
 	newTrait("core dump filter", readDumpFilter, func(s subject, filter string) error { return s.writeProc("coredump_filter", "0x"+filter) }),
 	newTrait("ignored SIGTRAP", ignoresTraps, ignoreTraps),
 	newTrait("locks of mapped files", readMappedLocks, takeMappedLocks), // before the descriptors', which its close drops
+	newTrait("removed segments", readRemovedSegments, removeSegments),
+	newTrait("used semaphores", readUsedSets, useSets),
+	newTrait("semaphores to undo", readUndos, setUndos),
 	newTrait("protection keys", readKeys, allocateKeys),
 	newTrait("permission to use AMX", mayUseTiles, permitTiles),
 }
@@ -35,6 +37,7 @@ var descriptorTraits = []trait{
 	newTrait("locks", readLocks, takeLocks),
 	newTrait("eventfd", readCounter, setCounter),
 	newTrait("deleted file's attributes", readDeletedAttributes, setDeletedAttributes),
+	newTrait("Unix socket's attributes", readSocketAttributes, setSocketAttributes),
 	newTrait("next inotify watch", readNextWatch, setNextWatch),
 	newTrait("multicast groups", readGroups, joinGroups),
 	newTrait("multicast interface", readMulticastInterface, setMulticastInterface),
@@ -87,41 +90,8 @@ func ignoreTraps(s subject, _ bool) error {
 	return trace.Visit(s.pid, func(g trace.Guest) error { return trace.SetTrap(g, trace.Action{Handler: trace.Ignore}) })
 }
 
-func readDeletedAttributes(s subject) (all map[string][]byte, err error) {
-	if !strings.HasSuffix(s.name, deletedMark) {
-		return nil, nil
-	}
-	buffer := make([]byte, 64<<10) // the most that Linux gives
-	size, err := unix.Listxattr(s.link(), buffer)
-	if errors.Is(err, unix.ENOTSUP) {
-		return nil, nil
-	}
-	for name := range strings.FieldsFuncSeq(string(buffer[:max(size, 0)]), func(r rune) bool { return r == 0 }) {
-		if name == "security.selinux" { // which is the machine's
-			continue
-		} else if size, err = unix.Getxattr(s.link(), name, buffer); err != nil {
-			break
-		} else if all == nil {
-			all = map[string][]byte{}
-		}
-		all[strconv.Quote(name)] = bytes.Clone(buffer[:size]) // since JSON has only UTF-8
-	}
-	return all, os.NewSyscallError("getxattr", err)
-}
-
-func setDeletedAttributes(s subject, all map[string][]byte) error {
-	for quoted, value := range all {
-		if name, err := strconv.Unquote(quoted); err != nil {
-			return err
-		} else if err := unix.Setxattr(s.link(), name, value, 0); err != nil {
-			return os.NewSyscallError("setxattr", err)
-		}
-	}
-	return nil
-}
-
 func readNextWatch(s subject) (int, error) {
-	if s.name != "anon_inode:inotify" {
+	if s.name != inotifyName {
 		return 0, nil
 	}
 	return s.file().NextWatch()

@@ -15,9 +15,11 @@ import (
 // dumpEvents have the same values for fanotify.
 const dumpEvents = unix.IN_OPEN | unix.IN_ACCESS | unix.IN_CLOSE_NOWRITE
 
+const inotifyName = "anon_inode:inotify"
+
 // isWatch takes the target of a descriptor's link under /proc.
 func isWatch(name string) bool {
-	return name == "anon_inode:inotify" || name == "anon_inode:[fanotify]"
+	return name == inotifyName || name == "anon_inode:[fanotify]"
 }
 
 // checkWatchesBeforeDump looks at a tree that may be running, so any process or descriptor may go meanwhile.

@@ -292,6 +292,27 @@ static int tile_permission(void) {
 	return !syscall(SYS_arch_prctl, GET, &permitted) && permitted >> TILES & 1;
 }
 
+static int ghosts(void) {
+	struct stat dir, file;
+	char event[256];
+	if (mkdir("/run/d", 0700) || mkdir("/run/d/again", 0700) || mkdir("/run/d/out", 0700) || chdir("/run/d/again")) abort();
+	int fd = open("/run/d/out/log", O_RDWR | O_CREAT, 0600), watches = inotify_init1(IN_NONBLOCK);
+	rmdir("/run/d/again"), mkdir("/run/d/again", 0700), unlink("/run/d/out/log"), rmdir("/run/d/out"), close(creat("/run/d/out", 0600));
+	futimens(fd, (struct timespec[]){{1}, {1, 123456789}}), utimensat(0, "/run/d", (struct timespec[]){{1}, {1000}}, 0);
+	inotify_add_watch(watches, "/run/d", IN_DELETE);
+	await_move();
+	return !access("/run/d/again", F_OK) && !stat("/run/d", &dir) && dir.st_mtime == 1000 && !fstat(fd, &file) && file.st_mtim.tv_nsec == 123456789 &&
+		read(watches, event, sizeof event) < 0;
+}
+
+static int socket_attribute(void) {
+	struct sockaddr_un at = {AF_UNIX, "/run/socket"};
+	int fd = socket(AF_UNIX, SOCK_STREAM, 0);
+	if (bind(fd, (void *)&at, sizeof at) || listen(fd, 1) || setxattr(at.sun_path, "trusted.sum", "abc", 3, 0)) return 0;
+	await_move();
+	return getxattr(at.sun_path, "trusted.sum", 0, 0) == 3;
+}
+
 // The rest cannot be carried.
 
 static int stays(int is_set_up) { return is_set_up && (await_move(), 1); }
@@ -387,6 +408,8 @@ int main(int count, char **words) {
 	HABIT(reserved);
 	HABIT(protection_keys);
 	HABIT(tile_permission);
+	HABIT(ghosts);
+	HABIT(socket_attribute);
 	HABIT(mapping_keeps_lock);
 	HABIT(terminal);
 	HABIT(raw_packet);
