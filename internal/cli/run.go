@@ -241,7 +241,7 @@ func (a *app) follow(ctx context.Context, program *supervisor.Process, signals <
 	case fate == records.Moved && stopping: // too late to abort the move, and a host may not stop another's task
 		return fmt.Errorf("task %v left for another machine before its program could be stopped; stop it with `perch task delete`", attachment.ID)
 	case fate == records.Moved:
-		fmt.Fprintf(a.stderr, "perch: task %v has moved to another machine\n", attachment.ID)
+		supervisor.SayMoved(mover.Task{ID: attachment.ID, Dir: machine.Dir()}, a.stderr)
 		if !program.LeftCleanly() {
 			return exitStatus(exitFailed)
 		}

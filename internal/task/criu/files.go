@@ -78,7 +78,7 @@ func (c *fileCarrier) Assess(ctx context.Context, trees []Tree, report *mover.Re
 	report.Disk += survey.Disk
 	report.Memory += survey.Memory
 	for _, o := range survey.Obstacles {
-		report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: true})
+		report.Obstacles = append(report.Obstacles, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}
 	return err
 }

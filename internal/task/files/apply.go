@@ -448,6 +448,10 @@ func (r *Receiver) makeNode(p *place, s spot, m message) error {
 			return inTheWay(s.path)
 		} else if p.flags.letWrite(false) && m.kind() != unix.S_IFLNK && !m.isSocket() && !occupant.sameAccess(m.attrs) {
 			return otherAccess(s.path)
+		} else if m.isPipe() {
+			if err := r.checkUnused(s, *occupant, true); err != nil {
+				return err
+			}
 		}
 		_, err := r.borrow(p, s, m, *occupant)
 		return err

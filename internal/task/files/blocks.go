@@ -77,11 +77,13 @@ func extentsOf(f *os.File, size int64, compared verdicts, visit func([]extent) e
 	return visit(pending)
 }
 
-// sendBlocks sends what differs from the blocks that the target has of a file, and brings those up to date.
+// sendBlocks sends what differs from the blocks that the target has of a file, and brings those up to date, and its reserved room.
 func (p *pass) sendBlocks(c *channel, f *os.File, file *copied, compared verdicts, put func(message)) error {
 	found := 0
+	var data extents
 	err := extentsOf(f, file.size, compared, func(extents []extent) error {
 		start := extents[0].start - extents[0].start%blockSize
+		data = data.withPages(extents)
 		if found++; compared.at(start) == same {
 			file.blocks[start].round = p.rounds
 			return nil
@@ -94,8 +96,15 @@ func (p *pass) sendBlocks(c *channel, f *os.File, file *copied, compared verdict
 	})
 	if errors.Is(err, io.EOF) {
 		return nil
-	} else if err != nil || found == len(file.blocks) {
+	} else if err != nil {
 		return err
+	}
+	had := file.reserved
+	if file.reserved, err = reservedIn(f, file.status, data, c.inMemory); err != nil {
+		return err
+	}
+	if file.sendReleased(had.without(file.reserved).without(data), put); found == len(file.blocks) {
+		return nil
 	}
 	for start, b := range file.blocks {
 		if b.round == p.rounds {

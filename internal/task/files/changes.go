@@ -94,8 +94,8 @@ type copied struct {
 	settled, idle bool
 	// audible says that its watch alone will.
 	audible bool
-	// reserved says that room is allocated for its holes.
-	reserved bool
+	// reserved is its room that holds no data.
+	reserved extents
 	kept     uint64 // as for its name
 }
 

@@ -2,7 +2,9 @@ package files
 
 import (
 	"bytes"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -66,6 +68,7 @@ func TestAProgramsVolumeIsItsOwnThoughEmpty(t *testing.T) {
 	} {
 		other.Declare(Volumes{volume})
 		refused(t, carry(t, a, b), want)
+		refused(t, newPlaceCheck(b.task)(volume+"/new", 0), "task neighbour uses")
 		if who, err := UsedByOthers(a.task.Machine, volume); who == "" {
 			t.Errorf("nobody uses %s (%v)", volume, err)
 		}
@@ -187,4 +190,44 @@ func TestOnlyAReadOnlyCopyThatAMoveMadeIsReplaced(t *testing.T) {
 	alike(t, picture(t, a.dir), picture(t, b.dir))
 	fill(t, b.dir, "sub/settings", "only b's")
 	refused(t, carry(t, b, a), "differs")
+}
+
+func TestAPipeWithAnothersEndStays(t *testing.T) {
+	watchSyncs(t)
+	a, b := pair(t, Tree{Kind: Bind})
+	for _, dir := range []string{a.dir, b.dir} {
+		shell(t, fill(t, dir), "mkfifo feed")
+		_, stop := linger(t, nil, "exec 3<>"+dir+"/feed")
+		refused(t, carry(t, a, b), "(sh)")
+		stop()
+	}
+	must(t, carry(t, a, b))
+}
+
+func TestASynchronousFileStays(t *testing.T) {
+	watchSyncs(t)
+	for _, args := range [][]string{{"+S", "/db"}, {"+D", ""}} {
+		a, b := pair(t, Tree{Kind: Bind})
+		if err := exec.Command("chattr", args[0], fill(t, a.dir, "db", "one")+args[1]).Run(); err != nil {
+			t.Skip("this file system has no such flag:", err)
+		}
+		refused(t, carry(t, a, b), "synchronous")
+	}
+}
+
+func TestOnlyANoticeOfOursLeavesALeftoverUnchanged(t *testing.T) {
+	watchSyncs(t)
+	for _, others := range [][2]string{{}, {"before", ""}, {"", "after"}} {
+		a, b := pair(t, Tree{Kind: Bind})
+		log, err := os.OpenFile(fill(t, a.dir, "log", "up")+"/log", os.O_WRONLY|os.O_APPEND, 0)
+		must(t, err, carry(t, a, b))
+		fmt.Fprint(log, others[0])
+		must(t, a.task.Ledger.Append(int(log.Fd()), func() int {
+			fmt.Fprint(log, "moved"+others[1])
+			return len("moved")
+		}), log.Close())
+		if err := carry(t, b, a); (err == nil) != (others == [2]string{}) {
+			t.Errorf("with %q, the move back gave %v", others, err)
+		}
+	}
 }

@@ -90,7 +90,7 @@ func (p *pass) compare(n *name, f *os.File, old *copied, now status) verdicts {
 	if sparse := size/64 > stored; size < chunkSize || sparse {
 		return nil
 	}
-	c := comparison{p.seed, p.mapping(n.key(), f, size), old.blocks, n.channel.inMemory, make(verdicts, size/blockSize)}
+	c := comparison{p.seed, p.mapping(n.key(), f, size), old.blocks, n.channel.inMemory, now.stored != old.stored, make(verdicts, size/blockSize)}
 	if c.data == nil {
 		return nil
 	}
@@ -120,6 +120,7 @@ type comparison struct {
 	data     []byte
 	blocks   map[int64]*block
 	inMemory bool
+	resized  bool // it takes other room than it did, so zeros may have become a hole that is cached
 	verdicts verdicts
 }
 
@@ -141,7 +142,8 @@ func (c *comparison) chunk(at int64) {
 	for i := 0; i < len(data); i, at = i+blockSize, at+blockSize {
 		b, its := c.blocks[at], present[i/os.Getpagesize():(i+blockSize)/os.Getpagesize()]
 		switch {
-		case b == nil || b.shape != 0 || slices.ContainsFunc(its, func(state byte) bool { return state&1 == 0 }):
+		case b == nil || b.shape != 0 || b.digest == 0 && c.resized && !c.inMemory:
+		case slices.ContainsFunc(its, func(state byte) bool { return state&1 == 0 }):
 		case pages.hash(c.seed, data[i:i+blockSize]) == b.hash:
 			c.verdicts[at/blockSize] = same
 		case c.inMemory: // a disk's holes are cached too

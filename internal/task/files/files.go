@@ -55,7 +55,8 @@ type Task struct {
 	// Recorder is set instead for a program, which sees all the machine's files.
 	Recorder *Recorder
 	// Machine is the directory of a container's machine, in which programs tell what they use.
-	Machine string
+	// Name is the task's among those.
+	Machine, Name string
 	// Processes returns the ids of the task's processes. Only the source needs it.
 	Processes func() ([]int, error)
 	// Strays returns the others that have the mounts of those, such as a daemon or a runtime's exec. It may be nil.
@@ -76,6 +77,9 @@ type Obstacle struct{ Reason, Remedy string }
 
 func (o *Obstacle) Error() string { return o.Reason + "; " + o.Remedy }
 
+// EvenCold reports whether it outlasts the task's processes.
+func (o *Obstacle) EvenCold() bool { return o.Remedy != remedyUnwatch }
+
 func obstacle(remedy, format string, args ...any) *Obstacle {
 	return &Obstacle{Reason: fmt.Sprintf(format, args...), Remedy: remedy}
 }
@@ -86,6 +90,7 @@ const (
 	remedyMount   = "mount the same storage there on both hosts"
 	remedyShare   = "stop the other, or keep the files on storage that the hosts share"
 	remedyEqual   = "make them equal, or choose another host"
+	remedyChattr  = "clear that with chattr"
 	remedyRetry   = "try again"
 )
 

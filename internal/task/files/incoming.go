@@ -20,8 +20,9 @@ const writeBehind = 32 << 20
 type incoming struct {
 	*arrived
 	file    *os.File
-	watch   int // for other writers
-	unsent  int // bytes that the disk has not been given
+	watch   int   // for other writers
+	had     int64 // its size before this round
+	unsent  int   // bytes that the disk has not been given
 	syncing errgroup.Group
 
 	name     string   // in its place
@@ -40,6 +41,9 @@ func (r *Receiver) openFile(p *place, s spot, m message) (err error) {
 	r.file = in
 	switch {
 	case !m.flags.has(flagFresh):
+		if was := r.arrived[s.path]; was != nil {
+			in.had = was.attrs.size
+		}
 		if in.arrived, err = r.known(s, m); err == nil {
 			in.file, err = s.open(unix.O_WRONLY)
 		}
@@ -77,7 +81,7 @@ func (r *Receiver) openFresh(in *incoming, p *place, s spot, m message) (err err
 				return err
 			}
 		}
-		borrowed := !writable || !spare && isTwin(in.equal, *has, m.attrs)
+		borrowed := !writable || !spare && isTwin(in.equal, *has, m)
 		if writable {
 			if err := r.take(s, *has, !borrowed); err != nil {
 				return err
@@ -106,9 +110,10 @@ func (r *Receiver) openFresh(in *incoming, p *place, s spot, m message) (err err
 }
 
 // isTwin reports whether the machine's file, if its contents are equal, is all that a copy would be. The system's files keep their own times.
-func isTwin(f *os.File, has status, want attrs) bool {
+func isTwin(f *os.File, has status, want message) bool {
 	xattrs, err := pinOf(int(f.Fd()), f.Name()).xattrs()
-	return err == nil && has.links == 1 && slices.Equal(xattrs, want.xattrs) && (has.mtime == want.mtime || withinAny(f.Name(), installedPaths))
+	roomy := has.stored+has.stored/64+blockSize >= want.offset // file systems differ in what they need for themselves
+	return err == nil && has.links == 1 && slices.Equal(xattrs, want.xattrs) && (has.mtime == want.mtime && roomy || withinAny(f.Name(), installedPaths))
 }
 
 // take fails unless a file of the machine's can be this task's alone.
@@ -164,6 +169,11 @@ func (in *incoming) write(m message) error {
 		}
 		m.data = zeros[:min(m.size, in.attrs.size-at)] // the file system has no holes
 	}
+	if at >= in.had { // or they may only replace others
+		if err := in.place.room.Take(uint64(len(m.data))); err != nil {
+			return err
+		}
+	}
 	if in.unsent += len(m.data); in.unsent >= writeBehind {
 		in.unsent = 0
 		if err := in.syncing.Wait(); err != nil {
@@ -175,14 +185,22 @@ func (in *incoming) write(m message) error {
 	return err
 }
 
-func (in *incoming) reserve() error {
-	err := unix.Fallocate(int(in.file.Fd()), 0, 0, in.attrs.size)
-	if errors.Is(err, unix.EINTR) {
-		return in.reserve()
-	} else if err == nil || errors.Is(err, unix.EOPNOTSUPP) {
+func (in *incoming) reserve(m message) error {
+	wanted, err := unpackExtents(m.data)
+	if err != nil {
+		return malformed(m)
+	} else if len(wanted) == 0 && m.flags.has(flagReserved) && in.attrs.size > 0 {
+		wanted = extents{{0, in.attrs.size}}
+	} else if len(wanted) == 0 {
 		return nil
 	}
-	return &os.PathError{Op: "allocate", Path: in.file.Name(), Err: err}
+	has, unknown := allocatedIn(in.file, in.place.disk == nil) // a tmpfs would clear those pages
+	if wanted = wanted.without(has); unknown == nil && len(m.data) > 0 {
+		if err := in.place.room.Take(wanted.size()); err != nil {
+			return err
+		}
+	}
+	return reserve(in.file, wanted)
 }
 
 func (in *incoming) close() error {
@@ -216,7 +234,7 @@ func (in *incoming) compare(at int64, data []byte) error {
 	return nil
 }
 
-func (r *Receiver) closeFile(contents digest, reserved bool) (err error) {
+func (r *Receiver) closeFile(m message) (err error) {
 	in := r.file
 	if r.file = nil; in.arrived == nil {
 		return nil
@@ -225,14 +243,11 @@ func (r *Receiver) closeFile(contents digest, reserved bool) (err error) {
 	if err := in.compare(in.attrs.size, nil); err != nil || in.file == nil {
 		return err
 	}
-	if now, _ := fstat(in.file); reserved && now.stored < uint64(in.attrs.size) {
-		err = in.reserve()
-	}
-	if err := cmp.Or(err, in.syncing.Wait()); err != nil {
+	if err := cmp.Or(in.reserve(m), in.syncing.Wait()); err != nil {
 		return err
 	}
 	if err := in.at(func(s spot) error {
-		if err := r.checkUndisturbed(in, s, contents); err != nil {
+		if err := r.checkUndisturbed(in, s, digest(m.offset)); err != nil {
 			return err
 		}
 		return r.finish(in.arrived, s)

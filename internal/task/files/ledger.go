@@ -122,6 +122,34 @@ func (l Ledger) write(r record) error {
 	return cmp.Or(os.Rename(f.Name(), string(l)+recordSuffix), syncPath(l.dir()))
 }
 
+// Append calls write, which returns how much it has added to an open file. If the task left that file unchanged, it still counts as so.
+func (l Ledger) Append(fd int, write func() int) error {
+	r, err := l.read()
+	path, _ := os.Readlink(fdPath(fd))
+	was, left := r.left[path]
+	look := func() (now likeness) {
+		if left {
+			err = errors.Join(err, atPath(path, func(s spot) error {
+				status, err := s.stat()
+				if now.stamp = stampOf(status); err == nil {
+					now.digest, err = s.digest(context.Background(), status)
+				}
+				return unlessDisplaced(err)
+			}))
+		}
+		return now
+	}
+	before, added, after := look(), write(), look()
+	if err != nil || !left || before != was || after.size != was.size+int64(added) {
+		return err
+	}
+	if latest, err := l.read(); err != nil || latest.token != r.token { // it is back already
+		return err
+	}
+	r.left[path] = after
+	return l.write(r)
+}
+
 // Drop removes the record of a task that will never need it.
 func (l Ledger) Drop() error { return os.RemoveAll(string(l) + recordSuffix) }
 

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -180,8 +181,12 @@ func (p *pass) sendDir(n, old *name) error {
 		return nil
 	}
 	err := n.channel.at(n.rel, func(s spot) (err error) {
-		n.xattrs, err = s.dirXattrs()
-		return err
+		dir, err := s.open(unix.O_DIRECTORY)
+		if err != nil {
+			return err
+		}
+		n.xattrs, err = pinOf(int(dir.Fd()), s.path).xattrs()
+		return cmp.Or(err, checkUnsynchronous(dir), dir.Close())
 	})
 	if !known || !old.equal(n.attrs) {
 		p.put(n.channel, message{op: opDir, flags: flagIf(n.exact, flagExact), path: n.rel, attrs: n.attrs})
@@ -208,6 +213,15 @@ func (p *pass) sendNode(n *name, s spot, old *copied) error {
 		p.put(n.channel, message{op: opNode, flags: flagIf(old == nil, flagFresh), path: n.rel, other: c.target, attrs: c.attrs})
 	}
 	p.files[n.key()] = c
+	return nil
+}
+
+// checkUnsynchronous fails for a file whose writes the task need not sync, since those to its copy would not be saved.
+func checkUnsynchronous(f *os.File) error {
+	const synchronous = 0x8 | 0x10000                                                           // FS_SYNC_FL and FS_DIRSYNC_FL
+	if has, _ := unix.IoctlGetUint32(int(f.Fd()), unix.FS_IOC_GETFLAGS); has&synchronous != 0 { // which fails where there are no such flags
+		return obstacle(remedyChattr, "%s is marked as synchronous, which a move does not keep", f.Name())
+	}
 	return nil
 }
 
@@ -251,11 +265,14 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	if c.xattrs, err = pinOf(int(f.Fd()), s.path).xattrs(); err != nil {
 		return err
 	}
+	if err := checkUnsynchronous(f); err != nil {
+		return err
+	}
 	opened := false
 	put := func(m message) {
 		if !opened {
 			opened = true
-			p.put(n.channel, message{op: opFile, flags: flagIf(old == nil, flagFresh) | flagIf(n.mine, flagMine), path: n.rel, attrs: c.attrs})
+			p.put(n.channel, message{op: opFile, flags: flagIf(old == nil, flagFresh) | flagIf(n.mine, flagMine), path: n.rel, offset: now.stored, attrs: c.attrs})
 		}
 		p.put(n.channel, m)
 	}
@@ -263,12 +280,12 @@ func (p *pass) sendFile(n *name, s spot, old *copied) error {
 	if old == nil {
 		c.blocks = map[int64]*block{}
 	} else {
-		c.blocks, compared = old.blocks, p.compare(n, f, old, now)
+		c.blocks, c.reserved, compared = old.blocks, old.reserved, p.compare(n, f, old, now)
 	}
 	err = p.sendBlocks(n.channel, f, c, compared, put)
-	c.reserved = now.stored >= uint64(now.size) && int64(len(c.blocks))*blockSize < now.size
-	if opened || old == nil || !old.equal(c.attrs) || c.reserved != old.reserved {
-		put(message{op: opClose, flags: flagIf(c.reserved, flagReserved), offset: uint64(c.contents())})
+	if opened || old == nil || !old.equal(c.attrs) || !slices.Equal(c.reserved, old.reserved) {
+		whole := len(c.reserved) > 0 && c.reserved[0].start < now.size && now.stored >= uint64(now.size)
+		put(message{op: opClose, flags: flagIf(whole, flagReserved), offset: uint64(c.contents()), data: c.reserved.pack()})
 	}
 	p.files[n.key()] = c
 	return err

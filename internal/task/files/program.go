@@ -18,6 +18,7 @@ import (
 //
 // Any other directory is the machine's. If the program has changed it, the target must share it. If it has read it, the
 // target must have equal files, and the names beside them. Of the system's files, only those that it holds open count.
+// But a program that starts afresh will read its settings again, so for a cold move those must exist.
 
 // maxCopiedInput is the largest file in a common directory that is copied though the program only reads it.
 const maxCopiedInput = 1 << 20
@@ -26,7 +27,12 @@ const maxCopiedInput = 1 << 20
 const cacheDir = "__pycache__"
 
 var (
-	systemDirs    = []string{"/bin", "/boot", "/etc", "/lib", "/lib32", "/lib64", "/nix", "/run", "/sbin", "/snap", "/usr", "/var/cache", "/var/lib/sss"}
+	systemDirs = []string{"/bin", "/boot", "/etc", "/lib", "/lib32", "/lib64", "/nix", "/run", "/sbin", "/snap", "/usr", "/var/cache", "/var/lib/sss"}
+	// Among those, dataDirs may hold a program's data, and settingsDirs what it needs in order to start.
+	dataDirs     = []string{"/usr/local/var", "/var/cache"}
+	settingsDirs = []string{"/etc", "/usr/local/etc"}
+	// A link to one of scratchDirs, or of temporaryDirs, is taken to mean the machine's.
+	scratchDirs   = []string{"/", "/var/log", "/var/tmp"}
 	temporaryDirs = []string{"/tmp", "/dev/shm", "/tmp/hsperfdata_*"}
 	commonDirs    = slices.Concat(systemDirs, temporaryDirs, []string{
 		"/", "/home", "/home/*", "/home/*/.cache", "/home/*/.config", "/home/*/.local", "/home/*/.local/*", "/media", "/mnt", "/opt",
@@ -45,6 +51,8 @@ func matchesAny(patterns []string, path string) bool {
 
 func isSystems(path string) bool { return withinAny(path, systemDirs) }
 
+func isSettings(path string) bool { return withinAny(path, settingsDirs) }
+
 func isTemporary(dir string) bool { return matchesAny(temporaryDirs, dir) }
 
 func isCommon(dir string) bool {
@@ -60,12 +68,20 @@ func isCache(dir, name string) bool {
 // note passes a program's record on, for its next move.
 func (p *pass) note(h history) {
 	p.out.put(message{op: opVolumes, names: h.volumes})
+	note := func(dir, name string, u use) {
+		if key := [2]string{dir, name}; p.noted[key] != u {
+			p.out.put(message{op: opNote, path: dir, other: name, offset: uint64(u)})
+			p.noted[key] = u
+		}
+	}
 	for dir, d := range h.dirs {
 		for name, u := range d.names {
-			if key := [2]string{dir, name}; p.noted[key] != u {
-				p.out.put(message{op: opNote, path: dir, other: name, offset: uint64(u)})
-				p.noted[key] = u
-			}
+			note(dir, name, u)
+		}
+	}
+	for dir, names := range h.settings {
+		for _, name := range names {
+			note(dir, name, read)
 		}
 	}
 }
@@ -95,6 +111,7 @@ func (h history) use(path string) use {
 
 // addHolds adds the files that the program has open, and its working directories.
 func (p *pass) addHolds(h history, holds []hold) {
+	input, _ := fstat(os.Stdin) // which a restore replaces
 	for _, held := range holds {
 		there, err := lstat(held.path)
 		mount := p.mounts.of(there)
@@ -103,6 +120,8 @@ func (p *pass) addHolds(h history, holds []hold) {
 		case p.task.Recorder.ignores(mount) || within(held.path, p.task.Recorder.dir):
 		case there.isDir():
 			h.add(held.path, ".", read)
+		case there.isPipe() && there.inode != input.inode && mount.Mountpoint != held.path:
+			h.add(filepath.Dir(held.path), filepath.Base(held.path), read)
 		case !there.isRegular() || mount.Mountpoint == held.path:
 		case held.writes:
 			h.add(filepath.Dir(held.path), filepath.Base(held.path), changed)
@@ -152,6 +171,14 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 	p.addHolds(h, holds)
 	used := maps.Clone(h.dirs)
 	p.own = p.ownDirs(h)
+	for path := range p.linked {
+		h.add(filepath.Dir(path), filepath.Base(path), read)
+	}
+	if p.task.Cold {
+		for dir := range h.settings {
+			h.add(dir, ".", read)
+		}
+	}
 	for _, dir := range slices.Sorted(slices.Values(append(h.changedDirs(), p.own...))) { // outer ones first
 		if absorbed(dir) {
 			continue
@@ -164,7 +191,12 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		if d := h.dirs[dir]; len(d.names) > 0 && !absorbed(dir) && !withinAny(dir, p.own) { // which it may be renaming
 			r := add(dir, flagPartial)
 			r.installed = !d.common || d.systems
-			r.names = d.list(dir)
+			if r.names = d.list(dir); p.task.Cold {
+				r.others = slices.DeleteFunc(h.settings[dir], func(name string) bool {
+					s, _ := lstat(filepath.Join(dir, name))
+					return !s.isRegular() || d.names[name] != 0
+				})
+			}
 			if _, known := p.channels[r.key()]; !known && used[dir].names != nil && !d.common && !d.systems {
 				partial = append(partial, r)
 			}
@@ -177,7 +209,9 @@ func (p *pass) programRegions(h history, holds []hold) []*region {
 		}
 	}
 	for _, r := range partial {
-		r.findOthers(entered)
+		if p.listeners.checkRoot(r.path) == nil {
+			r.findOthers(entered)
+		}
 	}
 	return all
 }

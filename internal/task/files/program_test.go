@@ -147,3 +147,60 @@ func TestEveryFileOfACrowdedDirectoryCounts(t *testing.T) {
 		t.Error("got", got)
 	}
 }
+
+func TestWhatALinkInAVolumeLeadsToIsCarriedOrRefused(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "db", "db/", "", "small", "rows", "large/table", "rows")
+	link := func(to, name string) { p.at.enter(); must(t, os.Symlink(to, p.common+"/db/"+name)) }
+	link("..", "common")
+	refused(t, p.move("b"), "not among the program's volumes")
+	must(t, os.Remove(p.dir("a")+"/db/common"))
+	link("../large/table", "table")
+	link("../small", "small")
+	link("/dev/stdout", "log")
+	link("/bin/sh", "shell")
+	refused(t, p.move("b"), "lacks")
+	fill(t, p.dir("b"), "large/table", "rows")
+	must(t, p.move("b"))
+	p.expect("b", "db/table", "rows", "db/small", "rows")
+}
+
+func TestAColdMoveNeedsTheProgramsSettingsAndTakesAllThatItSaves(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "", "etc/app.conf", "x")
+	p.at.task.Recorder.mu.Lock()
+	systemDirs, settingsDirs = append(systemDirs, p.common+"/etc"), []string{p.common + "/etc"}
+	p.at.task.Recorder.mu.Unlock()
+	p.run("cat etc/app.conf")
+	fill(t, p.dir("b"), "etc/app.conf", "another")
+	must(t, p.move("b"))
+	p.at.task.Cold = true
+	refused(t, p.move("c"), "lacks app.conf")
+	fill(t, p.dir("c"), "etc/app.conf", "a third")
+	m := begin(p.at, p.site("c"))
+	must(t, m.step(false))
+	p.run("mkdir saved; head -c 9M /dev/urandom >saved/dump")
+	must(t, m.step(true))
+	m.commit(t)
+}
+
+func TestARecordHasNeitherARestoresDoingsNorADirectoryThatWas(t *testing.T) {
+	if !isolated(t) {
+		return
+	}
+	p := travel(t, "")
+	p.run("mkdir report; echo >report/part")
+	m := begin(p.at, p.site("b"))
+	must(t, m.step(false))
+	p.run("rm -r report; printf packed >report")
+	must(t, m.step(true))
+	m.commit(t)
+	p.at = m.to
+	p.at.task.Recorder.Restoring(func() { shell(t, fill(t, p.common+"/package"), "echo >ghost; rm ghost") })
+	must(t, p.move("c"))
+	p.expect("c", "report", "packed")
+}

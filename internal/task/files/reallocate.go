@@ -17,13 +17,13 @@ func Reallocate(top *os.File) error {
 	buf := make([]byte, blockSize)
 	for _, e := range entries {
 		if err == nil && e.isRegular() && e.stored > 0 {
-			err = at.at(e.rel, func(s spot) error { return reallocate(s, e.attrs, buf) })
+			err = at.at(e.rel, func(s spot) error { return reallocate(s, e.status, buf) })
 		}
 	}
 	return err
 }
 
-func reallocate(s spot, a attrs, buf []byte) error {
+func reallocate(s spot, a status, buf []byte) error {
 	f, err := s.open(unix.O_RDWR)
 	if err != nil {
 		return err
@@ -33,14 +33,25 @@ func reallocate(s spot, a attrs, buf []byte) error {
 	if a.xattrs, err = file.xattrs(); err != nil {
 		return err
 	}
-	return errors.Join(extentsOf(f, a.size, nil, func(extents []extent) error {
+	free := func(e extent) error {
+		return s.failed("free", unix.Fallocate(file.dir, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, e.start, wholePages(e.end-e.start)))
+	}
+	var written extents
+	if err := extentsOf(f, a.size, nil, func(extents []extent) error {
+		written = written.withPages(extents)
 		start, data, err := readBlock(f, extents, buf)
 		for _, e := range extents {
-			wholePages := (e.end - e.start + pageSize - 1) / pageSize * pageSize
-			unpunched := unix.Fallocate(file.dir, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, e.start, wholePages)
+			unfreed := free(e)
 			_, unwritten := f.WriteAt(data[e.start-start:e.end-start], e.start)
-			err = errors.Join(err, s.failed("free", unpunched), unwritten)
+			err = errors.Join(err, unfreed, unwritten)
 		}
 		return err
-	}), file.set(a))
+	}); err != nil {
+		return err
+	}
+	reserved, err := reservedIn(f, a, written, true)
+	for _, e := range reserved {
+		err = errors.Join(err, free(e), reserve(f, extents{e}))
+	}
+	return errors.Join(err, file.set(a.attrs))
 }

@@ -18,6 +18,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"perch.example/perch/internal/task/headroom"
 )
 
 // A Receiver puts one move's files in place.
@@ -66,6 +68,7 @@ type place struct {
 	proof  proof
 	shared bool
 	disk   *os.File // see [syncer.system]
+	room   *headroom.Gauge
 	// written says that it has had a window, and inUse that another task reads it too.
 	written, inUse bool
 	// hidden has the names that files have until they are published, by their own.
@@ -202,7 +205,7 @@ func (r *Receiver) apply(ctx context.Context, m message) error {
 		}
 		return r.file.write(m)
 	case opClose:
-		return r.closeFile(digest(m.offset), m.flags.has(flagReserved))
+		return r.closeFile(m)
 	}
 	if m.region >= uint64(len(r.places)) || m.op != opAncestor && !isRelative(m.path) {
 		return malformed(m)
@@ -299,10 +302,19 @@ func (r *Receiver) addPlace(m message) (err error) {
 	} else if !isAbsolute(m.path) || json.Unmarshal(m.data, &p.proof) != nil {
 		err = malformed(m)
 	} else if err = r.locate(p); err == nil && !p.shared {
-		p.disk, err = r.unsynced.system(p.path)
+		err = r.findStorage(p, p.path)
 	}
 	if err == nil {
 		r.places = append(r.places, p)
+	}
+	return err
+}
+
+func (r *Receiver) findStorage(p *place, path string) (err error) {
+	if p.disk, err = r.unsynced.system(path); p.disk == nil {
+		p.room = headroom.MemoryGauge()
+	} else {
+		p.room = headroom.DiskGauge(path)
 	}
 	return err
 }
@@ -321,7 +333,7 @@ func (r *Receiver) locatePrivate(p *place) error {
 		return err
 	}
 	stored := cmp.Or(trees[i].Upper, p.path)
-	if p.disk, err = r.unsynced.system(stored); err != nil || p.disk == nil {
+	if err = r.findStorage(p, stored); err != nil || p.disk == nil {
 		return err
 	}
 	if r.unsynced.addWayTo(p.disk, stored); trees[i].Upper == "" {

@@ -57,18 +57,19 @@ type Recorder struct {
 	socket   string // its name, which no other has had
 	listener *net.UnixListener
 
-	watching sync.Mutex
-	mu       sync.Mutex
-	volumes  Volumes
-	broken   error
-	mounts   map[mountKey]*watchedMount
-	dirs     map[dirKey]*dirRecord
-	names    int
-	pruneAt  int
-	buf      []byte
-	eventsFD int
-	streaks  map[fileName]streak
-	muting   map[[8]byte]*backoff // by file system
+	watching  sync.Mutex
+	mu        sync.Mutex
+	volumes   Volumes
+	broken    error
+	mounts    map[mountKey]*watchedMount
+	dirs      map[dirKey]*dirRecord
+	names     int
+	pruneAt   int
+	buf       []byte
+	eventsFD  int
+	streaks   map[fileName]streak
+	muting    map[[8]byte]*backoff // by file system
+	restoring bool
 	// looked is a time at which there were no other mounts. It is zero before the program can run.
 	looked time.Time
 }
@@ -141,6 +142,19 @@ func Record(dir, task string) (*Recorder, error) {
 	r.looked = looked
 	go r.followMounts(table)
 	return r, r.serve()
+}
+
+// Restoring leaves out what is done to files while restore runs, in which the program must run no code of its own.
+func (r *Recorder) Restoring(restore func()) {
+	set := func(restoring bool) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.drain()
+		r.restoring = restoring
+	}
+	set(true)
+	defer set(false)
+	restore()
 }
 
 // machineProc returns the procfs that shows all the machine's processes.
@@ -330,8 +344,8 @@ func (r *Recorder) take(event []byte, now time.Time) {
 	if mask&unix.FAN_Q_OVERFLOW != 0 {
 		r.broken = errors.New("the kernel dropped some of its events")
 	}
-	ours, written := pid != 0 && pid != r.self, mask&unix.FAN_MODIFY != 0
-	named := mask&(unix.FAN_CREATE|unix.FAN_MOVED_TO) != 0
+	ours, written := pid != 0 && pid != r.self && !r.restoring, mask&unix.FAN_MODIFY != 0
+	named := mask&(unix.FAN_CREATE|unix.FAN_MOVED_TO) != 0 && !r.restoring
 	if !ours && !written && !named {
 		return
 	}
@@ -481,7 +495,7 @@ func (d *dirRecord) prune(paths []string) (doomed int) {
 		}
 		_, err := lstat(filepath.Join(paths[0], name))
 		switch gone := absent(err); {
-		case !u.has(changed) && (gone || systems), gone && u.has(missed):
+		case !u.has(changed) && (gone || systems && !slices.ContainsFunc(paths, isSettings)), gone && u.has(missed):
 		case gone && common && u&(made|brought) == made:
 			d.names[name] |= missed
 			doomed++
@@ -505,6 +519,8 @@ type history struct {
 	volumes Volumes
 	// dirs has the names in each directory, by every path that leads there.
 	dirs map[string]usedDir
+	// settings has the names of those of the system that it has only read, by directory.
+	settings map[string][]string
 	// blind are the writable mounts that could not be watched.
 	blind []watchedMount
 	// late are those that were not watched from their start.
@@ -531,7 +547,7 @@ func (r *Recorder) heard() (h history, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.drain()
-	h.volumes, h.dirs = r.volumes, map[string]usedDir{}
+	h.volumes, h.dirs, h.settings = r.volumes, map[string]usedDir{}, map[string][]string{}
 	for key, d := range r.dirs {
 		paths, err := r.pathsOf(key)
 		if err != nil {
@@ -542,9 +558,17 @@ func (r *Recorder) heard() (h history, err error) {
 			continue
 		}
 		common, systems := slices.ContainsFunc(paths, isCommon), slices.ContainsFunc(paths, isSystems)
+		forgotten := systems && !slices.ContainsFunc(paths, isSettings)
 		for _, path := range paths {
-			maps.DeleteFunc(d.names, func(name string, u use) bool { return systems && !u.has(changed) || isCache(path, name) })
-			h.dirs[path] = usedDir{maps.Clone(d.names), common, systems}
+			maps.DeleteFunc(d.names, func(name string, u use) bool { return forgotten && !u.has(changed) || isCache(path, name) })
+			h.dirs[path] = usedDir{map[string]use{}, common, systems}
+			for name, u := range d.names {
+				if !systems || u.has(changed) {
+					h.dirs[path].names[name] = u
+				} else if isSettings(path) && name != "." && name != anyName {
+					h.settings[path] = append(h.settings[path], name)
+				}
+			}
 		}
 		if len(d.names) == 0 {
 			delete(r.dirs, key)
@@ -570,7 +594,9 @@ func (r *Recorder) inherit(notes map[string]map[string]use) error {
 	r.drain() // of the events by which its files arrived
 	for dir, names := range notes {
 		handle, mount, err := unix.NameToHandleAt(atCwd, dir, 0)
-		if absent(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind
+		if s, _ := lstat(dir); err == nil && !s.isDir() { // it was one in an earlier round
+			continue
+		} else if absent(err) || errors.Is(err, unix.EOPNOTSUPP) { // then its mount is blind
 			continue
 		} else if err != nil {
 			return fmt.Errorf("note the program's use of %s: %w", dir, err)

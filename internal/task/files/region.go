@@ -29,6 +29,8 @@ type region struct {
 	exclusive bool
 	// refusal says why it can only be shared.
 	refusal *Obstacle
+	// listeners make a scan fail before it opens what they watch.
+	listeners *listeners
 }
 
 // An alias is another path by which a container mounts a part of a region.
@@ -139,6 +141,11 @@ type entry struct {
 
 // scan lists a region, with each directory before what it holds. What vanishes meanwhile is left out.
 func (r *region) scan() ([]entry, error) {
+	if !r.flags.has(flagPartial) || len(r.names) > 0 {
+		if err := r.listeners.checkRoot(r.path); err != nil {
+			return nil, err
+		}
+	}
 	w := walk{region: r}
 	err := r.at("", func(s spot) error {
 		top, err := s.stat()
@@ -173,6 +180,9 @@ func (w *walk) visit(s spot, rel string, layered bool) error {
 		return err
 	case found.mount != w.mount, found.isDir() && w.flags.has(flagPartial):
 		return nil
+	}
+	if err := w.listeners.check(s.path, found); err != nil {
+		return err
 	}
 	if layered = layered && found.isDir(); layered && rel != "" {
 		if layered, err = w.showsImage(rel); err != nil {

@@ -6,10 +6,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io/fs"
+	"log"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,6 +19,26 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sys/unix"
 )
+
+// TestMain gives root's tests a PID namespace, since each move looks at every process that it can see.
+func TestMain(m *testing.M) {
+	const mark = "PERCH_TEST_ALONE"
+	if os.Geteuid() != 0 || os.Getenv(mark) != "" {
+		if os.Getpid() == 1 && os.Getenv(mark) != "" {
+			if err := unix.Mount("proc", "/proc", "proc", 0, ""); err != nil {
+				log.Fatal(err)
+			}
+		}
+		os.Exit(m.Run())
+	}
+	runtime.LockOSThread() // whose end the child follows
+	cmd := exec.Command("/proc/self/exe")
+	cmd.Args, cmd.Env, cmd.Stdout, cmd.Stderr = os.Args, append(os.Environ(), mark+"=1"), os.Stdout, os.Stderr
+	cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWPID, Unshareflags: unix.CLONE_NEWNS, Pdeathsig: unix.SIGKILL}
+	if err := cmd.Run(); err != nil {
+		log.Fatal(err)
+	}
+}
 
 type fataler interface {
 	Helper()

@@ -42,6 +42,7 @@ type Sender struct {
 	names    map[string]*name // by path
 	files    map[fileKey]*copied
 	hashed   map[string]status // files that the target must have its own of
+	linked   map[string]bool   // files to which links among a program's own lead
 	noted    map[[2]string]use // by directory and name
 
 	mappings map[fileKey][]byte
@@ -78,7 +79,7 @@ func (r *region) key() channelKey { return channelKey{r.path, r.given, r.flags} 
 // NewSender begins a move. It must end with Stayed or Left.
 func NewSender(task Task) *Sender {
 	return &Sender{
-		task: task, seed: maphash.MakeSeed(), channels: map[channelKey]*channel{}, names: map[string]*name{},
+		task: task, linked: map[string]bool{}, seed: maphash.MakeSeed(), channels: map[channelKey]*channel{}, names: map[string]*name{},
 		files: map[fileKey]*copied{}, hashed: map[string]status{}, noted: map[[2]string]use{}, mappings: map[fileKey][]byte{},
 	}
 }
@@ -112,6 +113,8 @@ type pass struct {
 	mapped   map[inode]bool // for writing
 	looked   bool           // for other users
 	unseen   error          // by that look
+
+	listeners *listeners
 }
 
 // begin finds the task's regions. What it learns of writers must come before any file is looked at.
@@ -136,6 +139,7 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	if p.mounts, err = readMounts(); err != nil {
 		return nil, nil, err
 	}
+	p.listeners = listenersAmong(holds, p.mounts)
 	if s.history == nil {
 		record, err := s.task.Ledger.read()
 		if err != nil {
@@ -163,31 +167,43 @@ func (s *Sender) begin(ctx context.Context, out *encoder, final bool) (p *pass, 
 	return p, regions, err
 }
 
-func (s *Sender) round(ctx context.Context, out *encoder, final bool) error {
-	s.rounds++
-	p, regions, err := s.begin(ctx, out, final)
-	if err != nil {
-		return err
-	}
-	var names []*name
-	var unanswered []*channel
+// listAll returns what a round mirrors, and the new regions that are large.
+func (p *pass) listAll(regions []*region) (names []*name, large []*channel, err error) {
 	for _, r := range regions {
 		c, isNew, err := p.open(r)
 		if displaced(err) && r.flags.has(flagProgram) {
 			continue
 		} else if err != nil {
-			return err
+			return nil, nil, err
 		}
 		found, err := p.list(c)
 		if isNew && !r.flags.has(flagPrivate) && sizeOf(found) > largeCopy {
-			if unanswered = append(unanswered, c); p.hurried {
+			if large = append(large, c); p.hurried {
 				err = obstacle(remedyRetry, "the task began to use %s during the move", r.path)
 			}
 		}
 		if err := p.refuse(c, err); err != nil {
-			return err
+			return nil, nil, err
 		}
 		names = append(names, found...)
+	}
+	return names, large, nil
+}
+
+func (s *Sender) round(ctx context.Context, out *encoder, final bool) (err error) {
+	s.rounds++
+	var p *pass
+	var regions []*region
+	var names []*name
+	var unanswered, large []*channel
+	for known := -1; known < len(s.linked); unanswered = append(unanswered, large...) { // a link may lead to another region
+		known = len(s.linked)
+		if p, regions, err = s.begin(ctx, out, final); err != nil {
+			return err
+		}
+		if names, large, err = p.listAll(regions); err != nil {
+			return err
+		}
 	}
 	if err := out.flush(); err != nil {
 		return err
@@ -262,7 +278,8 @@ func (p *pass) announce(r *region) (*channel, error) {
 		if c.offer, err = newOffer(r.path, top, mount); err != nil {
 			return nil, err
 		}
-		if c.ahead = !p.final && !isRemote(mount) && c.number < maxBells; c.ahead {
+		unheard := p.listeners.checkRoot(c.offer.dir) == nil
+		if c.ahead = !p.final && !isRemote(mount) && c.number < maxBells && unheard; c.ahead {
 			if err := c.offer.listen(); err != nil {
 				return nil, err
 			}
@@ -321,8 +338,11 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 	if c.done() {
 		return nil, nil
 	}
+	c.listeners = p.listeners
 	entries, err := c.scan()
-	if err != nil {
+	if o, ok := errors.AsType[*Obstacle](err); ok && !o.EvenCold() && p.task.Cold && !p.final {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	for _, e := range entries {
@@ -340,13 +360,13 @@ func (p *pass) list(c *channel) (names []*name, err error) {
 			}
 		}
 		if e.pinned && c.flags.letWrite(n.mine) {
-			return nil, obstacle("clear that with chattr", "%s is immutable or append-only, which a move does not keep", e.path)
+			return nil, obstacle(remedyChattr, "%s is immutable or append-only, which a move does not keep", e.path)
 		}
 		names = append(names, n)
 	}
 	contested := func(n *name) bool {
 		_, held := p.writable[n.inode]
-		return n.isRegular() && !n.compared && (n.mine || held)
+		return n.isPipe() || n.isRegular() && !n.compared && (n.mine || held)
 	}
 	if !c.exclusive || c.flags.has(flagPartial) && !slices.ContainsFunc(names, contested) {
 		return names, nil

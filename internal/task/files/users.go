@@ -21,6 +21,8 @@ type hold struct {
 	status status
 	writes bool
 	mapped bool
+	// watches is set instead for a descriptor of inotify or fanotify. It is the file that lists them.
+	watches string
 }
 
 // holdsOf lists what a process has open, given its directory in a procfs. One that ends meanwhile has nothing.
@@ -28,6 +30,9 @@ type hold struct {
 func holdsOf(process string, skipPrivate bool) (all []hold) {
 	add := func(link spot) error {
 		path, err := link.readlink()
+		if path == "anon_inode:inotify" || path == "anon_inode:[fanotify]" {
+			all = append(all, hold{watches: process + "/task/" + filepath.Base(process) + "/fdinfo/" + link.name})
+		}
 		if err != nil || !filepath.IsAbs(path) {
 			return nil
 		}
@@ -186,14 +191,16 @@ func (u *users) look(task []int, due func(key string) bool) (err error) {
 		}
 	}
 	if r := u.task.Recorder; r != nil {
-		for _, output := range []*os.File{os.Stdout, os.Stderr} { // which `perch run` holds too
-			if s, err := fstat(output); err == nil {
+		for _, given := range []*os.File{os.Stdin, os.Stdout, os.Stderr} { // which `perch run` holds too
+			if s, _ := fstat(given); s.isPipe() {
+				delete(u.holders, s.id())
+			} else if given != os.Stdin {
 				delete(u.writers, s.id())
 			}
 		}
 		return u.askPeers(r.dir, r.task, func(socket string) bool { return socket != r.socket && due(socket) })
 	}
-	return u.askPeers(u.task.Machine, "", due)
+	return u.askPeers(u.task.Machine, u.task.Name, due)
 }
 
 // addMounts leaves out the machine's files in their usual places, if the process sees the machine's whole root.
@@ -275,8 +282,11 @@ func (u *users) supplier(dir string) string {
 }
 
 // rival returns who else writes to a regular file or, if the task changes it, a program that reads it or has it in a volume.
+// For a named pipe, it is whoever has either end.
 func (u *users) rival(path string, s status, changes bool) string {
-	if !s.isRegular() {
+	if s.isPipe() {
+		return u.holders[s.id()]
+	} else if !s.isRegular() {
 		return ""
 	}
 	if peer, ok := u.peers[path]; ok && (changes || peer.use.has(changed)) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -140,15 +141,31 @@ func (p *pass) ownDirs(h history) []string {
 	return own
 }
 
+// isInstalled reports whether a path is one of which each machine has its own, and where no program keeps data.
+func isInstalled(path string) bool { return isSystems(path) && !withinAny(path, dataDirs) }
+
 // checkLink fails if a link among a program's own files leads to a directory that a move would leave behind, as a
-// database's tablespace does.
+// database's tablespace does. A file that it leads to counts as read, and so do the links on its way.
 func (p *pass) checkLink(link string) error {
-	real, _ := follow(link)
+	real, way := follow(link)
 	s, err := lstat(real)
-	if err != nil || !s.isDir() || withinAny(real, p.own) || isSystems(real) || isCommon(real) {
-		return nil
-	} else if m := p.mounts.of(s); isKernels(m) || isRemote(m) {
+	if err != nil {
 		return nil
 	}
-	return obstacle(remedyDeclare, "%s leads to %s, which is not among the program's volumes", link, real)
+	m := p.mounts.of(s)
+	stays := !withinAny(real, p.own) && !isInstalled(real) && !p.task.Recorder.ignores(m)
+	if scratch := isTemporary(real) || slices.Contains(scratchDirs, real); stays && s.isDir() && !scratch && !isRemote(m) {
+		return obstacle(remedyDeclare, "%s leads to %s, which is not among the program's volumes", link, real)
+	} else if stays && s.isRegular() {
+		way = append(way, real)
+	}
+	if slices.ContainsFunc(way, func(path string) bool { return withinAny(path, []string{"/proc", "/sys"}) }) { // as by /dev/stdout
+		return nil
+	}
+	for _, path := range way {
+		if s, err := lstat(path); err == nil && !withinAny(path, p.own) && !isInstalled(path) && !p.task.Recorder.ignores(p.mounts.of(s)) {
+			p.linked[path] = true
+		}
+	}
+	return nil
 }

@@ -33,10 +33,10 @@ const (
 	opDir
 	opNode // a symbolic link to other, a pipe, a socket or a device
 	opLink // another name for the file at other in the region whose number is offset
-	opFile // opens a regular file, and sets its size
+	opFile // opens a regular file, and sets its size; offset is the room that it takes
 	opData
 	opHole  // of size bytes
-	opClose // offset is the digest of its contents
+	opClose // offset is the digest of its contents, and data has its reserved room
 	opEnd   // of a round, after as many as offset says
 	opNote  // what a program has done to an absolute path, with its use in offset
 
@@ -63,7 +63,7 @@ const (
 	flagMine                       // a file that the task changes
 	flagFresh                      // one that is sent from its beginning
 	flagFinal                      // the task has stopped or, in a journal, the file is not being written
-	flagReserved                   // a file whose holes have room allocated
+	flagReserved                   // a file whose holes have room allocated; release 0.5 knows no other way to say so
 )
 
 func (f flags) has(other flags) bool { return f&other != 0 }
@@ -103,6 +103,7 @@ type xattr struct{ name, value string }
 func (a attrs) kind() uint32    { return a.mode & unix.S_IFMT }
 func (a attrs) isDir() bool     { return a.kind() == unix.S_IFDIR }
 func (a attrs) isRegular() bool { return a.kind() == unix.S_IFREG }
+func (a attrs) isPipe() bool    { return a.kind() == unix.S_IFIFO }
 func (a attrs) isSocket() bool  { return a.kind() == unix.S_IFSOCK }
 
 func (a attrs) sameAccess(b attrs) bool { return a.mode == b.mode && a.uid == b.uid && a.gid == b.gid }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	"perch.example/perch/internal/task/criu"
 	"perch.example/perch/internal/task/files"
@@ -71,6 +73,19 @@ func (m *Mover) KeepLedgers(dir, dataDir string) error {
 	}
 	fresh := fmt.Sprint(ledgersLink(dir), ".", os.Getpid())
 	return cmp.Or(os.RemoveAll(fresh), os.Symlink(ledgers, fresh), os.Rename(fresh, ledgersLink(dir)))
+}
+
+// SayMoved tells that a task has left. The file that takes errors may be one that it left behind, and may want back.
+func SayMoved(t mover.Task, stderr io.Writer) {
+	say := func() int {
+		n, _ := fmt.Fprintf(stderr, "perch: task %v has moved to another machine\n", t.ID)
+		return n
+	}
+	if ledger, err := ledgerOf(t); err != nil { // so it has left nothing
+		say()
+	} else if err := ledger.Append(syscall.Stderr, say); err != nil {
+		fmt.Fprintln(stderr, "perch: its move back may be refused:", err)
+	}
 }
 
 // recoverFiles ends an arrival whose supervisor has died.

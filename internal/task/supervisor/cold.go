@@ -61,6 +61,12 @@ func (p *program) Adopt(ctx context.Context, t mover.Task, description json.RawM
 	return p.Program.Adopt(ctx, t, description)
 }
 
+// Restore implements criu.Workload. CRIU runs among the program's processes, and what it does to files is not their doing.
+func (p *program) Restore(ctx context.Context, t mover.Task, tree criu.Tree, images criu.Images) (root int, err error) {
+	p.supervisor.recorder.Restoring(func() { root, err = p.Program.Restore(ctx, t, tree, images) })
+	return root, err
+}
+
 // Load implements criu.Loader.
 func (p *program) Load(context.Context, mover.Task) error {
 	if p.recipe == nil {

@@ -27,7 +27,7 @@ func (*Mover) CheckTarget(_ context.Context, t mover.Task, needs []byte) (all []
 	}
 	inTheWay, err := files.CheckTarget(ledger, needs)
 	for _, o := range inTheWay {
-		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: true})
+		all = append(all, mover.Obstacle{Reason: o.Reason, Remedy: o.Remedy, EvenCold: o.EvenCold()})
 	}
 	return all, err
 }
