@@ -47,7 +47,7 @@ func (c *Client) CreateJoinToken(ctx context.Context, name string, life time.Dur
 func (c *Client) Join(ctx context.Context, dir, name string) error {
 	return c.leaders.cfg.Cluster.Join(dir, func(publicKey []byte) (cluster.Admission, error) {
 		answer, err := repeatable(ctx, c, perchv1.StoreServiceClient.Join, &perchv1.JoinRequest{Name: name, PublicKey: publicKey})
-		return cluster.Admission{Chain: answer.GetChain(), KeysFile: answer.GetKeysFile()}, err
+		return cluster.Admission{Chain: answer.GetChain(), KeysFile: answer.GetKeysFile(), AuthoritiesFile: answer.GetAuthoritiesFile()}, err
 	})
 }
 
@@ -61,10 +61,22 @@ type RevokeRequest struct {
 // RevokeHost shuts a machine out of the API, switches its hosts off, and has the store replace the datagram key. It
 // returns how many tasks were lost, and does not wait for the key: see [Client.KeyRotation]. It needs the admin role.
 func (c *Client) RevokeHost(ctx context.Context, r RevokeRequest) (lost int, err error) {
+	revoked, err := c.Revoke(ctx, r)
+	return revoked.Lost, err
+}
+
+// Revoked counts a revoked machine's tasks.
+type Revoked struct {
+	Lost   int
+	Moving int // from or to it, which may yet be lost
+}
+
+// Revoke is RevokeHost with both counts.
+func (c *Client) Revoke(ctx context.Context, r RevokeRequest) (Revoked, error) {
 	k := c.newWrite("")
 	k.newID = true
 	answer, err := unary(ctx, k, perchv1.StoreServiceClient.RevokeHost, &perchv1.RevokeHostRequest{Name: r.Name, Force: r.Force})
-	return int(answer.GetLost()), withoutID(err)
+	return Revoked{int(answer.GetLost()), int(answer.GetMoving())}, withoutID(err)
 }
 
 // A KeyRotation says how far the store has got in replacing the datagram key.

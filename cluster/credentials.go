@@ -129,6 +129,7 @@ func (c *credentials) checkSuccessor(next *credentials) error {
 		case !had:
 		case !has && role.serves():
 			return errors.New(roleFile(role) + " is missing")
+		case has && memberOf(cert.Leaf) != (Member{}) && c.issuer(cert) != nil: // the machine's host has renewed it between two stages
 		case has && (c.issuer(cert) == nil || next.issuer(old) == nil):
 			return fmt.Errorf("the old and the new %s share no authority%s", roleFile(role), skipped)
 		}

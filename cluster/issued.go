@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 	issuedDir = "issued"
 	ownFile   = issuedDir + "/host.pem"
 	grantFile = issuedDir + "/keys.json"
+	nameFile  = issuedDir + "/host-name"
 )
 
 // A Grant has the secrets by which the store has replaced the datagram key. Nodes fetch and keep it by themselves.
@@ -153,6 +155,23 @@ func (c *Cluster) Member() Member {
 	return Member{}
 }
 
+// KeepHostName has a machine that is about to join keep the default name that its host runs under.
+func KeepHostName(dir, name string) error {
+	return withIssued(dir, func() error { return replaceIssued(dir, file{nameFile, public, []byte(name + "\n")}) })
+}
+
+// HostName returns the default name of a joined machine's host, and otherwise "".
+func (c *Cluster) HostName() (string, error) {
+	if c.Member().Name == "" {
+		return "", nil
+	}
+	kept, err := os.ReadFile(filepath.Join(c.Dir(), nameFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return c.Member().Name, nil
+	}
+	return strings.TrimSpace(string(kept)), err
+}
+
 // RenewalDue reports whether the machine's own certificate should be issued again: it is no longer young, or its
 // authority is being replaced.
 func (c *Cluster) RenewalDue(now time.Time) bool {
@@ -164,7 +183,8 @@ func (c *Cluster) RenewalDue(now time.Time) bool {
 	return now.Sub(cert.Leaf.NotBefore) > renewAfter || have.issuer(cert) != have.authorities[len(have.authorities)-1]
 }
 
-// AcceptRenewal puts a new issue of the machine's own certificate in force, and then saves it.
+// AcceptRenewal saves a new issue of the machine's own certificate, and puts it in force. One under a new authority counts
+// only once it is saved, or the old authority could be retired while a restart still needs it.
 func (c *Cluster) AcceptRenewal(chain [][]byte) error {
 	k := c.keyring
 	k.mu.Lock()
@@ -174,15 +194,18 @@ func (c *Cluster) AcceptRenewal(chain [][]byte) error {
 	if err != nil {
 		return err
 	}
-	k.Store(next)
-	k.notify()
-	return withIssued(k.dir, func() error {
+	err = withIssued(k.dir, func() error {
 		onDisk := next.clone()
 		if onDisk.loadOwn(k.dir) == nil && memberOf(onDisk.certs[Host].Leaf) != c.Member() {
 			return nil // the machine has joined again since this node started
 		}
 		return replaceIssued(k.dir, f)
 	})
+	if err == nil || next.issuer(next.certs[Host]) == next.issuer(k.Load().certs[Host]) {
+		k.Store(next)
+		k.notify()
+	}
+	return err
 }
 
 // adopt checks a certificate from the store, and returns its file.

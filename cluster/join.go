@@ -96,6 +96,8 @@ func decodeToken(text string) (*Cluster, error) {
 type Admission struct {
 	Chain    [][]byte
 	KeysFile []byte
+	// AuthoritiesFile is empty before release 0.6, and the token's authorities then stand.
+	AuthoritiesFile []byte
 }
 
 // Join gives a machine's directory a certificate of its own, and all else that a host needs. The cluster is a token's, or
@@ -105,6 +107,9 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 		return err
 	}
 	return withIssued(dir, func() error {
+		if c.hasJoined(dir) {
+			return nil
+		}
 		key, err := applicantKey(dir)
 		if err != nil {
 			return err
@@ -118,6 +123,12 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 			return err
 		}
 		now := c.keyring.Load().clone()
+		if c.Has(Joiner) && len(answer.AuthoritiesFile) > 0 {
+			now.authorities = nil
+			if err := now.parseCA(answer.AuthoritiesFile); err != nil {
+				return err
+			}
+		}
 		own, err := now.adopt(answer.Chain, key)
 		if err != nil {
 			return err
@@ -131,6 +142,13 @@ func (c *Cluster) Join(dir string, ask func(publicKey []byte) (Admission, error)
 		}
 		return os.Remove(filepath.Join(dir, applicantFile))
 	})
+}
+
+// hasJoined reports whether a directory has all that this token gives.
+func (c *Cluster) hasJoined(dir string) bool {
+	there, err := Load(dir)
+	_, applying := os.Stat(filepath.Join(dir, applicantFile))
+	return err == nil && errors.Is(applying, fs.ErrNotExist) && c.Has(Joiner) && there.Member() == memberOf(c.keyring.Load().certs[Joiner].Leaf)
 }
 
 func (c *Cluster) checkJoinable(dir string) error {

@@ -3,6 +3,8 @@ package cluster
 import (
 	"crypto/x509"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -59,12 +61,13 @@ func TestAJoinKeepsItsKeyUntilItEndsAndThenRenews(t *testing.T) {
 			t.Error("the repeat has another key, which the store would refuse")
 		}
 		chain, err := issuer.Certify(member, public)
-		return Admission{chain, issuer.KeysFile()}, err
+		return Admission{chain, issuer.KeysFile(), issuer.AuthoritiesFile()}, err
 	})
 	c, loadErr := Load(dir)
 	if err != nil || loadErr != nil || c.Member() != member {
 		t.Fatal(err, loadErr)
 	}
+	check(t, invited.Join(dir, func([]byte) (Admission, error) { return Admission{}, errors.New("a repeat has used the token again") }))
 	if c.RenewalDue(time.Now()) || !c.RenewalDue(c.Expires(Host).Add(-2*ExpiryWarning)) {
 		t.Error("it does not renew between its issue and the warning of its end")
 	}
@@ -92,4 +95,39 @@ func FuzzParseToken(f *testing.F) {
 			t.Error("a token without a certificate")
 		}
 	})
+}
+
+func TestAMachineHasOnlyAuthoritiesThatTheStoreHasAndItsDiskKeeps(t *testing.T) {
+	_, files := written(t)
+	issuer := func() Issuer {
+		i, err := load(t, files).Issuer()
+		check(t, err)
+		return i
+	}
+	dir, member := t.TempDir(), Member{"h", 5}
+	rotate(t, files, Add, Promote)
+	text, err := issuer().Token(member, load(t, files).Replicas, time.Hour)
+	check(t, err)
+	invited, _, err := ParseToken(text)
+	check(t, err)
+	rotate(t, files, Retire)
+	var public any
+	check(t, invited.Join(dir, func(key []byte) (Admission, error) {
+		public, _ = x509.ParsePKIXPublicKey(key)
+		chain, err := issuer().Certify(member, public)
+		return Admission{chain, issuer().KeysFile(), issuer().AuthoritiesFile()}, err
+	}))
+	if load(t, dir).Fingerprint(Host) != load(t, files).Fingerprint(Host) {
+		t.Fatal("the token has brought back the retired authority")
+	}
+
+	rotate(t, files, Add, Promote)
+	check(t, os.WriteFile(filepath.Join(dir, caFile), issuer().AuthoritiesFile(), 0o600))
+	c := load(t, dir)
+	check(t, os.RemoveAll(filepath.Join(dir, issuedDir)))
+	check(t, os.WriteFile(filepath.Join(dir, issuedDir), nil, 0o600))
+	chain, err := issuer().Certify(member, public)
+	if check(t, err); c.AcceptRenewal(chain) == nil || !c.RenewalDue(time.Now()) {
+		t.Error("a certificate of the new authority counts though it was not saved")
+	}
 }

@@ -84,6 +84,9 @@ func (i Issuer) Certify(m Member, key crypto.PublicKey) ([][]byte, error) {
 // KeysFile returns the text of keys.yaml.
 func (i Issuer) KeysFile() []byte { return formatKeys(i.from.keys, i.from.retired...) }
 
+// AuthoritiesFile returns the text of ca.crt.
+func (i Issuer) AuthoritiesFile() []byte { return i.from.authoritiesFile().text }
+
 // seedBlock follows the key in replica.pem, and in ca.key for the next issue of that. Other readers of PEM pass over it.
 const seedBlock = "PERCH KEY SEED"
 

@@ -46,6 +46,5 @@ Changing over by itself at the first revocation was rejected: a fleet whose dire
 ## What is left
 
 - A backup that lacks a revocation admits that machine to the API until the first node shows its receipt. The machine gets no new key meanwhile, and the store places no task.
-- If the store is lost in the first step, and only a machine that is later revoked had fetched that step, then that machine has the next key. A second `perch host revoke` replaces it.
-- A host with the shared certificate needs a token if a backup lacks both it and the first revocation, and it is away until the key has been replaced again.
+- A host with the shared certificate needs a token if a backup lacks it, no router lists it, and it has missed the last revocation.
 - The simulation does not seal datagrams, so it does not cover this. The tests on real processes do.

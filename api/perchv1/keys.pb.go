@@ -190,9 +190,11 @@ type JoinResponse struct {
 	// Certificates in DER, the machine's first.
 	Chain [][]byte `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`
 	// The text of keys.yaml.
-	KeysFile      []byte `protobuf:"bytes,3,opt,name=keys_file,json=keysFile,proto3" json:"keys_file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	KeysFile []byte `protobuf:"bytes,3,opt,name=keys_file,json=keysFile,proto3" json:"keys_file,omitempty"`
+	// The text of ca.crt, which may have changed since the token was made.
+	AuthoritiesFile []byte `protobuf:"bytes,4,opt,name=authorities_file,json=authoritiesFile,proto3" json:"authorities_file,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -242,6 +244,13 @@ func (x *JoinResponse) GetChain() [][]byte {
 func (x *JoinResponse) GetKeysFile() []byte {
 	if x != nil {
 		return x.KeysFile
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetAuthoritiesFile() []byte {
+	if x != nil {
+		return x.AuthoritiesFile
 	}
 	return nil
 }
@@ -319,9 +328,11 @@ func (x *RevokeHostRequest) GetTerm() uint64 {
 }
 
 type RevokeHostResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
-	Lost          uint32                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Lost   uint32                 `protobuf:"varint,2,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The tasks that were moving from or to the machine, and may yet be lost.
+	Moving        uint32 `protobuf:"varint,3,opt,name=moving,proto3" json:"moving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +377,13 @@ func (x *RevokeHostResponse) GetResult() *Result {
 func (x *RevokeHostResponse) GetLost() uint32 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *RevokeHostResponse) GetMoving() uint32 {
+	if x != nil {
+		return x.Moving
 	}
 	return 0
 }
@@ -675,20 +693,22 @@ const file_perch_v1_keys_proto_rawDesc = "" +
 	"\vJoinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"k\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x96\x01\n" +
 	"\fJoinResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x14\n" +
 	"\x05chain\x18\x02 \x03(\fR\x05chain\x12\x1b\n" +
-	"\tkeys_file\x18\x03 \x01(\fR\bkeysFile\"p\n" +
+	"\tkeys_file\x18\x03 \x01(\fR\bkeysFile\x12)\n" +
+	"\x10authorities_file\x18\x04 \x01(\fR\x0fauthoritiesFile\"p\n" +
 	"\x11RevokeHostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x12\n" +
-	"\x04term\x18\x14 \x01(\x04R\x04term\"R\n" +
+	"\x04term\x18\x14 \x01(\x04R\x04term\"j\n" +
 	"\x12RevokeHostResponse\x12(\n" +
 	"\x06result\x18\x01 \x01(\v2\x10.perch.v1.ResultR\x06result\x12\x12\n" +
-	"\x04lost\x18\x02 \x01(\rR\x04lost\"\x17\n" +
+	"\x04lost\x18\x02 \x01(\rR\x04lost\x12\x16\n" +
+	"\x06moving\x18\x03 \x01(\rR\x06moving\"\x17\n" +
 	"\x15GetKeyRotationRequest\"\x9c\x01\n" +
 	"\x16GetKeyRotationResponse\x12\x1e\n" +
 	"\n" +

@@ -55,6 +55,8 @@ func (a *app) configurable(cmd *cobra.Command, role func() *cobra.Command) {
 				s.Source = "flag"
 			case !given:
 				s.Source = "default"
+			case cutAtLine(flag, s.Value):
+				return fmt.Errorf("%s: %s: %w", s.Source, name, errSeveralLines)
 			default:
 				if err := flag.Value.Set(s.Value); err != nil {
 					return fmt.Errorf("%s: %s cannot be %q: %w", s.Source, name, s.Value, explain(flag, err))

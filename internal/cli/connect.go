@@ -75,7 +75,11 @@ func (a *app) withRoles(cmd *cobra.Command, roles []cluster.Role, run func(ctx c
 			if !c.Has(role) {
 				continue
 			}
-			api, err := client.New(client.Config{Cluster: c, Role: role, Patience: *patience})
+			cfg := client.Config{Cluster: c, Role: role, Patience: *patience}
+			if listen := cmd.Flags().Lookup("listen"); listen != nil && role == cluster.Host { // the store knows a host by that
+				cfg.From = *listen.Value.(locatorValue).at
+			}
+			api, err := client.New(cfg)
 			if err != nil {
 				return err
 			}

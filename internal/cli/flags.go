@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -29,6 +30,8 @@ func (a *app) checkFlags(cmd *cobra.Command, line []string) error {
 		switch {
 		case f.Name != "args" && slices.ContainsFunc(values, func(v string) bool { return strings.TrimSpace(v) == "" }):
 			return usagef("--%s cannot be empty", f.Name)
+		case cutAtLine(f, value):
+			return usagef("--%s: %v", f.Name, errSeveralLines)
 		case repeated && first != value && !isList(f):
 			return usagef("--%s takes one value, and was given both %q and %q", f.Name, first, value)
 		case strings.HasPrefix(f.Name, "expect-") && f.Value.String() == "0":
@@ -36,6 +39,13 @@ func (a *app) checkFlags(cmd *cobra.Command, line []string) error {
 		}
 		return nil
 	})
+}
+
+var errSeveralLines = errors.New("want a list on one line, with commas between")
+
+// cutAtLine reports whether pflag would read only the first line of a value.
+func cutAtLine(f *pflag.Flag, value string) bool {
+	return isList(f) && strings.ContainsAny(strings.TrimRight(value, "\r\n"), "\r\n")
 }
 
 func isList(f *pflag.Flag) bool {

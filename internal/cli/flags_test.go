@@ -34,3 +34,10 @@ func TestListsAddUp(t *testing.T) {
 		t.Errorf("exit %d, %s", code, stderr)
 	}
 }
+
+func TestAListOnSeveralLinesIsBadUsage(t *testing.T) {
+	a, _, stderr := newApp("")
+	if code := a.run(t.Context(), []string{"drain", "h", "--exclude-rack", "a\nb"}); code != exitUsage || !strings.Contains(stderr.String(), "one line") {
+		t.Errorf("it exits %d: %s", code, stderr)
+	}
+}

@@ -216,7 +216,11 @@ func (a *app) hostCommand() *cobra.Command {
 		} else if flags.Changed("namespace-dir") || flags.Changed("move-program") || flags.Changed("mover") || namespaces.MachineAddress {
 			return errors.New("--namespace-dir, --mover, --move-program and --machine-address need --namespaces")
 		}
-		if cfg.Name = cmp.Or(cfg.Name, n.cluster.Member().Name); cfg.Name == "" {
+		joined, err := n.cluster.HostName()
+		if err != nil {
+			return err
+		}
+		if cfg.Name = cmp.Or(cfg.Name, joined); cfg.Name == "" {
 			if cfg.Name, err = os.Hostname(); err != nil {
 				return err
 			}

@@ -1,15 +1,20 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"net"
+	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"perch.example/perch/addr"
 	"perch.example/perch/client"
 	"perch.example/perch/cluster"
 	"perch.example/perch/internal/base/wait"
@@ -71,6 +76,9 @@ func (a *app) hostJoinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := keepDefaultName(cmd.Context(), dir, name); err != nil {
+			return err
+		}
 		api, err := client.New(cfg)
 		if err != nil {
 			return err
@@ -112,16 +120,71 @@ func runningHost(ctx context.Context, dir, name string) (cfg client.Config, err 
 	if cfg.Cluster, err = cluster.Load(dir); err != nil {
 		return cfg, err
 	}
-	api, err := client.New(cfg)
-	if err != nil {
-		return cfg, err
+	h, err := findHost(ctx, cfg, name)
+	if cfg.From = h.Locator; err == nil && h.Name == "" {
+		err = fmt.Errorf("there is no host %q; a new machine needs --token", name)
 	}
-	defer api.Close()
-	for h, err := range api.ListHosts(ctx, client.HostFilter{Name: name}) {
-		cfg.From = h.Locator
-		return cfg, err
+	return cfg, err
+}
+
+// findHost returns the zero Host if there is none. The shared certificate may work at only one of the machine's addresses.
+func findHost(ctx context.Context, cfg client.Config, name string) (found client.Host, err error) {
+	ask := func() error {
+		api, err := client.New(cfg)
+		if err != nil {
+			return err
+		}
+		defer api.Close()
+		for found, err = range api.ListHosts(ctx, client.HostFilter{Name: name}) {
+			break
+		}
+		return err
 	}
-	return cfg, fmt.Errorf("there is no host %q; a new machine needs --token", name)
+	denied := ask()
+	if client.ReasonOf(denied) != client.Denied {
+		return found, denied
+	}
+	own, err := ownAddresses()
+	for _, ip := range own {
+		cfg.Patience = time.Second // it may have no route to the store
+		if cfg.From, _ = addr.LocatorFrom(netip.AddrPortFrom(ip, 1)); cfg.From != 0 && !ip.IsLoopback() && ask() == nil {
+			return found, nil
+		}
+	}
+	return found, cmp.Or(err, denied)
+}
+
+func ownAddresses() (own []netip.Addr, err error) {
+	all, err := net.InterfaceAddrs()
+	for _, a := range all {
+		if prefix, err := netip.ParsePrefix(a.String()); err == nil {
+			own = append(own, prefix.Addr())
+		}
+	}
+	return own, err
+}
+
+// keepDefaultName keeps a join from renaming a host that runs here under the machine's host name, with the shared certificate.
+func keepDefaultName(ctx context.Context, dir, joining string) error {
+	name, err := os.Hostname()
+	if err != nil || name == joining {
+		return err
+	}
+	c, unusable := cluster.Load(dir)
+	if unusable != nil || !c.Has(cluster.Host) || c.Member().Name != "" { // no such host can start from there
+		return nil
+	}
+	h, err := findHost(ctx, client.Config{Cluster: c, Role: cluster.Host, Patience: joinPatience}, name)
+	if client.ReasonOf(err) == client.Denied { // nor from this machine
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("find out whether a host %q runs here with host.pem; if none does, remove that file: %w", name, err)
+	}
+	own, err := ownAddresses()
+	if err != nil || h.State == client.HostRetired || !slices.Contains(own, h.Locator.AddrPort().Addr()) {
+		return err
+	}
+	return cluster.KeepHostName(dir, name)
 }
 
 func (a *app) hostRevokeCommand() *cobra.Command {
@@ -136,7 +199,7 @@ func (a *app) hostRevokeCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&request.Force, "force", false, "revoke it although it has tasks, which are then lost")
 	return a.withStore(cmd, func(ctx context.Context, s session, args []string) error {
 		request.Name = args[0]
-		lost, err := s.RevokeHost(ctx, request)
+		revoked, err := s.Revoke(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -150,9 +213,11 @@ func (a *app) hostRevokeCommand() *cobra.Command {
 		return a.result(struct {
 			outcomeJSON
 			Lost        int                `json:"lost"`
+			Moving      int                `json:"moving"`
 			Behind      []client.KeyHolder `json:"behind,omitempty"`
 			BehindCount int                `json:"behind_count"`
-		}{committed, lost, r.Behind, r.BehindCount}, "%s is revoked, with %s lost. %s", request.Name, count(lost, "task"), describeRotation(r))
+		}{committed, revoked.Lost, revoked.Moving, r.Behind, r.BehindCount}, "%s is revoked, with %s lost%s. %s",
+			request.Name, count(revoked.Lost, "task"), mayBeLost(revoked.Moving), describeRotation(r))
 	})
 }
 

@@ -28,19 +28,24 @@ func (a *app) hostOffCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		subject, moving := "Rack "+request.Rack+" is", ""
+		subject := "Rack " + request.Rack + " is"
 		if len(args) == 1 {
 			subject = args[0] + " is"
 		} else if len(args) > 1 {
 			subject = count(len(args), "host") + " are"
 		}
-		if off.Moving > 0 {
-			moving = " so far, and " + count(off.Moving, "task") + " in mid-move may be"
-		}
 		return a.result(struct {
 			outcomeJSON
 			Lost   int `json:"lost"`
 			Moving int `json:"moving"`
-		}{committed, off.Lost, off.Moving}, "%s off; %s lost%s.", subject, count(off.Lost, "task"), moving)
+		}{committed, off.Lost, off.Moving}, "%s off; %s lost%s.", subject, count(off.Lost, "task"), mayBeLost(off.Moving))
 	})
+}
+
+// mayBeLost follows a count of lost tasks.
+func mayBeLost(moving int) string {
+	if moving == 0 {
+		return ""
+	}
+	return " so far, and " + count(moving, "task") + " in mid-move may be"
 }

@@ -6,9 +6,11 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,6 +86,7 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 		return nil, invalid(fmt.Errorf("the token is for %q", member.Name))
 	default:
 		op.Invited = member.Stamp
+		op.From, _ = addr.ParseLocator(call.Peer().Addr) // likewise
 	}
 	issuer, refusal, err := s.issuer()
 	if refusal != nil || err != nil {
@@ -92,7 +95,7 @@ func (s service) Join(ctx context.Context, call *connect.Request[perchv1.JoinReq
 	o, err := s.submitOnce(ctx, op, nil)
 	res := &perchv1.JoinResponse{Result: result(o)}
 	if err == nil && o.Status == state.Committed {
-		res.KeysFile = issuer.KeysFile()
+		res.KeysFile, res.AuthoritiesFile = issuer.KeysFile(), issuer.AuthoritiesFile()
 		res.Chain, err = issuer.Certify(cluster.Member{Name: op.Name, Stamp: op.Stamp()}, key)
 	}
 	return respond(res, err)
@@ -108,7 +111,7 @@ func (s service) RevokeHost(ctx context.Context, call *connect.Request[perchv1.R
 		call.Msg.RequestId = ""
 	}
 	res := new(perchv1.RevokeHostResponse)
-	res.Result, err = s.write(ctx, call.Msg, op, func(_ *state.Machine, o state.Outcome) { res.Lost = o.Count })
+	res.Result, err = s.write(ctx, call.Msg, op, func(_ *state.Machine, o state.Outcome) { res.Lost, res.Moving = o.Count, o.Moving })
 	return respond(res, err)
 }
 
@@ -131,7 +134,9 @@ func (s service) FetchKeys(ctx context.Context, call *connect.Request[perchv1.Fe
 	s.learnKeys(call.Msg.Receipt)
 	var keys state.KeyState
 	err := s.inspect(ctx, func(time.Time) error {
-		keys = s.core.Machine.Keys()
+		if keys = s.core.Machine.Keys(); s.admittedInLostHistory(ctx, call.Msg.Receipt) {
+			return nil
+		}
 		return admitted(ctx, s.core.Machine)
 	})
 	if err != nil {
@@ -147,6 +152,19 @@ func (s service) FetchKeys(ctx context.Context, call *connect.Request[perchv1.Fe
 		res.Chain, err = issuer.Certify(member, key)
 	}
 	return respond(res, err)
+}
+
+// admittedInLostHistory reports whether a caller with the shared certificate was given a key after the last revocation. A
+// restored store may lack its address, and learns that only once it has rejoined under the present key.
+func (s service) admittedInLostHistory(ctx context.Context, receipt []byte) bool {
+	m := s.core.Machine
+	issuer, err := s.cfg.Cluster.Issuer()
+	if member, _ := rpc.MemberCaller(ctx); err != nil || member.Name != "" || m.Timeline() == 0 {
+		return false
+	}
+	var seen []state.Revocation
+	_, note, ok := issuer.Open(receipt)
+	return ok && json.Unmarshal(note, &seen) == nil && slices.Equal(seen, m.Keys().Recent)
 }
 
 // admitted fails for a caller in the role of a host whose certificate no longer counts.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -64,7 +65,9 @@ func (s service) census() *perchv1.Census {
 func (s service) Reopen(ctx context.Context, call *connect.Request[perchv1.ReopenRequest]) (*connect.Response[perchv1.ReopenResponse], error) {
 	res := new(perchv1.ReopenResponse)
 	var err error
-	res.Result, err = s.write(ctx, call.Msg, &state.Reopen{LeaveSilent: call.Msg.LeaveSilent, LoseUnclaimed: call.Msg.LoseUnclaimed}, func(_ *state.Machine, o state.Outcome) { res.Lost = o.Count })
+	res.Result, err = s.write(ctx, call.Msg, &state.Reopen{LeaveSilent: call.Msg.LeaveSilent, LoseUnclaimed: call.Msg.LoseUnclaimed}, func(m *state.Machine, o state.Outcome) {
+		res.Lost = cmp.Or(o.Count, uint32(m.Counts().LostTasks)) // the store may have been open already
+	})
 	return respond(res, err)
 }
 

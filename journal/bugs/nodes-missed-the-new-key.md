@@ -15,6 +15,8 @@
 | `revocation-in-a-change-over-cuts-a-host-off` | The agent still called with `host.pem`. | It takes up the machine's own certificate before a fetch. |
 | `init-after-a-revocation-serves-an-empty-store` | An empty store could not hear the routers, and sent nothing that would prompt them. | A router that hears no leader shows its receipt. An empty store that gets unreadable datagrams holds callers off, for 5 s at most. |
 | `former-hosts-certificate-stops-a-router` | A stale `issued/host.pem` failed the whole directory. | It fails only a host. |
+| `restore-after-a-revocation-deafens-an-unlisted-host` (the row restore-shuts-out-an-absent-shared-host) | A restored store denied `host.pem` at an address that it did not know. | A receipt that lists the last revocation proves that its holder was admitted after it. |
+| `revocation-stops-the-change-over-of-a-second-address` | Commands called from the machine's first address. | `stream` calls from `--listen`, and `host join` tries each address. |
 
 For the empty store, the first guess was that a router's word came too late and was ignored. Its logs showed that it never got the key at all.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent test of the operator's tools, in the release. The vouch was reported after the release.
 
-**Cause.** In five places the store took a lack of knowledge for a fact.
+**Cause.** In several places the store took a lack of knowledge for a fact.
 
 | Script or test | How it showed | Fix |
 |---|---|---|
@@ -11,6 +11,9 @@
 | `second-restore-ends-a-restarted-task`, `TestARestartOutranksAnEarlierTimelinesDeletion` | A backup's deletion ended a life that a later timeline had begun. | A copy whose epoch is above the deletion's is found again. |
 | `rehearsal-with-the-fleets-keys`, `TestAStrangerDisplacesNothingUntilTheFleetsHostIsOff` | A rehearsal's copy had the higher epoch, and replaced the live task. | A host that registered beyond all that the fleet has seen cannot rejoin while it would take a name or a task from one of the fleet that answers. |
 | `TestAVouchEndsNoTaskThatAnEarlierRestoreLeftUnknown` | A vouch undid uncertain deletions and restarts, but not those of identifiers that an earlier restore had left missing. | It goes through those too. |
+| `restore-deletes-a-rebooted-sources-container`, `TestABackupsWordForATaskIsUnconfirmedUntilItsHostRejoins` | A host removed the only whole copy, since the backup had the task running elsewhere. | Other hosts are told `unknown` until that one has claimed it. |
+| `if-empty-passes-a-rack-that-a-restore-awaits`, `TestNoRackIsEmptyWhileANamelessHostIsAwaited` | A rack passed as empty while a nameless host ran a task in it. | `--if-empty` and `retire` have the drain's guard. |
+| `repeated-reopen-counts-none-lost` | A second `reopen` counted no lost task. | It counts them. |
 
 | Rejected on paper | Why |
 |---|---|

@@ -1,6 +1,6 @@
 # A revocation missed the machine, and old certificates lived on
 
-**Found by** independent tests of the operator's tools, in the release.
+**Found by** independent tests of the operator's tools, in the release and after it.
 
 **Cause.** The store found a machine through its hosts' records, and ended a certificate only at a revocation.
 
@@ -13,8 +13,14 @@
 | `replaced-machine-takes-its-name-back`, `unused-token-frees-a-machines-name` | An earlier machine, or any after an unused token, took a name. | The store keeps the stamp of the last join. |
 | `retried-revocation-counts-none-lost` | A retry said that no task was lost. | `RevokeHost` has a request id. The leader's clock and seed are no part of the request's identity. |
 | `revocation-loses-tasks-unlogged` | No replica logged it. | Revocations and reopenings are logged. |
+| `revocation-in-mid-move-counts-none-lost` | Tasks in open moves were not counted. | They are, as by `host off`. |
+| `revocation-misses-a-certificate-taken-by-token` | A running host's record did not show the certificate that its machine had since taken. | A join beside such a host is recorded, and ends with it. Marking the host at the join was rejected on paper: one with a directory of its own would be cut off. |
+| `restore-readmits-a-revoked-machine-with-two-agents` | A receipt names one host, so the other kept `host.pem` alive. | It ends at the address. |
+| `restore-shuts-out-a-host-that-rebooted` | The nameless record took the address's permission with it. | The registration keeps it. |
 
-A stamp is now also no lower than the timeline, so a clock that was set back does not revoke in vain.
+Three more were read from the code, and shown only by unit tests. After a restore, a revoked machine could have the next key (revoked-machine-keeps-the-next-key), or a certificate
+from a fast clock. A timeline's first revocation now replaces the key twice, and a name that it has revoked passes only with a stamp that it gave. And a
+registration that was bound to be refused could first switch a silent host off.
 
 **Tests.** The scripts, and those of revocations in `internal/store/state/lost_history_test.go`.
 

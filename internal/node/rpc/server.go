@@ -145,6 +145,11 @@ func serve(cfg ServerConfig, limits limits) (*Server, error) {
 	return s, nil
 }
 
+// A client would take a refusal of GetLeader for an outage. The other two check for themselves, by what the request holds.
+var passesAdmit = map[string]bool{
+	perchv1.StoreServiceGetLeaderProcedure: true, perchv1.StoreServiceJoinProcedure: true, perchv1.StoreServiceFetchKeysProcedure: true,
+}
+
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	s.requests.Add(1)
 	if !allow(w, r, rolesFor(r.URL.Path)) {
@@ -152,8 +157,7 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	r = scoped(r)
-	// A client would take the refusal of GetLeader for an outage. Join checks for itself, since it must pass a repeat.
-	if s.admit != nil && r.URL.Path != perchv1.StoreServiceGetLeaderProcedure && r.URL.Path != perchv1.StoreServiceJoinProcedure {
+	if s.admit != nil && !passesAdmit[r.URL.Path] {
 		if err := s.admit(r.Context()); err != nil {
 			s.denied.Add(1)
 			_ = connect.NewErrorWriter().Write(w, r, err)

@@ -249,3 +249,15 @@ func TestAHostThatBecomesSafeWhileItWaitsForItsTurn(t *testing.T) {
 	r.do(&state.Delete{Tasks: []state.Ref{{ID: first + 1}}})
 	d.finish(3)
 }
+
+func TestASpreadGivesWayOnlyToADeadlineThatItWouldMiss(t *testing.T) {
+	for deadline, spread := range map[time.Duration]bool{8 * time.Second: false, 2 * time.Minute: true} {
+		r := newRig(t, 2, 1)
+		r.create(10, "h0")
+		d := r.drain(state.StartDrain{Over: 30 * time.Second})
+		d.update(state.UpdateDrain{Deadline: &deadline})
+		if took := d.finish(10); (took > 8*time.Second) != spread {
+			t.Errorf("with a deadline of %v it took %v", deadline, took)
+		}
+	}
+}

@@ -41,7 +41,37 @@ func (r *drainer) Terms() schedule.Terms {
 	return schedule.Terms{
 		Held: r.drain.Paused || r.drain.Ended || r.surveying(),
 		Open: r.open - len(r.stalled), Parallel: r.parallel(),
-		Total: int(r.drain.Total), Over: r.drain.Over,
+		Total: int(r.drain.Total), Over: r.over(),
+	}
+}
+
+// A timing is the two terms that may conflict.
+type timing struct{ over, deadline time.Duration }
+
+func (r *drainer) over() time.Duration {
+	if r.tooTight == (timing{r.drain.Over, r.drain.Deadline}) {
+		return 0
+	}
+	return r.drain.Over
+}
+
+// fitSpread stops spreading the moves out once the last would begin too late to be live.
+func (r *drainer) fitSpread(now time.Time) {
+	if r.drain.Deadline == 0 || r.over() == 0 {
+		return
+	}
+	left, cold := 0, time.Duration(0)
+	for _, s := range r.emptying() {
+		for _, task := range r.m.TasksOn(s.host) {
+			if left++; r.known(task).Cold.Possible() {
+				cold = max(cold, r.known(task).StopTimeout+s.copyTime+coldSlack)
+			}
+		}
+	}
+	if r.drain.Over/time.Duration(max(int(r.drain.Total), left, 1))*time.Duration(left) > r.timeLeft(now)-cold {
+		r.tooTight = timing{r.drain.Over, r.drain.Deadline}
+		r.queue.Retime(now)
+		r.queue.Kick(now)
 	}
 }
 

@@ -82,6 +82,7 @@ func (r *drainer) watchStalls(now time.Time) {
 	r.sweep.Fire = func(now time.Time) {
 		if !r.drain.Ended {
 			r.keepDeadline(now)
+			r.fitSpread(now)
 			r.wakeGroups(now)
 			r.sweepStalls(now)
 			r.timers.Set(&r.sweep, now.Add(stallPoll))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"perch.example/perch/addr"
@@ -79,6 +80,12 @@ func (m *Machine) lostOn(h *Host, t addr.Mapping) {
 	m.tell(h, Event{Type: MoveEnded, Status: Lost, Detail: "the task failed, or its host is gone", Task: t})
 }
 
+// staysIn reports whether a task that has moved or been lost is still a drain's to move, and so keeps its step.
+func (m *Machine) staysIn(d *Drain, t addr.Mapping) bool {
+	on := cmp.Or(m.byLocator[t.Locator], m.keepers[t.ID])
+	return m.edition >= edition4 && on != nil && slices.Contains(on.drains, d) && d.tasks[t.ID].Planned
+}
+
 func (m *Machine) addEvent(d *Drain, h *Host, e Event) {
 	e.From, e.Revision, e.Group = h.ID, m.feed.Revision(), d.tasks[e.Task.ID].Group
 	switch e.Status {
@@ -88,7 +95,7 @@ func (m *Machine) addEvent(d *Drain, h *Host, e Event) {
 		d.Lost++
 	default:
 	}
-	if e.Status == Committed || e.Status == Lost {
+	if (e.Status == Committed || e.Status == Lost) && !m.staysIn(d, e.Task) {
 		m.setTask(d, DrainTask{Step: Step{Task: e.Task.ID}})
 	}
 	if len(d.Events) == cap(d.Events) { // append grows by a quarter, and each copy stops the replica's thread

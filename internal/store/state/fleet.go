@@ -117,7 +117,9 @@ func (op *RegisterHost) apply(m *Machine, _ request) Outcome {
 			h.Fenced = FencedIncarnation{}
 		}
 	})
-	m.recallMember(op.Credential)
+	if m.recallMember(op.Credential); m.edition >= edition4 { // a nameless host may have taken the address along
+		m.recallCredential(h, op.Credential)
+	}
 	m.needGateway(h)
 	m.tellPeerings(h)
 	m.tellCordon(h)
@@ -143,7 +145,7 @@ func (op *RegisterHost) amends(m *Machine) bool {
 // has tasks and the caller is a known clone or cannot be shown to be its machine: no silence makes up for that.
 func (op *RegisterHost) InTheWay(m *Machine) (hosts []*Host) {
 	h := m.byName[op.Name]
-	if h == nil || h.Incarnation != op.Previous || slices.Contains(m.feed.Routers(), op.Locator) {
+	if h == nil || h.Incarnation != op.Previous || slices.Contains(m.feed.Routers(), op.Locator) || m.mayRegister(op) != nil {
 		return nil
 	}
 	if !h.Off && h.Locator != op.Locator {

@@ -6,6 +6,7 @@ import (
 
 	"perch.example/perch/addr"
 	"perch.example/perch/internal/mapping/census"
+	"perch.example/perch/internal/wire"
 )
 
 // branchWith restores a copy of the state, with what a canvass has found.
@@ -152,6 +153,9 @@ func TestOnlyTheLastMachineToJoinRegistersItsName(t *testing.T) {
 		e.expect(Committed, &Invite{Name: "a"})
 	}
 	e.expect(Committed, &RegisterHost{Name: "a", Locator: machineAt(2, 1), Credential: last})
+	if in := (&RegisterHost{Name: "a", Locator: machineAt(1, 1), Previous: e.m.HostNamed("a").Incarnation, Credential: old}).InTheWay(e.m); in != nil {
+		t.Error("a registration that will be refused would switch a silent host off")
+	}
 }
 
 func TestARepeatedRevocationGetsItsFirstAnswer(t *testing.T) {
@@ -171,5 +175,81 @@ func TestAnOutcomeKeepsItsTasksTenant(t *testing.T) {
 	w.must(&Restart{Task: Ref{ID: id}}, Committed)
 	if o, _ := restore(t, snapshot(t, w.Machine)).Outcome(w.lastKey()); o.Tenant != "red" {
 		t.Errorf("it remembers %+v", o)
+	}
+}
+
+func TestABackupsWordForATaskIsUnconfirmedUntilItsHostRejoins(t *testing.T) {
+	backup := newWorld(t, 1)
+	id := backup.createOn(0, 1)
+	w := backup.branch(0)
+	before := w.Unconfirmed(w.task(id))
+	if w.rejoin(locator(0), backup.account(0)); !before || w.Unconfirmed(w.task(id)) {
+		t.Errorf("it was unconfirmed: %v, and is: %v", before, w.Unconfirmed(w.task(id)))
+	}
+}
+
+func TestNoRackIsEmptyWhileANamelessHostIsAwaited(t *testing.T) {
+	backup := newWorld(t, 1)
+	w := backup.branchWith(Branch{Hosts: []addr.Locator{locator(1)}})
+	w.rejoin(locator(0), backup.account(0))
+	rack := Selection{Rack: w.host(0).Rack}
+	w.must(&SwitchOff{More: rack, IfEmpty: true}, Refused)
+	w.must(&Retire{rack}, Refused)
+}
+
+func TestARevocationEndsACertificateThatARunningHostTookByToken(t *testing.T) {
+	e := enrolment{t, Founded()}
+	e.expect(Committed, &RegisterHost{Name: "a.example.com", Locator: machineAt(1, 1)})
+	e.expect(Committed, &Invite{Name: "a"})
+	e.expect(Committed, &Admit{Name: "a", Key: "k", Invited: e.m.Invited("a"), From: machineAt(1, 9)})
+	e.expect(Committed, &Revoke{Name: "a.example.com", Seed: 1})
+	e.expect(Refused, &RegisterHost{Name: "b", Locator: machineAt(2, 1), Credential: Credential{"a", e.m.Invited("a")}})
+}
+
+func TestARecalledRevocationLeavesTheSharedCertificateOnlyToOtherMachines(t *testing.T) {
+	backup := newWorld(t, 1)
+	backup.must(&RegisterHost{Name: "beside", Locator: locator(0) + 1}, Committed)
+	w := backup.branchWith(Branch{Hosts: []addr.Locator{locator(1)}})
+	w.must(&RecallKeys{Step: 3, Seed: 1, Recent: []Revocation{{name(0), 9}}}, Committed)
+	w.register(1)
+	for i, want := range []bool{false, true} {
+		if err := w.Admits(Credential{}, locator(i).AddrPort().Addr()); (err == nil) != want {
+			t.Errorf("machine %d: %v", i, err)
+		}
+	}
+}
+
+func TestATaskKeepsItsStepWhileItIsOnTheDrainsHosts(t *testing.T) {
+	w := newWorld(t, 3)
+	id := w.createOn(0, 1)
+	move := w.begin(id, 1)
+	w.must(&StartDrain{Selection: Selection{Hosts: []string{name(0), name(1)}}, Plan: Plan{Steps: []Step{{Task: id, To: name(2)}}}}, Open)
+	drain := w.lastKey()
+	if w.say(1, move, wire.Running); w.Drain(drain).Task(id).To != name(2) {
+		t.Errorf("its step is %+v", w.Drain(drain).Task(id))
+	}
+}
+
+func TestAListenerComesBackUnderACordon(t *testing.T) {
+	w := newWorld(t, 0)
+	register := &RegisterHost{Name: name(0), Locator: locator(0), Kinds: []string{wire.ProgramKind}}
+	register.Previous = w.must(register, Committed).Incarnation
+	id := w.must(&Create{Groups: []Group{{Kind: wire.ProgramKind, Args: wire.ProgramToken, Count: 1, Host: name(0)}}}, Committed).Task.ID
+	w.must(&Cordon{Selection: Selection{Hosts: []string{name(0)}}}, Committed)
+	w.must(register, Committed)
+	w.must(&Restart{Task: Ref{ID: id}, Host: name(0), Args: wire.ProgramToken}, Committed)
+}
+
+func TestARevocationOutdoesWhatTheLostHistoryGaveTheMachine(t *testing.T) {
+	w := newWorld(t, 0).branch(0)
+	for _, name := range []string{"a", "b"} {
+		w.must(&Revoke{Name: name, Seed: 1, Force: true}, Committed)
+		if err := w.Admits(Credential{name, uint64(firstTimeline) + 3600e6}, netip.Addr{}); err == nil || w.Keys().Wanted != 2 {
+			t.Errorf("a certificate by a fast clock gets %v, and generation %d is wanted", err, w.Keys().Wanted)
+		}
+	}
+	w.must(&Invite{Name: "a"}, Committed)
+	if err := w.Admits(Credential{"a", w.Invited("a")}, netip.Addr{}); err != nil {
+		t.Error(err)
 	}
 }

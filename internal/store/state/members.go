@@ -30,6 +30,10 @@ type member struct {
 	revoked uint64
 	// joined is the stamp of the last machine to join, once another invitation has replaced that one's.
 	joined uint64
+	// beside is where it used its token, if a host ran there with the shared certificate. That need not register again.
+	beside ipv4
+	// revokedHere says that this timeline revoked it, and so knows of every invitation since.
+	revokedHere bool
 }
 
 // latest returns the stamp of the last certificate that is known to have been issued under the name.
@@ -45,7 +49,11 @@ func codeMember(c *codec, v *member) {
 	number(c, &v.invited)
 	text(c, &v.key)
 	number(c, &v.revoked)
-	added(c, edition4, func() { number(c, &v.joined) })
+	added(c, edition4, func() {
+		number(c, &v.joined)
+		number(c, &v.beside)
+		flag(c, &v.revokedHere)
+	})
 }
 
 // An ipv4 is an address as a number.
@@ -140,7 +148,7 @@ func (m *Machine) narrowShared(first bool) {
 
 // Admits returns why a caller at an address may not act as a host, or nil.
 func (m *Machine) Admits(c Credential, from netip.Addr) error {
-	if c.Member != "" && c.Stamp < m.membership.members[c.Member].revoked {
+	if v := m.membership.members[c.Member]; c.Member != "" && (c.Stamp < v.revoked || v.revokedHere && c.Stamp > v.invited) {
 		return fmt.Errorf("the machine %q has been revoked", c.Member)
 	}
 	if c.Member == "" && m.membership.keys.Wanted > 0 && !m.membership.shared[ipOfAddr(from)] {
@@ -196,10 +204,10 @@ func (m *Machine) recallCredential(h *Host, c Credential) {
 // endInvitations is for a new timeline, since the lost one may have used any token.
 func (m *Machine) endInvitations() {
 	for _, v := range m.membership.members {
-		if v.key == "" {
+		if v.revokedHere = false; v.key == "" {
 			v.invited = 0
-			m.setMember(v)
 		}
+		m.setMember(v)
 	}
 }
 
@@ -235,9 +243,9 @@ func (op *Invite) apply(m *Machine, _ request) Outcome {
 	if !known && len(m.membership.members) >= maxMembers {
 		return Refusal(Overloaded, "the store already knows %d machines", maxMembers)
 	}
-	next := member{name: op.Name, invited: m.nextStamp(op.Now), revoked: v.revoked}
+	next := member{name: op.Name, invited: m.nextStamp(op.Now), revoked: v.revoked, revokedHere: v.revokedHere}
 	if m.edition >= edition4 && (v.key != "" || v.joined != 0) {
-		next.joined = max(v.latest(), changeOverStamp)
+		next.joined, next.beside = max(v.latest(), changeOverStamp), v.beside
 	}
 	m.setMember(next)
 	return Outcome{Status: Committed}
@@ -284,7 +292,9 @@ func (op *Admit) apply(m *Machine, _ request) Outcome {
 	case v.key != "" && v.key != op.Key:
 		return Refusal(WrongState, "the token for %q has been used by another machine; make another with `perch host token`", op.Name)
 	}
-	v.key = op.Key
+	if v.key, v.beside = op.Key, 0; m.edition >= edition4 && slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.sharesAt(op.From) && !h.Unreachable }) {
+		v.beside = ipOf(op.From)
+	}
 	m.setMember(v)
 	return Outcome{Status: Committed}
 }

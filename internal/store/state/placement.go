@@ -147,6 +147,8 @@ func (s *search) descend(p pool, i int) {
 
 // A wish limits where a task may go.
 type wish struct {
+	// returns is for a listener, which can come back nowhere else. Only a drain keeps it away.
+	returns      bool
 	kind, rack   string
 	zone         string   // only a preference
 	only         []HostID // sorted; empty means any
@@ -265,7 +267,7 @@ func (m *Machine) place(name string, w wish) (*Host, Outcome) {
 		return nil, noHost(name)
 	case h.Off:
 		return nil, Refusal(NoTarget, "host %q is switched off", name)
-	case h.Cordoned:
+	case h.Cordoned && (!w.returns || h.Safe || len(h.drains) > 0):
 		return nil, Refusal(NoTarget, "host %q is cordoned", name)
 	case h.Unreachable:
 		return nil, Refusal(NoTarget, "host %q is unreachable: it does not answer the store's datagrams at %v", name, h.Locator)

@@ -17,6 +17,9 @@ func (op *Retire) apply(m *Machine, _ request) Outcome {
 	if hosts == nil {
 		return refusal
 	}
+	if h := m.mayBeAmong(op.Rack, nil); h != nil && m.edition >= edition4 {
+		return uncounted(h)
+	}
 	for _, h := range hosts {
 		if h.load()+h.outgoing > 0 {
 			return Refusal(WrongState, "host %q still has tasks; drain it, or switch it off, first", h.Name)

@@ -183,18 +183,53 @@ func (op *Revoke) apply(m *Machine, _ request) Outcome {
 			return Refusal(WrongState, "host %q has yet to tell the restored store what it runs; wait, or lose its tasks with --force", h.Name)
 		}
 	}
-	o := Outcome{Status: Committed}
+	names := append(m.joinedBeside(hosts), name)
+	o := m.switchOffAll(hosts)
+	if m.edition < edition4 {
+		o.Moving = 0
+	}
 	for _, h := range hosts {
-		if !h.Off {
-			o.Count += m.switchOff(h)
-		}
 		m.edit(h, func() { h.Member = name })
 	}
-	m.revoke(m.Keys().Step, op.Seed, Revocation{name, m.nextStamp(op.Now)})
+	stamp, before := m.nextStamp(op.Now), m.Keys()
+	for _, name := range names {
+		m.revoke(before.Step, op.Seed, Revocation{name, stamp})
+	}
+	if m.branched() && m.edition >= edition4 {
+		m.allowForLostHistory(before, names)
+	}
 	for _, h := range hosts {
 		m.endSharedAt(ipOf(h.Locator))
 	}
 	return o
+}
+
+// allowForLostHistory follows a revocation. The lost history may have given the machine a certificate with a later
+// stamp, by a clock that was ahead, and the next key, of which no other node has a receipt.
+func (m *Machine) allowForLostHistory(before KeyState, names []string) {
+	k := m.Keys()
+	if !slices.ContainsFunc(before.Recent, func(r Revocation) bool { return m.membership.members[r.Name].revokedHere }) {
+		k.Wanted++
+	}
+	k.Wanted = max(k.Wanted, before.Wanted)
+	m.setKeys(k)
+	for _, name := range names {
+		v := m.membership.members[name]
+		v.revokedHere = true
+		m.setMember(v)
+	}
+}
+
+// joinedBeside returns the names under which the machine of some hosts has taken a token, and no host has registered since.
+func (m *Machine) joinedBeside(hosts []*Host) (names []string) {
+	for name, v := range m.membership.members {
+		if slices.ContainsFunc(hosts, func(h *Host) bool { return h.Member == "" && ipOf(h.Locator) == v.beside }) &&
+			!slices.ContainsFunc(m.hosts, func(h *Host) bool { return h.Member == name && !h.Retired }) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // endSharedAt ends the shared certificate at a revoked machine's address, unless another machine runs there by now.
@@ -242,6 +277,20 @@ func (op *RecallKeys) apply(m *Machine, _ request) Outcome {
 	if op.Step <= m.Keys().Step {
 		return outdated
 	}
+	var shared []ipv4 // a revocation names only one of a machine's hosts
+	for _, r := range op.Recent {
+		if h := m.byName[r.Name]; h != nil && m.needsShared(h) && m.edition >= edition4 {
+			shared = append(shared, ipOf(h.Locator))
+		}
+	}
 	m.revoke(op.Step, op.Seed, op.Recent...)
+	for _, ip := range shared {
+		rejoined := func(h *Host) bool {
+			return ipOf(h.Locator) == ip && !h.Off && h.Uncounted == 0 && h.Incarnation > uint64(m.feed.BlindSpot().After)
+		}
+		if !slices.ContainsFunc(m.hosts, rejoined) { // or another machine has had the address since the backup
+			m.setShared(ip, false)
+		}
+	}
 	return Outcome{Status: Committed}
 }

@@ -63,7 +63,9 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 	if hosts == nil {
 		return refusal
 	}
-	moves := make(map[*Move]bool)
+	if h := m.mayBeAmong(op.More.Rack, hosts); op.IfEmpty && h != nil && m.edition >= edition4 {
+		return uncounted(h)
+	}
 	for _, h := range hosts {
 		switch {
 		case h.Off:
@@ -76,6 +78,14 @@ func (op *SwitchOff) apply(m *Machine, _ request) Outcome {
 		case op.IfSilent && !h.Unreachable:
 			return Refusal(WrongState, "host %q is not known to be silent: it answered the store when last asked", h.Name)
 		}
+	}
+	return m.switchOffAll(hosts)
+}
+
+// switchOffAll counts the tasks that are lost, and those whose moves have yet to tell.
+func (m *Machine) switchOffAll(hosts []*Host) Outcome {
+	moves := make(map[*Move]bool)
+	for _, h := range hosts {
 		for _, mv := range h.moves {
 			moves[mv] = true
 		}

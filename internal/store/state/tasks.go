@@ -310,7 +310,7 @@ func (op *Restart) place(m *Machine) (*Host, Outcome) {
 	if op.FromCheckpoint {
 		return op.placeAtCheckpoint(m)
 	}
-	h, refusal := m.place(op.Host, wish{kind: kind})
+	h, refusal := m.place(op.Host, wish{kind: kind, returns: kind == wire.ProgramKind && m.edition >= edition4})
 	if h == nil && kind == UnknownKind && m.edition >= edition2 {
 		return nil, Refusal(WrongState, "the kind of task %v was lost in a restore; name one to restart it", t.ID)
 	}

@@ -51,6 +51,26 @@ func (m *Machine) MayClaim(machine netip.Addr, id addr.ID) bool {
 	})
 }
 
+// Unconfirmed reports whether a task is mapped to a host only on the word of a state that has lost history.
+func (m *Machine) Unconfirmed(t addr.Mapping) bool {
+	holder := m.byLocator[t.Locator]
+	return holder != nil && holder.Uncounted != 0 && !holder.account.runs(t.ID)
+}
+
+// mayBeAmong returns an awaited host that the backup lacked, and that may therefore be in a rack, or one of some hosts.
+func (m *Machine) mayBeAmong(rack string, hosts []*Host) *Host {
+	namesOff := slices.ContainsFunc(hosts, func(h *Host) bool { return h.Off })
+	if rack == "" && !namesOff {
+		return nil
+	}
+	for _, h := range m.Uncounted() {
+		if rack != "" && h.Rack == "" || namesOff && h.nameless() {
+			return h
+		}
+	}
+	return nil
+}
+
 // mislay loses a task that a host which has yet to be counted may be running. Its epoch rises only when it is
 // restarted or deleted, so until then nothing fences that copy, and its host can claim it.
 func (m *Machine) mislay(t addr.Mapping) addr.Mapping {
