@@ -71,3 +71,21 @@ func TestAFloodIsHeldBackWithoutItsTasksTCP(t *testing.T) {
 		t.Errorf("its device had %d rests, and %d datagrams passed", task.rests, passed)
 	}
 }
+
+func TestAGatewayRepairsManyOutsidersSegmentsAfterAnOutage(t *testing.T) {
+	const segments = 1200
+	r, gateway, task := withTenants(t)
+	segment := slices.Concat(datagramOutside(wire.Inward), []byte{10: 5 << 4, 30: 0})
+	segment[6] = tcp
+	gateway.port.Send(r.now, task.port.ID(), segment)
+	r.run(time.Second)
+	r.watch(func(_, to addr.Locator, _ *wire.Data) bool { return to == hostC })
+	for range segments - 1 {
+		gateway.port.Send(r.now, task.port.ID(), segment)
+	}
+	r.run(5 * time.Second)
+	r.watch(func(_, _ addr.Locator, _ *wire.Data) bool { return false })
+	if r.run(5 * time.Second); bytes.Count(task.state, []byte("<>")) < segments {
+		t.Errorf("%d segments of %d arrived", bytes.Count(task.state, []byte("<>")), segments)
+	}
+}

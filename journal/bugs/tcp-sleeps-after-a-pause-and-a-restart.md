@@ -8,5 +8,14 @@ Senders that go on writing through the restart did not stall, nor did those with
 **Cause,** from reading the code. The sockets [measure the pause as a round trip](tcp-sleeps-after-a-paused-agent.md), and the agent covers for that by keeping what they send. Its copies die with it.
 The next agent can only take back a socket's doublings, and these have not timed out yet.
 
-**Not fixed.** Nothing was built. Of the ways to make a socket resend early, a "no route" error needs a doubling to take back, "packet too big" lowers its segment size, and a forged selective acknowledgement claims data that the peer lacks.
-A cure would have to keep the copies outside the process, or hide the pause from the sockets.
+**Rejected on paper.** Of the ways to make a socket resend early, a "no route" error needs a doubling to take back, "packet too big" lowers its segment size, and a forged selective acknowledgement claims data that the peer lacks.
+Copies outside the process would lack what is sent while no agent runs.
+
+**Fix.** The pause is hidden from the sockets. After a second without a turn, the agent reads all that the device holds before it sends any. It withholds the data of each socket that has timed out meanwhile, and rouses it
+as after a restart. The longest wait was then under 0.6 s in three runs of three.
+
+**Test.** `TestASocketMeasuresNoRoundTripAcrossItsAgentsStall`.
+
+**Cost.** The first packets after an idle second are copied once more. Those sockets resend their window, and start slowly.
+
+**What is left,** by argument. A socket still measures the pause of its *peer's* agent, so it can sleep if its own restarts within 15 s of that.

@@ -19,6 +19,8 @@ const (
 	// A lane awaits at most maxAwaited receipts, of which one task has half, and one of its peers a
 	// quarter. A task that has its half may still await a few from each peer, so that dead ones do not starve the rest.
 	maxAwaited, fewAwaited = 2048, 4
+	// A gateway's task stands for many senders, which have no agent to resend for them.
+	maxAwaitedAtGateway = 8 * maxAwaited
 
 	// quickProbes follow each other at the wait for a receipt. Later ones, for TCP alone, are streamBackoff apart.
 	quickProbes = 2
@@ -53,7 +55,7 @@ func (l *Lane) registers(p *peer, payload []byte) bool {
 func (l *Lane) register(now time.Time, p *peer, m *wire.Data) bool {
 	r := p.registry
 	switch {
-	case r == nil && l.awaited >= maxAwaited:
+	case r == nil && l.awaited >= p.slot.mostAwaited():
 		return false
 	case r == nil:
 		r = newRegistry(p)
@@ -75,12 +77,20 @@ func newRegistry(p *peer) *registry {
 	return r
 }
 
+func (t *slot) mostAwaited() int {
+	if t.gateway {
+		return maxAwaitedAtGateway
+	}
+	return maxAwaited
+}
+
 func (r *registry) full() bool {
 	t, n := r.peer.slot, len(r.packets)
-	if t.awaited >= maxAwaited/2 && n >= fewAwaited {
+	most := t.mostAwaited()
+	if t.awaited >= most/2 && n >= fewAwaited {
 		return true
 	}
-	return t.lane.awaited >= maxAwaited || n >= maxAwaited/4
+	return t.lane.awaited >= most || n >= most/4
 }
 
 func (r *registry) add(c *packet) {

@@ -32,6 +32,7 @@ type device struct {
 	// These belong to the lane.
 	watch     *loop.Watch    // nil while it is paused
 	rest      timer.Timer    // pending in the place of watch, while the task's flood is held back
+	turned    time.Time      // when it last had a turn
 	gone      bool           // it has been closed, or is about to be
 	explained pace.Allowance // of ICMP errors
 	sorter    ipv4.Sorter

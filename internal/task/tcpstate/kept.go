@@ -19,6 +19,7 @@ type unacked struct {
 	acked    uint32    // the peer has all before this, which may lie inside a segment
 	since    time.Time // when the peer last acknowledged any of it, or the Watch resent it
 	repeats  int       // how often it has, since that acknowledgement
+	answered int       // its resends in a row that were acknowledged
 	doubts   int       // how often the socket has repeated itself, since then
 	troubled time.Time // when the socket last repeated itself, or sent to a silent peer
 	// unmeasured says that the socket had no round trip when it last stalled, as after a restore. It has one by the time
@@ -107,15 +108,17 @@ func (w *Watch) acknowledge(f flow, s segment.Segment) {
 		return
 	}
 	if s.Has(segment.ACK) && segment.Before(u.acked, s.Ack()) {
-		u.acked = s.Ack()
-	}
-	for s.Has(segment.ACK) && len(u.segments) > 0 && !segment.Before(s.Ack(), u.segments[0].End()) {
 		if u.repeats > 0 || u.doubts > 1 { // one may be only a loss probe
 			w.noteResumed(f.peer)
 		}
-		u.doubts = 0
+		if u.repeats > 0 {
+			u.answered = min(u.answered+1, mostDoublings)
+		}
+		u.acked, u.since, u.repeats, u.doubts = s.Ack(), time.Now(), 0, 0
+	}
+	for s.Has(segment.ACK) && len(u.segments) > 0 && !segment.Before(s.Ack(), u.segments[0].End()) {
 		size := cost(u.segments[0])
-		u.size, w.keptSize, u.since, u.repeats = u.size-size, w.keptSize-size, time.Now(), 0
+		u.size, w.keptSize = u.size-size, w.keptSize-size
 		u.segments[0], u.segments = segment.Segment{}, u.segments[1:]
 	}
 	if len(u.segments) == 0 || s.Has(segment.RST) {

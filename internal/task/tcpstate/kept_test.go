@@ -99,3 +99,16 @@ func TestAResendStartsWhereThePeerHasGot(t *testing.T) {
 		}
 	}
 }
+
+func TestResendsGrowWhileTheyAreAcknowledged(t *testing.T) {
+	w, f := NewWatch(1), flow{addr.ID(2).Addr(), port, port}
+	w.Attach(new(stack))
+	w.tending = new(time.Timer)
+	w.Unanswered(f.peer)
+	w.Sent(f.from(1, segment.ACK, 0, 1).Build(noise[:60_000]...).Packet)
+	u := w.kept[f]
+	u.repeats = 1
+	if w.Received(f.toward(1, segment.ACK, 1, 12_000).Build().Packet); u.repeats != 0 || len(u.again()) < 2*resendPackets {
+		t.Errorf("after a part of a segment arrived, it counts %d vain resends, and sends %d packets", u.repeats, len(u.again()))
+	}
+}

@@ -34,14 +34,16 @@ func (o overdue) timedOut() bool {
 	return o.copies > 1
 }
 
-func findOverdue(held iter.Seq[[]byte]) map[flow]overdue {
+func receiver(s segment.Segment) flow { return flowOf(s.To(), s.From()) }
+
+func findOverdue(held iter.Seq[[]byte], flowFor func(segment.Segment) flow) map[flow]overdue {
 	all, ending := map[flow]overdue{}, map[flow]bool{}
 	for packet := range held {
 		s, ok := segment.Parse(packet)
 		if !ok {
 			continue
 		}
-		f := flowOf(s.To(), s.From())
+		f := flowFor(s)
 		clock, timed := s.Timestamp()
 		o, known := all[f]
 		switch {
@@ -69,7 +71,7 @@ func findOverdue(held iter.Seq[[]byte]) map[flow]overdue {
 
 // Late comes before the Thaw that ends a long freeze, with the headers of the packets that were held for it.
 func (w *Watch) Late(held iter.Seq[[]byte]) {
-	all := findOverdue(held)
+	all := findOverdue(held, receiver)
 	w.mu.Lock()
 	defer w.unlock()
 	for f, o := range all {
@@ -120,7 +122,7 @@ func (w *Watch) CatchUp(unsent [][]byte, held iter.Seq[[]byte]) [][]byte {
 	}
 	s.drain(0)
 	next, acks := map[flow]uint32{}, highestAcks(slices.Concat(unsent, s.packets()))
-	for f, o := range findOverdue(held) {
+	for f, o := range findOverdue(held, receiver) {
 		next[f] = o.head
 		if ack, ok := acks[f]; ok && segment.Before(o.head, ack.Ack()) { // what came before the freeze is no gap
 			next[f] = ack.Ack()

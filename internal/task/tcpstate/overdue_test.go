@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -150,5 +151,34 @@ func TestFirstAcknowledgementAfterAFreezeCoversAllBeforeTheFirstGap(t *testing.T
 	}
 	if info(s).Rcv_ooopack != 0 {
 		t.Error("the socket got data from beyond the gap, by which the peer would measure the freeze")
+	}
+}
+
+func TestASocketMeasuresNoRoundTripAcrossItsAgentsStall(t *testing.T) {
+	client, server := newTasks(t, 1)
+	c, s := connection(client, server)
+	for range 3 {
+		must(unix.Write(*c, make([]byte, 100)))
+	}
+	info := func() *unix.TCPInfo { return must(unix.GetsockoptTCPInfo(*c, unix.SOL_TCP, unix.TCP_INFO)) }
+	for info().Retransmits < 3 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	var piled [][]byte
+	must(0, client.Drain(0, func(p []byte) bool {
+		piled = append(piled, slices.Clone(p))
+		return true
+	}))
+	withheld := client.watch.Stale(piled)
+	for i, p := range piled {
+		if sent, ok := segment.Parse(p); ok && !sent.Bare() && !withheld[i] {
+			t.Fatalf("packet %d would show it the stall", i)
+		}
+	}
+	for got, deadline := 0, time.Now().Add(time.Minute); got < 300; exchange(client, server) {
+		n, _ := unix.Read(*s, make([]byte, 300))
+		if got += max(n, 0); time.Now().After(deadline) {
+			t.Fatalf("%d bytes arrived", got)
+		}
 	}
 }

@@ -1,0 +1,38 @@
+package netguest
+
+import (
+	"bytes"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A device that has had no turn for this long was idle, or else its agent has stalled.
+	longGap = time.Second
+	// These bound what is then read ahead. Only TCP gains by it.
+	backlogBytes, backlogPackets, backlogOthers = 4 << 20, 4096, turnReads
+)
+
+// sendBacklog is the turn that follows such a gap. It looks at all that waits before it sends any.
+func (d *device) sendBacklog(now time.Time) (size int) {
+	f := &d.buffers().in
+	var packets [][]byte
+	var offloads []offload
+	for others := 0; size < backlogBytes && len(packets) < backlogPackets && others < backlogOthers; {
+		packet, errno := d.read(f)
+		if errno != 0 { // the next turn meets any that lasts
+			break
+		} else if !isIPv6(packet) || packet[atNextHeader] != unix.IPPROTO_TCP {
+			others++
+		}
+		packets, offloads, size = append(packets, bytes.Clone(packet)), append(offloads, f.offload), size+len(packet)
+	}
+	withheld := d.tap.Stale(packets)
+	for i, packet := range packets {
+		if !withheld[i] {
+			d.forward(now, packet, offloads[i])
+		}
+	}
+	return size
+}
